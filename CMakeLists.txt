@@ -1,0 +1,47 @@
+cmake_minimum_required(VERSION 3.25)
+project(stormmesh VERSION 0.1.0 LANGUAGES CXX)
+
+option(STORMMESH_TESTS "Build the tests" ON)
+option(STORMMESH_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(STORMMESH_PLANTED_BUGS "Compile in the bugs that prove that the checkers can fail" OFF)
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+# Fused multiply-add would make results depend on the processor, so contraction is off.
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers
+                    -ffp-contract=off -fno-math-errno -fno-trapping-math)
+# g++ 12 reports false positives for these inside std::string and std::optional at -O3.
+add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+if(STORMMESH_SANITIZE)
+  add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=address,undefined)
+  add_compile_definitions(STORMMESH_SANITIZE _GLIBCXX_ASSERTIONS)
+else()
+  add_link_options(-static-libstdc++ -static-libgcc)
+endif()
+if(STORMMESH_PLANTED_BUGS)
+  add_compile_definitions(STORMMESH_PLANTED_BUGS)
+endif()
+
+include(cmake/Dependencies.cmake)
+include(cmake/Layers.cmake)
+
+# Each layer depends only on layers earlier in this list.
+foreach(layer protocol controller support city radio historian plant baselines audit runtime simulator
+              cluster analysis apps)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
+    add_subdirectory(src/${layer})
+  endif()
+endforeach()
+
+if(STORMMESH_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,7 @@
+file(GLOB command_sources CONFIGURE_DEPENDS commands/*.cpp)
+add_executable(stormmesh stormmesh_main.cpp ${command_sources})
+target_compile_definitions(stormmesh PRIVATE STORMMESH_VERSION="${PROJECT_VERSION}")
+target_link_libraries(stormmesh PRIVATE CLI11::CLI11)
+foreach(layer support city baselines audit simulator cluster analysis)
+  target_link_libraries(stormmesh PRIVATE $<TARGET_NAME_IF_EXISTS:stormmesh_${layer}>)
+endforeach()

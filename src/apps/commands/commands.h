@@ -1,0 +1,9 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+// Each function adds subcommands to `app`. Their callbacks throw InputError for status 2, and
+// CLI::RuntimeError(1) after reporting a broken promise.
+namespace stormmesh {
+
+}  // namespace stormmesh

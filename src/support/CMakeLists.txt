@@ -1,0 +1,1 @@
+add_layer(support fmt::fmt-header-only Threads::Threads)
