@@ -1,0 +1,83 @@
+// The water of a city, behind one interface for the native solver and for EPA SWMM.
+// Nodes and links are indexed as in the city's model. Getters describe the end of the last
+// advance(), cost O(1) unless stated, and may be called from several threads between advances.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+namespace stormmesh {
+
+class WorkerPool;
+
+// Cumulative volumes since time 0.
+struct WaterLedger {
+  int64_t inflow_ml = 0;  // Includes backflow from outfalls.
+  int64_t treated_ml = 0;
+  int64_t river_spill_ml = 0;  // River outfalls, and flooding at the scenario's `overflows` nodes.
+  int64_t flood_ml = 0;
+  int64_t other_outflow_ml = 0;
+  int64_t initial_storage_ml = 0;
+  int64_t storage_ml = 0;  // Includes ponded water.
+
+  // 0 when promise P3 holds.
+  int64_t get_imbalance_ml() const {
+    return inflow_ml - (storage_ml - initial_storage_ml) - treated_ml - river_spill_ml - flood_ml -
+           other_outflow_ml;
+  }
+
+  bool operator==(const WaterLedger&) const = default;
+};
+
+class Hydraulics {
+ public:
+  // The longest advance(), and the period of the sensors.
+  static constexpr int64_t kStepMs = 5000;
+
+  virtual ~Hydraulics() = default;
+
+  // Runs the scenario's dry-weather warm-up, which may be empty, then sets the time and every
+  // cumulative volume to 0 and records the initial storage. Called once, before anything else.
+  virtual void warm_up(WorkerPool* pool) = 0;
+
+  // `duration_ms` is kStepMs, or less at the end of a run. `pool` may be null and never changes results.
+  virtual void advance(int64_t duration_ms, WorkerPool* pool) = 0;
+
+  // Moves the setting (0 to 1) of an orifice, weir, outlet or pump toward `target_setting` at
+  // `rate_per_s`: infinity moves it at once, and 0 holds it. Suspends the model's control rules
+  // and the pump's start and stop depths for the link, until release_link().
+  virtual void drive_link(uint32_t link, float target_setting, float rate_per_s) = 0;
+  // Returns the link to the model's own behaviour. A gate that no rule drives travels back to
+  // its initial setting at the rate of the last drive_link().
+  virtual void release_link(uint32_t link) = 0;
+
+  virtual std::span<const float> get_node_depths_m() const = 0;
+  // These two are defined for orifices, weirs, outlets and pumps. Flow is the mean over the last advance().
+  virtual std::span<const float> get_link_settings() const = 0;
+  virtual std::span<const float> get_link_flows_m3s() const = 0;
+
+  // By node, the volume that has left the network: the discharge of an outfall, without
+  // subtracting backflow, or the flooding of any other node. Never decreases.
+  virtual std::span<const int64_t> get_node_outflows_ml() const = 0;
+  // By link, the net volume passed downstream. Defined for orifices, weirs, outlets and pumps.
+  virtual std::span<const int64_t> get_link_volumes_ml() const = 0;
+
+  // O(nodes). Storage is summed from the stores, never derived from the other terms.
+  virtual WaterLedger compute_ledger() const = 0;
+  // The imbalance as a fraction of inflow, for a back end that cannot keep P3. Otherwise empty.
+  virtual std::optional<double> compute_continuity_error() const = 0;
+  // The area-weighted mean over the subcatchments.
+  virtual float get_mean_rain_mm_per_h() const = 0;
+
+  // All dynamic state, driven links included, or no bytes if the back end cannot save it. The
+  // plant then resumes by replaying from time 0.
+  virtual std::vector<std::byte> save_state() const = 0;
+  // Takes the place of warm_up() on a back end built from the same city, which then continues
+  // bit for bit. Throws std::runtime_error if `state` does not fit.
+  virtual void restore_state(std::span<const std::byte> state) = 0;
+};
+
+}  // namespace stormmesh
