@@ -1,0 +1,1 @@
+add_layer(city stormmesh_support stormmesh_protocol)

@@ -1,0 +1,445 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+// An EPA SWMM 5 model after reading. Every quantity is in SI units, every name is resolved to an
+// index, every offset is a height above the node's invert, and `line_number` is the asset's row in
+// the input file. Times are seconds from the model's start.
+namespace stormmesh {
+
+inline constexpr uint32_t kNoIndex = std::numeric_limits<uint32_t>::max();
+
+struct CurvePoint {
+  double x = 0;
+  double y = 0;
+};
+
+// A curve or a time series with non-decreasing x. The field that refers to it states the units; a
+// table that the file uses with two different units appears twice.
+struct Curve {
+  std::string name;
+  std::vector<CurvePoint> points;  // Never empty.
+
+  // Linear between points, and the nearest point's y outside them.
+  double interpolate(double x) const;
+};
+
+enum class PatternKind : uint8_t { kMonthly, kDaily, kHourly, kWeekend };
+
+struct Pattern {
+  std::string name;
+  PatternKind kind = PatternKind::kHourly;
+  std::array<double, 24> factors{};  // From January, Sunday or midnight; missing factors are 1.
+};
+
+// ---- Nodes ----
+
+enum class NodeKind : uint8_t { kJunction, kOutfall, kStorage, kDivider };
+enum class OutfallKind : uint8_t { kFree, kNormal, kFixed, kTidal, kTimeSeries };
+enum class DividerKind : uint8_t { kOverflow, kCutoff, kTabular, kWeir };
+
+enum class StorageShape : uint8_t {
+  kFunctional,  // area = a0 + a1 * depth^a2
+  kQuadratic,   // area = a0 + a1 * depth + a2 * depth^2: cylinders, cones, paraboloids and pyramids
+  kTabular,
+};
+
+struct GreenAmptSoil {
+  double suction_head_m = 0;
+  double conductivity_mps = 0;
+  double initial_deficit = 0;
+};
+
+struct StorageUnit {
+  StorageShape shape = StorageShape::kFunctional;
+  double a0 = 0;
+  double a1 = 0;
+  double a2 = 0;
+  uint32_t curve = kNoIndex;  // Depth in m to area in m2.
+  double evaporation_fraction = 0;
+  GreenAmptSoil seepage;  // Zero conductivity means none.
+};
+
+struct Outfall {
+  OutfallKind kind = OutfallKind::kFree;
+  double fixed_stage_m = 0;
+  // kTidal: index in Model::curves, seconds of the day to elevation in m. kTimeSeries: index in
+  // Model::series, elevation in m.
+  uint32_t stage_table = kNoIndex;
+  bool has_flap_gate = false;
+  uint32_t route_to_subcatchment = kNoIndex;
+};
+
+// SWMM treats a divider as a junction under dynamic wave routing.
+struct Divider {
+  DividerKind kind = DividerKind::kOverflow;
+  uint32_t diverted_link = kNoIndex;
+  double min_flow_m3s = 0;    // kCutoff and kWeir.
+  uint32_t curve = kNoIndex;  // kTabular: inflow to diverted flow, both in m3/s.
+  double weir_height_m = 0;
+  double weir_coefficient = 0;  // Flow in m3/s = coefficient * (head in m)^1.5.
+};
+
+struct MapPoint {
+  double x = 0;  // In the map's own units.
+  double y = 0;
+};
+
+struct Node {
+  std::string name;
+  uint32_t line_number = 0;
+  NodeKind kind = NodeKind::kJunction;
+  double invert_m = 0;
+  double max_depth_m = 0;  // To the rim; already raised to the highest crown where SWMM does so.
+  double initial_depth_m = 0;
+  double surcharge_depth_m = 0;  // Head above the rim that the node holds before it floods.
+  double ponded_area_m2 = 0;     // Applies only with ModelOptions::allows_ponding.
+  StorageUnit storage;           // Each of these three is set only for its kind.
+  Outfall outfall;
+  Divider divider;
+  std::optional<MapPoint> position;
+};
+
+// ---- Links ----
+
+enum class SectionShape : uint8_t {
+  kDummy,
+  kCircular,
+  kForceMain,       // [0] Hazen-Williams C, or Darcy-Weisbach roughness in m
+  kFilledCircular,  // [0] diameter, [1] sediment depth; the link's offsets include the sediment
+  kRectClosed,
+  kRectOpen,     // [0] number of side walls without friction
+  kTrapezoidal,  // [0] bottom width, [1] and [2] side slopes as run over rise
+  kTriangular,
+  kHorizontalEllipse,
+  kVerticalEllipse,
+  kArch,
+  kParabolic,
+  kPower,            // [0] exponent
+  kRectTriangular,   // [0] triangle height
+  kRectRound,        // [0] bottom radius
+  kModBasketHandle,  // [0] top radius
+  kEgg,
+  kHorseshoe,
+  kGothic,
+  kCatenary,
+  kSemiElliptical,
+  kBasketHandle,
+  kSemiCircular,
+  kCustom,     // `table` indexes Model::curves: depth to width, both as fractions of the full depth
+  kIrregular,  // `table` indexes Model::transects
+  kStreet,     // `table` indexes Model::transects
+};
+
+// One barrel. SectionGeometry in city/cross_section.h evaluates it.
+struct CrossSection {
+  SectionShape shape = SectionShape::kDummy;
+  double full_depth_m = 0;
+  double max_width_m = 0;
+  std::array<double, 3> parameters{};  // See SectionShape; lengths in m.
+  uint32_t table = kNoIndex;
+  uint32_t barrel_count = 1;
+  uint32_t culvert_code = 0;  // FHWA inlet geometry; 0 for none.
+};
+
+struct Transect {
+  std::string name;
+  std::vector<CurvePoint> stations;  // Distance across the channel to height above its lowest point, in m.
+  double left_bank_m = 0;            // Stations at which the overbanks end and begin.
+  double right_bank_m = 0;
+  double left_roughness = 0;
+  double right_roughness = 0;
+  double channel_roughness = 0;
+  double meander_factor = 1;
+};
+
+enum class LinkKind : uint8_t { kConduit, kPump, kOrifice, kWeir, kOutlet };
+
+struct Conduit {
+  double length_m = 0;
+  double roughness = 0;  // Manning's n; the channel's for a transect.
+  double initial_flow_m3s = 0;
+  double max_flow_m3s = 0;  // 0 for no limit.
+  double entry_loss = 0;
+  double exit_loss = 0;
+  double average_loss = 0;
+  double seepage_mps = 0;
+};
+
+enum class PumpKind : uint8_t {
+  kIdeal,          // Delivers the inlet node's inflow; no curve.
+  kVolumeSteps,    // Type 1: inlet volume in m3; the flow of the first point whose x exceeds it.
+  kDepthSteps,     // Type 2: inlet depth in m, in steps as type 1.
+  kHead,           // Type 3: head difference in m, interpolated.
+  kDepth,          // Type 4: inlet depth in m, interpolated.
+  kVariableSpeed,  // Type 5: type 3, shifted by the affinity laws with the setting as speed.
+};
+
+struct Pump {
+  PumpKind kind = PumpKind::kIdeal;
+  uint32_t curve = kNoIndex;  // y is the flow in m3/s.
+  bool is_initially_on = true;
+  double startup_depth_m = 0;  // 0 for none.
+  double shutoff_depth_m = 0;  // 0 for none.
+};
+
+struct Orifice {
+  bool is_bottom = false;
+  double discharge_coefficient = 0;
+  double stroke_s = 0;  // 0 where the model gives no time to open or close.
+};
+
+enum class WeirKind : uint8_t { kTransverse, kSideFlow, kVNotch, kTrapezoidal, kRoadway };
+
+// Coefficients give m3/s from metres: 1.84 is a sharp crest.
+struct Weir {
+  WeirKind kind = WeirKind::kTransverse;
+  double discharge_coefficient = 0;
+  double end_contraction_count = 0;
+  double end_coefficient = 0;  // For the triangular ends of a trapezoidal weir.
+  bool can_surcharge = true;
+  uint32_t coefficient_curve = kNoIndex;  // Head in m to discharge coefficient.
+};
+
+// Flow in m3/s is coefficient * x^exponent, or `curve` at x, with x in m.
+struct Outlet {
+  bool uses_head_difference = false;  // Otherwise x is the depth above the offset.
+  double coefficient = 0;
+  double exponent = 0;
+  uint32_t curve = kNoIndex;
+};
+
+struct Link {
+  std::string name;
+  uint32_t line_number = 0;
+  LinkKind kind = LinkKind::kConduit;
+  uint32_t from_node = kNoIndex;
+  uint32_t to_node = kNoIndex;
+  double from_offset_m = 0;  // The crest of an orifice, weir or outlet.
+  double to_offset_m = 0;    // Conduits only.
+  bool has_flap_gate = false;
+  CrossSection section;  // Conduits, orifices and weirs.
+  Conduit conduit;       // Each of these five is set only for its kind.
+  Pump pump;
+  Orifice orifice;
+  Weir weir;
+  Outlet outlet;
+  std::vector<MapPoint> vertices;
+};
+
+// ---- Rain, runoff and inflows ----
+
+struct RainGauge {
+  std::string name;
+  uint32_t line_number = 0;
+  // Time in s to intensity in m/s. Each value holds until the next point; there is no rain before the
+  // first, and the last value is 0. Empty for no rain.
+  std::vector<CurvePoint> intensities;
+  std::optional<MapPoint> position;
+};
+
+enum class InfiltrationKind : uint8_t {
+  kHorton,
+  kModifiedHorton,
+  kGreenAmpt,
+  kModifiedGreenAmpt,
+  kCurveNumber
+};
+
+struct Infiltration {
+  InfiltrationKind kind = InfiltrationKind::kHorton;
+  double max_rate_mps = 0;  // Horton.
+  double min_rate_mps = 0;
+  double decay_per_s = 0;
+  double max_volume_m = 0;   // Horton; 0 for no limit.
+  double drying_time_s = 0;  // Horton and curve number.
+  GreenAmptSoil soil;
+  double curve_number = 0;
+};
+
+enum class SubareaRouting : uint8_t { kToOutlet, kPerviousToImpervious, kImperviousToPervious };
+
+struct Subcatchment {
+  std::string name;
+  uint32_t line_number = 0;
+  uint32_t gauge = kNoIndex;
+  uint32_t outlet_node = kNoIndex;  // Exactly one of the two outlets is set.
+  uint32_t outlet_subcatchment = kNoIndex;
+  double area_m2 = 0;
+  double impervious_fraction = 0;
+  double width_m = 0;
+  double slope = 0;
+  double impervious_roughness = 0;
+  double pervious_roughness = 0;
+  double impervious_storage_m = 0;
+  double pervious_storage_m = 0;
+  double zero_storage_fraction = 0;  // Of the impervious area.
+  SubareaRouting routing = SubareaRouting::kToOutlet;
+  double routed_fraction = 1;
+  Infiltration infiltration;
+};
+
+// Flow = series + baseline * pattern. The series is linear between its points and 0 outside them.
+struct ExternalInflow {
+  uint32_t node = kNoIndex;
+  uint32_t series = kNoIndex;  // In m3/s, the row's scale factor included.
+  double baseline_m3s = 0;
+  uint32_t baseline_pattern = kNoIndex;
+};
+
+// Flow = average * the patterns' factors. At weekends a weekend pattern replaces the hourly one.
+struct DryWeatherInflow {
+  uint32_t node = kNoIndex;
+  double average_m3s = 0;
+  std::array<uint32_t, 4> patterns{kNoIndex, kNoIndex, kNoIndex, kNoIndex};  // Indexed by PatternKind.
+};
+
+struct Evaporation {
+  std::array<double, 12> monthly_mps{};  // A constant rate fills all twelve.
+  uint32_t series = kNoIndex;            // In m/s, each value holding until the next; replaces monthly_mps.
+  uint32_t recovery_pattern = kNoIndex;  // Monthly factors on the soil's recovery rate.
+  bool is_dry_only = false;
+};
+
+// ---- Control rules ----
+
+enum class RuleAttribute : uint8_t {
+  kNodeDepth,
+  kNodeMaxDepth,
+  kNodeHead,
+  kNodeVolume,
+  kNodeInflow,  // Lateral inflow, as in SWMM.
+  kLinkFlow,
+  kLinkFullFlow,
+  kLinkDepth,
+  kLinkFullDepth,
+  kLinkVelocity,
+  kLinkLength,
+  kLinkSlope,
+  kLinkStatus,  // 1 for open or on, otherwise 0.
+  kLinkSetting,
+  kLinkTimeOpen,    // In s; a condition on it is false while the link is closed.
+  kLinkTimeClosed,  // In s; a condition on it is false while the link is open.
+  kGaugeIntensity,
+  kElapsedTime,  // In s.
+  kDate,         // Days since 1970-01-01.
+  kClockTime,    // Seconds of the day.
+  kDayOfWeek,    // 1 for Sunday.
+  kMonth,        // 1 for January.
+  kDayOfYear,    // 1 for 1 January.
+};
+
+struct RuleVariable {
+  RuleAttribute attribute = RuleAttribute::kElapsedTime;
+  uint32_t index = kNoIndex;  // Of the node, link or gauge.
+};
+
+enum class RuleRelation : uint8_t { kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
+
+struct RuleCondition {
+  bool is_or = false;  // OR binds more tightly than AND.
+  RuleVariable left;
+  RuleRelation relation = RuleRelation::kEqual;
+  std::optional<RuleVariable> right;  // Otherwise `value`.
+  double value = 0;
+};
+
+enum class RuleActionKind : uint8_t { kValue, kCurve, kTimeSeries, kPid };
+
+// A curve's x and a PID's measurement are the left variable of the last condition, and the PID's set
+// point is that condition's value.
+struct RuleAction {
+  uint32_t line_number = 0;
+  uint32_t link = kNoIndex;
+  RuleActionKind kind = RuleActionKind::kValue;
+  double setting = 0;
+  uint32_t table = kNoIndex;  // In Model::curves or Model::series.
+  double pid_gain = 0;
+  double pid_integral_time_s = 0;
+  double pid_derivative_time_s = 0;
+};
+
+struct ControlRule {
+  std::string name;
+  uint32_t line_number = 0;
+  std::vector<RuleCondition> conditions;
+  std::vector<RuleAction> then_actions;
+  std::vector<RuleAction> else_actions;
+  double priority = 0;  // The highest wins a link; among equals, the first.
+};
+
+// ---- The model ----
+
+enum class FlowUnits : uint8_t { kCfs, kGpm, kMgd, kCms, kLps, kMld };
+enum class FlowRouting : uint8_t { kSteady, kKinematicWave, kDynamicWave };
+enum class InertialDamping : uint8_t { kNone, kPartial, kFull };
+enum class NormalFlowLimit : uint8_t { kSlope, kFroude, kBoth, kNone };
+
+// SI values of one of the input file's units.
+struct UnitScales {
+  double flow_m3s = 1;
+  double length_m = 1;
+  double rain_depth_m = 1e-3;
+  double land_area_m2 = 1e4;
+};
+
+UnitScales get_unit_scales(FlowUnits units);
+
+struct ModelOptions {
+  FlowUnits flow_units = FlowUnits::kCfs;
+  FlowRouting routing = FlowRouting::kDynamicWave;
+  InertialDamping inertial_damping = InertialDamping::kPartial;
+  NormalFlowLimit normal_flow_limit = NormalFlowLimit::kBoth;
+  int64_t start_unix_s = 0;  // The model's calendar, taken as UTC.
+  double duration_s = 0;
+  bool allows_ponding = false;
+  bool uses_slot = false;  // SURCHARGE_METHOD SLOT.
+  bool uses_darcy_weisbach = false;
+  bool ignores_rainfall = false;
+  double min_surface_area_m2 = 1.167;  // SWMM's default: a manhole 4 ft across.
+  double min_slope = 0;
+  double routing_step_s = 20;
+  double lengthening_step_s = 0;
+  double wet_step_s = 300;
+  double dry_step_s = 3600;
+  double rule_step_s = 0;
+  double antecedent_dry_s = 0;
+};
+
+// A feature that moves water and that Model cannot express. Only `--plant swmm` can run it.
+struct UnsupportedFeature {
+  std::string description;
+  uint32_t line_number = 0;
+};
+
+struct Model {
+  std::filesystem::path path;  // For messages, and for the files that the model names.
+  std::string source_text;     // The input file, to which line numbers refer.
+  std::string title;
+  ModelOptions options;
+  std::vector<Node> nodes;
+  std::vector<Link> links;
+  std::vector<Transect> transects;
+  std::vector<Curve> curves;
+  std::vector<Curve> series;  // x is the time in s.
+  std::vector<Pattern> patterns;
+  std::vector<RainGauge> gauges;
+  std::vector<Subcatchment> subcatchments;
+  std::vector<ExternalInflow> external_inflows;
+  std::vector<DryWeatherInflow> dry_weather_inflows;
+  Evaporation evaporation;
+  std::vector<ControlRule> rules;
+  std::vector<UnsupportedFeature> unsupported_features;
+};
+
+// Throws InputError that names the first unsupported feature's line and points to `--plant swmm`.
+void refuse_unsupported_features(const Model& model);
+
+}  // namespace stormmesh

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// A scenario file as written; docs/input.md describes the keys. The fields marked "resolved" are filled
+// in when a City is built.
+namespace stormmesh {
+
+// An asset's name, with the line that mentions it (0 for the command line).
+struct NameReference {
+  std::string name;
+  uint32_t line_number = 0;
+};
+
+enum class RadioAccess : uint8_t { kSlots, kCsma };
+enum class RadioSending : uint8_t { kUrgency, kPeriodic };
+
+struct RadioSettings {
+  double bitrate_bps = 250000;
+  std::array<double, 2> loss{0.15, 0.30};
+  double burst_s = 2.0;
+  std::array<double, 2> hop_delay_s{3.0, 5.0};
+  RadioAccess access = RadioAccess::kSlots;
+  RadioSending sending = RadioSending::kUrgency;
+};
+
+struct SensorSettings {
+  double noise_m = 0.01;
+};
+
+struct AssetLimits {
+  uint32_t pump_starts_per_hour = 6;
+  double pump_min_run_s = 120;
+  double pump_min_rest_s = 60;
+  double gate_stroke_s = 120;
+};
+
+// [limits.ASSET], with the keys that it omits taken from [limits].
+struct AssetLimitsOverride {
+  NameReference asset;
+  AssetLimits limits;
+  bool sets_gate_stroke = false;  // Then it replaces the model's time to open or close.
+};
+
+enum class FaultKind : uint8_t {
+  kCrash,
+  kPause,
+  kPowerLoss,
+  kDiskLoss,
+  kDiskRollback,  // value: the disk's age in s
+  kDiskFull,
+  kPartition,
+  kRadioLoss,  // value: frame loss, 0 to 1
+  kClockJump,  // value: s
+  kSensorStuck,
+  kActuatorStuck,
+  kHistorianOutage,
+  kPlantCrash,
+  kPlantPause,
+  kHistorianDiskLoss,
+  kHistorianDiskRollback,  // value: the disk's age in s
+  kPartitionOneWay,        // The listed sites hear the others, and are not heard.
+  kDatagramDuplicate,      // The five datagram kinds take value: probability for each datagram
+  kDatagramReorder,
+  kDatagramCorrupt,
+  kDatagramForge,
+  kDatagramReplay,
+  kClockDrift,  // value: parts per million
+  kLogBitFlip,
+  kSensorDrift,  // value: m per hour
+  kSensorSpike,  // value: m
+  kSensorZero,
+  kCrashAtStep,  // value: selects the step between deciding, syncing and acting
+};
+inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kCrashAtStep) + 1;
+
+// The name in scenario files, such as "power_loss".
+std::string_view get_fault_kind_name(FaultKind kind);
+// False for the faults of the historian and the plant.
+bool takes_sites(FaultKind kind);
+
+struct Fault {
+  uint32_t line_number = 0;
+  FaultKind kind = FaultKind::kCrash;
+  double start_s = 0;
+  double duration_s = 0;
+  double value = 0;
+  std::vector<NameReference> site_names;
+  double fraction = 0;          // Of all sites, drawn from the seed; an alternative to site_names.
+  std::vector<uint16_t> sites;  // Resolved, ascending.
+};
+
+enum class OperatorAction : uint8_t { kOverride, kLockout, kRelease };
+
+struct OperatorEvent {
+  uint32_t line_number = 0;
+  OperatorAction action = OperatorAction::kOverride;
+  double time_s = 0;
+  std::string asset;
+  std::string by;
+  double setting = 0;  // Overrides only, as is for_s.
+  double for_s = 0;
+  uint16_t site = 0;           // Resolved: the site that drives `asset`,
+  uint8_t actuator_index = 0;  // and the asset's index in that site's actuators.
+};
+
+struct Scenario {
+  std::filesystem::path path;
+  uint64_t seed = 1;
+
+  std::filesystem::path model_path;  // These three include the scenario's directory.
+  std::filesystem::path sites_path;  // Empty for the default sites.
+  std::filesystem::path rain_path;   // Empty for the model's own rain.
+  std::vector<NameReference> treatment;
+  std::vector<NameReference> overflows;
+  std::vector<NameReference> other_outfalls;
+
+  std::optional<double> duration_h;
+  double warmup_h = 0;
+
+  RadioSettings radio;
+  SensorSettings sensors;
+  AssetLimits limits;
+  std::vector<AssetLimitsOverride> asset_limits;
+  std::map<std::string, double> control;  // Commissioning validates the names.
+  std::vector<Fault> faults;
+  std::vector<OperatorEvent> operator_events;
+};
+
+// Reads a TOML scenario. For a `.inp` file, returns the defaults with that model.
+Scenario read_scenario(const std::filesystem::path& path);
+
+// As read_scenario, from TOML `text`. `path` appears in messages and locates the files that it names.
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path = "scenario.toml");
+
+}  // namespace stormmesh
