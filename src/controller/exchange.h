@@ -1,0 +1,47 @@
+// The values that the controller's parts pass to each other in one sample cycle.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "protocol/site_io.h"
+#include "protocol/units.h"
+
+namespace stormmesh {
+
+// Mesh to control law. It holds no figure older than kMaxNewsAge.
+struct MeshView {
+  bool has_news = false;      // If false, the local rule applies.
+  Instant valid_until;        // The earliest of the oldest downstream figure's expiry and the lease's end.
+  SampleTag news_tag = 0;     // The oldest downstream sample in this view.
+  uint32_t holding_mlps = 0;  // What this branch may send now, by lease or by share.
+};
+
+// Control law to safety guard.
+struct Proposal {
+  std::array<float, kMaxActuators> settings{};
+  Reason reason = Reason::kLocal;  // kSafety where the level makes it release above its holding.
+};
+
+// Safety guard to control law: the settings in force once this cycle's commands are applied.
+struct Commitment {
+  std::array<float, kMaxActuators> settings{};
+  std::array<bool, kMaxActuators> is_unavailable{};  // Locked out, overridden or stuck.
+};
+
+// Control law to mesh.
+struct Publication {
+  SampleTag tag = 0;
+  uint32_t offer_mlps = 0;    // Owners: what their outlet and room can take from their branches.
+  uint32_t ceiling_mlps = 0;  // The most that own actuators release, closing gates included.
+  uint32_t demand_mlps = 0;   // What own actuators would like to release.
+};
+
+// What a host reads after a sample, for its statistics and for the heartbeat.
+struct CycleResult {
+  bool has_heartbeat = false;
+  bool has_decided = false;  // An actuator site took a decision, whether or not it moved anything.
+  bool is_fallback = false;  // A mesh site took that decision by the local rule.
+};
+
+}  // namespace stormmesh
