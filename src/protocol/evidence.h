@@ -106,4 +106,14 @@ struct DiskDamageRow {
   uint16_t reserved[3] = {};
 };
 
+// The offers and holdings of `site` from `time_ms` to `end_ms` are unknown, because its machine lost
+// them. A site with neither offer nor holding rows is unknown for the whole run without this row.
+struct MissingLeasesRow {
+  static constexpr const char* kFileStem = "missing_leases";
+  int64_t time_ms = 0;
+  int64_t end_ms = 0;
+  SiteIndex site = 0;
+  uint16_t reserved[3] = {};
+};
+
 }  // namespace stormmesh
