@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "protocol/figures.h"
 #include "protocol/site_io.h"
 #include "protocol/units.h"
 
@@ -15,6 +16,10 @@ struct MeshView {
   Instant valid_until;        // The earliest of the oldest downstream figure's expiry and the lease's end.
   SampleTag news_tag = 0;     // The oldest downstream sample in this view.
   uint32_t holding_mlps = 0;  // What this branch may send now, by lease or by share.
+  // As received from the parent; 0 where unknown or expired.
+  std::array<Pressure, kPressureSlotCount> pressures{};
+  BranchSums upstream;                // Over the children, without this site.
+  uint32_t upstream_demand_mlps = 0;  // Over the children.
 };
 
 // Control law to safety guard.
@@ -35,6 +40,8 @@ struct Publication {
   uint32_t offer_mlps = 0;    // Owners: what their outlet and room can take from their branches.
   uint32_t ceiling_mlps = 0;  // The most that own actuators release, closing gates included.
   uint32_t demand_mlps = 0;   // What own actuators would like to release.
+  Pressure pressure = 0;      // This site's own, for add_own_pressure.
+  BranchSums sums;            // This site's own, to be added to those of its children.
 };
 
 // What a host reads after a sample, for its statistics and for the heartbeat.

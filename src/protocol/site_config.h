@@ -6,6 +6,9 @@
 #include <cstdint>
 #include <span>
 
+#include "protocol/control_tuning.h"
+#include "protocol/figures.h"
+#include "protocol/site_hydraulics.h"
 #include "protocol/units.h"
 
 namespace stormmesh {
@@ -34,6 +37,8 @@ struct ActuatorLimits {
 
 struct ActuatorConfig {
   ActuatorLimits limits;
+  Rating rating;
+  float rated_flow_m3s = 0;  // At setting 1, with the site at its safety limit and a free outlet.
 };
 
 struct NeighbourConfig {
@@ -43,10 +48,20 @@ struct NeighbourConfig {
   uint8_t gateway_hop_count = 0;
 };
 
+// What the control law knows of a site's reach.
+struct ReachConfig {
+  float full_depth_m = 0;     // Pressure is 1 here: the lower of the safety limit and the overflow crest.
+  float outlet_flow_m3s = 0;  // What the links that the site does not drive pass when the reach is full.
+  float max_offer_m3s = 0;
+  float travel_time_s = 0;  // From the branches' actuators to the site.
+  UniformTable volumes_m3;  // Depth to the volume of a level pool.
+};
+
 struct SiteConfig {
   SiteIndex site = kNoSite;
   SiteMode mode = SiteMode::kMesh;
-  bool is_owner = false;
+  SiteRole role = SiteRole::kRelay;
+  bool is_owner = false;  // Every role but kRelay. A site with no parent is an owner and needs no holding.
   bool is_gateway = false;
   uint8_t parent_index = kNoNeighbour;  // Into `neighbours`: the next site toward the treatment plant.
   uint8_t gateway_hop_count = 0;
@@ -55,6 +70,8 @@ struct SiteConfig {
   float max_depth_m = 0;
   float sensor_range_m = 0;  // No true depth at the site's node exceeds this.
   float sensor_noise_m = 0;  // Standard deviation.
+  ReachConfig reach;
+  ControlTuning tuning;
   std::span<const ActuatorConfig> actuators;
   std::span<const NeighbourConfig> neighbours;
 };

@@ -1,0 +1,40 @@
+// Derives every controller's commissioning record from a city.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "city/city.h"
+#include "protocol/site_config.h"
+
+namespace stormmesh {
+
+// A site's position in the control tree.
+struct SiteTopology {
+  SiteIndex parent = kNoSite;  // The next site toward the treatment plant; kNoSite at a root.
+  SiteIndex owner = kNoSite;   // The nearest owner downstream, never the site itself; kNoSite at a root.
+  SiteIndex root = kNoSite;    // Its role is kInlet unless the site is cut off from treatment.
+  uint16_t owner_hop_count = 0;
+  uint16_t root_hop_count = 0;
+};
+
+// Move-only, because the spans in `sites` point into `actuators` and `neighbours`.
+struct Commissioning {
+  std::vector<SiteConfig> sites;  // In the order of City::sites, as is `topology`.
+  std::vector<SiteTopology> topology;
+  std::vector<SiteIndex> root_first_order;  // Every site, each after its parent.
+  std::vector<SiteIndex> reach_by_node;     // The owner whose reach holds each node, or kNoSite.
+  std::vector<ActuatorConfig> actuators;
+  std::vector<NeighbourConfig> neighbours;
+
+  Commissioning() = default;
+  Commissioning(Commissioning&&) = default;
+  Commissioning& operator=(Commissioning&&) = default;
+};
+
+// Each site runs in the lower of its own mode and `highest_mode`. Throws InputError if the city has
+// no treatment outfall, if the scenario's [control] table has an unknown name or a value out of
+// range, or if more than kMaxNeighbours - 1 sites drain to one site.
+Commissioning commission_city(const City& city, SiteMode highest_mode = SiteMode::kMesh);
+
+}  // namespace stormmesh

@@ -1,0 +1,48 @@
+// The geometry that commissioning gives a site, and the flows and volumes that follow from it.
+// Depths and heights are measured from the invert of the site's node.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace stormmesh {
+
+// A function of one length, linear between equally spaced points and constant outside them.
+struct UniformTable {
+  static constexpr size_t kIntervalCount = 16;
+
+  float start_m = 0;
+  float step_m = 1;
+  std::array<float, kIntervalCount + 1> values{};
+
+  float interpolate(float x_m) const {
+    const float position = std::clamp((x_m - start_m) / step_m, 0.0F, static_cast<float>(kIntervalCount));
+    const size_t index = std::min(static_cast<size_t>(position), kIntervalCount - 1);
+    return values[index] + (position - static_cast<float>(index)) * (values[index + 1] - values[index]);
+  }
+};
+
+// Each kind states what Rating::table holds.
+enum class RatingKind : uint8_t {
+  kSideOrifice,    // Height of the opening to discharge coefficient times area, in m2.
+  kBottomOrifice,  // The same.
+  kWeir,           // Head over the crest to free flow in m3/s. Closing raises the crest.
+  kDepthCurve,     // Depth over `crest_m` to flow in m3/s at setting 1.
+  kHeadCurve,      // Upstream minus downstream level to flow in m3/s at setting 1.
+};
+
+// The flow through one actuator.
+struct Rating {
+  RatingKind kind = RatingKind::kSideOrifice;
+  float crest_m = 0;
+  float height_m = 0;             // Of an orifice's or weir's full opening.
+  float downstream_invert_m = 0;  // Negative where the downstream node lies lower.
+  UniformTable table;
+
+  // Never negative, and never decreasing in `setting`.
+  float compute_flow_m3s(float setting, float depth_m, float downstream_depth_m) const;
+};
+
+}  // namespace stormmesh
