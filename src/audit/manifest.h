@@ -42,7 +42,8 @@ struct AuditManifest {
   std::vector<std::string> river_nodes;
 };
 
-// `configs` supplies only the control tree, and is empty under a policy without controllers.
+// `configs` supplies only the control tree and the dry-run depths, and is empty under a policy without
+// controllers.
 AuditManifest make_audit_manifest(const City& city, std::span<const SiteConfig> configs, bool is_plant_exact);
 
 // Every machine of a run writes the manifest before the run starts.

@@ -1,0 +1,36 @@
+// One checker for each promise. None calls the code that it checks.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <span>
+
+#include "audit/audit.h"
+#include "audit/manifest.h"
+#include "protocol/evidence.h"
+
+namespace stormmesh::audit {
+
+// Counts a violation at `time_ms`, and keeps its description if it is among the first.
+template <typename... Arguments>
+void add_violation(PromiseReport& report, int64_t time_ms, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) {
+  if (++report.violation_count <= static_cast<int64_t>(PromiseReport::kMaxExampleCount)) {
+    report.examples.push_back(fmt::format("at {:.3f} s, {}", static_cast<double>(time_ms) / 1000,
+                                          fmt::format(format, std::forward<Arguments>(arguments)...)));
+  }
+}
+
+PromiseReport check_safety(const AuditManifest& manifest, std::span<const ActuationRow> actuations,
+                           std::span<const HoldingBackRow> holding_back);
+
+struct GrantEvidence {
+  std::span<const OfferRow> offers;
+  std::span<const HoldingRow> holdings;
+  std::span<const ReleaseRow> releases;
+  std::span<const MissingLeasesRow> missing_leases;
+};
+
+PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& evidence);
+
+}  // namespace stormmesh::audit

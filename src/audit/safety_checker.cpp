@@ -1,0 +1,151 @@
+// P1: every applied command is within its site's limits, and no live controller holds water back
+// above its limit.
+
+#include <vector>
+
+#include "audit/checkers.h"
+
+namespace stormmesh::audit {
+namespace {
+
+// The figures of the promise, restated so that a change to the controller's constants fails the audit.
+constexpr int64_t kMinChangeIntervalMs = 10'000;
+constexpr int64_t kMaxSampleAgeMs = 10'000;
+constexpr int64_t kMaxDataAgeMs = 60'000;
+constexpr int64_t kMaxHoldingBackMs = 60'000;
+constexpr int64_t kSampleIntervalMs = 5'000;
+
+struct ActuatorHistory {
+  RecordKey last_key;
+  int64_t last_change_ms = kNeverMs;
+  int64_t holding_back_since_ms = kNeverMs;
+  int64_t last_holding_back_ms = kNeverMs;
+};
+
+bool is_start_blocked(const AuditedActuator& actuator, int64_t rest_ms, int64_t start_count) {
+  return actuator.is_pump && (rest_ms < actuator.min_rest_ms || start_count >= actuator.max_starts_per_hour);
+}
+
+class SafetyChecker {
+ public:
+  explicit SafetyChecker(const AuditManifest& manifest) : manifest_(manifest) {
+    for (const AuditedSite& site : manifest.sites) {
+      histories_.emplace_back(site.actuators.size());
+    }
+  }
+
+  void check_actuation(const ActuationRow& row) {
+    ++report_.checked_count;
+    ActuatorHistory& history = histories_.at(row.site).at(row.actuator_index);
+    if (row.key <= history.last_key) {
+      reject(row, "its key does not exceed the previous one");
+    }
+    history.last_key = row.key;
+    check_freshness(row);
+    if (row.kind != CommandKind::kSet) {
+      return;
+    }
+    if (row.was_locked_out) {
+      reject(row, "the actuator was locked out");
+    }
+    if (!(row.value >= 0 && row.value <= 1)) {
+      reject(row, "the setting is outside 0 to 1");
+    }
+    if (row.time_ms - history.last_change_ms < kMinChangeIntervalMs) {
+      reject(row, fmt::format("the previous change was {} ms earlier", row.time_ms - history.last_change_ms));
+    }
+    history.last_change_ms = row.time_ms;
+    if (row.value < 1 && row.sampled_depth_m > get_max_depth_m(row) && !is_dry(row)) {
+      reject(row, fmt::format("it holds back at a depth of {} m", row.sampled_depth_m));
+    }
+    if (get_actuator(row).is_pump) {
+      check_pump(row);
+    }
+  }
+
+  void check_holding_back(const HoldingBackRow& row) {
+    ++report_.checked_count;
+    const AuditedActuator& actuator = get_actuator(row);
+    ActuatorHistory& history = histories_[row.site][row.actuator_index];
+    if (row.time_ms - history.last_holding_back_ms > kSampleIntervalMs ||
+        is_start_blocked(actuator, row.time_ms - row.run_state_since_ms, row.starts_in_last_hour)) {
+      history.holding_back_since_ms = row.time_ms;
+    }
+    history.last_holding_back_ms = row.time_ms;
+    if (row.time_ms - history.holding_back_since_ms >= kMaxHoldingBackMs) {
+      add_violation(report_, row.time_ms, "{} has held back at {} for {} ms above max_depth_m", actuator.name,
+                    row.target, row.time_ms - history.holding_back_since_ms);
+      history.holding_back_since_ms = row.time_ms;
+    }
+  }
+
+  PromiseReport take_report() { return std::move(report_); }
+
+ private:
+  void check_freshness(const ActuationRow& row) {
+    if (row.time_ms > row.not_after_ms) {
+      reject(row, fmt::format("it expired at {} ms", row.not_after_ms));
+    } else if (row.time_ms - row.sample_time_ms > kMaxSampleAgeMs) {
+      reject(row, fmt::format("its sample was {} ms old", row.time_ms - row.sample_time_ms));
+    }
+    if (row.reason == Reason::kMesh && row.data_age_ms > kMaxDataAgeMs) {
+      reject(row, fmt::format("its news was {} ms old", row.data_age_ms));
+    }
+  }
+
+  void check_pump(const ActuationRow& row) {
+    const AuditedActuator& pump = get_actuator(row);
+    const int64_t time_in_state_ms = row.time_ms - row.previous_run_state_since_ms;
+    if (row.value > 0 && is_dry(row)) {
+      reject(row, fmt::format("it runs dry at a depth of {} m", row.sampled_depth_m));
+    }
+    if (row.value == 0 && row.previous_value > 0 && time_in_state_ms < pump.min_run_ms && !is_dry(row)) {
+      reject(row, fmt::format("the pump had run for only {} ms", time_in_state_ms));
+    }
+    if (row.value > 0 && row.previous_value == 0 &&
+        is_start_blocked(pump, time_in_state_ms, row.previous_starts_in_last_hour)) {
+      reject(row, fmt::format("the pump had rested {} ms and started {} times in the last hour",
+                              time_in_state_ms, row.previous_starts_in_last_hour));
+    }
+  }
+
+  template <typename Row>
+  const AuditedActuator& get_actuator(const Row& row) const {
+    return manifest_.sites.at(row.site).actuators.at(row.actuator_index);
+  }
+
+  // Sensors report in single precision, so limits are compared in it too.
+  float get_max_depth_m(const ActuationRow& row) const {
+    return static_cast<float>(manifest_.sites[row.site].max_depth_m);
+  }
+
+  bool is_dry(const ActuationRow& row) const {
+    const AuditedActuator& actuator = get_actuator(row);
+    return actuator.is_pump && row.sampled_depth_m <= static_cast<float>(actuator.dry_run_depth_m);
+  }
+
+  void reject(const ActuationRow& row, std::string_view cause) {
+    add_violation(report_, row.time_ms, "command {}.{} set {} to {}, but {}", row.key.epoch, row.key.sequence,
+                  get_actuator(row).name, row.value, cause);
+  }
+
+  const AuditManifest& manifest_;
+  std::vector<std::vector<ActuatorHistory>> histories_;
+  PromiseReport report_;
+};
+
+}  // namespace
+
+PromiseReport check_safety(const AuditManifest& manifest, std::span<const ActuationRow> actuations,
+                           std::span<const HoldingBackRow> holding_back) {
+  SafetyChecker checker(manifest);
+  for (const ActuationRow& row : actuations) {
+    checker.check_actuation(row);
+  }
+  for (const HoldingBackRow& row : holding_back) {
+    checker.check_holding_back(row);
+  }
+  return checker.take_report();
+}
+
+}  // namespace stormmesh::audit

@@ -1,0 +1,57 @@
+// P1: the only path from a decision to an actuator.
+//
+// The guard remembers almost nothing. Run times, start counts and the lockout come from the I/O
+// hardware with each sample, so the limits hold across restarts and lost or rolled-back disks.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "protocol/site_config.h"
+#include "protocol/site_io.h"
+
+namespace stormmesh {
+
+// What the control law and the operators want of one actuator.
+struct Request {
+  float setting = 0;
+  Reason reason = Reason::kLocal;
+  SampleTag news_tag = 0;
+  // On the I/O clock: when the news, the lease or the override behind `setting` ends.
+  int64_t valid_until_ms = INT64_MAX;
+  // The newest order to lock out or to release the actuator; an id of 0 means none.
+  uint32_t latch_order_id = 0;
+  bool is_lockout_ordered = false;
+};
+
+class Guard {
+ public:
+  explicit Guard(const SiteConfig& config) : config_(config) {}
+
+  // Returns the command that serves `request` as far as the limits allow, without its key, or
+  // nothing if the actuator must stay as it is. `sample_age` is the time since `sample` was taken.
+  std::optional<Command> vet_request(uint8_t actuator_index, const Request& request, const Sample& sample,
+                                     Duration sample_age, bool is_sample_plausible);
+
+ private:
+  struct Decision {
+    float setting = 0;
+    Reason reason = Reason::kLocal;
+
+    bool operator==(const Decision&) const = default;
+  };
+
+  struct ActuatorState {
+    std::optional<Reason> last_reason;
+    bool is_override_suspended = false;
+  };
+
+  Decision apply_flood_level(uint8_t actuator_index, const Request& request, float depth_m);
+  std::optional<Decision> protect_pump(uint8_t actuator_index, Decision decision, const Sample& sample) const;
+
+  const SiteConfig& config_;
+  std::array<ActuatorState, kMaxActuators> actuators_{};
+};
+
+}  // namespace stormmesh
