@@ -11,6 +11,7 @@
 
 #include "city/model.h"
 #include "city/scenario.h"
+#include "protocol/site_config.h"
 
 namespace stormmesh {
 
@@ -51,8 +52,6 @@ enum class DischargeClass : uint8_t {
 
 // Whether a node of this class has a spill totaliser.
 inline bool is_spill(DischargeClass discharge) { return discharge <= DischargeClass::kRiver; }
-
-enum class SiteMode : uint8_t { kShadow, kLocal, kMesh };
 
 struct DrivenLink {
   uint32_t link = kNoIndex;

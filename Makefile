@@ -1,0 +1,59 @@
+JOBS ?= $(shell nproc)
+CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir
+SWMM_PREFIX = $(CURDIR)/build-swmm
+STORMMESH_SWMM_LIBRARY ?= $(firstword $(wildcard $(SWMM_PREFIX)/lib/python3*/site-packages/swmm/toolkit/libswmm5.so))
+ifneq ($(STORMMESH_SWMM_LIBRARY),)
+export STORMMESH_SWMM_LIBRARY
+endif
+
+.PHONY: build demo test build-tests check-tools lint sanitize fuzz firmware bench swmm clean
+
+build:
+	scripts/install_packages.sh scripts/packages.txt
+	$(CONFIGURE) -B build -DSTORMMESH_TESTS=OFF
+	cmake --build build --parallel $(JOBS)
+
+demo: build
+	build/bin/stormmesh run examples/lindmere/cells.toml --out out/demo --force
+	@echo "Results are in out/demo"
+
+build-tests:
+	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt
+	$(CONFIGURE) -B build -DSTORMMESH_TESTS=ON
+	cmake --build build --parallel $(JOBS)
+
+test: build-tests
+	$(CTEST) build
+
+check-tools:
+	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt scripts/check_packages.txt
+
+lint: check-tools build-tests
+	scripts/lint.sh
+
+# The tests under ASan and UBSan. This build also holds the planted bugs and the tests that catch them.
+sanitize: check-tools
+	$(CONFIGURE) -B build-sanitize -DSTORMMESH_SANITIZE=ON -DSTORMMESH_PLANTED_BUGS=ON \
+	  -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O2 -g1"
+	cmake --build build-sanitize --parallel $(JOBS)
+	$(CTEST) build-sanitize
+
+fuzz: check-tools
+	$(CONFIGURE) -B build-fuzz -DSTORMMESH_SANITIZE=ON -DSTORMMESH_FUZZ=ON -DCMAKE_CXX_COMPILER=clang++-16 \
+	  -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -g1 -fsanitize=fuzzer-no-link"
+	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
+	$(CTEST) build-fuzz --label-regex '^fuzz$$'
+
+firmware: check-tools
+	scripts/build_firmware.sh build-firmware
+
+bench: build-tests
+	python3 benchmarks/run.py
+
+# EPA SWMM 5.2.4, for `--plant swmm`, its tests and the benchmarks. Needs micromamba.
+swmm:
+	micromamba create --quiet --yes --prefix $(SWMM_PREFIX) --channel conda-forge swmm-toolkit=0.17.0
+
+clean:
+	rm -rf build build-sanitize build-fuzz build-firmware

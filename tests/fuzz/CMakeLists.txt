@@ -1,0 +1,26 @@
+# Every build compiles the fuzzers. Only a clang build with STORMMESH_FUZZ links and runs them.
+option(STORMMESH_FUZZ "Link the fuzzers with libFuzzer and run each as a test" OFF)
+set(STORMMESH_FUZZ_SECONDS 20 CACHE STRING "How long each fuzzer runs")
+
+add_custom_target(fuzzers)
+file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+foreach(source ${fuzzer_sources})
+  cmake_path(GET source STEM name)
+  if(STORMMESH_FUZZ)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name})
+    # libFuzzer writes to the first corpus directory and only reads the others.
+    file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${name}_corpus)
+    file(GLOB seed_corpus LIST_DIRECTORIES true ${name}_corpus)
+    add_test(NAME ${name}
+             COMMAND ${name} -seed=1 -max_total_time=${STORMMESH_FUZZ_SECONDS} ${name}_corpus ${seed_corpus})
+    set_tests_properties(${name} PROPERTIES LABELS fuzz)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  foreach(layer controller city historian cluster)
+    target_link_libraries(${name} PRIVATE $<TARGET_NAME_IF_EXISTS:stormmesh_${layer}>)
+  endforeach()
+endforeach()
