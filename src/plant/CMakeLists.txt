@@ -1,1 +1,1 @@
-add_layer(plant stormmesh_protocol stormmesh_support $<TARGET_NAME_IF_EXISTS:stormmesh_city> ${CMAKE_DL_LIBS})
+add_layer(plant stormmesh_city nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})

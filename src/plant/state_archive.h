@@ -31,7 +31,7 @@ class StateWriter {
     append(std::as_bytes(std::span(values)));
   }
 
-  std::vector<std::byte> take_bytes() { return std::move(bytes_); }
+  std::vector<std::byte> take_bytes() { return std::exchange(bytes_, {}); }
 
  private:
   void append(std::span<const std::byte> bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }

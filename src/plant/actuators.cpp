@@ -1,0 +1,243 @@
+#include "plant/actuators.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "protocol/planted_bug.h"
+
+namespace stormmesh {
+namespace {
+
+std::vector<uint32_t> number_actuators(const City& city) {
+  std::vector<uint32_t> first_actuator{0};
+  for (const Site& site : city.sites) {
+    first_actuator.push_back(first_actuator.back() + site.actuators.size());
+  }
+  return first_actuator;
+}
+
+}  // namespace
+
+Actuators::Actuators(const City& city)
+    : first_actuator_(number_actuators(city)),
+      last_heartbeat_ms_(first_actuator_.back(), kNeverMs),
+      pending_rows_(first_actuator_.back()),
+      pump_starts_(first_actuator_.back()),
+      gate_reversals_(first_actuator_.back()),
+      gate_running_ms_(first_actuator_.back()) {
+  for (size_t index = 0; index < city.sites.size(); ++index) {
+    const Site& site = city.sites[index];
+    for (const DrivenLink& actuator : site.actuators) {
+      const bool is_pump = city.model.links[actuator.link].kind == LinkKind::kPump;
+      drives_.push_back({.link = actuator.link,
+                         .node = site.node,
+                         .max_depth_m = static_cast<float>(site.max_depth_m),
+                         .site = static_cast<SiteIndex>(index),
+                         .is_pump = is_pump});
+      registers_.push_back({.stroke_s = is_pump ? 0 : static_cast<float>(actuator.limits.gate_stroke_s)});
+    }
+  }
+}
+
+ActuatorReading Actuators::read_actuator(uint32_t actuator) const {
+  const Drive& drive = drives_[actuator];
+  const Registers& registers = registers_[actuator];
+  return {.position = drive.position,
+          .target = drive.is_driven ? drive.target : drive.position,
+          .last_key = registers.last_key,
+          .last_change_ms = registers.last_change_ms,
+          .run_state_since_ms = registers.run_state_since_ms,
+          .latch_order_id = registers.latch_order_id,
+          .starts_in_last_hour = static_cast<uint16_t>(pump_starts_.get_sum(actuator)),
+          .is_driven = drive.is_driven,
+          .is_locked_out = drive.is_locked_out};
+}
+
+CommandResult Actuators::apply_command(SiteIndex site, const Command& command, int64_t now_ms,
+                                       int64_t period_start_ms, float true_depth_m) {
+  const uint32_t actuator = first_actuator_[site] + command.actuator_index;
+  if (actuator >= first_actuator_[site + 1]) {
+    return CommandResult::kInvalid;
+  }
+  if (const CommandResult result = check_command(actuator, command, now_ms);
+      result != CommandResult::kApplied) {
+    ++registers_[actuator].refused_count;
+    return result;
+  }
+  const int64_t time_ms = std::clamp(now_ms, period_start_ms, period_start_ms + kSamplePeriod.count() - 1);
+  const ActuatorReading previous = read_actuator(actuator);
+  const bool uses_news = command.reason == Reason::kMesh;
+  pending_rows_[actuator].push_back(
+      {.time_ms = time_ms,
+       .sample_time_ms = command.sample_time_ms,
+       .not_after_ms = command.not_after_ms,
+       .previous_run_state_since_ms = previous.run_state_since_ms,
+       .key = command.key,
+       .value = command.value,
+       .previous_value = previous.target,
+       .true_depth_m = true_depth_m,
+       .sampled_depth_m = command.sampled_depth_m,
+       .data_age_ms =
+           uses_news ? static_cast<int32_t>(get_true_age_ms(command.news_tag, std::max(now_ms, time_ms))) : 0,
+       .site = site,
+       .previous_starts_in_last_hour = previous.starts_in_last_hour,
+       .actuator_index = command.actuator_index,
+       .kind = command.kind,
+       .reason = command.reason,
+       .was_locked_out = previous.is_locked_out});
+  execute_command(actuator, command);
+  registers_[actuator].last_change_ms = time_ms;
+  record_heartbeat(site, period_start_ms);
+  return CommandResult::kApplied;
+}
+
+CommandResult Actuators::check_command(uint32_t actuator, const Command& command, int64_t now_ms) const {
+  const bool is_set = command.kind == CommandKind::kSet;
+  const bool is_value_valid = command.value >= 0 && command.value <= 1;  // False for NaN.
+  if (command.kind > CommandKind::kRelease || command.reason >= Reason::kHardware ||
+      (is_set && !is_value_valid)) {
+    return CommandResult::kInvalid;
+  }
+  if (now_ms > command.not_after_ms && !is_bug_planted("apply_expired_command")) {
+    return CommandResult::kExpired;
+  }
+  if (command.key <= registers_[actuator].last_key) {
+    return CommandResult::kStaleKey;
+  }
+  if (is_set && drives_[actuator].is_locked_out) {
+    return CommandResult::kLockedOut;
+  }
+  // The decision has not seen the pump's last start or stop, so it cannot have kept the minimum run or rest.
+  if (is_set && command.sample_time_ms < registers_[actuator].run_state_since_ms) {
+    return CommandResult::kExpired;
+  }
+  return CommandResult::kApplied;
+}
+
+void Actuators::execute_command(uint32_t actuator, const Command& command) {
+  Drive& drive = drives_[actuator];
+  registers_[actuator].last_key = command.key;
+  drive.reason = command.reason;
+  drive.has_changed = true;
+  if (command.kind == CommandKind::kSet) {
+    drive.target = command.value;
+    drive.is_driven = true;
+    return;
+  }
+  registers_[actuator].latch_order_id = command.order_id;
+  drive.is_locked_out = command.kind == CommandKind::kLockout;
+  // A lockout isolates the drive: a gate stays where it is and a pump stops. Neither resumes by
+  // itself after the release while a controller drives it.
+  if (drive.is_locked_out) {
+    drive.target = drive.is_pump ? 0 : drive.position;
+  }
+}
+
+void Actuators::read_initial_positions(const Hydraulics& hydraulics) {
+  const std::span<const float> settings = hydraulics.get_link_settings();
+  for (Drive& drive : drives_) {
+    drive.position = std::min(settings[drive.link], 1.0F);
+  }
+}
+
+void Actuators::drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows) {
+  for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
+    if (!drives_[actuator].has_changed) {
+      continue;
+    }
+    drives_[actuator].has_changed = false;
+    drive_link(actuator, hydraulics);
+    rows.insert(rows.end(), pending_rows_[actuator].begin(), pending_rows_[actuator].end());
+    pending_rows_[actuator].clear();
+  }
+}
+
+void Actuators::drive_link(uint32_t actuator, Hydraulics& hydraulics) const {
+  const Drive& drive = drives_[actuator];
+  if (drive.is_stuck) {
+    hydraulics.drive_link(drive.link, drive.position, 0);
+    return;
+  }
+  const float stroke_s = registers_[actuator].stroke_s;
+  const float rate_per_s = stroke_s > 0 ? 1 / stroke_s : std::numeric_limits<float>::infinity();
+  const bool is_released = !drive.is_driven && !drive.is_locked_out;
+  // A link that is released also needs the rate, at which it travels back.
+  hydraulics.drive_link(drive.link, is_released ? drive.position : drive.target, rate_per_s);
+  if (is_released) {
+    hydraulics.release_link(drive.link);
+  }
+}
+
+void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics) {
+  for (HourlyCounter* counter : {&pump_starts_, &gate_reversals_, &gate_running_ms_}) {
+    counter->set_time(time_ms);
+  }
+  const std::span<const float> settings = hydraulics.get_link_settings();
+  const std::span<const float> depths_m = hydraulics.get_node_depths_m();
+  for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
+    Drive& drive = drives_[actuator];
+    // A model's own rules may run a pump above its rated speed.
+    const float position = std::min(settings[drive.link], 1.0F);
+    if (position != drive.position) {
+      meter_movement(actuator, position, time_ms);
+    }
+    if (!drive.is_driven || drive.is_locked_out) {
+      continue;
+    }
+    const bool is_silent = time_ms - get_last_heartbeat_ms(drive.site) >= kHeartbeatTimeout.count();
+    const bool is_float_up = depths_m[drive.node] >= drive.max_depth_m + kFloatMarginM && drive.target < 1;
+    if (is_silent || is_float_up) {
+      drive.is_driven = false;
+      drive.has_changed = true;
+      ++trip_count_;
+    }
+  }
+}
+
+void Actuators::meter_movement(uint32_t actuator, float position, int64_t time_ms) {
+  Drive& drive = drives_[actuator];
+  Registers& registers = registers_[actuator];
+  if (!drive.is_pump) {
+    const int8_t direction = position > drive.position ? 1 : -1;
+    if (direction == -drive.last_direction) {
+      gate_reversals_.add_event(actuator);
+    }
+    drive.last_direction = direction;
+    const float running_ms = std::abs(position - drive.position) * registers.stroke_s * 1000;
+    gate_running_ms_.add_event(actuator, std::lround(std::min<float>(running_ms, kSamplePeriod.count())));
+  } else if ((position > 0) != (drive.position > 0)) {
+    // A start or stop that no command of this period caused is dated to the period's end, which
+    // can only lengthen the minimum run or rest that follows.
+    const bool was_commanded = drive.is_driven && registers.last_change_ms >= time_ms - kSamplePeriod.count();
+    registers.run_state_since_ms = was_commanded ? registers.last_change_ms : time_ms;
+    if (position > 0) {
+      pump_starts_.add_event(actuator);
+    }
+  }
+  drive.position = position;
+}
+
+void Actuators::apply_faults(const DeviceFaults& faults) {
+  if (!faults.has_active_fault() && !had_active_fault_) {
+    return;
+  }
+  had_active_fault_ = faults.has_active_fault();
+  for (Drive& drive : drives_) {
+    const bool is_stuck = faults.get_site_faults(drive.site).is_actuator_stuck;
+    drive.has_changed |= is_stuck != drive.is_stuck;
+    drive.is_stuck = is_stuck;
+  }
+}
+
+void Actuators::add_statistics(PlantStatistics& statistics) const {
+  statistics.hardware_trip_count = trip_count_;
+  for (const Registers& registers : registers_) {
+    statistics.refused_command_count += registers.refused_count;
+  }
+  statistics.max_pump_starts_per_hour = pump_starts_.get_max_sum();
+  statistics.max_gate_reversals_per_hour = gate_reversals_.get_max_sum();
+  statistics.max_gate_duty_fraction = gate_running_ms_.get_max_sum() / double{HourlyCounter::kWindowMs};
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,118 @@
+// The I/O modules of gates and pumps: the hardware part of promise P1. A module applies only
+// increasing keys that have not expired, latches a lockout, and returns its link to the model's own
+// behaviour when the heartbeat stops or the float rises.
+#pragma once
+
+#include <cstdint>
+#include <ranges>
+#include <vector>
+
+#include "city/city.h"
+#include "plant/device_faults.h"
+#include "plant/hourly_counter.h"
+#include "plant/hydraulics.h"
+#include "plant/plant_statistics.h"
+#include "protocol/evidence.h"
+#include "protocol/site_io.h"
+
+namespace stormmesh {
+
+enum class CommandResult : uint8_t { kApplied, kInvalid, kExpired, kStaleKey, kLockedOut };
+
+// Actuators are numbered through all sites, in the order of the city's sites.
+class Actuators {
+ public:
+  // The part of a module's state that is examined in every sample period.
+  struct Drive {
+    uint32_t link = 0;
+    uint32_t node = 0;  // The site's.
+    float max_depth_m = 0;
+    float position = 0;
+    float target = 0;
+    SiteIndex site = 0;
+    Reason reason = Reason::kHardware;  // Behind `target`.
+    int8_t last_direction = 0;
+    bool is_pump = false;
+    bool is_driven = false;
+    bool is_locked_out = false;
+    bool is_stuck = false;
+    bool has_changed = false;  // Since the hydraulics were last told.
+    uint8_t reserved[3] = {};
+
+    bool is_holding_back() const { return is_driven && !is_locked_out && target < 1; }
+  };
+
+  explicit Actuators(const City& city);
+
+  bool has_actuators(SiteIndex site) const { return first_actuator_[site] != first_actuator_[site + 1]; }
+  auto get_site_actuators(SiteIndex site) const {
+    return std::views::iota(first_actuator_[site], first_actuator_[site + 1]);
+  }
+  const std::vector<Drive>& get_drives() const { return drives_; }
+  // Everything but the downstream depth.
+  ActuatorReading read_actuator(uint32_t actuator) const;
+  int64_t get_last_heartbeat_ms(SiteIndex site) const { return last_heartbeat_ms_[first_actuator_[site]]; }
+
+  void record_heartbeat(SiteIndex site, int64_t time_ms) {
+    if (has_actuators(site)) {
+      last_heartbeat_ms_[first_actuator_[site]] = time_ms;
+    }
+  }
+  // An applied command also counts as a heartbeat at `period_start_ms`.
+  CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms, int64_t period_start_ms,
+                              float true_depth_m);
+
+  // Takes the positions at time 0.
+  void read_initial_positions(const Hydraulics& hydraulics);
+  // Hands the changes of this period to `hydraulics`, and moves the applied commands to `rows`.
+  void drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows);
+  // After the hydraulics have reached `time_ms`: meters the movement and trips the fail-safes.
+  void observe_links(int64_t time_ms, const Hydraulics& hydraulics);
+  void apply_faults(const DeviceFaults& faults);
+
+  void add_statistics(PlantStatistics& statistics) const;
+
+  template <typename Self, typename Archive>
+  static void transfer_state(Self& self, Archive& archive) {
+    archive.transfer(self.drives_);
+    archive.transfer(self.registers_);
+    archive.transfer(self.last_heartbeat_ms_);
+    archive.transfer(self.trip_count_);
+    archive.transfer(self.had_active_fault_);
+    for (auto& rows : self.pending_rows_) {
+      archive.transfer(rows);
+    }
+    for (auto* counter : {&self.pump_starts_, &self.gate_reversals_, &self.gate_running_ms_}) {
+      HourlyCounter::transfer_state(*counter, archive);
+    }
+  }
+
+ private:
+  // The part that only commands and movement touch.
+  struct Registers {
+    RecordKey last_key;
+    int64_t last_change_ms = kNeverMs;
+    int64_t run_state_since_ms = kNeverMs;
+    int64_t refused_count = 0;
+    uint32_t latch_order_id = 0;
+    float stroke_s = 0;  // 0 for a pump.
+  };
+
+  CommandResult check_command(uint32_t actuator, const Command& command, int64_t now_ms) const;
+  void execute_command(uint32_t actuator, const Command& command);
+  void drive_link(uint32_t actuator, Hydraulics& hydraulics) const;
+  void meter_movement(uint32_t actuator, float position, int64_t time_ms);
+
+  std::vector<uint32_t> first_actuator_;  // By site, and then the total.
+  std::vector<Drive> drives_;
+  std::vector<Registers> registers_;
+  std::vector<int64_t> last_heartbeat_ms_;  // A site's is stored at its first actuator.
+  std::vector<std::vector<ActuationRow>> pending_rows_;
+  HourlyCounter pump_starts_;
+  HourlyCounter gate_reversals_;
+  HourlyCounter gate_running_ms_;
+  int64_t trip_count_ = 0;
+  bool had_active_fault_ = false;
+};
+
+}  // namespace stormmesh

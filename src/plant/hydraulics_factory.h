@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "city/city.h"
+#include "plant/hydraulics.h"
+
+namespace stormmesh {
+
+enum class PlantBackend : uint8_t { kNative, kSwmm };
+
+// kPassive promises that no link will be driven, so EPA SWMM runs the model's rules and time step as written.
+enum class PlantUse : uint8_t { kControlled, kPassive };
+
+// `city` must outlive the result. Throws InputError for a model that `backend` cannot run.
+std::unique_ptr<Hydraulics> make_hydraulics(const City& city, PlantBackend backend, PlantUse use);
+
+}  // namespace stormmesh

@@ -1,0 +1,53 @@
+// Makes a plant survive the death of its process or the power loss of its machine.
+//
+// The plant is a deterministic function of its inputs, so one file holds a checkpoint and the inputs
+// since. Whatever a host reveals after commit() is reproduced by a resumed plant; inputs after the
+// last commit() are lost like datagrams. A host therefore commits before it sends out a sample, a
+// boot count or an evidence row.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <mutex>
+
+#include "plant/journal_file.h"
+#include "plant/plant.h"
+#include "plant/state_archive.h"
+
+namespace stormmesh {
+
+class JournaledPlant {
+ public:
+  // `plant` is newly constructed and outlives this object. Resumes it from `file` if that exists, and
+  // otherwise warms it up and creates the file. Throws std::runtime_error for a file that is damaged
+  // before its last commit.
+  JournaledPlant(Plant& plant, const std::filesystem::path& file, WorkerPool* pool = nullptr);
+
+  // As in Plant, with the same rules for threads. Samples and evidence come from the plant itself.
+  void record_heartbeat(SiteIndex site);
+  CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms);
+  uint32_t increment_boot_count(SiteIndex site);
+  void advance();
+
+  // Makes every input so far durable with one write and one sync. Safe beside the calls that take a site.
+  void commit();
+
+  // Commits, and replaces the journal by the plant's state, which bounds the time to resume. Rows
+  // already taken from the plant are not produced again, so the host syncs them first. On a back end
+  // that cannot save its state, the journal keeps every input from time 0 instead.
+  void write_checkpoint();
+
+ private:
+  template <typename... Fields>
+  void append_input(const Fields&... fields);
+  void replay_inputs(std::span<const std::byte> inputs);
+
+  Plant& plant_;
+  WorkerPool* pool_;
+  std::mutex file_mutex_;
+  JournalFile file_;
+  std::mutex input_mutex_;
+  StateWriter pending_inputs_;
+};
+
+}  // namespace stormmesh

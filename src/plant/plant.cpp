@@ -1,0 +1,180 @@
+#include "plant/plant.h"
+
+#include <algorithm>
+#include <cmath>
+#include <stdexcept>
+
+#include "plant/state_archive.h"
+
+namespace stormmesh {
+
+static_assert(Hydraulics::kStepMs == kSamplePeriod.count());
+
+Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics)
+    : hydraulics_(std::move(hydraulics)),
+      start_unix_ms_(city.model.options.start_unix_s * 1000),
+      duration_ms_(std::llround(city.model.options.duration_s * 1000)),
+      faults_(city),
+      sensors_(city, faults_),
+      actuators_(city),
+      release_meter_(actuators_),
+      history_(city),
+      readings_(actuators_.get_drives().size()),
+      boot_counts_(city.sites.size()) {
+  for (const Site& site : city.sites) {
+    site_nodes_.push_back(site.node);
+  }
+}
+
+void Plant::warm_up(WorkerPool* pool) {
+  hydraulics_->warm_up(pool);
+  actuators_.read_initial_positions(*hydraulics_);
+  start_sample_period();
+  record_ledger();
+}
+
+void Plant::advance(WorkerPool* pool) {
+  if (is_finished()) {
+    throw std::logic_error("Plant::advance() was called after the end of the run");
+  }
+  record_holding_back();
+  actuators_.drive_links(*hydraulics_, evidence_.actuations.rows);
+  release_meter_.record_period(actuators_, faults_);
+
+  const int64_t step_ms = std::min(Hydraulics::kStepMs, duration_ms_ - time_ms_);
+  hydraulics_->advance(step_ms, pool);
+  time_ms_ += Hydraulics::kStepMs;
+
+  actuators_.observe_links(time_ms_, *hydraulics_);
+  history_.count_sites_over_limit(*hydraulics_, step_ms);
+  const bool is_minute_end = time_ms_ % ReleaseMeter::kPeriodMs == 0;
+  if (is_minute_end) {
+    release_meter_.append_rows(time_ms_, actuators_, *hydraulics_, evidence_.releases.rows);
+  }
+  if (is_minute_end || is_finished()) {
+    record_ledger();
+  }
+  start_sample_period();
+}
+
+void Plant::start_sample_period() {
+  faults_.set_time(time_ms_);
+  sensors_.set_time(time_ms_, *hydraulics_);
+  actuators_.apply_faults(faults_);
+}
+
+std::span<ActuatorReading> Plant::read_actuators(SiteIndex site) {
+  const auto actuators = actuators_.get_site_actuators(site);
+  for (const uint32_t actuator : actuators) {
+    readings_[actuator] = actuators_.read_actuator(actuator);
+    readings_[actuator].downstream_depth_m = sensors_.read_downstream_depth_m(actuator);
+  }
+  return std::span(readings_).subspan(actuators.front(), actuators.size());
+}
+
+CommandResult Plant::apply_command(SiteIndex site, const Command& command, int64_t now_ms) {
+  // After the last period nothing moves, and a row for the command would never be recorded.
+  if (is_finished()) {
+    return CommandResult::kExpired;
+  }
+  return actuators_.apply_command(site, command, now_ms, time_ms_,
+                                  hydraulics_->get_node_depths_m()[site_nodes_[site]]);
+}
+
+// Runs at the end of the sample's period, so that a controller which has answered it is not listed.
+void Plant::record_holding_back() {
+  const std::span<const Actuators::Drive> drives = actuators_.get_drives();
+  const std::span<const float> depths_m = hydraulics_->get_node_depths_m();
+  const float max_error_m = sensors_.get_max_error_m();
+  for (uint32_t actuator = 0; actuator < drives.size(); ++actuator) {
+    const Actuators::Drive& drive = drives[actuator];
+    if (depths_m[drive.node] + max_error_m <= drive.max_depth_m || !drive.is_holding_back()) {
+      continue;
+    }
+    if (sensors_.read_depth_m(drive.site) <= drive.max_depth_m) {
+      continue;
+    }
+    if (actuators_.get_last_heartbeat_ms(drive.site) != time_ms_) {
+      continue;
+    }
+    const ActuatorReading reading = actuators_.read_actuator(actuator);
+    evidence_.holding_back.rows.push_back(
+        {.time_ms = time_ms_,
+         .run_state_since_ms = reading.run_state_since_ms,
+         .target = drive.target,
+         .site = drive.site,
+         .starts_in_last_hour = reading.starts_in_last_hour,
+         .actuator_index =
+             static_cast<uint8_t>(actuator - actuators_.get_site_actuators(drive.site).front())});
+  }
+}
+
+void Plant::record_ledger() {
+  const WaterLedger ledger = hydraulics_->compute_ledger();
+  history_.add_snapshot(time_ms_, ledger, *hydraulics_, actuators_);
+  evidence_.ledger.rows.push_back(
+      {.time_ms = time_ms_,
+       .inflow_ml = ledger.inflow_ml,
+       .storage_ml = ledger.storage_ml,
+       .treated_ml = ledger.treated_ml,
+       .river_spill_ml = ledger.river_spill_ml,
+       .flood_ml = ledger.flood_ml,
+       .other_outflow_ml = ledger.other_outflow_ml,
+       .continuity_error_percent = 100 * hydraulics_->compute_continuity_error().value_or(0)});
+}
+
+PlantEvidence Plant::take_evidence() {
+  return {evidence_.actuations.take_rows(), evidence_.holding_back.take_rows(),
+          evidence_.releases.take_rows(), evidence_.ledger.take_rows()};
+}
+
+PlantStatistics Plant::compute_statistics() const {
+  PlantStatistics statistics;
+  actuators_.add_statistics(statistics);
+  history_.add_statistics(statistics);
+  return statistics;
+}
+
+template <typename Self, typename Archive>
+void Plant::transfer_state(Self& self, Archive& archive) {
+  const auto transfer_batch = [&](auto& batch) {
+    archive.transfer(batch.first_index);
+    archive.transfer(batch.rows);
+  };
+  archive.transfer(self.time_ms_);
+  archive.transfer(self.boot_counts_);
+  Sensors::transfer_state(self.sensors_, archive);
+  Actuators::transfer_state(self.actuators_, archive);
+  ReleaseMeter::transfer_state(self.release_meter_, archive);
+  StormHistory::transfer_state(self.history_, archive);
+  transfer_batch(self.evidence_.actuations);
+  transfer_batch(self.evidence_.holding_back);
+  transfer_batch(self.evidence_.releases);
+  transfer_batch(self.evidence_.ledger);
+}
+
+std::vector<std::byte> Plant::save_state() const {
+  const std::vector<std::byte> hydraulics_state = hydraulics_->save_state();
+  if (hydraulics_state.empty()) {
+    return {};
+  }
+  StateWriter writer;
+  writer.transfer(hydraulics_state);
+  transfer_state(*this, writer);
+  return writer.take_bytes();
+}
+
+void Plant::restore_state(std::span<const std::byte> state) {
+  StateReader reader(state);
+  std::vector<std::byte> hydraulics_state;
+  reader.transfer(hydraulics_state);
+  hydraulics_->restore_state(hydraulics_state);
+  transfer_state(*this, reader);
+  if (!reader.is_at_end() || boot_counts_.size() != site_nodes_.size() ||
+      actuators_.get_drives().size() != readings_.size()) {
+    throw std::runtime_error("the saved plant state belongs to a city with other sites or actuators");
+  }
+  start_sample_period();
+}
+
+}  // namespace stormmesh

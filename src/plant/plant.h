@@ -1,0 +1,104 @@
+// The physical world of a run: the water, and each site's sensors, actuators and fail-safes.
+//
+// A host repeats: read_sample() for each site; record_heartbeat() and apply_command() as controllers
+// send them; advance(). The calls that take a site may run concurrently for different sites, and
+// their order across sites changes nothing. Every other call needs exclusive access.
+//
+// The plant applies the scenario's sensor_* and actuator_stuck faults itself.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "city/city.h"
+#include "plant/actuators.h"
+#include "plant/device_faults.h"
+#include "plant/hydraulics.h"
+#include "plant/plant_evidence.h"
+#include "plant/plant_statistics.h"
+#include "plant/release_meter.h"
+#include "plant/sensors.h"
+#include "plant/storm_history.h"
+#include "protocol/site_io.h"
+
+namespace stormmesh {
+
+class Plant {
+ public:
+  // `city` must outlive the plant. Call either warm_up() or restore_state() next.
+  Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics);
+  Plant(const Plant&) = delete;
+  Plant& operator=(const Plant&) = delete;
+
+  void warm_up(WorkerPool* pool = nullptr);
+
+  size_t get_site_count() const { return site_nodes_.size(); }
+  bool has_actuators(SiteIndex site) const { return actuators_.has_actuators(site); }
+
+  // A multiple of kSamplePeriod. The last period of a run may hold less than that of hydraulics.
+  int64_t get_time_ms() const { return time_ms_; }
+  bool is_finished() const { return time_ms_ >= duration_ms_; }
+
+  // Moves the water by one sample period. Commands applied since the last call act from its start.
+  void advance(WorkerPool* pool = nullptr);
+
+  // The readings at get_time_ms(), identical however often they are read. The spans stay valid until
+  // the next call for this site or advance(). `wall_time_ms` is the model's calendar in Unix time.
+  Sample read_sample(SiteIndex site) {
+    return {.time_ms = time_ms_,
+            .wall_time_ms = start_unix_ms_ + time_ms_,
+            .depth_m = sensors_.read_depth_m(site),
+            .is_final = is_finished(),
+            .actuators = has_actuators(site) ? read_actuators(site) : std::span<ActuatorReading>(),
+            .totalisers_ml = sensors_.read_totalisers_ml(site)};
+  }
+
+  // Counts as received at get_time_ms(). Does nothing at a site without actuators.
+  void record_heartbeat(SiteIndex site) { actuators_.record_heartbeat(site, time_ms_); }
+
+  // `now_ms` is the arrival time on the I/O clock. It alone decides expiry and the age of the data;
+  // the recorded time of the change is `now_ms` clamped to the current sample period.
+  CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms);
+
+  // The hardware boot counter: returns the new epoch, from 1.
+  uint32_t increment_boot_count(SiteIndex site) { return ++boot_counts_[site]; }
+
+  // The rows of the sample periods that have ended since the last call.
+  PlantEvidence take_evidence();
+  PlantStatistics compute_statistics() const;
+  // True depths, the ledger and each outfall's volume: for summaries and yardsticks, never controllers.
+  const Hydraulics& get_hydraulics() const { return *hydraulics_; }
+
+  // Everything, evidence not yet taken included; or no bytes if the back end cannot save its state.
+  std::vector<std::byte> save_state() const;
+  // `state` comes from a plant of the same city. Throws std::runtime_error if it does not fit.
+  void restore_state(std::span<const std::byte> state);
+
+ private:
+  std::span<ActuatorReading> read_actuators(SiteIndex site);
+  void start_sample_period();
+  void record_holding_back();
+  void record_ledger();
+
+  template <typename Self, typename Archive>
+  static void transfer_state(Self& self, Archive& archive);
+
+  std::unique_ptr<Hydraulics> hydraulics_;
+  int64_t start_unix_ms_;
+  int64_t duration_ms_;
+  int64_t time_ms_ = 0;
+  DeviceFaults faults_;
+  Sensors sensors_;
+  Actuators actuators_;
+  ReleaseMeter release_meter_;
+  StormHistory history_;
+  std::vector<uint32_t> site_nodes_;
+  std::vector<ActuatorReading> readings_;
+  std::vector<uint32_t> boot_counts_;
+  PlantEvidence evidence_;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,21 @@
+#include "plant/plant_statistics.h"
+
+#include <nlohmann/json.hpp>
+
+namespace stormmesh {
+
+void to_json(nlohmann::ordered_json& json, const PlantStatistics& statistics) {
+  json = {{"over_limit_site_s", statistics.over_limit_site_s},
+          {"hardware_trip_count", statistics.hardware_trip_count},
+          {"refused_command_count", statistics.refused_command_count},
+          {"max_pump_starts_per_hour", statistics.max_pump_starts_per_hour},
+          {"max_gate_reversals_per_hour", statistics.max_gate_reversals_per_hour},
+          {"max_gate_duty_fraction", statistics.max_gate_duty_fraction},
+          {"drain_down_s", statistics.drain_down_s},
+          {"dry_weather_overflow_ml", statistics.dry_weather_overflow_ml},
+          {"peak_storage_ml", statistics.peak_storage_ml},
+          {"idle_treatment_while_holding_ml", statistics.idle_treatment_while_holding_ml},
+          {"idle_treatment_otherwise_ml", statistics.idle_treatment_otherwise_ml}};
+}
+
+}  // namespace stormmesh

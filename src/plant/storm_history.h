@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "city/city.h"
+#include "plant/actuators.h"
+#include "plant/hydraulics.h"
+#include "plant/plant_statistics.h"
+
+namespace stormmesh {
+
+// The city-wide course of a storm, and the statistics that derive from it.
+class StormHistory {
+ public:
+  explicit StormHistory(const City& city);
+
+  // After each sample period.
+  void count_sites_over_limit(const Hydraulics& hydraulics, int64_t duration_ms);
+  // At time 0, after each minute and at the end.
+  void add_snapshot(int64_t time_ms, const WaterLedger& ledger, const Hydraulics& hydraulics,
+                    const Actuators& actuators);
+
+  void add_statistics(PlantStatistics& statistics) const;
+
+  template <typename Self, typename Archive>
+  static void transfer_state(Self& self, Archive& archive) {
+    archive.transfer(self.snapshots_);
+    archive.transfer(self.over_limit_site_ms_);
+  }
+
+ private:
+  struct Snapshot {
+    int64_t time_ms;
+    int64_t storage_ml;
+    int64_t treated_ml;
+    int64_t river_spill_ml;
+    int64_t last_rain_ms;
+    int64_t holding_actuator_count;
+  };
+
+  int64_t compute_drain_down_ms(int64_t peak_storage_ml) const;
+  int64_t compute_dry_weather_overflow_ml() const;
+  void add_idle_treatment(PlantStatistics& statistics) const;
+
+  std::vector<float> max_depths_m_;  // By node; infinite where no site stands.
+  std::vector<Snapshot> snapshots_;
+  int64_t over_limit_site_ms_ = 0;
+};
+
+}  // namespace stormmesh

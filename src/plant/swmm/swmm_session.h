@@ -1,0 +1,59 @@
+// One running simulation inside EPA SWMM's shared library, which is loaded at run time.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+namespace stormmesh::swmm {
+
+inline constexpr const char* kLibraryVariable = "STORMMESH_SWMM_LIBRARY";
+
+// The values are those of swmm5.h in SWMM 5.2.
+enum class ObjectType : int { kSubcatchment = 1, kNode = 2, kLink = 3 };
+enum class Property : int {
+  kFlowUnits = 8,
+  kNodeMaxDepth = 302,
+  kNodeDepth = 303,
+  kNodeLateralInflow = 306,
+  kNodeInflow = 307,
+  kNodeOverflow = 308,
+  kLinkSetting = 407,
+  kLinkFlow = 410,
+};
+
+// SWMM keeps its model in global variables, so a process has at most one session at a time.
+class Session {
+ public:
+  // Opens and starts `input_file`; SWMM's report and output files go beside it. Throws InputError
+  // if the library is missing or SWMM rejects the file.
+  explicit Session(const std::filesystem::path& input_file);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  // Takes one routing step and returns the elapsed time in days, or 0 after the model's last step.
+  double take_step();
+
+  // Throws std::runtime_error if the model has no such object.
+  int find_index(ObjectType type, const std::string& name) const;
+  // In the model's own units.
+  double get_value(Property property, int index = 0) const;
+  void set_value(Property property, int index, double value);
+
+  // The water in nodes and conduits.
+  double compute_storage_m3() const;
+  // The flow routing continuity error that SWMM's report would print now, as a fraction.
+  double compute_continuity_error() const;
+
+ private:
+  struct Library;
+
+  std::string describe_error() const;
+  void close();
+
+  std::unique_ptr<Library> library_;
+  std::filesystem::path report_file_;
+};
+
+}  // namespace stormmesh::swmm
