@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "protocol/order.h"
 #include "protocol/site_io.h"
 
 namespace stormmesh {
@@ -16,6 +17,8 @@ class Disk {
   virtual bool read(uint64_t offset, std::span<uint8_t> bytes) = 0;
   virtual bool write(uint64_t offset, std::span<const uint8_t> bytes) = 0;
   virtual bool sync() = 0;
+  // Allocates the first `size` bytes, so that no later write to them needs new space.
+  virtual bool reserve(uint64_t size) = 0;
 
  protected:
   ~Disk() = default;
@@ -28,6 +31,8 @@ class Platform {
   virtual void send_command(const Command& command) = 0;
   // Gateways only. May be lost, duplicated or reordered.
   virtual void send_backhaul(std::span<const uint8_t> message) = 0;
+  // Whether `tag` authenticates `order` under the operators' key.
+  virtual bool verify_order(const Order& order, const OrderTag& tag) = 0;
 
  protected:
   ~Platform() = default;

@@ -2,6 +2,7 @@
 // in flash, and the spans point into storage that outlives the controller.
 #pragma once
 
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -9,6 +10,7 @@
 #include "protocol/control_tuning.h"
 #include "protocol/figures.h"
 #include "protocol/site_hydraulics.h"
+#include "protocol/site_io.h"
 #include "protocol/units.h"
 
 namespace stormmesh {
@@ -57,6 +59,14 @@ struct ReachConfig {
   UniformTable volumes_m3;  // Depth to the volume of a level pool.
 };
 
+// The sizes of the regions of a site's disk, and what it logs in dry weather.
+struct LogConfig {
+  uint32_t record_capacity = 4096;
+  uint32_t spool_capacity = 256;  // Upload items, the site's own and relayed ones.
+  uint16_t city_site_count = 0;
+  std::bitset<kMaxTotalisers> is_river_totaliser;
+};
+
 struct SiteConfig {
   SiteIndex site = kNoSite;
   SiteMode mode = SiteMode::kMesh;
@@ -72,6 +82,7 @@ struct SiteConfig {
   float sensor_noise_m = 0;  // Standard deviation.
   ReachConfig reach;
   ControlTuning tuning;
+  LogConfig log;
   std::span<const ActuatorConfig> actuators;
   std::span<const NeighbourConfig> neighbours;
 };

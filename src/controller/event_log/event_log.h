@@ -1,0 +1,85 @@
+// P2: a site's write-ahead log, a preallocated ring of checksummed records.
+//
+// Fault model: power loss drops, tears or reorders the writes since the last sync; the disk may come back
+// empty or old; bits may flip; any call to the disk may fail.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "controller/platform.h"
+#include "protocol/record.h"
+#include "protocol/site_config.h"
+
+namespace stormmesh {
+
+// A point between two records. Positions count slots and do not wrap; they mean nothing after a reboot.
+struct LogCursor {
+  uint64_t position = 0;   // Of the record after the point.
+  RecordKey previous_key;  // Of the record before it.
+};
+
+class EventLog {
+ public:
+  // `epoch` comes from the hardware boot counter and starts at 1.
+  EventLog(const SiteConfig& config, Disk& disk, uint32_t epoch);
+
+  // Call first in every cycle. The first call that succeeds recovers the ring and commits the boot record.
+  void handle_sample(const Sample& sample) {
+    if (!is_open_) {
+      open(sample);
+    }
+  }
+
+  // Buffers `record` under the next key. nullopt if the ring is full or the disk has failed.
+  std::optional<RecordKey> append(const Record& record);
+
+  // Makes every appended record durable with one write and one sync. After a failure the records stay
+  // buffered and the next call tries again.
+  bool commit() { return buffered_count_ == 0 ? is_open_ : write_buffer(); }
+
+  // False if a command could not be logged now. The controller then stops its heartbeat.
+  bool is_healthy() const { return is_open_ && !has_failed_ && get_free_count() > 0; }
+  bool is_open() const { return is_open_; }
+  // The historian has acknowledged every record.
+  bool is_drained() const { return is_open_ && get_backlog_count() == 0; }
+  uint32_t get_backlog_count() const { return end_.position - acknowledged_.position + buffered_count_; }
+  uint32_t get_free_count() const { return capacity_ - get_backlog_count(); }
+  uint32_t get_capacity() const { return capacity_; }
+  // Of the last durable record.
+  RecordKey get_last_key() const { return end_.previous_key; }
+
+  const LogCursor& get_acknowledged_cursor() const { return acknowledged_; }
+  bool has_records_after(const LogCursor& cursor) const { return cursor.position < end_.position; }
+  // Reads the durable record after `cursor`, skipping damaged slots, and advances `cursor` past it.
+  std::optional<Record> read_next(LogCursor& cursor) const;
+  // The point before the oldest record in the ring whose key exceeds `key`.
+  LogCursor find_cursor_after(RecordKey key) const;
+  // Records before `cursor` may be overwritten. It moves backwards when a historian must be refilled.
+  void acknowledge(const LogCursor& cursor);
+
+ private:
+  // The most records in one write, and so the most that one power loss can tear.
+  static constexpr uint32_t kMaxGroupCount = 32;
+
+  void open(const Sample& sample);
+  bool recover_end();
+  bool write_buffer();
+  uint64_t get_slot_offset(uint64_t position) const { return offset_ + position % capacity_ * kLogSlotSize; }
+  // False if the disk fails. `slot` is empty if the bytes hold no record.
+  bool read_slot(uint64_t position, std::optional<LogSlot>& slot) const;
+
+  bool is_open_ = false;
+  bool has_failed_ = false;
+  uint8_t buffered_count_ = 0;
+  uint32_t capacity_;
+  LogCursor end_;
+  LogCursor acknowledged_;
+  RecordKey next_key_;
+  Disk& disk_;
+  uint64_t offset_;
+  std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer_;
+};
+
+}  // namespace stormmesh

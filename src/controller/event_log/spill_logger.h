@@ -1,0 +1,52 @@
+// P3: logs cumulative totaliser readings. The historian derives volumes from them, so a lost record delays
+// a volume but neither loses nor doubles it.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <cstdint>
+
+#include "controller/event_log/event_log.h"
+#include "protocol/site_config.h"
+#include "protocol/site_io.h"
+
+namespace stormmesh {
+
+class SpillLogger {
+ public:
+  explicit SpillLogger(const SiteConfig& config) : config_(config.log) {}
+
+  // Appends the readings that are due, and the kFinal record once the run has ended. The caller commits.
+  void observe(const Sample& sample, EventLog& log) {
+    // Totalisers never fall, so an unchanged sum means that none has moved.
+    int64_t sum_ml = 0;
+    for (const int64_t total_ml : sample.totalisers_ml) {
+      sum_ml += total_ml;
+    }
+    if (sum_ml != sum_ml_ || sample.time_ms >= next_scan_ms_ || sample.is_final) {
+      sum_ml_ = sum_ml;
+      scan_totalisers(sample, log);
+    }
+  }
+
+  bool is_spilling() const { return is_any_spilling_; }
+
+ private:
+  void scan_totalisers(const Sample& sample, EventLog& log);
+  void log_final_readings(const Sample& sample, EventLog& log);
+  bool log_reading(const Sample& sample, uint16_t index, SpillPhase phase, EventLog& log);
+
+  int64_t sum_ml_ = 0;
+  int64_t next_scan_ms_ = 0;
+  bool is_any_spilling_ = false;
+  bool has_baseline_ = false;
+  uint16_t final_count_ = 0;  // Final readings logged; one more than the totalisers after the kFinal record.
+  int64_t next_spill_reading_ms_ = 0;
+  int64_t next_idle_reading_ms_ = 0;
+  const LogConfig& config_;
+  std::bitset<kMaxTotalisers> is_spilling_;
+  // The low halves of the previous readings, which suffice to see a change.
+  std::array<uint32_t, kMaxTotalisers> previous_ml_;
+};
+
+}  // namespace stormmesh

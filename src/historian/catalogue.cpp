@@ -1,0 +1,23 @@
+#include "historian/catalogue.h"
+
+#include "city/city.h"
+
+namespace stormmesh {
+
+Catalogue make_catalogue(const City& city) {
+  Catalogue catalogue;
+  catalogue.reserve(city.sites.size());
+  for (const Site& site : city.sites) {
+    CatalogueSite& entry = catalogue.emplace_back(CatalogueSite{.name = site.name});
+    for (const DrivenLink& actuator : site.actuators) {
+      entry.actuators.push_back(city.model.links[actuator.link].name);
+    }
+    for (const uint32_t node : site.totaliser_nodes) {
+      entry.totalisers.push_back(
+          {city.model.nodes[node].name, city.discharge_classes[node] != DischargeClass::kFlood});
+    }
+  }
+  return catalogue;
+}
+
+}  // namespace stormmesh

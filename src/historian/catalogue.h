@@ -1,0 +1,31 @@
+// The names behind the indices in log records.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace stormmesh {
+
+struct City;
+
+struct CatalogueTotaliser {
+  std::string node;
+  bool is_river = false;  // Otherwise it meters street flooding.
+
+  bool operator==(const CatalogueTotaliser&) const = default;
+};
+
+struct CatalogueSite {
+  std::string name;
+  std::vector<std::string> actuators;
+  std::vector<CatalogueTotaliser> totalisers;
+
+  bool operator==(const CatalogueSite&) const = default;
+};
+
+// Indexed by SiteIndex.
+using Catalogue = std::vector<CatalogueSite>;
+
+Catalogue make_catalogue(const City& city);
+
+}  // namespace stormmesh

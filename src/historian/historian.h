@@ -1,0 +1,76 @@
+// P2: receives every site's log through the gateways and stores each record once, in SQLite.
+//
+// One object is one boot. Destroying it without a commit is a crash: what it has not committed, it has not
+// acknowledged. It is not thread-safe, and throws std::runtime_error when the database fails.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "historian/catalogue.h"
+#include "historian/order_signature.h"
+#include "protocol/order.h"
+
+namespace stormmesh {
+
+struct HistorianOptions {
+  // Must differ from that of every earlier boot, also with an old or empty disk.
+  uint32_t boot_id = 1;
+  OrderKey order_key{};
+  // Sends a message of at most 128 bytes to a gateway. Any method below that takes `now_ms` may call it.
+  std::function<void(SiteIndex gateway, std::span<const uint8_t> message)> send_to_gateway;
+};
+
+struct OrderRequest {
+  SiteIndex site = kNoSite;
+  uint8_t actuator_index = 0;
+  OrderAction action = OrderAction::kRelease;
+  float setting = 0;  // Overrides only, as is `duration_ms`.
+  int64_t duration_ms = 0;
+  std::string author;
+};
+
+// Every `now_ms` is on the I/O clock.
+class Historian {
+ public:
+  // Creates the database or resumes it. Throws InputError if it belongs to another city or version.
+  Historian(const std::filesystem::path& path, Catalogue catalogue, HistorianOptions options);
+  ~Historian();
+
+  // Buffers a gateway's message, of at most 1,200 bytes, and confirms its receipt. Ignores a malformed one.
+  void handle_message(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> message);
+
+  // Makes everything received durable in one transaction, then acknowledges it. Readers see it from then
+  // on. Call it at least every 10 simulated minutes; it costs nothing when nothing has arrived.
+  void commit(int64_t now_ms);
+
+  // Sends pending orders and requests for missing records. Call it about every 5 simulated seconds.
+  void handle_tick(int64_t now_ms);
+
+  // Stores the order durably and returns its id. It is sent until the site has logged it. Throws InputError
+  // for an unknown actuator, a setting outside 0 to 1, or an author that is empty or over 32 bytes.
+  uint32_t submit_order(int64_t now_ms, const OrderRequest& request);
+
+  // The last key of the site's committed log with no hole before it that a gap record does not cover.
+  RecordKey get_last_key(SiteIndex site) const;
+  // The sites whose log has not been committed up to the kFinal record of their newest epoch.
+  std::vector<SiteIndex> list_incomplete_sites() const;
+  bool is_complete() const;
+
+  // Writes the committed state to a new database, as a backup would.
+  void save_copy(const std::filesystem::path& path) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Deletes a closed database and its journal files.
+void remove_database(const std::filesystem::path& path);
+
+}  // namespace stormmesh

@@ -1,0 +1,103 @@
+// Read-only queries on a historian's database, which may be in use by another process. Each call sees one
+// committed state. Calls throw std::runtime_error when the database fails.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "historian/catalogue.h"
+#include "protocol/order.h"
+#include "protocol/record.h"
+
+namespace stormmesh {
+
+// The `detail` of a kGap record. Its key is the first missing one, and its `amount` the number of missing
+// records, or 0 if it is open-ended and covers the rest of its epoch.
+enum class GapCause : uint8_t {
+  kLost,
+  // A whole epoch is missing and nothing shows that it held a record. A controller that is killed before
+  // its first sync leaves one with no damage to its disk.
+  kEmptyEpoch,
+};
+
+// A row of the `records` view.
+struct StoredRecord {
+  SiteIndex site = 0;
+  Record record;
+  int64_t volume_ml = 0;  // kOverflow: since the totaliser's previous record.
+};
+
+// Two records with one key and different content: a violation of P2.
+struct RecordConflict {
+  SiteIndex site = 0;
+  RecordKey key;
+};
+
+struct SiteStatus {
+  std::optional<int64_t> last_heard_ms;  // When anything from the site last arrived. Empty if never.
+  std::optional<int64_t> time_ms;        // When the site sampled the fields below. Empty if never.
+  float depth_m = 0;
+  OperatingMode mode = OperatingMode::kMesh;
+  uint8_t alarm_bits = 0;      // See get_alarm_bit.
+  uint32_t backlog_count = 0;  // Records that the site held unacknowledged.
+  std::vector<float> positions;
+  bool is_complete = false;  // Its log has arrived up to the end of the run.
+};
+
+enum class OrderState : uint8_t {
+  kPending,
+  kAcknowledged,  // The site has logged it durably.
+  kSuperseded,    // A later order for the actuator replaced it while it was pending.
+  kExpired,       // An override that was still pending at its expiry.
+};
+
+const char* get_order_state_name(OrderState state);
+
+struct StoredOrder {
+  uint32_t id = 0;
+  SiteIndex site = 0;
+  uint8_t actuator_index = 0;
+  OrderAction action = OrderAction::kRelease;
+  float setting = 0;
+  int64_t expires_at_ms = 0;
+  std::string author;
+  int64_t submitted_ms = 0;
+  OrderState state = OrderState::kPending;
+  std::optional<int64_t> acknowledged_ms;  // When the site logged it.
+};
+
+using RecordVisitor = std::function<void(const StoredRecord&)>;
+
+class HistorianReader {
+ public:
+  // Throws InputError if `path` is not a historian's database of this version.
+  explicit HistorianReader(const std::filesystem::path& path);
+  ~HistorianReader();
+
+  Catalogue read_catalogue() const;
+
+  // Visit the rows of the `records` view in its order: by site index, epoch and sequence.
+  void scan_records(const RecordVisitor& visit) const;
+  void scan_records_of_kind(RecordKind kind, const RecordVisitor& visit) const;
+  void scan_site_records(SiteIndex site, const RecordVisitor& visit) const;
+
+  uint64_t count_records() const;
+  std::vector<RecordConflict> read_conflicts() const;
+  // The newest cumulative reading of each totaliser in ml, by site and totaliser index.
+  std::vector<std::vector<int64_t>> read_spill_totals() const;
+  // Indexed by SiteIndex.
+  std::vector<SiteStatus> read_statuses() const;
+  // In order of id.
+  std::vector<StoredOrder> read_orders() const;
+
+ private:
+  std::unique_ptr<class Database> database_;
+};
+
+}  // namespace stormmesh
