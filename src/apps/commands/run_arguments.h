@@ -1,0 +1,25 @@
+// The arguments and the ending that `run` and `cluster` share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "city/city.h"
+#include "runtime/run_options.h"
+#include "runtime/summary.h"
+
+namespace stormmesh {
+
+struct RunArguments {
+  std::filesystem::path scenario_path;
+  CityOverrides overrides;
+  RunOptions options;
+};
+
+// Adds SCENARIO, --out, --policy, --plant, --seed, --duration-h, --treatment, --trace, --force and --quiet.
+void add_run_arguments(CLI::App& command, RunArguments& arguments);
+
+// Prints the closing summary. Throws CLI::RuntimeError(1) if a promise was broken.
+void print_run_result(const RunSummary& summary, const RunOptions& options);
+
+}  // namespace stormmesh

@@ -1,0 +1,2 @@
+add_layer(runtime stormmesh_controller stormmesh_support stormmesh_city stormmesh_plant stormmesh_audit
+          nlohmann_json::nlohmann_json)

@@ -1,0 +1,119 @@
+#include "runtime/disk_medium.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+namespace stormmesh {
+namespace {
+
+int check_call(int result, const std::filesystem::path& path) {
+  if (result < 0) {
+    throw std::system_error(errno, std::generic_category(), path.string());
+  }
+  return result;
+}
+
+// fdatasync on a new file does not make its directory entry durable.
+void sync_parent_directory(const std::filesystem::path& path) {
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  const int descriptor = check_call(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), directory);
+  const int result = fsync(descriptor);
+  close(descriptor);
+  check_call(result, directory);
+}
+
+}  // namespace
+
+bool MemoryMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
+  while (!bytes.empty()) {
+    const size_t count = std::min<uint64_t>(bytes.size(), kPageSize - offset % kPageSize);
+    if (const auto page = content_.pages.find(offset / kPageSize); page != content_.pages.end()) {
+      std::copy_n(page->second.begin() + offset % kPageSize, count, bytes.begin());
+    } else {
+      std::fill_n(bytes.begin(), count, 0);
+    }
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
+  return true;
+}
+
+bool MemoryMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
+  static constexpr std::array<uint8_t, kPageSize> kZeroPage{};
+  content_.size = std::max<uint64_t>(content_.size, offset + bytes.size());
+  while (!bytes.empty()) {
+    const auto part = bytes.first(std::min<uint64_t>(bytes.size(), kPageSize - offset % kPageSize));
+    if (!std::equal(part.begin(), part.end(), kZeroPage.begin()) ||
+        content_.pages.contains(offset / kPageSize)) {
+      std::ranges::copy(part, content_.pages[offset / kPageSize].begin() + offset % kPageSize);
+    }
+    offset += part.size();
+    bytes = bytes.subspan(part.size());
+  }
+  return true;
+}
+
+void MemoryMedium::restore_snapshot(uint32_t snapshot_id) {
+  content_ = std::exchange(snapshots_[snapshot_id], {});
+}
+
+FileMedium::FileMedium(std::filesystem::path path)
+    : path_(std::move(path)),
+      descriptor_(check_call(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644), path_)) {
+  if (FileMedium::get_size() == 0) {
+    sync_parent_directory(path_);
+  }
+}
+
+FileMedium::~FileMedium() { close(descriptor_); }
+
+bool FileMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
+  // A regular file gives a short read only at its end.
+  const ssize_t count = pread(descriptor_, bytes.data(), bytes.size(), offset);
+  if (count < 0) {
+    return false;
+  }
+  std::ranges::fill(bytes.subspan(count), 0);
+  return true;
+}
+
+bool FileMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
+  return std::cmp_equal(pwrite(descriptor_, bytes.data(), bytes.size(), offset), bytes.size());
+}
+
+bool FileMedium::sync() { return fdatasync(descriptor_) == 0; }
+
+uint64_t FileMedium::get_size() const {
+  struct stat status {};
+  check_call(fstat(descriptor_, &status), path_);
+  return status.st_size;
+}
+
+void FileMedium::erase() { check_call(ftruncate(descriptor_, 0), path_); }
+
+void FileMedium::save_snapshot(uint32_t snapshot_id) {
+  copy_file(path_, get_snapshot_path(snapshot_id), std::filesystem::copy_options::overwrite_existing);
+}
+
+void FileMedium::restore_snapshot(uint32_t snapshot_id) {
+  const std::filesystem::path snapshot_path = get_snapshot_path(snapshot_id);
+  if (!exists(snapshot_path)) {
+    erase();
+    return;
+  }
+  // The copy goes into the existing inode, so the descriptor stays valid.
+  copy_file(snapshot_path, path_, std::filesystem::copy_options::overwrite_existing);
+}
+
+std::filesystem::path FileMedium::get_snapshot_path(uint32_t snapshot_id) const {
+  return fmt::format("{}.snapshot-{}", path_.string(), snapshot_id);
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,150 @@
+#include "runtime/run_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "audit/evidence_file.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kRunFormatVersion = 1;
+
+// run.json is last, so that an interrupted removal leaves a directory that still reads as a run.
+std::vector<fs::path> list_existing_results(const fs::path& directory) {
+  std::vector<fs::path> paths{get_evidence_directory(directory), directory / kStateDirectoryName};
+  for (const char* name : {"actuations.csv", "offers.csv", "holdings.csv", "releases.csv"}) {
+    paths.push_back(directory / kTraceDirectoryName / name);
+  }
+  for (const char* suffix : {"", "-wal", "-shm", "-journal"}) {
+    paths.push_back(directory / (std::string(kHistorianFileName) + suffix));
+  }
+  for (const char* name :
+       {"report.html", "spills.csv", kTimeSeriesFileName, kSummaryFileName, kRunFileName}) {
+    paths.push_back(directory / name);
+  }
+  std::erase_if(paths, [](const fs::path& path) { return !exists(symlink_status(path)); });
+  return paths;
+}
+
+void remove_results(const fs::path& directory, bool replaces_output) {
+  const std::vector<fs::path> paths = list_existing_results(directory);
+  for (const fs::path& path : paths) {
+    if (is_directory(path) && !exists(directory / kRunFileName)) {
+      throw InputError(fmt::format(
+          "{}: a run writes this directory, but no run created it; choose another --out", path.string()));
+    }
+  }
+  if (!paths.empty() && !replaces_output) {
+    throw InputError(fmt::format("{} holds another run ({}); pass --force to replace it", directory.string(),
+                                 paths.back().filename().string()));
+  }
+  for (const fs::path& path : paths) {
+    remove_all(path);
+  }
+  rmdir((directory / kTraceDirectoryName).c_str());  // Fails, as intended, if other files are in it.
+}
+
+int lock_directory(const fs::path& path) {
+  std::error_code error;
+  if (create_directories(path, error); error) {
+    throw InputError(fmt::format("--out {}: {}", path.string(), error.message()));
+  }
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) {
+    throw InputError(fmt::format("--out {}: {}", path.string(), std::strerror(errno)));
+  }
+  if (flock(descriptor, LOCK_EX | LOCK_NB) < 0 && errno == EWOULDBLOCK) {
+    close(descriptor);
+    throw InputError(fmt::format("--out {}: another run is still writing to it", path.string()));
+  }
+  return descriptor;
+}
+
+std::string format_description(const RunDescription& description) {
+  const nlohmann::ordered_json json{{"format_version", kRunFormatVersion},
+                                    {"command", description.command},
+                                    {"scenario", description.scenario_path.string()},
+                                    {"policy", description.policy},
+                                    {"plant", description.plant},
+                                    {"seed", description.overrides.seed.value()},
+                                    {"duration_h", description.overrides.duration_h.value()},
+                                    {"treatment", description.overrides.treatment}};
+  return json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace
+
+RunDescription describe_run(std::string command, const City& city, const RunOptions& options) {
+  RunDescription description{
+      .command = std::move(command),
+      .scenario_path =
+          city.scenario.path.empty() ? fs::path() : absolute(city.scenario.path).lexically_normal(),
+      .overrides = {.seed = city.scenario.seed, .duration_h = city.model.options.duration_s / 3600},
+      .policy = std::string(get_policy_name(options.policy)),
+      .plant = std::string(get_plant_name(options.plant))};
+  for (const uint32_t node : city.treatment_nodes) {
+    description.overrides.treatment.push_back(city.model.nodes[node].name);
+  }
+  return description;
+}
+
+RunDescription read_run_description(const fs::path& directory) {
+  const fs::path path = directory / kRunFileName;
+  std::ifstream file(path);
+  if (!file) {
+    throw InputError(fmt::format("{} holds no run: {} is missing", directory.string(), kRunFileName));
+  }
+  try {
+    const nlohmann::json json = nlohmann::json::parse(file);
+    if (json.at("format_version") != kRunFormatVersion) {
+      throw InputError(fmt::format("{}: format_version is {}, expected {}", path.string(),
+                                   json.at("format_version").dump(), kRunFormatVersion));
+    }
+    return {.command = json.at("command"),
+            .scenario_path = json.at("scenario").get<std::string>(),
+            .overrides = {.seed = json.at("seed").get<uint64_t>(),
+                          .duration_h = json.at("duration_h").get<double>(),
+                          .treatment = json.at("treatment").get<std::vector<std::string>>()},
+            .policy = json.at("policy"),
+            .plant = json.at("plant")};
+  } catch (const nlohmann::json::exception& error) {
+    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+RunDirectory::RunDirectory(const fs::path& path, const RunDescription& description, bool replaces_output)
+    : lock_descriptor_(lock_directory(path)) {
+  try {
+    remove_results(path, replaces_output);
+    write_text_file(path / kRunFileName, format_description(description));
+  } catch (...) {
+    close(lock_descriptor_);
+    throw;
+  }
+}
+
+RunDirectory::~RunDirectory() { close(lock_descriptor_); }
+
+void write_text_file(const fs::path& path, std::string_view text) {
+  const fs::path temporary_path = path.string() + ".partial";
+  std::ofstream file(temporary_path, std::ios::binary);
+  file << text;
+  file.close();
+  if (!file) {
+    throw std::system_error(errno, std::generic_category(), path.string());
+  }
+  rename(temporary_path, path);
+}
+
+}  // namespace stormmesh

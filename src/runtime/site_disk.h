@@ -1,0 +1,56 @@
+// A site's disk as its controller sees it: a volatile write cache in front of a DiskMedium.
+// SIGKILL loses nothing that reached the kernel, so both hosts need this layer for power loss.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "controller/platform.h"
+#include "runtime/disk_medium.h"
+#include "support/random.h"
+
+namespace stormmesh {
+
+class SiteDisk final : public Disk {
+ public:
+  explicit SiteDisk(DiskMedium& medium) : medium_(&medium) {}
+
+  bool read(uint64_t offset, std::span<uint8_t> bytes) override;
+  bool write(uint64_t offset, std::span<const uint8_t> bytes) override;
+  bool sync() override;
+
+  // While full, writes beyond the present size fail.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  // Passes the cached writes to the medium without syncing, as an operating system does after a crash.
+  bool write_back();
+  // Each cached write is lost, kept or torn at a random byte, independently of the others.
+  void lose_power(Random& random);
+
+  bool has_unsynced_writes() const { return has_unsynced_writes_; }
+  // The number of successful syncs that made at least one write durable.
+  uint32_t get_commit_count() const { return commit_count_; }
+  DiskMedium& get_medium() const { return *medium_; }
+
+ private:
+  struct CachedWrite {
+    uint64_t offset;
+    uint32_t first_byte;  // Into cached_bytes_.
+    uint32_t size;
+  };
+
+  std::span<const uint8_t> get_bytes(const CachedWrite& write) const;
+  void clear_cache();
+
+  DiskMedium* medium_;
+  std::vector<CachedWrite> cached_writes_;
+  std::vector<uint8_t> cached_bytes_;
+  uint32_t commit_count_ = 0;
+  bool has_unsynced_writes_ = false;
+  bool is_full_ = false;
+};
+
+// Flips one bit of a random nonzero byte, so that it hits a record and not preallocated space.
+void flip_random_bit(DiskMedium& medium, Random& random);
+
+}  // namespace stormmesh

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+
+#include "city/city.h"
+
+namespace stormmesh {
+
+// Writes the four files of `--trace` into DIR/trace from the evidence rows in `run_directory`.
+void export_trace(const std::filesystem::path& run_directory, const City& city);
+
+}  // namespace stormmesh
