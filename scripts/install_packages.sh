@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Installs the Debian packages that the given list files name and that are missing.
+set -euo pipefail
+
+missing=()
+while read -r package; do
+  if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+    missing+=("$package")
+  fi
+done < <(cat "$@")
+((${#missing[@]} > 0)) || exit 0
+
+privileged=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || privileged=(sudo "${privileged[@]}")
+"${privileged[@]}" apt-get update -qq
+"${privileged[@]}" apt-get install -qq --no-install-recommends "${missing[@]}"
