@@ -1,0 +1,1 @@
+add_layer(radio stormmesh_city)
