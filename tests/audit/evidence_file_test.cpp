@@ -1,0 +1,53 @@
+#include "audit/evidence_file.h"
+
+#include <gmock/gmock.h>
+
+#include "common/files.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+std::vector<int64_t> read_times_ms(const std::filesystem::path& directory) {
+  std::vector<int64_t> times_ms;
+  for (const OfferRow& row : read_evidence<OfferRow>(directory)) {
+    times_ms.push_back(row.time_ms);
+  }
+  return times_ms;
+}
+
+void append_times(const std::filesystem::path& directory, std::string_view writer_name,
+                  std::initializer_list<int64_t> times_ms) {
+  EvidenceWriter<OfferRow> writer(directory, writer_name);
+  for (const int64_t time_ms : times_ms) {
+    writer.append({.time_ms = time_ms});
+  }
+  writer.flush();
+}
+
+TEST(EvidenceFile, MergesWritersByTime) {
+  const test::TemporaryDirectory directory;
+  append_times(directory.get_path(), "a", {1, 4});
+  append_times(directory.get_path(), "b", {2, 3});
+  EXPECT_THAT(read_times_ms(directory.get_path()), testing::ElementsAre(1, 2, 3, 4));
+}
+
+TEST(EvidenceFile, DropsATornRowAndAppendsAfterTheLastWholeOne) {
+  const test::TemporaryDirectory directory;
+  append_times(directory.get_path(), "", {1, 2});
+  const auto path = EvidenceFile::make_path(directory.get_path(), OfferRow::kFileStem, "");
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 3);
+  EXPECT_THAT(read_times_ms(directory.get_path()), testing::ElementsAre(1));
+  append_times(directory.get_path(), "", {5});
+  EXPECT_THAT(read_times_ms(directory.get_path()), testing::ElementsAre(1, 5));
+}
+
+TEST(EvidenceFile, RefusesAnotherFormat) {
+  const test::TemporaryDirectory directory;
+  std::filesystem::create_directory(get_evidence_directory(directory.get_path()));
+  directory.write_file("evidence/offers.bin", "a file of some other program");
+  EXPECT_THROW(read_times_ms(directory.get_path()), InputError);
+}
+
+}  // namespace
+}  // namespace stormmesh

@@ -1,0 +1,92 @@
+// P4: each of the four parts can fail.
+
+#include <gmock/gmock.h>
+
+#include "audit/checkers.h"
+
+namespace stormmesh::audit {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+enum : SiteIndex { kOwner, kRelay, kGate, kPump };
+
+class GrantCheckerTest : public testing::Test {
+ protected:
+  PromiseReport check() const { return check_grants(manifest, {offers, holdings, releases, missing_leases}); }
+
+  void add_release(int64_t minute, SiteIndex site, float flow_lps, Reason reason = Reason::kMesh) {
+    releases.push_back({.time_ms = minute * 60'000, .flow_lps = flow_lps, .site = site, .reason = reason});
+  }
+
+  AuditManifest manifest{
+      .sites = {{.name = "owner", .is_owner = true, .offer_capacity_lps = 300},
+                {.name = "relay", .parent = kOwner},
+                {.name = "gate",
+                 .is_owner = true,
+                 .parent = kRelay,
+                 .actuators = {{.stroke_ms = 120'000, .capacity_lps = 200}}},
+                {.name = "pump",
+                 .is_owner = true,
+                 .parent = kRelay,
+                 .actuators = {{.is_pump = true, .max_starts_per_hour = 6, .capacity_lps = 200}}}}};
+  std::vector<OfferRow> offers{{0, 300'000, kOwner}, {0, 200'000, kRelay}};
+  std::vector<HoldingRow> holdings{
+      {0, 200'000, kOwner, kRelay}, {0, 100'000, kRelay, kGate}, {0, 100'000, kRelay, kPump}};
+  std::vector<ReleaseRow> releases;
+  std::vector<MissingLeasesRow> missing_leases;
+};
+
+TEST_F(GrantCheckerTest, RowsWithOneTimeApplyTogether) {
+  holdings.push_back({1000, 150'000, kRelay, kGate});
+  holdings.push_back({1000, 50'000, kRelay, kPump});
+  EXPECT_THAT(check().examples, IsEmpty());
+  holdings.back().time_ms = 1001;
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("branches of relay hold 250")));
+}
+
+TEST_F(GrantCheckerTest, RelayOffersNoMoreThanItHolds) {
+  holdings.push_back({1000, 199'999, kOwner, kRelay});
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("relay relay offers")));
+}
+
+TEST_F(GrantCheckerTest, OwnerOffersNoMoreThanItsCapacity) {
+  offers.push_back({1000, 300'001, kOwner});
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("capacity")));
+}
+
+TEST_F(GrantCheckerTest, GateHasItsStrokeToFollowACut) {
+  holdings.push_back({60'000, 0, kRelay, kGate});
+  for (int minute = 1; minute <= 6; ++minute) {
+    add_release(minute, kGate, 100);
+  }
+  add_release(7, kGate, 100, Reason::kSafety);
+  EXPECT_THAT(check().examples, IsEmpty());
+  add_release(8, kGate, 100);
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("gate released 100.0")));
+}
+
+TEST_F(GrantCheckerTest, PumpMayCycleButNotRunOnAboveItsHolding) {
+  for (int minute = 0; minute < 60; ++minute) {
+    add_release(minute, kPump, minute % 10 >= 5 ? 200 : 0);
+  }
+  EXPECT_THAT(check().examples, IsEmpty());
+  for (int minute = 60; minute < 63; ++minute) {
+    add_release(minute, kPump, 200);
+  }
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("pump released")));
+}
+
+TEST_F(GrantCheckerTest, LostEvidenceIsReportedAndNotHeldAgainstASite) {
+  missing_leases.push_back({.time_ms = 500, .end_ms = 90'000, .site = kPump});
+  holdings.push_back({1000, 150'000, kRelay, kGate});
+  add_release(1, kPump, 5000);
+  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_THAT(check().notes, Contains(HasSubstr("not checked: 1 ")));
+}
+
+}  // namespace
+}  // namespace stormmesh::audit

@@ -1,0 +1,141 @@
+// P1: the limits and the order of authority.
+
+#include "controller/safety/guard.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace stormmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int64_t kNowMs = 1'000'000;
+
+class GuardTest : public testing::Test {
+ protected:
+  GuardTest() {
+    config.max_depth_m = 2.0F;
+    config.actuators = std::span(&actuator, 1);
+    sample = {.time_ms = kNowMs, .depth_m = 1.0F, .actuators = std::span(&reading, 1)};
+    reading.is_driven = true;
+    reading.target = 0.5F;
+  }
+
+  void use_pump(bool is_running, Duration time_in_state) {
+    actuator.limits = {.kind = ActuatorKind::kPump,
+                       .max_starts_per_hour = 6,
+                       .dry_run_depth_m = 0.2F,
+                       .min_run = 120s,
+                       .min_rest = 60s};
+    reading.target = reading.position = is_running ? 1.0F : 0.0F;
+    reading.run_state_since_ms = kNowMs - time_in_state.count();
+  }
+
+  std::optional<Command> vet(const Request& request, Duration sample_age = 0s, bool is_plausible = true) {
+    return guard.vet_request(0, request, sample, sample_age, is_plausible);
+  }
+
+  ActuatorConfig actuator;
+  SiteConfig config;
+  ActuatorReading reading;
+  Sample sample;
+  Guard guard{config};
+};
+
+TEST_F(GuardTest, CommandExpiresWithItsSampleOrItsNews) {
+  EXPECT_EQ(vet({.setting = 0.3F})->not_after_ms, kNowMs + 10'000);
+  EXPECT_EQ(vet({.setting = 0.3F, .reason = Reason::kMesh, .valid_until_ms = kNowMs + 4000})->not_after_ms,
+            kNowMs + 4000);
+  EXPECT_FALSE(vet({.setting = 0.3F, .reason = Reason::kMesh, .valid_until_ms = kNowMs + 4000}, 5s));
+}
+
+TEST_F(GuardTest, RefusesStaleImplausibleAndUndefinedInput) {
+  EXPECT_FALSE(vet({.setting = 0.3F}, 10s));
+  EXPECT_FALSE(vet({.setting = 0.3F}, 0s, /*is_plausible=*/false));
+  EXPECT_FALSE(vet({.setting = NAN}));
+  EXPECT_EQ(vet({.setting = 7})->value, 1);
+}
+
+TEST_F(GuardTest, AllowsOneChangeInTenSeconds) {
+  reading.last_change_ms = kNowMs - 9999;
+  EXPECT_FALSE(vet({.setting = 0.3F}));
+  reading.last_change_ms = kNowMs - 10'000;
+  EXPECT_TRUE(vet({.setting = 0.3F}));
+}
+
+TEST_F(GuardTest, RepeatsASettingOnlyForANewReasonOrAfterATrip) {
+  EXPECT_TRUE(vet({.setting = 0.5F, .reason = Reason::kMesh}));
+  EXPECT_FALSE(vet({.setting = 0.5F, .reason = Reason::kMesh}));
+  EXPECT_TRUE(vet({.setting = 0.5F, .reason = Reason::kLocal}));
+  reading.is_driven = false;
+  EXPECT_TRUE(vet({.setting = 0.5F, .reason = Reason::kLocal}));
+}
+
+TEST_F(GuardTest, FloodLevelOutranksAnOverrideUntilTheLevelHasFallen) {
+  const Request shut{.setting = 0, .reason = Reason::kOverride};
+  sample.depth_m = 2.01F;
+  const Command opening = vet(shut).value();
+  EXPECT_EQ(opening.value, 1);
+  EXPECT_EQ(opening.reason, Reason::kSafety);
+
+  reading.target = 1;
+  sample.depth_m = 1.95F;
+  EXPECT_FALSE(vet(shut));
+  sample.depth_m = 1.7F;
+  EXPECT_EQ(vet(shut)->value, 0);
+}
+
+TEST_F(GuardTest, LockoutOutranksTheFloodLevel) {
+  reading.is_locked_out = true;
+  sample.depth_m = 3;
+  EXPECT_FALSE(vet({.setting = 1}));
+}
+
+TEST_F(GuardTest, OnlyANewerOrderMovesTheLatch) {
+  EXPECT_EQ(vet({.latch_order_id = 5, .is_lockout_ordered = true}, 0s, false)->kind, CommandKind::kLockout);
+  reading.is_locked_out = true;
+  reading.latch_order_id = 5;
+  EXPECT_FALSE(vet({.latch_order_id = 4}));
+  EXPECT_EQ(vet({.latch_order_id = 6})->kind, CommandKind::kRelease);
+}
+
+TEST_F(GuardTest, PumpKeepsItsMinimumRunUnlessDry) {
+  use_pump(true, 119s);
+  EXPECT_FALSE(vet({.setting = 0}));
+  sample.depth_m = 0.2F;
+  const Command stop = vet({.setting = 1}).value();
+  EXPECT_EQ(stop.value, 0);
+  EXPECT_EQ(stop.reason, Reason::kSafety);
+
+  use_pump(true, 120s);
+  sample.depth_m = 1;
+  EXPECT_EQ(vet({.setting = 0})->value, 0);
+}
+
+TEST_F(GuardTest, EquipmentProtectionOutranksTheFloodLevel) {
+  sample.depth_m = 2.2F;
+  use_pump(false, 59s);
+  EXPECT_FALSE(vet({.setting = 1}));
+  use_pump(false, 60s);
+  reading.starts_in_last_hour = 6;
+  EXPECT_FALSE(vet({.setting = 1}));
+  reading.starts_in_last_hour = 5;
+  EXPECT_EQ(vet({.setting = 0})->value, 1);
+}
+
+TEST_F(GuardTest, PumpDoesNotStartDry) {
+  use_pump(false, 600s);
+  sample.depth_m = 0.1F;
+  EXPECT_FALSE(vet({.setting = 1, .reason = Reason::kOverride}));
+}
+
+TEST_F(GuardTest, TakesOverAnUndrivenPumpAsItStands) {
+  use_pump(true, 10s);
+  reading.is_driven = false;
+  EXPECT_EQ(vet({.setting = 0})->value, 1);
+}
+
+}  // namespace
+}  // namespace stormmesh

@@ -1,0 +1,49 @@
+// P1: a command needs a plausible sample.
+
+#include "controller/safety/sensor_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace stormmesh {
+namespace {
+
+SensorMonitor make_monitor(float noise_m = 0.01F) {
+  return SensorMonitor(SiteConfig{.sensor_range_m = 5, .sensor_noise_m = noise_m});
+}
+
+TEST(SensorMonitor, RejectsReadingsOutOfRange) {
+  EXPECT_TRUE(make_monitor().check_reading(5.05F));
+  EXPECT_FALSE(make_monitor().check_reading(5.2F));
+  EXPECT_FALSE(make_monitor().check_reading(-1));
+  EXPECT_FALSE(make_monitor().check_reading(NAN));
+}
+
+TEST(SensorMonitor, RejectsASpikeButAcceptsAConfirmedStep) {
+  SensorMonitor monitor = make_monitor();
+  EXPECT_TRUE(monitor.check_reading(1.0F));
+  EXPECT_FALSE(monitor.check_reading(3.0F));
+  EXPECT_TRUE(monitor.check_reading(1.01F));
+  EXPECT_FALSE(monitor.check_reading(3.0F));
+  EXPECT_TRUE(monitor.check_reading(3.01F));
+}
+
+TEST(SensorMonitor, DistrustsADropToZeroUntilTheReadingMoves) {
+  SensorMonitor monitor = make_monitor();
+  EXPECT_TRUE(monitor.check_reading(2.0F));
+  EXPECT_FALSE(monitor.check_reading(0));
+  EXPECT_FALSE(monitor.check_reading(0));
+  EXPECT_TRUE(monitor.check_reading(2.1F));
+}
+
+TEST(SensorMonitor, DetectsAStuckReadingOnlyWhereNoiseIsExpected) {
+  SensorMonitor noisy = make_monitor();
+  SensorMonitor exact = make_monitor(0);
+  for (int index = 0; index < 30; ++index) {
+    EXPECT_EQ(noisy.check_reading(1.5F), index < 15);
+    EXPECT_TRUE(exact.check_reading(1.5F));
+  }
+  EXPECT_TRUE(noisy.check_reading(1.51F));
+}
+
+}  // namespace
+}  // namespace stormmesh
