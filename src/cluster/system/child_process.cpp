@@ -1,0 +1,100 @@
+#include "cluster/system/child_process.h"
+
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <initializer_list>
+#include <vector>
+
+namespace stormmesh::cluster {
+namespace {
+
+// The status with which a shell reports a program that it could not run.
+constexpr int kExecFailureStatus = 127;
+
+std::vector<char*> make_pointer_list(std::span<const std::string> strings) {
+  std::vector<char*> pointers;
+  for (const std::string& text : strings) {
+    pointers.push_back(const_cast<char*>(text.c_str()));
+  }
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) {
+    sigaddset(&signals, signal_number);
+  }
+  return signals;
+}
+
+// posix_spawn cannot set the parent-death signal, and fork would copy the page tables of a whole city
+// for each of thousands of children.
+[[gnu::noinline]] pid_t spawn_program(char* const* arguments, char* const* environment) {
+  const sigset_t blocked_signals = make_signal_set({SIGINT});
+  const pid_t parent_pid = getpid();
+  const pid_t pid = vfork();
+  if (pid == 0) {
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid &&
+        sigprocmask(SIG_SETMASK, &blocked_signals, nullptr) == 0) {
+      execve(arguments[0], arguments, environment);
+    }
+    _exit(kExecFailureStatus);
+  }
+  return pid;
+}
+
+}  // namespace
+
+ChildProcess::ChildProcess(std::span<const std::string> arguments, std::span<const std::string> environment)
+    : pid_(check_system_call(
+          spawn_program(make_pointer_list(arguments).data(), make_pointer_list(environment).data()),
+          arguments[0])) {}
+
+ChildProcess::~ChildProcess() {
+  if (!exit_status_) {
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+}
+
+void ChildProcess::send_signal(int signal_number) const {
+  if (!exit_status_) {
+    kill(pid_, signal_number);
+  }
+}
+
+std::optional<int> ChildProcess::poll_exit_status() {
+  int status = 0;
+  if (!exit_status_ && waitpid(pid_, &status, WNOHANG) == pid_) {
+    exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+  }
+  return exit_status_;
+}
+
+std::optional<pid_t> find_exited_child() {
+  siginfo_t child{};
+  if (waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) != 0 || child.si_pid == 0) {
+    return std::nullopt;
+  }
+  return child.si_pid;
+}
+
+StopSignals::StopSignals() {
+  const sigset_t signals = make_signal_set({SIGINT, SIGTERM, SIGHUP});
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  descriptor_ =
+      FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+}
+
+bool StopSignals::poll_stop_request() const {
+  signalfd_siginfo signal_info;
+  return read(descriptor_.get(), &signal_info, sizeof(signal_info)) > 0;
+}
+
+}  // namespace stormmesh::cluster
