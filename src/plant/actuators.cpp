@@ -55,7 +55,7 @@ ActuatorReading Actuators::read_actuator(uint32_t actuator) const {
 }
 
 CommandResult Actuators::apply_command(SiteIndex site, const Command& command, int64_t now_ms,
-                                       int64_t period_start_ms, float true_depth_m) {
+                                       int64_t time_ms, float true_depth_m) {
   const uint32_t actuator = first_actuator_[site] + command.actuator_index;
   if (actuator >= first_actuator_[site + 1]) {
     return CommandResult::kInvalid;
@@ -65,7 +65,6 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
     ++registers_[actuator].refused_count;
     return result;
   }
-  const int64_t time_ms = std::clamp(now_ms, period_start_ms, period_start_ms + kSamplePeriod.count() - 1);
   const ActuatorReading previous = read_actuator(actuator);
   const bool uses_news = command.reason == Reason::kMesh;
   pending_rows_[actuator].push_back(
@@ -88,7 +87,7 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
        .was_locked_out = previous.is_locked_out});
   execute_command(actuator, command);
   registers_[actuator].last_change_ms = time_ms;
-  record_heartbeat(site, period_start_ms);
+  record_heartbeat(site, time_ms);
   return CommandResult::kApplied;
 }
 
@@ -108,9 +107,11 @@ CommandResult Actuators::check_command(uint32_t actuator, const Command& command
   if (is_set && drives_[actuator].is_locked_out) {
     return CommandResult::kLockedOut;
   }
-  // The decision has not seen the pump's last start or stop, so it cannot have kept the minimum run or rest.
-  if (is_set && command.sample_time_ms < registers_[actuator].run_state_since_ms) {
-    return CommandResult::kExpired;
+  // A decision that has not seen the last change, start or stop cannot have kept its distance from it.
+  const bool is_outdated = command.sample_time_ms <= registers_[actuator].last_change_ms ||
+                           command.sample_time_ms < registers_[actuator].run_state_since_ms;
+  if (is_set && is_outdated) {
+    return CommandResult::kOutdated;
   }
   return CommandResult::kApplied;
 }
@@ -209,7 +210,7 @@ void Actuators::meter_movement(uint32_t actuator, float position, int64_t time_m
   } else if ((position > 0) != (drive.position > 0)) {
     // A start or stop that no command of this period caused is dated to the period's end, which
     // can only lengthen the minimum run or rest that follows.
-    const bool was_commanded = drive.is_driven && registers.last_change_ms >= time_ms - kSamplePeriod.count();
+    const bool was_commanded = drive.is_driven && registers.last_change_ms == time_ms - kSamplePeriod.count();
     registers.run_state_since_ms = was_commanded ? registers.last_change_ms : time_ms;
     if (position > 0) {
       pump_starts_.add_event(actuator);

@@ -17,7 +17,7 @@
 
 namespace stormmesh {
 
-enum class CommandResult : uint8_t { kApplied, kInvalid, kExpired, kStaleKey, kLockedOut };
+enum class CommandResult : uint8_t { kApplied, kInvalid, kExpired, kStaleKey, kLockedOut, kOutdated };
 
 // Actuators are numbered through all sites, in the order of the city's sites.
 class Actuators {
@@ -58,8 +58,8 @@ class Actuators {
       last_heartbeat_ms_[first_actuator_[site]] = time_ms;
     }
   }
-  // An applied command also counts as a heartbeat at `period_start_ms`.
-  CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms, int64_t period_start_ms,
+  // `time_ms` is the start of the current period. An applied command also counts as a heartbeat.
+  CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms, int64_t time_ms,
                               float true_depth_m);
 
   // Takes the positions at time 0.

@@ -59,8 +59,8 @@ class Plant {
   // Counts as received at get_time_ms(). Does nothing at a site without actuators.
   void record_heartbeat(SiteIndex site) { actuators_.record_heartbeat(site, time_ms_); }
 
-  // `now_ms` is the arrival time on the I/O clock. It alone decides expiry and the age of the data;
-  // the recorded time of the change is `now_ms` clamped to the current sample period.
+  // `now_ms` is the arrival time on the I/O clock. It decides expiry and the age of the data. The
+  // change is recorded at get_time_ms(), from when the water feels it.
   CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms);
 
   // The hardware boot counter: returns the new epoch, from 1.

@@ -88,19 +88,20 @@ struct Session::Library {
   double (*get_flow_error_percent)() = load<double()>("massbal_getFlowError");
 };
 
-Session::Session(const std::filesystem::path& input_file)
-    : library_(std::make_unique<Library>()),
-      report_file_(std::filesystem::path(input_file).replace_extension("rpt")) {
+Session::Session(const std::filesystem::path& input_file, const std::filesystem::path& original_file)
+    : library_(std::make_unique<Library>()) {
   if (is_session_open.exchange(true)) {
     throw std::runtime_error("EPA SWMM holds one model for each process, and another is open");
   }
+  const std::filesystem::path report_file = std::filesystem::path(input_file).replace_extension("rpt");
   const std::filesystem::path output_file = std::filesystem::path(input_file).replace_extension("out");
-  if (library_->open(input_file.c_str(), report_file_.c_str(), output_file.c_str()) != 0 ||
+  if (library_->open(input_file.c_str(), report_file.c_str(), output_file.c_str()) != 0 ||
       library_->start(/*saveResults=*/0) != 0) {
     const std::string summary = describe_error();
     close();  // Flushes the report.
-    const std::string details = read_report_errors(report_file_);
-    throw InputError(fmt::format("EPA SWMM rejects the model:{}", details.empty() ? summary : details));
+    const std::string details = read_report_errors(report_file);
+    throw InputError(fmt::format("{}: EPA SWMM rejects the model:{}", original_file.string(),
+                                 details.empty() ? summary : details));
   }
 }
 

@@ -10,13 +10,11 @@ namespace stormmesh::swmm {
 inline constexpr const char* kLibraryVariable = "STORMMESH_SWMM_LIBRARY";
 
 // The values are those of swmm5.h in SWMM 5.2.
-enum class ObjectType : int { kSubcatchment = 1, kNode = 2, kLink = 3 };
+enum class ObjectType : int { kNode = 2, kLink = 3 };
 enum class Property : int {
-  kFlowUnits = 8,
-  kNodeMaxDepth = 302,
+  kRoutingStep = 3,
   kNodeDepth = 303,
   kNodeLateralInflow = 306,
-  kNodeInflow = 307,
   kNodeOverflow = 308,
   kLinkSetting = 407,
   kLinkFlow = 410,
@@ -26,8 +24,8 @@ enum class Property : int {
 class Session {
  public:
   // Opens and starts `input_file`; SWMM's report and output files go beside it. Throws InputError
-  // if the library is missing or SWMM rejects the file.
-  explicit Session(const std::filesystem::path& input_file);
+  // if the library is missing or SWMM rejects the file, which the message calls `original_file`.
+  Session(const std::filesystem::path& input_file, const std::filesystem::path& original_file);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -53,7 +51,6 @@ class Session {
   void close();
 
   std::unique_ptr<Library> library_;
-  std::filesystem::path report_file_;
 };
 
 }  // namespace stormmesh::swmm

@@ -1,0 +1,58 @@
+#include "plant/city_totals.h"
+
+#include <algorithm>
+
+namespace stormmesh {
+
+void add_outflows(const City& city, std::span<const int64_t> node_outflows_ml, WaterLedger& ledger) {
+  for (size_t node = 0; node < node_outflows_ml.size(); ++node) {
+    const int64_t outflow_ml = node_outflows_ml[node];
+    if (outflow_ml == 0) {
+      continue;
+    }
+    switch (city.discharge_classes[node]) {
+      case DischargeClass::kFlood:
+        ledger.flood_ml += outflow_ml;
+        break;
+      case DischargeClass::kOverflow:
+      case DischargeClass::kRiver:
+        ledger.river_spill_ml += outflow_ml;
+        break;
+      case DischargeClass::kTreatment:
+        ledger.treated_ml += outflow_ml;
+        break;
+      case DischargeClass::kOther:
+        ledger.other_outflow_ml += outflow_ml;
+        break;
+    }
+  }
+}
+
+MeanRain::MeanRain(const Model& model) : model_(model), gauge_weights_(model.gauges.size()) {
+  double total_area_m2 = 0;
+  for (const Subcatchment& subcatchment : model.subcatchments) {
+    total_area_m2 += subcatchment.area_m2;
+  }
+  if (total_area_m2 == 0 || model.options.ignores_rainfall) {
+    return;
+  }
+  for (const Subcatchment& subcatchment : model.subcatchments) {
+    if (subcatchment.gauge != kNoIndex) {
+      gauge_weights_[subcatchment.gauge] += subcatchment.area_m2 / total_area_m2;
+    }
+  }
+}
+
+float MeanRain::compute_mm_per_h(double time_s) const {
+  double intensity_mps = 0;
+  for (size_t gauge = 0; gauge < gauge_weights_.size(); ++gauge) {
+    const std::vector<CurvePoint>& points = model_.gauges[gauge].intensities;
+    const auto next = std::ranges::upper_bound(points, time_s, {}, &CurvePoint::x);
+    if (next != points.begin()) {
+      intensity_mps += gauge_weights_[gauge] * next[-1].y;
+    }
+  }
+  return static_cast<float>(intensity_mps * 1000 * 3600);
+}
+
+}  // namespace stormmesh
