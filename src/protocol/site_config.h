@@ -40,7 +40,8 @@ struct ActuatorLimits {
 struct ActuatorConfig {
   ActuatorLimits limits;
   Rating rating;
-  float rated_flow_m3s = 0;  // At setting 1, with the site at its safety limit and a free outlet.
+  float rated_flow_m3s = 0;   // At setting 1, with the site at its safety limit and a free outlet.
+  bool is_diversion = false;  // It leads to the river, so only the flood level opens it.
 };
 
 struct NeighbourConfig {
@@ -52,11 +53,12 @@ struct NeighbourConfig {
 
 // What the control law knows of a site's reach.
 struct ReachConfig {
-  float full_depth_m = 0;     // Pressure is 1 here: the lower of the safety limit and the overflow crest.
-  float outlet_flow_m3s = 0;  // What the links that the site does not drive pass when the reach is full.
-  float max_offer_m3s = 0;
-  float travel_time_s = 0;  // From the branches' actuators to the site.
-  UniformTable volumes_m3;  // Depth to the volume of a level pool.
+  float full_depth_m = 0;      // Pressure is 1 here: the lower of the safety limit and the overflow crest.
+  float outlet_flow_m3s = 0;   // The capacity of the links that leave the site toward the plant.
+  float travel_time_s = 0;     // From the branches' actuators to the site.
+  float branch_volume_m3 = 0;  // The storage behind the actuators of this site and all upstream of it.
+  uint32_t standing_offer_mlps = 0;  // The sum of the children's shares.
+  UniformTable volumes_m3;           // Owners: depth to the volume of a level pool.
 };
 
 // The sizes of the regions of a site's disk, and what it logs in dry weather.
@@ -71,7 +73,7 @@ struct SiteConfig {
   SiteIndex site = kNoSite;
   SiteMode mode = SiteMode::kMesh;
   SiteRole role = SiteRole::kRelay;
-  bool is_owner = false;  // Every role but kRelay. A site with no parent is an owner and needs no holding.
+  bool is_owner = false;  // Every role but kRelay. A site with no parent is an owner and holds its share.
   bool is_gateway = false;
   uint8_t parent_index = kNoNeighbour;  // Into `neighbours`: the next site toward the treatment plant.
   uint8_t gateway_hop_count = 0;
@@ -86,5 +88,12 @@ struct SiteConfig {
   std::span<const ActuatorConfig> actuators;
   std::span<const NeighbourConfig> neighbours;
 };
+
+// Calls `visitor` with each span member, whose elements are trivially copyable like the rest of the record.
+template <typename Config, typename Visitor>
+void visit_spans(Config& config, Visitor visitor) {
+  visitor(config.actuators);
+  visitor(config.neighbours);
+}
 
 }  // namespace stormmesh

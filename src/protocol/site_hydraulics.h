@@ -9,6 +9,12 @@
 
 namespace stormmesh {
 
+// Leases count flow in integer millilitres a second. Rounds down, and saturates at 1,000 m3/s.
+constexpr uint32_t convert_to_mlps(float flow_m3s) {
+  return static_cast<uint32_t>(std::clamp(flow_m3s, 0.0F, 1e3F) * 1e6F);
+}
+constexpr float convert_to_m3s(uint32_t flow_mlps) { return static_cast<float>(flow_mlps) * 1e-6F; }
+
 // A function of one length, linear between equally spaced points and constant outside them.
 struct UniformTable {
   static constexpr size_t kIntervalCount = 16;

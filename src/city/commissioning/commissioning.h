@@ -33,8 +33,7 @@ struct Commissioning {
 };
 
 // Each site runs in the lower of its own mode and `highest_mode`. Throws InputError if the city has
-// no treatment outfall, if the scenario's [control] table has an unknown name or a value out of
-// range, or if more than kMaxNeighbours - 1 sites drain to one site.
+// no treatment outfall, or if the scenario's [control] table has an unknown name or a value out of range.
 Commissioning commission_city(const City& city, SiteMode highest_mode = SiteMode::kMesh);
 
 }  // namespace stormmesh

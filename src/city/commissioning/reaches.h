@@ -1,0 +1,12 @@
+// The storage behind each owner.
+#pragma once
+
+#include "city/commissioning/commissioning.h"
+#include "city/commissioning/drainage.h"
+
+namespace stormmesh {
+
+// Fills in `reach_by_node` and each owner's volume table and travel time. Needs `is_owner`.
+void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& commissioning);
+
+}  // namespace stormmesh

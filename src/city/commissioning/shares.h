@@ -1,0 +1,21 @@
+// Divides the capacity of every bottleneck among the nodes that drain through it.
+#pragma once
+
+#include <vector>
+
+#include "city/city.h"
+#include "city/commissioning/drainage.h"
+
+namespace stormmesh {
+
+struct NodeShare {
+  double capacity_m3s = 0;  // Of the links that leave the node toward its outfall.
+  // Its part of the bottlenecks downstream. The shares of the nodes that drain to one node sum to
+  // no more than that node's share, which is within its capacity.
+  double share_m3s = 0;
+};
+
+// Peak dry-weather flow is served first, and the rest is divided by runoff.
+std::vector<NodeShare> compute_node_shares(const City& city, const DrainageTree& tree);
+
+}  // namespace stormmesh
