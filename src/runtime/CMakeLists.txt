@@ -1,3 +1,2 @@
-add_layer(runtime stormmesh_controller stormmesh_support stormmesh_city stormmesh_plant stormmesh_audit
-          ${MBEDCRYPTO_LIBRARY}
-          nlohmann_json::nlohmann_json)
+add_layer(runtime stormmesh_controller stormmesh_support stormmesh_city stormmesh_radio stormmesh_historian
+          stormmesh_plant stormmesh_audit nlohmann_json::nlohmann_json ${MBEDCRYPTO_LIBRARY})

@@ -60,6 +60,11 @@ bool MemoryMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
   return true;
 }
 
+bool MemoryMedium::reserve(uint64_t size) {
+  content_.size = std::max(content_.size, size);
+  return true;
+}
+
 void MemoryMedium::restore_snapshot(uint32_t snapshot_id) {
   content_ = std::exchange(snapshots_[snapshot_id], {});
 }
@@ -89,6 +94,8 @@ bool FileMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
 }
 
 bool FileMedium::sync() { return fdatasync(descriptor_) == 0; }
+
+bool FileMedium::reserve(uint64_t size) { return posix_fallocate(descriptor_, 0, size) == 0; }
 
 uint64_t FileMedium::get_size() const {
   struct stat status {};

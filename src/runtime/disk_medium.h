@@ -15,7 +15,7 @@ class DiskMedium : public Disk {
  public:
   virtual ~DiskMedium() = default;
 
-  // The end of the highest write. Writes beyond it need new space.
+  // The end of the highest write or reservation. Writes beyond it need new space.
   virtual uint64_t get_size() const = 0;
   virtual void erase() = 0;
   virtual void save_snapshot(uint32_t snapshot_id) = 0;
@@ -29,6 +29,7 @@ class MemoryMedium final : public DiskMedium {
   bool read(uint64_t offset, std::span<uint8_t> bytes) override;
   bool write(uint64_t offset, std::span<const uint8_t> bytes) override;
   bool sync() override { return true; }
+  bool reserve(uint64_t size) override;
   uint64_t get_size() const override { return content_.size; }
   void erase() override { content_ = {}; }
   void save_snapshot(uint32_t snapshot_id) override { snapshots_[snapshot_id] = content_; }
@@ -59,6 +60,7 @@ class FileMedium final : public DiskMedium {
   bool read(uint64_t offset, std::span<uint8_t> bytes) override;
   bool write(uint64_t offset, std::span<const uint8_t> bytes) override;
   bool sync() override;
+  bool reserve(uint64_t size) override;
   uint64_t get_size() const override;
   void erase() override;
   void save_snapshot(uint32_t snapshot_id) override;

@@ -13,7 +13,7 @@ bool is_in_force(const Fault& fault, int64_t time_ms) {
 
 bool lists_site(const Fault& fault, SiteIndex site) { return std::ranges::binary_search(fault.sites, site); }
 
-void add_fault(const Fault& fault, SiteFaults& faults) {
+void add_fault(const Fault& fault, ControllerFaults& faults) {
   faults.is_down |= kills_controller(fault.kind);
   const auto raise_rate = [&](float& rate) { rate = std::max(rate, static_cast<float>(fault.value)); };
   switch (fault.kind) {
@@ -85,8 +85,8 @@ std::vector<SiteFaultEvent> FaultSchedule::collect_site_events(SiteIndex site) c
   return events;
 }
 
-SiteFaults FaultSchedule::get_site_faults(SiteIndex site, int64_t time_ms) const {
-  SiteFaults site_faults;
+ControllerFaults FaultSchedule::get_site_faults(SiteIndex site, int64_t time_ms) const {
+  ControllerFaults site_faults;
   for (const Fault& fault : faults_) {
     if (is_in_force(fault, time_ms) && lists_site(fault, site)) {
       add_fault(fault, site_faults);

@@ -51,7 +51,7 @@ struct DatagramFaultRates {
 };
 
 // The combined effect on one site of the faults in force at one time.
-struct SiteFaults {
+struct ControllerFaults {
   bool is_down = false;
   bool is_paused = false;
   bool is_disk_full = false;
@@ -62,7 +62,7 @@ struct SiteFaults {
 
 // An entry in one site's own timeline. It is plain data, so a controller's process needs no scenario.
 struct SiteFaultEvent : FaultEvent {
-  SiteFaults faults_after;
+  ControllerFaults faults_after;
 };
 
 // Whether a fault of `kind` kills the controller at its start and keeps it down until its end.
@@ -89,7 +89,7 @@ class FaultSchedule {
   int64_t find_last_end_ms(int64_t time_ms) const;
 
  private:
-  SiteFaults get_site_faults(SiteIndex site, int64_t time_ms) const;
+  ControllerFaults get_site_faults(SiteIndex site, int64_t time_ms) const;
 
   std::span<const Fault> faults_;
   std::vector<FaultEvent> events_;

@@ -9,6 +9,8 @@ std::string_view get_policy_name(Policy policy) {
   return kNames.at(static_cast<size_t>(policy));
 }
 
-std::string_view get_plant_name(PlantKind plant) { return plant == PlantKind::kNative ? "native" : "swmm"; }
+std::string_view get_plant_name(PlantBackend plant) {
+  return plant == PlantBackend::kNative ? "native" : "swmm";
+}
 
 }  // namespace stormmesh

@@ -4,10 +4,12 @@
 #include <array>
 #include <optional>
 
+#include "protocol/record.h"
+
 namespace stormmesh {
 namespace {
 
-// Bounds a process's memory while it preallocates; an operating system also writes back early.
+// Bounds the cache; an operating system also writes back early.
 constexpr size_t kMaxCachedBytes = 16 * 1024;
 
 }  // namespace
@@ -27,10 +29,12 @@ bool SiteDisk::read(uint64_t offset, std::span<uint8_t> bytes) {
 }
 
 bool SiteDisk::write(uint64_t offset, std::span<const uint8_t> bytes) {
-  if (is_full_ && offset + bytes.size() > medium_->get_size()) {
+  if (lacks_space(offset + bytes.size())) {
     return false;
   }
-  has_unsynced_writes_ = true;
+  if (const std::optional<KeyRange> keys = find_written_keys(bytes)) {
+    last_written_key_ = std::max(last_written_key_, keys->last);
+  }
   if (cached_bytes_.size() + bytes.size() > kMaxCachedBytes) {
     return write_back() && medium_->write(offset, bytes);
   }
@@ -44,10 +48,11 @@ bool SiteDisk::sync() {
   if (!write_back() || !medium_->sync()) {
     return false;
   }
-  commit_count_ += has_unsynced_writes_ ? 1 : 0;
-  has_unsynced_writes_ = false;
+  last_synced_key_ = last_written_key_;
   return true;
 }
+
+bool SiteDisk::reserve(uint64_t size) { return !lacks_space(size) && medium_->reserve(size); }
 
 bool SiteDisk::write_back() {
   const bool is_written = std::ranges::all_of(cached_writes_, [&](const CachedWrite& write) {
@@ -65,7 +70,7 @@ void SiteDisk::lose_power(Random& random) {
     }
   }
   clear_cache();
-  has_unsynced_writes_ = false;
+  last_written_key_ = last_synced_key_;
 }
 
 std::span<const uint8_t> SiteDisk::get_bytes(const CachedWrite& write) const {

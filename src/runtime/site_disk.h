@@ -19,17 +19,17 @@ class SiteDisk final : public Disk {
   bool read(uint64_t offset, std::span<uint8_t> bytes) override;
   bool write(uint64_t offset, std::span<const uint8_t> bytes) override;
   bool sync() override;
+  bool reserve(uint64_t size) override;
 
-  // While full, writes beyond the present size fail.
+  // While full, writes and reservations beyond the present size fail.
   void set_full(bool is_full) { is_full_ = is_full; }
   // Passes the cached writes to the medium without syncing, as an operating system does after a crash.
   bool write_back();
   // Each cached write is lost, kept or torn at a random byte, independently of the others.
   void lose_power(Random& random);
 
-  bool has_unsynced_writes() const { return has_unsynced_writes_; }
-  // The number of successful syncs that made at least one write durable.
-  uint32_t get_commit_count() const { return commit_count_; }
+  // Whether this object has written and then synced the log record with `key`.
+  bool is_synced(RecordKey key) const { return key <= last_synced_key_; }
   DiskMedium& get_medium() const { return *medium_; }
 
  private:
@@ -40,13 +40,14 @@ class SiteDisk final : public Disk {
   };
 
   std::span<const uint8_t> get_bytes(const CachedWrite& write) const;
+  bool lacks_space(uint64_t size) const { return is_full_ && size > medium_->get_size(); }
   void clear_cache();
 
   DiskMedium* medium_;
   std::vector<CachedWrite> cached_writes_;
   std::vector<uint8_t> cached_bytes_;
-  uint32_t commit_count_ = 0;
-  bool has_unsynced_writes_ = false;
+  RecordKey last_written_key_;
+  RecordKey last_synced_key_;
   bool is_full_ = false;
 };
 

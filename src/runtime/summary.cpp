@@ -37,17 +37,14 @@ Json make_water_json(const RunSummary& summary) {
 }
 
 Json make_control_json(const RunSummary& summary) {
-  return {{"decision_count", summary.sites.decision_count},
-          {"fallback_decision_count", summary.sites.fallback_decision_count},
-          {"wet_decision_count", summary.sites.wet_decision_count},
-          {"wet_fallback_decision_count", summary.sites.wet_fallback_decision_count},
-          {"over_limit_site_s", summary.equipment.over_limit_site_s},
-          {"hardware_trip_count", summary.equipment.hardware_trip_count},
-          {"max_pump_starts_per_hour", summary.equipment.max_pump_starts_per_hour},
-          {"max_gate_reversals_per_hour", summary.equipment.max_gate_reversals_per_hour},
-          {"max_gate_duty_fraction", summary.equipment.max_gate_duty_fraction},
-          {"boot_count", summary.sites.boot_count},
-          {"final_fallback_sites", summary.fallback_sites}};
+  Json control{{"decision_count", summary.sites.decision_count},
+               {"fallback_decision_count", summary.sites.fallback_decision_count},
+               {"wet_decision_count", summary.sites.wet_decision_count},
+               {"wet_fallback_decision_count", summary.sites.wet_fallback_decision_count},
+               {"boot_count", summary.sites.boot_count},
+               {"final_fallback_sites", summary.fallback_sites}};
+  control.update(Json(summary.plant_statistics));
+  return control;
 }
 
 Json make_radio_json(const SiteStatistics& sites) {
@@ -123,7 +120,7 @@ std::string format_site_list(const std::vector<std::string>& names) {
 
 std::string format_control(const RunSummary& summary) {
   const SiteStatistics& sites = summary.sites;
-  const EquipmentSummary& equipment = summary.equipment;
+  const PlantStatistics& equipment = summary.plant_statistics;
   std::string text =
       fmt::format("Equipment  at most {} pump starts and {} gate reversals in an hour; {} hardware trips\n",
                   equipment.max_pump_starts_per_hour, equipment.max_gate_reversals_per_hour,
@@ -154,16 +151,6 @@ std::string format_control(const RunSummary& summary) {
 }
 
 }  // namespace
-
-std::vector<OutfallVolume> list_outfall_volumes(const City& city, std::span<const int64_t> node_outflows_ml) {
-  std::vector<OutfallVolume> outfalls;
-  for (size_t node = 0; node < city.model.nodes.size(); ++node) {
-    if (city.discharge_classes[node] != DischargeClass::kFlood) {
-      outfalls.push_back({city.model.nodes[node].name, city.discharge_classes[node], node_outflows_ml[node]});
-    }
-  }
-  return outfalls;
-}
 
 std::string format_summary_json(const RunSummary& summary) {
   const Json json{{"format_version", kSummaryFormatVersion},

@@ -10,6 +10,7 @@
 #include "audit/audit.h"
 #include "city/city.h"
 #include "plant/hydraulics.h"
+#include "plant/plant_statistics.h"
 #include "runtime/run_options.h"
 #include "runtime/site_statistics.h"
 
@@ -23,26 +24,15 @@ struct OutfallVolume {
   bool operator==(const OutfallVolume&) const = default;
 };
 
-// Measured by the plant, under every policy.
-struct EquipmentSummary {
-  double over_limit_site_s = 0;
-  int64_t hardware_trip_count = 0;
-  int64_t max_pump_starts_per_hour = 0;
-  int64_t max_gate_reversals_per_hour = 0;
-  double max_gate_duty_fraction = 0;  // The most of any hour that a gate's drive ran.
-
-  bool operator==(const EquipmentSummary&) const = default;
-};
-
 struct RunSummary {
   Policy policy = Policy::kMesh;
-  PlantKind plant = PlantKind::kNative;
+  PlantBackend plant = PlantBackend::kNative;
   uint64_t seed = 0;
 
   WaterLedger ledger;
   std::optional<double> continuity_error;  // As a fraction of inflow, on a plant that cannot keep P3.
   std::vector<OutfallVolume> outfalls;     // Every outfall and permitted overflow, in the model's order.
-  EquipmentSummary equipment;
+  PlantStatistics plant_statistics;
 
   SiteStatistics sites;  // Merged over all sites.
   int64_t record_count = 0;
@@ -54,9 +44,6 @@ struct RunSummary {
   double simulated_s = 0;
   double wall_s = 0;
 };
-
-// `node_outflows_ml` is as from Hydraulics::get_node_outflows_ml().
-std::vector<OutfallVolume> list_outfall_volumes(const City& city, std::span<const int64_t> node_outflows_ml);
 
 std::string format_summary_json(const RunSummary& summary);
 std::string format_summary_text(const RunSummary& summary);

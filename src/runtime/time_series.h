@@ -49,7 +49,7 @@ class TimeSeriesWriter {
   TimeSeriesWriter(const std::filesystem::path& run_directory, const City& city);
 
   // True every 2 minutes (less often in runs longer than a day), and at the end of the run.
-  bool is_due(int64_t time_ms) const { return time_ms % interval_ms_ == 0 || time_ms == duration_ms_; }
+  bool is_due(int64_t time_ms) const { return time_ms % interval_ms_ == 0 || time_ms >= duration_ms_; }
   void append(int64_t time_ms, const Hydraulics& hydraulics, MeshSnapshot mesh = {});
 
  private:

@@ -1,0 +1,92 @@
+#include "simulator/simulated_historian.h"
+
+#include <utility>
+
+#include "runtime/historian_faults.h"
+#include "runtime/run_directory.h"
+
+namespace stormmesh {
+namespace {
+
+// Each commit is a real transaction and sync, so the period is long while nobody waits for it.
+constexpr int64_t kCommitPeriodMs = 300'000;
+constexpr int64_t kFinalCommitPeriodMs = 30'000;
+
+}  // namespace
+
+SimulatedHistorian::SimulatedHistorian(const City& city, std::filesystem::path run_directory,
+                                       const FaultSchedule& schedule, const OrderKey& order_key)
+    : catalogue_(make_catalogue(city)),
+      run_directory_(std::move(run_directory)),
+      schedule_(schedule),
+      order_key_(order_key),
+      pending_events_(schedule.get_events()),
+      orders_(list_scheduled_orders(city.scenario)) {
+  boot();
+}
+
+void SimulatedHistorian::receive(int64_t now_ms, BackhaulQueue& messages) {
+  messages.drain([&](SiteIndex gateway, std::span<const uint8_t> message) {
+    if (historian_) {
+      historian_->handle_message(now_ms, gateway, message);
+    }
+  });
+}
+
+void SimulatedHistorian::advance(int64_t now_ms, bool is_final) {
+  for (; !pending_events_.empty() && pending_events_.front().time_ms <= now_ms;
+       pending_events_ = pending_events_.subspan(1)) {
+    if (kills_historian(pending_events_.front().kind)) {
+      apply_fault(pending_events_.front());
+    }
+  }
+  if (!historian_) {
+    return;
+  }
+  for (; submitted_order_count_ < orders_.size() && orders_[submitted_order_count_].time_ms <= now_ms;
+       ++submitted_order_count_) {
+    historian_->submit_order(now_ms, orders_[submitted_order_count_].request);
+  }
+  if (now_ms % (is_final ? kFinalCommitPeriodMs : kCommitPeriodMs) == 0) {
+    historian_->commit(now_ms);
+  }
+  historian_->handle_tick(now_ms);
+}
+
+const Historian& SimulatedHistorian::finish(int64_t now_ms) {
+  boot();
+  historian_->commit(now_ms);
+  return *historian_;
+}
+
+void SimulatedHistorian::apply_fault(const FaultEvent& event) {
+  if (event.phase == FaultPhase::kSnapshot) {
+    const std::filesystem::path snapshot_path = get_historian_snapshot_path(run_directory_, event);
+    create_directories(snapshot_path.parent_path());
+    boot();  // A database that is down is opened just for the copy.
+    historian_->save_copy(snapshot_path);
+  } else if (event.phase == FaultPhase::kStart) {
+    historian_.reset();
+    damage_historian_disk(run_directory_, event);
+  }
+  if (schedule_.is_historian_down(event.time_ms)) {
+    historian_.reset();
+  } else {
+    boot();
+  }
+}
+
+void SimulatedHistorian::boot() {
+  if (historian_) {
+    return;
+  }
+  const auto send_to_gateway = [this](SiteIndex gateway, std::span<const uint8_t> message) {
+    replies_.push(gateway, message);
+  };
+  historian_.emplace(
+      run_directory_ / kHistorianFileName, catalogue_,
+      HistorianOptions{
+          .boot_id = ++boot_count_, .order_key = order_key_, .send_to_gateway = send_to_gateway});
+}
+
+}  // namespace stormmesh

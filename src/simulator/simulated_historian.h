@@ -1,0 +1,79 @@
+// The historian on virtual time, with its faults and the scenario's operators.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "city/city.h"
+#include "historian/historian.h"
+#include "runtime/fault_schedule.h"
+#include "runtime/operator_orders.h"
+
+namespace stormmesh {
+
+// Messages between gateways and the historian, in the order of sending.
+class BackhaulQueue {
+ public:
+  void push(SiteIndex gateway, std::span<const uint8_t> message) {
+    entries_.push_back({gateway, static_cast<uint32_t>(message.size())});
+    bytes_.insert(bytes_.end(), message.begin(), message.end());
+  }
+
+  // Calls handle_message(gateway, message) for each, and empties the queue.
+  template <typename Handler>
+  void drain(const Handler& handle_message) {
+    std::span<const uint8_t> bytes = bytes_;
+    for (const Entry& entry : entries_) {
+      handle_message(entry.gateway, bytes.first(entry.size));
+      bytes = bytes.subspan(entry.size);
+    }
+    entries_.clear();
+    bytes_.clear();
+  }
+
+ private:
+  struct Entry {
+    SiteIndex gateway;
+    uint32_t size;
+  };
+
+  std::vector<Entry> entries_;
+  std::vector<uint8_t> bytes_;
+};
+
+class SimulatedHistorian {
+ public:
+  // `schedule` outlives this object.
+  SimulatedHistorian(const City& city, std::filesystem::path run_directory, const FaultSchedule& schedule,
+                     const OrderKey& order_key);
+
+  // Empties `messages`. They are lost if the historian is down.
+  void receive(int64_t now_ms, BackhaulQueue& messages);
+  // Call once in each sample period. `is_final` shortens the commit period.
+  void advance(int64_t now_ms, bool is_final);
+  BackhaulQueue& get_replies() { return replies_; }
+
+  // Null while it is down.
+  const Historian* find_historian() const { return historian_ ? &*historian_ : nullptr; }
+  // Boots the historian if it is down, and commits, so that the database is whole for its readers.
+  const Historian& finish(int64_t now_ms);
+
+ private:
+  void apply_fault(const FaultEvent& event);
+  void boot();
+
+  Catalogue catalogue_;
+  std::filesystem::path run_directory_;
+  const FaultSchedule& schedule_;
+  OrderKey order_key_;
+  std::span<const FaultEvent> pending_events_;
+  std::vector<ScheduledOrder> orders_;
+  size_t submitted_order_count_ = 0;
+  uint32_t boot_count_ = 0;
+  BackhaulQueue replies_;
+  std::optional<Historian> historian_;
+};
+
+}  // namespace stormmesh
