@@ -1,1 +1,1 @@
-add_layer(audit stormmesh_support stormmesh_protocol stormmesh_city $<TARGET_NAME_IF_EXISTS:stormmesh_historian> nlohmann_json::nlohmann_json)
+add_layer(audit stormmesh_support stormmesh_protocol stormmesh_city stormmesh_historian nlohmann_json::nlohmann_json)

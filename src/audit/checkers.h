@@ -3,10 +3,13 @@
 
 #include <fmt/format.h>
 
+#include <functional>
+#include <optional>
 #include <span>
 
 #include "audit/audit.h"
 #include "audit/manifest.h"
+#include "historian/historian_reader.h"
 #include "protocol/evidence.h"
 
 namespace stormmesh::audit {
@@ -23,6 +26,31 @@ void add_violation(PromiseReport& report, int64_t time_ms, fmt::format_string<Ar
 
 PromiseReport check_safety(const AuditManifest& manifest, std::span<const ActuationRow> actuations,
                            std::span<const HoldingBackRow> holding_back);
+
+struct LogEvidence {
+  std::span<const ActuationRow> actuations;
+  std::span<const UnsyncedCommandRow> unsynced_commands;
+  std::span<const DiskDamageRow> disk_damage;
+  std::span<const RecordConflict> conflicts;
+};
+
+// Passes each of the historian's records to the visitor, by site and key.
+using RecordScan = std::function<void(const RecordVisitor&)>;
+
+PromiseReport check_log(const AuditManifest& manifest, const LogEvidence& evidence,
+                        const RecordScan& scan_records);
+
+// The sums of the historian's overflow records.
+struct LoggedSpill {
+  int64_t river_ml = 0;
+  int64_t flood_ml = 0;
+  int64_t record_count = 0;
+  int64_t negative_count = 0;  // Records with a volume below 0.
+};
+
+// `logged_spill` is empty in a run without a historian.
+PromiseReport check_conservation(const AuditManifest& manifest, std::span<const LedgerRow> ledger,
+                                 const std::optional<LoggedSpill>& logged_spill);
 
 struct GrantEvidence {
   std::span<const OfferRow> offers;

@@ -16,8 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditedActuator, name, is_pump, max_starts_pe
                                    min_rest_ms, stroke_ms, capacity_lps, dry_run_depth_m)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditedSite, name, is_owner, parent, max_depth_m, offer_capacity_lps,
                                    actuators)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditManifest, seed, duration_ms, is_plant_exact, sensor_noise_m, sites,
-                                   river_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditManifest, seed, duration_ms, is_plant_exact, sensor_noise_m, sites)
 // NOLINTEND(readability-identifier-naming)
 
 namespace {
@@ -53,11 +52,6 @@ AuditManifest make_audit_manifest(const City& city, std::span<const SiteConfig> 
                          .duration_ms = convert_to_ms(city.model.options.duration_s),
                          .is_plant_exact = is_plant_exact,
                          .sensor_noise_m = city.scenario.sensors.noise_m};
-  for (size_t node = 0; node < city.model.nodes.size(); ++node) {
-    if (is_spill(city.discharge_classes[node]) && city.discharge_classes[node] != DischargeClass::kFlood) {
-      manifest.river_nodes.push_back(city.model.nodes[node].name);
-    }
-  }
   std::vector<uint32_t> owner_nodes;
   for (const SiteConfig& config : configs) {
     if (config.is_owner || config.parent_index == kNoNeighbour) {

@@ -39,7 +39,6 @@ struct AuditManifest {
   bool is_plant_exact = true;  // False for EPA SWMM, which cannot keep P3.
   double sensor_noise_m = 0;
   std::vector<AuditedSite> sites;  // Empty under a policy without controllers.
-  std::vector<std::string> river_nodes;
 };
 
 // `configs` supplies only the control tree and the dry-run depths, and is empty under a policy without

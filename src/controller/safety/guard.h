@@ -34,6 +34,9 @@ class Guard {
   std::optional<Command> vet_request(uint8_t actuator_index, const Request& request, const Sample& sample,
                                      Duration sample_age, bool is_sample_plausible);
 
+  // The last command that vet_request returned was not applied, so it may have to be repeated.
+  void forget_last_command(uint8_t actuator_index) { actuators_[actuator_index].last_reason.reset(); }
+
  private:
   struct Decision {
     float setting = 0;

@@ -1,0 +1,112 @@
+#include "controller/controller.h"
+
+#include <cstdlib>
+
+#include "protocol/planted_bug.h"
+
+namespace stormmesh {
+namespace {
+
+// A single spike is rejected without an alarm.
+constexpr uint32_t kSuspectSampleCount = 3;
+// The high-level alarm clears below this fraction of `max_depth_m`, so that noise cannot toggle it.
+constexpr float kHighLevelClearFraction = 0.9F;
+// More than a sample period of drift in one sample period can only be a jump.
+constexpr int64_t kMinClockJumpMs = kSamplePeriod.count();
+
+OperatingMode get_commissioned_mode(SiteMode mode) {
+  if (mode == SiteMode::kShadow) {
+    return OperatingMode::kShadow;
+  }
+  return mode == SiteMode::kLocal ? OperatingMode::kLocal : OperatingMode::kMesh;
+}
+
+}  // namespace
+
+Controller::Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch)
+    : config_(config),
+      platform_(platform),
+      mode_(get_commissioned_mode(config.mode)),
+      sensor_monitor_(config),
+      law_(config, now),
+      mesh_(config, now, epoch),
+      log_(config, platform.get_disk(), epoch),
+      uplink_(config, platform, log_, epoch),
+      actuators_(config, log_, uplink_, epoch),
+      spill_logger_(config) {}
+
+CycleResult Controller::handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
+  log_.handle_sample(sample);
+  spill_logger_.observe(sample, log_);
+  CycleResult result;
+  if (!sample.is_final) {
+    const bool is_plausible = sensor_monitor_.check_reading(sample.depth_m);
+    watch_site(sample, is_plausible);
+    const MeshView view = mesh_.get_view(now);
+    law_.observe(now, sample, !is_plausible, view);
+    if (!sample.actuators.empty()) {
+      result = decide(now, {sample, sampled_at, now - sampled_at, is_plausible, view});
+    }
+    mesh_.publish(now, sampled_at, law_.get_publication(now, view));
+    // Without a heartbeat the hardware takes over, which is safer than holding back blind or unlogged.
+    result.has_heartbeat = is_plausible;
+  }
+  const bool is_durable = log_.commit();
+  if (result.has_decided) {
+    actuators_.finish_commands(is_durable, platform_);
+  }
+  result.has_heartbeat = result.has_heartbeat && log_.is_healthy();
+  uplink_.handle_cycle(now, sample, get_condition());
+  return result;
+}
+
+void Controller::watch_site(const Sample& sample, bool is_plausible) {
+  implausible_count_ = is_plausible ? 0 : implausible_count_ + 1;
+  alarms_.set_alarm(AlarmCode::kSuspectSensor, implausible_count_ >= kSuspectSampleCount, sample.time_ms,
+                    log_, sample.depth_m);
+  if (is_plausible) {
+    const float fraction = alarms_.is_raised(AlarmCode::kHighLevel) ? kHighLevelClearFraction : 1.0F;
+    alarms_.set_alarm(AlarmCode::kHighLevel, sample.depth_m > fraction * config_.max_depth_m, sample.time_ms,
+                      log_, sample.depth_m);
+  }
+  const int64_t jump_ms = sample.wall_time_ms - sample.time_ms - wall_offset_ms_;
+  wall_offset_ms_ += jump_ms;
+  alarms_.set_alarm(AlarmCode::kClockJump, std::abs(jump_ms) >= kMinClockJumpMs, sample.time_ms, log_,
+                    static_cast<float>(jump_ms) / 1000);
+}
+
+CycleResult Controller::decide(Instant now, const DecisionBasis& basis) {
+  const Sample& sample = basis.sample;
+  actuators_.observe(sample, alarms_);
+  if (sample.time_ms < next_decision_ms_) {
+    return {};
+  }
+  next_decision_ms_ = sample.time_ms + kActionPeriod.count();
+  law_.commit(actuators_.prepare_commands(law_.decide(now, sample, basis.view), basis));
+  if (is_bug_planted("act_before_sync")) {
+    actuators_.finish_commands(true, platform_);
+  }
+
+  const bool is_fallback = config_.mode == SiteMode::kMesh && !basis.view.has_news;
+  OperatingMode mode = is_fallback ? OperatingMode::kFallback : get_commissioned_mode(config_.mode);
+  if (alarms_.is_raised(AlarmCode::kSuspectSensor)) {
+    mode = OperatingMode::kSafety;
+  }
+  set_mode(actuators_.get_operator_mode().value_or(mode), sample.time_ms);
+  return {.has_decided = true, .is_fallback = is_fallback};
+}
+
+void Controller::set_mode(OperatingMode mode, int64_t time_ms) {
+  if (mode != mode_ || !is_mode_logged_) {
+    mode_ = mode;
+    is_mode_logged_ = log_.append(make_mode_record(time_ms, mode)).has_value();
+  }
+}
+
+SiteCondition Controller::get_condition() const {
+  const unsigned log_bit = log_.is_healthy() ? 0 : get_alarm_bit(AlarmCode::kLogFailure);
+  const unsigned spill_bit = spill_logger_.is_spilling() ? get_alarm_bit(AlarmCode::kSpill) : 0;
+  return {mode_, static_cast<uint8_t>(alarms_.get_bits() | log_bit | spill_bit)};
+}
+
+}  // namespace stormmesh

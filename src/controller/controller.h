@@ -1,0 +1,91 @@
+// One site's controller: a deterministic state machine with no I/O and no timer of its own.
+// Constructing it is a boot. A host, or a board support package, feeds it samples and frames.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+#include "controller/actuator_bank.h"
+#include "controller/alarm_log.h"
+#include "controller/control/control_law.h"
+#include "controller/event_log/event_log.h"
+#include "controller/event_log/spill_logger.h"
+#include "controller/event_log/uplink.h"
+#include "controller/mesh/mesh.h"
+#include "controller/platform.h"
+#include "controller/safety/sensor_monitor.h"
+#include "protocol/frame_size.h"
+
+namespace stormmesh {
+
+class Controller {
+ public:
+  // `epoch` comes from the hardware boot counter and starts at 1.
+  Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch);
+  Controller(const Controller&) = delete;
+  Controller& operator=(const Controller&) = delete;
+
+  // Samples must come in the order in which they were taken; some may be missing.
+  CycleResult handle_sample(Instant now, Instant sampled_at, const Sample& sample);
+
+  // `waited` is the time since the sender built the frame, pauses included.
+  void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited) {
+    if (!payload.empty() && (payload[0] & kUplinkFlag) != 0) {
+      uplink_.handle_frame(now, neighbour_index, payload, waited);
+    } else {
+      mesh_.handle_frame(now, neighbour_index, payload, waited);
+    }
+  }
+
+  void handle_backhaul(Instant now, std::span<const uint8_t> message) {
+    uplink_.handle_backhaul(now, message);
+  }
+
+  // Instant::max() if there is nothing to send. Any other call may change it.
+  Instant get_next_transmit_time() const {
+    return std::min(mesh_.get_next_transmit_time(), uplink_.get_next_transmit_time());
+  }
+
+  // The radio calls this in the site's first slot from the transmit time on, and broadcasts the
+  // payload unless its size is 0. Control outranks the uplink.
+  size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
+    const size_t size = mesh_.get_next_transmit_time() <= now ? mesh_.build_frame(now, payload) : 0;
+    return size == 0 && uplink_.get_next_transmit_time() <= now ? uplink_.build_frame(now, payload) : size;
+  }
+
+  // For the hosts' traces and statistics.
+  const Mesh& get_mesh() const { return mesh_; }
+  const EventLog& get_log() const { return log_; }
+  OperatingMode get_mode() const { return mode_; }
+
+ private:
+  // In a payload's first byte.
+  static constexpr uint8_t kUplinkFlag = 0x80;
+
+  void watch_site(const Sample& sample, bool is_plausible);
+  CycleResult decide(Instant now, const DecisionBasis& basis);
+  void set_mode(OperatingMode mode, int64_t time_ms);
+  SiteCondition get_condition() const;
+
+  const SiteConfig& config_;
+  Platform& platform_;
+  int64_t next_decision_ms_ = 0;
+  int64_t wall_offset_ms_ = 0;
+  uint32_t implausible_count_ = 0;
+  OperatingMode mode_;
+  bool is_mode_logged_ = false;
+  AlarmLog alarms_;
+  SensorMonitor sensor_monitor_;
+  ControlLaw law_;
+  Mesh mesh_;
+  EventLog log_;
+  Uplink uplink_;
+  ActuatorBank actuators_;
+  SpillLogger spill_logger_;
+};
+
+// So that it fits the RAM of a small Cortex-M4.
+static_assert(sizeof(Controller) < size_t{32} * 1024);
+
+}  // namespace stormmesh
