@@ -13,6 +13,19 @@ bool is_in_force(const Fault& fault, int64_t time_ms) {
 
 bool lists_site(const Fault& fault, SiteIndex site) { return std::ranges::binary_search(fault.sites, site); }
 
+std::optional<float> get_link_loss(const Fault& fault, SiteIndex sender, SiteIndex receiver) {
+  const bool lists_sender = lists_site(fault, sender);
+  const bool lists_receiver = lists_site(fault, receiver);
+  if ((fault.kind == FaultKind::kPartition && lists_sender != lists_receiver) ||
+      (fault.kind == FaultKind::kPartitionOneWay && lists_sender && !lists_receiver)) {
+    return 1;
+  }
+  if (fault.kind == FaultKind::kRadioLoss && (lists_sender || lists_receiver)) {
+    return fault.value;
+  }
+  return std::nullopt;
+}
+
 void add_fault(const Fault& fault, ControllerFaults& faults) {
   faults.is_down |= kills_controller(fault.kind);
   const auto raise_rate = [&](float& rate) { rate = std::max(rate, static_cast<float>(fault.value)); };
@@ -44,7 +57,7 @@ void add_fault(const Fault& fault, ControllerFaults& faults) {
     case FaultKind::kDatagramReplay:
       raise_rate(faults.datagram_rates.replay);
       break;
-    default:  // The radio and the plant's devices apply the other kinds.
+    default:  // The other kinds are not a state of the controller.
       break;
   }
 }
@@ -54,10 +67,6 @@ void add_fault(const Fault& fault, ControllerFaults& faults) {
 bool kills_controller(FaultKind kind) {
   return kind == FaultKind::kCrash || kind == FaultKind::kPowerLoss || kind == FaultKind::kDiskLoss ||
          kind == FaultKind::kDiskRollback;
-}
-
-bool damages_disk(FaultKind kind) {
-  return kind == FaultKind::kDiskLoss || kind == FaultKind::kDiskRollback || kind == FaultKind::kLogBitFlip;
 }
 
 FaultSchedule::FaultSchedule(std::span<const Fault> faults) : faults_(faults) {
@@ -85,11 +94,30 @@ std::vector<SiteFaultEvent> FaultSchedule::collect_site_events(SiteIndex site) c
   return events;
 }
 
+std::vector<LinkFault> FaultSchedule::collect_link_faults(SiteIndex site,
+                                                          std::span<const RadioLink> links) const {
+  std::vector<LinkFault> link_faults;
+  for (const Fault& fault : faults_) {
+    for (uint32_t index = 0; index < links.size(); ++index) {
+      if (const std::optional<float> loss = get_link_loss(fault, links[index].neighbour, site)) {
+        link_faults.push_back({convert_to_ms(fault.start_s), get_end_ms(fault), index, *loss});
+      }
+    }
+  }
+  return link_faults;
+}
+
 ControllerFaults FaultSchedule::get_site_faults(SiteIndex site, int64_t time_ms) const {
   ControllerFaults site_faults;
   for (const Fault& fault : faults_) {
     if (is_in_force(fault, time_ms) && lists_site(fault, site)) {
       add_fault(fault, site_faults);
+    }
+    // A wall clock that has jumped stays wrong, unless the fault has a duration.
+    const bool has_jumped =
+        fault.duration_s == 0 ? convert_to_ms(fault.start_s) <= time_ms : is_in_force(fault, time_ms);
+    if (fault.kind == FaultKind::kClockJump && has_jumped && lists_site(fault, site)) {
+      site_faults.wall_clock_offset_ms += convert_to_ms(fault.value);
     }
   }
   return site_faults;

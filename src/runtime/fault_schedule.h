@@ -10,6 +10,7 @@
 
 #include "city/scenario.h"
 #include "protocol/units.h"
+#include "radio/radio_plan.h"
 
 namespace stormmesh {
 
@@ -57,6 +58,7 @@ struct ControllerFaults {
   bool is_disk_full = false;
   std::optional<CrashStep> crash_step;
   int32_t clock_drift_ppm = 0;
+  int64_t wall_clock_offset_ms = 0;
   DatagramFaultRates datagram_rates;
 };
 
@@ -65,10 +67,16 @@ struct SiteFaultEvent : FaultEvent {
   ControllerFaults faults_after;
 };
 
+// While it is in force, an incoming radio link has this loss, or the highest of several.
+struct LinkFault {
+  int64_t start_ms = 0;
+  int64_t end_ms = 0;
+  uint32_t link_index = 0;
+  float loss = 0;
+};
+
 // Whether a fault of `kind` kills the controller at its start and keeps it down until its end.
 bool kills_controller(FaultKind kind);
-// Whether it may destroy records that have not left the site.
-bool damages_disk(FaultKind kind);
 
 class FaultSchedule {
  public:
@@ -80,6 +88,8 @@ class FaultSchedule {
   const Fault& get_fault(const FaultEvent& event) const { return faults_[event.fault_index]; }
   // The events of the faults that list `site`, ascending.
   std::vector<SiteFaultEvent> collect_site_events(SiteIndex site) const;
+  // The partitions and radio losses on `links`, which lead to `site`.
+  std::vector<LinkFault> collect_link_faults(SiteIndex site, std::span<const RadioLink> links) const;
 
   bool is_active(FaultKind kind, int64_t time_ms) const;
   bool is_historian_down(int64_t time_ms) const;

@@ -29,7 +29,7 @@ bool SiteDisk::read(uint64_t offset, std::span<uint8_t> bytes) {
 }
 
 bool SiteDisk::write(uint64_t offset, std::span<const uint8_t> bytes) {
-  if (lacks_space(offset + bytes.size())) {
+  if (reach_step(CrashStep::kBeforeWrite) || lacks_space(offset + bytes.size())) {
     return false;
   }
   if (const std::optional<KeyRange> keys = find_written_keys(bytes)) {
@@ -45,7 +45,7 @@ bool SiteDisk::write(uint64_t offset, std::span<const uint8_t> bytes) {
 }
 
 bool SiteDisk::sync() {
-  if (!write_back() || !medium_->sync()) {
+  if (reach_step(CrashStep::kBeforeSync) || !write_back() || !medium_->sync()) {
     return false;
   }
   last_synced_key_ = last_written_key_;
@@ -71,6 +71,7 @@ void SiteDisk::lose_power(Random& random) {
   }
   clear_cache();
   last_written_key_ = last_synced_key_;
+  has_crashed_ = false;
 }
 
 std::span<const uint8_t> SiteDisk::get_bytes(const CachedWrite& write) const {

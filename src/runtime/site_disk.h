@@ -3,11 +3,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "controller/platform.h"
 #include "runtime/disk_medium.h"
+#include "runtime/fault_schedule.h"
 #include "support/random.h"
 
 namespace stormmesh {
@@ -23,6 +25,12 @@ class SiteDisk final : public Disk {
 
   // While full, writes and reservations beyond the present size fail.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // The site crashes on reaching `step`. Until lose_power(), every write and sync then fails, so
+  // that the rest of the controller's call, which cannot be interrupted, has no effect.
+  void set_crash_step(std::optional<CrashStep> step) { crash_step_ = step; }
+  // Returns has_crashed().
+  bool reach_step(CrashStep step) { return has_crashed_ |= step == crash_step_; }
+  bool has_crashed() const { return has_crashed_; }
   // Passes the cached writes to the medium without syncing, as an operating system does after a crash.
   bool write_back();
   // Each cached write is lost, kept or torn at a random byte, independently of the others.
@@ -48,6 +56,8 @@ class SiteDisk final : public Disk {
   std::vector<uint8_t> cached_bytes_;
   RecordKey last_written_key_;
   RecordKey last_synced_key_;
+  std::optional<CrashStep> crash_step_;
+  bool has_crashed_ = false;
   bool is_full_ = false;
 };
 

@@ -1,1 +1,1 @@
-add_layer(simulator stormmesh_runtime)
+add_layer(simulator stormmesh_runtime stormmesh_baselines)

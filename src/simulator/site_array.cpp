@@ -1,0 +1,108 @@
+#include "simulator/site_array.h"
+
+#include <algorithm>
+
+namespace stormmesh {
+namespace {
+
+std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology) {
+  std::vector<std::vector<SiteIndex>> children(topology.size());
+  std::vector<SiteIndex> stack;
+  for (size_t site = topology.size(); site-- > 0;) {
+    (topology[site].parent == kNoSite ? stack : children[topology[site].parent]).push_back(site);
+  }
+  std::vector<SiteIndex> order;
+  while (!stack.empty()) {
+    order.push_back(stack.back());
+    stack.pop_back();
+    stack.insert(stack.end(), children[order.back()].begin(), children[order.back()].end());
+  }
+  return order;
+}
+
+bool has_datagram_faults(const SiteFaultEvent& event) {
+  return event.faults_after.datagram_rates != DatagramFaultRates{};
+}
+
+}  // namespace
+
+SiteArray::SiteArray(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule,
+                     const OrderKey& order_key)
+    : seed_(city.scenario.seed),
+      sites_(order_depth_first(commissioning.topology)),
+      positions_(sites_.size()),
+      radio_plans_(plan_radios(city, commissioning.sites)),
+      wet_intervals_(find_wet_intervals(city.model)),
+      storage_(sites_.size()),
+      hosts_(std::allocator<SiteHost>().allocate(sites_.size())) {
+  for (size_t position = 0; position < sites_.size(); ++position) {
+    const SiteIndex site = sites_[position];
+    positions_[site] = position;
+    const SiteRadioPlan& radio_plan = radio_plans_[site];
+    SiteStorage& storage = storage_[position];
+    storage.fault_events = schedule.collect_site_events(site);
+    storage.link_faults = schedule.collect_link_faults(site, radio_plan.links);
+    has_datagram_faults_ |= std::ranges::any_of(storage.fault_events, has_datagram_faults);
+    const SiteSetup setup{.config = &commissioning.sites[site],
+                          .radio = radio_plan.config,
+                          .links = radio_plan.links,
+                          .fault_events = storage.fault_events,
+                          .link_faults = storage.link_faults,
+                          .wet_intervals = wet_intervals_,
+                          .order_key = order_key,
+                          .seed = seed_};
+    std::construct_at(hosts_ + position, setup, storage.medium, storage.observations);
+  }
+  list_listeners();
+}
+
+SiteArray::~SiteArray() {
+  std::destroy_n(hosts_, sites_.size());
+  std::allocator<SiteHost>().deallocate(hosts_, sites_.size());
+}
+
+void SiteArray::list_listeners() {
+  for (const SiteRadioPlan& plan : radio_plans_) {
+    first_listeners_.push_back(listeners_.size());
+    for (const RadioLink& link : plan.links) {
+      listeners_.push_back({positions_[link.neighbour], link.reverse_index});
+    }
+  }
+  first_listeners_.push_back(listeners_.size());
+}
+
+// The rates are those at the frame's own time: the listener may be ahead or behind within the window.
+void SiteArray::deliver_with_faults(Listener listener, const Frame& frame) {
+  SiteStorage& storage = storage_[listener.position];
+  SiteHost& host = hosts_[listener.position];
+  const auto next_event =
+      std::ranges::upper_bound(storage.fault_events, frame.slot_ms, {}, &FaultEvent::time_ms);
+  if (next_event == storage.fault_events.begin() || !has_datagram_faults(next_event[-1])) {
+    host.hear(listener.link_index, frame);
+    return;
+  }
+  const SiteIndex site = sites_[listener.position];
+  const std::vector<RadioLink>& links = radio_plans_[site].links;
+  storage.faulty_links.resize(links.size());
+  std::unique_ptr<FaultyLink>& link = storage.faulty_links[listener.link_index];
+  if (!link) {
+    link = std::make_unique<FaultyLink>(links[listener.link_index].neighbour, site, seed_);
+  }
+  for (const Frame& accepted : link->carry(frame, next_event[-1].faults_after.datagram_rates)) {
+    host.hear(listener.link_index, accepted);
+  }
+}
+
+SiteStatistics SiteArray::collect_statistics() {
+  SiteStatistics total;
+  for (size_t position = 0; position < sites_.size(); ++position) {
+    hosts_[position].collect_radio_statistics();
+    total.merge(storage_[position].observations.statistics);
+    for (const std::unique_ptr<FaultyLink>& link : storage_[position].faulty_links) {
+      total.rejected_datagram_count += link ? link->get_rejected_count() : 0;
+    }
+  }
+  return total;
+}
+
+}  // namespace stormmesh
