@@ -33,6 +33,8 @@ class SectionGeometry {
     double perimeter_m;
   };
 
+  void integrate_outline(const CrossSection& section, const Model& model);
+  void integrate_transect(const Transect& transect);
   Level interpolate_level(double depth_m) const;
 
   std::vector<Level> levels_;
@@ -41,7 +43,8 @@ class SectionGeometry {
   bool is_closed_ = false;
 };
 
-// A conduit's drop over its length, positive when it falls from `from_node` to `to_node`.
+// A conduit's drop over its length, positive when it falls from `from_node` to `to_node`. As in SWMM, its
+// magnitude is at least the model's minimum slope, and the drop at least 0.001 ft.
 double get_conduit_slope(const Model& model, const Link& link);
 
 // Manning's flow in all barrels of a full conduit at the magnitude of its slope.

@@ -70,8 +70,8 @@ struct StorageUnit {
 struct Outfall {
   OutfallKind kind = OutfallKind::kFree;
   double fixed_stage_m = 0;
-  // kTidal: index in Model::curves, seconds of the day to elevation in m. kTimeSeries: index in
-  // Model::series, elevation in m.
+  // kTidal: index in Model::curves, time since the model's start modulo a day, in s, to elevation in m.
+  // kTimeSeries: index in Model::series, elevation in m.
   uint32_t stage_table = kNoIndex;
   bool has_flap_gate = false;
   uint32_t route_to_subcatchment = kNoIndex;
@@ -157,13 +157,12 @@ struct Transect {
   double left_roughness = 0;
   double right_roughness = 0;
   double channel_roughness = 0;
-  double meander_factor = 1;
 };
 
 enum class LinkKind : uint8_t { kConduit, kPump, kOrifice, kWeir, kOutlet };
 
 struct Conduit {
-  double length_m = 0;
+  double length_m = 0;   // A transect's meander factor is already in the length and the roughness.
   double roughness = 0;  // Manning's n; the channel's for a transect.
   double initial_flow_m3s = 0;
   double max_flow_m3s = 0;  // 0 for no limit.
@@ -286,10 +285,12 @@ struct Subcatchment {
   Infiltration infiltration;
 };
 
-// Flow = series + baseline * pattern. The series is linear between its points and 0 outside them.
+// Flow = series * series_scale + baseline * pattern. The series is linear between its points and 0 outside
+// them.
 struct ExternalInflow {
   uint32_t node = kNoIndex;
-  uint32_t series = kNoIndex;  // In m3/s, the row's scale factor included.
+  uint32_t series = kNoIndex;  // In m3/s.
+  double series_scale = 1;
   double baseline_m3s = 0;
   uint32_t baseline_pattern = kNoIndex;
 };

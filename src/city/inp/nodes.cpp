@@ -1,0 +1,138 @@
+#include <cmath>
+#include <numbers>
+
+#include "city/inp/reader.h"
+
+namespace stormmesh::inp {
+namespace {
+
+// Reads the four optional fields that end the row of a junction or divider.
+void read_manhole(const Row& row, size_t field, const UnitScales& units, Node& node) {
+  node.max_depth_m = row.get_non_negative(field, "maximum depth", 0) * units.length_m;
+  node.initial_depth_m = row.get_non_negative(field + 1, "initial depth", 0) * units.length_m;
+  node.surcharge_depth_m = row.get_non_negative(field + 2, "surcharge depth", 0) * units.length_m;
+  node.ponded_area_m2 = row.get_non_negative(field + 3, "ponded area", 0) * units.length_m * units.length_m;
+}
+
+void read_outfall(const Row& row, Reader& reader, Outfall& outfall) {
+  const double length_m = reader.units.length_m;
+  outfall.kind = row.get_choice<OutfallKind>(2, "type", {"FREE", "NORMAL", "FIXED", "TIDAL", "TIMESERIES"});
+  if (outfall.kind == OutfallKind::kFixed) {
+    outfall.fixed_stage_m = row.get_number(3, "stage") * length_m;
+  } else if (outfall.kind == OutfallKind::kTidal) {
+    outfall.stage_table = reader.tables.load_curve(row, 3, kSecondsPerHour, length_m);
+  } else if (outfall.kind == OutfallKind::kTimeSeries) {
+    outfall.stage_table = reader.tables.load_series(row, 3, length_m);
+  }
+  const size_t field = outfall.kind >= OutfallKind::kFixed ? 4 : 3;
+  outfall.has_flap_gate = row.get_flag(field, "flap gate");
+  if (row.has_value(field + 1)) {
+    outfall.route_to_subcatchment = row.get_reference(field + 1, "subcatchment", reader.subcatchment_names);
+  }
+}
+
+// The areas of the four solids follow from their axes and side slope.
+void read_storage_solid(const Row& row, double length_m, StorageUnit& storage) {
+  using std::numbers::pi;
+  const double long_m = row.get_positive(5, "length") * length_m;
+  const double wide_m = row.get_positive(6, "width") * length_m;
+  storage.shape = StorageShape::kQuadratic;
+  if (row.has_keyword(4, "PARABOL")) {
+    storage.a1 = pi / 4 * long_m * wide_m / (row.get_positive(7, "height") * length_m);
+    return;
+  }
+  const double slope = row.has_keyword(4, "CYLINDRICAL") ? 0 : row.get_non_negative(7, "side slope");
+  if (row.has_keyword(4, "PYRAMIDAL")) {
+    storage.a0 = long_m * wide_m;
+    storage.a1 = 2 * (long_m + wide_m) * slope;
+    storage.a2 = 4 * slope * slope;
+  } else {
+    storage.a0 = pi / 4 * long_m * wide_m;
+    storage.a1 = pi * wide_m * slope;
+    storage.a2 = pi * wide_m / long_m * slope * slope;
+  }
+}
+
+void read_storage(const Row& row, Reader& reader, Node& node) {
+  const double length_m = reader.units.length_m;
+  StorageUnit& storage = node.storage;
+  node.max_depth_m = row.get_non_negative(2, "maximum depth") * length_m;
+  node.initial_depth_m = row.get_non_negative(3, "initial depth") * length_m;
+  const size_t shape =
+      row.get_choice(4, "shape", {"TABULAR", "FUNCTIONAL", "CYLINDRICAL", "CONICAL", "PARABOL", "PYRAMIDAL"});
+  if (shape == 0) {
+    storage.shape = StorageShape::kTabular;
+    storage.curve = reader.tables.load_curve(row, 5, length_m, length_m * length_m);
+  } else if (shape == 1) {
+    storage.a2 = row.get_non_negative(6, "exponent");
+    storage.a1 = row.get_number(5, "coefficient") * std::pow(length_m, 2 - storage.a2);
+    storage.a0 = row.get_non_negative(7, "constant") * length_m * length_m;
+    if (!std::isfinite(storage.a1 * std::pow(node.max_depth_m, storage.a2))) {
+      row.throw_unexpected(6, "exponent", "one that gives a finite area");
+    }
+  } else {
+    read_storage_solid(row, length_m, storage);
+  }
+  const size_t field = shape == 0 ? 6 : 8;
+  node.surcharge_depth_m = row.get_non_negative(field, "surcharge depth", 0) * length_m;
+  storage.evaporation_fraction = row.get_non_negative(field + 1, "evaporation fraction", 0);
+  // A single seepage field is the conductivity.
+  const bool has_soil = row.get_field_count() > field + 3;
+  storage.seepage.conductivity_mps =
+      row.get_non_negative(field + (has_soil ? 3 : 2), "conductivity", 0) * reader.get_rain_rate_scale();
+  if (has_soil) {
+    storage.seepage.suction_head_m =
+        row.get_non_negative(field + 2, "suction head") * reader.units.rain_depth_m;
+    storage.seepage.initial_deficit = row.get_non_negative(field + 4, "initial deficit");
+  }
+}
+
+void read_divider(const Row& row, Reader& reader, Node& node) {
+  const UnitScales& units = reader.units;
+  Divider& divider = node.divider;
+  if (row.has_value(2)) {
+    divider.diverted_link = row.get_reference(2, "diverted link", reader.link_names);
+  }
+  divider.kind = row.get_choice<DividerKind>(3, "type", {"OVERFLOW", "CUTOFF", "TABULAR", "WEIR"});
+  size_t field = 4;
+  if (divider.kind == DividerKind::kTabular) {
+    divider.curve = reader.tables.load_curve(row, field++, units.flow_m3s, units.flow_m3s);
+  } else if (divider.kind != DividerKind::kOverflow) {
+    divider.min_flow_m3s = row.get_number(field++, "cutoff flow") * units.flow_m3s;
+  }
+  if (divider.kind == DividerKind::kWeir) {
+    divider.weir_height_m = row.get_non_negative(field++, "weir height") * units.length_m;
+    divider.weir_coefficient =
+        row.get_non_negative(field++, "coefficient") * units.flow_m3s / std::pow(units.length_m, 1.5);
+  }
+  read_manhole(row, field, units, node);
+}
+
+void read_node(const Row& row, Reader& reader, Node& node) {
+  node.invert_m = row.get_number(1, "invert elevation") * reader.units.length_m;
+  switch (node.kind) {
+    case NodeKind::kJunction:
+      return read_manhole(row, 2, reader.units, node);
+    case NodeKind::kOutfall:
+      return read_outfall(row, reader, node.outfall);
+    case NodeKind::kStorage:
+      return read_storage(row, reader, node);
+    case NodeKind::kDivider:
+      return read_divider(row, reader, node);
+  }
+}
+
+}  // namespace
+
+void read_nodes(Reader& reader) {
+  auto node = reader.model.nodes.begin();
+  for (size_t kind = 0; kind < kNodeSections.size(); ++kind) {
+    reader.sections.visit_rows(kNodeSections[kind].prefix, kNodeSections[kind].asset_kind,
+                               [&](const Row& row) {
+                                 node->kind = static_cast<NodeKind>(kind);
+                                 read_node(row, reader, *node++);
+                               });
+  }
+}
+
+}  // namespace stormmesh::inp

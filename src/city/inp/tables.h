@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "city/inp/row.h"
+#include "city/model.h"
+
+namespace stormmesh::inp {
+
+// The file's curves, time series and patterns. A table's units depend on what refers to it, so its rows
+// are parsed and added to the model on first use. Each `field` is the one that names the table in `row`.
+class Tables {
+ public:
+  // The model's options must have been read.
+  Tables(const Sections& sections, Model& model);
+
+  // These return the index in the model.
+  uint32_t load_curve(const Row& row, size_t field, double x_scale, double y_scale);
+  uint32_t load_series(const Row& row, size_t field, double y_scale);
+  uint32_t get_pattern_index(const Row& row, size_t field) const;
+
+  // The curve's first row, whose second field is its type.
+  Row get_curve_header(const Row& row, size_t field) const;
+  // The points of a series in the file's units, without adding it to the model.
+  std::vector<CurvePoint> read_series(const Row& row, size_t field);
+  // Reads the file that `field` names, relative to the model.
+  std::pair<std::filesystem::path, std::string> read_named_file(const Row& row, size_t field) const;
+
+ private:
+  // The lines of a section, by their first field.
+  struct Groups {
+    NameIndex names;
+    std::vector<std::vector<Line>> lines;
+  };
+  using Use = std::tuple<uint32_t, double, double>;  // Group, x scale and y scale.
+
+  Groups group_lines(const Sections& sections, std::string_view prefix) const;
+  void read_patterns(const Sections& sections);
+  void append_series_points(const Row& row, size_t first_field, double& day_start_s,
+                            std::vector<CurvePoint>& points);
+  void append_point(const Row& row, CurvePoint point, std::vector<CurvePoint>& points);
+
+  Model& model_;
+  Groups curves_;
+  Groups series_;
+  NameIndex pattern_names_;
+  std::map<Use, uint32_t> curve_uses_;
+  std::map<Use, uint32_t> series_uses_;
+  size_t point_count_ = 0;
+};
+
+}  // namespace stormmesh::inp

@@ -1,0 +1,79 @@
+#include "city/text.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <fstream>
+
+#include "city/input_limits.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+
+std::string read_text_file(const std::filesystem::path& path, size_t max_size_bytes) {
+  std::error_code error;
+  const uintmax_t size_bytes = std::filesystem::file_size(path, error);
+  if (error) {
+    throw InputError(fmt::format("{}: cannot read the file: {}", path.string(), error.message()));
+  }
+  if (size_bytes > max_size_bytes) {
+    throw InputError(
+        fmt::format("{}: the file has {} bytes; the limit is {}", path.string(), size_bytes, max_size_bytes));
+  }
+  std::string text(size_bytes, '\0');
+  if (!std::ifstream(path, std::ios::binary).read(text.data(), static_cast<std::streamsize>(size_bytes))) {
+    throw InputError(fmt::format("{}: cannot read the file", path.string()));
+  }
+  return text;
+}
+
+std::string_view get_text_body(std::string_view text, const std::filesystem::path& path) {
+  if (const size_t offset = text.find('\0'); offset != std::string_view::npos) {
+    throw InputError(path, 1 + std::ranges::count(text.substr(0, offset), '\n'),
+                     "the file contains a zero byte, so it is UTF-16 or not text; save it as UTF-8");
+  }
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
+bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return std::ranges::equal(left, right, {}, convert_to_upper, convert_to_upper);
+}
+
+bool starts_with_ignoring_case(std::string_view text, std::string_view prefix) {
+  return equals_ignoring_case(text.substr(0, prefix.size()), prefix);
+}
+
+std::string_view trim_whitespace(std::string_view text) {
+  const auto is_whitespace = [](char character) { return static_cast<unsigned char>(character) <= ' '; };
+  while (!text.empty() && is_whitespace(text.front())) {
+    text.remove_prefix(1);
+  }
+  while (!text.empty() && is_whitespace(text.back())) {
+    text.remove_suffix(1);
+  }
+  return text;
+}
+
+std::optional<double> parse_number(std::string_view text) {
+  if (text.starts_with('+')) {
+    text.remove_prefix(1);
+  }
+  double value = 0;
+  const char* end = text.data() + text.size();
+  const auto [last, error] = std::from_chars(text.data(), end, value);
+  if (error != std::errc() || last != end || !(std::abs(value) <= kMaxNumberMagnitude)) {
+    return std::nullopt;
+  }
+  return value;
+}
+
+size_t NameIndex::Hash::operator()(std::string_view name) const {
+  uint64_t hash = 0xCBF29CE484222325;  // FNV-1a.
+  for (const char character : name) {
+    hash = (hash ^ static_cast<unsigned char>(convert_to_upper(character))) * 0x100000001B3;
+  }
+  return hash;
+}
+
+}  // namespace stormmesh
