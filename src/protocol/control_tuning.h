@@ -5,7 +5,37 @@
 namespace stormmesh {
 
 struct ControlTuning {
-  float proportional_band = 0.1F;
+  float overflow_gain = 1.3F;
+  float holder_gain = 0.0F;
+  float overflow_onset = 0.55F;
+  float overflow_full = 0.97F;
+  float regulator_onset = 0.0F;
+  float regulator_full = 1.0F;
+  float holder_band = 0.1F;
+  float regulator_band = 0.1F;
+  float free_target = 0.1F;
+  float holder_branch_weight = 0.0F;
+  float regulator_branch_weight = 0.0F;
+  float holder_weight = 1.0F;
+  float holder_trend_weight = 0.0F;
+  float regulator_weight = 1.0F;
+  float regulator_trend_weight = 0.0F;
+  float trend_time_s = 300.0F;
+  float prediction_time_s = 60.0F;
+  float offer_horizon_s = 120.0F;
+  float drain_time_s = 300.0F;
+  float demand_floor = 0.5F;
+  float inflow_drift = 0.01F;
+  float approach_time_s = 120.0F;
+  float recovery_time_s = 40.0F;
+  float margin_m = 0.02F;
+  float inflow_margin_s = 5.0F;
+  float surge_margin_s = 10.0F;
+  float safety_zone_m = 0.6F;
+  float gate_deadband = 0.1F;
+  float deadband_floor = 0.5F;
+  float reversal_deadband = 0.1F;
+  float reversal_penalty = 0.08F;
 };
 
 }  // namespace stormmesh

@@ -23,10 +23,23 @@ struct UniformTable {
   float step_m = 1;
   std::array<float, kIntervalCount + 1> values{};
 
-  float interpolate(float x_m) const {
-    const float position = std::clamp((x_m - start_m) / step_m, 0.0F, static_cast<float>(kIntervalCount));
-    const size_t index = std::min(static_cast<size_t>(position), kIntervalCount - 1);
+  float interpolate(float x_m) const { return extrapolate(std::min(x_m, start_m + step_m * kIntervalCount)); }
+
+  // As interpolate, but the last interval's slope continues above the table.
+  float extrapolate(float x_m) const {
+    const float position = std::max((x_m - start_m) / step_m, 0.0F);
+    const size_t index = find_interval(position);
     return values[index] + (position - static_cast<float>(index)) * (values[index + 1] - values[index]);
+  }
+
+  // Of the nearest interval.
+  float get_slope(float x_m) const {
+    const size_t index = find_interval((x_m - start_m) / step_m);
+    return (values[index + 1] - values[index]) / step_m;
+  }
+
+  static size_t find_interval(float position) {
+    return position > 0 ? static_cast<int>(std::min(position, kIntervalCount - 1.0F)) : 0;
   }
 };
 

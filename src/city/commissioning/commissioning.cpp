@@ -150,6 +150,13 @@ class Commissioner {
       if (parent == kNoSite) {
         continue;
       }
+      for (const ActuatorConfig& actuator : config.actuators) {
+        if (actuator.limits.kind != ActuatorKind::kPump || actuator.is_diversion) {
+          continue;
+        }
+        float& surge_flow_m3s = result_.sites[result_.topology[site].owner].reach.surge_flow_m3s;
+        surge_flow_m3s = std::max(surge_flow_m3s, actuator.rated_flow_m3s);
+      }
       result_.sites[parent].reach.standing_offer_mlps += config.share_mlps;
       result_.sites[parent].reach.branch_volume_m3 += reach.branch_volume_m3;
     }

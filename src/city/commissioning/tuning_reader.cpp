@@ -20,7 +20,37 @@ struct Parameter {
 };
 
 constexpr std::array kParameters{
-    Parameter{"proportional_band", &ControlTuning::proportional_band, 0.001, 2},
+    Parameter{"overflow_gain", &ControlTuning::overflow_gain, 0, 20},
+    Parameter{"holder_gain", &ControlTuning::holder_gain, 0, 20},
+    Parameter{"overflow_onset", &ControlTuning::overflow_onset, 0, 1},
+    Parameter{"overflow_full", &ControlTuning::overflow_full, 0, 2},
+    Parameter{"regulator_onset", &ControlTuning::regulator_onset, 0, 1},
+    Parameter{"regulator_full", &ControlTuning::regulator_full, 0, 2},
+    Parameter{"holder_band", &ControlTuning::holder_band, 0.001, 2},
+    Parameter{"regulator_band", &ControlTuning::regulator_band, 0.001, 2},
+    Parameter{"free_target", &ControlTuning::free_target, 0.001, 2},
+    Parameter{"holder_branch_weight", &ControlTuning::holder_branch_weight, 0, 1},
+    Parameter{"regulator_branch_weight", &ControlTuning::regulator_branch_weight, 0, 1},
+    Parameter{"holder_weight", &ControlTuning::holder_weight, 0.001, 100},
+    Parameter{"holder_trend_weight", &ControlTuning::holder_trend_weight, 0, 100},
+    Parameter{"regulator_weight", &ControlTuning::regulator_weight, 0.001, 100},
+    Parameter{"regulator_trend_weight", &ControlTuning::regulator_trend_weight, 0, 100},
+    Parameter{"trend_time_s", &ControlTuning::trend_time_s, 1, 10000},
+    Parameter{"prediction_time_s", &ControlTuning::prediction_time_s, 0, 3600},
+    Parameter{"offer_horizon_s", &ControlTuning::offer_horizon_s, 60, 100000},
+    Parameter{"drain_time_s", &ControlTuning::drain_time_s, 10, 100000},
+    Parameter{"demand_floor", &ControlTuning::demand_floor, 0, 1},
+    Parameter{"inflow_drift", &ControlTuning::inflow_drift, 0.0001, 1},
+    Parameter{"approach_time_s", &ControlTuning::approach_time_s, 10, 3600},
+    Parameter{"recovery_time_s", &ControlTuning::recovery_time_s, 10, 3600},
+    Parameter{"margin_m", &ControlTuning::margin_m, 0, 10},
+    Parameter{"inflow_margin_s", &ControlTuning::inflow_margin_s, 0, 600},
+    Parameter{"surge_margin_s", &ControlTuning::surge_margin_s, 0, 600},
+    Parameter{"safety_zone_m", &ControlTuning::safety_zone_m, 0, 10},
+    Parameter{"gate_deadband", &ControlTuning::gate_deadband, 0, 1},
+    Parameter{"deadband_floor", &ControlTuning::deadband_floor, 0, 10},
+    Parameter{"reversal_deadband", &ControlTuning::reversal_deadband, 0, 10},
+    Parameter{"reversal_penalty", &ControlTuning::reversal_penalty, 0, 10},
 };
 
 }  // namespace

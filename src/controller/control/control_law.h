@@ -1,6 +1,11 @@
 // Max-pressure control of one site: from samples and the mesh's view to settings and figures.
 #pragma once
 
+#include <cmath>
+
+#include "controller/control/gate_driver.h"
+#include "controller/control/level_filter.h"
+#include "controller/control/pump_driver.h"
 #include "controller/exchange.h"
 #include "protocol/site_config.h"
 
@@ -12,7 +17,14 @@ class ControlLaw {
   ControlLaw(const SiteConfig& config, Instant now);
 
   // For every sample. `is_suspect` means that the depth reading cannot be trusted.
-  void observe(Instant now, const Sample& sample, bool is_suspect, const MeshView& view);
+  void observe(Instant /*now*/, const Sample& sample, bool is_suspect, const MeshView& view) {
+    publication_.tag = make_sample_tag(sample.time_ms);
+    // A reading inside the band confirms the published figures.
+    if (sample.depth_m < quiet_high_m_ && sample.depth_m > quiet_low_m_ && !is_suspect) {
+      return;
+    }
+    update_figures(sample, is_suspect, view);
+  }
   // Actuator sites only, after observe() of the same sample. A setting equal to the actuator's
   // present target asks for no command.
   Proposal decide(Instant now, const Sample& sample, const MeshView& view);
@@ -22,8 +34,41 @@ class ControlLaw {
   const Publication& get_publication(Instant /*now*/, const MeshView& /*view*/) const { return publication_; }
 
  private:
+  void update_figures(const Sample& sample, bool is_suspect, const MeshView& view);
+  void update_relay_pressure(float depth_m);
+  void update_estimate(const Sample& sample);
+  void publish_reach(const MeshView& view);
+  void publish_pressure(float pressure);
+  void publish_offer(const MeshView& view);
+  void withdraw_room();
+
+  float compute_volume_m3(float depth_m) const;
+  float compute_room_to_limit_m3() const;
+  float compute_priority(const MeshView& view) const;
+  ReleasePlan plan_release(const MeshView& view);
+  void drive_diversions(const Sample& sample, Proposal& proposal) const;
+
   Publication publication_;
+  float quiet_low_m_ = INFINITY;
+  float quiet_high_m_ = -INFINITY;
   const SiteConfig& config_;
+
+  LevelFilter filter_;
+  int64_t estimated_at_ms_ = kNeverMs;
+  int64_t decided_at_ms_ = kNeverMs;
+  float volume_m3_ = 0;
+  float area_m2_ = 1;
+  float outflow_m3s_ = 0;         // Through the site's actuators.
+  float mean_fill_rate_m3s_ = 0;  // These two are averaged over ControlTuning::trend_time_s.
+  float mean_outflow_m3s_ = 0;
+  float full_volume_m3_ = 0;
+  bool is_suspect_ = false;
+  ActuatorMask gates_ = 0;
+  ActuatorMask pumps_ = 0;
+  ActuatorMask diversions_ = 0;
+  ActuatorMask unavailable_ = 0;
+  PumpDriver pump_driver_;
+  GateDriver gate_driver_;
 };
 
 }  // namespace stormmesh

@@ -1,0 +1,160 @@
+#include "controller/control/gate_driver.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace stormmesh {
+namespace {
+
+// A gate is set as if at least this much water stood over its sill, so that it passes dry-weather
+// flow freely and is near its working position when rain arrives.
+constexpr float kMinHeadM = 0.2F;
+// The smallest head across a drowned gate that two noisy sensors can resolve.
+constexpr float kMinHeadDifferenceM = 0.04F;
+// Except for safety, one command moves a gate by at most this fraction of its stroke.
+constexpr float kMaxStep = 0.25F;
+constexpr int kBisectionCount = 14;
+// The rated flow may exceed the holding by this much, which is inside P4's metering tolerance.
+constexpr float kHoldingTolerance = 1.07F;
+constexpr float kNegligibleFlowM3s = 0.002F;
+// The reversals of each hour that only the holding and the flood level may use.
+constexpr int kReservedReversalCount = 4;
+constexpr int32_t kSecondsPerHour = 3600;
+
+class GateGroup {
+ public:
+  GateGroup(const SiteConfig& config, ActuatorMask gates, const Sample& sample, float depth_m)
+      : config_(config), sample_(sample), depth_m_(depth_m), gates_(gates) {}
+
+  // `get_setting` maps an ActuatorReading to a setting.
+  template <typename Function>
+  float sum_flows_m3s(Function get_setting) const {
+    float flow_m3s = 0;
+    visit_actuators(gates_, [&](size_t index) {
+      const Rating& rating = config_.actuators[index].rating;
+      const ActuatorReading& reading = sample_.actuators[index];
+      const float depth_m =
+          std::max({depth_m_, rating.crest_m + kMinHeadM,
+                    reading.downstream_depth_m + rating.downstream_invert_m + kMinHeadDifferenceM});
+      flow_m3s += rating.compute_flow_m3s(get_setting(reading), depth_m, reading.downstream_depth_m);
+    });
+    return flow_m3s;
+  }
+
+  float compute_flow_m3s(float setting) const {
+    return sum_flows_m3s([=](const ActuatorReading&) { return setting; });
+  }
+
+  // The smallest setting that passes `flow_m3s`, or all that the gates can pass if that is less.
+  float find_setting(float flow_m3s) const {
+    if (flow_m3s <= 0) {
+      return 0;
+    }
+    const float goal_m3s = std::min(flow_m3s, compute_flow_m3s(1));
+    float low = 0;
+    float high = 1;
+    for (int step = 0; step < kBisectionCount; ++step) {
+      const float middle = (low + high) / 2;
+      (compute_flow_m3s(middle) < goal_m3s ? low : high) = middle;
+    }
+    return high;
+  }
+
+ private:
+  const SiteConfig& config_;
+  const Sample& sample_;
+  float depth_m_;
+  ActuatorMask gates_;
+};
+
+bool exceeds_holding(float flow_m3s, const ReleasePlan& plan) {
+  return flow_m3s > plan.holding_m3s * kHoldingTolerance + kNegligibleFlowM3s;
+}
+
+}  // namespace
+
+DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, const ReleasePlan& plan,
+                              const Sample& sample, Proposal& proposal) {
+  const GateGroup group(config, gates, sample, plan.depth_m);
+  const ActuatorReading& first = sample.actuators[std::countr_zero(gates)];
+  record_motion(first.position, sample.time_ms);
+  // A gate under way is judged by where it stands, so that it can be stopped there.
+  const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& gate) { return gate.position; });
+  const bool is_moving = first.position != first.target;
+
+  float flow_m3s = present_m3s;
+  const std::optional<float> goal_m3s = choose_flow(config, plan, present_m3s, sample.time_ms);
+  if (goal_m3s || is_moving) {
+    float setting = goal_m3s ? group.find_setting(*goal_m3s) : first.position;
+    // A gate that is clear of the water passes no more by opening, and must not close instead.
+    if (goal_m3s > present_m3s) {
+      setting = std::max(setting, first.position);
+    }
+    if (plan.safety_m3s <= present_m3s) {
+      setting = std::clamp(setting, first.position - kMaxStep, first.position + kMaxStep);
+    }
+    visit_actuators(gates, [&](size_t index) { proposal.settings[index] = setting; });
+    flow_m3s = group.compute_flow_m3s(setting);
+  }
+  const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
+  is_safety_ = is_above_holding && (is_safety_ || plan.safety_m3s > plan.holding_m3s ||
+                                    plan.depth_m > config.max_depth_m - config.tuning.safety_zone_m);
+  return {flow_m3s, is_safety_, is_above_holding && !is_safety_};
+}
+
+// The deadband widens with each reversal of the last hour, and it applies only against the
+// direction of the last move: following a trend costs the drive nothing.
+std::optional<float> GateDriver::choose_flow(const SiteConfig& config, const ReleasePlan& plan,
+                                             float flow_m3s, int64_t time_ms) const {
+  const ControlTuning& tuning = config.tuning;
+  const float scale_m3s = std::max(flow_m3s, tuning.deadband_floor * convert_to_m3s(config.share_mlps));
+  const float deadband_m3s = tuning.gate_deadband * scale_m3s + kNegligibleFlowM3s / 2;
+  if (plan.safety_m3s > flow_m3s + (plan.room_m3 > 0 ? deadband_m3s : 0)) {
+    return std::max(plan.safety_m3s + deadband_m3s / 2, plan.needed_m3s);
+  }
+  const float goal_m3s = std::max(std::clamp(flow_m3s, plan.needed_m3s, plan.allowed_m3s), plan.safety_m3s);
+  if (exceeds_holding(flow_m3s, plan) && plan.depth_m <= config.max_depth_m - tuning.safety_zone_m &&
+      plan.safety_m3s < plan.holding_m3s) {
+    return goal_m3s;
+  }
+  const float change_m3s = goal_m3s - flow_m3s;
+  if (std::fabs(change_m3s) <= deadband_m3s) {
+    return std::nullopt;
+  }
+  if (change_m3s * static_cast<float>(direction_) >= 0) {
+    return goal_m3s;
+  }
+
+  const int reversal_count = count_recent_reversals(time_ms);
+  const float widening =
+      tuning.reversal_deadband + tuning.reversal_penalty * static_cast<float>(reversal_count);
+  if (reversal_count + kReservedReversalCount >= static_cast<int>(kMaxReversalsPerHour) ||
+      std::fabs(change_m3s) <= std::min(widening, change_m3s < 0 ? 0.8F : 10.0F) * scale_m3s + deadband_m3s) {
+    return std::nullopt;
+  }
+  return goal_m3s;
+}
+
+// Counts what the gate did, so moves by the guard, an operator or the hardware use the budget too.
+void GateDriver::record_motion(float position, int64_t time_ms) {
+  if (position == position_) {
+    return;
+  }
+  const int8_t direction = position > position_ ? 1 : -1;
+  if (direction == -direction_) {
+    reversal_expiries_s_[next_reversal_index_] = static_cast<int32_t>(time_ms / 1000) + kSecondsPerHour;
+    next_reversal_index_ = (next_reversal_index_ + 1) % kMaxReversalsPerHour;
+  }
+  if (position_ >= 0) {
+    direction_ = direction;
+  }
+  position_ = position;
+}
+
+int GateDriver::count_recent_reversals(int64_t time_ms) const {
+  const auto time_s = static_cast<int32_t>(time_ms / 1000);
+  return static_cast<int>(
+      std::ranges::count_if(reversal_expiries_s_, [=](int32_t expiry_s) { return expiry_s > time_s; }));
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,35 @@
+// Turns a release plan into one common setting for a site's gates, within the limits on wear.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "controller/control/release_plan.h"
+#include "controller/exchange.h"
+#include "protocol/site_config.h"
+
+namespace stormmesh {
+
+class GateDriver {
+ public:
+  DriveResult drive(const SiteConfig& config, ActuatorMask gates, const ReleasePlan& plan,
+                    const Sample& sample, Proposal& proposal);
+
+ private:
+  // Gate drives are rated for 12 reversals an hour.
+  static constexpr size_t kMaxReversalsPerHour = 12;
+
+  std::optional<float> choose_flow(const SiteConfig& config, const ReleasePlan& plan, float flow_m3s,
+                                   int64_t time_ms) const;
+  void record_motion(float position, int64_t time_ms);
+  int count_recent_reversals(int64_t time_ms) const;
+
+  float position_ = -1;  // At the previous decision; negative before the first.
+  int8_t direction_ = 0;
+  bool is_safety_ = false;
+  uint8_t next_reversal_index_ = 0;
+  std::array<int32_t, kMaxReversalsPerHour> reversal_expiries_s_{};
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,136 @@
+#include "controller/control/pump_driver.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace stormmesh {
+namespace {
+
+constexpr float kSecondsPerHour = 3600;
+// From one decision to the first effect of the next.
+constexpr float kReactionTimeS = 15;
+// The starts of each hour that only the flood level may use.
+constexpr int kReservedStartCount = 2;
+// Cycles at the safety limit are this much longer than the starts per hour require.
+constexpr float kCycleMargin = 1.3F;
+constexpr float kDryRunNoiseFactor = 4;
+
+float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
+
+struct Candidate {
+  size_t index = 0;
+  float flow_m3s = 0;
+  int spare_start_count = 0;
+};
+
+// One decision's view of the pumps.
+struct Station {
+  Station(const SiteConfig& config, ActuatorMask pumps, const Sample& sample, float depth_m) {
+    visit_actuators(pumps, [&](size_t index) { add_pump(config.actuators[index], index, sample, depth_m); });
+  }
+
+  void add_pump(const ActuatorConfig& pump, size_t index, const Sample& sample, float depth_m) {
+    const ActuatorLimits& limits = pump.limits;
+    const ActuatorReading& reading = sample.actuators[index];
+    const Duration time_in_state{sample.time_ms - reading.run_state_since_ms};
+    const Candidate candidate{index, pump.rating.compute_flow_m3s(1, depth_m, reading.downstream_depth_m),
+                              limits.max_starts_per_hour - reading.starts_in_last_hour};
+    const bool is_running = reading.target > 0;
+    std::optional<Candidate>& best = is_running ? next_to_stop : next_to_start;
+    const bool is_ready = is_running ? time_in_state >= limits.min_run
+                                     : time_in_state >= limits.min_rest && candidate.spare_start_count > 0;
+    if (is_ready && (!best || candidate.spare_start_count > best->spare_start_count)) {
+      best = candidate;
+    }
+    if (is_running) {
+      flow_m3s += candidate.flow_m3s;
+      last_start_age_s = std::min(last_start_age_s, convert_to_seconds(time_in_state));
+    }
+    // At half duty, the worst case, a cycle lasts four times as long as the pump takes to lift this.
+    const float min_cycle_s = kSecondsPerHour / std::max<float>(1, limits.max_starts_per_hour);
+    min_run_s = std::max(min_run_s, convert_to_seconds(limits.min_run));
+    min_rest_s = std::max(min_rest_s, convert_to_seconds(limits.min_rest));
+    cycle_volume_m3 = std::max(cycle_volume_m3, candidate.flow_m3s * std::max(min_run_s, min_cycle_s / 4));
+    starts_per_hour += limits.max_starts_per_hour;
+    dry_run_depth_m = std::max(dry_run_depth_m, limits.dry_run_depth_m);
+  }
+
+  std::optional<Candidate> next_to_start;
+  std::optional<Candidate> next_to_stop;
+  float flow_m3s = 0;
+  float cycle_volume_m3 = 0;
+  float dry_run_depth_m = 0;
+  float min_run_s = 0;
+  float min_rest_s = 0;
+  float last_start_age_s = kSecondsPerHour;
+  float starts_per_hour = 0;
+};
+
+bool is_limit_imminent(const Station& station, const ReleasePlan& plan) {
+  const float fill_rate_m3s = plan.inflow_m3s - station.flow_m3s;
+  return (fill_rate_m3s > 0 || station.flow_m3s == 0) && plan.room_m3 < fill_rate_m3s * kReactionTimeS;
+}
+
+// Whether a pump will be able to start again by the time that the well has refilled.
+bool can_stop_safely(const Station& station, const ReleasePlan& plan) {
+  const float fill_rate_m3s = plan.inflow_m3s - (station.flow_m3s - station.next_to_stop->flow_m3s);
+  if (fill_rate_m3s <= 0) {
+    return plan.room_m3 > 0;
+  }
+  const float refill_time_s = plan.room_m3 / fill_rate_m3s;
+  if (!station.next_to_start && station.next_to_stop->spare_start_count <= 0) {
+    return refill_time_s > kSecondsPerHour;
+  }
+  const float min_cycle_s = kCycleMargin * kSecondsPerHour / station.starts_per_hour;
+  return refill_time_s > (station.next_to_start ? 0 : station.min_rest_s) + 2 * kReactionTimeS &&
+         station.last_start_age_s + refill_time_s > min_cycle_s;
+}
+
+// Whether the well holds enough for one more pump's minimum run, and for a cycle of full length.
+bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float usable_m3) {
+  const Candidate& pump = *station.next_to_start;
+  const float drawdown_m3s = station.flow_m3s + pump.flow_m3s - plan.inflow_m3s;
+  return pump.spare_start_count > kReservedStartCount && usable_m3 > station.cycle_volume_m3 &&
+         usable_m3 > drawdown_m3s * station.min_run_s &&
+         (station.flow_m3s == 0 || plan.needed_m3s > station.flow_m3s);
+}
+
+}  // namespace
+
+DriveResult PumpDriver::drive(const SiteConfig& config, ActuatorMask pumps, const ReleasePlan& plan,
+                              const Sample& sample, float elapsed_s, Proposal& proposal) {
+  const Station station(config, pumps, sample, plan.depth_m);
+  const float surplus_m3s = plan.allowed_m3s - station.flow_m3s;
+  credit_m3_ = std::clamp(credit_m3_ + surplus_m3s * elapsed_s, 0.0F, station.cycle_volume_m3);
+  const float stop_depth_m = station.dry_run_depth_m + kDryRunNoiseFactor * config.sensor_noise_m;
+  const float usable_m3 = (plan.depth_m - stop_depth_m) * plan.area_m2;
+
+  float flow_m3s = station.flow_m3s;
+  const auto switch_pump = [&](const Candidate& pump, bool is_start) {
+    proposal.settings[pump.index] = is_start ? 1 : 0;
+    flow_m3s += is_start ? pump.flow_m3s : -pump.flow_m3s;
+  };
+  const bool is_emptying = usable_m3 < (station.flow_m3s - plan.inflow_m3s) * kReactionTimeS;
+  if (is_limit_imminent(station, plan) && usable_m3 > 0) {
+    if (station.next_to_start) {
+      switch_pump(*station.next_to_start, true);
+    }
+    is_safety_ = true;
+  } else if (station.next_to_stop && is_emptying) {
+    switch_pump(*station.next_to_stop, false);
+  } else if (station.next_to_stop && credit_m3_ == 0 && surplus_m3s < 0) {
+    if (can_stop_safely(station, plan)) {
+      switch_pump(*station.next_to_stop, false);
+    } else {
+      is_safety_ = true;
+    }
+  } else if (station.next_to_start && credit_m3_ == station.cycle_volume_m3 && surplus_m3s > 0 &&
+             is_start_worthwhile(station, plan, usable_m3)) {
+    switch_pump(*station.next_to_start, true);
+  }
+  const bool is_above_holding = flow_m3s > plan.holding_m3s + 1e-6F;
+  is_safety_ = is_safety_ && is_above_holding;
+  return {flow_m3s, is_safety_, is_above_holding && !is_safety_ && credit_m3_ == 0};
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,24 @@
+// Turns a release plan into starts and stops of a site's fixed-speed pumps. Their mean flow follows
+// the plan, and they take turns so that each stays within its starts per hour.
+#pragma once
+
+#include "controller/control/release_plan.h"
+#include "controller/exchange.h"
+#include "protocol/site_config.h"
+
+namespace stormmesh {
+
+class PumpDriver {
+ public:
+  // `elapsed_s` is the time since the previous call.
+  DriveResult drive(const SiteConfig& config, ActuatorMask pumps, const ReleasePlan& plan,
+                    const Sample& sample, float elapsed_s, Proposal& proposal);
+
+ private:
+  // The volume that the plan has allowed and the pumps have not lifted, from 0 to one cycle's volume.
+  // A pump starts when it is full and stops when it is empty.
+  float credit_m3_ = 0;
+  bool is_safety_ = false;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,48 @@
+// What the pressure law asks of a site's actuators in one decision.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <initializer_list>
+
+namespace stormmesh {
+
+// Bit i stands for the site's actuator i.
+using ActuatorMask = uint8_t;
+
+template <typename Visitor>
+void visit_actuators(ActuatorMask mask, Visitor visitor) {
+  for (unsigned bits = mask; bits != 0; bits &= bits - 1) {
+    visitor(static_cast<size_t>(std::countr_zero(bits)));
+  }
+}
+
+struct ReleasePlan {
+  float holding_m3s = 0;  // Only the flood level justifies more.
+  float allowed_m3s = 0;  // What pressure permits within the holding.
+  float needed_m3s = 0;   // What drains the reach, within `allowed_m3s`.
+  float safety_m3s = 0;   // The least release that stops the level short of the safety limit.
+  float inflow_m3s = 0;
+  float depth_m = 0;
+  float area_m2 = 1;
+  float room_m3 = 0;  // Up to the highest level that the law holds; negative above it.
+
+  // The plan for the remaining actuators once others release `flow_m3s`.
+  ReleasePlan subtract_flow(float flow_m3s) const {
+    ReleasePlan rest = *this;
+    for (float* member :
+         {&rest.holding_m3s, &rest.allowed_m3s, &rest.needed_m3s, &rest.safety_m3s, &rest.inflow_m3s}) {
+      *member = *member > flow_m3s ? *member - flow_m3s : 0;
+    }
+    return rest;
+  }
+};
+
+struct DriveResult {
+  float flow_m3s = 0;             // Once the new settings are reached.
+  bool is_safety = false;         // The flood level keeps the release above the holding.
+  bool is_still_closing = false;  // The release is above the holding until the equipment has caught up.
+};
+
+}  // namespace stormmesh
