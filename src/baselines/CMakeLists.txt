@@ -1,1 +1,1 @@
-add_layer(baselines stormmesh_plant)
+add_layer(baselines stormmesh_plant stormmesh_controller)

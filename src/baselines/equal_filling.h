@@ -4,9 +4,12 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <vector>
 
+#include "baselines/equal_filling_tuning.h"
+#include "baselines/filling_station.h"
 #include "city/city.h"
+#include "city/commissioning/commissioning.h"
 #include "plant/plant.h"
 
 namespace stormmesh {
@@ -14,17 +17,34 @@ namespace stormmesh {
 class EqualFilling {
  public:
   // `city` must outlive the policy. Throws InputError if it has no treatment outfall.
-  explicit EqualFilling(const City& city);
-  ~EqualFilling();
+  explicit EqualFilling(const City& city, const EqualFillingTuning& tuning = {},
+                        TargetSchedule schedule = {});
+  EqualFilling(const EqualFilling&) = delete;
+  EqualFilling& operator=(const EqualFilling&) = delete;
 
   // Call once before each Plant::advance(). Sends the heartbeats and the commands of that period.
   void issue_commands(Plant& plant);
 
-  uint64_t get_decision_count() const;
+  uint64_t get_decision_count() const { return decision_count_; }
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  struct SiteState {
+    float stored_m3 = 0;  // Behind the actuators of this site and of all upstream of it.
+    float pressure = 0;   // What it hands to the sites upstream.
+  };
+
+  void sum_stored_volumes(std::span<const float> depths_m);
+  void pass_pressures_upstream(std::span<const float> depths_m, int64_t time_ms);
+  float compute_own_pressure(const SiteConfig& config, float depth_m) const;
+  float get_downstream_pressure(SiteIndex site) const;
+
+  const City& city_;
+  EqualFillingTuning tuning_;
+  TargetSchedule schedule_;
+  Commissioning commissioning_;
+  std::vector<FillingStation> stations_;
+  std::vector<SiteState> sites_;
+  uint64_t decision_count_ = 0;
 };
 
 }  // namespace stormmesh

@@ -1,0 +1,251 @@
+#include "plant/swmm/swmm_hydraulics.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <map>
+
+#include "plant/city_totals.h"
+#include "plant/swmm/swmm_input.h"
+#include "plant/swmm/swmm_link_driver.h"
+#include "plant/swmm/swmm_session.h"
+#include "support/temporary_directory.h"
+
+namespace stormmesh::swmm {
+namespace {
+
+constexpr double kSecondsPerDay = 86400;
+
+int64_t convert_to_ml(double volume_m3) { return std::llround(volume_m3 * 1e6); }
+
+// SWMM's API has no cumulative volumes, so flows are integrated here over each routing step.
+class SwmmHydraulics final : public Hydraulics {
+ public:
+  SwmmHydraulics(const City& city, std::vector<uint32_t> drivable_links)
+      : city_(city),
+        model_(city.model),
+        units_(get_unit_scales(model_.options.flow_units)),
+        drivable_links_(std::move(drivable_links)),
+        depths_m_(model_.nodes.size()),
+        outflows_ml_(model_.nodes.size()),
+        settings_(model_.links.size()),
+        flows_m3s_(model_.links.size()),
+        link_volumes_ml_(model_.links.size()) {
+    for (uint32_t link = 0; link < model_.links.size(); ++link) {
+      if (model_.links[link].kind != LinkKind::kConduit) {
+        regulators_.push_back(link);
+      }
+    }
+  }
+
+  void warm_up(WorkerPool* /*pool*/) override {
+    // The files are removed as soon as SWMM has opened them, so a killed process leaves none behind.
+    const TemporaryDirectory work_directory;
+    if (get_phase_duration_s(city_, RunPhase::kWarmUp) > 0) {
+      start_phase(RunPhase::kWarmUp, work_directory.get_path());
+      while (elapsed_s_ < phase_duration_s_) {
+        take_step();
+      }
+    }
+    start_phase(RunPhase::kStorm, work_directory.get_path());
+    initial_storage_ml_ = convert_to_ml(session_->compute_storage_m3());
+    publish_state(0);
+  }
+
+  // SWMM keeps its own routing step, and stops at the end of a step that is nearest to the sample.
+  // Cutting steps at each sample would add a fifth to Lindmere's steps and change the calibrated result.
+  void advance(int64_t duration_ms, WorkerPool* /*pool*/) override {
+    const double start_s = elapsed_s_;
+    time_ms_ += duration_ms;
+    const bool is_last = time_ms_ >= std::llround(model_.options.duration_s * 1000);
+    while (elapsed_s_ < phase_duration_s_ &&
+           (is_last || elapsed_s_ + last_step_s_ / 2 <= time_ms_ / 1000.0)) {
+      take_step();
+    }
+    if (elapsed_s_ > start_s) {
+      publish_state(elapsed_s_ - start_s);
+    }
+  }
+
+  void drive_link(uint32_t link, float target_setting, float rate_per_s) override {
+    get_driver(link).drive_link(target_setting, rate_per_s);
+  }
+  void release_link(uint32_t link) override { get_driver(link).release_link(); }
+
+  std::span<const float> get_node_depths_m() const override { return depths_m_; }
+  std::span<const float> get_link_settings() const override { return settings_; }
+  std::span<const float> get_link_flows_m3s() const override { return flows_m3s_; }
+  std::span<const int64_t> get_node_outflows_ml() const override { return outflows_ml_; }
+  std::span<const int64_t> get_link_volumes_ml() const override { return link_volumes_ml_; }
+
+  WaterLedger compute_ledger() const override {
+    WaterLedger ledger{.inflow_ml = convert_to_ml(inflow_m3_),
+                       .initial_storage_ml = initial_storage_ml_,
+                       .storage_ml = convert_to_ml(session_->compute_storage_m3())};
+    add_outflows(city_, outflows_ml_, ledger);
+    return ledger;
+  }
+
+  std::optional<double> compute_continuity_error() const override {
+    return session_->compute_continuity_error();
+  }
+
+  float get_mean_rain_mm_per_h() const override { return mean_rain_.compute_mm_per_h(time_ms_ / 1000.0); }
+
+  // A hot start file holds single-precision values and omits the solver's history, so it is not exact.
+  std::vector<std::byte> save_state() const override { return {}; }
+  void restore_state(std::span<const std::byte> /*state*/) override {
+    throw std::runtime_error("EPA SWMM cannot continue from a saved state");
+  }
+
+ private:
+  LinkDriver& get_driver(uint32_t link) {
+    const auto driver = drivers_.find(link);
+    if (driver == drivers_.end()) {
+      throw std::logic_error(fmt::format("link '{}' was not declared drivable", model_.links[link].name));
+    }
+    return driver->second;
+  }
+
+  void start_phase(RunPhase phase, const std::filesystem::path& work_directory) {
+    drivers_.clear();
+    session_.reset();  // Writes the warm-up's hot start file.
+    const RewrittenInput input = rewrite_input(city_, drivable_links_, phase, work_directory);
+    open_session(input.text, work_directory / "model.inp");
+    for (const uint32_t link : drivable_links_) {
+      const auto stand_in = input.stand_in_names.find(link);
+      drivers_.try_emplace(link, model_, model_.links[link],
+                           stand_in == input.stand_in_names.end() ? nullptr : &stand_in->second, *session_);
+    }
+    node_indices_ = find_indices(ObjectType::kNode, model_.nodes);
+    link_indices_ = find_indices(ObjectType::kLink, model_.links);
+    phase_duration_s_ = get_phase_duration_s(city_, phase);
+    last_step_s_ = session_->get_value(Property::kRoutingStep);
+    elapsed_s_ = 0;
+    inflow_m3_ = 0;
+    outflows_m3_.assign(model_.nodes.size(), 0);
+    link_volumes_m3_.assign(model_.links.size(), 0);
+  }
+
+  void open_session(const std::string& text, const std::filesystem::path& input_file) {
+    if (!(std::ofstream(input_file, std::ios::binary) << text << std::flush)) {
+      throw std::runtime_error(fmt::format("{}: write failed", input_file.string()));
+    }
+    session_.emplace(input_file, model_.path);
+  }
+
+  template <typename Asset>
+  std::vector<int> find_indices(ObjectType type, const std::vector<Asset>& assets) const {
+    std::vector<int> indices;
+    indices.reserve(assets.size());
+    for (const Asset& asset : assets) {
+      indices.push_back(session_->find_index(type, asset.name));
+    }
+    return indices;
+  }
+
+  void take_step() {
+    for (auto& [link, driver] : drivers_) {
+      driver.prepare_step(last_step_s_);
+    }
+    const double elapsed_days = session_->take_step();
+    // SWMM counts time in milliseconds; rounding removes the error of its conversion to days.
+    const double elapsed_s =
+        elapsed_days > 0 ? std::round(elapsed_days * kSecondsPerDay * 1e6) / 1e6 : phase_duration_s_;
+    last_step_s_ = elapsed_s - elapsed_s_;
+    elapsed_s_ = elapsed_s;
+    for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
+      const double lateral_m3s = read_node_flow_m3s(Property::kNodeLateralInflow, node);
+      const double outflow_m3s = read_outflow_m3s(node, lateral_m3s);
+      inflow_m3_ += (lateral_m3s + std::max(-outflow_m3s, 0.0)) * last_step_s_;
+      outflows_m3_[node] += std::max(outflow_m3s, 0.0) * last_step_s_;
+    }
+    for (const uint32_t link : regulators_) {
+      link_volumes_m3_[link] += read_link_flow_m3s(link) * last_step_s_;
+    }
+  }
+
+  // The flow that leaves the network at `node`; negative for backflow from an outfall.
+  double read_outflow_m3s(uint32_t node, double lateral_m3s) const {
+    const Node& properties = model_.nodes[node];
+    // Kinematic and steady routing let water leave at any junction that has no outlet.
+    const bool is_dead_end = model_.options.routing != FlowRouting::kDynamicWave &&
+                             properties.kind != NodeKind::kStorage &&
+                             city_.adjacency.get_outgoing_links(node).empty();
+    if (properties.kind == NodeKind::kOutfall || is_dead_end) {
+      // An outfall's own inflow property is positive during backflow too, so the links give the sign.
+      double flow_m3s = lateral_m3s;
+      for (const uint32_t link : city_.adjacency.get_incoming_links(node)) {
+        flow_m3s += read_link_flow_m3s(link);
+      }
+      for (const uint32_t link : city_.adjacency.get_outgoing_links(node)) {
+        flow_m3s -= read_link_flow_m3s(link);
+      }
+      return flow_m3s;
+    }
+    // The overflow property includes water that ponds, which stays in storage and returns.
+    if (model_.options.allows_ponding && properties.ponded_area_m2 > 0) {
+      return 0;
+    }
+    return read_node_flow_m3s(Property::kNodeOverflow, node);
+  }
+
+  double read_node_flow_m3s(Property property, uint32_t node) const {
+    return session_->get_value(property, node_indices_[node]) * units_.flow_m3s;
+  }
+  double read_link_flow_m3s(uint32_t link) const {
+    return session_->get_value(Property::kLinkFlow, link_indices_[link]) * units_.flow_m3s;
+  }
+
+  void publish_state(double interval_s) {
+    for (size_t node = 0; node < model_.nodes.size(); ++node) {
+      depths_m_[node] = session_->get_value(Property::kNodeDepth, node_indices_[node]) * units_.length_m;
+      outflows_ml_[node] = convert_to_ml(outflows_m3_[node]);
+    }
+    for (const uint32_t link : regulators_) {
+      const int64_t volume_ml = convert_to_ml(link_volumes_m3_[link]);
+      flows_m3s_[link] = interval_s > 0 ? (volume_ml - link_volumes_ml_[link]) / 1e6 / interval_s : 0;
+      link_volumes_ml_[link] = volume_ml;
+      settings_[link] = session_->get_value(Property::kLinkSetting, link_indices_[link]);
+    }
+  }
+
+  const City& city_;
+  const Model& model_;
+  UnitScales units_;
+  MeanRain mean_rain_{model_};
+  std::vector<uint32_t> drivable_links_;
+  std::vector<uint32_t> regulators_;  // Every link that is not a conduit.
+
+  std::optional<Session> session_;
+  std::map<uint32_t, LinkDriver> drivers_;
+  std::vector<int> node_indices_;  // SWMM numbers assets in the order of the file's sections.
+  std::vector<int> link_indices_;
+  double phase_duration_s_ = 0;
+  double elapsed_s_ = 0;  // SWMM's own clock.
+  double last_step_s_ = 0;
+  double inflow_m3_ = 0;
+  std::vector<double> outflows_m3_;
+  std::vector<double> link_volumes_m3_;
+
+  int64_t time_ms_ = 0;
+  int64_t initial_storage_ml_ = 0;
+  std::vector<float> depths_m_;
+  std::vector<int64_t> outflows_ml_;
+  std::vector<float> settings_;
+  std::vector<float> flows_m3s_;
+  std::vector<int64_t> link_volumes_ml_;
+};
+
+}  // namespace
+}  // namespace stormmesh::swmm
+
+namespace stormmesh {
+
+std::unique_ptr<Hydraulics> make_swmm_hydraulics(const City& city, std::vector<uint32_t> drivable_links) {
+  return std::make_unique<swmm::SwmmHydraulics>(city, std::move(drivable_links));
+}
+
+}  // namespace stormmesh
