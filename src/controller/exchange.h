@@ -42,6 +42,7 @@ struct Publication {
   uint32_t demand_mlps = 0;   // What own actuators would like to release.
   Pressure pressure = 0;      // This site's own, for add_own_pressure.
   BranchSums sums;            // This site's own, to be added to those of its children.
+  bool is_urgent = false;     // The site sees storm flow or holds storm water, so news must be fresh.
 };
 
 // What a host reads after a sample, for its statistics and for the heartbeat.

@@ -47,6 +47,7 @@ struct ActuatorConfig {
 struct NeighbourConfig {
   SiteIndex site = kNoSite;
   bool is_child = false;    // It drains to this site in the control tree.
+  bool takes_leases = false;  // A child's MeshConfig::takes_leases.
   uint32_t share_mlps = 0;  // A child's standing share of this site's offer.
   uint8_t gateway_hop_count = 0;
 };
@@ -70,6 +71,18 @@ struct LogConfig {
   std::bitset<kMaxTotalisers> is_river_totaliser;
 };
 
+// How a site takes part in the leases, and how often it sends.
+struct MeshConfig {
+  bool takes_leases = false;  // It has a parent, and it or a site upstream drives an actuator.
+  bool is_periodic = false;   // See RadioSending::kPeriodic.
+  Duration settling_time{0};  // The city's slowest stroke or minimum run.
+  // The longest times between frames: news to the children, reports to the parent.
+  Duration calm_news_interval{0};
+  Duration urgent_news_interval{0};
+  Duration calm_report_interval{0};
+  Duration urgent_report_interval{0};
+};
+
 struct SiteConfig {
   SiteIndex site = kNoSite;
   SiteMode mode = SiteMode::kMesh;
@@ -86,6 +99,7 @@ struct SiteConfig {
   ReachConfig reach;
   ControlTuning tuning;
   LogConfig log;
+  MeshConfig mesh;
   std::span<const ActuatorConfig> actuators;
   std::span<const NeighbourConfig> neighbours;
 };

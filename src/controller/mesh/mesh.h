@@ -1,12 +1,26 @@
+// A site's part in the control mesh: it carries pressures upstream and sums downstream, each with the
+// age of its sample (P1), and it holds and issues the leases (P4).
+//
+// Fault model: frames may be lost, duplicated, reordered or delayed for any time; sites may pause or
+// reboot; clocks drift. Frames are authentic, and `waited` is never less than the truth.
+//
+// Nothing is queued. Each figure has one slot that newer news overwrites, and a frame is built from
+// the slots when the radio asks for it.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
 
 #include "controller/exchange.h"
 #include "controller/mesh/flow_schedule.h"
-#include "protocol/frame_size.h"
+#include "controller/mesh/grantor.h"
+#include "controller/mesh/lease_holder.h"
+#include "controller/mesh/send_timer.h"
+#include "controller/mesh/timing.h"
+#include "protocol/control_frame.h"
 #include "protocol/site_config.h"
 
 namespace stormmesh {
@@ -17,17 +31,85 @@ class Mesh {
   Mesh(const SiteConfig& config, Instant now, uint32_t epoch);
 
   MeshView get_view(Instant now) const;
+  // Once for each sample, after that cycle's commands.
   void publish(Instant now, Instant sampled_at, const Publication& publication);
 
+  // `waited` runs from build_frame at the sender. Ignores a malformed frame.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);
-  Instant get_next_transmit_time() const;
+  // Instant::max() if there is nothing to send.
+  Instant get_next_transmit_time() const { return std::min(news_timer_.get_due(), report_timer_.get_due()); }
+  // Returns the size, or 0 before get_next_transmit_time.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
 
-  // Changes only in `publish` and `handle_frame`, and only together with `get_lease_version`.
-  LeaseSnapshot get_leases() const;
-  uint32_t get_lease_version() const;
-  // The sample behind the newest news from the plant inlet that the site has received since its boot.
+  // The address filter: false for a control frame that handle_frame would ignore.
+  static constexpr bool is_addressed(uint8_t first_byte, bool is_from_parent, bool is_from_child) {
+    return first_byte & (kUplinkFrameBit | is_from_parent * kHasNewsBit | is_from_child * kHasReportBit);
+  }
+
+  // For the hosts' traces. publish, handle_frame and build_frame may change the version; the leases
+  // change only together with it.
+  LeaseSnapshot get_leases() const {
+    return {holder_.get_holding(), grantor_.get_offer(), inherits_holding_, inherits_offer_};
+  }
+  uint32_t get_lease_version() const { return lease_version_; }
+  // The sample behind the newest news from the plant inlet, used or not, since this boot.
   std::optional<SampleTag> get_inlet_tag() const;
+
+ private:
+  struct Figure {
+    Instant sampled_at = kDistantPast;
+    SampleTag tag = 0;
+    Pressure pressure = 0;
+    bool is_known = false;  // Set only while the figures are being combined.
+  };
+
+  // The figures that a report is judged against, to see whether another is due.
+  struct Reported {
+    uint32_t demand_mlps = 0;
+    uint32_t ceiling_mlps = 0;
+    bool is_urgent = false;
+  };
+
+  void handle_news(Instant now, Instant built_at, const ControlFrame& frame);
+  void handle_grant(Instant now, Instant built_at, const ControlFrame& frame);
+  void handle_report(Instant now, Instant built_at, Branch& branch, const ControlFrame& frame);
+  void release_unused_holding(Instant now);
+  void schedule_report(Instant now);
+  void update_urgency(Instant now);
+  void write_news(Instant now, FrameNews& news);
+  void issue_grants(Instant now);
+  void write_grants(Instant now, FrameNews& news);
+  FrameReport make_report(Instant now) const;
+  void note_change(const FlowSchedule& before, const FlowSchedule& after);
+  Duration get_news_interval() const;
+  Duration get_report_interval() const;
+
+  const SiteConfig& config_;
+  bool is_active_;    // It sends and receives.
+  bool sends_news_;   // A branch of it takes leases.
+  bool uses_leases_;  // As holder and grantor; a shadow site only passes news on.
+  bool is_relay_;
+  bool is_urgent_ = false;
+  bool is_parent_urgent_ = false;
+  bool is_acknowledgement_requested_ = false;
+  bool inherits_holding_;
+  bool inherits_offer_;
+  bool are_grants_outdated_ = false;
+  uint8_t epoch_;
+  uint8_t next_grant_index_ = 0;
+  uint32_t sequence_ = 0;  // Of the last frame built.
+  uint32_t lease_version_ = 0;
+  SendTimer news_timer_;
+  SendTimer report_timer_;
+  Instant sampled_at_ = kDistantPast;
+  Publication publication_;
+  Instant subtree_urgent_until_ = kDistantPast;
+  std::array<Figure, kPressureSlotCount> figures_;
+  SequenceFilter news_filter_;
+  Reported reported_;
+  Origin grant_origin_;
+  LeaseHolder holder_;
+  Grantor grantor_;
 };
 
 }  // namespace stormmesh

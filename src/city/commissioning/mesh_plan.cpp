@@ -1,0 +1,108 @@
+#include "city/commissioning/mesh_plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <vector>
+
+namespace stormmesh {
+namespace {
+
+// journal/send-schedule.md has the measurements behind these constants.
+constexpr double kMinIntervalS = 0.4;
+// The urgent interval of a site with one actuator site upstream: a fixed part for loss bursts, and a
+// part that grows with the hop delay, beside which a faster repeat would gain little.
+constexpr double kBaseIntervalS = 1.2;
+constexpr double kIntervalPerHopDelay = 1.5;
+constexpr double kCalmToUrgentRatio = 4;
+// A lease must cross its hops and then have time for this many losses before it expires.
+constexpr double kToleratedLossCount = 3;
+// 60 s less the margin at the receiver and one sample period.
+constexpr double kLeaseBudgetS = 53;
+constexpr Duration kCalmReportInterval{45'000};
+constexpr Duration kUrgentReportInterval{20'000};
+
+struct Subtree {
+  uint32_t actuator_site_count = 0;  // Upstream of the site.
+  uint32_t hops_to_holder = 0;       // The longest way of a lease from this site to an actuator.
+  uint32_t hops_from_owner = 0;      // The way of a lease from the site that backs it to this site.
+};
+
+Duration convert_to_duration(double seconds) { return Duration(std::lround(seconds * 1000)); }
+
+SiteIndex get_parent(const SiteConfig& site) {
+  return site.parent_index == kNoNeighbour ? kNoSite : site.neighbours[site.parent_index].site;
+}
+
+Duration find_settling_time(std::span<const SiteConfig> sites) {
+  Duration settling_time{0};
+  for (const SiteConfig& site : sites) {
+    for (const ActuatorConfig& actuator : site.actuators) {
+      const ActuatorLimits& limits = actuator.limits;
+      settling_time = std::max(settling_time, limits.kind == ActuatorKind::kPump ? limits.min_run : limits.stroke);
+    }
+  }
+  return settling_time;
+}
+
+std::vector<Subtree> measure_subtrees(std::span<const SiteIndex> root_first_order,
+                                      std::span<const SiteConfig> sites) {
+  std::vector<Subtree> subtrees(sites.size());
+  for (const SiteIndex site : root_first_order | std::views::reverse) {
+    const bool has_actuators = !sites[site].actuators.empty();
+    const uint32_t count = subtrees[site].actuator_site_count + has_actuators;
+    if (const SiteIndex parent = get_parent(sites[site]); parent != kNoSite && count > 0) {
+      subtrees[parent].actuator_site_count += count;
+      const uint32_t hop_count = 1 + (has_actuators ? 0 : subtrees[site].hops_to_holder);
+      subtrees[parent].hops_to_holder = std::max(subtrees[parent].hops_to_holder, hop_count);
+    }
+  }
+  for (const SiteIndex site : root_first_order) {
+    if (const SiteIndex parent = get_parent(sites[site]); parent != kNoSite) {
+      subtrees[site].hops_from_owner = 1 + (sites[parent].actuators.empty() ? subtrees[parent].hops_from_owner : 0);
+    }
+  }
+  return subtrees;
+}
+
+// A lost frame delays news for every actuator upstream, while a repeat costs one frame wherever it is
+// sent. The least total delay for a given number of frames has intervals that fall with the square
+// root of the number of those actuators.
+void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfig& site) {
+  const double hop_delay_s = (radio.hop_delay_s[0] + radio.hop_delay_s[1]) / 2;
+  const double hop_count = subtree.hops_to_holder + (site.actuators.empty() ? subtree.hops_from_owner : 0);
+  const double lease_interval_s = (kLeaseBudgetS - hop_count * hop_delay_s) / (hop_count + kToleratedLossCount);
+  const double news_interval_s = (kBaseIntervalS + kIntervalPerHopDelay * hop_delay_s) /
+                                 std::sqrt(std::max<uint32_t>(1, subtree.actuator_site_count));
+  const auto limit = [&](double interval_s) {
+    return convert_to_duration(std::max(kMinIntervalS, std::min(interval_s, lease_interval_s)));
+  };
+  MeshConfig& mesh = site.mesh;
+  mesh.urgent_news_interval = limit(news_interval_s);
+  mesh.calm_news_interval = limit(kCalmToUrgentRatio * news_interval_s);
+  // A report that passes through relays has the same 60 s for all its hops.
+  const int64_t report_hop_count = std::max(1.0, site.actuators.empty() ? hop_count : subtree.hops_from_owner);
+  mesh.urgent_report_interval = kUrgentReportInterval / std::min<int64_t>(report_hop_count, 4);
+  mesh.calm_report_interval = kCalmReportInterval;
+}
+
+}  // namespace
+
+void commission_mesh(const RadioSettings& radio, std::span<const SiteIndex> root_first_order,
+                     std::span<SiteConfig> sites, std::span<NeighbourConfig> neighbours) {
+  const Duration settling_time = find_settling_time(sites);
+  const std::vector<Subtree> subtrees = measure_subtrees(root_first_order, sites);
+  for (SiteConfig& site : sites) {
+    const Subtree& subtree = subtrees[site.site];
+    site.mesh.takes_leases =
+        site.parent_index != kNoNeighbour && (!site.actuators.empty() || subtree.actuator_site_count > 0);
+    site.mesh.is_periodic = radio.sending == RadioSending::kPeriodic;
+    site.mesh.settling_time = settling_time;
+    set_intervals(radio, subtree, site);
+  }
+  for (NeighbourConfig& neighbour : neighbours) {
+    neighbour.takes_leases = neighbour.is_child && sites[neighbour.site].mesh.takes_leases;
+  }
+}
+
+}  // namespace stormmesh

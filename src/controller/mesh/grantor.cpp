@@ -1,0 +1,150 @@
+#include "controller/mesh/grantor.h"
+
+#include <algorithm>
+
+#include "protocol/planted_bug.h"
+
+namespace stormmesh {
+namespace {
+
+// A relay's promise is of use to its parent only if it outlasts a new loan there, after the hop.
+constexpr Duration kPromiseLead{10'000};
+
+}  // namespace
+
+Grantor::Grantor(const SiteConfig& config, Instant now, bool has_forgotten_leases)
+    : is_relay_(is_lease_relay(config)), periods_(config.mesh.settling_time) {
+  branch_by_neighbour_.fill(kNoNeighbour);
+  add_branches(config, true);
+  leased_count_ = branch_count_;
+  add_branches(config, false);
+  uint32_t share_sum_mlps = 0;
+  for (const Branch& branch : get_branches()) {
+    share_sum_mlps += branch.account.get_share_mlps();
+  }
+  offer_ = FlowSchedule::make_standing(is_relay_ ? config.share_mlps : share_sum_mlps);
+  if (!has_forgotten_leases) {
+    return;
+  }
+  // An owner always stands behind its branches' shares, so only its loans must end. A relay may have
+  // promised its parent less than its share, and any grant could break that promise, so it waits
+  // for that to end as well.
+  recovery_end_ = now + (is_relay_ ? periods_.promise : periods_.loan);
+  if (is_relay_) {
+    offer_ = {recovery_end_, 0, config.share_mlps};
+  }
+}
+
+void Grantor::add_branches(const SiteConfig& config, bool takes_leases) {
+  for (size_t index = 0; index < config.neighbours.size(); ++index) {
+    const NeighbourConfig& neighbour = config.neighbours[index];
+    if (neighbour.is_child && neighbour.takes_leases == takes_leases) {
+      branch_by_neighbour_[index] = branch_count_;
+      Branch& branch = branches_[branch_count_++];
+      branch.site = neighbour.site;
+      branch.account = BranchAccount(neighbour.share_mlps);
+      reserved_mlps_ += takes_leases ? 0 : neighbour.share_mlps;
+    }
+  }
+}
+
+void Grantor::issue_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at) {
+  std::array<Claim, kMaxNeighbours> claim_storage;
+  const std::span claims(claim_storage.data(), leased_count_);
+  for (size_t index = 0; index < claims.size(); ++index) {
+    const Branch& branch = branches_[index];
+    claims[index] = {.share_mlps = branch.account.get_share_mlps(),
+                     .demand_mlps = branch.get_demand_mlps(now),
+                     .granted_mlps = branch.account.get_granted_mlps(),
+                     .can_borrow = branch.has_report(now)};
+  }
+  allocate_offer(offer_mlps - std::min(offer_mlps, reserved_mlps_), claims);
+
+  // Only what the targets use is put on offer, so an offer that nobody needs does not stay in force.
+  uint32_t needed_mlps = reserved_mlps_;
+  for (const Claim& claim : claims) {
+    needed_mlps += claim.target_mlps;
+  }
+  const uint32_t issued_mlps = std::min(offer_mlps, std::max(needed_mlps, offer_.share_mlps));
+  const Instant loan_end = sampled_at + periods_.loan;
+  offer_.cover_grant(now, issued_mlps, loan_end);
+  record_grants(now, sequence, offer_mlps, loan_end, claims);
+  lower_offer(now, issued_mlps, sampled_at);
+}
+
+void Grantor::record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant loan_end,
+                            std::span<const Claim> claims) {
+  // Past the horizon no loan is left, and the offer in force is back at no less than the shares.
+  const Instant horizon = offer_.is_promise_at(now) ? std::max(loan_end, offer_.until) : loan_end;
+  uint64_t counted_mlps = sum_counts_mlps(now, horizon);
+  awaits_acknowledgement_ = counted_mlps > offer_mlps + offer_mlps / 16;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    BranchAccount& account = branches_[index].account;
+    const uint32_t own_mlps = account.get_count().get_peak(now, horizon);
+    const uint32_t current_mlps = account.get_count().get_flow_at(now);
+    uint32_t limit_mlps = std::min(current_mlps, account.get_share_mlps());  // Changes no count.
+    if (counted_mlps <= offer_mlps) {
+      limit_mlps = own_mlps + (offer_mlps - counted_mlps);  // A raise fits the present offer.
+    } else if (counted_mlps <= offer_.get_minimum(now, horizon)) {
+      limit_mlps = current_mlps;  // A loan is renewed within the offer that is still in force.
+    }
+    const uint32_t flow_mlps = std::min(claims[index].target_mlps, limit_mlps);
+    awaits_acknowledgement_ |= flow_mlps < claims[index].target_mlps;
+    account.record_grant(now, sequence, flow_mlps, loan_end);
+    counted_mlps += std::max(flow_mlps, own_mlps) - own_mlps;
+  }
+  if (counted_mlps <= offer_mlps) {
+    offer_.cover_grant(now, counted_mlps, loan_end);
+  }
+}
+
+// Withdraws the part of the offer in force that is neither on offer now nor still counted.
+void Grantor::lower_offer(Instant now, uint32_t offer_mlps, Instant sampled_at) {
+  if (!is_relay_) {
+    offer_mlps = std::max(offer_mlps, offer_.share_mlps);
+  }
+  if (offer_mlps >= offer_.share_mlps) {
+    if (offer_.get_flow_at(now) > offer_mlps) {
+      const uint64_t counted_mlps = sum_counts_mlps(now, offer_.until);
+      offer_.lower_to(now, std::clamp<uint64_t>(counted_mlps, offer_mlps, UINT32_MAX), now);
+    }
+    return;
+  }
+  // The relay's promise ends with the first of those behind it. It also waits for a branch that is
+  // about to promise: that branch would never be counted if the deadline kept ahead of its own.
+  const Instant earliest_end = now + periods_.loan + kPromiseLead;
+  Instant promise_end = sampled_at + periods_.promise;
+  for (const Branch& branch : get_leased_branches()) {
+    const BranchAccount& account = branch.account;
+    if (account.get_count().is_promise_at(earliest_end - Duration(1))) {
+      promise_end = std::min(promise_end, account.get_count().until);
+    } else if (account.get_granted_mlps() < account.get_share_mlps() && branch.has_report(now)) {
+      promise_end = std::min(promise_end, earliest_end);
+    }
+  }
+  const Instant horizon = offer_.is_promise_at(now) ? std::max(earliest_end, offer_.until) : earliest_end;
+  offer_.lower_to(now, std::clamp<uint64_t>(sum_counts_mlps(now, horizon), offer_mlps, UINT32_MAX), promise_end);
+}
+
+uint64_t Grantor::sum_counts_mlps(Instant now, Instant horizon) const {
+  uint64_t sum_mlps = reserved_mlps_;
+  for (const Branch& branch : get_leased_branches()) {
+    if (!is_bug_planted("free_flow_at_lease_end") || branch.has_report(now)) {
+      sum_mlps += branch.account.get_count().get_peak(now, horizon);
+    }
+  }
+  return sum_mlps;
+}
+
+void Grantor::handle_acknowledgement(Instant now, Instant built_at, Branch& branch,
+                                     const FrameAcknowledgement& acknowledgement, uint32_t last_sequence) {
+  const auto frames_since = static_cast<uint16_t>(last_sequence - acknowledgement.sequence);
+  if (frames_since >= last_sequence) {
+    return;
+  }
+  const Duration promise = std::chrono::seconds(acknowledgement.promise_s);
+  branch.account.record_acknowledgement(now, last_sequence - frames_since, acknowledgement.ceiling_mlps,
+                                        built_at + promise - get_drift_margin(promise + (now - built_at)));
+}
+
+}  // namespace stormmesh

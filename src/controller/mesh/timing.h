@@ -1,0 +1,82 @@
+// The periods of news and leases, and the conversions between a site's clock and ages on the air.
+//
+// Clocks are not synchronised, and each may run fast or slow by up to 1,000 ppm, 25 times what a
+// crystal does. Every conversion errs to the safe side: a sample looks older than it is, a loan ends
+// sooner at its holder than at its grantor, and a promise ends sooner at the grantor.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/control_frame.h"
+#include "protocol/units.h"
+
+namespace stormmesh {
+
+// Stands for "never" with room for arithmetic on either side.
+inline constexpr Instant kDistantPast{Duration::min() / 4};
+
+// A figure is dropped 2 s before P1 requires it, so that a command based on it has time to be
+// logged and to reach its actuator.
+inline constexpr Duration kUsableNewsAge = kMaxNewsAge - Duration(2'000);
+
+// The most by which two clocks disagree about `period`, rounding to milliseconds included.
+constexpr Duration get_drift_margin(Duration period) { return period * 17 / 8192 + Duration(2); }
+
+constexpr bool is_fresh(Instant sampled_at, Instant now) { return now < sampled_at + kUsableNewsAge; }
+
+constexpr FrameAge encode_age(Instant sampled_at, Instant now) {
+  if (sampled_at == kDistantPast) {
+    return kUnknownAge;
+  }
+  const Duration age = std::clamp(now - sampled_at, Duration(0), Duration(kSaturatedAge));
+  return std::min<int64_t>((age + get_drift_margin(age)).count(), kSaturatedAge);
+}
+
+// `built_at` is the time of receipt less the time that the frame waited.
+constexpr Instant decode_age(FrameAge age_ms, Instant built_at) {
+  return age_ms == kUnknownAge ? kDistantPast : built_at - Duration(age_ms);
+}
+
+// P4 rule 1, counted from the sample behind a grant. `settling_time` is the slowest stroke or minimum run.
+struct LeasePeriods {
+  // The grant's lifetime, one decision cycle, and the time for equipment to come back to the share.
+  Duration loan;
+  // How long a grant below the share binds its holder.
+  Duration promise;
+
+  constexpr explicit LeasePeriods(Duration settling_time)
+      : loan(kMaxNewsAge + kActionPeriod + settling_time),
+        promise(std::max(Duration(360'000), Duration(240'000) + settling_time)) {}
+};
+
+// The sample behind a figure or a lease.
+struct Origin {
+  Instant sampled_at = kDistantPast;
+  SampleTag tag = 0;
+};
+
+// Rejects a frame that is older than one already taken from the same boot of its sender. Frames that
+// waited for kMaxNewsAge are discarded beforehand, so after that long any number is new.
+class SequenceFilter {
+ public:
+  bool accept(Instant now, uint8_t epoch, uint16_t sequence) {
+    const bool is_newer = static_cast<int16_t>(sequence - sequence_) > 0;
+    if (!is_newer && epoch == epoch_ && now < accepted_at_ + 2 * kMaxNewsAge) {
+      return false;
+    }
+    accepted_at_ = now;
+    sequence_ = sequence;
+    epoch_ = epoch;
+    return true;
+  }
+
+  uint16_t get_sequence() const { return sequence_; }
+  uint8_t get_epoch() const { return epoch_; }
+
+ private:
+  Instant accepted_at_ = kDistantPast;
+  uint16_t sequence_ = 0;
+  uint8_t epoch_ = 0;
+};
+
+}  // namespace stormmesh
