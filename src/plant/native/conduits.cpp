@@ -1,0 +1,148 @@
+#include "plant/native/conduits.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plant/native/conduit_properties.h"
+#include "plant/native/culvert.h"
+
+namespace stormmesh::native {
+namespace {
+
+int32_t compute_flags(const Model& model, const ConduitProperties& conduit) {
+  const Node& from_node = model.nodes[conduit.from_node];
+  const Node& to_node = model.nodes[conduit.to_node];
+  const bool starts_at_outfall = from_node.kind == NodeKind::kOutfall;
+  const bool ends_at_outfall = to_node.kind == NodeKind::kOutfall;
+  int32_t flags = 0;
+  if (starts_at_outfall || conduit.from_offset_m > 0) {
+    flags |= kFromEndFalls;
+  }
+  if (ends_at_outfall || conduit.to_offset_m > 0) {
+    flags |= kToEndFalls;
+  }
+  if (ends_at_outfall && to_node.outfall.kind == OutfallKind::kNormal) {
+    flags |= kFallsAtNormalDepth;
+  }
+  // As SWMM applies NORMAL_FLOW_LIMITED: at an outfall, always and only by slope.
+  const NormalFlowLimit limit = model.options.normal_flow_limit;
+  if (limit == NormalFlowLimit::kNone) {
+    return flags;
+  }
+  if (starts_at_outfall || ends_at_outfall) {
+    return flags | kLimitsFlowBySlope;
+  }
+  return flags | (limit != NormalFlowLimit::kFroude ? kLimitsFlowBySlope : 0) |
+         (limit != NormalFlowLimit::kSlope ? kLimitsFlowByFroude : 0);
+}
+
+}  // namespace
+
+Conduits::Conduits(const Model& model, const Sections& sections, const Layout& layout, const Kernels& kernels,
+                   double step_s)
+    : model_(model),
+      layout_(layout),
+      kernels_(kernels),
+      shapes_(sections.get_shapes()),
+      blocks_(layout.first_orifice_slot / kLaneCount) {
+  for (uint32_t slot = 0; slot < layout.first_orifice_slot; ++slot) {
+    // A spare lane repeats the block's first conduit, shut, so that its arithmetic stays finite.
+    const uint32_t link = layout.link_by_slot[slot];
+    load_lane(slot, link != kNoIndex ? link : layout.link_by_slot[slot - slot % kLaneCount], sections,
+              step_s);
+    if (link != kNoIndex) {
+      set_setting(link, 1);
+    }
+  }
+}
+
+void Conduits::load_lane(uint32_t slot, uint32_t link_index, const Sections& sections, double step_s) {
+  const Link& link = model_.links[link_index];
+  const SectionGeometry& geometry = sections.get_geometry(link_index);
+  const ConduitProperties conduit = compute_conduit_properties(model_, sections, link_index);
+  const double step_per_length = step_s / conduit.get_effective_length_m(step_s);
+  const double friction_scale = kGravityMps2 * conduit.length_m * step_per_length;
+  const double resistance =
+      conduit.roughness * conduit.roughness / std::pow(geometry.get_full_hydraulic_radius_m(), 4.0 / 3);
+  const bool is_link_reversed = is_reversed(model_, link);
+  const double entry_loss = is_link_reversed ? link.conduit.exit_loss : link.conduit.entry_loss;
+  const double exit_loss = is_link_reversed ? link.conduit.entry_loss : link.conduit.exit_loss;
+
+  ConduitBlock& block = blocks_[slot / kLaneCount];
+  const size_t lane = slot % kLaneCount;
+  block.from_offset_m[lane] = conduit.from_offset_m;
+  block.to_offset_m[lane] = conduit.to_offset_m;
+  block.drop_m[lane] = conduit.drop_m;
+  block.full_depth_m[lane] = geometry.get_full_depth_m();
+  block.full_area_m2[lane] = conduit.full_area_m2;
+  block.full_celerity_mps[lane] = std::sqrt(kGravityMps2 * geometry.get_full_depth_m());
+  block.full_flow_m3s[lane] = conduit.full_flow_m3s;
+  block.gravity_gain[lane] = kGravityMps2 * step_per_length;
+  block.friction_gain[lane] = friction_scale * resistance;
+  block.entry_loss_gain[lane] = entry_loss * step_per_length / 2;
+  block.other_loss_gain[lane] = (exit_loss + link.conduit.average_loss) * step_per_length / 2;
+  block.flags[lane] = compute_flags(model_, conduit);
+  block.shape_index = sections.get_shape_index(link_index);
+  block.has_free_fall |= (block.flags[lane] & (kFromEndFalls | kToEndFalls)) != 0;
+
+  if (layout_.link_by_slot[slot] == kNoIndex) {
+    return;
+  }
+  if (link.section.shape == SectionShape::kForceMain) {
+    force_mains_.push_back(
+        {slot, &link.section, static_cast<float>(friction_scale), static_cast<float>(resistance)});
+  }
+  if (link.section.culvert_code != 0) {
+    culverts_.push_back({slot, tabulate_inlet_capacity(link.section, geometry, conduit.slope), 0});
+  }
+}
+
+void Conduits::set_setting(uint32_t link, float setting) {
+  const uint32_t slot = layout_.slot_by_link[link];
+  const FlowRange range = setting > 0 ? get_flow_range(model_, model_.links[link]) : FlowRange{0, 0};
+  blocks_[slot / kLaneCount].min_flow_m3s[slot % kLaneCount] = range.min_m3s;
+  blocks_[slot / kLaneCount].max_flow_m3s[slot % kLaneCount] = range.max_m3s;
+  const auto culvert = std::ranges::lower_bound(culverts_, slot, {}, &Culvert::slot);
+  if (culvert != culverts_.end() && culvert->slot == slot) {
+    culvert->max_flow_m3s = range.max_m3s;
+  }
+}
+
+bool Conduits::is_full(uint32_t slot, const LinkArrays& links) const {
+  const ConduitBlock& block = blocks_[slot / kLaneCount];
+  const size_t lane = slot % kLaneCount;
+  return std::min(links.signals[links.from_stores[slot]].depth_m - block.from_offset_m[lane],
+                  links.signals[links.to_stores[slot]].depth_m - block.to_offset_m[lane]) >=
+         block.full_depth_m[lane];
+}
+
+void Conduits::update_coefficients(const LinkArrays& links) {
+  for (const ForceMain& main : force_mains_) {
+    ConduitBlock& block = blocks_[main.slot / kLaneCount];
+    const size_t lane = main.slot % kLaneCount;
+    const float velocity_mps = links.flows_m3s[main.slot] / block.full_area_m2[lane];
+    const float resistance =
+        is_full(main.slot, links)
+            ? compute_force_main_resistance(*main.section, model_.options.uses_darcy_weisbach, velocity_mps)
+            : main.part_full_resistance;
+    block.friction_gain[lane] = main.friction_scale * resistance;
+  }
+  for (const Culvert& culvert : culverts_) {
+    ConduitBlock& block = blocks_[culvert.slot / kLaneCount];
+    const size_t lane = culvert.slot % kLaneCount;
+    const float headwater_m =
+        links.signals[links.from_stores[culvert.slot]].depth_m - block.from_offset_m[lane];
+    block.max_flow_m3s[lane] =
+        is_full(culvert.slot, links)
+            ? culvert.max_flow_m3s
+            : std::min<float>(culvert.max_flow_m3s, culvert.capacity.interpolate(headwater_m));
+  }
+}
+
+void Conduits::update_flows(Slice slice, const LinkArrays& links) const {
+  const size_t first_block = slice.get_begin(blocks_.size());
+  kernels_.update_conduits(blocks_.data() + first_block, slice.get_end(blocks_.size()) - first_block,
+                           shapes_.data(), links, first_block * kLaneCount);
+}
+
+}  // namespace stormmesh::native

@@ -1,0 +1,130 @@
+// The data that the vector kernels read: structures of arrays, 16 items to a block.
+// Plain arrays keep library code, which the linker shares between instruction sets, out of the kernels.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace stormmesh::native {
+
+inline constexpr size_t kLaneCount = 16;
+inline constexpr float kGravityMps2 = 9.81F;
+inline constexpr double kMlPerM3 = 1e6;
+
+// Links see each depth extrapolated by this fraction of a step, which damps oscillations that are a
+// few steps long and leaves steady flow unchanged.
+inline constexpr float kPredictionFraction = 0.5F;
+// With that prediction, a step is stable while the loop gain of every link is under 2. A link whose gain
+// would pass this limit takes only part of its change of flow (journal/plant-stability.md).
+inline constexpr float kMaxLoopGain = 1.6F;
+
+constexpr size_t get_block_count(size_t item_count) { return (item_count + kLaneCount - 1) / kLaneCount; }
+
+// What a link reads of the store at each of its ends, in one 8-byte load.
+struct StoreSignal {
+  float depth_m;  // Predicted.
+  // The rise in one step if each link of the store brought 1 m3/s more; 0 at an outfall.
+  float compliance_s_m2;
+};
+
+// A range of depths over which a store's surface area is linear in depth.
+struct AreaSegment {
+  float low_volume_m3;
+  float high_volume_m3;
+  float low_depth_m;
+  float low_area_m2;
+  float area_slope_m;
+};
+
+// Each store's current AreaSegment, so that a step needs no table search.
+struct alignas(64) StoreBlock {
+  float low_volume_m3[kLaneCount];
+  float high_volume_m3[kLaneCount];
+  float low_depth_m[kLaneCount];
+  float low_area_m2[kLaneCount];
+  float area_slope_m[kLaneCount];
+  float link_steps_s[kLaneCount];  // The store's link count times the step.
+};
+
+// A table of this size fits in two AVX-512 registers, so a lookup is one permutation.
+inline constexpr size_t kTableSize = 32;
+// The depth tables end at a flow ratio of 1.25^4, above which any section runs full.
+inline constexpr float kMaxFlowRoot = 1.25F;
+
+// A cross-section's shape, free of its size. With D the full depth, the first three tables are uniform in
+// sqrt(depth / D), in which low flows have fine steps and the functions are nearly straight.
+struct alignas(64) ShapeTable {
+  float mean_width[kTableSize];     // (area / full area) / (depth / D)
+  float radius_factor[kTableSize];  // (hydraulic radius / full hydraulic radius)^(2/3)
+  float celerity[kTableSize];       // sqrt(area / top width / D)
+  // sqrt(depth / D), uniform in the fourth root of flow / (full area * sqrt(g D)) and of flow / full flow.
+  float critical_depth_root[kTableSize];
+  float normal_depth_root[kTableSize];
+};
+
+// Conduits of one shape, each oriented downhill. "Length" is the length of the water column that
+// accelerates, which exceeds the true one in conduits that a wave crosses within a step.
+struct alignas(64) ConduitBlock {
+  float from_offset_m[kLaneCount];
+  float to_offset_m[kLaneCount];
+  float drop_m[kLaneCount];
+  float full_depth_m[kLaneCount];
+  float full_area_m2[kLaneCount];
+  float full_celerity_mps[kLaneCount];  // sqrt(g D)
+  float full_flow_m3s[kLaneCount];
+  float gravity_gain[kLaneCount];     // g * step / length
+  float friction_gain[kLaneCount];    // The step's loss of flow to friction, over flow^2 / area, when full.
+  float entry_loss_gain[kLaneCount];  // The same for the loss at the entry,
+  float other_loss_gain[kLaneCount];  // and for the other local losses.
+  float min_flow_m3s[kLaneCount];
+  float max_flow_m3s[kLaneCount];
+  int32_t flags[kLaneCount];
+  uint32_t shape_index;
+  bool has_free_fall;  // In any lane.
+};
+
+inline constexpr int32_t kFromEndFalls = 1;  // The end is above its node's invert, or at an outfall.
+inline constexpr int32_t kToEndFalls = 2;
+inline constexpr int32_t kFallsAtNormalDepth = 4;
+inline constexpr int32_t kLimitsFlowBySlope = 8;    // To normal flow, while the depth grows downstream.
+inline constexpr int32_t kLimitsFlowByFroude = 16;  // To normal flow, while the entry is supercritical.
+
+// Heads are measured from the crest.
+struct alignas(64) OrificeBlock {
+  float from_crest_m[kLaneCount];  // Above each node's invert.
+  float to_crest_m[kLaneCount];
+  float full_head_m[kLaneCount];  // Below this head the opening acts as a weir.
+  float centre_m[kLaneCount];     // 0 for an opening in the floor.
+  float coefficient[kLaneCount];  // Discharge coefficient * open area * sqrt(2 g)
+  float min_flow_m3s[kLaneCount];
+  float max_flow_m3s[kLaneCount];
+};
+
+// The three sub-areas of a subcatchment are each a nonlinear reservoir.
+struct alignas(64) SubareaBlock {
+  float outflow_gain[kLaneCount];  // Outflow in m/s = gain * (depth - depression storage)^(5/3)
+  float depression_m[kLaneCount];
+  float supply_m[kLaneCount];  // Input: the interval's rain and run-on, less its losses.
+  float depth_m[kLaneCount];
+  float runoff_m[kLaneCount];  // Output: over the interval.
+};
+
+// The state of all links, by slot.
+struct LinkArrays {
+  const uint32_t* from_stores;
+  const uint32_t* to_stores;
+  const StoreSignal* signals;  // By store.
+  float* flows_m3s;
+  int64_t* transfers_ml;
+  float ml_per_m3s;  // The step's length in microseconds.
+};
+
+// The state of all stores.
+struct StoreArrays {
+  const int64_t* volumes_ml;
+  const float* previous_depths_m;
+  float* depths_m;
+  StoreSignal* signals;
+};
+
+}  // namespace stormmesh::native

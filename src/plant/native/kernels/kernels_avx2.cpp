@@ -1,0 +1,11 @@
+// CMakeLists.txt sets this file's instruction set.
+#include "plant/native/kernels/kernels.h"
+#include "plant/native/kernels/link_kernels.h"
+#include "plant/native/kernels/storage_kernels.h"
+
+namespace stormmesh::native {
+
+const Kernels kAvx2Kernels{avx2::update_conduits, avx2::update_orifices, avx2::update_stores,
+                           avx2::update_subareas};
+
+}  // namespace stormmesh::native

@@ -1,0 +1,11 @@
+// CMakeLists.txt sets this file's instruction set.
+#include "plant/native/kernels/kernels.h"
+#include "plant/native/kernels/link_kernels.h"
+#include "plant/native/kernels/storage_kernels.h"
+
+namespace stormmesh::native {
+
+const Kernels kAvx512Kernels{avx512::update_conduits, avx512::update_orifices, avx512::update_stores,
+                             avx512::update_subareas};
+
+}  // namespace stormmesh::native

@@ -1,0 +1,124 @@
+#include "plant/native/layout.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace stormmesh::native {
+namespace {
+
+// Several times the Amazon's flow: it keeps every transfer within the kernels' integer range.
+constexpr float kMaxFlowM3s = 1e6F;
+
+std::vector<uint32_t> order_nodes_depth_first(const City& city) {
+  const Model& model = city.model;
+  std::vector<uint32_t> order;
+  std::vector<bool> is_visited(model.nodes.size());
+  std::vector<uint32_t> stack;
+  for (uint32_t root = 0; root < model.nodes.size(); ++root) {
+    for (stack.push_back(root); !stack.empty();) {
+      const uint32_t node = stack.back();
+      stack.pop_back();
+      if (is_visited[node]) {
+        continue;
+      }
+      is_visited[node] = true;
+      order.push_back(node);
+      for (const uint32_t link : city.adjacency.get_links(node)) {
+        stack.push_back(get_other_node(model.links[link], node));
+      }
+    }
+  }
+  return order;
+}
+
+// Packs `links` into blocks that each hold one group, in the order of each block's first link.
+template <typename GetGroup>
+std::vector<uint32_t> pack_blocks(const std::vector<uint32_t>& links, size_t group_count,
+                                  GetGroup get_group) {
+  std::vector<uint32_t> slots;
+  std::vector<size_t> next_slots(group_count, 0);
+  for (const uint32_t link : links) {
+    size_t& next_slot = next_slots[get_group(link)];
+    if (next_slot % kLaneCount == 0) {
+      next_slot = slots.size();
+      slots.resize(slots.size() + kLaneCount, kNoIndex);
+    }
+    slots[next_slot++] = link;
+  }
+  return slots;
+}
+
+}  // namespace
+
+Layout::Layout(const City& city, const Sections& sections)
+    : store_by_node(city.model.nodes.size()),
+      node_by_store(order_nodes_depth_first(city)),
+      slot_by_link(city.model.links.size()) {
+  const Model& model = city.model;
+  std::vector<uint32_t> conduits;
+  std::vector<uint32_t> orifices;
+  std::vector<uint32_t> structures;
+  for (uint32_t store = 0; store < node_by_store.size(); ++store) {
+    store_by_node[node_by_store[store]] = store;
+    for (const uint32_t index : city.adjacency.get_outgoing_links(node_by_store[store])) {
+      const Link& link = model.links[index];
+      (is_true_conduit(link)             ? conduits
+       : link.kind == LinkKind::kOrifice ? orifices
+                                         : structures)
+          .push_back(index);
+    }
+  }
+
+  link_by_slot = pack_blocks(conduits, sections.get_shapes().size(),
+                             [&](uint32_t link) { return sections.get_shape_index(link); });
+  first_orifice_slot = link_by_slot.size();
+  link_by_slot.insert(link_by_slot.end(), orifices.begin(), orifices.end());
+  first_structure_slot = get_block_count(link_by_slot.size()) * kLaneCount;
+  link_by_slot.resize(first_structure_slot, kNoIndex);
+  link_by_slot.insert(link_by_slot.end(), structures.begin(), structures.end());
+
+  for (uint32_t link = 0; link < model.links.size(); ++link) {
+    if (model.links[link].kind != LinkKind::kConduit) {
+      metered_links.push_back(link);
+    }
+  }
+
+  from_stores.resize(link_by_slot.size());
+  to_stores.resize(link_by_slot.size());
+  for (uint32_t slot = 0; slot < link_by_slot.size(); ++slot) {
+    if (link_by_slot[slot] == kNoIndex) {
+      from_stores[slot] = to_stores[slot] = from_stores[slot - slot % kLaneCount];
+      continue;
+    }
+    const Link& link = model.links[link_by_slot[slot]];
+    slot_by_link[link_by_slot[slot]] = slot;
+    from_stores[slot] = store_by_node[link.from_node];
+    to_stores[slot] = store_by_node[link.to_node];
+    if (is_reversed(model, link)) {
+      std::swap(from_stores[slot], to_stores[slot]);
+    }
+  }
+}
+
+bool is_reversed(const Model& model, const Link& link) {
+  return is_true_conduit(link) && model.nodes[link.from_node].invert_m + link.from_offset_m <
+                                      model.nodes[link.to_node].invert_m + link.to_offset_m;
+}
+
+FlowRange get_flow_range(const Model& model, const Link& link) {
+  const auto is_gated_outfall = [&](uint32_t node) {
+    return model.nodes[node].kind == NodeKind::kOutfall && model.nodes[node].outfall.has_flap_gate;
+  };
+  float limit_m3s =
+      link.conduit.max_flow_m3s > 0 ? link.conduit.max_flow_m3s * link.section.barrel_count : kMaxFlowM3s;
+  // A model that was calibrated without surcharge relies on conduits that never exceed their full flow.
+  if (model.options.routing != FlowRouting::kDynamicWave && is_true_conduit(link)) {
+    limit_m3s = std::min<float>(limit_m3s, get_full_flow_m3s(model, link));
+  }
+  const float forward_m3s = is_gated_outfall(link.from_node) ? 0 : limit_m3s;
+  const float backward_m3s = link.has_flap_gate || is_gated_outfall(link.to_node) ? 0 : limit_m3s;
+  return is_reversed(model, link) ? FlowRange{-forward_m3s, backward_m3s}
+                                  : FlowRange{-backward_m3s, forward_m3s};
+}
+
+}  // namespace stormmesh::native

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "city/city.h"
+#include "plant/native/sections.h"
+#include "plant/native/slice.h"
+
+namespace stormmesh::native {
+
+// The order in which the solver keeps the model's nodes, as "stores", and its links, as "slots".
+// Connected nodes are near each other, so a slice of the arrays is a district of the city. Slots hold the
+// conduits in blocks of one shape, then the orifices in blocks, then the other links.
+struct Layout {
+  Layout(const City& city, const Sections& sections);
+
+  size_t get_store_count() const { return node_by_store.size(); }
+  size_t get_slot_count() const { return link_by_slot.size(); }
+
+  std::vector<uint32_t> store_by_node;
+  std::vector<uint32_t> node_by_store;
+  std::vector<uint32_t> slot_by_link;
+  std::vector<uint32_t> link_by_slot;  // kNoIndex where a block has lanes to spare.
+  // By slot. A spare lane joins the first store of its block to itself.
+  AlignedVector<uint32_t> from_stores;
+  AlignedVector<uint32_t> to_stores;
+  std::vector<uint32_t> metered_links;  // Every link but the conduits, ascending.
+  size_t first_orifice_slot = 0;
+  size_t first_structure_slot = 0;
+};
+
+// Whether the solver swaps the link's ends, as it does to make every conduit fall.
+bool is_reversed(const Model& model, const Link& link);
+
+struct FlowRange {
+  float min_m3s;
+  float max_m3s;
+};
+
+// What flap gates, on the link or on an outfall at its end, and the link's own limit allow, in the
+// solver's orientation.
+FlowRange get_flow_range(const Model& model, const Link& link);
+
+}  // namespace stormmesh::native

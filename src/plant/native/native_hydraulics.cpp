@@ -1,0 +1,351 @@
+#include "plant/native/native_hydraulics.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <stdexcept>
+
+#include "plant/city_totals.h"
+#include "plant/native/conduits.h"
+#include "plant/native/control_rules.h"
+#include "plant/native/discharges.h"
+#include "plant/native/inflows.h"
+#include "plant/native/initial_state.h"
+#include "plant/native/losses.h"
+#include "plant/native/orifices.h"
+#include "plant/native/structures.h"
+#include "plant/native/time_step.h"
+#include "plant/native/transfers.h"
+#include "plant/state_archive.h"
+#include "support/input_error.h"
+#include "support/worker_pool.h"
+
+namespace stormmesh {
+namespace native {
+namespace {
+
+class Solver final : public Hydraulics {
+ public:
+  Solver(const City& city, const NativeOptions& options);
+
+  void warm_up(WorkerPool* pool) override;
+  void advance(int64_t duration_ms, WorkerPool* pool) override;
+
+  void drive_link(uint32_t link, float target_setting, float rate_per_s) override {
+    settings_.drive(link, target_setting, rate_per_s);
+  }
+  void release_link(uint32_t link) override { settings_.release(link); }
+
+  std::span<const float> get_node_depths_m() const override { return node_depths_m_; }
+  std::span<const float> get_link_settings() const override { return settings_.get_settings(); }
+  std::span<const float> get_link_flows_m3s() const override { return link_flows_m3s_; }
+  std::span<const int64_t> get_node_outflows_ml() const override { return discharges_.get_outflows_ml(); }
+  std::span<const int64_t> get_link_volumes_ml() const override { return link_volumes_ml_; }
+  float get_mean_rain_mm_per_h() const override { return mean_rain_.compute_mm_per_h(time_ms_ / 1000.0); }
+
+  WaterLedger compute_ledger() const override;
+  std::optional<double> compute_continuity_error() const override { return std::nullopt; }
+
+  std::vector<std::byte> save_state() const override;
+  void restore_state(std::span<const std::byte> state) override;
+
+ private:
+  // Identifies the format and the network of a saved state.
+  struct StateHeader {
+    uint64_t version = 1;
+    uint64_t store_count = 0;
+    uint64_t slot_count = 0;
+    uint64_t subcatchment_count = 0;
+    int64_t step_ms = 0;
+
+    bool operator==(const StateHeader&) const = default;
+  };
+
+  struct alignas(64) SliceResult {
+    std::vector<uint32_t> out_of_range_stores;
+  };
+
+  void select_threads(WorkerPool* pool);
+  template <typename Task>
+  void run_slices(Task task);
+
+  void run_step(int64_t step_ms);
+  void begin_interval();
+  void move_water(const LinkArrays& links);
+  void bring_stores_into_range();
+  void apply_setting(uint32_t link);
+  void publish_results(int64_t duration_ms);
+  int64_t sum_storage_ml() const;
+
+  StateHeader make_state_header() const;
+  void transfer_state(auto& archive);
+
+  const City& city_;
+  const Kernels& kernels_;
+  size_t min_links_per_thread_;
+  Sections sections_;
+  int64_t step_ms_;
+  Layout layout_;
+  Stores stores_;
+  Transfers transfers_;
+  Settings settings_;
+  Conduits conduits_;
+  Orifices orifices_;
+  Structures structures_;
+  MeanRain mean_rain_;
+  Weather weather_;
+  Runoff runoff_;
+  Inflows inflows_;
+  Losses losses_;
+  Discharges discharges_;
+  ControlRules rules_;
+
+  int64_t time_ms_ = 0;
+  int64_t next_interval_ms_ = 0;
+  int64_t initial_storage_ml_ = 0;
+  std::vector<float> node_depths_m_;
+  std::vector<float> link_flows_m3s_;
+  std::vector<int64_t> link_volumes_ml_;
+
+  WorkerPool* pool_ = nullptr;
+  std::vector<SliceResult> slice_results_;
+  std::vector<uint32_t> out_of_range_stores_;
+};
+
+Solver::Solver(const City& city, const NativeOptions& options)
+    : city_(city),
+      kernels_(get_kernels(options.instruction_set)),
+      min_links_per_thread_(options.min_links_per_thread),
+      sections_(city.model),
+      step_ms_(options.step_ms ? *options.step_ms : choose_step_ms(city, sections_)),
+      layout_(city, sections_),
+      stores_(city, sections_, layout_, kernels_, step_ms_ / 1000.0),
+      transfers_(layout_, stores_),
+      settings_(city.model),
+      conduits_(city.model, sections_, layout_, kernels_, step_ms_ / 1000.0),
+      orifices_(city.model, sections_, layout_, kernels_),
+      structures_(city.model, layout_, stores_, settings_),
+      mean_rain_(city.model),
+      weather_{.rain_mps = std::vector<float>(city.model.gauges.size())},
+      runoff_(city.model, layout_, kernels_),
+      inflows_(city.model, layout_, stores_),
+      losses_(city.model, sections_, layout_, stores_),
+      discharges_(city.model, layout_, stores_),
+      rules_({city.model, sections_, layout_, stores_, transfers_, settings_, inflows_, weather_}, settings_,
+             step_ms_),
+      node_depths_m_(city.model.nodes.size()),
+      link_flows_m3s_(city.model.links.size()),
+      link_volumes_ml_(city.model.links.size()) {}
+
+void Solver::warm_up(WorkerPool* pool) {
+  select_threads(pool);
+  const int64_t interval_count = std::llround(std::ceil(city_.scenario.warmup_h * 3600 / kForcingIntervalS));
+  time_ms_ = next_interval_ms_ = -interval_count * kForcingIntervalMs;
+  discharges_.update_stages(time_ms_);
+  set_initial_state(city_, sections_, layout_, stores_, transfers_);
+  while (time_ms_ < 0) {
+    run_step(step_ms_);
+  }
+  transfers_.reset_totals();
+  inflows_.reset_totals();
+  discharges_.reset_totals();
+  initial_storage_ml_ = sum_storage_ml();
+  publish_results(kStepMs);
+}
+
+void Solver::advance(int64_t duration_ms, WorkerPool* pool) {
+  select_threads(pool);
+  for (const int64_t end_ms = time_ms_ + duration_ms; time_ms_ < end_ms;) {
+    run_step(std::min(step_ms_, end_ms - time_ms_));
+  }
+  publish_results(duration_ms);
+}
+
+void Solver::run_step(int64_t step_ms) {
+  if (time_ms_ >= next_interval_ms_) {
+    begin_interval();
+  }
+  rules_.apply(time_ms_);
+  for (const uint32_t link : settings_.move(time_ms_, step_ms / 1000.0F)) {
+    apply_setting(link);
+  }
+  inflows_.begin_step(time_ms_, step_ms);
+  discharges_.update_stages(time_ms_ + step_ms);
+  move_water(transfers_.get_arrays(step_ms));
+  bring_stores_into_range();
+  discharges_.collect_outfalls(runoff_);
+  time_ms_ += step_ms;
+}
+
+void Solver::begin_interval() {
+  weather_ = compute_weather(city_.model, next_interval_ms_);
+  run_slices([&](Slice slice) { runoff_.drain_surfaces(slice, weather_); });
+  inflows_.begin_interval(next_interval_ms_, runoff_);
+  losses_.begin_interval(weather_, inflows_);
+  next_interval_ms_ += kForcingIntervalMs;
+}
+
+void Solver::move_water(const LinkArrays& links) {
+  conduits_.update_coefficients(links);
+  run_slices([&](Slice slice) {
+    conduits_.update_flows(slice, links);
+    orifices_.update_flows(slice, links);
+    structures_.update_flows(slice, links, time_ms_);
+  });
+  stores_.begin_step();
+  run_slices([&](Slice slice) {
+    inflows_.add_steady(slice);
+    transfers_.apply(slice);
+    stores_.update_depths(slice, slice_results_[slice.index].out_of_range_stores);
+  });
+}
+
+// Serial, and in the order of the stores, so that the result does not depend on the slices.
+void Solver::bring_stores_into_range() {
+  out_of_range_stores_.clear();
+  for (SliceResult& result : slice_results_) {
+    if (std::vector<uint32_t>& stores = result.out_of_range_stores; !stores.empty()) {
+      out_of_range_stores_.insert(out_of_range_stores_.end(), stores.begin(), stores.end());
+      stores.clear();
+    }
+  }
+  transfers_.cut_overdrafts(out_of_range_stores_);
+  for (const uint32_t store : out_of_range_stores_) {
+    discharges_.collect_flood(store);
+    stores_.refresh_depth(store);
+  }
+}
+
+void Solver::apply_setting(uint32_t link) {
+  const uint32_t slot = layout_.slot_by_link[link];
+  if (slot < layout_.first_orifice_slot) {
+    conduits_.set_setting(link, settings_.get_setting(link));
+  } else if (slot < layout_.first_structure_slot) {
+    orifices_.set_setting(link, settings_.get_setting(link));
+  }
+}
+
+void Solver::publish_results(int64_t duration_ms) {
+  const float m3s_per_ml = 1e-3F / static_cast<float>(std::max<int64_t>(duration_ms, 1));
+  run_slices([&](Slice slice) {
+    const size_t end_node = slice.get_end(node_depths_m_.size());
+    for (size_t node = slice.get_begin(node_depths_m_.size()); node < end_node; ++node) {
+      node_depths_m_[node] = stores_.get_depth_m(layout_.store_by_node[node]);
+    }
+    for (const uint32_t link : slice.select(layout_.metered_links)) {
+      const int64_t total_ml = transfers_.get_total_ml(layout_.slot_by_link[link]);
+      link_flows_m3s_[link] = static_cast<float>(total_ml - link_volumes_ml_[link]) * m3s_per_ml;
+      link_volumes_ml_[link] = total_ml;
+    }
+  });
+}
+
+void Solver::select_threads(WorkerPool* pool) {
+  const size_t useful_count = std::max<size_t>(layout_.get_slot_count() / min_links_per_thread_, 1);
+  pool_ = pool;
+  slice_results_.resize(pool == nullptr ? 1 : std::min(pool->get_thread_count(), useful_count));
+  transfers_.prepare_slices(slice_results_.size());
+}
+
+template <typename Task>
+void Solver::run_slices(Task task) {
+  const size_t slice_count = slice_results_.size();
+  if (slice_count == 1) {
+    task(Slice{});
+    return;
+  }
+  pool_->run_on_each_thread([&task, slice_count](size_t thread_index) {
+    if (thread_index < slice_count) {
+      task(Slice{thread_index, slice_count});
+    }
+  });
+}
+
+int64_t Solver::sum_storage_ml() const {
+  const std::span<const int64_t> volumes_ml = stores_.get_volumes_ml();
+  return std::accumulate(volumes_ml.begin(), volumes_ml.end(), int64_t{0});
+}
+
+WaterLedger Solver::compute_ledger() const {
+  WaterLedger ledger{.inflow_ml = inflows_.get_added_ml() + discharges_.get_backflow_ml(),
+                     .other_outflow_ml = inflows_.get_withdrawn_ml(),
+                     .initial_storage_ml = initial_storage_ml_,
+                     .storage_ml = sum_storage_ml()};
+  add_outflows(city_, discharges_.get_outflows_ml(), ledger);
+  return ledger;
+}
+
+Solver::StateHeader Solver::make_state_header() const {
+  return {.store_count = layout_.get_store_count(),
+          .slot_count = layout_.get_slot_count(),
+          .subcatchment_count = city_.model.subcatchments.size(),
+          .step_ms = step_ms_};
+}
+
+void Solver::transfer_state(auto& archive) {
+  archive.transfer(time_ms_);
+  archive.transfer(next_interval_ms_);
+  archive.transfer(initial_storage_ml_);
+  archive.transfer(node_depths_m_);
+  archive.transfer(link_flows_m3s_);
+  archive.transfer(link_volumes_ml_);
+  archive.transfer(weather_.rain_mps);
+  stores_.transfer_state(archive);
+  transfers_.transfer_state(archive);
+  settings_.transfer_state(archive);
+  runoff_.transfer_state(archive);
+  inflows_.transfer_state(archive);
+  losses_.transfer_state(archive);
+  discharges_.transfer_state(archive);
+  rules_.transfer_state(archive);
+}
+
+std::vector<std::byte> Solver::save_state() const {
+  StateWriter writer;
+  writer.transfer(make_state_header());
+  // One list of members serves both directions; a StateWriter only reads them.
+  const_cast<Solver*>(this)->transfer_state(writer);
+  return writer.take_bytes();
+}
+
+void Solver::restore_state(std::span<const std::byte> state) {
+  StateReader reader(state);
+  StateHeader header;
+  reader.transfer(header);
+  if (header != make_state_header()) {
+    throw std::runtime_error(fmt::format(
+        "saved hydraulic state (version {}, {} nodes, step {} ms) is not of this model and program",
+        header.version, header.store_count, header.step_ms));
+  }
+  transfer_state(reader);
+  if (!reader.is_at_end()) {
+    throw std::runtime_error(
+        fmt::format("saved hydraulic state of {} bytes has bytes left over", state.size()));
+  }
+  for (uint32_t link = 0; link < city_.model.links.size(); ++link) {
+    apply_setting(link);
+  }
+}
+
+// Without surcharge SWMM splits the flow at a divider by its rule. Here the heads would decide instead.
+void refuse_kinematic_dividers(const Model& model) {
+  for (const Node& node : model.nodes) {
+    if (node.kind == NodeKind::kDivider && model.options.routing != FlowRouting::kDynamicWave) {
+      throw InputError(
+          model.path, node.line_number,
+          fmt::format("divider '{}' needs FLOW_ROUTING DYNWAVE on the native plant; use --plant swmm",
+                      node.name));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace native
+
+std::unique_ptr<Hydraulics> make_native_hydraulics(const City& city, const NativeOptions& options) {
+  refuse_unsupported_features(city.model);
+  native::refuse_kinematic_dividers(city.model);
+  return std::make_unique<native::Solver>(city, options);
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <new>
+#include <span>
+#include <vector>
+
+namespace stormmesh::native {
+
+// One thread's part of a phase. No result depends on how the work is sliced.
+struct Slice {
+  size_t index = 0;
+  size_t count = 1;
+
+  size_t get_begin(size_t item_count) const { return item_count * index / count; }
+  size_t get_end(size_t item_count) const { return item_count * (index + 1) / count; }
+
+  template <typename Item>
+  std::span<const Item> select(const std::vector<Item>& items) const {
+    return {items.data() + get_begin(items.size()), items.data() + get_end(items.size())};
+  }
+};
+
+// Starts an array on a cache line, so that no vector load spans two and no two slices share one.
+template <typename Value>
+struct CacheLineAllocator {
+  using value_type = Value;
+  static constexpr std::align_val_t kAlignment{64};
+
+  CacheLineAllocator() = default;
+  template <typename Other>
+  explicit CacheLineAllocator(const CacheLineAllocator<Other>& /*other*/) {}
+
+  Value* allocate(size_t count) {
+    return static_cast<Value*>(operator new(count * sizeof(Value), kAlignment));
+  }
+  void deallocate(Value* values, size_t /*count*/) { operator delete(values, kAlignment); }
+  bool operator==(const CacheLineAllocator&) const = default;
+};
+
+template <typename Value>
+using AlignedVector = std::vector<Value, CacheLineAllocator<Value>>;
+
+}  // namespace stormmesh::native

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "city/city.h"
+#include "plant/native/kernels/kernels.h"
+#include "plant/native/layout.h"
+#include "plant/native/sections.h"
+#include "plant/native/slice.h"
+
+namespace stormmesh::native {
+
+// The water at each node in millilitres, and the depth that follows from it. An outfall's store holds
+// what crossed the boundary in the current step, and its depth is set from outside.
+class Stores {
+ public:
+  Stores(const City& city, const Sections& sections, const Layout& layout, const Kernels& kernels,
+         double step_s);
+
+  std::span<int64_t> get_volumes_ml() { return volumes_ml_; }
+  std::span<const int64_t> get_volumes_ml() const { return volumes_ml_; }
+  const StoreSignal* get_signals() const { return signals_.data(); }
+  float get_depth_m(uint32_t store) const { return depths_m_[store]; }
+  // Above this volume the store floods.
+  int64_t get_capacity_ml(uint32_t store) const { return ranges_[store].capacity_ml; }
+  bool is_outfall(uint32_t store) const { return ranges_[store].count == 0; }
+  size_t get_block_count() const { return blocks_.size(); }
+
+  // For the initial state; call settle() afterwards.
+  void fill_to_depth(uint32_t store, double depth_m);
+  void set_outfall_depth(uint32_t store, float depth_m);
+  // Derives every depth from its volume, with the water at rest.
+  void settle();
+
+  // Makes the current depths the previous ones, from which the signals are predicted.
+  void begin_step() { depths_m_.swap(previous_depths_m_); }
+  // Derives the slice's depths from its volumes, and appends the stores that are negative or over their
+  // capacity to `out_of_range_stores`, ascending. Their depths need refresh_depth() once they are in range.
+  void update_depths(Slice slice, std::vector<uint32_t>& out_of_range_stores);
+  void refresh_depth(uint32_t store);
+
+  void transfer_state(auto& archive) {
+    archive.transfer(volumes_ml_);
+    archive.transfer(depths_m_);
+    archive.transfer(signals_);
+  }
+
+ private:
+  struct SegmentRange {
+    uint32_t first = 0;
+    uint32_t count = 0;
+    uint32_t current = 0;  // A cache: the segment that holds the volume is unique.
+    int64_t capacity_ml = INT64_MAX;
+  };
+
+  void select_segment(uint32_t store);
+  void load_segment(uint32_t store, const AreaSegment& segment);
+  size_t run_kernel(size_t first_block, size_t block_count, uint32_t* stale_stores);
+
+  const Kernels& kernels_;
+  std::vector<AreaSegment> segments_;
+  std::vector<SegmentRange> ranges_;
+  std::vector<StoreBlock> blocks_;
+  AlignedVector<int64_t> volumes_ml_;
+  AlignedVector<float> depths_m_;
+  AlignedVector<float> previous_depths_m_;
+  AlignedVector<StoreSignal> signals_;
+  AlignedVector<uint32_t> stale_stores_;
+};
+
+}  // namespace stormmesh::native

@@ -1,0 +1,126 @@
+#include "plant/native/transfers.h"
+
+#include <algorithm>
+
+#include "protocol/planted_bug.h"
+
+namespace stormmesh::native {
+
+Transfers::Transfers(const Layout& layout, Stores& stores)
+    : layout_(layout),
+      stores_(stores),
+      slots_by_store_(layout.get_store_count()),
+      flows_m3s_(layout.get_slot_count()),
+      transfers_ml_(layout.get_slot_count()),
+      totals_ml_(layout.get_slot_count()) {
+  for (uint32_t slot = 0; slot < layout.get_slot_count(); ++slot) {
+    if (layout.from_stores[slot] != layout.to_stores[slot]) {
+      slots_by_store_[layout.from_stores[slot]].push_back(slot);
+      slots_by_store_[layout.to_stores[slot]].push_back(slot);
+    }
+  }
+}
+
+LinkArrays Transfers::get_arrays(int64_t step_ms) {
+  return {layout_.from_stores.data(), layout_.to_stores.data(), stores_.get_signals(),
+          flows_m3s_.data(),          transfers_ml_.data(),     static_cast<float>(step_ms * 1000)};
+}
+
+void Transfers::reset_totals() { std::ranges::fill(totals_ml_, 0); }
+
+void Transfers::prepare_slices(size_t slice_count) {
+  if (districts_.size() == slice_count) {
+    return;
+  }
+  const size_t block_count = stores_.get_block_count();
+  std::vector<uint32_t> district_by_block;
+  for (Slice slice{0, slice_count}; slice.index < slice_count; ++slice.index) {
+    district_by_block.resize(slice.get_end(block_count), slice.index);
+  }
+  districts_.assign(slice_count, {});
+  for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {
+    const Connection connection{slot, layout_.from_stores[slot], layout_.to_stores[slot]};
+    District& from_district = districts_[district_by_block[connection.from_store / kLaneCount]];
+    District& to_district = districts_[district_by_block[connection.to_store / kLaneCount]];
+    if (&from_district != &to_district) {
+      from_district.leaving.push_back(connection);
+      to_district.entering.push_back(connection);
+    } else if (connection.from_store != connection.to_store) {
+      from_district.internal.push_back(connection);
+    }
+  }
+}
+
+void Transfers::apply(Slice slice) {
+  const bool drops_millilitre = is_bug_planted("drop_millilitre");
+  const bool rounds_twice = is_bug_planted("round_transfer_twice");
+  const District& district = districts_[slice.index];
+  int64_t* volumes_ml = stores_.get_volumes_ml().data();
+  const int64_t* transfers_ml = transfers_ml_.data();
+  for (const auto [slot, from_store, to_store] : district.internal) {
+    int64_t transfer_ml = transfers_ml[slot];
+    volumes_ml[from_store] -= transfer_ml;
+    if (drops_millilitre && slot == district.internal.front().slot && transfer_ml > 0) {
+      --transfer_ml;
+    }
+    if (rounds_twice) {
+      transfer_ml = (transfer_ml + 5) / 10 * 10;
+    }
+    volumes_ml[to_store] += transfer_ml;
+  }
+  for (const Connection& connection : district.leaving) {
+    volumes_ml[connection.from_store] -= transfers_ml[connection.slot];
+  }
+  for (const Connection& connection : district.entering) {
+    volumes_ml[connection.to_store] += transfers_ml[connection.slot];
+  }
+
+  const size_t first_slot = layout_.first_orifice_slot;
+  const size_t slot_count = layout_.get_slot_count() - first_slot;
+  const size_t end_slot = first_slot + slice.get_end(slot_count);
+  for (size_t slot = first_slot + slice.get_begin(slot_count); slot < end_slot; ++slot) {
+    totals_ml_[slot] += transfers_ml[slot];
+  }
+}
+
+void Transfers::cut_overdrafts(std::vector<uint32_t>& stores) {
+  // Every cut shrinks a transfer, so the list stops growing even in a loop of links.
+  for (size_t index = 0; index < stores.size(); ++index) {
+    const uint32_t store = stores[index];
+    if (stores_.get_volumes_ml()[store] < 0 && !stores_.is_outfall(store)) {
+      cut_outflows(store, stores);
+    }
+  }
+}
+
+void Transfers::cut_outflows(uint32_t store, std::vector<uint32_t>& changed_stores) {
+  const std::span<int64_t> volumes_ml = stores_.get_volumes_ml();
+  int64_t uncut_ml = 0;
+  for (const uint32_t slot : slots_by_store_[store]) {
+    uncut_ml += get_outflow_ml(slot, store);
+  }
+  for (const uint32_t slot : slots_by_store_[store]) {
+    const int64_t outflow_ml = get_outflow_ml(slot, store);
+    if (outflow_ml == 0) {
+      continue;
+    }
+    // In proportion to the outflows; the last one takes the remainder.
+    const auto cut_ml = static_cast<int64_t>(__int128{-volumes_ml[store]} * outflow_ml / uncut_ml);
+    uncut_ml -= outflow_ml;
+    const bool is_forward = layout_.from_stores[slot] == store;
+    const uint32_t receiver = is_forward ? layout_.to_stores[slot] : layout_.from_stores[slot];
+    volumes_ml[store] += cut_ml;
+    volumes_ml[receiver] -= cut_ml;
+    transfers_ml_[slot] -= is_forward ? cut_ml : -cut_ml;
+    totals_ml_[slot] -= is_forward ? cut_ml : -cut_ml;
+    flows_m3s_[slot] *= static_cast<float>(outflow_ml - cut_ml) / static_cast<float>(outflow_ml);
+    changed_stores.push_back(receiver);
+  }
+}
+
+int64_t Transfers::get_outflow_ml(uint32_t slot, uint32_t store) const {
+  return std::max<int64_t>(layout_.from_stores[slot] == store ? transfers_ml_[slot] : -transfers_ml_[slot],
+                           0);
+}
+
+}  // namespace stormmesh::native

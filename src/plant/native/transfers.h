@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "plant/native/layout.h"
+#include "plant/native/slice.h"
+#include "plant/native/stores.h"
+
+namespace stormmesh::native {
+
+// The flow in each slot, and the only code that moves water between stores (P3): a step's transfer is one
+// integer, subtracted at one end and added at the other.
+class Transfers {
+ public:
+  Transfers(const Layout& layout, Stores& stores);
+
+  // For the links to write the flows and transfers of a step of `step_ms`.
+  LinkArrays get_arrays(int64_t step_ms);
+  float get_flow_m3s(uint32_t slot) const { return flows_m3s_[slot]; }
+  void set_flow(uint32_t slot, float flow_m3s) { flows_m3s_[slot] = flow_m3s; }
+  // The sum of the transfers since reset_totals(). Conduits have none.
+  int64_t get_total_ml(uint32_t slot) const { return totals_ml_[slot]; }
+  void reset_totals();
+
+  // Must precede apply() with slices of a new count.
+  void prepare_slices(size_t slice_count);
+  // Applies the transfers to the slice's stores. Some may be left negative.
+  void apply(Slice slice);
+  // Cuts the transfers out of each negative store in `stores` to what it had, and then those of any store
+  // that this leaves negative. Appends every store that it changes. A store may thus pass on water in the
+  // step in which it arrives, so a tiny node need not hold a step's flow.
+  void cut_overdrafts(std::vector<uint32_t>& stores);
+
+  void transfer_state(auto& archive) {
+    archive.transfer(flows_m3s_);
+    archive.transfer(totals_ml_);
+  }
+
+ private:
+  struct Connection {
+    uint32_t slot;
+    uint32_t from_store;
+    uint32_t to_store;
+  };
+
+  struct District {
+    std::vector<Connection> internal;
+    std::vector<Connection> leaving;
+    std::vector<Connection> entering;
+  };
+
+  void cut_outflows(uint32_t store, std::vector<uint32_t>& changed_stores);
+  int64_t get_outflow_ml(uint32_t slot, uint32_t store) const;
+
+  const Layout& layout_;
+  Stores& stores_;
+  std::vector<std::vector<uint32_t>> slots_by_store_;
+  std::vector<District> districts_;
+  AlignedVector<float> flows_m3s_;
+  AlignedVector<int64_t> transfers_ml_;
+  AlignedVector<int64_t> totals_ml_;
+};
+
+}  // namespace stormmesh::native

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "city/model.h"
+
+namespace stormmesh::native {
+
+// Runoff, dry-weather flow and losses change once in this interval.
+inline constexpr int64_t kForcingIntervalMs = 60'000;
+inline constexpr float kForcingIntervalS = kForcingIntervalMs / 1000.0F;
+
+// The weather over one forcing interval.
+struct Weather {
+  std::vector<float> rain_mps;  // The mean at each gauge.
+  float evaporation_mps = 0;
+  float soil_recovery_factor = 1;
+  bool evaporates_in_rain = true;
+};
+
+// No rain falls before time 0.
+Weather compute_weather(const Model& model, int64_t start_ms);
+
+}  // namespace stormmesh::native
