@@ -31,10 +31,11 @@ struct ControlTuning {
   float margin_m = 0.02F;
   float inflow_margin_s = 5.0F;
   float surge_margin_s = 10.0F;
-  float safety_zone_m = 0.6F;
+  float peak_time_s = 400.0F;
+  float reversal_rest_s = 40.0F;
   float gate_deadband = 0.1F;
   float deadband_floor = 0.5F;
-  float reversal_deadband = 0.1F;
+  float reversal_deadband = 0.2F;
   float reversal_penalty = 0.08F;
 };
 

@@ -281,7 +281,7 @@ Proposal ControlLaw::decide(Instant /*now*/, const Sample& sample, const MeshVie
   });
   // Gravity goes first, and pumps lift what is left.
   if (const ActuatorMask gates = gates_ & ~unavailable_) {
-    apply_result(gate_driver_.drive(config_, gates, plan, sample, proposal));
+    apply_result(gate_driver_.drive(config_, gates, plan, sample, elapsed_s, proposal));
   }
   if (const ActuatorMask pumps = pumps_ & ~unavailable_) {
     apply_result(pump_driver_.drive(config_, pumps, plan, sample, elapsed_s, proposal));

@@ -17,8 +17,6 @@ constexpr int kBisectionCount = 14;
 // The rated flow may exceed the holding by this much, which is inside P4's metering tolerance.
 constexpr float kHoldingTolerance = 1.07F;
 constexpr float kNegligibleFlowM3s = 0.002F;
-// The reversals of each hour that only the holding and the flood level may use.
-constexpr int kReservedReversalCount = 4;
 constexpr int32_t kSecondsPerHour = 3600;
 
 class GateGroup {
@@ -74,17 +72,19 @@ bool exceeds_holding(float flow_m3s, const ReleasePlan& plan) {
 }  // namespace
 
 DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, const ReleasePlan& plan,
-                              const Sample& sample, Proposal& proposal) {
+                              const Sample& sample, float elapsed_s, Proposal& proposal) {
   const GateGroup group(config, gates, sample, plan.depth_m);
   const ActuatorReading& first = sample.actuators[std::countr_zero(gates)];
   record_motion(first.position, sample.time_ms);
+  safety_peak_m3s_ +=
+      (plan.safety_m3s - safety_peak_m3s_) * elapsed_s / (config.tuning.peak_time_s + elapsed_s);
+  safety_peak_m3s_ = std::max(safety_peak_m3s_, plan.safety_m3s);
   // A gate under way is judged by where it stands, so that it can be stopped there.
   const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& gate) { return gate.position; });
-  const bool is_moving = first.position != first.target;
 
   float flow_m3s = present_m3s;
   const std::optional<float> goal_m3s = choose_flow(config, plan, present_m3s, sample.time_ms);
-  if (goal_m3s || is_moving) {
+  if (goal_m3s || first.position != first.target) {
     float setting = goal_m3s ? group.find_setting(*goal_m3s) : first.position;
     // A gate that is clear of the water passes no more by opening, and must not close instead.
     if (goal_m3s > present_m3s) {
@@ -95,15 +95,16 @@ DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, cons
     }
     visit_actuators(gates, [&](size_t index) { proposal.settings[index] = setting; });
     flow_m3s = group.compute_flow_m3s(setting);
+    if (setting != first.position) {
+      was_opened_for_safety_ = safety_peak_m3s_ > plan.allowed_m3s;
+    }
   }
+  was_opened_for_safety_ |= safety_peak_m3s_ > plan.holding_m3s || sample.depth_m > config.max_depth_m;
   const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
-  is_safety_ = is_above_holding && (is_safety_ || plan.safety_m3s > plan.holding_m3s ||
-                                    plan.depth_m > config.max_depth_m - config.tuning.safety_zone_m);
+  is_safety_ = was_opened_for_safety_ && (is_above_holding || is_safety_);
   return {flow_m3s, is_safety_, is_above_holding && !is_safety_};
 }
 
-// The deadband widens with each reversal of the last hour, and it applies only against the
-// direction of the last move: following a trend costs the drive nothing.
 std::optional<float> GateDriver::choose_flow(const SiteConfig& config, const ReleasePlan& plan,
                                              float flow_m3s, int64_t time_ms) const {
   const ControlTuning& tuning = config.tuning;
@@ -112,27 +113,38 @@ std::optional<float> GateDriver::choose_flow(const SiteConfig& config, const Rel
   if (plan.safety_m3s > flow_m3s + (plan.room_m3 > 0 ? deadband_m3s : 0)) {
     return std::max(plan.safety_m3s + deadband_m3s / 2, plan.needed_m3s);
   }
-  const float goal_m3s = std::max(std::clamp(flow_m3s, plan.needed_m3s, plan.allowed_m3s), plan.safety_m3s);
-  if (exceeds_holding(flow_m3s, plan) && plan.depth_m <= config.max_depth_m - tuning.safety_zone_m &&
-      plan.safety_m3s < plan.holding_m3s) {
+  const float goal_m3s =
+      std::max(std::clamp(flow_m3s, plan.needed_m3s, plan.allowed_m3s), std::min(safety_peak_m3s_, flow_m3s));
+  if (exceeds_holding(flow_m3s, plan) && !was_opened_for_safety_) {
     return goal_m3s;
   }
   const float change_m3s = goal_m3s - flow_m3s;
   if (std::fabs(change_m3s) <= deadband_m3s) {
     return std::nullopt;
   }
-  if (change_m3s * static_cast<float>(direction_) >= 0) {
-    return goal_m3s;
-  }
-
-  const int reversal_count = count_recent_reversals(time_ms);
-  const float widening =
-      tuning.reversal_deadband + tuning.reversal_penalty * static_cast<float>(reversal_count);
-  if (reversal_count + kReservedReversalCount >= static_cast<int>(kMaxReversalsPerHour) ||
-      std::fabs(change_m3s) <= std::min(widening, change_m3s < 0 ? 0.8F : 10.0F) * scale_m3s + deadband_m3s) {
+  // Following a trend costs the drive nothing.
+  const bool is_reversal = change_m3s * static_cast<float>(direction_) < 0;
+  if (is_reversal && !may_reverse(tuning, change_m3s / scale_m3s, time_ms)) {
     return std::nullopt;
   }
   return goal_m3s;
+}
+
+// A gate that closes must be able to open again for the flood level, and one that opens must also be
+// able to close for its holding first. Each reversal of the last hour raises the threshold for the next.
+bool GateDriver::may_reverse(const ControlTuning& tuning, float relative_change, int64_t time_ms) const {
+  const bool is_closing = relative_change < 0;
+  const int reversal_count = count_recent_reversals(time_ms);
+  if (reversal_count + (is_closing ? 2 : 4) > static_cast<int>(kMaxReversalsPerHour)) {
+    return false;
+  }
+  const int32_t last_expiry_s =
+      reversal_expiries_s_[(next_reversal_index_ + kMaxReversalsPerHour - 1) % kMaxReversalsPerHour];
+  const auto rest_s = static_cast<float>(time_ms / 1000 - (last_expiry_s - kSecondsPerHour));
+  const float threshold =
+      tuning.reversal_deadband + tuning.reversal_penalty * static_cast<float>(reversal_count);
+  return rest_s >= tuning.reversal_rest_s * static_cast<float>(reversal_count) &&
+         std::fabs(relative_change) > (is_closing ? threshold / (1 + threshold) : threshold);
 }
 
 // Counts what the gate did, so moves by the guard, an operator or the hardware use the budget too.

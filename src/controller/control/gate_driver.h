@@ -14,7 +14,7 @@ namespace stormmesh {
 class GateDriver {
  public:
   DriveResult drive(const SiteConfig& config, ActuatorMask gates, const ReleasePlan& plan,
-                    const Sample& sample, Proposal& proposal);
+                    const Sample& sample, float elapsed_s, Proposal& proposal);
 
  private:
   // Gate drives are rated for 12 reversals an hour.
@@ -22,11 +22,16 @@ class GateDriver {
 
   std::optional<float> choose_flow(const SiteConfig& config, const ReleasePlan& plan, float flow_m3s,
                                    int64_t time_ms) const;
+  bool may_reverse(const ControlTuning& tuning, float relative_change, int64_t time_ms) const;
   void record_motion(float position, int64_t time_ms);
   int count_recent_reversals(int64_t time_ms) const;
 
   float position_ = -1;  // At the previous decision; negative before the first.
+  // The recent peak of ReleasePlan::safety_m3s. Closing no further than this rides out the pulses
+  // from pumps upstream.
+  float safety_peak_m3s_ = 0;
   int8_t direction_ = 0;
+  bool was_opened_for_safety_ = false;
   bool is_safety_ = false;
   uint8_t next_reversal_index_ = 0;
   std::array<int32_t, kMaxReversalsPerHour> reversal_expiries_s_{};
