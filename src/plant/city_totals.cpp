@@ -33,7 +33,7 @@ MeanRain::MeanRain(const Model& model) : model_(model), gauge_weights_(model.gau
   for (const Subcatchment& subcatchment : model.subcatchments) {
     total_area_m2 += subcatchment.area_m2;
   }
-  if (total_area_m2 == 0 || model.options.ignores_rainfall) {
+  if (total_area_m2 == 0) {
     return;
   }
   for (const Subcatchment& subcatchment : model.subcatchments) {

@@ -134,7 +134,7 @@ class InputRewriter {
   void replace_rain() {
     const int64_t interval_s = compute_rain_interval_s(model_);
     const NameIndex gauge_names(model_.gauges);
-    append_line("[TIMESERIES]");
+    append_line("[OPTIONS]\nIGNORE_RAINFALL NO\n[TIMESERIES]");
     edit_rows("RAINGAGE", [&](const inp::Row& row, Fields& fields) {
       const uint32_t gauge = row.get_reference(0, "gauge", gauge_names);
       const std::string series_name = fmt::format("stormmesh_rain_{}", gauge);
@@ -262,11 +262,11 @@ RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& driv
   InputRewriter rewriter(city, drivable_links, phase);
   rewriter.redirect_files(work_directory);
   rewriter.set_options(!drivable_links.empty());
-  if (phase == RunPhase::kWarmUp) {
-    rewriter.remove_storm();
-  }
   if (city.has_replacement_rain) {
     rewriter.replace_rain();
+  }
+  if (phase == RunPhase::kWarmUp) {
+    rewriter.remove_storm();
   }
   rewriter.remove_pump_depths();
   std::map<uint32_t, std::string> stand_in_names = rewriter.redirect_rule_actions();
