@@ -51,12 +51,12 @@ void Discharges::collect_flood(uint32_t store) {
   }
 }
 
-void Discharges::collect_outfalls(Runoff& runoff) {
+void Discharges::collect_outfalls(LateralInflows& lateral_inflows) {
   for (const auto [store, node, subcatchment] : outfalls_) {
     const int64_t volume_ml = std::exchange(stores_.get_volumes_ml()[store], 0);
     (volume_ml > 0 ? outflows_ml_[node] : backflow_ml_) += std::abs(volume_ml);
     if (subcatchment != kNoIndex && volume_ml > 0) {
-      runoff.add_runon(subcatchment, volume_ml / kMlPerM3);
+      lateral_inflows.add_runon(subcatchment, volume_ml / kMlPerM3);
     }
   }
 }

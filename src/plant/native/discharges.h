@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "city/model.h"
+#include "plant/native/lateral_inflows.h"
 #include "plant/native/layout.h"
-#include "plant/native/runoff.h"
 #include "plant/native/stores.h"
 
 namespace stormmesh::native {
@@ -21,7 +21,7 @@ class Discharges {
   // Moves what the store holds above its capacity to its node's total.
   void collect_flood(uint32_t store);
   // Empties the outfalls' stores into the totals, and onto the subcatchments that they drain to.
-  void collect_outfalls(Runoff& runoff);
+  void collect_outfalls(LateralInflows& lateral_inflows);
 
   std::span<const int64_t> get_outflows_ml() const { return outflows_ml_; }  // By node.
   int64_t get_backflow_ml() const { return backflow_ml_; }

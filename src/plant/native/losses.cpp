@@ -28,10 +28,10 @@ Losses::Losses(const Model& model, const Sections& sections, const Layout& layou
   }
 }
 
-void Losses::begin_interval(const Weather& weather, Inflows& inflows) {
+void Losses::begin_interval(const Weather& weather, Intakes& intakes) {
   const auto withdraw = [&](uint32_t store, double flow_m3s) {
     if (flow_m3s > 0 && !stores_.is_outfall(store)) {
-      inflows.add_withdrawal(store, flow_m3s);
+      intakes.add_withdrawal(store, flow_m3s);
     }
   };
   for (size_t index = 0; index < basin_nodes_.size(); ++index) {

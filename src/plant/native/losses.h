@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "city/model.h"
-#include "plant/native/inflows.h"
+#include "plant/native/intakes.h"
 #include "plant/native/layout.h"
 #include "plant/native/sections.h"
 #include "plant/native/soil.h"
@@ -18,8 +18,8 @@ class Losses {
  public:
   Losses(const Model& model, const Sections& sections, const Layout& layout, const Stores& stores);
 
-  // Adds the withdrawals of one forcing interval to `inflows`.
-  void begin_interval(const Weather& weather, Inflows& inflows);
+  // Adds the withdrawals of one forcing interval to `intakes`.
+  void begin_interval(const Weather& weather, Intakes& intakes);
 
   void transfer_state(auto& archive) { archive.transfer(soils_); }
 

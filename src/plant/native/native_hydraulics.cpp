@@ -9,8 +9,8 @@
 #include "plant/native/conduits.h"
 #include "plant/native/control_rules.h"
 #include "plant/native/discharges.h"
-#include "plant/native/inflows.h"
 #include "plant/native/initial_state.h"
+#include "plant/native/intakes.h"
 #include "plant/native/losses.h"
 #include "plant/native/orifices.h"
 #include "plant/native/structures.h"
@@ -66,8 +66,6 @@ class Solver final : public Hydraulics {
   };
 
   void select_threads(WorkerPool* pool);
-  template <typename Task>
-  void run_slices(Task task);
 
   void run_step(int64_t step_ms);
   void begin_interval();
@@ -93,9 +91,8 @@ class Solver final : public Hydraulics {
   Orifices orifices_;
   Structures structures_;
   MeanRain mean_rain_;
-  Weather weather_;
-  Runoff runoff_;
-  Inflows inflows_;
+  LateralInflows lateral_inflows_;
+  Intakes intakes_;
   Losses losses_;
   Discharges discharges_;
   ControlRules rules_;
@@ -107,7 +104,7 @@ class Solver final : public Hydraulics {
   std::vector<float> link_flows_m3s_;
   std::vector<int64_t> link_volumes_ml_;
 
-  WorkerPool* pool_ = nullptr;
+  SliceRunner runner_;
   std::vector<SliceResult> slice_results_;
   std::vector<uint32_t> out_of_range_stores_;
 };
@@ -126,12 +123,11 @@ Solver::Solver(const City& city, const NativeOptions& options)
       orifices_(city.model, sections_, layout_, kernels_),
       structures_(city.model, layout_, stores_, settings_),
       mean_rain_(city.model),
-      weather_{.rain_mps = std::vector<float>(city.model.gauges.size())},
-      runoff_(city.model, layout_, kernels_),
-      inflows_(city.model, layout_, stores_),
+      lateral_inflows_(city.model, kernels_),
+      intakes_(lateral_inflows_, layout_, stores_),
       losses_(city.model, sections_, layout_, stores_),
       discharges_(city.model, layout_, stores_),
-      rules_({city.model, sections_, layout_, stores_, transfers_, settings_, inflows_, weather_}, settings_,
+      rules_({city.model, sections_, layout_, stores_, transfers_, settings_, lateral_inflows_}, settings_,
              step_ms_),
       node_depths_m_(city.model.nodes.size()),
       link_flows_m3s_(city.model.links.size()),
@@ -147,7 +143,7 @@ void Solver::warm_up(WorkerPool* pool) {
     run_step(step_ms_);
   }
   transfers_.reset_totals();
-  inflows_.reset_totals();
+  intakes_.reset_totals();
   discharges_.reset_totals();
   initial_storage_ml_ = sum_storage_ml();
   publish_results(kStepMs);
@@ -169,32 +165,31 @@ void Solver::run_step(int64_t step_ms) {
   for (const uint32_t link : settings_.move(time_ms_, step_ms / 1000.0F)) {
     apply_setting(link);
   }
-  inflows_.begin_step(time_ms_, step_ms);
+  intakes_.begin_step(time_ms_, step_ms);
   discharges_.update_stages(time_ms_ + step_ms);
   move_water(transfers_.get_arrays(step_ms));
   bring_stores_into_range();
-  discharges_.collect_outfalls(runoff_);
+  discharges_.collect_outfalls(lateral_inflows_);
   time_ms_ += step_ms;
 }
 
 void Solver::begin_interval() {
-  weather_ = compute_weather(city_.model, next_interval_ms_);
-  run_slices([&](Slice slice) { runoff_.drain_surfaces(slice, weather_); });
-  inflows_.begin_interval(next_interval_ms_, runoff_);
-  losses_.begin_interval(weather_, inflows_);
+  lateral_inflows_.begin_interval(next_interval_ms_, runner_);
+  intakes_.begin_interval();
+  losses_.begin_interval(lateral_inflows_.get_weather(), intakes_);
   next_interval_ms_ += kForcingIntervalMs;
 }
 
 void Solver::move_water(const LinkArrays& links) {
   conduits_.update_coefficients(links);
-  run_slices([&](Slice slice) {
+  runner_.run([&](Slice slice) {
     conduits_.update_flows(slice, links);
     orifices_.update_flows(slice, links);
     structures_.update_flows(slice, links, time_ms_);
   });
   stores_.begin_step();
-  run_slices([&](Slice slice) {
-    inflows_.add_steady(slice);
+  runner_.run([&](Slice slice) {
+    intakes_.add_steady(slice);
     transfers_.apply(slice);
     stores_.update_depths(slice, slice_results_[slice.index].out_of_range_stores);
   });
@@ -227,7 +222,7 @@ void Solver::apply_setting(uint32_t link) {
 
 void Solver::publish_results(int64_t duration_ms) {
   const float m3s_per_ml = 1e-3F / static_cast<float>(std::max<int64_t>(duration_ms, 1));
-  run_slices([&](Slice slice) {
+  runner_.run([&](Slice slice) {
     const size_t end_node = slice.get_end(node_depths_m_.size());
     for (size_t node = slice.get_begin(node_depths_m_.size()); node < end_node; ++node) {
       node_depths_m_[node] = stores_.get_depth_m(layout_.store_by_node[node]);
@@ -242,23 +237,9 @@ void Solver::publish_results(int64_t duration_ms) {
 
 void Solver::select_threads(WorkerPool* pool) {
   const size_t useful_count = std::max<size_t>(layout_.get_slot_count() / min_links_per_thread_, 1);
-  pool_ = pool;
-  slice_results_.resize(pool == nullptr ? 1 : std::min(pool->get_thread_count(), useful_count));
-  transfers_.prepare_slices(slice_results_.size());
-}
-
-template <typename Task>
-void Solver::run_slices(Task task) {
-  const size_t slice_count = slice_results_.size();
-  if (slice_count == 1) {
-    task(Slice{});
-    return;
-  }
-  pool_->run_on_each_thread([&task, slice_count](size_t thread_index) {
-    if (thread_index < slice_count) {
-      task(Slice{thread_index, slice_count});
-    }
-  });
+  runner_ = {pool, pool == nullptr ? 1 : std::min(pool->get_thread_count(), useful_count)};
+  slice_results_.resize(runner_.slice_count);
+  transfers_.prepare_slices(runner_.slice_count);
 }
 
 int64_t Solver::sum_storage_ml() const {
@@ -267,8 +248,8 @@ int64_t Solver::sum_storage_ml() const {
 }
 
 WaterLedger Solver::compute_ledger() const {
-  WaterLedger ledger{.inflow_ml = inflows_.get_added_ml() + discharges_.get_backflow_ml(),
-                     .other_outflow_ml = inflows_.get_withdrawn_ml(),
+  WaterLedger ledger{.inflow_ml = intakes_.get_added_ml() + discharges_.get_backflow_ml(),
+                     .other_outflow_ml = intakes_.get_withdrawn_ml(),
                      .initial_storage_ml = initial_storage_ml_,
                      .storage_ml = sum_storage_ml()};
   add_outflows(city_, discharges_.get_outflows_ml(), ledger);
@@ -289,12 +270,11 @@ void Solver::transfer_state(auto& archive) {
   archive.transfer(node_depths_m_);
   archive.transfer(link_flows_m3s_);
   archive.transfer(link_volumes_ml_);
-  archive.transfer(weather_.rain_mps);
   stores_.transfer_state(archive);
   transfers_.transfer_state(archive);
   settings_.transfer_state(archive);
-  runoff_.transfer_state(archive);
-  inflows_.transfer_state(archive);
+  lateral_inflows_.transfer_state(archive);
+  intakes_.transfer_state(archive);
   losses_.transfer_state(archive);
   discharges_.transfer_state(archive);
   rules_.transfer_state(archive);

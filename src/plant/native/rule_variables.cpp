@@ -13,6 +13,14 @@ double get_node_depth_m(const RuleVariables& state, uint32_t node) {
   return state.stores.get_depth_m(state.layout.store_by_node[node]);
 }
 
+double compute_node_inflow_m3s(const RuleVariables& state, uint32_t node, int64_t time_ms) {
+  double sum_m3s = state.lateral_inflows.get_steady_flows_m3s()[node];
+  state.lateral_inflows.visit_series_flows(time_ms / 1000.0, [&](uint32_t other_node, double flow_m3s) {
+    sum_m3s += other_node == node ? flow_m3s : 0;
+  });
+  return sum_m3s;
+}
+
 double get_link_flow_m3s(const RuleVariables& state, uint32_t link) {
   const float flow_m3s = state.transfers.get_flow_m3s(state.layout.slot_by_link[link]);
   return is_reversed(state.model, state.model.links[link]) ? -flow_m3s : flow_m3s;
@@ -64,7 +72,7 @@ std::optional<double> RuleVariables::evaluate(RuleVariable variable, int64_t tim
     case RuleAttribute::kNodeVolume:
       return compute_node_volume_m3(*this, index);
     case RuleAttribute::kNodeInflow:
-      return inflows.get_inflow_m3s(layout.store_by_node[index]);
+      return compute_node_inflow_m3s(*this, index, time_ms);
     case RuleAttribute::kLinkFlow:
       return get_link_flow_m3s(*this, index);
     case RuleAttribute::kLinkFullFlow:
@@ -92,7 +100,7 @@ std::optional<double> RuleVariables::evaluate(RuleVariable variable, int64_t tim
       }
       return (time_ms - settings.get_switch_time_ms(index)) / 1000.0;
     case RuleAttribute::kGaugeIntensity:
-      return weather.rain_mps[index];
+      return lateral_inflows.get_weather().rain_mps[index];
     case RuleAttribute::kElapsedTime:
       return time_ms / 1000.0;
     case RuleAttribute::kDate:

@@ -4,13 +4,12 @@
 #include <optional>
 
 #include "city/model.h"
-#include "plant/native/inflows.h"
+#include "plant/native/lateral_inflows.h"
 #include "plant/native/layout.h"
 #include "plant/native/sections.h"
 #include "plant/native/settings.h"
 #include "plant/native/stores.h"
 #include "plant/native/transfers.h"
-#include "plant/native/weather.h"
 
 namespace stormmesh::native {
 
@@ -25,8 +24,7 @@ struct RuleVariables {
   const Stores& stores;
   const Transfers& transfers;
   const Settings& settings;
-  const Inflows& inflows;
-  const Weather& weather;
+  const LateralInflows& lateral_inflows;
 };
 
 }  // namespace stormmesh::native

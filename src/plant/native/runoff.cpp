@@ -18,26 +18,24 @@ double compute_outflow_gain(const Subcatchment& subcatchment, double area_m2, do
 
 }  // namespace
 
-Runoff::Runoff(const Model& model, const Layout& layout, const Kernels& kernels)
+Runoff::Runoff(const Model& model, const Kernels& kernels)
     : kernels_(kernels),
       blocks_(get_block_count(model.subcatchments.size()) * kSubareaCount),
       runons_m3_(model.subcatchments.size()),
       outflows_m3_(model.subcatchments.size()) {
   for (const Subcatchment& subcatchment : model.subcatchments) {
-    add_catchment(subcatchment, layout);
+    add_catchment(subcatchment);
   }
 }
 
-void Runoff::add_catchment(const Subcatchment& subcatchment, const Layout& layout) {
+void Runoff::add_catchment(const Subcatchment& subcatchment) {
   const size_t index = catchments_.size();
   const double impervious_m2 = subcatchment.area_m2 * subcatchment.impervious_fraction;
   const double bare_m2 = impervious_m2 * subcatchment.zero_storage_fraction;
   const std::array areas_m2{bare_m2, impervious_m2 - bare_m2, subcatchment.area_m2 - impervious_m2};
   const std::array depressions_m{0.0, subcatchment.impervious_storage_m, subcatchment.pervious_storage_m};
   Catchment catchment{.gauge = subcatchment.gauge,
-                      .outlet_store = subcatchment.outlet_node == kNoIndex
-                                          ? kNoIndex
-                                          : layout.store_by_node[subcatchment.outlet_node],
+                      .outlet_node = subcatchment.outlet_node,
                       .outlet_subcatchment = subcatchment.outlet_subcatchment,
                       .per_area = static_cast<float>(1 / std::max(subcatchment.area_m2, 1e-6))};
   for (size_t subarea = 0; subarea < kSubareaCount; ++subarea) {
@@ -106,8 +104,8 @@ void Runoff::supply_water(size_t index, const Weather& weather) {
 void Runoff::deliver(std::span<float> inflows_m3s) {
   for (size_t index = 0; index < catchments_.size(); ++index) {
     const Catchment& catchment = catchments_[index];
-    if (catchment.outlet_store != kNoIndex) {
-      inflows_m3s[catchment.outlet_store] += outflows_m3_[index] * (1 / kForcingIntervalS);
+    if (catchment.outlet_node != kNoIndex) {
+      inflows_m3s[catchment.outlet_node] += outflows_m3_[index] * (1 / kForcingIntervalS);
     } else {
       add_runon(catchment.outlet_subcatchment, outflows_m3_[index]);
     }

@@ -7,7 +7,6 @@
 
 #include "city/model.h"
 #include "plant/native/kernels/kernels.h"
-#include "plant/native/layout.h"
 #include "plant/native/slice.h"
 #include "plant/native/soil.h"
 #include "plant/native/weather.h"
@@ -18,11 +17,11 @@ namespace stormmesh::native {
 // Water that one surface passes to another arrives in the next forcing interval.
 class Runoff {
  public:
-  Runoff(const Model& model, const Layout& layout, const Kernels& kernels);
+  Runoff(const Model& model, const Kernels& kernels);
 
   // Runs the slice's subcatchments through one forcing interval.
   void drain_surfaces(Slice slice, const Weather& weather);
-  // After every slice has drained, adds the interval's mean runoff to `inflows_m3s`, by store.
+  // After every slice has drained, adds the interval's mean runoff to `inflows_m3s`, by node.
   void deliver(std::span<float> inflows_m3s);
   void add_runon(uint32_t subcatchment, float volume_m3) { runons_m3_[subcatchment] += volume_m3; }
 
@@ -37,7 +36,7 @@ class Runoff {
 
   struct Catchment {
     uint32_t gauge;
-    uint32_t outlet_store;  // kNoIndex where it drains to `outlet_subcatchment`.
+    uint32_t outlet_node;  // kNoIndex where it drains to `outlet_subcatchment`.
     uint32_t outlet_subcatchment;
     float per_area;
     std::array<float, kSubareaCount> outlet_areas_m2;  // Each area, less the part that is routed internally.
@@ -45,7 +44,7 @@ class Runoff {
     std::array<float, kSubareaCount> routing_ratios;
   };
 
-  void add_catchment(const Subcatchment& subcatchment, const Layout& layout);
+  void add_catchment(const Subcatchment& subcatchment);
   void supply_water(size_t index, const Weather& weather);
   SubareaBlock& get_block(size_t index, size_t subarea) {
     return blocks_[index / kLaneCount * kSubareaCount + subarea];

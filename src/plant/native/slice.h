@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "support/worker_pool.h"
+
 namespace stormmesh::native {
 
 // One thread's part of a phase. No result depends on how the work is sliced.
@@ -18,6 +20,25 @@ struct Slice {
   template <typename Item>
   std::span<const Item> select(const std::vector<Item>& items) const {
     return {items.data() + get_begin(items.size()), items.data() + get_end(items.size())};
+  }
+};
+
+// Runs a phase in `slice_count` slices, each on its own thread of `pool`, and waits for all.
+struct SliceRunner {
+  WorkerPool* pool = nullptr;
+  size_t slice_count = 1;
+
+  template <typename Task>
+  void run(const Task& task) const {
+    if (slice_count == 1) {
+      task(Slice{});
+      return;
+    }
+    pool->run_on_each_thread([&task, count = slice_count](size_t thread_index) {
+      if (thread_index < count) {
+        task(Slice{thread_index, count});
+      }
+    });
   }
 };
 

@@ -13,7 +13,7 @@ inline constexpr float kMaxVelocityMps = 15;
 inline constexpr float kMinFlowM3s = 1e-9F;
 // The normal-flow limit grows by this factor for each full depth of surcharge at the entry, so that it
 // fades without a jump.
-inline constexpr float kSurchargeRelief = 10;
+inline constexpr float kSurchargeRelief = 2;
 
 // Moves each flow toward `target`, as far as stability allows, and rounds the step's transfer.
 template <typename Block>
@@ -102,8 +102,8 @@ inline void update_conduit_lanes(const ConduitBlock& block, size_t lane, const S
   const Floats critical = entry_area * entry.celerity * full_celerity;
   const Floats froude_limit = (flags & kLimitsFlowByFroude) != 0 ? max(normal, critical) : fastest;
   const Floats slope_limit = (flags & kLimitsFlowBySlope) != 0 ? normal : froude_limit;
-  const Floats relief = 1 + kSurchargeRelief * max(from_depth * per_full_depth - 1, 0);
-  const Floats forward_limit = (from_depth < to_depth ? slope_limit : froude_limit) * relief;
+  const Floats relief = fastest * max(from_depth * per_full_depth - 1, 0) * kSurchargeRelief;
+  const Floats forward_limit = (from_depth < to_depth ? slope_limit : froude_limit) + relief;
   const Floats reverse_limit = full_area * kMaxVelocityMps * min(to_depth * per_full_depth, 1);
   const Floats target = max(min(dynamic, forward_limit), -reverse_limit);
 

@@ -1,0 +1,58 @@
+#include "plant/native/lateral_inflows.h"
+
+#include <algorithm>
+
+#include "plant/native/calendar.h"
+
+namespace stormmesh::native {
+namespace {
+
+double compute_dry_weather_flow_m3s(const Model& model, const DryWeatherInflow& inflow,
+                                    const CalendarTime& time) {
+  const auto get_pattern = [&](PatternKind kind) { return inflow.patterns[static_cast<size_t>(kind)]; };
+  const bool uses_weekend = time.is_weekend() && get_pattern(PatternKind::kWeekend) != kNoIndex;
+  double flow_m3s = inflow.average_m3s;
+  for (const PatternKind kind : {PatternKind::kMonthly, PatternKind::kDaily,
+                                 uses_weekend ? PatternKind::kWeekend : PatternKind::kHourly}) {
+    flow_m3s *= get_pattern_factor(model, get_pattern(kind), time);
+  }
+  return flow_m3s;
+}
+
+}  // namespace
+
+LateralInflows::LateralInflows(const Model& model, const Kernels& kernels)
+    : model_(model), runoff_(model, kernels), patterned_flows_m3s_(model.nodes.size()) {
+  for (const ExternalInflow& inflow : model.external_inflows) {
+    if (inflow.series != kNoIndex) {
+      series_inflows_.push_back(&inflow);
+    }
+  }
+}
+
+void LateralInflows::begin_interval(int64_t start_ms, const SliceRunner& runner) {
+  weather_ = compute_weather(model_, start_ms);
+  runner.run([&](Slice slice) { runoff_.drain_surfaces(slice, weather_); });
+  update_patterned_flows(start_ms);
+  steady_flows_m3s_ = patterned_flows_m3s_;
+  runoff_.deliver(steady_flows_m3s_);
+}
+
+void LateralInflows::update_patterned_flows(int64_t time_ms) {
+  const CalendarTime time = get_calendar_time(model_, time_ms);
+  const int64_t hour = time.day_number * 24 + static_cast<int64_t>(time.second_of_day / 3600);
+  if (hour == patterned_hour_) {
+    return;
+  }
+  patterned_hour_ = hour;
+  std::ranges::fill(patterned_flows_m3s_, 0);
+  for (const DryWeatherInflow& inflow : model_.dry_weather_inflows) {
+    patterned_flows_m3s_[inflow.node] += compute_dry_weather_flow_m3s(model_, inflow, time);
+  }
+  for (const ExternalInflow& inflow : model_.external_inflows) {
+    patterned_flows_m3s_[inflow.node] +=
+        inflow.baseline_m3s * get_pattern_factor(model_, inflow.baseline_pattern, time);
+  }
+}
+
+}  // namespace stormmesh::native
