@@ -46,9 +46,9 @@ struct ActuatorConfig {
 
 struct NeighbourConfig {
   SiteIndex site = kNoSite;
-  bool is_child = false;    // It drains to this site in the control tree.
+  bool is_child = false;      // It drains to this site in the control tree.
   bool takes_leases = false;  // A child's MeshConfig::takes_leases.
-  uint32_t share_mlps = 0;  // A child's standing share of this site's offer.
+  uint32_t share_mlps = 0;    // A child's standing share of this site's offer.
   uint8_t gateway_hop_count = 0;
 };
 
@@ -57,6 +57,7 @@ struct ReachConfig {
   float full_depth_m = 0;      // Pressure is 1 here: the lower of the safety limit and the overflow crest.
   float outlet_flow_m3s = 0;   // The capacity of the links that leave the site toward the plant.
   float travel_time_s = 0;     // From the branches' actuators to the site.
+  float dry_flow_m3s = 0;      // At the daily peak.
   float surge_flow_m3s = 0;    // The largest pump that discharges into the reach.
   float branch_volume_m3 = 0;  // The storage behind the actuators of this site and all upstream of it.
   uint32_t standing_offer_mlps = 0;  // The sum of the children's shares.

@@ -6,6 +6,7 @@
 
 #include "city/commissioning/drainage.h"
 #include "city/commissioning/link_ratings.h"
+#include "city/commissioning/mesh_plan.h"
 #include "city/commissioning/radio_graph.h"
 #include "city/commissioning/reaches.h"
 #include "city/commissioning/shares.h"
@@ -32,6 +33,7 @@ class Commissioner {
     measure_reaches(city_, tree_, result_);
     assign_shares();
     connect_neighbours(city_, result_);
+    commission_mesh(city_.scenario.radio, result_.root_first_order, result_.sites, result_.neighbours);
   }
 
   Commissioning take_result() { return std::move(result_); }
@@ -144,6 +146,7 @@ class Commissioner {
       config.share_mlps =
           std::max(reach.standing_offer_mlps, has_own_share ? convert_to_mlps(share.share_m3s) : 0);
       reach.outlet_flow_m3s = share.capacity_m3s;
+      reach.dry_flow_m3s = share.dry_flow_m3s;
       if (!config.actuators.empty()) {
         reach.branch_volume_m3 += reach.volumes_m3.interpolate(reach.full_depth_m);
       }

@@ -117,6 +117,7 @@ std::vector<NodeShare> compute_node_shares(const City& city, const DrainageTree&
   for (const uint32_t node : tree.get_root_first_order()) {
     const uint32_t next = tree.get_next_node(node);
     NodeShare& share = shares[node];
+    share.dry_flow_m3s = loads[node].dry_m3s;
     share.capacity_m3s = estimate_node_capacity_m3s(city, tree, node);
     share.share_m3s = share.capacity_m3s;
     if (next != kNoIndex && tree.get_next_node(next) != kNoIndex) {

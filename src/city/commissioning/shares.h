@@ -9,6 +9,7 @@
 namespace stormmesh {
 
 struct NodeShare {
+  double dry_flow_m3s = 0;  // At the daily peak.
   double capacity_m3s = 0;  // Of the links that leave the node toward its outfall.
   // Its part of the bottlenecks downstream. The shares of the nodes that drain to one node sum to
   // no more than that node's share, which is within its capacity.

@@ -16,6 +16,10 @@ constexpr float kMinAreaM2 = 0.5F;
 constexpr float kMinFlowScaleM3s = 0.005F;
 constexpr float kQuietNoiseFactor = 4;
 constexpr int kPressureDeadband = 2;
+constexpr Pressure kUrgentPressure = kFullPressure / 10;
+// Inflow above this multiple of the peak dry-weather flow is taken for rain.
+constexpr float kStormFlowFactor = 2;
+constexpr float kRatingError = 0.1F;
 // A relay reports pressure from this fraction of its safety limit.
 constexpr float kRelayOnsetFraction = 0.85F;
 // An open diversion shuts again below this fraction of the safety limit.
@@ -135,6 +139,7 @@ void ControlLaw::publish_reach(const MeshView& view) {
     publish_pressure(compute_ramp(fill, tuning.regulator_onset, tuning.regulator_full));
   }
   publish_offer(view);
+  publication_.is_urgent = detect_storm();
   if (((gates_ | pumps_) & ~unavailable_) == 0) {
     publication_.sums = {};
     return;
@@ -149,6 +154,17 @@ void ControlLaw::publish_reach(const MeshView& view) {
       0.1F * std::fabs(fill_rate_lps) + 2) {
     sums.fill_rate_lps = static_cast<int32_t>(fill_rate_lps);
   }
+}
+
+// Pumps upstream make pulses that look like rain, so only the first actuator of a branch goes by flow.
+bool ControlLaw::detect_storm() const {
+  const ReachConfig& reach = config_.reach;
+  if (config_.role != SiteRole::kHolder && publication_.pressure > kUrgentPressure) {
+    return true;
+  }
+  const float meter_error_m3s = kMinFlowScaleM3s + kRatingError * mean_outflow_m3s_;
+  return reach.standing_offer_mlps == 0 &&
+         mean_fill_rate_m3s_ + mean_outflow_m3s_ > kStormFlowFactor * reach.dry_flow_m3s + meter_error_m3s;
 }
 
 void ControlLaw::publish_pressure(float pressure) {

@@ -41,6 +41,7 @@ class ControlLaw {
   void publish_pressure(float pressure);
   void publish_offer(const MeshView& view);
   void withdraw_room();
+  bool detect_storm() const;
 
   float compute_volume_m3(float depth_m) const;
   float compute_room_to_limit_m3() const;

@@ -101,6 +101,7 @@ DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, cons
   }
   was_opened_for_safety_ |= safety_peak_m3s_ > plan.holding_m3s || sample.depth_m > config.max_depth_m;
   const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
+  was_opened_for_safety_ &= is_above_holding || safety_peak_m3s_ > kNegligibleFlowM3s;
   is_safety_ = was_opened_for_safety_ && (is_above_holding || is_safety_);
   return {flow_m3s, is_safety_, is_above_holding && !is_safety_};
 }
