@@ -10,6 +10,8 @@ int main(int argc, char** argv) {
   CLI::App app("Decentralised real-time control of combined sewers", "stormmesh");
   app.set_version_flag("--version", STORMMESH_VERSION);
   app.require_subcommand(1);
+  add_check_command(app);
+  add_generate_command(app);
 
   try {
     app.parse(argc, argv);

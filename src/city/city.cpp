@@ -14,6 +14,7 @@
 #include "support/input_error.h"
 #include "support/random.h"
 #include "support/sort_unique.h"
+#include "support/text_file.h"
 
 namespace stormmesh {
 namespace {
@@ -93,7 +94,8 @@ void classify_discharges(City& city) {
   reclassify(city.scenario.overflows, "overflow", DischargeClass::kOverflow);
   reclassify(city.scenario.other_outfalls, "other outfall", DischargeClass::kOther);
   reclassify(city.scenario.treatment, "treatment", DischargeClass::kTreatment);
-  if (city.scenario.treatment.empty() && std::ranges::count(classes, DischargeClass::kRiver) == 1) {
+  if (city.scenario.treatment.empty() && city.scenario.other_outfalls.empty() &&
+      std::ranges::count(classes, DischargeClass::kRiver) == 1) {
     const auto only = std::ranges::find(classes, DischargeClass::kRiver);
     *only = DischargeClass::kTreatment;
     city.default_notes.push_back(fmt::format("The only outfall, '{}', counts as treatment.",

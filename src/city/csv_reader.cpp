@@ -124,12 +124,4 @@ void CsvReader::throw_unexpected(size_t column, std::string_view expected) const
                           get_cell(key_column_), column_names_[column], get_cell(column), expected));
 }
 
-std::string format_csv_cell(std::string_view text) {
-  std::string cell = is_formula(text) ? "'" : "";
-  for (const char character : text) {
-    cell.append(character == '"' ? 2 : 1, character);
-  }
-  return text.find_first_of("\",;\t\r\n") == std::string_view::npos ? cell : '"' + cell + '"';
-}
-
 }  // namespace stormmesh

@@ -46,7 +46,4 @@ class CsvReader {
   std::vector<std::string> cells_;
 };
 
-// Returns `text` as one cell of a comma-separated file that a spreadsheet shows as text.
-std::string format_csv_cell(std::string_view text);
-
 }  // namespace stormmesh

@@ -6,6 +6,7 @@
 #include "city/inp/reader.h"
 #include "city/input_limits.h"
 #include "support/input_error.h"
+#include "support/text_file.h"
 
 namespace stormmesh {
 namespace inp {

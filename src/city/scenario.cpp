@@ -9,6 +9,7 @@
 #include "city/input_limits.h"
 #include "city/text.h"
 #include "support/input_error.h"
+#include "support/text_file.h"
 
 namespace stormmesh {
 namespace {
@@ -59,7 +60,7 @@ constexpr std::array<FaultSyntax, kFaultKindCount> kFaultSyntaxes = {{
     {"sensor_drift", FaultTarget::kSites, true, Range{-100, 100}},
     {"sensor_spike", FaultTarget::kSites, true, Range{-100, 100}},
     {"sensor_zero", FaultTarget::kSites, true},
-    {"crash_at_step", FaultTarget::kSites, false, Range{0, 255}},
+    {"crash_at_step", FaultTarget::kSites, false, Range{0, 3}},
 }};
 
 // Reads the keys of one table, and remembers them so that it can refuse the others.

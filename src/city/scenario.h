@@ -77,7 +77,7 @@ enum class FaultKind : uint8_t {
   kSensorDrift,  // value: m per hour
   kSensorSpike,  // value: m
   kSensorZero,
-  kCrashAtStep,  // value: selects the step between deciding, syncing and acting
+  kCrashAtStep,  // value: 0 before the write, 1 before the sync, 2 before sending, 3 after sending
 };
 inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kCrashAtStep) + 1;
 

@@ -9,6 +9,7 @@
 #include "city/input_limits.h"
 #include "city/text.h"
 #include "protocol/site_io.h"
+#include "support/csv_field.h"
 
 namespace stormmesh {
 namespace {
@@ -152,8 +153,8 @@ std::string format_sites_csv(const City& city) {
     }
     const auto* mode =
         std::ranges::find(kModeNames, site.mode, [](const auto& entry) { return entry.second; });
-    text += fmt::format("{},{},{},{},{}\n", format_csv_cell(site.name),
-                        format_csv_cell(fmt::to_string(fmt::join(actuators, " "))), site.max_depth_m,
+    text += fmt::format("{},{},{},{},{}\n", escape_csv_field(site.name),
+                        escape_csv_field(fmt::to_string(fmt::join(actuators, " "))), site.max_depth_m,
                         site.is_gateway, mode->first);
   }
   return text;

@@ -3,29 +3,11 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
-#include <fstream>
 
 #include "city/input_limits.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
-
-std::string read_text_file(const std::filesystem::path& path, size_t max_size_bytes) {
-  std::error_code error;
-  const uintmax_t size_bytes = std::filesystem::file_size(path, error);
-  if (error) {
-    throw InputError(fmt::format("{}: cannot read the file: {}", path.string(), error.message()));
-  }
-  if (size_bytes > max_size_bytes) {
-    throw InputError(
-        fmt::format("{}: the file has {} bytes; the limit is {}", path.string(), size_bytes, max_size_bytes));
-  }
-  std::string text(size_bytes, '\0');
-  if (!std::ifstream(path, std::ios::binary).read(text.data(), static_cast<std::streamsize>(size_bytes))) {
-    throw InputError(fmt::format("{}: cannot read the file", path.string()));
-  }
-  return text;
-}
 
 std::string_view get_text_body(std::string_view text, const std::filesystem::path& path) {
   if (const size_t offset = text.find('\0'); offset != std::string_view::npos) {

@@ -10,9 +10,6 @@
 // Text handling that the readers of models, sites, rain and scenarios share.
 namespace stormmesh {
 
-// Throws InputError if `path` is not a readable regular file of at most `max_size_bytes`.
-std::string read_text_file(const std::filesystem::path& path, size_t max_size_bytes);
-
 // Returns `text` without a UTF-8 byte-order mark. Throws InputError if it contains a zero byte.
 std::string_view get_text_body(std::string_view text, const std::filesystem::path& path);
 

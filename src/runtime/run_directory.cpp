@@ -12,6 +12,7 @@
 
 #include "audit/evidence_file.h"
 #include "support/input_error.h"
+#include "support/text_file.h"
 
 namespace stormmesh {
 namespace {
@@ -135,16 +136,5 @@ RunDirectory::RunDirectory(const fs::path& path, const RunDescription& descripti
 }
 
 RunDirectory::~RunDirectory() { close(lock_descriptor_); }
-
-void write_text_file(const fs::path& path, std::string_view text) {
-  const fs::path temporary_path = path.string() + ".partial";
-  std::ofstream file(temporary_path, std::ios::binary);
-  file << text;
-  file.close();
-  if (!file) {
-    throw std::system_error(errno, std::generic_category(), path.string());
-  }
-  rename(temporary_path, path);
-}
 
 }  // namespace stormmesh

@@ -45,7 +45,4 @@ class RunDirectory {
   int lock_descriptor_;
 };
 
-// Replaces `path` in one step, so that a reader never sees it half written.
-void write_text_file(const std::filesystem::path& path, std::string_view text);
-
 }  // namespace stormmesh

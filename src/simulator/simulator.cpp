@@ -10,6 +10,7 @@
 #include "runtime/run_directory.h"
 #include "runtime/trace_export.h"
 #include "simulator/simulated_mesh.h"
+#include "support/text_file.h"
 #include "support/worker_pool.h"
 
 namespace stormmesh {

@@ -6,4 +6,6 @@
 // CLI::RuntimeError(1) after reporting a broken promise.
 namespace stormmesh {
 
+void add_check_command(CLI::App& app);
+void add_generate_command(CLI::App& app);
 }  // namespace stormmesh

@@ -4,6 +4,7 @@
 
 #include "city/input_limits.h"
 #include "support/input_error.h"
+#include "support/text_file.h"
 
 namespace stormmesh::inp {
 

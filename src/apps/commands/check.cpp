@@ -1,0 +1,54 @@
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "apps/commands/commands.h"
+#include "city/description.h"
+#include "city/sites_file.h"
+#include "support/input_error.h"
+#include "support/text_file.h"
+
+namespace stormmesh {
+namespace {
+
+struct CheckArguments {
+  std::filesystem::path scenario_path;
+  CityOverrides overrides;
+  std::filesystem::path sites_path;
+  bool replaces_output = false;
+};
+
+void run_check(const CheckArguments& arguments) {
+  const City city = load_city(arguments.scenario_path, arguments.overrides);
+  fmt::print("{}", describe_city(city));
+  if (arguments.sites_path.empty()) {
+    return;
+  }
+  if (exists(arguments.sites_path) && !arguments.replaces_output) {
+    throw InputError(fmt::format("{} exists; pass --force to replace it", arguments.sites_path.string()));
+  }
+  write_text_file(arguments.sites_path, format_sites_csv(city));
+  fmt::print("Wrote {} sites to {}\n", city.sites.size(), arguments.sites_path.string());
+}
+
+}  // namespace
+
+void add_check_command(CLI::App& app) {
+  const auto arguments = std::make_shared<CheckArguments>();
+  CLI::App* command =
+      app.add_subcommand("check", "Validate a scenario, and describe its city and the defaults taken");
+  command->add_option("SCENARIO", arguments->scenario_path, "A TOML scenario or an EPA SWMM .inp file")
+      ->required();
+  command
+      ->add_option("--treatment", arguments->overrides.treatment,
+                   "An outfall that counts as treatment; repeatable")
+      ->allow_extra_args(false);
+  command->add_option("--duration-h", arguments->overrides.duration_h,
+                      "Hours to run, instead of the scenario's");
+  command->add_option("--write-sites", arguments->sites_path,
+                      "Write the sites, defaults included, to this CSV file");
+  command->add_flag("--force", arguments->replaces_output, "Replace an existing --write-sites file");
+  command->callback([arguments] { run_check(*arguments); });
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,48 @@
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "apps/commands/commands.h"
+#include "city/generator.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+struct GenerateArguments {
+  GeneratorOptions options;
+  std::filesystem::path output_directory;
+  bool replaces_output = false;
+};
+
+void run_generate(const GenerateArguments& arguments) {
+  const std::filesystem::path& directory = arguments.output_directory;
+  if (exists(directory) && !is_directory(directory)) {
+    throw InputError(fmt::format("--out {} is not a directory", directory.string()));
+  }
+  if (exists(directory) && !is_empty(directory) && !arguments.replaces_output) {
+    throw InputError(fmt::format("{} is not empty; pass --force to replace its city", directory.string()));
+  }
+  const GeneratedCity city = generate_city(arguments.options);
+  write_generated_city(city, directory);
+  fmt::print("Wrote a city of {} sites with {} storms; start from {}\n", arguments.options.site_count,
+             city.storms.size(), (directory / "scenario.toml").string());
+}
+
+}  // namespace
+
+void add_generate_command(CLI::App& app) {
+  const auto arguments = std::make_shared<GenerateArguments>();
+  GeneratorOptions& options = arguments->options;
+  CLI::App* command = app.add_subcommand("generate", "Write a synthetic city with storms and scenarios");
+  command->add_option("--sites", options.site_count, "The number of controllers")->required();
+  command->add_option("--seed", options.seed, "Selects the city and its storms")->capture_default_str();
+  command->add_option("--out", arguments->output_directory, "The output directory")->required();
+  command->add_option("--storms", options.storm_count, "The number of storms")->capture_default_str();
+  command->add_flag("!--plain", options.has_irregularities,
+                    "Make a tree with one kind of gate and a controller at every manhole");
+  command->add_flag("--force", arguments->replaces_output, "Write into a directory that is not empty");
+  command->callback([arguments] { run_generate(*arguments); });
+}
+
+}  // namespace stormmesh
