@@ -1,0 +1,130 @@
+// P1 (news age) and P4 on random trees under random faults. STORMMESH_LEASE_SEEDS widens the search.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "mesh/test_network.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr uint32_t kRootOfferMlps = 900'000;
+
+// The shares at each site sum to no more than its own, as commissioning guarantees for relays.
+std::vector<TestSite> draw_tree(Random& random) {
+  std::vector<TestSite> sites{{.share_mlps = kRootOfferMlps}};
+  const uint32_t site_count = 3 + random.draw_index(14);
+  const bool is_wide = random.draw_bool(0.1);
+  while (sites.size() < site_count) {
+    constexpr std::array kRoles{SiteRole::kRelay, SiteRole::kRelay, SiteRole::kOverflow, SiteRole::kHolder};
+    sites.push_back({.parent = static_cast<SiteIndex>(random.draw_index(is_wide ? 1 : sites.size())),
+                     .role = kRoles[random.draw_index(kRoles.size())]});
+  }
+  for (size_t index = 1; index < sites.size(); ++index) {
+    TestSite& site = sites[index];
+    const auto sibling_count = std::ranges::count(sites, site.parent, &TestSite::parent);
+    site.share_mlps = sites[site.parent].share_mlps / sibling_count * (random.draw_bool(0.7) ? 1 : 0.8);
+    if (std::ranges::count(sites, index, &TestSite::parent) == 0 && random.draw_bool(0.9)) {
+      site.role = SiteRole::kHolder;
+    }
+    if (random.draw_bool(0.04)) {
+      site.mode = random.draw_bool(0.5) ? SiteMode::kLocal : SiteMode::kShadow;
+    }
+  }
+  return sites;
+}
+
+void change_load(Random& random, const SiteConfig& config, Publication& publication) {
+  const auto draw_flow = [&](double scale) {
+    const double flow_mlps = random.draw_bool(0.3) ? 0 : random.draw_between(0, scale * config.share_mlps);
+    return std::min<uint32_t>(flow_mlps, kRootOfferMlps);
+  };
+  publication.offer_mlps = random.draw_bool(0.5) ? config.share_mlps : draw_flow(3);
+  publication.demand_mlps = config.actuators.empty() ? 0 : draw_flow(4);
+  publication.pressure = random.draw_index(kFullPressure);
+  publication.is_urgent = random.draw_bool(0.7);
+}
+
+void toggle_fault(Random& random, TestNetwork& network, size_t index) {
+  TestNetwork::Site& site = network.get_site(index);
+  site.drift_ppm = random.draw_bool(0.5) ? 1000 : -1000;
+  if (!site.mesh) {
+    network.boot(index);
+  } else if (site.is_paused || site.is_deaf || site.is_mute) {
+    site.is_paused = site.is_deaf = site.is_mute = false;
+  } else {
+    switch (random.draw_index(16)) {
+      case 0:
+        return network.kill(index);
+      case 1:
+        return network.boot(index);
+      case 2:
+        site.is_paused = true;
+        return;
+      case 3:
+      case 4:
+        site.is_deaf = random.draw_bool(0.7);
+        site.is_mute = !site.is_deaf || random.draw_bool(0.5);
+        return;
+      default:
+        return;
+    }
+  }
+}
+
+void heal_site(TestNetwork& network, size_t index) {
+  TestNetwork::Site& site = network.get_site(index);
+  site.is_paused = site.is_deaf = site.is_mute = false;
+  if (!site.mesh) {
+    network.boot(index);
+  }
+}
+
+void run_seed(uint64_t seed) {
+  Random random(seed);
+  const std::vector<TestSite> sites = draw_tree(random);
+  const TestTree tree(sites, {},
+                      Duration(random.draw_bool(0.8) ? 120'000 : 20'000 + random.draw_index(400'000)));
+  TestNetwork network(tree, seed,
+                      {.loss = random.draw_between(0, 0.5),
+                       .duplication = random.draw_between(0, 0.2),
+                       .min_delay_ms = random.draw_index(3'000),
+                       .straggler_probability = random.draw_between(0, 0.1)});
+  const double fault_rate = random.draw_between(0, 0.15);
+  const double load_rate = random.draw_between(0.01, 0.2);
+  for (int round = 0; round < 360; ++round) {
+    for (size_t site = 0; site < sites.size(); ++site) {
+      if (round == 0 || random.draw_bool(load_rate)) {
+        change_load(random, tree.get_config(site), network.get_site(site).publication);
+      }
+      if (random.draw_bool(fault_rate)) {
+        toggle_fault(random, network, site);
+      }
+    }
+    network.run_for(500 * (1 + random.draw_index(40)));
+  }
+  network.get_channel() = {.min_delay_ms = 0, .max_delay_ms = 1'000};
+  for (size_t site = 0; site < sites.size(); ++site) {
+    heal_site(network, site);
+  }
+  network.run_for(120'000);
+  ASSERT_EQ(network.get_violation(), "") << "seed " << seed;
+  for (size_t site = 1; site < sites.size(); ++site) {
+    const TestSite& parent = sites[sites[site].parent];
+    if (sites[site].role == SiteRole::kHolder && sites[site].mode != SiteMode::kLocal &&
+        parent.mode != SiteMode::kLocal && tree.get_config(sites[site].parent).is_owner) {
+      ASSERT_TRUE(network.get_site(site).view.has_news) << "seed " << seed << ", site " << site;
+    }
+  }
+}
+
+TEST(RandomFaults, P1AndP4HoldAndEverySiteRecovers) {
+  const char* seed_count_text = std::getenv("STORMMESH_LEASE_SEEDS");
+  const uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 400;
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    run_seed(seed);
+  }
+}
+
+}  // namespace
+}  // namespace stormmesh

@@ -1,0 +1,194 @@
+#include "mesh/test_network.h"
+
+#include <fmt/format.h>
+
+namespace stormmesh {
+namespace {
+
+constexpr int64_t kStepMs = 500;
+constexpr int64_t kMillion = 1'000'000;
+constexpr double kGateCapacityMlps = 1'000'000;
+
+}  // namespace
+
+TestNetwork::TestNetwork(const TestTree& tree, uint64_t seed, TestChannel channel)
+    : tree_(tree), channel_(channel), random_(seed), sites_(tree.get_size()) {
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    sites_[site].tracer_ = LeaseTracer(tree.get_config(site));
+    boot(site);
+  }
+}
+
+void TestNetwork::boot(size_t site_index) {
+  Site& site = sites_[site_index];
+  site.boot_ms_ = now_ms_;
+  site.clock_origin_ms_ = static_cast<int32_t>(random_.draw_bits());
+  site.clock_rate_ppm_ = kMillion + site.drift_ppm;
+  site.last_fault_ms_ = site.epoch_ > 0 ? now_ms_ : kNeverMs;
+  site.mesh.emplace(tree_.get_config(site_index), read_clock(site), ++site.epoch_);
+  trace_leases(site_index, true);
+}
+
+Instant TestNetwork::read_clock(const Site& site) const {
+  return Instant(
+      Duration(site.clock_origin_ms_ + (now_ms_ - site.boot_ms_) * site.clock_rate_ppm_ / kMillion));
+}
+
+void TestNetwork::run_for(int64_t duration_ms) {
+  for (const int64_t end_ms = now_ms_ + duration_ms; now_ms_ < end_ms; now_ms_ += kStepMs) {
+    run_step();
+  }
+}
+
+void TestNetwork::run_step() {
+  deliver_frames();
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    Site& site = sites_[index];
+    if (site.mesh && !site.is_paused) {
+      if (now_ms_ % kSamplePeriod.count() == 0) {
+        handle_sample(index);
+      }
+      transmit(index);
+    } else {
+      site.last_fault_ms_ = now_ms_;
+    }
+    site.tracer_.advance(now_ms_, RowSink{*this});
+  }
+  check_rows();
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    move_gate(index);
+  }
+}
+
+void TestNetwork::deliver_frames() {
+  while (!deliveries_.empty() && deliveries_.begin()->first <= now_ms_) {
+    auto node = deliveries_.extract(deliveries_.begin());
+    const Delivery& delivery = node.mapped();
+    Site& site = sites_[delivery.receiver];
+    if (site.is_paused) {
+      node.key() = now_ms_ + kStepMs * (1 + random_.draw_index(20));
+      deliveries_.insert(std::move(node));
+    } else if (site.mesh && !site.is_deaf) {
+      const auto neighbours = tree_.get_config(delivery.receiver).neighbours;
+      const auto sender = std::ranges::find(neighbours, delivery.sender, &NeighbourConfig::site);
+      site.mesh->handle_frame(read_clock(site), sender - neighbours.begin(), delivery.payload,
+                              Duration(now_ms_ - delivery.built_ms));
+      trace_leases(delivery.receiver, false);
+    }
+  }
+}
+
+void TestNetwork::handle_sample(size_t index) {
+  Site& site = sites_[index];
+  const Instant now = read_clock(site);
+  site.view = site.mesh->get_view(now);
+  if (site.view.has_news) {
+    const int64_t validity_ms = (site.view.valid_until - now).count() * kMillion / site.clock_rate_ppm_;
+    if (get_true_age_ms(site.view.news_tag, now_ms_) + validity_ms > kMaxNewsAge.count()) {
+      report_violation(now_ms_, index, "P1: the view stays valid past 60 s of true age");
+    }
+  }
+  Publication publication = site.publication;
+  if (!tree_.get_config(index).actuators.empty()) {
+    if (now_ms_ % kActionPeriod.count() == 0) {
+      site.target_mlps_ = std::min(publication.demand_mlps, site.view.holding_mlps);
+    }
+    publication.ceiling_mlps = std::max(site.flow_mlps, site.target_mlps_);
+  }
+  publication.tag = make_sample_tag(now_ms_);
+  site.mesh->publish(now, now, publication);
+  trace_leases(index, false);
+}
+
+void TestNetwork::move_gate(size_t index) {
+  const SiteConfig& config = tree_.get_config(index);
+  if (config.actuators.empty()) {
+    return;
+  }
+  Site& site = sites_[index];
+  const Duration stroke = config.actuators[0].limits.stroke;
+  const double step_mlps = kGateCapacityMlps * kStepMs / stroke.count();
+  site.flow_mlps += std::clamp(site.target_mlps_ - site.flow_mlps, -step_mlps, step_mlps);
+  // A dead or paused controller cannot close its gate.
+  const bool is_controlled = now_ms_ > site.last_fault_ms_ + (stroke + 2 * kActionPeriod).count();
+  if (is_controlled && site.flow_mlps > site.traced_holding_mlps * (1 + 1.0 / 16)) {
+    report_violation(now_ms_, index,
+                     fmt::format("P4: releases {} and holds {}", site.flow_mlps, site.traced_holding_mlps));
+  }
+}
+
+void TestNetwork::transmit(size_t index) {
+  Site& site = sites_[index];
+  std::array<uint8_t, kMaxPayloadSize> payload;
+  const size_t size = site.mesh->build_frame(read_clock(site), payload);
+  trace_leases(index, false);
+  site.frame_count += size > 0 ? 1 : 0;
+  if (size == 0 || site.is_mute) {
+    return;
+  }
+  for (const NeighbourConfig& neighbour : tree_.get_config(index).neighbours) {
+    for (bool is_sent = !random_.draw_bool(channel_.loss); is_sent;
+         is_sent = random_.draw_bool(channel_.duplication)) {
+      const int64_t max_delay_ms =
+          random_.draw_bool(channel_.straggler_probability) ? 90'000 : channel_.max_delay_ms;
+      const int64_t delay_ms =
+          channel_.min_delay_ms + random_.draw_index(max_delay_ms - channel_.min_delay_ms + 1);
+      deliveries_.emplace(now_ms_ + delay_ms, Delivery{static_cast<SiteIndex>(index), neighbour.site, now_ms_,
+                                                       std::vector(payload.begin(), payload.begin() + size)});
+    }
+  }
+}
+
+void TestNetwork::trace_leases(size_t index, bool is_boot) {
+  Site& site = sites_[index];
+  if (!is_boot && site.lease_version_ == site.mesh->get_lease_version()) {
+    return;
+  }
+  site.lease_version_ = site.mesh->get_lease_version();
+  const auto convert_to_ms = [&](Instant until) {
+    const int64_t elapsed_ms =
+        std::max(until, read_clock(site)).time_since_epoch().count() - site.clock_origin_ms_;
+    return site.boot_ms_ + (elapsed_ms * kMillion + site.clock_rate_ppm_ - 1) / site.clock_rate_ppm_;
+  };
+  site.tracer_.record(now_ms_, site.epoch_, site.mesh->get_leases(), convert_to_ms, RowSink{*this});
+}
+
+void TestNetwork::check_rows() {
+  while (!rows_.empty()) {
+    const int64_t time_ms = rows_.begin()->first;
+    for (; !rows_.empty() && rows_.begin()->first == time_ms; rows_.erase(rows_.begin())) {
+      const Row& row = rows_.begin()->second;
+      (row.is_offer ? sites_[row.site].traced_offer_mlps : sites_[row.site].traced_holding_mlps) =
+          row.flow_mlps;
+    }
+    for (size_t site = 0; site < sites_.size(); ++site) {
+      check_leases(site, time_ms);
+    }
+  }
+}
+
+void TestNetwork::check_leases(size_t index, int64_t time_ms) {
+  const SiteConfig& config = tree_.get_config(index);
+  const Site& site = sites_[index];
+  uint64_t held_mlps = 0;
+  for (const NeighbourConfig& neighbour : config.neighbours) {
+    held_mlps += neighbour.is_child ? sites_[neighbour.site].traced_holding_mlps : 0;
+  }
+  if (held_mlps > site.traced_offer_mlps) {
+    report_violation(time_ms, index,
+                     fmt::format("P4: branches hold {} of {}", held_mlps, site.traced_offer_mlps));
+  }
+  if (is_lease_relay(config) && site.traced_offer_mlps > site.traced_holding_mlps) {
+    report_violation(
+        time_ms, index,
+        fmt::format("P4: offers {} and holds {}", site.traced_offer_mlps, site.traced_holding_mlps));
+  }
+}
+
+void TestNetwork::report_violation(int64_t time_ms, size_t site, const std::string& message) {
+  if (violation_.empty()) {
+    violation_ = fmt::format("{} at site {} at {} ms", message, site, time_ms);
+  }
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,181 @@
+#include "radio/radio.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace stormmesh {
+namespace {
+
+using RadioGraph = std::vector<std::vector<SiteIndex>>;
+
+// Sites 0 and 2 are hidden from each other.
+const RadioGraph kLine{{1}, {0, 2}, {1}};
+
+RadioSettings make_lossless(RadioAccess access) { return {.loss = {0, 0}, .access = access}; }
+
+Radio make_radio(const SiteRadioPlan& plan) { return {plan.config, plan.links}; }
+
+RadioGraph draw_graph(Random& random, size_t site_count, size_t link_count) {
+  std::vector<std::set<SiteIndex>> neighbours(site_count);
+  for (size_t link = 0; link < link_count; ++link) {
+    const SiteIndex first = random.draw_index(site_count);
+    const SiteIndex second = random.draw_index(site_count);
+    if (first != second) {
+      neighbours[first].insert(second);
+      neighbours[second].insert(first);
+    }
+  }
+  RadioGraph graph;
+  for (const std::set<SiteIndex>& sites : neighbours) {
+    graph.emplace_back(sites.begin(), sites.end());
+  }
+  return graph;
+}
+
+TEST(RadioPlan, NoTwoSitesInOneNeighbourhoodShareASlot) {
+  Random random(1);
+  for (const size_t link_count : {0, 50, 200, 2000}) {
+    const RadioGraph graph = draw_graph(random, 100, link_count);
+    const std::vector<SiteRadioPlan> plans = plan_radios(graph, {}, 1);
+    for (size_t site = 0; site < graph.size(); ++site) {
+      const RadioConfig& config = plans[site].config;
+      std::set<uint32_t> offsets_ms{config.slot_offset_ms};
+      EXPECT_LT(config.slot_offset_ms, config.slotframe_ms);
+      for (const RadioLink& link : plans[site].links) {
+        EXPECT_TRUE(offsets_ms.insert(plans[link.neighbour].config.slot_offset_ms).second);
+        EXPECT_FALSE(link.can_collide);
+        EXPECT_EQ(plans[link.neighbour].links[link.reverse_index].neighbour, site);
+      }
+    }
+  }
+}
+
+TEST(RadioPlan, EachDirectionDrawsItsOwnLossFromTheRange) {
+  const std::vector<SiteRadioPlan> plans = plan_radios(kLine, {.loss = {0.15, 0.30}}, 7);
+  std::set<float> losses;
+  for (const SiteRadioPlan& plan : plans) {
+    for (const RadioLink& link : plan.links) {
+      EXPECT_NEAR(link.mean_loss, 0.225, 0.075);
+      losses.insert(link.mean_loss);
+    }
+  }
+  EXPECT_EQ(losses.size(), 4);
+}
+
+TEST(RadioPlan, SlotHoldsTheLongestFrameAtALowBitrate) {
+  EXPECT_EQ(plan_radios(kLine, {.bitrate_bps = 250'000}, 1)[0].config.slot_ms, 10);
+  EXPECT_EQ(plan_radios(kLine, {.bitrate_bps = 20'000}, 1)[0].config.slot_ms, 54);  // 133 bytes: 53.2 ms.
+}
+
+TEST(Radio, NextSlotIsTheSitesOwnAndNeverRepeats) {
+  const SiteRadioPlan plan = plan_radios(kLine, {}, 1)[1];
+  Radio radio = make_radio(plan);
+  EXPECT_EQ(radio.get_next_slot_ms(0), 10);
+  EXPECT_EQ(radio.get_next_slot_ms(10), 10);
+  EXPECT_EQ(radio.get_next_slot_ms(11), 40);
+  radio.transmit(10, 20);
+  EXPECT_EQ(radio.get_next_slot_ms(10), 40);
+}
+
+TEST(Radio, HopDelayCoversItsRange) {
+  Radio radio = make_radio(plan_radios(kLine, {.hop_delay_s = {3, 5}}, 1)[0]);
+  std::set<int64_t> delays_ms;
+  for (int64_t slot_ms = 0; slot_ms < 3'000'000; slot_ms += 30) {
+    delays_ms.insert(radio.transmit(slot_ms, 20) - slot_ms);
+  }
+  EXPECT_EQ(*delays_ms.begin(), 3'010);
+  EXPECT_EQ(*delays_ms.rbegin(), 5'010);
+}
+
+TEST(Radio, HiddenTerminalsCollideUnderCsma) {
+  const std::vector<SiteRadioPlan> plans = plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1);
+  Radio middle = make_radio(plans[1]);
+  EXPECT_TRUE(make_radio(plans[2]).is_channel_clear(100));
+  EXPECT_TRUE(middle.hear(0, 100, 20));
+  EXPECT_TRUE(middle.hear(0, 110, 20));
+  EXPECT_TRUE(middle.hear(1, 100, 20));
+  EXPECT_FALSE(middle.resolve_collision(0, 100));
+  EXPECT_FALSE(middle.resolve_collision(1, 100));
+  EXPECT_TRUE(middle.resolve_collision(0, 110));
+  EXPECT_EQ(middle.get_statistics().collision_count, 2);
+}
+
+TEST(Radio, FrameLostToFadingStillInterferes) {
+  Radio middle = make_radio(plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1)[1]);
+  middle.set_link_loss(1, 1);
+  EXPECT_TRUE(middle.hear(0, 100, 20));
+  EXPECT_FALSE(middle.hear(1, 100, 20));
+  EXPECT_FALSE(middle.resolve_collision(0, 100));
+}
+
+TEST(Radio, SiteCannotReceiveWhileItTransmits) {
+  Radio middle = make_radio(plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1)[1]);
+  middle.transmit(100, 20);
+  middle.hear(0, 100, 20);
+  EXPECT_FALSE(middle.resolve_collision(0, 100));
+}
+
+TEST(Radio, CarrierSenseDefersToANeighbourInTheSameSlot) {
+  Radio middle = make_radio(plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1)[1]);
+  middle.hear(0, 100, 20);
+  EXPECT_FALSE(middle.is_channel_clear(100));
+  EXPECT_TRUE(middle.is_channel_clear(middle.get_next_slot_ms(101)));
+}
+
+TEST(Radio, PeakAirtimeCountsHeadersOfTheSiteAndItsNeighbours) {
+  Radio middle = make_radio(plan_radios(kLine, {.loss = {1, 1}}, 1)[1]);
+  middle.transmit(10, kMaxPayloadSize);
+  middle.hear(1, 10'020, 5);  // The next window, reported early.
+  middle.hear(0, 9'990, kMaxPayloadSize);
+  middle.hear(0, 20'010, kMaxPayloadSize);
+  EXPECT_DOUBLE_EQ(middle.get_statistics().get_peak_airtime_fraction(), 2 * 133 * 32e-6 / 10);
+  EXPECT_EQ(middle.get_statistics().frame_count, 1);
+}
+
+struct LossMeasurement {
+  double mean_loss;
+  double mean_burst_ms;
+};
+
+LossMeasurement measure_loss(float mean_loss, float burst_ms, int64_t interval_ms) {
+  constexpr int kFrameCount = 2'000'000;
+  LossProcess process(1, mean_loss, burst_ms);
+  double lost_count = 0;
+  double burst_count = 0;
+  bool was_lost = false;
+  for (int64_t frame = 0; frame < kFrameCount; ++frame) {
+    const bool is_lost = process.is_lost(frame * interval_ms);
+    lost_count += is_lost;
+    burst_count += is_lost && !was_lost;
+    was_lost = is_lost;
+  }
+  return {lost_count / kFrameCount, lost_count / burst_count * interval_ms};
+}
+
+TEST(LossProcess, HasTheStatedMeanLossAndBurstLength) {
+  const LossMeasurement measured = measure_loss(0.25, 2'000, 30);
+  EXPECT_NEAR(measured.mean_loss, 0.25, 0.015);
+  EXPECT_NEAR(measured.mean_burst_ms, 2'000, 100);
+}
+
+TEST(LossProcess, MeanLossDoesNotDependOnTheSendInterval) {
+  EXPECT_NEAR(measure_loss(0.25, 2'000, 1'000).mean_loss, 0.25, 0.003);
+  EXPECT_NEAR(measure_loss(0.25, 2'000, 30'000).mean_loss, 0.25, 0.003);
+}
+
+TEST(LossProcess, ZeroBurstLengthGivesIndependentLosses) {
+  EXPECT_NEAR(measure_loss(0.25, 0, 10).mean_burst_ms, 10 / 0.75, 0.1);
+}
+
+TEST(LossProcess, ExtremesAreExactAndApplyAtOnce) {
+  EXPECT_EQ(measure_loss(0, 2'000, 100).mean_loss, 0);
+  EXPECT_EQ(measure_loss(1, 2'000, 100).mean_loss, 1);
+  LossProcess process(1, 0, 1e6);
+  EXPECT_FALSE(process.is_lost(0));
+  process.set_mean_loss(1, 1e6);
+  EXPECT_TRUE(process.is_lost(1));
+}
+
+}  // namespace
+}  // namespace stormmesh
