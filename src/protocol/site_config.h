@@ -68,7 +68,6 @@ struct ReachConfig {
 struct LogConfig {
   uint32_t record_capacity = 4096;
   uint32_t spool_capacity = 256;  // Upload items, the site's own and relayed ones.
-  uint16_t city_site_count = 0;
   std::bitset<kMaxTotalisers> is_river_totaliser;
 };
 

@@ -41,7 +41,8 @@ class EventLog {
 
   // False if a command could not be logged now. The controller then stops its heartbeat.
   bool is_healthy() const { return is_open_ && !has_failed_ && get_free_count() > 0; }
-  bool is_open() const { return is_open_; }
+  // The ring can be read. A full ring is recovered and uploaded before it has room for the boot record.
+  bool is_recovered() const { return is_recovered_; }
   // The historian has acknowledged every record.
   bool is_drained() const { return is_open_ && get_backlog_count() == 0; }
   uint32_t get_backlog_count() const { return end_.position - acknowledged_.position + buffered_count_; }
@@ -56,7 +57,7 @@ class EventLog {
   std::optional<Record> read_next(LogCursor& cursor) const;
   // The point before the oldest record in the ring whose key exceeds `key`.
   LogCursor find_cursor_after(RecordKey key) const;
-  // Records before `cursor` may be overwritten. It moves backwards when a historian must be refilled.
+  // Allows the records before `cursor` to be overwritten. They stay readable until the ring wraps.
   void acknowledge(const LogCursor& cursor);
 
  private:
@@ -64,15 +65,19 @@ class EventLog {
   static constexpr uint32_t kMaxGroupCount = 32;
 
   void open(const Sample& sample);
-  bool recover_end();
+  bool recover();
+  bool find_end();
+  RecordKey read_acknowledged_key() const;
   bool write_buffer();
   uint64_t get_slot_offset(uint64_t position) const { return offset_ + position % capacity_ * kLogSlotSize; }
   // False if the disk fails. `slot` is empty if the bytes hold no record.
   bool read_slot(uint64_t position, std::optional<LogSlot>& slot) const;
 
-  bool is_open_ = false;
+  bool is_open_ = false;  // The boot record has been appended.
+  bool is_recovered_ = false;
   bool has_failed_ = false;
   uint8_t buffered_count_ = 0;
+  uint8_t checkpoint_index_ = 0;
   uint32_t capacity_;
   LogCursor end_;
   LogCursor acknowledged_;

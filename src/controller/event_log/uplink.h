@@ -1,37 +1,85 @@
-// P2: carries a site's records and status toward a gateway, and orders back.
+// P2: carries a site's records and status toward a gateway, and the historian's messages back.
 #pragma once
 
 #include <cstdint>
 #include <span>
 
+#include "controller/event_log/downlink_relay.h"
 #include "controller/event_log/event_log.h"
+#include "controller/event_log/log_exporter.h"
+#include "controller/event_log/order_book.h"
+#include "controller/event_log/spool.h"
+#include "controller/event_log/status_reporter.h"
+#include "controller/event_log/upload_link.h"
 #include "controller/platform.h"
-#include "protocol/order.h"
+#include "protocol/frame_size.h"
 
 namespace stormmesh {
-
-// What the controller reports of itself, beyond the sample.
-struct SiteCondition {
-  OperatingMode mode = OperatingMode::kMesh;
-  uint8_t alarm_bits = 0;  // See get_alarm_bit.
-
-  bool operator==(const SiteCondition&) const = default;
-};
 
 class Uplink {
  public:
   Uplink(const SiteConfig& config, Platform& platform, EventLog& log, uint32_t epoch);
 
+  // Call after EventLog::handle_sample and before deciding. The first call that finds the log recovered
+  // restores the standing orders and the spool.
+  void restore_orders() {
+    if (!has_started_ && log_.is_recovered()) {
+      start();
+    }
+  }
+
   // Call last in every cycle, after EventLog::commit, and also after the run has ended.
-  void handle_cycle(Instant now, const Sample& sample, SiteCondition condition);
+  void handle_cycle(Instant now, const Sample& sample, SiteCondition condition) {
+    if (sample.time_ms >= wake_ms_ || sample.is_final ||
+        (sample.time_ms >= batch_ms_ && !skip_batch(sample, condition))) {
+      run_cycle(now, sample, condition);
+    }
+  }
+
   // `waited` is the time since the sender built the frame.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);
   void handle_backhaul(Instant now, std::span<const uint8_t> message);
-  Instant get_next_transmit_time() const;
-  size_t build_frame(Instant now, std::span<uint8_t, 106> payload);
+  Instant get_next_transmit_time() const { return transmit_time_; }
+  size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
 
-  // Orders logged before this boot show after the first handle_cycle.
-  const StandingOrder& get_standing_order(uint8_t actuator_index) const;
+  const StandingOrder& get_standing_order(uint8_t actuator_index) const {
+    return orders_.get_standing_order(actuator_index);
+  }
+
+ private:
+  // Returns false if the site has something of its own to send in this batch.
+  bool skip_batch(const Sample& sample, SiteCondition condition) {
+    if (status_.is_due(sample, condition) || exporter_.has_records()) {
+      return false;
+    }
+    batch_ms_ += kBatchPeriodMs;
+    return true;
+  }
+
+  void start();
+  void run_cycle(Instant now, const Sample& sample, SiteCondition condition);
+  void report_status(const Sample& sample, SiteCondition condition);
+  void handle_downlink(const Downlink& downlink);
+  void send_backhaul_messages();
+  bool has_frame() const { return downlink_relay_.has_due_frame() || link_.has_radio_frame(); }
+  void schedule_frame(Instant time);
+
+  // On the I/O clock.
+  int64_t wake_ms_ = 0;
+  int64_t batch_ms_ = 0;
+  Instant transmit_time_ = Instant::max();
+  bool has_started_ = false;
+  bool has_run_ended_ = false;
+  StatusReporter status_;
+  EventLog& log_;
+  LogExporter exporter_;
+  const SiteConfig& config_;
+  Platform& platform_;
+  uint32_t status_end_ = 0;  // The spool index after the last status.
+  Spool spool_;
+  UploadLink link_;
+  OrderBook orders_;
+  DownlinkRelay downlink_relay_;
 };
 
 }  // namespace stormmesh

@@ -1,0 +1,39 @@
+// Copies a site's own durable records into its spool, and tells the log when the historian has them.
+#pragma once
+
+#include <cstdint>
+
+#include "controller/event_log/commit_markers.h"
+#include "controller/event_log/event_log.h"
+#include "controller/event_log/spool.h"
+
+namespace stormmesh {
+
+class LogExporter {
+ public:
+  LogExporter(SiteIndex site, EventLog& log) : log_(log), site_(site) {}
+
+  // Resumes from the acknowledged cursor of a recovered log.
+  void start() { rewind(log_.get_acknowledged_cursor()); }
+
+  bool has_records() const { return log_.has_records_after(cursor_); }
+  void export_records(Spool& spool, bool is_urgent);
+  void handle_commit(uint32_t committed_end);
+  // Exports again every record after `key` that the ring still holds, if they were believed committed.
+  void handle_resend_request(RecordKey key);
+
+  // Unlike the log's own cursor, this moves backwards on a resend request.
+  RecordKey get_acknowledged_key() const { return acknowledged_key_; }
+
+ private:
+  void rewind(const LogCursor& cursor);
+  bool export_batch(Spool& spool, bool is_urgent);
+
+  EventLog& log_;
+  LogCursor cursor_;
+  RecordKey acknowledged_key_;
+  SiteIndex site_;
+  CommitMarkers<LogCursor> markers_;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,83 @@
+#include "controller/event_log/order_book.h"
+
+#include <bit>
+
+namespace stormmesh {
+namespace {
+
+using AuthorWords = std::array<int64_t, kMaxAuthorSize / sizeof(int64_t)>;
+
+// Whether the hardware latch has yet to follow `order`.
+bool is_latch_pending(const StandingOrder& order, const ActuatorReading& actuator) {
+  return order.id > actuator.latch_order_id && order.action != OrderAction::kOverride &&
+         (order.action == OrderAction::kLockout) != actuator.is_locked_out;
+}
+
+}  // namespace
+
+void OrderBook::restore(const EventLog& log) {
+  LogCursor cursor = log.find_cursor_after({});
+  while (const std::optional<Record> record = log.read_next(cursor)) {
+    if (record->kind == RecordKind::kOrder && record->asset < kMaxActuators) {
+      standing_[record->asset] = parse_order_record(*record);
+    }
+  }
+}
+
+void OrderBook::accept(const Order& order) {
+  const uint8_t index = order.actuator_index;
+  const unsigned bit = 1U << index;
+  // A repeat of an earlier epoch's order is logged again: the historian is waiting to see it.
+  const bool is_known =
+      order.id < standing_[index].id || (order.id == standing_[index].id && (logged_bits_ & bit) != 0);
+  if (!is_known && ((accepted_bits_ & bit) == 0 || order.id > accepted_[index].id)) {
+    accepted_[index] = order;
+    accepted_bits_ |= bit;
+  }
+}
+
+bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
+  bool has_logged = false;
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const unsigned bit = 1U << index;
+    if ((accepted_bits_ & bit) != 0 && log_order(accepted_[index], sample, log)) {
+      accepted_bits_ &= ~bit;
+      logged_bits_ |= bit;
+      has_logged = true;
+    }
+  }
+  return has_logged;
+}
+
+bool OrderBook::log_order(const Order& order, const Sample& sample, EventLog& log) {
+  StandingOrder& standing = standing_[order.actuator_index];
+  const auto words = std::bit_cast<AuthorWords>(order.author);
+  // An override must not replace a lockout or release that has yet to take effect.
+  const bool must_wait = order.action == OrderAction::kOverride &&
+                         is_latch_pending(standing, sample.actuators[order.actuator_index]);
+  if (must_wait || !log.is_healthy() || log.get_free_count() <= words.size()) {
+    return false;
+  }
+  // The author goes first, so that a torn write never leaves an order without one.
+  for (size_t index = 0; index < words.size() && words[index] != 0; ++index) {
+    if (!log.append({{},
+                     sample.time_ms,
+                     RecordKind::kAuthor,
+                     static_cast<uint8_t>(index),
+                     order.actuator_index,
+                     0,
+                     words[index]})) {
+      return false;
+    }
+  }
+  const Record record = make_order_record(sample.time_ms, order);
+  if (!log.append(record)) {
+    return false;
+  }
+  // If this commit fails, so does that of any command that follows the order, until both succeed.
+  log.commit();
+  standing = parse_order_record(record);
+  return true;
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,35 @@
+// The operators' orders that stand at a site. They live in its log, so they survive restarts.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "controller/event_log/event_log.h"
+#include "protocol/order.h"
+
+namespace stormmesh {
+
+class OrderBook {
+ public:
+  // Reads the newest order for each actuator from a recovered log.
+  void restore(const EventLog& log);
+
+  // Holds an authentic order until the next log_orders. Ignores one that a newer order has replaced.
+  void accept(const Order& order);
+  bool has_accepted_order() const { return accepted_bits_ != 0; }
+  // Logs the accepted orders with their authors, which makes them stand. Returns whether it logged any.
+  bool log_orders(const Sample& sample, EventLog& log);
+
+  const StandingOrder& get_standing_order(uint8_t actuator_index) const { return standing_[actuator_index]; }
+
+ private:
+  bool log_order(const Order& order, const Sample& sample, EventLog& log);
+
+  // A bit for each actuator.
+  uint8_t accepted_bits_ = 0;
+  uint8_t logged_bits_ = 0;  // The standing order was logged in this epoch.
+  std::array<StandingOrder, kMaxActuators> standing_;
+  std::array<Order, kMaxActuators> accepted_;
+};
+
+}  // namespace stormmesh

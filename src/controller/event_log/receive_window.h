@@ -1,0 +1,54 @@
+// The receiving end of one upload link, at a relay or at the historian.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/link_frame.h"
+
+namespace stormmesh {
+
+class ReceiveWindow {
+ public:
+  // Call for each frame before its items. False if the frame is from an earlier boot of the sender.
+  bool synchronise(const LinkHeader& header) {
+    if (header.epoch < state_.epoch) {
+      return false;
+    }
+    if (header.epoch > state_.epoch) {
+      state_ = {.epoch = header.epoch};
+    }
+    // The sender no longer holds what it knows to be committed, whichever way that went.
+    if (header.committed_end > state_.received_end) {
+      state_.received >>= header.committed_end - state_.received_end;
+      state_.received_end = header.committed_end;
+      slide();
+    }
+    return true;
+  }
+
+  // False for a duplicate, and for an index beyond the window.
+  bool is_expected(uint32_t index) const {
+    const uint32_t offset = index - state_.received_end;
+    return offset < kLinkWindowSize && !state_.received[offset];
+  }
+
+  void mark_received(uint32_t index) {
+    state_.received[index - state_.received_end] = true;
+    slide();
+  }
+
+  LinkAcknowledgement make_acknowledgement(SiteIndex sender) const {
+    return {sender, state_.epoch, state_.received_end, state_.received};
+  }
+
+ private:
+  void slide() {
+    for (; state_.received[0]; ++state_.received_end) {
+      state_.received >>= 1;
+    }
+  }
+
+  LinkAcknowledgement state_;
+};
+
+}  // namespace stormmesh

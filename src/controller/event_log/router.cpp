@@ -1,0 +1,37 @@
+#include "controller/event_log/router.h"
+
+namespace stormmesh {
+namespace {
+
+// A longer detour counts as no route, which ends counting to infinity in a loop that is cut off.
+constexpr unsigned kMaxDetourHopCount = 48;
+
+}  // namespace
+
+Router::Router(const SiteConfig& config) : config_(config) {
+  for (size_t index = 0; index < config.neighbours.size(); ++index) {
+    hop_counts_[index] = config.neighbours[index].gateway_hop_count;
+  }
+  select_route();
+}
+
+bool Router::select_route() {
+  uint8_t best_index = kNoNeighbour;
+  unsigned best_hop_count = config_.is_gateway ? 0 : kNoRoute;
+  for (size_t index = 0; index < config_.neighbours.size(); ++index) {
+    const unsigned hop_count = hop_counts_[index] + 1U;
+    // The current next hop wins ties, since a change sends every uncommitted item again.
+    const bool is_better =
+        hop_count < best_hop_count || (hop_count == best_hop_count && index == next_hop_index_);
+    if (is_better && hop_count < kNoRoute && hop_count <= config_.gateway_hop_count + kMaxDetourHopCount) {
+      best_index = index;
+      best_hop_count = hop_count;
+    }
+  }
+  const bool has_changed = best_index != next_hop_index_ || best_hop_count != hop_count_;
+  next_hop_index_ = best_index;
+  hop_count_ = best_hop_count;
+  return has_changed;
+}
+
+}  // namespace stormmesh

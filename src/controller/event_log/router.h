@@ -1,0 +1,47 @@
+// Chooses the next hop toward a gateway: distance-vector routing with poisoned reverse. It starts from the
+// commissioned hop counts and learns from link headers, so a healthy network exchanges no routing frames.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "protocol/link_frame.h"
+#include "protocol/site_config.h"
+
+namespace stormmesh {
+
+class Router {
+ public:
+  explicit Router(const SiteConfig& config);
+
+  // These return whether the route has changed.
+  bool handle_header(uint8_t neighbour_index, const LinkHeader& header) {
+    return set_hop_count(neighbour_index, header.next_hop == config_.site ? kNoRoute : header.hop_count);
+  }
+  bool abandon_next_hop() { return set_hop_count(next_hop_index_, kNoRoute); }
+
+  uint8_t get_hop_count() const { return hop_count_; }
+  bool has_route() const { return hop_count_ != kNoRoute; }
+  // kNoNeighbour and kNoSite at a gateway, and without a route.
+  uint8_t get_next_hop_index() const { return next_hop_index_; }
+  SiteIndex get_next_hop() const {
+    return next_hop_index_ == kNoNeighbour ? kNoSite : config_.neighbours[next_hop_index_].site;
+  }
+
+ private:
+  bool set_hop_count(uint8_t neighbour_index, uint8_t hop_count) {
+    if (hop_counts_[neighbour_index] == hop_count) {
+      return false;
+    }
+    hop_counts_[neighbour_index] = hop_count;
+    return select_route();
+  }
+  bool select_route();
+
+  uint8_t hop_count_ = kNoRoute;
+  uint8_t next_hop_index_ = kNoNeighbour;
+  std::array<uint8_t, kMaxNeighbours> hop_counts_{};
+  const SiteConfig& config_;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,76 @@
+#include "controller/event_log/spill_logger.h"
+
+namespace stormmesh {
+namespace {
+
+// P3 asks for a reading every 60 s while a spill lasts.
+constexpr int64_t kSpillReadingPeriodMs = 60'000;
+// Dry readings at river overflows are the evidence of coverage: they show that the monitor was working.
+constexpr int64_t kIdleReadingPeriodMs = 900'000;
+
+// The last eighth of the ring is kept for commands. A skipped reading's volume is in the next one.
+bool has_room_for_reading(const EventLog& log) { return log.get_free_count() > log.get_capacity() / 8; }
+
+// Moves `deadline_ms` to the next multiple of `period_ms` if it has passed.
+bool advance_deadline(int64_t& deadline_ms, int64_t now_ms, int64_t period_ms) {
+  if (now_ms < deadline_ms) {
+    return false;
+  }
+  deadline_ms = (now_ms / period_ms + 1) * period_ms;
+  return true;
+}
+
+}  // namespace
+
+void SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
+  if (sample.is_final) {
+    log_final_readings(sample, log);
+    return;
+  }
+  const bool is_spill_reading_due =
+      advance_deadline(next_spill_reading_ms_, sample.time_ms, kSpillReadingPeriodMs);
+  const bool is_idle_reading_due =
+      advance_deadline(next_idle_reading_ms_, sample.time_ms, kIdleReadingPeriodMs);
+  const auto count = static_cast<uint16_t>(sample.totalisers_ml.size());
+  is_any_spilling_ = false;
+  for (uint16_t index = 0; index < count; ++index) {
+    const int64_t total_ml = sample.totalisers_ml[index];
+    const bool has_moved = has_baseline_ && static_cast<uint32_t>(total_ml) != previous_ml_[index];
+    // After a boot, a reading accounts for what spilled while the controller was down.
+    const bool needs_idle_reading =
+        (is_idle_reading_due && config_.is_river_totaliser[index]) || (!has_baseline_ && total_ml != 0);
+    if (has_moved != is_spilling_[index]) {
+      log_reading(sample, index, has_moved ? SpillPhase::kStart : SpillPhase::kStop, log);
+    } else if (has_moved ? is_spill_reading_due : needs_idle_reading) {
+      log_reading(sample, index, has_moved ? SpillPhase::kContinue : SpillPhase::kIdle, log);
+    }
+    previous_ml_[index] = static_cast<uint32_t>(total_ml);
+    is_spilling_[index] = has_moved;
+    is_any_spilling_ |= has_moved;
+  }
+  has_baseline_ = true;
+  if (is_any_spilling_) {
+    next_scan_ms_ = 0;
+  } else {
+    next_scan_ms_ = config_.is_river_totaliser.any() ? next_idle_reading_ms_ : INT64_MAX;
+  }
+}
+
+void SpillLogger::log_final_readings(const Sample& sample, EventLog& log) {
+  is_any_spilling_ = false;
+  const size_t count = sample.totalisers_ml.size();
+  while (final_count_ < count && log_reading(sample, final_count_, SpillPhase::kFinal, log)) {
+    ++final_count_;
+  }
+  if (final_count_ == count && log.append({{}, sample.time_ms, RecordKind::kFinal})) {
+    ++final_count_;
+  }
+}
+
+bool SpillLogger::log_reading(const Sample& sample, uint16_t index, SpillPhase phase, EventLog& log) {
+  const int64_t total_ml = sample.totalisers_ml[index];
+  return has_room_for_reading(log) &&
+         log.append(make_overflow_record(sample.time_ms, index, phase, total_ml));
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,51 @@
+// The items that a site is uploading, its own and relayed ones: a FIFO on its disk. An item stays until the
+// historian has committed it, so a record that has left its site survives the loss of that site's disk.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "controller/platform.h"
+#include "protocol/site_config.h"
+#include "protocol/upload_item.h"
+
+namespace stormmesh {
+
+// Indices count from 0 at each boot.
+class Spool {
+ public:
+  Spool(const SiteConfig& config, Disk& disk) : capacity_(config.log.spool_capacity), disk_(disk) {}
+
+  // Adopts the items of the previous boot. Call once, before any append.
+  void recover();
+
+  // False if the spool is full or the disk fails.
+  bool append(std::span<const uint8_t> item, ItemType type);
+  // Empty if the copy is unreadable. The historian then asks the origin for the records again.
+  std::span<const uint8_t> read(uint32_t index, ItemBuffer& buffer) const;
+  // Frees the items below `index`.
+  void release(uint32_t index);
+  // One sync covers every append since the last call.
+  void flush();
+
+  uint32_t get_begin() const { return begin_; }
+  uint32_t get_end() const { return end_; }
+  uint32_t get_count() const { return end_ - begin_; }
+  uint32_t get_free_count() const { return capacity_ - get_count(); }
+  // False if only statuses remain, which nobody needs to keep once they have been passed on.
+  bool has_log_items() const { return log_items_end_ > begin_; }
+
+ private:
+  uint64_t get_slot_offset(uint32_t index) const;
+  void write_header();
+
+  uint32_t begin_ = 0;
+  uint32_t end_ = 0;
+  uint32_t log_items_end_ = 0;
+  uint32_t begin_slot_ = 0;
+  uint32_t capacity_;
+  bool needs_flush_ = false;
+  Disk& disk_;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,36 @@
+#include "controller/event_log/status_reporter.h"
+
+#include <algorithm>
+
+namespace stormmesh {
+namespace {
+
+// A status tells the historian which records to ask for again, so it is frequent while a run waits for logs.
+constexpr int64_t kFinalStatusPeriodMs = 120'000;
+
+// Clamps to 0..max_value, and maps NaN to 0.
+uint32_t round_into(float value, float max_value) {
+  return value > 0 ? static_cast<uint32_t>(std::lround(std::min(value, max_value))) : 0;
+}
+
+}  // namespace
+
+// Eight standard deviations, so that noise alone sends nothing.
+StatusReporter::StatusReporter(const SiteConfig& config)
+    : depth_step_m_(std::max(0.125F * config.max_depth_m, 8 * config.sensor_noise_m)) {}
+
+Status StatusReporter::make_status(const Sample& sample, SiteCondition condition) {
+  // All sites share the period's phase, so that their statuses share frames.
+  const int64_t period_ms = sample.is_final ? kFinalStatusPeriodMs : kIdleStatusPeriodMs;
+  due_ms_ = (sample.time_ms / period_ms + 1) * period_ms;
+  depth_m_ = sample.depth_m;
+  condition_ = condition;
+  Status status{sample.time_ms, round_into(sample.depth_m * 1000, 1e6F), condition.mode,
+                condition.alarm_bits};
+  for (const ActuatorReading& actuator : sample.actuators) {
+    status.position_percents[status.actuator_count++] = round_into(actuator.position * 100, 100);
+  }
+  return status;
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,236 @@
+#include "controller/event_log/upload_link.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/frame_size.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr int64_t kCycleMs = kSamplePeriod.count();
+
+// A round trip at 5 s a hop, with the acknowledgement held for one wave step. Slower hops raise it.
+constexpr uint8_t kMinTimeoutCycles = 4;
+constexpr uint8_t kMaxTimeoutCycles = 100;
+// At 30% loss each way, a live neighbour misses this many attempts about once in 3,000 times.
+constexpr uint8_t kMaxUnansweredCount = 12;
+constexpr uint8_t kMaxItemAttemptCount = 6;
+// How long a sender waits for news of a commit before it asks.
+constexpr int64_t kPollPeriodMs = 600'000;
+constexpr int64_t kHurriedPollPeriodMs = 30'000;
+// Spool slots that relayed items may not take, so that back-pressure does not starve the site's own log.
+constexpr uint32_t kOwnSlotCount = 16;
+
+}  // namespace
+
+UploadLink::UploadLink(const SiteConfig& config, Spool& spool, uint32_t epoch)
+    : config_(config), spool_(spool), epoch_(epoch), timeout_cycles_(kMinTimeoutCycles), router_(config) {}
+
+int64_t UploadLink::get_next_batch_time_ms(int64_t now_ms) const {
+  return now_ms + kBatchPeriodMs - (now_ms + router_.get_hop_count() * kWaveStepMs) % kBatchPeriodMs;
+}
+
+void UploadLink::release_items() {
+  released_end_ = spool_.get_end();
+  unreleased_size_ = 0;
+  has_urgent_item_ = false;
+}
+
+void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried) {
+  now_ms_ = now_ms;
+  spool_.flush();
+  if (is_batch_time || has_urgent_item_ || unreleased_size_ >= kMaxPayloadSize || config_.is_gateway) {
+    release_items();
+  }
+  if (router_.has_route()) {
+    run_timeouts(is_hurried || is_receiver_full_ || spool_.get_count() > spool_.get_free_count());
+  } else if (is_batch_time && spool_.get_count() > 0) {
+    // A neighbour that has a route answers a header that has none.
+    owes_header_ = true;
+  }
+  if (is_batch_time || get_next_batch_time_ms(now_ms) - now_ms > kCycleMs) {
+    due_acknowledgements_ = owed_acknowledgements_;
+    is_header_due_ = owes_header_;
+  }
+}
+
+void UploadLink::run_timeouts(bool is_hurried) {
+  sender_.expire_items(get_cycle(), timeout_cycles_);
+  const bool is_request_overdue =
+      unanswered_count_ > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
+  // A gateway has no other way to the historian.
+  if (is_request_overdue && unanswered_count_ >= kMaxUnansweredCount && !config_.is_gateway) {
+    const uint8_t previous_next_hop_index = router_.get_next_hop_index();
+    router_.abandon_next_hop();
+    handle_route_change(previous_next_hop_index);
+    return;
+  }
+  const bool is_news_overdue =
+      unanswered_count_ == 0 && spool_.get_begin() < released_end_ &&
+      now_ms_ - last_heard_ms_ >= (is_hurried ? kHurriedPollPeriodMs : kPollPeriodMs);
+  is_poll_due_ = is_poll_due_ || is_request_overdue || is_news_overdue;
+}
+
+int64_t UploadLink::get_wake_time_ms() const {
+  if (owed_acknowledgements_ != 0 || owes_header_ || has_urgent_item_ || unanswered_count_ > 0 ||
+      unreleased_size_ > 0 || (router_.has_route() && get_delivered_end() < released_end_)) {
+    return 0;
+  }
+  return spool_.get_count() > 0 ? get_next_batch_time_ms(now_ms_) : INT64_MAX;
+}
+
+void UploadLink::handle_neighbour_frame(uint8_t neighbour_index, LinkFrameReader& frame, Duration waited) {
+  const LinkHeader& header = frame.get_header();
+  const uint8_t previous_next_hop_index = router_.get_next_hop_index();
+  if (router_.handle_header(neighbour_index, header)) {
+    handle_route_change(previous_next_hop_index);
+  }
+  if (is_next_hop(neighbour_index)) {
+    // Rises at once and falls slowly, since an early timeout sends items twice.
+    const int64_t round_trip_cycles = (2 * waited.count() + kWaveStepMs + kCycleMs / 2) / kCycleMs;
+    timeout_cycles_ = std::clamp<int64_t>(std::max<int64_t>(round_trip_cycles, timeout_cycles_ - 1),
+                                          kMinTimeoutCycles, kMaxTimeoutCycles);
+    handle_receiver_frame(frame);
+  } else if (header.next_hop != config_.site) {
+    owes_header_ = owes_header_ || header.hop_count > router_.get_hop_count() + 1;
+  } else if (header.hop_count > router_.get_hop_count()) {
+    receive_items(neighbour_index, frame);
+  } else {
+    // The sender's route is out of date, and its items might circle.
+    owes_header_ = true;
+  }
+}
+
+void UploadLink::handle_route_change(uint8_t previous_next_hop_index) {
+  owes_header_ = true;
+  if (router_.get_next_hop_index() != previous_next_hop_index) {
+    sender_.restart(spool_.get_begin());
+    unanswered_count_ = 0;
+    is_receiver_full_ = false;
+    is_poll_due_ = false;
+  }
+}
+
+void UploadLink::handle_receiver_frame(LinkFrameReader& frame) {
+  const LinkHeader& header = frame.get_header();
+  uint32_t committed_end = sender_.handle_header(header, spool_.get_begin());
+  last_heard_ms_ = now_ms_;
+  is_receiver_full_ = header.is_full;
+  while (const std::optional<LinkAcknowledgement> acknowledgement = frame.read_acknowledgement()) {
+    if (acknowledgement->site == config_.site && acknowledgement->epoch == epoch_ &&
+        acknowledgement->received_end <= spool_.get_end()) {
+      sender_.handle_acknowledgement(header, *acknowledgement);
+      committed_end = sender_.handle_header(header, committed_end);
+      unanswered_count_ = 0;
+      is_poll_due_ = false;
+    }
+  }
+  commit_items(committed_end);
+}
+
+void UploadLink::commit_items(uint32_t committed_end) {
+  if (committed_end > spool_.get_begin()) {
+    spool_.release(committed_end);
+    // The header carries the commit on to the sites that send here.
+    owes_header_ = owes_header_ || has_relayed_log_items_;
+    has_relayed_log_items_ = has_relayed_log_items_ && spool_.has_log_items();
+  }
+  if (!spool_.has_log_items() && get_delivered_end() > spool_.get_begin()) {
+    spool_.release(get_delivered_end());
+  }
+}
+
+void UploadLink::receive_items(uint8_t neighbour_index, LinkFrameReader& frame) {
+  ReceiveWindow& receiver = receivers_[neighbour_index];
+  if (!receiver.synchronise(frame.get_header())) {
+    return;
+  }
+  while (const std::optional<LinkItem> item = frame.read_item()) {
+    if (!receiver.is_expected(item->index)) {
+      continue;
+    }
+    WireReader reader(item->bytes);
+    const ItemHeader header = read_item_header(reader);
+    if (reader.is_valid()) {
+      if (is_full() || !spool_.append(item->bytes, header.type)) {
+        continue;
+      }
+      unreleased_size_ += item->bytes.size();
+      has_urgent_item_ = has_urgent_item_ || header.is_urgent;
+      has_relayed_log_items_ = has_relayed_log_items_ || header.type != ItemType::kStatus;
+    }
+    receiver.mark_received(item->index);
+  }
+  if (frame.get_header().is_poll) {
+    owed_acknowledgements_ |= 1U << neighbour_index;
+  }
+}
+
+bool UploadLink::is_full() const { return spool_.get_free_count() <= kOwnSlotCount; }
+
+// A full or silent receiver gets polls instead of a whole window of items.
+bool UploadLink::may_send_items() const {
+  return !is_receiver_full_ && unanswered_count_ < kMaxItemAttemptCount;
+}
+
+bool UploadLink::has_output_for_receiver() const {
+  return router_.has_route() && (is_poll_due_ || (may_send_items() && sender_.find_due_index(released_end_)));
+}
+
+bool UploadLink::has_radio_frame() const {
+  return due_acknowledgements_ != 0 || is_header_due_ || (!config_.is_gateway && has_output_for_receiver());
+}
+
+LinkHeader UploadLink::make_header(bool is_poll) const {
+  return {router_.get_hop_count(),
+          router_.get_next_hop(),
+          epoch_,
+          spool_.get_begin(),
+          spool_.get_end(),
+          is_full(),
+          is_poll};
+}
+
+size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
+  const bool has_output = !config_.is_gateway && has_output_for_receiver();
+  LinkFrameWriter frame(make_header(has_output), payload);
+  while (owed_acknowledgements_ != 0) {
+    const int index = std::countr_zero(owed_acknowledgements_);
+    if (!frame.add_acknowledgement(receivers_[index].make_acknowledgement(config_.neighbours[index].site))) {
+      break;
+    }
+    owed_acknowledgements_ &= owed_acknowledgements_ - 1;
+  }
+  due_acknowledgements_ &= owed_acknowledgements_;
+  owes_header_ = is_header_due_ = false;
+  if (has_output) {
+    add_items(frame);
+  }
+  return frame.get_frame().size();
+}
+
+size_t UploadLink::build_backhaul_message(std::span<uint8_t> message) {
+  LinkFrameWriter frame(make_header(true), message);
+  add_items(frame);
+  return frame.get_frame().size();
+}
+
+void UploadLink::add_items(LinkFrameWriter& frame) {
+  std::optional<uint32_t> index;
+  while (may_send_items() && (index = sender_.find_due_index(released_end_))) {
+    ItemBuffer buffer;
+    if (!frame.add_item({*index, spool_.read(*index, buffer)})) {
+      break;
+    }
+    sender_.mark_sent(*index, get_cycle());
+  }
+  // All frames within one timeout count as one attempt.
+  if (unanswered_count_ == 0 || now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs) {
+    unanswered_count_ = std::min<int>(unanswered_count_ + 1, kMaxUnansweredCount);
+    request_ms_ = now_ms_;
+  }
+  is_poll_due_ = false;
+}
+
+}  // namespace stormmesh

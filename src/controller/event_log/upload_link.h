@@ -1,0 +1,87 @@
+// P2: stores items and forwards them one hop toward a gateway, or from a gateway to the historian.
+//
+// A receiver confirms receipt at once, which stops retransmission. The sender still keeps each item until
+// the historian's commit has come back down the path, and sends it again if the receiver reboots or the
+// route changes. So a relay may fail at any moment, and needs no state for the sites behind its neighbours.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "controller/event_log/receive_window.h"
+#include "controller/event_log/router.h"
+#include "controller/event_log/send_window.h"
+#include "controller/event_log/spool.h"
+
+namespace stormmesh {
+
+// A site sends its batch once in this period, kWaveStepMs before its next hop does. Items then climb to the
+// gateway in one wave, and one frame carries both a relay's acknowledgements and its own batch.
+inline constexpr int64_t kBatchPeriodMs = 60'000;
+inline constexpr int64_t kWaveStepMs = 10'000;
+
+// Every `now_ms` is on the I/O clock. The sites' clocks need not agree: a skew only costs frames.
+class UploadLink {
+ public:
+  UploadLink(const SiteConfig& config, Spool& spool, uint32_t epoch);
+
+  // The first time after `now_ms` at which this site sends its batch.
+  int64_t get_next_batch_time_ms(int64_t now_ms) const;
+  // Allows every item now in the spool to be sent.
+  void release_items();
+  // Runs the timeouts. `is_hurried` makes it ask for commits often.
+  void start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried);
+
+  void handle_neighbour_frame(uint8_t neighbour_index, LinkFrameReader& frame, Duration waited);
+  // For a frame from the next hop, which at a gateway is the historian.
+  void handle_receiver_frame(LinkFrameReader& frame);
+
+  bool has_radio_frame() const;
+  size_t build_radio_frame(std::span<uint8_t> payload);
+  bool has_backhaul_message() const { return config_.is_gateway && has_output_for_receiver(); }
+  size_t build_backhaul_message(std::span<uint8_t> message);
+
+  // The time until which start_cycle has nothing to do, unless a frame arrives or an item is added.
+  int64_t get_wake_time_ms() const;
+  bool is_next_hop(uint8_t neighbour_index) const { return router_.get_next_hop_index() == neighbour_index; }
+  uint32_t get_delivered_end() const { return sender_.get_delivered_end(); }
+
+ private:
+  void receive_items(uint8_t neighbour_index, LinkFrameReader& frame);
+  void handle_route_change(uint8_t previous_next_hop_index);
+  void commit_items(uint32_t committed_end);
+  void run_timeouts(bool is_hurried);
+
+  bool is_full() const;
+  bool may_send_items() const;
+  bool has_output_for_receiver() const;
+  LinkHeader make_header(bool is_poll) const;
+  void add_items(LinkFrameWriter& frame);
+  uint8_t get_cycle() const { return static_cast<uint8_t>(now_ms_ / kSamplePeriod.count()); }
+
+  const SiteConfig& config_;
+  Spool& spool_;
+  uint32_t epoch_;
+  int64_t now_ms_ = 0;
+  int64_t last_heard_ms_ = 0;  // From the receiver.
+  int64_t request_ms_ = 0;     // Of the last unanswered attempt.
+  uint32_t released_end_ = 0;
+  uint32_t unreleased_size_ = 0;  // Of relayed items, in bytes.
+  // A bit for each neighbour.
+  uint32_t owed_acknowledgements_ = 0;
+  uint32_t due_acknowledgements_ = 0;
+  uint8_t unanswered_count_ = 0;
+  uint8_t timeout_cycles_;
+  bool has_urgent_item_ = false;
+  bool is_receiver_full_ = false;
+  bool has_relayed_log_items_ = false;
+  bool owes_header_ = false;  // Neighbours should hear the header even if there is nothing else to send.
+  bool is_header_due_ = false;
+  bool is_poll_due_ = false;
+  Router router_;
+  SendWindow sender_;
+  std::array<ReceiveWindow, kMaxNeighbours> receivers_;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,53 @@
+// The historian's rare messages to sites. They are flooded, so relays keep no routes toward the leaves.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <variant>
+
+#include "protocol/order.h"
+#include "protocol/wire.h"
+
+namespace stormmesh {
+
+// The longest encoding is of a full ResendRequests.
+inline constexpr size_t kMaxDownlinkSize = 104;
+
+struct SignedOrder {
+  Order order;
+  OrderTag tag{};
+
+  bool operator==(const SignedOrder&) const = default;
+};
+
+// The historian lacks records that `site` believes committed.
+struct ResendRequest {
+  SiteIndex site = kNoSite;
+  RecordKey after;
+
+  bool operator==(const ResendRequest&) const = default;
+};
+
+// Unused entries name kNoSite.
+using ResendRequests = std::array<ResendRequest, 8>;
+
+struct Downlink {
+  uint32_t serial = 0;        // Distinguishes floods; a retry has a new one.
+  uint8_t hop_limit = 0;      // The hops that it may still take.
+  bool is_tree_only = false;  // Only sites that route through the gateway relay it.
+  std::variant<SignedOrder, ResendRequests> body;
+
+  bool operator==(const Downlink&) const = default;
+};
+
+// `frame` holds at least kMaxDownlinkSize bytes. Returns the size.
+size_t encode_downlink(const Downlink& downlink, std::span<uint8_t> frame);
+std::optional<Downlink> decode_downlink(std::span<const uint8_t> frame);
+
+// The bytes that an order's tag authenticates.
+void write_order(WireWriter& writer, const Order& order);
+
+}  // namespace stormmesh

@@ -1,0 +1,91 @@
+// One hop of the upload: a header, acknowledgements for the sites that send here, then items for the next
+// hop. The same format crosses the radio and the backhaul.
+#pragma once
+
+#include <bitset>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/upload_item.h"
+#include "protocol/wire.h"
+
+namespace stormmesh {
+
+// The high nibble of a frame's first byte: the uplink bit, the format version and the frame type.
+inline constexpr uint8_t kLinkFrameTag = 0xA0;
+inline constexpr uint8_t kDownlinkFrameTag = 0xB0;
+inline constexpr uint8_t kFrameTagMask = 0xF0;
+
+// Fits a 1,500-byte MTU with room for the datagram's own header.
+inline constexpr size_t kMaxBackhaulSize = 1200;
+// Items that a sender may have unacknowledged. A round trip takes about 20 s at 3-5 s a hop.
+inline constexpr uint32_t kLinkWindowSize = 256;
+inline constexpr uint8_t kNoRoute = UINT8_MAX;
+
+struct LinkHeader {
+  uint8_t hop_count = kNoRoute;  // From the sender to its gateway.
+  SiteIndex next_hop = kNoSite;  // The addressee of the items; kNoSite from a gateway or the historian.
+  uint32_t epoch = 0;            // The sender's boot. Its item indices count from 0 in each.
+  uint32_t committed_end = 0;    // The historian has committed the sender's items below this index.
+  uint32_t spool_end = 0;        // The index of the sender's next item.
+  bool is_full = false;          // The sender accepts no items.
+  bool is_poll = false;          // The sender asks `next_hop` for an acknowledgement.
+
+  bool operator==(const LinkHeader&) const = default;
+};
+
+// Which of `site`'s items the sender holds. They are all below the header's `spool_end` in its own spool.
+struct LinkAcknowledgement {
+  SiteIndex site = kNoSite;
+  uint32_t epoch = 0;                     // `site`'s.
+  uint32_t received_end = 0;              // It holds every item below this index,
+  std::bitset<kLinkWindowSize> received;  // and these, counted from `received_end`.
+
+  bool operator==(const LinkAcknowledgement&) const = default;
+};
+
+struct LinkItem {
+  uint32_t index = 0;
+  std::span<const uint8_t> bytes;  // Empty if the sender's copy was unreadable.
+};
+
+// Add all acknowledgements before the first item. Each `add` returns false, and changes nothing, if the
+// frame has no room.
+class LinkFrameWriter {
+ public:
+  LinkFrameWriter(const LinkHeader& header, std::span<uint8_t> frame);
+
+  bool add_acknowledgement(const LinkAcknowledgement& acknowledgement);
+  // Indices must ascend, and lie within kLinkWindowSize of the first.
+  bool add_item(const LinkItem& item);
+  std::span<const uint8_t> get_frame() const { return writer_.get_written(); }
+
+ private:
+  WireWriter writer_;
+  uint32_t committed_end_;
+  size_t continuation_offset_ = 0;  // Of the byte that flags the next acknowledgement.
+  std::optional<uint32_t> first_index_;
+};
+
+// Each `read` returns nullopt at the end of its section, or at the first malformed field.
+class LinkFrameReader {
+ public:
+  explicit LinkFrameReader(std::span<const uint8_t> frame);
+
+  // False if the frame is of another type or version, or malformed as far as it has been read.
+  bool is_valid() const { return reader_.is_valid(); }
+  const LinkHeader& get_header() const { return header_; }
+  std::optional<LinkAcknowledgement> read_acknowledgement();
+  // Skips the acknowledgements that remain.
+  std::optional<LinkItem> read_item();
+
+ private:
+  WireReader reader_;
+  LinkHeader header_;
+  bool has_acknowledgement_ = false;
+  std::optional<uint32_t> first_index_;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,90 @@
+// The units of upload. A site makes them, relays store and forward them unread, and the historian decodes
+// them. Each states a fact that stays true, so delivering one twice or late does no harm.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/record.h"
+#include "protocol/wire.h"
+
+namespace stormmesh {
+
+// What remains of a radio payload after the longest link header.
+inline constexpr size_t kMaxItemSize = 84;
+using ItemBuffer = std::array<uint8_t, kMaxItemSize>;
+
+enum class ItemType : uint8_t { kRecords, kAbsence, kStatus };
+
+struct ItemHeader {
+  ItemType type = ItemType::kRecords;
+  bool is_urgent = false;  // Relays forward it in their next cycle instead of batching it.
+  SiteIndex origin = kNoSite;
+};
+
+// The origin's disk holds no record with a key strictly between these two.
+struct Absence {
+  RecordKey after;
+  RecordKey before;
+
+  bool operator==(const Absence&) const = default;
+};
+
+struct Status {
+  int64_t time_ms = 0;  // A multiple of kSamplePeriod.
+  uint32_t depth_mm = 0;
+  OperatingMode mode = OperatingMode::kMesh;
+  uint8_t alarm_bits = 0;
+  uint32_t backlog_count = 0;
+  RecordKey acknowledged_key;  // The site believes that the historian has committed its log up to this key.
+  uint8_t actuator_count = 0;
+  std::array<uint8_t, kMaxActuators> position_percents{};
+
+  bool operator==(const Status&) const = default;
+};
+
+// Packs records with consecutive keys into one item, leaving out fields that are zero.
+class RecordBatchWriter {
+ public:
+  RecordBatchWriter(SiteIndex origin, ItemBuffer& buffer) : origin_(origin), writer_(buffer) {}
+
+  // False, with the item unchanged, if `record` does not fit or does not follow the previous one.
+  bool add_record(const Record& record);
+  std::span<const uint8_t> finish(bool is_urgent);
+
+ private:
+  SiteIndex origin_;
+  WireWriter writer_;
+  RecordKey next_key_;
+  int64_t time_ms_ = 0;
+};
+
+class RecordBatchReader {
+ public:
+  // `reader` is past the item's header. It is invalid afterwards if the item was malformed.
+  explicit RecordBatchReader(WireReader& reader);
+
+  std::optional<Record> read_record();
+
+ private:
+  WireReader& reader_;
+  RecordKey next_key_;
+  int64_t time_ms_ = 0;
+};
+
+std::span<const uint8_t> encode_absence(SiteIndex origin, const Absence& absence, ItemBuffer& buffer);
+std::span<const uint8_t> encode_status(SiteIndex origin, const Status& status, bool is_urgent,
+                                       ItemBuffer& buffer);
+
+// These invalidate `reader` if the item is malformed.
+ItemHeader read_item_header(WireReader& reader);
+Absence read_absence(WireReader& reader);
+Status read_status(WireReader& reader);
+
+void write_key(WireWriter& writer, RecordKey key);
+RecordKey read_key(WireReader& reader);
+
+}  // namespace stormmesh
