@@ -37,6 +37,7 @@ Controller::Controller(const SiteConfig& config, Platform& platform, Instant now
 
 CycleResult Controller::handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
   log_.handle_sample(sample);
+  uplink_.restore_orders();
   spill_logger_.observe(sample, log_);
   CycleResult result;
   if (!sample.is_final) {

@@ -8,7 +8,8 @@ Catalogue make_catalogue(const City& city) {
   Catalogue catalogue;
   catalogue.reserve(city.sites.size());
   for (const Site& site : city.sites) {
-    CatalogueSite& entry = catalogue.emplace_back(CatalogueSite{.name = site.name});
+    CatalogueSite& entry =
+        catalogue.emplace_back(CatalogueSite{.name = site.name, .is_gateway = site.is_gateway});
     for (const DrivenLink& actuator : site.actuators) {
       entry.actuators.push_back(city.model.links[actuator.link].name);
     }

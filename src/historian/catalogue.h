@@ -19,6 +19,7 @@ struct CatalogueSite {
   std::string name;
   std::vector<std::string> actuators;
   std::vector<CatalogueTotaliser> totalisers;
+  bool is_gateway = false;
 
   bool operator==(const CatalogueSite&) const = default;
 };

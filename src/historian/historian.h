@@ -53,7 +53,8 @@ class Historian {
   void handle_tick(int64_t now_ms);
 
   // Stores the order durably and returns its id. It is sent until the site has logged it. Throws InputError
-  // for an unknown actuator, a setting outside 0 to 1, or an author that is empty or over 32 bytes.
+  // for an unknown actuator, a setting outside 0 to 1, an author that is empty or over 32 bytes, or an
+  // override of an actuator whose last order is a lockout.
   uint32_t submit_order(int64_t now_ms, const OrderRequest& request);
 
   // The last key of the site's committed log with no hole before it that a gap record does not cover.

@@ -7,12 +7,6 @@ namespace {
 
 using AuthorWords = std::array<int64_t, kMaxAuthorSize / sizeof(int64_t)>;
 
-// Whether the hardware latch has yet to follow `order`.
-bool is_latch_pending(const StandingOrder& order, const ActuatorReading& actuator) {
-  return order.id > actuator.latch_order_id && order.action != OrderAction::kOverride &&
-         (order.action == OrderAction::kLockout) != actuator.is_locked_out;
-}
-
 }  // namespace
 
 void OrderBook::restore(const EventLog& log) {
@@ -41,21 +35,23 @@ bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const unsigned bit = 1U << index;
     if ((accepted_bits_ & bit) != 0 && log_order(accepted_[index], sample, log)) {
-      accepted_bits_ &= ~bit;
       logged_bits_ |= bit;
       has_logged = true;
     }
   }
+  // The historian sends again what could not be logged.
+  accepted_bits_ = 0;
   return has_logged;
 }
 
 bool OrderBook::log_order(const Order& order, const Sample& sample, EventLog& log) {
   StandingOrder& standing = standing_[order.actuator_index];
   const auto words = std::bit_cast<AuthorWords>(order.author);
-  // An override must not replace a lockout or release that has yet to take effect.
-  const bool must_wait = order.action == OrderAction::kOverride &&
-                         is_latch_pending(standing, sample.actuators[order.actuator_index]);
-  if (must_wait || !log.is_healthy() || log.get_free_count() <= words.size()) {
+  // An override must replace neither a lockout nor a release that has yet to clear the latch.
+  const bool is_refused =
+      order.action == OrderAction::kOverride &&
+      (standing.action == OrderAction::kLockout || sample.actuators[order.actuator_index].is_locked_out);
+  if (is_refused || !log.is_healthy() || log.get_free_count() <= words.size()) {
     return false;
   }
   // The author goes first, so that a torn write never leaves an order without one.

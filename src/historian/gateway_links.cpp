@@ -1,0 +1,67 @@
+#include "historian/gateway_links.h"
+
+#include <array>
+
+#include "protocol/planted_bug.h"
+#include "support/random.h"
+
+namespace stormmesh {
+
+// Sites remember recent serials across the historian's restarts, so each boot starts elsewhere.
+GatewayLinks::GatewayLinks(const Catalogue& catalogue, const HistorianOptions& options)
+    : options_(options), next_serial_(static_cast<uint32_t>(derive_seed(options.boot_id, 0))) {
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    if (catalogue[site].is_gateway) {
+      links_.emplace(site, Link{});
+    }
+  }
+}
+
+void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> message,
+                                  const ItemHandler& handle_item) {
+  const auto entry = links_.find(gateway);
+  LinkFrameReader frame(message);
+  if (entry == links_.end() || !frame.is_valid() || !entry->second.window.synchronise(frame.get_header())) {
+    return;
+  }
+  Link& link = entry->second;
+  while (const std::optional<LinkItem> item = frame.read_item()) {
+    if (link.window.is_expected(item->index)) {
+      handle_item(item->bytes);
+      link.window.mark_received(item->index);
+      ++link.received_count;
+    }
+  }
+  if (is_bug_planted("acknowledge_before_commit")) {
+    link.committed_count = link.received_count;
+  }
+  send_acknowledgement(gateway, link);
+}
+
+void GatewayLinks::acknowledge_commit() {
+  for (auto& [gateway, link] : links_) {
+    if (link.committed_count != link.received_count) {
+      link.committed_count = link.received_count;
+      send_acknowledgement(gateway, link);
+    }
+  }
+}
+
+void GatewayLinks::send_acknowledgement(SiteIndex gateway, const Link& link) const {
+  std::array<uint8_t, kMaxDownlinkSize> message{};
+  LinkFrameWriter frame({0, kNoSite, options_.boot_id, link.committed_count, link.received_count}, message);
+  frame.add_acknowledgement(link.window.make_acknowledgement(gateway));
+  options_.send_to_gateway(gateway, frame.get_frame());
+}
+
+void GatewayLinks::send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body) {
+  std::array<uint8_t, kMaxDownlinkSize> message{};
+  const size_t size = encode_downlink({next_serial_++, kNoRoute, gateway != kNoSite, body}, message);
+  for (const auto& [site, link] : links_) {
+    if (gateway == kNoSite || site == gateway) {
+      options_.send_to_gateway(site, std::span(message).first(size));
+    }
+  }
+}
+
+}  // namespace stormmesh

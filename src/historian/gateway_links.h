@@ -1,0 +1,45 @@
+// The historian's end of the backhaul: the last hop of the upload, and the source of floods.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "controller/event_log/receive_window.h"
+#include "historian/historian.h"
+#include "protocol/downlink_frame.h"
+
+namespace stormmesh {
+
+class GatewayLinks {
+ public:
+  using ItemHandler = std::function<void(std::span<const uint8_t> item)>;
+
+  GatewayLinks(const Catalogue& catalogue, const HistorianOptions& options);
+
+  // Passes each new item to `handle_item`, and confirms its receipt.
+  void handle_message(SiteIndex gateway, std::span<const uint8_t> message, const ItemHandler& handle_item);
+  // Tells the gateways that every item received so far is durable.
+  void acknowledge_commit();
+
+  // Floods the sites that route through `gateway`, or the whole city if it is kNoSite.
+  void send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body);
+
+ private:
+  // The counts stand in for the indices of a relay's spool.
+  struct Link {
+    ReceiveWindow window;
+    uint32_t received_count = 0;
+    uint32_t committed_count = 0;
+  };
+
+  void send_acknowledgement(SiteIndex gateway, const Link& link) const;
+
+  const HistorianOptions& options_;
+  uint32_t next_serial_;
+  std::map<SiteIndex, Link> links_;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,92 @@
+#include "historian/historian_reader.h"
+
+#include "historian/order_queue.h"
+#include "historian/record_store.h"
+#include "historian/schema.h"
+#include "historian/status_table.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+
+const char* get_order_state_name(OrderState state) {
+  switch (state) {
+    case OrderState::kPending:
+      return "pending";
+    case OrderState::kAcknowledged:
+      return "acknowledged";
+    case OrderState::kSuperseded:
+      return "superseded";
+    case OrderState::kExpired:
+      return "expired";
+  }
+  return "unknown";
+}
+
+HistorianReader::HistorianReader(const std::filesystem::path& path) {
+  try {
+    database_ = std::make_unique<Database>(path, Database::Access::kReadOnly);
+    check_schema_version(*database_);
+  } catch (const std::runtime_error& error) {
+    throw InputError(error.what());
+  }
+  // A scan by site visits the rows of every commit in turn, and comes back to each page for the next site.
+  database_->execute("PRAGMA cache_size = -32768");
+}
+
+HistorianReader::~HistorianReader() = default;
+
+Catalogue HistorianReader::read_catalogue() const { return read_stored_catalogue(*database_); }
+
+void HistorianReader::scan_records(const RecordVisitor& visit) const {
+  scan_stored_records(*database_, "?1", 1, visit);
+}
+
+void HistorianReader::scan_records_of_kind(RecordKind kind, const RecordVisitor& visit) const {
+  scan_stored_records(*database_, "code & 15 = ?1", static_cast<int64_t>(kind), visit);
+}
+
+void HistorianReader::scan_site_records(SiteIndex site, const RecordVisitor& visit) const {
+  scan_stored_records(*database_, "site_id = ?1", site, visit);
+}
+
+uint64_t HistorianReader::count_records() const {
+  return query_integer(*database_, "SELECT sum(row_count) FROM runs");
+}
+
+std::vector<RecordConflict> HistorianReader::read_conflicts() const {
+  std::vector<RecordConflict> conflicts;
+  for (Statement query(*database_,
+                       "SELECT DISTINCT site_id, epoch, sequence FROM conflicts ORDER BY 1, 2, 3");
+       query.step();) {
+    conflicts.push_back({query.get<SiteIndex>(0), {query.get<uint32_t>(1), query.get<uint32_t>(2)}});
+  }
+  return conflicts;
+}
+
+std::vector<std::vector<int64_t>> HistorianReader::read_spill_totals() const {
+  return read_totals_ml(*database_);
+}
+
+std::vector<SiteStatus> HistorianReader::read_statuses() const {
+  std::vector<SiteStatus> statuses;
+  for (const StatusRow& row : read_status_rows(*database_)) {
+    SiteStatus& site = statuses.emplace_back(SiteStatus{row.last_heard_ms});
+    site.is_complete = row.is_complete;
+    if (row.status) {
+      site.time_ms = row.status->time_ms;
+      site.depth_m = static_cast<float>(row.status->depth_mm) / 1000;
+      site.mode = row.status->mode;
+      site.alarm_bits = row.status->alarm_bits;
+      site.backlog_count = row.status->backlog_count;
+      for (const uint8_t percent :
+           std::span(row.status->position_percents).first(row.status->actuator_count)) {
+        site.positions.push_back(static_cast<float>(percent) / 100);
+      }
+    }
+  }
+  return statuses;
+}
+
+std::vector<StoredOrder> HistorianReader::read_orders() const { return read_stored_orders(*database_); }
+
+}  // namespace stormmesh

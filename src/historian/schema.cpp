@@ -1,0 +1,152 @@
+#include "historian/schema.h"
+
+#include <fmt/format.h>
+
+#include "historian/historian_reader.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr int kApplicationId = 0x53544D48;  // "STMH".
+constexpr int kSchemaVersion = 1;
+
+// In WAL mode only `synchronous = FULL` syncs at each commit; NORMAL may lose commits on power loss.
+constexpr const char* kSettings = R"sql(
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA wal_autocheckpoint = 8192;
+PRAGMA cache_size = -16384;
+)sql";
+
+// record_rows is in order of arrival, so a commit only appends to it. A run is a range of its rows with
+// consecutive keys from one site, and `runs` is the only index on the keys. See journal/historian-storage.md.
+constexpr const char* kTables = R"sql(
+CREATE TABLE sites(site_id INTEGER PRIMARY KEY, name TEXT NOT NULL, is_gateway INTEGER NOT NULL);
+CREATE TABLE actuators(site_id INTEGER, asset_id INTEGER, name TEXT NOT NULL,
+                       PRIMARY KEY(site_id, asset_id)) WITHOUT ROWID;
+CREATE TABLE totalisers(site_id INTEGER, asset_id INTEGER, name TEXT NOT NULL, is_river INTEGER NOT NULL,
+                        total_ml INTEGER NOT NULL, PRIMARY KEY(site_id, asset_id)) WITHOUT ROWID;
+CREATE TABLE kinds(kind_id INTEGER PRIMARY KEY, name TEXT NOT NULL);
+CREATE TABLE details(kind_id INTEGER, detail INTEGER, name TEXT NOT NULL,
+                     PRIMARY KEY(kind_id, detail)) WITHOUT ROWID;
+CREATE TABLE record_rows(row_id INTEGER PRIMARY KEY, time_ms INTEGER, code INTEGER, value REAL,
+                         amount INTEGER, volume_ml INTEGER);
+CREATE TABLE runs(site_id INTEGER, epoch INTEGER, first_sequence INTEGER, first_row_id INTEGER NOT NULL,
+                  row_count INTEGER NOT NULL, PRIMARY KEY(site_id, epoch, first_sequence)) WITHOUT ROWID;
+CREATE TABLE held_records(site_id INTEGER, epoch INTEGER, sequence INTEGER, slot BLOB NOT NULL,
+                          PRIMARY KEY(site_id, epoch, sequence)) WITHOUT ROWID;
+CREATE TABLE conflicts(site_id INTEGER, epoch INTEGER, sequence INTEGER, slot BLOB,
+                       PRIMARY KEY(site_id, epoch, sequence, slot)) WITHOUT ROWID;
+CREATE TABLE statuses(site_id INTEGER PRIMARY KEY, last_heard_ms INTEGER, time_ms INTEGER, depth_mm INTEGER,
+                      mode INTEGER, alarm_bits INTEGER, backlog_count INTEGER, position_percents BLOB,
+                      final_epoch INTEGER, is_complete INTEGER);
+CREATE TABLE orders(order_id INTEGER PRIMARY KEY, site_id INTEGER, asset_id INTEGER, action INTEGER,
+                    setting REAL, expires_at_ms INTEGER, author TEXT, submitted_ms INTEGER, state INTEGER,
+                    acknowledged_ms INTEGER);
+
+CREATE VIEW records AS
+SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequence, time_ms,
+       kinds.name AS kind,
+       CASE WHEN kinds.name = 'overflow'
+            THEN (SELECT name FROM totalisers WHERE site_id = runs.site_id AND asset_id = code >> 12)
+            WHEN kinds.name IN ('command', 'outcome', 'order', 'author', 'shadow', 'latch')
+                 OR details.name IN ('stuck_actuator', 'hardware_trip')
+            THEN (SELECT name FROM actuators WHERE site_id = runs.site_id AND asset_id = code >> 12)
+       END AS asset,
+       CASE WHEN kinds.name IN ('command', 'outcome', 'order', 'shadow', 'alarm') THEN value END AS value,
+       CASE WHEN kinds.name = 'overflow' THEN volume_ml END AS volume_ml,
+       details.name AS reason,
+       CASE WHEN kinds.name = 'overflow' THEN amount END AS total_ml,
+       CASE WHEN kinds.name = 'outcome' THEN amount END AS command_sequence,
+       CASE WHEN kinds.name = 'alarm' THEN amount END AS is_raised,
+       CASE WHEN kinds.name IN ('order', 'latch')
+            THEN (SELECT author FROM orders WHERE order_id = amount & 0xFFFFFFFF) END AS author,
+       CASE WHEN kinds.name = 'gap' AND amount > 0 THEN first_sequence + amount - 1 END AS gap_last_sequence
+FROM runs
+CROSS JOIN sites ON sites.site_id = runs.site_id
+CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
+LEFT JOIN kinds ON kinds.kind_id = code & 15
+LEFT JOIN details ON details.kind_id = code & 15 AND detail = (code >> 4) & 255
+ORDER BY runs.site_id, epoch, first_sequence, row_id;
+CREATE INDEX sites_by_name ON sites(name);
+)sql";
+
+void insert_names(Database& database) {
+  Statement insert_kind(database, "INSERT INTO kinds VALUES(?, ?)");
+  Statement insert_detail(database, "INSERT INTO details VALUES(?, ?, ?)");
+  for (uint8_t index = 0; index <= static_cast<uint8_t>(RecordKind::kGap); ++index) {
+    const RecordKind kind{index};
+    insert_kind.run(kind, get_record_kind_name(kind));
+    for (uint8_t detail = 0; get_detail_name(kind, detail) != nullptr; ++detail) {
+      insert_detail.run(kind, detail, get_detail_name(kind, detail));
+    }
+  }
+}
+
+void insert_catalogue(Database& database, const Catalogue& catalogue) {
+  Statement insert_site(database, "INSERT INTO sites VALUES(?, ?, ?)");
+  Statement insert_actuator(database, "INSERT INTO actuators VALUES(?, ?, ?)");
+  Statement insert_totaliser(database, "INSERT INTO totalisers VALUES(?, ?, ?, ?, 0)");
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    const CatalogueSite& entry = catalogue[site];
+    insert_site.run(site, entry.name, entry.is_gateway);
+    for (size_t index = 0; index < entry.actuators.size(); ++index) {
+      insert_actuator.run(site, index, entry.actuators[index]);
+    }
+    for (size_t index = 0; index < entry.totalisers.size(); ++index) {
+      insert_totaliser.run(site, index, entry.totalisers[index].node, entry.totalisers[index].is_river);
+    }
+  }
+}
+
+}  // namespace
+
+void prepare_database(Database& database, const Catalogue& catalogue) {
+  const bool is_new = query_integer(database, "SELECT count(*) FROM sqlite_schema") == 0;
+  if (!is_new) {
+    check_schema_version(database);
+    if (read_stored_catalogue(database) != catalogue) {
+      throw InputError(fmt::format("{}: the database belongs to another city", database.get_path().string()));
+    }
+  }
+  database.execute(kSettings);
+  if (is_new) {
+    Transaction transaction(database);
+    database.execute(kTables);
+    database.execute(
+        fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}", kApplicationId, kSchemaVersion));
+    insert_names(database);
+    insert_catalogue(database, catalogue);
+    transaction.commit();
+  }
+}
+
+void check_schema_version(Database& database) {
+  const std::string path = database.get_path().string();
+  if (query_integer(database, "PRAGMA application_id") != kApplicationId) {
+    throw InputError(fmt::format("{}: not a stormmesh historian's database", path));
+  }
+  if (const int64_t version = query_integer(database, "PRAGMA user_version"); version != kSchemaVersion) {
+    throw InputError(fmt::format("{}: schema version is {}; this program reads version {}", path, version,
+                                 kSchemaVersion));
+  }
+}
+
+Catalogue read_stored_catalogue(Database& database) {
+  Catalogue catalogue;
+  for (Statement query(database, "SELECT name, is_gateway FROM sites ORDER BY site_id"); query.step();) {
+    catalogue.push_back({.name = query.get_text(0), .is_gateway = query.get<bool>(1)});
+  }
+  for (Statement query(database, "SELECT site_id, name FROM actuators ORDER BY site_id, asset_id");
+       query.step();) {
+    catalogue.at(query.get(0)).actuators.push_back(query.get_text(1));
+  }
+  for (Statement query(database, "SELECT site_id, name, is_river FROM totalisers ORDER BY site_id, asset_id");
+       query.step();) {
+    catalogue.at(query.get(0)).totalisers.push_back({query.get_text(1), query.get<bool>(2)});
+  }
+  return catalogue;
+}
+
+}  // namespace stormmesh

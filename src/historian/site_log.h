@@ -1,0 +1,57 @@
+// P2, P3: puts one site's records in order, stores each once, and derives spill volumes.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "historian/record_store.h"
+#include "protocol/upload_item.h"
+
+namespace stormmesh {
+
+// What one commit added to a site's log, for those who act on it.
+struct LogChanges {
+  bool has_lost_disk = false;  // A boot record showed that the site lost records.
+  std::vector<Record> order_records;
+  std::vector<uint16_t> moved_totalisers;
+};
+
+class SiteLog {
+ public:
+  // Resumes from `store`. `totals_ml` has the last stored reading of each totaliser.
+  SiteLog(SiteIndex site, RecordStore& store, std::vector<int64_t> totals_ml, uint32_t final_epoch);
+
+  void add_record(Record record);
+  void add_absence(const Absence& absence);
+
+  // Appends to `store` what has been added since the last call. The caller flushes it.
+  LogChanges store_records(RecordStore& store);
+
+  RecordKey get_last_key() const { return last_key_; }
+  const std::vector<int64_t>& get_totals_ml() const { return totals_ml_; }
+  // The last epoch that has shown its kFinal record.
+  uint32_t get_final_epoch() const { return final_epoch_; }
+  bool is_complete() const { return final_epoch_ != 0 && final_epoch_ == last_key_.epoch && held_.empty(); }
+
+ private:
+  void remove_duplicates(RecordStore& store);
+  void store_late_copies(RecordStore& store, LogChanges& changes);
+  void store_in_order(RecordStore& store, LogChanges& changes);
+  void invalidate_gaps(RecordStore& store);
+  void store_record(const Record& record, RecordStore& store, LogChanges& changes);
+  bool is_absent_before(RecordKey key) const;
+  int64_t take_volume_ml(const Record& record);
+  void derive_volumes(RecordStore& store, LogChanges& changes);
+
+  SiteIndex site_;
+  RecordKey last_key_;
+  uint32_t final_epoch_;
+  bool has_stale_gaps_ = false;
+  bool has_stale_volumes_ = false;
+  std::vector<Record> added_;
+  std::vector<Record> held_;  // Durable, sorted, and after a hole that may yet be filled.
+  std::vector<Absence> absences_;
+  std::vector<int64_t> totals_ml_;
+};
+
+}  // namespace stormmesh

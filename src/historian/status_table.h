@@ -1,0 +1,35 @@
+// The latest known state of each site, for the dashboard.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "historian/database.h"
+#include "protocol/upload_item.h"
+
+namespace stormmesh {
+
+struct StatusRow {
+  std::optional<int64_t> last_heard_ms;
+  std::optional<Status> status;  // Its acknowledged key is not stored.
+  uint32_t final_epoch = 0;
+  bool is_complete = false;
+};
+
+class StatusWriter {
+ public:
+  explicit StatusWriter(Database& database);
+
+  void write_row(SiteIndex site, const StatusRow& row);
+
+ private:
+  Statement replace_;
+};
+
+// Indexed by SiteIndex.
+std::vector<StatusRow> read_status_rows(Database& database);
+// The last stored reading of each totaliser, by site and totaliser index.
+std::vector<std::vector<int64_t>> read_totals_ml(Database& database);
+
+}  // namespace stormmesh
