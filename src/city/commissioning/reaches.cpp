@@ -13,6 +13,8 @@ namespace {
 constexpr int kSliceCount = 12;
 // A typical celerity of a change of flow in a part-full sewer.
 constexpr double kWaveSpeedMps = 2;
+// How far such a change travels in the three decisions that it takes to stop a surge.
+constexpr double kChamberLengthM = 30 * kWaveSpeedMps;
 
 // Adds `compute_volume_m3(level)` at each tabulated level above `sill_m`, an elevation.
 template <typename Function>
@@ -41,6 +43,25 @@ double compute_conduit_volume_m3(const Model& model, const Link& link, const Sec
     area_sum_m2 += geometry.get_area_m2(level_m - std::lerp(from_m, to_m, (slice + 0.5) / kSliceCount));
   }
   return area_sum_m2 / kSliceCount * link.conduit.length_m * link.section.barrel_count;
+}
+
+double compute_chamber_area_m2(const City& city, const Site& site) {
+  const Model& model = city.model;
+  const Node& node = model.nodes[site.node];
+  double area_m2 = node.kind == NodeKind::kStorage ? get_storage_area_m2(model, node, site.max_depth_m) : 0;
+  for (const uint32_t link_index : city.adjacency.get_links(site.node)) {
+    const Link& link = model.links[link_index];
+    if (link.kind != LinkKind::kConduit) {
+      continue;
+    }
+    const SectionGeometry geometry(link.section, model);
+    const double depth_m = node.invert_m + site.max_depth_m - get_link_elevation_m(model, link, site.node);
+    if (depth_m <= 0 || (geometry.is_closed() && depth_m >= geometry.get_full_depth_m())) {
+      continue;
+    }
+    area_m2 += geometry.get_top_width_m(depth_m) * std::min(link.conduit.length_m / 2, kChamberLengthM);
+  }
+  return std::max(area_m2, model.options.min_surface_area_m2);
 }
 
 // Adds `node` and the pipes that enter it.
@@ -86,6 +107,7 @@ void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& 
     if (site != kNoSiteIndex && commissioning.sites[site].is_owner) {
       owners[node] = site;
       sills_m[node] = model.nodes[node].invert_m;
+      commissioning.sites[site].reach.chamber_area_m2 = compute_chamber_area_m2(city, city.sites[site]);
       commissioning.sites[site].reach.volumes_m3 =
           tabulate_function(0, city.sites[site].max_depth_m, [](double) { return 0; });
     } else if (next != kNoIndex && owners[next] != kNoSite) {

@@ -96,41 +96,34 @@ void ControlLaw::update_estimate(const Sample& sample) {
     return;
   }
   estimated_at_ms_ = sample.time_ms;
-  outflow_m3s_ = 0;
+  float outflow_m3s = 0;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
     if (reading.position == 0) {
       continue;
     }
-    outflow_m3s_ += config_.actuators[index].rating.compute_flow_m3s(reading.position, sample.depth_m,
-                                                                     reading.downstream_depth_m);
+    outflow_m3s += config_.actuators[index].rating.compute_flow_m3s(reading.position, sample.depth_m,
+                                                                    reading.downstream_depth_m);
   }
-  const ControlTuning& tuning = config_.tuning;
-  const float error_m = std::max(config_.sensor_noise_m, kMinDepthErrorM);
-  area_m2_ = std::max(config_.reach.volumes_m3.get_slope(sample.depth_m), kMinAreaM2);
   if (elapsed_s > kMaxSampleGapS) {
-    filter_.reset(sample.depth_m, outflow_m3s_);
+    estimate_.reset(config_.reach, sample.depth_m, outflow_m3s);
   } else {
-    const float drift = tuning.inflow_drift * (std::fabs(filter_.get_inflow_m3s()) +
-                                               convert_to_m3s(config_.share_mlps) + kMinFlowScaleM3s);
-    filter_.update({elapsed_s, sample.depth_m, outflow_m3s_, area_m2_, error_m * error_m, drift * drift});
-    const float weight = elapsed_s / (tuning.trend_time_s + elapsed_s);
-    mean_fill_rate_m3s_ += weight * (filter_.get_inflow_m3s() - outflow_m3s_ - mean_fill_rate_m3s_);
-    mean_outflow_m3s_ += weight * (outflow_m3s_ - mean_outflow_m3s_);
+    estimate_.update(config_, elapsed_s, sample.depth_m, outflow_m3s);
   }
-  volume_m3_ = compute_volume_m3(filter_.get_depth_m());
   // An actuator site also updates at each decision. An owner without one updates at every sample.
-  const float band_m = config_.actuators.empty() ? 0 : kQuietNoiseFactor * error_m;
-  quiet_low_m_ = filter_.get_depth_m() - band_m;
-  quiet_high_m_ = filter_.get_depth_m() + band_m;
+  const float band_m =
+      config_.actuators.empty() ? 0 : kQuietNoiseFactor * std::max(config_.sensor_noise_m, kMinDepthErrorM);
+  quiet_low_m_ = estimate_.get_depth_m() - band_m;
+  quiet_high_m_ = estimate_.get_depth_m() + band_m;
 }
 
 void ControlLaw::publish_reach(const MeshView& view) {
   const ControlTuning& tuning = config_.tuning;
-  const float fill_rate_m3s = filter_.get_inflow_m3s() - outflow_m3s_;
-  const float fill = volume_m3_ / full_volume_m3_;
+
+  const float fill = estimate_.get_volume_m3() / full_volume_m3_;
   if (config_.actuators.empty()) {
-    const float depth_m = filter_.get_depth_m() + tuning.prediction_time_s * fill_rate_m3s / area_m2_;
+    const float depth_m =
+        estimate_.get_depth_m() + tuning.prediction_time_s * estimate_.get_inflow_m3s() / get_area_m2();
     publish_pressure(
         compute_ramp(depth_m / config_.reach.full_depth_m, tuning.overflow_onset, tuning.overflow_full));
   } else if (config_.role == SiteRole::kHolder) {
@@ -144,12 +137,14 @@ void ControlLaw::publish_reach(const MeshView& view) {
     publication_.sums = {};
     return;
   }
-  const float room_m3 = std::clamp(full_volume_m3_ - volume_m3_, 0.0F, static_cast<float>(kMaxRoomM3));
+  const float room_m3 =
+      std::clamp(full_volume_m3_ - estimate_.get_volume_m3(), 0.0F, static_cast<float>(kMaxRoomM3));
   BranchSums& sums = publication_.sums;
   if (std::fabs(room_m3 - static_cast<float>(sums.room_m3)) > 0.02F * full_volume_m3_ + 1) {
     sums.room_m3 = static_cast<uint32_t>(room_m3);
   }
-  const float fill_rate_lps = std::clamp(mean_fill_rate_m3s_, -1e3F, 1e3F) * 1000;
+  const float fill_rate_lps =
+      std::clamp(estimate_.get_mean_inflow_m3s() - estimate_.get_mean_outflow_m3s(), -1e3F, 1e3F) * 1000;
   if (std::fabs(fill_rate_lps - static_cast<float>(sums.fill_rate_lps)) >
       0.1F * std::fabs(fill_rate_lps) + 2) {
     sums.fill_rate_lps = static_cast<int32_t>(fill_rate_lps);
@@ -162,9 +157,9 @@ bool ControlLaw::detect_storm() const {
   if (config_.role != SiteRole::kHolder && publication_.pressure > kUrgentPressure) {
     return true;
   }
-  const float meter_error_m3s = kMinFlowScaleM3s + kRatingError * mean_outflow_m3s_;
+  const float meter_error_m3s = kMinFlowScaleM3s + kRatingError * estimate_.get_mean_outflow_m3s();
   return reach.standing_offer_mlps == 0 &&
-         mean_fill_rate_m3s_ + mean_outflow_m3s_ > kStormFlowFactor * reach.dry_flow_m3s + meter_error_m3s;
+         estimate_.get_mean_inflow_m3s() > kStormFlowFactor * reach.dry_flow_m3s + meter_error_m3s;
 }
 
 void ControlLaw::publish_pressure(float pressure) {
@@ -182,41 +177,45 @@ void ControlLaw::publish_offer(const MeshView& view) {
     return;
   }
   const ControlTuning& tuning = config_.tuning;
-  const float outlet_m3s =
-      config_.actuators.empty() ? reach.outlet_flow_m3s : std::min(mean_outflow_m3s_, reach.outlet_flow_m3s);
-  const float granted_m3s = convert_to_m3s(std::min(publication_.offer_mlps, view.upstream_demand_mlps));
-  const float in_transit_m3 =
-      std::max(0.0F, granted_m3s - outlet_m3s) * (tuning.prediction_time_s + reach.travel_time_s);
-  const float room_m3 = std::max(0.0F, full_volume_m3_ - volume_m3_ - in_transit_m3);
-  const float standing_m3s = convert_to_m3s(reach.standing_offer_mlps);
-  const float useful_m3s = std::max(standing_m3s, 2 * convert_to_m3s(view.upstream_demand_mlps));
-  follow_flow(publication_.offer_mlps, std::min(outlet_m3s + room_m3 / tuning.offer_horizon_s, useful_m3s),
-              1 / kFlowHysteresis, 1);
-  publication_.offer_mlps = std::max(publication_.offer_mlps, reach.standing_offer_mlps);
+  const float outlet_m3s = config_.actuators.empty()
+                               ? reach.outlet_flow_m3s
+                               : std::min(estimate_.get_mean_outflow_m3s(), reach.outlet_flow_m3s);
+  const float room_m3 = std::max(0.0F, full_volume_m3_ - estimate_.get_volume_m3());
+  const float capacity_m3s =
+      outlet_m3s + room_m3 / (tuning.offer_horizon_s + tuning.transit_weight * reach.travel_time_s);
+  const float useful_m3s = 2 * convert_to_m3s(view.upstream_demand_mlps);
+  uint32_t loan_mlps = publication_.offer_mlps - reach.standing_offer_mlps;
+  follow_flow(loan_mlps,
+              std::max(0.0F, std::min(capacity_m3s, useful_m3s) - convert_to_m3s(reach.standing_offer_mlps)),
+              1 / (kFlowHysteresis * kFlowHysteresis), 1);
+  publication_.offer_mlps = reach.standing_offer_mlps + loan_mlps;
+}
+
+float ControlLaw::get_area_m2() const {
+  return std::max(config_.reach.volumes_m3.get_slope(estimate_.get_depth_m()), kMinAreaM2);
 }
 
 // The margin grows with the flows that can change before the next decision takes effect.
 float ControlLaw::compute_room_to_limit_m3() const {
   const ControlTuning& tuning = config_.tuning;
   const float top_area_m2 = std::max(config_.reach.volumes_m3.get_slope(config_.max_depth_m), kMinAreaM2);
-  const float surge_m3 = tuning.inflow_margin_s * std::max(filter_.get_inflow_m3s(), 0.0F) +
+  const float surge_m3 = tuning.inflow_margin_s * std::max(estimate_.get_inflow_m3s(), 0.0F) +
                          tuning.surge_margin_s * config_.reach.surge_flow_m3s;
-  const float margin_m =
-      tuning.margin_m + kQuietNoiseFactor * config_.sensor_noise_m + surge_m3 / top_area_m2;
+  const float margin_m = tuning.margin_m + 3 * config_.sensor_noise_m + surge_m3 / top_area_m2;
   return compute_volume_m3(config_.max_depth_m -
                            std::min(margin_m, kMaxMarginFraction * config_.max_depth_m)) -
-         volume_m3_;
+         estimate_.get_volume_m3();
 }
 
 // How urgently the site needs to release, on the scale of a filling degree.
 float ControlLaw::compute_priority(const MeshView& view) const {
   const ControlTuning& tuning = config_.tuning;
   const float branch_volume_m3 = std::max(config_.reach.branch_volume_m3, full_volume_m3_);
-  const float fill = std::clamp(volume_m3_ / full_volume_m3_, 0.0F, 1.0F);
+  const float fill = std::clamp(estimate_.get_volume_m3() / full_volume_m3_, 0.0F, 1.0F);
   const float branch_room_m3 = static_cast<float>(view.upstream.room_m3) + (1 - fill) * full_volume_m3_;
   const float branch_fill = std::max(0.0F, 1 - branch_room_m3 / branch_volume_m3);
   const float branch_inflow_m3s = std::max(
-      0.0F, static_cast<float>(view.upstream.fill_rate_lps) / 1000 + mean_fill_rate_m3s_ + mean_outflow_m3s_);
+      0.0F, static_cast<float>(view.upstream.fill_rate_lps) / 1000 + estimate_.get_mean_inflow_m3s());
   const bool is_holder = config_.role == SiteRole::kHolder;
   const float branch_weight = is_holder ? tuning.holder_branch_weight : tuning.regulator_branch_weight;
   const float fills_per_hour = branch_inflow_m3s * kSecondsPerHour / branch_volume_m3;
@@ -230,17 +229,25 @@ ReleasePlan ControlLaw::plan_release(const MeshView& view) {
   const bool is_root = config_.parent_index == kNoNeighbour;
   const float share_m3s = convert_to_m3s(config_.share_mlps);
   ReleasePlan plan{.holding_m3s = is_root ? share_m3s : convert_to_m3s(view.holding_mlps),
-                   .inflow_m3s = std::max(filter_.get_inflow_m3s(), 0.0F),
-                   .depth_m = filter_.get_depth_m(),
-                   .area_m2 = area_m2_,
+                   .inflow_m3s = std::max(estimate_.get_inflow_m3s(), 0.0F),
+                   .depth_m = estimate_.get_depth_m(),
+                   .rise_mps = estimate_.get_rise_mps(),
+                   .area_m2 = get_area_m2(),
                    .room_m3 = compute_room_to_limit_m3()};
   if (is_bug_planted("release_ignores_holding")) {
     plan.holding_m3s = config_.reach.outlet_flow_m3s;
   }
   const float approach_time_s = plan.room_m3 > 0 ? tuning.approach_time_s : tuning.recovery_time_s;
   plan.safety_m3s = std::max(0.0F, plan.inflow_m3s - plan.room_m3 / approach_time_s);
+  plan.overshoot_m = plan.depth_m + estimate_.get_rise_mps() * tuning.surge_time_s - config_.max_depth_m +
+                     tuning.surge_noise_factor * config_.sensor_noise_m;
+  if (plan.overshoot_m > 0) {
+    plan.safety_m3s = std::max(
+        plan.safety_m3s, estimate_.get_outflow_m3s() + tuning.surge_gain * config_.reach.chamber_area_m2 *
+                                                           plan.overshoot_m / tuning.surge_time_s);
+  }
 
-  const float drain_m3s = plan.inflow_m3s + volume_m3_ / tuning.drain_time_s;
+  const float drain_m3s = plan.inflow_m3s + estimate_.get_volume_m3() / tuning.drain_time_s;
   float pressure_m3s = share_m3s;
   if (view.has_news) {
     const float target = compute_target_fill(tuning, view);

@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "controller/control/gate_driver.h"
-#include "controller/control/level_filter.h"
 #include "controller/control/pump_driver.h"
+#include "controller/control/reach_estimator.h"
 #include "controller/exchange.h"
 #include "protocol/site_config.h"
 
@@ -44,6 +44,7 @@ class ControlLaw {
   bool detect_storm() const;
 
   float compute_volume_m3(float depth_m) const;
+  float get_area_m2() const;
   float compute_room_to_limit_m3() const;
   float compute_priority(const MeshView& view) const;
   ReleasePlan plan_release(const MeshView& view);
@@ -54,14 +55,9 @@ class ControlLaw {
   float quiet_high_m_ = -INFINITY;
   const SiteConfig& config_;
 
-  LevelFilter filter_;
+  ReachEstimator estimate_;
   int64_t estimated_at_ms_ = kNeverMs;
   int64_t decided_at_ms_ = kNeverMs;
-  float volume_m3_ = 0;
-  float area_m2_ = 1;
-  float outflow_m3s_ = 0;         // Through the site's actuators.
-  float mean_fill_rate_m3s_ = 0;  // These two are averaged over ControlTuning::trend_time_s.
-  float mean_outflow_m3s_ = 0;
   float full_volume_m3_ = 0;
   bool is_suspect_ = false;
   ActuatorMask gates_ = 0;

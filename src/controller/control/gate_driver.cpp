@@ -111,8 +111,8 @@ std::optional<float> GateDriver::choose_flow(const SiteConfig& config, const Rel
   const ControlTuning& tuning = config.tuning;
   const float scale_m3s = std::max(flow_m3s, tuning.deadband_floor * convert_to_m3s(config.share_mlps));
   const float deadband_m3s = tuning.gate_deadband * scale_m3s + kNegligibleFlowM3s / 2;
-  if (plan.safety_m3s > flow_m3s + (plan.room_m3 > 0 ? deadband_m3s : 0)) {
-    return std::max(plan.safety_m3s + deadband_m3s / 2, plan.needed_m3s);
+  if (plan.safety_m3s > flow_m3s + (plan.overshoot_m > 0 ? 0 : deadband_m3s)) {
+    return std::max(plan.safety_m3s + tuning.opening_lead * deadband_m3s, plan.needed_m3s);
   }
   const float goal_m3s =
       std::max(std::clamp(flow_m3s, plan.needed_m3s, plan.allowed_m3s), std::min(safety_peak_m3s_, flow_m3s));

@@ -68,7 +68,8 @@ struct Station {
 
 bool is_limit_imminent(const Station& station, const ReleasePlan& plan) {
   const float fill_rate_m3s = plan.inflow_m3s - station.flow_m3s;
-  return (fill_rate_m3s > 0 || station.flow_m3s == 0) && plan.room_m3 < fill_rate_m3s * kReactionTimeS;
+  return plan.overshoot_m > 0 ? plan.rise_mps > 0 || station.flow_m3s == 0
+                              : plan.room_m3 < 0 && fill_rate_m3s > 0;
 }
 
 // Whether a pump will be able to start again by the time that the well has refilled.

@@ -25,8 +25,10 @@ struct ReleasePlan {
   float safety_m3s = 0;   // The least release that stops the level short of the safety limit.
   float inflow_m3s = 0;
   float depth_m = 0;
+  float rise_mps = 0;
   float area_m2 = 1;
-  float room_m3 = 0;  // Up to the highest level that the law holds; negative above it.
+  float overshoot_m = 0;  // How far the level is about to rise past the safety limit, if positive.
+  float room_m3 = 0;      // Up to the highest level that the law holds; negative above it.
 
   // The plan for the remaining actuators once others release `flow_m3s`.
   ReleasePlan subtract_flow(float flow_m3s) const {
