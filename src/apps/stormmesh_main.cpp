@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   add_check_command(app);
   add_generate_command(app);
+  add_run_command(app);
 
   try {
     app.parse(argc, argv);

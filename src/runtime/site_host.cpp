@@ -124,17 +124,22 @@ void SiteHost::transmit() {
       frame.arrival_ms = radio_.transmit(now_ms_, frame.size);
       output_->send_frame(site_, frame);
     }
+    follow_leases();
   }
   schedule_transmission(now_ms_ + 1);
 }
 
 // Any call into the controller may change its leases and the time at which it wants to transmit.
 void SiteHost::follow_controller() {
-  if (controller_->get_mesh().get_lease_version() != lease_version_) {
-    trace_leases();
-  }
+  follow_leases();
   if (controller_->get_next_transmit_time() != transmit_request_) {
     schedule_transmission(now_ms_);
+  }
+}
+
+void SiteHost::follow_leases() {
+  if (controller_->get_mesh().get_lease_version() != lease_version_) {
+    trace_leases();
   }
 }
 

@@ -118,6 +118,7 @@ class SiteHost final : private Platform {
   void deliver(const FrameInbox::Entry& entry);
   void transmit();
   void follow_controller();
+  void follow_leases();
   void schedule_transmission(int64_t earliest_ms);
   void count_decision(const CycleResult& result);
   void trace_leases();

@@ -8,4 +8,6 @@ namespace stormmesh {
 
 void add_check_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
+void add_run_command(CLI::App& app);
+
 }  // namespace stormmesh

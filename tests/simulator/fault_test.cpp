@@ -1,0 +1,189 @@
+// P1, P2, P3, P4: each kind of fault has its effect, breaks no promise, and heals.
+#include "runtime/time_series.h"
+#include "simulator/simulated_run.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::Each;
+using testing::Field;
+using testing::Not;
+
+constexpr const char* kAll = "fraction = 1.0";
+constexpr const char* kHalf = "fraction = 0.5";
+constexpr int64_t kSiteCount = 40;
+// In the generated storm's heaviest rain.
+constexpr int64_t kStartS = 5400;
+constexpr int64_t kDurationS = 1200;
+constexpr int64_t kEndS = kStartS + kDurationS;
+
+class FaultTest : public testing::Test {
+ protected:
+  const SimulatedRun& run_fault(std::string_view kind, std::string_view sites = "",
+                                std::string_view value = "") {
+    run_.emplace(RunSpecification{.scenario_tables = format_fault(kind, kStartS, kDurationS, sites, value)});
+    run_->expect_recovery();
+    return *run_;
+  }
+
+  static const SimulatedRun& get_calm_run() {
+    static const SimulatedRun kRun({});
+    return kRun;
+  }
+
+ private:
+  std::optional<SimulatedRun> run_;
+};
+
+TEST_F(FaultTest, TheCalmRunActsAndSpillsWhileTheFaultsWouldBeInForce) {
+  const SimulatedRun& run = get_calm_run();
+  run.expect_recovery();
+  EXPECT_GT(run.count_actuations(kStartS + 70, kEndS), 0);
+  EXPECT_GT(run.get_spill_ml(), 0);
+  EXPECT_EQ(run.summary.sites.boot_count, kSiteCount);
+  EXPECT_EQ(run.summary.plant_statistics.hardware_trip_count, 0);
+  EXPECT_EQ(run.count_alarms(AlarmCode::kClockJump), 0);
+}
+
+TEST_F(FaultTest, KillingEverySiteStopsAllCommandsAndLosesNoRecord) {
+  for (const char* kind : {"crash", "power_loss"}) {
+    const SimulatedRun& run = run_fault(kind, kAll);
+    EXPECT_EQ(run.summary.sites.boot_count, 2 * kSiteCount);
+    EXPECT_EQ(run.count_actuations(kStartS, kEndS), 0);
+    EXPECT_GT(run.summary.plant_statistics.hardware_trip_count, 0);
+    EXPECT_THAT(run.read_records(),
+                Each(Field(&StoredRecord::record, Field(&Record::kind, Not(RecordKind::kGap)))));
+  }
+}
+
+TEST_F(FaultTest, PauseKeepsTheEpochAndAppliesNoStaleCommand) {
+  const SimulatedRun& run = run_fault("pause", kAll);
+  EXPECT_EQ(run.summary.sites.boot_count, kSiteCount);
+  EXPECT_EQ(run.count_actuations(kStartS, kEndS), 0);
+  const TimeSeriesFrame frame =
+      read_time_series(run.directory.get_path()).at((kStartS + kDurationS / 2) / 120);
+  EXPECT_EQ(frame.mesh.site_activities, std::vector(kSiteCount, SiteActivity::kDown));
+}
+
+TEST_F(FaultTest, DamagedDisksAreReported) {
+  EXPECT_EQ(run_fault("disk_loss", kHalf).read_rows<DiskDamageRow>().size(), kSiteCount / 2);
+  EXPECT_EQ(run_fault("disk_rollback", kHalf, "1800").read_rows<DiskDamageRow>().size(), kSiteCount / 2);
+  EXPECT_EQ(run_fault("log_bit_flip", kAll).read_rows<DiskDamageRow>().size(), kSiteCount);
+}
+
+TEST_F(FaultTest, AFullDiskDoesNotHinderAPreallocatedLog) {
+  EXPECT_EQ(run_fault("disk_full", kAll).summary.ledger, get_calm_run().summary.ledger);
+}
+
+TEST_F(FaultTest, ASiteThatCannotAllocateItsLogIssuesNoCommand) {
+  const SimulatedRun run({.scenario_tables = format_fault("disk_full", 0, kEndS, kAll)});
+  run.expect_recovery();
+  EXPECT_EQ(run.count_actuations(0, kEndS), 0);
+  EXPECT_GT(run.count_actuations(kEndS, 2 * kEndS), 0);
+}
+
+TEST_F(FaultTest, ACrashAtEachStepRebootsTheSitesThatReachIt) {
+  for (const char* step : {"0", "1", "2", "3"}) {
+    EXPECT_GT(run_fault("crash_at_step", kAll, step).summary.sites.boot_count, kSiteCount) << step;
+  }
+}
+
+TEST_F(FaultTest, RadioFaultsCauseFallbacks) {
+  const int64_t calm_count = get_calm_run().summary.sites.fallback_decision_count;
+  EXPECT_GT(run_fault("partition", kHalf).summary.sites.fallback_decision_count, calm_count);
+  EXPECT_GT(run_fault("partition_one_way", kHalf).summary.sites.fallback_decision_count, calm_count);
+  EXPECT_GT(run_fault("radio_loss", kAll, "0.95").summary.sites.fallback_decision_count, calm_count);
+}
+
+TEST_F(FaultTest, AuthenticationRejectsBadDatagramsWithNoEffectOnControl) {
+  for (const char* kind : {"datagram_duplicate", "datagram_forge", "datagram_replay"}) {
+    const SimulatedRun& run = run_fault(kind, kAll, "0.5");
+    EXPECT_GT(run.summary.sites.rejected_datagram_count, 0) << kind;
+    EXPECT_EQ(run.summary.ledger, get_calm_run().summary.ledger) << kind;
+  }
+}
+
+TEST_F(FaultTest, CorruptAndReorderedDatagramsOnlyDelayNews) {
+  EXPECT_GT(run_fault("datagram_corrupt", kAll, "0.3").summary.sites.rejected_datagram_count, 0);
+  const SimulatedRun& run = run_fault("datagram_reorder", kAll, "0.3");
+  EXPECT_EQ(run.summary.sites.rejected_datagram_count, 0);
+  EXPECT_NE(run.summary.sites.news_ages, get_calm_run().summary.sites.news_ages);
+}
+
+TEST_F(FaultTest, AWallClockJumpRaisesAnAlarmAndLeavesControlAlone) {
+  const SimulatedRun& run = run_fault("clock_jump", kAll, "-3600");
+  EXPECT_GE(run.count_alarms(AlarmCode::kClockJump), kSiteCount);
+  EXPECT_NEAR(run.get_spill_ml(), get_calm_run().get_spill_ml(), 0.02 * get_calm_run().get_spill_ml());
+}
+
+TEST_F(FaultTest, ClockDriftShiftsTheTiming) {
+  for (const char* drift_ppm : {"900", "-900"}) {
+    EXPECT_NE(run_fault("clock_drift", kHalf, drift_ppm).summary.sites, get_calm_run().summary.sites);
+  }
+}
+
+TEST_F(FaultTest, DeviceFaultsChangeTheWater) {
+  const WaterLedger& calm_ledger = get_calm_run().summary.ledger;
+  EXPECT_NE(run_fault("sensor_stuck", kHalf).summary.ledger, calm_ledger);
+  EXPECT_NE(run_fault("sensor_zero", kHalf).summary.ledger, calm_ledger);
+  EXPECT_NE(run_fault("sensor_drift", kHalf, "0.5").summary.ledger, calm_ledger);
+  EXPECT_NE(run_fault("sensor_spike", kHalf, "2").summary.ledger, calm_ledger);
+  EXPECT_NE(run_fault("actuator_stuck", kAll).summary.ledger, calm_ledger);
+}
+
+TEST_F(FaultTest, AKilledPlantResumesToExactlyTheStateOfAPausedOne) {
+  const WaterLedger paused_ledger = run_fault("plant_pause").summary.ledger;
+  const SimulatedRun& run = run_fault("plant_crash");
+  EXPECT_EQ(run.summary.ledger, paused_ledger);
+  EXPECT_EQ(run.count_actuations(kStartS, kEndS), 0);
+  EXPECT_GT(run.count_actuations(kEndS, 2 * kEndS), 0);
+}
+
+TEST_F(FaultTest, AHistorianWithAnOldOrEmptyDiskIsRefilled) {
+  for (const auto& [kind, value] :
+       {std::pair("historian_disk_loss", ""), std::pair("historian_disk_rollback", "3000")}) {
+    EXPECT_THAT(run_fault(kind, "", value).read_records(),
+                Each(Field(&StoredRecord::record, Field(&Record::kind, Not(RecordKind::kGap)))));
+  }
+}
+
+TEST_F(FaultTest, AHistorianThatIsDownForTheWholeStormGetsEveryRecordAfterwards) {
+  const SimulatedRun run({.scenario_tables = format_fault("historian_outage", 0, 4.5 * 3600)});
+  run.expect_recovery();
+  EXPECT_GT(run.summary.drain_s, 1800);
+  EXPECT_LE(run.summary.sites.news_ages.compute_percentile_s(0.99),
+            1.1 * get_calm_run().summary.sites.news_ages.compute_percentile_s(0.99));
+}
+
+TEST_F(FaultTest, ADeadRadioDegradesToTheLocalRuleWithin70Seconds) {
+  const SimulatedRun& run = run_fault("radio_loss", kAll, "1.0");
+  int64_t mesh_command_count = 0;
+  for (const ActuationRow& row : run.read_rows<ActuationRow>()) {
+    if (row.reason == Reason::kMesh) {
+      ++mesh_command_count;
+      EXPECT_LE(row.data_age_ms, 60'000);
+      EXPECT_FALSE(row.time_ms > 1000 * (kStartS + 70) && row.time_ms < 1000 * kEndS) << row.time_ms;
+    }
+  }
+  EXPECT_GT(mesh_command_count, 0);
+}
+
+TEST_F(FaultTest, ARadioDeadForTheWholeStormSpillsAsLocalDoes) {
+  const SimulatedRun dead({.scenario_tables = format_fault("radio_loss", 0, 4 * 3600, kAll, "1.0")});
+  const SimulatedRun local({.policy = Policy::kLocal});
+  EXPECT_EQ(dead.summary.audit.get_violation_count(), 0) << format_audit_report(dead.summary.audit);
+  EXPECT_THAT(dead.summary.undrained_sites, testing::IsEmpty());
+  EXPECT_NEAR(dead.get_spill_ml(), local.get_spill_ml(), 0.02 * local.get_spill_ml());
+}
+
+TEST_F(FaultTest, ASiteThatNeverReturnsIsReported) {
+  const std::string name = get_calm_run().city.sites.back().name;
+  const SimulatedRun run(
+      {.scenario_tables = format_fault("crash", 600, 1e6, fmt::format("sites = [\"{}\"]", name)),
+       .duration_h = 0.5});
+  EXPECT_THAT(run.summary.undrained_sites, testing::Contains(name));
+  EXPECT_THAT(run.summary.fallback_sites, testing::Contains(name));
+}
+
+}  // namespace
+}  // namespace stormmesh::test

@@ -1,0 +1,95 @@
+// Runs a small generated city in a temporary directory, and reads back what the run wrote.
+#pragma once
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "audit/evidence_file.h"
+#include "city/generator.h"
+#include "common/files.h"
+#include "historian/historian_reader.h"
+#include "runtime/run_directory.h"
+#include "simulator/simulator.h"
+
+namespace stormmesh::test {
+
+struct RunSpecification {
+  std::string scenario_tables;  // Appended to the generated scenario.
+  Policy policy = Policy::kMesh;
+  uint32_t site_count = 40;
+  double duration_h = 4;
+  uint64_t seed = 1;
+  size_t thread_count = 1;
+};
+
+// `sites` is the TOML that selects them, such as "fraction = 0.5".
+inline std::string format_fault(std::string_view kind, double start_s, double duration_s,
+                                std::string_view sites = "", std::string_view value = "") {
+  return fmt::format("\n[[fault]]\nkind = \"{}\"\nstart_s = {}\nduration_s = {}\n{}\n{}\n", kind, start_s,
+                     duration_s, sites, value.empty() ? "" : fmt::format("value = {}", value));
+}
+
+inline City make_city(const RunSpecification& specification) {
+  CityTexts texts = generate_city({.site_count = specification.site_count}).texts;
+  texts.scenario_toml += specification.scenario_tables;
+  return parse_city(texts, {.seed = specification.seed, .duration_h = specification.duration_h});
+}
+
+class SimulatedRun {
+ public:
+  explicit SimulatedRun(const RunSpecification& specification)
+      : city(make_city(specification)),
+        summary(simulate(city, {.output_directory = directory.get_path(),
+                                .policy = specification.policy,
+                                .thread_count = specification.thread_count})) {}
+
+  template <typename Row>
+  std::vector<Row> read_rows() const {
+    return read_evidence<Row>(directory.get_path());
+  }
+
+  HistorianReader open_historian() const {
+    return HistorianReader(directory.get_path() / kHistorianFileName);
+  }
+
+  std::vector<StoredRecord> read_records() const {
+    std::vector<StoredRecord> records;
+    open_historian().scan_records([&](const StoredRecord& record) { records.push_back(record); });
+    return records;
+  }
+
+  ptrdiff_t count_alarms(AlarmCode code) const {
+    return std::ranges::count_if(read_records(), [&](const StoredRecord& stored) {
+      return stored.record.kind == RecordKind::kAlarm && stored.record.detail == static_cast<uint8_t>(code);
+    });
+  }
+
+  ptrdiff_t count_actuations(int64_t start_s, int64_t end_s) const {
+    return std::ranges::count_if(read_rows<ActuationRow>(), [&](const ActuationRow& row) {
+      return 1000 * start_s <= row.time_ms && row.time_ms < 1000 * end_s;
+    });
+  }
+
+  int64_t get_spill_ml() const { return summary.ledger.river_spill_ml + summary.ledger.flood_ml; }
+
+  // P1 to P4 hold, the logs have drained and every site is back on the mesh.
+  void expect_recovery() const {
+    EXPECT_EQ(summary.audit.get_violation_count(), 0) << format_audit_report(summary.audit);
+    for (const PromiseReport& promise : summary.audit.promises) {
+      EXPECT_GT(promise.checked_count, 0);
+    }
+    EXPECT_EQ(summary.ledger.get_imbalance_ml(), 0);
+    EXPECT_THAT(summary.undrained_sites, testing::IsEmpty());
+    EXPECT_THAT(summary.fallback_sites, testing::IsEmpty());
+  }
+
+  TemporaryDirectory directory;
+  City city;
+  RunSummary summary;
+};
+
+}  // namespace stormmesh::test
