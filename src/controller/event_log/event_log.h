@@ -52,7 +52,7 @@ class EventLog {
   RecordKey get_last_key() const { return end_.previous_key; }
 
   const LogCursor& get_acknowledged_cursor() const { return acknowledged_; }
-  bool has_records_after(const LogCursor& cursor) const { return cursor.position < end_.position; }
+  uint32_t count_records_after(const LogCursor& cursor) const { return end_.position - cursor.position; }
   // Reads the durable record after `cursor`, skipping damaged slots, and advances `cursor` past it.
   std::optional<Record> read_next(LogCursor& cursor) const;
   // The point before the oldest record in the ring whose key exceeds `key`.

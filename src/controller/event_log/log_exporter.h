@@ -16,7 +16,8 @@ class LogExporter {
   // Resumes from the acknowledged cursor of a recovered log.
   void start() { rewind(log_.get_acknowledged_cursor()); }
 
-  bool has_records() const { return log_.has_records_after(cursor_); }
+  uint32_t get_unexported_count() const { return log_.count_records_after(cursor_); }
+  bool has_records() const { return get_unexported_count() > 0; }
   void export_records(Spool& spool, bool is_urgent);
   void handle_commit(uint32_t committed_end);
   // Exports again every record after `key` that the ring still holds, if they were believed committed.

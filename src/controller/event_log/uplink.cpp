@@ -8,8 +8,8 @@ namespace {
 
 // Holds a backlog to 2% of the channel for each site: a full frame lasts 4.3 ms at 250 kbit/s.
 constexpr Duration kFrameSpacing{200};
-// More unacknowledged records than a few batches hold are a backlog, which is exported in every cycle.
-constexpr uint32_t kBacklogRecordCount = 256;
+// More unexported records than a few items hold are a backlog, which is exported in every cycle.
+constexpr uint32_t kBacklogRecordCount = 32;
 
 // Control frames follow each sample at once, so uploads start later, at a time that neighbours do not share.
 Duration get_transmit_delay(SiteIndex site) { return Duration{500 + site * 613 % 1500}; }
@@ -49,7 +49,7 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   const bool is_batch_time = sample.time_ms >= batch_ms_;
   const bool has_order = orders_.has_accepted_order() && orders_.log_orders(sample, log_);
   const bool is_urgent = has_order || has_run_ended_;
-  const bool has_backlog = log_.get_backlog_count() > kBacklogRecordCount && exporter_.has_records();
+  const bool has_backlog = exporter_.get_unexported_count() > kBacklogRecordCount;
   if (is_batch_time || is_urgent || has_backlog) {
     exporter_.export_records(spool_, is_urgent);
     report_status(sample, condition);

@@ -1,0 +1,1 @@
+add_layer_test(log stormmesh_historian)

@@ -1,0 +1,183 @@
+// P2: the ring keeps every committed record through crashes, and never shows a hole without damage.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "controller/event_log/disk_layout.h"
+#include "log/test_disk.h"
+#include "log/test_records.h"
+
+namespace stormmesh::test {
+namespace {
+
+constexpr uint32_t kCapacity = 300;
+
+class Log : public testing::Test {
+ protected:
+  Log() {
+    config.log.record_capacity = kCapacity;
+    boot();
+  }
+
+  void boot(RecordKey echoed_key = {}) {
+    const ActuatorReading actuator{.last_key = echoed_key};
+    log.emplace(config, disk, ++epoch);
+    log->handle_sample({.actuators = {&actuator, 1}});
+  }
+
+  void commit_records(uint32_t count) {
+    for (uint32_t index = 0; index < count; ++index) {
+      ASSERT_TRUE(log->append(draw_command_record(random, 5000)));
+      ASSERT_TRUE(log->commit());
+    }
+  }
+
+  uint8_t* get_slot(uint32_t index) { return &disk.bytes[get_log_offset(config.log) + index * kLogSlotSize]; }
+
+  SiteConfig config;
+  TestDisk disk;
+  Random random;
+  uint32_t epoch = 0;
+  std::optional<EventLog> log;
+};
+
+TEST_F(Log, P2EachBootStartsAnEpochThatNamesThePreviousKey) {
+  commit_records(2);
+  boot({1, 3});
+  const Record record = read_log(*log).back();
+  EXPECT_EQ(record.key, (RecordKey{2, 1}));
+  EXPECT_EQ(record.kind, RecordKind::kBoot);
+  EXPECT_EQ(unpack_key(record.amount), (RecordKey{1, 3}));
+  EXPECT_EQ(record.detail, 0);
+}
+
+TEST_F(Log, P2AnEchoedKeyExposesARollback) {
+  boot({1, 2});
+  EXPECT_EQ(read_log(*log).back().detail, 1);
+}
+
+TEST_F(Log, OneSyncCoversAGroupAndAnIdleCommitNeedsNone) {
+  disk.sync_count = 0;
+  for (int count = 0; count < 10; ++count) {
+    log->append(make_mode_record(0, OperatingMode::kMesh));
+  }
+  EXPECT_TRUE(log->commit());
+  EXPECT_TRUE(log->commit());
+  EXPECT_EQ(disk.sync_count, 1);
+}
+
+TEST_F(Log, P2AFullRingRefusesRecordsUntilSomeAreAcknowledged) {
+  commit_records(kCapacity - 1);
+  EXPECT_FALSE(log->append({}));
+  EXPECT_FALSE(log->is_healthy());
+  boot();
+  EXPECT_FALSE(log->commit());
+  EXPECT_EQ(read_log(*log).size(), kCapacity);
+  log->acknowledge(log->find_cursor_after({1, 5}));
+  log->handle_sample({});
+  commit_records(4);
+  EXPECT_FALSE(log->append({}));
+  EXPECT_EQ(read_log(*log).front().key, (RecordKey{1, 6}));
+}
+
+TEST_F(Log, P2AFailedSyncIsReportedAndRetried) {
+  disk.is_sync_failing = true;
+  const std::optional<RecordKey> key = log->append(draw_command_record(random, 0));
+  EXPECT_FALSE(log->commit());
+  EXPECT_FALSE(log->is_healthy());
+  EXPECT_LT(log->get_last_key(), key);
+  disk.lose_power(random);
+  disk.is_sync_failing = false;
+  EXPECT_TRUE(log->commit());
+  EXPECT_TRUE(log->is_healthy());
+  EXPECT_EQ(read_log(*log).back().key, key);
+}
+
+TEST_F(Log, P2AFullDiskStopsOnlyALogThatIsNotYetAllocated) {
+  disk.is_full = true;
+  boot();
+  commit_records(100);
+  disk.bytes.clear();
+  boot();
+  EXPECT_FALSE(log->is_healthy());
+  EXPECT_FALSE(log->append({}));
+  disk.is_full = false;
+  log->handle_sample({});
+  EXPECT_TRUE(log->is_healthy());
+}
+
+TEST_F(Log, P2AnyFlippedBitIsCorrected) {
+  commit_records(2);
+  const std::vector<Record> expected = read_log(*log);
+  for (size_t bit = 0; bit < 8 * kLogSlotSize; ++bit) {
+    get_slot(1)[bit / 8] ^= 1U << (bit % 8);
+    EXPECT_EQ(read_log(*log), expected);
+    get_slot(1)[bit / 8] ^= 1U << (bit % 8);
+  }
+}
+
+TEST_F(Log, P2RecordsAfterADestroyedPageAreRecovered) {
+  commit_records(199);
+  std::fill_n(get_slot(10), 4096, 0xA5);
+  boot();
+  EXPECT_EQ(read_log(*log).size(), 200 - 128 + 1);
+  EXPECT_EQ(unpack_key(read_log(*log).back().amount), (RecordKey{1, 200}));
+}
+
+TEST_F(Log, TheAcknowledgedCursorSurvivesARestart) {
+  commit_records(20);
+  log->acknowledge(log->find_cursor_after({1, 15}));
+  boot();
+  EXPECT_EQ(log->get_backlog_count(), 7);
+}
+
+TEST_F(Log, P2RandomPowerLossKeepsEveryCommittedRecordAndLeavesNoHole) {
+  std::vector<Record> committed;
+  RecordKey acknowledged_key;
+  for (int round = 0; round < 6000; ++round) {
+    SCOPED_TRACE(round);
+    disk.is_sync_failing = random.draw_bool(0.3);
+    std::vector<Record> group;
+    for (uint32_t count = random.draw_index(40); count > 0; --count) {
+      Record record = draw_command_record(random, round);
+      if (const std::optional<RecordKey> key = log->append(record)) {
+        record.key = *key;
+        group.push_back(record);
+      }
+    }
+    if (log->commit()) {
+      committed.insert(committed.end(), group.begin(), group.end());
+    }
+    if (!committed.empty() && random.draw_bool(0.3)) {
+      acknowledged_key = committed[random.draw_index(committed.size())].key;
+      log->acknowledge(log->find_cursor_after(acknowledged_key));
+      std::erase_if(committed, [&](const Record& record) { return record.key <= acknowledged_key; });
+    }
+    if (std::exchange(disk.is_sync_failing, false) || random.draw_bool(0.1)) {
+      disk.lose_power(random);
+      boot();
+    }
+    std::vector<Record> records = read_log(*log);
+    std::erase_if(records, [&](const Record& record) { return record.key <= acknowledged_key; });
+    RecordKey previous_key = acknowledged_key;
+    for (const Record& record : records) {
+      ASSERT_TRUE(record.key == get_next_key(previous_key) ||
+                  (record.kind == RecordKind::kBoot && unpack_key(record.amount) == previous_key))
+          << testing::PrintToString(record) << " after " << testing::PrintToString(previous_key);
+      previous_key = record.key;
+    }
+    for (const Record& record : committed) {
+      const auto found = std::ranges::lower_bound(records, record.key, {}, &Record::key);
+      ASSERT_TRUE(found != records.end() && *found == record) << testing::PrintToString(record);
+    }
+    // Records whose commit failed are acknowledged too, or they would fill the ring.
+    if (committed.empty() && !records.empty()) {
+      acknowledged_key = records.back().key;
+      log->acknowledge(log->find_cursor_after(acknowledged_key));
+    }
+  }
+  EXPECT_GT(epoch, 1000);
+}
+
+}  // namespace
+}  // namespace stormmesh::test

@@ -1,0 +1,131 @@
+// Operators' orders, from the historian over the mesh into a site's log and back.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "log/test_network.h"
+#include "support/input_error.h"
+
+namespace stormmesh::test {
+namespace {
+
+constexpr SiteIndex kTarget = 5;
+
+class Orders : public testing::Test {
+ protected:
+  Orders() { network.run_for(600); }
+
+  uint32_t submit_order(OrderAction action, int64_t duration_s = 0, const std::string& author = "crew") {
+    return network.historian->submit_order(network.now_ms,
+                                           {kTarget, 0, action, 0.25F, duration_s * 1000, author});
+  }
+  std::vector<StoredOrder> read_orders() const {
+    return HistorianReader(network.get_database_path()).read_orders();
+  }
+  const StandingOrder& get_standing_order() const { return target.uplink->get_standing_order(0); }
+
+  TestNetwork network{make_chain_plan(kTarget + 1)};
+  TestSite& target = network.sites[kTarget];
+};
+
+TEST_F(Orders, AnOverrideArrivesAndIsAcknowledged) {
+  const int64_t submitted_ms = network.now_ms;
+  const uint32_t id = submit_order(OrderAction::kOverride, 900);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
+  network.run_for(300);
+  EXPECT_EQ(get_standing_order().id, id);
+  EXPECT_EQ(get_standing_order().setting, 0.25F);
+  EXPECT_EQ(get_standing_order().expires_at_ms, submitted_ms + 900'000);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
+  EXPECT_GT(read_orders().at(0).acknowledged_ms, submitted_ms);
+}
+
+TEST_F(Orders, ALockoutIsPendingThroughAPartitionAndSurvivesPowerLoss) {
+  network.sites[2].is_cut_off = true;
+  const uint32_t id = submit_order(OrderAction::kLockout);
+  network.run_for(900);
+  network.start_historian();
+  network.run_for(900);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
+  EXPECT_EQ(get_standing_order().id, 0);
+  network.sites[2].is_cut_off = false;
+  network.run_for(600);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
+  target.disk.lose_power(network.random);
+  target.boot();
+  network.run_for(5);
+  EXPECT_EQ(get_standing_order().id, id);
+  EXPECT_EQ(get_standing_order().action, OrderAction::kLockout);
+}
+
+TEST_F(Orders, AnOrderSignedWithAnotherKeyIsRefused) {
+  target.order_key[0] = 1;
+  submit_order(OrderAction::kLockout);
+  network.run_for(900);
+  EXPECT_EQ(get_standing_order().id, 0);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
+}
+
+TEST_F(Orders, AnOrderIsSentAgainAfterTheSiteLosesItsDisk) {
+  const uint32_t id = submit_order(OrderAction::kOverride, 7200);
+  network.run_for(300);
+  target.disk = {};
+  target.boot();
+  network.run_for(900);
+  EXPECT_EQ(get_standing_order().id, id);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
+}
+
+TEST_F(Orders, AnEmptyHistorianRecoversOrdersWithTheirAuthors) {
+  const std::string author = "'); DROP TABLE orders; -- <b>=12";
+  const uint32_t id = submit_order(OrderAction::kLockout, 0, author);
+  network.run_for(900);
+  network.historian.reset();
+  remove_database(network.get_database_path());
+  network.start_historian();
+  ASSERT_TRUE(network.drain_logs(3600));
+  EXPECT_EQ(read_orders().at(0).id, id);
+  EXPECT_EQ(read_orders().at(0).author, author);
+  EXPECT_GT(submit_order(OrderAction::kRelease), id);
+}
+
+TEST_F(Orders, PendingOrdersAreSupersededOrExpire) {
+  target.is_cut_off = true;
+  submit_order(OrderAction::kLockout);
+  submit_order(OrderAction::kRelease);
+  submit_order(OrderAction::kOverride, 60);
+  network.run_for(70);
+  EXPECT_THAT(read_orders(),
+              testing::ElementsAre(testing::Field(&StoredOrder::state, OrderState::kSuperseded),
+                                   testing::Field(&StoredOrder::state, OrderState::kPending),
+                                   testing::Field(&StoredOrder::state, OrderState::kExpired)));
+}
+
+TEST_F(Orders, AnOverrideWaitsUntilTheLatchIsReleased) {
+  submit_order(OrderAction::kLockout);
+  EXPECT_THROW(submit_order(OrderAction::kOverride, 60), InputError);
+  network.run_for(300);
+  target.actuator.is_locked_out = true;
+  const uint32_t release_id = submit_order(OrderAction::kRelease);
+  const uint32_t override_id = submit_order(OrderAction::kOverride, 7200);
+  network.run_for(600);
+  EXPECT_EQ(get_standing_order().id, release_id);
+  target.actuator.is_locked_out = false;
+  network.run_for(300);
+  EXPECT_EQ(get_standing_order().id, override_id);
+}
+
+TEST_F(Orders, InvalidRequestsAreRefusedAndNotStored) {
+  for (const OrderRequest& request :
+       {OrderRequest{kTarget + 1, 0, OrderAction::kLockout, 0, 0, "crew"},
+        OrderRequest{kTarget, 1, OrderAction::kLockout, 0, 0, "crew"},
+        OrderRequest{kTarget, 0, OrderAction::kLockout, 0, 0, ""},
+        OrderRequest{kTarget, 0, OrderAction::kLockout, 0, 0, std::string(33, 'a')},
+        OrderRequest{kTarget, 0, OrderAction::kOverride, 1.5F, 1000, "crew"},
+        OrderRequest{kTarget, 0, OrderAction::kOverride, 0.5F, 0, "crew"}}) {
+    EXPECT_THROW(network.historian->submit_order(network.now_ms, request), InputError);
+  }
+  EXPECT_TRUE(read_orders().empty());
+}
+
+}  // namespace
+}  // namespace stormmesh::test

@@ -1,0 +1,99 @@
+// P3: which cumulative readings a site logs.
+#include "controller/event_log/spill_logger.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+#include "log/test_disk.h"
+#include "log/test_records.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::ElementsAre;
+
+// Time in s, phase, and total in ml.
+using Reading = std::tuple<int64_t, SpillPhase, int64_t>;
+
+constexpr uint16_t kRiver = 0;
+constexpr uint16_t kManhole = 1;
+
+class SpillLogging : public testing::Test {
+ protected:
+  SpillLogging() {
+    config.log.is_river_totaliser[kRiver] = true;
+    logger.emplace(config);
+  }
+
+  // The manhole floods by `flood_ml` before each sample.
+  void run_until(int64_t end_s, int64_t flood_ml = 0, bool is_final = false) {
+    for (; now_s < end_s; now_s += 5) {
+      totals_ml[kManhole] += flood_ml;
+      const Sample sample{.time_ms = now_s * 1000, .is_final = is_final, .totalisers_ml = totals_ml};
+      log.handle_sample(sample);
+      logger->observe(sample, log);
+      log.commit();
+    }
+  }
+
+  std::vector<Reading> read_readings(uint16_t totaliser) const {
+    std::vector<Reading> readings;
+    for (const Record& record : read_log(log)) {
+      if (record.kind == RecordKind::kOverflow && record.asset == totaliser) {
+        readings.emplace_back(record.time_ms / 1000, SpillPhase{record.detail}, record.amount);
+      }
+    }
+    return readings;
+  }
+
+  SiteConfig config;
+  TestDisk disk;
+  EventLog log{config, disk, 1};
+  std::optional<SpillLogger> logger;
+  std::array<int64_t, 2> totals_ml{};
+  int64_t now_s = 0;
+};
+
+TEST_F(SpillLogging, P3LogsTheStartEachMinuteTheStopAndTheEndOfTheRun) {
+  run_until(30);
+  run_until(130, 10);
+  EXPECT_TRUE(logger->is_spilling());
+  run_until(300);
+  EXPECT_FALSE(logger->is_spilling());
+  run_until(400, 0, true);
+  EXPECT_THAT(read_readings(kManhole),
+              ElementsAre(Reading{30, SpillPhase::kStart, 10}, Reading{60, SpillPhase::kContinue, 70},
+                          Reading{120, SpillPhase::kContinue, 190}, Reading{130, SpillPhase::kStop, 200},
+                          Reading{300, SpillPhase::kFinal, 200}));
+  EXPECT_EQ(read_log(log).back().kind, RecordKind::kFinal);
+}
+
+TEST_F(SpillLogging, OnlyADryRiverOverflowLogsEveryQuarterOfAnHour) {
+  run_until(1805);
+  EXPECT_THAT(read_readings(kRiver),
+              ElementsAre(Reading{0, SpillPhase::kIdle, 0}, Reading{900, SpillPhase::kIdle, 0},
+                          Reading{1800, SpillPhase::kIdle, 0}));
+  EXPECT_TRUE(read_readings(kManhole).empty());
+}
+
+TEST_F(SpillLogging, P3ABootLogsWhatSpilledMeanwhile) {
+  run_until(30);
+  totals_ml[kManhole] = 500;
+  logger.emplace(config);
+  run_until(100);
+  EXPECT_THAT(read_readings(kManhole), ElementsAre(Reading{30, SpillPhase::kIdle, 500}));
+}
+
+TEST_F(SpillLogging, P3ReadingsLeaveRoomForCommandsAndTheFinalOneWaitsForSpace) {
+  run_until(4 * 24 * 3600, 1);
+  EXPECT_EQ(log.get_free_count(), log.get_capacity() / 8);
+  run_until(now_s + 60, 0, true);
+  log.acknowledge(log.find_cursor_after(log.get_last_key()));
+  run_until(now_s + 5, 0, true);
+  EXPECT_EQ(read_readings(kManhole).back(), (Reading{now_s - 5, SpillPhase::kFinal, totals_ml[kManhole]}));
+}
+
+}  // namespace
+}  // namespace stormmesh::test

@@ -1,0 +1,117 @@
+// The logs and uplinks of a small city with a real historian, over a lossy, delaying, reordering network.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "common/files.h"
+#include "controller/event_log/spill_logger.h"
+#include "controller/event_log/uplink.h"
+#include "historian/historian.h"
+#include "historian/historian_reader.h"
+#include "log/test_disk.h"
+
+namespace stormmesh::test {
+
+struct NetworkPlan {
+  SiteIndex site_count = 0;
+  std::vector<std::pair<SiteIndex, SiteIndex>> links;
+  std::vector<SiteIndex> gateways{0};
+  uint64_t seed = 1;
+  uint32_t spool_capacity = 256;
+  uint32_t record_capacity = 4096;
+};
+
+// Site 0 is the gateway.
+NetworkPlan make_chain_plan(SiteIndex site_count);
+
+class TestNetwork;
+
+// Has one actuator and one river totaliser.
+class TestSite final : public Platform {
+ public:
+  explicit TestSite(TestNetwork& network) : network_(network) {}
+
+  Disk& get_disk() override { return disk; }
+  void send_command(const Command& /*command*/) override {}
+  void send_backhaul(std::span<const uint8_t> message) override;
+  bool verify_order(const Order& order, const OrderTag& tag) override {
+    return is_order_authentic(order_key, order, tag);
+  }
+
+  void boot();
+  void stop();
+  void handle_sample(int64_t now_ms, bool is_final, Random& random);
+
+  SiteConfig config;
+  std::vector<NeighbourConfig> neighbours;
+  TestDisk disk;
+  OrderKey order_key{};
+  uint32_t epoch = 0;
+  bool is_cut_off = false;
+  double command_probability = 0;  // For each sample.
+  int64_t spill_ml = 0;            // For each sample.
+  int64_t total_ml = 0;
+  float depth_m = 0;
+  SiteCondition condition;
+  ActuatorReading actuator;
+  std::vector<Record> sent_commands;
+  std::optional<EventLog> log;
+  std::optional<SpillLogger> spill_logger;
+  std::optional<Uplink> uplink;
+
+ private:
+  TestNetwork& network_;
+  ActuatorConfig actuator_config_;
+};
+
+class TestNetwork {
+ public:
+  explicit TestNetwork(const NetworkPlan& plan);
+
+  void run_for(int64_t duration_s);
+  // Ends the run, and returns whether every log then arrives within `timeout_s`.
+  bool drain_logs(int64_t timeout_s);
+  void start_historian();
+  std::filesystem::path get_database_path() const { return directory.get_path() / "historian.sqlite"; }
+  std::vector<StoredRecord> read_records(SiteIndex site) const;
+  void send_to_historian(SiteIndex gateway, std::span<const uint8_t> message);
+
+  TemporaryDirectory directory;
+  Random random;
+  int64_t now_ms = 0;
+  double loss = 0.25;
+  int64_t min_delay_ms = 3000;
+  int64_t max_delay_ms = 5000;
+  uint64_t frame_count = 0;
+  std::deque<TestSite> sites;
+  std::optional<Historian> historian;
+
+ private:
+  // `sender` or `receiver` is kNoSite for the historian.
+  struct Packet {
+    SiteIndex sender;
+    SiteIndex receiver;
+    int64_t sent_ms;
+    std::vector<uint8_t> bytes;
+  };
+
+  void run_step();
+  void transmit_frame(TestSite& site);
+  void send_packet(SiteIndex sender, SiteIndex receiver, std::span<const uint8_t> bytes, int64_t delay_ms);
+  void deliver_packet(const Packet& packet);
+
+  bool is_final_ = false;
+  uint32_t boot_id_ = 0;
+  std::multimap<int64_t, Packet> packets_;  // By time of arrival.
+};
+
+// P2, P3: every sent command is stored once or lies in a gap, keys have no holes, and volumes add up.
+// Returns the number of gaps with GapCause::kLost.
+size_t expect_consistent_logs(const TestNetwork& network);
+
+}  // namespace stormmesh::test
