@@ -59,7 +59,11 @@ void Grantor::issue_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, 
                      .can_borrow = branch.has_report(now)};
   }
   allocate_offer(offer_mlps - std::min(offer_mlps, reserved_mlps_), claims);
+  grant_targets(now, sequence, offer_mlps, sampled_at, claims);
+}
 
+void Grantor::grant_targets(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at,
+                            std::span<const Claim> claims) {
   // Only what the targets use is put on offer, so an offer that nobody needs does not stay in force.
   uint32_t needed_mlps = reserved_mlps_;
   for (const Claim& claim : claims) {
@@ -123,7 +127,8 @@ void Grantor::lower_offer(Instant now, uint32_t offer_mlps, Instant sampled_at) 
     }
   }
   const Instant horizon = offer_.is_promise_at(now) ? std::max(earliest_end, offer_.until) : earliest_end;
-  offer_.lower_to(now, std::clamp<uint64_t>(sum_counts_mlps(now, horizon), offer_mlps, UINT32_MAX), promise_end);
+  offer_.lower_to(now, std::clamp<uint64_t>(sum_counts_mlps(now, horizon), offer_mlps, UINT32_MAX),
+                  promise_end);
 }
 
 uint64_t Grantor::sum_counts_mlps(Instant now, Instant horizon) const {

@@ -35,7 +35,9 @@ struct Branch {
 
   bool has_report(Instant now) const { return is_fresh(reported_at, now); }
   // A silent branch follows the local rule.
-  uint32_t get_demand_mlps(Instant now) const { return has_report(now) ? demand_mlps : account.get_share_mlps(); }
+  uint32_t get_demand_mlps(Instant now) const {
+    return has_report(now) ? demand_mlps : account.get_share_mlps();
+  }
 };
 
 class Grantor {
@@ -48,6 +50,9 @@ class Grantor {
   // Grants from `offer_mlps`, backed by a sample or a lease from `sampled_at`, which never decreases.
   // `sequence` numbers the next frame. Requires can_grant(now).
   void issue_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at);
+  // The second half of issue_grants: grants each leased branch as much of its target as is safe.
+  void grant_targets(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at,
+                     std::span<const Claim> claims);
 
   // `last_sequence` numbers the last frame that this boot has built.
   static void handle_acknowledgement(Instant now, Instant built_at, Branch& branch,

@@ -52,6 +52,11 @@ class LeaseHolder {
     holding_.lower_to(now, std::max(used_mlps, get_allowance_mlps(now)), std::min(used_until, promise_end_));
   }
 
+  // A relay uses what it has on offer.
+  void release_unused(Instant now, const FlowSchedule& offer) {
+    release_unused(now, offer.get_flow_at(now), offer.is_promise_at(now) ? offer.until : now);
+  }
+
   // Requires has_lease(now).
   FrameAcknowledgement make_acknowledgement(Instant now) const {
     const Duration promise = holding_.is_promise_at(now) ? holding_.until - now : Duration(0);

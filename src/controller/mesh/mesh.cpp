@@ -156,8 +156,9 @@ void Mesh::schedule_report(Instant now) {
   const uint32_t allowance_mlps = holder_.get_allowance_mlps(now);
   const uint32_t demand_mlps = is_relay_ ? make_report(now).demand_mlps : publication_.demand_mlps;
   const uint32_t demand_tolerance_mlps = std::max(share_mlps, reported_.demand_mlps) / kReportDeadbandDivisor;
-  const bool has_new_demand = differs_by_more_than(demand_mlps, reported_.demand_mlps, demand_tolerance_mlps) &&
-                              (demand_mlps > allowance_mlps || is_acknowledgement_requested_);
+  const bool has_new_demand =
+      differs_by_more_than(demand_mlps, reported_.demand_mlps, demand_tolerance_mlps) &&
+      (demand_mlps > allowance_mlps || is_acknowledgement_requested_);
   const bool has_released =
       is_acknowledgement_requested_ && holder_.get_holding().get_flow_at(now) < reported_.ceiling_mlps;
   const bool is_early = raises_alert || has_new_demand || has_released;
@@ -314,7 +315,7 @@ void Mesh::issue_grants(Instant now) {
   note_change(offer_before, offer);
   if (is_relay_) {
     const FlowSchedule holding_before = holder_.get_holding();
-    holder_.release_unused(now, offer.get_flow_at(now), offer.is_promise_at(now) ? offer.until : now);
+    holder_.release_unused(now, offer);
     note_change(holding_before, holder_.get_holding());
     schedule_report(now);
   }
@@ -327,7 +328,8 @@ void Mesh::write_grants(Instant now, FrameNews& news) {
   }
   news.lease_age_ms = encode_age(grant_origin_.sampled_at, now);
   news.lease_tag = grant_origin_.tag;
-  news.requests_acknowledgement = grantor_.awaits_acknowledgement() || (is_relay_ && is_acknowledgement_requested_);
+  news.requests_acknowledgement =
+      grantor_.awaits_acknowledgement() || (is_relay_ && is_acknowledgement_requested_);
   const std::span<const Branch> remaining = grantor_.get_leased_branches().subspan(next_grant_index_);
   news.grant_count = std::min(remaining.size(), kMaxFrameGrants);
   for (size_t index = 0; index < news.grant_count; ++index) {

@@ -1,0 +1,51 @@
+# `make check` searches each configuration of leases.pml exhaustively, and requires each mutant to
+# break an assertion. It needs spin and a C compiler, and about 1 GB for each parallel job.
+
+BUILD_DIRECTORY ?= ../build/spec
+JOB_COUNT ?= $(shell nproc | awk '{ print ($$1 > 4) ? 4 : $$1 }')
+
+# One configuration with every fault on the largest tree would not finish, so each takes a part.
+REORDER := -DFRAMES=2 -DBOOTS=0
+REBOOT := -DFRAMES=1 -DBOOTS=1
+LOSS := -DFRAMES=1 -DBOOTS=0 -DPROMPT_ACKNOWLEDGEMENTS
+
+CONFIGURATIONS := siblings_reorder siblings_reboot relay_loss cousins_loss cascade_reboot chain_reboot
+siblings_reorder := -DTOPOLOGY=SIBLINGS $(REORDER)
+siblings_reboot := -DTOPOLOGY=SIBLINGS $(REBOOT)
+relay_loss := -DTOPOLOGY=RELAY $(LOSS)
+cousins_loss := -DTOPOLOGY=COUSINS $(LOSS)
+cascade_reboot := -DTOPOLOGY=CASCADE $(REBOOT) -DPROMPT_ACKNOWLEDGEMENTS
+chain_reboot := -DTOPOLOGY=CHAIN $(REBOOT)
+
+MUTANTS := RAISE_BEFORE_CUT FREE_AT_LEASE_END REBOOT_INTO_SHARE IGNORE_PROMISE_END \
+           RELAY_ANSWERS_FOR_BRANCHES STALE_FRAME_IS_FRESH GRANT_AT_ONCE_AFTER_BOOT IGNORE_EPOCH IGNORE_ORDER
+RAISE_BEFORE_CUT := $(siblings_reboot)
+FREE_AT_LEASE_END := $(siblings_reboot)
+REBOOT_INTO_SHARE := $(siblings_reboot)
+IGNORE_PROMISE_END := $(siblings_reboot)
+RELAY_ANSWERS_FOR_BRANCHES := $(relay_loss)
+STALE_FRAME_IS_FRESH := $(siblings_reboot)
+GRANT_AT_ONCE_AFTER_BOOT := $(siblings_reboot)
+IGNORE_EPOCH := -DTOPOLOGY=SIBLINGS -DFRAMES=2 -DBOOTS=1 -DPROMPT_ACKNOWLEDGEMENTS
+IGNORE_ORDER := $(siblings_reorder)
+
+# Arguments: spin's options, the compiler's options. Leaves pan's output in the target's directory.
+search = mkdir -p $(BUILD_DIRECTORY)/$@ && cd $(BUILD_DIRECTORY)/$@ && \
+  spin -DPROMISE=4 $(1) -a $(CURDIR)/leases.pml && \
+  $(CC) $(2) -w -DSAFETY -DNOFAIR -DNOREDUCE -DMEMLIM=4000 -o pan pan.c && \
+  { ./pan -m4000000 -w23 -n > result.txt || true; }
+result = $(BUILD_DIRECTORY)/$@/result.txt
+
+.PHONY: check $(CONFIGURATIONS) $(MUTANTS)
+check:
+	@$(MAKE) --no-print-directory -j$(JOB_COUNT) $(CONFIGURATIONS) $(MUTANTS)
+
+$(CONFIGURATIONS):
+	@$(call search,$($@),-O1)
+	@grep -q 'errors: 0' $(result) && ! grep -Eiq 'too small|not completed' $(result) || { cat $(result); false; }
+	@echo "$@: P4 holds in all $$(awk '/states, stored/ { print $$1 }' $(result)) states"
+
+$(MUTANTS):
+	@$(call search,$($@) -DMUTANT=$@,-O0)
+	@grep -q 'assertion violated' $(result) || { echo "mutant $@ was not caught"; false; }
+	@echo "mutant $@: caught"

@@ -1,0 +1,450 @@
+/* The lease protocol (P4), for spin. docs/mesh.md explains the rules and what this model leaves out.
+ *
+ * One tick is 60 s, a grant's lifetime, and every timer counts down. Within a tick, frames are lost,
+ * repeated and delivered in any order; at the tick they expire. A site that takes no step is paused.
+ * The macros and inlines mirror the functions of the same names in src/controller/mesh, and
+ * tests/mesh/model_test.cpp replays the model's runs on that code.
+ *
+ * TOPOLOGY chooses the tree. MUTANT breaks one rule, and must then break an assertion. */
+
+#define LOAN 2    /* 60 s of grant, and 60 s to decide and to close. */
+#define LEAD 3    /* The least length of a relay's promise. */
+
+#define SIBLINGS 1 /* owner(gate, gate) */
+#define RELAY 2    /* owner(relay(gate, gate)) */
+#define COUSINS 3  /* owner(gate, relay(gate)) */
+#define CASCADE 4  /* owner(gate and owner(gate)) */
+#define CHAIN 5    /* owner(relay(gate)) */
+
+/* A branch number of 0 means none. MIDDLE is the grantor other than the root. */
+#if TOPOLOGY == SIBLINGS
+#define SITES 3
+#define parent(i) 0
+#define share(i) ((i) == 0 -> 2 : 1)
+#define is_relay(i) false
+#define first_branch(i) ((i) == 0 -> 1 : 0)
+#define second_branch(i) ((i) == 0 -> 2 : 0)
+#elif TOPOLOGY == RELAY
+#define SITES 4
+#define parent(i) ((i) == 1 -> 0 : 1)
+#define share(i) ((i) <= 1 -> 2 : 1)
+#define is_relay(i) ((i) == 1)
+#define first_branch(i) ((i) <= 1 -> (i) + 1 : 0)
+#define second_branch(i) ((i) == 1 -> 3 : 0)
+#define MIDDLE 1
+#elif TOPOLOGY == COUSINS
+#define SITES 4
+#define parent(i) ((i) == 3 -> 2 : 0)
+#define share(i) ((i) == 0 -> 2 : 1)
+#define is_relay(i) ((i) == 2)
+#define first_branch(i) ((i) % 2 == 0 -> (i) + 1 : 0)
+#define second_branch(i) ((i) == 0 -> 2 : 0)
+#define MIDDLE 2
+#else
+#define SITES 3
+#define parent(i) ((i) - 1)
+#define share(i) 1
+#define is_relay(i) (TOPOLOGY == CHAIN && (i) == 1)
+#define first_branch(i) ((i) <= 1 -> (i) + 1 : 0)
+#define second_branch(i) 0
+#define MIDDLE 1
+#endif
+
+#ifndef PROMISE
+#define PROMISE 6 /* 360 s. An exhaustive search shortens it. */
+#endif
+#ifndef CAPACITY
+#define CAPACITY 2 /* The largest offer of an owner. */
+#endif
+#ifndef FRAMES
+#define FRAMES 2 /* Of one grantor in one tick. */
+#endif
+#ifndef BOOTS
+#define BOOTS 1 /* In a whole run. */
+#endif
+
+#define RAISE_BEFORE_CUT 1
+#define FREE_AT_LEASE_END 2
+#define REBOOT_INTO_SHARE 3
+#define IGNORE_PROMISE_END 4
+#define RELAY_ANSWERS_FOR_BRANCHES 5
+#define STALE_FRAME_IS_FRESH 6
+#define GRANT_AT_ONCE_AFTER_BOOT 7
+#define IGNORE_EPOCH 8
+#define IGNORE_ORDER 9
+#ifndef MUTANT
+#define MUTANT 0
+#endif
+
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define is_gate(i) ((i) > 0 && !is_relay(i))
+#define when(condition, action) if :: condition -> action :: else fi
+
+/* `flow` for `ticks`, then the share. */
+typedef Schedule { byte flow; byte ticks };
+
+typedef Holder {
+  Schedule holding;
+  byte granted;
+  byte promise_ticks;
+  byte sequence; /* Of the grant in force; 0 without a lease. */
+  bit epoch;     /* Changes at a boot. */
+  bit inherits;  /* After a boot, until the site is sure that it is within its holding. */
+  byte flow      /* What a gate truly passes. */
+};
+
+typedef Account {
+  Schedule count;
+  byte covered_sequence;
+  byte covered_max;
+  bit has_cut;
+  byte cut_sequence;
+  byte cut_max;
+  bit epoch /* The branch's, as last heard. */
+};
+
+typedef Grantor { Schedule in_force; byte sequence; byte recovery_ticks };
+typedef Grant { bit is_sent; byte flow; bit epoch };
+typedef Acknowledgement { byte sequence; byte flow; byte ticks };
+typedef Link { Grant grants[FRAMES]; Acknowledgement delayed };
+
+/* A link and an account are indexed by their branch. */
+Holder holders[SITES];
+Account accounts[SITES];
+Grantor grantors[SITES];
+Link links[SITES];
+byte boot_count;
+
+/* Scratch values, which are zero between steps. */
+byte offer, first_target, second_target;
+hidden byte s, b, k, counted, horizon, limit, own, issued, promise_deadline, ceiling, total;
+
+#define get_peak(schedule, base, end) (schedule.ticks >= (end) -> schedule.flow : max(schedule.flow, base))
+#define get_minimum(schedule, base, end) (schedule.ticks >= (end) -> schedule.flow : min(schedule.flow, base))
+#define get_allowance(i) (holders[i].sequence > 0 -> holders[i].granted : \
+                         (holders[i].promise_ticks > 0 -> min(holders[i].granted, share(i)) : share(i)))
+
+#define cover_grant(schedule, base, granted_flow) \
+  when(granted_flow > base, schedule.ticks = LOAN); \
+  schedule.flow = max(schedule.flow, granted_flow); \
+  when(schedule.flow == base, schedule.ticks = 0)
+
+#define lower_to(schedule, base, new_flow, promise_end) \
+  ceiling = new_flow; \
+  when(ceiling < base && promise_end == 0, ceiling = base); \
+  if \
+  :: ceiling <= schedule.flow -> \
+    when(ceiling < base, \
+         schedule.ticks = (schedule.flow < base -> max(schedule.ticks, promise_end) : promise_end)); \
+    schedule.flow = ceiling; \
+    when(schedule.flow == base, schedule.ticks = 0) \
+  :: else \
+  fi
+
+#define age_schedule(schedule, base) \
+  when(schedule.ticks > 0, schedule.ticks--); \
+  when(schedule.ticks == 0, schedule.flow = base)
+
+inline accept_grant(i, number) {
+  holders[i].sequence = number;
+  holders[i].granted = links[i].grants[number - 1].flow;
+  holders[i].promise_ticks = PROMISE;
+  cover_grant(holders[i].holding, share(i), holders[i].granted);
+  printf("accept %d %d %d\n", i, number, holders[i].granted)
+}
+
+inline release_unused(i, used, used_ticks) {
+  promise_deadline = min(used_ticks, holders[i].promise_ticks);
+  ceiling = get_allowance(i);
+  lower_to(holders[i].holding, share(i), max(used, ceiling), promise_deadline)
+}
+
+inline record_grant(i, number, granted_flow) {
+  cover_grant(accounts[i].count, share(i), granted_flow);
+  if
+  :: accounts[i].has_cut -> accounts[i].cut_max = max(accounts[i].cut_max, granted_flow)
+  :: !accounts[i].has_cut && granted_flow < accounts[i].covered_max ->
+    accounts[i].has_cut = true;
+    accounts[i].cut_sequence = number;
+    accounts[i].cut_max = granted_flow
+  :: else
+  fi;
+  accounts[i].covered_max = max(accounts[i].covered_max, granted_flow);
+#if MUTANT == RAISE_BEFORE_CUT
+  lower_to(accounts[i].count, share(i), granted_flow, PROMISE);
+#endif
+  links[i].grants[number - 1].is_sent = true;
+  links[i].grants[number - 1].flow = granted_flow;
+  links[i].grants[number - 1].epoch = accounts[i].epoch
+}
+
+inline record_acknowledgement(i, number, acknowledged_flow, promise_end) {
+  printf("acknowledge %d %d %d %d\n", i, number, acknowledged_flow, promise_end);
+  if
+  :: number >= accounts[i].covered_sequence ->
+    if
+    :: accounts[i].has_cut && number >= accounts[i].cut_sequence ->
+      accounts[i].covered_sequence = accounts[i].cut_sequence;
+      accounts[i].covered_max = accounts[i].cut_max;
+      accounts[i].has_cut = false;
+      accounts[i].cut_sequence = 0;
+      accounts[i].cut_max = 0
+    :: else
+    fi;
+    lower_to(accounts[i].count, share(i), max(acknowledged_flow, accounts[i].covered_max), promise_end)
+  :: else
+  fi
+}
+
+#if MUTANT == IGNORE_PROMISE_END
+#define get_count(i, end) accounts[i].count.flow
+#else
+#define get_count(i, end) get_peak(accounts[i].count, share(i), end)
+#endif
+
+inline sum_counts(i, end) {
+  counted = 0;
+  for (b : 1 .. SITES - 1) { when(parent(b) == i, counted = counted + get_count(b, end)) }
+}
+
+inline record_grants(i) {
+  horizon = (grantors[i].in_force.flow < share(i) -> max(LOAN, grantors[i].in_force.ticks) : LOAN);
+  sum_counts(i, horizon);
+  for (b : 1 .. SITES - 1) {
+    if
+    :: parent(b) == i ->
+      own = get_count(b, horizon);
+      if
+      :: counted <= offer -> limit = own + offer - counted
+      :: counted > offer && counted <= get_minimum(grantors[i].in_force, share(i), horizon) ->
+        limit = accounts[b].count.flow
+      :: else -> limit = min(accounts[b].count.flow, share(b))
+      fi;
+      limit = min(limit, (b == first_branch(i) -> first_target : second_target));
+      record_grant(b, grantors[i].sequence, limit);
+      counted = counted + max(limit, own) - own
+    :: else
+    fi
+  }
+  when(counted <= offer, cover_grant(grantors[i].in_force, share(i), counted))
+}
+
+inline lower_offer(i) {
+  when(!is_relay(i), issued = max(issued, share(i)));
+  if
+  :: issued >= share(i) ->
+    sum_counts(i, grantors[i].in_force.ticks);
+    lower_to(grantors[i].in_force, share(i), max(counted, issued), 0)
+  :: else ->
+    promise_deadline = PROMISE;
+    for (b : 1 .. SITES - 1) {
+      when(parent(b) == i && accounts[b].count.flow < share(b) && accounts[b].count.ticks >= LEAD,
+           promise_deadline = min(promise_deadline, accounts[b].count.ticks))
+    }
+    horizon = (grantors[i].in_force.flow < share(i) -> max(LEAD, grantors[i].in_force.ticks) : LEAD);
+    sum_counts(i, horizon);
+#if MUTANT == RELAY_ANSWERS_FOR_BRANCHES
+    counted = 0;
+#endif
+    lower_to(grantors[i].in_force, share(i), max(counted, issued), promise_deadline)
+  fi
+}
+
+inline grant_targets(i) {
+  grantors[i].sequence++;
+  printf("grant %d %d %d %d %d\n", i, grantors[i].sequence, offer, first_target, second_target);
+  issued = min(offer, max(first_target + second_target, share(i)));
+  cover_grant(grantors[i].in_force, share(i), issued);
+  record_grants(i);
+  lower_offer(i);
+  horizon = (grantors[i].in_force.flow < share(i) -> grantors[i].in_force.ticks : 0);
+  when(is_relay(i), release_unused(i, grantors[i].in_force.flow, horizon));
+  offer = 0;
+  first_target = 0;
+  second_target = 0
+}
+
+inline forget_acknowledgement(i) {
+  links[i].delayed.sequence = 0;
+  links[i].delayed.flow = 0;
+  links[i].delayed.ticks = 0
+}
+
+inline boot(i) {
+  printf("boot %d\n", i);
+  if
+  :: i > 0 ->
+    holders[i].epoch = !holders[i].epoch;
+    holders[i].inherits = true;
+    holders[i].sequence = 0;
+    holders[i].granted = 0;
+    holders[i].promise_ticks = (MUTANT == REBOOT_INTO_SHARE -> 0 : PROMISE);
+    holders[i].holding.flow = (MUTANT == REBOOT_INTO_SHARE -> share(i) : 0);
+    holders[i].holding.ticks = holders[i].promise_ticks
+  :: else
+  fi;
+  if
+  :: first_branch(i) > 0 ->
+    grantors[i].recovery_ticks = (MUTANT == GRANT_AT_ONCE_AFTER_BOOT -> 0 : (is_relay(i) -> PROMISE : LOAN));
+    grantors[i].in_force.flow = (is_relay(i) -> 0 : share(i));
+    grantors[i].in_force.ticks = (is_relay(i) -> PROMISE : 0)
+  :: else
+  fi;
+  for (b : 1 .. SITES - 1) {
+    if
+    :: parent(b) == i ->
+      accounts[b].count.flow = share(b);
+      accounts[b].count.ticks = 0;
+      accounts[b].covered_sequence = 0;
+      accounts[b].covered_max = 0;
+      accounts[b].has_cut = false;
+      accounts[b].cut_sequence = 0;
+      accounts[b].cut_max = 0;
+      forget_acknowledgement(b)
+    :: else
+    fi
+  }
+}
+
+/* No number outlives a tick, so numbering starts again, which keeps the state finite. */
+inline tick() {
+  printf("tick\n");
+  for (s : 0 .. SITES - 1) {
+    when(is_gate(s), holders[s].flow = min(holders[s].flow, get_allowance(s)));
+    holders[s].sequence = 0;
+    when(holders[s].promise_ticks > 0, holders[s].promise_ticks--);
+    holders[s].granted = (holders[s].promise_ticks > 0 -> min(holders[s].granted, share(s)) : 0);
+    when(holders[s].granted == share(s), holders[s].promise_ticks = 0; holders[s].granted = 0);
+    age_schedule(holders[s].holding, share(s));
+    age_schedule(accounts[s].count, share(s));
+    age_schedule(grantors[s].in_force, share(s));
+#if MUTANT == FREE_AT_LEASE_END
+    when(accounts[s].count.flow > share(s), accounts[s].count.flow = share(s); accounts[s].count.ticks = 0);
+#endif
+    accounts[s].covered_sequence = 0;
+    accounts[s].cut_sequence = 0;
+    grantors[s].sequence = 0;
+    when(grantors[s].recovery_ticks > 0, grantors[s].recovery_ticks--);
+    when(is_relay(s) && grantors[s].recovery_ticks == 0, holders[s].inherits = false);
+    forget_acknowledgement(s);
+#if MUTANT != STALE_FRAME_IS_FRESH
+    for (k : 0 .. FRAMES - 1) {
+      links[s].grants[k].is_sent = false;
+      links[s].grants[k].flow = 0;
+      links[s].grants[k].epoch = 0
+    }
+#endif
+  }
+}
+
+#define get_held(b) ((b) > 0 -> holders[b].holding.flow : 0)
+#define get_sent(b) (is_relay(b) -> holders[first_branch(b)].flow + holders[second_branch(b)].flow : holders[b].flow)
+
+/* True flow is checked at all times. The traced quantities are checked except where a boot has erased them. */
+#define check_grantor(i) \
+  total = get_sent(first_branch(i)) + get_sent(second_branch(i)); \
+  assert(total <= CAPACITY); \
+  if \
+  :: grantors[i].recovery_ticks == 0 -> \
+    assert(total <= grantors[i].in_force.flow); \
+    assert(get_held(first_branch(i)) + get_held(second_branch(i)) <= grantors[i].in_force.flow); \
+    assert(!is_relay(i) || grantors[i].in_force.flow <= holders[i].holding.flow) \
+  :: else \
+  fi
+
+inline check_sites() {
+  check_grantor(0);
+#ifdef MIDDLE
+  check_grantor(MIDDLE);
+#endif
+#ifdef REPLAY
+  for (s : 0 .. SITES - 1) {
+    printf("state %d %d %d %d %d\n", s, get_allowance(s), holders[s].holding.flow, accounts[s].count.flow,
+           grantors[s].in_force.flow)
+  }
+#endif
+  skip
+}
+
+#define can_accept(i, number) (number <= FRAMES && links[i].grants[(number - 1) % FRAMES].is_sent && \
+    (number > holders[i].sequence || MUTANT == IGNORE_ORDER) && \
+    (links[i].grants[(number - 1) % FRAMES].epoch == holders[i].epoch || MUTANT == IGNORE_EPOCH))
+/* The echo of the grantor's epoch makes it ignore acknowledgements while it recovers. */
+#define can_acknowledge(i) (holders[i].sequence > 0 && !holders[i].inherits && grantors[parent(i)].recovery_ticks == 0)
+#define get_promise_ticks(i) (holders[i].holding.flow < share(i) -> holders[i].holding.ticks : 0)
+
+/* A random run needs several steps in each tick and several ticks between boots to reach deep states. */
+#ifdef REPLAY
+byte idle_count, tick_count;
+#define can_boot (tick_count > 30)
+#define can_tick (idle_count > 1)
+#define count_tick tick_count++; idle_count = 0
+#define count_boot tick_count = 0
+#else
+#define can_boot (boot_count < BOOTS)
+#define can_tick true
+#define count_tick skip
+#define count_boot boot_count++
+#endif
+
+proctype run_site(byte i) {
+  do
+  :: d_step { i > 0 && can_accept(i, 1) -> accept_grant(i, 1); check_sites() }
+  :: d_step { i > 0 && can_accept(i, 2) -> accept_grant(i, 2); check_sites() }
+  :: d_step { i > 0 && can_accept(i, 3) -> accept_grant(i, 3); check_sites() }
+  :: d_step { is_gate(i) && holders[i].flow != get_allowance(i) ->
+       holders[i].flow = (holders[i].flow < get_allowance(i) -> get_allowance(i) : holders[i].flow - 1);
+       check_sites() }
+  :: d_step { is_gate(i) && holders[i].flow <= holders[i].holding.flow ->
+       printf("release %d %d\n", i, holders[i].flow);
+       release_unused(i, holders[i].flow, PROMISE);
+       holders[i].inherits = false;
+       check_sites() }
+  :: d_step { i > 0 && accounts[i].epoch != holders[i].epoch -> accounts[i].epoch = holders[i].epoch }
+  :: d_step { i > 0 && can_acknowledge(i) ->
+       promise_deadline = get_promise_ticks(i);
+       record_acknowledgement(i, holders[i].sequence, holders[i].holding.flow, promise_deadline);
+       check_sites() }
+#ifndef PROMPT_ACKNOWLEDGEMENTS
+  :: d_step { i > 0 && can_acknowledge(i) ->
+       links[i].delayed.sequence = holders[i].sequence;
+       links[i].delayed.flow = holders[i].holding.flow;
+       links[i].delayed.ticks = get_promise_ticks(i) }
+  :: d_step { links[i].delayed.sequence > 0 ->
+       record_acknowledgement(i, links[i].delayed.sequence, links[i].delayed.flow, links[i].delayed.ticks);
+       check_sites() }
+#endif
+  :: atomic { first_branch(i) > 0 && grantors[i].recovery_ticks == 0 && grantors[i].sequence < FRAMES &&
+              (!is_relay(i) || holders[i].sequence > 0) ->
+       select(offer : 0 .. (is_relay(i) -> holders[i].granted : CAPACITY));
+       select(first_target : 0 .. offer);
+       select(second_target : 0 .. (second_branch(i) > 0 -> offer - first_target : 0));
+       d_step { grant_targets(i); check_sites() } }
+  :: d_step { can_boot -> count_boot; boot(i); check_sites() }
+  :: d_step { i == 0 && can_tick -> count_tick; tick(); check_sites() }
+#ifdef REPLAY
+  :: d_step { i == 0 && !can_tick -> idle_count++ }
+#endif
+  od
+}
+
+init {
+  atomic {
+    d_step {
+      for (s : 0 .. SITES - 1) {
+        holders[s].holding.flow = share(s);
+        accounts[s].count.flow = share(s);
+        grantors[s].in_force.flow = share(s);
+        printf("site %d %d %d %d\n", s, (s == 0 -> 0 : parent(s)), share(s), is_relay(s))
+      }
+      skip
+    }
+    run run_site(0);
+    run run_site(1);
+    run run_site(2);
+#if SITES > 3
+    run run_site(3)
+#endif
+  }
+}
