@@ -5,3 +5,10 @@ target_link_libraries(stormmesh PRIVATE CLI11::CLI11)
 foreach(layer support city baselines audit simulator cluster analysis)
   target_link_libraries(stormmesh PRIVATE $<TARGET_NAME_IF_EXISTS:stormmesh_${layer}>)
 endforeach()
+
+# The processes that `stormmesh cluster` starts, from the directory of its own program.
+foreach(role controller plant historian)
+  add_executable(stormmesh-${role} ${role}_main.cpp)
+  target_link_libraries(stormmesh-${role} PRIVATE stormmesh_cluster)
+  add_dependencies(stormmesh stormmesh-${role})
+endforeach()

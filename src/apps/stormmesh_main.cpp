@@ -13,6 +13,8 @@ int main(int argc, char** argv) {
   add_check_command(app);
   add_generate_command(app);
   add_run_command(app);
+  add_cluster_command(app);
+  add_order_commands(app);
 
   try {
     app.parse(argc, argv);

@@ -17,6 +17,8 @@ inline constexpr EndpointId kHistorianId = 0x10001;
 inline constexpr EndpointId kOperatorId = 0x10002;
 constexpr EndpointId get_launcher_id(size_t host_index) { return 0x20000 + host_index; }
 
+constexpr size_t get_shard_index(SiteIndex site, size_t shard_count) { return site % shard_count; }
+
 enum class Placement : uint8_t {
   kTogether,   // Most frames stay within a machine.
   kScattered,  // Almost every frame crosses the network.
@@ -43,15 +45,14 @@ class Layout {
   size_t get_host_index(SiteIndex site) const { return slots_[site].host_index; }
 
   size_t get_shard_count() const { return shard_count_; }
-  size_t get_shard_index(SiteIndex site) const { return site % shard_count_; }
 
   SocketAddress get_time_address(size_t host_index) const { return get_address(host_index, 0); }
   SocketAddress get_launcher_address(size_t host_index) const { return get_address(host_index, 1); }
   SocketAddress get_historian_address() const { return get_address(options_.historian_host, 2); }
   SocketAddress get_shard_address(size_t shard_index) const;
-  // Receives from the plant.
+  // Receives from the plant and, at a gateway, from the historian.
   SocketAddress get_io_address(SiteIndex site) const { return get_site_address(site, 0); }
-  // Receives from neighbours and, at a gateway, from the historian.
+  // Receives from neighbours.
   SocketAddress get_radio_address(SiteIndex site) const { return get_site_address(site, 1); }
 
   // What the process at `address` binds: that address if the whole run is on loopback, and otherwise its

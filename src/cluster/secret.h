@@ -2,8 +2,7 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
-#include <string_view>
+#include <span>
 
 #include "runtime/datagram.h"
 
@@ -11,17 +10,14 @@ namespace stormmesh::cluster {
 
 inline constexpr const char* kSecretVariable = "STORMMESH_KEY";
 
-// Takes 64 hex digits. Throws InputError, which names `origin` and never the text.
-Secret parse_secret(std::string_view text, std::string_view origin);
-std::string format_secret(const Secret& secret);
-// Empty if kSecretVariable is not set.
+// Empty if kSecretVariable is not set. Throws InputError unless it holds 64 hex digits.
 std::optional<Secret> read_environment_secret();
 
-// Both draw from the kernel's generator. A nonce is never 0.
+// Both draw from the kernel's generator. A nonce is odd.
 Secret draw_secret();
 uint64_t draw_nonce();
 
-// The first 64 bits of the SHA-256 of `text`.
-uint64_t compute_fingerprint(std::string_view text);
+// The first 64 bits of the SHA-256 of `bytes`.
+uint64_t compute_fingerprint(std::span<const uint8_t> bytes);
 
 }  // namespace stormmesh::cluster

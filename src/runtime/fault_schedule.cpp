@@ -69,6 +69,10 @@ bool kills_controller(FaultKind kind) {
          kind == FaultKind::kDiskRollback;
 }
 
+bool damages_disk(FaultKind kind) {
+  return kind == FaultKind::kDiskLoss || kind == FaultKind::kDiskRollback || kind == FaultKind::kLogBitFlip;
+}
+
 FaultSchedule::FaultSchedule(std::span<const Fault> faults) : faults_(faults) {
   for (uint32_t index = 0; index < faults.size(); ++index) {
     const Fault& fault = faults[index];

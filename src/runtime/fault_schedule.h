@@ -77,6 +77,8 @@ struct LinkFault {
 
 // Whether a fault of `kind` kills the controller at its start and keeps it down until its end.
 bool kills_controller(FaultKind kind);
+// Whether its start may destroy records that have not left the site.
+bool damages_disk(FaultKind kind);
 
 class FaultSchedule {
  public:

@@ -135,6 +135,8 @@ RunDirectory::RunDirectory(const fs::path& path, const RunDescription& descripti
   }
 }
 
+RunDirectory::RunDirectory(const fs::path& path) : lock_descriptor_(lock_directory(path)) {}
+
 RunDirectory::~RunDirectory() { close(lock_descriptor_); }
 
 }  // namespace stormmesh

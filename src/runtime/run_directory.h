@@ -37,6 +37,8 @@ class RunDirectory {
   // Creates `path` and writes run.json. Throws InputError if a run is in progress there, or if it holds
   // results and `replaces_output` is false. Files that no run wrote are never removed.
   RunDirectory(const std::filesystem::path& path, const RunDescription& description, bool replaces_output);
+  // Claims the directory of a run that this process resumes, and changes nothing in it.
+  explicit RunDirectory(const std::filesystem::path& path);
   RunDirectory(const RunDirectory&) = delete;
   RunDirectory& operator=(const RunDirectory&) = delete;
   ~RunDirectory();

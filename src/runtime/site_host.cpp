@@ -84,6 +84,13 @@ void SiteHost::handle_backhaul(int64_t now_ms, std::span<const uint8_t> message)
   }
 }
 
+void SiteHost::skip_until(int64_t now_ms) {
+  now_ms_ = std::max(now_ms_, now_ms);
+  if (is_running_) {
+    schedule_transmission(now_ms_);
+  }
+}
+
 void SiteHost::run_events(int64_t end_ms) {
   for (;;) {
     const int64_t arrival_ms = inbox_.get_next_arrival_ms();

@@ -90,6 +90,8 @@ class SiteHost final : private Platform {
     }
     now_ms_ = std::max(now_ms_, end_ms);
   }
+  // For a host that was frozen: whatever was due before `now_ms` happens at that time or later.
+  void skip_until(int64_t now_ms);
   // The time of the next event, or INT64_MAX. Any other call may change it.
   int64_t get_wake_time_ms() const {
     return std::min({inbox_.get_next_arrival_ms(), transmit_ms_, timer_ms_});

@@ -5,6 +5,8 @@
 // Each function adds subcommands to `app`. Their callbacks throw InputError for status 2, and
 // CLI::RuntimeError(1) after reporting a broken promise.
 namespace stormmesh {
+void add_cluster_command(CLI::App& app);
+void add_order_commands(CLI::App& app);
 
 void add_check_command(CLI::App& app);
 void add_generate_command(CLI::App& app);

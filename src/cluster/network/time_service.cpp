@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "cluster/network/message_codec.h"
+#include "cluster/serialisation.h"
 #include "cluster/secret.h"
 
 namespace stormmesh::cluster {
 namespace {
 
-// The keys of this service cannot depend on the run id, which it distributes.
 constexpr uint64_t kNoRunId = 0;
 constexpr int64_t kStopCheckPeriodUs = 20'000;
 
@@ -26,17 +25,19 @@ struct TimeAnswer {
   int64_t start_us = 0;
 };
 
+// These keys cannot depend on the run id, which the service distributes. They depend on the format version,
+// so that a machine never parses a message of another one.
 DatagramAuthenticator make_authenticator(const Secret& secret, size_t local_host, size_t remote_host) {
   const EndpointId local = get_launcher_id(local_host);
   const EndpointId remote = get_launcher_id(remote_host);
-  return {derive_link_key(secret, kNoRunId, local, remote), local, remote};
+  return {derive_link_key(secret, uint64_t{kFormatVersion} << 1, local, remote), local, remote};
 }
 
 template <typename Message>
 void send_message(UdpSocket& socket, DatagramAuthenticator& authenticator, const SocketAddress& destination,
                   int64_t stamp_us, const Message& message) {
-  const std::span payload(reinterpret_cast<const uint8_t*>(&message), sizeof(message));
-  socket.queue(destination, authenticator.seal(stamp_us, payload, socket.get_send_buffer()).size());
+  const std::vector<std::byte> payload = serialise_value(message);
+  socket.queue(destination, authenticator.seal(stamp_us, view_as_octets(payload), socket.get_send_buffer()).size());
   socket.flush();
 }
 
@@ -67,16 +68,16 @@ TimeServer::TimeServer(const Layout& layout, const Secret& secret, const RunIden
 void TimeServer::answer_request(std::span<const uint8_t> datagram) {
   const size_t host = peek_datagram_source(datagram).value_or(0) - get_launcher_id(0);
   const auto opened = host < authenticators_.size() ? authenticators_[host].open(datagram) : std::nullopt;
-  const auto request = opened ? decode_value<TimeRequest>(std::as_bytes(opened->payload)) : std::nullopt;
-  if (!request) {
+  if (!opened) {
     return;
   }
+  const auto request = deserialise_value<TimeRequest>(std::as_bytes(opened->payload));
   const RunClock clock(page_);
-  if (request->run_id == identity_.run_id) {
-    page_->offset_us += std::max<int64_t>(0, request->earliest_us - clock.read().time_us);
+  if (request.run_id == identity_.run_id) {
+    page_->offset_us += std::max<int64_t>(0, request.earliest_us - clock.read().time_us);
   }
   send_message(socket_, authenticators_[host], layout_.get_time_address(host), opened->stamp_us,
-               TimeAnswer{request->nonce, identity_, clock.read().time_us, page_->start_us});
+               TimeAnswer{request.nonce, identity_, clock.read().time_us, page_->start_us});
 }
 
 TimeClient::TimeClient(const Layout& layout, size_t host_index, const Secret& secret,
@@ -113,19 +114,22 @@ void TimeClient::send_request() {
 
 void TimeClient::handle_answer(std::span<const uint8_t> datagram) {
   const auto opened = authenticator_.open(datagram);
-  const auto answer = opened ? decode_value<TimeAnswer>(std::as_bytes(opened->payload)) : std::nullopt;
-  if (!answer || answer->nonce != nonce_ || opened->stamp_us <= answered_request_us_) {
+  if (!opened) {
+    return;
+  }
+  const auto answer = deserialise_value<TimeAnswer>(std::as_bytes(opened->payload));
+  if (answer.nonce != nonce_ || opened->stamp_us <= answered_request_us_) {
     return;
   }
   const std::lock_guard lock(identity_mutex_);
   // The processes of this machine must never see the clock of another run.
-  if (!identity_ || *identity_ == answer->identity) {
-    adjust_clock(*page_, opened->stamp_us, answer->time_us, read_monotonic_us());
-    page_->start_us = answer->start_us;
+  if (!identity_ || *identity_ == answer.identity) {
+    adjust_clock(*page_, opened->stamp_us, answer.time_us, read_monotonic_us());
+    page_->start_us = answer.start_us;
     answered_request_us_ = opened->stamp_us;
   }
-  is_superseded_ = identity_ && *identity_ != answer->identity;
-  identity_ = identity_.value_or(answer->identity);
+  is_superseded_ = identity_ && *identity_ != answer.identity;
+  identity_ = identity_.value_or(answer.identity);
 }
 
 }  // namespace stormmesh::cluster

@@ -19,7 +19,7 @@ namespace stormmesh::cluster {
 
 struct RunIdentity {
   uint64_t fingerprint = 0;  // Of the inputs and options, which all machines must share.
-  uint64_t run_id = 0;       // Random and never 0, so that no key serves two runs.
+  uint64_t run_id = 0;       // Random and odd, so that no key serves two runs.
 
   bool operator==(const RunIdentity&) const = default;
 };

@@ -1,12 +1,15 @@
 #include "cluster/system/child_process.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 #include <initializer_list>
+#include <stdexcept>
 #include <vector>
 
 namespace stormmesh::cluster {
@@ -23,6 +26,8 @@ std::vector<char*> make_pointer_list(std::span<const std::string> strings) {
   pointers.push_back(nullptr);
   return pointers;
 }
+
+double convert_to_s(const timeval& time) { return time.tv_sec + time.tv_usec * 1e-6; }
 
 sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
   sigset_t signals;
@@ -57,24 +62,27 @@ ChildProcess::ChildProcess(std::span<const std::string> arguments, std::span<con
           arguments[0])) {}
 
 ChildProcess::~ChildProcess() {
-  if (!exit_status_) {
+  if (!exit_) {
     kill(pid_, SIGKILL);
     waitpid(pid_, nullptr, 0);
   }
 }
 
 void ChildProcess::send_signal(int signal_number) const {
-  if (!exit_status_) {
+  if (!exit_) {
     kill(pid_, signal_number);
   }
 }
 
-std::optional<int> ChildProcess::poll_exit_status() {
+std::optional<ProcessExit> ChildProcess::poll_exit() {
   int status = 0;
-  if (!exit_status_ && waitpid(pid_, &status, WNOHANG) == pid_) {
-    exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+  rusage usage{};
+  if (!exit_ && wait4(pid_, &status, WNOHANG, &usage) == pid_) {
+    exit_ = {.status = WIFEXITED(status) ? WEXITSTATUS(status) : 0,
+             .signal_number = WIFSIGNALED(status) ? WTERMSIG(status) : 0,
+             .cpu_s = convert_to_s(usage.ru_utime) + convert_to_s(usage.ru_stime)};
   }
-  return exit_status_;
+  return exit_;
 }
 
 std::optional<pid_t> find_exited_child() {
@@ -92,9 +100,11 @@ StopSignals::StopSignals() {
       FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
 }
 
-bool StopSignals::poll_stop_request() const {
+void StopSignals::throw_if_stopped() const {
   signalfd_siginfo signal_info;
-  return read(descriptor_.get(), &signal_info, sizeof(signal_info)) > 0;
+  if (read(descriptor_.get(), &signal_info, sizeof(signal_info)) > 0) {
+    throw std::runtime_error(std::string("stopped by SIG") + sigabbrev_np(signal_info.ssi_signo));
+  }
 }
 
 }  // namespace stormmesh::cluster

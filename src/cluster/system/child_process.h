@@ -10,6 +10,12 @@
 
 namespace stormmesh::cluster {
 
+struct ProcessExit {
+  int status = 0;         // 0 if a signal ended the process.
+  int signal_number = 0;  // 0 if it exited by itself.
+  double cpu_s = 0;
+};
+
 // A child that cannot outlive this object or, even after SIGKILL, the thread that created it.
 class ChildProcess {
  public:
@@ -22,12 +28,12 @@ class ChildProcess {
 
   pid_t get_pid() const { return pid_; }
   void send_signal(int signal_number) const;
-  // Does not block. Once the child has ended: its exit status, or 128 plus the number of the fatal signal.
-  std::optional<int> poll_exit_status();
+  // Does not block. Empty until the child has ended.
+  std::optional<ProcessExit> poll_exit();
 
  private:
   pid_t pid_ = 0;
-  std::optional<int> exit_status_;
+  std::optional<ProcessExit> exit_;
 };
 
 // The pid of some child of this process that has ended and has not been polled, without reaping it.
@@ -38,7 +44,8 @@ class StopSignals {
  public:
   StopSignals();
 
-  bool poll_stop_request() const;
+  // Throws std::runtime_error if one of them has arrived.
+  void throw_if_stopped() const;
 
  private:
   FileDescriptor descriptor_;

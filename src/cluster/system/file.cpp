@@ -10,6 +10,14 @@
 
 namespace stormmesh::cluster {
 
+namespace {
+
+void sync_path(const std::filesystem::path& path) {
+  check_system_call(fsync(open_file(path, O_RDONLY).get()), path.native());
+}
+
+}  // namespace
+
 long check_system_call(long result, std::string_view context) {
   if (result < 0) {
     throw std::system_error(errno, std::generic_category(), std::string(context));
@@ -46,19 +54,23 @@ std::vector<std::byte> read_file_bytes(const std::filesystem::path& path) {
   return bytes;
 }
 
-void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes,
-                          unsigned mode) {
-  const std::filesystem::path temporary_path = path.native() + ".new";
-  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
+void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes) {
+ const std::filesystem::path temporary_path = path.native() + ".new";
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
   write_all(file, bytes, temporary_path);
   check_system_call(fdatasync(file.get()), temporary_path.native());
   std::filesystem::rename(temporary_path, path);
-  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
-  check_system_call(fsync(open_file(directory, O_RDONLY | O_DIRECTORY).get()), directory.native());
+  sync_path(std::filesystem::absolute(path).parent_path());
 }
 
-void sync_file_system(const std::filesystem::path& path) {
-  check_system_call(syncfs(open_file(path, O_RDONLY).get()), path.native());
+void sync_directory_tree(const std::filesystem::path& directory) {
+  for (const std::filesystem::directory_entry& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    if (entry.is_directory() || entry.is_regular_file()) {
+      sync_path(entry.path());
+    }
+  }
+  sync_path(directory);
+  sync_path(directory / "..");
 }
 
 std::shared_ptr<void> map_file(const std::filesystem::path& path, size_t size, bool is_writable) {

@@ -38,10 +38,9 @@ void write_all(const FileDescriptor& file, std::span<const std::byte> bytes,
 std::vector<std::byte> read_file_bytes(const std::filesystem::path& path);
 
 // After a power loss, `path` holds either all of `bytes` or what it held before.
-void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes,
-                          unsigned mode = 0644);
-// Makes every file and directory on the file system of `path` durable, with one flush.
-void sync_file_system(const std::filesystem::path& path);
+void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes);
+// Makes `directory`, its entry in its parent and everything below it durable.
+void sync_directory_tree(const std::filesystem::path& directory);
 
 // Maps the first `size` bytes of `path`, shared. A writable file is created or extended with zeros.
 std::shared_ptr<void> map_file(const std::filesystem::path& path, size_t size, bool is_writable);

@@ -1,0 +1,51 @@
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "apps/commands/commands.h"
+#include "cluster/order_client.h"
+
+namespace stormmesh {
+namespace {
+
+struct OrderArguments {
+  std::filesystem::path run_directory;
+  cluster::OperatorOrder order;
+  double wait_s = 3;
+};
+
+void run_order(const OrderArguments& arguments) {
+  const cluster::OrderReceipt receipt = cluster::send_order(
+      arguments.run_directory, arguments.order, std::chrono::milliseconds(std::llround(arguments.wait_s * 1000)));
+  fmt::print("order {}: {} {} by {}: {}\n", receipt.order_id, get_order_action_name(arguments.order.action),
+             arguments.order.asset, arguments.order.author, get_order_state_name(receipt.state));
+}
+
+void add_order_command(CLI::App& app, OrderAction action, const char* description) {
+  const auto arguments = std::make_shared<OrderArguments>();
+  arguments->order.action = action;
+  CLI::App& command = *app.add_subcommand(get_order_action_name(action), description);
+  command.add_option("DIR", arguments->run_directory, "The --out directory of a running cluster")->required();
+  command.add_option("ASSET", arguments->order.asset, "The gate or pump")->required();
+  command.add_option("--by", arguments->order.author, "The operator's name, for the log")->required();
+  if (action == OrderAction::kOverride) {
+    command.add_option("--setting", arguments->order.setting, "From 0 (shut or stopped) to 1 (open or running)")
+        ->required()
+        ->check(CLI::Range(0.0, 1.0));
+    command.add_option("--for-s", arguments->order.duration_s, "Simulated seconds until it expires")->required();
+  }
+  command.add_option("--wait-s", arguments->wait_s, "Real seconds to wait for the site's acknowledgement")
+      ->check(CLI::Range(0.0, 86'400.0))
+      ->capture_default_str();
+  command.callback([arguments] { run_order(*arguments); });
+}
+
+}  // namespace
+
+void add_order_commands(CLI::App& app) {
+  add_order_command(app, OrderAction::kOverride, "Hold a gate or pump at a setting for a limited time");
+  add_order_command(app, OrderAction::kLockout, "Freeze a gate or pump until it is released");
+  add_order_command(app, OrderAction::kRelease, "End a lockout or an override");
+}
+
+}  // namespace stormmesh

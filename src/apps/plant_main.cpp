@@ -1,0 +1,7 @@
+// stormmesh-plant DIR
+#include "apps/daemon_main.h"
+#include "cluster/daemons/daemons.h"
+
+int main(int argc, char** argv) {
+  return stormmesh::run_daemon(argc, argv, 1, [](std::span<char*> arguments) { stormmesh::cluster::run_plant(arguments[0]); });
+}

@@ -1,0 +1,254 @@
+// One site as a process. It wakes at once for a sample or a backhaul message, and otherwise on a timer: a
+// frame leaves at the start of its hop delay, so it can wait in the receiver's socket and still be handled at
+// its own simulated time. journal/cluster-wakeups.md has the measurements.
+#include <algorithm>
+#include <chrono>
+#include <csignal>
+#include <optional>
+#include <thread>
+
+#include "cluster/daemons/daemons.h"
+#include "cluster/layout.h"
+#include "cluster/network/messages.h"
+#include "cluster/secret.h"
+#include "cluster/site_record.h"
+#include "cluster/site_trace.h"
+#include "runtime/datagram_faults.h"
+
+namespace stormmesh::cluster {
+namespace {
+
+constexpr size_t kPlantPeerIndex = 0;
+constexpr size_t kHistorianPeerIndex = 1;
+constexpr int64_t kPeriodMs = kSamplePeriod.count();
+// With the default hop delay of 3 s, two timer wake-ups between samples leave 1.25 s for the network.
+constexpr int64_t kMaxTickMs = 1750;
+constexpr int64_t kMinTickMs = 250;
+constexpr int64_t kFirstBootRetryUs = 20'000;
+constexpr int64_t kMaxBootRetryUs = 500'000;
+// Shorter than the notice that a launcher gives of the start.
+constexpr int64_t kMaxStartWaitUs = 200'000;
+
+int64_t choose_tick_ms(const RadioConfig& radio) {
+  return std::clamp<int64_t>(int64_t{radio.min_hop_delay_ms} * 7 / 12, kMinTickMs, kMaxTickMs);
+}
+
+// A port whose incoming datagrams pass through the scenario's datagram faults.
+class FaultyPort : public MessagePort {
+ public:
+  FaultyPort(const SiteRecord& record, const SocketAddress& address, std::span<const PeerConfig> peers, RunClock clock)
+      : MessagePort(record.config.site, address, peers, std::move(clock)),
+        injector_(derive_seed(record.radio.seed, peers.size())) {}
+
+  void receive_with_faults(const DatagramFaultRates& rates, const Handler& handler) {
+    if (rates == DatagramFaultRates{}) {
+      receive(handler);
+      return;
+    }
+    get_socket().receive([&](std::span<const uint8_t> datagram, const SocketAddress& source) {
+      for (const DatagramFaultInjector::Bytes& injected : injector_.inject(datagram, rates)) {
+        open_datagram(injected, source, handler);
+      }
+    });
+  }
+
+ private:
+  DatagramFaultInjector injector_;
+};
+
+class ControllerDaemon final : private SiteOutput {
+ public:
+  ControllerDaemon(const StatePaths& paths, SiteIndex site)
+      : record_(load_value<SiteRecord>(paths.get_site_record(site))),
+        setup_(record_.make_setup()),
+        tick_ms_(choose_tick_ms(record_.radio)),
+        clock_(map_value<const ClockPage>(paths.get_clock())),
+        io_port_(record_, record_.io_address, record_.io_peers, clock_),
+        radio_port_(record_, record_.radio_address, record_.radio_peers, clock_),
+        medium_(paths.get_site_disk(site)),
+        trace_(paths, record_.config) {}
+
+  [[noreturn]] void run() {
+    if (const int64_t earliest_ms = trace_.get_page().earliest_boot_ms; earliest_ms > 0) {
+      std::this_thread::sleep_for(std::chrono::microseconds(clock_.read_wait_us(earliest_ms)));
+    }
+    const uint32_t epoch = request_epoch();
+    trace_.get_page().has_epoch = true;
+    while (clock_.read_wait_us(0) > 0) {
+      std::this_thread::sleep_for(std::chrono::microseconds(std::min(clock_.read_wait_us(0), kMaxStartWaitUs)));
+    }
+    boot(epoch);
+    while (!host_->is_down() && !host_->needs_boot()) {
+      serve(io_port_.get_socket().wait_readable(clock_.read_wait_us(now_ms_ + tick_ms_)));
+    }
+    die();
+  }
+
+ private:
+  uint32_t request_epoch() {
+    const BootRequest request{draw_nonce(), medium_.get_size() == 0};
+    std::optional<uint32_t> epoch;
+    for (int64_t retry_us = kFirstBootRetryUs; !epoch; retry_us = std::min(2 * retry_us, kMaxBootRetryUs)) {
+      io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(request)));
+      io_port_.flush();
+      io_port_.get_socket().wait_readable(retry_us);
+      io_port_.receive([&](const ReceivedMessage& message) {
+        if (message.peer_index == kPlantPeerIndex) {
+          const auto content = deserialise_value<MessageFromPlant>(message.bytes);
+          if (const auto* reply = std::get_if<BootReply>(&content); reply && reply->nonce == request.nonce) {
+            epoch = reply->epoch;
+          }
+        }
+      });
+    }
+    return *epoch;
+  }
+
+  void boot(uint32_t epoch) {
+    read_clock();
+    next_due_ms_ = (now_ms_ / kPeriodMs + 1) * kPeriodMs;
+    trace_.begin_boot(now_ms_, epoch);
+    host_.emplace(setup_, medium_, trace_.get_progress().observations, now_ms_);
+    host_->set_output(*this);
+    if (!host_->needs_boot()) {
+      die();
+    }
+    host_->boot(now_ms_, epoch);
+    publish();
+  }
+
+  void serve(bool has_io_message) {
+    const int64_t previous_ms = now_ms_;
+    read_clock();
+    // The site was frozen or starved. It lives on from now, and does not act in its past.
+    if (now_ms_ > previous_ms + 2 * tick_ms_) {
+      host_->skip_until(now_ms_);
+    }
+    const DatagramFaultRates rates = host_->get_faults().datagram_rates;
+    radio_port_.receive_with_faults(rates, [&](const ReceivedMessage& message) {
+      const auto frame = deserialise_value<Frame>(message.bytes);
+      trace_.get_progress().late_frame_count += frame.arrival_ms < previous_ms ? 1 : 0;
+      host_->hear(message.peer_index, frame);
+    });
+    host_->run_until(now_ms_);
+    if (has_io_message) {
+      io_port_.receive_with_faults(rates, [this](const ReceivedMessage& message) { handle_io_message(message); });
+    }
+    if (const std::optional<SampleMessage> sample = std::exchange(newest_sample_, std::nullopt)) {
+      handle_sample(sample->get_sample());
+    }
+    publish();
+  }
+
+  void handle_io_message(const ReceivedMessage& message) {
+    if (message.peer_index == kHistorianPeerIndex) {
+      host_->handle_backhaul(now_ms_, view_as_octets(message.bytes));
+      return;
+    }
+    auto content = deserialise_value<MessageFromPlant>(message.bytes);
+    auto* sample = std::get_if<SampleMessage>(&content);
+    if (sample && sample->sample.time_ms > (newest_sample_ ? newest_sample_->sample.time_ms : last_sample_ms_)) {
+      newest_sample_ = std::move(*sample);
+    }
+  }
+
+  void handle_sample(const Sample& sample) {
+    // The sample proves that its time has come, whatever the error of this machine's clock.
+    now_ms_ = std::max(now_ms_, sample.time_ms);
+    reply_ = {.sample_time_ms = sample.time_ms};
+    reply_.has_heartbeat = host_->handle_sample(now_ms_, sample);
+    has_reply_ = !record_.actuators.empty();
+    last_sample_ms_ = sample.time_ms;
+    count_deadlines(sample.time_ms);
+    if (!sample.is_final && record_.config.mode == SiteMode::kMesh) {
+      trace_.get_progress().is_in_fallback = host_->find_running_controller() == nullptr || !host_->has_news(now_ms_);
+    }
+  }
+
+  // Each sample of the storm since the boot is a deadline. It is met if the sample arrives and is handled,
+  // with the log synced, before the next one is taken.
+  void count_deadlines(int64_t sample_ms) {
+    SiteProgress& progress = trace_.get_progress();
+    const bool is_timely = clock_.read_simulated_ms() < sample_ms + kPeriodMs;
+    for (; next_due_ms_ <= sample_ms && next_due_ms_ < record_.duration_ms; next_due_ms_ += kPeriodMs) {
+      ++progress.deadline_count;
+      progress.observations.statistics.missed_deadline_count += next_due_ms_ == sample_ms && is_timely ? 0 : 1;
+    }
+  }
+
+  // Nothing leaves the process before the evidence behind it is safe from SIGKILL.
+  void publish() {
+    host_->collect_radio_statistics();
+    const int64_t rejected_count = io_port_.get_rejected_count() + radio_port_.get_rejected_count();
+    trace_.get_progress().observations.statistics.rejected_datagram_count +=
+        rejected_count - std::exchange(counted_rejection_count_, rejected_count);
+    trace_.commit(now_ms_);
+    if (std::exchange(has_reply_, false)) {
+      io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(std::move(reply_))));
+    }
+    io_port_.flush();
+    for (const Frame& frame : frames_) {
+      const std::vector<std::byte> message = serialise_value(frame);
+      for (size_t link_index = 0; link_index < record_.links.size(); ++link_index) {
+        radio_port_.queue(link_index, message);
+      }
+    }
+    frames_.clear();
+    radio_port_.flush();
+  }
+
+  // A scheduled fault has killed the controller before the launcher's signal did.
+  [[noreturn]] void die() {
+    for (const SiteFaultEvent& event : record_.fault_events) {
+      if (host_->get_faults().crash_step && event.time_ms > now_ms_ && !event.faults_after.crash_step) {
+        trace_.get_page().earliest_boot_ms = event.time_ms;
+        break;
+      }
+    }
+    raise(SIGKILL);
+    std::abort();
+  }
+
+  void read_clock() { now_ms_ = std::max(now_ms_, clock_.read_simulated_ms()); }
+
+  void send_frame(SiteIndex /*site*/, const Frame& frame) override { frames_.push_back(frame); }
+  void send_command(SiteIndex /*site*/, const Command& command, int64_t /*now_ms*/) override {
+    reply_.commands.push_back(command);
+  }
+  void send_backhaul(SiteIndex /*site*/, std::span<const uint8_t> message) override {
+    io_port_.queue(kHistorianPeerIndex, std::as_bytes(message));
+  }
+  void record(const OfferRow& row) override { trace_.append(row); }
+  void record(const HoldingRow& row) override { trace_.append(row); }
+  void record(const UnsyncedCommandRow& row) override { trace_.append(row); }
+  // The launcher applies the faults that damage a disk, and records them.
+  void record(const DiskDamageRow& /*row*/) override {}
+
+  
+
+  SiteRecord record_;
+  SiteSetup setup_;
+  int64_t tick_ms_;
+  RunClock clock_;
+  FaultyPort io_port_;
+  FaultyPort radio_port_;
+  FileMedium medium_;
+  SiteTraceWriter trace_;
+  std::optional<SiteHost> host_;
+  int64_t now_ms_ = 0;
+  int64_t last_sample_ms_ = -1;
+  int64_t next_due_ms_ = 0;
+  std::optional<SampleMessage> newest_sample_;
+  SampleReply reply_;
+  bool has_reply_ = false;
+  std::vector<Frame> frames_;
+  int64_t counted_rejection_count_ = 0;
+};
+
+}  // namespace
+
+void run_controller(const std::filesystem::path& run_directory, SiteIndex site) {
+  ControllerDaemon(StatePaths(run_directory), site).run();
+}
+
+}  // namespace stormmesh::cluster

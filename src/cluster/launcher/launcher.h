@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "city/city.h"
+#include "cluster/latency_histogram.h"
+#include "cluster/launcher/cluster_options.h"
+#include "cluster/launcher/machine_report.h"
+#include "runtime/run_options.h"
+#include "runtime/summary.h"
+
+namespace stormmesh::cluster {
+
+// How well the machines kept up. docs/cluster.md defines each figure.
+struct ClusterFigures {
+  double speed = 0;
+  size_t machine_count = 0;
+  size_t reporting_machine_count = 0;  // Those whose totals are included.
+  MachineTotals totals;
+  LatencyHistogram replies;
+  int64_t skipped_period_count = 0;
+};
+
+struct ClusterResult {
+  std::optional<RunSummary> summary;  // On the plant's machine only.
+  ClusterFigures figures;             // There of the whole cluster, and elsewhere of this machine.
+};
+
+// Runs this machine's part of a storm as real processes, until the logs have reached the historian. No child
+// outlives the call or this process. Throws InputError for bad input, and std::runtime_error for a failed or
+// interrupted run.
+ClusterResult run_cluster(const City& city, const RunOptions& run_options, const ClusterOptions& options);
+
+}  // namespace stormmesh::cluster

@@ -1,0 +1,94 @@
+// What the processes of a run send to each other. All machines run the same version, which the run's
+// fingerprint enforces, so fields travel as they lie in memory.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/serialisation.h"
+#include "historian/historian_reader.h"
+#include "protocol/order.h"
+#include "protocol/site_io.h"
+
+namespace stormmesh::cluster {
+
+// A controller asks its site's I/O module, which the plant models, to advance the boot counter.
+struct BootRequest {
+  uint64_t nonce = 0;  // Equal in every retry of one boot.
+  bool has_empty_disk = false;
+};
+
+struct BootReply {
+  uint64_t nonce = 0;
+  uint32_t epoch = 0;
+};
+
+// A Sample that owns its readings.
+struct SampleMessage {
+  Sample sample;  // Its spans are empty.
+  std::vector<ActuatorReading> actuators;
+  std::vector<int64_t> totalisers_ml;
+
+  static SampleMessage copy_sample(const Sample& sample) {
+    SampleMessage message{sample,
+                          {sample.actuators.begin(), sample.actuators.end()},
+                          {sample.totalisers_ml.begin(), sample.totalisers_ml.end()}};
+    message.sample.actuators = {};
+    message.sample.totalisers_ml = {};
+    return message;
+  }
+
+  Sample get_sample() const {
+    Sample complete = sample;
+    complete.actuators = actuators;
+    complete.totalisers_ml = totalisers_ml;
+    return complete;
+  }
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.sample.time_ms, self.sample.wall_time_ms, self.sample.depth_m, self.sample.is_final, self.actuators, self.totalisers_ml);
+  }
+};
+
+// An actuator site's answer to a sample. The heartbeat never arrives without the commands of its cycle.
+struct SampleReply {
+  int64_t sample_time_ms = 0;
+  bool has_heartbeat = false;
+  std::vector<Command> commands;
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.sample_time_ms, self.has_heartbeat, self.commands);
+  }
+};
+
+using MessageToPlant = std::variant<BootRequest, SampleReply>;
+using MessageFromPlant = std::variant<BootReply, SampleMessage>;
+
+// An operator repeats it until the answer is final. The historian stores one order for each nonce.
+struct OrderSubmission {
+  uint64_t nonce = 0;
+  OrderAction action = OrderAction::kRelease;
+  float setting = 0;
+  int64_t duration_ms = 0;
+  std::string asset;
+  std::string author;
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.nonce, self.action, self.setting, self.duration_ms, self.asset, self.author);
+  }
+};
+
+struct OrderAnswer {
+  uint64_t nonce = 0;
+  uint32_t order_id = 0;
+  OrderState state = OrderState::kPending;
+  std::string refusal;  // Empty if the order was stored.
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.nonce, self.order_id, self.state, self.refusal);
+  }
+};
+
+}  // namespace stormmesh::cluster

@@ -1,0 +1,98 @@
+#include "cluster/order_client.h"
+
+#include <optional>
+
+#include "cluster/layout.h"
+#include "cluster/network/messages.h"
+#include "cluster/secret.h"
+#include "cluster/state_files.h"
+#include "runtime/fault_schedule.h"
+#include "support/input_error.h"
+
+namespace stormmesh::cluster {
+namespace {
+
+constexpr int64_t kRetryPeriodUs = 100'000;
+// Covers a restart of the historian.
+constexpr int64_t kAnswerTimeoutUs = 10'000'000;
+constexpr size_t kMaxNameBytes = 1000;
+constexpr double kMaxOverrideS = 365 * 86'400;
+
+Secret find_secret(const StatePaths& paths) {
+  if (const std::optional<Secret> secret = read_environment_secret()) {
+    return *secret;
+  }
+  if (!exists(paths.get_generated_secret())) {
+    throw InputError(fmt::format("order refused: {} must hold the secret of this cluster", kSecretVariable));
+  }
+  return load_value<Secret>(paths.get_generated_secret());
+}
+
+MessagePort connect_to_historian(const StatePaths& paths) {
+  if (!exists(paths.get_operator_record())) {
+    throw InputError(fmt::format("{} holds no running cluster", paths.get_run_directory().string()));
+  }
+  const auto record = load_value<OperatorRecord>(paths.get_operator_record());
+  const PeerConfig historian{kHistorianId, record.historian_address,
+                             derive_link_key(find_secret(paths), record.run_id, kOperatorId, kHistorianId)};
+  if (compute_fingerprint(historian.key) != record.key_fingerprint) {
+    throw InputError(fmt::format("order refused: {} is not the secret of this cluster", kSecretVariable));
+  }
+  return {kOperatorId, record.bind_address, std::span(&historian, 1),
+          RunClock(map_value<const ClockPage>(paths.get_clock()))};
+}
+
+OrderSubmission make_submission(const OperatorOrder& order) {
+  if (order.asset.size() > kMaxNameBytes || order.author.size() > kMaxNameBytes) {
+    throw InputError(fmt::format("order refused: the asset or the author has over {} bytes", kMaxNameBytes));
+  }
+  const bool is_override = order.action == OrderAction::kOverride;
+  if (is_override && !(order.duration_s >= 1 && order.duration_s <= kMaxOverrideS)) {
+    throw InputError(fmt::format("order refused: the duration is {} s; expected 1 to {}", order.duration_s, kMaxOverrideS));
+  }
+  return {.nonce = draw_nonce(),
+          .action = order.action,
+          .setting = is_override ? static_cast<float>(order.setting) : 0,
+          .duration_ms = is_override ? convert_to_ms(order.duration_s) : 0,
+          .asset = order.asset,
+          .author = order.author};
+}
+
+}  // namespace
+
+OrderReceipt send_order(const std::filesystem::path& run_directory, const OperatorOrder& order,
+                        std::chrono::milliseconds acknowledgement_timeout) {
+  const OrderSubmission submission = make_submission(order);
+  MessagePort port = connect_to_historian(StatePaths(run_directory));
+  const int64_t start_us = read_monotonic_us();
+  std::optional<OrderAnswer> answer;
+  const auto is_done = [&] {
+    const int64_t elapsed_us = read_monotonic_us() - start_us;
+    return answer ? !answer->refusal.empty() || answer->state != OrderState::kPending ||
+                        elapsed_us / 1000 >= acknowledgement_timeout.count()
+                  : elapsed_us >= kAnswerTimeoutUs;
+  };
+  for (int64_t retry_us = 0; !is_done();) {
+    if (read_monotonic_us() >= retry_us) {
+      retry_us = read_monotonic_us() + kRetryPeriodUs;
+      port.queue(0, serialise_value(submission));
+      port.flush();
+    }
+    port.get_socket().wait_readable(retry_us - read_monotonic_us());
+    port.receive([&](const ReceivedMessage& message) {
+      if (auto received = deserialise_value<OrderAnswer>(message.bytes); received.nonce == submission.nonce) {
+        answer = std::move(received);
+      }
+    });
+  }
+  if (!answer) {
+    throw std::runtime_error(fmt::format("the historian did not answer within {} s, so the order may not be stored; send it again",
+                                         kAnswerTimeoutUs / 1'000'000));
+  }
+  if (!answer->refusal.empty()) {
+    throw InputError("order refused: " + answer->refusal);
+  }
+  return {answer->order_id, answer->state};
+}
+
+}  // namespace stormmesh::cluster

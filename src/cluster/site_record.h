@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cluster/network/message_port.h"
+#include "cluster/serialisation.h"
+#include "runtime/site_host.h"
+
+namespace stormmesh::cluster {
+
+// The one file that a controller process reads: its commissioning record, the keys of its own links, and
+// what its host needs to play the radio and the site's faults.
+struct SiteRecord {
+  SiteConfig config;  // Its spans point into the two vectors below only after make_setup().
+  std::vector<ActuatorConfig> actuators;
+  std::vector<NeighbourConfig> neighbours;
+  RadioConfig radio;
+  std::vector<RadioLink> links;
+  std::vector<SiteFaultEvent> fault_events;
+  std::vector<LinkFault> link_faults;
+  std::vector<TimeInterval> wet_intervals;
+  OrderKey order_key{};
+  uint64_t seed = 0;
+  int64_t duration_ms = 0;
+
+  SocketAddress io_address;
+  SocketAddress radio_address;
+  std::vector<PeerConfig> io_peers;     // The plant and, at a gateway, the historian.
+  std::vector<PeerConfig> radio_peers;  // In the order of `links`.
+
+  // The result refers to this record.
+  SiteSetup make_setup() {
+    config.actuators = actuators;
+    config.neighbours = neighbours;
+    return {&config, radio, links, fault_events, link_faults, wet_intervals, order_key, seed};
+  }
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.config, self.actuators, self.neighbours, self.radio, self.links, self.fault_events,
+                    self.link_faults, self.wet_intervals, self.order_key, self.seed, self.duration_ms, self.io_address,
+                    self.radio_address, self.io_peers, self.radio_peers);
+  }
+};
+
+}  // namespace stormmesh::cluster

@@ -1,0 +1,158 @@
+#include "cluster/site_trace.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "audit/evidence_file.h"
+
+namespace stormmesh::cluster {
+namespace {
+
+using Kind = TraceRow::Kind;
+
+// How far before a power loss a missing span may start, besides the rows that were not synced.
+constexpr int64_t kCompleteRowPeriodMs = 60'000;
+// The leases of a lost boot stay in force for up to 360 s, and a slow gate needs longer to follow.
+constexpr int64_t kLostLeaseLifetimeMs = 600'000;
+constexpr int64_t kEndOfRunMs = INT64_MAX / 2;
+
+class EvidenceExporter {
+ public:
+  explicit EvidenceExporter(const std::filesystem::path& run_directory)
+      : offers_(run_directory), holdings_(run_directory), unsynced_commands_(run_directory), missing_(run_directory) {
+    for_each_writer([](auto& writer) { writer.truncate_rows(0); });
+  }
+
+  void operator()(const OfferRow& row) { offers_.append(row); }
+  void operator()(const HoldingRow& row) { holdings_.append(row); }
+
+  void export_site(SiteIndex site, std::span<const std::byte> trace, SiteProgress progress) {
+    const size_t stored_count = trace.size() / sizeof(TraceRow);
+    complete_ms_ = 0;
+    for (size_t i = 0; i < (progress.has_tracer ? std::min(stored_count, progress.row_count) : stored_count); ++i) {
+      TraceRow row;
+      std::memcpy(&row, &trace[i * sizeof(row)], sizeof(row));
+      export_row(site, row);
+    }
+    if (progress.has_tracer) {
+      progress.observations.leases.advance(kEndOfRunMs, *this);
+    } else {
+      missing_.append({complete_ms_, kEndOfRunMs, site});
+    }
+  }
+
+  void sync() {
+    for_each_writer([](auto& writer) { writer.sync(); });
+  }
+
+ private:
+  void export_row(SiteIndex site, const TraceRow& row) {
+    switch (row.kind) {
+      case Kind::kOffer:
+        offers_.append({row.time_ms, row.value, site});
+        break;
+      case Kind::kHolding:
+        holdings_.append({row.time_ms, row.value, row.detail, site});
+        break;
+      case Kind::kUnsyncedCommand:
+        unsynced_commands_.append({row.time_ms, {row.detail, row.value}, site});
+        break;
+      case Kind::kComplete:
+        complete_ms_ = row.time_ms;
+        break;
+      case Kind::kMissing:
+        missing_.append({complete_ms_, row.time_ms, site});
+        break;
+      case Kind::kNone:  // A block that a power loss left as zeros.
+        break;
+    }
+  }
+
+  void for_each_writer(auto visit) {
+    visit(offers_);
+    visit(holdings_);
+    visit(unsynced_commands_);
+    visit(missing_);
+  }
+
+  EvidenceWriter<OfferRow> offers_;
+  EvidenceWriter<HoldingRow> holdings_;
+  EvidenceWriter<UnsyncedCommandRow> unsynced_commands_;
+  EvidenceWriter<MissingLeasesRow> missing_;
+  int64_t complete_ms_ = 0;
+};
+
+}  // namespace
+
+SiteTraceWriter::SiteTraceWriter(const StatePaths& paths, const SiteConfig& config)
+    : config_(config),
+      path_(paths.get_site_trace(config.site)),
+      file_(open_file(path_, O_WRONLY | O_CREAT | O_APPEND)),
+      page_(map_value<SiteStatusPage>(paths.get_site_status(config.site))),
+      progress_(page_->get_progress()) {
+  if (!progress_.has_tracer) {
+    progress_.row_count = file_size(path_) / sizeof(TraceRow);
+  }
+  check_system_call(ftruncate(file_.get(), progress_.row_count * sizeof(TraceRow)), path_.native());
+}
+
+void SiteTraceWriter::begin_boot(int64_t now_ms, uint32_t epoch) {
+  is_first_boot_ = epoch == 1;
+  if (!progress_.has_tracer) {
+    progress_.has_tracer = true;
+    progress_.observations.leases = LeaseTracer(config_);
+    if (!is_first_boot_) {
+      pending_rows_.push_back({.time_ms = now_ms + kLostLeaseLifetimeMs, .kind = Kind::kMissing});
+    }
+  }
+}
+
+void SiteTraceWriter::append(const OfferRow& row) {
+  pending_rows_.push_back({row.time_ms, row.offer_mlps, 0, Kind::kOffer});
+}
+
+void SiteTraceWriter::append(const HoldingRow& row) {
+  pending_rows_.push_back({row.time_ms, row.flow_mlps, row.site, Kind::kHolding});
+}
+
+void SiteTraceWriter::append(const UnsyncedCommandRow& row) {
+  pending_rows_.push_back({row.time_ms, row.key.sequence, static_cast<uint16_t>(row.key.epoch), Kind::kUnsyncedCommand});
+}
+
+void SiteTraceWriter::commit(int64_t now_ms) {
+  // A first boot finds the commissioned shares, which have stood since the start however late it comes.
+  if (std::exchange(is_first_boot_, false)) {
+    for (TraceRow& row : pending_rows_) {
+      row.time_ms = 0;
+    }
+  }
+  if (now_ms >= complete_ms_ + kCompleteRowPeriodMs) {
+    complete_ms_ = now_ms;
+    pending_rows_.push_back({.time_ms = now_ms, .kind = Kind::kComplete});
+  }
+  write_all(file_, std::as_bytes(std::span(pending_rows_)), path_);
+  progress_.row_count += pending_rows_.size();
+  pending_rows_.clear();
+  const uint32_t next_index = (page_->current_index + 1) % 2;
+  page_->copies[next_index] = progress_;
+  page_->current_index = next_index;
+}
+
+void reset_site_status(SiteStatusPage& page) {
+  page.has_epoch = false;
+  page.get_progress().has_tracer = false;
+}
+
+void export_site_traces(const StatePaths& paths, std::span<const SiteIndex> sites) {
+  EvidenceExporter exporter(paths.get_run_directory());
+  for (const SiteIndex site : sites) {
+    const std::filesystem::path path = paths.get_site_trace(site);
+    exporter.export_site(site, exists(path) ? read_file_bytes(path) : std::vector<std::byte>(),
+                         map_value<SiteStatusPage>(paths.get_site_status(site))->get_progress());
+  }
+  exporter.sync();
+}
+
+}  // namespace stormmesh::cluster

@@ -1,0 +1,81 @@
+#include "cluster/site_trace.h"
+
+#include <gmock/gmock.h>
+
+#include "audit/evidence_file.h"
+#include "common/files.h"
+
+namespace stormmesh::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::Pair;
+
+// P4: the audit gets either a site's true rows or a span that it must not check.
+class SiteTraceTest : public testing::Test {
+ protected:
+  static constexpr SiteIndex kSite = 3;
+
+  void SetUp() override { create_directories(paths.get_sites_directory()); }
+
+  // Boots at `boot_ms`, and commits one offer then and another 100 s later.
+  void run_process(int64_t boot_ms, uint32_t epoch) {
+    SiteTraceWriter writer(paths, config);
+    writer.begin_boot(boot_ms, epoch);
+    for (const int64_t time_ms : {boot_ms, boot_ms + 100'000}) {
+      writer.append(OfferRow{time_ms, epoch, kSite});
+      writer.commit(time_ms);
+    }
+    writer.append(OfferRow{boot_ms + 100'001, 999, kSite});
+  }
+
+  void restart_launcher() { reset_site_status(*map_value<SiteStatusPage>(paths.get_site_status(kSite))); }
+
+  template <typename Row>
+  std::vector<Row> export_rows() {
+    export_site_traces(paths, std::span(&kSite, 1));
+    return read_evidence<Row>(directory.get_path());
+  }
+
+  std::vector<std::pair<int64_t, int64_t>> export_missing_spans() {
+    std::vector<std::pair<int64_t, int64_t>> spans;
+    for (const MissingLeasesRow& row : export_rows<MissingLeasesRow>()) {
+      spans.emplace_back(row.time_ms, row.end_ms);
+    }
+    return spans;
+  }
+
+  test::TemporaryDirectory directory;
+  StatePaths paths{directory.get_path()};
+  SiteConfig config{.site = kSite};
+};
+
+auto match_time(int64_t time_ms) { return Field(&OfferRow::time_ms, time_ms); }
+
+TEST_F(SiteTraceTest, KilledProcessLosesNoCommittedRowAndKeepsNoOther) {
+  run_process(7000, 1);
+  // As if it died between writing rows and publishing its tracer.
+  std::ofstream(paths.get_site_trace(kSite), std::ios::app) << std::string(sizeof(TraceRow) + 5, '\1');
+  run_process(200'000, 2);
+  EXPECT_THAT(export_rows<OfferRow>(),
+              ElementsAre(match_time(0), match_time(107'000), match_time(200'000), match_time(300'000)));
+  EXPECT_THAT(export_missing_spans(), IsEmpty());
+}
+
+TEST_F(SiteTraceTest, PowerLossIsMissingFromTheLastCompleteRowUntilOldLeasesHaveEnded) {
+  run_process(0, 1);
+  restart_launcher();
+  EXPECT_THAT(export_missing_spans(), ElementsAre(Pair(100'000, testing::Gt(1'000'000'000))));
+  run_process(500'000, 2);
+  EXPECT_THAT(export_missing_spans(), ElementsAre(Pair(100'000, 1'100'000)));
+}
+
+TEST_F(SiteTraceTest, ReplacedMachineIsMissingFromTheStart) {
+  run_process(500'000, 2);
+  EXPECT_THAT(export_missing_spans(), ElementsAre(Pair(0, 1'100'000)));
+}
+
+}  // namespace
+}  // namespace stormmesh::cluster

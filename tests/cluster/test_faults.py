@@ -1,0 +1,69 @@
+"""P1 to P4 under each fault kind, on real processes with real signals."""
+
+import signal
+
+from conftest import SITE_COUNT, assert_promises_kept
+
+
+def read_epochs(launcher):
+    return dict(launcher.query("SELECT site, MAX(epoch) FROM records GROUP BY site"))
+
+
+def run_storm(workspace):
+    launcher = workspace.launch(duration_h=1)
+    launcher.wait_for_exit()
+    assert_promises_kept(launcher.read_summary())
+    return launcher
+
+
+def test_controller_and_disk_faults(workspace):
+    kinds = [("crash", {}), ("power_loss", {}), ("disk_loss", {}), ("disk_rollback", {"value": 300}),
+             ("pause", {}), ("disk_full", {}), ("log_bit_flip", {})]
+    for index, (kind, keys) in enumerate(kinds):
+        workspace.add_table("fault", kind=kind, start_s=600 + 350 * index, duration_s=120, fraction=0.25, **keys)
+    summary = run_storm(workspace).read_summary()
+    assert summary["control"]["boot_count"] > SITE_COUNT
+
+
+def test_power_loss_of_every_controller_at_once(workspace):
+    workspace.add_table("fault", kind="power_loss", start_s=1800, duration_s=60, fraction=1.0)
+    assert list(read_epochs(run_storm(workspace)).values()) == [2] * SITE_COUNT
+
+
+def test_crash_at_each_step_between_deciding_and_acting(workspace):
+    for step in range(4):
+        workspace.add_table("fault", kind="crash_at_step", start_s=600 + 700 * step, duration_s=400, value=step,
+                            sites=list(workspace.actuator_sites))
+    assert max(read_epochs(run_storm(workspace)).values()) > 1
+
+
+def test_network_clock_and_device_faults(workspace):
+    values = {"partition": None, "partition_one_way": None, "radio_loss": 0.7, "clock_jump": -7200,
+              "clock_drift": 500, "sensor_stuck": None, "sensor_drift": 0.5, "sensor_spike": 2,
+              "sensor_zero": None, "actuator_stuck": None, "datagram_duplicate": 0.3, "datagram_reorder": 0.3,
+              "datagram_corrupt": 0.3, "datagram_forge": 0.3, "datagram_replay": 0.3}
+    for index, (kind, value) in enumerate(values.items()):
+        workspace.add_table("fault", kind=kind, start_s=300 + 200 * index, duration_s=300, fraction=0.3,
+                            **({} if value is None else {"value": value}))
+    summary = run_storm(workspace).read_summary()
+    assert summary["radio"]["rejected_datagram_count"] > 0
+    assert summary["control"]["boot_count"] == SITE_COUNT
+
+
+def test_plant_and_historian_faults(workspace):
+    workspace.add_table("fault", kind="historian_outage", start_s=300, duration_s=400)
+    workspace.add_table("fault", kind="plant_pause", start_s=900, duration_s=100)
+    workspace.add_table("fault", kind="historian_disk_rollback", start_s=1500, duration_s=60, value=500)
+    workspace.add_table("fault", kind="plant_crash", start_s=2000, duration_s=100)
+    workspace.add_table("fault", kind="historian_disk_loss", start_s=2700, duration_s=60)
+    assert run_storm(workspace).read_summary()["cluster"]["skipped_period_count"] > 0
+
+
+def test_signals_that_no_schedule_announces(workspace):
+    launcher = workspace.launch(duration_h=2)
+    for time_s, role in [(600, "plant"), (1200, "controller"), (1800, "historian")]:
+        launcher.wait_for_time(time_s)
+        launcher.signal_children(signal.SIGKILL, role)
+    launcher.wait_for_exit()
+    assert_promises_kept(launcher.read_summary())
+    assert min(read_epochs(launcher).values()) == 2
