@@ -48,7 +48,8 @@ OrderSubmission make_submission(const OperatorOrder& order) {
   }
   const bool is_override = order.action == OrderAction::kOverride;
   if (is_override && !(order.duration_s >= 1 && order.duration_s <= kMaxOverrideS)) {
-    throw InputError(fmt::format("order refused: the duration is {} s; expected 1 to {}", order.duration_s, kMaxOverrideS));
+    throw InputError(fmt::format("order refused: the duration is {} s; expected 1 to {}", order.duration_s,
+                                 kMaxOverrideS));
   }
   return {.nonce = draw_nonce(),
           .action = order.action,
@@ -86,8 +87,9 @@ OrderReceipt send_order(const std::filesystem::path& run_directory, const Operat
     });
   }
   if (!answer) {
-    throw std::runtime_error(fmt::format("the historian did not answer within {} s, so the order may not be stored; send it again",
-                                         kAnswerTimeoutUs / 1'000'000));
+    throw std::runtime_error(
+        fmt::format("the historian did not answer within {} s, so the order may not be stored; send it again",
+                    kAnswerTimeoutUs / 1'000'000));
   }
   if (!answer->refusal.empty()) {
     throw InputError("order refused: " + answer->refusal);

@@ -25,8 +25,8 @@ struct OrderReceipt {
 };
 
 // `run_directory` is that of any machine of the run, and this must be that machine. The secret comes from
-// STORMMESH_KEY or, if the launcher generated it, from the directory. Returns once the order is durable at the
-// historian and either the site has logged it or `acknowledgement_timeout` has passed. Thread-safe.
+// STORMMESH_KEY or, if the launcher generated it, from the directory. Returns once the order is durable at
+// the historian and either the site has logged it or `acknowledgement_timeout` has passed. Thread-safe.
 //
 // Throws InputError for a missing or wrong secret, a directory with no running cluster, or an order that the
 // historian refuses; and std::runtime_error if the historian does not answer.

@@ -78,7 +78,8 @@ Value deserialise_value(std::span<const std::byte> bytes, std::string_view origi
   uint8_t version = 0;
   reader.transfer(version);
   if (version != kFormatVersion) {
-    throw std::runtime_error(fmt::format("{} has format version {}, expected {}", origin, version, kFormatVersion));
+    throw std::runtime_error(
+        fmt::format("{} has format version {}, expected {}", origin, version, kFormatVersion));
   }
   Value value;
   transfer_value(reader, value);

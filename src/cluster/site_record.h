@@ -37,9 +37,9 @@ struct SiteRecord {
   }
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.config, self.actuators, self.neighbours, self.radio, self.links, self.fault_events,
-                    self.link_faults, self.wet_intervals, self.order_key, self.seed, self.duration_ms, self.io_address,
-                    self.radio_address, self.io_peers, self.radio_peers);
+    transfer_values(archive, self.config, self.actuators, self.neighbours, self.radio, self.links,
+                    self.fault_events, self.link_faults, self.wet_intervals, self.order_key, self.seed,
+                    self.duration_ms, self.io_address, self.radio_address, self.io_peers, self.radio_peers);
   }
 };
 

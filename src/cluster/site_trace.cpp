@@ -21,7 +21,10 @@ constexpr int64_t kEndOfRunMs = INT64_MAX / 2;
 class EvidenceExporter {
  public:
   explicit EvidenceExporter(const std::filesystem::path& run_directory)
-      : offers_(run_directory), holdings_(run_directory), unsynced_commands_(run_directory), missing_(run_directory) {
+      : offers_(run_directory),
+        holdings_(run_directory),
+        unsynced_commands_(run_directory),
+        missing_(run_directory) {
     for_each_writer([](auto& writer) { writer.truncate_rows(0); });
   }
 
@@ -31,7 +34,8 @@ class EvidenceExporter {
   void export_site(SiteIndex site, std::span<const std::byte> trace, SiteProgress progress) {
     const size_t stored_count = trace.size() / sizeof(TraceRow);
     complete_ms_ = 0;
-    for (size_t i = 0; i < (progress.has_tracer ? std::min(stored_count, progress.row_count) : stored_count); ++i) {
+    for (size_t i = 0; i < (progress.has_tracer ? std::min(stored_count, progress.row_count) : stored_count);
+         ++i) {
       TraceRow row;
       std::memcpy(&row, &trace[i * sizeof(row)], sizeof(row));
       export_row(site, row);
@@ -118,7 +122,8 @@ void SiteTraceWriter::append(const HoldingRow& row) {
 }
 
 void SiteTraceWriter::append(const UnsyncedCommandRow& row) {
-  pending_rows_.push_back({row.time_ms, row.key.sequence, static_cast<uint16_t>(row.key.epoch), Kind::kUnsyncedCommand});
+  pending_rows_.push_back(
+      {row.time_ms, row.key.sequence, static_cast<uint16_t>(row.key.epoch), Kind::kUnsyncedCommand});
 }
 
 void SiteTraceWriter::commit(int64_t now_ms) {

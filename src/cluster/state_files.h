@@ -67,7 +67,8 @@ struct ServiceRecord {
 // What an operator needs besides the secret.
 struct OperatorRecord {
   uint64_t run_id = 0;
-  uint64_t key_fingerprint = 0;  // Of the operator's link key, to tell a wrong secret from a silent historian.
+  uint64_t key_fingerprint =
+      0;  // Of the operator's link key, to tell a wrong secret from a silent historian.
   SocketAddress bind_address;
   SocketAddress historian_address;
 };
@@ -79,8 +80,8 @@ struct PlantResult {
   static void transfer_fields(auto& archive, auto& self) {
     auto& summary = self.summary;
     size_t outfall_count = summary.outfalls.size();
-    transfer_values(archive, summary.policy, summary.plant, summary.seed, summary.ledger, summary.continuity_error,
-                    summary.plant_statistics, summary.simulated_s, outfall_count);
+    transfer_values(archive, summary.policy, summary.plant, summary.seed, summary.ledger,
+                    summary.continuity_error, summary.plant_statistics, summary.simulated_s, outfall_count);
     if constexpr (requires { summary.outfalls.resize(outfall_count); }) {
       summary.outfalls.resize(outfall_count);
     }

@@ -30,7 +30,8 @@ TEST(SupervisorTest, RestartsAKilledProgramOnlyWhenItIsNoLongerDown) {
   const test::TemporaryDirectory directory;
   const std::filesystem::path starts = directory.write_file("starts", "");
   Supervisor supervisor({"STARTS=" + starts.string()});
-  const Supervisor::ProgramId id = supervisor.add_program({"/bin/sh", "-c", "echo >> \"$STARTS\"; exec sleep 600"});
+  const Supervisor::ProgramId id =
+      supervisor.add_program({"/bin/sh", "-c", "echo >> \"$STARTS\"; exec sleep 600"});
   poll_until(supervisor, [&] { return file_size(starts) == 1; });
   EXPECT_FALSE(supervisor.wait_for_exit(id, 0));
 

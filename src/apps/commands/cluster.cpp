@@ -36,23 +36,30 @@ void add_cluster_command(CLI::App& app) {
   command.add_option("--speed", options.speed, "Simulated seconds in a real second")
       ->check(CLI::Range(0.01, 100'000.0))
       ->capture_default_str();
-  CLI::Option* hosts = command.add_option("--hosts", options.hosts_path, "A file with HOST[:PORT] for each machine");
+  CLI::Option* hosts =
+      command.add_option("--hosts", options.hosts_path, "A file with HOST[:PORT] for each machine");
   CLI::Option* host_index =
-      command.add_option("--host-index", options.host_index, "This machine's entry in that file, from 0")->check(CLI::NonNegativeNumber);
+      command.add_option("--host-index", options.host_index, "This machine's entry in that file, from 0")
+          ->check(CLI::NonNegativeNumber);
   hosts->needs(host_index);
   host_index->needs(hosts);
   const std::map<std::string, cluster::Placement> placements{{"together", cluster::Placement::kTogether},
                                                              {"scattered", cluster::Placement::kScattered}};
   command
       .add_option_function<std::string>(
-          "--placement", [&options, placements](const std::string& name) { options.layout.placement = placements.at(name); },
+          "--placement",
+          [&options, placements](const std::string& name) { options.layout.placement = placements.at(name); },
           "Whether radio neighbours share a machine (default: together)")
       ->check(CLI::IsMember(placements));
-  command.add_option("--plant-host", options.layout.plant_host, "The index of the plant's machine")->capture_default_str();
-  command.add_option("--historian-host", options.layout.historian_host, "The index of the historian's machine")
+  command.add_option("--plant-host", options.layout.plant_host, "The index of the plant's machine")
+      ->capture_default_str();
+  command
+      .add_option("--historian-host", options.layout.historian_host, "The index of the historian's machine")
       ->capture_default_str();
   command.add_flag("--dedicated", options.layout.is_dedicated, "Run no controller on those two machines");
-  command.add_option("--wait-s", options.wait_s, "Real seconds to wait for absent machines, at the start and the end")
+  command
+      .add_option("--wait-s", options.wait_s,
+                  "Real seconds to wait for absent machines, at the start and the end")
       ->check(CLI::Range(0.0, 1e9))
       ->capture_default_str();
   command.callback([arguments] { run_cluster_command(*arguments); });

@@ -15,8 +15,9 @@ struct OrderArguments {
 };
 
 void run_order(const OrderArguments& arguments) {
-  const cluster::OrderReceipt receipt = cluster::send_order(
-      arguments.run_directory, arguments.order, std::chrono::milliseconds(std::llround(arguments.wait_s * 1000)));
+  const cluster::OrderReceipt receipt =
+      cluster::send_order(arguments.run_directory, arguments.order,
+                          std::chrono::milliseconds(std::llround(arguments.wait_s * 1000)));
   fmt::print("order {}: {} {} by {}: {}\n", receipt.order_id, get_order_action_name(arguments.order.action),
              arguments.order.asset, arguments.order.author, get_order_state_name(receipt.state));
 }
@@ -29,10 +30,12 @@ void add_order_command(CLI::App& app, OrderAction action, const char* descriptio
   command.add_option("ASSET", arguments->order.asset, "The gate or pump")->required();
   command.add_option("--by", arguments->order.author, "The operator's name, for the log")->required();
   if (action == OrderAction::kOverride) {
-    command.add_option("--setting", arguments->order.setting, "From 0 (shut or stopped) to 1 (open or running)")
+    command
+        .add_option("--setting", arguments->order.setting, "From 0 (shut or stopped) to 1 (open or running)")
         ->required()
         ->check(CLI::Range(0.0, 1.0));
-    command.add_option("--for-s", arguments->order.duration_s, "Simulated seconds until it expires")->required();
+    command.add_option("--for-s", arguments->order.duration_s, "Simulated seconds until it expires")
+        ->required();
   }
   command.add_option("--wait-s", arguments->wait_s, "Real seconds to wait for the site's acknowledgement")
       ->check(CLI::Range(0.0, 86'400.0))

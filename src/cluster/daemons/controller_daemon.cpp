@@ -36,7 +36,8 @@ int64_t choose_tick_ms(const RadioConfig& radio) {
 // A port whose incoming datagrams pass through the scenario's datagram faults.
 class FaultyPort : public MessagePort {
  public:
-  FaultyPort(const SiteRecord& record, const SocketAddress& address, std::span<const PeerConfig> peers, RunClock clock)
+  FaultyPort(const SiteRecord& record, const SocketAddress& address, std::span<const PeerConfig> peers,
+             RunClock clock)
       : MessagePort(record.config.site, address, peers, std::move(clock)),
         injector_(derive_seed(record.radio.seed, peers.size())) {}
 
@@ -75,7 +76,8 @@ class ControllerDaemon final : private SiteOutput {
     const uint32_t epoch = request_epoch();
     trace_.get_page().has_epoch = true;
     while (clock_.read_wait_us(0) > 0) {
-      std::this_thread::sleep_for(std::chrono::microseconds(std::min(clock_.read_wait_us(0), kMaxStartWaitUs)));
+      std::this_thread::sleep_for(
+          std::chrono::microseconds(std::min(clock_.read_wait_us(0), kMaxStartWaitUs)));
     }
     boot(epoch);
     while (!host_->is_down() && !host_->needs_boot()) {
@@ -132,7 +134,8 @@ class ControllerDaemon final : private SiteOutput {
     });
     host_->run_until(now_ms_);
     if (has_io_message) {
-      io_port_.receive_with_faults(rates, [this](const ReceivedMessage& message) { handle_io_message(message); });
+      io_port_.receive_with_faults(rates,
+                                   [this](const ReceivedMessage& message) { handle_io_message(message); });
     }
     if (const std::optional<SampleMessage> sample = std::exchange(newest_sample_, std::nullopt)) {
       handle_sample(sample->get_sample());
@@ -147,7 +150,8 @@ class ControllerDaemon final : private SiteOutput {
     }
     auto content = deserialise_value<MessageFromPlant>(message.bytes);
     auto* sample = std::get_if<SampleMessage>(&content);
-    if (sample && sample->sample.time_ms > (newest_sample_ ? newest_sample_->sample.time_ms : last_sample_ms_)) {
+    if (sample &&
+        sample->sample.time_ms > (newest_sample_ ? newest_sample_->sample.time_ms : last_sample_ms_)) {
       newest_sample_ = std::move(*sample);
     }
   }
@@ -161,7 +165,8 @@ class ControllerDaemon final : private SiteOutput {
     last_sample_ms_ = sample.time_ms;
     count_deadlines(sample.time_ms);
     if (!sample.is_final && record_.config.mode == SiteMode::kMesh) {
-      trace_.get_progress().is_in_fallback = host_->find_running_controller() == nullptr || !host_->has_news(now_ms_);
+      trace_.get_progress().is_in_fallback =
+          host_->find_running_controller() == nullptr || !host_->has_news(now_ms_);
     }
   }
 
@@ -172,7 +177,8 @@ class ControllerDaemon final : private SiteOutput {
     const bool is_timely = clock_.read_simulated_ms() < sample_ms + kPeriodMs;
     for (; next_due_ms_ <= sample_ms && next_due_ms_ < record_.duration_ms; next_due_ms_ += kPeriodMs) {
       ++progress.deadline_count;
-      progress.observations.statistics.missed_deadline_count += next_due_ms_ == sample_ms && is_timely ? 0 : 1;
+      progress.observations.statistics.missed_deadline_count +=
+          next_due_ms_ == sample_ms && is_timely ? 0 : 1;
     }
   }
 
@@ -223,8 +229,6 @@ class ControllerDaemon final : private SiteOutput {
   void record(const UnsyncedCommandRow& row) override { trace_.append(row); }
   // The launcher applies the faults that damage a disk, and records them.
   void record(const DiskDamageRow& /*row*/) override {}
-
-  
 
   SiteRecord record_;
   SiteSetup setup_;

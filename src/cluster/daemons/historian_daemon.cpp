@@ -141,7 +141,8 @@ class HistorianDaemon {
     const SiteIndex site = city_.driver_by_link[*link];
     const std::vector<DrivenLink>& actuators = city_.sites[site].actuators;
     return {.site = site,
-            .actuator_index = static_cast<uint8_t>(std::ranges::find(actuators, *link, &DrivenLink::link) - actuators.begin()),
+            .actuator_index = static_cast<uint8_t>(std::ranges::find(actuators, *link, &DrivenLink::link) -
+                                                   actuators.begin()),
             .action = submission.action,
             .setting = submission.setting,
             .duration_ms = submission.duration_ms,

@@ -1,4 +1,5 @@
-// Paces the plant by the shared clock and plays the I/O module of every site. It never waits for a controller.
+// Paces the plant by the shared clock and plays the I/O module of every site. It never waits for a
+// controller.
 #include <algorithm>
 #include <future>
 #include <list>
@@ -46,7 +47,10 @@ struct PlantContext {
 class PlantShard {
  public:
   PlantShard(PlantContext& context, const SocketAddress& address, std::vector<PeerConfig> peers)
-      : context_(context), peers_(std::move(peers)), port_(kPlantId, address, peers_, context.clock), boots_(peers_.size()) {}
+      : context_(context),
+        peers_(std::move(peers)),
+        port_(kPlantId, address, peers_, context.clock),
+        boots_(peers_.size()) {}
 
   void serve_period(int64_t time_ms) {
     for (size_t first = 0; first < peers_.size(); first += kSamplesPerBurst) {
@@ -104,7 +108,8 @@ class PlantShard {
       boot = {request.nonce, context_.journal.increment_boot_count(site)};
       if (request.has_empty_disk && boot.epoch > 1) {
         const std::lock_guard lock(context_.mutex);
-        context_.disk_damage.append({.time_ms = std::max<int64_t>(0, context_.clock.read_simulated_ms()), .site = site});
+        context_.disk_damage.append(
+            {.time_ms = std::max<int64_t>(0, context_.clock.read_simulated_ms()), .site = site});
         context_.disk_damage.sync();
       }
     }
@@ -133,7 +138,11 @@ class PlantShard {
 class PlantDaemon {
  public:
   PlantDaemon(const StatePaths& paths, const City& city, const RunOptions& options)
-      : paths_(paths), city_(city), options_(options), context_(paths, city, options), recorder_(paths.get_run_directory(), city) {
+      : paths_(paths),
+        city_(city),
+        options_(options),
+        context_(paths, city, options),
+        recorder_(paths.get_run_directory(), city) {
     const auto record = load_value<ServiceRecord>(paths.get_plant_record());
     for (const SocketAddress& address : record.bind_addresses) {
       std::vector<PeerConfig> peers;
@@ -163,7 +172,8 @@ class PlantDaemon {
       if (!context_.plant->is_finished()) {
         context_.journal.advance();
         // A plant that is catching up reveals nothing, so it syncs only when it is about to.
-        if (now_ms < time_ms + kPeriodMs || recorder_.is_frame_due(time_ms) || context_.plant->is_finished()) {
+        if (now_ms < time_ms + kPeriodMs || recorder_.is_frame_due(time_ms) ||
+            context_.plant->is_finished()) {
           record_period();
         }
       }

@@ -40,18 +40,22 @@ std::string format_cluster_text(const ClusterResult& result) {
       "Cluster at {:g} times real time; figures from {} of {} machines\n"
       "  deadlines missed  {} of {} ({:.3f}%)\n"
       "  clock error       at most {:.2f} ms of real time\n",
-      figures.speed, figures.reporting_machine_count, figures.machine_count, missed_count, totals.deadline_count,
-      100.0 * missed_count / std::max<int64_t>(totals.deadline_count, 1), totals.max_clock_error_us / 1000.0);
+      figures.speed, figures.reporting_machine_count, figures.machine_count, missed_count,
+      totals.deadline_count, 100.0 * missed_count / std::max<int64_t>(totals.deadline_count, 1),
+      totals.max_clock_error_us / 1000.0);
   if (result.summary) {
-    text += fmt::format("  sample to actuator  p50 {:.2f} s, p99 {:.2f} s, worst {:.2f} s of simulated time\n",
-                        compute_reply_percentile_s(figures, 0.5), compute_reply_percentile_s(figures, 0.99),
-                        compute_reply_percentile_s(figures, 1));
+    text +=
+        fmt::format("  sample to actuator  p50 {:.2f} s, p99 {:.2f} s, worst {:.2f} s of simulated time\n",
+                    compute_reply_percentile_s(figures, 0.5), compute_reply_percentile_s(figures, 0.99),
+                    compute_reply_percentile_s(figures, 1));
   }
   if (is_overloaded(missed_count, totals.deadline_count)) {
     text += "  Unless faults explain those deadlines, the machines cannot keep up with this --speed.\n";
   }
   if (figures.machine_count > 1) {
-    text += "  The plant's machine has the summary. For a full audit, pass every machine's directory to `stormmesh audit`.\n";
+    text +=
+        "  The plant's machine has the summary. For a full audit, pass every machine's directory to "
+        "`stormmesh audit`.\n";
   }
   return text;
 }

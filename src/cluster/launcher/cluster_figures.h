@@ -7,7 +7,9 @@
 namespace stormmesh::cluster {
 
 // Whether more than 1% of the deadlines were missed.
-inline bool is_overloaded(int64_t missed_count, int64_t deadline_count) { return 100 * missed_count > deadline_count; }
+inline bool is_overloaded(int64_t missed_count, int64_t deadline_count) {
+  return 100 * missed_count > deadline_count;
+}
 
 // summary.json with the figures under "cluster".
 std::string format_cluster_summary_json(const RunSummary& summary, const ClusterFigures& figures);

@@ -43,7 +43,8 @@ class ReportSender {
  public:
   ReportSender(const RunPlan& plan, uint64_t run_id, RunClock clock);
 
-  // Sends `report` if one is due, waits up to `timeout_us` for an answer, and returns all that answers have said.
+  // Sends `report` if one is due, waits up to `timeout_us` for an answer, and returns all that answers have
+  // said.
   RunDirective poll(int64_t timeout_us, const MachineReport& report);
 
  private:

@@ -25,7 +25,6 @@ constexpr int64_t kDrainTimeoutMs = 2 * 3'600'000;
 
 constexpr int64_t kOverloadCheckPeriodUs = 10'000'000;
 
-
 void check_programs(const RunPlan& plan) {
   const auto check_program = [&](std::string_view role) {
     const std::filesystem::path path = plan.options.program_directory / get_program_name(role);
@@ -116,7 +115,8 @@ class Launcher {
   ClusterResult follow_run() {
     ReportSender sender(plan_, session_.get_run_id(), clock_);
     bool is_finished = false;
-    while (!is_finished && (session_.measure_silence_us() < wait_us_ || clock_.read_simulated_ms() < get_last_event_ms())) {
+    while (!is_finished &&
+           (session_.measure_silence_us() < wait_us_ || clock_.read_simulated_ms() < get_last_event_ms())) {
       is_finished = sender.poll(poll_machine(), machine_->read_progress()).is_finished;
     }
     const MachineResult result = stop_machine();
@@ -126,8 +126,9 @@ class Launcher {
     }
     export_results();
     if (!is_finished) {
-      throw std::runtime_error(fmt::format(
-          "the storm is over, but the plant's machine has been silent for --wait-s {:g}", plan_.options.wait_s));
+      throw std::runtime_error(
+          fmt::format("the storm is over, but the plant's machine has been silent for --wait-s {:g}",
+                      plan_.options.wait_s));
     }
     session_.mark_finished();
     return {.figures = {plan_.options.speed, plan_.layout.get_host_count(), 1, result.totals}};
@@ -148,14 +149,16 @@ class Launcher {
       max_clock_error_us_ = std::max(max_clock_error_us_, clock_.read().error_us);
       warn_of_overload();
     }
-    const int64_t fault_ms = std::min(machine_->get_next_fault_ms(), std::max<int64_t>(now_ms, 0) + kDrainTimeoutMs);
+    const int64_t fault_ms =
+        std::min(machine_->get_next_fault_ms(), std::max<int64_t>(now_ms, 0) + kDrainTimeoutMs);
     return has_more_work ? 0 : std::min(kPollPeriodUs, clock_.read_wait_us(fault_ms));
   }
 
   void start_when_ready(size_t ready_count, bool has_timed_out) {
     const size_t host_count = plan_.layout.get_host_count();
     if (ready_count < host_count && has_timed_out) {
-      fmt::print(stderr, "warning: starting with {} of {} machines ready; the others may join later\n", ready_count, host_count);
+      fmt::print(stderr, "warning: starting with {} of {} machines ready; the others may join later\n",
+                 ready_count, host_count);
     }
     if (ready_count == host_count || has_timed_out) {
       session_.schedule_start();
@@ -169,10 +172,13 @@ class Launcher {
     overload_check_us_ = read_monotonic_us();
     const MachineTotals totals = machine_->read_totals();
     const int64_t due_count = totals.deadline_count - checked_totals_.deadline_count;
-    const int64_t missed_count = totals.sites.missed_deadline_count - checked_totals_.sites.missed_deadline_count;
+    const int64_t missed_count =
+        totals.sites.missed_deadline_count - checked_totals_.sites.missed_deadline_count;
     checked_totals_ = totals;
     if (is_overloaded(missed_count, due_count)) {
-      fmt::print(stderr, "warning: host {} missed {} of its latest {} deadlines; unless a fault explains it, it cannot keep up with --speed {:g}\n",
+      fmt::print(stderr,
+                 "warning: host {} missed {} of its latest {} deadlines; unless a fault explains it, it "
+                 "cannot keep up with --speed {:g}\n",
                  plan_.options.host_index, missed_count, due_count, plan_.options.speed);
     }
   }

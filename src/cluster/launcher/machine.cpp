@@ -64,8 +64,8 @@ Machine::Machine(const RunPlan& plan, int64_t now_ms)
 }
 
 Supervisor::ProgramId Machine::add_program(std::string_view role, std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(),
-                   {plan_.options.program_directory / get_program_name(role), plan_.paths.get_run_directory()});
+  arguments.insert(arguments.begin(), {plan_.options.program_directory / get_program_name(role),
+                                       plan_.paths.get_run_directory()});
   return supervisor_.add_program(std::move(arguments));
 }
 
@@ -127,7 +127,8 @@ void Machine::apply_fault(const FaultEvent& event) {
 void Machine::check_failures(bool has_started) const {
   const auto check_program = [&](Supervisor::ProgramId program, std::string_view role) {
     if (supervisor_.get_failure_count(program) >= kMaxFailureCount) {
-      throw std::runtime_error(fmt::format("{} failed {} times in a row", get_program_name(role), kMaxFailureCount));
+      throw std::runtime_error(
+          fmt::format("{} failed {} times in a row", get_program_name(role), kMaxFailureCount));
     }
   };
   if (plant_) {
@@ -177,7 +178,8 @@ MachineResult Machine::stop() {
   MachineResult result;
   for (const LocalSite& site : sites_) {
     supervisor_.wait_for_exit(site.program, kExitTimeoutUs);
-    if (site.status->get_progress().is_in_fallback && result.fallback_sites.size() < MachineResult::kMaxListedSiteCount) {
+    if (site.status->get_progress().is_in_fallback &&
+        result.fallback_sites.size() < MachineResult::kMaxListedSiteCount) {
       result.fallback_sites.push_back(site.site);
     }
   }

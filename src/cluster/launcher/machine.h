@@ -23,7 +23,9 @@ class Machine {
   // at once. Throws std::runtime_error if a program keeps failing before the start, or the plant at any time.
   bool poll(int64_t now_ms);
   // INT64_MAX if there is none.
-  int64_t get_next_fault_ms() const { return pending_events_.empty() ? INT64_MAX : pending_events_.front().time_ms; }
+  int64_t get_next_fault_ms() const {
+    return pending_events_.empty() ? INT64_MAX : pending_events_.front().time_ms;
+  }
 
   MachineProgress read_progress() const;
   // While the processes run, the figures may be slightly inconsistent.

@@ -16,7 +16,8 @@ Layout make_layout(const City& city, const ClusterOptions& options) {
   std::vector<Host> hosts =
       options.hosts_path.empty() ? std::vector{make_loopback_host()} : read_hosts_file(options.hosts_path);
   if (options.host_index >= hosts.size()) {
-    throw InputError(fmt::format("--host-index {} must be below the host count, {}", options.host_index, hosts.size()));
+    throw InputError(
+        fmt::format("--host-index {} must be below the host count, {}", options.host_index, hosts.size()));
   }
   return {std::move(hosts), options.hosts_path, city.sites, options.layout};
 }
@@ -39,7 +40,8 @@ uint64_t compute_plan_fingerprint(const RunPlan& plan) {
   transfer_values(writer, scenario.seed, plan.city.model.options.duration_s, plan.city.treatment_nodes,
                   plan.run_options.policy, plan.run_options.plant, plan.options.speed, layout.placement,
                   layout.plant_host, layout.historian_host, layout.is_dedicated, host_count, config_size);
-  for (const std::filesystem::path& path : {scenario.path, scenario.model_path, scenario.sites_path, scenario.rain_path}) {
+  for (const std::filesystem::path& path :
+       {scenario.path, scenario.model_path, scenario.sites_path, scenario.rain_path}) {
     if (!path.empty()) {
       writer.transfer(read_file_bytes(path));
     }
@@ -58,7 +60,8 @@ void write_record(const std::filesystem::path& path, const Record& record) {
 OrderKey derive_order_key(const RunPlan& plan, uint64_t run_id) {
   // No link joins an endpoint to itself, so these two keys serve nothing else.
   OrderKey key;
-  const auto second_half = std::ranges::copy(derive_link_key(plan.secret, run_id, kOperatorId, kOperatorId), key.begin()).out;
+  const auto second_half =
+      std::ranges::copy(derive_link_key(plan.secret, run_id, kOperatorId, kOperatorId), key.begin()).out;
   std::ranges::copy(derive_link_key(plan.secret, run_id, kHistorianId, kHistorianId), second_half);
   return key;
 }
@@ -83,7 +86,8 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
   const std::vector<TimeInterval> wet_intervals = find_wet_intervals(plan.city.model);
   for (const SiteIndex site : plan.get_local_sites()) {
     const SiteConfig& config = plan.commissioning.sites[site];
-    const SocketAddress shard_address = layout.get_shard_address(get_shard_index(site, layout.get_shard_count()));
+    const SocketAddress shard_address =
+        layout.get_shard_address(get_shard_index(site, layout.get_shard_count()));
     SiteRecord record{.config = config,
                       .actuators = {config.actuators.begin(), config.actuators.end()},
                       .neighbours = {config.neighbours.begin(), config.neighbours.end()},
@@ -93,7 +97,8 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
                       .link_faults = plan.schedule.collect_link_faults(site, radios[site].links),
                       .wet_intervals = wet_intervals,
                       .order_key = derive_order_key(plan, run_id),
-                      .seed = plan.city.scenario.seed, .duration_ms = plan.get_duration_ms(),
+                      .seed = plan.city.scenario.seed,
+                      .duration_ms = plan.get_duration_ms(),
                       .io_address = layout.get_bind_address(layout.get_io_address(site)),
                       .radio_address = layout.get_bind_address(layout.get_radio_address(site)),
                       .io_peers = {plan.make_peer(run_id, site, kPlantId, shard_address)}};
@@ -102,7 +107,8 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
       record.io_peers.push_back(plan.make_peer(run_id, site, kHistorianId, layout.get_historian_address()));
     }
     for (const RadioLink& link : record.links) {
-      record.radio_peers.push_back(plan.make_peer(run_id, site, link.neighbour, layout.get_radio_address(link.neighbour)));
+      record.radio_peers.push_back(
+          plan.make_peer(run_id, site, link.neighbour, layout.get_radio_address(link.neighbour)));
     }
     write_record(plan.paths.get_site_record(site), record);
   }
@@ -114,7 +120,8 @@ ServiceRecord make_plant_record(const RunPlan& plan, uint64_t run_id) {
     record.bind_addresses.push_back(plan.layout.get_bind_address(plan.layout.get_shard_address(shard)));
   }
   for (const SiteConfig& config : plan.commissioning.sites) {
-    record.peers.push_back(plan.make_peer(run_id, kPlantId, config.site, plan.layout.get_io_address(config.site)));
+    record.peers.push_back(
+        plan.make_peer(run_id, kPlantId, config.site, plan.layout.get_io_address(config.site)));
   }
   // Samples leave in this order: the sources of news, then the sites that act, then the relays.
   std::ranges::stable_sort(record.peers, {}, [&](const PeerConfig& peer) {
@@ -130,7 +137,8 @@ ServiceRecord make_historian_record(const RunPlan& plan, uint64_t run_id) {
                        .order_key = derive_order_key(plan, run_id)};
   for (const SiteConfig& config : plan.commissioning.sites) {
     if (config.is_gateway) {
-      record.peers.push_back(plan.make_peer(run_id, kHistorianId, config.site, plan.layout.get_io_address(config.site)));
+      record.peers.push_back(
+          plan.make_peer(run_id, kHistorianId, config.site, plan.layout.get_io_address(config.site)));
     }
   }
   return record;
@@ -154,7 +162,8 @@ RunPlan::RunPlan(const City& planned_city, const RunOptions& run, const ClusterO
       schedule(city.scenario.faults) {
   const std::optional<Secret> shared_secret = read_environment_secret();
   if (!shared_secret && !options.hosts_path.empty()) {
-    throw InputError(fmt::format("--hosts needs the same secret in {} on every machine: 64 hex digits", kSecretVariable));
+    throw InputError(
+        fmt::format("--hosts needs the same secret in {} on every machine: 64 hex digits", kSecretVariable));
   }
   is_secret_generated = !shared_secret;
   secret = shared_secret ? *shared_secret : draw_secret();
@@ -177,8 +186,8 @@ void write_records(const RunPlan& plan, uint64_t run_id) {
 
 void remove_records(const RunPlan& plan) {
   const StatePaths& paths = plan.paths;
-  for (const auto& path : {paths.get_operator_record(), paths.get_generated_secret(), paths.get_plant_record(),
-                           paths.get_historian_record()}) {
+  for (const auto& path : {paths.get_operator_record(), paths.get_generated_secret(),
+                           paths.get_plant_record(), paths.get_historian_record()}) {
     remove(path);
   }
   for (const SiteIndex site : plan.get_local_sites()) {

@@ -24,7 +24,8 @@ struct RunPlan {
   int64_t get_duration_ms() const { return convert_to_ms(city.model.options.duration_s); }
 
   // The link from `local` to the process `remote` at `address`.
-  PeerConfig make_peer(uint64_t run_id, EndpointId local, EndpointId remote, const SocketAddress& address) const {
+  PeerConfig make_peer(uint64_t run_id, EndpointId local, EndpointId remote,
+                       const SocketAddress& address) const {
     return {remote, address, derive_link_key(secret, run_id, local, remote)};
   }
 
@@ -40,7 +41,8 @@ struct RunPlan {
   uint64_t fingerprint = 0;  // Of everything that the machines of a run must agree on.
 };
 
-// Writes the records of this machine's processes and operators. They hold keys, so only the owner may read them.
+// Writes the records of this machine's processes and operators. They hold keys, so only the owner may read
+// them.
 void write_records(const RunPlan& plan, uint64_t run_id);
 void remove_records(const RunPlan& plan);
 

@@ -50,20 +50,24 @@ RunSession::RunSession(const RunPlan& plan, const StopSignals& signals) : plan_(
 
 void RunSession::claim_directory() {
   const std::filesystem::path& directory = plan_.run_options.output_directory;
-  if (!plan_.options.hosts_path.empty() && !plan_.run_options.replaces_output && exists(plan_.paths.get_saved_run())) {
+  if (!plan_.options.hosts_path.empty() && !plan_.run_options.replaces_output &&
+      exists(plan_.paths.get_saved_run())) {
     const auto saved = load_value<SavedRun>(plan_.paths.get_saved_run());
-    if (saved.identity.fingerprint == plan_.fingerprint && saved.host_index == plan_.options.host_index && !saved.is_finished) {
+    if (saved.identity.fingerprint == plan_.fingerprint && saved.host_index == plan_.options.host_index &&
+        !saved.is_finished) {
       directory_.emplace(directory);
       saved_run_ = saved;
       return;
     }
   }
-  directory_.emplace(directory, describe_run("cluster", plan_.city, plan_.run_options), plan_.run_options.replaces_output);
+  directory_.emplace(directory, describe_run("cluster", plan_.city, plan_.run_options),
+                     plan_.run_options.replaces_output);
   create_directories(plan_.paths.get_sites_directory());
   write_audit_manifest(directory, make_audit_manifest(plan_.city, plan_.commissioning.sites,
                                                       plan_.run_options.plant == PlantBackend::kNative));
   sync_directory_tree(directory);
-  saved_run_ = {.identity = {plan_.fingerprint, plan_.has_plant() ? draw_nonce() : 0}, .host_index = plan_.options.host_index};
+  saved_run_ = {.identity = {plan_.fingerprint, plan_.has_plant() ? draw_nonce() : 0},
+                .host_index = plan_.options.host_index};
   save_value(plan_.paths.get_saved_run(), saved_run_);
 }
 
@@ -80,20 +84,23 @@ void RunSession::serve_clock(const StopSignals& signals) {
 void RunSession::follow_clock(const StopSignals& signals) {
   client_.emplace(plan_.layout, plan_.options.host_index, plan_.secret, page_);
   const std::string server = format_address(plan_.layout.get_time_address(plan_.options.layout.plant_host));
-  for (int64_t notice_us = read_monotonic_us() + kWaitNoticeUs; !client_->get_identity(); sleep_interruptibly(signals)) {
+  for (int64_t notice_us = read_monotonic_us() + kWaitNoticeUs; !client_->get_identity();
+       sleep_interruptibly(signals)) {
     if (read_monotonic_us() >= notice_us) {
-      fmt::print(stderr, "waiting for the plant's machine at {}, which needs the same {}\n", server, kSecretVariable);
+      fmt::print(stderr, "waiting for the plant's machine at {}, which needs the same {}\n", server,
+                 kSecretVariable);
       notice_us = INT64_MAX;
     }
   }
   const RunIdentity identity = *client_->get_identity();
   if (identity.fingerprint != plan_.fingerprint) {
-    
-    throw InputError(fmt::format("the plant's machine at {} runs another scenario, version or set of options", server));
+    throw InputError(
+        fmt::format("the plant's machine at {} runs another scenario, version or set of options", server));
   }
   if (saved_run_.identity.run_id != 0 && saved_run_.identity != identity) {
-    throw InputError(fmt::format("{} holds another run than the plant's machine at {}; pass --force to replace it",
-                                 plan_.run_options.output_directory.string(), server));
+    throw InputError(
+        fmt::format("{} holds another run than the plant's machine at {}; pass --force to replace it",
+                    plan_.run_options.output_directory.string(), server));
   }
   saved_run_.identity = identity;
   save_run();
@@ -110,7 +117,8 @@ void RunSession::schedule_start() {
   const size_t host_count = plan_.layout.get_host_count();
   const std::lock_guard lock(saved_run_mutex_);
   saved_run_.time_us = get_clock().read().time_us;
-  saved_run_.start_us = saved_run_.time_us + kMinStartNoticeUs + (host_count > 1 ? 3 * get_poll_period_us(host_count) : 0);
+  saved_run_.start_us =
+      saved_run_.time_us + kMinStartNoticeUs + (host_count > 1 ? 3 * get_poll_period_us(host_count) : 0);
   save_value(plan_.paths.get_saved_run(), saved_run_);
   page_->start_us = saved_run_.start_us;
 }

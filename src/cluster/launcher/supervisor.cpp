@@ -35,7 +35,9 @@ Supervisor::ProgramId Supervisor::add_program(std::vector<std::string> arguments
 void Supervisor::set_state(ProgramId id, State state) {
   Program& program = programs_[id];
   if (program.process && program.state != state) {
-    program.process->send_signal(state == State::kRunning ? SIGCONT : state == State::kPaused ? SIGSTOP : SIGKILL);
+    program.process->send_signal(state == State::kRunning  ? SIGCONT
+                                 : state == State::kPaused ? SIGSTOP
+                                                           : SIGKILL);
   }
   program.state = state;
 }
@@ -86,7 +88,8 @@ bool Supervisor::reap_process(Program& program) {
     program.start_us = now_us;
   } else {
     program.failure_count = now_us - program.start_us < kStableRunUs ? program.failure_count + 1 : 1;
-    program.start_us = now_us + (kFirstRestartDelayUs << std::min(program.failure_count - 1, kMaxDoublingCount));
+    program.start_us =
+        now_us + (kFirstRestartDelayUs << std::min(program.failure_count - 1, kMaxDoublingCount));
   }
   return true;
 }

@@ -48,7 +48,8 @@ struct SampleMessage {
   }
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.sample.time_ms, self.sample.wall_time_ms, self.sample.depth_m, self.sample.is_final, self.actuators, self.totalisers_ml);
+    transfer_values(archive, self.sample.time_ms, self.sample.wall_time_ms, self.sample.depth_m,
+                    self.sample.is_final, self.actuators, self.totalisers_ml);
   }
 };
 
@@ -76,7 +77,8 @@ struct OrderSubmission {
   std::string author;
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.nonce, self.action, self.setting, self.duration_ms, self.asset, self.author);
+    transfer_values(archive, self.nonce, self.action, self.setting, self.duration_ms, self.asset,
+                    self.author);
   }
 };
 

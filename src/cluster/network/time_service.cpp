@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/serialisation.h"
 #include "cluster/secret.h"
+#include "cluster/serialisation.h"
 
 namespace stormmesh::cluster {
 namespace {
@@ -37,7 +37,8 @@ template <typename Message>
 void send_message(UdpSocket& socket, DatagramAuthenticator& authenticator, const SocketAddress& destination,
                   int64_t stamp_us, const Message& message) {
   const std::vector<std::byte> payload = serialise_value(message);
-  socket.queue(destination, authenticator.seal(stamp_us, view_as_octets(payload), socket.get_send_buffer()).size());
+  socket.queue(destination,
+               authenticator.seal(stamp_us, view_as_octets(payload), socket.get_send_buffer()).size());
   socket.flush();
 }
 

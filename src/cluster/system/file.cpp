@@ -55,7 +55,7 @@ std::vector<std::byte> read_file_bytes(const std::filesystem::path& path) {
 }
 
 void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes) {
- const std::filesystem::path temporary_path = path.native() + ".new";
+  const std::filesystem::path temporary_path = path.native() + ".new";
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
   write_all(file, bytes, temporary_path);
   check_system_call(fdatasync(file.get()), temporary_path.native());
@@ -64,7 +64,8 @@ void replace_file_durably(const std::filesystem::path& path, std::span<const std
 }
 
 void sync_directory_tree(const std::filesystem::path& directory) {
-  for (const std::filesystem::directory_entry& entry : std::filesystem::recursive_directory_iterator(directory)) {
+  for (const std::filesystem::directory_entry& entry :
+       std::filesystem::recursive_directory_iterator(directory)) {
     if (entry.is_directory() || entry.is_regular_file()) {
       sync_path(entry.path());
     }
