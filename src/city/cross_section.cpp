@@ -106,9 +106,20 @@ SectionGeometry::SectionGeometry(const CrossSection& section, const Model& model
     levels_.push_back({});
   } else if (section.shape == SectionShape::kIrregular || section.shape == SectionShape::kStreet) {
     integrate_transect(model.transects[section.table]);
+  } else if (section.shape == SectionShape::kCircular || section.shape == SectionShape::kForceMain) {
+    is_closed_ = true;
   } else {
     integrate_outline(section, model);
   }
+}
+
+const std::vector<SectionGeometry::Level>& SectionGeometry::get_unit_circle_levels() {
+  static const std::vector<Level> kLevels = [] {
+    SectionGeometry circle;
+    circle.integrate_outline({.shape = SectionShape::kCircular, .full_depth_m = 1, .max_width_m = 1}, {});
+    return circle.levels_;
+  }();
+  return kLevels;
 }
 
 void SectionGeometry::integrate_outline(const CrossSection& section, const Model& model) {
@@ -158,13 +169,13 @@ void SectionGeometry::integrate_transect(const Transect& transect) {
   }
 }
 
-SectionGeometry::Level SectionGeometry::interpolate_level(double depth_m) const {
-  const auto upper = std::ranges::upper_bound(levels_, depth_m, {}, &Level::depth_m);
-  if (upper == levels_.begin()) {
+SectionGeometry::Level SectionGeometry::interpolate_levels(const std::vector<Level>& levels, double depth_m) {
+  const auto upper = std::ranges::upper_bound(levels, depth_m, {}, &Level::depth_m);
+  if (upper == levels.begin()) {
     return *upper;
   }
   const Level& lower = *(upper - 1);
-  if (upper == levels_.end()) {
+  if (upper == levels.end()) {
     return lower;
   }
   const double rise_m = depth_m - lower.depth_m;
@@ -174,12 +185,22 @@ SectionGeometry::Level SectionGeometry::interpolate_level(double depth_m) const 
           lower.perimeter_m + fraction * (upper->perimeter_m - lower.perimeter_m)};
 }
 
-double SectionGeometry::get_area_m2(double depth_m) const { return interpolate_level(depth_m).area_m2; }
+SectionGeometry::Level SectionGeometry::get_level(double depth_m) const {
+  if (!levels_.empty()) {
+    return interpolate_levels(levels_, depth_m);
+  }
+  const double scale_m = full_depth_m_;
+  const Level unit = interpolate_levels(get_unit_circle_levels(), depth_m / scale_m);
+  return {unit.depth_m * scale_m, unit.width_m * scale_m, unit.area_m2 * scale_m * scale_m,
+          unit.perimeter_m * scale_m};
+}
 
-double SectionGeometry::get_top_width_m(double depth_m) const { return interpolate_level(depth_m).width_m; }
+double SectionGeometry::get_area_m2(double depth_m) const { return get_level(depth_m).area_m2; }
+
+double SectionGeometry::get_top_width_m(double depth_m) const { return get_level(depth_m).width_m; }
 
 double SectionGeometry::get_hydraulic_radius_m(double depth_m) const {
-  const Level level = interpolate_level(depth_m);
+  const Level level = get_level(depth_m);
   const double perimeter_m = level.perimeter_m + (depth_m >= full_depth_m_ ? roof_width_m_ : 0);
   return perimeter_m > 0 ? level.area_m2 / perimeter_m : 0;
 }

@@ -6,8 +6,8 @@
 
 namespace stormmesh {
 
-// The geometry of one barrel as a function of depth. Construction integrates the shape's outline, so
-// build one for each distinct CrossSection and tabulate it for a hot loop. Depths are clamped to
+// The geometry of one barrel as a function of depth. Construction integrates the outline of any shape
+// but a circle, and each query is a binary search: tabulate it for a hot loop. Depths are clamped to
 // [0, full depth]. A dummy section returns 0 everywhere.
 class SectionGeometry {
  public:
@@ -33,11 +33,15 @@ class SectionGeometry {
     double perimeter_m;
   };
 
+  SectionGeometry() = default;
+
+  static const std::vector<Level>& get_unit_circle_levels();
   void integrate_outline(const CrossSection& section, const Model& model);
   void integrate_transect(const Transect& transect);
-  Level interpolate_level(double depth_m) const;
+  static Level interpolate_levels(const std::vector<Level>& levels, double depth_m);
+  Level get_level(double depth_m) const;
 
-  std::vector<Level> levels_;
+  std::vector<Level> levels_;  // Empty for a circle: most pipes are circles, and they share one table.
   double full_depth_m_ = 0;
   double roof_width_m_ = 0;
   bool is_closed_ = false;

@@ -103,12 +103,16 @@ std::string_view CsvReader::get_cell(size_t column) const {
   return column < cells_.size() ? cells_[column] : std::string_view();
 }
 
-double CsvReader::get_number(size_t column, double min, double max) const {
+std::optional<double> CsvReader::find_number(size_t column) const {
   std::string text(get_cell(column));
   if (separator_ != ',') {
     std::ranges::replace(text, ',', '.');
   }
-  const std::optional<double> value = parse_number(text);
+  return parse_number(text);
+}
+
+double CsvReader::get_number(size_t column, double min, double max) const {
+  const std::optional<double> value = find_number(column);
   if (!value || *value < min || *value > max) {
     throw_unexpected(column, fmt::format("a number from {} to {}", min, max));
   }
@@ -120,8 +124,11 @@ void CsvReader::throw_error(std::string_view message) const {
 }
 
 void CsvReader::throw_unexpected(size_t column, std::string_view expected) const {
-  throw_error(fmt::format("{} '{}': {} is '{}'; expected {}", column_names_[key_column_],
-                          get_cell(key_column_), column_names_[column], get_cell(column), expected));
+  const std::string row = column == key_column_
+                              ? ""
+                              : fmt::format("{} '{}': ", column_names_[key_column_], get_cell(key_column_));
+  throw_error(
+      fmt::format("{}{} is '{}'; expected {}", row, column_names_[column], get_cell(column), expected));
 }
 
 }  // namespace stormmesh

@@ -26,6 +26,7 @@ class CsvReader {
   // Empty where the row ends before `column`.
   std::string_view get_cell(size_t column) const;
   // Accepts a decimal comma unless commas separate the cells.
+  std::optional<double> find_number(size_t column) const;
   double get_number(size_t column, double min, double max) const;
 
   [[noreturn]] void throw_error(std::string_view message) const;

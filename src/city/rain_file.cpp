@@ -16,7 +16,8 @@ struct GaugeColumn {
   std::vector<CurvePoint>* intensities;
 };
 
-std::vector<GaugeColumn> match_gauge_columns(const CsvReader& csv, Model& model) {
+std::vector<GaugeColumn> match_gauge_columns(const CsvReader& csv, Model& model,
+                                             std::vector<size_t>& extra_columns) {
   const NameIndex gauge_names(model.gauges);
   const std::vector<std::string>& names = csv.get_column_names();
   std::vector<GaugeColumn> columns;
@@ -27,7 +28,8 @@ std::vector<GaugeColumn> match_gauge_columns(const CsvReader& csv, Model& model)
     }
     const std::optional<uint32_t> gauge = gauge_names.find_index(names[column]);
     if (!gauge) {
-      csv.throw_error(fmt::format("column '{}' is not a rain gauge of the model", names[column]));
+      extra_columns.push_back(column);
+      continue;
     }
     has_column[*gauge] = true;
     columns.push_back({column, &model.gauges[*gauge].intensities});
@@ -42,12 +44,23 @@ std::vector<GaugeColumn> match_gauge_columns(const CsvReader& csv, Model& model)
   return columns;
 }
 
+// A column of remarks is harmless, but rain for a gauge that the model lacks would be lost.
+void refuse_extra_rain(const CsvReader& csv, const std::vector<size_t>& extra_columns) {
+  for (const size_t column : extra_columns) {
+    if (csv.find_number(column)) {
+      csv.throw_error(fmt::format("column '{}' holds a number and is not a rain gauge of the model",
+                                  csv.get_column_names()[column]));
+    }
+  }
+}
+
 }  // namespace
 
 void apply_rain_csv(std::string_view text, const std::filesystem::path& path, Model& model) {
   constexpr double kMillimetresPerHourMps = 1e-3 / 3600;
   CsvReader csv(text, path, "minute");
-  const std::vector<GaugeColumn> columns = match_gauge_columns(csv, model);
+  std::vector<size_t> extra_columns;
+  const std::vector<GaugeColumn> columns = match_gauge_columns(csv, model, extra_columns);
   for (RainGauge& gauge : model.gauges) {
     gauge.intensities.clear();
   }
@@ -59,6 +72,7 @@ void apply_rain_csv(std::string_view text, const std::filesystem::path& path, Mo
                            fmt::format("more than the previous row's {}", previous_s / 60));
     }
     previous_s = time_s;
+    refuse_extra_rain(csv, extra_columns);
     for (const auto& [column, intensities] : columns) {
       const double intensity_mps = csv.get_number(column, 0, kMaxRainMmPerHour) * kMillimetresPerHourMps;
       if (intensity_mps != (intensities->empty() ? 0 : intensities->back().y)) {

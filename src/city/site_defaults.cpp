@@ -88,12 +88,6 @@ bool SiteDefaults::is_plant_inlet(uint32_t node) const {
   });
 }
 
-bool SiteDefaults::is_owner(uint32_t node) const {
-  const uint16_t site = city_.site_by_node[node];
-  return site != kNoSiteIndex &&
-         (!city_.sites[site].actuators.empty() || has_overflow(node) || is_plant_inlet(node));
-}
-
 bool SiteDefaults::needs_site(uint32_t node) const {
   return model_.nodes[node].kind == NodeKind::kStorage || has_overflow(node) || is_plant_inlet(node) ||
          std::ranges::any_of(city_.adjacency.get_outgoing_links(node),
@@ -162,7 +156,8 @@ SiteDefaults::LevelLimit SiteDefaults::get_own_limit(uint32_t index) const {
   return limit;
 }
 
-// Spreads each node's limit downstream as far as the next owner, lowest first, so that each node is set once.
+// Spreads each node's limit downstream as far as the next pump or driven link. An overflow does not end the
+// spread, because water held below it backs up over its crest. Lowest first, so that each node is set once.
 std::vector<SiteDefaults::LevelLimit> SiteDefaults::find_reach_limits() const {
   std::vector<LevelLimit> own_limits;
   for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
@@ -179,11 +174,8 @@ std::vector<SiteDefaults::LevelLimit> SiteDefaults::find_reach_limits() const {
         continue;
       }
       limits[node] = limit;
-      if (is_owner(node)) {
-        continue;
-      }
       for (const uint32_t link : city_.adjacency.get_outgoing_links(node)) {
-        if (model_.links[link].kind != LinkKind::kPump) {  // Water does not back up through a pump.
+        if (model_.links[link].kind != LinkKind::kPump && city_.driver_by_link[link] == kNoSiteIndex) {
           pending.push_back(model_.links[link].to_node);
         }
       }

@@ -15,7 +15,7 @@ class SiteDefaults {
 
   // Stands controllers at pumps, orifices, overflows, storage nodes and the plant inlet.
   void choose_sites();
-  // For the sites whose max_depth_m is 0. Needs City::site_by_node.
+  // For the sites whose max_depth_m is 0. Needs City::driver_by_link.
   void choose_max_depths();
   // Needs the radio neighbours.
   void choose_gateways();
@@ -33,7 +33,6 @@ class SiteDefaults {
   bool is_overflow(const Link& link) const;
   bool has_overflow(uint32_t node) const;
   bool is_plant_inlet(uint32_t node) const;
-  bool is_owner(uint32_t node) const;
   bool needs_site(uint32_t node) const;
   void choose_actuators(const std::vector<bool>& is_link_ruled, Site& site);
   LevelLimit get_own_limit(uint32_t node) const;

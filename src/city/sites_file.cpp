@@ -14,9 +14,9 @@
 namespace stormmesh {
 namespace {
 
-enum Column : uint8_t { kNode, kActuators, kMaxDepth, kGateway, kMode, kNotes };
-constexpr std::array<std::string_view, 6> kColumnNames = {"node",    "actuators", "max_depth_m",
-                                                          "gateway", "mode",      "notes"};
+enum Column : uint8_t { kNode, kActuators, kMaxDepth, kGateway, kMode };
+constexpr std::array<std::string_view, 5> kColumnNames = {"node", "actuators", "max_depth_m", "gateway",
+                                                          "mode"};
 
 constexpr std::array<std::pair<std::string_view, SiteMode>, 3> kModeNames = {
     {{"shadow", SiteMode::kShadow}, {"local", SiteMode::kLocal}, {"mesh", SiteMode::kMesh}}};
@@ -42,9 +42,14 @@ class SitesReader {
       if (known != kColumnNames.end()) {
         columns_[known - kColumnNames.begin()] = column;
       } else if (!name.empty()) {
-        csv_.throw_error(fmt::format("unknown column '{}'; expected one of {}", names[column],
-                                     fmt::join(kColumnNames, ", ")));
+        extra_columns_.push_back(column);
       }
+    }
+    // Extra columns are the user's own, unless one could be a misspelling of a column that is missing.
+    const auto* missing = std::ranges::find(columns_, kNoIndex);
+    if (!extra_columns_.empty() && missing < columns_.begin() + kMode) {
+      csv_.throw_error(fmt::format("the header has the unknown column '{}' and no column '{}'",
+                                   names[extra_columns_.front()], kColumnNames[missing - columns_.begin()]));
     }
   }
 
@@ -110,6 +115,16 @@ class SitesReader {
     }
   }
 
+  // A misspelt mode column would otherwise put a shadow site in control.
+  void refuse_modes_in_extra_columns() const {
+    for (const size_t column : extra_columns_) {
+      const std::string_view cell = csv_.get_cell(column);
+      if (equals_ignoring_case(cell, "shadow") || equals_ignoring_case(cell, "local")) {
+        csv_.throw_unexpected(column, "a mode only in a column named 'mode'");
+      }
+    }
+  }
+
   Site read_site() {
     const std::optional<uint32_t> node = node_names_.find_index(get_cell(kNode));
     if (!node) {
@@ -125,6 +140,9 @@ class SitesReader {
     }
     read_choice(kGateway, kFlagNames, "true or false", site.is_gateway);
     read_choice(kMode, kModeNames, "shadow, local or mesh", site.mode);
+    if (columns_[kMode] == kNoIndex) {
+      refuse_modes_in_extra_columns();
+    }
     return site;
   }
 
@@ -133,6 +151,7 @@ class SitesReader {
   NameIndex node_names_;
   NameIndex link_names_;
   std::array<size_t, kColumnNames.size()> columns_{};
+  std::vector<size_t> extra_columns_;
   std::vector<uint32_t> line_by_node_;
   std::vector<bool> is_link_driven_;
 };

@@ -1,0 +1,84 @@
+#include "city/generator.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "city/description.h"
+#include "city/input_error_matcher.h"
+#include "city/site_graph.h"
+#include "city/sites_file.h"
+#include "common/files.h"
+
+namespace stormmesh::test {
+namespace {
+
+// The links beyond those of a tree, each of which closes a loop.
+size_t count_loops(const Model& model) { return model.links.size() + 1 - model.nodes.size(); }
+
+TEST(Generator, GivesValidCitiesOfExactlyTheRequestedSize) {
+  for (uint32_t seed = 0; seed < 150; ++seed) {
+    const GeneratorOptions options{10 + seed * seed / 40, seed, 1, seed % 4 != 0};
+    const City city = parse_city(generate_city(options).texts);
+    ASSERT_EQ(city.sites.size(), options.site_count) << "seed " << seed;
+    EXPECT_LT(std::ranges::max(count_hops_to_gateways(city)), 30) << "seed " << seed;
+    EXPECT_THAT(describe_city(city), testing::EndsWith("Warnings\n  none\n")) << "seed " << seed;
+  }
+}
+
+TEST(Generator, KeepsEachLimitUnderTheRimsOfItsNode) {
+  const City city = parse_city(generate_city({.site_count = 1000, .storm_count = 1}).texts);
+  for (const Site& site : city.sites) {
+    EXPECT_LT(site.max_depth_m + 0.3, city.model.nodes[site.node].max_depth_m) << site.name;
+  }
+}
+
+TEST(Generator, DependsOnlyOnItsOptions) {
+  EXPECT_EQ(generate_city({.seed = 5}).texts.model_inp, generate_city({.seed = 5}).texts.model_inp);
+  EXPECT_NE(generate_city({.seed = 5}).texts.sites_csv, generate_city({.seed = 6}).texts.sites_csv);
+}
+
+TEST(Generator, AddsIrregularitiesOnlyOnRequest) {
+  const City plain = parse_city(generate_city({.site_count = 600, .has_irregularities = false}).texts);
+  const City city = parse_city(generate_city({.site_count = 600}).texts);
+  const auto count_driven = [](const City& source, LinkKind kind, size_t index) {
+    return std::ranges::count_if(source.sites, [&](const Site& site) {
+      return index < site.actuators.size() && source.model.links[site.actuators[index].link].kind == kind;
+    });
+  };
+  EXPECT_EQ(count_loops(plain.model), count_driven(plain, LinkKind::kPump, 1));
+  EXPECT_EQ(count_driven(plain, LinkKind::kWeir, 0), 0);
+  EXPECT_GT(count_driven(city, LinkKind::kWeir, 0), 0);
+  EXPECT_GT(count_driven(city, LinkKind::kOrifice, 1), 0);
+  EXPECT_GT(count_driven(city, LinkKind::kPump, 2), 0);
+  EXPECT_GT(city.model.subcatchments.size(), 600) << "manholes with no controller";
+  EXPECT_TRUE(
+      std::ranges::any_of(city.model.links, [](const Link& link) { return link.name.ends_with('X'); }));
+}
+
+TEST(Generator, WritesAScenarioForEachUnevenStorm) {
+  const TemporaryDirectory directory;
+  const GeneratedCity generated = generate_city({.storm_count = 8});
+  write_generated_city(generated, directory.get_path());
+  EXPECT_EQ(format_sites_csv(load_city(directory.get_path() / "scenario.toml")),
+            format_sites_csv(parse_city(generated.texts)));
+  EXPECT_EQ(generated.storms.back().name, "one-sided-2");
+  for (const GeneratedStorm& storm : generated.storms) {
+    const City city = load_city(directory.get_path() / (storm.name + ".toml"));
+    const auto get_peak_mps = [](const RainGauge& gauge) {
+      return gauge.intensities.empty() ? 0 : std::ranges::max(gauge.intensities, {}, &CurvePoint::y).y;
+    };
+    const auto [driest, wettest] = std::ranges::minmax(city.model.gauges, {}, get_peak_mps);
+    EXPECT_GT(get_peak_mps(wettest), 5 / 3.6e6) << storm.name;
+    EXPECT_LT(get_peak_mps(driest), get_peak_mps(wettest)) << storm.name;
+  }
+}
+
+TEST(Generator, RefusesCountsOutOfRange) {
+  EXPECT_THAT([] { generate_city({.site_count = 9}); }, throws_input_error("site count is 9"));
+  EXPECT_THAT([] { generate_city({.site_count = 65001}); }, throws_input_error("10 to 65000"));
+  EXPECT_THAT([] { generate_city({.storm_count = 0}); }, throws_input_error("storm count is 0"));
+}
+
+}  // namespace
+}  // namespace stormmesh::test

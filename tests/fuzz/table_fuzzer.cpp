@@ -1,0 +1,7 @@
+#include "fuzz/city_input.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  stormmesh::test::check_city_with_file(&stormmesh::CityTexts::sites_csv, data, size);
+  stormmesh::test::check_city_with_file(&stormmesh::CityTexts::rain_csv, data, size);
+  return 0;
+}
