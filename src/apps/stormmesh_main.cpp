@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   add_run_command(app);
   add_cluster_command(app);
   add_order_commands(app);
+  add_audit_command(app);
 
   try {
     app.parse(argc, argv);

@@ -70,8 +70,9 @@ void Controller::watch_site(const Sample& sample, bool is_plausible) {
     alarms_.set_alarm(AlarmCode::kHighLevel, sample.depth_m > fraction * config_.max_depth_m, sample.time_ms,
                       log_, sample.depth_m);
   }
-  const int64_t jump_ms = sample.wall_time_ms - sample.time_ms - wall_offset_ms_;
-  wall_offset_ms_ += jump_ms;
+  const int64_t wall_offset_ms = sample.wall_time_ms - sample.time_ms;
+  const int64_t jump_ms = wall_offset_ms_ == kNeverMs ? 0 : wall_offset_ms - wall_offset_ms_;
+  wall_offset_ms_ = wall_offset_ms;
   alarms_.set_alarm(AlarmCode::kClockJump, std::abs(jump_ms) >= kMinClockJumpMs, sample.time_ms, log_,
                     static_cast<float>(jump_ms) / 1000);
 }
@@ -88,7 +89,7 @@ CycleResult Controller::decide(Instant now, const DecisionBasis& basis) {
     actuators_.finish_commands(true, platform_);
   }
 
-  const bool is_fallback = config_.mode == SiteMode::kMesh && !basis.view.has_news;
+  const bool is_fallback = config_.mode == SiteMode::kMesh && config_.parent_index != kNoNeighbour && !basis.view.has_news;
   OperatingMode mode = is_fallback ? OperatingMode::kFallback : get_commissioned_mode(config_.mode);
   if (alarms_.is_raised(AlarmCode::kSuspectSensor)) {
     mode = OperatingMode::kSafety;

@@ -71,7 +71,7 @@ class Controller {
   const SiteConfig& config_;
   Platform& platform_;
   int64_t next_decision_ms_ = 0;
-  int64_t wall_offset_ms_ = 0;
+  int64_t wall_offset_ms_ = kNeverMs;
   uint32_t implausible_count_ = 0;
   OperatingMode mode_;
   bool is_mode_logged_ = false;

@@ -1,0 +1,119 @@
+#include "fault_search/fault_scenario.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+#include <optional>
+#include <set>
+
+#include "city/generator.h"
+#include "support/random.h"
+
+namespace stormmesh::test {
+namespace {
+
+constexpr double kLastFaultEndS = kFaultRunDurationH * 3600 - 1200;
+
+// Log-uniform, so that faults shorter than a sample and longer than a lease are both common.
+double draw_duration_s(Random& random) { return std::round(std::exp(random.draw_between(0, std::log(2400.0)))); }
+
+std::optional<double> draw_value(FaultKind kind, Random& random) {
+  switch (kind) {
+    case FaultKind::kDiskRollback:
+    case FaultKind::kHistorianDiskRollback:
+      return draw_duration_s(random);
+    case FaultKind::kRadioLoss:
+      return std::min(1.0, random.draw_between(0.4, 1.3));
+    case FaultKind::kClockJump:
+      return std::round(random.draw_between(-7200, 7200));
+    case FaultKind::kDatagramDuplicate:
+    case FaultKind::kDatagramReorder:
+    case FaultKind::kDatagramCorrupt:
+    case FaultKind::kDatagramForge:
+    case FaultKind::kDatagramReplay:
+      return random.draw_between(0.05, 0.6);
+    case FaultKind::kClockDrift:
+      return std::round(random.draw_between(-200, 200));
+    case FaultKind::kSensorDrift:
+      return random.draw_between(-1, 1);
+    case FaultKind::kSensorSpike:
+      return random.draw_between(-2, 4);
+    case FaultKind::kCrashAtStep:
+      return random.draw_index(4);
+    default:
+      return std::nullopt;
+  }
+}
+
+std::string draw_sites(const City& city, Random& random) {
+  if (random.draw_bool(0.4)) {
+    return fmt::format("fraction = {:.2f}\n", std::min(1.0, random.draw_between(0.1, 1.2)));
+  }
+  std::set<std::string> names;
+  for (uint32_t count = 1 + random.draw_index(3); count > 0; --count) {
+    names.insert(city.sites[random.draw_index(city.sites.size())].name);
+  }
+  return fmt::format("sites = [\"{}\"]\n", fmt::join(names, "\", \""));
+}
+
+// Half of the faults start within two minutes of the previous one, since bugs hide in overlaps.
+std::string draw_faults(const City& city, Random& random) {
+  std::string text;
+  double start_s = random.draw_between(0, kLastFaultEndS);
+  for (uint32_t count = 2 + random.draw_index(12); count > 0; --count) {
+    const auto kind = static_cast<FaultKind>(random.draw_index(kFaultKindCount));
+    const double duration_s = draw_duration_s(random);
+    start_s = random.draw_bool(0.5) ? start_s + random.draw_between(0, 120) : random.draw_between(0, kLastFaultEndS);
+    start_s = std::min(start_s, kLastFaultEndS - duration_s);
+    text += fmt::format("\n[[fault]]\nkind = \"{}\"\nstart_s = {:.1f}\nduration_s = {}\n", get_fault_kind_name(kind),
+                        start_s, duration_s);
+    if (takes_sites(kind)) {
+      text += draw_sites(city, random);
+    }
+    if (const std::optional<double> value = draw_value(kind, random)) {
+      text += fmt::format("value = {:.2f}\n", *value);
+    }
+  }
+  return text;
+}
+
+// At most one override, or one lockout and its release, for each actuator.
+std::string draw_orders(const City& city, Random& random) {
+  std::string text;
+  for (const Site& site : city.sites) {
+    if (site.actuators.empty() || !random.draw_bool(0.08)) {
+      continue;
+    }
+    const auto add_order = [&](std::string_view action, double time_s) {
+      text += fmt::format("\n[[operator]]\naction = \"{}\"\ntime_s = {:.0f}\nasset = \"{}\"\nby = \"fault search\"\n",
+                          action, time_s, city.model.links[site.actuators.front().link].name);
+    };
+    const double duration_s = draw_duration_s(random);
+    const double time_s = std::floor(random.draw_between(0, kLastFaultEndS - duration_s));
+    if (random.draw_bool(0.5)) {
+      add_order("override", time_s);
+      text += fmt::format("setting = {}\nfor_s = {}\n", random.draw_index(2), duration_s);
+    } else {
+      add_order("lockout", time_s);
+      add_order("release", time_s + duration_s);
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+City load_fault_scenario(const CityTexts& texts) { return parse_city(texts, {.duration_h = kFaultRunDurationH}); }
+
+CityTexts make_fault_scenario(uint64_t seed) {
+  Random random(derive_seed(seed, 0));
+  CityTexts texts = generate_city({.site_count = 10 + random.draw_index(50), .seed = seed, .storm_count = 1}).texts;
+  const City city = load_fault_scenario(texts);
+  texts.scenario_toml += draw_faults(city, random);
+  texts.scenario_toml += draw_orders(city, random);
+  return texts;
+}
+
+}  // namespace stormmesh::test

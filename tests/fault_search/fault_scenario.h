@@ -1,0 +1,18 @@
+// A small generated city under random faults and operators' orders, as a function of one seed.
+#pragma once
+
+#include <cstdint>
+
+#include "city/city.h"
+
+namespace stormmesh::test {
+
+inline constexpr double kFaultRunDurationH = 4;
+
+// Every fault has ended 20 minutes before the run does, which leaves time for recovery.
+CityTexts make_fault_scenario(uint64_t seed);
+
+// Parses `texts` as a run of kFaultRunDurationH.
+City load_fault_scenario(const CityTexts& texts);
+
+}  // namespace stormmesh::test
