@@ -146,7 +146,7 @@ void SiteTraceWriter::commit(int64_t now_ms) {
 }
 
 void reset_site_status(SiteStatusPage& page) {
-  page.has_epoch = false;
+  page.is_ready = false;
   page.get_progress().has_tracer = false;
 }
 

@@ -28,7 +28,7 @@ struct SiteProgress {
 
 // A mapped file, which starts as zeros.
 struct SiteStatusPage {
-  std::atomic<bool> has_epoch;
+  std::atomic<bool> is_ready;
   std::atomic<int64_t> earliest_boot_ms;  // Keeps a site down after a crash_at_step fault.
   // The process fills the other copy and then switches, so this one is whole whenever the process dies.
   std::atomic<uint32_t> current_index;

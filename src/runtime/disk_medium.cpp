@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <system_error>
 #include <utility>
+#include <vector>
 
 namespace stormmesh {
 namespace {
@@ -95,7 +96,11 @@ bool FileMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
 
 bool FileMedium::sync() { return fdatasync(descriptor_) == 0; }
 
-bool FileMedium::reserve(uint64_t size) { return posix_fallocate(descriptor_, 0, size) == 0; }
+// Blocks from fallocate would need a metadata update in the sync after the first write to each.
+bool FileMedium::reserve(uint64_t size) {
+  const uint64_t old_size = get_size();
+  return size <= old_size || write(old_size, std::vector<uint8_t>(size - old_size));
+}
 
 uint64_t FileMedium::get_size() const {
   struct stat status {};

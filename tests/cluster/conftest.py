@@ -133,7 +133,7 @@ def assert_promises_kept(summary):
     """P1 to P4 were each checked and hold, and every log has reached the historian."""
     for name, promise in summary["promises"].items():
         assert promise["checked_count"] > 0 and promise["violation_count"] == 0, (name, promise)
-    assert summary["run"]["undrained_sites"] == []
+    assert summary["log"]["undrained_sites"] == []
 
 
 @pytest.fixture(scope="session")

@@ -42,7 +42,7 @@ def test_machine_that_cannot_keep_up_says_so_and_keeps_p1_to_p4(workspace):
     assert summary["run"]["missed_deadline_count"] > 0
     assert "cannot keep up" in launcher.read_output()
     assert all(promise["violation_count"] == 0 for promise in summary["promises"].values())
-    assert summary["run"]["undrained_sites"] == []
+    assert summary["log"]["undrained_sites"] == []
 
 
 @pytest.mark.parametrize("signal_number, expected_status",

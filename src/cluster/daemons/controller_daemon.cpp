@@ -13,6 +13,7 @@
 #include "cluster/secret.h"
 #include "cluster/site_record.h"
 #include "cluster/site_trace.h"
+#include "controller/event_log/disk_layout.h"
 #include "runtime/datagram_faults.h"
 
 namespace stormmesh::cluster {
@@ -74,7 +75,11 @@ class ControllerDaemon final : private SiteOutput {
       std::this_thread::sleep_for(std::chrono::microseconds(clock_.read_wait_us(earliest_ms)));
     }
     const uint32_t epoch = request_epoch();
-    trace_.get_page().has_epoch = true;
+    // A whole machine's logs, allocated at the first sample, would stall its disk for the first minute.
+    if (!clock_.has_start() && medium_.reserve(get_disk_size(record_.config.log))) {
+      medium_.sync();
+    }
+    trace_.get_page().is_ready = true;
     while (clock_.read_wait_us(0) > 0) {
       std::this_thread::sleep_for(
           std::chrono::microseconds(std::min(clock_.read_wait_us(0), kMaxStartWaitUs)));

@@ -146,9 +146,9 @@ void Machine::check_failures(bool has_started) const {
 }
 
 MachineProgress Machine::read_progress() const {
-  const auto has_epoch = [](const LocalSite& site) { return site.status->has_epoch.load(); };
+  const auto is_ready = [](const LocalSite& site) { return site.status->is_ready.load(); };
   return {.is_ready = (!plant_ || plant_status_->is_ready) && (!historian_ || historian_status_->is_ready) &&
-                      std::ranges::all_of(sites_, has_epoch),
+                      std::ranges::all_of(sites_, is_ready),
           .is_historian_complete = historian_ && historian_status_->is_complete};
 }
 
