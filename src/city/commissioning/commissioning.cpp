@@ -6,6 +6,7 @@
 
 #include "city/commissioning/drainage.h"
 #include "city/commissioning/link_ratings.h"
+#include "city/commissioning/log_plan.h"
 #include "city/commissioning/mesh_plan.h"
 #include "city/commissioning/radio_graph.h"
 #include "city/commissioning/reaches.h"
@@ -34,6 +35,7 @@ class Commissioner {
     assign_shares();
     connect_neighbours(city_, result_);
     commission_mesh(city_.scenario.radio, result_.root_first_order, result_.sites, result_.neighbours);
+    plan_logs(city_, result_);
   }
 
   Commissioning take_result() { return std::move(result_); }

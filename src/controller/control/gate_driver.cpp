@@ -18,6 +18,8 @@ constexpr int kBisectionCount = 14;
 constexpr float kHoldingTolerance = 1.07F;
 constexpr float kNegligibleFlowM3s = 0.002F;
 constexpr int32_t kSecondsPerHour = 3600;
+// Drives are rated for 900 s of running an hour. Beyond this much, only the flood level opens a gate.
+constexpr float kTravelBudgetS = 360;
 
 class GateGroup {
  public:
@@ -75,6 +77,10 @@ DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, cons
                               const Sample& sample, float elapsed_s, Proposal& proposal) {
   const GateGroup group(config, gates, sample, plan.depth_m);
   const ActuatorReading& first = sample.actuators[std::countr_zero(gates)];
+  const auto stroke_s =
+      static_cast<float>(config.actuators[std::countr_zero(gates)].limits.stroke.count()) / 1000;
+  travel_s_ = travel_s_ * (1 - elapsed_s / kSecondsPerHour) +
+              (position_ < 0 ? 0 : stroke_s * std::fabs(first.position - position_));
   record_motion(first.position, sample.time_ms);
   safety_peak_m3s_ +=
       (plan.safety_m3s - safety_peak_m3s_) * elapsed_s / (config.tuning.peak_time_s + elapsed_s);
@@ -95,14 +101,11 @@ DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, cons
     }
     visit_actuators(gates, [&](size_t index) { proposal.settings[index] = setting; });
     flow_m3s = group.compute_flow_m3s(setting);
-    if (setting != first.position) {
-      was_opened_for_safety_ = safety_peak_m3s_ > plan.allowed_m3s;
-    }
   }
-  was_opened_for_safety_ |= safety_peak_m3s_ > plan.holding_m3s || sample.depth_m > config.max_depth_m;
   const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
-  was_opened_for_safety_ &= is_above_holding || safety_peak_m3s_ > kNegligibleFlowM3s;
-  is_safety_ = was_opened_for_safety_ && (is_above_holding || is_safety_);
+  const bool is_level_high = safety_peak_m3s_ > plan.holding_m3s || sample.depth_m > config.max_depth_m;
+  is_safety_ = is_above_holding ? is_safety_ || is_level_high || !goal_m3s
+                                : is_safety_ && safety_peak_m3s_ > plan.holding_m3s / 2;
   return {flow_m3s, is_safety_, is_above_holding && !is_safety_};
 }
 
@@ -116,11 +119,15 @@ std::optional<float> GateDriver::choose_flow(const SiteConfig& config, const Rel
   }
   const float goal_m3s =
       std::max(std::clamp(flow_m3s, plan.needed_m3s, plan.allowed_m3s), std::min(safety_peak_m3s_, flow_m3s));
-  if (exceeds_holding(flow_m3s, plan) && !was_opened_for_safety_) {
+  if (exceeds_holding(flow_m3s, plan) && safety_peak_m3s_ <= plan.holding_m3s &&
+      (direction_ <= 0 || count_recent_reversals(time_ms) + 2 <= static_cast<int>(kMaxReversalsPerHour))) {
     return goal_m3s;
   }
   const float change_m3s = goal_m3s - flow_m3s;
   if (std::fabs(change_m3s) <= deadband_m3s) {
+    return std::nullopt;
+  }
+  if (change_m3s > 0 && travel_s_ > kTravelBudgetS) {
     return std::nullopt;
   }
   // Following a trend costs the drive nothing.

@@ -31,7 +31,7 @@ class GateDriver {
   // from pumps upstream.
   float safety_peak_m3s_ = 0;
   int8_t direction_ = 0;
-  bool was_opened_for_safety_ = false;
+  float travel_s_ = 0;  // The running time of the drive, which fades over an hour.
   bool is_safety_ = false;
   uint8_t next_reversal_index_ = 0;
   std::array<int32_t, kMaxReversalsPerHour> reversal_expiries_s_{};
