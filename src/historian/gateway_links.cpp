@@ -49,7 +49,8 @@ void GatewayLinks::acknowledge_commit() {
 
 void GatewayLinks::send_acknowledgement(SiteIndex gateway, const Link& link) const {
   std::array<uint8_t, kMaxDownlinkSize> message{};
-  LinkFrameWriter frame({0, kNoSite, options_.boot_id, link.committed_count, link.received_count}, message);
+  LinkFrameWriter frame(
+      {0, kNoSite, options_.boot_id, link.committed_count, link.received_count, kMaxCreditCount}, message);
   frame.add_acknowledgement(link.window.make_acknowledgement(gateway));
   options_.send_to_gateway(gateway, frame.get_frame());
 }

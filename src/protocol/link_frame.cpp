@@ -3,9 +3,8 @@
 namespace stormmesh {
 namespace {
 
-constexpr uint8_t kFullBit = 0x01;
-constexpr uint8_t kPollBit = 0x02;
-constexpr uint8_t kAcknowledgementsBit = 0x04;
+constexpr uint8_t kPollBit = 0x01;
+constexpr uint8_t kAcknowledgementsBit = 0x02;
 
 // An acknowledgement starts with the size of its bitmap in bytes, and this bit unless it is the last.
 constexpr uint8_t kMoreBit = 0x80;
@@ -16,7 +15,8 @@ using Bitmap = std::bitset<kLinkWindowSize>;
 
 LinkFrameWriter::LinkFrameWriter(const LinkHeader& header, std::span<uint8_t> frame)
     : writer_(frame), committed_end_(header.committed_end) {
-  writer_.write<uint8_t>(kLinkFrameTag | (header.is_full ? kFullBit : 0) | (header.is_poll ? kPollBit : 0));
+  writer_.write<uint8_t>(kLinkFrameTag | (header.is_poll ? kPollBit : 0));
+  writer_.write(header.credit_count);
   writer_.write(header.hop_count);
   writer_.write(header.next_hop);
   writer_.write_varint(header.epoch);
@@ -67,9 +67,9 @@ LinkFrameReader::LinkFrameReader(std::span<const uint8_t> frame) : reader_(frame
   if ((flags & kFrameTagMask) != kLinkFrameTag) {
     reader_.invalidate();
   }
-  header_.is_full = (flags & kFullBit) != 0;
   header_.is_poll = (flags & kPollBit) != 0;
   has_acknowledgement_ = (flags & kAcknowledgementsBit) != 0;
+  header_.credit_count = reader_.read<uint8_t>();
   header_.hop_count = reader_.read<uint8_t>();
   header_.next_hop = reader_.read<SiteIndex>();
   header_.epoch = reader_.read_varint();

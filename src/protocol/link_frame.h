@@ -22,6 +22,7 @@ inline constexpr uint8_t kFrameTagMask = 0xF0;
 inline constexpr size_t kMaxBackhaulSize = 1200;
 // Items that a sender may have unacknowledged. A round trip takes about 20 s at 3-5 s a hop.
 inline constexpr uint32_t kLinkWindowSize = 256;
+inline constexpr uint8_t kMaxCreditCount = UINT8_MAX;
 inline constexpr uint8_t kNoRoute = UINT8_MAX;
 
 struct LinkHeader {
@@ -30,7 +31,7 @@ struct LinkHeader {
   uint32_t epoch = 0;            // The sender's boot. Its item indices count from 0 in each.
   uint32_t committed_end = 0;    // The historian has committed the sender's items below this index.
   uint32_t spool_end = 0;        // The index of the sender's next item.
-  bool is_full = false;          // The sender accepts no items.
+  uint8_t credit_count = 0;      // The items that the sender has room for, up to kMaxCreditCount.
   bool is_poll = false;          // The sender asks `next_hop` for an acknowledgement.
 
   bool operator==(const LinkHeader&) const = default;

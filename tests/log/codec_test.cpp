@@ -113,7 +113,7 @@ TEST(Codec, ALinkFrameRoundTrips) {
                             draw_integer(random),
                             committed_end,
                             committed_end + draw_integer<uint16_t>(random),
-                            random.draw_bool(0.5),
+                            draw_integer<uint8_t>(random),
                             random.draw_bool(0.5)};
     std::array<uint8_t, kMaxPayloadSize> payload{};
     LinkFrameWriter writer(header, payload);

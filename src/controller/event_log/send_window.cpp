@@ -7,6 +7,7 @@ namespace stormmesh {
 void SendWindow::restart(uint32_t committed_end) {
   delivered_end_ = sent_end_ = committed_end;
   receiver_epoch_.reset();
+  credit_count_ = kMaxCreditCount;
   is_received_.reset();
   is_expired_.reset();
   markers_.clear();
@@ -18,6 +19,7 @@ uint32_t SendWindow::handle_header(const LinkHeader& header, uint32_t committed_
     restart(committed_end);
   }
   receiver_epoch_ = header.epoch;
+  credit_count_ = header.credit_count;
   return std::max(committed_end, markers_.take_committed(header.committed_end).value_or(0));
 }
 
@@ -49,15 +51,17 @@ void SendWindow::expire_items(uint8_t cycle, uint8_t timeout_cycles) {
 }
 
 std::optional<uint32_t> SendWindow::find_due_index(uint32_t end) const {
+  uint32_t offset = sent_end_ - delivered_end_;
   if (is_expired_.any()) {
-    uint32_t offset = 0;
-    while (!is_expired_[offset]) {
+    for (offset = 0; !is_expired_[offset];) {
       ++offset;
     }
-    return delivered_end_ + offset;
   }
-  const bool has_new_item = sent_end_ < end && sent_end_ - delivered_end_ < kLinkWindowSize;
-  return has_new_item ? std::optional(sent_end_) : std::nullopt;
+  // Items that the receiver holds out of order have taken their room already.
+  const bool has_room =
+      offset < credit_count_ || (credit_count_ > 0 && offset < credit_count_ + is_received_.count());
+  const uint32_t index = delivered_end_ + offset;
+  return index < end && offset < kLinkWindowSize && has_room ? std::optional(index) : std::nullopt;
 }
 
 void SendWindow::mark_sent(uint32_t index, uint8_t cycle) {

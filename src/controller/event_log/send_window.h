@@ -23,16 +23,19 @@ class SendWindow {
 
   // Marks for retransmission the items that have been in flight for `timeout_cycles` or more.
   void expire_items(uint8_t cycle, uint8_t timeout_cycles);
-  // The lowest index below `end` that is due to be sent.
+  // The lowest index below `end` that is due to be sent and that the receiver has room for.
   std::optional<uint32_t> find_due_index(uint32_t end) const;
   void mark_sent(uint32_t index, uint8_t cycle);
 
   // The receiver holds every item below this index.
   uint32_t get_delivered_end() const { return delivered_end_; }
 
+  bool is_receiver_full() const { return credit_count_ == 0; }
+
  private:
   uint32_t delivered_end_ = 0;
   uint32_t sent_end_ = 0;
+  uint8_t credit_count_ = kMaxCreditCount;
   std::optional<uint32_t> receiver_epoch_;
   // Both count from `delivered_end_`.
   std::bitset<kLinkWindowSize> is_received_;

@@ -51,7 +51,10 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   const bool is_urgent = has_order || has_run_ended_;
   const bool has_backlog = exporter_.get_unexported_count() > kBacklogRecordCount;
   if (is_batch_time || is_urgent || has_backlog) {
-    exporter_.export_records(spool_, is_urgent);
+    // A congested spool takes only full items, so that it carries more and has room for the sites upstream.
+    if (is_urgent || has_backlog || !spool_.is_congested()) {
+      exporter_.export_records(spool_, is_urgent);
+    }
     report_status(sample, condition);
     link_.release_items();
   }
@@ -69,7 +72,7 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
 void Uplink::report_status(const Sample& sample, SiteCondition condition) {
   // Statuses must not queue up behind a blocked link: only the newest is of use.
   if (!status_.is_due(sample, condition) || link_.get_delivered_end() < status_end_ ||
-      spool_.get_free_count() == 0) {
+      spool_.is_congested()) {
     return;
   }
   const bool is_urgent = has_run_ended_ || status_.has_new_alarm(condition);

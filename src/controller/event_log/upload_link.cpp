@@ -44,7 +44,7 @@ void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried
     release_items();
   }
   if (router_.has_route()) {
-    run_timeouts(is_hurried || is_receiver_full_ || spool_.get_count() > spool_.get_free_count());
+    run_timeouts(is_hurried || sender_.is_receiver_full() || spool_.is_congested());
   } else if (is_batch_time && spool_.get_count() > 0) {
     // A neighbour that has a route answers a header that has none.
     owes_header_ = true;
@@ -107,7 +107,6 @@ void UploadLink::handle_route_change(uint8_t previous_next_hop_index) {
   if (router_.get_next_hop_index() != previous_next_hop_index) {
     sender_.restart(spool_.get_begin());
     unanswered_count_ = 0;
-    is_receiver_full_ = false;
     is_poll_due_ = false;
   }
 }
@@ -116,7 +115,6 @@ void UploadLink::handle_receiver_frame(LinkFrameReader& frame) {
   const LinkHeader& header = frame.get_header();
   uint32_t committed_end = sender_.handle_header(header, spool_.get_begin());
   last_heard_ms_ = now_ms_;
-  is_receiver_full_ = header.is_full;
   while (const std::optional<LinkAcknowledgement> acknowledgement = frame.read_acknowledgement()) {
     if (acknowledgement->site == config_.site && acknowledgement->epoch == epoch_ &&
         acknowledgement->received_end <= spool_.get_end()) {
@@ -147,32 +145,38 @@ void UploadLink::receive_items(uint8_t neighbour_index, LinkFrameReader& frame) 
     return;
   }
   while (const std::optional<LinkItem> item = frame.read_item()) {
-    if (!receiver.is_expected(item->index)) {
-      continue;
+    if (receiver.is_expected(item->index) && store_item(item->bytes)) {
+      receiver.mark_received(item->index);
     }
-    WireReader reader(item->bytes);
-    const ItemHeader header = read_item_header(reader);
-    if (reader.is_valid()) {
-      if (is_full() || !spool_.append(item->bytes, header.type)) {
-        continue;
-      }
-      unreleased_size_ += item->bytes.size();
-      has_urgent_item_ = has_urgent_item_ || header.is_urgent;
-      has_relayed_log_items_ = has_relayed_log_items_ || header.type != ItemType::kStatus;
-    }
-    receiver.mark_received(item->index);
   }
   if (frame.get_header().is_poll) {
     owed_acknowledgements_ |= 1U << neighbour_index;
   }
 }
 
-bool UploadLink::is_full() const { return spool_.get_free_count() <= kOwnSlotCount; }
-
-// A full or silent receiver gets polls instead of a whole window of items.
-bool UploadLink::may_send_items() const {
-  return !is_receiver_full_ && unanswered_count_ < kMaxItemAttemptCount;
+// Returns false if the sender must offer the item again.
+bool UploadLink::store_item(std::span<const uint8_t> item) {
+  WireReader reader(item);
+  const ItemHeader header = read_item_header(reader);
+  // A status would be stale by the time it left a congested spool, and would keep records out of it.
+  if (!reader.is_valid() || (header.type == ItemType::kStatus && spool_.is_congested())) {
+    return true;
+  }
+  if (get_credit_count() == 0 || !spool_.append(item, header.type)) {
+    return false;
+  }
+  unreleased_size_ += item.size();
+  has_urgent_item_ = has_urgent_item_ || header.is_urgent;
+  has_relayed_log_items_ = has_relayed_log_items_ || header.type != ItemType::kStatus;
+  return true;
 }
+
+uint8_t UploadLink::get_credit_count() const {
+  return std::clamp(spool_.get_free_count(), kOwnSlotCount, kOwnSlotCount + kMaxCreditCount) - kOwnSlotCount;
+}
+
+// A silent receiver gets polls instead of a whole window of items.
+bool UploadLink::may_send_items() const { return unanswered_count_ < kMaxItemAttemptCount; }
 
 bool UploadLink::has_output_for_receiver() const {
   return router_.has_route() && (is_poll_due_ || (may_send_items() && sender_.find_due_index(released_end_)));
@@ -183,13 +187,8 @@ bool UploadLink::has_radio_frame() const {
 }
 
 LinkHeader UploadLink::make_header(bool is_poll) const {
-  return {router_.get_hop_count(),
-          router_.get_next_hop(),
-          epoch_,
-          spool_.get_begin(),
-          spool_.get_end(),
-          is_full(),
-          is_poll};
+  return {router_.get_hop_count(), router_.get_next_hop(), epoch_, spool_.get_begin(),
+          spool_.get_end(),        get_credit_count(),     is_poll};
 }
 
 size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {

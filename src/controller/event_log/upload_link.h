@@ -49,11 +49,12 @@ class UploadLink {
 
  private:
   void receive_items(uint8_t neighbour_index, LinkFrameReader& frame);
+  bool store_item(std::span<const uint8_t> item);
   void handle_route_change(uint8_t previous_next_hop_index);
   void commit_items(uint32_t committed_end);
   void run_timeouts(bool is_hurried);
 
-  bool is_full() const;
+  uint8_t get_credit_count() const;
   bool may_send_items() const;
   bool has_output_for_receiver() const;
   LinkHeader make_header(bool is_poll) const;
@@ -74,7 +75,7 @@ class UploadLink {
   uint8_t unanswered_count_ = 0;
   uint8_t timeout_cycles_;
   bool has_urgent_item_ = false;
-  bool is_receiver_full_ = false;
+
   bool has_relayed_log_items_ = false;
   bool owes_header_ = false;  // Neighbours should hear the header even if there is nothing else to send.
   bool is_header_due_ = false;
