@@ -13,16 +13,22 @@ namespace {
 // A shaft 0.6 m across: no manhole is smaller, whatever the model's own minimum.
 constexpr double kMinAreaM2 = 0.28;
 constexpr double kMinSegmentM = 0.002;
-constexpr double kUnbounded = std::numeric_limits<double>::infinity();
 
 // Fractions of the full depth between which a width is close to linear.
 constexpr std::array kCircleBreakpoints{0.03, 0.12, 0.3, 0.5, 0.7, 0.88, 0.97, 1.0};
 constexpr std::array kSlotBreakpoints{1.25, 1.5, 1.78};
 constexpr int kUniformSegmentCount = 16;
 
-// Sjoberg's slot, as SWMM's reference manual gives it, over the section's greatest width.
-double compute_slot_fraction(double filling) {
-  return filling > 1.78 ? 0.01 : 0.5423 * std::exp(-std::pow(filling, 2.4));
+// SWMM gives a junction half the surface of a channel 200 ft long for each side orifice. The water is not in
+// any drawing, but a model is calibrated with it (journal/plant-storage.md).
+constexpr double kChamberLengthM = 30.48;
+
+// A surcharged conduit stores water in a Preissmann slot of this fraction of its greatest width.
+constexpr double kMinSlotFraction = 0.01;
+
+// Under SURCHARGE_METHOD SLOT it starts wider, by Sjoberg's formula as SWMM's reference manual gives it.
+double compute_sjoberg_slot_fraction(double filling) {
+  return std::max(0.5423 * std::exp(-std::pow(filling, 2.4)), kMinSlotFraction);
 }
 
 }  // namespace
@@ -32,9 +38,14 @@ AreaProfile::AreaProfile(const City& city, const Sections& sections, uint32_t no
       node_(model_.nodes[node]),
       min_area_m2_(std::max(model_.options.min_surface_area_m2, kMinAreaM2)),
       top_depth_m_(std::max(node_.max_depth_m + (can_pond() ? 0 : node_.surcharge_depth_m), kMinSegmentM)) {
-  for (const uint32_t link : city.adjacency.get_links(node)) {
-    if (is_true_conduit(model_.links[link])) {
-      add_conduit(sections, link, node, step_s);
+  for (const uint32_t link_index : city.adjacency.get_links(node)) {
+    const Link& link = model_.links[link_index];
+    if (is_true_conduit(link)) {
+      add_conduit(sections, link_index, node, step_s);
+    } else if (link.kind == LinkKind::kOrifice && !link.orifice.is_bottom &&
+               node_.kind != NodeKind::kStorage) {
+      const double crest_m = model_.nodes[link.from_node].invert_m + link.from_offset_m - node_.invert_m;
+      chambers_.push_back({crest_m, kChamberLengthM * link.section.max_width_m});
     }
   }
 }
@@ -42,26 +53,13 @@ AreaProfile::AreaProfile(const City& city, const Sections& sections, uint32_t no
 void AreaProfile::add_conduit(const Sections& sections, uint32_t link_index, uint32_t node, double step_s) {
   const CrossSection& section = model_.links[link_index].section;
   const ConduitProperties conduit = compute_conduit_properties(model_, sections, link_index);
-  const SectionGeometry& geometry = sections.get_geometry(link_index);
-  const bool is_upper_end = conduit.from_node == node;
-  ConduitPart half{.geometry = &geometry,
-                   .slot_scale_m = model_.options.uses_slot && geometry.is_closed() ? section.max_width_m : 0,
-                   .offset_m = is_upper_end ? conduit.from_offset_m : conduit.to_offset_m,
-                   .length_m = conduit.get_effective_length_m(step_s) * section.barrel_count / 2,
-                   .low_depth_m = 0,
-                   .high_depth_m = kUnbounded,
-                   .is_circular = section.shape == SectionShape::kCircular};
-  // Water that falls freely from the lower end fills the whole conduit at the upper node's depth, so the
-  // bottom of the lower half belongs to the upper node.
-  const double falling_depth_m = std::min(conduit.to_offset_m, geometry.get_full_depth_m());
-  if (!is_upper_end) {
-    half.low_depth_m = falling_depth_m;
-  }
-  parts_.push_back(half);
-  if (is_upper_end && falling_depth_m > 0) {
-    half.high_depth_m = falling_depth_m;
-    parts_.push_back(half);
-  }
+  const double length_m = conduit.get_effective_length_m(step_s);
+  conduit_ends_.push_back(
+      {.geometry = &sections.get_geometry(link_index),
+       .section = &section,
+       .offset_m = conduit.from_node == node ? conduit.from_offset_m : conduit.to_offset_m,
+       .length_m = section.barrel_count * (length_m - conduit.get_middle_length_m(step_s)) / 2,
+       .surcharged_length_m = section.barrel_count * length_m / 2});
 }
 
 double AreaProfile::compute_area_m2(double depth_m) const {
@@ -69,19 +67,25 @@ double AreaProfile::compute_area_m2(double depth_m) const {
   if (node_.kind == NodeKind::kStorage && depth_m <= node_.max_depth_m) {
     area_m2 = get_storage_area_m2(model_, node_, depth_m);
   }
-  for (const ConduitPart& part : parts_) {
-    const double part_depth_m = depth_m - part.offset_m;
-    if (part_depth_m < part.low_depth_m || part_depth_m >= part.high_depth_m) {
-      continue;
-    }
-    const double filling = part_depth_m / part.geometry->get_full_depth_m();
-    if (filling < 1 || (model_.options.uses_slot && !part.geometry->is_closed())) {
-      area_m2 += part.length_m * part.geometry->get_top_width_m(part_depth_m);
-    } else if (part.slot_scale_m > 0) {
-      area_m2 += part.length_m * part.slot_scale_m * compute_slot_fraction(filling);
-    }
+  for (const ConduitEnd& end : conduit_ends_) {
+    area_m2 += depth_m >= end.offset_m ? compute_end_area_m2(end, depth_m - end.offset_m) : 0;
+  }
+  for (const OrificeChamber& chamber : chambers_) {
+    area_m2 += depth_m >= chamber.crest_m ? chamber.area_m2 : 0;
   }
   return std::max(area_m2, min_area_m2_);
+}
+
+double AreaProfile::compute_end_area_m2(const ConduitEnd& end, double depth_m) const {
+  const double filling = depth_m / end.geometry->get_full_depth_m();
+  if (filling < 1) {
+    return end.length_m * end.geometry->get_top_width_m(depth_m);
+  }
+  double width_fraction = kMinSlotFraction;
+  if (model_.options.uses_slot) {
+    width_fraction = end.geometry->is_closed() ? compute_sjoberg_slot_fraction(filling) : 1;
+  }
+  return end.surcharged_length_m * end.section->max_width_m * width_fraction;
 }
 
 std::vector<double> AreaProfile::list_breakpoints() const {
@@ -96,17 +100,20 @@ std::vector<double> AreaProfile::list_breakpoints() const {
       depths_m.push_back(base_m + height_m * fraction);
     }
   };
-  for (const ConduitPart& part : parts_) {
-    const double full_depth_m = part.geometry->get_full_depth_m();
-    depths_m.insert(depths_m.end(), {part.offset_m + part.low_depth_m, part.offset_m + part.high_depth_m});
-    if (part.is_circular) {
-      add_fractions(part.offset_m, full_depth_m, kCircleBreakpoints);
+  for (const ConduitEnd& end : conduit_ends_) {
+    const double full_depth_m = end.geometry->get_full_depth_m();
+    depths_m.push_back(end.offset_m);
+    if (end.section->shape == SectionShape::kCircular) {
+      add_fractions(end.offset_m, full_depth_m, kCircleBreakpoints);
     } else {
-      add_uniform(part.offset_m, full_depth_m);
+      add_uniform(end.offset_m, full_depth_m);
     }
-    if (part.slot_scale_m > 0) {
-      add_fractions(part.offset_m, full_depth_m, kSlotBreakpoints);
+    if (model_.options.uses_slot) {
+      add_fractions(end.offset_m, full_depth_m, kSlotBreakpoints);
     }
+  }
+  for (const OrificeChamber& chamber : chambers_) {
+    depths_m.push_back(chamber.crest_m);
   }
   if (node_.kind == NodeKind::kStorage) {
     depths_m.push_back(node_.max_depth_m);

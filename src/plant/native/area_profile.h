@@ -9,8 +9,8 @@
 
 namespace stormmesh::native {
 
-// The surface area of a node that is not an outfall, by depth: its own, and that of the nearer half of
-// each conduit.
+// The surface area of a node that is not an outfall, by depth: its own, and that of the end of each
+// conduit and side orifice.
 class AreaProfile {
  public:
   AreaProfile(const City& city, const Sections& sections, uint32_t node, double step_s);
@@ -20,24 +20,29 @@ class AreaProfile {
   std::vector<AreaSegment> fit_segments() const;
 
  private:
-  // The part of a conduit between two of its depths, over `length_m` of all barrels.
-  struct ConduitPart {
+  // The end of a conduit, with all its barrels.
+  struct ConduitEnd {
     const SectionGeometry* geometry;
-    double slot_scale_m;  // The section's greatest width, or 0 without a Preissmann slot.
+    const CrossSection* section;
     double offset_m;
     double length_m;
-    double low_depth_m;
-    double high_depth_m;
-    bool is_circular;
+    double surcharged_length_m;  // Half the conduit: its middle store holds nothing above the crown.
+  };
+
+  struct OrificeChamber {
+    double crest_m;
+    double area_m2;
   };
 
   void add_conduit(const Sections& sections, uint32_t link_index, uint32_t node, double step_s);
+  double compute_end_area_m2(const ConduitEnd& end, double depth_m) const;
   std::vector<double> list_breakpoints() const;
   bool can_pond() const { return model_.options.allows_ponding && node_.ponded_area_m2 > 0; }
 
   const Model& model_;
   const Node& node_;
-  std::vector<ConduitPart> parts_;
+  std::vector<ConduitEnd> conduit_ends_;
+  std::vector<OrificeChamber> chambers_;
   double min_area_m2_;
   double top_depth_m_;
 };

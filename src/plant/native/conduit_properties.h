@@ -22,6 +22,14 @@ struct ConduitProperties {
   double full_flow_m3s;
   double wave_speed_mps;  // Downstream, when just full.
 
+  // Whether the middle half is a store of its own. Otherwise each node holds one half, and no water can pass
+  // a flap gate, or enter from an outfall, by way of that store.
+  bool has_middle_store;
+
+  double get_middle_length_m(double step_s) const {
+    return has_middle_store ? get_effective_length_m(step_s) / 2 : 0;
+  }
+
   // A conduit that a wave crosses within `step_s` is given the inertia and the storage of one that it does
   // not, and keeps its own friction.
   double get_effective_length_m(double step_s) const { return std::max(length_m, wave_speed_mps * step_s); }

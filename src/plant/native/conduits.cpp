@@ -43,23 +43,22 @@ Conduits::Conduits(const Model& model, const Sections& sections, const Layout& l
     : model_(model),
       layout_(layout),
       kernels_(kernels),
-      shapes_(sections.get_shapes()),
+      sections_(sections),
       blocks_(layout.first_orifice_slot / kLaneCount) {
   for (uint32_t slot = 0; slot < layout.first_orifice_slot; ++slot) {
     // A spare lane repeats the block's first conduit, shut, so that its arithmetic stays finite.
     const uint32_t link = layout.link_by_slot[slot];
-    load_lane(slot, link != kNoIndex ? link : layout.link_by_slot[slot - slot % kLaneCount], sections,
-              step_s);
+    load_lane(slot, link != kNoIndex ? link : layout.link_by_slot[slot - slot % kLaneCount], step_s);
     if (link != kNoIndex) {
       set_setting(link, 1);
     }
   }
 }
 
-void Conduits::load_lane(uint32_t slot, uint32_t link_index, const Sections& sections, double step_s) {
+void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
   const Link& link = model_.links[link_index];
-  const SectionGeometry& geometry = sections.get_geometry(link_index);
-  const ConduitProperties conduit = compute_conduit_properties(model_, sections, link_index);
+  const SectionGeometry& geometry = sections_.get_geometry(link_index);
+  const ConduitProperties conduit = compute_conduit_properties(model_, sections_, link_index);
   const double step_per_length = step_s / conduit.get_effective_length_m(step_s);
   const double friction_scale = kGravityMps2 * conduit.length_m * step_per_length;
   const double resistance =
@@ -81,8 +80,11 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, const Sections& sec
   block.friction_gain[lane] = friction_scale * resistance;
   block.entry_loss_gain[lane] = entry_loss * step_per_length / 2;
   block.other_loss_gain[lane] = (exit_loss + link.conduit.average_loss) * step_per_length / 2;
+  if (layout_.link_by_slot[slot] != kNoIndex) {
+    block.middle_volume_m3[lane] = conduit.full_area_m2 * conduit.get_middle_length_m(step_s);
+  }
   block.flags[lane] = compute_flags(model_, conduit);
-  block.shape_index = sections.get_shape_index(link_index);
+  block.shape_index = sections_.get_shape_index(link_index);
   block.has_free_fall |= (block.flags[lane] & (kFromEndFalls | kToEndFalls)) != 0;
 
   if (layout_.link_by_slot[slot] == kNoIndex) {
@@ -97,6 +99,19 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, const Sections& sec
   }
 }
 
+void Conduits::fill_middle_stores(const LinkArrays& links) const {
+  for (uint32_t slot = 0; slot < layout_.first_orifice_slot; ++slot) {
+    if (const uint32_t link = layout_.link_by_slot[slot]; link != kNoIndex) {
+      const SectionGeometry& geometry = sections_.get_geometry(link);
+      const auto [from_depth_m, to_depth_m] = get_end_depths_m(slot, links);
+      const double filling =
+          geometry.get_area_m2((from_depth_m + to_depth_m) / 2) / geometry.get_full_area_m2();
+      links.middle_volumes_ml[slot] =
+          std::llround(filling * blocks_[slot / kLaneCount].middle_volume_m3[slot % kLaneCount] * kMlPerM3);
+    }
+  }
+}
+
 void Conduits::set_setting(uint32_t link, float setting) {
   const uint32_t slot = layout_.slot_by_link[link];
   const FlowRange range = setting > 0 ? get_flow_range(model_, model_.links[link]) : FlowRange{0, 0};
@@ -108,12 +123,16 @@ void Conduits::set_setting(uint32_t link, float setting) {
   }
 }
 
-bool Conduits::is_full(uint32_t slot, const LinkArrays& links) const {
+std::array<float, 2> Conduits::get_end_depths_m(uint32_t slot, const LinkArrays& links) const {
   const ConduitBlock& block = blocks_[slot / kLaneCount];
   const size_t lane = slot % kLaneCount;
-  return std::min(links.signals[links.from_stores[slot]].depth_m - block.from_offset_m[lane],
-                  links.signals[links.to_stores[slot]].depth_m - block.to_offset_m[lane]) >=
-         block.full_depth_m[lane];
+  return {std::max(links.signals[links.from_stores[slot]].depth_m - block.from_offset_m[lane], 0.0F),
+          std::max(links.signals[links.to_stores[slot]].depth_m - block.to_offset_m[lane], 0.0F)};
+}
+
+bool Conduits::is_full(uint32_t slot, const LinkArrays& links) const {
+  return std::ranges::min(get_end_depths_m(slot, links)) >=
+         blocks_[slot / kLaneCount].full_depth_m[slot % kLaneCount];
 }
 
 void Conduits::update_coefficients(const LinkArrays& links) {
@@ -130,8 +149,7 @@ void Conduits::update_coefficients(const LinkArrays& links) {
   for (const Culvert& culvert : culverts_) {
     ConduitBlock& block = blocks_[culvert.slot / kLaneCount];
     const size_t lane = culvert.slot % kLaneCount;
-    const float headwater_m =
-        links.signals[links.from_stores[culvert.slot]].depth_m - block.from_offset_m[lane];
+    const float headwater_m = get_end_depths_m(culvert.slot, links)[0];
     block.max_flow_m3s[lane] =
         is_full(culvert.slot, links)
             ? culvert.max_flow_m3s
@@ -142,7 +160,7 @@ void Conduits::update_coefficients(const LinkArrays& links) {
 void Conduits::update_flows(Slice slice, const LinkArrays& links) const {
   const size_t first_block = slice.get_begin(blocks_.size());
   kernels_.update_conduits(blocks_.data() + first_block, slice.get_end(blocks_.size()) - first_block,
-                           shapes_.data(), links, first_block * kLaneCount);
+                           sections_.get_shapes().data(), links, first_block * kLaneCount);
 }
 
 }  // namespace stormmesh::native

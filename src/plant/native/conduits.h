@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -17,6 +18,8 @@ class Conduits {
   Conduits(const Model& model, const Sections& sections, const Layout& layout, const Kernels& kernels,
            double step_s);
 
+  // For the initial state, once the nodes have theirs.
+  void fill_middle_stores(const LinkArrays& links) const;
   // Control rules can shut a conduit.
   void set_setting(uint32_t link, float setting);
   // Updates the friction of force mains and the inlet capacity of culverts. Precedes update_flows().
@@ -37,13 +40,14 @@ class Conduits {
     float max_flow_m3s;
   };
 
-  void load_lane(uint32_t slot, uint32_t link_index, const Sections& sections, double step_s);
+  void load_lane(uint32_t slot, uint32_t link_index, double step_s);
+  std::array<float, 2> get_end_depths_m(uint32_t slot, const LinkArrays& links) const;
   bool is_full(uint32_t slot, const LinkArrays& links) const;
 
   const Model& model_;
   const Layout& layout_;
   const Kernels& kernels_;
-  const std::vector<ShapeTable>& shapes_;
+  const Sections& sections_;
   std::vector<ConduitBlock> blocks_;
   std::vector<ForceMain> force_mains_;
   std::vector<Culvert> culverts_;

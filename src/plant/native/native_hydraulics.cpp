@@ -139,6 +139,7 @@ void Solver::warm_up(WorkerPool* pool) {
   time_ms_ = next_interval_ms_ = -interval_count * kForcingIntervalMs;
   discharges_.update_stages(time_ms_);
   set_initial_state(city_, sections_, layout_, stores_, transfers_);
+  conduits_.fill_middle_stores(transfers_.get_arrays(step_ms_));
   while (time_ms_ < 0) {
     run_step(step_ms_);
   }
@@ -244,7 +245,7 @@ void Solver::select_threads(WorkerPool* pool) {
 
 int64_t Solver::sum_storage_ml() const {
   const std::span<const int64_t> volumes_ml = stores_.get_volumes_ml();
-  return std::accumulate(volumes_ml.begin(), volumes_ml.end(), int64_t{0});
+  return std::accumulate(volumes_ml.begin(), volumes_ml.end(), transfers_.sum_middle_volumes_ml());
 }
 
 WaterLedger Solver::compute_ledger() const {

@@ -38,8 +38,8 @@ Stores::Stores(const City& city, const Sections& sections, const Layout& layout,
     ranges_[store] = {first, static_cast<uint32_t>(segments.size()), first,
                       std::llround(std::min(segments.back().high_volume_m3 * kMlPerM3, kMaxVolumeMl))};
     segments_.insert(segments_.end(), segments.begin(), segments.end());
-    blocks_[store / kLaneCount].link_steps_s[store % kLaneCount] =
-        city.adjacency.get_links(node).size() * step_s;
+    blocks_[store / kLaneCount].compliance_scale_s[store % kLaneCount] =
+        kComplianceFactor * city.adjacency.get_links(node).size() * step_s;
     select_segment(store);
   }
 }

@@ -162,7 +162,7 @@ void Structures::commit_flow(uint32_t slot, Demand demand, const LinkArrays& lin
     flow_m3s = std::lerp(links.flows_m3s[slot], flow_m3s, kMaxLoopGain / loop_gain);
   }
   links.flows_m3s[slot] = flow_m3s;
-  links.transfers_ml[slot] = round_to_integer(flow_m3s * links.ml_per_m3s);
+  links.from_transfers_ml[slot] = links.to_transfers_ml[slot] = round_to_integer(flow_m3s * links.ml_per_m3s);
 }
 
 }  // namespace stormmesh::native

@@ -1,6 +1,7 @@
 #include "plant/native/transfers.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "protocol/planted_bug.h"
 
@@ -11,7 +12,9 @@ Transfers::Transfers(const Layout& layout, Stores& stores)
       stores_(stores),
       slots_by_store_(layout.get_store_count()),
       flows_m3s_(layout.get_slot_count()),
-      transfers_ml_(layout.get_slot_count()),
+      from_transfers_ml_(layout.get_slot_count()),
+      to_transfers_ml_(layout.get_slot_count()),
+      middle_volumes_ml_(layout.get_slot_count()),
       totals_ml_(layout.get_slot_count()) {
   for (uint32_t slot = 0; slot < layout.get_slot_count(); ++slot) {
     if (layout.from_stores[slot] != layout.to_stores[slot]) {
@@ -22,8 +25,13 @@ Transfers::Transfers(const Layout& layout, Stores& stores)
 }
 
 LinkArrays Transfers::get_arrays(int64_t step_ms) {
-  return {layout_.from_stores.data(), layout_.to_stores.data(), stores_.get_signals(),
-          flows_m3s_.data(),          transfers_ml_.data(),     static_cast<float>(step_ms * 1000)};
+  return {layout_.from_stores.data(), layout_.to_stores.data(),          stores_.get_signals(),
+          flows_m3s_.data(),          from_transfers_ml_.data(),         to_transfers_ml_.data(),
+          middle_volumes_ml_.data(),  static_cast<float>(step_ms * 1000)};
+}
+
+int64_t Transfers::sum_middle_volumes_ml() const {
+  return std::accumulate(middle_volumes_ml_.begin(), middle_volumes_ml_.end(), int64_t{0});
 }
 
 void Transfers::reset_totals() { std::ranges::fill(totals_ml_, 0); }
@@ -45,7 +53,7 @@ void Transfers::prepare_slices(size_t slice_count) {
     if (&from_district != &to_district) {
       from_district.leaving.push_back(connection);
       to_district.entering.push_back(connection);
-    } else if (connection.from_store != connection.to_store) {
+    } else if (layout_.link_by_slot[slot] != kNoIndex) {
       from_district.internal.push_back(connection);
     }
   }
@@ -56,10 +64,11 @@ void Transfers::apply(Slice slice) {
   const bool rounds_twice = is_bug_planted("round_transfer_twice");
   const District& district = districts_[slice.index];
   int64_t* volumes_ml = stores_.get_volumes_ml().data();
-  const int64_t* transfers_ml = transfers_ml_.data();
+  const int64_t* from_transfers_ml = from_transfers_ml_.data();
+  const int64_t* to_transfers_ml = to_transfers_ml_.data();
   for (const auto [slot, from_store, to_store] : district.internal) {
-    int64_t transfer_ml = transfers_ml[slot];
-    volumes_ml[from_store] -= transfer_ml;
+    volumes_ml[from_store] -= from_transfers_ml[slot];
+    int64_t transfer_ml = to_transfers_ml[slot];
     if (drops_millilitre && slot == district.internal.front().slot && transfer_ml > 0) {
       --transfer_ml;
     }
@@ -69,17 +78,17 @@ void Transfers::apply(Slice slice) {
     volumes_ml[to_store] += transfer_ml;
   }
   for (const Connection& connection : district.leaving) {
-    volumes_ml[connection.from_store] -= transfers_ml[connection.slot];
+    volumes_ml[connection.from_store] -= from_transfers_ml[connection.slot];
   }
   for (const Connection& connection : district.entering) {
-    volumes_ml[connection.to_store] += transfers_ml[connection.slot];
+    volumes_ml[connection.to_store] += to_transfers_ml[connection.slot];
   }
 
   const size_t first_slot = layout_.first_orifice_slot;
   const size_t slot_count = layout_.get_slot_count() - first_slot;
   const size_t end_slot = first_slot + slice.get_end(slot_count);
   for (size_t slot = first_slot + slice.get_begin(slot_count); slot < end_slot; ++slot) {
-    totals_ml_[slot] += transfers_ml[slot];
+    totals_ml_[slot] += to_transfers_ml[slot];
   }
 }
 
@@ -107,20 +116,36 @@ void Transfers::cut_outflows(uint32_t store, std::vector<uint32_t>& changed_stor
     // In proportion to the outflows; the last one takes the remainder.
     const auto cut_ml = static_cast<int64_t>(__int128{-volumes_ml[store]} * outflow_ml / uncut_ml);
     uncut_ml -= outflow_ml;
-    const bool is_forward = layout_.from_stores[slot] == store;
-    const uint32_t receiver = is_forward ? layout_.to_stores[slot] : layout_.from_stores[slot];
-    volumes_ml[store] += cut_ml;
-    volumes_ml[receiver] -= cut_ml;
-    transfers_ml_[slot] -= is_forward ? cut_ml : -cut_ml;
-    totals_ml_[slot] -= is_forward ? cut_ml : -cut_ml;
+    cut_outflow(slot, store, cut_ml, changed_stores);
+  }
+}
+
+void Transfers::cut_outflow(uint32_t slot, uint32_t store, int64_t cut_ml,
+                            std::vector<uint32_t>& changed_stores) {
+  const std::span<int64_t> volumes_ml = stores_.get_volumes_ml();
+  const bool is_forward = layout_.from_stores[slot] == store;
+  const int64_t direction = is_forward ? 1 : -1;
+  const int64_t outflow_ml = get_outflow_ml(slot, store);
+  if (flows_m3s_[slot] * direction > 0) {
     flows_m3s_[slot] *= static_cast<float>(outflow_ml - cut_ml) / static_cast<float>(outflow_ml);
+  }
+  // The middle store bears what it can of the cut, and the store at the other end the rest.
+  const int64_t passed_ml = std::max<int64_t>(cut_ml - middle_volumes_ml_[slot], 0);
+  const uint32_t receiver = is_forward ? layout_.to_stores[slot] : layout_.from_stores[slot];
+  volumes_ml[store] += cut_ml;
+  middle_volumes_ml_[slot] -= cut_ml - passed_ml;
+  volumes_ml[receiver] -= passed_ml;
+  from_transfers_ml_[slot] -= direction * (is_forward ? cut_ml : passed_ml);
+  to_transfers_ml_[slot] -= direction * (is_forward ? passed_ml : cut_ml);
+  totals_ml_[slot] -= direction * passed_ml;
+  if (passed_ml > 0) {
     changed_stores.push_back(receiver);
   }
 }
 
 int64_t Transfers::get_outflow_ml(uint32_t slot, uint32_t store) const {
-  return std::max<int64_t>(layout_.from_stores[slot] == store ? transfers_ml_[slot] : -transfers_ml_[slot],
-                           0);
+  return std::max<int64_t>(
+      layout_.from_stores[slot] == store ? from_transfers_ml_[slot] : -to_transfers_ml_[slot], 0);
 }
 
 }  // namespace stormmesh::native

@@ -10,8 +10,8 @@
 
 namespace stormmesh::native {
 
-// The flow in each slot, and the only code that moves water between stores (P3): a step's transfer is one
-// integer, subtracted at one end and added at the other.
+// The flow in each slot, and the only code that moves water between stores (P3): every transfer is an
+// integer that one store loses and another gains. A conduit has a store of its own between its two ends.
 class Transfers {
  public:
   Transfers(const Layout& layout, Stores& stores);
@@ -20,6 +20,7 @@ class Transfers {
   LinkArrays get_arrays(int64_t step_ms);
   float get_flow_m3s(uint32_t slot) const { return flows_m3s_[slot]; }
   void set_flow(uint32_t slot, float flow_m3s) { flows_m3s_[slot] = flow_m3s; }
+  int64_t sum_middle_volumes_ml() const;
   // The sum of the transfers since reset_totals(). Conduits have none.
   int64_t get_total_ml(uint32_t slot) const { return totals_ml_[slot]; }
   void reset_totals();
@@ -35,6 +36,7 @@ class Transfers {
 
   void transfer_state(auto& archive) {
     archive.transfer(flows_m3s_);
+    archive.transfer(middle_volumes_ml_);
     archive.transfer(totals_ml_);
   }
 
@@ -52,6 +54,7 @@ class Transfers {
   };
 
   void cut_outflows(uint32_t store, std::vector<uint32_t>& changed_stores);
+  void cut_outflow(uint32_t slot, uint32_t store, int64_t cut_ml, std::vector<uint32_t>& changed_stores);
   int64_t get_outflow_ml(uint32_t slot, uint32_t store) const;
 
   const Layout& layout_;
@@ -59,7 +62,9 @@ class Transfers {
   std::vector<std::vector<uint32_t>> slots_by_store_;
   std::vector<District> districts_;
   AlignedVector<float> flows_m3s_;
-  AlignedVector<int64_t> transfers_ml_;
+  AlignedVector<int64_t> from_transfers_ml_;
+  AlignedVector<int64_t> to_transfers_ml_;
+  AlignedVector<int64_t> middle_volumes_ml_;
   AlignedVector<int64_t> totals_ml_;
 };
 

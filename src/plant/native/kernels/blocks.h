@@ -11,19 +11,21 @@ inline constexpr size_t kLaneCount = 16;
 inline constexpr float kGravityMps2 = 9.81F;
 inline constexpr double kMlPerM3 = 1e6;
 
-// Links see each depth extrapolated by this fraction of a step, which damps oscillations that are a
-// few steps long and leaves steady flow unchanged.
-inline constexpr float kPredictionFraction = 0.5F;
-// With that prediction, a step is stable while the loop gain of every link is under 2. A link whose gain
-// would pass this limit takes only part of its change of flow (journal/plant-stability.md).
+// Links see each depth extrapolated by one step, which damps oscillations that are a few steps long and
+// leaves steady flow unchanged. A link whose loop gain would pass this limit, of the 2 at which it would
+// oscillate, takes only part of its change of flow. journal/plant-stability.md has the derivation and the
+// trials.
 inline constexpr float kMaxLoopGain = 1.6F;
+// The extrapolation raises the gain by half, and the rest of this factor is margin.
+inline constexpr float kComplianceFactor = 2;
 
 constexpr size_t get_block_count(size_t item_count) { return (item_count + kLaneCount - 1) / kLaneCount; }
 
 // What a link reads of the store at each of its ends, in one 8-byte load.
 struct StoreSignal {
   float depth_m;  // Predicted.
-  // The rise in one step if each link of the store brought 1 m3/s more; 0 at an outfall.
+  // The rise in one step if each link of the store brought 1 m3/s more, times kComplianceFactor; 0 at an
+  // outfall.
   float compliance_s_m2;
 };
 
@@ -43,7 +45,7 @@ struct alignas(64) StoreBlock {
   float low_depth_m[kLaneCount];
   float low_area_m2[kLaneCount];
   float area_slope_m[kLaneCount];
-  float link_steps_s[kLaneCount];  // The store's link count times the step.
+  float compliance_scale_s[kLaneCount];  // The compliance times the surface area.
 };
 
 // A table of this size fits in two AVX-512 registers, so a lookup is one permutation.
@@ -72,10 +74,11 @@ struct alignas(64) ConduitBlock {
   float full_area_m2[kLaneCount];
   float full_celerity_mps[kLaneCount];  // sqrt(g D)
   float full_flow_m3s[kLaneCount];
-  float gravity_gain[kLaneCount];     // g * step / length
-  float friction_gain[kLaneCount];    // The step's loss of flow to friction, over flow^2 / area, when full.
-  float entry_loss_gain[kLaneCount];  // The same for the loss at the entry,
-  float other_loss_gain[kLaneCount];  // and for the other local losses.
+  float gravity_gain[kLaneCount];      // g * step / length
+  float friction_gain[kLaneCount];     // The step's loss of flow to friction, over flow^2 / area, when full.
+  float entry_loss_gain[kLaneCount];   // The same for the loss at the entry,
+  float other_loss_gain[kLaneCount];   // and for the other local losses.
+  float middle_volume_m3[kLaneCount];  // Of the middle store, when full.
   float min_flow_m3s[kLaneCount];
   float max_flow_m3s[kLaneCount];
   int32_t flags[kLaneCount];
@@ -115,7 +118,11 @@ struct LinkArrays {
   const uint32_t* to_stores;
   const StoreSignal* signals;  // By store.
   float* flows_m3s;
-  int64_t* transfers_ml;
+  // What a step takes from the store at one end and gives to the store at the other. They differ by what a
+  // conduit's middle store gains.
+  int64_t* from_transfers_ml;
+  int64_t* to_transfers_ml;
+  int64_t* middle_volumes_ml;
   float ml_per_m3s;  // The step's length in microseconds.
 };
 

@@ -15,16 +15,16 @@ inline constexpr float kMinFlowM3s = 1e-9F;
 // fades without a jump.
 inline constexpr float kSurchargeRelief = 2;
 
-// Moves each flow toward `target`, as far as stability allows, and rounds the step's transfer.
+// Moves each flow toward `target`, as far as stability allows, and returns the step's transfer.
 template <typename Block>
-void commit_flows(const Block& block, size_t lane, Floats target, Floats loop_gain, const LinkArrays& links,
-                  size_t slot) {
+LongPair commit_flows(const Block& block, size_t lane, Floats target, Floats loop_gain,
+                      const LinkArrays& links, size_t slot) {
   const Floats old_flow = load(links.flows_m3s + slot);
   const Floats relaxed = old_flow + (target - old_flow) * (kMaxLoopGain / max(loop_gain, kMaxLoopGain));
   const Floats bounded = min(max(relaxed, load(block.min_flow_m3s + lane)), load(block.max_flow_m3s + lane));
   const Floats flow = abs(bounded) < kMinFlowM3s ? 0 : bounded;
   store(links.flows_m3s + slot, flow);
-  store_rounded_longs(links.transfers_ml + slot, flow * links.ml_per_m3s);
+  return round_to_longs(flow * links.ml_per_m3s);
 }
 
 // Each as a fraction of its value in the full section.
@@ -64,8 +64,10 @@ inline void update_conduit_lanes(const ConduitBlock& block, size_t lane, const S
   const auto flags = load<Integers>(block.flags + lane);
   const Floats flow = load(links.flows_m3s + slot);
 
-  Floats from_depth = max(from_node_depth - load(block.from_offset_m + lane), kMinDepthM);
-  Floats to_depth = max(to_node_depth - load(block.to_offset_m + lane), kMinDepthM);
+  const Floats from_level = max(from_node_depth - load(block.from_offset_m + lane), kMinDepthM);
+  const Floats to_level = max(to_node_depth - load(block.to_offset_m + lane), kMinDepthM);
+  Floats from_depth = from_level;
+  Floats to_depth = to_level;
   if (block.has_free_fall) {
     const Floats fall_depth = compute_fall_depth_m(block, lane, shape, abs(flow));
     from_depth = max(from_depth, (flags & kFromEndFalls) != 0 ? (flow < 0 ? fall_depth : 0) : 0);
@@ -103,7 +105,12 @@ inline void update_conduit_lanes(const ConduitBlock& block, size_t lane, const S
   const Floats froude_limit = (flags & kLimitsFlowByFroude) != 0 ? max(normal, critical) : fastest;
   const Floats slope_limit = (flags & kLimitsFlowBySlope) != 0 ? normal : froude_limit;
   const Floats relief = fastest * max(from_depth * per_full_depth - 1, 0) * kSurchargeRelief;
-  const Floats forward_limit = (from_depth < to_depth ? slope_limit : froude_limit) + relief;
+  const Floats steady_limit = (from_depth < to_depth ? slope_limit : froude_limit) + relief;
+  // A flow above its limit slows by the friction at the entry. Cutting it at once would be a water hammer.
+  const Floats entry_conveyance = entry_area * entry.radius_factor * entry.radius_factor;
+  const Floats coasting = max(flow - steady_limit, 0) * entry_conveyance /
+                          (entry_conveyance + load(block.friction_gain + lane) * (abs(flow) + steady_limit));
+  const Floats forward_limit = min(steady_limit + coasting, fastest);
   const Floats reverse_limit = full_area * kMaxVelocityMps * min(to_depth * per_full_depth, 1);
   const Floats target = max(min(dynamic, forward_limit), -reverse_limit);
 
@@ -114,7 +121,24 @@ inline void update_conduit_lanes(const ConduitBlock& block, size_t lane, const S
   const Floats is_entry_open = from_depth * per_full_depth < 1 ? broadcast(1) : 0;
   const Floats loop_gain = (1 - retention) + head_gain * retention * (from_compliance + to_compliance) +
                            supply_gain * (dynamic > forward_limit ? 1 : (1 - retention) * is_entry_open);
-  commit_flows(block, lane, target, loop_gain, links, slot);
+  const LongPair transfer = commit_flows(block, lane, target, loop_gain, links, slot);
+
+  const Floats fall_fraction =
+      min(2 * ((from_depth - from_level) + (to_depth - to_level)) / (from_depth + to_depth), 1);
+  const Floats middle_volume = load(block.middle_volume_m3 + lane) * middle.area;
+  const LongPair stored = load_longs(links.middle_volumes_ml + slot);
+  const Floats deficit_ml =
+      middle_volume * (1 + 0.5F * fall_fraction) * float{kMlPerM3} - convert_to_floats(stored);
+  const Floats to_share = to_level * to_level / (from_level * from_level + to_level * to_level);
+  const Floats surface = 0.5F * middle_volume * per_full_depth / (middle.celerity * middle.celerity);
+  const Floats compliance = from_compliance + to_share * (to_compliance - from_compliance);
+  const Floats draw_ml =
+      0.5F * deficit_ml / (1 + surface * compliance * (float{kMlPerM3} / links.ml_per_m3s));
+  const LongPair to_draw = round_to_longs(draw_ml * to_share);
+  const LongPair draw = round_to_longs(draw_ml);
+  store_longs(links.middle_volumes_ml + slot, stored + draw);
+  store_longs(links.from_transfers_ml + slot, transfer + (draw - to_draw));
+  store_longs(links.to_transfers_ml + slot, transfer - to_draw);
 }
 
 inline void update_conduits(const ConduitBlock* blocks, size_t block_count, const ShapeTable* shapes,
@@ -152,7 +176,9 @@ inline void update_orifice_lanes(const OrificeBlock& block, size_t lane, const L
                              max(filling < 1 ? headwater - tailwater : driving_head, kMinDepthM);
   const Floats compliance = tailwater > 0 ? from_compliance + to_compliance
                                           : (from_head >= to_head ? from_compliance : to_compliance);
-  commit_flows(block, lane, target, 1 + conductance * compliance, links, slot);
+  const LongPair transfer = commit_flows(block, lane, target, 1 + conductance * compliance, links, slot);
+  store_longs(links.from_transfers_ml + slot, transfer);
+  store_longs(links.to_transfers_ml + slot, transfer);
 }
 
 inline void update_orifices(const OrificeBlock* blocks, size_t block_count, LinkArrays links,

@@ -28,6 +28,7 @@ using Floats = float __attribute__((vector_size(4 * kWidth)));
 using Integers = int32_t __attribute__((vector_size(4 * kWidth)));
 // Vectors of 8-byte elements fill a register with half as many lanes.
 using HalfFloats = float __attribute__((vector_size(2 * kWidth)));
+
 using Doubles = double __attribute__((vector_size(4 * kWidth)));
 using Longs = int64_t __attribute__((vector_size(4 * kWidth)));
 
@@ -154,21 +155,39 @@ inline void store_signals(StoreSignal* signals, FloatPairs pairs) {
 inline constexpr double kIntegerBias = 0x1.8p52;
 inline constexpr int64_t kIntegerBiasBits = __builtin_bit_cast(int64_t, kIntegerBias);
 
-// Magnitudes must be under 2^51 in both directions.
-inline Floats load_longs(const int64_t* source) {
-  const auto convert = [](const int64_t* half) {
-    return __builtin_convertvector(Doubles(load<Longs>(half) + kIntegerBiasBits) - kIntegerBias, HalfFloats);
+// The lanes of a Floats as 64-bit integers.
+struct LongPair {
+  Longs low;
+  Longs high;
+
+  LongPair operator+(const LongPair& other) const { return {low + other.low, high + other.high}; }
+  LongPair operator-(const LongPair& other) const { return {low - other.low, high - other.high}; }
+};
+
+inline LongPair load_longs(const int64_t* source) {
+  return {load<Longs>(source), load<Longs>(source + kWidth / 2)};
+}
+
+inline void store_longs(int64_t* destination, LongPair value) {
+  store(destination, value.low);
+  store(destination + kWidth / 2, value.high);
+}
+
+// In this conversion and the next, magnitudes must be under 2^51.
+inline Floats convert_to_floats(LongPair value) {
+  const auto convert = [](Longs half) {
+    return __builtin_convertvector(Doubles(half + kIntegerBiasBits) - kIntegerBias, HalfFloats);
   };
-  return __builtin_shufflevector(convert(source), convert(source + kWidth / 2), STORMMESH_LOW_LANES,
+  return __builtin_shufflevector(convert(value.low), convert(value.high), STORMMESH_LOW_LANES,
                                  STORMMESH_HIGH_LANES);
 }
 
-inline void store_rounded_longs(int64_t* destination, Floats value) {
+inline LongPair round_to_longs(Floats value) {
   const auto convert = [](HalfFloats half) {
     return Longs(__builtin_convertvector(half, Doubles) + kIntegerBias) - kIntegerBiasBits;
   };
-  store(destination, convert(__builtin_shufflevector(value, value, STORMMESH_LOW_LANES)));
-  store(destination + kWidth / 2, convert(__builtin_shufflevector(value, value, STORMMESH_HIGH_LANES)));
+  return {convert(__builtin_shufflevector(value, value, STORMMESH_LOW_LANES)),
+          convert(__builtin_shufflevector(value, value, STORMMESH_HIGH_LANES))};
 }
 
 // For positive normal values: the exponent's bits, plus the series of atanh for the mantissa.

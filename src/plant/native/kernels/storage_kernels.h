@@ -8,15 +8,14 @@ namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE {
 // Returns a bit for each lane whose volume is outside its segment.
 inline uint32_t update_store_lanes(const StoreBlock& block, size_t lane, const StoreArrays& stores,
                                    size_t first_store) {
-  const Floats volume = load_longs(stores.volumes_ml + first_store) * float{1 / kMlPerM3};
+  const Floats volume = convert_to_floats(load_longs(stores.volumes_ml + first_store)) * float{1 / kMlPerM3};
   const Floats excess = volume - load(block.low_volume_m3 + lane);
   const Floats low_area = load(block.low_area_m2 + lane);
   const Floats area = sqrt(max(low_area * low_area + 2 * load(block.area_slope_m + lane) * excess, 1e-6F));
   const Floats depth = load(block.low_depth_m + lane) + 2 * excess / (low_area + area);
-  const Floats predicted =
-      depth + kPredictionFraction * (depth - load(stores.previous_depths_m + first_store));
+  const Floats predicted = depth + (depth - load(stores.previous_depths_m + first_store));
   store(stores.depths_m + first_store, depth);
-  store_signals(stores.signals + first_store, {predicted, load(block.link_steps_s + lane) / area});
+  store_signals(stores.signals + first_store, {predicted, load(block.compliance_scale_s + lane) / area});
   const uint32_t below_high_bits = get_sign_bits(volume - load(block.high_volume_m3 + lane));
   return get_sign_bits(excess) | (below_high_bits ^ ((1U << kWidth) - 1));
 }
