@@ -24,7 +24,8 @@ constexpr int kRunFormatVersion = 1;
 // run.json is last, so that an interrupted removal leaves a directory that still reads as a run.
 std::vector<fs::path> list_existing_results(const fs::path& directory) {
   std::vector<fs::path> paths{get_evidence_directory(directory), directory / kStateDirectoryName};
-  for (const char* name : {"actuations.csv", "offers.csv", "holdings.csv", "releases.csv"}) {
+  for (const char* name :
+       {"actuations.csv", "offers.csv", "holdings.csv", "missing_leases.csv", "releases.csv"}) {
     paths.push_back(directory / kTraceDirectoryName / name);
   }
   for (const char* suffix : {"", "-wal", "-shm", "-journal"}) {

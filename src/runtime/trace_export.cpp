@@ -55,6 +55,9 @@ void export_trace(const std::filesystem::path& run_directory, const City& city) 
     return fmt::format("{},{},{},{}.{:03}\n", row.time_ms, names[row.site], names[row.branch],
                        row.flow_mlps / 1000, row.flow_mlps % 1000);
   });
+  export_rows<MissingLeasesRow>(run_directory, "time_ms,end_ms,site", [&](const MissingLeasesRow& row) {
+    return fmt::format("{},{},{}\n", row.time_ms, row.end_ms, names[row.site]);
+  });
   export_rows<ReleaseRow>(run_directory, "time_ms,site,flow_lps,reason", [&](const ReleaseRow& row) {
     return fmt::format("{},{},{:.3f},{}\n", row.time_ms, names[row.site], row.flow_lps,
                        get_reason_name(row.reason));

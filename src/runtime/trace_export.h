@@ -6,7 +6,7 @@
 
 namespace stormmesh {
 
-// Writes the four files of `--trace` into DIR/trace from the evidence rows in `run_directory`.
+// Writes the files of `--trace` into DIR/trace from the evidence rows in `run_directory`.
 void export_trace(const std::filesystem::path& run_directory, const City& city);
 
 }  // namespace stormmesh
