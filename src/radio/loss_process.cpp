@@ -4,8 +4,8 @@
 
 namespace stormmesh {
 
-const std::array<float, 1024> kExponentialQuantiles = [] {
-  std::array<float, 1024> quantiles{};
+const std::array<float, 256> kExponentialQuantiles = [] {
+  std::array<float, 256> quantiles{};
   for (size_t index = 0; index < quantiles.size(); ++index) {
     quantiles[index] = -std::log((index + 0.5) / quantiles.size());
   }

@@ -11,11 +11,13 @@ constexpr int64_t kOccupancyRetentionMs = 20'000;
 }  // namespace
 
 Radio::Radio(const RadioConfig& config, std::span<const RadioLink> links)
-    : config_(config), random_(config.seed) {
+    : can_collide_(config.can_collide),
+      loss_seed_(mix_bits(config.seed)),
+      random_(config.seed),
+      config_(config) {
   links_.reserve(links.size());
   for (const RadioLink& link : links) {
-    links_.push_back({LossProcess(derive_seed(config.seed, link.neighbour), link.mean_loss, config.burst_ms),
-                      link.can_collide});
+    links_.emplace_back(link.mean_loss, config.burst_ms);
   }
 }
 

@@ -29,11 +29,6 @@ struct RadioStatistics {
   uint64_t collision_count = 0;  // Audible frames destroyed by another sender or by half duplex.
   uint64_t peak_airtime_ns = 0;  // Of the site and its neighbours, in the busiest window.
 
-  void merge(const RadioStatistics& other) {
-    frame_count += other.frame_count;
-    collision_count += other.collision_count;
-    peak_airtime_ns = std::max(peak_airtime_ns, other.peak_airtime_ns);
-  }
   double get_peak_airtime_fraction() const { return peak_airtime_ns / (kAirtimeWindowMs * 1e6); }
 };
 
@@ -62,31 +57,36 @@ class Radio {
 
   // Returns when the frame reaches the neighbours: the end of the slot plus the hop delay.
   int64_t transmit(int64_t slot_ms, size_t payload_size) {
-    ++statistics_.frame_count;
+    ++frame_count_;
     idle_from_ms_ = slot_ms + config_.slot_ms;
-    add_airtime(slot_ms, payload_size);
-    if (config_.access == RadioAccess::kCsma) [[unlikely]] {
-      occupy_slot(slot_ms);
-    }
+    overhear(slot_ms, payload_size);
     const uint32_t delay_range_ms = config_.max_hop_delay_ms - config_.min_hop_delay_ms;
     return idle_from_ms_ + config_.min_hop_delay_ms + random_.draw_index(delay_range_ms + 1);
   }
 
-  // Takes note of a neighbour's transmission, and returns false if the link loses it. A lost frame
-  // still uses airtime and still interferes.
-  bool hear(size_t link_index, int64_t slot_ms, size_t payload_size) {
-    add_airtime(slot_ms, payload_size);
-    LinkState& link = links_[link_index];
-    if (link.can_collide) [[unlikely]] {
+  // Takes note of a neighbour's transmission that is addressed to other sites. It uses airtime and
+  // interferes, as does a frame that the link loses.
+  void overhear(int64_t slot_ms, size_t payload_size) {
+    const auto index = static_cast<uint32_t>(static_cast<uint64_t>(slot_ms) / kAirtimeWindowMs);
+    AirtimeWindow& window = windows_[index % windows_.size()];
+    window.byte_count = (window.index == index ? window.byte_count : 0) + kFrameOverheadSize + payload_size;
+    window.index = index;
+    peak_byte_count_ = std::max(peak_byte_count_, window.byte_count);
+    if (can_collide_) [[unlikely]] {
       occupy_slot(slot_ms);
     }
-    return !link.loss.is_lost(slot_ms);
+  }
+
+  // Takes note of a neighbour's transmission to this site, and returns false if the link loses it.
+  bool hear(size_t link_index, int64_t slot_ms, size_t payload_size) {
+    overhear(slot_ms, payload_size);
+    return !links_[link_index].is_lost(slot_ms, loss_seed_ + link_index);
   }
 
   // Whether an audible frame survived: no other neighbour, nor the site itself, used its slot.
-  bool resolve_collision(size_t link_index, int64_t slot_ms) {
-    if (links_[link_index].can_collide && count_occupants(slot_ms) > 1) [[unlikely]] {
-      ++statistics_.collision_count;
+  bool resolve_collision(size_t /*link_index*/, int64_t slot_ms) {
+    if (can_collide_ && count_occupants(slot_ms) > 1) [[unlikely]] {
+      ++collision_count_;
       return false;
     }
     return true;
@@ -95,42 +95,35 @@ class Radio {
   // The hook for faults: 1 for a partition, the value of a radio_loss, or RadioLink::mean_loss to
   // restore the link. It applies to the frames heard from now on.
   void set_link_loss(size_t link_index, float mean_loss) {
-    links_[link_index].loss.set_mean_loss(mean_loss, config_.burst_ms);
+    links_[link_index].set_mean_loss(mean_loss, config_.burst_ms);
   }
 
-  const RadioStatistics& get_statistics() const { return statistics_; }
+  RadioStatistics get_statistics() const {
+    return {frame_count_, collision_count_, uint64_t{peak_byte_count_} * config_.byte_duration_ns};
+  }
 
  private:
-  struct LinkState {
-    LossProcess loss;
-    bool can_collide = false;
-  };
-
   struct AirtimeWindow {
     uint32_t index = 0;
     uint32_t byte_count = 0;
   };
 
-  // Two windows are open, because a host may report different links' frames out of order.
-  void add_airtime(int64_t slot_ms, size_t payload_size) {
-    const auto index = static_cast<uint32_t>(static_cast<uint64_t>(slot_ms) / kAirtimeWindowMs);
-    AirtimeWindow& window = windows_[index % windows_.size()];
-    window.byte_count = (window.index == index ? window.byte_count : 0) + kFrameOverheadSize + payload_size;
-    window.index = index;
-    statistics_.peak_airtime_ns =
-        std::max(statistics_.peak_airtime_ns, uint64_t{window.byte_count} * config_.byte_duration_ns);
-  }
-
   int64_t get_backoff_slot_ms(int64_t from_ms) const;
   void occupy_slot(int64_t slot_ms);
   size_t count_occupants(int64_t slot_ms) const;
 
-  std::vector<LinkState> links_;
+  // The members that a receiver uses come first, then a sender's.
+  // Two windows are open, because a host may report different links' frames out of order.
   std::array<AirtimeWindow, 2> windows_{};
-  RadioStatistics statistics_;
-  RadioConfig config_;
-  Random random_;
+  uint32_t peak_byte_count_ = 0;
+  bool can_collide_;
+  uint64_t loss_seed_;
+  std::vector<LossProcess> links_;
   int64_t idle_from_ms_ = 0;
+  uint64_t frame_count_ = 0;
+  Random random_;
+  RadioConfig config_;
+  uint64_t collision_count_ = 0;
   std::vector<int64_t> occupied_slots_ms_;  // Ascending, with an entry for each transmission.
 };
 

@@ -51,15 +51,13 @@ RadioConfig make_common_config(const RadioSettings& settings, uint32_t slot_coun
   return config;
 }
 
-void mark_shared_slots(SiteIndex site, std::span<const uint32_t> slots, std::span<RadioLink> links) {
+bool has_shared_slot(SiteIndex site, std::span<const SiteIndex> neighbours, std::span<const uint32_t> slots) {
   std::vector<uint32_t> heard_slots{slots[site]};
-  for (const RadioLink& link : links) {
-    heard_slots.push_back(slots[link.neighbour]);
+  for (const SiteIndex neighbour : neighbours) {
+    heard_slots.push_back(slots[neighbour]);
   }
   std::ranges::sort(heard_slots);
-  for (RadioLink& link : links) {
-    link.can_collide = std::ranges::equal_range(heard_slots, slots[link.neighbour]).size() > 1;
-  }
+  return std::ranges::adjacent_find(heard_slots) != heard_slots.end();
 }
 
 }  // namespace
@@ -76,6 +74,7 @@ std::vector<SiteRadioPlan> plan_radios(RadioGraph neighbours, const RadioSetting
     plan.config = common;
     plan.config.seed = random.draw_bits();
     plan.config.slot_offset_ms = slots[site] * common.slot_ms;
+    plan.config.can_collide = has_shared_slot(site, neighbours[site], slots);
     for (const SiteIndex neighbour : neighbours[site]) {
       const std::vector<SiteIndex>& opposite = neighbours[neighbour];
       plan.links.push_back({
@@ -84,7 +83,6 @@ std::vector<SiteRadioPlan> plan_radios(RadioGraph neighbours, const RadioSetting
           .reverse_index = static_cast<uint16_t>(std::ranges::lower_bound(opposite, site) - opposite.begin()),
       });
     }
-    mark_shared_slots(site, slots, plan.links);
   }
   return plans;
 }

@@ -21,6 +21,7 @@ struct RadioConfig {
   uint32_t byte_duration_ns = 0;
   float burst_ms = 0;  // The mean length of a loss burst; 0 for independent losses.
   RadioAccess access = RadioAccess::kSlots;
+  bool can_collide = false;  // Two of the site and its neighbours may use one slot.
 };
 
 // The directed link from `neighbour` to the site that lists it.
@@ -29,7 +30,6 @@ struct RadioLink {
   SiteIndex neighbour = kNoSite;
   uint16_t reverse_index = 0;              // Of the opposite link, among the links of `neighbour`.
   uint8_t neighbour_index = kNoNeighbour;  // Into SiteConfig::neighbours; kNoNeighbour if only heard.
-  bool can_collide = false;                // The site or another of its neighbours shares that sender's slot.
 };
 
 struct SiteRadioPlan {

@@ -191,7 +191,7 @@ void SiteHost::trace_leases() {
 }
 
 void SiteHost::collect_radio_statistics() {
-  const RadioStatistics& current = radio_.get_statistics();
+  const RadioStatistics current = radio_.get_statistics();
   SiteStatistics& statistics = observations_.statistics;
   statistics.frame_count += current.frame_count - collected_radio_statistics_.frame_count;
   statistics.collision_count += current.collision_count - collected_radio_statistics_.collision_count;

@@ -106,7 +106,7 @@ class SiteHost final : private Platform {
   }
   // The true age of the newest news from the plant inlet; the run's age if there has been none.
   int64_t measure_news_age_ms(int64_t now_ms) const;
-  const RadioStatistics& get_radio_statistics() const { return radio_.get_statistics(); }
+  RadioStatistics get_radio_statistics() const { return radio_.get_statistics(); }
   // Adds the radio's counts since the last call to the observations.
   void collect_radio_statistics();
 

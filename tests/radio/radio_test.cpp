@@ -41,10 +41,10 @@ TEST(RadioPlan, NoTwoSitesInOneNeighbourhoodShareASlot) {
     for (size_t site = 0; site < graph.size(); ++site) {
       const RadioConfig& config = plans[site].config;
       std::set<uint32_t> offsets_ms{config.slot_offset_ms};
+      EXPECT_FALSE(config.can_collide);
       EXPECT_LT(config.slot_offset_ms, config.slotframe_ms);
       for (const RadioLink& link : plans[site].links) {
         EXPECT_TRUE(offsets_ms.insert(plans[link.neighbour].config.slot_offset_ms).second);
-        EXPECT_FALSE(link.can_collide);
         EXPECT_EQ(plans[link.neighbour].links[link.reverse_index].neighbour, site);
       }
     }
@@ -140,12 +140,12 @@ struct LossMeasurement {
 
 LossMeasurement measure_loss(float mean_loss, float burst_ms, int64_t interval_ms) {
   constexpr int kFrameCount = 2'000'000;
-  LossProcess process(1, mean_loss, burst_ms);
+  LossProcess process(mean_loss, burst_ms);
   double lost_count = 0;
   double burst_count = 0;
   bool was_lost = false;
   for (int64_t frame = 0; frame < kFrameCount; ++frame) {
-    const bool is_lost = process.is_lost(frame * interval_ms);
+    const bool is_lost = process.is_lost(frame * interval_ms, 1);
     lost_count += is_lost;
     burst_count += is_lost && !was_lost;
     was_lost = is_lost;
@@ -171,10 +171,10 @@ TEST(LossProcess, ZeroBurstLengthGivesIndependentLosses) {
 TEST(LossProcess, ExtremesAreExactAndApplyAtOnce) {
   EXPECT_EQ(measure_loss(0, 2'000, 100).mean_loss, 0);
   EXPECT_EQ(measure_loss(1, 2'000, 100).mean_loss, 1);
-  LossProcess process(1, 0, 1e6);
-  EXPECT_FALSE(process.is_lost(0));
+  LossProcess process(0, 1e6);
+  EXPECT_FALSE(process.is_lost(0, 1));
   process.set_mean_loss(1, 1e6);
-  EXPECT_TRUE(process.is_lost(1));
+  EXPECT_TRUE(process.is_lost(1, 1));
 }
 
 }  // namespace

@@ -29,9 +29,8 @@ struct Branch {
   BranchSums sums;
   uint32_t demand_mlps = 0;
   SiteIndex site = kNoSite;
-  uint8_t epoch = 1;
+  uint16_t report_sequence = 0;
   BranchAccount account;
-  SequenceFilter report_filter;
 
   bool has_report(Instant now) const { return is_fresh(reported_at, now); }
   // A silent branch follows the local rule.

@@ -1,7 +1,5 @@
 #include "controller/mesh/mesh.h"
 
-#include "protocol/planted_bug.h"
-
 namespace stormmesh {
 namespace {
 
@@ -30,18 +28,25 @@ constexpr uint32_t add_saturating(uint32_t first, uint32_t second) {
 }  // namespace
 
 Mesh::Mesh(const SiteConfig& config, Instant now, uint32_t epoch)
-    : config_(config),
+    : is_idle_(config.mode == SiteMode::kLocal),
       is_active_(config.mode != SiteMode::kLocal),
+      is_periodic_(config.mesh.is_periodic),
+      is_root_(config.parent_index == kNoNeighbour),
+      is_relay_(is_lease_relay(config)),
+      takes_leases_(config.mesh.takes_leases),
       sends_news_(is_active_ && std::ranges::any_of(config.neighbours, &NeighbourConfig::takes_leases)),
       uses_leases_(config.mode == SiteMode::kMesh || (is_active_ && config.actuators.empty())),
-      is_relay_(is_lease_relay(config)),
-      inherits_holding_(epoch > 1 && uses_leases_ && config.mesh.takes_leases),
+      share_mlps_(config.share_mlps),
+      news_timer_(config.mesh.calm_news_interval),
+      report_timer_(config.mesh.calm_report_interval),
+      inherits_holding_(epoch > 1 && uses_leases_ && takes_leases_),
       inherits_offer_(epoch > 1 && uses_leases_ && sends_news_),
       epoch_(epoch),
+      config_(config),
       holder_(config.share_mlps, LeasePeriods(config.mesh.settling_time), now, inherits_holding_),
       grantor_(config, now, inherits_offer_) {}
 
-MeshView Mesh::get_view(Instant now) const {
+MeshView Mesh::make_view(Instant now) const {
   MeshView view;
   view.holding_mlps = holder_.get_allowance_mlps(now);
   for (const Branch& branch : grantor_.get_branches()) {
@@ -51,15 +56,7 @@ MeshView Mesh::get_view(Instant now) const {
     }
   }
   Origin oldest = holder_.has_lease(now) ? holder_.get_origin() : Origin{Instant::max()};
-  for (size_t slot = 0; slot < figures_.size(); ++slot) {
-    const Figure& figure = figures_[slot];
-    if (is_fresh(figure.sampled_at, now)) {
-      view.pressures[slot] = figure.pressure;
-      if (figure.sampled_at < oldest.sampled_at) {
-        oldest = {figure.sampled_at, figure.tag};
-      }
-    }
-  }
+  news_.read_fresh(now, view.pressures, oldest);
   if (oldest.sampled_at != Instant::max()) {
     view.has_news = true;
     view.valid_until = oldest.sampled_at + kMaxNewsAge - get_drift_margin(kMaxNewsAge);
@@ -69,17 +66,13 @@ MeshView Mesh::get_view(Instant now) const {
 }
 
 std::optional<SampleTag> Mesh::get_inlet_tag() const {
-  if (config_.role == SiteRole::kInlet && sampled_at_ != kDistantPast) {
+  if (is_root_ && config_.role == SiteRole::kInlet && sampled_at_ != kDistantPast) {
     return publication_.tag;
   }
-  const Figure& inlet = figures_[kInletPressure];
-  return inlet.sampled_at == kDistantPast ? std::nullopt : std::optional(inlet.tag);
+  return news_.get_inlet_tag();
 }
 
-void Mesh::publish(Instant now, Instant sampled_at, const Publication& publication) {
-  if (!is_active_) {
-    return;
-  }
+void Mesh::run_cycle(Instant now, Instant sampled_at, const Publication& publication) {
   sampled_at_ = sampled_at;
   publication_ = publication;
   are_grants_outdated_ = true;
@@ -87,14 +80,12 @@ void Mesh::publish(Instant now, Instant sampled_at, const Publication& publicati
     subtree_urgent_until_ = std::max(subtree_urgent_until_, now + kMaxNewsAge);
   }
   if (inherits_offer_ && grantor_.can_grant(now)) {
-    inherits_offer_ = false;
-    inherits_holding_ &= !is_relay_;
-    ++lease_version_;
+    finish_recovery();
   }
-  if (uses_leases_ && !is_relay_) {
+  if (takes_leases_ && uses_leases_ && !is_relay_) {
     release_unused_holding(now);
   }
-  if (config_.mesh.is_periodic) {
+  if (is_periodic_) {
     report_timer_.expedite(now, Duration(0));
     news_timer_.expedite(now, Duration(0));
     return;
@@ -102,10 +93,15 @@ void Mesh::publish(Instant now, Instant sampled_at, const Publication& publicati
   update_urgency(now);
   if (sends_news_) {
     // A root starts a wave with each urgent sample; the others mostly send when a wave reaches them.
-    const bool starts_wave = is_urgent_ && config_.parent_index == kNoNeighbour;
-    news_timer_.expedite(now, starts_wave ? Duration(0) : get_news_interval());
+    news_timer_.expedite(now, is_urgent_ && is_root_ ? Duration(0) : news_timer_.get_interval());
   }
   schedule_report(now);
+}
+
+void Mesh::finish_recovery() {
+  inherits_offer_ = false;
+  inherits_holding_ &= !is_relay_;
+  ++lease_version_;
 }
 
 // Lowers the holding as the site's own equipment comes down. While that sends more than the holding,
@@ -128,41 +124,50 @@ void Mesh::release_unused_holding(Instant now) {
 }
 
 void Mesh::update_urgency(Instant now) {
-  const bool was_urgent = is_urgent_;
-  is_urgent_ = is_parent_urgent_ || now < subtree_urgent_until_;
-  if (is_urgent_ && !was_urgent && sends_news_) {
+  if (is_urgent_ == (is_parent_urgent_ || now < subtree_urgent_until_)) {
+    return;
+  }
+  is_urgent_ = !is_urgent_;
+  const MeshConfig& mesh = config_.mesh;
+  news_timer_.set_interval(is_urgent_ ? mesh.urgent_news_interval : mesh.calm_news_interval);
+  report_timer_.set_interval(is_urgent_ ? mesh.urgent_report_interval : mesh.calm_report_interval);
+  if (is_urgent_ && sends_news_) {
     news_timer_.expedite(now, Duration(0));
   }
 }
 
-// A report goes out early when it would change the parent's decisions. A site with nothing to lease
-// and no sums is silent.
+// A site with no actuator upstream reports the start of an alert, and sums that are not zero.
+void Mesh::schedule_sensor_report(Instant now) {
+  has_reported_urgency_ &= is_urgent_;
+  const bool has_sums = make_report(now).sums != BranchSums{};
+  if (is_urgent_ && !has_reported_urgency_) {
+    report_timer_.expedite(now, kReportGap);
+  } else if (has_sums) {
+    report_timer_.keep_running(now);
+  }
+  is_idle_ = !is_urgent_ && !has_sums;
+}
+
+// A report goes out early when it would change the parent's decisions.
 void Mesh::schedule_report(Instant now) {
-  if (config_.parent_index == kNoNeighbour || sampled_at_ == kDistantPast || config_.mesh.is_periodic) {
+  if (is_root_ || is_periodic_ || sampled_at_ == kDistantPast) {
     return;
   }
-  const bool is_subtree_urgent = now < subtree_urgent_until_;
-  if (!config_.mesh.takes_leases) {
-    reported_.is_urgent &= is_subtree_urgent;
-    if (is_subtree_urgent && !reported_.is_urgent) {
-      report_timer_.expedite(now, kReportGap);
-    } else if (make_report(now).sums != BranchSums{}) {
-      report_timer_.expedite(now, get_report_interval());
-    }
+  if (!takes_leases_) {
+    schedule_sensor_report(now);
     return;
   }
-  const bool raises_alert = is_subtree_urgent && !is_parent_urgent_;
-  const uint32_t share_mlps = config_.share_mlps;
+  const bool raises_alert = now < subtree_urgent_until_ && !is_parent_urgent_;
   const uint32_t allowance_mlps = holder_.get_allowance_mlps(now);
   const uint32_t demand_mlps = is_relay_ ? make_report(now).demand_mlps : publication_.demand_mlps;
-  const uint32_t demand_tolerance_mlps = std::max(share_mlps, reported_.demand_mlps) / kReportDeadbandDivisor;
+  const uint32_t demand_tolerance_mlps = std::max(share_mlps_, reported_.demand_mlps) / kReportDeadbandDivisor;
   const bool has_new_demand =
       differs_by_more_than(demand_mlps, reported_.demand_mlps, demand_tolerance_mlps) &&
       (demand_mlps > allowance_mlps || is_acknowledgement_requested_);
   const bool has_released =
       is_acknowledgement_requested_ && holder_.get_holding().get_flow_at(now) < reported_.ceiling_mlps;
   const bool is_early = raises_alert || has_new_demand || has_released;
-  report_timer_.expedite(now, is_early ? kReportGap : get_report_interval());
+  report_timer_.expedite(now, is_early ? kReportGap : report_timer_.get_interval());
 }
 
 void Mesh::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
@@ -174,7 +179,7 @@ void Mesh::handle_frame(Instant now, uint8_t neighbour_index, std::span<const ui
   }
   const Instant built_at = now - waited;
   if (neighbour_index == config_.parent_index) {
-    if (frame.has_news && (config_.mesh.takes_leases || config_.mesh.is_periodic)) {
+    if (frame.has_news && takes_leases_) {
       handle_news(now, built_at, frame);
     }
   } else if (Branch* branch = grantor_.find_branch(neighbour_index); branch != nullptr && frame.has_report) {
@@ -183,29 +188,24 @@ void Mesh::handle_frame(Instant now, uint8_t neighbour_index, std::span<const ui
 }
 
 void Mesh::handle_news(Instant now, Instant built_at, const ControlFrame& frame) {
-  const FrameNews& news = frame.news;
   const SampleTag previous_lease_tag = holder_.get_origin().tag;
+  const std::optional<SampleTag> previous_inlet_tag = news_.get_inlet_tag();
   if (uses_leases_) {
     handle_grant(now, built_at, frame);
   }
-  if (!news_filter_.accept(now, frame.epoch, frame.sequence)) {
+  if (!news_.accept(now, built_at, frame)) {
     return;
   }
-  const bool is_new_wave = news.pressures[kInletPressure].tag != figures_[kInletPressure].tag ||
-                           (is_relay_ && holder_.get_origin().tag != previous_lease_tag);
-  for (size_t slot = 0; slot < figures_.size(); ++slot) {
-    const FramePressure& figure = news.pressures[slot];
-    const bool resets_age = is_bug_planted("reset_age_at_relay") && figure.age_ms != kUnknownAge;
-    figures_[slot] = {resets_age ? now : decode_age(figure.age_ms, built_at), figure.tag, figure.pressure};
-  }
-  is_parent_urgent_ = news.is_urgent;
-  is_acknowledgement_requested_ = news.requests_acknowledgement;
-  if (config_.mesh.is_periodic) {
+  is_parent_urgent_ = frame.news.is_urgent;
+  is_acknowledgement_requested_ = frame.news.requests_acknowledgement;
+  if (is_periodic_) {
     return;
   }
   update_urgency(now);
+  const bool is_new_wave =
+      news_.get_inlet_tag() != previous_inlet_tag || (is_relay_ && holder_.get_origin().tag != previous_lease_tag);
   if (is_new_wave && sends_news_) {
-    news_timer_.expedite(now, is_urgent_ ? get_news_interval() / 2 : get_news_interval() * 3 / 4);
+    news_timer_.expedite(now, news_timer_.get_interval() * (is_urgent_ ? 2 : 3) / 4);
   }
 }
 
@@ -231,18 +231,21 @@ void Mesh::handle_report(Instant now, Instant built_at, Branch& branch, const Co
     Grantor::handle_acknowledgement(now, built_at, branch, report.acknowledgement, sequence_);
   }
   are_grants_outdated_ = true;
-  if (!branch.report_filter.accept(now, frame.epoch, frame.sequence)) {
+  const bool is_newer = static_cast<int16_t>(frame.sequence - branch.report_sequence) > 0;
+  if (!is_newer && frame.epoch == branch.account.get_epoch() && branch.has_report(now)) {
     return;
   }
-  branch.epoch = frame.epoch;
+  is_idle_ = false;
+  branch.report_sequence = frame.sequence;
+  branch.account.set_epoch(frame.epoch);
   branch.reported_at = decode_age(report.age_ms, built_at);
   branch.demand_mlps = report.demand_mlps;
   branch.sums = report.sums;
   if (report.is_urgent) {
     // Hold times would add up along the way, so other sites only bridge the gaps between reports.
-    const Duration hold_time = config_.parent_index == kNoNeighbour ? kUrgencyHoldTime : kMaxNewsAge;
+    const Duration hold_time = is_root_ ? kUrgencyHoldTime : kMaxNewsAge;
     subtree_urgent_until_ = std::max(subtree_urgent_until_, now + hold_time);
-    if (!is_urgent_ && !config_.mesh.is_periodic) {
+    if (!is_urgent_ && !is_periodic_) {
       update_urgency(now);
       schedule_report(now);
     }
@@ -256,44 +259,39 @@ size_t Mesh::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payloa
   ControlFrame frame;
   frame.epoch = epoch_;
   frame.sequence = ++sequence_;
-  // A part that is more than half way to its deadline shares the frame.
-  frame.has_news = news_timer_.is_due(now + get_news_interval() / 2);
+  // A part that is nearly due shares the frame.
+  frame.has_news = news_timer_.get_due() <= now + news_timer_.get_interval() / 2;
   if (frame.has_news) {
     write_news(now, frame.news);
   }
-  frame.has_report = report_timer_.is_due(now + get_report_interval() / 2);
+  frame.has_report = report_timer_.get_due() <= now + std::min(news_timer_.get_interval(), report_timer_.get_interval() / 2);
   if (frame.has_report) {
     frame.report = make_report(now);
-    reported_ = {frame.report.demand_mlps, holder_.get_holding().get_flow_at(now), frame.report.is_urgent};
-    report_timer_.restart(now, get_report_interval());
+    reported_ = {frame.report.demand_mlps, holder_.get_holding().get_flow_at(now)};
+    has_reported_urgency_ = frame.report.is_urgent;
+    report_timer_.restart(now);
   }
-  if (!config_.mesh.takes_leases || config_.mesh.is_periodic) {
+  if (!takes_leases_ || is_periodic_) {
     report_timer_.stop();
-  }
-  if (config_.mesh.is_periodic && next_grant_index_ == 0) {
-    news_timer_.stop();
   }
   return encode_control_frame(frame, payload);
 }
 
 void Mesh::write_news(Instant now, FrameNews& news) {
-  std::array<Figure, kPressureSlotCount> figures = figures_;
-  for (Figure& figure : figures) {
-    figure.is_known = is_fresh(figure.sampled_at, now);
-  }
-  add_own_pressure(config_.role, Figure{sampled_at_, publication_.tag, publication_.pressure, true}, figures);
-  for (size_t slot = 0; slot < figures.size(); ++slot) {
-    const Figure& figure = figures[slot];
-    news.pressures[slot] = {encode_age(figure.sampled_at, now), figure.tag, figure.pressure};
-  }
+  news.pressures = news_.make_outgoing(now, config_.role, {sampled_at_, publication_.tag}, publication_.pressure);
   news.is_urgent = is_urgent_;
-  if (uses_leases_ && sends_news_ && grantor_.can_grant(now)) {
+  if (uses_leases_ && sends_news_ && !inherits_offer_) {
     if (are_grants_outdated_ && next_grant_index_ == 0) {
       issue_grants(now);
     }
     write_grants(now, news);
   }
-  news_timer_.restart(now, next_grant_index_ == 0 ? get_news_interval() : Duration(0));
+  news_timer_.restart(now);
+  if (next_grant_index_ != 0) {
+    news_timer_.expedite(now, Duration(0));
+  } else if (is_periodic_) {
+    news_timer_.stop();
+  }
 }
 
 void Mesh::issue_grants(Instant now) {
@@ -304,7 +302,7 @@ void Mesh::issue_grants(Instant now) {
     const bool has_own_limit = config_.is_owner && is_fresh(sampled_at_, now);
     offer_mlps = std::min(holder_.get_allowance_mlps(now), has_own_limit ? offer_mlps : UINT32_MAX);
   }
-  if (!is_fresh(origin.sampled_at, now) || inherits_offer_) {
+  if (!is_fresh(origin.sampled_at, now)) {
     return;
   }
   are_grants_outdated_ = false;
@@ -334,7 +332,7 @@ void Mesh::write_grants(Instant now, FrameNews& news) {
   news.grant_count = std::min(remaining.size(), kMaxFrameGrants);
   for (size_t index = 0; index < news.grant_count; ++index) {
     const Branch& branch = remaining[index];
-    news.grants[index] = {branch.account.get_granted_mlps(), branch.site, branch.epoch};
+    news.grants[index] = {branch.account.get_granted_mlps(), branch.site, branch.account.get_epoch()};
   }
   next_grant_index_ = remaining.size() > kMaxFrameGrants ? next_grant_index_ + kMaxFrameGrants : 0;
 }
@@ -362,18 +360,6 @@ FrameReport Mesh::make_report(Instant now) const {
     report.acknowledgement = holder_.make_acknowledgement(now);
   }
   return report;
-}
-
-void Mesh::note_change(const FlowSchedule& before, const FlowSchedule& after) {
-  lease_version_ += before != after;
-}
-
-Duration Mesh::get_news_interval() const {
-  return is_urgent_ ? config_.mesh.urgent_news_interval : config_.mesh.calm_news_interval;
-}
-
-Duration Mesh::get_report_interval() const {
-  return is_urgent_ ? config_.mesh.urgent_report_interval : config_.mesh.calm_report_interval;
 }
 
 }  // namespace stormmesh

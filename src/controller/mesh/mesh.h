@@ -9,12 +9,12 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
 
 #include "controller/exchange.h"
+#include "controller/mesh/downstream_news.h"
 #include "controller/mesh/flow_schedule.h"
 #include "controller/mesh/grantor.h"
 #include "controller/mesh/lease_holder.h"
@@ -30,9 +30,13 @@ class Mesh {
   // `epoch` is 1 at a site's first boot ever.
   Mesh(const SiteConfig& config, Instant now, uint32_t epoch);
 
-  MeshView get_view(Instant now) const;
+  MeshView get_view(Instant now) const { return is_idle_ ? MeshView{.holding_mlps = share_mlps_} : make_view(now); }
   // Once for each sample, after that cycle's commands.
-  void publish(Instant now, Instant sampled_at, const Publication& publication);
+  void publish(Instant now, Instant sampled_at, const Publication& publication) {
+    if (is_active_ && (!is_idle_ || publication.is_urgent || publication.sums != BranchSums{})) {
+      run_cycle(now, sampled_at, publication);
+    }
+  }
 
   // `waited` runs from build_frame at the sender. Ignores a malformed frame.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);
@@ -41,9 +45,10 @@ class Mesh {
   // Returns the size, or 0 before get_next_transmit_time.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
 
-  // The address filter: false for a control frame that handle_frame would ignore.
-  static constexpr bool is_addressed(uint8_t first_byte, bool is_from_parent, bool is_from_child) {
-    return first_byte & (kUplinkFrameBit | is_from_parent * kHasNewsBit | is_from_child * kHasReportBit);
+  // The radio's address filter: false for a control frame that is meant for other sites. `uses_news`
+  // is true if the sender is the receiver's parent and the receiver takes leases.
+  static constexpr bool is_addressed(uint8_t first_byte, bool uses_news, bool is_from_child) {
+    return first_byte & (kUplinkFrameBit | uses_news * kHasNewsBit | is_from_child * kHasReportBit);
   }
 
   // For the hosts' traces. publish, handle_frame and build_frame may change the version; the leases
@@ -56,41 +61,45 @@ class Mesh {
   std::optional<SampleTag> get_inlet_tag() const;
 
  private:
-  struct Figure {
-    Instant sampled_at = kDistantPast;
-    SampleTag tag = 0;
-    Pressure pressure = 0;
-    bool is_known = false;  // Set only while the figures are being combined.
-  };
-
-  // The figures that a report is judged against, to see whether another is due.
+  // What the last report said, to judge whether another is due.
   struct Reported {
     uint32_t demand_mlps = 0;
     uint32_t ceiling_mlps = 0;
-    bool is_urgent = false;
   };
 
+  MeshView make_view(Instant now) const;
+  void run_cycle(Instant now, Instant sampled_at, const Publication& publication);
+  void finish_recovery();
+  void release_unused_holding(Instant now);
+  void update_urgency(Instant now);
+  void schedule_report(Instant now);
+  void schedule_sensor_report(Instant now);
   void handle_news(Instant now, Instant built_at, const ControlFrame& frame);
   void handle_grant(Instant now, Instant built_at, const ControlFrame& frame);
   void handle_report(Instant now, Instant built_at, Branch& branch, const ControlFrame& frame);
-  void release_unused_holding(Instant now);
-  void schedule_report(Instant now);
-  void update_urgency(Instant now);
   void write_news(Instant now, FrameNews& news);
   void issue_grants(Instant now);
   void write_grants(Instant now, FrameNews& news);
   FrameReport make_report(Instant now) const;
-  void note_change(const FlowSchedule& before, const FlowSchedule& after);
-  Duration get_news_interval() const;
-  Duration get_report_interval() const;
+  void note_change(const FlowSchedule& before, const FlowSchedule& after) { lease_version_ += before != after; }
 
-  const SiteConfig& config_;
+  // Ordered by how often they are used. An idle site reads only those up to the timers.
+  bool is_idle_;      // It has no part in the leases, and nothing to report.
   bool is_active_;    // It sends and receives.
-  bool sends_news_;   // A branch of it takes leases.
-  bool uses_leases_;  // As holder and grantor; a shadow site only passes news on.
+  bool is_periodic_;
+  bool is_root_;
   bool is_relay_;
+  bool takes_leases_;
+  bool sends_news_;   // A branch of it takes leases.
+  bool uses_leases_;  // As holder and grantor; a shadow site with actuators only passes news on.
+  uint32_t lease_version_ = 0;
+  uint32_t share_mlps_;
+  SendTimer news_timer_;
+  SendTimer report_timer_;
+
   bool is_urgent_ = false;
   bool is_parent_urgent_ = false;
+  bool has_reported_urgency_ = false;
   bool is_acknowledgement_requested_ = false;
   bool inherits_holding_;
   bool inherits_offer_;
@@ -98,17 +107,14 @@ class Mesh {
   uint8_t epoch_;
   uint8_t next_grant_index_ = 0;
   uint32_t sequence_ = 0;  // Of the last frame built.
-  uint32_t lease_version_ = 0;
-  SendTimer news_timer_;
-  SendTimer report_timer_;
+  const SiteConfig& config_;
+  Instant subtree_urgent_until_ = kDistantPast;
   Instant sampled_at_ = kDistantPast;
   Publication publication_;
-  Instant subtree_urgent_until_ = kDistantPast;
-  std::array<Figure, kPressureSlotCount> figures_;
-  SequenceFilter news_filter_;
   Reported reported_;
-  Origin grant_origin_;
+  DownstreamNews news_;
   LeaseHolder holder_;
+  Origin grant_origin_;
   Grantor grantor_;
 };
 
