@@ -75,12 +75,13 @@ void classify_discharges(City& city) {
   for (const Node& node : model.nodes) {
     classes.push_back(node.kind == NodeKind::kOutfall ? DischargeClass::kRiver : DischargeClass::kFlood);
   }
+  const NameIndex node_names(model.nodes);
   const auto reclassify = [&](const std::vector<NameReference>& names, std::string_view key,
                               DischargeClass to) {
     const DischargeClass from =
         to == DischargeClass::kOverflow ? DischargeClass::kFlood : DischargeClass::kRiver;
     for (const NameReference& reference : names) {
-      const std::optional<uint32_t> node = find_node(model, reference.name);
+      const std::optional<uint32_t> node = node_names.find_index(reference.name);
       if (!node || (classes[*node] != from && classes[*node] != to)) {
         throw_reference_error(
             city.scenario, reference, key,

@@ -209,8 +209,8 @@ double get_conduit_slope(const Model& model, const Link& link) {
   constexpr double kMinDropM = 0.0003048;
   const double drop_m = model.nodes[link.from_node].invert_m + link.from_offset_m -
                         (model.nodes[link.to_node].invert_m + link.to_offset_m);
-  const double slope =
-      std::max(model.options.min_slope, std::max(kMinDropM, std::abs(drop_m)) / link.conduit.length_m);
+  const double sine = std::max(kMinDropM, std::abs(drop_m)) / link.conduit.length_m;
+  const double slope = std::max(model.options.min_slope, sine < 1 ? sine / std::sqrt(1 - sine * sine) : sine);
   return drop_m < 0 ? -slope : slope;
 }
 

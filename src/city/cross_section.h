@@ -47,8 +47,8 @@ class SectionGeometry {
   bool is_closed_ = false;
 };
 
-// A conduit's drop over its length, positive when it falls from `from_node` to `to_node`. As in SWMM, its
-// magnitude is at least the model's minimum slope, and the drop at least 0.001 ft.
+// A conduit's drop over its horizontal run, positive when it falls from `from_node` to `to_node`. As in SWMM,
+// its magnitude is at least the model's minimum slope, and the drop at least 0.001 ft.
 double get_conduit_slope(const Model& model, const Link& link);
 
 // Manning's flow in all barrels of a full conduit at the magnitude of its slope.

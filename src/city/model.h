@@ -41,9 +41,9 @@ struct Pattern {
 
 // ---- Nodes ----
 
+// Under dynamic wave routing SWMM treats a divider as a junction, so its diversion rule is not kept.
 enum class NodeKind : uint8_t { kJunction, kOutfall, kStorage, kDivider };
 enum class OutfallKind : uint8_t { kFree, kNormal, kFixed, kTidal, kTimeSeries };
-enum class DividerKind : uint8_t { kOverflow, kCutoff, kTabular, kWeir };
 
 enum class StorageShape : uint8_t {
   kFunctional,  // area = a0 + a1 * depth^a2
@@ -77,16 +77,6 @@ struct Outfall {
   uint32_t route_to_subcatchment = kNoIndex;
 };
 
-// SWMM treats a divider as a junction under dynamic wave routing.
-struct Divider {
-  DividerKind kind = DividerKind::kOverflow;
-  uint32_t diverted_link = kNoIndex;
-  double min_flow_m3s = 0;    // kCutoff and kWeir.
-  uint32_t curve = kNoIndex;  // kTabular: inflow to diverted flow, both in m3/s.
-  double weir_height_m = 0;
-  double weir_coefficient = 0;  // Flow in m3/s = coefficient * (head in m)^1.5.
-};
-
 struct MapPoint {
   double x = 0;  // In the map's own units.
   double y = 0;
@@ -101,9 +91,8 @@ struct Node {
   double initial_depth_m = 0;
   double surcharge_depth_m = 0;  // Head above the rim that the node holds before it floods.
   double ponded_area_m2 = 0;     // Applies only with ModelOptions::allows_ponding.
-  StorageUnit storage;           // Each of these three is set only for its kind.
+  StorageUnit storage;           // Each of these two is set only for its kind.
   Outfall outfall;
-  Divider divider;
   std::optional<MapPoint> position;
 };
 
@@ -409,9 +398,7 @@ struct ModelOptions {
   double routing_step_s = 20;
   double lengthening_step_s = 0;
   double wet_step_s = 300;
-  double dry_step_s = 3600;
   double rule_step_s = 0;
-  double antecedent_dry_s = 0;
 };
 
 // A feature that moves water and that Model cannot express. Only `--plant swmm` can run it.

@@ -330,10 +330,9 @@ void refuse_deep_keys(std::string_view text, const std::filesystem::path& path) 
   size_t dot_count = 0;
   for (const char character : text) {
     line_number += character == '\n';
-    dot_count = character == '\n' ? 0 : dot_count + (character == '.');
+    dot_count = character == '\n' || character == ',' ? 0 : dot_count + (character == '.');
     if (dot_count > kMaxDotCount) {
-      throw InputError(path, line_number,
-                       fmt::format("the line has more than {} dots; split it", kMaxDotCount));
+      throw InputError(path, line_number, fmt::format("a key or value has more than {} dots", kMaxDotCount));
     }
   }
 }

@@ -132,7 +132,7 @@ TEST(SectionGeometry, GivesZeroForADummy) {
 
 TEST(ConduitCapacity, FollowsManningInEachBarrel) {
   const Model model = parse_pipe("CIRCULAR 1 0 0 0 2");
-  EXPECT_DOUBLE_EQ(get_conduit_slope(model, model.links[0]), 0.01);
+  EXPECT_DOUBLE_EQ(get_conduit_slope(model, model.links[0]), std::tan(std::asin(0.01)));
   EXPECT_NEAR(get_full_flow_m3s(model, model.links[0]), 2 * 2.3976, 1e-3);
 }
 

@@ -80,7 +80,6 @@ TEST_F(ModelFeatures, ConvertsNodes) {
               is_point(12 * 3600, 92 * kFootM));
   EXPECT_THAT(get_node("T1").storage.a1 * std::pow(4 * kFootM, 1.5), is_near(80 * kFootM * kFootM));
   EXPECT_THAT(get_node("T1").storage.seepage.conductivity_mps, is_near(0.2 * kInchM / 3600));
-  EXPECT_THAT(get_node("D1").divider.min_flow_m3s, is_near(2 * kCubicFootM3));
   EXPECT_THAT(get_node("D1").max_depth_m, is_near(6 * kFootM));
 }
 

@@ -87,25 +87,10 @@ void read_storage(const Row& row, Reader& reader, Node& node) {
   }
 }
 
-void read_divider(const Row& row, Reader& reader, Node& node) {
-  const UnitScales& units = reader.units;
-  Divider& divider = node.divider;
-  if (row.has_value(2)) {
-    divider.diverted_link = row.get_reference(2, "diverted link", reader.link_names);
-  }
-  divider.kind = row.get_choice<DividerKind>(3, "type", {"OVERFLOW", "CUTOFF", "TABULAR", "WEIR"});
-  size_t field = 4;
-  if (divider.kind == DividerKind::kTabular) {
-    divider.curve = reader.tables.load_curve(row, field++, units.flow_m3s, units.flow_m3s);
-  } else if (divider.kind != DividerKind::kOverflow) {
-    divider.min_flow_m3s = row.get_number(field++, "cutoff flow") * units.flow_m3s;
-  }
-  if (divider.kind == DividerKind::kWeir) {
-    divider.weir_height_m = row.get_non_negative(field++, "weir height") * units.length_m;
-    divider.weir_coefficient =
-        row.get_non_negative(field++, "coefficient") * units.flow_m3s / std::pow(units.length_m, 1.5);
-  }
-  read_manhole(row, field, units, node);
+void read_divider(const Row& row, const UnitScales& units, Node& node) {
+  constexpr std::array<size_t, 4> kRuleFieldCounts = {0, 1, 1, 3};
+  const size_t rule = row.get_choice(3, "type", {"OVERFLOW", "CUTOFF", "TABULAR", "WEIR"});
+  read_manhole(row, 4 + kRuleFieldCounts[rule], units, node);
 }
 
 void read_node(const Row& row, Reader& reader, Node& node) {
@@ -118,7 +103,7 @@ void read_node(const Row& row, Reader& reader, Node& node) {
     case NodeKind::kStorage:
       return read_storage(row, reader, node);
     case NodeKind::kDivider:
-      return read_divider(row, reader, node);
+      return read_divider(row, reader.units, node);
   }
 }
 
