@@ -20,7 +20,7 @@ namespace {
 constexpr size_t kMaxChildCount = kMaxNeighbours - 2;
 // A sensor must also read a flooded street or a ponded manhole.
 constexpr double kSensorHeadroomM = 2;
-// Keeps pressure defined where a crest lies at or below the site's invert.
+// A lower crest is a permanent flow split, and no level that control could stay under.
 constexpr double kMinFullDepthM = 0.05;
 
 class Commissioner {
@@ -102,13 +102,12 @@ class Commissioner {
       const Site& site = city_.sites[site_by_route_[node]];
       const double depth_m =
           *overflow_depth_m + city_.model.nodes[node].invert_m - city_.model.nodes[site.node].invert_m;
-      if (node != site.node && depth_m > site.max_depth_m + kFloatMarginM) {
+      if (depth_m < kMinFullDepthM || (node != site.node && depth_m > site.max_depth_m + kFloatMarginM)) {
         continue;
       }
       SiteConfig& config = result_.sites[site_by_route_[node]];
       config.role = SiteRole::kOverflow;
-      config.reach.full_depth_m =
-          std::min<float>(config.reach.full_depth_m, std::max(depth_m, kMinFullDepthM));
+      config.reach.full_depth_m = std::min<float>(config.reach.full_depth_m, depth_m);
     }
   }
 

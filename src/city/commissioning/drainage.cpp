@@ -37,6 +37,20 @@ double compute_route_cost(const City& city, uint32_t link_index, uint32_t node) 
   return cost;
 }
 
+// The head over its crest below which a link passes nothing. Models draw some weirs as rating curves.
+double find_onset_head_m(const Model& model, const Link& link) {
+  double head_m = link.pump.startup_depth_m;
+  if (link.kind == LinkKind::kOutlet && link.outlet.curve != kNoIndex) {
+    for (const CurvePoint& point : model.curves[link.outlet.curve].points) {
+      if (point.y > 0) {
+        break;
+      }
+      head_m = point.x;
+    }
+  }
+  return head_m;
+}
+
 }  // namespace
 
 double get_link_elevation_m(const Model& model, const Link& link, uint32_t node) {
@@ -108,7 +122,7 @@ std::optional<double> DrainageTree::find_overflow_depth_m(uint32_t node) const {
     double crest_m = -kInfinity;
     for (uint32_t from = node, next = link_index; next != kNoIndex; next = outlet_links_[from]) {
       const Link& link = model.links[next];
-      crest_m = std::max(crest_m, get_link_elevation_m(model, link, from) + link.pump.startup_depth_m);
+      crest_m = std::max(crest_m, get_link_elevation_m(model, link, from) + find_onset_head_m(model, link));
       if (link.kind == LinkKind::kPump) {
         break;
       }

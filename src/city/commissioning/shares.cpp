@@ -5,12 +5,14 @@
 #include <ranges>
 
 #include "city/commissioning/link_ratings.h"
+#include "city/cross_section.h"
 
 namespace stormmesh {
 namespace {
 
 // 10 mm/h. It only weighs runoff against the inflows that a model gives as flows.
 constexpr double kReferenceRainMps = 10e-3 / 3600;
+constexpr double kReferenceStormS = 2 * 3600;
 constexpr double kPerviousRunoffFraction = 0.05;
 // The head over a pipe's crown that counts toward its capacity where no overflow sets the level.
 constexpr double kAllowedSurchargeM = 0.3;
@@ -34,7 +36,8 @@ uint32_t find_outlet_node(const Model& model, const Subcatchment& origin) {
 }
 
 // For each node, over all that drains through it.
-std::vector<Load> sum_loads(const Model& model, const DrainageTree& tree) {
+std::vector<Load> sum_loads(const City& city, const DrainageTree& tree) {
+  const Model& model = city.model;
   std::vector<Load> loads(model.nodes.size());
   for (const Subcatchment& catchment : model.subcatchments) {
     const uint32_t node = find_outlet_node(model, catchment);
@@ -60,6 +63,13 @@ std::vector<Load> sum_loads(const Model& model, const DrainageTree& tree) {
     load.wet_m3s += load.dry_m3s;
   }
   for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
+    // An off-line tank has no catchment on its route, and still needs a share to empty.
+    if (city.site_by_node[node] != kNoSiteIndex && !city.sites[city.site_by_node[node]].actuators.empty() &&
+        model.nodes[node].kind == NodeKind::kStorage) {
+      const double volume_m3 =
+          get_storage_volume_m3(model, model.nodes[node], city.sites[city.site_by_node[node]].max_depth_m);
+      loads[node].wet_m3s = std::max(loads[node].wet_m3s, volume_m3 / kReferenceStormS);
+    }
     const uint32_t next = tree.get_next_node(node);
     if (next == kNoIndex) {
       continue;
@@ -112,7 +122,7 @@ double divide_share_m3s(double share_m3s, const Load& whole, const Load& part) {
 }  // namespace
 
 std::vector<NodeShare> compute_node_shares(const City& city, const DrainageTree& tree) {
-  const std::vector<Load> loads = sum_loads(city.model, tree);
+  const std::vector<Load> loads = sum_loads(city, tree);
   std::vector<NodeShare> shares(loads.size());
   for (const uint32_t node : tree.get_root_first_order()) {
     const uint32_t next = tree.get_next_node(node);

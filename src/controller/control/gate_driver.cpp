@@ -124,7 +124,7 @@ std::optional<float> GateDriver::choose_flow(const SiteConfig& config, const Rel
     return goal_m3s;
   }
   const float change_m3s = goal_m3s - flow_m3s;
-  if (std::fabs(change_m3s) <= deadband_m3s) {
+  if (std::fabs(change_m3s) <= deadband_m3s && !(goal_m3s == 0 && flow_m3s > 0 && direction_ < 0)) {
     return std::nullopt;
   }
   if (change_m3s > 0 && travel_s_ > kTravelBudgetS) {
