@@ -10,19 +10,14 @@ namespace stormmesh::native {
 namespace {
 
 int32_t compute_flags(const Model& model, const ConduitProperties& conduit) {
-  const Node& from_node = model.nodes[conduit.from_node];
-  const Node& to_node = model.nodes[conduit.to_node];
-  const bool starts_at_outfall = from_node.kind == NodeKind::kOutfall;
-  const bool ends_at_outfall = to_node.kind == NodeKind::kOutfall;
+  const bool starts_at_outfall = model.nodes[conduit.from_node].kind == NodeKind::kOutfall;
+  const bool ends_at_outfall = model.nodes[conduit.to_node].kind == NodeKind::kOutfall;
   int32_t flags = 0;
   if (starts_at_outfall || conduit.from_offset_m > 0) {
     flags |= kFromEndFalls;
   }
   if (ends_at_outfall || conduit.to_offset_m > 0) {
     flags |= kToEndFalls;
-  }
-  if (ends_at_outfall && to_node.outfall.kind == OutfallKind::kNormal) {
-    flags |= kFallsAtNormalDepth;
   }
   // As SWMM applies NORMAL_FLOW_LIMITED: at an outfall, always and only by slope.
   const NormalFlowLimit limit = model.options.normal_flow_limit;
@@ -34,6 +29,10 @@ int32_t compute_flags(const Model& model, const ConduitProperties& conduit) {
   }
   return flags | (limit != NormalFlowLimit::kFroude ? kLimitsFlowBySlope : 0) |
          (limit != NormalFlowLimit::kSlope ? kLimitsFlowByFroude : 0);
+}
+
+float compute_table_scale(double unit_flow_m3s) {
+  return 1 / (std::sqrt(std::sqrt(unit_flow_m3s)) * kMaxFlowRoot);
 }
 
 }  // namespace
@@ -60,7 +59,13 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
   const SectionGeometry& geometry = sections_.get_geometry(link_index);
   const ConduitProperties conduit = compute_conduit_properties(model_, sections_, link_index);
   const double step_per_length = step_s / conduit.get_effective_length_m(step_s);
-  const double friction_scale = kGravityMps2 * conduit.length_m * step_per_length;
+  const double loss_scale = step_per_length / (2 * conduit.full_area_m2);
+  const double friction_scale = 2 * kGravityMps2 * conduit.length_m * loss_scale;
+  const double full_depth_m = geometry.get_full_depth_m();
+  const double celerity_mps = std::sqrt(kGravityMps2 * full_depth_m);
+  const Node& to_node = model_.nodes[conduit.to_node];
+  const bool ends_at_normal_depth =
+      to_node.kind == NodeKind::kOutfall && to_node.outfall.kind == OutfallKind::kNormal;
   const double resistance =
       conduit.roughness * conduit.roughness / std::pow(geometry.get_full_hydraulic_radius_m(), 4.0 / 3);
   const bool is_link_reversed = is_reversed(model_, link);
@@ -71,25 +76,27 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
   const size_t lane = slot % kLaneCount;
   block.from_offset_m[lane] = conduit.from_offset_m;
   block.to_offset_m[lane] = conduit.to_offset_m;
-  block.drop_m[lane] = conduit.drop_m;
-  block.full_depth_m[lane] = geometry.get_full_depth_m();
+  block.per_full_depth[lane] = 1 / full_depth_m;
+  block.drop_filling[lane] = conduit.drop_m / full_depth_m;
   block.full_area_m2[lane] = conduit.full_area_m2;
-  block.full_celerity_mps[lane] = std::sqrt(kGravityMps2 * geometry.get_full_depth_m());
+  block.full_celerity_mps[lane] = celerity_mps;
   block.full_flow_m3s[lane] = conduit.full_flow_m3s;
-  block.gravity_gain[lane] = kGravityMps2 * step_per_length;
+  // With a tiny unit of critical flow, normal depth is always the lesser.
+  block.critical_table_scale[lane] =
+      compute_table_scale(ends_at_normal_depth ? 1e-20 : conduit.full_area_m2 * celerity_mps);
+  block.normal_table_scale[lane] = compute_table_scale(conduit.full_flow_m3s);
+  block.gravity_gain[lane] = kGravityMps2 * step_per_length * conduit.full_area_m2 * full_depth_m;
   block.friction_gain[lane] = friction_scale * resistance;
-  block.entry_loss_gain[lane] = entry_loss * step_per_length / 2;
-  block.other_loss_gain[lane] = (exit_loss + link.conduit.average_loss) * step_per_length / 2;
-  if (layout_.link_by_slot[slot] != kNoIndex) {
-    block.middle_volume_m3[lane] = conduit.full_area_m2 * conduit.get_middle_length_m(step_s);
-  }
+  block.entry_loss_gain[lane] = entry_loss * loss_scale;
+  block.other_loss_gain[lane] = (exit_loss + link.conduit.average_loss) * loss_scale;
   block.flags[lane] = compute_flags(model_, conduit);
   block.shape_index = sections_.get_shape_index(link_index);
-  block.has_free_fall |= (block.flags[lane] & (kFromEndFalls | kToEndFalls)) != 0;
+  block.has_losses |= block.entry_loss_gain[lane] > 0 || block.other_loss_gain[lane] > 0;
 
   if (layout_.link_by_slot[slot] == kNoIndex) {
     return;
   }
+  block.middle_volume_ml[lane] = conduit.full_area_m2 * conduit.get_middle_length_m(step_s) * kMlPerM3;
   if (link.section.shape == SectionShape::kForceMain) {
     force_mains_.push_back(
         {slot, &link.section, static_cast<float>(friction_scale), static_cast<float>(resistance)});
@@ -107,7 +114,7 @@ void Conduits::fill_middle_stores(const LinkArrays& links) const {
       const double filling =
           geometry.get_area_m2((from_depth_m + to_depth_m) / 2) / geometry.get_full_area_m2();
       links.middle_volumes_ml[slot] =
-          std::llround(filling * blocks_[slot / kLaneCount].middle_volume_m3[slot % kLaneCount] * kMlPerM3);
+          std::llround(filling * blocks_[slot / kLaneCount].middle_volume_ml[slot % kLaneCount]);
     }
   }
 }
@@ -131,8 +138,9 @@ std::array<float, 2> Conduits::get_end_depths_m(uint32_t slot, const LinkArrays&
 }
 
 bool Conduits::is_full(uint32_t slot, const LinkArrays& links) const {
-  return std::ranges::min(get_end_depths_m(slot, links)) >=
-         blocks_[slot / kLaneCount].full_depth_m[slot % kLaneCount];
+  return std::ranges::min(get_end_depths_m(slot, links)) *
+             blocks_[slot / kLaneCount].per_full_depth[slot % kLaneCount] >=
+         1;
 }
 
 void Conduits::update_coefficients(const LinkArrays& links) {

@@ -47,14 +47,11 @@ void Transfers::prepare_slices(size_t slice_count) {
   }
   districts_.assign(slice_count, {});
   for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {
-    const Connection connection{slot, layout_.from_stores[slot], layout_.to_stores[slot]};
-    District& from_district = districts_[district_by_block[connection.from_store / kLaneCount]];
-    District& to_district = districts_[district_by_block[connection.to_store / kLaneCount]];
-    if (&from_district != &to_district) {
-      from_district.leaving.push_back(connection);
-      to_district.entering.push_back(connection);
-    } else if (layout_.link_by_slot[slot] != kNoIndex) {
-      from_district.internal.push_back(connection);
+    if (layout_.link_by_slot[slot] != kNoIndex) {
+      const uint32_t from_store = layout_.from_stores[slot];
+      const uint32_t to_store = layout_.to_stores[slot];
+      districts_[district_by_block[from_store / kLaneCount]].from_ends.push_back({slot, from_store});
+      districts_[district_by_block[to_store / kLaneCount]].to_ends.push_back({slot, to_store});
     }
   }
 }
@@ -66,22 +63,18 @@ void Transfers::apply(Slice slice) {
   int64_t* volumes_ml = stores_.get_volumes_ml().data();
   const int64_t* from_transfers_ml = from_transfers_ml_.data();
   const int64_t* to_transfers_ml = to_transfers_ml_.data();
-  for (const auto [slot, from_store, to_store] : district.internal) {
-    volumes_ml[from_store] -= from_transfers_ml[slot];
+  for (const auto [slot, store] : district.from_ends) {
+    volumes_ml[store] -= from_transfers_ml[slot];
+  }
+  for (const auto [slot, store] : district.to_ends) {
     int64_t transfer_ml = to_transfers_ml[slot];
-    if (drops_millilitre && slot == district.internal.front().slot && transfer_ml > 0) {
+    if (drops_millilitre && slot == district.to_ends.front().slot && transfer_ml > 0) {
       --transfer_ml;
     }
     if (rounds_twice) {
       transfer_ml = (transfer_ml + 5) / 10 * 10;
     }
-    volumes_ml[to_store] += transfer_ml;
-  }
-  for (const Connection& connection : district.leaving) {
-    volumes_ml[connection.from_store] -= from_transfers_ml[connection.slot];
-  }
-  for (const Connection& connection : district.entering) {
-    volumes_ml[connection.to_store] += to_transfers_ml[connection.slot];
+    volumes_ml[store] += transfer_ml;
   }
 
   const size_t first_slot = layout_.first_orifice_slot;

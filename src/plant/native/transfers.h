@@ -41,16 +41,15 @@ class Transfers {
   }
 
  private:
-  struct Connection {
+  struct LinkEnd {
     uint32_t slot;
-    uint32_t from_store;
-    uint32_t to_store;
+    uint32_t store;
   };
 
+  // The link ends at one slice's stores.
   struct District {
-    std::vector<Connection> internal;
-    std::vector<Connection> leaving;
-    std::vector<Connection> entering;
+    std::vector<LinkEnd> from_ends;
+    std::vector<LinkEnd> to_ends;
   };
 
   void cut_outflows(uint32_t store, std::vector<uint32_t>& changed_stores);

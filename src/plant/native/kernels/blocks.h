@@ -69,28 +69,29 @@ struct alignas(64) ShapeTable {
 struct alignas(64) ConduitBlock {
   float from_offset_m[kLaneCount];
   float to_offset_m[kLaneCount];
-  float drop_m[kLaneCount];
-  float full_depth_m[kLaneCount];
+  float per_full_depth[kLaneCount];
+  float drop_filling[kLaneCount];  // The drop over the full depth.
   float full_area_m2[kLaneCount];
   float full_celerity_mps[kLaneCount];  // sqrt(g D)
   float full_flow_m3s[kLaneCount];
-  float gravity_gain[kLaneCount];      // g * step / length
-  float friction_gain[kLaneCount];     // The step's loss of flow to friction, over flow^2 / area, when full.
-  float entry_loss_gain[kLaneCount];   // The same for the loss at the entry,
-  float other_loss_gain[kLaneCount];   // and for the other local losses.
-  float middle_volume_m3[kLaneCount];  // Of the middle store, when full.
+  float critical_table_scale[kLaneCount];  // These two turn the fourth root of a flow into a fraction of
+  float normal_table_scale[kLaneCount];    // the depth tables.
+  float gravity_gain[kLaneCount];          // A step's gain of flow, when full, from a head of one full depth.
+  float friction_gain[kLaneCount];         // A step's loss of flow, when full, over the square of the flow.
+  float middle_volume_ml[kLaneCount];      // When full.
   float min_flow_m3s[kLaneCount];
   float max_flow_m3s[kLaneCount];
   int32_t flags[kLaneCount];
   uint32_t shape_index;
-  bool has_free_fall;  // In any lane.
+  bool has_losses;                                // In any lane; otherwise the rest is not read.
+  alignas(64) float entry_loss_gain[kLaneCount];  // As friction_gain.
+  float other_loss_gain[kLaneCount];
 };
 
 inline constexpr int32_t kFromEndFalls = 1;  // The end is above its node's invert, or at an outfall.
 inline constexpr int32_t kToEndFalls = 2;
-inline constexpr int32_t kFallsAtNormalDepth = 4;
-inline constexpr int32_t kLimitsFlowBySlope = 8;    // To normal flow, while the depth grows downstream.
-inline constexpr int32_t kLimitsFlowByFroude = 16;  // To normal flow, while the entry is supercritical.
+inline constexpr int32_t kLimitsFlowBySlope = 4;   // To normal flow, while the depth grows downstream.
+inline constexpr int32_t kLimitsFlowByFroude = 8;  // To normal flow, while the entry is supercritical.
 
 // Heads are measured from the crest.
 struct alignas(64) OrificeBlock {

@@ -2,7 +2,8 @@
 
 #include <numbers>
 
-#include "plant/native/kernels/link_kernels.h"
+#include "plant/native/kernels/conduit_kernel.h"
+#include "plant/native/kernels/orifice_kernel.h"
 #include "plant/native/kernels/storage_kernels.h"
 
 namespace stormmesh::native {

@@ -1,6 +1,7 @@
 // CMakeLists.txt sets this file's instruction set.
+#include "plant/native/kernels/conduit_kernel.h"
 #include "plant/native/kernels/kernels.h"
-#include "plant/native/kernels/link_kernels.h"
+#include "plant/native/kernels/orifice_kernel.h"
 #include "plant/native/kernels/storage_kernels.h"
 
 namespace stormmesh::native {
