@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
-#include <iterator>
 #include <optional>
 #include <set>
 
@@ -17,7 +17,9 @@ namespace {
 constexpr double kLastFaultEndS = kFaultRunDurationH * 3600 - 1200;
 
 // Log-uniform, so that faults shorter than a sample and longer than a lease are both common.
-double draw_duration_s(Random& random) { return std::round(std::exp(random.draw_between(0, std::log(2400.0)))); }
+double draw_duration_s(Random& random) {
+  return std::round(std::exp(random.draw_between(0, std::log(2400.0))));
+}
 
 std::optional<double> draw_value(FaultKind kind, Random& random) {
   switch (kind) {
@@ -58,6 +60,30 @@ std::string draw_sites(const City& city, Random& random) {
   return fmt::format("sites = [\"{}\"]\n", fmt::join(names, "\", \""));
 }
 
+std::string draw_fault(const City& city, FaultKind kind, double start_s, double duration_s, Random& random) {
+  std::string text = fmt::format("\n[[fault]]\nkind = \"{}\"\nstart_s = {:.1f}\nduration_s = {}\n",
+                                 get_fault_kind_name(kind), start_s, duration_s);
+  if (takes_sites(kind)) {
+    text += draw_sites(city, random);
+  }
+  if (const std::optional<double> value = draw_value(kind, random)) {
+    text += fmt::format("value = {:.2f}\n", *value);
+  }
+  return text;
+}
+
+std::string format_order(const City& city, const Site& site, std::string_view action, double time_s) {
+  return fmt::format(
+      "\n[[operator]]\naction = \"{}\"\ntime_s = {:.0f}\nasset = \"{}\"\nby = \"fault search\"\n", action,
+      time_s, city.model.links[site.actuators.front().link].name);
+}
+
+std::string format_override(const City& city, const Site& site, double time_s, uint32_t setting,
+                            double duration_s) {
+  return format_order(city, site, "override", time_s) +
+         fmt::format("setting = {}\nfor_s = {}\n", setting, duration_s);
+}
+
 // Half of the faults start within two minutes of the previous one, since bugs hide in overlaps.
 std::string draw_faults(const City& city, Random& random) {
   std::string text;
@@ -65,16 +91,10 @@ std::string draw_faults(const City& city, Random& random) {
   for (uint32_t count = 2 + random.draw_index(12); count > 0; --count) {
     const auto kind = static_cast<FaultKind>(random.draw_index(kFaultKindCount));
     const double duration_s = draw_duration_s(random);
-    start_s = random.draw_bool(0.5) ? start_s + random.draw_between(0, 120) : random.draw_between(0, kLastFaultEndS);
+    start_s = random.draw_bool(0.5) ? start_s + random.draw_between(0, 120)
+                                    : random.draw_between(0, kLastFaultEndS);
     start_s = std::min(start_s, kLastFaultEndS - duration_s);
-    text += fmt::format("\n[[fault]]\nkind = \"{}\"\nstart_s = {:.1f}\nduration_s = {}\n", get_fault_kind_name(kind),
-                        start_s, duration_s);
-    if (takes_sites(kind)) {
-      text += draw_sites(city, random);
-    }
-    if (const std::optional<double> value = draw_value(kind, random)) {
-      text += fmt::format("value = {:.2f}\n", *value);
-    }
+    text += draw_fault(city, kind, start_s, duration_s, random);
   }
   return text;
 }
@@ -86,18 +106,37 @@ std::string draw_orders(const City& city, Random& random) {
     if (site.actuators.empty() || !random.draw_bool(0.08)) {
       continue;
     }
-    const auto add_order = [&](std::string_view action, double time_s) {
-      text += fmt::format("\n[[operator]]\naction = \"{}\"\ntime_s = {:.0f}\nasset = \"{}\"\nby = \"fault search\"\n",
-                          action, time_s, city.model.links[site.actuators.front().link].name);
-    };
     const double duration_s = draw_duration_s(random);
     const double time_s = std::floor(random.draw_between(0, kLastFaultEndS - duration_s));
     if (random.draw_bool(0.5)) {
-      add_order("override", time_s);
-      text += fmt::format("setting = {}\nfor_s = {}\n", random.draw_index(2), duration_s);
+      text += format_override(city, site, time_s, random.draw_index(2), duration_s);
     } else {
-      add_order("lockout", time_s);
-      add_order("release", time_s + duration_s);
+      text += format_order(city, site, "lockout", time_s) +
+              format_order(city, site, "release", time_s + duration_s);
+    }
+  }
+  return text;
+}
+
+// A pause that starts with a sample falls between deciding and acting, and a brief crash returns a
+// site while its old leases still run.
+std::string draw_races(const City& city, Random& random) {
+  constexpr std::array kKinds{FaultKind::kPause,           FaultKind::kCrash,
+                              FaultKind::kPowerLoss,       FaultKind::kCrashAtStep,
+                              FaultKind::kPartitionOneWay, FaultKind::kHistorianOutage};
+  constexpr double kLongestS = 90;
+  const auto draw_start_s = [&] { return 5.0 * random.draw_index((kLastFaultEndS - 3 * kLongestS) / 5); };
+  std::string text;
+  for (int count = 0; count < 30; ++count) {
+    const FaultKind kind = kKinds[random.draw_index(kKinds.size())];
+    const double start_s = draw_start_s();
+    text += draw_fault(city, kind, start_s, 1 + random.draw_index(kLongestS), random);
+  }
+  for (const Site& site : city.sites) {
+    if (!site.actuators.empty() && random.draw_bool(0.3)) {
+      const double time_s = draw_start_s();
+      text += format_override(city, site, time_s, 1, 2 * kLongestS);
+      text += format_override(city, site, time_s + 1 + random.draw_index(kLongestS), 0, 2 * kLongestS);
     }
   }
   return text;
@@ -105,14 +144,21 @@ std::string draw_orders(const City& city, Random& random) {
 
 }  // namespace
 
-City load_fault_scenario(const CityTexts& texts) { return parse_city(texts, {.duration_h = kFaultRunDurationH}); }
+City load_fault_scenario(const CityTexts& texts) {
+  return parse_city(texts, {.duration_h = kFaultRunDurationH});
+}
 
-CityTexts make_fault_scenario(uint64_t seed) {
+CityTexts make_fault_scenario(uint64_t seed, FaultMix mix) {
   Random random(derive_seed(seed, 0));
-  CityTexts texts = generate_city({.site_count = 10 + random.draw_index(50), .seed = seed, .storm_count = 1}).texts;
+  CityTexts texts =
+      generate_city({.site_count = 10 + random.draw_index(50), .seed = seed, .storm_count = 1}).texts;
   const City city = load_fault_scenario(texts);
-  texts.scenario_toml += draw_faults(city, random);
-  texts.scenario_toml += draw_orders(city, random);
+  if (mix == FaultMix::kRaces) {
+    texts.scenario_toml += draw_races(city, random);
+  } else {
+    texts.scenario_toml += draw_faults(city, random);
+    texts.scenario_toml += draw_orders(city, random);
+  }
   return texts;
 }
 

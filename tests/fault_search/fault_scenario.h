@@ -9,8 +9,13 @@ namespace stormmesh::test {
 
 inline constexpr double kFaultRunDurationH = 4;
 
+enum class FaultMix : uint8_t {
+  kBroad,  // Every kind of fault, of any length.
+  kRaces,  // Many brief crashes and pauses, and orders that contradict each other within a minute.
+};
+
 // Every fault has ended 20 minutes before the run does, which leaves time for recovery.
-CityTexts make_fault_scenario(uint64_t seed);
+CityTexts make_fault_scenario(uint64_t seed, FaultMix mix);
 
 // Parses `texts` as a run of kFaultRunDurationH.
 City load_fault_scenario(const CityTexts& texts);

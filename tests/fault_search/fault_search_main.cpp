@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
 #include <atomic>
 #include <cstdio>
 #include <exception>
@@ -23,6 +22,7 @@ struct SearchOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   size_t job_count = 1;
+  bool uses_races = false;
   std::filesystem::path output_directory;
   size_t expected_promise = 0;  // 1 to 4 when looking for a planted bug.
 };
@@ -42,13 +42,16 @@ void write_scenario(const CityTexts& texts, const std::filesystem::path& directo
   write_text_file(scenario.rain_path, texts.rain_csv);
 }
 
-SeedResult run_seed(uint64_t seed, const std::filesystem::path& output_directory) {
+SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
+  const std::filesystem::path& output_directory = options.output_directory;
   const TemporaryDirectory scratch;
   const bool keeps_output = !output_directory.empty();
-  const std::filesystem::path directory = (keeps_output ? output_directory : scratch.get_path()) / std::to_string(seed);
+  const std::filesystem::path directory =
+      (keeps_output ? output_directory : scratch.get_path()) / std::to_string(seed);
   SeedResult result;
   try {
-    const CityTexts texts = make_fault_scenario(seed);
+    const CityTexts texts =
+        make_fault_scenario(seed, options.uses_races ? FaultMix::kRaces : FaultMix::kBroad);
     if (keeps_output) {
       write_scenario(texts, directory);
     }
@@ -73,6 +76,7 @@ SeedResult run_seed(uint64_t seed, const std::filesystem::path& output_directory
 
 int search_seeds(const SearchOptions& options) {
   std::atomic<uint64_t> next_index = 0;
+  std::atomic<uint64_t> run_count = 0;
   std::atomic<uint64_t> failure_count = 0;
   std::atomic<int64_t> checked_count = 0;
   const bool seeks_bug = options.expected_promise != 0;
@@ -80,7 +84,8 @@ int search_seeds(const SearchOptions& options) {
     for (uint64_t index = next_index++; index < options.seed_count && !(seeks_bug && failure_count > 0);
          index = next_index++) {
       const uint64_t seed = options.first_seed + index;
-      const SeedResult result = run_seed(seed, options.output_directory);
+      const SeedResult result = run_seed(seed, options);
+      ++run_count;
       for (const PromiseReport& promise : result.audit.promises) {
         checked_count += promise.checked_count;
       }
@@ -91,8 +96,8 @@ int search_seeds(const SearchOptions& options) {
       }
     }
   });
-  fmt::print("{} of {} seeds failed, after {} checks\n", failure_count.load(),
-             std::min(next_index.load(), options.seed_count), checked_count.load());
+  fmt::print("{} of {} seeds failed, after {} checks\n", failure_count.load(), run_count.load(),
+             checked_count.load());
   return (failure_count > 0) == seeks_bug ? 0 : 1;
 }
 
@@ -104,9 +109,11 @@ int main(int argc, char** argv) {
   CLI::App app("Searches small cities under random faults for a broken promise");
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--count", options.seed_count, "The number of seeds");
+  app.add_flag("--races", options.uses_races, "Many brief faults in place of a few of any kind");
   app.add_option("--jobs", options.job_count);
   app.add_option("--out", options.output_directory, "Keep each seed's scenario, results and traces here");
-  app.add_option("--expect-broken", options.expected_promise, "Succeed only once this promise is found broken")
+  app.add_option("--expect-broken", options.expected_promise,
+                 "Succeed only once this promise is found broken")
       ->check(CLI::Range(1, 4));
   CLI11_PARSE(app, argc, argv);
   return stormmesh::test::search_seeds(options);
