@@ -63,12 +63,12 @@ SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequ
        CASE WHEN kinds.name IN ('order', 'latch')
             THEN (SELECT author FROM orders WHERE order_id = amount & 0xFFFFFFFF) END AS author,
        CASE WHEN kinds.name = 'gap' AND amount > 0 THEN first_sequence + amount - 1 END AS gap_last_sequence
-FROM runs
-CROSS JOIN sites ON sites.site_id = runs.site_id
+FROM sites
+CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
 LEFT JOIN kinds ON kinds.kind_id = code & 15
 LEFT JOIN details ON details.kind_id = code & 15 AND detail = (code >> 4) & 255
-ORDER BY runs.site_id, epoch, first_sequence, row_id;
+ORDER BY sites.site_id, epoch, first_sequence, row_id;
 CREATE INDEX sites_by_name ON sites(name);
 )sql";
 

@@ -1,4 +1,4 @@
-// Commissions the log and the upload: hop counts to the gateways, and the sizes of each site's disk.
+// Commissions the log and the upload: the sizes of each site's disk.
 #pragma once
 
 #include "city/city.h"
@@ -6,7 +6,7 @@
 
 namespace stormmesh {
 
-// Needs the sites' neighbours and actuators. A site with no radio path to a gateway gets kNoRoute.
+// Needs the sites' actuators, neighbours and hop counts.
 void plan_logs(const City& city, Commissioning& commissioning);
 
 }  // namespace stormmesh
