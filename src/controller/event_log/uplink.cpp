@@ -55,8 +55,8 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
     if (is_urgent || has_backlog || !spool_.is_congested()) {
       exporter_.export_records(spool_, is_urgent);
     }
-    report_status(sample, condition);
-    link_.release_items();
+    const bool has_urgent_status = report_status(sample, condition);
+    link_.release_items(is_urgent || has_urgent_status);
   }
   link_.start_cycle(sample.time_ms, is_batch_time, has_run_ended_);
   downlink_relay_.start_cycle();
@@ -64,16 +64,16 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   schedule_frame(now + get_transmit_delay(config_.site));
 
   batch_ms_ = link_.get_next_batch_time_ms(sample.time_ms);
-  const bool is_busy =
-      has_backlog || orders_.has_accepted_order() || !downlink_relay_.is_idle() || has_frame();
-  wake_ms_ = is_busy ? 0 : link_.get_wake_time_ms();
+  const bool is_busy = has_backlog || !downlink_relay_.is_idle();
+  wake_ms_ = is_busy ? 0 : link_.get_wake_time_ms(sample_ms_);
 }
 
-void Uplink::report_status(const Sample& sample, SiteCondition condition) {
+// Returns whether it added an urgent status to the spool.
+bool Uplink::report_status(const Sample& sample, SiteCondition condition) {
   // Statuses must not queue up behind a blocked link: only the newest is of use.
   if (!status_.is_due(sample, condition) || link_.get_delivered_end() < status_end_ ||
       spool_.is_congested()) {
-    return;
+    return false;
   }
   const bool is_urgent = has_run_ended_ || status_.has_new_alarm(condition);
   Status status = status_.make_status(sample, condition);
@@ -82,6 +82,7 @@ void Uplink::report_status(const Sample& sample, SiteCondition condition) {
   ItemBuffer buffer;
   spool_.append(encode_status(config_.site, status, is_urgent, buffer), ItemType::kStatus);
   status_end_ = spool_.get_end();
+  return is_urgent;
 }
 
 void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
@@ -90,9 +91,8 @@ void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const 
     return;
   }
   if (LinkFrameReader frame(payload); frame.is_valid()) {
-    link_.handle_neighbour_frame(neighbour_index, frame, waited);
-    exporter_.handle_commit(spool_.get_begin());
-    wake_ms_ = std::min(wake_ms_, link_.get_wake_time_ms());
+    link_.handle_neighbour_frame(sample_ms_, neighbour_index, frame, waited);
+    follow_link();
   } else if (const std::optional<Downlink> downlink = decode_downlink(payload);
              downlink && (!downlink->is_tree_only || link_.is_next_hop(neighbour_index))) {
     handle_downlink(*downlink);
@@ -105,13 +105,17 @@ void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
     return;
   }
   if (LinkFrameReader frame(message); frame.is_valid()) {
-    link_.handle_receiver_frame(frame);
-    exporter_.handle_commit(spool_.get_begin());
-    wake_ms_ = std::min(wake_ms_, link_.get_wake_time_ms());
+    link_.handle_receiver_frame(sample_ms_, frame);
+    follow_link();
   } else if (const std::optional<Downlink> downlink = decode_downlink(message)) {
     handle_downlink(*downlink);
     schedule_frame(now);
   }
+}
+
+void Uplink::follow_link() {
+  exporter_.handle_commit(spool_.get_begin());
+  wake_ms_ = std::min(wake_ms_, link_.get_wake_time_ms(sample_ms_));
 }
 
 void Uplink::handle_downlink(const Downlink& downlink) {

@@ -30,6 +30,7 @@ class Uplink {
 
   // Call last in every cycle, after EventLog::commit, and also after the run has ended.
   void handle_cycle(Instant now, const Sample& sample, SiteCondition condition) {
+    sample_ms_ = sample.time_ms;
     if (sample.time_ms >= wake_ms_ || sample.is_final ||
         (sample.time_ms >= batch_ms_ && !skip_batch(sample, condition))) {
       run_cycle(now, sample, condition);
@@ -58,13 +59,15 @@ class Uplink {
 
   void start();
   void run_cycle(Instant now, const Sample& sample, SiteCondition condition);
-  void report_status(const Sample& sample, SiteCondition condition);
+  bool report_status(const Sample& sample, SiteCondition condition);
+  void follow_link();
   void handle_downlink(const Downlink& downlink);
   void send_backhaul_messages();
   bool has_frame() const { return downlink_relay_.has_due_frame() || link_.has_radio_frame(); }
   void schedule_frame(Instant time);
 
   // On the I/O clock.
+  int64_t sample_ms_ = 0;
   int64_t wake_ms_ = 0;
   int64_t batch_ms_ = 0;
   Instant transmit_time_ = Instant::max();

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "protocol/frame_size.h"
-
 namespace stormmesh {
 namespace {
 
@@ -16,6 +14,9 @@ constexpr uint8_t kMaxTimeoutCycles = 100;
 // At 30% loss each way, a live neighbour misses this many attempts about once in 3,000 times.
 constexpr uint8_t kMaxUnansweredCount = 12;
 constexpr uint8_t kMaxItemAttemptCount = 6;
+// Until this many attempts have failed, or this many items wait, a retry rides with the next batch.
+constexpr uint8_t kMaxBatchedAttemptCount = 3;
+constexpr uint32_t kMaxBatchedItemCount = 32;
 // How long a sender waits for news of a commit before it asks.
 constexpr int64_t kPollPeriodMs = 600'000;
 constexpr int64_t kHurriedPollPeriodMs = 30'000;
@@ -31,8 +32,11 @@ int64_t UploadLink::get_next_batch_time_ms(int64_t now_ms) const {
   return now_ms + kBatchPeriodMs - (now_ms + router_.get_hop_count() * kWaveStepMs) % kBatchPeriodMs;
 }
 
-void UploadLink::release_items() {
+void UploadLink::release_items(bool is_urgent) {
   released_end_ = spool_.get_end();
+  if (is_urgent || has_urgent_item_) {
+    urgent_end_ = released_end_;
+  }
   unreleased_size_ = 0;
   has_urgent_item_ = false;
 }
@@ -40,8 +44,8 @@ void UploadLink::release_items() {
 void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried) {
   now_ms_ = now_ms;
   spool_.flush();
-  if (is_batch_time || has_urgent_item_ || unreleased_size_ >= kMaxPayloadSize || config_.is_gateway) {
-    release_items();
+  if (is_batch_time || has_urgent_item_ || has_full_frame() || config_.is_gateway) {
+    release_items(false);
   }
   if (router_.has_route()) {
     run_timeouts(is_hurried || sender_.is_receiver_full() || spool_.is_congested());
@@ -58,7 +62,7 @@ void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried
 void UploadLink::run_timeouts(bool is_hurried) {
   sender_.expire_items(get_cycle(), timeout_cycles_);
   const bool is_request_overdue =
-      unanswered_count_ > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
+      unanswered_count_ > 0 && spool_.get_count() > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
   // A gateway has no other way to the historian.
   if (is_request_overdue && unanswered_count_ >= kMaxUnansweredCount && !config_.is_gateway) {
     const uint8_t previous_next_hop_index = router_.get_next_hop_index();
@@ -72,15 +76,27 @@ void UploadLink::run_timeouts(bool is_hurried) {
   is_poll_due_ = is_poll_due_ || is_request_overdue || is_news_overdue;
 }
 
-int64_t UploadLink::get_wake_time_ms() const {
-  if (owed_acknowledgements_ != 0 || owes_header_ || has_urgent_item_ || unanswered_count_ > 0 ||
-      unreleased_size_ > 0 || (router_.has_route() && get_delivered_end() < released_end_)) {
-    return 0;
+int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
+  const bool owes_frame =
+      owed_acknowledgements_ != due_acknowledgements_ || owes_header_ != is_header_due_ || has_full_frame();
+  if (!owes_frame && spool_.get_count() == 0) {
+    return INT64_MAX;
   }
-  return spool_.get_count() > 0 ? get_next_batch_time_ms(now_ms_) : INT64_MAX;
+  const int64_t batch_ms = get_next_batch_time_ms(now_ms);
+  const bool needs_next_cycle =
+      (owes_frame && batch_ms - now_ms > kWaveStepMs) || has_urgent_item_ || needs_prompt_retry();
+  return needs_next_cycle ? 0 : batch_ms;
 }
 
-void UploadLink::handle_neighbour_frame(uint8_t neighbour_index, LinkFrameReader& frame, Duration waited) {
+bool UploadLink::needs_prompt_retry() const {
+  const uint32_t delivered_end = get_delivered_end();
+  return router_.has_route() &&
+         (unanswered_count_ >= kMaxBatchedAttemptCount || delivered_end < urgent_end_ ||
+          delivered_end + kMaxBatchedItemCount < released_end_ || spool_.is_congested());
+}
+
+void UploadLink::handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index, LinkFrameReader& frame,
+                                        Duration waited) {
   const LinkHeader& header = frame.get_header();
   const uint8_t previous_next_hop_index = router_.get_next_hop_index();
   if (router_.handle_header(neighbour_index, header)) {
@@ -91,7 +107,7 @@ void UploadLink::handle_neighbour_frame(uint8_t neighbour_index, LinkFrameReader
     const int64_t round_trip_cycles = (2 * waited.count() + kWaveStepMs + kCycleMs / 2) / kCycleMs;
     timeout_cycles_ = std::clamp<int64_t>(std::max<int64_t>(round_trip_cycles, timeout_cycles_ - 1),
                                           kMinTimeoutCycles, kMaxTimeoutCycles);
-    handle_receiver_frame(frame);
+    handle_receiver_frame(now_ms, frame);
   } else if (header.next_hop != config_.site) {
     owes_header_ = owes_header_ || header.hop_count > router_.get_hop_count() + 1;
   } else if (header.hop_count > router_.get_hop_count()) {
@@ -111,10 +127,10 @@ void UploadLink::handle_route_change(uint8_t previous_next_hop_index) {
   }
 }
 
-void UploadLink::handle_receiver_frame(LinkFrameReader& frame) {
+void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
   const LinkHeader& header = frame.get_header();
   uint32_t committed_end = sender_.handle_header(header, spool_.get_begin());
-  last_heard_ms_ = now_ms_;
+  last_heard_ms_ = now_ms;
   while (const std::optional<LinkAcknowledgement> acknowledgement = frame.read_acknowledgement()) {
     if (acknowledgement->site == config_.site && acknowledgement->epoch == epoch_ &&
         acknowledgement->received_end <= spool_.get_end()) {

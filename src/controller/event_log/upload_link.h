@@ -13,6 +13,7 @@
 #include "controller/event_log/router.h"
 #include "controller/event_log/send_window.h"
 #include "controller/event_log/spool.h"
+#include "protocol/frame_size.h"
 
 namespace stormmesh {
 
@@ -28,14 +29,15 @@ class UploadLink {
 
   // The first time after `now_ms` at which this site sends its batch.
   int64_t get_next_batch_time_ms(int64_t now_ms) const;
-  // Allows every item now in the spool to be sent.
-  void release_items();
+  // Allows every item now in the spool to be sent. Urgent ones are retried without waiting for a batch.
+  void release_items(bool is_urgent);
   // Runs the timeouts. `is_hurried` makes it ask for commits often.
   void start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried);
 
-  void handle_neighbour_frame(uint8_t neighbour_index, LinkFrameReader& frame, Duration waited);
+  void handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index, LinkFrameReader& frame,
+                              Duration waited);
   // For a frame from the next hop, which at a gateway is the historian.
-  void handle_receiver_frame(LinkFrameReader& frame);
+  void handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame);
 
   bool has_radio_frame() const;
   size_t build_radio_frame(std::span<uint8_t> payload);
@@ -43,7 +45,7 @@ class UploadLink {
   size_t build_backhaul_message(std::span<uint8_t> message);
 
   // The time until which start_cycle has nothing to do, unless a frame arrives or an item is added.
-  int64_t get_wake_time_ms() const;
+  int64_t get_wake_time_ms(int64_t now_ms) const;
   bool is_next_hop(uint8_t neighbour_index) const { return router_.get_next_hop_index() == neighbour_index; }
   uint32_t get_delivered_end() const { return sender_.get_delivered_end(); }
 
@@ -54,6 +56,8 @@ class UploadLink {
   void commit_items(uint32_t committed_end);
   void run_timeouts(bool is_hurried);
 
+  bool has_full_frame() const { return unreleased_size_ >= kMaxPayloadSize; }
+  bool needs_prompt_retry() const;
   uint8_t get_credit_count() const;
   bool may_send_items() const;
   bool has_output_for_receiver() const;
@@ -68,6 +72,7 @@ class UploadLink {
   int64_t last_heard_ms_ = 0;  // From the receiver.
   int64_t request_ms_ = 0;     // Of the last unanswered attempt.
   uint32_t released_end_ = 0;
+  uint32_t urgent_end_ = 0;
   uint32_t unreleased_size_ = 0;  // Of relayed items, in bytes.
   // A bit for each neighbour.
   uint32_t owed_acknowledgements_ = 0;
