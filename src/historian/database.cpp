@@ -4,6 +4,7 @@
 
 #include <limits>
 #include <stdexcept>
+#include <vector>
 
 namespace stormmesh {
 namespace {
@@ -29,10 +30,8 @@ void Database::execute(const std::string& sql) {
   check_result(sqlite3_exec(get_handle(), sql.c_str(), nullptr, nullptr, nullptr));
 }
 
-void Database::check_result(int result) const {
-  if (result != SQLITE_OK && result != SQLITE_ROW && result != SQLITE_DONE) {
-    throw std::runtime_error(fmt::format("{}: {}", path_.string(), sqlite3_errmsg(get_handle())));
-  }
+void Database::throw_error() const {
+  throw std::runtime_error(fmt::format("{}: {}", path_.string(), sqlite3_errmsg(get_handle())));
 }
 
 Statement::Statement(Database& database, std::string_view sql) : database_(database) {
@@ -62,6 +61,12 @@ std::string Statement::get_text(int column) const {
   const std::span<const uint8_t> bytes = get_bytes(column);
   return {bytes.begin(), bytes.end()};
 }
+
+// OR FAIL spares SQLite a statement journal. The caller's transaction rolls back on any error.
+BulkInsert::BulkInsert(Database& database, std::string_view table, std::string_view row_sql)
+    : insert_one_(database, fmt::format("INSERT INTO {} VALUES {}", table, row_sql)),
+      insert_many_(database, fmt::format("INSERT OR FAIL INTO {} VALUES {}", table,
+                                         fmt::join(std::vector(kRowCount, row_sql), ","))) {}
 
 Transaction::~Transaction() {
   if (sqlite3_get_autocommit(database_.get_handle()) == 0) {

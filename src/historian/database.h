@@ -23,12 +23,18 @@ class Database {
   // `sql` may hold several statements, and no parameters.
   void execute(const std::string& sql);
   // For `result`, a return code of SQLite.
-  void check_result(int result) const;
+  void check_result(int result) const {
+    if (result != SQLITE_OK && result != SQLITE_ROW && result != SQLITE_DONE) {
+      throw_error();
+    }
+  }
 
   sqlite3* get_handle() const { return handle_.get(); }
   const std::filesystem::path& get_path() const { return path_; }
 
  private:
+  [[noreturn]] void throw_error() const;
+
   std::filesystem::path path_;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
 };
@@ -41,8 +47,14 @@ class Statement {
   template <typename... Values>
   Statement& bind(const Values&... values) {
     sqlite3_reset(handle_.get());
-    [[maybe_unused]] int index = 0;
-    (database_.check_result(bind_value(++index, values)), ...);
+    bound_count_ = 0;
+    return bind_more(values...);
+  }
+
+  // Binds the parameters after those already bound.
+  template <typename... Values>
+  Statement& bind_more(const Values&... values) {
+    (database_.check_result(bind_value(++bound_count_, values)), ...);
     return *this;
   }
 
@@ -92,7 +104,35 @@ class Statement {
   }
 
   Database& database_;
+  int bound_count_ = 0;
   std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> handle_{nullptr, sqlite3_finalize};
+};
+
+// Inserts many rows with each statement, which halves SQLite's cost for a row.
+class BulkInsert {
+ public:
+  // `row_sql` is one parenthesised row of parameters.
+  BulkInsert(Database& database, std::string_view table, std::string_view row_sql);
+
+  // `bind_row(statement, row)` passes the row's parameters to Statement::bind_more.
+  template <typename Row, typename BindRow>
+  void insert_rows(std::span<const Row> rows, const BindRow& bind_row) {
+    while (!rows.empty()) {
+      const size_t count = rows.size() >= kRowCount ? kRowCount : 1;
+      Statement& statement = (count == 1 ? insert_one_ : insert_many_).bind();
+      for (const Row& row : rows.first(count)) {
+        bind_row(statement, row);
+      }
+      statement.step();
+      rows = rows.subspan(count);
+    }
+  }
+
+ private:
+  static constexpr size_t kRowCount = 32;
+
+  Statement insert_one_;
+  Statement insert_many_;
 };
 
 // Rolls back on destruction unless committed.

@@ -40,7 +40,8 @@ bool shows_lost_records(const Record& boot, RecordKey previous_key) {
 
 void insert_gaps(RecordStore& store, SiteIndex site) {
   RecordKey previous_key;
-  for (const RecordRun& run : store.read_runs(site)) {
+  // A copy, because an append may flush.
+  for (const RecordRun& run : std::vector(store.get_runs(site))) {
     if (run.first_key != get_next_key(previous_key)) {
       append_gaps(store, site, previous_key, store.find_record(site, run.first_key).value());
     }

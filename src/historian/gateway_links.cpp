@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "protocol/planted_bug.h"
 #include "support/random.h"
 
 namespace stormmesh {
@@ -31,9 +30,6 @@ void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> me
       link.window.mark_received(item->index);
       ++link.received_count;
     }
-  }
-  if (is_bug_planted("acknowledge_before_commit")) {
-    link.committed_count = link.received_count;
   }
   send_acknowledgement(gateway, link);
 }

@@ -22,7 +22,6 @@ constexpr int64_t kMaxOverrideMs = int64_t{7} * 24 * 3600 * 1000;
 
 struct SiteState {
   SiteLog log;
-  StatusRow row;
   SiteIndex gateway = kNoSite;  // That it was last heard through.
   RecordKey claimed_key;        // From a status since the last commit.
   bool is_changed = false;
@@ -73,10 +72,9 @@ class Historian::Implementation {
         options(std::move(boot_options)),
         database(open_database(path, catalogue)) {
     std::vector<std::vector<int64_t>> totals_ml = read_totals_ml(database);
-    const std::vector<StatusRow> rows = read_status_rows(database);
     sites.reserve(rows.size());
     for (size_t site = 0; site < rows.size(); ++site) {
-      sites.push_back({SiteLog(site, store, std::move(totals_ml[site]), rows[site].final_epoch), rows[site]});
+      sites.push_back({SiteLog(site, store, std::move(totals_ml[site]), rows[site].final_epoch)});
     }
   }
 
@@ -91,32 +89,33 @@ class Historian::Implementation {
       changed_sites.push_back(header.origin);
     }
     site.gateway = gateway;
-    site.row.last_heard_ms = now_ms;
+    StatusRow& row = rows[header.origin];
+    row.last_heard_ms = now_ms;
     if (header.type == ItemType::kRecords) {
-      handle_records(site, reader);
+      handle_records(site, row, reader);
     } else if (header.type == ItemType::kStatus) {
-      handle_status(site, reader);
+      handle_status(site, row, reader);
     } else if (const Absence absence = read_absence(reader); reader.is_valid()) {
       site.log.add_absence(absence);
     }
   }
 
-  void handle_records(SiteState& site, WireReader& reader) {
+  void handle_records(SiteState& site, StatusRow& row, WireReader& reader) {
     RecordBatchReader batch(reader);
     while (const std::optional<Record> record = batch.read_record()) {
       site.log.add_record(*record);
       if (record->kind == RecordKind::kCommand) {
-        apply_command(site.row.status, *record);
+        apply_command(row.status, *record);
       } else if (record->kind == RecordKind::kOrder && record->key > site.log.get_last_key()) {
         orders.stop_sending(parse_order_record(*record).id);
       }
     }
   }
 
-  static void handle_status(SiteState& site, WireReader& reader) {
+  static void handle_status(SiteState& site, StatusRow& row, WireReader& reader) {
     const Status status = read_status(reader);
-    if (reader.is_valid() && (!site.row.status || status.time_ms >= site.row.status->time_ms)) {
-      site.row.status = status;
+    if (reader.is_valid() && (!row.status || status.time_ms >= row.status->time_ms)) {
+      row.status = status;
       site.claimed_key = status.acknowledged_key;
     }
   }
@@ -134,9 +133,8 @@ class Historian::Implementation {
       store.flush();
       orders.acknowledge(index, record, store);
     }
-    site.row.final_epoch = site.log.get_final_epoch();
-    site.row.is_complete = site.log.is_complete();
-    status_writer.write_row(index, site.row);
+    rows[index].final_epoch = site.log.get_final_epoch();
+    rows[index].is_complete = site.log.is_complete();
     resends.update_site(index, site.gateway, site.log.get_last_key(), std::exchange(site.claimed_key, {}));
     site.is_changed = false;
   }
@@ -157,8 +155,8 @@ class Historian::Implementation {
   const Catalogue catalogue;
   const HistorianOptions options;
   Database database;
-  RecordStore store{database};
-  StatusWriter status_writer{database};
+  RecordStore store{database, catalogue.size()};
+  std::vector<StatusRow> rows = read_status_rows(database);
   Statement update_total{database, "UPDATE totalisers SET total_ml = ? WHERE site_id = ? AND asset_id = ?"};
   OrderQueue orders{database};
   GatewayLinks links{catalogue, options};
@@ -172,12 +170,7 @@ class Historian::Implementation {
 Historian::Historian(const std::filesystem::path& path, Catalogue catalogue, HistorianOptions options)
     : implementation_(std::make_unique<Implementation>(path, std::move(catalogue), std::move(options))) {}
 
-// Leaves one self-contained file, which opens on a read-only medium too. With a reader attached this fails
-// at once, and the database stays in WAL mode.
-Historian::~Historian() {
-  sqlite3_exec(implementation_->database.get_handle(),
-               "PRAGMA busy_timeout = 0; PRAGMA journal_mode = DELETE", nullptr, nullptr, nullptr);
-}
+Historian::~Historian() { seal_database(implementation_->database); }
 
 void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> message) {
   implementation_->links.handle_message(gateway, message, [&](std::span<const uint8_t> item) {
@@ -193,6 +186,7 @@ void Historian::commit(int64_t now_ms) {
     for (const SiteIndex site : state.changed_sites) {
       state.store_site(now_ms, site);
     }
+    write_status_rows(state.database, state.rows, state.changed_sites);
     state.changed_sites.clear();
     state.store.flush();
     transaction.commit();

@@ -38,15 +38,15 @@ HistorianReader::~HistorianReader() = default;
 Catalogue HistorianReader::read_catalogue() const { return read_stored_catalogue(*database_); }
 
 void HistorianReader::scan_records(const RecordVisitor& visit) const {
-  scan_stored_records(*database_, "?1", 1, visit);
+  scan_stored_records(*database_, {}, visit);
 }
 
 void HistorianReader::scan_records_of_kind(RecordKind kind, const RecordVisitor& visit) const {
-  scan_stored_records(*database_, "code & 15 = ?1", static_cast<int64_t>(kind), visit);
+  scan_stored_records(*database_, {.kind = kind}, visit);
 }
 
 void HistorianReader::scan_site_records(SiteIndex site, const RecordVisitor& visit) const {
-  scan_stored_records(*database_, "site_id = ?1", site, visit);
+  scan_stored_records(*database_, {.site = site}, visit);
 }
 
 uint64_t HistorianReader::count_records() const {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 namespace stormmesh {
@@ -27,13 +28,13 @@ Record read_record(const Statement& row, RecordKey key) {
           row.get(3)};
 }
 
-// The columns are epoch, first_sequence, row_count and first_row_id.
 RecordRun read_run(const Statement& row) {
-  return {{row.get<uint32_t>(0), row.get<uint32_t>(1)}, row.get<uint32_t>(2), row.get(3)};
+  return {row.get(0),
+          row.get<uint32_t>(1),
+          row.get<SiteIndex>(2),
+          row.get<bool>(5),
+          {row.get<uint32_t>(3), row.get<uint32_t>(4)}};
 }
-
-constexpr std::string_view kSelectRuns =
-    "SELECT epoch, first_sequence, row_count, first_row_id FROM runs WHERE site_id = ?1";
 
 std::array<uint8_t, kLogSlotSize> encode_slot(const Record& record) {
   std::array<uint8_t, kLogSlotSize> slot{};
@@ -48,20 +49,26 @@ bool is_same_run(const StoredRecord& previous, const StoredRecord& next) {
 
 }  // namespace
 
-RecordStore::RecordStore(Database& database)
+RecordStore::RecordStore(Database& database, size_t site_count)
     : database_(database),
-      next_row_id_(query_integer(database, "SELECT max(row_id) FROM record_rows") + 1),
-      insert_row_(database, "INSERT INTO record_rows VALUES(?, ?, ?, ?, ?, ?)"),
-      insert_run_(database, "INSERT INTO runs VALUES(?, ?, ?, ?, ?)"),
-      select_run_(database, fmt::format("{} AND epoch = ?2 AND first_sequence <= ?3 "
-                                        "ORDER BY first_sequence DESC LIMIT 1",
-                                        kSelectRuns)),
+      runs_(site_count),
+      insert_rows_(database, "record_rows", "(NULL, ?, ?, ?, ?, ?)"),
+      insert_runs_(database, "runs", "(?, ?, ?, ?, ?, ?)"),
       select_row_(database, "SELECT time_ms, code, value, amount FROM record_rows WHERE row_id = ?"),
-      select_last_run_(database,
-                       fmt::format("{} ORDER BY epoch DESC, first_sequence DESC LIMIT 1", kSelectRuns)),
       insert_held_(database, "INSERT OR REPLACE INTO held_records VALUES(?, ?, ?, ?)"),
       delete_held_(database, "DELETE FROM held_records WHERE site_id = ? AND (epoch, sequence) <= (?, ?)"),
-      select_held_(database, "SELECT slot FROM held_records WHERE site_id = ? ORDER BY epoch, sequence") {}
+      select_held_(database, "SELECT slot FROM held_records WHERE site_id = ? ORDER BY epoch, sequence") {
+  for (Statement query(database, "SELECT * FROM runs"); query.step();) {
+    index_run(read_run(query));
+  }
+}
+
+void RecordStore::index_run(const RecordRun& run) {
+  std::vector<RecordRun>& runs = runs_.at(run.site);
+  const bool is_last = runs.empty() || runs.back().first_key < run.first_key;
+  runs.insert(is_last ? runs.end() : std::ranges::upper_bound(runs, run.first_key, {}, &RecordRun::first_key),
+              run);
+}
 
 void RecordStore::append(const StoredRecord& record) {
   buffer_.push_back(record);
@@ -71,30 +78,38 @@ void RecordStore::append(const StoredRecord& record) {
 }
 
 void RecordStore::flush() {
+  insert_rows_.insert_rows<StoredRecord>(buffer_, [](Statement& statement, const StoredRecord& stored) {
+    const Record& record = stored.record;
+    statement.bind_more(record.time_ms, pack_code(record), record.value, record.amount, stored.volume_ml);
+  });
+  // SQLite numbers appended rows consecutively.
+  const int64_t end_row_id = sqlite3_last_insert_rowid(database_.get_handle()) + 1;
+  std::vector<RecordRun> new_runs;
   for (size_t index = 0; index < buffer_.size(); ++index) {
-    const Record& record = buffer_[index].record;
-    insert_row_.run(next_row_id_ + index, record.time_ms, pack_code(record), record.value, record.amount,
-                    buffer_[index].volume_ml);
-  }
-  for (size_t begin = 0, end = 1; begin < buffer_.size(); ++end) {
-    if (end == buffer_.size() || !is_same_run(buffer_[end - 1], buffer_[end])) {
-      const RecordKey key = buffer_[begin].record.key;
-      insert_run_.run(buffer_[begin].site, key.epoch, key.sequence, next_row_id_ + begin, end - begin);
-      begin = end;
+    const StoredRecord& stored = buffer_[index];
+    if (index == 0 || !is_same_run(buffer_[index - 1], stored)) {
+      new_runs.push_back({end_row_id - static_cast<int64_t>(buffer_.size() - index), 0, stored.site,
+                          stored.record.kind == RecordKind::kGap, stored.record.key});
     }
+    ++new_runs.back().row_count;
   }
-  next_row_id_ += static_cast<int64_t>(buffer_.size());
+  insert_runs_.insert_rows<RecordRun>(new_runs, [this](Statement& statement, const RecordRun& run) {
+    statement.bind_more(run.first_row_id, run.row_count, run.site, run.first_key.epoch,
+                        run.first_key.sequence, run.is_gap);
+    index_run(run);
+  });
   buffer_.clear();
 }
 
-std::optional<int64_t> RecordStore::find_row_id(SiteIndex site, RecordKey key) {
-  if (!select_run_.bind(site, key.epoch, key.sequence).step()) {
+std::optional<int64_t> RecordStore::find_row_id(SiteIndex site, RecordKey key) const {
+  const auto after = std::ranges::upper_bound(runs_[site], key, {}, &RecordRun::first_key);
+  if (after == runs_[site].begin()) {
     return std::nullopt;
   }
-  const RecordRun run = read_run(select_run_);
-  select_run_.finish();
-  const uint32_t offset = key.sequence - run.first_key.sequence;
-  return offset < run.row_count ? std::optional(run.first_row_id + offset) : std::nullopt;
+  const RecordRun& run = *std::prev(after);
+  return !run.is_gap && key <= run.get_last_key()
+             ? std::optional(run.first_row_id + (key.sequence - run.first_key.sequence))
+             : std::nullopt;
 }
 
 std::optional<Record> RecordStore::find_record(SiteIndex site, RecordKey key) {
@@ -107,31 +122,14 @@ std::optional<Record> RecordStore::find_record(SiteIndex site, RecordKey key) {
   return record;
 }
 
-RecordKey RecordStore::read_last_key(SiteIndex site) {
-  const RecordKey key =
-      select_last_run_.bind(site).step() ? read_run(select_last_run_).get_last_key() : RecordKey{};
-  select_last_run_.finish();
-  return key;
-}
-
-std::vector<RecordRun> RecordStore::read_runs(SiteIndex site) {
-  std::vector<RecordRun> runs;
-  Statement query(database_, fmt::format("{} ORDER BY epoch, first_sequence", kSelectRuns));
-  for (query.bind(site); query.step();) {
-    runs.push_back(read_run(query));
-  }
-  return runs;
-}
-
 void RecordStore::delete_gaps(SiteIndex site) {
-  Statement(database_,
-            "DELETE FROM record_rows WHERE code & 15 = ?2 "
-            "AND row_id IN (SELECT first_row_id FROM runs WHERE site_id = ?1 AND row_count = 1)")
-      .run(site, RecordKind::kGap);
-  Statement(database_,
-            "DELETE FROM runs WHERE site_id = ? AND row_count = 1 "
-            "AND NOT EXISTS (SELECT 1 FROM record_rows WHERE row_id = first_row_id)")
-      .run(site);
+  std::erase_if(runs_[site], [this](const RecordRun& run) {
+    if (run.is_gap) {
+      Statement(database_, "DELETE FROM record_rows WHERE row_id = ?").run(run.first_row_id);
+      Statement(database_, "DELETE FROM runs WHERE first_row_id = ?").run(run.first_row_id);
+    }
+    return run.is_gap;
+  });
 }
 
 void RecordStore::update_volume(SiteIndex site, RecordKey key, int64_t volume_ml) {
@@ -166,16 +164,21 @@ std::vector<Record> RecordStore::read_held_records(SiteIndex site) {
   return records;
 }
 
-void scan_stored_records(Database& database, std::string_view condition, int64_t parameter,
-                         const RecordVisitor& visit) {
-  Statement query(database, fmt::format(R"sql(
-      SELECT time_ms, code, value, amount, volume_ml, site_id, epoch, first_sequence + row_id - first_row_id
-      FROM runs CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
-      WHERE {} ORDER BY site_id, epoch, first_sequence, row_id)sql",
-                                        condition));
-  for (query.bind(parameter); query.step();) {
-    visit({query.get<SiteIndex>(5), read_record(query, {query.get<uint32_t>(6), query.get<uint32_t>(7)}),
-           query.get(4)});
+// Two statements, so that SQLite sorts the runs and not the records. The first holds the snapshot for both.
+void scan_stored_records(Database& database, const RecordFilter& filter, const RecordVisitor& visit) {
+  Statement runs(database, fmt::format("SELECT * FROM runs WHERE {} ORDER BY site_id, epoch, first_sequence",
+                                       filter.site ? fmt::format("site_id = {}", *filter.site) : "1"));
+  Statement rows(
+      database,
+      fmt::format("SELECT time_ms, code, value, amount, volume_ml, row_id - ?1 FROM record_rows "
+                  "WHERE row_id >= ?1 AND row_id < ?2 AND {}",
+                  filter.kind ? fmt::format("code & 15 = {}", static_cast<int>(*filter.kind)) : "1"));
+  while (runs.step()) {
+    const RecordRun run = read_run(runs);
+    for (rows.bind(run.first_row_id, run.first_row_id + run.row_count); rows.step();) {
+      const RecordKey key{run.first_key.epoch, run.first_key.sequence + rows.get<uint32_t>(5)};
+      visit({run.site, read_record(rows, key), rows.get(4)});
+    }
   }
 }
 

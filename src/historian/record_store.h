@@ -14,26 +14,31 @@ namespace stormmesh {
 
 // Consecutive keys of one site in consecutive rows. A gap record is a run of its own.
 struct RecordRun {
-  RecordKey first_key;
-  uint32_t row_count = 0;
   int64_t first_row_id = 0;
+  uint32_t row_count = 0;
+  SiteIndex site = 0;
+  bool is_gap = false;
+  RecordKey first_key;
 
   RecordKey get_last_key() const { return {first_key.epoch, first_key.sequence + row_count - 1}; }
 };
 
-// Writes belong in a transaction.
+// Writes belong in a transaction. The index of runs is kept in memory, where an insert dirties no page.
 class RecordStore {
  public:
-  explicit RecordStore(Database& database);
+  RecordStore(Database& database, size_t site_count);
 
   // Buffers the record. The methods below see it only after flush.
   void append(const StoredRecord& record);
   void flush();
 
-  // A gap record is found only under its first key.
+  // Never finds a gap record.
   std::optional<Record> find_record(SiteIndex site, RecordKey key);
-  RecordKey read_last_key(SiteIndex site);
-  std::vector<RecordRun> read_runs(SiteIndex site);
+  // In key order.
+  const std::vector<RecordRun>& get_runs(SiteIndex site) const { return runs_[site]; }
+  RecordKey get_last_key(SiteIndex site) const {
+    return runs_[site].empty() ? RecordKey{} : runs_[site].back().get_last_key();
+  }
   void delete_gaps(SiteIndex site);
   void update_volume(SiteIndex site, RecordKey key, int64_t volume_ml);
 
@@ -48,24 +53,26 @@ class RecordStore {
   Database& get_database() { return database_; }
 
  private:
-  std::optional<int64_t> find_row_id(SiteIndex site, RecordKey key);
+  std::optional<int64_t> find_row_id(SiteIndex site, RecordKey key) const;
+  void index_run(const RecordRun& run);
 
   Database& database_;
-  int64_t next_row_id_;
   std::vector<StoredRecord> buffer_;
-  Statement insert_row_;
-  Statement insert_run_;
-  Statement select_run_;
+  std::vector<std::vector<RecordRun>> runs_;  // By site.
+  BulkInsert insert_rows_;
+  BulkInsert insert_runs_;
   Statement select_row_;
-  Statement select_last_run_;
   Statement insert_held_;
   Statement delete_held_;
   Statement select_held_;
 };
 
-// Visits in key order the records for which the SQL expression `condition` holds. It may use the columns of
-// `runs` and `record_rows`, and the parameter ?1.
-void scan_stored_records(Database& database, std::string_view condition, int64_t parameter,
-                         const RecordVisitor& visit);
+struct RecordFilter {
+  std::optional<SiteIndex> site;
+  std::optional<RecordKind> kind;
+};
+
+// Visits the records by site and key.
+void scan_stored_records(Database& database, const RecordFilter& filter, const RecordVisitor& visit);
 
 }  // namespace stormmesh

@@ -13,14 +13,15 @@ constexpr int kSchemaVersion = 1;
 
 // In WAL mode only `synchronous = FULL` syncs at each commit; NORMAL may lose commits on power loss.
 constexpr const char* kSettings = R"sql(
+PRAGMA page_size = 16384;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
-PRAGMA wal_autocheckpoint = 8192;
+PRAGMA wal_autocheckpoint = 2048;
 PRAGMA cache_size = -16384;
 )sql";
 
-// record_rows is in order of arrival, so a commit only appends to it. A run is a range of its rows with
-// consecutive keys from one site, and `runs` is the only index on the keys. See journal/historian-storage.md.
+// record_rows and runs are in order of arrival, so a commit only appends to them. A run is a range of rows
+// with consecutive keys from one site. See journal/historian-storage.md.
 constexpr const char* kTables = R"sql(
 CREATE TABLE sites(site_id INTEGER PRIMARY KEY, name TEXT NOT NULL, is_gateway INTEGER NOT NULL);
 CREATE TABLE actuators(site_id INTEGER, asset_id INTEGER, name TEXT NOT NULL,
@@ -32,15 +33,13 @@ CREATE TABLE details(kind_id INTEGER, detail INTEGER, name TEXT NOT NULL,
                      PRIMARY KEY(kind_id, detail)) WITHOUT ROWID;
 CREATE TABLE record_rows(row_id INTEGER PRIMARY KEY, time_ms INTEGER, code INTEGER, value REAL,
                          amount INTEGER, volume_ml INTEGER);
-CREATE TABLE runs(site_id INTEGER, epoch INTEGER, first_sequence INTEGER, first_row_id INTEGER NOT NULL,
-                  row_count INTEGER NOT NULL, PRIMARY KEY(site_id, epoch, first_sequence)) WITHOUT ROWID;
+CREATE TABLE runs(first_row_id INTEGER PRIMARY KEY, row_count INTEGER, site_id INTEGER, epoch INTEGER,
+                  first_sequence INTEGER, is_gap INTEGER);
 CREATE TABLE held_records(site_id INTEGER, epoch INTEGER, sequence INTEGER, slot BLOB NOT NULL,
                           PRIMARY KEY(site_id, epoch, sequence)) WITHOUT ROWID;
 CREATE TABLE conflicts(site_id INTEGER, epoch INTEGER, sequence INTEGER, slot BLOB,
                        PRIMARY KEY(site_id, epoch, sequence, slot)) WITHOUT ROWID;
-CREATE TABLE statuses(site_id INTEGER PRIMARY KEY, last_heard_ms INTEGER, time_ms INTEGER, depth_mm INTEGER,
-                      mode INTEGER, alarm_bits INTEGER, backlog_count INTEGER, position_percents BLOB,
-                      final_epoch INTEGER, is_complete INTEGER);
+CREATE TABLE statuses(first_site_id INTEGER PRIMARY KEY, block BLOB NOT NULL);
 CREATE TABLE orders(order_id INTEGER PRIMARY KEY, site_id INTEGER, asset_id INTEGER, action INTEGER,
                     setting REAL, expires_at_ms INTEGER, author TEXT, submitted_ms INTEGER, state INTEGER,
                     acknowledged_ms INTEGER);
@@ -120,6 +119,15 @@ void prepare_database(Database& database, const Catalogue& catalogue) {
     insert_catalogue(database, catalogue);
     transaction.commit();
   }
+  database.execute("DROP INDEX IF EXISTS runs_by_key");
+}
+
+// With a reader attached the journal mode cannot change, and the database stays in WAL mode.
+void seal_database(Database& database) noexcept {
+  sqlite3_exec(database.get_handle(),
+               "CREATE UNIQUE INDEX runs_by_key ON runs(site_id, epoch, first_sequence);"
+               "PRAGMA busy_timeout = 0; PRAGMA journal_mode = DELETE",
+               nullptr, nullptr, nullptr);
 }
 
 void check_schema_version(Database& database) {

@@ -13,7 +13,7 @@ namespace stormmesh {
 
 SiteLog::SiteLog(SiteIndex site, RecordStore& store, std::vector<int64_t> totals_ml, uint32_t final_epoch)
     : site_(site),
-      last_key_(store.read_last_key(site)),
+      last_key_(store.get_last_key(site)),
       final_epoch_(final_epoch),
       held_(store.read_held_records(site)),
       totals_ml_(std::move(totals_ml)) {
@@ -71,7 +71,7 @@ void SiteLog::remove_duplicates(RecordStore& store) {
                held != held_.end() && held->key == record.key) {
       original = *held;
     }
-    if (!original || original->kind == RecordKind::kGap) {
+    if (!original) {
       added_[kept_count++] = record;
     } else if (*original != record) {
       store.insert_conflict(site_, record);
@@ -162,7 +162,7 @@ int64_t SiteLog::take_volume_ml(const Record& record) {
 void SiteLog::derive_volumes(RecordStore& store, LogChanges& changes) {
   std::ranges::fill(totals_ml_, 0);
   std::vector<StoredRecord> corrected;
-  scan_stored_records(store.get_database(), "site_id = ?1", site_, [&](const StoredRecord& stored) {
+  scan_stored_records(store.get_database(), {.site = site_}, [&](const StoredRecord& stored) {
     if (const int64_t volume_ml = take_volume_ml(stored.record); volume_ml != stored.volume_ml) {
       corrected.push_back({site_, stored.record, volume_ml});
     }

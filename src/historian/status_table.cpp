@@ -5,33 +5,62 @@
 namespace stormmesh {
 namespace {
 
+// A commit changes most sites, so they are stored in blocks: a row for each would cost more than the records.
+constexpr size_t kBlockSiteCount = 128;
+constexpr size_t kMaxRowSize = 20 + kMaxItemSize;
+
 size_t count_sites(Database& database) { return query_integer(database, "SELECT count(*) FROM sites"); }
+
+void write_row(WireWriter& writer, const StatusRow& row) {
+  writer.write_varint(row.last_heard_ms.value_or(-1) + 1);
+  writer.write_varint(row.final_epoch);
+  writer.write<uint8_t>(row.is_complete ? 1 : 0);
+  ItemBuffer buffer;
+  const auto item = row.status ? encode_status(0, *row.status, false, buffer) : std::span<const uint8_t>();
+  writer.write<uint8_t>(item.size());
+  writer.write_bytes(item);
+}
+
+StatusRow read_row(WireReader& reader) {
+  StatusRow row;
+  if (const auto code = static_cast<int64_t>(reader.read_varint(INT64_MAX)); code > 0) {
+    row.last_heard_ms = code - 1;
+  }
+  row.final_epoch = reader.read_varint();
+  row.is_complete = reader.read<uint8_t>() != 0;
+  if (WireReader item(reader.read_bytes(reader.read<uint8_t>())); !item.is_at_end()) {
+    read_item_header(item);
+    row.status = read_status(item);
+  }
+  return row;
+}
 
 }  // namespace
 
-StatusWriter::StatusWriter(Database& database)
-    : replace_(database, "INSERT OR REPLACE INTO statuses VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?)") {}
-
-void StatusWriter::write_row(SiteIndex site, const StatusRow& row) {
-  const Status status = row.status.value_or(Status{});
-  replace_.run(site, row.last_heard_ms, row.status ? std::optional(status.time_ms) : std::nullopt,
-               status.depth_mm, status.mode, status.alarm_bits, status.backlog_count,
-               std::span(status.position_percents).first(status.actuator_count), row.final_epoch,
-               row.is_complete);
+void write_status_rows(Database& database, std::span<const StatusRow> rows,
+                       std::span<const SiteIndex> changed_sites) {
+  Statement replace(database, "INSERT OR REPLACE INTO statuses VALUES(?, ?)");
+  std::vector<uint8_t> block(kBlockSiteCount * kMaxRowSize);
+  size_t end = 0;
+  for (const SiteIndex site : changed_sites) {
+    if (site >= end) {
+      const size_t begin = site / kBlockSiteCount * kBlockSiteCount;
+      end = std::min(begin + kBlockSiteCount, rows.size());
+      WireWriter writer(block);
+      for (const StatusRow& row : rows.subspan(begin, end - begin)) {
+        write_row(writer, row);
+      }
+      replace.run(begin, writer.get_written());
+    }
+  }
 }
 
 std::vector<StatusRow> read_status_rows(Database& database) {
   std::vector<StatusRow> rows(count_sites(database));
-  for (Statement query(database, "SELECT * FROM statuses"); query.step();) {
-    StatusRow& row = rows.at(query.get(0));
-    row = {query.get_optional(1), std::nullopt, query.get<uint32_t>(8), query.get<bool>(9)};
-    if (const std::optional<int64_t> time_ms = query.get_optional(2)) {
-      Status& status =
-          row.status.emplace(Status{*time_ms, query.get<uint32_t>(3), query.get<OperatingMode>(4),
-                                    query.get<uint8_t>(5), query.get<uint32_t>(6)});
-      const std::span<const uint8_t> positions = query.get_bytes(7);
-      status.actuator_count = std::min(positions.size(), kMaxActuators);
-      std::copy_n(positions.begin(), status.actuator_count, status.position_percents.begin());
+  for (Statement query(database, "SELECT first_site_id, block FROM statuses"); query.step();) {
+    WireReader reader(query.get_bytes(1));
+    for (auto site = query.get<size_t>(0); !reader.is_at_end(); ++site) {
+      rows.at(site) = read_row(reader);
     }
   }
   return rows;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "historian/database.h"
@@ -12,21 +13,14 @@ namespace stormmesh {
 
 struct StatusRow {
   std::optional<int64_t> last_heard_ms;
-  std::optional<Status> status;  // Its acknowledged key is not stored.
+  std::optional<Status> status;
   uint32_t final_epoch = 0;
   bool is_complete = false;
 };
 
-class StatusWriter {
- public:
-  explicit StatusWriter(Database& database);
-
-  void write_row(SiteIndex site, const StatusRow& row);
-
- private:
-  Statement replace_;
-};
-
+// `rows` is indexed by SiteIndex, and `changed_sites` ascends.
+void write_status_rows(Database& database, std::span<const StatusRow> rows,
+                       std::span<const SiteIndex> changed_sites);
 // Indexed by SiteIndex.
 std::vector<StatusRow> read_status_rows(Database& database);
 // The last stored reading of each totaliser, by site and totaliser index.
