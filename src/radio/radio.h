@@ -3,7 +3,8 @@
 //   sender     slot = get_next_slot_ms(t); at that time, if is_channel_clear(slot), pull a frame from
 //              the controller, and arrival = transmit(slot, size)
 //   neighbour  is_audible = hear(link, slot, size), at any time before `arrival`; then at `arrival`,
-//              deliver the frame if is_audible and resolve_collision(link, slot)
+//              deliver the frame if is_audible and resolve_collision(link, slot). For a frame that
+//              RadioLink::address_mask filters out, overhear(slot, size) is enough
 //
 // A Radio touches no other site's state. Its draws depend only on the order of the frames on each
 // link, so a host may interleave links and sites as it likes. Times are on the I/O clock.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/frame_size.h"
+#include "protocol/control_frame.h"
 #include "support/random.h"
 
 namespace stormmesh {
@@ -60,6 +60,12 @@ bool has_shared_slot(SiteIndex site, std::span<const SiteIndex> neighbours, std:
   return std::ranges::adjacent_find(heard_slots) != heard_slots.end();
 }
 
+uint8_t make_address_mask(const SiteConfig& site, uint8_t neighbour_index) {
+  const bool uses_news = neighbour_index == site.parent_index && site.mesh.takes_leases;
+  return kUplinkFrameBit | (uses_news ? kHasNewsBit : 0) |
+         (site.neighbours[neighbour_index].is_child ? kHasReportBit : 0);
+}
+
 }  // namespace
 
 std::vector<SiteRadioPlan> plan_radios(RadioGraph neighbours, const RadioSettings& settings, uint64_t seed) {
@@ -99,6 +105,7 @@ std::vector<SiteRadioPlan> plan_radios(const City& city, std::span<const SiteCon
       const auto found = std::ranges::find(site.neighbours, link.neighbour, &NeighbourConfig::site);
       if (found != site.neighbours.end()) {
         link.neighbour_index = found - site.neighbours.begin();
+        link.address_mask = make_address_mask(site, link.neighbour_index);
       }
     }
   }

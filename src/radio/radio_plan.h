@@ -30,6 +30,8 @@ struct RadioLink {
   SiteIndex neighbour = kNoSite;
   uint16_t reverse_index = 0;              // Of the opposite link, among the links of `neighbour`.
   uint8_t neighbour_index = kNoNeighbour;  // Into SiteConfig::neighbours; kNoNeighbour if only heard.
+  // The address filter: a frame is meant for this site if its first byte has one of these bits.
+  uint8_t address_mask = 0;
 };
 
 struct SiteRadioPlan {
@@ -42,7 +44,8 @@ struct SiteRadioPlan {
 std::vector<SiteRadioPlan> plan_radios(std::span<const std::vector<SiteIndex>> neighbours,
                                        const RadioSettings& settings, uint64_t seed);
 
-// From the city's neighbours, radio settings and seed, with `neighbour_index` taken from `sites`.
+// From the city's neighbours, radio settings and seed, with `neighbour_index` and `address_mask` taken from
+// `sites`.
 std::vector<SiteRadioPlan> plan_radios(const City& city, std::span<const SiteConfig> sites);
 
 }  // namespace stormmesh

@@ -53,9 +53,11 @@ void SiteHost::hear(size_t link_index, const Frame& frame) {
   if (!link_losses_.empty()) [[unlikely]] {
     apply_link_faults(link_index, frame.slot_ms);
   }
-  const uint8_t neighbour_index = links_[link_index].neighbour_index;
-  if (radio_.hear(link_index, frame.slot_ms, frame.size) && neighbour_index != kNoNeighbour) {
-    inbox_.push(frame, link_index, neighbour_index);
+  const RadioLink& link = links_[link_index];
+  if ((frame.bytes[0] & link.address_mask) == 0) {
+    overhear(frame);
+  } else if (radio_.hear(link_index, frame.slot_ms, frame.size)) {
+    inbox_.push(frame, link_index, link.neighbour_index);
   }
 }
 

@@ -79,6 +79,8 @@ class SiteHost final : private Platform {
   // Takes note of a neighbour's transmission, before or after its arrival time. Frames of different
   // links may come in any order.
   void hear(size_t link_index, const Frame& frame);
+  // What hear() does with a frame that the link's address mask filters out.
+  void overhear(const Frame& frame) { radio_.overhear(frame.slot_ms, frame.size); }
   // Returns whether the controller's heartbeat goes out.
   bool handle_sample(int64_t now_ms, const Sample& sample);
   void handle_backhaul(int64_t now_ms, std::span<const uint8_t> message);

@@ -61,6 +61,10 @@ void District::send_frame(SiteIndex site, const Frame& frame) {
 }
 
 void District::deliver(Listener listener, const Frame& frame) {
+  if ((frame.bytes[0] & listener.address_mask) == 0) {
+    sites_.get_host(listener.position).overhear(frame);
+    return;
+  }
   sites_.deliver(listener, frame);
   wake_times_ms_[listener.position] = std::min(wake_times_ms_[listener.position], frame.arrival_ms);
 }

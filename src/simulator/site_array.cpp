@@ -65,7 +65,8 @@ void SiteArray::list_listeners() {
   for (const SiteRadioPlan& plan : radio_plans_) {
     first_listeners_.push_back(listeners_.size());
     for (const RadioLink& link : plan.links) {
-      listeners_.push_back({positions_[link.neighbour], link.reverse_index});
+      const RadioLink& opposite = radio_plans_[link.neighbour].links[link.reverse_index];
+      listeners_.push_back({positions_[link.neighbour], link.reverse_index, opposite.address_mask});
     }
   }
   first_listeners_.push_back(listeners_.size());

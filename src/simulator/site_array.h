@@ -17,6 +17,7 @@ namespace stormmesh {
 struct Listener {
   uint16_t position = 0;
   uint16_t link_index = 0;  // Among the listener's links.
+  uint8_t address_mask = 0;
 };
 
 class SiteArray {

@@ -30,7 +30,9 @@ class Mesh {
   // `epoch` is 1 at a site's first boot ever.
   Mesh(const SiteConfig& config, Instant now, uint32_t epoch);
 
-  MeshView get_view(Instant now) const { return is_idle_ ? MeshView{.holding_mlps = share_mlps_} : make_view(now); }
+  MeshView get_view(Instant now) const {
+    return is_idle_ ? MeshView{.holding_mlps = share_mlps_} : make_view(now);
+  }
   // Once for each sample, after that cycle's commands.
   void publish(Instant now, Instant sampled_at, const Publication& publication) {
     if (is_active_ && (!is_idle_ || publication.is_urgent || publication.sums != BranchSums{})) {
@@ -45,11 +47,8 @@ class Mesh {
   // Returns the size, or 0 before get_next_transmit_time.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
 
-  // The radio's address filter: false for a control frame that is meant for other sites. `uses_news`
-  // is true if the sender is the receiver's parent and the receiver takes leases.
-  static constexpr bool is_addressed(uint8_t first_byte, bool uses_news, bool is_from_child) {
-    return first_byte & (kUplinkFrameBit | uses_news * kHasNewsBit | is_from_child * kHasReportBit);
-  }
+  // Whether publish would change nothing, unless it is urgent or has sums, until a frame arrives.
+  bool is_dormant() const { return is_idle_; }
 
   // For the hosts' traces. publish, handle_frame and build_frame may change the version; the leases
   // change only together with it.
@@ -81,11 +80,13 @@ class Mesh {
   void issue_grants(Instant now);
   void write_grants(Instant now, FrameNews& news);
   FrameReport make_report(Instant now) const;
-  void note_change(const FlowSchedule& before, const FlowSchedule& after) { lease_version_ += before != after; }
+  void note_change(const FlowSchedule& before, const FlowSchedule& after) {
+    lease_version_ += before != after;
+  }
 
   // Ordered by how often they are used. An idle site reads only those up to the timers.
-  bool is_idle_;      // It has no part in the leases, and nothing to report.
-  bool is_active_;    // It sends and receives.
+  bool is_idle_;    // It has no part in the leases, and nothing to report.
+  bool is_active_;  // It sends and receives.
   bool is_periodic_;
   bool is_root_;
   bool is_relay_;
