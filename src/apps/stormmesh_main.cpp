@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   add_cluster_command(app);
   add_order_commands(app);
   add_audit_command(app);
+  add_compare_command(app);
 
   try {
     app.parse(argc, argv);

@@ -36,9 +36,8 @@ void EqualFilling::issue_commands(Plant& plant) {
   pass_pressures_upstream(depths_m, time_ms);
   for (FillingStation& station : stations_) {
     const SiteIndex site = station.get_site();
-    const bool can_spill = commissioning_.sites[site].role != SiteRole::kHolder;
-    const float target = get_downstream_pressure(site) * (can_spill ? 1 : tuning_.upstream_factor) +
-                         schedule_.get_offsets(site, time_ms).own;
+    const float factor = can_spill(commissioning_.sites[site]) ? 1 : tuning_.upstream_factor;
+    const float target = factor * get_downstream_pressure(site) + schedule_.get_offsets(site, time_ms).own;
     plant.record_heartbeat(site);
     station.issue_commands(plant, std::min(target, kMaxTarget));
   }
@@ -73,11 +72,10 @@ void EqualFilling::pass_pressures_upstream(std::span<const float> depths_m, int6
 float EqualFilling::compute_own_pressure(const SiteConfig& config, float depth_m) const {
   const ReachConfig& reach = config.reach;
   const float depth_fraction = depth_m / reach.full_depth_m;
-  const bool can_spill = config.role == SiteRole::kOverflow || config.role == SiteRole::kInlet;
   if (!config.actuators.empty()) {
-    return can_spill ? compute_filling_degree(config, depth_m) : 0;
+    return can_spill(config) ? compute_filling_degree(config, depth_m) : 0;
   }
-  if (!can_spill) {
+  if (!can_spill(config)) {
     return (depth_fraction - kSurchargeFraction) / (1 - kSurchargeFraction);
   }
   const float mean_filling_degree =

@@ -8,20 +8,41 @@ namespace stormmesh {
 
 // The defaults were tuned on generated cities; see journal/equal-filling.md.
 struct EqualFillingTuning {
-  // A gate releases its share when its reach is filled to the target, and nothing this far below it.
-  float proportional_band = 0.1F;
   // At an overflow with no actuator, the target is the mean filling degree upstream when the depth is
   // this fraction of the crest's, and rises by 1 for each `level_band` of the crest's depth above it.
-  float level_setpoint = 0.72F;
-  float level_band = 0.42F;
+  float level_setpoint = 0.83F;
+  float level_band = 1.05F;
   // Multiplies the target of a reach that has no overflow, so that it fills before those that spill.
-  float upstream_factor = 1.3F;
-  // A gate opens fully over this last height below its safety limit, and a pump starts within it.
-  float safety_margin_m = 0.35F;
-  // A gate moves only if its flow is off by more than this fraction of its share.
-  float deadband = 0.3F;
+  float upstream_factor = 1.15F;
+  // A gate releases its share when its reach is filled to the target, and nothing this far below it.
+  float holder_band = 0.09F;
+  float regulator_band = 0.2F;  // The same at an overflow.
+  // A gate that stands fully open starts to throttle at this target.
+  float onset_target = 0.17F;
+
+  // A gate's level stays below the safety limit by this height, and by `surge_time_s` of its inflow.
+  float gate_margin_m = 0.07F;
+  float surge_time_s = 6;
+  // The time constants with which it approaches that level, returns to it from above, and estimates inflow.
+  float approach_time_s = 175;
+  float recovery_time_s = 30;
+  float inflow_time_s = 190;
+  // A closing gate aims this fraction of the reach's volume lower than an opening one.
+  float closing_reserve = 0.025F;
+  // The least change of flow, as a fraction of the flow and share together, that continues a movement
+  // and that reverses it.
+  float step_deadband = 0.02F;
+  float reversal_deadband = 0.06F;
+  // The least time between two changes from opening to closing. Above 720 s, it keeps a gate within 12
+  // reversals in an hour.
+  float closing_interval_s = 800;
+
+  // A pump starts this far below the safety limit at the latest.
+  float pump_margin_m = 0.125F;
   // A pump starts and stops this far above and below the target filling degree.
-  float pump_band = 0.08F;
+  float pump_band = 0.055F;
+  // The filling degree that a pump draws down after a start at the latest level.
+  float pump_drawdown = 0.12F;
 };
 
 // Offsets that shift the targets around each overflow over time. Only perfect foresight can choose them.
@@ -36,8 +57,11 @@ struct TargetSchedule {
   std::vector<std::vector<Offsets>> offsets;
 
   Offsets get_offsets(size_t site, int64_t time_ms) const {
+    if (site >= offsets.size() || offsets[site].empty()) {
+      return {};
+    }
     const size_t segment = time_ms / segment_ms;
-    return site < offsets.size() && segment < offsets[site].size() ? offsets[site][segment] : Offsets{};
+    return segment < offsets[site].size() ? offsets[site][segment] : Offsets{};
   }
 };
 

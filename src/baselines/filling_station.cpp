@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace stormmesh {
 namespace {
@@ -12,9 +13,10 @@ constexpr float kDrainingTarget = 0.02F;
 constexpr float kDefaultPumpRangeM = 0.2F;
 // A shallow site keeps most of its depth for storage, whatever the tuned margin.
 constexpr float kMaxMarginFraction = 0.25F;
-constexpr float kMinSettingStep = 0.005F;
+// A gate opens fully only when its reach is within this of the target, so that it sends no surge.
+constexpr float kDrainedFillingDegree = 0.05F;
+constexpr float kMinDepthFraction = 0.2F;
 constexpr int kBisectionCount = 12;
-constexpr int64_t kHourMs = 3'600'000;
 
 float find_setting(const Rating& rating, float flow_m3s, float depth_m, float downstream_depth_m) {
   float low = 0;
@@ -46,8 +48,8 @@ FillingStation::FillingStation(const City& city, const SiteConfig& config, const
     const Link& link = city.model.links[city.sites[config.site].actuators[index].link];
     const ActuatorConfig& equipment = config.actuators[index];
     Actuator& actuator = actuators_.emplace_back();
+    actuator.link = city.sites[config.site].actuators[index].link;
     actuator.downstream_node = link.to_node;
-    actuator.closing_reversals_ms.fill(kNeverMs);
     actuator.shutoff_depth_m = std::max<float>(link.pump.shutoff_depth_m, equipment.limits.dry_run_depth_m);
     actuator.startup_depth_m = link.pump.startup_depth_m > actuator.shutoff_depth_m
                                    ? static_cast<float>(link.pump.startup_depth_m)
@@ -69,8 +71,8 @@ void FillingStation::issue_commands(Plant& plant, float target) {
   const std::span<const float> depths_m = plant.get_hydraulics().get_node_depths_m();
   Sample sample = plant.read_sample(config_.site);
   sample.depth_m = depths_m[node_];
-  const Conditions conditions{sample, depths_m, target,
-                              compute_filling_degree(config_, sample.depth_m) - target};
+  estimate_inflow(sample.depth_m, plant.get_hydraulics());
+  const Conditions conditions{sample, depths_m, target, compute_filling_degree(config_, sample.depth_m)};
   for (size_t index = 0; index < actuators_.size(); ++index) {
     const bool is_pump = config_.actuators[index].limits.kind == ActuatorKind::kPump;
     const Request request{.setting = is_pump ? choose_pump_setting(index, conditions)
@@ -82,55 +84,89 @@ void FillingStation::issue_commands(Plant& plant, float target) {
     command->key = {.epoch = 1, .sequence = ++command_count_};
     plant.apply_command(config_.site, *command, sample.time_ms);
     const float position = sample.actuators[index].position;
-    if (command->value != position) {
-      record_direction(actuators_[index], command->value > position, sample.time_ms);
+    Actuator& state = actuators_[index];
+    if (command->value < position && std::exchange(state.is_opening, false)) {
+      state.closing_start_ms = sample.time_ms;
     }
+    state.is_opening |= command->value > position;
   }
 }
 
+// The inflow that the gates must pass to hold the level: other outlets are already subtracted.
+void FillingStation::estimate_inflow(float depth_m, const Hydraulics& hydraulics) {
+  constexpr float kPeriodS = kActionPeriod.count() / 1000.0F;
+  const float volume_m3 = config_.reach.volumes_m3.interpolate(depth_m);
+  float inflow_m3 = volume_m3 - std::exchange(volume_m3_, volume_m3).value_or(volume_m3);
+  for (size_t index = 0; index < actuators_.size(); ++index) {
+    if (config_.actuators[index].limits.kind != ActuatorKind::kGate) {
+      continue;
+    }
+    const int64_t passed_ml = hydraulics.get_link_volumes_ml()[actuators_[index].link];
+    inflow_m3 +=
+        static_cast<float>(passed_ml - std::exchange(actuators_[index].passed_ml, passed_ml)) * 1e-6F;
+  }
+  inflow_m3s_ += (inflow_m3 - inflow_m3s_ * kPeriodS) / std::max(tuning_.inflow_time_s, kPeriodS);
+}
+
+// The larger of the flow that equalises filling and the flow that keeps the level safe, with
+// `reserve_fraction` of the volume free.
+float FillingStation::compute_gate_flow_m3s(const ActuatorConfig& gate, const Conditions& conditions,
+                                            float reserve_fraction) const {
+  const float safe_volume_m3 =
+      config_.reach.volumes_m3.interpolate(get_depth_below_limit_m(tuning_.gate_margin_m));
+  const float room_m3 = safe_volume_m3 * (1 - reserve_fraction) -
+                        tuning_.surge_time_s * std::max(inflow_m3s_, 0.0F) - *volume_m3_;
+  const float safety_flow_m3s =
+      inflow_m3s_ - room_m3 / (room_m3 > 0 ? tuning_.approach_time_s : tuning_.recovery_time_s);
+  if (gate.is_diversion) {
+    return std::max(safety_flow_m3s - gate_rated_flow_m3s_, 0.0F);
+  }
+  const float band = can_spill(config_) ? tuning_.regulator_band : tuning_.holder_band;
+  const float equalising_flow_m3s =
+      convert_to_m3s(config_.share_mlps) * (1 + (conditions.filling_degree - conditions.target) / band);
+  return std::max({equalising_flow_m3s, safety_flow_m3s, 0.0F}) * gate.rated_flow_m3s / gate_rated_flow_m3s_;
+}
+
+// A gate may always open, for safety. Its wear is limited by delaying the return to closing.
 float FillingStation::choose_gate_setting(uint8_t index, const Conditions& conditions) const {
   const ActuatorConfig& gate = config_.actuators[index];
   const Actuator& state = actuators_[index];
-  const ActuatorReading& reading = conditions.sample.actuators[index];
-  const float depth_m = conditions.sample.depth_m;
-  const float downstream_depth_m = conditions.depths_m[state.downstream_node];
-  if (conditions.target < kDrainingTarget && !gate.is_diversion) {
+  const float setting = conditions.sample.actuators[index].target;
+  const float open_target = setting == 1 ? tuning_.onset_target : kDrainingTarget;
+  if (!gate.is_diversion && conditions.target < open_target &&
+      conditions.filling_degree < open_target + kDrainedFillingDegree) {
     return 1;
   }
 
-  const float share_m3s =
-      gate.is_diversion || gate_rated_flow_m3s_ <= 0
-          ? 0
-          : convert_to_m3s(config_.share_mlps) * gate.rated_flow_m3s / gate_rated_flow_m3s_;
-  const float safety_setting = compute_safety_setting(depth_m);
-  const float flow_m3s =
-      std::max(share_m3s * std::max(0.0F, 1 + conditions.excess / tuning_.proportional_band),
-               gate.rating.compute_flow_m3s(safety_setting, depth_m, downstream_depth_m));
-  const float error_m3s =
-      flow_m3s - gate.rating.compute_flow_m3s(reading.target, depth_m, downstream_depth_m);
-
-  // The deadband widens with each reversal of the last hour, and the last one stays in hand.
-  const auto reversal_count = std::ranges::count_if(state.closing_reversals_ms, [&](int64_t time_ms) {
-    return conditions.sample.time_ms - time_ms <= kHourMs;
-  });
-  const bool is_reversal = (error_m3s > 0) != state.is_opening;
-  if (is_reversal && state.is_opening && reversal_count == kMaxClosingReversalsPerHour) {
-    return reading.target;
+  // An opening that suited a nearly empty reach would be far too large once the level had risen.
+  const float depth_m =
+      std::max(conditions.sample.depth_m,
+               std::lerp(gate.rating.crest_m, config_.reach.full_depth_m, kMinDepthFraction));
+  const float downstream_depth_m = conditions.depths_m[state.downstream_node];
+  const float flow_m3s = gate.rating.compute_flow_m3s(setting, depth_m, downstream_depth_m);
+  const auto compute_deadband_m3s = [&](bool is_reversal) {
+    return (is_reversal ? tuning_.reversal_deadband : tuning_.step_deadband) *
+           (flow_m3s + convert_to_m3s(config_.share_mlps));
+  };
+  const float opening_flow_m3s = compute_gate_flow_m3s(gate, conditions, 0);
+  if (opening_flow_m3s > flow_m3s + compute_deadband_m3s(!state.is_opening)) {
+    return find_setting(gate.rating, opening_flow_m3s, depth_m, downstream_depth_m);
   }
-  const float deadband_m3s = tuning_.deadband * share_m3s * (is_reversal ? 1.0F + reversal_count : 0.5F);
-  if (std::abs(error_m3s) <= deadband_m3s && (flow_m3s > 0 || is_reversal)) {
-    return reading.target;
+  const float time_since_closing_s =
+      static_cast<float>(conditions.sample.time_ms - state.closing_start_ms) / 1000;
+  if (state.is_opening && time_since_closing_s < tuning_.closing_interval_s) {
+    return setting;
   }
-
-  const float setting = flow_m3s > 0 ? find_setting(gate.rating, flow_m3s, depth_m, downstream_depth_m) : 0;
-  return std::abs(setting - reading.target) < kMinSettingStep && setting > 0 ? reading.target : setting;
+  const float closing_flow_m3s = compute_gate_flow_m3s(gate, conditions, tuning_.closing_reserve);
+  if (closing_flow_m3s == 0) {
+    return 0;
+  }
+  const bool is_too_open = closing_flow_m3s < flow_m3s - compute_deadband_m3s(state.is_opening);
+  return is_too_open ? find_setting(gate.rating, closing_flow_m3s, depth_m, downstream_depth_m) : setting;
 }
 
-// Quadratic, so that the small opening which passes most inflows still uses part of the margin.
-float FillingStation::compute_safety_setting(float depth_m) const {
-  const float margin_m = std::min(tuning_.safety_margin_m, kMaxMarginFraction * config_.max_depth_m);
-  const float fraction = std::clamp(1 - (config_.max_depth_m - depth_m) / margin_m, 0.0F, 1.0F);
-  return fraction * fraction;
+float FillingStation::get_depth_below_limit_m(float margin_m) const {
+  return config_.max_depth_m - std::min(margin_m, kMaxMarginFraction * config_.max_depth_m);
 }
 
 float FillingStation::choose_pump_setting(uint8_t index, const Conditions& conditions) const {
@@ -138,32 +174,23 @@ float FillingStation::choose_pump_setting(uint8_t index, const Conditions& condi
   const Actuator& state = actuators_[index];
   const ActuatorReading& reading = conditions.sample.actuators[index];
   const float depth_m = conditions.sample.depth_m;
-  const float rank_offset = static_cast<float>(state.rank) * tuning_.pump_band;
+  const auto rank = static_cast<float>(state.rank);
+  const float excess = conditions.filling_degree - conditions.target - rank * tuning_.pump_band;
   const bool is_draining = conditions.target < kDrainingTarget;
-  const float safety_setting = compute_safety_setting(depth_m);
+  const float highest_start_m = get_depth_below_limit_m(tuning_.pump_margin_m / (1 + rank));
   if (reading.target == 0) {
-    const bool is_above_target = is_draining || conditions.excess > rank_offset + tuning_.pump_band;
-    const bool is_near_limit = safety_setting > 1 - 0.75F / static_cast<float>(1 + state.rank);
-    return is_near_limit || (is_above_target && !pump.is_diversion && depth_m > state.startup_depth_m) ? 1
-                                                                                                       : 0;
+    const bool is_above_target = !pump.is_diversion && (is_draining || excess > tuning_.pump_band);
+    return depth_m > highest_start_m || (is_above_target && depth_m > state.startup_depth_m) ? 1 : 0;
   }
   if (depth_m <= state.shutoff_depth_m) {
     return 0;
   }
   // A pump that could not start again keeps running.
   const bool can_restart = reading.starts_in_last_hour < pump.limits.max_starts_per_hour;
-  const float release_depth_m = depth_m + tuning_.pump_band * config_.max_depth_m;
-  const bool is_below_target =
-      pump.is_diversion || (!is_draining && conditions.excess < rank_offset - tuning_.pump_band);
-  return can_restart && is_below_target && compute_safety_setting(release_depth_m) == 0 ? 0 : 1;
-}
-
-void FillingStation::record_direction(Actuator& actuator, bool is_opening, int64_t time_ms) {
-  if (actuator.is_opening && !is_opening) {
-    std::shift_left(actuator.closing_reversals_ms.begin(), actuator.closing_reversals_ms.end(), 1);
-    actuator.closing_reversals_ms.back() = time_ms;
-  }
-  actuator.is_opening = is_opening;
+  const bool is_below_target = pump.is_diversion || (!is_draining && excess < -tuning_.pump_band);
+  const bool has_room =
+      conditions.filling_degree < compute_filling_degree(config_, highest_start_m) - tuning_.pump_drawdown;
+  return can_restart && is_below_target && has_room ? 0 : 1;
 }
 
 }  // namespace stormmesh

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "baselines/equal_filling_tuning.h"
@@ -11,6 +11,10 @@
 #include "protocol/site_config.h"
 
 namespace stormmesh {
+
+inline bool can_spill(const SiteConfig& config) {
+  return config.role == SiteRole::kOverflow || config.role == SiteRole::kInlet;
+}
 
 // The volume in the reach of an owner over its volume when full, at most 1.
 float compute_filling_degree(const SiteConfig& config, float depth_m);
@@ -27,34 +31,37 @@ class FillingStation {
   void issue_commands(Plant& plant, float target);
 
  private:
-  // Two reversals belong to each, so this keeps a gate within 12 reversals in an hour.
-  static constexpr size_t kMaxClosingReversalsPerHour = 5;
-
   struct Actuator {
+    uint32_t link = 0;
     uint32_t downstream_node = 0;
+    int64_t passed_ml = 0;
     float startup_depth_m = 0;  // Pumps only, as are the next two.
     float shutoff_depth_m = 0;
     int rank = 0;  // In the order of starting.
     bool is_opening = false;
-    std::array<int64_t, kMaxClosingReversalsPerHour> closing_reversals_ms{};  // Oldest first.
+    int64_t closing_start_ms = kNeverMs;
   };
 
   struct Conditions {
     const Sample& sample;
     std::span<const float> depths_m;
     float target;
-    float excess;  // The filling degree less the target.
+    float filling_degree;
   };
 
+  void estimate_inflow(float depth_m, const Hydraulics& hydraulics);
+  float compute_gate_flow_m3s(const ActuatorConfig& gate, const Conditions& conditions,
+                              float reserve_fraction) const;
   float choose_gate_setting(uint8_t index, const Conditions& conditions) const;
   float choose_pump_setting(uint8_t index, const Conditions& conditions) const;
-  float compute_safety_setting(float depth_m) const;
-  static void record_direction(Actuator& actuator, bool is_opening, int64_t time_ms);
+  float get_depth_below_limit_m(float margin_m) const;
 
   const SiteConfig& config_;
   const EqualFillingTuning& tuning_;
   uint32_t node_;
-  float gate_rated_flow_m3s_ = 0;  // Of all gates that lead toward treatment.
+  float gate_rated_flow_m3s_ = 1e-9F;  // Of all gates that lead toward treatment; never 0.
+  std::optional<float> volume_m3_;
+  float inflow_m3s_ = 0;
   Guard guard_;
   uint32_t command_count_ = 0;
   std::vector<Actuator> actuators_;

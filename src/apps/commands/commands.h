@@ -12,5 +12,6 @@ void add_check_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 void add_audit_command(CLI::App& app);
+void add_compare_command(CLI::App& app);
 
 }  // namespace stormmesh

@@ -27,6 +27,17 @@ void add_choice(CLI::App& command, const std::string& option_name, const std::st
 
 }  // namespace
 
+void add_city_options(CLI::App& command, PlantBackend& plant, CityOverrides& overrides) {
+  add_choice(command, "--plant", "The hydraulics; swmm loads STORMMESH_SWMM_LIBRARY", plant,
+             {PlantBackend::kNative, PlantBackend::kSwmm}, get_plant_name);
+  command.add_option("--seed", overrides.seed, "Replaces the scenario's seed")
+      ->check(CLI::NonNegativeNumber.description(""));
+  command.add_option("--duration-h", overrides.duration_h, "Replaces the scenario's duration");
+  command.add_option("--treatment", overrides.treatment, "An outfall that counts as treatment; repeatable")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+}
+
 void add_run_arguments(CLI::App& command, RunArguments& arguments) {
   RunOptions& options = arguments.options;
   command.add_option("SCENARIO", arguments.scenario_path, "A TOML scenario, or a bare SWMM .inp file")
@@ -36,16 +47,7 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
       ->required();
   add_choice(command, "--policy", "What drives the gates and pumps", options.policy,
              {Policy::kMesh, Policy::kLocal, Policy::kPassive, Policy::kEqualFilling}, get_policy_name);
-  add_choice(command, "--plant", "The hydraulics; swmm loads STORMMESH_SWMM_LIBRARY", options.plant,
-             {PlantBackend::kNative, PlantBackend::kSwmm}, get_plant_name);
-  command.add_option("--seed", arguments.overrides.seed, "Replaces the scenario's seed")
-      ->check(CLI::NonNegativeNumber.description(""));
-  command.add_option("--duration-h", arguments.overrides.duration_h, "Replaces the scenario's duration");
-  command
-      .add_option("--treatment", arguments.overrides.treatment,
-                  "An outfall that counts as treatment; repeatable")
-      ->type_name("NAME")
-      ->allow_extra_args(false);
+  add_city_options(command, options.plant, arguments.overrides);
   command.add_flag("--trace", options.writes_trace, "Write DIR/trace/*.csv for an outside checker");
   command.add_flag("--force", options.replaces_output, "Replace the results of an earlier run in DIR");
   options.shows_progress = true;

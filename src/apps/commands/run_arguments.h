@@ -16,6 +16,9 @@ struct RunArguments {
   RunOptions options;
 };
 
+// Adds --plant, --seed, --duration-h and --treatment.
+void add_city_options(CLI::App& command, PlantBackend& plant, CityOverrides& overrides);
+
 // Adds SCENARIO, --out, --policy, --plant, --seed, --duration-h, --treatment, --trace, --force and --quiet.
 void add_run_arguments(CLI::App& command, RunArguments& arguments);
 

@@ -1,0 +1,1 @@
+add_layer(analysis stormmesh_simulator stormmesh_baselines)

@@ -1,0 +1,206 @@
+#include "analysis/comparison.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "analysis/comparison_figures.h"
+#include "analysis/comparison_jobs.h"
+#include "baselines/foresight_bound.h"
+#include "baselines/foresight_search.h"
+#include "runtime/plant_recorder.h"
+#include "simulator/simulator.h"
+#include "support/input_error.h"
+#include "support/text_file.h"
+
+namespace stormmesh {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr int kComparisonFormatVersion = 1;
+constexpr const char* kRunsDirectoryName = "runs";
+
+struct Storm {
+  std::string name;
+  fs::path scenario_path;
+  uint64_t first_seed = 0;
+  bool has_faults = false;
+};
+
+// Names are unique, because they name the directories of runs.
+std::vector<Storm> check_storms(const ComparisonOptions& options) {
+  std::vector<Storm> storms;
+  std::set<std::string> names{"total"};
+  for (const fs::path& path : options.scenario_paths) {
+    const City city = load_city(path, options.overrides);
+    require_treatment(city);
+    if (options.plant == PlantBackend::kNative) {
+      refuse_unsupported_features(city.model);
+    }
+    std::string name = path.stem();
+    for (int number = 2; !names.insert(name).second; ++number) {
+      name = fmt::format("{}-{}", path.stem().string(), number);
+    }
+    storms.push_back({name, path, city.scenario.seed, !city.scenario.faults.empty()});
+  }
+  return storms;
+}
+
+void prepare_output_directory(const ComparisonOptions& options) {
+  const fs::path& directory = options.output_directory;
+  for (const char* name : {kComparisonJsonName, kComparisonCsvName, kRunsDirectoryName}) {
+    if (exists(directory / name) && !options.replaces_output) {
+      throw InputError(fmt::format("{} holds another comparison ({}); pass --force to replace it",
+                                   directory.string(), name));
+    }
+  }
+  std::error_code error;
+  if (create_directories(directory / kRunsDirectoryName, error); error) {
+    throw InputError(fmt::format("--out {}: {}", directory.string(), error.message()));
+  }
+  // Tables of an earlier comparison must not outlive the runs that they describe.
+  fs::remove(directory / kComparisonJsonName);
+  fs::remove(directory / kComparisonCsvName);
+}
+
+json convert_summary(const RunSummary& summary) {
+  json result = json::parse(format_summary_json(summary));
+  json& spills_ml = result["water"]["spill_outfalls_ml"] = json::object();
+  for (const OutfallVolume& outfall : summary.outfalls) {
+    if (is_spill(outfall.discharge)) {
+      spills_ml[outfall.name] = outfall.volume_ml;
+    }
+  }
+  return result;
+}
+
+json run_policy(const City& city, const RunOptions& options) {
+  json result = convert_summary(simulate(city, options));
+  if (has_controllers(options.policy)) {
+    result["control"]["stranded_m3"] = compute_stranded_volume_m3(options.output_directory);
+  }
+  return result;
+}
+
+json run_foresight(const City& city, const ComparisonOptions& options) {
+  const RunOptions run_options{.policy = Policy::kEqualFilling, .plant = options.plant};
+  const ForesightPlan plan = search_foresight_plan(city, options.search_run_count);
+  const std::unique_ptr<Plant> plant = make_plant(city, run_options);
+  run_foresight_plan(city, plan, *plant);
+  return convert_summary(summarise_plant(city, run_options, *plant));
+}
+
+json compute_bounds(const City& city, PlantBackend plant) {
+  try {
+    const ForesightBounds bounds = compute_foresight_bounds(city);
+    return {{"bound_m3", bounds.tight_m3}, {"loose_bound_m3", bounds.loose_m3}, {"room_m3", bounds.room_m3}};
+  } catch (const InputError&) {
+    // The bound needs the native plant, and EPA SWMM runs models that the native plant refuses.
+    if (plant == PlantBackend::kNative) {
+      throw;
+    }
+    return nullptr;
+  }
+}
+
+// Collects the jobs of a comparison, and puts each result where it belongs.
+class JobPlan {
+ public:
+  JobPlan(const ComparisonOptions& options, const std::vector<Storm>& storms) : options_(options) {
+    std::set<Policy> policies(options.policies.begin(), options.policies.end());
+    policies.insert(Policy::kPassive);
+    for (const Storm& storm : storms) {
+      results_.push_back({storm.name, storm.scenario_path.string()});
+    }
+    for (const Policy policy : {Policy::kPassive, Policy::kLocal, Policy::kEqualFilling, Policy::kMesh}) {
+      for (size_t index = 0; index < storms.size() && policies.contains(policy); ++index) {
+        add_policy(storms[index], policy, results_[index]);
+      }
+    }
+    for (size_t index = 0; index < storms.size(); ++index) {
+      add_yardsticks(storms[index], results_[index]);
+    }
+  }
+
+  std::vector<StormResults> run_jobs() {
+    // The longest jobs were added last.
+    std::ranges::reverse(jobs_);
+    std::vector<json> results = run_comparison_jobs(jobs_, options_.job_count, options_.shows_progress);
+    std::ranges::reverse(results);
+    for (size_t index = 0; index < results.size(); ++index) {
+      result_stores_[index](std::move(results[index]));
+    }
+    return std::move(results_);
+  }
+
+ private:
+  void add_job(std::string name, const Storm& storm, uint64_t seed,
+               const std::function<json(const City&)>& compute, std::function<void(json)> store) {
+    CityOverrides overrides = options_.overrides;
+    overrides.seed = seed;
+    jobs_.push_back({std::move(name), [=] { return compute(load_city(storm.scenario_path, overrides)); }});
+    result_stores_.push_back(std::move(store));
+  }
+
+  static std::function<void(json)> add_column(std::string policy, StormResults& results) {
+    results.policies.push_back({std::move(policy)});
+    return [&results, index = results.policies.size() - 1](json summary) {
+      results.policies[index].summaries.push_back(std::move(summary));
+    };
+  }
+
+  void add_policy(const Storm& storm, Policy policy, StormResults& results) {
+    const auto store = add_column(std::string(get_policy_name(policy)), results);
+    // Without controllers, the seed decides only where faults strike.
+    const uint32_t seed_count = has_controllers(policy) || storm.has_faults ? options_.seed_count : 1;
+    for (uint32_t index = 0; index < seed_count; ++index) {
+      const uint64_t seed = storm.first_seed + index;
+      const std::string name = fmt::format("{}.{}.{}", storm.name, get_policy_name(policy), seed);
+      const RunOptions run_options{.output_directory = options_.output_directory / kRunsDirectoryName / name,
+                                   .policy = policy,
+                                   .plant = options_.plant,
+                                   .replaces_output = options_.replaces_output};
+      add_job(
+          name, storm, seed, [=](const City& city) { return run_policy(city, run_options); }, store);
+    }
+  }
+
+  void add_yardsticks(const Storm& storm, StormResults& results) {
+    add_job(
+        storm.name + ".bound", storm, storm.first_seed,
+        [this](const City& city) { return compute_bounds(city, options_.plant); },
+        [&results](json bounds) { results.bounds = std::move(bounds); });
+    if (options_.search_run_count == 0) {
+      return;
+    }
+    add_job(
+        fmt::format("{}.{}", storm.name, kForesightPolicyName), storm, storm.first_seed,
+        [this](const City& city) { return run_foresight(city, options_); },
+        add_column(kForesightPolicyName, results));
+  }
+
+  const ComparisonOptions& options_;
+  std::vector<StormResults> results_;
+  std::vector<ComparisonJob> jobs_;
+  std::vector<std::function<void(json)>> result_stores_;
+};
+
+}  // namespace
+
+nlohmann::ordered_json compare_policies(const ComparisonOptions& options) {
+  const std::vector<Storm> storms = check_storms(options);
+  prepare_output_directory(options);
+  nlohmann::ordered_json comparison{{"format_version", kComparisonFormatVersion},
+                                    {"plant", get_plant_name(options.plant)},
+                                    {"seed_count", options.seed_count}};
+  comparison.update(tabulate_storms(JobPlan(options, storms).run_jobs()));
+  write_text_file(options.output_directory / kComparisonCsvName, format_comparison_csv(comparison));
+  write_text_file(options.output_directory / kComparisonJsonName,
+                  comparison.dump(2, ' ', false, json::error_handler_t::replace) + "\n");
+  return comparison;
+}
+
+}  // namespace stormmesh

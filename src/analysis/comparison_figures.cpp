@@ -1,0 +1,253 @@
+#include "analysis/comparison_figures.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "audit/evidence_file.h"
+
+namespace stormmesh {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr double kM3PerMl = 1e-6;
+
+// A volume or count is averaged over seeds and summed over storms. A limit takes the worst of both.
+enum class FigureKind : uint8_t { kAmount, kLimit };
+
+struct Figure {
+  const char* name;
+  FigureKind kind;
+  const char* pointer;  // Into summary.json; null for a figure that measure_run() derives.
+  double scale = 1;
+};
+
+constexpr Figure kFigures[] = {
+    {"spill_m3", FigureKind::kAmount, nullptr},
+    {"river_m3", FigureKind::kAmount, "/water/river_spill_ml", kM3PerMl},
+    {"flood_m3", FigureKind::kAmount, "/water/flood_ml", kM3PerMl},
+    {"residual_m3", FigureKind::kAmount, nullptr},
+    {"added_flood_m3", FigureKind::kAmount, nullptr},
+    {"inflow_m3", FigureKind::kAmount, "/water/inflow_ml", kM3PerMl},
+    {"treated_m3", FigureKind::kAmount, "/water/treated_ml", kM3PerMl},
+    {"dry_weather_overflow_m3", FigureKind::kAmount, "/control/dry_weather_overflow_ml", kM3PerMl},
+    {"drain_down_h", FigureKind::kLimit, "/control/drain_down_s", 1.0 / 3600},
+    {"max_pump_starts_per_hour", FigureKind::kLimit, "/control/max_pump_starts_per_hour"},
+    {"max_gate_reversals_per_hour", FigureKind::kLimit, "/control/max_gate_reversals_per_hour"},
+    {"max_gate_duty_fraction", FigureKind::kLimit, "/control/max_gate_duty_fraction"},
+    {"hardware_trip_count", FigureKind::kAmount, "/control/hardware_trip_count"},
+    {"over_limit_site_s", FigureKind::kAmount, "/control/over_limit_site_s"},
+    {"idle_treatment_while_holding_m3", FigureKind::kAmount, "/control/idle_treatment_while_holding_ml",
+     kM3PerMl},
+    {"idle_treatment_otherwise_m3", FigureKind::kAmount, "/control/idle_treatment_otherwise_ml", kM3PerMl},
+    {"unused_room_m3", FigureKind::kAmount, nullptr},
+    {"stranded_m3", FigureKind::kAmount, "/control/stranded_m3"},
+    {"wet_decision_count", FigureKind::kAmount, "/control/wet_decision_count"},
+    {"wet_fallback_decision_count", FigureKind::kAmount, "/control/wet_fallback_decision_count"},
+    {"news_age_p99_s", FigureKind::kLimit, "/radio/news_age_p99_s"},
+    {"peak_airtime_fraction", FigureKind::kLimit, "/radio/peak_airtime_fraction"},
+    {"continuity_error_percent", FigureKind::kLimit, nullptr},
+    {"violation_count", FigureKind::kLimit, nullptr},
+};
+
+double get_value(const nlohmann::json& summary, const char* pointer) {
+  return summary.value(nlohmann::json::json_pointer(pointer), 0.0);
+}
+
+Json measure_run(const nlohmann::json& summary, const nlohmann::json& passive, const nlohmann::json& bounds) {
+  const auto compute_excess_m3 = [&](const char* pointer) {
+    return std::max(0.0, get_value(summary, pointer) - get_value(passive, pointer)) * kM3PerMl;
+  };
+  Json run;
+  for (const Figure& figure : kFigures) {
+    run[figure.name] = figure.pointer == nullptr ? 0 : get_value(summary, figure.pointer) * figure.scale;
+  }
+  const double overflow_m3 = run["river_m3"].get<double>() + run["flood_m3"].get<double>();
+  run["residual_m3"] = compute_excess_m3("/water/final_storage_ml");
+  run["spill_m3"] = overflow_m3 + run["residual_m3"].get<double>();
+  run["added_flood_m3"] = compute_excess_m3("/water/flood_ml");
+  if (!bounds.is_null()) {
+    // Room beyond the volume that spilled could not have saved any more.
+    const double peak_storage_m3 = get_value(summary, "/control/peak_storage_ml") * kM3PerMl;
+    run["unused_room_m3"] = std::clamp(bounds["room_m3"].get<double>() - peak_storage_m3, 0.0, overflow_m3);
+  }
+  run["continuity_error_percent"] = std::abs(get_value(summary, "/water/continuity_error_percent"));
+  double violation_count = 0;
+  for (const nlohmann::json& promise : summary.at("promises")) {
+    violation_count += get_value(promise, "/violation_count");
+  }
+  run["violation_count"] = violation_count;
+  // Asset names are keys of a sorted object, because an ordered one searches linearly.
+  nlohmann::json outfalls_m3 = nlohmann::json::object();
+  for (const auto& [name, volume_ml] : summary.at("water").at("spill_outfalls_ml").items()) {
+    outfalls_m3[name] = volume_ml.get<double>() * kM3PerMl;
+  }
+  run["outfalls_m3"] = outfalls_m3;
+  return run;
+}
+
+// `weight` multiplies the amounts of each part.
+Json combine_figures(const std::vector<Json>& parts, double weight) {
+  Json whole;
+  for (const Figure& figure : kFigures) {
+    double value = 0;
+    for (const Json& part : parts) {
+      const double part_value = part[figure.name];
+      value = figure.kind == FigureKind::kLimit ? std::max(value, part_value) : value + weight * part_value;
+    }
+    whole[figure.name] = value;
+  }
+  std::map<std::string, double> outfalls_m3;
+  for (const Json& part : parts) {
+    for (const auto& [name, volume_m3] : part["outfalls_m3"].items()) {
+      outfalls_m3[name] += weight * volume_m3.get<double>();
+    }
+  }
+  whole["outfalls_m3"] = outfalls_m3;
+  return whole;
+}
+
+Json combine_seeds(const PolicyRuns& runs, const StormResults& storm) {
+  const std::vector<nlohmann::json>& passive = storm.policies.front().summaries;
+  std::vector<Json> parts;
+  std::vector<double> spills_m3;
+  for (size_t index = 0; index < runs.summaries.size(); ++index) {
+    parts.push_back(
+        measure_run(runs.summaries[index], passive[std::min(index, passive.size() - 1)], storm.bounds));
+    spills_m3.push_back(parts.back()["spill_m3"]);
+  }
+  Json figures = combine_figures(parts, 1.0 / parts.size());
+  figures["best_seed_spill_m3"] = std::ranges::min(spills_m3);
+  figures["worst_seed_spill_m3"] = std::ranges::max(spills_m3);
+  return figures;
+}
+
+// Adds the figures that relate one policy to another or to the bound. `row` is a storm or the total.
+void relate_policies(Json& row) {
+  Json& policies = row["policies"];
+  const auto get_spill_m3 = [&](const char* policy) { return policies[policy]["spill_m3"].get<double>(); };
+  const double passive_m3 = get_spill_m3("passive");
+  const double avoidable_m3 = row["bound_m3"].is_null() ? 0 : passive_m3 - row["bound_m3"].get<double>();
+  for (Json& figures : policies) {
+    const double avoided_m3 = passive_m3 - figures["spill_m3"].get<double>();
+    figures["avoided_fraction"] = avoidable_m3 >= 1 ? Json(avoided_m3 / avoidable_m3) : Json();
+  }
+  const bool has_radio_gain = policies.contains("local") && policies.contains("mesh");
+  const Json radio_gain_m3 = has_radio_gain ? Json(get_spill_m3("local") - get_spill_m3("mesh")) : Json();
+  row["radio_gain_m3"] = radio_gain_m3;
+}
+
+Json tabulate_storm(const StormResults& storm) {
+  Json row{{"name", storm.name}, {"scenario", storm.scenario}};
+  for (const char* name : {"bound_m3", "loose_bound_m3"}) {
+    row[name] = storm.bounds.is_null() ? Json() : Json(storm.bounds[name]);
+  }
+  for (const PolicyRuns& runs : storm.policies) {
+    row["policies"][runs.policy] = combine_seeds(runs, storm);
+  }
+  relate_policies(row);
+  return row;
+}
+
+Json sum_values(const Json& rows, const Json::json_pointer& pointer) {
+  double sum = 0;
+  for (const Json& row : rows) {
+    if (row[pointer].is_null()) {
+      return {};
+    }
+    sum += row[pointer].get<double>();
+  }
+  return sum;
+}
+
+Json tabulate_total(const Json& storms) {
+  Json total{{"name", "total"}};
+  for (const char* name : {"bound_m3", "loose_bound_m3"}) {
+    total[name] = sum_values(storms, Json::json_pointer() / name);
+  }
+  for (const auto& [policy, unused] : storms.front()["policies"].items()) {
+    const Json::json_pointer pointer = Json::json_pointer("/policies") / policy;
+    std::vector<Json> parts;
+    for (const Json& storm : storms) {
+      parts.push_back(storm[pointer]);
+    }
+    Json figures = combine_figures(parts, 1);
+    for (const char* name : {"best_seed_spill_m3", "worst_seed_spill_m3"}) {
+      figures[name] = sum_values(storms, pointer / name);
+    }
+    const auto worst =
+        std::ranges::max_element(parts, {}, [](const Json& part) { return part["spill_m3"].get<double>(); });
+    figures["worst_storm"] = storms[worst - parts.begin()]["name"];
+    total[pointer] = figures;
+  }
+  relate_policies(total);
+  return total;
+}
+
+std::set<SiteIndex> find_last_actuator_sites(const std::vector<HoldingRow>& holdings,
+                                             const std::vector<ReleaseRow>& releases) {
+  std::vector<SiteIndex> parents(kNoSite, kNoSite);
+  std::vector<bool> has_actuators(kNoSite);
+  for (const HoldingRow& row : holdings) {
+    parents[row.branch] = row.site;
+  }
+  for (const ReleaseRow& row : releases) {
+    has_actuators[row.site] = true;
+  }
+  std::set<SiteIndex> sites;
+  for (SiteIndex site = 0; site < kNoSite; ++site) {
+    if (!has_actuators[site]) {
+      continue;
+    }
+    SiteIndex downstream = parents[site];
+    while (downstream != kNoSite && !has_actuators[downstream]) {
+      downstream = parents[downstream];
+    }
+    if (downstream == kNoSite) {
+      sites.insert(site);
+    }
+  }
+  return sites;
+}
+
+}  // namespace
+
+Json tabulate_storms(const std::vector<StormResults>& storms) {
+  Json rows = Json::array();
+  for (const StormResults& storm : storms) {
+    rows.push_back(tabulate_storm(storm));
+  }
+  return {{"storms", rows}, {"total", tabulate_total(rows)}};
+}
+
+double compute_stranded_volume_m3(const std::filesystem::path& run_directory) {
+  constexpr int64_t kMinuteMs = 60'000;
+  const std::vector<HoldingRow> holdings = read_evidence<HoldingRow>(run_directory);
+  const std::vector<ReleaseRow> releases = read_evidence<ReleaseRow>(run_directory);
+  const std::vector<LedgerRow> ledger = read_evidence<LedgerRow>(run_directory);
+  std::set<int64_t> spilling_minutes_ms;
+  for (size_t index = 1; index < ledger.size(); ++index) {
+    if (ledger[index].river_spill_ml > ledger[index - 1].river_spill_ml) {
+      spilling_minutes_ms.insert(ledger[index].time_ms);
+    }
+  }
+  const std::set<SiteIndex> sites = find_last_actuator_sites(holdings, releases);
+  std::vector<uint32_t> holdings_mlps(kNoSite);
+  auto holding = holdings.begin();
+  double stranded_m3 = 0;
+  for (const ReleaseRow& release : releases) {
+    // The holding in the middle of the minute stands for its mean.
+    for (; holding != holdings.end() && holding->time_ms <= release.time_ms - kMinuteMs / 2; ++holding) {
+      holdings_mlps[holding->branch] = holding->flow_mlps;
+    }
+    if (!sites.contains(release.site) || !spilling_minutes_ms.contains(release.time_ms)) {
+      continue;
+    }
+    const double unused_lps = std::max(0.0, holdings_mlps[release.site] / 1000.0 - release.flow_lps);
+    stranded_m3 += unused_lps * kMinuteMs * kM3PerMl;
+  }
+  return stranded_m3;
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,34 @@
+// Reduces the summaries of runs to the figures of a comparison.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace stormmesh {
+
+// The name under which the best schedule of the foresight search appears among the policies.
+inline constexpr const char* kForesightPolicyName = "foresight";
+
+struct PolicyRuns {
+  std::string policy;
+  std::vector<nlohmann::json> summaries;  // The summary.json of each seed.
+};
+
+struct StormResults {
+  std::string name;
+  std::string scenario;
+  std::vector<PolicyRuns> policies;  // `passive` first; the same in every storm.
+  nlohmann::json bounds;             // bound_m3, loose_bound_m3 and room_m3, or null if unknown.
+};
+
+// The members "storms" and "total" of comparison.json.
+nlohmann::ordered_json tabulate_storms(const std::vector<StormResults>& storms);
+
+// The flow that the last actuator sites before treatment held but did not release, summed over the
+// minutes in which the city spilled. Reads the evidence of a run with controllers.
+double compute_stranded_volume_m3(const std::filesystem::path& run_directory);
+
+}  // namespace stormmesh

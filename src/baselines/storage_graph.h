@@ -1,0 +1,47 @@
+// A sewer network reduced to reservoirs and the capacities between them. Every simplification adds
+// room or capacity, so whatever the real network can do, the graph can.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "city/city.h"
+
+namespace stormmesh {
+
+// Limits on the mean flows over any window of time.
+struct FlowWindow {
+  double duration_s = 0;
+  std::vector<double> peak_inflows_m3s;  // By node: the highest mean lateral inflow.
+};
+
+struct StorageGraph {
+  static constexpr uint32_t kSink = kNoIndex;  // Any outfall whose discharge is not spill.
+
+  struct Edge {
+    uint32_t from;
+    uint32_t to;
+    double capacity_m3s;  // May be infinite.
+  };
+
+  std::vector<uint32_t> reservoir_by_node;  // kSink at the outfalls that it stands for.
+  std::vector<double> rooms_m3;
+  std::vector<Edge> edges;
+};
+
+// Both graphs hold for any control under which no node stands higher than both its limit (0.1 m over
+// its crest at an overflow, else its safety limit or rim) and its entry in `passive_depths_m`, which is
+// indexed by node.
+
+// One reservoir for each overflow, in which any water can fill every pipe.
+StorageGraph build_loose_graph(const City& city, std::span<const float> passive_depths_m);
+
+// Also one reservoir behind each actuator, which water from downstream fills only as far as backwater
+// reaches. A pipe above the level pools holds only flowing water. A gate can fill it for a moment, so
+// these rooms limit only the mean storage over `window`, in which a pipe passes at most the inflow and
+// the storage upstream of it.
+StorageGraph build_tight_graph(const City& city, std::span<const float> passive_depths_m,
+                               const FlowWindow& window);
+
+}  // namespace stormmesh
