@@ -230,6 +230,7 @@ ReleasePlan ControlLaw::plan_release(const MeshView& view) {
   const float share_m3s = convert_to_m3s(config_.share_mlps);
   ReleasePlan plan{.holding_m3s = is_root ? share_m3s : convert_to_m3s(view.holding_mlps),
                    .inflow_m3s = std::max(estimate_.get_inflow_m3s(), 0.0F),
+                   .outflow_m3s = estimate_.get_outflow_m3s(),
                    .depth_m = estimate_.get_depth_m(),
                    .rise_mps = estimate_.get_rise_mps(),
                    .area_m2 = get_area_m2(),

@@ -12,12 +12,14 @@ constexpr float kMinHeadM = 0.2F;
 // The smallest head across a drowned gate that two noisy sensors can resolve.
 constexpr float kMinHeadDifferenceM = 0.04F;
 // Except for safety, one command moves a gate by at most this fraction of its stroke.
-constexpr float kMaxStep = 0.25F;
+constexpr float kMaxStep = 0.5F;
 constexpr int kBisectionCount = 14;
 // The rated flow may exceed the holding by this much, which is inside P4's metering tolerance.
 constexpr float kHoldingTolerance = 1.07F;
 constexpr float kNegligibleFlowM3s = 0.002F;
 constexpr int32_t kSecondsPerHour = 3600;
+// After a longer gap between decisions, the gate stands where an operator or the hardware left it.
+constexpr int64_t kMaxDecisionGapMs = 3 * kActionPeriod.count();
 // Drives are rated for 900 s of running an hour. Beyond this much, only the flood level opens a gate.
 constexpr float kTravelBudgetS = 360;
 
@@ -71,41 +73,54 @@ bool exceeds_holding(float flow_m3s, const ReleasePlan& plan) {
   return flow_m3s > plan.holding_m3s * kHoldingTolerance + kNegligibleFlowM3s;
 }
 
+// Leaves a gate alone that is under way toward `setting` and will not stop before the next decision.
+float limit_step(const ActuatorReading& gate, float setting, float stroke_s) {
+  const float remaining = gate.target - gate.position;
+  if (remaining * (setting - gate.target) > 0 &&
+      std::fabs(remaining) * stroke_s > convert_to_seconds(kActionPeriod)) {
+    return gate.target;
+  }
+  return std::clamp(setting, gate.position - kMaxStep, gate.position + kMaxStep);
+}
+
 }  // namespace
 
 DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, const ReleasePlan& plan,
                               const Sample& sample, float elapsed_s, Proposal& proposal) {
   const GateGroup group(config, gates, sample, plan.depth_m);
-  const ActuatorReading& first = sample.actuators[std::countr_zero(gates)];
-  const auto stroke_s =
-      static_cast<float>(config.actuators[std::countr_zero(gates)].limits.stroke.count()) / 1000;
-  travel_s_ = travel_s_ * (1 - elapsed_s / kSecondsPerHour) +
-              (position_ < 0 ? 0 : stroke_s * std::fabs(first.position - position_));
-  record_motion(first.position, sample.time_ms);
-  safety_peak_m3s_ +=
-      (plan.safety_m3s - safety_peak_m3s_) * elapsed_s / (config.tuning.peak_time_s + elapsed_s);
-  safety_peak_m3s_ = std::max(safety_peak_m3s_, plan.safety_m3s);
-  // A gate under way is judged by where it stands, so that it can be stopped there.
-  const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& gate) { return gate.position; });
+  const ActuatorReading& gate = sample.actuators[std::countr_zero(gates)];
+  const float stroke_s = convert_to_seconds(config.actuators[std::countr_zero(gates)].limits.stroke);
+  is_taking_over_ |= position_ < 0 || !gate.is_driven || sample.time_ms > decided_at_ms_ + kMaxDecisionGapMs;
+  decided_at_ms_ = sample.time_ms;
+  record_motion(gate.position, stroke_s, elapsed_s, sample.time_ms);
+  const float fading = config.tuning.peak_time_s / (config.tuning.peak_time_s + elapsed_s);
+  safety_peak_m3s_ = plan.safety_m3s + fading * std::max(0.0F, safety_peak_m3s_ - plan.safety_m3s);
 
+  // A gate under way is judged by where it stands, so that it can be stopped there.
+  const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& each) { return each.position; });
   float flow_m3s = present_m3s;
   const std::optional<float> goal_m3s = choose_flow(config, plan, present_m3s, sample.time_ms);
-  if (goal_m3s || first.position != first.target) {
-    float setting = goal_m3s ? group.find_setting(*goal_m3s) : first.position;
+  if (goal_m3s || gate.position != gate.target) {
+    float setting = goal_m3s ? group.find_setting(*goal_m3s) : gate.position;
     // A gate that is clear of the water passes no more by opening, and must not close instead.
     if (goal_m3s > present_m3s) {
-      setting = std::max(setting, first.position);
+      setting = std::max(setting, gate.position);
     }
     if (plan.safety_m3s <= present_m3s) {
-      setting = std::clamp(setting, first.position - kMaxStep, first.position + kMaxStep);
+      setting = limit_step(gate, setting, stroke_s);
     }
     visit_actuators(gates, [&](size_t index) { proposal.settings[index] = setting; });
     flow_m3s = group.compute_flow_m3s(setting);
   }
+
   const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
   const bool is_level_high = safety_peak_m3s_ > plan.holding_m3s || sample.depth_m > config.max_depth_m;
-  is_safety_ = is_above_holding ? is_safety_ || is_level_high || !goal_m3s
-                                : is_safety_ && safety_peak_m3s_ > plan.holding_m3s / 2;
+  is_taking_over_ &= is_above_holding;
+  // Above the holding with no goal, the gate has used up its reversals on the flood level.
+  const bool has_cause =
+      is_level_high || !goal_m3s || (is_taking_over_ && exceeds_holding(plan.outflow_m3s, plan));
+  is_safety_ =
+      is_above_holding ? is_safety_ || has_cause : is_safety_ && safety_peak_m3s_ > plan.holding_m3s / 2;
   return {flow_m3s, is_safety_, is_above_holding && !is_safety_};
 }
 
@@ -156,7 +171,8 @@ bool GateDriver::may_reverse(const ControlTuning& tuning, float relative_change,
 }
 
 // Counts what the gate did, so moves by the guard, an operator or the hardware use the budget too.
-void GateDriver::record_motion(float position, int64_t time_ms) {
+void GateDriver::record_motion(float position, float stroke_s, float elapsed_s, int64_t time_ms) {
+  travel_s_ *= 1 - elapsed_s / kSecondsPerHour;
   if (position == position_) {
     return;
   }
@@ -167,6 +183,7 @@ void GateDriver::record_motion(float position, int64_t time_ms) {
   }
   if (position_ >= 0) {
     direction_ = direction;
+    travel_s_ += stroke_s * std::fabs(position - position_);
   }
   position_ = position;
 }

@@ -23,7 +23,7 @@ class GateDriver {
   std::optional<float> choose_flow(const SiteConfig& config, const ReleasePlan& plan, float flow_m3s,
                                    int64_t time_ms) const;
   bool may_reverse(const ControlTuning& tuning, float relative_change, int64_t time_ms) const;
-  void record_motion(float position, int64_t time_ms);
+  void record_motion(float position, float stroke_s, float elapsed_s, int64_t time_ms);
   int count_recent_reversals(int64_t time_ms) const;
 
   float position_ = -1;  // At the previous decision; negative before the first.
@@ -33,6 +33,8 @@ class GateDriver {
   int8_t direction_ = 0;
   float travel_s_ = 0;  // The running time of the drive, which fades over an hour.
   bool is_safety_ = false;
+  bool is_taking_over_ = false;  // Still closing from an opening that no grant backed.
+  int64_t decided_at_ms_ = kNeverMs;
   uint8_t next_reversal_index_ = 0;
   std::array<int32_t, kMaxReversalsPerHour> reversal_expiries_s_{};
 };

@@ -15,8 +15,6 @@ constexpr int kReservedStartCount = 2;
 constexpr float kCycleMargin = 1.3F;
 constexpr float kDryRunNoiseFactor = 4;
 
-float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
-
 struct Candidate {
   size_t index = 0;
   float flow_m3s = 0;

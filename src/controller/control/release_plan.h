@@ -6,7 +6,11 @@
 #include <cstdint>
 #include <initializer_list>
 
+#include "protocol/units.h"
+
 namespace stormmesh {
+
+constexpr float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
 
 // Bit i stands for the site's actuator i.
 using ActuatorMask = uint8_t;
@@ -24,6 +28,7 @@ struct ReleasePlan {
   float needed_m3s = 0;   // What drains the reach, within `allowed_m3s`.
   float safety_m3s = 0;   // The least release that stops the level short of the safety limit.
   float inflow_m3s = 0;
+  float outflow_m3s = 0;
   float depth_m = 0;
   float rise_mps = 0;
   float area_m2 = 1;
