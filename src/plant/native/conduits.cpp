@@ -90,7 +90,8 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
   block.entry_loss_gain[lane] = entry_loss * loss_scale;
   block.other_loss_gain[lane] = (exit_loss + link.conduit.average_loss) * loss_scale;
   block.flags[lane] = compute_flags(model_, conduit);
-  block.shape_index = sections_.get_shape_index(link_index);
+  const uint32_t shape_index = block.lane_shape_indices[lane] = sections_.get_shape_index(link_index);
+  block.shape_index = lane == 0 || block.shape_index == shape_index ? shape_index : kMixedShapes;
   block.has_losses |= block.entry_loss_gain[lane] > 0 || block.other_loss_gain[lane] > 0;
 
   if (layout_.link_by_slot[slot] == kNoIndex) {

@@ -22,7 +22,7 @@ void Intakes::begin_interval() {
   rounding_ = {};
 }
 
-void Intakes::begin_step(int64_t time_ms, int64_t step_ms) {
+std::span<const int64_t> Intakes::begin_step(int64_t time_ms, int64_t step_ms) {
   if (step_ms != rounding_.step_ms) {
     round_step_volumes(step_ms);
   }
@@ -34,6 +34,7 @@ void Intakes::begin_step(int64_t time_ms, int64_t step_ms) {
   for (const auto [store, flow_m3s] : withdrawals_) {
     exchange(store, -round_to_integer(flow_m3s * ml_per_m3s));
   }
+  return step_volumes_ml_;
 }
 
 void Intakes::round_step_volumes(int64_t step_ms) {
@@ -56,16 +57,6 @@ void Intakes::exchange(uint32_t store, int64_t volume_ml) {
   const int64_t change_ml = std::max(volume_ml, -stored_ml);
   stored_ml += change_ml;
   (change_ml > 0 ? totals_.added_ml : totals_.withdrawn_ml) += std::abs(change_ml);
-}
-
-void Intakes::add_steady(Slice slice) {
-  const size_t block_count = stores_.get_block_count();
-  int64_t* volumes_ml = stores_.get_volumes_ml().data();
-  const int64_t* step_volumes_ml = step_volumes_ml_.data();
-  const size_t end = slice.get_end(block_count) * kLaneCount;
-  for (size_t store = slice.get_begin(block_count) * kLaneCount; store < end; ++store) {
-    volumes_ml[store] += step_volumes_ml[store];
-  }
 }
 
 }  // namespace stormmesh::native

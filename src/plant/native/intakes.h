@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "plant/native/lateral_inflows.h"
@@ -20,9 +21,9 @@ class Intakes {
   void begin_interval();
   void add_withdrawal(uint32_t store, float flow_m3s) { withdrawals_.push_back({store, flow_m3s}); }
 
-  // The serial part of a step: time series and withdrawals, and the count of what add_steady() will add.
-  void begin_step(int64_t time_ms, int64_t step_ms);
-  void add_steady(Slice slice);
+  // Applies the time series and the withdrawals. Returns the step's steady inflows by store, which it has
+  // counted and which the caller must add.
+  [[nodiscard]] std::span<const int64_t> begin_step(int64_t time_ms, int64_t step_ms);
 
   int64_t get_added_ml() const { return totals_.added_ml; }
   int64_t get_withdrawn_ml() const { return totals_.withdrawn_ml; }

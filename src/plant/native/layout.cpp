@@ -31,14 +31,20 @@ std::vector<uint32_t> order_nodes_depth_first(const City& city) {
   return order;
 }
 
-// Packs `links` into blocks that each hold one group, in the order of each block's first link.
-template <typename GetGroup>
-std::vector<uint32_t> pack_blocks(const std::vector<uint32_t>& links, size_t group_count,
-                                  GetGroup get_group) {
+// Packs `conduits` into blocks, in the order of each block's first. A block of one shape is several times
+// faster than a mixed one, so only rare shapes are mixed.
+std::vector<uint32_t> pack_conduits(const std::vector<uint32_t>& conduits, const Sections& sections) {
+  constexpr size_t kMinSharedCount = 5;
+  const size_t mixed_group = sections.get_shapes().size();
+  std::vector<size_t> counts(mixed_group);
+  for (const uint32_t link : conduits) {
+    ++counts[sections.get_shape_index(link)];
+  }
   std::vector<uint32_t> slots;
-  std::vector<size_t> next_slots(group_count, 0);
-  for (const uint32_t link : links) {
-    size_t& next_slot = next_slots[get_group(link)];
+  std::vector<size_t> next_slots(mixed_group + 1);
+  for (const uint32_t link : conduits) {
+    const uint32_t shape = sections.get_shape_index(link);
+    size_t& next_slot = next_slots[counts[shape] >= kMinSharedCount ? shape : mixed_group];
     if (next_slot % kLaneCount == 0) {
       next_slot = slots.size();
       slots.resize(slots.size() + kLaneCount, kNoIndex);
@@ -69,19 +75,16 @@ Layout::Layout(const City& city, const Sections& sections)
     }
   }
 
-  link_by_slot = pack_blocks(conduits, sections.get_shapes().size(),
-                             [&](uint32_t link) { return sections.get_shape_index(link); });
+  link_by_slot = pack_conduits(conduits, sections);
   first_orifice_slot = link_by_slot.size();
   link_by_slot.insert(link_by_slot.end(), orifices.begin(), orifices.end());
   first_structure_slot = get_block_count(link_by_slot.size()) * kLaneCount;
   link_by_slot.resize(first_structure_slot, kNoIndex);
   link_by_slot.insert(link_by_slot.end(), structures.begin(), structures.end());
 
-  for (uint32_t link = 0; link < model.links.size(); ++link) {
-    if (model.links[link].kind != LinkKind::kConduit) {
-      metered_links.push_back(link);
-    }
-  }
+  first_metered_link =
+      std::ranges::find_if(model.links, [](const Link& link) { return link.kind != LinkKind::kConduit; }) -
+      model.links.begin();
 
   from_stores.resize(link_by_slot.size());
   to_stores.resize(link_by_slot.size());

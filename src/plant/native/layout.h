@@ -11,7 +11,7 @@ namespace stormmesh::native {
 
 // The order in which the solver keeps the model's nodes, as "stores", and its links, as "slots".
 // Connected nodes are near each other, so a slice of the arrays is a district of the city. Slots hold the
-// conduits in blocks of one shape, then the orifices in blocks, then the other links.
+// conduits in blocks by shape, then the orifices in blocks, then the other links.
 struct Layout {
   Layout(const City& city, const Sections& sections);
 
@@ -25,7 +25,7 @@ struct Layout {
   // By slot. A spare lane joins the first store of its block to itself.
   AlignedVector<uint32_t> from_stores;
   AlignedVector<uint32_t> to_stores;
-  std::vector<uint32_t> metered_links;  // Every link but the conduits, ascending.
+  size_t first_metered_link = 0;  // Every link before it is a conduit.
   size_t first_orifice_slot = 0;
   size_t first_structure_slot = 0;
 };

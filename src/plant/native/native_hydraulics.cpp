@@ -69,7 +69,8 @@ class Solver final : public Hydraulics {
 
   void run_step(int64_t step_ms);
   void begin_interval();
-  void move_water(const LinkArrays& links);
+  void update_flows(const LinkArrays& links);
+  void move_water(std::span<const int64_t> intakes_ml);
   void bring_stores_into_range();
   void apply_setting(uint32_t link);
   void publish_results(int64_t duration_ms);
@@ -166,9 +167,9 @@ void Solver::run_step(int64_t step_ms) {
   for (const uint32_t link : settings_.move(time_ms_, step_ms / 1000.0F)) {
     apply_setting(link);
   }
-  intakes_.begin_step(time_ms_, step_ms);
   discharges_.update_stages(time_ms_ + step_ms);
-  move_water(transfers_.get_arrays(step_ms));
+  update_flows(transfers_.get_arrays(step_ms));
+  move_water(intakes_.begin_step(time_ms_, step_ms));
   bring_stores_into_range();
   discharges_.collect_outfalls(lateral_inflows_);
   time_ms_ += step_ms;
@@ -181,17 +182,20 @@ void Solver::begin_interval() {
   next_interval_ms_ += kForcingIntervalMs;
 }
 
-void Solver::move_water(const LinkArrays& links) {
+void Solver::update_flows(const LinkArrays& links) {
   conduits_.update_coefficients(links);
   runner_.run([&](Slice slice) {
     conduits_.update_flows(slice, links);
     orifices_.update_flows(slice, links);
     structures_.update_flows(slice, links, time_ms_);
   });
+  transfers_.plant_bugs();
+}
+
+void Solver::move_water(std::span<const int64_t> intakes_ml) {
   stores_.begin_step();
   runner_.run([&](Slice slice) {
-    intakes_.add_steady(slice);
-    transfers_.apply(slice);
+    transfers_.apply(slice, intakes_ml);
     stores_.update_depths(slice, slice_results_[slice.index].out_of_range_stores);
   });
 }
@@ -228,7 +232,10 @@ void Solver::publish_results(int64_t duration_ms) {
     for (size_t node = slice.get_begin(node_depths_m_.size()); node < end_node; ++node) {
       node_depths_m_[node] = stores_.get_depth_m(layout_.store_by_node[node]);
     }
-    for (const uint32_t link : slice.select(layout_.metered_links)) {
+    const size_t first_link = layout_.first_metered_link;
+    const size_t end_link = first_link + slice.get_end(link_volumes_ml_.size() - first_link);
+    for (size_t link = first_link + slice.get_begin(link_volumes_ml_.size() - first_link); link < end_link;
+         ++link) {
       const int64_t total_ml = transfers_.get_total_ml(layout_.slot_by_link[link]);
       link_flows_m3s_[link] = static_cast<float>(total_ml - link_volumes_ml_[link]) * m3s_per_ml;
       link_volumes_ml_[link] = total_ml;
@@ -240,7 +247,6 @@ void Solver::select_threads(WorkerPool* pool) {
   const size_t useful_count = std::max<size_t>(layout_.get_slot_count() / min_links_per_thread_, 1);
   runner_ = {pool, pool == nullptr ? 1 : std::min(pool->get_thread_count(), useful_count)};
   slice_results_.resize(runner_.slice_count);
-  transfers_.prepare_slices(runner_.slice_count);
 }
 
 int64_t Solver::sum_storage_ml() const {

@@ -51,11 +51,14 @@ ShapeTable tabulate_shape(const SectionGeometry& geometry) {
   return shape;
 }
 
-bool are_similar(const ShapeTable& left, const ShapeTable& right) {
-  using Entries = std::array<float, sizeof(ShapeTable) / sizeof(float)>;
-  const auto is_close = [](float first, float second) { return std::abs(first - second) < 1e-3F; };
-  return is_close(left.mean_width[kTableSize / 2], right.mean_width[kTableSize / 2]) &&
-         std::ranges::equal(std::bit_cast<Entries>(left), std::bit_cast<Entries>(right), is_close);
+using ShapeKey = std::array<int16_t, sizeof(ShapeTable) / sizeof(float)>;
+
+// Shapes that agree to three decimals are one.
+ShapeKey make_shape_key(const ShapeTable& shape) {
+  ShapeKey key{};
+  std::ranges::transform(std::bit_cast<std::array<float, key.size()>>(shape), key.begin(),
+                         [](float entry) { return static_cast<int16_t>(std::lround(entry * 1000)); });
+  return key;
 }
 
 }  // namespace
@@ -63,6 +66,7 @@ bool are_similar(const ShapeTable& left, const ShapeTable& right) {
 Sections::Sections(const Model& model) : geometry_by_link_(model.links.size(), kNoIndex) {
   using Key = std::tuple<SectionShape, double, double, std::array<double, 3>, uint32_t>;
   std::map<Key, uint32_t> geometry_by_key;
+  std::map<ShapeKey, uint32_t> shape_by_key;
   for (size_t index = 0; index < model.links.size(); ++index) {
     const Link& link = model.links[index];
     const CrossSection& section = link.section;
@@ -78,19 +82,14 @@ Sections::Sections(const Model& model) : geometry_by_link_(model.links.size(), k
     }
     const uint32_t geometry = geometry_by_link_[index] = entry->second;
     if (link.kind == LinkKind::kConduit && shape_by_geometry_[geometry] == kNoIndex) {
-      shape_by_geometry_[geometry] = find_or_add_shape(tabulate_shape(geometries_[geometry]));
+      const ShapeTable shape = tabulate_shape(geometries_[geometry]);
+      shape_by_geometry_[geometry] =
+          shape_by_key.try_emplace(make_shape_key(shape), shapes_.size()).first->second;
+      if (shape_by_key.size() > shapes_.size()) {
+        shapes_.push_back(shape);
+      }
     }
   }
-}
-
-uint32_t Sections::find_or_add_shape(const ShapeTable& shape) {
-  const auto match =
-      std::ranges::find_if(shapes_, [&](const ShapeTable& other) { return are_similar(shape, other); });
-  const auto index = static_cast<uint32_t>(match - shapes_.begin());
-  if (match == shapes_.end()) {
-    shapes_.push_back(shape);
-  }
-  return index;
 }
 
 double compute_normal_depth_m(const SectionGeometry& geometry, double flow_ratio) {

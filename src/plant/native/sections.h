@@ -25,8 +25,6 @@ class Sections {
   const std::vector<ShapeTable>& get_shapes() const { return shapes_; }
 
  private:
-  uint32_t find_or_add_shape(const ShapeTable& shape);
-
   std::vector<SectionGeometry> geometries_;
   std::vector<uint32_t> geometry_by_link_;
   std::vector<uint32_t> shape_by_geometry_;

@@ -28,6 +28,11 @@ float compute_outlet_flow_m3s(const Model& model, const Outlet& outlet, float he
   return outlet.coefficient * compute_power(head_m, outlet.exponent);
 }
 
+void commit_flow(uint32_t slot, float flow_m3s, const LinkArrays& links) {
+  links.flows_m3s[slot] = flow_m3s;
+  links.from_transfers_ml[slot] = links.to_transfers_ml[slot] = round_to_integer(flow_m3s * links.ml_per_m3s);
+}
+
 }  // namespace
 
 Structures::Structures(const Model& model, const Layout& layout, const Stores& stores, Settings& settings)
@@ -83,11 +88,17 @@ void Structures::add_pump(uint32_t slot, uint32_t link_index) {
 void Structures::update_flows(Slice slice, const LinkArrays& links, int64_t time_ms) {
   for (const Pump& pump : slice.select(pumps_)) {
     switch_by_depth(pump, stores_.get_depth_m(links.from_stores[pump.slot]), time_ms);
-    commit_flow(pump.slot, settings_.get_setting(pump.link) > 0 ? compute_pump_demand(pump, links) : Demand{},
-                links);
+    const bool is_on = settings_.get_setting(pump.link) > 0;
+    commit_flow(pump.slot,
+                is_on ? relax_flow(links.flows_m3s[pump.slot], compute_pump_demand(pump, links)) : 0, links);
   }
   for (const Regulator& regulator : slice.select(regulators_)) {
-    commit_flow(regulator.slot, compute_regulator_demand(regulator, links), links);
+    // A flap gate bounds the flow, not the demand. Dropping a relaxed flow to 0 at once would be a water
+    // hammer.
+    const float flow_m3s =
+        relax_flow(links.flows_m3s[regulator.slot], compute_regulator_demand(regulator, links));
+    commit_flow(regulator.slot, std::clamp(flow_m3s, regulator.range.min_m3s, regulator.range.max_m3s),
+                links);
   }
 }
 
@@ -134,8 +145,7 @@ Structures::Demand Structures::compute_regulator_demand(const Regulator& regulat
   const bool is_forward = from_head_m >= to_head_m;
   const StoreSignal supplier = is_forward ? from : to;
   const float headwater_m = std::max(from_head_m, to_head_m);
-  const float limit_m3s = is_forward ? regulator.range.max_m3s : -regulator.range.min_m3s;
-  if (headwater_m <= kMinHeadM || supplier.depth_m <= kMinHeadM || limit_m3s == 0) {
+  if (headwater_m <= kMinHeadM || supplier.depth_m <= kMinHeadM) {
     return {};
   }
   const float tailwater_m = std::max(std::min(from_head_m, to_head_m), 0.0F);
@@ -150,19 +160,16 @@ Structures::Demand Structures::compute_regulator_demand(const Regulator& regulat
     flow_m3s = setting * compute_outlet_flow_m3s(model_, link.outlet,
                                                  link.outlet.uses_head_difference ? head_m : headwater_m);
   }
-  flow_m3s = std::clamp(flow_m3s, 0.0F, limit_m3s);
+  flow_m3s = std::max(flow_m3s, 0.0F);
   const float compliance_s_m2 =
       tailwater_m > 0 ? from.compliance_s_m2 + to.compliance_s_m2 : supplier.compliance_s_m2;
   return {is_forward ? flow_m3s : -flow_m3s, 1.5F * flow_m3s / std::max(head_m, kMinHeadM) * compliance_s_m2};
 }
 
-void Structures::commit_flow(uint32_t slot, Demand demand, const LinkArrays& links) {
-  float flow_m3s = demand.flow_m3s;
-  if (const float loop_gain = 1 + demand.feedback_gain; loop_gain > kMaxLoopGain) {
-    flow_m3s = std::lerp(links.flows_m3s[slot], flow_m3s, kMaxLoopGain / loop_gain);
-  }
-  links.flows_m3s[slot] = flow_m3s;
-  links.from_transfers_ml[slot] = links.to_transfers_ml[slot] = round_to_integer(flow_m3s * links.ml_per_m3s);
+float Structures::relax_flow(float flow_m3s, Demand demand) {
+  const float loop_gain = 1 + demand.feedback_gain;
+  return loop_gain > kMaxLoopGain ? flow_m3s + (demand.flow_m3s - flow_m3s) * (kMaxLoopGain / loop_gain)
+                                  : demand.flow_m3s;
 }
 
 }  // namespace stormmesh::native

@@ -57,7 +57,7 @@ class Structures {
   void switch_by_depth(const Pump& pump, float depth_m, int64_t time_ms);
   Demand compute_pump_demand(const Pump& pump, const LinkArrays& links) const;
   Demand compute_regulator_demand(const Regulator& regulator, const LinkArrays& links) const;
-  static void commit_flow(uint32_t slot, Demand demand, const LinkArrays& links);
+  static float relax_flow(float flow_m3s, Demand demand);
 
   const Model& model_;
   const Stores& stores_;

@@ -11,17 +11,31 @@ Transfers::Transfers(const Layout& layout, Stores& stores)
     : layout_(layout),
       stores_(stores),
       slots_by_store_(layout.get_store_count()),
+      first_slots_(stores.get_volumes_ml().size(), {get_idle_slot(), get_idle_slot()}),
       flows_m3s_(layout.get_slot_count()),
-      from_transfers_ml_(layout.get_slot_count()),
-      to_transfers_ml_(layout.get_slot_count()),
+      from_transfers_ml_(layout.get_slot_count() + 1),
+      to_transfers_ml_(layout.get_slot_count() + 1),
       middle_volumes_ml_(layout.get_slot_count()),
       totals_ml_(layout.get_slot_count()) {
+  const auto add_end = [&](uint32_t slot, uint32_t store, uint32_t& first_slot,
+                           std::vector<LinkEnd>& other_ends) {
+    slots_by_store_[store].push_back(slot);
+    if (first_slot == get_idle_slot()) {
+      first_slot = slot;
+    } else {
+      other_ends.push_back({slot, store});
+    }
+  };
   for (uint32_t slot = 0; slot < layout.get_slot_count(); ++slot) {
-    if (layout.from_stores[slot] != layout.to_stores[slot]) {
-      slots_by_store_[layout.from_stores[slot]].push_back(slot);
-      slots_by_store_[layout.to_stores[slot]].push_back(slot);
+    if (layout.link_by_slot[slot] != kNoIndex) {
+      const uint32_t from_store = layout.from_stores[slot];
+      const uint32_t to_store = layout.to_stores[slot];
+      add_end(slot, from_store, first_slots_[from_store].leaving, other_from_ends_);
+      add_end(slot, to_store, first_slots_[to_store].entering, other_to_ends_);
     }
   }
+  std::ranges::stable_sort(other_from_ends_, {}, &LinkEnd::store);
+  std::ranges::stable_sort(other_to_ends_, {}, &LinkEnd::store);
 }
 
 LinkArrays Transfers::get_arrays(int64_t step_ms) {
@@ -36,45 +50,41 @@ int64_t Transfers::sum_middle_volumes_ml() const {
 
 void Transfers::reset_totals() { std::ranges::fill(totals_ml_, 0); }
 
-void Transfers::prepare_slices(size_t slice_count) {
-  if (districts_.size() == slice_count) {
-    return;
+void Transfers::plant_bugs() {
+  if (is_bug_planted("drop_millilitre")) {
+    const auto transfer =
+        std::ranges::find_if(to_transfers_ml_, [](int64_t transfer_ml) { return transfer_ml > 0; });
+    if (transfer != to_transfers_ml_.end()) {
+      --*transfer;
+    }
   }
-  const size_t block_count = stores_.get_block_count();
-  std::vector<uint32_t> district_by_block;
-  for (Slice slice{0, slice_count}; slice.index < slice_count; ++slice.index) {
-    district_by_block.resize(slice.get_end(block_count), slice.index);
-  }
-  districts_.assign(slice_count, {});
-  for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {
-    if (layout_.link_by_slot[slot] != kNoIndex) {
-      const uint32_t from_store = layout_.from_stores[slot];
-      const uint32_t to_store = layout_.to_stores[slot];
-      districts_[district_by_block[from_store / kLaneCount]].from_ends.push_back({slot, from_store});
-      districts_[district_by_block[to_store / kLaneCount]].to_ends.push_back({slot, to_store});
+  if (is_bug_planted("round_transfer_twice")) {
+    for (int64_t& transfer_ml : to_transfers_ml_) {
+      transfer_ml = (transfer_ml + 5) / 10 * 10;
     }
   }
 }
 
-void Transfers::apply(Slice slice) {
-  const bool drops_millilitre = is_bug_planted("drop_millilitre");
-  const bool rounds_twice = is_bug_planted("round_transfer_twice");
-  const District& district = districts_[slice.index];
+void Transfers::apply(Slice slice, std::span<const int64_t> intakes_ml) {
+  const auto first_store = static_cast<uint32_t>(slice.get_begin(stores_.get_block_count()) * kLaneCount);
+  const auto end_store = static_cast<uint32_t>(slice.get_end(stores_.get_block_count()) * kLaneCount);
+  const auto select_ends = [&](const std::vector<LinkEnd>& ends) {
+    return std::span(std::ranges::lower_bound(ends, first_store, {}, &LinkEnd::store),
+                     std::ranges::lower_bound(ends, end_store, {}, &LinkEnd::store));
+  };
   int64_t* volumes_ml = stores_.get_volumes_ml().data();
   const int64_t* from_transfers_ml = from_transfers_ml_.data();
   const int64_t* to_transfers_ml = to_transfers_ml_.data();
-  for (const auto [slot, store] : district.from_ends) {
+  const FirstSlots* first_slots = first_slots_.data();
+  for (size_t store = first_store; store < end_store; ++store) {
+    const auto [leaving, entering] = first_slots[store];
+    volumes_ml[store] += intakes_ml[store] + to_transfers_ml[entering] - from_transfers_ml[leaving];
+  }
+  for (const auto [slot, store] : select_ends(other_from_ends_)) {
     volumes_ml[store] -= from_transfers_ml[slot];
   }
-  for (const auto [slot, store] : district.to_ends) {
-    int64_t transfer_ml = to_transfers_ml[slot];
-    if (drops_millilitre && slot == district.to_ends.front().slot && transfer_ml > 0) {
-      --transfer_ml;
-    }
-    if (rounds_twice) {
-      transfer_ml = (transfer_ml + 5) / 10 * 10;
-    }
-    volumes_ml[store] += transfer_ml;
+  for (const auto [slot, store] : select_ends(other_to_ends_)) {
+    volumes_ml[store] += to_transfers_ml[slot];
   }
 
   const size_t first_slot = layout_.first_orifice_slot;

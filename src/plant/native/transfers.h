@@ -25,10 +25,10 @@ class Transfers {
   int64_t get_total_ml(uint32_t slot) const { return totals_ml_[slot]; }
   void reset_totals();
 
-  // Must precede apply() with slices of a new count.
-  void prepare_slices(size_t slice_count);
-  // Applies the transfers to the slice's stores. Some may be left negative.
-  void apply(Slice slice);
+  // Does nothing, unless a test has selected a bug that makes links deliver other than what they take.
+  void plant_bugs();
+  // Applies the transfers, and `intakes_ml`, to the slice's stores. Some may be left negative.
+  void apply(Slice slice, std::span<const int64_t> intakes_ml);
   // Cuts the transfers out of each negative store in `stores` to what it had, and then those of any store
   // that this leaves negative. Appends every store that it changes. A store may thus pass on water in the
   // step in which it arrives, so a tiny node need not hold a step's flow.
@@ -46,12 +46,14 @@ class Transfers {
     uint32_t store;
   };
 
-  // The link ends at one slice's stores.
-  struct District {
-    std::vector<LinkEnd> from_ends;
-    std::vector<LinkEnd> to_ends;
+  // Most stores have one link in and one out, so a sweep over the stores applies most transfers.
+  struct FirstSlots {
+    uint32_t leaving;
+    uint32_t entering;
   };
 
+  // Past the last link; its transfers are 0.
+  uint32_t get_idle_slot() const { return layout_.get_slot_count(); }
   void cut_outflows(uint32_t store, std::vector<uint32_t>& changed_stores);
   void cut_outflow(uint32_t slot, uint32_t store, int64_t cut_ml, std::vector<uint32_t>& changed_stores);
   int64_t get_outflow_ml(uint32_t slot, uint32_t store) const;
@@ -59,7 +61,9 @@ class Transfers {
   const Layout& layout_;
   Stores& stores_;
   std::vector<std::vector<uint32_t>> slots_by_store_;
-  std::vector<District> districts_;
+  std::vector<FirstSlots> first_slots_;
+  std::vector<LinkEnd> other_from_ends_;  // These two ascend by store.
+  std::vector<LinkEnd> other_to_ends_;
   AlignedVector<float> flows_m3s_;
   AlignedVector<int64_t> from_transfers_ml_;
   AlignedVector<int64_t> to_transfers_ml_;

@@ -64,8 +64,7 @@ struct alignas(64) ShapeTable {
   float normal_depth_root[kTableSize];
 };
 
-// Conduits of one shape, each oriented downhill. "Length" is the length of the water column that
-// accelerates, which exceeds the true one in conduits that a wave crosses within a step.
+// Conduits, each oriented downhill.
 struct alignas(64) ConduitBlock {
   float from_offset_m[kLaneCount];
   float to_offset_m[kLaneCount];
@@ -82,11 +81,14 @@ struct alignas(64) ConduitBlock {
   float min_flow_m3s[kLaneCount];
   float max_flow_m3s[kLaneCount];
   int32_t flags[kLaneCount];
-  uint32_t shape_index;
-  bool has_losses;                                // In any lane; otherwise the rest is not read.
+  uint32_t shape_index;                           // kMixedShapes where each lane has its own.
+  bool has_losses;                                // In any lane; otherwise the two gains are not read.
   alignas(64) float entry_loss_gain[kLaneCount];  // As friction_gain.
   float other_loss_gain[kLaneCount];
+  uint32_t lane_shape_indices[kLaneCount];
 };
+
+inline constexpr uint32_t kMixedShapes = UINT32_MAX;
 
 inline constexpr int32_t kFromEndFalls = 1;  // The end is above its node's invert, or at an outfall.
 inline constexpr int32_t kToEndFalls = 2;

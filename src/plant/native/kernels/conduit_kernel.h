@@ -36,13 +36,30 @@ struct Momentum {
   Floats head_gain;  // The change of flow for a filling of head.
 };
 
+inline Floats interpolate(ConduitLanes lanes, const ShapeTable* shapes,
+                          const float (ShapeTable::*table)[kTableSize], TablePosition position) {
+  FloatPairs bounds{};
+  if (lanes.block.shape_index != kMixedShapes) [[likely]] {
+    const float* entries = shapes[lanes.block.shape_index].*table;
+    bounds = {look_up(entries, position.index), look_up(entries, position.index + 1)};
+  } else {
+    const auto shape_indices = load<Integers>(lanes.block.lane_shape_indices + lanes.lane);
+    uint32_t offsets[kWidth];
+    store(offsets, shape_indices * int32_t{sizeof(ShapeTable) / sizeof(float)} + position.index);
+    bounds = gather_pairs(shapes->*table, offsets);
+  }
+  return bounds.first + position.fraction * (bounds.second - bounds.first);
+}
+
 // The filling at which `flow` leaves a free end: the lesser of critical and normal depth.
-inline Floats compute_fall_filling(ConduitLanes lanes, const ShapeTable& shape, Floats flow) {
+inline Floats compute_fall_filling(ConduitLanes lanes, const ShapeTable* shapes, Floats flow) {
   const Floats flow_root = sqrt(sqrt(abs(flow)));
-  const Floats critical = interpolate(
-      shape.critical_depth_root, locate_in_table(flow_root * lanes.get(&ConduitBlock::critical_table_scale)));
-  const Floats normal = interpolate(
-      shape.normal_depth_root, locate_in_table(flow_root * lanes.get(&ConduitBlock::normal_table_scale)));
+  const Floats critical =
+      interpolate(lanes, shapes, &ShapeTable::critical_depth_root,
+                  locate_in_table(flow_root * lanes.get(&ConduitBlock::critical_table_scale)));
+  const Floats normal =
+      interpolate(lanes, shapes, &ShapeTable::normal_depth_root,
+                  locate_in_table(flow_root * lanes.get(&ConduitBlock::normal_table_scale)));
   const Floats root = min(critical, normal);
   return root * root;
 }
@@ -51,15 +68,15 @@ inline Integers has_flag(ConduitLanes lanes, int32_t flag) {
   return (load<Integers>(lanes.block.flags + lanes.lane) & flag) != 0;
 }
 
-inline ConduitEnds read_ends(ConduitLanes lanes, const ShapeTable& shape, const LinkArrays& links) {
-  const auto [from_depth, from_compliance] = gather_signals(links.signals, links.from_stores + lanes.slot);
-  const auto [to_depth, to_compliance] = gather_signals(links.signals, links.to_stores + lanes.slot);
+inline ConduitEnds read_ends(ConduitLanes lanes, const ShapeTable* shapes, const LinkArrays& links) {
+  const auto [from_depth, from_compliance] = gather_pairs(links.signals, links.from_stores + lanes.slot);
+  const auto [to_depth, to_compliance] = gather_pairs(links.signals, links.to_stores + lanes.slot);
   const Floats per_depth = lanes.get(&ConduitBlock::per_full_depth);
   const Floats from_level =
       max((from_depth - lanes.get(&ConduitBlock::from_offset_m)) * per_depth, kMinFilling);
   const Floats to_level = max((to_depth - lanes.get(&ConduitBlock::to_offset_m)) * per_depth, kMinFilling);
   const Floats flow = load(links.flows_m3s + lanes.slot);
-  const Floats fall = compute_fall_filling(lanes, shape, flow);
+  const Floats fall = compute_fall_filling(lanes, shapes, flow);
   const Floats from_filling = max(from_level, has_flag(lanes, kFromEndFalls) ? (flow < 0 ? fall : 0) : 0);
   const Floats to_filling = max(to_level, has_flag(lanes, kToEndFalls) ? (flow > 0 ? fall : 0) : 0);
   return {.from_filling = from_filling,
@@ -70,11 +87,13 @@ inline ConduitEnds read_ends(ConduitLanes lanes, const ShapeTable& shape, const 
           .fall_filling = (from_filling - from_level) + (to_filling - to_level)};
 }
 
-inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTable& shape, Floats filling) {
+inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTable* shapes, Floats filling) {
   const Floats wetted = min(filling, 1);
   const TablePosition position = locate_in_table(sqrt(wetted));
-  return {wetted * interpolate(shape.mean_width, position), interpolate(shape.radius_factor, position),
-          interpolate(shape.celerity, position) * lanes.get(&ConduitBlock::full_celerity_mps)};
+  return {wetted * interpolate(lanes, shapes, &ShapeTable::mean_width, position),
+          interpolate(lanes, shapes, &ShapeTable::radius_factor, position),
+          interpolate(lanes, shapes, &ShapeTable::celerity, position) *
+              lanes.get(&ConduitBlock::full_celerity_mps)};
 }
 
 // With implicit friction: new flow + resistance * new flow * |new flow| = frictionless flow.
@@ -172,14 +191,13 @@ inline void store_transfers(size_t slot, LongPair transfer, Floats draw_ml, Floa
 
   for (size_t first = 0; first < block_count; first += ConduitBatch::kMaxBlockCount) {
     const ConduitBatch batch(blocks + first, block_count - first, first_slot + first * kLaneCount);
-    batch.run([&](size_t index, ConduitLanes lanes) {
-      stages[index].ends = read_ends(lanes, shapes[lanes.block.shape_index], links);
-    });
+    batch.run(
+        [&](size_t index, ConduitLanes lanes) { stages[index].ends = read_ends(lanes, shapes, links); });
     batch.run([&](size_t index, ConduitLanes lanes) {
       Stages& stage = stages[index];
-      const ShapeTable& shape = shapes[lanes.block.shape_index];
-      stage.entry = evaluate_section(lanes, shape, stage.ends.from_filling);
-      stage.middle = evaluate_section(lanes, shape, 0.5F * (stage.ends.from_filling + stage.ends.to_filling));
+      stage.entry = evaluate_section(lanes, shapes, stage.ends.from_filling);
+      stage.middle =
+          evaluate_section(lanes, shapes, 0.5F * (stage.ends.from_filling + stage.ends.to_filling));
     });
     batch.run([&](size_t index, ConduitLanes lanes) {
       Stages& stage = stages[index];

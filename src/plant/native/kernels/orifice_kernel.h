@@ -17,8 +17,8 @@ struct OrificeHeads {
 };
 
 inline OrificeHeads read_heads(OrificeLanes lanes, const LinkArrays& links) {
-  const auto [from_depth, from_compliance] = gather_signals(links.signals, links.from_stores + lanes.slot);
-  const auto [to_depth, to_compliance] = gather_signals(links.signals, links.to_stores + lanes.slot);
+  const auto [from_depth, from_compliance] = gather_pairs(links.signals, links.from_stores + lanes.slot);
+  const auto [to_depth, to_compliance] = gather_pairs(links.signals, links.to_stores + lanes.slot);
   const Floats from_head = max(from_depth - lanes.get(&OrificeBlock::from_crest_m), 0);
   const Floats to_head = max(to_depth - lanes.get(&OrificeBlock::to_crest_m), 0);
   const Floats headwater = max(from_head, to_head);

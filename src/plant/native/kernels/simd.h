@@ -56,6 +56,13 @@ struct TablePosition {
   Floats fraction;
 };
 
+// gather_half() joins these in registers. A gather instruction is slower, and so is the path through the
+// stack that the compiler takes when lanes are assigned one by one.
+template <typename Item>
+__m128 gather_two(const Item* items, const uint32_t* indices) {
+  return __m128(__m128d{load<double>(items + indices[0]), load<double>(items + indices[1])});
+}
+
 #if STORMMESH_SIMD_WIDTH == 16
 
 // The masked forms avoid a false "uninitialized" warning inside the intrinsics of g++ 12.
@@ -66,6 +73,13 @@ inline uint32_t get_sign_bits(Floats value) { return _mm512_movepi32_mask(__m512
 
 inline Floats look_up(const float* table, Integers index) {
   return _mm512_permutex2var_ps(load(table), __m512i(index), load(table + kWidth));
+}
+
+template <typename Item>
+Floats gather_half(const Item* items, const uint32_t* indices) {
+  const __m256 low = _mm256_set_m128(gather_two(items, indices + 2), gather_two(items, indices));
+  const __m256 high = _mm256_set_m128(gather_two(items, indices + 6), gather_two(items, indices + 4));
+  return _mm512_insertf32x8(_mm512_castps256_ps512(low), high, 1);
 }
 
 #define STORMMESH_LOW_LANES 0, 1, 2, 3, 4, 5, 6, 7
@@ -91,6 +105,11 @@ inline Floats look_up(const float* table, Integers index) {
                           _mm256_blendv_ps(permute(2), permute(3), is_odd_quarter), __m256(index << 27));
 }
 
+template <typename Item>
+Floats gather_half(const Item* items, const uint32_t* indices) {
+  return _mm256_set_m128(gather_two(items, indices + 2), gather_two(items, indices));
+}
+
 #define STORMMESH_LOW_LANES 0, 1, 2, 3
 #define STORMMESH_HIGH_LANES 4, 5, 6, 7
 #define STORMMESH_EVEN_LANES 0, 2, 4, 6, 8, 10, 12, 14
@@ -107,6 +126,11 @@ inline uint32_t get_sign_bits(Floats value) { return _mm_movemask_ps(value); }
 
 inline Floats look_up(const float* table, Integers index) {
   return Floats{table[index[0]], table[index[1]], table[index[2]], table[index[3]]};
+}
+
+template <typename Item>
+Floats gather_half(const Item* items, const uint32_t* indices) {
+  return gather_two(items, indices);
 }
 
 #define STORMMESH_LOW_LANES 0, 1
@@ -129,20 +153,13 @@ inline TablePosition locate_in_table(Floats fraction) {
   return {index, position - __builtin_convertvector(index, Floats)};
 }
 
-inline Floats interpolate(const float* table, TablePosition position) {
-  const Floats low = look_up(table, position.index);
-  return low + position.fraction * (look_up(table, position.index + 1) - low);
-}
-
-inline FloatPairs gather_signals(const StoreSignal* signals, const uint32_t* stores) {
-  Doubles low{};
-  Doubles high{};
-  for (size_t lane = 0; lane < kWidth / 2; ++lane) {
-    low[lane] = load<double>(signals + stores[lane]);
-    high[lane] = load<double>(signals + stores[lane + kWidth / 2]);
-  }
-  return {__builtin_shufflevector(Floats(low), Floats(high), STORMMESH_EVEN_LANES),
-          __builtin_shufflevector(Floats(low), Floats(high), STORMMESH_ODD_LANES)};
+// For each lane, the two floats at items[indices[lane]].
+template <typename Item>
+FloatPairs gather_pairs(const Item* items, const uint32_t* indices) {
+  const Floats low = gather_half(items, indices);
+  const Floats high = gather_half(items, indices + kWidth / 2);
+  return {__builtin_shufflevector(low, high, STORMMESH_EVEN_LANES),
+          __builtin_shufflevector(low, high, STORMMESH_ODD_LANES)};
 }
 
 inline void store_signals(StoreSignal* signals, FloatPairs pairs) {

@@ -35,29 +35,26 @@ inline size_t update_stores(const StoreBlock* blocks, size_t block_count, StoreA
   return stale_count;
 }
 
-inline void update_subarea_lanes(SubareaBlock& block, size_t lane, float interval_s) {
-  constexpr int kSubstepCount = 3;
-  const Floats supply = load(block.supply_m + lane) * (1.0F / kSubstepCount);
-  const Floats gain = load(block.outflow_gain + lane) * (interval_s / kSubstepCount);
-  Floats depth = load(block.depth_m + lane);
-  Floats runoff{};
-  for (int substep = 0; substep < kSubstepCount; ++substep) {
-    // Linearly implicit with a weight of 3/5: close to the trapezoidal rule, and it cannot overshoot an
-    // empty reservoir however fast that drains.
-    const Floats excess = depth - load(block.depression_m + lane);
-    const Floats rate = gain * compute_power(excess, 2.0F / 3);
-    const Floats outflow = max((excess + supply) * (rate / (1 + rate)), 0);
-    depth = max(depth + supply - outflow, 0);
-    runoff += outflow;
-  }
-  store(block.depth_m + lane, depth);
-  store(block.runoff_m + lane, runoff);
+inline constexpr int kRunoffSubstepCount = 3;
+
+// Linearly implicit with a weight of 3/5: close to the trapezoidal rule, and it cannot overshoot an empty
+// reservoir however fast that drains.
+inline void drain_subarea_lanes(SubareaBlock& block, size_t lane, float substep_s, bool is_first_substep) {
+  const Floats supply = load(block.supply_m + lane) * (1.0F / kRunoffSubstepCount);
+  const Floats depth = load(block.depth_m + lane);
+  const Floats excess = depth - load(block.depression_m + lane);
+  const Floats rate = load(block.outflow_gain + lane) * substep_s * compute_power(excess, 2.0F / 3);
+  const Floats outflow = max((excess + supply) * (rate / (1 + rate)), 0);
+  store(block.depth_m + lane, max(depth + supply - outflow, 0));
+  store(block.runoff_m + lane, is_first_substep ? outflow : load(block.runoff_m + lane) + outflow);
 }
 
 inline void update_subareas(SubareaBlock* blocks, size_t block_count, float interval_s) {
-  for (size_t index = 0; index < block_count; ++index) {
-    for (size_t lane = 0; lane < kLaneCount; lane += kWidth) {
-      update_subarea_lanes(blocks[index], lane, interval_s);
+  for (int substep = 0; substep < kRunoffSubstepCount; ++substep) {
+    for (size_t index = 0; index < block_count; ++index) {
+      for (size_t lane = 0; lane < kLaneCount; lane += kWidth) {
+        drain_subarea_lanes(blocks[index], lane, interval_s / kRunoffSubstepCount, substep == 0);
+      }
     }
   }
 }
