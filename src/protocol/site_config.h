@@ -60,7 +60,7 @@ struct ReachConfig {
   float dry_flow_m3s = 0;     // At the daily peak.
   float chamber_area_m2 = 0;  // The water surface that follows a change of flow within seconds, at the limit.
   float surge_flow_m3s = 0;   // The largest pump that discharges into the reach.
-  float branch_volume_m3 = 0;        // The storage behind the actuators of this site and all upstream of it.
+  float branch_volume_m3 = 0;        // The storage behind the next actuators upstream.
   uint32_t standing_offer_mlps = 0;  // The sum of the children's shares.
   UniformTable volumes_m3;           // Owners: depth to the volume of a level pool.
 };

@@ -148,9 +148,7 @@ class Commissioner {
           std::max(reach.standing_offer_mlps, has_own_share ? convert_to_mlps(share.share_m3s) : 0);
       reach.outlet_flow_m3s = share.capacity_m3s;
       reach.dry_flow_m3s = share.dry_flow_m3s;
-      if (!config.actuators.empty()) {
-        reach.branch_volume_m3 += reach.volumes_m3.interpolate(reach.full_depth_m);
-      }
+
       if (parent == kNoSite) {
         continue;
       }
@@ -162,7 +160,9 @@ class Commissioner {
         surge_flow_m3s = std::max(surge_flow_m3s, actuator.rated_flow_m3s);
       }
       result_.sites[parent].reach.standing_offer_mlps += config.share_mlps;
-      result_.sites[parent].reach.branch_volume_m3 += reach.branch_volume_m3;
+      result_.sites[parent].reach.branch_volume_m3 += config.actuators.empty()
+                                                          ? reach.branch_volume_m3
+                                                          : reach.volumes_m3.interpolate(reach.full_depth_m);
     }
   }
 

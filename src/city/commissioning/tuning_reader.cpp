@@ -45,6 +45,8 @@ constexpr std::array kParameters{
     Parameter{"surge_time_s", &ControlTuning::surge_time_s, 1, 600},
     Parameter{"surge_gain", &ControlTuning::surge_gain, 0, 10},
     Parameter{"surge_noise_factor", &ControlTuning::surge_noise_factor, 0, 100},
+    Parameter{"closing_step", &ControlTuning::closing_step, 0, 1},
+    Parameter{"closing_time_s", &ControlTuning::closing_time_s, 1, 3600},
     Parameter{"opening_lead", &ControlTuning::opening_lead, 0, 10},
     Parameter{"transit_weight", &ControlTuning::transit_weight, 0, 10},
     Parameter{"approach_time_s", &ControlTuning::approach_time_s, 10, 3600},

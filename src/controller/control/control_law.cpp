@@ -210,7 +210,7 @@ float ControlLaw::compute_room_to_limit_m3() const {
 // How urgently the site needs to release, on the scale of a filling degree.
 float ControlLaw::compute_priority(const MeshView& view) const {
   const ControlTuning& tuning = config_.tuning;
-  const float branch_volume_m3 = std::max(config_.reach.branch_volume_m3, full_volume_m3_);
+  const float branch_volume_m3 = config_.reach.branch_volume_m3 + full_volume_m3_;
   const float fill = std::clamp(estimate_.get_volume_m3() / full_volume_m3_, 0.0F, 1.0F);
   const float branch_room_m3 = static_cast<float>(view.upstream.room_m3) + (1 - fill) * full_volume_m3_;
   const float branch_fill = std::max(0.0F, 1 - branch_room_m3 / branch_volume_m3);

@@ -73,6 +73,13 @@ bool exceeds_holding(float flow_m3s, const ReleasePlan& plan) {
   return flow_m3s > plan.holding_m3s * kHoldingTolerance + kNegligibleFlowM3s;
 }
 
+// Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
+float compute_max_cut_m3s(const SiteConfig& config, const ReleasePlan& plan, float flow_m3s) {
+  const ControlTuning& tuning = config.tuning;
+  const float headroom_m3 = config.reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m);
+  return tuning.closing_step * flow_m3s + headroom_m3 / tuning.closing_time_s;
+}
+
 // Leaves a gate alone that is under way toward `setting` and will not stop before the next decision.
 float limit_step(const ActuatorReading& gate, float setting, float stroke_s) {
   const float remaining = gate.target - gate.position;
@@ -99,7 +106,10 @@ DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, cons
   // A gate under way is judged by where it stands, so that it can be stopped there.
   const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& each) { return each.position; });
   float flow_m3s = present_m3s;
-  const std::optional<float> goal_m3s = choose_flow(config, plan, present_m3s, sample.time_ms);
+  std::optional<float> goal_m3s = choose_flow(config, plan, present_m3s, sample.time_ms);
+  if (goal_m3s && (is_safety_ || !exceeds_holding(present_m3s, plan))) {
+    goal_m3s = std::max(*goal_m3s, present_m3s - compute_max_cut_m3s(config, plan, present_m3s));
+  }
   if (goal_m3s || gate.position != gate.target) {
     float setting = goal_m3s ? group.find_setting(*goal_m3s) : gate.position;
     // A gate that is clear of the water passes no more by opening, and must not close instead.
