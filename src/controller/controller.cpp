@@ -24,10 +24,10 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
 }  // namespace
 
 Controller::Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch)
-    : config_(config),
+    : sensor_monitor_(config),
+      config_(config),
       platform_(platform),
       mode_(get_commissioned_mode(config.mode)),
-      sensor_monitor_(config),
       law_(config, now),
       mesh_(config, now, epoch),
       log_(config, platform.get_disk(), epoch),
@@ -35,17 +35,20 @@ Controller::Controller(const SiteConfig& config, Platform& platform, Instant now
       actuators_(config, log_, uplink_, epoch),
       spill_logger_(config) {}
 
-CycleResult Controller::handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
+CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample& sample, bool is_plausible) {
   log_.handle_sample(sample);
   uplink_.restore_orders();
   spill_logger_.observe(sample, log_);
   CycleResult result;
   if (!sample.is_final) {
-    const bool is_plausible = sensor_monitor_.check_reading(sample.depth_m);
     watch_site(sample, is_plausible);
-    const MeshView view = mesh_.get_view(now);
+    const bool is_decision_due = !sample.actuators.empty() && sample.time_ms >= next_decision_ms_;
+    const MeshView view = is_decision_due || law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{};
     law_.observe(now, sample, !is_plausible, view);
     if (!sample.actuators.empty()) {
+      actuators_.observe(sample, alarms_);
+    }
+    if (is_decision_due) {
       result = decide(now, {sample, sampled_at, now - sampled_at, is_plausible, view});
     }
     mesh_.publish(now, sampled_at, law_.get_publication(now, view));
@@ -58,7 +61,21 @@ CycleResult Controller::handle_sample(Instant now, Instant sampled_at, const Sam
   }
   result.has_heartbeat = result.has_heartbeat && log_.is_healthy();
   uplink_.handle_cycle(now, sample, get_condition());
+  if (sample.actuators.empty()) {
+    update_idle_range(sample);
+  }
   return result;
+}
+
+void Controller::update_idle_range(const Sample& sample) {
+  if (mesh_.is_dormant() && log_.is_healthy() && alarms_.get_bits() == 0 && implausible_count_ == 0) {
+    idle_range_ = {.end_ms = std::min(uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()),
+                   .total_ml = sum_totalisers_ml(sample),
+                   .low_m = law_.get_quiet_low_m(),
+                   .high_m = std::min(law_.get_quiet_high_m(), config_.max_depth_m)};
+  } else {
+    idle_range_.cancel();
+  }
 }
 
 void Controller::watch_site(const Sample& sample, bool is_plausible) {
@@ -70,7 +87,7 @@ void Controller::watch_site(const Sample& sample, bool is_plausible) {
     alarms_.set_alarm(AlarmCode::kHighLevel, sample.depth_m > fraction * config_.max_depth_m, sample.time_ms,
                       log_, sample.depth_m);
   }
-  const int64_t wall_offset_ms = sample.wall_time_ms - sample.time_ms;
+  const int64_t wall_offset_ms = get_wall_offset_ms(sample);
   const int64_t jump_ms = wall_offset_ms_ == kNeverMs ? 0 : wall_offset_ms - wall_offset_ms_;
   wall_offset_ms_ = wall_offset_ms;
   alarms_.set_alarm(AlarmCode::kClockJump, std::abs(jump_ms) >= kMinClockJumpMs, sample.time_ms, log_,
@@ -79,17 +96,14 @@ void Controller::watch_site(const Sample& sample, bool is_plausible) {
 
 CycleResult Controller::decide(Instant now, const DecisionBasis& basis) {
   const Sample& sample = basis.sample;
-  actuators_.observe(sample, alarms_);
-  if (sample.time_ms < next_decision_ms_) {
-    return {};
-  }
   next_decision_ms_ = sample.time_ms + kActionPeriod.count();
   law_.commit(actuators_.prepare_commands(law_.decide(now, sample, basis.view), basis));
   if (is_bug_planted("act_before_sync")) {
     actuators_.finish_commands(true, platform_);
   }
 
-  const bool is_fallback = config_.mode == SiteMode::kMesh && config_.parent_index != kNoNeighbour && !basis.view.has_news;
+  const bool is_fallback =
+      config_.mode == SiteMode::kMesh && config_.parent_index != kNoNeighbour && !basis.view.has_news;
   OperatingMode mode = is_fallback ? OperatingMode::kFallback : get_commissioned_mode(config_.mode);
   if (alarms_.is_raised(AlarmCode::kSuspectSensor)) {
     mode = OperatingMode::kSafety;

@@ -12,6 +12,7 @@
 #include "controller/event_log/event_log.h"
 #include "controller/event_log/spill_logger.h"
 #include "controller/event_log/uplink.h"
+#include "controller/idle_range.h"
 #include "controller/mesh/mesh.h"
 #include "controller/platform.h"
 #include "controller/safety/sensor_monitor.h"
@@ -27,10 +28,17 @@ class Controller {
   Controller& operator=(const Controller&) = delete;
 
   // Samples must come in the order in which they were taken; some may be missing.
-  CycleResult handle_sample(Instant now, Instant sampled_at, const Sample& sample);
+  CycleResult handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
+    const bool is_plausible = sensor_monitor_.check_reading(sample.depth_m);
+    if (is_plausible && idle_range_.contains(sample) && get_wall_offset_ms(sample) == wall_offset_ms_) {
+      return {.was_idle = true};
+    }
+    return run_cycle(now, sampled_at, sample, is_plausible);
+  }
 
   // `waited` is the time since the sender built the frame, pauses included.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited) {
+    idle_range_.cancel();
     if (!payload.empty() && (payload[0] & kUplinkFlag) != 0) {
       uplink_.handle_frame(now, neighbour_index, payload, waited);
     } else {
@@ -39,6 +47,7 @@ class Controller {
   }
 
   void handle_backhaul(Instant now, std::span<const uint8_t> message) {
+    idle_range_.cancel();
     uplink_.handle_backhaul(now, message);
   }
 
@@ -50,6 +59,7 @@ class Controller {
   // The radio calls this in the site's first slot from the transmit time on, and broadcasts the
   // payload unless its size is 0. Control outranks the uplink.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
+    idle_range_.cancel();
     const size_t size = mesh_.get_next_transmit_time() <= now ? mesh_.build_frame(now, payload) : 0;
     return size == 0 && uplink_.get_next_transmit_time() <= now ? uplink_.build_frame(now, payload) : size;
   }
@@ -63,20 +73,27 @@ class Controller {
   // In a payload's first byte.
   static constexpr uint8_t kUplinkFlag = 0x80;
 
+  static int64_t get_wall_offset_ms(const Sample& sample) { return sample.wall_time_ms - sample.time_ms; }
+
+  CycleResult run_cycle(Instant now, Instant sampled_at, const Sample& sample, bool is_plausible);
+  void update_idle_range(const Sample& sample);
   void watch_site(const Sample& sample, bool is_plausible);
   CycleResult decide(Instant now, const DecisionBasis& basis);
   void set_mode(OperatingMode mode, int64_t time_ms);
   SiteCondition get_condition() const;
 
+  // An idle cycle touches only these three, which fill one cache line.
+  SensorMonitor sensor_monitor_;
+  IdleRange idle_range_;
+  int64_t wall_offset_ms_ = kNeverMs;  // Until the first sample.
+
   const SiteConfig& config_;
   Platform& platform_;
   int64_t next_decision_ms_ = 0;
-  int64_t wall_offset_ms_ = kNeverMs;
   uint32_t implausible_count_ = 0;
   OperatingMode mode_;
   bool is_mode_logged_ = false;
   AlarmLog alarms_;
-  SensorMonitor sensor_monitor_;
   ControlLaw law_;
   Mesh mesh_;
   EventLog log_;

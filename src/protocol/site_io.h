@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <numeric>
 #include <span>
 
 #include "protocol/units.h"
@@ -38,6 +39,13 @@ struct Sample {
   std::span<const ActuatorReading> actuators;  // In the order of the commissioning record.
   std::span<const int64_t> totalisers_ml;      // Cumulative; in the order of the commissioning record.
 };
+
+constexpr int64_t sum_totalisers_ml(const Sample& sample) {
+  // Most sites have one totaliser, for which the vectorised loop would be slower.
+  return sample.totalisers_ml.size() == 1
+             ? sample.totalisers_ml[0]
+             : std::accumulate(sample.totalisers_ml.begin(), sample.totalisers_ml.end(), int64_t{0});
+}
 
 enum class CommandKind : uint8_t {
   kSet,

@@ -61,21 +61,11 @@ void SiteHost::hear(size_t link_index, const Frame& frame) {
   }
 }
 
-bool SiteHost::handle_sample(int64_t now_ms, const Sample& sample) {
-  run_until(now_ms);
-  CycleResult result;
-  if (has_fault_events_) [[unlikely]] {
-    result = run_faulty_cycle(sample);
-  } else if (is_running_) {
-    result = controller_->handle_sample(clock_.read_at(now_ms_), clock_.read_at(sample.time_ms), sample);
-  }
-  if (result.has_decided && !sample.is_final) {
+void SiteHost::finish_cycle(const CycleResult& result) {
+  if (result.has_decided) {
     count_decision(result);
   }
-  if (is_running_) {
-    follow_controller();
-  }
-  return result.has_heartbeat;
+  follow_controller();
 }
 
 void SiteHost::handle_backhaul(int64_t now_ms, std::span<const uint8_t> message) {

@@ -82,7 +82,15 @@ class SiteHost final : private Platform {
   // What hear() does with a frame that the link's address mask filters out.
   void overhear(const Frame& frame) { radio_.overhear(frame.slot_ms, frame.size); }
   // Returns whether the controller's heartbeat goes out.
-  bool handle_sample(int64_t now_ms, const Sample& sample);
+  bool handle_sample(int64_t now_ms, const Sample& sample) {
+    run_until(now_ms);
+    const CycleResult result =
+        has_fault_events_ || !is_running_ ? run_faulty_cycle(sample) : run_cycle(sample);
+    if (!result.was_idle && is_running_) {
+      finish_cycle(result);
+    }
+    return result.has_heartbeat;
+  }
   void handle_backhaul(int64_t now_ms, std::span<const uint8_t> message);
 
   // Applies the faults up to `end_ms`, included, and delivers and transmits the frames before it.
@@ -118,6 +126,12 @@ class SiteHost final : private Platform {
   void send_backhaul(std::span<const uint8_t> message) override;
   bool verify_order(const Order& order, const OrderTag& tag) override;
 
+  CycleResult run_cycle(const Sample& sample) {
+    const Instant now = clock_.read_at(now_ms_);
+    return controller_->handle_sample(now, sample.time_ms == now_ms_ ? now : clock_.read_at(sample.time_ms),
+                                      sample);
+  }
+  void finish_cycle(const CycleResult& result);
   void run_events(int64_t end_ms);
   void deliver(const FrameInbox::Entry& entry);
   void transmit();

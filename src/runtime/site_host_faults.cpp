@@ -122,8 +122,7 @@ CycleResult SiteHost::run_faulty_cycle(const Sample& sample) {
   Sample shifted = sample;
   shifted.wall_time_ms += faults_.wall_clock_offset_ms;
   disk_.set_crash_step(faults_.crash_step);
-  const CycleResult result =
-      controller_->handle_sample(clock_.read_at(now_ms_), clock_.read_at(sample.time_ms), shifted);
+  const CycleResult result = run_cycle(shifted);
   disk_.set_crash_step(std::nullopt);
   if (disk_.has_crashed()) {
     has_crashed_at_step_ = true;

@@ -19,12 +19,17 @@ class ControlLaw {
   // For every sample. `is_suspect` means that the depth reading cannot be trusted.
   void observe(Instant /*now*/, const Sample& sample, bool is_suspect, const MeshView& view) {
     publication_.tag = make_sample_tag(sample.time_ms);
-    // A reading inside the band confirms the published figures.
-    if (sample.depth_m < quiet_high_m_ && sample.depth_m > quiet_low_m_ && !is_suspect) {
+    if (is_quiet(sample) && !is_suspect) {
       return;
     }
     update_figures(sample, is_suspect, view);
   }
+  // Whether observe() would read its `view`.
+  bool needs_view(const Sample& sample) const { return !is_quiet(sample) && config_.is_owner; }
+  // A reading between these two confirms the published figures.
+  float get_quiet_low_m() const { return quiet_low_m_; }
+  float get_quiet_high_m() const { return quiet_high_m_; }
+
   // Actuator sites only, after observe() of the same sample. A setting equal to the actuator's
   // present target asks for no command.
   Proposal decide(Instant now, const Sample& sample, const MeshView& view);
@@ -34,6 +39,9 @@ class ControlLaw {
   const Publication& get_publication(Instant /*now*/, const MeshView& /*view*/) const { return publication_; }
 
  private:
+  bool is_quiet(const Sample& sample) const {
+    return sample.depth_m < quiet_high_m_ && sample.depth_m > quiet_low_m_;
+  }
   void update_figures(const Sample& sample, bool is_suspect, const MeshView& view);
   void update_relay_pressure(float depth_m);
   void update_estimate(const Sample& sample);

@@ -19,16 +19,15 @@ class SpillLogger {
   // Appends the readings that are due, and the kFinal record once the run has ended. The caller commits.
   void observe(const Sample& sample, EventLog& log) {
     // Totalisers never fall, so an unchanged sum means that none has moved.
-    int64_t sum_ml = 0;
-    for (const int64_t total_ml : sample.totalisers_ml) {
-      sum_ml += total_ml;
-    }
+    const int64_t sum_ml = sum_totalisers_ml(sample);
     if (sum_ml != sum_ml_ || sample.time_ms >= next_scan_ms_ || sample.is_final) {
       sum_ml_ = sum_ml;
       scan_totalisers(sample, log);
     }
   }
 
+  // Until then, observe() does nothing unless a totaliser moves or the run ends.
+  int64_t get_next_scan_ms() const { return next_scan_ms_; }
   bool is_spilling() const { return is_any_spilling_; }
 
  private:

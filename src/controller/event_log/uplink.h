@@ -1,6 +1,7 @@
 // P2: carries a site's records and status toward a gateway, and the historian's messages back.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -36,6 +37,9 @@ class Uplink {
       run_cycle(now, sample, condition);
     }
   }
+
+  // Until then, handle_cycle does nothing unless a frame or message arrives or the run ends.
+  int64_t get_next_cycle_ms() const { return std::min(wake_ms_, batch_ms_); }
 
   // `waited` is the time since the sender built the frame.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);

@@ -40,6 +40,12 @@ class Mesh {
     }
   }
 
+  // Whether publish would change nothing that the site sends, until a frame arrives.
+  bool is_dormant() const {
+    return !is_active_ || !(sends_news_ || is_urgent_ || reported_.is_urgent || config_.is_owner ||
+                            config_.mesh.takes_leases || config_.mesh.is_periodic);
+  }
+
   // `waited` runs from build_frame at the sender. Ignores a malformed frame.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);
   // Instant::max() if there is nothing to send.
