@@ -68,7 +68,7 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
 }
 
 void Controller::update_idle_range(const Sample& sample) {
-  if (mesh_.is_dormant() && log_.is_healthy() && alarms_.get_bits() == 0 && implausible_count_ == 0) {
+  if (mesh_.is_idle() && log_.is_healthy() && alarms_.get_bits() == 0 && implausible_count_ == 0) {
     idle_range_ = {.end_ms = std::min(uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()),
                    .total_ml = sum_totalisers_ml(sample),
                    .low_m = law_.get_quiet_low_m(),

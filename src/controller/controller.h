@@ -17,6 +17,7 @@
 #include "controller/platform.h"
 #include "controller/safety/sensor_monitor.h"
 #include "protocol/frame_size.h"
+#include "protocol/prefetch.h"
 
 namespace stormmesh {
 
@@ -62,6 +63,22 @@ class Controller {
     idle_range_.cancel();
     const size_t size = mesh_.get_next_transmit_time() <= now ? mesh_.build_frame(now, payload) : 0;
     return size == 0 && uplink_.get_next_transmit_time() <= now ? uplink_.build_frame(now, payload) : size;
+  }
+
+  // Whether the next sample is likely to be idle. It reads only the first cache line.
+  bool is_idle_at(int64_t time_ms) const { return time_ms < idle_range_.end_ms; }
+  // What every frame and every cycle that is not idle reads. Each part keeps those members first.
+  [[gnu::always_inline]] void prefetch_frame_state() const {
+    prefetch_bytes<sizeof(Mesh) - (kMaxNeighbours - 2) * sizeof(Branch)>(&mesh_);
+    prefetch_bytes<kCacheLineSize>(&uplink_);
+  }
+  // What such a cycle reads besides.
+  [[gnu::always_inline]] void prefetch_cycle_state() const {
+    __builtin_prefetch(&next_decision_ms_);
+    prefetch_bytes<sizeof(ControlLaw)>(&law_);
+    prefetch_bytes<kCacheLineSize / 2>(&log_);
+    prefetch_bytes<kCacheLineSize * 3 / 2>(&actuators_);
+    prefetch_bytes<kCacheLineSize / 4>(&spill_logger_);
   }
 
   // For the hosts' traces and statistics.

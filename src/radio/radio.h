@@ -99,6 +99,8 @@ class Radio {
     links_[link_index].set_mean_loss(mean_loss, config_.burst_ms);
   }
 
+  void prefetch_links() const { __builtin_prefetch(links_.data()); }
+
   RadioStatistics get_statistics() const {
     return {frame_count_, collision_count_, uint64_t{peak_byte_count_} * config_.byte_duration_ns};
   }

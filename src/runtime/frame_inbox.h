@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "protocol/frame_size.h"
+#include "protocol/prefetch.h"
 
 namespace stormmesh {
 
@@ -35,10 +37,14 @@ class FrameInbox {
     std::span<const uint8_t> get_payload() const { return std::span(bytes).first(size); }
   };
 
-  // INT64_MAX if the inbox is empty.
-  int64_t get_next_arrival_ms() const {
-    return count_ == 0 ? INT64_MAX : static_cast<int64_t>(keys_[count_ - 1] >> kArrivalShift);
+  FrameInbox() {
+    while (entries_.size() < kInitialCapacity) {
+      grow();
+    }
   }
+
+  // INT64_MAX if the inbox is empty.
+  int64_t get_next_arrival_ms() const { return next_arrival_ms_; }
 
   void push(const Frame& frame, uint16_t link_index, uint8_t neighbour_index) {
     if (count_ == keys_.size() && !grow()) [[unlikely]] {
@@ -62,12 +68,24 @@ class FrameInbox {
       keys_[index] = keys_[index - 1];
     }
     keys_[index] = order | entry_index;
+    next_arrival_ms_ = std::min(next_arrival_ms_, frame.arrival_ms);
   }
 
   // The result is valid until the next push().
-  const Entry& pop() { return entries_[keys_[--count_] & kEntryMask]; }
+  const Entry& pop() {
+    --count_;
+    next_arrival_ms_ = count_ == 0 ? INT64_MAX : static_cast<int64_t>(keys_[count_ - 1] >> kArrivalShift);
+    return entries_[keys_[count_] & kEntryMask];
+  }
+
+  // A site seldom has more than a few frames in flight.
+  [[gnu::always_inline]] void prefetch() const {
+    __builtin_prefetch(keys_.data());
+    prefetch_bytes<3 * sizeof(Entry) - kCacheLineSize>(entries_.data());
+  }
 
  private:
+  static constexpr size_t kInitialCapacity = 4;
   static constexpr int kEntryBitCount = 16;
   static constexpr int kArrivalShift = kEntryBitCount + 8;
   static constexpr uint64_t kEntryMask = (1U << kEntryBitCount) - 1;
@@ -82,6 +100,7 @@ class FrameInbox {
     return true;
   }
 
+  int64_t next_arrival_ms_ = INT64_MAX;
   size_t count_ = 0;
   // The first `count_` descend; the low bits of the others name the free entries, most recently used first.
   std::vector<uint64_t> keys_;

@@ -16,10 +16,10 @@ SiteHost::SiteHost(const SiteSetup& setup, DiskMedium& medium, SiteObservations&
     : now_ms_(start_ms),
       site_(setup.config->site),
       has_fault_events_(!setup.fault_events.empty()),
-      links_(setup.links.data()),
-      radio_(setup.radio, setup.links),
-      setup_(setup),
       observations_(observations),
+      radio_(setup.radio, setup.links),
+      expects_news_(expects_news(*setup.config)),
+      setup_(setup),
       disk_(medium),
       random_(derive_seed(derive_seed(setup.seed, kHostStream), site_)),
       crystal_drift_ppm_(static_cast<int32_t>(random_.draw_index(2 * kMaxCrystalDriftPpm + 1)) -
@@ -34,7 +34,7 @@ SiteHost::SiteHost(const SiteSetup& setup, DiskMedium& medium, SiteObservations&
        events = events.subspan(1)) {
     set_faults(events.front().faults_after);
   }
-  update_timer();
+  find_next_fault_event();
 }
 
 void SiteHost::boot(int64_t now_ms, uint32_t epoch) {
@@ -49,16 +49,12 @@ void SiteHost::boot(int64_t now_ms, uint32_t epoch) {
   schedule_transmission(now_ms_);
 }
 
-void SiteHost::hear(size_t link_index, const Frame& frame) {
-  if (!link_losses_.empty()) [[unlikely]] {
-    apply_link_faults(link_index, frame.slot_ms);
-  }
-  const RadioLink& link = links_[link_index];
-  if ((frame.bytes[0] & link.address_mask) == 0) {
-    overhear(frame);
-  } else if (radio_.hear(link_index, frame.slot_ms, frame.size)) {
-    inbox_.push(frame, link_index, link.neighbour_index);
-  }
+LinkFilter SiteHost::get_link_filter(size_t link_index) const {
+  const RadioLink& link = setup_.links[link_index];
+  return {.link_index = static_cast<uint16_t>(link_index),
+          .neighbour_index = link.neighbour_index,
+          .address_mask = link.address_mask,
+          .has_faults = !link_losses_.empty()};
 }
 
 void SiteHost::finish_cycle(const CycleResult& result) {
@@ -158,10 +154,14 @@ void SiteHost::count_decision(const CycleResult& result) {
   observations_.inlet_sample_ms = now_ms_ - news_age_ms;
   ++statistics.decision_count;
   statistics.fallback_decision_count += result.is_fallback ? 1 : 0;
-  if (contains_time(setup_.wet_intervals, now_ms_)) {
+  if (now_ms_ >= weather_change_ms_) {
+    is_wet_ = contains_time(setup_.wet_intervals, now_ms_);
+    weather_change_ms_ = find_next_boundary_ms(setup_.wet_intervals, now_ms_);
+  }
+  if (is_wet_) {
     ++statistics.wet_decision_count;
     statistics.wet_fallback_decision_count += result.is_fallback ? 1 : 0;
-    if (expects_news(*setup_.config)) {
+    if (expects_news_) {
       statistics.news_ages.add(news_age_ms);
     }
   }

@@ -45,6 +45,14 @@ struct SiteObservations {
   SiteStatistics statistics;
 };
 
+// What never changes about the way that a site hears one of its links.
+struct LinkFilter {
+  uint16_t link_index = 0;
+  uint8_t neighbour_index = kNoNeighbour;
+  uint8_t address_mask = 0;
+  bool has_faults = false;
+};
+
 class SiteOutput {
  public:
   // To every radio neighbour.
@@ -78,9 +86,24 @@ class SiteHost final : private Platform {
 
   // Takes note of a neighbour's transmission, before or after its arrival time. Frames of different
   // links may come in any order.
-  void hear(size_t link_index, const Frame& frame);
-  // What hear() does with a frame that the link's address mask filters out.
-  void overhear(const Frame& frame) { radio_.overhear(frame.slot_ms, frame.size); }
+  void hear(size_t link_index, const Frame& frame) { hear(get_link_filter(link_index), frame); }
+  // The same, for a host that keeps the filters. Returns whether the frame is on its way to the controller.
+  bool hear(LinkFilter filter, const Frame& frame) {
+    if ((frame.bytes[0] & filter.address_mask) == 0) {
+      radio_.overhear(frame.slot_ms, frame.size);
+      return false;
+    }
+    if (filter.has_faults) [[unlikely]] {
+      apply_link_faults(filter.link_index, frame.slot_ms);
+    }
+    if (!radio_.hear(filter.link_index, frame.slot_ms, frame.size)) {
+      return false;
+    }
+    inbox_.push(frame, filter.link_index, filter.neighbour_index);
+    return true;
+  }
+  LinkFilter get_link_filter(size_t link_index) const;
+
   // Returns whether the controller's heartbeat goes out.
   bool handle_sample(int64_t now_ms, const Sample& sample) {
     run_until(now_ms);
@@ -105,6 +128,27 @@ class SiteHost final : private Platform {
   // The time of the next event, or INT64_MAX. Any other call may change it.
   int64_t get_wake_time_ms() const {
     return std::min({inbox_.get_next_arrival_ms(), transmit_ms_, timer_ms_});
+  }
+
+  // For a host of many sites. The first reads nothing; the others read only what the first has fetched.
+  [[gnu::always_inline]] void prefetch_idle_state() const {
+    __builtin_prefetch(this);
+    __builtin_prefetch(&controller_);
+  }
+  bool is_idle_at(int64_t time_ms) const { return !is_running_ || controller_->is_idle_at(time_ms); }
+  [[gnu::always_inline]] void prefetch_busy_state(bool has_cycle) const {
+    prefetch_bytes<2 * kCacheLineSize + sizeof(Radio)>(&inbox_);
+    if (is_running_) {
+      controller_->prefetch_frame_state();
+      if (has_cycle) {
+        controller_->prefetch_cycle_state();
+      }
+    }
+  }
+  // Reads what prefetch_busy_state has fetched.
+  [[gnu::always_inline]] void prefetch_frames() const {
+    inbox_.prefetch();
+    radio_.prefetch_links();
   }
 
   // Null while the controller is dead or paused.
@@ -143,7 +187,8 @@ class SiteHost final : private Platform {
 
   // These are in site_host_faults.cpp.
   void run_timers();
-  void update_timer();
+  void update_timer() { timer_ms_ = std::min(observations_.leases.get_next_expiry_ms(), fault_event_ms_); }
+  void find_next_fault_event();
   void apply_fault(const SiteFaultEvent& event);
   void set_faults(const ControllerFaults& faults);
   void apply_link_faults(size_t link_index, int64_t slot_ms);
@@ -156,24 +201,27 @@ class SiteHost final : private Platform {
   int64_t transmit_ms_ = INT64_MAX;
   int64_t timer_ms_ = INT64_MAX;  // The next fault event or lease expiry.
   Instant transmit_request_ = Instant::max();
-  SiteClock clock_;
+  SiteOutput* output_ = nullptr;
   uint32_t lease_version_ = 0;
   SiteIndex site_;
   bool is_running_ = false;
   bool has_fault_events_;
   FrameInbox inbox_;
-  const RadioLink* links_;
-  SiteOutput* output_ = nullptr;
-  std::vector<float> link_losses_;  // In force; empty at a site without link faults.
-  Radio radio_;
-  std::optional<Controller> controller_;
-
-  SiteSetup setup_;  // Its fault events are those still to come.
+  SiteClock clock_;
   SiteObservations& observations_;
+  uint32_t epoch_ = 0;
+  int64_t fault_event_ms_ = INT64_MAX;  // The next one.
+  alignas(kCacheLineSize) Radio radio_;
+  bool expects_news_;
+  bool is_wet_ = false;  // Until `weather_change_ms_`.
+  int64_t weather_change_ms_ = 0;
+  alignas(kCacheLineSize) std::optional<Controller> controller_;
+
+  SiteSetup setup_;                 // Its fault events are those still to come.
+  std::vector<float> link_losses_;  // In force; empty at a site without link faults.
   SiteDisk disk_;
   Random random_;
   int32_t crystal_drift_ppm_;
-  uint32_t epoch_ = 0;
   ControllerFaults faults_;
   bool has_crashed_at_step_ = false;
   int64_t pause_start_ms_ = kNeverMs;

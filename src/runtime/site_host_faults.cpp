@@ -35,12 +35,12 @@ void SiteHost::run_timers() {
        events = events.subspan(1)) {
     apply_fault(events.front());
   }
-  update_timer();
+  find_next_fault_event();
 }
 
-void SiteHost::update_timer() {
-  timer_ms_ = std::min(observations_.leases.get_next_expiry_ms(),
-                       setup_.fault_events.empty() ? INT64_MAX : setup_.fault_events.front().time_ms);
+void SiteHost::find_next_fault_event() {
+  fault_event_ms_ = setup_.fault_events.empty() ? INT64_MAX : setup_.fault_events.front().time_ms;
+  update_timer();
 }
 
 void SiteHost::apply_fault(const SiteFaultEvent& event) {
@@ -82,7 +82,7 @@ void SiteHost::apply_link_faults(size_t link_index, int64_t slot_ms) {
       fault_loss = std::max(fault_loss.value_or(0), fault.loss);
     }
   }
-  if (const float loss = fault_loss.value_or(links_[link_index].mean_loss);
+  if (const float loss = fault_loss.value_or(setup_.links[link_index].mean_loss);
       loss != link_losses_[link_index]) {
     link_losses_[link_index] = loss;
     radio_.set_link_loss(link_index, loss);

@@ -42,4 +42,12 @@ bool contains_time(std::span<const TimeInterval> intervals, int64_t time_ms) {
   return interval != intervals.end() && interval->start_ms <= time_ms;
 }
 
+int64_t find_next_boundary_ms(std::span<const TimeInterval> intervals, int64_t time_ms) {
+  const auto interval = std::ranges::upper_bound(intervals, time_ms, {}, &TimeInterval::end_ms);
+  if (interval == intervals.end()) {
+    return INT64_MAX;
+  }
+  return interval->start_ms > time_ms ? interval->start_ms : interval->end_ms;
+}
+
 }  // namespace stormmesh

@@ -19,5 +19,7 @@ struct TimeInterval {
 std::vector<TimeInterval> find_wet_intervals(const Model& model);
 
 bool contains_time(std::span<const TimeInterval> intervals, int64_t time_ms);
+// The first start or end of an interval after `time_ms`, or INT64_MAX.
+int64_t find_next_boundary_ms(std::span<const TimeInterval> intervals, int64_t time_ms);
 
 }  // namespace stormmesh

@@ -5,6 +5,7 @@ namespace stormmesh {
 void District::assign_range(uint32_t begin, uint32_t end) {
   begin_ = begin;
   end_ = end;
+  woken_positions_.resize(end - begin);
   for (uint32_t position = begin; position < end; ++position) {
     sites_.get_host(position).set_output(*this);
   }
@@ -20,34 +21,71 @@ void District::sweep(const Window& window, std::span<const District> districts) 
       }
     }
   }
-  for (uint32_t position = begin_; position < end_; ++position) {
-    if (window.starts_period) {
-      start_period(position);
-    } else if (wake_times_ms_[position] > window.end_ms) {
-      continue;
-    }
-    SiteHost& host = sites_.get_host(position);
-    host.run_until(window.end_ms);
-    wake_times_ms_[position] = host.get_wake_time_ms();
+  // The I/O module, which gives the sample and the boot count, is part of the plant's process.
+  if (window.starts_period && plant_.is_reachable()) {
+    sweep_all_sites(window.end_ms);
+  } else {
+    sweep_woken_sites(window.end_ms);
   }
 }
 
-void District::start_period(uint32_t position) {
-  // The I/O module, which gives the sample and the boot count, is part of the plant's process.
-  if (!plant_.is_reachable()) {
-    return;
+// The sites' state is several times the size of the level 2 cache, so each site's is fetched in three
+// stages, each of which finds the addresses or the conditions for the next.
+void District::sweep_all_sites(int64_t end_ms) {
+  const int64_t now_ms = plant_.get_time_ms();
+  const auto is_busy = [&](uint32_t position) {
+    return position < end_ &&
+           (wake_times_ms_[position] <= end_ms || !sites_.get_host(position).is_idle_at(now_ms));
+  };
+  for (uint32_t position = begin_; position < end_; ++position) {
+    sites_.get_host(std::min(position + 12, end_ - 1)).prefetch_idle_state();
+    if (is_busy(position + 6)) {
+      sites_.prefetch_busy_state(position + 6, true);
+    }
+    if (is_busy(position + 3)) {
+      sites_.prefetch_indirect_state(position + 3, true);
+    }
+    take_sample(position, now_ms);
+    run_site(position, end_ms);
   }
+}
+
+void District::sweep_woken_sites(int64_t end_ms) {
+  size_t count = 0;
+  for (uint32_t position = begin_; position < end_; ++position) {
+    woken_positions_[count] = position;
+    count += wake_times_ms_[position] <= end_ms ? 1 : 0;
+  }
+  for (size_t index = 0; index < count; ++index) {
+    const auto get_position_ahead = [&](size_t distance) {
+      return woken_positions_[std::min(index + distance, count - 1)];
+    };
+    sites_.get_host(get_position_ahead(4)).prefetch_idle_state();
+    sites_.prefetch_busy_state(get_position_ahead(2), false);
+    sites_.prefetch_indirect_state(get_position_ahead(1), false);
+    run_site(woken_positions_[index], end_ms);
+  }
+}
+
+inline void District::take_sample(uint32_t position, int64_t now_ms) {
   SiteHost& host = sites_.get_host(position);
   const SiteIndex site = sites_.get_site(position);
-  const int64_t now_ms = plant_.get_time_ms();
-  host.run_until(now_ms);
-  if (host.needs_boot()) [[unlikely]] {
-    host.boot(now_ms, plant_.increment_boot_count(site));
+  if (host.find_running_controller() == nullptr || wake_times_ms_[position] <= now_ms) [[unlikely]] {
+    host.run_until(now_ms);
+    if (host.needs_boot()) {
+      host.boot(now_ms, plant_.increment_boot_count(site));
+    }
   }
   const Sample sample = plant_.read_sample(site);
   if (host.handle_sample(now_ms, sample) && !sample.actuators.empty()) {
     plant_.record_heartbeat(site);
   }
+}
+
+inline void District::run_site(uint32_t position, int64_t end_ms) {
+  SiteHost& host = sites_.get_host(position);
+  host.run_until(end_ms);
+  wake_times_ms_[position] = host.get_wake_time_ms();
 }
 
 void District::send_frame(SiteIndex site, const Frame& frame) {
@@ -61,12 +99,9 @@ void District::send_frame(SiteIndex site, const Frame& frame) {
 }
 
 void District::deliver(Listener listener, const Frame& frame) {
-  if ((frame.bytes[0] & listener.address_mask) == 0) {
-    sites_.get_host(listener.position).overhear(frame);
-    return;
+  if (sites_.deliver(listener, frame)) {
+    wake_times_ms_[listener.position] = std::min(wake_times_ms_[listener.position], frame.arrival_ms);
   }
-  sites_.deliver(listener, frame);
-  wake_times_ms_[listener.position] = std::min(wake_times_ms_[listener.position], frame.arrival_ms);
 }
 
 }  // namespace stormmesh

@@ -74,7 +74,10 @@ class alignas(64) District final : public SiteOutput {
 
   bool contains(Listener listener) const { return listener.position - begin_ < end_ - begin_; }
   void deliver(Listener listener, const Frame& frame);
-  void start_period(uint32_t position);
+  void sweep_all_sites(int64_t end_ms);
+  void sweep_woken_sites(int64_t end_ms);
+  void take_sample(uint32_t position, int64_t now_ms);
+  void run_site(uint32_t position, int64_t end_ms);
 
   SiteArray& sites_;
   SimulatedPlant& plant_;
@@ -82,6 +85,7 @@ class alignas(64) District final : public SiteOutput {
   uint32_t begin_ = 0;
   uint32_t end_ = 0;
   uint32_t window_index_ = 0;
+  std::vector<uint32_t> woken_positions_;
   BackhaulQueue backhaul_;
   SiteEvidence<RowBuffer> evidence_;
   // Frames for other districts, by the parity of the window: one is written while the other is read.

@@ -34,7 +34,8 @@ SiteArray::SiteArray(const City& city, const Commissioning& commissioning, const
       radio_plans_(plan_radios(city, commissioning.sites)),
       wet_intervals_(find_wet_intervals(city.model)),
       storage_(sites_.size()),
-      hosts_(std::allocator<SiteHost>().allocate(sites_.size())) {
+      memory_(allocate_huge_pages(sites_.size() * sizeof(Slot))),
+      slots_(static_cast<Slot*>(memory_.get())) {
   for (size_t position = 0; position < sites_.size(); ++position) {
     const SiteIndex site = sites_[position];
     positions_[site] = position;
@@ -51,22 +52,19 @@ SiteArray::SiteArray(const City& city, const Commissioning& commissioning, const
                           .wet_intervals = wet_intervals_,
                           .order_key = order_key,
                           .seed = seed_};
-    std::construct_at(hosts_ + position, setup, storage.medium, storage.observations);
+    std::construct_at(slots_ + position, setup, storage.medium);
   }
   list_listeners();
 }
 
-SiteArray::~SiteArray() {
-  std::destroy_n(hosts_, sites_.size());
-  std::allocator<SiteHost>().deallocate(hosts_, sites_.size());
-}
+SiteArray::~SiteArray() { std::destroy_n(slots_, sites_.size()); }
 
 void SiteArray::list_listeners() {
   for (const SiteRadioPlan& plan : radio_plans_) {
     first_listeners_.push_back(listeners_.size());
     for (const RadioLink& link : plan.links) {
-      const RadioLink& opposite = radio_plans_[link.neighbour].links[link.reverse_index];
-      listeners_.push_back({positions_[link.neighbour], link.reverse_index, opposite.address_mask});
+      const uint16_t position = positions_[link.neighbour];
+      listeners_.push_back({position, slots_[position].host.get_link_filter(link.reverse_index)});
     }
   }
   first_listeners_.push_back(listeners_.size());
@@ -75,30 +73,30 @@ void SiteArray::list_listeners() {
 // The rates are those at the frame's own time: the listener may be ahead or behind within the window.
 void SiteArray::deliver_with_faults(Listener listener, const Frame& frame) {
   SiteStorage& storage = storage_[listener.position];
-  SiteHost& host = hosts_[listener.position];
+  SiteHost& host = slots_[listener.position].host;
   const auto next_event =
       std::ranges::upper_bound(storage.fault_events, frame.slot_ms, {}, &FaultEvent::time_ms);
   if (next_event == storage.fault_events.begin() || !has_datagram_faults(next_event[-1])) {
-    host.hear(listener.link_index, frame);
+    host.hear(listener.filter, frame);
     return;
   }
   const SiteIndex site = sites_[listener.position];
   const std::vector<RadioLink>& links = radio_plans_[site].links;
   storage.faulty_links.resize(links.size());
-  std::unique_ptr<FaultyLink>& link = storage.faulty_links[listener.link_index];
+  std::unique_ptr<FaultyLink>& link = storage.faulty_links[listener.filter.link_index];
   if (!link) {
-    link = std::make_unique<FaultyLink>(links[listener.link_index].neighbour, site, seed_);
+    link = std::make_unique<FaultyLink>(links[listener.filter.link_index].neighbour, site, seed_);
   }
   for (const Frame& accepted : link->carry(frame, next_event[-1].faults_after.datagram_rates)) {
-    host.hear(listener.link_index, accepted);
+    host.hear(listener.filter, accepted);
   }
 }
 
 SiteStatistics SiteArray::collect_statistics() {
   SiteStatistics total;
   for (size_t position = 0; position < sites_.size(); ++position) {
-    hosts_[position].collect_radio_statistics();
-    total.merge(storage_[position].observations.statistics);
+    slots_[position].host.collect_radio_statistics();
+    total.merge(slots_[position].observations.statistics);
     for (const std::unique_ptr<FaultyLink>& link : storage_[position].faulty_links) {
       total.rejected_datagram_count += link ? link->get_rejected_count() : 0;
     }

@@ -10,14 +10,14 @@
 #include "city/commissioning/commissioning.h"
 #include "runtime/site_host.h"
 #include "simulator/faulty_link.h"
+#include "support/huge_pages.h"
 
 namespace stormmesh {
 
 // Where a site's transmission is heard.
 struct Listener {
   uint16_t position = 0;
-  uint16_t link_index = 0;  // Among the listener's links.
-  uint8_t address_mask = 0;
+  LinkFilter filter;
 };
 
 class SiteArray {
@@ -34,18 +34,36 @@ class SiteArray {
   size_t get_size() const { return sites_.size(); }
   SiteIndex get_site(size_t position) const { return sites_[position]; }
   size_t get_position(SiteIndex site) const { return positions_[site]; }
-  SiteHost& get_host(size_t position) { return hosts_[position]; }
-  const SiteHost& get_host(size_t position) const { return hosts_[position]; }
+  SiteHost& get_host(size_t position) { return slots_[position].host; }
+  const SiteHost& get_host(size_t position) const { return slots_[position].host; }
   std::span<const Listener> get_listeners(SiteIndex sender) const {
     return {listeners_.data() + first_listeners_[sender], listeners_.data() + first_listeners_[sender + 1]};
   }
 
-  void deliver(Listener listener, const Frame& frame) {
+  [[gnu::always_inline]] void prefetch_busy_state(size_t position, bool has_cycle) const {
+    const Slot& slot = slots_[position];
+    slot.host.prefetch_busy_state(has_cycle);
+    prefetch_bytes<offsetof(SiteObservations, statistics.news_ages) + 1>(&slot.observations);
+    if (has_cycle) {
+      prefetch_bytes<sizeof(SiteConfig)>(&slot.config);
+    }
+  }
+  // Reads what prefetch_busy_state has fetched.
+  [[gnu::always_inline]] void prefetch_indirect_state(size_t position, bool has_cycle) const {
+    const Slot& slot = slots_[position];
+    slot.host.prefetch_frames();
+    if (has_cycle && !slot.config.actuators.empty()) {
+      prefetch_bytes<sizeof(ActuatorConfig)>(slot.config.actuators.data());
+    }
+  }
+
+  // Returns false if the listener has nothing to wake for.
+  bool deliver(Listener listener, const Frame& frame) {
     if (has_datagram_faults_) [[unlikely]] {
       deliver_with_faults(listener, frame);
-    } else {
-      hosts_[listener.position].hear(listener.link_index, frame);
+      return true;
     }
+    return slots_[listener.position].host.hear(listener.filter, frame);
   }
 
   SiteStatistics collect_statistics();
@@ -57,7 +75,20 @@ class SiteArray {
     std::vector<LinkFault> link_faults;
     std::vector<std::unique_ptr<FaultyLink>> faulty_links;  // By link; each is made when first needed.
     MemoryMedium medium;
+  };
+
+  // All that a site touches in an ordinary cycle, in one run of memory.
+  struct Slot {
     SiteObservations observations;
+    alignas(64) SiteConfig config;
+    SiteHost host;
+
+    Slot(const SiteSetup& setup, DiskMedium& medium)
+        : config(*setup.config), host(use_own_config(setup), medium, observations) {}
+    SiteSetup use_own_config(SiteSetup setup) const {
+      setup.config = &config;
+      return setup;
+    }
   };
 
   void list_listeners();
@@ -72,7 +103,8 @@ class SiteArray {
   std::vector<uint32_t> first_listeners_;  // By site.
   std::vector<Listener> listeners_;
   std::vector<SiteStorage> storage_;
-  SiteHost* hosts_ = nullptr;  // Not a vector, because a SiteHost cannot move.
+  std::unique_ptr<void, FreeDeleter> memory_;
+  Slot* slots_;  // In `memory_`; not a vector, because a SiteHost cannot move.
 };
 
 }  // namespace stormmesh

@@ -40,11 +40,8 @@ class Mesh {
     }
   }
 
-  // Whether publish would change nothing that the site sends, until a frame arrives.
-  bool is_dormant() const {
-    return !is_active_ || !(sends_news_ || is_urgent_ || reported_.is_urgent || config_.is_owner ||
-                            config_.mesh.takes_leases || config_.mesh.is_periodic);
-  }
+  // Whether publish has nothing to do until a frame arrives or the site's own figures change.
+  bool is_idle() const { return is_idle_; }
 
   // `waited` runs from build_frame at the sender. Ignores a malformed frame.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);
@@ -52,9 +49,6 @@ class Mesh {
   Instant get_next_transmit_time() const { return std::min(news_timer_.get_due(), report_timer_.get_due()); }
   // Returns the size, or 0 before get_next_transmit_time.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
-
-  // Whether publish would change nothing, unless it is urgent or has sums, until a frame arrives.
-  bool is_dormant() const { return is_idle_; }
 
   // For the hosts' traces. publish, handle_frame and build_frame may change the version; the leases
   // change only together with it.
