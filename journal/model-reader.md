@@ -66,3 +66,10 @@ gauge into lost rain. So an extra column is accepted only where it cannot be one
 The first version ended a site's reach at any owner upstream, overflows included. On Bellinge that gave pump station
 G70F11P a limit of 4.25 m, although an overflow just upstream spills at 3.65 m in its terms. An overflow does not stop
 backwater, so the search now ends only at pumps and driven links.
+
+## Fuzzing
+
+The scenario fuzzer found undefined behaviour in toml++ 3.3 within a minute and a half: its whitespace test is marked
+unreachable for most accented letters, so `[limits.Pümpe]` was enough. The first fix refused non-ASCII bytes outside
+quotes before parsing. The fuzzer beat it with a quote in the middle of a number, where the two scanners disagreed on
+what a string is. The fix that held makes that one function return false, in `toml_reader.h`.

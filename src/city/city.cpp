@@ -223,10 +223,9 @@ void resolve_fault_sites(City& city) {
 City build_city(Scenario scenario, const CityOverrides& overrides, std::string model_inp,
                 const std::optional<std::string>& sites_csv, const std::optional<std::string>& rain_csv) {
   apply_overrides(overrides, scenario);
-  City city{.model = parse_model(std::move(model_inp), scenario.model_path,
-                                 rain_csv ? ModelRain::kSkip : ModelRain::kRead),
-            .scenario = std::move(scenario),
-            .has_replacement_rain = rain_csv.has_value()};
+  City city{.scenario = std::move(scenario), .has_replacement_rain = rain_csv.has_value()};
+  city.model = parse_model(std::move(model_inp), city.scenario.model_path,
+                           rain_csv ? ModelRain::kSkip : ModelRain::kRead);
   set_duration(city);
   if (rain_csv) {
     apply_rain_csv(*rain_csv, city.scenario.rain_path, city.model);

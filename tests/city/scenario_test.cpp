@@ -67,6 +67,13 @@ for_s = 60)",
   EXPECT_EQ(scenario.operator_events[0].for_s, 60);
 }
 
+TEST(Scenario, AcceptsAnyTextInQuotesAndComments) {
+  const Scenario scenario =
+      parse_scenario("# Århus .................... 'a\n[limits.\"P\\\"ü.1\"]\n[limits.'é\\']");
+  EXPECT_EQ(scenario.asset_limits.at(0).asset.name, "P\"ü.1");
+  EXPECT_EQ(scenario.asset_limits.at(1).asset.name, "é\\");
+}
+
 TEST(Scenario, NamesFaultKindsInTheOrderOfTheEnum) {
   EXPECT_EQ(get_fault_kind_name(FaultKind::kCrash), "crash");
   EXPECT_EQ(get_fault_kind_name(FaultKind::kHistorianOutage), "historian_outage");
@@ -96,6 +103,7 @@ TEST(Scenario, NamesLineAndKeyOfBadInput) {
            {fault + "kind = 'radio_loss'\nfraction = 1", "the key 'value' is missing"},
            {fault + "kind = 'historian_outage'\nsites = ['A']", ":5: [[fault]]: unknown key 'sites'"},
            {"[[operator]]\naction = 'lockout'\ntime_s = 1\nasset = 'G'", "the key 'by' is missing"},
+           {"\n[limits.Pümpe]", ":2: Error while parsing"},
            {"a" + std::string(1000, '.'), ":1: a key or value has more than"}}) {
     EXPECT_THAT([toml = text] { parse_scenario(toml); }, throws_input_error("scenario.toml", expected));
   }
