@@ -14,7 +14,7 @@ constexpr double kMinIntervalS = 0.4;
 // part that grows with the hop delay, beside which a faster repeat would gain little.
 constexpr double kBaseIntervalS = 1.2;
 constexpr double kIntervalPerHopDelay = 1.5;
-constexpr double kCalmToUrgentRatio = 4;
+constexpr double kCalmToUrgentRatio = 2;
 // A lease must cross its hops and then have time for this many losses before it expires.
 constexpr double kToleratedLossCount = 3;
 // 60 s less the margin at the receiver and one sample period.
@@ -39,7 +39,8 @@ Duration find_settling_time(std::span<const SiteConfig> sites) {
   for (const SiteConfig& site : sites) {
     for (const ActuatorConfig& actuator : site.actuators) {
       const ActuatorLimits& limits = actuator.limits;
-      settling_time = std::max(settling_time, limits.kind == ActuatorKind::kPump ? limits.min_run : limits.stroke);
+      settling_time =
+          std::max(settling_time, limits.kind == ActuatorKind::kPump ? limits.min_run : limits.stroke);
     }
   }
   return settling_time;
@@ -59,7 +60,8 @@ std::vector<Subtree> measure_subtrees(std::span<const SiteIndex> root_first_orde
   }
   for (const SiteIndex site : root_first_order) {
     if (const SiteIndex parent = get_parent(sites[site]); parent != kNoSite) {
-      subtrees[site].hops_from_owner = 1 + (sites[parent].actuators.empty() ? subtrees[parent].hops_from_owner : 0);
+      subtrees[site].hops_from_owner =
+          1 + (sites[parent].actuators.empty() ? subtrees[parent].hops_from_owner : 0);
     }
   }
   return subtrees;
@@ -71,7 +73,8 @@ std::vector<Subtree> measure_subtrees(std::span<const SiteIndex> root_first_orde
 void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfig& site) {
   const double hop_delay_s = (radio.hop_delay_s[0] + radio.hop_delay_s[1]) / 2;
   const double hop_count = subtree.hops_to_holder + (site.actuators.empty() ? subtree.hops_from_owner : 0);
-  const double lease_interval_s = (kLeaseBudgetS - hop_count * hop_delay_s) / (hop_count + kToleratedLossCount);
+  const double lease_interval_s =
+      (kLeaseBudgetS - hop_count * hop_delay_s) / (hop_count + kToleratedLossCount);
   const double news_interval_s = (kBaseIntervalS + kIntervalPerHopDelay * hop_delay_s) /
                                  std::sqrt(std::max<uint32_t>(1, subtree.actuator_site_count));
   const auto limit = [&](double interval_s) {
@@ -81,7 +84,8 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
   mesh.urgent_news_interval = limit(news_interval_s);
   mesh.calm_news_interval = limit(kCalmToUrgentRatio * news_interval_s);
   // A report that passes through relays has the same 60 s for all its hops.
-  const int64_t report_hop_count = std::max(1.0, site.actuators.empty() ? hop_count : subtree.hops_from_owner);
+  const int64_t report_hop_count =
+      std::max(1.0, site.actuators.empty() ? hop_count : subtree.hops_from_owner);
   mesh.urgent_report_interval = kUrgentReportInterval / std::min<int64_t>(report_hop_count, 4);
   mesh.calm_report_interval = kCalmReportInterval;
 }

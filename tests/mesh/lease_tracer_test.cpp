@@ -1,0 +1,63 @@
+#include "runtime/lease_tracer.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "mesh/test_tree.h"
+
+namespace stormmesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+constexpr uint32_t kShareMlps = 100;
+
+class LeaseTracerP4 : public testing::Test {
+ public:
+  void operator()(const HoldingRow& row) { holdings_.emplace_back(row.time_ms, row.flow_mlps); }
+  void operator()(const OfferRow& row) { offers_.emplace_back(row.time_ms, row.offer_mlps); }
+
+ protected:
+  void record(int64_t now_ms, uint32_t epoch, uint32_t flow_mlps, int64_t until_ms, bool inherits = false) {
+    const LeaseSnapshot snapshot{.holding = {Instant(Duration(until_ms)), flow_mlps, kShareMlps},
+                                 .offer = FlowSchedule::make_standing(kShareMlps),
+                                 .inherits_holding = inherits};
+    tracer_.record(
+        now_ms, epoch, snapshot, [](Instant time) { return time.time_since_epoch().count(); }, *this);
+  }
+  void expire_all() { tracer_.advance(INT64_MAX - 1, *this); }
+
+  TestTree tree_{{{}, {.parent = 0}, {.parent = 1}}};
+  LeaseTracer tracer_{tree_.get_config(1)};
+  std::vector<std::pair<int64_t, uint32_t>> holdings_;
+  std::vector<std::pair<int64_t, uint32_t>> offers_;
+};
+
+TEST_F(LeaseTracerP4, RenewalWritesNoRowAndMovesTheExpiry) {
+  record(0, 1, 250, 190);
+  record(50, 1, 250, 240);
+  EXPECT_EQ(tracer_.get_next_expiry_ms(), 240);
+  expire_all();
+  EXPECT_THAT(holdings_, ElementsAre(Pair(0, 250), Pair(240, kShareMlps)));
+  EXPECT_THAT(offers_, ElementsAre(Pair(0, kShareMlps)));
+}
+
+TEST_F(LeaseTracerP4, ExpiryThatPassedDuringAPauseHasItsOwnTime) {
+  record(0, 1, 20, 360);
+  record(500, 1, 30, 860);
+  EXPECT_THAT(holdings_, ElementsAre(Pair(0, 20), Pair(360, kShareMlps), Pair(500, 30)));
+}
+
+TEST_F(LeaseTracerP4, LoanOutlivesSeveralRebootsUntilTheSiteSupersedesIt) {
+  record(0, 1, 250, 190);
+  record(10, 2, 0, 370, true);
+  record(20, 3, 0, 380, true);
+  record(200, 3, 0, 380);
+  expire_all();
+  EXPECT_THAT(holdings_,
+              ElementsAre(Pair(0, 250), Pair(190, kShareMlps), Pair(200, 0), Pair(380, kShareMlps)));
+}
+
+}  // namespace
+}  // namespace stormmesh
