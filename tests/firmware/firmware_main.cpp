@@ -31,9 +31,13 @@ namespace {
 std::optional<stormmesh::Controller> controller;
 }
 
+// The C library's abort() brings in signals and the heap. A board resets instead.
+extern "C" void abort() { __builtin_trap(); }
+
 extern "C" [[noreturn]] void run_firmware() {
   using namespace stormmesh;
-  controller.emplace(board::get_site_config(), board::get_platform(), board::get_time(), board::get_boot_count());
+  controller.emplace(board::get_site_config(), board::get_platform(), board::get_time(),
+                     board::get_boot_count());
   for (;;) {
     const Instant now = board::get_time();
     if (const Sample* sample = board::poll_sample();
