@@ -35,8 +35,8 @@ void sync_parent_directory(const std::filesystem::path& path) {
 bool MemoryMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
   while (!bytes.empty()) {
     const size_t count = std::min<uint64_t>(bytes.size(), kPageSize - offset % kPageSize);
-    if (const auto page = content_.pages.find(offset / kPageSize); page != content_.pages.end()) {
-      std::copy_n(page->second.begin() + offset % kPageSize, count, bytes.begin());
+    if (has_page(offset / kPageSize)) {
+      std::copy_n(content_.pages[offset / kPageSize].begin() + offset % kPageSize, count, bytes.begin());
     } else {
       std::fill_n(bytes.begin(), count, 0);
     }
@@ -47,13 +47,16 @@ bool MemoryMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
 }
 
 bool MemoryMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
-  static constexpr std::array<uint8_t, kPageSize> kZeroPage{};
   content_.size = std::max<uint64_t>(content_.size, offset + bytes.size());
   while (!bytes.empty()) {
     const auto part = bytes.first(std::min<uint64_t>(bytes.size(), kPageSize - offset % kPageSize));
-    if (!std::equal(part.begin(), part.end(), kZeroPage.begin()) ||
-        content_.pages.contains(offset / kPageSize)) {
-      std::ranges::copy(part, content_.pages[offset / kPageSize].begin() + offset % kPageSize);
+    const uint64_t index = offset / kPageSize;
+    if (!has_page(index) && std::ranges::any_of(part, [](uint8_t byte) { return byte != 0; })) {
+      content_.pages.resize(std::max<size_t>(content_.pages.size(), index + 1));
+      content_.pages[index].resize(kPageSize);
+    }
+    if (has_page(index)) {
+      std::ranges::copy(part, content_.pages[index].begin() + offset % kPageSize);
     }
     offset += part.size();
     bytes = bytes.subspan(part.size());

@@ -1,11 +1,11 @@
 // The durable bytes of one site's disk: in memory for the simulator, in a file for real processes.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <map>
 #include <span>
+#include <vector>
 
 #include "controller/platform.h"
 
@@ -39,9 +39,13 @@ class MemoryMedium final : public DiskMedium {
   static constexpr uint64_t kPageSize = 1024;
 
   struct Content {
-    std::map<uint64_t, std::array<uint8_t, kPageSize>> pages;  // By offset / kPageSize.
+    std::vector<std::vector<uint8_t>> pages;  // By offset / kPageSize. Empty where all bytes are zero.
     uint64_t size = 0;
   };
+
+  bool has_page(uint64_t index) const {
+    return index < content_.pages.size() && !content_.pages[index].empty();
+  }
 
   Content content_;
   std::map<uint32_t, Content> snapshots_;

@@ -16,7 +16,6 @@ class OrderBook {
 
   // Holds an authentic order until the next log_orders. Ignores one that a newer order has replaced.
   void accept(const Order& order);
-  bool has_accepted_order() const { return accepted_bits_ != 0; }
   // Logs the accepted orders with their authors, which makes them stand. Returns whether it logged any.
   bool log_orders(const Sample& sample, EventLog& log);
 

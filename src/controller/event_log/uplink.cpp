@@ -47,7 +47,12 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
     status_.set_due();
   }
   const bool is_batch_time = sample.time_ms >= batch_ms_;
-  const bool has_order = orders_.has_accepted_order() && orders_.log_orders(sample, log_);
+  bool has_order = false;
+  if (has_downlink_work_) {
+    has_order = orders_.log_orders(sample, log_);
+    downlink_relay_.start_cycle();
+    has_downlink_work_ = !downlink_relay_.is_idle();
+  }
   const bool is_urgent = has_order || has_run_ended_;
   const bool has_backlog = exporter_.get_unexported_count() > kBacklogRecordCount;
   if (is_batch_time || is_urgent || has_backlog) {
@@ -59,13 +64,11 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
     link_.release_items(is_urgent || has_urgent_status);
   }
   link_.start_cycle(sample.time_ms, is_batch_time, has_run_ended_);
-  downlink_relay_.start_cycle();
   send_backhaul_messages();
   schedule_frame(now + get_transmit_delay(config_.site));
 
   batch_ms_ = link_.get_next_batch_time_ms(sample.time_ms);
-  const bool is_busy = has_backlog || !downlink_relay_.is_idle();
-  wake_ms_ = is_busy ? 0 : link_.get_wake_time_ms(sample_ms_);
+  wake_ms_ = has_backlog || has_downlink_work_ ? 0 : link_.get_wake_time_ms(sample_ms_);
 }
 
 // Returns whether it added an urgent status to the spool.
@@ -91,8 +94,9 @@ void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const 
     return;
   }
   if (LinkFrameReader frame(payload); frame.is_valid()) {
+    const uint32_t previous_begin = spool_.get_begin();
     link_.handle_neighbour_frame(sample_ms_, neighbour_index, frame, waited);
-    follow_link();
+    follow_link(previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(payload);
              downlink && (!downlink->is_tree_only || link_.is_next_hop(neighbour_index))) {
     handle_downlink(*downlink);
@@ -105,16 +109,19 @@ void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
     return;
   }
   if (LinkFrameReader frame(message); frame.is_valid()) {
+    const uint32_t previous_begin = spool_.get_begin();
     link_.handle_receiver_frame(sample_ms_, frame);
-    follow_link();
+    follow_link(previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(message)) {
     handle_downlink(*downlink);
     schedule_frame(now);
   }
 }
 
-void Uplink::follow_link() {
-  exporter_.handle_commit(spool_.get_begin());
+void Uplink::follow_link(uint32_t previous_begin) {
+  if (spool_.get_begin() != previous_begin) {
+    exporter_.handle_commit(spool_.get_begin());
+  }
   wake_ms_ = std::min(wake_ms_, link_.get_wake_time_ms(sample_ms_));
 }
 
@@ -123,6 +130,7 @@ void Uplink::handle_downlink(const Downlink& downlink) {
     return;
   }
   wake_ms_ = 0;
+  has_downlink_work_ = true;
   if (const auto* signed_order = std::get_if<SignedOrder>(&downlink.body)) {
     const Order& order = signed_order->order;
     if (order.site == config_.site && order.actuator_index < config_.actuators.size() &&
@@ -156,7 +164,7 @@ size_t Uplink::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payl
     return 0;
   }
   size_t size = 0;
-  if (downlink_relay_.has_due_frame()) {
+  if (has_downlink_frame()) {
     size = downlink_relay_.build_frame(payload);
   } else if (link_.has_radio_frame()) {
     size = link_.build_radio_frame(payload);

@@ -64,10 +64,11 @@ class Uplink {
   void start();
   void run_cycle(Instant now, const Sample& sample, SiteCondition condition);
   bool report_status(const Sample& sample, SiteCondition condition);
-  void follow_link();
+  void follow_link(uint32_t previous_begin);
   void handle_downlink(const Downlink& downlink);
   void send_backhaul_messages();
-  bool has_frame() const { return downlink_relay_.has_due_frame() || link_.has_radio_frame(); }
+  bool has_downlink_frame() const { return has_downlink_work_ && downlink_relay_.has_due_frame(); }
+  bool has_frame() const { return has_downlink_frame() || link_.has_radio_frame(); }
   void schedule_frame(Instant time);
 
   // On the I/O clock.
@@ -77,6 +78,7 @@ class Uplink {
   Instant transmit_time_ = Instant::max();
   bool has_started_ = false;
   bool has_run_ended_ = false;
+  bool has_downlink_work_ = false;  // Saves most cycles from touching `orders_` and `downlink_relay_`.
   StatusReporter status_;
   EventLog& log_;
   LogExporter exporter_;
