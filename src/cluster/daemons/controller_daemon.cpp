@@ -13,7 +13,6 @@
 #include "cluster/secret.h"
 #include "cluster/site_record.h"
 #include "cluster/site_trace.h"
-#include "controller/event_log/disk_layout.h"
 #include "runtime/datagram_faults.h"
 
 namespace stormmesh::cluster {
@@ -22,17 +21,27 @@ namespace {
 constexpr size_t kPlantPeerIndex = 0;
 constexpr size_t kHistorianPeerIndex = 1;
 constexpr int64_t kPeriodMs = kSamplePeriod.count();
-// With the default hop delay of 3 s, two timer wake-ups between samples leave 1.25 s for the network.
-constexpr int64_t kMaxTickMs = 1750;
-constexpr int64_t kMinTickMs = 250;
 constexpr int64_t kFirstBootRetryUs = 20'000;
 constexpr int64_t kMaxBootRetryUs = 500'000;
-// Shorter than the notice that a launcher gives of the start.
-constexpr int64_t kMaxStartWaitUs = 200'000;
 
-int64_t choose_tick_ms(const RadioConfig& radio) {
-  return std::clamp<int64_t>(int64_t{radio.min_hop_delay_ms} * 7 / 12, kMinTickMs, kMaxTickMs);
-}
+// How long a site may sleep. A frame sent `lag_ms` late still has the rest of its hop delay for the network.
+// One that is not yet in the socket takes effect no sooner than that, so `idle_ms` can be longer than
+// `lag_ms`.
+struct SleepLimits {
+  // With less than this hop delay, sleeping adds up to a third of a second to each hop.
+  static constexpr int64_t kMinHopDelayMs = 400;
+  // From this hop delay on, an idle site wakes once between two samples.
+  static constexpr int64_t kMaxHopDelayMs = 3000;
+
+  explicit SleepLimits(const RadioConfig& radio) {
+    const int64_t hop_delay_ms = std::clamp<int64_t>(radio.min_hop_delay_ms, kMinHopDelayMs, kMaxHopDelayMs);
+    lag_ms = hop_delay_ms * 6 / 10;
+    idle_ms = hop_delay_ms * 9 / 10;
+  }
+
+  int64_t lag_ms;   // After the next known event.
+  int64_t idle_ms;  // After the last wake-up.
+};
 
 // A port whose incoming datagrams pass through the scenario's datagram faults.
 class FaultyPort : public MessagePort {
@@ -63,7 +72,7 @@ class ControllerDaemon final : private SiteOutput {
   ControllerDaemon(const StatePaths& paths, SiteIndex site)
       : record_(load_value<SiteRecord>(paths.get_site_record(site))),
         setup_(record_.make_setup()),
-        tick_ms_(choose_tick_ms(record_.radio)),
+        sleep_limits_(record_.radio),
         clock_(map_value<const ClockPage>(paths.get_clock())),
         io_port_(record_, record_.io_address, record_.io_peers, clock_),
         radio_port_(record_, record_.radio_address, record_.radio_peers, clock_),
@@ -74,46 +83,33 @@ class ControllerDaemon final : private SiteOutput {
     if (const int64_t earliest_ms = trace_.get_page().earliest_boot_ms; earliest_ms > 0) {
       std::this_thread::sleep_for(std::chrono::microseconds(clock_.read_wait_us(earliest_ms)));
     }
-    const uint32_t epoch = request_epoch();
-    // A whole machine's logs, allocated at the first sample, would stall its disk for the first minute.
-    if (!clock_.has_start() && medium_.reserve(get_disk_size(record_.config.log))) {
-      medium_.sync();
-    }
+    boot(request_epoch());
     trace_.get_page().is_ready = true;
-    while (clock_.read_wait_us(0) > 0) {
-      std::this_thread::sleep_for(
-          std::chrono::microseconds(std::min(clock_.read_wait_us(0), kMaxStartWaitUs)));
-    }
-    boot(epoch);
     while (!host_->is_down() && !host_->needs_boot()) {
-      serve(io_port_.get_socket().wait_readable(clock_.read_wait_us(now_ms_ + tick_ms_)));
+      const int64_t wake_ms =
+          std::min(host_->get_wake_time_ms(), now_ms_ + sleep_limits_.idle_ms - sleep_limits_.lag_ms) +
+          sleep_limits_.lag_ms;
+      serve(wake_ms, io_port_.get_socket().wait_readable(clock_.read_wait_us(wake_ms)));
     }
     die();
   }
 
  private:
   uint32_t request_epoch() {
-    const BootRequest request{draw_nonce(), medium_.get_size() == 0};
-    std::optional<uint32_t> epoch;
-    for (int64_t retry_us = kFirstBootRetryUs; !epoch; retry_us = std::min(2 * retry_us, kMaxBootRetryUs)) {
+    const BootRequest request{boot_nonce_, medium_.get_size() == 0};
+    for (int64_t retry_us = kFirstBootRetryUs; !epoch_; retry_us = std::min(2 * retry_us, kMaxBootRetryUs)) {
       io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(request)));
       io_port_.flush();
       io_port_.get_socket().wait_readable(retry_us);
-      io_port_.receive([&](const ReceivedMessage& message) {
-        if (message.peer_index == kPlantPeerIndex) {
-          const auto content = deserialise_value<MessageFromPlant>(message.bytes);
-          if (const auto* reply = std::get_if<BootReply>(&content); reply && reply->nonce == request.nonce) {
-            epoch = reply->epoch;
-          }
-        }
-      });
+      io_port_.receive([this](const ReceivedMessage& message) { handle_io_message(message); });
     }
-    return *epoch;
+    return *epoch_;
   }
 
   void boot(uint32_t epoch) {
     read_clock();
-    next_due_ms_ = (now_ms_ / kPeriodMs + 1) * kPeriodMs;
+    boot_ms_ = now_ms_;
+    next_due_ms_ = (now_ms_ + kPeriodMs - 1) / kPeriodMs * kPeriodMs;
     trace_.begin_boot(now_ms_, epoch);
     host_.emplace(setup_, medium_, trace_.get_progress().observations, now_ms_);
     host_->set_output(*this);
@@ -122,13 +118,15 @@ class ControllerDaemon final : private SiteOutput {
     }
     host_->boot(now_ms_, epoch);
     publish();
+    handle_pending_sample();
+    publish();
   }
 
-  void serve(bool has_io_message) {
+  void serve(int64_t planned_ms, bool has_io_message) {
     const int64_t previous_ms = now_ms_;
     read_clock();
     // The site was frozen or starved. It lives on from now, and does not act in its past.
-    if (now_ms_ > previous_ms + 2 * tick_ms_) {
+    if (now_ms_ > planned_ms + sleep_limits_.lag_ms) {
       host_->skip_until(now_ms_);
     }
     const DatagramFaultRates rates = host_->get_faults().datagram_rates;
@@ -142,32 +140,45 @@ class ControllerDaemon final : private SiteOutput {
       io_port_.receive_with_faults(rates,
                                    [this](const ReceivedMessage& message) { handle_io_message(message); });
     }
-    if (const std::optional<SampleMessage> sample = std::exchange(newest_sample_, std::nullopt)) {
-      handle_sample(sample->get_sample());
-    }
+    handle_pending_sample();
     publish();
   }
 
   void handle_io_message(const ReceivedMessage& message) {
-    if (message.peer_index == kHistorianPeerIndex) {
+    if (message.peer_index == kPlantPeerIndex) {
+      std::visit([this](auto&& content) { accept_message(std::forward<decltype(content)>(content)); },
+                 deserialise_value<MessageFromPlant>(message.bytes));
+    } else if (host_) {
       host_->handle_backhaul(now_ms_, view_as_octets(message.bytes));
-      return;
-    }
-    auto content = deserialise_value<MessageFromPlant>(message.bytes);
-    auto* sample = std::get_if<SampleMessage>(&content);
-    if (sample &&
-        sample->sample.time_ms > (newest_sample_ ? newest_sample_->sample.time_ms : last_sample_ms_)) {
-      newest_sample_ = std::move(*sample);
     }
   }
 
-  void handle_sample(const Sample& sample) {
+  void accept_message(const BootReply& reply) {
+    if (reply.nonce == boot_nonce_) {
+      epoch_ = reply.epoch;
+    }
+  }
+
+  void accept_message(SampleMessage&& message) {
+    if (message.sample.time_ms > newest_sample_ms_) {
+      newest_sample_ms_ = message.sample.time_ms;
+      pending_sample_ = std::move(message);
+    }
+  }
+
+  // Of several samples that have queued up, only the newest counts.
+  void handle_pending_sample() {
+    const std::optional<SampleMessage> message = std::exchange(pending_sample_, std::nullopt);
+    if (!message || message->sample.time_ms < boot_ms_) {
+      return;
+    }
+    const Sample sample = message->get_sample();
     // The sample proves that its time has come, whatever the error of this machine's clock.
     now_ms_ = std::max(now_ms_, sample.time_ms);
     reply_ = {.sample_time_ms = sample.time_ms};
     reply_.has_heartbeat = host_->handle_sample(now_ms_, sample);
     has_reply_ = !record_.actuators.empty();
-    last_sample_ms_ = sample.time_ms;
+
     count_deadlines(sample.time_ms);
     if (!sample.is_final && record_.config.mode == SiteMode::kMesh) {
       trace_.get_progress().is_in_fallback =
@@ -237,7 +248,7 @@ class ControllerDaemon final : private SiteOutput {
 
   SiteRecord record_;
   SiteSetup setup_;
-  int64_t tick_ms_;
+  SleepLimits sleep_limits_;
   RunClock clock_;
   FaultyPort io_port_;
   FaultyPort radio_port_;
@@ -245,9 +256,12 @@ class ControllerDaemon final : private SiteOutput {
   SiteTraceWriter trace_;
   std::optional<SiteHost> host_;
   int64_t now_ms_ = 0;
-  int64_t last_sample_ms_ = -1;
+  uint64_t boot_nonce_ = draw_nonce();
+  std::optional<uint32_t> epoch_;
+  int64_t boot_ms_ = 0;
+  int64_t newest_sample_ms_ = -1;
   int64_t next_due_ms_ = 0;
-  std::optional<SampleMessage> newest_sample_;
+  std::optional<SampleMessage> pending_sample_;
   SampleReply reply_;
   bool has_reply_ = false;
   std::vector<Frame> frames_;

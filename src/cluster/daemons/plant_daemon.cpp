@@ -86,7 +86,7 @@ class PlantShard {
 
   void handle_message(size_t peer_index, const SampleReply& reply) {
     const SiteIndex site = peers_[peer_index].id;
-    const int64_t now_ms = context_.clock.read_simulated_ms() + 1;  // Rounded up.
+    const int64_t now_ms = std::max<int64_t>(0, context_.clock.read_simulated_ms() + 1);  // Rounded up.
     // A controller that is too slow to act must not keep the hardware fail-safe from acting.
     bool is_timely = now_ms <= reply.sample_time_ms + kActionPeriod.count();
     for (const Command& command : reply.commands) {
@@ -123,6 +123,11 @@ class PlantShard {
     }
     context_.journal.commit();
     for (const size_t peer_index : std::exchange(booting_peers_, {})) {
+      // At its first sample a site allocates and syncs its log. A whole machine's worth of that would stall
+      // the disk for the first simulated minute, so it happens while the clock still stands at 0.
+      if (context_.clock.read_simulated_ms() < 0) {
+        queue_sample(peer_index, 0);
+      }
       port_.queue(peer_index, serialise_value(MessageFromPlant(boots_[peer_index])));
     }
     port_.flush();

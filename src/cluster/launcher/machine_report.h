@@ -13,7 +13,7 @@
 namespace stormmesh::cluster {
 
 struct MachineProgress {
-  bool is_ready = false;               // Every process has started, and every controller has an epoch.
+  bool is_ready = false;               // Every process has started, and every controller has booted.
   bool is_historian_complete = false;  // On its machine: every log has arrived up to the end of the storm.
 };
 

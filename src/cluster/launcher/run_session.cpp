@@ -19,8 +19,6 @@ constexpr size_t kMinSyncRoundCount = 100;
 // Twice the period at which the plant's machine saves its clock.
 constexpr int64_t kUnsavedTimeUs = 2'000'000;
 constexpr int64_t kWaitNoticeUs = 5'000'000;
-// Controllers that wait for the start look at the clock page every 200 ms.
-constexpr int64_t kMinStartNoticeUs = 300'000;
 
 void sleep_interruptibly(const StopSignals& signals) {
   signals.throw_if_stopped();
@@ -114,11 +112,9 @@ int64_t RunSession::measure_silence_us() const {
 }
 
 void RunSession::schedule_start() {
-  const size_t host_count = plan_.layout.get_host_count();
   const std::lock_guard lock(saved_run_mutex_);
   saved_run_.time_us = get_clock().read().time_us;
-  saved_run_.start_us =
-      saved_run_.time_us + kMinStartNoticeUs + (host_count > 1 ? 3 * get_poll_period_us(host_count) : 0);
+  saved_run_.start_us = saved_run_.time_us + 3 * get_poll_period_us(plan_.layout.get_host_count());
   save_value(plan_.paths.get_saved_run(), saved_run_);
   page_->start_us = saved_run_.start_us;
 }
