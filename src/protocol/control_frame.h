@@ -37,9 +37,9 @@ struct FramePressure {
 
 // The frame's sequence number is the grant's number.
 struct FrameGrant {
-  uint32_t flow_mlps = 0;
-  SiteIndex branch = 0;
-  uint8_t branch_epoch = 0;  // The low byte of the branch's epoch, as the grantor last heard it.
+  uint32_t flow_mlps;
+  SiteIndex branch;
+  uint8_t branch_epoch;  // The low byte of the branch's epoch, as the grantor last heard it.
 
   bool operator==(const FrameGrant&) const = default;
 };
@@ -51,7 +51,7 @@ struct FrameNews {
   bool is_urgent = false;
   bool requests_acknowledgement = false;  // A raise is waiting for a cut to be acknowledged.
   uint8_t grant_count = 0;
-  std::array<FrameGrant, kMaxFrameGrants> grants{};
+  std::array<FrameGrant, kMaxFrameGrants> grants;  // Not initialised past `grant_count`, which saves time.
 
   bool operator==(const FrameNews&) const = default;
 };

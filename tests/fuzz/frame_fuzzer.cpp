@@ -16,13 +16,13 @@ void require(bool condition) {
 }
 
 void check_round_trip(std::span<const uint8_t> payload) {
-  ControlFrame frame;
+  ControlFrame frame{};
   if (!decode_control_frame(payload, frame)) {
     return;
   }
   std::array<uint8_t, kMaxPayloadSize> encoded;
   const size_t size = encode_control_frame(frame, encoded);
-  ControlFrame decoded;
+  ControlFrame decoded{};
   require(size == payload.size() && decode_control_frame({encoded.data(), size}, decoded) &&
           decoded == frame);
 }

@@ -41,7 +41,9 @@ void draw_report(Random& random, FrameReport& report) {
 }
 
 ControlFrame draw_frame(Random& random) {
-  ControlFrame frame{.has_news = random.draw_bool(0.7), .has_report = random.draw_bool(0.7)};
+  ControlFrame frame{};
+  frame.has_news = random.draw_bool(0.7);
+  frame.has_report = random.draw_bool(0.7);
   randomise(random, frame.sequence, frame.epoch);
   if (frame.has_news) {
     draw_news(random, frame.news);
@@ -63,7 +65,7 @@ TEST(ControlFrame, EveryFrameSurvivesARoundTrip) {
   for (int trial = 0; trial < 20'000; ++trial) {
     const ControlFrame frame = draw_frame(random);
     const std::vector<uint8_t> payload = encode(frame);
-    ControlFrame decoded;
+    ControlFrame decoded{};
     ASSERT_TRUE(decode_control_frame(payload, decoded)) << "trial " << trial;
     ASSERT_EQ(decoded, frame) << "trial " << trial;
     ASSERT_EQ(payload[0] & kUplinkFrameBit, 0);

@@ -90,7 +90,7 @@ TEST_F(NewsP1, SumsPassThroughARelayAndExpire) {
 
 TEST_F(NewsP1, SensorIsSilentUntilItHasSomethingToReport) {
   EXPECT_EQ(count_frames(kSensor, 10 * kMinuteMs), 0);
-  EXPECT_TRUE(get_site(kSensor).mesh->is_dormant());
+  EXPECT_TRUE(get_site(kSensor).mesh->is_idle());
   get_site(kSensor).publication.sums.room_m3 = 5;
   network_.run_for(15'000);
   EXPECT_EQ(get_upper_view().upstream.room_m3, 5);

@@ -41,6 +41,9 @@ Mesh::Mesh(const SiteConfig& config, Instant now, uint32_t epoch)
       report_timer_(config.mesh.calm_report_interval),
       inherits_holding_(epoch > 1 && uses_leases_ && takes_leases_),
       inherits_offer_(epoch > 1 && uses_leases_ && sends_news_),
+      role_(config.role),
+      parent_index_(config.parent_index),
+      site_(config.site),
       epoch_(epoch),
       config_(config),
       holder_(config.share_mlps, LeasePeriods(config.mesh.settling_time), now, inherits_holding_),
@@ -66,7 +69,7 @@ MeshView Mesh::make_view(Instant now) const {
 }
 
 std::optional<SampleTag> Mesh::get_inlet_tag() const {
-  if (is_root_ && config_.role == SiteRole::kInlet && sampled_at_ != kDistantPast) {
+  if (is_root_ && role_ == SiteRole::kInlet && sampled_at_ != kDistantPast) {
     return publication_.tag;
   }
   return news_.get_inlet_tag();
@@ -173,12 +176,12 @@ void Mesh::schedule_report(Instant now) {
 void Mesh::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
                         Duration waited) {
   ControlFrame frame;
-  if (!is_active_ || waited >= kMaxNewsAge || neighbour_index >= config_.neighbours.size() ||
+  if (!is_active_ || waited >= kMaxNewsAge || neighbour_index >= kMaxNeighbours ||
       !decode_control_frame(payload, frame)) {
     return;
   }
   const Instant built_at = now - waited;
-  if (neighbour_index == config_.parent_index) {
+  if (neighbour_index == parent_index_) {
     if (frame.has_news && takes_leases_) {
       handle_news(now, built_at, frame);
     }
@@ -211,7 +214,7 @@ void Mesh::handle_news(Instant now, Instant built_at, const ControlFrame& frame)
 
 void Mesh::handle_grant(Instant now, Instant built_at, const ControlFrame& frame) {
   const auto grants = std::span(frame.news.grants).first(frame.news.grant_count);
-  const auto grant = std::ranges::find(grants, config_.site, &FrameGrant::branch);
+  const auto grant = std::ranges::find(grants, site_, &FrameGrant::branch);
   if (grant == grants.end()) {
     return;
   }
@@ -278,7 +281,7 @@ size_t Mesh::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payloa
 }
 
 void Mesh::write_news(Instant now, FrameNews& news) {
-  news.pressures = news_.make_outgoing(now, config_.role, {sampled_at_, publication_.tag}, publication_.pressure);
+  news.pressures = news_.make_outgoing(now, role_, {sampled_at_, publication_.tag}, publication_.pressure);
   news.is_urgent = is_urgent_;
   if (uses_leases_ && sends_news_ && !inherits_offer_) {
     if (are_grants_outdated_ && next_grant_index_ == 0) {
@@ -299,7 +302,7 @@ void Mesh::issue_grants(Instant now) {
   uint32_t offer_mlps = publication_.offer_mlps;
   if (is_relay_) {
     origin = holder_.get_origin();
-    const bool has_own_limit = config_.is_owner && is_fresh(sampled_at_, now);
+    const bool has_own_limit = role_ != SiteRole::kRelay && is_fresh(sampled_at_, now);
     offer_mlps = std::min(holder_.get_allowance_mlps(now), has_own_limit ? offer_mlps : UINT32_MAX);
   }
   if (!is_fresh(origin.sampled_at, now)) {

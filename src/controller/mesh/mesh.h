@@ -105,6 +105,9 @@ class Mesh {
   bool inherits_holding_;
   bool inherits_offer_;
   bool are_grants_outdated_ = false;
+  SiteRole role_;  // These three repeat the commissioning record, to save a cache line for each frame.
+  uint8_t parent_index_;
+  SiteIndex site_;
   uint8_t epoch_;
   uint8_t next_grant_index_ = 0;
   uint32_t sequence_ = 0;  // Of the last frame built.
