@@ -127,6 +127,8 @@ enum class SectionShape : uint8_t {
   kStreet,     // `table` indexes Model::transects
 };
 
+inline constexpr uint32_t kMaxCulvertCode = 57;
+
 // One barrel. SectionGeometry in city/cross_section.h evaluates it.
 struct CrossSection {
   SectionShape shape = SectionShape::kDummy;

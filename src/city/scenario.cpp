@@ -71,6 +71,7 @@ void read_network(TomlTableReader& table, Scenario& scenario) {
   table.read_names("treatment", scenario.treatment);
   table.read_names("overflows", scenario.overflows);
   table.read_names("other_outfalls", scenario.other_outfalls);
+  table.read_flag("orifice_storage", scenario.has_orifice_storage);
 }
 
 void read_storm(TomlTableReader& table, Scenario& scenario) {

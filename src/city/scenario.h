@@ -121,6 +121,9 @@ struct Scenario {
   std::vector<NameReference> treatment;
   std::vector<NameReference> overflows;
   std::vector<NameReference> other_outfalls;
+  // The surface that SWMM adds at each side orifice. Without it the native plant stores only what is drawn,
+  // which is the cautious basis for a design but agrees less with SWMM (journal/plant-storage.md).
+  bool has_orifice_storage = true;
 
   std::optional<double> duration_h;
   double warmup_h = 0;

@@ -101,6 +101,7 @@ class TomlTableReader {
     value[1] = convert_number((*array)[1], key, {value[0], range.max}, false);
   }
 
+  void read_flag(std::string_view key, bool& value);
   void read_text(std::string_view key, std::string& value) {
     if (const toml::node* node = find_node(key)) {
       value = convert_text(*node, key);

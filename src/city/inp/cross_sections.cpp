@@ -336,7 +336,6 @@ void read_cross_section(const Row& row, Reader& reader, const TransectReader& tr
   }
   if (link.kind == LinkKind::kConduit) {
     constexpr uint32_t kMaxBarrelCount = 127;
-    constexpr uint32_t kMaxCulvertCode = 57;
     if (section.shape == SectionShape::kRectOpen) {
       section.parameters[0] = row.get_integer(4, "number of side walls removed", 0, 2, 0);
     }

@@ -38,12 +38,12 @@ AreaProfile::AreaProfile(const City& city, const Sections& sections, uint32_t no
       node_(model_.nodes[node]),
       min_area_m2_(std::max(model_.options.min_surface_area_m2, kMinAreaM2)),
       top_depth_m_(std::max(node_.max_depth_m + (can_pond() ? 0 : node_.surcharge_depth_m), kMinSegmentM)) {
+  const bool has_chambers = city.scenario.has_orifice_storage && node_.kind != NodeKind::kStorage;
   for (const uint32_t link_index : city.adjacency.get_links(node)) {
     const Link& link = model_.links[link_index];
     if (is_true_conduit(link)) {
       add_conduit(sections, link_index, node, step_s);
-    } else if (link.kind == LinkKind::kOrifice && !link.orifice.is_bottom &&
-               node_.kind != NodeKind::kStorage) {
+    } else if (has_chambers && link.kind == LinkKind::kOrifice && !link.orifice.is_bottom) {
       const double crest_m = model_.nodes[link.from_node].invert_m + link.from_offset_m - node_.invert_m;
       chambers_.push_back({crest_m, kChamberLengthM * link.section.max_width_m});
     }
@@ -54,6 +54,9 @@ void AreaProfile::add_conduit(const Sections& sections, uint32_t link_index, uin
   const CrossSection& section = model_.links[link_index].section;
   const ConduitProperties conduit = compute_conduit_properties(model_, sections, link_index);
   const double length_m = conduit.get_effective_length_m(step_s);
+  // A very short conduit joins chambers as wide as itself, not manholes. With less surface it would need so
+  // much inertia that a change of flow raised metres of head.
+  min_area_m2_ = std::max(min_area_m2_, conduit.full_area_m2 * (1 - conduit.length_m / length_m));
   conduit_ends_.push_back(
       {.geometry = &sections.get_geometry(link_index),
        .section = &section,

@@ -1,13 +1,9 @@
 #pragma once
 
-#include <cstdint>
-
 #include "city/cross_section.h"
 #include "city/model.h"
 
 namespace stormmesh::native {
-
-inline constexpr uint32_t kMaxCulvertCode = 57;
 
 // The flow in m3/s that the inlets of all barrels admit, by headwater depth in m, from the inlet control
 // equations of FHWA's HDS-5. `section.culvert_code` is from 1 to kMaxCulvertCode.
