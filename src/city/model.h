@@ -371,7 +371,6 @@ struct ControlRule {
 
 enum class FlowUnits : uint8_t { kCfs, kGpm, kMgd, kCms, kLps, kMld };
 enum class FlowRouting : uint8_t { kSteady, kKinematicWave, kDynamicWave };
-enum class InertialDamping : uint8_t { kNone, kPartial, kFull };
 enum class NormalFlowLimit : uint8_t { kSlope, kFroude, kBoth, kNone };
 
 // SI values of one of the input file's units.
@@ -387,7 +386,6 @@ UnitScales get_unit_scales(FlowUnits units);
 struct ModelOptions {
   FlowUnits flow_units = FlowUnits::kCfs;
   FlowRouting routing = FlowRouting::kDynamicWave;
-  InertialDamping inertial_damping = InertialDamping::kPartial;
   NormalFlowLimit normal_flow_limit = NormalFlowLimit::kBoth;
   int64_t start_unix_s = 0;  // The model's calendar, taken as UTC.
   double duration_s = 0;
@@ -399,7 +397,6 @@ struct ModelOptions {
   double min_slope = 0;
   double routing_step_s = 20;
   double lengthening_step_s = 0;
-  double wet_step_s = 300;
   double rule_step_s = 0;
 };
 

@@ -101,7 +101,15 @@ class TomlTableReader {
     value[1] = convert_number((*array)[1], key, {value[0], range.max}, false);
   }
 
-  void read_flag(std::string_view key, bool& value);
+  void read_flag(std::string_view key, bool& value) {
+    if (const toml::node* node = find_node(key)) {
+      if (!node->is_boolean()) {
+        throw_error(*node, fmt::format("{} must be true or false", key));
+      }
+      value = node->as_boolean()->get();
+    }
+  }
+
   void read_text(std::string_view key, std::string& value) {
     if (const toml::node* node = find_node(key)) {
       value = convert_text(*node, key);

@@ -103,6 +103,8 @@ TEST(BoundaryTest, RefusesWhatItCannotRouteAndPointsToSwmm) {
             "[CONDUITS]\nC SPLIT OUT 100 0.013 0 0\n[XSECTIONS]\nC CIRCULAR 1 0 0 0\n");
       },
       throws_input_error("model.inp:9", "SPLIT", "--plant swmm"));
+  EXPECT_THAT([] { TestSewer(Channel{}.write_sections() + "[DWF]\nJ3 FLOW 1e9\n"); },
+              throws_input_error("model.inp:11", "J3", "1e+09"));
 }
 
 }  // namespace

@@ -38,8 +38,6 @@ void read_step_option(const Row& row, ModelOptions& options) {
     options.routing_step_s = get_short_step_s(row);
   } else if (row.has_keyword(0, "LENGTHENING_STEP")) {
     options.lengthening_step_s = get_short_step_s(row);
-  } else if (row.has_keyword(0, "WET_STEP")) {
-    options.wet_step_s = row.get_time_s(1, "value");
   } else if (row.has_keyword(0, "RULE_STEP")) {
     options.rule_step_s = row.get_time_s(1, "value");
   }
@@ -56,8 +54,6 @@ void read_routing_option(const Row& row, Model& model) {
     ignores_routing = row.has_keyword(1, "NONE");
   } else if (row.has_keyword(0, "IGNORE_ROUTING")) {
     ignores_routing = row.get_flag(1, "value");
-  } else if (row.has_keyword(0, "INERTIAL_DAMPING")) {
-    options.inertial_damping = row.get_choice<InertialDamping>(1, "value", {"NONE", "PARTIAL", "FULL"});
   } else if (row.has_keyword(0, "NORMAL_FLOW_LIMITED")) {
     options.normal_flow_limit =
         row.get_choice<NormalFlowLimit>(1, "value", {"SLOPE", "FROUDE", "BOTH", "NO"});

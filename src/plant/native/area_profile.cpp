@@ -56,7 +56,7 @@ void AreaProfile::add_conduit(const Sections& sections, uint32_t link_index, uin
   const double length_m = conduit.get_effective_length_m(step_s);
   // A very short conduit joins chambers as wide as itself, not manholes. With less surface it would need so
   // much inertia that a change of flow raised metres of head.
-  min_area_m2_ = std::max(min_area_m2_, conduit.full_area_m2 * (1 - conduit.length_m / length_m));
+  min_area_m2_ = std::max(min_area_m2_, conduit.full_area_m2 * (1 - conduit.model_length_m / length_m));
   conduit_ends_.push_back(
       {.geometry = &sections.get_geometry(link_index),
        .section = &section,

@@ -67,6 +67,9 @@ ConduitProperties compute_conduit_properties(const Model& model, const Sections&
           ? geometry.get_full_depth_m()
           : geometry.get_full_area_m2() / geometry.get_top_width_m(geometry.get_full_depth_m());
   conduit.wave_speed_mps = full_velocity_mps + std::sqrt(kGravityMps2 * wave_depth_m);
+  conduit.model_length_m = std::max(
+      conduit.length_m,
+      conduit.wave_speed_mps * std::min(model.options.lengthening_step_s, model.options.routing_step_s));
   conduit.has_middle_store = !link.has_flap_gate && model.nodes[link.from_node].kind != NodeKind::kOutfall &&
                              model.nodes[link.to_node].kind != NodeKind::kOutfall;
   return conduit;

@@ -17,7 +17,8 @@ struct ConduitProperties {
   double drop_m;
   double slope;
   double length_m;
-  double roughness;  // Manning's n.
+  double model_length_m;  // After the model's own LENGTHENING_STEP.
+  double roughness;       // Manning's n.
   double full_area_m2;
   double full_flow_m3s;
   double wave_speed_mps;  // Downstream, when just full.
@@ -32,7 +33,9 @@ struct ConduitProperties {
 
   // A conduit that a wave crosses within `step_s` is given the inertia and the storage of one that it does
   // not, and keeps its own friction.
-  double get_effective_length_m(double step_s) const { return std::max(length_m, wave_speed_mps * step_s); }
+  double get_effective_length_m(double step_s) const {
+    return std::max(model_length_m, wave_speed_mps * step_s);
+  }
 };
 
 ConduitProperties compute_conduit_properties(const Model& model, const Sections& sections,

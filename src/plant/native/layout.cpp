@@ -6,9 +6,6 @@
 namespace stormmesh::native {
 namespace {
 
-// Several times the Amazon's flow: it keeps every transfer within the kernels' integer range.
-constexpr float kMaxFlowM3s = 1e6F;
-
 std::vector<uint32_t> order_nodes_depth_first(const City& city) {
   const Model& model = city.model;
   std::vector<uint32_t> order;
@@ -112,8 +109,9 @@ FlowRange get_flow_range(const Model& model, const Link& link) {
   const auto is_gated_outfall = [&](uint32_t node) {
     return model.nodes[node].kind == NodeKind::kOutfall && model.nodes[node].outfall.has_flap_gate;
   };
-  float limit_m3s =
-      link.conduit.max_flow_m3s > 0 ? link.conduit.max_flow_m3s * link.section.barrel_count : kMaxFlowM3s;
+  float limit_m3s = link.conduit.max_flow_m3s > 0
+                        ? std::min<double>(link.conduit.max_flow_m3s * link.section.barrel_count, kMaxFlowM3s)
+                        : kMaxFlowM3s;
   // A model that was calibrated without surcharge relies on conduits that never exceed their full flow.
   if (model.options.routing != FlowRouting::kDynamicWave && is_true_conduit(link)) {
     limit_m3s = std::min<float>(limit_m3s, get_full_flow_m3s(model, link));

@@ -13,11 +13,11 @@
 #include "plant/native/intakes.h"
 #include "plant/native/losses.h"
 #include "plant/native/orifices.h"
+#include "plant/native/refusals.h"
 #include "plant/native/structures.h"
 #include "plant/native/time_step.h"
 #include "plant/native/transfers.h"
 #include "plant/state_archive.h"
-#include "support/input_error.h"
 #include "support/worker_pool.h"
 
 namespace stormmesh {
@@ -314,24 +314,11 @@ void Solver::restore_state(std::span<const std::byte> state) {
   }
 }
 
-// Without surcharge SWMM splits the flow at a divider by its rule. Here the heads would decide instead.
-void refuse_kinematic_dividers(const Model& model) {
-  for (const Node& node : model.nodes) {
-    if (node.kind == NodeKind::kDivider && model.options.routing != FlowRouting::kDynamicWave) {
-      throw InputError(
-          model.path, node.line_number,
-          fmt::format("divider '{}' needs FLOW_ROUTING DYNWAVE on the native plant; use --plant swmm",
-                      node.name));
-    }
-  }
-}
-
 }  // namespace
 }  // namespace native
 
 std::unique_ptr<Hydraulics> make_native_hydraulics(const City& city, const NativeOptions& options) {
-  refuse_unsupported_features(city.model);
-  native::refuse_kinematic_dividers(city.model);
+  native::refuse_unroutable_model(city.model);
   return std::make_unique<native::Solver>(city, options);
 }
 

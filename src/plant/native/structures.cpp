@@ -133,7 +133,8 @@ Structures::Demand Structures::compute_pump_demand(const Pump& pump, const LinkA
     ++point;
   }
   const float flow_m3s = point->flow_m3s + point->slope * std::max(x - point->x, 0.0F);
-  return {std::max(flow_m3s, 0.0F) * setting, std::abs(point->slope) * setting * compliance_s_m2};
+  return {std::clamp(flow_m3s * setting, 0.0F, kMaxFlowM3s),
+          std::abs(point->slope) * setting * compliance_s_m2};
 }
 
 Structures::Demand Structures::compute_regulator_demand(const Regulator& regulator,
@@ -160,7 +161,7 @@ Structures::Demand Structures::compute_regulator_demand(const Regulator& regulat
     flow_m3s = setting * compute_outlet_flow_m3s(model_, link.outlet,
                                                  link.outlet.uses_head_difference ? head_m : headwater_m);
   }
-  flow_m3s = std::max(flow_m3s, 0.0F);
+  flow_m3s = std::clamp(flow_m3s, 0.0F, kMaxFlowM3s);
   const float compliance_s_m2 =
       tailwater_m > 0 ? from.compliance_s_m2 + to.compliance_s_m2 : supplier.compliance_s_m2;
   return {is_forward ? flow_m3s : -flow_m3s, 1.5F * flow_m3s / std::max(head_m, kMinHeadM) * compliance_s_m2};

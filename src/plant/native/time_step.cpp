@@ -25,10 +25,10 @@ bool is_step_accurate(const std::vector<ConduitProperties>& conduits, const std:
     const double effective_m = conduit.get_effective_length_m(step_s);
     const double stable_m = kGravityMps2 * conduit.full_area_m2 * step_s * step_s *
                             (stiffnesses[conduit.from_node] + stiffnesses[conduit.to_node]) / kMaxLoopGain;
-    volume_m3 += conduit.full_area_m2 * conduit.length_m;
-    added_volume_m3 += conduit.full_area_m2 * (effective_m - conduit.length_m);
-    length_m += conduit.length_m;
-    added_length_m += std::max(effective_m, stable_m) - conduit.length_m;
+    volume_m3 += conduit.full_area_m2 * conduit.model_length_m;
+    added_volume_m3 += conduit.full_area_m2 * (effective_m - conduit.model_length_m);
+    length_m += conduit.model_length_m;
+    added_length_m += std::max(effective_m, stable_m) - conduit.model_length_m;
   }
   return added_volume_m3 <= kMaxAddedStorage * volume_m3 && added_length_m <= kMaxAddedInertia * length_m;
 }

@@ -10,6 +10,8 @@ namespace stormmesh::native {
 inline constexpr size_t kLaneCount = 16;
 inline constexpr float kGravityMps2 = 9.81F;
 inline constexpr double kMlPerM3 = 1e6;
+// Several times the Amazon's flow: it keeps every transfer within the kernels' integer range.
+inline constexpr float kMaxFlowM3s = 1e6F;
 
 // Links see each depth extrapolated by one step, which damps oscillations that are a few steps long and
 // leaves steady flow unchanged. A link whose loop gain would pass this limit, of the 2 at which it would
