@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <cstring>
+#include <algorithm>
 
 #include "audit/evidence_file.h"
 
@@ -18,6 +18,18 @@ constexpr int64_t kCompleteRowPeriodMs = 60'000;
 constexpr int64_t kLostLeaseLifetimeMs = 600'000;
 constexpr int64_t kEndOfRunMs = INT64_MAX / 2;
 
+// A power loss can leave a page of zeros before rows that survived. Those then follow a hole, and do not
+// count.
+std::vector<TraceRow> read_trace(const std::filesystem::path& path) {
+  const std::vector<std::byte> bytes = exists(path) ? read_file_bytes(path) : std::vector<std::byte>();
+  std::vector<TraceRow> rows(bytes.size() / sizeof(TraceRow));
+  std::ranges::copy(std::span(bytes).first(rows.size() * sizeof(TraceRow)),
+                    std::as_writable_bytes(std::span(rows)).begin());
+  rows.erase(std::ranges::find_if(rows, [](const TraceRow& row) { return row.version != kFormatVersion; }),
+             rows.end());
+  return rows;
+}
+
 class EvidenceExporter {
  public:
   explicit EvidenceExporter(const std::filesystem::path& run_directory)
@@ -31,13 +43,10 @@ class EvidenceExporter {
   void operator()(const OfferRow& row) { offers_.append(row); }
   void operator()(const HoldingRow& row) { holdings_.append(row); }
 
-  void export_site(SiteIndex site, std::span<const std::byte> trace, SiteProgress progress) {
-    const size_t stored_count = trace.size() / sizeof(TraceRow);
+  void export_site(SiteIndex site, std::span<const TraceRow> rows, SiteProgress progress) {
     complete_ms_ = 0;
-    for (size_t i = 0; i < (progress.has_tracer ? std::min(stored_count, progress.row_count) : stored_count);
-         ++i) {
-      TraceRow row;
-      std::memcpy(&row, &trace[i * sizeof(row)], sizeof(row));
+    for (const TraceRow& row :
+         rows.first(progress.has_tracer ? std::min(rows.size(), progress.row_count) : rows.size())) {
       export_row(site, row);
     }
     if (progress.has_tracer) {
@@ -69,8 +78,6 @@ class EvidenceExporter {
       case Kind::kMissing:
         missing_.append({complete_ms_, row.time_ms, site});
         break;
-      case Kind::kNone:  // A block that a power loss left as zeros.
-        break;
     }
   }
 
@@ -97,7 +104,7 @@ SiteTraceWriter::SiteTraceWriter(const StatePaths& paths, const SiteConfig& conf
       page_(map_value<SiteStatusPage>(paths.get_site_status(config.site))),
       progress_(page_->get_progress()) {
   if (!progress_.has_tracer) {
-    progress_.row_count = file_size(path_) / sizeof(TraceRow);
+    progress_.row_count = read_trace(path_).size();
   }
   check_system_call(ftruncate(file_.get(), progress_.row_count * sizeof(TraceRow)), path_.native());
 }
@@ -153,8 +160,7 @@ void reset_site_status(SiteStatusPage& page) {
 void export_site_traces(const StatePaths& paths, std::span<const SiteIndex> sites) {
   EvidenceExporter exporter(paths.get_run_directory());
   for (const SiteIndex site : sites) {
-    const std::filesystem::path path = paths.get_site_trace(site);
-    exporter.export_site(site, exists(path) ? read_file_bytes(path) : std::vector<std::byte>(),
+    exporter.export_site(site, read_trace(paths.get_site_trace(site)),
                          map_value<SiteStatusPage>(paths.get_site_status(site))->get_progress());
   }
   exporter.sync();

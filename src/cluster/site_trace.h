@@ -38,12 +38,12 @@ struct SiteStatusPage {
 };
 
 struct TraceRow {
-  enum class Kind : uint8_t { kNone, kOffer, kHolding, kUnsyncedCommand, kComplete, kMissing };
+  enum class Kind : uint8_t { kOffer, kHolding, kUnsyncedCommand, kComplete, kMissing };
 
   int64_t time_ms = 0;  // kComplete: every earlier row precedes this one. kMissing: the end of the span.
   uint32_t value = 0;   // A flow in ml/s, or a command's sequence.
   uint16_t detail = 0;  // The site of a holding, or the low bits of a command's epoch.
-  Kind kind = Kind::kNone;
+  Kind kind = Kind::kOffer;
   uint8_t version = kFormatVersion;
 };
 

@@ -9,7 +9,7 @@
 namespace stormmesh {
 
 // Consecutive rows of one kind. A plant that resumes produces the rows after its checkpoint again,
-// identical and with the same indices, so a host skips those that it has already stored.
+// identical and with the same indices, so a host replaces those that it has already stored.
 template <typename Row>
 struct RowBatch {
   uint64_t first_index = 0;  // Of rows[0], among all rows of this kind in the run.

@@ -5,13 +5,14 @@
 namespace stormmesh {
 namespace {
 
+// A resumed plant produces the rows after its checkpoint again. The stored ones were not synced, and after
+// a power loss some of them may read as zeros.
 template <typename Row>
-void append_new_rows(EvidenceWriter<Row>& writer, const RowBatch<Row>& batch) {
-  const uint64_t stored_count =
-      std::max<uint64_t>(writer.get_row_count(), batch.first_index) - batch.first_index;
-  if (stored_count < batch.rows.size()) {
-    writer.append(std::span(batch.rows).subspan(stored_count));
+void store_rows(EvidenceWriter<Row>& writer, const RowBatch<Row>& batch) {
+  if (writer.get_row_count() > batch.first_index) {
+    writer.truncate_rows(batch.first_index);
   }
+  writer.append(batch.rows);
 }
 
 }  // namespace
@@ -30,10 +31,10 @@ PlantRecorder::PlantRecorder(const std::filesystem::path& run_directory, const C
 
 void PlantRecorder::record(Plant& plant, MeshSnapshot mesh) {
   const PlantEvidence evidence = plant.take_evidence();
-  append_new_rows(actuations_, evidence.actuations);
-  append_new_rows(holding_back_, evidence.holding_back);
-  append_new_rows(releases_, evidence.releases);
-  append_new_rows(ledger_, evidence.ledger);
+  store_rows(actuations_, evidence.actuations);
+  store_rows(holding_back_, evidence.holding_back);
+  store_rows(releases_, evidence.releases);
+  store_rows(ledger_, evidence.ledger);
   if (is_frame_due(plant.get_time_ms())) {
     time_series_.append(plant.get_time_ms(), plant.get_hydraulics(), std::move(mesh));
   }

@@ -16,7 +16,7 @@ namespace stormmesh {
 // Throws InputError if the city cannot run on options.plant.
 std::unique_ptr<Plant> make_plant(const City& city, const RunOptions& options);
 
-// Continues existing files, and skips the rows that a resumed plant produces again.
+// Continues existing files, and replaces the rows that a resumed plant produces again.
 class PlantRecorder {
  public:
   PlantRecorder(const std::filesystem::path& run_directory, const City& city);

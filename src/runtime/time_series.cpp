@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "plant/state_archive.h"
+#include "protocol/checksum.h"
 #include "runtime/fault_schedule.h"
 #include "runtime/run_directory.h"
 #include "support/input_error.h"
@@ -13,7 +14,7 @@
 namespace stormmesh {
 namespace {
 
-// The file is this line, and then for each frame a 64-bit size and that many bytes.
+// The file is this line, and then for each frame a 64-bit size, a CRC-32C and that many bytes.
 constexpr std::string_view kHeader = "stormmesh time series 1\n";
 constexpr int64_t kIntervalPerDayMs = 120'000;
 constexpr int64_t kDayMs = 86'400'000;
@@ -57,20 +58,28 @@ TimeSeriesFrame capture_frame(int64_t time_ms, const City& city, const Hydraulic
   return frame;
 }
 
-// Returns false at the end of the file, and at a block that a crash cut short.
+// The seed keeps a run of zeros from passing as an empty block.
+uint32_t compute_checksum(const std::vector<std::byte>& bytes) {
+  return compute_crc32c({reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()}, 1);
+}
+
+// Returns false at the end of the file, and at a block that a crash cut short or a power loss damaged.
 bool read_block(std::ifstream& file, uint64_t file_size, std::vector<std::byte>& bytes) {
   uint64_t size = 0;
-  if (!file.read(reinterpret_cast<char*>(&size), sizeof size) || size > file_size) {
+  uint32_t checksum = 0;
+  if (!file.read(reinterpret_cast<char*>(&size), sizeof size)
+           .read(reinterpret_cast<char*>(&checksum), sizeof checksum) ||
+      size > file_size) {
     return false;
   }
   bytes.resize(size);
-  return static_cast<bool>(file.read(reinterpret_cast<char*>(bytes.data()), size));
+  return file.read(reinterpret_cast<char*>(bytes.data()), size) && compute_checksum(bytes) == checksum;
 }
 
-// Removes a torn last block, so that appended blocks stay aligned.
+// Removes the first damaged block and all after it, and the header too if no block is left.
 void truncate_to_whole_blocks(const std::filesystem::path& path) {
   const uint64_t size = file_size(path);
-  uint64_t whole_size = size < kHeader.size() ? 0 : kHeader.size();
+  uint64_t whole_size = 0;
   std::ifstream file(path, std::ios::binary);
   file.seekg(kHeader.size());
   for (std::vector<std::byte> bytes; read_block(file, size, bytes);) {
@@ -103,7 +112,9 @@ void TimeSeriesWriter::append(int64_t time_ms, const Hydraulics& hydraulics, Mes
 
 void TimeSeriesWriter::write_block(const std::vector<std::byte>& bytes) {
   const uint64_t size = bytes.size();
+  const uint32_t checksum = compute_checksum(bytes);
   file_.write(reinterpret_cast<const char*>(&size), sizeof size);
+  file_.write(reinterpret_cast<const char*>(&checksum), sizeof checksum);
   if (!file_.write(reinterpret_cast<const char*>(bytes.data()), size).flush()) {
     throw std::system_error(errno, std::generic_category(), path_.string());
   }

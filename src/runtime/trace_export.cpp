@@ -40,7 +40,7 @@ void export_trace(const std::filesystem::path& run_directory, const City& city) 
   export_rows<ActuationRow>(
       run_directory, "time_ms,site,epoch,sequence,asset,value,true_depth_m,data_age_ms",
       [&](const ActuationRow& row) {
-        const Link& link = city.model.links[city.sites[row.site].actuators[row.actuator_index].link];
+        const Link& link = city.model.links[city.sites.at(row.site).actuators.at(row.actuator_index).link];
         return row.kind != CommandKind::kSet
                    ? ""
                    : fmt::format("{},{},{},{},{},{},{},{}\n", row.time_ms, names[row.site], row.key.epoch,

@@ -72,6 +72,17 @@ TEST_F(SiteTraceTest, PowerLossIsMissingFromTheLastCompleteRowUntilOldLeasesHave
   EXPECT_THAT(export_missing_spans(), ElementsAre(Pair(100'000, 1'100'000)));
 }
 
+TEST_F(SiteTraceTest, RowsAfterAPageThatAPowerLossZeroedDoNotCount) {
+  run_process(0, 1);
+  const std::vector<std::byte> rows = read_file_bytes(paths.get_site_trace(kSite));
+  std::ofstream(paths.get_site_trace(kSite), std::ios::app)
+      << std::string(4096, '\0') << std::string(reinterpret_cast<const char*>(rows.data()), rows.size());
+  restart_launcher();
+  run_process(500'000, 2);
+  EXPECT_THAT(export_rows<OfferRow>(),
+              ElementsAre(match_time(0), match_time(100'000), match_time(500'000), match_time(600'000)));
+}
+
 TEST_F(SiteTraceTest, ReplacedMachineIsMissingFromTheStart) {
   run_process(500'000, 2);
   EXPECT_THAT(export_missing_spans(), ElementsAre(Pair(0, 1'100'000)));

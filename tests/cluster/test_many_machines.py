@@ -53,11 +53,15 @@ def test_late_restarted_and_replaced_machines_join_the_storm(workspace):
     assert "not checked" in audit_directories(launchers[:3])
 
 
-def test_machine_of_the_plant_and_historian_resumes_after_its_launcher_is_killed(workspace):
+def test_machine_of_the_plant_and_historian_resumes_after_a_power_loss(workspace):
     workspace.write_hosts(2)
     launchers = [workspace.launch_host(index, duration_h=2) for index in range(2)]
     launchers[0].wait_for_time(1200)
     launchers[0].kill()
+    # A power loss can extend a file without its data, so that what was not synced reads as zeros.
+    for name in ("evidence/actuations.bin", "evidence/releases.bin", "evidence/ledger.bin", "time_series.bin"):
+        with open(launchers[0].directory / name, "ab") as file:
+            file.write(bytes(4096))
     launchers[0] = workspace.launch_host(0, duration_h=2)
     wait_for_exits(launchers)
     assert_promises_kept(launchers[0].read_summary())

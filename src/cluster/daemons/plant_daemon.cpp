@@ -33,7 +33,9 @@ struct PlantContext {
         status(map_value<PlantStatus>(paths.get_plant_status())),
         plant(make_plant(city, options)),
         journal(*plant, paths.get_plant_journal()),
-        disk_damage(paths.get_run_directory(), "plant") {}
+        disk_damage(paths.get_run_directory(), "plant") {
+    disk_damage.sync();
+  }
 
   RunClock clock;
   std::shared_ptr<PlantStatus> status;
