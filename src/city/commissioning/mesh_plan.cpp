@@ -5,11 +5,15 @@
 #include <ranges>
 #include <vector>
 
+#include "protocol/frame_size.h"
+
 namespace stormmesh {
 namespace {
 
 // journal/send-schedule.md has the measurements behind these constants.
 constexpr double kMinIntervalS = 0.4;
+// Ten sites in one neighbourhood then stay within a quarter of its airtime.
+constexpr double kMaxSiteAirtimeFraction = 0.025;
 // The urgent interval of a site with one actuator site upstream: a fixed part for loss bursts, and a
 // part that grows with the hop delay, beside which a faster repeat would gain little.
 constexpr double kBaseIntervalS = 1.2;
@@ -21,6 +25,8 @@ constexpr double kToleratedLossCount = 3;
 constexpr double kLeaseBudgetS = 53;
 constexpr Duration kCalmReportInterval{45'000};
 constexpr Duration kUrgentReportInterval{20'000};
+// A report that shares a frame with news costs no frame of its own.
+constexpr int kNewsFramesPerReport = 3;
 
 struct Subtree {
   uint32_t actuator_site_count = 0;  // Upstream of the site.
@@ -67,27 +73,38 @@ std::vector<Subtree> measure_subtrees(std::span<const SiteIndex> root_first_orde
   return subtrees;
 }
 
+// Faster repeats would gain nothing beside the hop delay, or would crowd a slow channel.
+double compute_min_interval_s(const RadioSettings& radio, double hop_delay_s) {
+  const double longest_frame_s = (kFrameOverheadSize + kMaxPayloadSize) * 8 / radio.bitrate_bps;
+  return std::max({kMinIntervalS, hop_delay_s / 8, longest_frame_s / kMaxSiteAirtimeFraction});
+}
+
 // A lost frame delays news for every actuator upstream, while a repeat costs one frame wherever it is
 // sent. The least total delay for a given number of frames has intervals that fall with the square
 // root of the number of those actuators.
 void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfig& site) {
   const double hop_delay_s = (radio.hop_delay_s[0] + radio.hop_delay_s[1]) / 2;
-  const double hop_count = subtree.hops_to_holder + (site.actuators.empty() ? subtree.hops_from_owner : 0);
+  const uint32_t lease_hop_count =
+      subtree.hops_to_holder + (site.actuators.empty() ? subtree.hops_from_owner : 0);
   const double lease_interval_s =
-      (kLeaseBudgetS - hop_count * hop_delay_s) / (hop_count + kToleratedLossCount);
+      (kLeaseBudgetS - lease_hop_count * hop_delay_s) / (lease_hop_count + kToleratedLossCount);
   const double news_interval_s = (kBaseIntervalS + kIntervalPerHopDelay * hop_delay_s) /
                                  std::sqrt(std::max<uint32_t>(1, subtree.actuator_site_count));
   const auto limit = [&](double interval_s) {
-    return convert_to_duration(std::max(kMinIntervalS, std::min(interval_s, lease_interval_s)));
+    return convert_to_duration(
+        std::max(compute_min_interval_s(radio, hop_delay_s), std::min(interval_s, lease_interval_s)));
   };
   MeshConfig& mesh = site.mesh;
   mesh.urgent_news_interval = limit(news_interval_s);
   mesh.calm_news_interval = limit(kCalmToUrgentRatio * news_interval_s);
-  // A report that passes through relays has the same 60 s for all its hops.
-  const int64_t report_hop_count =
-      std::max(1.0, site.actuators.empty() ? hop_count : subtree.hops_from_owner);
-  mesh.urgent_report_interval = kUrgentReportInterval / std::min<int64_t>(report_hop_count, 4);
   mesh.calm_report_interval = kCalmReportInterval;
+  // A report that passes through relays has the same 60 s for all its hops.
+  const uint32_t report_hop_count = site.actuators.empty() ? lease_hop_count : subtree.hops_from_owner;
+  mesh.urgent_report_interval = kUrgentReportInterval / std::clamp<uint32_t>(report_hop_count, 1, 4);
+  if (subtree.actuator_site_count > 0) {
+    mesh.urgent_report_interval =
+        std::min(mesh.urgent_report_interval, kNewsFramesPerReport * mesh.urgent_news_interval);
+  }
 }
 
 }  // namespace
