@@ -25,6 +25,7 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
 
 Controller::Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch)
     : sensor_monitor_(config),
+      next_decision_ms_(config.actuators.empty() ? INT64_MAX : 0),
       config_(config),
       platform_(platform),
       mode_(get_commissioned_mode(config.mode)),
@@ -42,13 +43,13 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
   CycleResult result;
   if (!sample.is_final) {
     watch_site(sample, is_plausible);
-    const bool is_decision_due = !sample.actuators.empty() && sample.time_ms >= next_decision_ms_;
-    const MeshView view = is_decision_due || law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{};
+    const bool is_deciding = is_decision_due(sample.time_ms);
+    const MeshView view = is_deciding || law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{};
     law_.observe(now, sample, !is_plausible, view);
     if (!sample.actuators.empty()) {
       actuators_.observe(sample, alarms_);
     }
-    if (is_decision_due) {
+    if (is_deciding) {
       result = decide(now, {sample, sampled_at, now - sampled_at, is_plausible, view});
     }
     mesh_.publish(now, sampled_at, law_.get_publication(now, view));

@@ -65,19 +65,26 @@ class Controller {
     return size == 0 && uplink_.get_next_transmit_time() <= now ? uplink_.build_frame(now, payload) : size;
   }
 
-  // Whether the next sample is likely to be idle. It reads only the first cache line.
+  // Whether the next sample is likely to be idle, or to bring a decision. Both read only the first cache
+  // line.
   bool is_idle_at(int64_t time_ms) const { return time_ms < idle_range_.end_ms; }
+  bool is_decision_due(int64_t time_ms) const { return time_ms >= next_decision_ms_; }
   // What every frame and every cycle that is not idle reads. Each part keeps those members first.
   [[gnu::always_inline]] void prefetch_frame_state() const {
     prefetch_bytes<sizeof(Mesh) - (kMaxNeighbours - 2) * sizeof(Branch)>(&mesh_);
     prefetch_bytes<kCacheLineSize>(&uplink_);
   }
   // What such a cycle reads besides.
-  [[gnu::always_inline]] void prefetch_cycle_state() const {
-    __builtin_prefetch(&next_decision_ms_);
+  [[gnu::always_inline]] void prefetch_cycle_state(int64_t time_ms) const {
+    __builtin_prefetch(&alarms_);
     prefetch_bytes<sizeof(ControlLaw)>(&law_);
-    prefetch_bytes<kCacheLineSize / 2>(&log_);
-    prefetch_bytes<kCacheLineSize * 3 / 2>(&actuators_);
+    prefetch_bytes<kCacheLineSize>(&log_);
+    if (next_decision_ms_ != INT64_MAX) {
+      prefetch_bytes<kCacheLineSize * 3 / 2>(&actuators_);
+    }
+    if (is_decision_due(time_ms)) {
+      __builtin_prefetch(&uplink_.get_standing_order(0));
+    }
     prefetch_bytes<kCacheLineSize / 4>(&spill_logger_);
   }
 
@@ -99,14 +106,14 @@ class Controller {
   void set_mode(OperatingMode mode, int64_t time_ms);
   SiteCondition get_condition() const;
 
-  // An idle cycle touches only these three, which fill one cache line.
+  // An idle cycle touches only these, which fill one cache line.
   SensorMonitor sensor_monitor_;
   IdleRange idle_range_;
   int64_t wall_offset_ms_ = kNeverMs;  // Until the first sample.
+  int64_t next_decision_ms_;           // Never, at a site without actuators.
 
   const SiteConfig& config_;
   Platform& platform_;
-  int64_t next_decision_ms_ = 0;
   uint32_t implausible_count_ = 0;
   OperatingMode mode_;
   bool is_mode_logged_ = false;

@@ -51,6 +51,13 @@ class Actuators {
   const std::vector<Drive>& get_drives() const { return drives_; }
   // Everything but the downstream depth.
   ActuatorReading read_actuator(uint32_t actuator) const;
+  [[gnu::always_inline]] void prefetch_site(SiteIndex site) const {
+    __builtin_prefetch(&first_actuator_[site]);
+  }
+  [[gnu::always_inline]] void prefetch_actuator(uint32_t actuator) const {
+    __builtin_prefetch(&drives_[actuator]);
+    __builtin_prefetch(&registers_[actuator]);
+  }
   int64_t get_last_heartbeat_ms(SiteIndex site) const { return last_heartbeat_ms_[first_actuator_[site]]; }
 
   void record_heartbeat(SiteIndex site, int64_t time_ms) {

@@ -22,6 +22,7 @@
 #include "plant/release_meter.h"
 #include "plant/sensors.h"
 #include "plant/storm_history.h"
+#include "protocol/prefetch.h"
 #include "protocol/site_io.h"
 
 namespace stormmesh {
@@ -54,6 +55,20 @@ class Plant {
             .is_final = is_finished(),
             .actuators = has_actuators(site) ? read_actuators(site) : std::span<ActuatorReading>(),
             .totalisers_ml = sensors_.read_totalisers_ml(site)};
+  }
+
+  // For a host that visits the sites in its own order. The second reads what the first has fetched.
+  [[gnu::always_inline]] void prefetch_site(SiteIndex site) const {
+    sensors_.prefetch_gauge(site);
+    actuators_.prefetch_site(site);
+  }
+  [[gnu::always_inline]] void prefetch_readings(SiteIndex site) const {
+    sensors_.prefetch_node(site);
+    for (const uint32_t actuator : actuators_.get_site_actuators(site)) {
+      actuators_.prefetch_actuator(actuator);
+      sensors_.prefetch_gauge(get_site_count() + actuator);
+      prefetch_bytes<sizeof(ActuatorReading)>(&readings_[actuator]);
+    }
   }
 
   // Counts as received at get_time_ms(). Does nothing at a site without actuators.

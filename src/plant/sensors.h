@@ -33,6 +33,12 @@ class Sensors {
   // `actuator` counts through the actuators of all sites.
   float read_downstream_depth_m(uint32_t actuator) const { return read_gauge_m(site_count_ + actuator); }
 
+  [[gnu::always_inline]] void prefetch_gauge(uint32_t index) const { __builtin_prefetch(&gauges_[index]); }
+  [[gnu::always_inline]] void prefetch_node(SiteIndex site) const {
+    __builtin_prefetch(&depths_m_[gauges_[site].node]);
+    __builtin_prefetch(&outflows_ml_[gauges_[site].node]);
+  }
+
   // No current reading is further than this above the true depth.
   float get_max_error_m() const {
     return faults_.has_active_fault() ? std::numeric_limits<float>::infinity()

@@ -3,7 +3,7 @@
 //   sender     slot = get_next_slot_ms(t); at that time, if is_channel_clear(slot), pull a frame from
 //              the controller, and arrival = transmit(slot, size)
 //   neighbour  is_audible = hear(link, slot, size), at any time before `arrival`; then at `arrival`,
-//              deliver the frame if is_audible and resolve_collision(link, slot). For a frame that
+//              deliver the frame if is_audible and resolve_collision(slot). For a frame that
 //              RadioLink::address_mask filters out, overhear(slot, size) is enough
 //
 // A Radio touches no other site's state. Its draws depend only on the order of the frames on each
@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -85,7 +86,7 @@ class Radio {
   }
 
   // Whether an audible frame survived: no other neighbour, nor the site itself, used its slot.
-  bool resolve_collision(size_t /*link_index*/, int64_t slot_ms) {
+  bool resolve_collision(int64_t slot_ms) {
     if (can_collide_ && count_occupants(slot_ms) > 1) [[unlikely]] {
       ++collision_count_;
       return false;
@@ -98,8 +99,6 @@ class Radio {
   void set_link_loss(size_t link_index, float mean_loss) {
     links_[link_index].set_mean_loss(mean_loss, config_.burst_ms);
   }
-
-  void prefetch_links() const { __builtin_prefetch(links_.data()); }
 
   RadioStatistics get_statistics() const {
     return {frame_count_, collision_count_, uint64_t{peak_byte_count_} * config_.byte_duration_ns};
@@ -121,7 +120,7 @@ class Radio {
   uint32_t peak_byte_count_ = 0;
   bool can_collide_;
   uint64_t loss_seed_;
-  std::vector<LossProcess> links_;
+  boost::container::small_vector<LossProcess, 4> links_;
   int64_t idle_from_ms_ = 0;
   uint64_t frame_count_ = 0;
   Random random_;

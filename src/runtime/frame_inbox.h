@@ -4,8 +4,9 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
+#include <deque>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "protocol/frame_size.h"
@@ -23,88 +24,96 @@ struct Frame {
   std::span<const uint8_t> get_payload() const { return std::span(bytes).first(size); }
 };
 
+// A frame that one site has heard.
+struct alignas(64) ReceivedFrame {
+  ReceivedFrame* next = nullptr;
+  uint64_t order = 0;      // The arrival time, and then the neighbour's index in the low byte.
+  uint32_t flight_ms = 0;  // From its slot to its arrival.
+  uint8_t size = 0;
+  std::array<uint8_t, kMaxPayloadSize> bytes{};
+
+  int64_t get_slot_ms() const { return get_arrival_ms() - flight_ms; }
+  int64_t get_arrival_ms() const { return static_cast<int64_t>(order >> 8); }
+  uint8_t get_neighbour_index() const { return static_cast<uint8_t>(order); }
+  std::span<const uint8_t> get_payload() const { return std::span(bytes).first(size); }
+};
+
+static_assert(sizeof(ReceivedFrame) == 2 * kCacheLineSize);
+
+// Storage for the inboxes of one thread's sites. It hands out the frame that it last took back, which is
+// still in the cache. It may take back another pool's frames, as long as that pool lives.
+class FramePool {
+ public:
+  ReceivedFrame& allocate() {
+    if (free_frames_.empty()) {
+      return frames_.emplace_back();
+    }
+    ReceivedFrame& frame = *free_frames_.back();
+    free_frames_.pop_back();
+    return frame;
+  }
+  void release(ReceivedFrame& frame) { free_frames_.push_back(&frame); }
+
+ private:
+  std::vector<ReceivedFrame*> free_frames_;
+  std::deque<ReceivedFrame> frames_;
+};
+
 // The frames that a site has heard and that are still in their hop delay. They leave by arrival time,
 // then by neighbour, then in the order of push(), so the interleaving of links changes nothing.
 class FrameInbox {
  public:
-  struct alignas(64) Entry {
-    int64_t slot_ms;
-    uint16_t link_index;
-    uint8_t neighbour_index;
-    uint8_t size;
-    std::array<uint8_t, kMaxPayloadSize> bytes;
-
-    std::span<const uint8_t> get_payload() const { return std::span(bytes).first(size); }
-  };
-
-  FrameInbox() {
-    while (entries_.size() < kInitialCapacity) {
-      grow();
-    }
-  }
-
   // INT64_MAX if the inbox is empty.
   int64_t get_next_arrival_ms() const { return next_arrival_ms_; }
 
-  void push(const Frame& frame, uint16_t link_index, uint8_t neighbour_index) {
-    if (count_ == keys_.size() && !grow()) [[unlikely]] {
-      return;
-    }
-    const uint64_t entry_index = keys_[count_] & kEntryMask;
-    Entry& entry = entries_[entry_index];
-    entry.slot_ms = frame.slot_ms;
-    entry.link_index = link_index;
-    entry.neighbour_index = neighbour_index;
-    entry.size = frame.size;
-    // Most frames fit the entry's first cache line.
-    std::memcpy(entry.bytes.data(), frame.bytes.data(), kShortPayloadSize);
-    if (frame.size > kShortPayloadSize) {
-      entry.bytes = frame.bytes;
-    }
-    const uint64_t order = static_cast<uint64_t>(frame.arrival_ms) << kArrivalShift |
-                           uint64_t{neighbour_index} << kEntryBitCount;
-    size_t index = count_++;
-    for (; index > 0 && (keys_[index - 1] & ~kEntryMask) <= order; --index) {
-      keys_[index] = keys_[index - 1];
-    }
-    keys_[index] = order | entry_index;
+  void push(const Frame& frame, uint8_t neighbour_index, FramePool& pool) {
+    ReceivedFrame& received = pool.allocate();
+    received.order = static_cast<uint64_t>(frame.arrival_ms) << 8 | neighbour_index;
+    received.flight_ms = frame.arrival_ms - frame.slot_ms;
+    received.size = frame.size;
+    received.bytes = frame.bytes;
+
     next_arrival_ms_ = std::min(next_arrival_ms_, frame.arrival_ms);
+    // The tail's order is kept here, so that appending reads no frame that has left the cache.
+    ReceivedFrame** link = &first_;
+    if (first_ == nullptr || received.order >= last_order_) {
+      link = first_ == nullptr ? &first_ : &last_->next;
+      received.next = nullptr;
+      last_ = &received;
+      last_order_ = received.order;
+    } else {
+      while ((*link)->order <= received.order) {
+        link = &(*link)->next;
+      }
+      received.next = *link;
+    }
+    *link = &received;
   }
 
-  // The result is valid until the next push().
-  const Entry& pop() {
-    --count_;
-    next_arrival_ms_ = count_ == 0 ? INT64_MAX : static_cast<int64_t>(keys_[count_ - 1] >> kArrivalShift);
-    return entries_[keys_[count_] & kEntryMask];
+  // The caller releases the result to a pool.
+  ReceivedFrame& pop() {
+    ReceivedFrame& frame = *std::exchange(first_, first_->next);
+    next_arrival_ms_ = first_ == nullptr ? INT64_MAX : first_->get_arrival_ms();
+    return frame;
   }
 
-  // A site seldom has more than a few frames in flight.
-  [[gnu::always_inline]] void prefetch() const {
-    __builtin_prefetch(keys_.data());
-    prefetch_bytes<3 * sizeof(Entry) - kCacheLineSize>(entries_.data());
+  [[gnu::always_inline]] void prefetch_first() const {
+    if (first_ != nullptr) {
+      prefetch_bytes<2 * kCacheLineSize>(first_);
+    }
+  }
+  // Reads what prefetch_first has fetched.
+  [[gnu::always_inline]] void prefetch_second() const {
+    if (first_ != nullptr && first_->next != nullptr) {
+      prefetch_bytes<2 * kCacheLineSize>(first_->next);
+    }
   }
 
  private:
-  static constexpr size_t kInitialCapacity = 4;
-  static constexpr int kEntryBitCount = 16;
-  static constexpr int kArrivalShift = kEntryBitCount + 8;
-  static constexpr uint64_t kEntryMask = (1U << kEntryBitCount) - 1;
-  static constexpr size_t kShortPayloadSize = 64 - offsetof(Entry, bytes);
-
-  bool grow() {
-    if (keys_.size() > kEntryMask) {
-      return false;
-    }
-    keys_.push_back(entries_.size());
-    entries_.emplace_back();
-    return true;
-  }
-
   int64_t next_arrival_ms_ = INT64_MAX;
-  size_t count_ = 0;
-  // The first `count_` descend; the low bits of the others name the free entries, most recently used first.
-  std::vector<uint64_t> keys_;
-  std::vector<Entry> entries_;
+  ReceivedFrame* first_ = nullptr;
+  ReceivedFrame* last_ = nullptr;
+  uint64_t last_order_ = 0;
 };
 
 }  // namespace stormmesh

@@ -17,8 +17,9 @@ SiteHost::SiteHost(const SiteSetup& setup, DiskMedium& medium, SiteObservations&
       site_(setup.config->site),
       has_fault_events_(!setup.fault_events.empty()),
       observations_(observations),
-      radio_(setup.radio, setup.links),
+      news_ages_(&observations.statistics.news_ages),
       expects_news_(expects_news(*setup.config)),
+      radio_(setup.radio, setup.links),
       setup_(setup),
       disk_(medium),
       random_(derive_seed(derive_seed(setup.seed, kHostStream), site_)),
@@ -40,7 +41,7 @@ SiteHost::SiteHost(const SiteSetup& setup, DiskMedium& medium, SiteObservations&
 void SiteHost::boot(int64_t now_ms, uint32_t epoch) {
   run_until(now_ms);
   const Instant origin(Duration(derive_seed(random_.draw_bits(), epoch) >> 32));
-  clock_.reset(now_ms_, origin, crystal_drift_ppm_ + faults_.clock_drift_ppm);
+  clock_.set(now_ms_, origin, crystal_drift_ppm_ + faults_.clock_drift_ppm);
   epoch_ = epoch;
   controller_.emplace(*setup_.config, static_cast<Platform&>(*this), origin, epoch);
   is_running_ = true;
@@ -94,20 +95,23 @@ void SiteHost::run_events(int64_t end_ms) {
     now_ms_ = std::max(now_ms_, frame_ms);
     if (arrival_ms > transmit_ms_) {
       transmit();
-    } else if (const FrameInbox::Entry& entry = inbox_.pop();
-               radio_.resolve_collision(entry.link_index, entry.slot_ms)) {
-      deliver(entry);
+    } else {
+      ReceivedFrame& frame = inbox_.pop();
+      if (radio_.resolve_collision(frame.get_slot_ms())) {
+        deliver(frame);
+      }
+      frame_pool_->release(frame);
     }
   }
 }
 
-void SiteHost::deliver(const FrameInbox::Entry& entry) {
+void SiteHost::deliver(const ReceivedFrame& frame) {
   if (is_running_) [[likely]] {
-    controller_->handle_frame(clock_.read_at(now_ms_), entry.neighbour_index, entry.get_payload(),
-                              Duration(now_ms_ - entry.slot_ms));
+    controller_->handle_frame(clock_.read_at(now_ms_), frame.get_neighbour_index(), frame.get_payload(),
+                              Duration(now_ms_ - frame.get_slot_ms()));
     follow_controller();
   } else if (controller_ && paused_frames_.size() < kMaxPausedFrameCount) {
-    paused_frames_.push_back(entry);
+    paused_frames_.push_back(frame);
   }
 }
 
@@ -143,8 +147,7 @@ void SiteHost::schedule_transmission(int64_t earliest_ms) {
   if (transmit_request_ == Instant::max()) {
     transmit_ms_ = INT64_MAX;
   } else {
-    const bool is_due = transmit_request_ <= clock_.read_at(earliest_ms);
-    transmit_ms_ = radio_.get_next_slot_ms(is_due ? earliest_ms : clock_.find_time_ms(transmit_request_));
+    transmit_ms_ = radio_.get_next_slot_ms(clock_.find_time_ms(transmit_request_, earliest_ms));
   }
 }
 
@@ -162,13 +165,13 @@ void SiteHost::count_decision(const CycleResult& result) {
     ++statistics.wet_decision_count;
     statistics.wet_fallback_decision_count += result.is_fallback ? 1 : 0;
     if (expects_news_) {
-      statistics.news_ages.add(news_age_ms);
+      news_ages_->add(news_age_ms);
     }
   }
 }
 
 int64_t SiteHost::measure_news_age_ms(int64_t now_ms) const {
-  const std::optional<SampleTag> tag = controller_ ? controller_->get_mesh().get_inlet_tag() : std::nullopt;
+  const std::optional<SampleTag> tag = is_running_ ? controller_->get_mesh().get_inlet_tag() : std::nullopt;
   return tag ? get_true_age_ms(*tag, now_ms) : now_ms - observations_.inlet_sample_ms;
 }
 
@@ -176,8 +179,7 @@ void SiteHost::trace_leases() {
   const Mesh& mesh = controller_->get_mesh();
   lease_version_ = mesh.get_lease_version();
   observations_.leases.record(
-      now_ms_, epoch_, mesh.get_leases(),
-      [&](Instant until) { return clock_.find_time_ms(std::max(until, clock_.read_at(now_ms_))); },
+      now_ms_, epoch_, mesh.get_leases(), [&](Instant until) { return clock_.find_time_ms(until, now_ms_); },
       [&](const auto& row) { output_->record(row); });
   update_timer();
 }

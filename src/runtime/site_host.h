@@ -78,6 +78,12 @@ class SiteHost final : private Platform {
 
   // Call before any function below.
   void set_output(SiteOutput& output) { output_ = &output; }
+  // The sites of one thread may share these two, which then stay in its cache. The news ages no longer
+  // go to the observations.
+  void share_storage(FramePool& frame_pool, AgeHistogram& news_ages) {
+    frame_pool_ = &frame_pool;
+    news_ages_ = &news_ages;
+  }
 
   // A fault has killed the controller and is still in force.
   bool is_down() const { return faults_.is_down || (has_crashed_at_step_ && faults_.crash_step); }
@@ -99,7 +105,7 @@ class SiteHost final : private Platform {
     if (!radio_.hear(filter.link_index, frame.slot_ms, frame.size)) {
       return false;
     }
-    inbox_.push(frame, filter.link_index, filter.neighbour_index);
+    inbox_.push(frame, filter.neighbour_index, *frame_pool_);
     return true;
   }
   LinkFilter get_link_filter(size_t link_index) const;
@@ -135,20 +141,19 @@ class SiteHost final : private Platform {
     __builtin_prefetch(this);
     __builtin_prefetch(&controller_);
   }
-  bool is_idle_at(int64_t time_ms) const { return !is_running_ || controller_->is_idle_at(time_ms); }
-  [[gnu::always_inline]] void prefetch_busy_state(bool has_cycle) const {
-    prefetch_bytes<2 * kCacheLineSize + sizeof(Radio)>(&inbox_);
-    if (is_running_) {
-      controller_->prefetch_frame_state();
-      if (has_cycle) {
-        controller_->prefetch_cycle_state();
-      }
-    }
+  [[gnu::always_inline]] void prefetch_frame_state() const {
+    prefetch_bytes<kCacheLineSize + 1>(&transmit_request_);
+    prefetch_bytes<sizeof(Radio)>(&radio_);
   }
-  // Reads what prefetch_busy_state has fetched.
-  [[gnu::always_inline]] void prefetch_frames() const {
-    inbox_.prefetch();
-    radio_.prefetch_links();
+  const FrameInbox& get_inbox() const { return inbox_; }
+  // What hear() reads for a typical frame through `filter`.
+  [[gnu::always_inline]] void prefetch_receiver(LinkFilter filter) const {
+    __builtin_prefetch(&radio_);
+    if (filter.address_mask != kUplinkFrameBit) {
+      prefetch_bytes<2 * kCacheLineSize>(&radio_);
+      __builtin_prefetch(this);
+      prefetch_bytes<kCacheLineSize>(&inbox_);
+    }
   }
 
   // Null while the controller is dead or paused.
@@ -177,7 +182,7 @@ class SiteHost final : private Platform {
   }
   void finish_cycle(const CycleResult& result);
   void run_events(int64_t end_ms);
-  void deliver(const FrameInbox::Entry& entry);
+  void deliver(const ReceivedFrame& frame);
   void transmit();
   void follow_controller();
   void follow_leases();
@@ -200,32 +205,35 @@ class SiteHost final : private Platform {
   int64_t now_ms_;
   int64_t transmit_ms_ = INT64_MAX;
   int64_t timer_ms_ = INT64_MAX;  // The next fault event or lease expiry.
-  Instant transmit_request_ = Instant::max();
-  SiteOutput* output_ = nullptr;
+  SiteClock clock_;
   uint32_t lease_version_ = 0;
   SiteIndex site_;
   bool is_running_ = false;
   bool has_fault_events_;
-  FrameInbox inbox_;
-  SiteClock clock_;
+  FrameInbox inbox_;  // Its first member ends the first cache line.
+  Instant transmit_request_ = Instant::max();
+  SiteOutput* output_ = nullptr;
   SiteObservations& observations_;
-  uint32_t epoch_ = 0;
+  FramePool* frame_pool_ = &own_frame_pool_;
+  AgeHistogram* news_ages_;
   int64_t fault_event_ms_ = INT64_MAX;  // The next one.
-  alignas(kCacheLineSize) Radio radio_;
+  int64_t weather_change_ms_ = 0;
+  uint32_t epoch_ = 0;
   bool expects_news_;
   bool is_wet_ = false;  // Until `weather_change_ms_`.
-  int64_t weather_change_ms_ = 0;
+  alignas(kCacheLineSize) Radio radio_;
   alignas(kCacheLineSize) std::optional<Controller> controller_;
 
   SiteSetup setup_;                 // Its fault events are those still to come.
   std::vector<float> link_losses_;  // In force; empty at a site without link faults.
+  FramePool own_frame_pool_;
   SiteDisk disk_;
   Random random_;
   int32_t crystal_drift_ppm_;
   ControllerFaults faults_;
   bool has_crashed_at_step_ = false;
   int64_t pause_start_ms_ = kNeverMs;
-  std::vector<FrameInbox::Entry> paused_frames_;
+  std::vector<ReceivedFrame> paused_frames_;
   std::vector<Command> paused_commands_;
   RadioStatistics collected_radio_statistics_;
 };

@@ -56,7 +56,7 @@ void SiteHost::apply_fault(const SiteFaultEvent& event) {
     return;
   }
   if (faults_.clock_drift_ppm != previous.clock_drift_ppm) {
-    clock_.set_drift(now_ms_, crystal_drift_ppm_ + faults_.clock_drift_ppm);
+    clock_.set(now_ms_, clock_.read_at(now_ms_), crystal_drift_ppm_ + faults_.clock_drift_ppm);
     trace_leases();
   }
   if (faults_.is_paused && !previous.is_paused) {
@@ -107,8 +107,8 @@ void SiteHost::resume() {
   for (const Command& command : std::exchange(paused_commands_, {})) {
     output_->send_command(site_, command, now_ms_);
   }
-  for (const FrameInbox::Entry& entry : std::exchange(paused_frames_, {})) {
-    deliver(entry);
+  for (const ReceivedFrame& frame : std::exchange(paused_frames_, {})) {
+    deliver(frame);
   }
   trace_leases();
   schedule_transmission(now_ms_);

@@ -3,15 +3,19 @@
 namespace stormmesh {
 
 void District::assign_range(uint32_t begin, uint32_t end) {
-  begin_ = begin;
-  end_ = end;
+  const uint32_t previous_begin = std::exchange(begin_, begin);
+  const uint32_t previous_end = std::exchange(end_, end);
   woken_positions_.resize(end - begin);
   for (uint32_t position = begin; position < end; ++position) {
-    sites_.get_host(position).set_output(*this);
+    if (position < previous_begin || position >= previous_end) {
+      sites_.get_host(position).set_output(*this);
+      sites_.get_host(position).share_storage(frame_pool_, news_ages_);
+    }
   }
 }
 
 void District::sweep(const Window& window, std::span<const District> districts) {
+  const Clock::time_point start_time = districts.size() > 1 ? Clock::now() : Clock::time_point();
   window_index_ = window.index;
   outboxes_[window.index % 2].frames.clear();
   for (const District& district : districts) {
@@ -27,23 +31,33 @@ void District::sweep(const Window& window, std::span<const District> districts) 
   } else {
     sweep_woken_sites(window.end_ms);
   }
+  if (districts.size() > 1) {
+    busy_time_ += Clock::now() - start_time;
+  }
 }
 
-// The sites' state is several times the size of the level 2 cache, so each site's is fetched in three
+// The sites' state is several times the size of the level 2 cache, so each site's is fetched in
 // stages, each of which finds the addresses or the conditions for the next.
 void District::sweep_all_sites(int64_t end_ms) {
   const int64_t now_ms = plant_.get_time_ms();
-  const auto is_busy = [&](uint32_t position) {
-    return position < end_ &&
-           (wake_times_ms_[position] <= end_ms || !sites_.get_host(position).is_idle_at(now_ms));
-  };
   for (uint32_t position = begin_; position < end_; ++position) {
-    sites_.get_host(std::min(position + 12, end_ - 1)).prefetch_idle_state();
-    if (is_busy(position + 6)) {
-      sites_.prefetch_busy_state(position + 6, true);
+    if (const uint32_t ahead = position + 14; ahead < end_) {
+      sites_.get_host(ahead).prefetch_idle_state();
+      plant_.get_plant().prefetch_site(sites_.get_site(ahead));
     }
-    if (is_busy(position + 3)) {
-      sites_.prefetch_indirect_state(position + 3, true);
+    if (const uint32_t ahead = position + 7; ahead < end_) {
+      sites_.prefetch_cycle_state(ahead, now_ms);
+      plant_.get_plant().prefetch_readings(sites_.get_site(ahead));
+    }
+    if (const uint32_t ahead = position + 6; is_woken(ahead, end_ms)) {
+      sites_.prefetch_frame_state(ahead);
+    }
+    if (const uint32_t ahead = position + 3; is_woken(ahead, end_ms)) {
+      sites_.get_host(ahead).get_inbox().prefetch_first();
+      sites_.prefetch_listeners(ahead);
+    }
+    if (const uint32_t ahead = position + 1; is_woken(ahead, end_ms)) {
+      sites_.get_host(ahead).get_inbox().prefetch_second();
     }
     take_sample(position, now_ms);
     run_site(position, end_ms);
@@ -60,9 +74,11 @@ void District::sweep_woken_sites(int64_t end_ms) {
     const auto get_position_ahead = [&](size_t distance) {
       return woken_positions_[std::min(index + distance, count - 1)];
     };
-    sites_.get_host(get_position_ahead(4)).prefetch_idle_state();
-    sites_.prefetch_busy_state(get_position_ahead(2), false);
-    sites_.prefetch_indirect_state(get_position_ahead(1), false);
+    sites_.get_host(get_position_ahead(5)).prefetch_idle_state();
+    sites_.prefetch_frame_state(get_position_ahead(3));
+    sites_.get_host(get_position_ahead(2)).get_inbox().prefetch_first();
+    sites_.get_host(get_position_ahead(1)).get_inbox().prefetch_second();
+    sites_.prefetch_listeners(get_position_ahead(1));
     run_site(woken_positions_[index], end_ms);
   }
 }
@@ -89,7 +105,7 @@ inline void District::run_site(uint32_t position, int64_t end_ms) {
 }
 
 void District::send_frame(SiteIndex site, const Frame& frame) {
-  for (const Listener listener : sites_.get_listeners(site)) {
+  for (const Listener listener : sites_.get_listeners(sites_.get_position(site))) {
     if (contains(listener)) [[likely]] {
       deliver(listener, frame);
     } else {
@@ -98,7 +114,7 @@ void District::send_frame(SiteIndex site, const Frame& frame) {
   }
 }
 
-void District::deliver(Listener listener, const Frame& frame) {
+inline void District::deliver(Listener listener, const Frame& frame) {
   if (sites_.deliver(listener, frame)) {
     wake_times_ms_[listener.position] = std::min(wake_times_ms_[listener.position], frame.arrival_ms);
   }

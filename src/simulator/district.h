@@ -6,9 +6,11 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <span>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "simulator/backhaul_queue.h"
@@ -45,11 +47,16 @@ class alignas(64) District final : public SiteOutput {
   // Delivers the frames that `districts` sent to this one in the previous window, and runs its sites.
   void sweep(const Window& window, std::span<const District> districts);
 
+  // The wall time of the sweeps since the last call.
+  double take_busy_time_s() { return std::chrono::duration<double>(std::exchange(busy_time_, {})).count(); }
+  const AgeHistogram& get_news_ages() const { return news_ages_; }
   // The outputs since the caller last emptied them.
   BackhaulQueue& get_backhaul() { return backhaul_; }
   SiteEvidence<RowBuffer>& get_evidence() { return evidence_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   struct OutgoingFrame {
     Listener listener;
     Frame frame;
@@ -73,6 +80,9 @@ class alignas(64) District final : public SiteOutput {
   }
 
   bool contains(Listener listener) const { return listener.position - begin_ < end_ - begin_; }
+  bool is_woken(uint32_t position, int64_t end_ms) const {
+    return position < end_ && wake_times_ms_[position] <= end_ms;
+  }
   void deliver(Listener listener, const Frame& frame);
   void sweep_all_sites(int64_t end_ms);
   void sweep_woken_sites(int64_t end_ms);
@@ -86,6 +96,9 @@ class alignas(64) District final : public SiteOutput {
   uint32_t end_ = 0;
   uint32_t window_index_ = 0;
   std::vector<uint32_t> woken_positions_;
+  FramePool frame_pool_;
+  AgeHistogram news_ages_;
+  Clock::duration busy_time_{0};
   BackhaulQueue backhaul_;
   SiteEvidence<RowBuffer> evidence_;
   // Frames for other districts, by the parity of the window: one is written while the other is read.

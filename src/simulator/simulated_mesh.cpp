@@ -4,6 +4,7 @@
 
 #include "historian/historian_reader.h"
 #include "runtime/run_directory.h"
+#include "simulator/range_balance.h"
 #include "support/worker_pool.h"
 
 namespace stormmesh {
@@ -14,6 +15,8 @@ constexpr OrderKey kOrderKey{};
 // A district must have about this many sites and this long a window to repay a barrier.
 constexpr size_t kMinDistrictSize = 32;
 constexpr int64_t kMinParallelWindowMs = 250;
+// Long enough to average the cycles of decisions and uploads.
+constexpr int64_t kBalancePeriodMs = 300'000;
 
 // The longest window that divides the sample period almost evenly and is shorter than any frame's flight.
 // Carrier sense needs each slot finished before the next begins.
@@ -70,6 +73,23 @@ void SimulatedMesh::run_period() {
       });
     }
     collect_outputs();
+  }
+  if (districts_.size() > 1 && end_ms % kBalancePeriodMs == 0) {
+    balance_districts();
+  }
+}
+
+// Trunk sites cost many times what sensors do, and the rain moves. Results do not depend on the borders,
+// so they can follow the measured times.
+void SimulatedMesh::balance_districts() {
+  std::vector<RangeCost> costs;
+  costs.reserve(districts_.size());
+  for (District& district : districts_) {
+    costs.push_back({district.get_end(), district.take_busy_time_s()});
+  }
+  const std::vector<uint32_t> ends = balance_ranges(costs);
+  for (size_t index = 0; index < districts_.size(); ++index) {
+    districts_[index].assign_range(index == 0 ? 0 : ends[index - 1], ends[index]);
   }
 }
 
@@ -159,6 +179,9 @@ void SimulatedMesh::finish(RunSummary& summary) {
     summary.undrained_sites.push_back(city_.sites[site].name);
   }
   summary.sites = sites_.collect_statistics();
+  for (const District& district : districts_) {
+    summary.sites.news_ages.merge(district.get_news_ages());
+  }
   summary.record_count = HistorianReader(run_directory_ / kHistorianFileName).count_records();
 }
 

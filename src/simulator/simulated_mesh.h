@@ -31,6 +31,7 @@ class SimulatedMesh {
  private:
   void deliver_replies();
   void collect_outputs();
+  void balance_districts();
   SiteActivity get_activity(SiteIndex site) const;
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
   const SiteHost& get_host(SiteIndex site) const { return sites_.get_host(sites_.get_position(site)); }

@@ -39,6 +39,7 @@ SiteArray::SiteArray(const City& city, const Commissioning& commissioning, const
   for (size_t position = 0; position < sites_.size(); ++position) {
     const SiteIndex site = sites_[position];
     positions_[site] = position;
+    actuator_configs_.push_back(commissioning.sites[site].actuators.data());
     const SiteRadioPlan& radio_plan = radio_plans_[site];
     SiteStorage& storage = storage_[position];
     storage.fault_events = schedule.collect_site_events(site);
@@ -60,9 +61,9 @@ SiteArray::SiteArray(const City& city, const Commissioning& commissioning, const
 SiteArray::~SiteArray() { std::destroy_n(slots_, sites_.size()); }
 
 void SiteArray::list_listeners() {
-  for (const SiteRadioPlan& plan : radio_plans_) {
+  for (const SiteIndex site : sites_) {
     first_listeners_.push_back(listeners_.size());
-    for (const RadioLink& link : plan.links) {
+    for (const RadioLink& link : radio_plans_[site].links) {
       const uint16_t position = positions_[link.neighbour];
       listeners_.push_back({position, slots_[position].host.get_link_filter(link.reverse_index)});
     }

@@ -36,24 +36,39 @@ class SiteArray {
   size_t get_position(SiteIndex site) const { return positions_[site]; }
   SiteHost& get_host(size_t position) { return slots_[position].host; }
   const SiteHost& get_host(size_t position) const { return slots_[position].host; }
-  std::span<const Listener> get_listeners(SiteIndex sender) const {
-    return {listeners_.data() + first_listeners_[sender], listeners_.data() + first_listeners_[sender + 1]};
+  std::span<const Listener> get_listeners(size_t position) const {
+    return {listeners_.data() + first_listeners_[position],
+            listeners_.data() + first_listeners_[position + 1]};
   }
 
-  [[gnu::always_inline]] void prefetch_busy_state(size_t position, bool has_cycle) const {
+  // These two read what SiteHost::prefetch_idle_state has fetched.
+  [[gnu::always_inline]] void prefetch_frame_state(size_t position) const {
     const Slot& slot = slots_[position];
-    slot.host.prefetch_busy_state(has_cycle);
-    prefetch_bytes<offsetof(SiteObservations, statistics.news_ages) + 1>(&slot.observations);
-    if (has_cycle) {
-      prefetch_bytes<sizeof(SiteConfig)>(&slot.config);
+    slot.host.prefetch_frame_state();
+    prefetch_bytes<sizeof(LeaseTracer)>(&slot.observations.leases);
+    if (const Controller* controller = slot.host.find_running_controller()) {
+      controller->prefetch_frame_state();
     }
   }
-  // Reads what prefetch_busy_state has fetched.
-  [[gnu::always_inline]] void prefetch_indirect_state(size_t position, bool has_cycle) const {
+  [[gnu::always_inline]] void prefetch_cycle_state(size_t position, int64_t time_ms) const {
     const Slot& slot = slots_[position];
-    slot.host.prefetch_frames();
-    if (has_cycle && !slot.config.actuators.empty()) {
-      prefetch_bytes<sizeof(ActuatorConfig)>(slot.config.actuators.data());
+    const Controller* controller = slot.host.find_running_controller();
+    if (controller == nullptr || controller->is_idle_at(time_ms)) {
+      return;
+    }
+    controller->prefetch_frame_state();
+    controller->prefetch_cycle_state(time_ms);
+    __builtin_prefetch(&slot.config);
+    if (controller->is_decision_due(time_ms)) {
+      prefetch_bytes<sizeof(SiteConfig)>(&slot.config);
+      prefetch_bytes<sizeof(ActuatorConfig)>(actuator_configs_[position]);
+      prefetch_bytes<kCacheLineSize + 1>(&slot.observations.inlet_sample_ms);
+      slot.host.prefetch_frame_state();
+    }
+  }
+  [[gnu::always_inline]] void prefetch_listeners(size_t position) const {
+    for (const Listener listener : get_listeners(position)) {
+      slots_[listener.position].host.prefetch_receiver(listener.filter);
     }
   }
 
@@ -98,9 +113,10 @@ class SiteArray {
   bool has_datagram_faults_ = false;
   std::vector<SiteIndex> sites_;
   std::vector<uint16_t> positions_;
-  std::vector<SiteRadioPlan> radio_plans_;  // By site.
+  std::vector<SiteRadioPlan> radio_plans_;               // By site.
+  std::vector<const ActuatorConfig*> actuator_configs_;  // By position, for prefetching.
   std::vector<TimeInterval> wet_intervals_;
-  std::vector<uint32_t> first_listeners_;  // By site.
+  std::vector<uint32_t> first_listeners_;  // By position.
   std::vector<Listener> listeners_;
   std::vector<SiteStorage> storage_;
   std::unique_ptr<void, FreeDeleter> memory_;

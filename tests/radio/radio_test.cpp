@@ -95,9 +95,9 @@ TEST(Radio, HiddenTerminalsCollideUnderCsma) {
   EXPECT_TRUE(middle.hear(0, 100, 20));
   EXPECT_TRUE(middle.hear(0, 110, 20));
   EXPECT_TRUE(middle.hear(1, 100, 20));
-  EXPECT_FALSE(middle.resolve_collision(0, 100));
-  EXPECT_FALSE(middle.resolve_collision(1, 100));
-  EXPECT_TRUE(middle.resolve_collision(0, 110));
+  EXPECT_FALSE(middle.resolve_collision(100));
+  EXPECT_FALSE(middle.resolve_collision(100));
+  EXPECT_TRUE(middle.resolve_collision(110));
   EXPECT_EQ(middle.get_statistics().collision_count, 2);
 }
 
@@ -106,14 +106,14 @@ TEST(Radio, FrameLostToFadingStillInterferes) {
   middle.set_link_loss(1, 1);
   EXPECT_TRUE(middle.hear(0, 100, 20));
   EXPECT_FALSE(middle.hear(1, 100, 20));
-  EXPECT_FALSE(middle.resolve_collision(0, 100));
+  EXPECT_FALSE(middle.resolve_collision(100));
 }
 
 TEST(Radio, SiteCannotReceiveWhileItTransmits) {
   Radio middle = make_radio(plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1)[1]);
   middle.transmit(100, 20);
   middle.hear(0, 100, 20);
-  EXPECT_FALSE(middle.resolve_collision(0, 100));
+  EXPECT_FALSE(middle.resolve_collision(100));
 }
 
 TEST(Radio, CarrierSenseDefersToANeighbourInTheSameSlot) {

@@ -13,10 +13,10 @@ namespace {
 TEST(SiteClock, DriftsAtItsRateAndNeverSteps) {
   const Instant origin(Duration(777));
   SiteClock clock;
-  clock.reset(1000, origin, 1000);
+  clock.set(1000, origin, 1000);
   const Instant before = clock.read_at(1'001'000);
   EXPECT_NEAR((before - origin).count(), 1'001'000, 1);
-  clock.set_drift(1'001'000, -1000);
+  clock.set(1'001'000, before, -1000);
   EXPECT_EQ(clock.read_at(1'001'000), before);
   EXPECT_NEAR((clock.read_at(2'001'000) - before).count(), 999'000, 1);
 }
@@ -25,10 +25,10 @@ TEST(SiteClock, FindsTheFirstTimeOfAnInstant) {
   Random random(1);
   for (const int32_t drift_ppm : {0, 40, -40, 1000, -1000, 100'000, -100'000}) {
     SiteClock clock;
-    clock.reset(5000, Instant(Duration(123)), drift_ppm);
+    clock.set(5000, Instant(Duration(123)), drift_ppm);
     for (int round = 0; round < 1000; ++round) {
       const Instant instant(Duration(123 + random.draw_index(86'400'000)));
-      const int64_t time_ms = clock.find_time_ms(instant);
+      const int64_t time_ms = clock.find_time_ms(instant, 5000);
       ASSERT_GE(clock.read_at(time_ms), instant) << drift_ppm;
       ASSERT_LT(clock.read_at(time_ms - 1), instant) << drift_ppm;
     }
@@ -36,30 +36,29 @@ TEST(SiteClock, FindsTheFirstTimeOfAnInstant) {
 }
 
 TEST(FrameInbox, OrdersByArrivalThenNeighbourThenPush) {
+  FramePool pool;
   FrameInbox inbox;
-  inbox.push({.slot_ms = 4, .arrival_ms = 200}, 0, 0);
-  inbox.push({.slot_ms = 2, .arrival_ms = 100}, 1, 1);
-  inbox.push({.slot_ms = 3, .arrival_ms = 100}, 1, 1);
-  inbox.push({.slot_ms = 1, .arrival_ms = 100}, 0, 0);
+  inbox.push({.slot_ms = 4, .arrival_ms = 200}, 0, pool);
+  inbox.push({.slot_ms = 2, .arrival_ms = 100}, 1, pool);
+  inbox.push({.slot_ms = 3, .arrival_ms = 100}, 1, pool);
+  inbox.push({.slot_ms = 1, .arrival_ms = 100}, 0, pool);
   EXPECT_EQ(inbox.get_next_arrival_ms(), 100);
   for (const int64_t expected_slot_ms : {1, 2, 3, 4}) {
-    EXPECT_EQ(inbox.pop().slot_ms, expected_slot_ms);
+    EXPECT_EQ(inbox.pop().get_slot_ms(), expected_slot_ms);
   }
   EXPECT_EQ(inbox.get_next_arrival_ms(), INT64_MAX);
 }
 
-TEST(FrameInbox, KeepsPayloadsOfEverySize) {
+TEST(FrameInbox, ReusesReleasedStorage) {
+  FramePool pool;
   FrameInbox inbox;
-  const auto make_frame = [](uint8_t size) {
-    Frame frame{.arrival_ms = size, .size = size};
-    frame.bytes.fill(size);
-    return frame;
-  };
-  inbox.push(make_frame(1), 0, 0);
-  for (uint8_t size = 1; size < kMaxPayloadSize; ++size) {
-    inbox.push(make_frame(size + 1), 0, 0);
-    ASSERT_TRUE(std::ranges::equal(inbox.pop().get_payload(), make_frame(size).get_payload())) << int{size};
-  }
+  inbox.push({.size = 3, .bytes = {1, 2, 3}}, 0, pool);
+  ReceivedFrame& first = inbox.pop();
+  pool.release(first);
+  inbox.push({.size = 2, .bytes = {4, 5}}, 7, pool);
+  EXPECT_EQ(&inbox.pop(), &first);
+  EXPECT_TRUE(std::ranges::equal(first.get_payload(), std::array{4, 5}));
+  EXPECT_EQ(first.get_neighbour_index(), 7);
 }
 
 TEST(AgeHistogram, PercentilesRoundUpAndNeverExceedTheMaximum) {
