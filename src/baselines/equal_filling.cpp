@@ -1,6 +1,7 @@
 #include "baselines/equal_filling.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 namespace stormmesh {
@@ -18,12 +19,15 @@ EqualFilling::EqualFilling(const City& city, const EqualFillingTuning& tuning, T
       tuning_(tuning),
       schedule_(std::move(schedule)),
       commissioning_(commission_city(city)),
-      sites_(city.sites.size()) {
+      stored_m3_(city.sites.size()),
+      pressures_(city.sites.size()) {
   for (const SiteConfig& config : commissioning_.sites) {
     if (!config.actuators.empty()) {
       stations_.emplace_back(city, config, tuning_);
     }
   }
+  sum_stored_volumes(std::vector(city.model.nodes.size(), std::numeric_limits<float>::max()));
+  rooms_m3_ = stored_m3_;
 }
 
 void EqualFilling::issue_commands(Plant& plant) {
@@ -45,17 +49,15 @@ void EqualFilling::issue_commands(Plant& plant) {
 }
 
 void EqualFilling::sum_stored_volumes(std::span<const float> depths_m) {
-  std::ranges::fill(sites_, SiteState{});
+  std::ranges::fill(stored_m3_, 0);
   for (const FillingStation& station : stations_) {
     const ReachConfig& reach = commissioning_.sites[station.get_site()].reach;
     const float depth_m = depths_m[city_.sites[station.get_site()].node];
-    sites_[station.get_site()].stored_m3 =
-        reach.volumes_m3.interpolate(std::min(depth_m, reach.full_depth_m));
+    stored_m3_[station.get_site()] = reach.volumes_m3.interpolate(std::min(depth_m, reach.full_depth_m));
   }
   for (const SiteIndex site : commissioning_.root_first_order | std::views::reverse) {
-    const SiteIndex parent = commissioning_.topology[site].parent;
-    if (parent != kNoSite) {
-      sites_[parent].stored_m3 += sites_[site].stored_m3;
+    if (const SiteIndex parent = commissioning_.topology[site].parent; parent != kNoSite) {
+      stored_m3_[parent] += stored_m3_[site];
     }
   }
 }
@@ -64,7 +66,7 @@ void EqualFilling::pass_pressures_upstream(std::span<const float> depths_m, int6
   for (const SiteIndex site : commissioning_.root_first_order) {
     const float own_pressure =
         compute_own_pressure(commissioning_.sites[site], depths_m[city_.sites[site].node]);
-    sites_[site].pressure =
+    pressures_[site] =
         std::max(get_downstream_pressure(site), own_pressure) + schedule_.get_offsets(site, time_ms).upstream;
   }
 }
@@ -78,14 +80,14 @@ float EqualFilling::compute_own_pressure(const SiteConfig& config, float depth_m
   if (!can_spill(config)) {
     return (depth_fraction - kSurchargeFraction) / (1 - kSurchargeFraction);
   }
-  const float mean_filling_degree =
-      reach.branch_volume_m3 > 0 ? sites_[config.site].stored_m3 / reach.branch_volume_m3 : 0;
+  const float room_m3 = rooms_m3_[config.site];
+  const float mean_filling_degree = room_m3 > 0 ? stored_m3_[config.site] / room_m3 : 0;
   return mean_filling_degree + (depth_fraction - tuning_.level_setpoint) / tuning_.level_band;
 }
 
 float EqualFilling::get_downstream_pressure(SiteIndex site) const {
   const SiteIndex parent = commissioning_.topology[site].parent;
-  return parent == kNoSite ? 0 : sites_[parent].pressure;
+  return parent == kNoSite ? 0 : pressures_[parent];
 }
 
 }  // namespace stormmesh

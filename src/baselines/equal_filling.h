@@ -28,11 +28,6 @@ class EqualFilling {
   uint64_t get_decision_count() const { return decision_count_; }
 
  private:
-  struct SiteState {
-    float stored_m3 = 0;  // Behind the actuators of this site and of all upstream of it.
-    float pressure = 0;   // What it hands to the sites upstream.
-  };
-
   void sum_stored_volumes(std::span<const float> depths_m);
   void pass_pressures_upstream(std::span<const float> depths_m, int64_t time_ms);
   float compute_own_pressure(const SiteConfig& config, float depth_m) const;
@@ -43,7 +38,10 @@ class EqualFilling {
   TargetSchedule schedule_;
   Commissioning commissioning_;
   std::vector<FillingStation> stations_;
-  std::vector<SiteState> sites_;
+  // By site: the water and the room behind its own actuators and all those upstream of it.
+  std::vector<float> stored_m3_;
+  std::vector<float> rooms_m3_;
+  std::vector<float> pressures_;  // By site: what it hands to the sites upstream.
   uint64_t decision_count_ = 0;
 };
 

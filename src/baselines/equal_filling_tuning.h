@@ -10,37 +10,34 @@ namespace stormmesh {
 struct EqualFillingTuning {
   // At an overflow with no actuator, the target is the mean filling degree upstream when the depth is
   // this fraction of the crest's, and rises by 1 for each `level_band` of the crest's depth above it.
-  float level_setpoint = 0.83F;
-  float level_band = 1.05F;
+  float level_setpoint = 0.92F;
+  float level_band = 2.4F;
   // Multiplies the target of a reach that has no overflow, so that it fills before those that spill.
-  float upstream_factor = 1.15F;
+  float upstream_factor = 1.04F;
   // A gate releases its share when its reach is filled to the target, and nothing this far below it.
-  float holder_band = 0.09F;
-  float regulator_band = 0.2F;  // The same at an overflow.
+  float holder_band = 0.043F;
+  float regulator_band = 0.066F;  // The same at an overflow.
   // A gate that stands fully open starts to throttle at this target.
   float onset_target = 0.17F;
 
   // A gate's level stays below the safety limit by this height, and by `surge_time_s` of its inflow.
-  float gate_margin_m = 0.07F;
-  float surge_time_s = 6;
+  float gate_margin_m = 0.06F;
+  float surge_time_s = 9.8F;
   // The time constants with which it approaches that level, returns to it from above, and estimates inflow.
-  float approach_time_s = 175;
-  float recovery_time_s = 30;
+  float approach_time_s = 120;
+  float recovery_time_s = 13;
   float inflow_time_s = 190;
   // A closing gate aims this fraction of the reach's volume lower than an opening one.
-  float closing_reserve = 0.025F;
+  float closing_reserve = 0.023F;
   // The least change of flow, as a fraction of the flow and share together, that continues a movement
   // and that reverses it.
-  float step_deadband = 0.02F;
-  float reversal_deadband = 0.06F;
-  // The least time between two changes from opening to closing. Above 720 s, it keeps a gate within 12
-  // reversals in an hour.
-  float closing_interval_s = 800;
+  float step_deadband = 0.017F;
+  float reversal_deadband = 0.04F;
 
   // A pump starts this far below the safety limit at the latest.
-  float pump_margin_m = 0.125F;
+  float pump_margin_m = 0.045F;
   // A pump starts and stops this far above and below the target filling degree.
-  float pump_band = 0.055F;
+  float pump_band = 0.076F;
   // The filling degree that a pump draws down after a start at the latest level.
   float pump_drawdown = 0.12F;
 };

@@ -16,6 +16,8 @@ constexpr float kMaxMarginFraction = 0.25F;
 // A gate opens fully only when its reach is within this of the target, so that it sends no surge.
 constexpr float kDrainedFillingDegree = 0.05F;
 constexpr float kMinDepthFraction = 0.2F;
+// The least time between two changes from opening to closing: 5 in an hour, so at most 11 reversals.
+constexpr int64_t kClosingIntervalMs = 730'000;
 constexpr int kBisectionCount = 12;
 
 float find_setting(const Rating& rating, float flow_m3s, float depth_m, float downstream_depth_m) {
@@ -152,9 +154,7 @@ float FillingStation::choose_gate_setting(uint8_t index, const Conditions& condi
   if (opening_flow_m3s > flow_m3s + compute_deadband_m3s(!state.is_opening)) {
     return find_setting(gate.rating, opening_flow_m3s, depth_m, downstream_depth_m);
   }
-  const float time_since_closing_s =
-      static_cast<float>(conditions.sample.time_ms - state.closing_start_ms) / 1000;
-  if (state.is_opening && time_since_closing_s < tuning_.closing_interval_s) {
+  if (state.is_opening && conditions.sample.time_ms - state.closing_start_ms < kClosingIntervalMs) {
     return setting;
   }
   const float closing_flow_m3s = compute_gate_flow_m3s(gate, conditions, tuning_.closing_reserve);

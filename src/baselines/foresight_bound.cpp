@@ -25,7 +25,7 @@ class FlowNetwork {
   uint32_t add_vertices(size_t count) { return std::exchange(vertex_count_, vertex_count_ + count); }
 
   // Returns the capacity after rounding to whole litres, which makes the algorithm exact.
-  double add_edge(uint32_t from, uint32_t to, double capacity_m3) {
+  int64_t add_edge(uint32_t from, uint32_t to, double capacity_m3) {
     constexpr double kMaxCapacityM3 = 1e11;
     const int64_t capacity_l = std::llround(std::min(capacity_m3, kMaxCapacityM3) * 1000);
     if (capacity_l <= 0) {
@@ -34,10 +34,10 @@ class FlowNetwork {
     const auto index = static_cast<uint32_t>(arcs_.size());
     ends_.insert(ends_.end(), {{from, to}, {to, from}});
     arcs_.insert(arcs_.end(), {{.capacity_l = capacity_l, .index = index}, {.index = index + 1}});
-    return capacity_l / 1000.0;
+    return capacity_l;
   }
 
-  double compute_max_flow_m3(uint32_t source, uint32_t sink) const {
+  int64_t compute_max_flow_l(uint32_t source, uint32_t sink) const {
     Graph graph(boost::edges_are_unsorted_multi_pass, ends_.begin(), ends_.end(), arcs_.begin(),
                 vertex_count_);
     std::vector<Graph::edge_descriptor> edges(arcs_.size());
@@ -49,10 +49,9 @@ class FlowNetwork {
       reverse_edges[edges[index].idx] = edges[index ^ 1];
     }
     return boost::push_relabel_max_flow(
-               graph, source, sink, get(&Arc::capacity_l, graph), get(&Arc::residual_l, graph),
-               boost::make_iterator_property_map(reverse_edges.begin(), get(boost::edge_index, graph)),
-               get(boost::vertex_index, graph)) /
-           1000.0;
+        graph, source, sink, get(&Arc::capacity_l, graph), get(&Arc::residual_l, graph),
+        boost::make_iterator_property_map(reverse_edges.begin(), get(boost::edge_index, graph)),
+        get(boost::vertex_index, graph));
   }
 
  private:
@@ -162,7 +161,7 @@ double compute_bound_m3(const StorageGraph& graph, const Inflows& inflows, const
   const uint32_t sink = network.add_vertices(1);
   const uint32_t initial_water = network.add_vertices(1);
   const uint32_t final_water = network.add_vertices(1);
-  double supply_m3 = network.add_edge(source, initial_water, passive.initial_storage_m3);
+  int64_t supply_l = network.add_edge(source, initial_water, passive.initial_storage_m3);
   network.add_edge(final_water, sink, passive.excused_m3);
   for (size_t step = 0; step < step_count; ++step) {
     const uint32_t first = step * reservoir_count;
@@ -179,7 +178,7 @@ double compute_bound_m3(const StorageGraph& graph, const Inflows& inflows, const
     }
     for (uint32_t reservoir = 0; reservoir < reservoir_count; ++reservoir) {
       const uint32_t vertex = first + reservoir;
-      supply_m3 += network.add_edge(source, vertex, inflows_m3[reservoir]);
+      supply_l += network.add_edge(source, vertex, inflows_m3[reservoir]);
       network.add_edge(vertex, step + 1 < step_count ? vertex + reservoir_count : final_water,
                        graph.rooms_m3[reservoir]);
       if (step == 0) {
@@ -187,7 +186,7 @@ double compute_bound_m3(const StorageGraph& graph, const Inflows& inflows, const
       }
     }
   }
-  return std::max(supply_m3 - network.compute_max_flow_m3(source, sink), 0.0);
+  return static_cast<double>(supply_l - network.compute_max_flow_l(source, sink)) / 1000;
 }
 
 }  // namespace

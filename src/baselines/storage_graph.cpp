@@ -7,7 +7,8 @@
 
 #include "city/commissioning/drainage.h"
 #include "city/commissioning/link_ratings.h"
-#include "city/cross_section.h"
+#include "plant/native/area_profile.h"
+#include "plant/native/time_step.h"
 
 namespace stormmesh {
 namespace {
@@ -18,7 +19,8 @@ constexpr double kConduitCapacityFactor = 1.25;
 // More head over a weir spills far more than it stores or pushes toward the plant.
 constexpr double kMaxWeirHeadM = 0.1;
 constexpr int kSliceCount = 8;
-constexpr int kBisectionCount = 10;
+constexpr double kLayerHeightM = 0.05;
+constexpr double kMaxLayerCount = 200;
 
 // The depths are those of standing water at the two ends, and may be negative. A backwater curve rounds
 // the corner between that surface and the flow's normal depth, and stays below their root sum of squares.
@@ -32,29 +34,6 @@ double compute_conduit_volume_m3(const Link& link, const SectionGeometry& geomet
   return area_sum_m2 / kSliceCount * link.conduit.length_m * link.section.barrel_count;
 }
 
-// The area at normal depth is concave in the flow, so the mean flow bounds the mean area.
-double compute_normal_depth_m(const SectionGeometry& geometry, double full_flow_fraction) {
-  const auto compute_conveyance = [&](double depth_m) {
-    return geometry.get_area_m2(depth_m) * std::pow(geometry.get_hydraulic_radius_m(depth_m), 2.0 / 3);
-  };
-  double low_m = 0;
-  double high_m = geometry.get_full_depth_m();
-  const double conveyance = full_flow_fraction * compute_conveyance(high_m);
-  for (int iteration = 0; iteration < kBisectionCount && full_flow_fraction < 1; ++iteration) {
-    const double middle_m = (low_m + high_m) / 2;
-    (compute_conveyance(middle_m) < conveyance ? low_m : high_m) = middle_m;
-  }
-  return high_m;
-}
-
-double compute_node_volume_m3(const Model& model, const Node& node, double level_m) {
-  const double depth_m = std::max(level_m - node.invert_m, 0.0);
-  const double chamber_m3 = node.kind == NodeKind::kStorage ? get_storage_volume_m3(model, node, depth_m) : 0;
-  const double ponded_m3 =
-      model.options.allows_ponding ? node.ponded_area_m2 * std::max(depth_m - node.max_depth_m, 0.0) : 0;
-  return std::max(chamber_m3, model.options.min_surface_area_m2 * depth_m) + ponded_m3;
-}
-
 class GraphBuilder {
  public:
   // The graph is loose without a `window`.
@@ -62,11 +41,15 @@ class GraphBuilder {
       : city_(city),
         model_(city.model),
         tree_(city),
+        sections_(model_),
+        step_s_(native::choose_step_ms(city, sections_) / 1000.0),
         is_tight_(window != nullptr),
-        peak_flows_m3s_(model_.nodes.size(), kInfinity) {
-    for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
-      highest_depths_m_.push_back(std::max<double>(get_depth_limit_m(node), passive_depths_m[node]));
-      levels_m_.push_back(model_.nodes[node].invert_m + highest_depths_m_.back());
+        peak_flows_m3s_(model_.nodes.size(), kInfinity),
+        highest_depths_m_(model_.nodes.size()),
+        levels_m_(model_.nodes.size()) {
+    for (const uint32_t node : tree_.get_root_first_order()) {
+      highest_depths_m_[node] = std::max<double>(compute_depth_limit_m(node), passive_depths_m[node]);
+      levels_m_[node] = model_.nodes[node].invert_m + highest_depths_m_[node];
     }
     if (is_tight_) {
       sum_peak_flows(*window);
@@ -80,9 +63,7 @@ class GraphBuilder {
       if (is_outfall(node)) {
         continue;
       }
-      const auto compute_volume_m3 = [&](double level_m) {
-        return compute_node_volume_m3(model_, model_.nodes[node], level_m);
-      };
+      const auto compute_volume_m3 = [&](double level_m) { return compute_node_volume_m3(node, level_m); };
       add_room(graph_.reservoir_by_node[node], compute_volume_m3(levels_m_[node]), compute_volume_m3);
     }
   }
@@ -104,7 +85,26 @@ class GraphBuilder {
     return tree_.get_outlet_link(properties.to_node) == link ? properties.to_node : properties.from_node;
   }
 
-  double get_depth_limit_m(uint32_t node) const {
+  // Includes the storage that both plants add to the drawn geometry.
+  double compute_node_volume_m3(uint32_t index, double level_m) const {
+    const Node& node = model_.nodes[index];
+    const double depth_m = std::max(level_m - node.invert_m, 0.0);
+    if (is_outfall(index) || depth_m == 0) {
+      return 0;
+    }
+    const native::AreaProfile profile(city_, sections_, index, step_s_);
+    const int layer_count = std::min(std::ceil(depth_m / kLayerHeightM), kMaxLayerCount);
+    double volume_m3 =
+        model_.options.allows_ponding ? node.ponded_area_m2 * std::max(depth_m - node.max_depth_m, 0.0) : 0;
+    for (int layer = 0; layer < layer_count; ++layer) {
+      volume_m3 += profile.compute_area_outside_conduits_m2(depth_m * (layer + 0.5) / layer_count) * depth_m /
+                   layer_count;
+    }
+    return volume_m3;
+  }
+
+  // The levels downstream of `node` must be known.
+  double compute_depth_limit_m(uint32_t node) const {
     if (is_outfall(node)) {
       return 0;
     }
@@ -113,15 +113,25 @@ class GraphBuilder {
       return std::min(*crest_m + kMaxWeirHeadM, rim_m);
     }
     const uint16_t site = city_.site_by_node[node];
-    return site == kNoSiteIndex ? rim_m : city_.sites[site].max_depth_m;
+    if (site != kNoSiteIndex) {
+      return city_.sites[site].max_depth_m;
+    }
+    const uint32_t outlet = tree_.get_outlet_link(node);
+    if (outlet == kNoIndex || model_.nodes[node].kind == NodeKind::kStorage ||
+        model_.links[outlet].kind != LinkKind::kConduit) {
+      return rim_m;
+    }
+    const double crown_m =
+        get_link_elevation_m(model_, model_.links[outlet], node) + model_.links[outlet].section.full_depth_m;
+    return std::min(std::max(crown_m, levels_m_[tree_.get_next_node(node)]) - model_.nodes[node].invert_m,
+                    rim_m);
   }
 
   void sum_peak_flows(const FlowWindow& window) {
     for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
       has_lateral_inflow_.push_back(window.peak_inflows_m3s[node] > 0);
       peak_flows_m3s_[node] =
-          window.peak_inflows_m3s[node] +
-          compute_node_volume_m3(model_, model_.nodes[node], levels_m_[node]) / window.duration_s;
+          window.peak_inflows_m3s[node] + compute_node_volume_m3(node, levels_m_[node]) / window.duration_s;
     }
     for (uint32_t index = 0; index < model_.links.size(); ++index) {
       const Link& link = model_.links[index];
@@ -134,11 +144,10 @@ class GraphBuilder {
           peak_flows_m3s_[node] = kInfinity;
         }
       }
-      if (link.kind != LinkKind::kConduit) {
+      if (!native::is_true_conduit(link)) {
         continue;
       }
-      const double area_m2 =
-          SectionGeometry(link.section, model_).get_full_area_m2() * link.section.barrel_count;
+      const double area_m2 = sections_.get_geometry(index).get_full_area_m2() * link.section.barrel_count;
       peak_flows_m3s_[node] += area_m2 * link.conduit.length_m / window.duration_s;
     }
     for (const uint32_t node : tree_.get_root_first_order() | std::views::reverse) {
@@ -252,7 +261,7 @@ class GraphBuilder {
     if (from == StorageGraph::kSink) {
       return;
     }
-    if (link.kind == LinkKind::kConduit) {
+    if (native::is_true_conduit(link)) {
       add_conduit_room(index, is_outfall(downstream_node) ? from : to);
     }
     if (from == to) {
@@ -268,13 +277,16 @@ class GraphBuilder {
 
   void add_conduit_room(uint32_t index, uint32_t reservoir) {
     const Link& link = model_.links[index];
-    const SectionGeometry geometry(link.section, model_);
+    const SectionGeometry& geometry = sections_.get_geometry(index);
     const auto compute_volume_m3 = [&](double from_level_m, double to_level_m, double normal_depth_m) {
       return compute_conduit_volume_m3(
           link, geometry, from_level_m - get_link_elevation_m(model_, link, link.from_node),
           to_level_m - get_link_elevation_m(model_, link, link.to_node), normal_depth_m);
     };
-    const double normal_depth_m = compute_normal_depth_m(geometry, compute_full_flow_fraction(index));
+    const double fraction = compute_full_flow_fraction(index);
+    // The area at normal depth is concave in the flow, so the mean flow bounds the mean area.
+    const double normal_depth_m =
+        fraction < 1 ? native::compute_normal_depth_m(geometry, fraction) : geometry.get_full_depth_m();
     add_room(reservoir, compute_volume_m3(levels_m_[link.from_node], levels_m_[link.to_node], normal_depth_m),
              [&](double level_m) { return compute_volume_m3(level_m, level_m, 0); });
   }
@@ -295,6 +307,8 @@ class GraphBuilder {
   const City& city_;
   const Model& model_;
   DrainageTree tree_;
+  native::Sections sections_;
+  double step_s_;
   bool is_tight_;
   std::vector<double> peak_flows_m3s_;  // By node: the most that can leave it, as a mean over the window.
   std::vector<bool> has_lateral_inflow_;

@@ -30,9 +30,9 @@ struct StorageGraph {
   std::vector<Edge> edges;
 };
 
-// Both graphs hold for any control under which no node stands higher than both its limit (0.1 m over
-// its crest at an overflow, else its safety limit or rim) and its entry in `passive_depths_m`, which is
-// indexed by node.
+// Both graphs hold for any control under which no node stands higher than both its entry in
+// `passive_depths_m` and its limit. That is 0.1 m over the crest at an overflow, the safety limit at any
+// other site, the rim of any other tank, and elsewhere the higher of the outlet's crown and the next limit.
 
 // One reservoir for each overflow, in which any water can fill every pipe.
 StorageGraph build_loose_graph(const City& city, std::span<const float> passive_depths_m);

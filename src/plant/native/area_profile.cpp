@@ -65,13 +65,14 @@ void AreaProfile::add_conduit(const Sections& sections, uint32_t link_index, uin
        .surcharged_length_m = section.barrel_count * length_m / 2});
 }
 
-double AreaProfile::compute_area_m2(double depth_m) const {
+double AreaProfile::sum_areas_m2(double depth_m, double min_filling) const {
   double area_m2 = 0;
   if (node_.kind == NodeKind::kStorage && depth_m <= node_.max_depth_m) {
     area_m2 = get_storage_area_m2(model_, node_, depth_m);
   }
   for (const ConduitEnd& end : conduit_ends_) {
-    area_m2 += depth_m >= end.offset_m ? compute_end_area_m2(end, depth_m - end.offset_m) : 0;
+    const bool is_counted = depth_m >= end.offset_m + min_filling * end.geometry->get_full_depth_m();
+    area_m2 += is_counted ? compute_end_area_m2(end, depth_m - end.offset_m) : 0;
   }
   for (const OrificeChamber& chamber : chambers_) {
     area_m2 += depth_m >= chamber.crest_m ? chamber.area_m2 : 0;

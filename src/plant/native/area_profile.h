@@ -15,7 +15,9 @@ class AreaProfile {
  public:
   AreaProfile(const City& city, const Sections& sections, uint32_t node, double step_s);
 
-  double compute_area_m2(double depth_m) const;
+  double compute_area_m2(double depth_m) const { return sum_areas_m2(depth_m, 0); }
+  // Of the node itself, its orifices and the slots above its conduits' crowns.
+  double compute_area_outside_conduits_m2(double depth_m) const { return sum_areas_m2(depth_m, 1); }
   // Contiguous in volume from 0 to where the node floods. A pond is one last, unbounded segment.
   std::vector<AreaSegment> fit_segments() const;
 
@@ -35,6 +37,8 @@ class AreaProfile {
   };
 
   void add_conduit(const Sections& sections, uint32_t link_index, uint32_t node, double step_s);
+  // Counts a conduit's end only above `min_filling` times its full depth.
+  double sum_areas_m2(double depth_m, double min_filling) const;
   double compute_end_area_m2(const ConduitEnd& end, double depth_m) const;
   std::vector<double> list_breakpoints() const;
   bool can_pond() const { return model_.options.allows_ponding && node_.ponded_area_m2 > 0; }

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <iterator>
 #include <numeric>
+#include <utility>
 
 #include "city/inp/row.h"
 #include "plant/hydraulics.h"
@@ -171,6 +172,13 @@ class InputRewriter {
     });
     for (const auto& [link, name] : stand_in_names) {
       append_line("[JUNCTIONS]\n{0}_in 0 1\n[OUTFALLS]\n{0}_out 0 FREE\n[PUMPS]\n{0} {0}_in {0}_out *", name);
+    }
+    if (!stand_in_names.empty()) {
+      // SWMM checks an action against the type of its link, which it must have read by then.
+      append_line("[CONTROLS]");
+      sections_.visit_lines("CONTROL", [&](const inp::Line& line) {
+        append_line("{}", std::exchange(lines_[line.number - 1], {}));
+      });
     }
     return stand_in_names;
   }

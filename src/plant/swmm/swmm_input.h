@@ -1,5 +1,5 @@
-// The copy of a city's input file that EPA SWMM runs. Every original row keeps its line number, so
-// SWMM's messages refer to the user's file; additions follow the last line.
+// The copy of a city's input file that EPA SWMM runs. Original rows keep their line numbers, so
+// SWMM's messages refer to the user's file. Additions, and rules that use them, follow the last line.
 #pragma once
 
 #include <cstdint>

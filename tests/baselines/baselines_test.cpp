@@ -1,0 +1,134 @@
+#include <gtest/gtest.h>
+
+#include "baselines/equal_filling.h"
+#include "baselines/foresight_bound.h"
+#include "baselines/foresight_search.h"
+#include "city/generator.h"
+#include "common/files.h"
+#include "common/small_city.h"
+#include "plant/hydraulics_factory.h"
+#include "support/input_error.h"
+
+namespace stormmesh::test {
+namespace {
+
+struct RunResult {
+  WaterLedger ledger;
+  PlantStatistics statistics;
+  PlantEvidence evidence;
+
+  double get_overflow_m3() const { return (ledger.river_spill_ml + ledger.flood_ml) / 1e6; }
+  double get_spill_m3(const RunResult& passive) const {
+    return get_overflow_m3() + std::max<int64_t>(ledger.storage_ml - passive.ledger.storage_ml, 0) / 1e6;
+  }
+};
+
+// Passive without a `plan`; the default plan is plain equal-filling.
+RunResult run_city(const City& city, const std::optional<ForesightPlan>& plan) {
+  Plant plant(city, make_hydraulics(city, PlantBackend::kNative, PlantUse::kControlled));
+  plant.warm_up();
+  std::optional<EqualFilling> policy;
+  if (plan) {
+    policy.emplace(city, plan->tuning, plan->schedule);
+  }
+  while (!plant.is_finished()) {
+    if (policy) {
+      policy->issue_commands(plant);
+    }
+    plant.advance();
+  }
+  return {plant.get_hydraulics().compute_ledger(), plant.compute_statistics(), plant.take_evidence()};
+}
+
+City generate_storm(uint64_t seed, size_t storm, std::optional<double> duration_h = {}) {
+  GeneratedCity generated =
+      generate_city({.site_count = 90, .seed = seed, .has_irregularities = seed % 3 != 0});
+  generated.texts.rain_csv = generated.storms[storm].rain_csv;
+  return parse_city(generated.texts, {.duration_h = duration_h});
+}
+
+double find_peak_hourly_storage_m3(const std::vector<LedgerRow>& rows) {
+  constexpr size_t kRowsPerHour = 60;
+  int64_t sum_ml = 0;
+  int64_t peak_sum_ml = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    sum_ml += rows[index].storage_ml - (index < kRowsPerHour ? 0 : rows[index - kRowsPerHour].storage_ml);
+    peak_sum_ml = std::max(peak_sum_ml, sum_ml);
+  }
+  return peak_sum_ml / 1e6 / kRowsPerHour;
+}
+
+class GeneratedCityTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  City city = generate_storm(GetParam(), GetParam() % 4);
+  RunResult passive = run_city(city, std::nullopt);
+  RunResult central = run_city(city, ForesightPlan{});
+};
+
+TEST_P(GeneratedCityTest, EqualFillingSpillsLessAndKeepsTheEquipmentLimits) {
+  EXPECT_LT(central.get_overflow_m3(), 0.85 * passive.get_overflow_m3());
+  EXPECT_LE(central.ledger.flood_ml - passive.ledger.flood_ml, central.ledger.inflow_ml / 10'000);
+  EXPECT_EQ(central.statistics.dry_weather_overflow_ml, 0);
+  EXPECT_EQ(central.statistics.refused_command_count, 0);
+  EXPECT_LE(central.statistics.max_pump_starts_per_hour, 6);
+  EXPECT_LE(central.statistics.max_gate_reversals_per_hour, 12);
+  EXPECT_LE(central.ledger.storage_ml - passive.ledger.storage_ml, 0.02 * central.statistics.peak_storage_ml);
+}
+
+TEST_P(GeneratedCityTest, NoPolicyPassesTheBoundOrStoresMoreThanItsRoom) {
+  const ForesightBounds bounds = compute_foresight_bounds(city);
+  EXPECT_LE(bounds.loose_m3, bounds.tight_m3);
+  EXPECT_LE(bounds.tight_m3, central.get_spill_m3(passive));
+  const double peak_storage_m3 = find_peak_hourly_storage_m3(central.evidence.ledger.rows);
+  EXPECT_LE(peak_storage_m3, bounds.room_m3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedCityTest, testing::Range<uint64_t>(1, 7));
+
+TEST(EqualFillingTest, LeavesEveryGateOpenInDryWeather) {
+  const City city = parse_city(make_small_city_texts());
+  const RunResult result = run_city(city, ForesightPlan{});
+  EXPECT_EQ(result.statistics.max_gate_duty_fraction, 0);
+  EXPECT_NEAR(result.ledger.treated_ml, run_city(city, std::nullopt).ledger.treated_ml, 2e6);
+}
+
+TEST(EqualFillingTest, NeedsATreatmentOutfall) {
+  EXPECT_THROW(EqualFilling(parse_city({.model_inp = kSmallModel})), InputError);
+}
+
+TEST(ForesightBoundTest, MatchesTheHandCalculationForOneTank) {
+  // 1,800 s of 0.3333 m3/s runoff and 0.02 m3/s sewage, less the gate's flow at a depth of 3.15 m and 63 m3
+  // of tank.
+  const double gate_m3s = 0.65 * 0.04 * std::sqrt(2 * 9.81 * (3.15 - 0.1));
+  const double instant_runoff_m3 = 1800 * (0.3533 - gate_m3s) - 63;
+  const City city = parse_city(make_small_city_texts("", kSmallStorm));
+  const ForesightBounds bounds = compute_foresight_bounds(city);
+  EXPECT_LE(bounds.tight_m3, run_city(city, std::nullopt).get_overflow_m3());
+  EXPECT_LT(bounds.loose_m3, instant_runoff_m3);
+  // The roofs hold 6 mm, or 120 m3, when the rain ends, and the gate passes most of that later.
+  EXPECT_NEAR(bounds.loose_m3, instant_runoff_m3 - 120, 25);
+}
+
+TEST(ForesightBoundTest, IsZeroInDryWeather) {
+  EXPECT_NEAR(compute_foresight_bounds(parse_city(make_small_city_texts("[storm]\nwarmup_h = 1\n"))).tight_m3,
+              0, 1e-6);
+}
+
+TEST(ForesightBoundTest, TheTightBoundIsTighterInUnevenRain) {
+  GeneratedCity generated = generate_city({.site_count = 400, .seed = 12, .storm_count = 6});
+  generated.texts.rain_csv = std::ranges::find(generated.storms, "cells", &GeneratedStorm::name)->rain_csv;
+  const ForesightBounds bounds = compute_foresight_bounds(parse_city(generated.texts));
+  EXPECT_GT(bounds.loose_m3, 0);
+  EXPECT_GT(bounds.tight_m3, 1.02 * bounds.loose_m3);
+}
+
+TEST(ForesightSearchTest, ImprovesOnEqualFillingWithoutPassingTheBound) {
+  const City city = generate_storm(1, 0, 18);
+  const ForesightPlan plan = search_foresight_plan(city, 40);
+  const RunResult searched = run_city(city, plan);
+  EXPECT_LT(searched.get_overflow_m3(), run_city(city, ForesightPlan{}).get_overflow_m3());
+  EXPECT_GE(searched.get_spill_m3(run_city(city, std::nullopt)), compute_foresight_bounds(city).tight_m3);
+}
+
+}  // namespace
+}  // namespace stormmesh::test

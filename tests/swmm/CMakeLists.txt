@@ -1,0 +1,1 @@
+add_layer_test(swmm stormmesh_plant stormmesh_baselines)

@@ -1,0 +1,221 @@
+// These tests load the real library, and skip unless STORMMESH_SWMM_LIBRARY names it.
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <functional>
+
+#include "baselines/foresight_search.h"
+#include "city/generator.h"
+#include "common/files.h"
+#include "common/plant_workload.h"
+#include "plant/hydraulics_factory.h"
+#include "plant/swmm/swmm_session.h"
+#include "support/input_error.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+struct RunResult {
+  WaterLedger ledger;
+  double continuity_error = 0;
+  PlantStatistics statistics;
+};
+
+RunResult run_city(const City& city, PlantBackend backend, PlantUse use,
+                   const std::function<void(Plant&)>& run = run_to_end) {
+  Plant plant(city, make_hydraulics(city, backend, use));
+  plant.warm_up();
+  run(plant);
+  const Hydraulics& hydraulics = plant.get_hydraulics();
+  return {hydraulics.compute_ledger(), hydraulics.compute_continuity_error().value_or(0),
+          plant.compute_statistics()};
+}
+
+RunResult run_passive(const CityTexts& texts) {
+  return run_city(parse_city(texts), PlantBackend::kSwmm, PlantUse::kPassive);
+}
+
+void replace_text(std::string& text, std::string_view old_text, std::string_view new_text) {
+  text.replace(text.find(old_text), old_text.size(), new_text);
+}
+
+void expect_own_continuity_error(const RunResult& result) {
+  EXPECT_NEAR(static_cast<double>(result.ledger.get_imbalance_ml()) /
+                  (result.ledger.inflow_ml + result.ledger.initial_storage_ml),
+              result.continuity_error, 5e-4);
+}
+
+class SwmmTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (std::getenv(swmm::kLibraryVariable) == nullptr) {
+      GTEST_SKIP() << swmm::kLibraryVariable << " is not set";
+    }
+  }
+};
+
+TEST(SwmmLibraryTest, AMissingLibraryIsBadInput) {
+  const auto run_with_library = [](const char* path) {
+    setenv(swmm::kLibraryVariable, path, 1);
+    try {
+      run_passive(make_small_city_texts());
+    } catch (const InputError& error) {
+      fmt::print(stderr, "{}\n", error.what());
+      _exit(2);
+    }
+  };
+  EXPECT_EXIT(run_with_library(""), testing::ExitedWithCode(2), "needs STORMMESH_SWMM_LIBRARY");
+  EXPECT_EXIT(run_with_library("/nonexistent/libswmm5.so"), testing::ExitedWithCode(2),
+              "/nonexistent/libswmm5.so");
+  EXPECT_EXIT(run_with_library("libm.so.6"), testing::ExitedWithCode(2), "does not export swmm_open");
+}
+
+TEST_F(SwmmTest, ReplacementRainArrivesInFullAndTheLedgerMatchesSwmmsOwn) {
+  const RunResult result = run_passive(make_small_city_texts("", kSmallStorm));
+  EXPECT_NEAR(result.ledger.inflow_ml / 1e6, 600 + 0.03 * 10800, 6);
+  EXPECT_GT(result.ledger.river_spill_ml, 100'000'000);
+  expect_own_continuity_error(result);
+}
+
+TEST_F(SwmmTest, ConvertsUsUnits) {
+  CityTexts texts = make_small_city_texts("", kSmallStorm);
+  replace_text(texts.model_inp, "CMS", "MGD");
+  const RunResult result = run_passive(texts);
+  constexpr double kM3PerMegagallon = 3785.41;
+  EXPECT_NEAR(result.ledger.inflow_ml / 1e6, 2 * 4046.86 * 0.03 + 0.03 * kM3PerMegagallon / 8, 3);
+  expect_own_continuity_error(result);
+}
+
+TEST_F(SwmmTest, BackflowFromTheRiverIsInflowAndNotSpill) {
+  CityTexts texts = make_small_city_texts();
+  replace_text(texts.model_inp, "RIVER 10 FREE NO", "RIVER 10 FIXED 13.2 NO");
+  const RunResult result = run_passive(texts);
+  EXPECT_GT(result.ledger.inflow_ml / 1e6, 1500);
+  EXPECT_LT(result.ledger.river_spill_ml / 1e6, 1);
+  expect_own_continuity_error(result);
+}
+
+TEST_F(SwmmTest, PondedWaterIsStorageAndNotFlooding) {
+  CityTexts texts = make_small_city_texts("", kSmallStorm);
+  replace_text(texts.model_inp, "MAIN CIRCULAR 0.8", "MAIN CIRCULAR 0.15");
+  replace_text(texts.model_inp, "JOIN 9 6 0 0 0", "JOIN 9 1 0 0 200");
+  EXPECT_GT(run_passive(texts).ledger.flood_ml, 100'000'000);
+  replace_text(texts.model_inp, "ROUTING_STEP", "ALLOW_PONDING YES\nROUTING_STEP");
+  const RunResult result = run_passive(texts);
+  EXPECT_EQ(result.ledger.flood_ml, 0);
+  expect_own_continuity_error(result);
+}
+
+TEST_F(SwmmTest, UndrivenLinksBehaveAsTheModelsRulesAndDepthsSay) {
+  CityTexts texts = make_small_city_texts("", kSmallStorm);
+  const int64_t unruled_spill_ml = run_passive(texts).ledger.river_spill_ml;
+  texts.model_inp +=
+      "[CONTROLS]\nRULE THROTTLE\nIF NODE TANK DEPTH > 1\nTHEN ORIFICE GATE SETTING = 0.3\n"
+      "RULE REST\nIF SIMULATION TIME > 2\nTHEN PUMP PUMP STATUS = OFF\n";
+  const RunResult passive = run_passive(texts);
+  const RunResult undriven = run_city(parse_city(texts), PlantBackend::kSwmm, PlantUse::kControlled);
+  EXPECT_GT(passive.ledger.river_spill_ml, 1.3 * unruled_spill_ml);
+  EXPECT_NEAR(undriven.ledger.river_spill_ml, passive.ledger.river_spill_ml, 1e6);
+  EXPECT_NEAR(undriven.ledger.storage_ml, passive.ledger.storage_ml, 1e6);
+  EXPECT_EQ(undriven.statistics.max_pump_starts_per_hour, passive.statistics.max_pump_starts_per_hour);
+}
+
+TEST_F(SwmmTest, P1ACommandSuspendsRulesAndDepthsUntilTheHeartbeatStops) {
+  CityTexts texts = make_small_city_texts();
+  texts.model_inp +=
+      "[CONTROLS]\nRULE THROTTLE\nIF SIMULATION TIME > 0.05\nTHEN ORIFICE GATE SETTING = 0.3\n";
+  run_city(parse_city(texts), PlantBackend::kSwmm, PlantUse::kControlled, [](Plant& plant) {
+    const auto get_position = [&](SiteIndex site) { return plant.read_sample(site).actuators[0].position; };
+    plant.apply_command(kTankSite, make_command(plant, 0.6F), 0);
+    plant.apply_command(kWellSite, make_command(plant, 0), 0);
+    advance_until(plant, 30);
+    EXPECT_NEAR(get_position(kTankSite), 0.75, 0.01);
+    advance_until(plant, 2500);
+    EXPECT_EQ(get_position(kTankSite), 0.6F);
+    EXPECT_EQ(get_position(kWellSite), 0);
+    EXPECT_NEAR(plant.read_sample(kWellSite).depth_m, 2.5, 0.06);
+    advance_until(plant, 2620, Heartbeats::kMissing);
+    EXPECT_NEAR(get_position(kTankSite), 0.3, 1e-6);
+    EXPECT_EQ(get_position(kWellSite), 1);
+  });
+}
+
+TEST_F(SwmmTest, TheWarmUpFillsThePipesWithoutRain) {
+  const RunResult cold = run_passive(make_small_city_texts("", kSmallStorm));
+  const RunResult warm = run_passive(make_small_city_texts("[storm]\nwarmup_h = 0.35\n", kSmallStorm));
+  EXPECT_NEAR(cold.ledger.initial_storage_ml / 1e6, 0, 0.1);
+  EXPECT_NEAR(warm.ledger.initial_storage_ml / 1e6, 12.6 + 5, 3);  // The well's inflow, and the rest.
+  EXPECT_NEAR(warm.ledger.inflow_ml, cold.ledger.inflow_ml, 1e6);
+}
+
+TEST_F(SwmmTest, ReadsFilesBesideTheModelAndWritesNone) {
+  const TemporaryDirectory directory;
+  std::string model = kSmallModel;
+  replace_text(model, "TIMESERIES DRY", "FILE \"rain data.dat\" STATION MM");
+  directory.write_file("rain data.dat", "STATION 2026 6 1 0 10 60\n");
+  const City city = load_city(directory.write_file("model.inp", model));
+  const RunResult result = run_city(city, PlantBackend::kSwmm, PlantUse::kPassive);
+  EXPECT_NEAR(result.ledger.inflow_ml / 1e6, 100 + 324, 3);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 2);
+}
+
+TEST_F(SwmmTest, RunsAFeatureThatTheNativePlantRefuses) {
+  CityTexts texts = make_small_city_texts("", kSmallStorm);
+  const int64_t plain_inflow_ml = run_passive(texts).ledger.inflow_ml;
+  texts.model_inp += "[HYDROGRAPHS]\nUH GAUGE\nUH All Short 0.5 0.2 1\n[RDII]\nJOIN UH 1\n";
+  EXPECT_THROW(run_city(parse_city(texts), PlantBackend::kNative, PlantUse::kPassive), InputError);
+  EXPECT_NEAR((run_passive(texts).ledger.inflow_ml - plain_inflow_ml) / 1e6, 150, 10);
+}
+
+TEST_F(SwmmTest, ARejectedModelNamesTheFileAndTheLine) {
+  CityTexts texts = make_small_city_texts();
+  texts.model_inp = "[POLLUTANTS]\nLEAD FURLONGS 0 0 0 0\n" + texts.model_inp;
+  EXPECT_THAT([&] { run_passive(texts); },
+              ThrowsMessage<InputError>(AllOf(HasSubstr(".inp"), HasSubstr("FURLONGS at line 2"))));
+  EXPECT_GT(run_passive(make_small_city_texts()).ledger.treated_ml, 0);
+}
+
+TEST_F(SwmmTest, RefusesASecondModelInOneProcess) {
+  const City city = parse_city(make_small_city_texts());
+  run_city(city, PlantBackend::kSwmm, PlantUse::kPassive, [](Plant& plant) {
+    EXPECT_THAT([] { run_passive(make_small_city_texts()); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("one model")));
+    EXPECT_NO_THROW(run_to_end(plant));
+  });
+}
+
+TEST_F(SwmmTest, AKilledPlantResumesExactlyByReplay) {
+  const TemporaryDirectory directory;
+  const City city = parse_city(make_small_city_texts("", kSmallStorm));
+  const auto run_process = [&](const char* file_name, int64_t end_s) {
+    Plant plant(city, make_hydraulics(city, PlantBackend::kSwmm, PlantUse::kControlled));
+    JournaledPlant journal(plant, directory.get_path() / file_name);
+    while (plant.get_time_ms() < end_s * 1000) {
+      run_random_period(journal, plant);
+    }
+    journal.write_checkpoint();
+    return list_observations(plant);
+  };
+  const std::vector<double> at_kill = run_process("killed", 1500);
+  EXPECT_EQ(run_process("killed", 0), at_kill);
+  EXPECT_EQ(run_process("killed", 4000), run_process("reference", 4000));
+}
+
+TEST_F(SwmmTest, EqualFillingGainsAsMuchAsOnTheNativePlant) {
+  const City city = parse_city(generate_city({.site_count = 60, .seed = 3}).texts, {.duration_h = 8});
+  const auto measure_spill_ml = [&](PlantBackend backend) {
+    Plant plant(city, make_hydraulics(city, backend, PlantUse::kControlled));
+    run_foresight_plan(city, {}, plant);
+    return plant.get_hydraulics().compute_ledger().river_spill_ml;
+  };
+  const int64_t passive_ml = run_city(city, PlantBackend::kSwmm, PlantUse::kPassive).ledger.river_spill_ml;
+  const int64_t swmm_ml = measure_spill_ml(PlantBackend::kSwmm);
+  EXPECT_LT(swmm_ml, 0.8 * passive_ml);
+  EXPECT_NEAR(swmm_ml, measure_spill_ml(PlantBackend::kNative), 0.05 * passive_ml);
+}
+
+}  // namespace
+}  // namespace stormmesh::test
