@@ -61,8 +61,8 @@ TEST_P(LoanP4, LoanIsRenewedWithoutAGap) {
 TEST_P(LoanP4, LenderGetsItsShareBackOnlyAsTheBorrowersGateCloses) {
   lender().publication.demand_mlps = kOfferMlps;
   EXPECT_LE(measure_peak_flow_mlps(3 * kMinuteMs), kOfferMlps * 1.04);
-  EXPECT_NEAR(lender().flow_mlps, kShareMlps, kShareMlps / 16);
-  EXPECT_NEAR(borrower().flow_mlps, kShareMlps, kShareMlps / 16);
+  EXPECT_NEAR(lender().flow_mlps, kShareMlps, kShareMlps / 16.0);
+  EXPECT_NEAR(borrower().flow_mlps, kShareMlps, kShareMlps / 16.0);
 }
 
 TEST_P(LoanP4, SilentLenderGetsItsShareBackAfterTheLoanHasEnded) {
@@ -89,7 +89,7 @@ TEST_P(LoanP4, RebootedLenderHoldsNothingUntilItIsGrantedFlow) {
   network_.run_for(5'000);
   EXPECT_EQ(lender().view.holding_mlps, 0);
   EXPECT_LE(measure_peak_flow_mlps(3 * kMinuteMs), kOfferMlps * 1.04);
-  EXPECT_NEAR(lender().flow_mlps, kShareMlps, kShareMlps / 16);
+  EXPECT_NEAR(lender().flow_mlps, kShareMlps, kShareMlps / 16.0);
 }
 
 TEST_P(LoanP4, RebootedOwnerLendsAgainOnlyAfterItsOldLoansHaveEnded) {

@@ -23,7 +23,8 @@ std::vector<TestSite> draw_tree(Random& random) {
   for (size_t index = 1; index < sites.size(); ++index) {
     TestSite& site = sites[index];
     const auto sibling_count = std::ranges::count(sites, site.parent, &TestSite::parent);
-    site.share_mlps = sites[site.parent].share_mlps / sibling_count * (random.draw_bool(0.7) ? 1 : 0.8);
+    const uint32_t equal_share_mlps = sites[site.parent].share_mlps / sibling_count;
+    site.share_mlps = equal_share_mlps * (random.draw_bool(0.7) ? 1 : 0.8);
     if (std::ranges::count(sites, index, &TestSite::parent) == 0 && random.draw_bool(0.9)) {
       site.role = SiteRole::kHolder;
     }

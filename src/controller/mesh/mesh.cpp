@@ -10,7 +10,7 @@ constexpr Duration kUrgencyHoldTime{600'000};
 constexpr Duration kReportGap{2'500};
 // A gate's deadband leaves its flow this fraction above its target; that counts as on target.
 constexpr uint32_t kCeilingToleranceDivisor = 16;
-// A demand or a sum is reported early once it has changed by this fraction.
+// A demand or a ceiling is worth an early report once it has changed by this fraction.
 constexpr uint32_t kReportDeadbandDivisor = 5;
 
 constexpr bool differs_by_more_than(uint32_t first, uint32_t second, uint32_t tolerance) {
@@ -118,7 +118,8 @@ void Mesh::release_unused_holding(Instant now) {
   }
   const bool is_on_target = is_within_tolerance(ceiling_mlps, holder_.get_allowance_mlps(now));
   const bool is_far_below = ceiling_mlps < held_mlps - held_mlps / kReportDeadbandDivisor;
-  holder_.release_unused(now, is_on_target ? 0 : is_far_below ? ceiling_mlps : held_mlps, Instant::max());
+  const uint32_t closing_mlps = is_far_below ? ceiling_mlps : held_mlps;
+  holder_.release_unused(now, is_on_target ? 0 : closing_mlps, Instant::max());
   note_change(before, holder_.get_holding());
   if (inherits_holding_) {
     inherits_holding_ = false;
@@ -163,7 +164,8 @@ void Mesh::schedule_report(Instant now) {
   const bool raises_alert = now < subtree_urgent_until_ && !is_parent_urgent_;
   const uint32_t allowance_mlps = holder_.get_allowance_mlps(now);
   const uint32_t demand_mlps = is_relay_ ? make_report(now).demand_mlps : publication_.demand_mlps;
-  const uint32_t demand_tolerance_mlps = std::max(share_mlps_, reported_.demand_mlps) / kReportDeadbandDivisor;
+  const uint32_t demand_tolerance_mlps =
+      std::max(share_mlps_, reported_.demand_mlps) / kReportDeadbandDivisor;
   const bool has_new_demand =
       differs_by_more_than(demand_mlps, reported_.demand_mlps, demand_tolerance_mlps) &&
       (demand_mlps > allowance_mlps || is_acknowledgement_requested_);
@@ -205,8 +207,8 @@ void Mesh::handle_news(Instant now, Instant built_at, const ControlFrame& frame)
     return;
   }
   update_urgency(now);
-  const bool is_new_wave =
-      news_.get_inlet_tag() != previous_inlet_tag || (is_relay_ && holder_.get_origin().tag != previous_lease_tag);
+  const bool is_new_wave = news_.get_inlet_tag() != previous_inlet_tag ||
+                           (is_relay_ && holder_.get_origin().tag != previous_lease_tag);
   if (is_new_wave && sends_news_) {
     news_timer_.expedite(now, news_timer_.get_interval() * (is_urgent_ ? 2 : 3) / 4);
   }
@@ -267,7 +269,8 @@ size_t Mesh::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payloa
   if (frame.has_news) {
     write_news(now, frame.news);
   }
-  frame.has_report = report_timer_.get_due() <= now + std::min(news_timer_.get_interval(), report_timer_.get_interval() / 2);
+  frame.has_report =
+      report_timer_.get_due() <= now + std::min(news_timer_.get_interval(), report_timer_.get_interval() / 2);
   if (frame.has_report) {
     frame.report = make_report(now);
     reported_ = {frame.report.demand_mlps, holder_.get_holding().get_flow_at(now)};
