@@ -1,5 +1,6 @@
 #include "audit/audit.h"
 
+#include <future>
 #include <iterator>
 #include <optional>
 
@@ -60,7 +61,7 @@ int64_t AuditReport::get_violation_count() const {
   return count;
 }
 
-AuditReport audit_run(Directories run_directories) {
+AuditReport audit_run(Directories run_directories, size_t thread_count) {
   const AuditManifest manifest = read_audit_manifest(run_directories);
   const std::vector<LedgerRow> ledger = read_evidence<LedgerRow>(run_directories);
   AuditReport report;
@@ -71,6 +72,9 @@ AuditReport audit_run(Directories run_directories) {
     return report;
   }
 
+  std::future<PromiseReport> grant_report =
+      std::async(thread_count > 1 ? std::launch::async : std::launch::deferred,
+                 [&] { return audit_grants(manifest, run_directories); });
   std::optional<audit::LoggedSpill> logged_spill;
   {
     const std::vector<ActuationRow> actuations = read_evidence<ActuationRow>(run_directories);
@@ -80,7 +84,7 @@ AuditReport audit_run(Directories run_directories) {
     }
   }
   conservation = audit::check_conservation(manifest, ledger, logged_spill);
-  grants = audit_grants(manifest, run_directories);
+  grants = grant_report.get();
 
   if (!logged_spill) {
     log.notes.emplace_back("not checked: no directory holds historian.sqlite");

@@ -26,8 +26,8 @@ struct AuditReport {
 };
 
 // Takes one directory for each machine; those of destroyed machines may be absent. Throws
-// InputError if none holds a run, or if they hold different runs.
-AuditReport audit_run(std::span<const std::filesystem::path> run_directories);
+// InputError if none holds a run, or if they hold different runs. It uses at most two threads.
+AuditReport audit_run(std::span<const std::filesystem::path> run_directories, size_t thread_count = 1);
 
 // A line for each promise, followed by its examples and notes.
 std::string format_audit_report(const AuditReport& report);

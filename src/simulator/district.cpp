@@ -17,6 +17,7 @@ void District::assign_range(uint32_t begin, uint32_t end) {
 void District::sweep(const Window& window, std::span<const District> districts) {
   const Clock::time_point start_time = districts.size() > 1 ? Clock::now() : Clock::time_point();
   window_index_ = window.index;
+  is_plant_accessible_ = window.starts_period;
   outboxes_[window.index % 2].frames.clear();
   for (const District& district : districts) {
     for (const OutgoingFrame& outgoing : district.outboxes_[(window.index + 1) % 2].frames) {
@@ -102,6 +103,21 @@ inline void District::run_site(uint32_t position, int64_t end_ms) {
   SiteHost& host = sites_.get_host(position);
   host.run_until(end_ms);
   wake_times_ms_[position] = host.get_wake_time_ms();
+}
+
+void District::send_command(SiteIndex site, const Command& command, int64_t now_ms) {
+  if (is_plant_accessible_) {
+    plant_.apply_command(site, command, now_ms);
+  } else {
+    late_commands_.push_back({site, command});
+  }
+}
+
+void District::deliver_late_commands() {
+  for (const LateCommand& late : late_commands_) {
+    plant_.apply_command(late.site, late.command, plant_.get_time_ms());
+  }
+  late_commands_.clear();
 }
 
 void District::send_frame(SiteIndex site, const Frame& frame) {

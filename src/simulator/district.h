@@ -47,6 +47,10 @@ class alignas(64) District final : public SiteOutput {
   // Delivers the frames that `districts` sent to this one in the previous window, and runs its sites.
   void sweep(const Window& window, std::span<const District> districts);
 
+  // The plant may be moving during any window but a period's first, so the commands that leave in those,
+  // at the end of a pause, arrive with this call at the start of the next period.
+  void deliver_late_commands();
+
   // The wall time of the sweeps since the last call.
   double take_busy_time_s() { return std::chrono::duration<double>(std::exchange(busy_time_, {})).count(); }
   const AgeHistogram& get_news_ages() const { return news_ages_; }
@@ -62,10 +66,13 @@ class alignas(64) District final : public SiteOutput {
     Frame frame;
   };
 
+  struct LateCommand {
+    SiteIndex site;
+    Command command;
+  };
+
   void send_frame(SiteIndex site, const Frame& frame) override;
-  void send_command(SiteIndex site, const Command& command, int64_t now_ms) override {
-    plant_.apply_command(site, command, now_ms);
-  }
+  void send_command(SiteIndex site, const Command& command, int64_t now_ms) override;
   void send_backhaul(SiteIndex site, std::span<const uint8_t> message) override {
     backhaul_.push(site, message);
   }
@@ -95,12 +102,14 @@ class alignas(64) District final : public SiteOutput {
   uint32_t begin_ = 0;
   uint32_t end_ = 0;
   uint32_t window_index_ = 0;
+  bool is_plant_accessible_ = true;
   std::vector<uint32_t> woken_positions_;
   FramePool frame_pool_;
   AgeHistogram news_ages_;
   Clock::duration busy_time_{0};
   BackhaulQueue backhaul_;
   SiteEvidence<RowBuffer> evidence_;
+  std::vector<LateCommand> late_commands_;
   // Frames for other districts, by the parity of the window: one is written while the other is read.
   struct alignas(64) Outbox {
     std::vector<OutgoingFrame> frames;

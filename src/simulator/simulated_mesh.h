@@ -17,7 +17,7 @@ class SimulatedMesh {
   SimulatedMesh(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule,
                 const std::filesystem::path& run_directory, SimulatedPlant& plant, WorkerPool& pool);
 
-  // Runs the sample period that starts at the plant's time.
+  // Runs the sample period that starts at the plant's time, and advances the plant to its end.
   void run_period();
 
   MeshSnapshot take_snapshot() const;
@@ -30,7 +30,8 @@ class SimulatedMesh {
 
  private:
   void deliver_replies();
-  void collect_outputs();
+  void sweep_districts(const Window& window, bool advances_plant);
+  void collect_outputs(int64_t now_ms);
   void balance_districts();
   SiteActivity get_activity(SiteIndex site) const;
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
@@ -43,6 +44,7 @@ class SimulatedMesh {
   WorkerPool& pool_;
   SiteArray sites_;
   int64_t window_ms_;
+  bool has_plant_thread_ = false;
   uint32_t window_count_ = 0;
   std::vector<int64_t> wake_times_ms_;
   std::vector<District> districts_;

@@ -27,7 +27,7 @@ SimulatedPlant::SimulatedPlant(std::unique_ptr<Plant> plant, const City& city, c
       pending_events_(schedule.get_events()) {
   if (std::ranges::count(pending_events_, FaultKind::kPlantCrash, &FaultEvent::kind) > 0) {
     create_directories(get_journal_path(options).parent_path());
-    journal_.emplace(*plant_, get_journal_path(options), &pool);
+    journal_.emplace(*plant_, get_journal_path(options));
   } else {
     plant_->warm_up(&pool);
   }
@@ -48,9 +48,9 @@ uint32_t SimulatedPlant::increment_boot_count(SiteIndex site) {
   return journal_ ? journal_->increment_boot_count(site) : plant_->increment_boot_count(site);
 }
 
-void SimulatedPlant::advance() {
+void SimulatedPlant::advance(bool is_pool_free) {
   if (!is_finished()) {
-    journal_ ? journal_->advance() : plant_->advance(&pool_);
+    journal_ ? journal_->advance() : plant_->advance(is_pool_free ? &pool_ : nullptr);
   }
   time_ms_ += kSamplePeriod.count();
   apply_faults();
@@ -76,7 +76,7 @@ void SimulatedPlant::apply_faults() {
       journal_.reset();
       plant_.reset();  // EPA SWMM holds one model at a time.
       plant_ = make_plant(city_, options_);
-      journal_.emplace(*plant_, get_journal_path(options_), &pool_);
+      journal_.emplace(*plant_, get_journal_path(options_));
     }
   }
 }

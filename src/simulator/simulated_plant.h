@@ -37,7 +37,8 @@ class SimulatedPlant {
   void apply_command(SiteIndex site, const Command& command, int64_t now_ms);
   uint32_t increment_boot_count(SiteIndex site);
 
-  void advance();
+  // With `is_pool_free` false, the calling thread does it all, beside other work on the pool.
+  void advance(bool is_pool_free);
 
   bool is_frame_due() const { return recorder_.is_frame_due(time_ms_); }
   // Call before the first advance() and after each, up to the one that ends the storm.

@@ -48,7 +48,6 @@ RunSummary run_closed_loop(const City& city, const RunOptions& options, std::uni
   SimulatedMesh mesh(city, commissioning, schedule, options.output_directory, plant, pool);
   const auto run_period = [&] {
     mesh.run_period();
-    plant.advance();
     progress.update(plant.get_time_ms());
   };
 
@@ -116,7 +115,7 @@ RunSummary simulate(const City& city, const RunOptions& options) {
   if (options.writes_trace) {
     export_trace(directory, city);
   }
-  summary.audit = audit_run(std::span(&directory, 1));
+  summary.audit = audit_run(std::span(&directory, 1), options.thread_count);
   summary.wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   write_text_file(directory / kSummaryFileName, format_summary_json(summary));
   return summary;

@@ -8,13 +8,18 @@
 namespace stormmesh {
 namespace {
 
-// About 100 us: longer than the serial part of a simulation step, shorter than a scheduler quantum.
-constexpr int kSpinCount = 4000;
+// Waking a sleeping thread takes longer than a simulation step. A thread spins for about 20 us, and then
+// for about 1 ms offers its core to any other thread that needs it.
+constexpr int kSpinCount = 1000;
+constexpr int kYieldCount = 3000;
 
 uint32_t wait_for_change(const std::atomic<uint32_t>& value, uint32_t previous) {
-  for (int spin = 0; spin < kSpinCount; ++spin) {
+  for (int spin = 0; spin < kSpinCount + kYieldCount; ++spin) {
     if (const uint32_t current = value.load(std::memory_order_acquire); current != previous) {
       return current;
+    }
+    if (spin >= kSpinCount) {
+      std::this_thread::yield();
     }
 #ifdef __x86_64__
     __builtin_ia32_pause();
