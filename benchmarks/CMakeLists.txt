@@ -1,6 +1,6 @@
 add_executable(historian_benchmark historian_benchmark.cpp)
 set_target_properties(historian_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-target_link_libraries(historian_benchmark PRIVATE stormmesh_historian)
+target_link_libraries(historian_benchmark PRIVATE stormmesh_audit stormmesh_historian)
 
 add_executable(hydraulics_benchmark hydraulics_benchmark.cpp)
 set_target_properties(hydraulics_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)

@@ -1,5 +1,5 @@
-// Times the historian from encoded backhaul messages to synced commits, and the audit's scan of the result.
-// Usage: historian_benchmark DIRECTORY [RECORD_COUNT [RECORDS_PER_COMMIT]]
+// Times the historian from encoded backhaul messages to synced commits, and the audit's P2 check of the
+// result. Usage: historian_benchmark DIRECTORY [RECORD_COUNT [RECORDS_PER_COMMIT]]
 #include <fmt/format.h>
 
 #include <array>
@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "audit/checkers.h"
 #include "historian/historian.h"
 #include "historian/historian_reader.h"
 #include "protocol/link_frame.h"
@@ -42,45 +43,78 @@ Record make_record(uint32_t sequence, Random& random) {
   return record;
 }
 
-// The sites take turns at random, as they do in a storm.
-class Workload {
+struct Workload {
+  std::vector<std::vector<Message>> commits;
+  std::vector<ActuationRow> actuations;
+  uint64_t record_count = 0;
+};
+
+class WorkloadBuilder {
  public:
-  Message make_message() {
-    std::array<uint8_t, kMaxBackhaulSize> message{};
-    LinkFrameWriter frame({0, kNoSite, 1, item_count_, item_count_}, message);
-    while (frame.get_frame().size() + kMaxItemSize + 2 <= message.size()) {
+  // The sites take turns at random, as they do in a storm.
+  Workload build(uint64_t record_count, uint64_t records_per_commit) && {
+    while (workload_.record_count < record_count) {
+      if (workload_.record_count >= workload_.commits.size() * records_per_commit) {
+        workload_.commits.emplace_back();
+      }
+      add_message();
+    }
+    for (SiteIndex site = 0; site < kSiteCount; ++site) {
+      add_final_message(site);
+    }
+    return std::move(workload_);
+  }
+
+ private:
+  void add_message() {
+    LinkFrameWriter frame = start_frame();
+    while (frame.get_frame().size() + kMaxItemSize + 2 <= kMaxBackhaulSize) {
       const auto site = static_cast<SiteIndex>(random_.draw_index(kSiteCount));
-      ItemBuffer buffer;
-      RecordBatchWriter batch(site, buffer);
-      for (uint32_t count = 0;
-           count < kRecordsPerItem && batch.add_record(make_record(sequences_[site] + 1, random_)); ++count) {
-        ++sequences_[site];
-        ++record_count_;
+      RecordBatchWriter batch(site, item_);
+      for (uint32_t count = 0; count < kRecordsPerItem; ++count) {
+        add_record(batch, site, make_record(sequences_[site] + 1, random_));
       }
       frame.add_item({item_count_++, batch.finish(false)});
     }
-    return {frame.get_frame().begin(), frame.get_frame().end()};
+    finish_frame(frame);
   }
 
-  uint64_t get_record_count() const { return record_count_; }
+  void add_final_message(SiteIndex site) {
+    RecordBatchWriter batch(site, item_);
+    add_record(batch, site, make_record(sequences_[site] + 1, random_));
+    add_record(batch, site, {{1, sequences_[site] + 1}, 0, RecordKind::kFinal});
+    LinkFrameWriter frame = start_frame();
+    frame.add_item({item_count_++, batch.finish(false)});
+    finish_frame(frame);
+  }
 
- private:
+  void add_record(RecordBatchWriter& batch, SiteIndex site, const Record& record) {
+    if (!batch.add_record(record)) {
+      return;
+    }
+    ++sequences_[site];
+    ++workload_.record_count;
+    if (record.kind == RecordKind::kCommand) {
+      workload_.actuations.push_back(
+          {.time_ms = record.time_ms, .key = record.key, .value = record.value, .site = site});
+    }
+  }
+
+  LinkFrameWriter start_frame() { return {{0, kNoSite, 1, item_count_, item_count_}, message_}; }
+  void finish_frame(const LinkFrameWriter& frame) {
+    workload_.commits.back().emplace_back(frame.get_frame().begin(), frame.get_frame().end());
+  }
+
+  Workload workload_;
   Random random_;
   uint32_t item_count_ = 0;
-  uint64_t record_count_ = 0;
   std::vector<uint32_t> sequences_ = std::vector<uint32_t>(kSiteCount);
+  ItemBuffer item_{};
+  std::array<uint8_t, kMaxBackhaulSize> message_{};
 };
 
-// Returns the number of records sent. Encoding the messages is not timed; closing the database is.
-uint64_t time_ingest(const std::filesystem::path& path, uint64_t record_count, uint64_t records_per_commit) {
-  Workload workload;
-  std::vector<std::vector<Message>> commits;
-  while (workload.get_record_count() < record_count) {
-    if (workload.get_record_count() >= commits.size() * records_per_commit) {
-      commits.emplace_back();
-    }
-    commits.back().push_back(workload.make_message());
-  }
+// Creating and closing the database are timed too.
+void time_ingest(const std::filesystem::path& path, const Workload& workload) {
   Catalogue catalogue;
   for (SiteIndex site = 0; site < kSiteCount; ++site) {
     catalogue.push_back({fmt::format("J{}", site),
@@ -91,7 +125,7 @@ uint64_t time_ingest(const std::filesystem::path& path, uint64_t record_count, u
   const Clock::time_point start = Clock::now();
   {
     Historian historian(path, catalogue, {.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}});
-    for (const std::vector<Message>& messages : commits) {
+    for (const std::vector<Message>& messages : workload.commits) {
       for (const Message& message : messages) {
         historian.handle_message(0, 0, message);
       }
@@ -100,22 +134,22 @@ uint64_t time_ingest(const std::filesystem::path& path, uint64_t record_count, u
   }
   const double elapsed_s = measure_seconds(start);
   fmt::print("ingest: {} records in {} commits, {:.2f} s, {:.0f} MB, {:.0f} records/s\n",
-             workload.get_record_count(), commits.size(), elapsed_s,
+             workload.record_count, workload.commits.size(), elapsed_s,
              static_cast<double>(file_size(path)) / 1e6,
-             static_cast<double>(workload.get_record_count()) / elapsed_s);
-  return workload.get_record_count();
+             static_cast<double>(workload.record_count) / elapsed_s);
 }
 
-// Returns the number of records that follow their predecessor or start a site's log.
-uint64_t time_scan(const std::filesystem::path& path) {
+// Returns the number of violations.
+int64_t time_audit(const std::filesystem::path& path, const Workload& workload) {
+  AuditManifest manifest;
+  manifest.sites.resize(kSiteCount);
   const Clock::time_point start = Clock::now();
-  uint64_t ordered_count = 0;
-  std::vector<uint32_t> sequences(kSiteCount);
-  HistorianReader(path).scan_records([&](const StoredRecord& stored) {
-    ordered_count += stored.record.key.sequence == ++sequences.at(stored.site) ? 1 : 0;
-  });
-  fmt::print("scan: {} records in order, {:.2f} s\n", ordered_count, measure_seconds(start));
-  return ordered_count;
+  const PromiseReport report =
+      audit::check_log(manifest, {.actuations = workload.actuations},
+                       [&](const RecordVisitor& visit) { HistorianReader(path).scan_records(visit); });
+  fmt::print("P2 audit: {} checks, {} violations, {:.2f} s\n", report.checked_count, report.violation_count,
+             measure_seconds(start));
+  return report.violation_count;
 }
 
 }  // namespace
@@ -130,8 +164,9 @@ int main(int argument_count, char** arguments) {
   }
   const std::filesystem::path path = std::filesystem::path(arguments[1]) / "historian_benchmark.sqlite";
   stormmesh::remove_database(path);
-  const uint64_t sent_count = stormmesh::time_ingest(path, record_count, records_per_commit);
-  const uint64_t ordered_count = stormmesh::time_scan(path);
+  const stormmesh::Workload workload = stormmesh::WorkloadBuilder().build(record_count, records_per_commit);
+  stormmesh::time_ingest(path, workload);
+  const int64_t violation_count = stormmesh::time_audit(path, workload);
   stormmesh::remove_database(path);
-  return ordered_count == sent_count ? 0 : 1;
+  return violation_count == 0 ? 0 : 1;
 }

@@ -67,6 +67,8 @@ struct ReachConfig {
 
 // The sizes of the regions of a site's disk, and what it logs in dry weather.
 struct LogConfig {
+  // Spill readings leave this part of the ring, an eighth, to commands.
+  static constexpr uint32_t kReserveDivisor = 8;
   uint32_t record_capacity = 4096;
   uint32_t spool_capacity = 256;  // Upload items, the site's own and relayed ones.
   std::bitset<kMaxTotalisers> is_river_totaliser;

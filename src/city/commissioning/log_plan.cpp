@@ -31,12 +31,14 @@ void size_ring(const City& city, SiteConfig& config) {
     config.log.is_river_totaliser[index] = is_river;
     config.log.record_capacity += is_river ? kRecordsPerRiverTotaliser : kRecordsPerFloodTotaliser;
   }
+  config.log.record_capacity += config.log.record_capacity / (LogConfig::kReserveDivisor - 1);
 }
 
 void size_spools(std::vector<SiteConfig>& sites) {
   std::vector<SiteIndex> farthest_first(sites.size());
   std::iota(farthest_first.begin(), farthest_first.end(), 0);
-  std::ranges::stable_sort(farthest_first, std::greater(), [&](SiteIndex site) { return sites[site].gateway_hop_count; });
+  std::ranges::stable_sort(farthest_first, std::greater(),
+                           [&](SiteIndex site) { return sites[site].gateway_hop_count; });
   std::vector<uint32_t> item_counts(sites.size());
   for (const SiteIndex index : farthest_first) {
     SiteConfig& site = sites[index];

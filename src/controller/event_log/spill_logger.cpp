@@ -8,8 +8,10 @@ constexpr int64_t kSpillReadingPeriodMs = 60'000;
 // Dry readings at river overflows are the evidence of coverage: they show that the monitor was working.
 constexpr int64_t kIdleReadingPeriodMs = 900'000;
 
-// The last eighth of the ring is kept for commands. A skipped reading's volume is in the next one.
-bool has_room_for_reading(const EventLog& log) { return log.get_free_count() > log.get_capacity() / 8; }
+// A skipped reading's volume is in the next one.
+bool has_room_for_reading(const EventLog& log) {
+  return log.get_free_count() > log.get_capacity() / LogConfig::kReserveDivisor;
+}
 
 // Moves `deadline_ms` to the next multiple of `period_ms` if it has passed.
 bool advance_deadline(int64_t& deadline_ms, int64_t now_ms, int64_t period_ms) {
