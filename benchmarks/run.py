@@ -23,7 +23,7 @@ MEDIUM_SITE_COUNT = 2400
 LARGE_SITE_COUNT = 24000
 # Not a seed on which anything was tuned.
 CITY_SEED = 9001
-RUN_SWMM = "import ctypes, sys; sys.exit(ctypes.CDLL(sys.argv[1]).swmm_run(*(a.encode() for a in sys.argv[2:])))"
+RUN_SWMM = "import ctypes, sys; sys.exit(ctypes.CDLL(sys.argv[1]).swmm_run(*map(str.encode, sys.argv[2:])))"
 
 
 @dataclass
@@ -83,15 +83,18 @@ class Suite:
         if not library:
             return None
         outputs = [self.work_directory / "swmm.rpt", self.work_directory / "swmm.out"]
-        self.cases.append(Case(f"{name}: EPA SWMM", [sys.executable, "-c", RUN_SWMM, library, model, *outputs],
-                               prerequisites=prerequisites))
+        command: list[str | Path] = [sys.executable, "-c", RUN_SWMM, library, model, *outputs]
+        self.cases.append(Case(f"{name}: EPA SWMM", command, prerequisites=prerequisites))
         return self.cases[-1]
+
+    def add_passive_case(self, name: str, path: Path, swmm: Case | None, prerequisites: list[Case]) -> None:
+        self.add_case(f"{name}: passive, 1 thread", ["run", path, "--policy", "passive", "--threads", "1"],
+                      prerequisites, swmm)
 
     def add_city(self, name: str, scenario: Path, swmm: Case | None, prerequisites: list[Case],
                  thread_counts: list[int]) -> None:
         self.add_case(f"{name}: check", ["check", scenario], prerequisites)
-        self.add_case(f"{name}: passive, 1 thread", ["run", scenario, "--policy", "passive", "--threads", "1"],
-                      prerequisites, swmm)
+        self.add_passive_case(name, scenario, swmm, prerequisites)
         runs = [self.add_case(f"{name}: mesh, {count} thread{'s' if count > 1 else ''}",
                               ["run", scenario, "--threads", str(count)], prerequisites, swmm)
                 for count in thread_counts]
@@ -128,13 +131,13 @@ def main() -> None:
         for site_count in (SMALL_SITE_COUNT, MEDIUM_SITE_COUNT, LARGE_SITE_COUNT):
             suite.add_generated_city(site_count)
         for model in arguments.model:
-            suite.add_case(f"{model.stem}: passive, 1 thread", ["run", model, "--policy", "passive", "--threads", "1"],
-                           [], suite.add_swmm_case(model.stem, model, []))
+            suite.add_passive_case(model.stem, model, suite.add_swmm_case(model.stem, model, []), [])
         cases = [case for case in suite.cases if re.search(arguments.filter, case.name)]
         for _ in range(arguments.rounds):
             for case in cases:
                 case.measure()
-    print("| case | median, s | range, s | peak MB | faster than EPA SWMM |\n| --- | ---: | ---: | ---: | ---: |")
+    print("| case | median, s | range, s | peak MB | faster than EPA SWMM |")
+    print("| --- | ---: | ---: | ---: | ---: |")
     print("\n".join(case.format_row() for case in cases))
 
 

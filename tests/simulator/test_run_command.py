@@ -50,7 +50,7 @@ def traced_run(scenario, tmp_path_factory):
 @pytest.mark.parametrize("policy", ["mesh", "local", "passive", "equal-filling"])
 def test_every_policy_writes_a_complete_summary_with_a_closed_balance(scenario, tmp_path, policy):
     """P3."""
-    result = run_program("run", scenario, "--out", tmp_path, "--policy", policy, "--duration-h", 1.001)
+    result = run_program("run", scenario, "--out", tmp_path, "--policy", policy, "--duration-h", 1.0025)
     assert result.returncode == 0, result.stdout + result.stderr
     assert "Water balance" in result.stdout
     summary = read_summary(tmp_path)
@@ -60,7 +60,7 @@ def test_every_policy_writes_a_complete_summary_with_a_closed_balance(scenario, 
     assert water["inflow_ml"] > 0
     assert water["inflow_ml"] + water["initial_storage_ml"] == sum(
         water[f"{term}_ml"] for term in ["treated", "river_spill", "flood", "other_outflow", "final_storage"])
-    assert summary["run"]["simulated_s"] == pytest.approx(3603.6)
+    assert summary["run"]["simulated_s"] == 3609
     assert summary["promises"]["P3"]["checked_count"] > 0
     assert (summary["control"]["decision_count"] > 0) == (policy != "passive")
 
@@ -68,7 +68,8 @@ def test_every_policy_writes_a_complete_summary_with_a_closed_balance(scenario, 
 def test_every_traced_command_is_in_the_historian(traced_run):
     """P2."""
     with sqlite3.connect(traced_run / "historian.sqlite") as database:
-        rows = database.execute("SELECT site, epoch, sequence, asset, value FROM records WHERE kind = 'command'")
+        rows = database.execute(
+            "SELECT site, epoch, sequence, asset, value FROM records WHERE kind = 'command'")
         logged_values = {row[:4]: row[4] for row in rows}
     actuations = read_trace(traced_run, "actuations")
     assert actuations
