@@ -19,7 +19,11 @@ struct NameReference {
   uint32_t line_number = 0;
 };
 
+// kCsma needs no slot plan, but hidden terminals collide and real processes cannot sense the carrier.
+// Choose it only to compare; see journal/radio-channel.md.
 enum class RadioAccess : uint8_t { kSlots, kCsma };
+// kPeriodic sends one frame for each sample and never forwards on receipt, which triples the age of news
+// at rain onset. Choose it only to compare; see journal/send-schedule.md.
 enum class RadioSending : uint8_t { kUrgency, kPeriodic };
 
 struct RadioSettings {
