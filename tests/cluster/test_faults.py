@@ -20,7 +20,8 @@ def test_controller_and_disk_faults(workspace):
     kinds = [("crash", {}), ("power_loss", {}), ("disk_loss", {}), ("disk_rollback", {"value": 300}),
              ("pause", {}), ("disk_full", {}), ("log_bit_flip", {})]
     for index, (kind, keys) in enumerate(kinds):
-        workspace.add_table("fault", kind=kind, start_s=600 + 350 * index, duration_s=120, fraction=0.25, **keys)
+        workspace.add_table("fault", kind=kind, start_s=600 + 350 * index, duration_s=120, fraction=0.25,
+                            **keys)
     summary = run_storm(workspace).read_summary()
     assert summary["control"]["boot_count"] > SITE_COUNT
 
@@ -32,8 +33,8 @@ def test_power_loss_of_every_controller_at_once(workspace):
 
 def test_crash_at_each_step_between_deciding_and_acting(workspace):
     for step in range(4):
-        workspace.add_table("fault", kind="crash_at_step", start_s=600 + 700 * step, duration_s=400, value=step,
-                            sites=list(workspace.actuator_sites))
+        workspace.add_table("fault", kind="crash_at_step", start_s=600 + 700 * step, duration_s=400,
+                            value=step, sites=list(workspace.actuator_sites))
     assert max(read_epochs(run_storm(workspace)).values()) > 1
 
 

@@ -59,7 +59,8 @@ def test_machine_of_the_plant_and_historian_resumes_after_a_power_loss(workspace
     launchers[0].wait_for_time(1200)
     launchers[0].kill()
     # A power loss can extend a file without its data, so that what was not synced reads as zeros.
-    for name in ("evidence/actuations.bin", "evidence/releases.bin", "evidence/ledger.bin", "time_series.bin"):
+    for name in ("evidence/actuations.bin", "evidence/releases.bin", "evidence/ledger.bin",
+                 "time_series.bin"):
         with open(launchers[0].directory / name, "ab") as file:
             file.write(bytes(4096))
     launchers[0] = workspace.launch_host(0, duration_h=2)
@@ -81,3 +82,10 @@ def test_machine_with_other_options_or_another_secret_cannot_join(workspace):
     assert "STORMMESH_KEY" in keyless.read_output()
     wait_until(lambda: "needs the same STORMMESH_KEY" in stranger.read_output())
     assert not stranger.list_children()
+
+
+def test_run_without_its_historian_reports_every_log_as_undrained(workspace):
+    workspace.write_hosts(2)
+    launcher = workspace.launch_host(0, "--historian-host", 1, "--wait-s", 0, speed=3000, duration_h=0.1)
+    launcher.process.wait()
+    assert len(launcher.read_summary()["log"]["undrained_sites"]) == SITE_COUNT

@@ -35,7 +35,8 @@ def test_override_and_release_are_acknowledged_with_the_generated_secret(workspa
     def send_order(action, name, *arguments):
         return run_program(action, launcher.directory, name, "--by", "operator", "--wait-s", 300, *arguments)
 
-    assert send_order("override", asset.lower(), "--setting", 1, "--for-s", 3000).stdout.endswith("acknowledged\n")
+    override = send_order("override", asset.lower(), "--setting", 1, "--for-s", 3000)
+    assert override.stdout.endswith("acknowledged\n")
     assert send_order("release", asset).stdout.endswith("acknowledged\n")
     unknown = send_order("lockout", "no such gate")
     assert unknown.returncode == 2 and "no such gate" in unknown.stderr
@@ -43,5 +44,5 @@ def test_override_and_release_are_acknowledged_with_the_generated_secret(workspa
 
     launcher.wait_for_exit()
     assert_promises_kept(launcher.read_summary())
-    assert dict(launcher.query("SELECT asset, COUNT(*) FROM records WHERE kind = 'order' GROUP BY asset")) == {
-        asset: 2, scheduled_asset: 1}
+    order_counts = launcher.query("SELECT asset, COUNT(*) FROM records WHERE kind = 'order' GROUP BY asset")
+    assert dict(order_counts) == {asset: 2, scheduled_asset: 1}

@@ -215,6 +215,9 @@ class Launcher {
         summary.fallback_sites.push_back(plan_.city.sites[site].name);
       }
     }
+    if (!figures.totals.has_historian) {
+      std::ranges::transform(plan_.city.sites, std::back_inserter(summary.undrained_sites), &Site::name);
+    }
     summary.sites = figures.totals.sites;
     summary.record_count = figures.totals.record_count;
     summary.drain_s = static_cast<double>(end_ms - plan_.get_duration_ms()) / 1000;

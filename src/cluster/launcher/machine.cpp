@@ -187,6 +187,7 @@ MachineResult Machine::stop() {
   const std::filesystem::path database_path = plan_.paths.get_run_directory() / kHistorianFileName;
   if (historian_ && exists(database_path)) {
     const HistorianReader reader(database_path);
+    result.totals.has_historian = true;
     result.totals.record_count = reader.count_records();
     const std::vector<SiteStatus> statuses = reader.read_statuses();
     for (size_t site = 0; site < statuses.size(); ++site) {

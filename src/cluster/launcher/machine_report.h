@@ -22,6 +22,7 @@ struct MachineTotals {
   int64_t deadline_count = 0;
   int64_t late_frame_count = 0;
   int64_t record_count = 0;
+  bool has_historian = false;  // `record_count` and the undrained sites come from its database.
   int64_t max_clock_error_us = 0;
   double controller_cpu_s = 0;
   double plant_cpu_s = 0;
@@ -32,6 +33,7 @@ struct MachineTotals {
     deadline_count += other.deadline_count;
     late_frame_count += other.late_frame_count;
     record_count += other.record_count;
+    has_historian |= other.has_historian;
     max_clock_error_us = std::max(max_clock_error_us, other.max_clock_error_us);
     controller_cpu_s += other.controller_cpu_s;
     plant_cpu_s += other.plant_cpu_s;

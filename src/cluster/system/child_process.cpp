@@ -94,7 +94,7 @@ std::optional<pid_t> find_exited_child() {
 }
 
 StopSignals::StopSignals() {
-  const sigset_t signals = make_signal_set({SIGINT, SIGTERM, SIGHUP});
+  const sigset_t signals = make_signal_set({SIGINT, SIGTERM});
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   descriptor_ =
       FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));

@@ -39,7 +39,7 @@ class ChildProcess {
 // The pid of some child of this process that has ended and has not been polled, without reaping it.
 std::optional<pid_t> find_exited_child();
 
-// Blocks SIGINT, SIGTERM and SIGHUP in this thread and in threads that it starts, and reports them instead.
+// Blocks SIGINT and SIGTERM in this thread and in threads that it starts, and reports them instead.
 class StopSignals {
  public:
   StopSignals();
