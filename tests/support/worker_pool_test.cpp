@@ -7,7 +7,7 @@
 namespace stormmesh {
 namespace {
 
-TEST(WorkerPool, RunsEachPhaseOnceOnEachThread) {
+TEST(WorkerPool, RunsEachPhaseOnceForEachThread) {
   WorkerPool pool(4);
   std::vector<int> call_counts(pool.get_thread_count());
   for (int phase = 0; phase < 200; ++phase) {
