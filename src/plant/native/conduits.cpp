@@ -90,8 +90,7 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
   block.entry_loss_gain[lane] = entry_loss * loss_scale;
   block.other_loss_gain[lane] = (exit_loss + link.conduit.average_loss) * loss_scale;
   block.flags[lane] = compute_flags(model_, conduit);
-  const uint32_t shape_index = block.lane_shape_indices[lane] = sections_.get_shape_index(link_index);
-  block.shape_index = lane == 0 || block.shape_index == shape_index ? shape_index : kMixedShapes;
+  block.first_rows[lane] = sections_.get_first_row(link_index);
   block.has_losses |= block.entry_loss_gain[lane] > 0 || block.other_loss_gain[lane] > 0;
 
   if (layout_.link_by_slot[slot] == kNoIndex) {
@@ -169,7 +168,7 @@ void Conduits::update_coefficients(const LinkArrays& links) {
 void Conduits::update_flows(Slice slice, const LinkArrays& links) const {
   const size_t first_block = slice.get_begin(blocks_.size());
   kernels_.update_conduits(blocks_.data() + first_block, slice.get_end(blocks_.size()) - first_block,
-                           sections_.get_shapes().data(), links, first_block * kLaneCount);
+                           sections_.get_tables(), links, first_block * kLaneCount);
 }
 
 }  // namespace stormmesh::native

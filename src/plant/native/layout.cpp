@@ -28,32 +28,9 @@ std::vector<uint32_t> order_nodes_depth_first(const City& city) {
   return order;
 }
 
-// Packs `conduits` into blocks, in the order of each block's first. A block of one shape is several times
-// faster than a mixed one, so only rare shapes are mixed.
-std::vector<uint32_t> pack_conduits(const std::vector<uint32_t>& conduits, const Sections& sections) {
-  constexpr size_t kMinSharedCount = 5;
-  const size_t mixed_group = sections.get_shapes().size();
-  std::vector<size_t> counts(mixed_group);
-  for (const uint32_t link : conduits) {
-    ++counts[sections.get_shape_index(link)];
-  }
-  std::vector<uint32_t> slots;
-  std::vector<size_t> next_slots(mixed_group + 1);
-  for (const uint32_t link : conduits) {
-    const uint32_t shape = sections.get_shape_index(link);
-    size_t& next_slot = next_slots[counts[shape] >= kMinSharedCount ? shape : mixed_group];
-    if (next_slot % kLaneCount == 0) {
-      next_slot = slots.size();
-      slots.resize(slots.size() + kLaneCount, kNoIndex);
-    }
-    slots[next_slot++] = link;
-  }
-  return slots;
-}
-
 }  // namespace
 
-Layout::Layout(const City& city, const Sections& sections)
+Layout::Layout(const City& city)
     : store_by_node(city.model.nodes.size()),
       node_by_store(order_nodes_depth_first(city)),
       slot_by_link(city.model.links.size()) {
@@ -72,11 +49,13 @@ Layout::Layout(const City& city, const Sections& sections)
     }
   }
 
-  link_by_slot = pack_conduits(conduits, sections);
-  first_orifice_slot = link_by_slot.size();
-  link_by_slot.insert(link_by_slot.end(), orifices.begin(), orifices.end());
-  first_structure_slot = get_block_count(link_by_slot.size()) * kLaneCount;
-  link_by_slot.resize(first_structure_slot, kNoIndex);
+  const auto append_blocks = [&](const std::vector<uint32_t>& links) {
+    link_by_slot.insert(link_by_slot.end(), links.begin(), links.end());
+    link_by_slot.resize(get_block_count(link_by_slot.size()) * kLaneCount, kNoIndex);
+    return link_by_slot.size();
+  };
+  first_orifice_slot = append_blocks(conduits);
+  first_structure_slot = append_blocks(orifices);
   link_by_slot.insert(link_by_slot.end(), structures.begin(), structures.end());
 
   first_metered_link =

@@ -11,9 +11,9 @@ namespace stormmesh::native {
 
 // The order in which the solver keeps the model's nodes, as "stores", and its links, as "slots".
 // Connected nodes are near each other, so a slice of the arrays is a district of the city. Slots hold the
-// conduits in blocks by shape, then the orifices in blocks, then the other links.
+// conduits and then the orifices, in whole blocks, and then the other links.
 struct Layout {
-  Layout(const City& city, const Sections& sections);
+  explicit Layout(const City& city);
 
   size_t get_store_count() const { return node_by_store.size(); }
   size_t get_slot_count() const { return link_by_slot.size(); }

@@ -116,7 +116,7 @@ Solver::Solver(const City& city, const NativeOptions& options)
       min_links_per_thread_(options.min_links_per_thread),
       sections_(city.model),
       step_ms_(options.step_ms ? *options.step_ms : choose_step_ms(city, sections_)),
-      layout_(city, sections_),
+      layout_(city),
       stores_(city, sections_, layout_, kernels_, step_ms_ / 1000.0),
       transfers_(layout_, stores_),
       settings_(city.model),

@@ -1,7 +1,7 @@
 #include "plant/native/sections.h"
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <cmath>
 #include <map>
 #include <tuple>
@@ -27,37 +27,32 @@ double compute_area_fraction(const SectionGeometry& geometry, double depth_m) {
   return geometry.get_area_m2(depth_m) / geometry.get_full_area_m2();
 }
 
-ShapeTable tabulate_shape(const SectionGeometry& geometry) {
-  // The kernels divide by the first three tables.
-  constexpr double kMinEntry = 1e-3;
-  const double full_depth_m = geometry.get_full_depth_m();
-  ShapeTable shape{};
+using SectionRows = std::array<SectionRow, kTableSize>;
+using ShapeKey = std::vector<int>;
+
+SectionRows tabulate_section(const SectionGeometry& geometry) {
+  // The kernel divides by each entry.
+  const auto make_entry = [](double value) { return static_cast<float>(std::max(value, 1e-3)); };
+  SectionRows rows{};
   for (size_t index = 0; index < kTableSize; ++index) {
     const double root = static_cast<double>(index) / (kTableSize - 1);
     const double filling = std::max(root * root, 1e-6);
-    const double depth_m = filling * full_depth_m;
-    shape.mean_width[index] = std::max(compute_area_fraction(geometry, depth_m) / filling, kMinEntry);
-    shape.radius_factor[index] = std::max(compute_radius_factor(geometry, depth_m), kMinEntry);
-    shape.celerity[index] = std::max(compute_celerity(geometry, depth_m), kMinEntry);
-
-    const double flow_root = root * kMaxFlowRoot;
-    const double flow_ratio = flow_root * flow_root * flow_root * flow_root;
-    const double critical_depth_m = bisect(full_depth_m, [&](double trial_m) {
-      return compute_area_fraction(geometry, trial_m) * compute_celerity(geometry, trial_m) >= flow_ratio;
-    });
-    shape.critical_depth_root[index] = std::sqrt(critical_depth_m / full_depth_m);
-    shape.normal_depth_root[index] = std::sqrt(compute_normal_depth_m(geometry, flow_ratio) / full_depth_m);
+    const double depth_m = filling * geometry.get_full_depth_m();
+    rows[index] = {make_entry(compute_area_fraction(geometry, depth_m) / filling),
+                   make_entry(compute_radius_factor(geometry, depth_m)),
+                   make_entry(compute_celerity(geometry, depth_m))};
   }
-  return shape;
+  return rows;
 }
 
-using ShapeKey = std::array<int16_t, sizeof(ShapeTable) / sizeof(float)>;
-
 // Shapes that agree to three decimals are one.
-ShapeKey make_shape_key(const ShapeTable& shape) {
-  ShapeKey key{};
-  std::ranges::transform(std::bit_cast<std::array<float, key.size()>>(shape), key.begin(),
-                         [](float entry) { return static_cast<int16_t>(std::lround(entry * 1000)); });
+ShapeKey make_shape_key(const SectionRows& rows) {
+  ShapeKey key;
+  for (const SectionRow& row : rows) {
+    for (const float entry : {row.mean_width, row.radius_factor, row.celerity}) {
+      key.push_back(static_cast<int>(std::lround(entry * 1000)));
+    }
+  }
   return key;
 }
 
@@ -66,7 +61,7 @@ ShapeKey make_shape_key(const ShapeTable& shape) {
 Sections::Sections(const Model& model) : geometry_by_link_(model.links.size(), kNoIndex) {
   using Key = std::tuple<SectionShape, double, double, std::array<double, 3>, uint32_t>;
   std::map<Key, uint32_t> geometry_by_key;
-  std::map<ShapeKey, uint32_t> shape_by_key;
+  std::map<ShapeKey, uint32_t> first_row_by_key;
   for (size_t index = 0; index < model.links.size(); ++index) {
     const Link& link = model.links[index];
     const CrossSection& section = link.section;
@@ -78,17 +73,32 @@ Sections::Sections(const Model& model) : geometry_by_link_(model.links.size(), k
     const auto [entry, is_new] = geometry_by_key.try_emplace(key, geometries_.size());
     if (is_new) {
       geometries_.emplace_back(section, model);
-      shape_by_geometry_.push_back(kNoIndex);
+      first_row_by_geometry_.push_back(kNoIndex);
     }
     const uint32_t geometry = geometry_by_link_[index] = entry->second;
-    if (link.kind == LinkKind::kConduit && shape_by_geometry_[geometry] == kNoIndex) {
-      const ShapeTable shape = tabulate_shape(geometries_[geometry]);
-      shape_by_geometry_[geometry] =
-          shape_by_key.try_emplace(make_shape_key(shape), shapes_.size()).first->second;
-      if (shape_by_key.size() > shapes_.size()) {
-        shapes_.push_back(shape);
+    if (link.kind == LinkKind::kConduit && first_row_by_geometry_[geometry] == kNoIndex) {
+      const SectionRows rows = tabulate_section(geometries_[geometry]);
+      const auto [shape, is_new_shape] =
+          first_row_by_key.try_emplace(make_shape_key(rows), section_rows_.size());
+      first_row_by_geometry_[geometry] = shape->second;
+      if (is_new_shape) {
+        section_rows_.insert(section_rows_.end(), rows.begin(), rows.end());
+        append_depth_tables(geometries_[geometry]);
       }
     }
+  }
+}
+
+void Sections::append_depth_tables(const SectionGeometry& geometry) {
+  const double full_depth_m = geometry.get_full_depth_m();
+  for (size_t index = 0; index < kTableSize; ++index) {
+    const double flow_root = kMaxFlowRoot * static_cast<double>(index) / (kTableSize - 1);
+    const double flow_ratio = flow_root * flow_root * flow_root * flow_root;
+    const double critical_depth_m = bisect(full_depth_m, [&](double depth_m) {
+      return compute_area_fraction(geometry, depth_m) * compute_celerity(geometry, depth_m) >= flow_ratio;
+    });
+    critical_depth_roots_.push_back(std::sqrt(critical_depth_m / full_depth_m));
+    normal_depth_roots_.push_back(std::sqrt(compute_normal_depth_m(geometry, flow_ratio) / full_depth_m));
   }
 }
 

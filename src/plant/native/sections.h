@@ -20,15 +20,21 @@ class Sections {
   explicit Sections(const Model& model);
 
   const SectionGeometry& get_geometry(uint32_t link) const { return geometries_[geometry_by_link_[link]]; }
-  // Conduits whose sections differ only in size share a shape.
-  uint32_t get_shape_index(uint32_t link) const { return shape_by_geometry_[geometry_by_link_[link]]; }
-  const std::vector<ShapeTable>& get_shapes() const { return shapes_; }
+  // Conduits whose sections differ only in size share their rows of the tables.
+  uint32_t get_first_row(uint32_t link) const { return first_row_by_geometry_[geometry_by_link_[link]]; }
+  ShapeTables get_tables() const {
+    return {section_rows_.data(), critical_depth_roots_.data(), normal_depth_roots_.data()};
+  }
 
  private:
+  void append_depth_tables(const SectionGeometry& geometry);
+
   std::vector<SectionGeometry> geometries_;
   std::vector<uint32_t> geometry_by_link_;
-  std::vector<uint32_t> shape_by_geometry_;
-  std::vector<ShapeTable> shapes_;
+  std::vector<uint32_t> first_row_by_geometry_;
+  std::vector<SectionRow> section_rows_;
+  std::vector<float> critical_depth_roots_;
+  std::vector<float> normal_depth_roots_;
 };
 
 // The least depth at which the section carries `flow_ratio` times its full flow, or else its full depth.

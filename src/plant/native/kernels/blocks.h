@@ -50,20 +50,25 @@ struct alignas(64) StoreBlock {
   float compliance_scale_s[kLaneCount];  // The compliance times the surface area.
 };
 
-// A table of this size fits in two AVX-512 registers, so a lookup is one permutation.
 inline constexpr size_t kTableSize = 32;
 // The depth tables end at a flow ratio of 1.25^4, above which any section runs full.
 inline constexpr float kMaxFlowRoot = 1.25F;
 
-// A cross-section's shape, free of its size. With D the full depth, the first three tables are uniform in
-// sqrt(depth / D), in which low flows have fine steps and the functions are nearly straight.
-struct alignas(64) ShapeTable {
-  float mean_width[kTableSize];     // (area / full area) / (depth / D)
-  float radius_factor[kTableSize];  // (hydraulic radius / full hydraulic radius)^(2/3)
-  float celerity[kTableSize];       // sqrt(area / top width / D)
+// A cross-section's shape, free of its size, is kTableSize rows of each of these three tables. With D the
+// full depth, the first is uniform in sqrt(depth / D), in which low flows have fine steps and the functions
+// are nearly straight.
+struct alignas(16) SectionRow {
+  float mean_width;     // (area / full area) / (depth / D)
+  float radius_factor;  // (hydraulic radius / full hydraulic radius)^(2/3)
+  float celerity;       // sqrt(area / top width / D)
+};
+
+// All shapes, one after another.
+struct ShapeTables {
+  const SectionRow* sections;
   // sqrt(depth / D), uniform in the fourth root of flow / (full area * sqrt(g D)) and of flow / full flow.
-  float critical_depth_root[kTableSize];
-  float normal_depth_root[kTableSize];
+  const float* critical_depth_roots;
+  const float* normal_depth_roots;
 };
 
 // Conduits, each oriented downhill.
@@ -83,14 +88,11 @@ struct alignas(64) ConduitBlock {
   float min_flow_m3s[kLaneCount];
   float max_flow_m3s[kLaneCount];
   int32_t flags[kLaneCount];
-  uint32_t shape_index;                           // kMixedShapes where each lane has its own.
+  int32_t first_rows[kLaneCount];                 // Of the shape, in each table.
   bool has_losses;                                // In any lane; otherwise the two gains are not read.
   alignas(64) float entry_loss_gain[kLaneCount];  // As friction_gain.
   float other_loss_gain[kLaneCount];
-  uint32_t lane_shape_indices[kLaneCount];
 };
-
-inline constexpr uint32_t kMixedShapes = UINT32_MAX;
 
 inline constexpr int32_t kFromEndFalls = 1;  // The end is above its node's invert, or at an outfall.
 inline constexpr int32_t kToEndFalls = 2;

@@ -36,31 +36,40 @@ struct Momentum {
   Floats head_gain;  // The change of flow for a filling of head.
 };
 
-inline Floats interpolate(ConduitLanes lanes, const ShapeTable* shapes,
-                          const float (ShapeTable::*table)[kTableSize], TablePosition position) {
-  FloatPairs bounds{};
-  if (lanes.block.shape_index != kMixedShapes) [[likely]] {
-    const float* entries = shapes[lanes.block.shape_index].*table;
-    bounds = {look_up(entries, position.index), look_up(entries, position.index + 1)};
-  } else {
-    const auto shape_indices = load<Integers>(lanes.block.lane_shape_indices + lanes.lane);
-    uint32_t offsets[kWidth];
-    store(offsets, shape_indices * int32_t{sizeof(ShapeTable) / sizeof(float)} + position.index);
-    bounds = gather_pairs(shapes->*table, offsets);
-  }
-  return bounds.first + position.fraction * (bounds.second - bounds.first);
+struct TablePosition {
+  uint32_t offsets[kWidth];  // Of each lane's row, in floats.
+  Floats fraction;           // Of the way to the next row.
+
+  Floats interpolate(Floats low, Floats high) const { return low + fraction * (high - low); }
+};
+
+// `fraction` is from 0 to 1 across the shape's rows.
+template <typename Row>
+TablePosition locate_in_table(ConduitLanes lanes, Floats fraction) {
+  const Floats position = min(fraction * float{kTableSize - 1}, kTableSize - 1.00001F);
+  const Integers row = __builtin_convertvector(position, Integers);
+  TablePosition result;
+  store(result.offsets,
+        (load<Integers>(lanes.block.first_rows + lanes.lane) + row) * int32_t{sizeof(Row) / sizeof(float)});
+  // Keeps the offsets in memory: loading them is cheaper than extracting them from the register.
+  asm("" : "+m"(result.offsets));
+  result.fraction = position - __builtin_convertvector(row, Floats);
+  return result;
+}
+
+inline Floats look_up_depth_root(ConduitLanes lanes, const float* depth_roots, Floats fraction) {
+  const TablePosition position = locate_in_table<float>(lanes, fraction);
+  const auto [low, high] = gather_pairs(depth_roots, position.offsets);
+  return position.interpolate(low, high);
 }
 
 // The filling at which `flow` leaves a free end: the lesser of critical and normal depth.
-inline Floats compute_fall_filling(ConduitLanes lanes, const ShapeTable* shapes, Floats flow) {
+inline Floats compute_fall_filling(ConduitLanes lanes, const ShapeTables& shapes, Floats flow) {
   const Floats flow_root = sqrt(sqrt(abs(flow)));
-  const Floats critical =
-      interpolate(lanes, shapes, &ShapeTable::critical_depth_root,
-                  locate_in_table(flow_root * lanes.get(&ConduitBlock::critical_table_scale)));
-  const Floats normal =
-      interpolate(lanes, shapes, &ShapeTable::normal_depth_root,
-                  locate_in_table(flow_root * lanes.get(&ConduitBlock::normal_table_scale)));
-  const Floats root = min(critical, normal);
+  const Floats root = min(look_up_depth_root(lanes, shapes.critical_depth_roots,
+                                             flow_root * lanes.get(&ConduitBlock::critical_table_scale)),
+                          look_up_depth_root(lanes, shapes.normal_depth_roots,
+                                             flow_root * lanes.get(&ConduitBlock::normal_table_scale)));
   return root * root;
 }
 
@@ -68,7 +77,7 @@ inline Integers has_flag(ConduitLanes lanes, int32_t flag) {
   return (load<Integers>(lanes.block.flags + lanes.lane) & flag) != 0;
 }
 
-inline ConduitEnds read_ends(ConduitLanes lanes, const ShapeTable* shapes, const LinkArrays& links) {
+inline ConduitEnds read_ends(ConduitLanes lanes, const ShapeTables& shapes, const LinkArrays& links) {
   const auto [from_depth, from_compliance] = gather_pairs(links.signals, links.from_stores + lanes.slot);
   const auto [to_depth, to_compliance] = gather_pairs(links.signals, links.to_stores + lanes.slot);
   const Floats per_depth = lanes.get(&ConduitBlock::per_full_depth);
@@ -87,13 +96,13 @@ inline ConduitEnds read_ends(ConduitLanes lanes, const ShapeTable* shapes, const
           .fall_filling = (from_filling - from_level) + (to_filling - to_level)};
 }
 
-inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTable* shapes, Floats filling) {
+inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTables& shapes, Floats filling) {
   const Floats wetted = min(filling, 1);
-  const TablePosition position = locate_in_table(sqrt(wetted));
-  return {wetted * interpolate(lanes, shapes, &ShapeTable::mean_width, position),
-          interpolate(lanes, shapes, &ShapeTable::radius_factor, position),
-          interpolate(lanes, shapes, &ShapeTable::celerity, position) *
-              lanes.get(&ConduitBlock::full_celerity_mps)};
+  const TablePosition position = locate_in_table<SectionRow>(lanes, sqrt(wetted));
+  const FloatTriples low = gather_triples(&shapes.sections[0].mean_width, position.offsets);
+  const FloatTriples high = gather_triples(&shapes.sections[1].mean_width, position.offsets);
+  return {wetted * position.interpolate(low.first, high.first), position.interpolate(low.second, high.second),
+          position.interpolate(low.third, high.third) * lanes.get(&ConduitBlock::full_celerity_mps)};
 }
 
 // With implicit friction: new flow + resistance * new flow * |new flow| = frictionless flow.
@@ -178,7 +187,7 @@ inline void store_transfers(size_t slot, LongPair transfer, Floats draw_ml, Floa
 }
 
 [[gnu::flatten]] inline void update_conduits(const ConduitBlock* blocks, size_t block_count,
-                                             const ShapeTable* shapes, LinkArrays links, size_t first_slot) {
+                                             ShapeTables shapes, LinkArrays links, size_t first_slot) {
   using ConduitBatch = Batch<ConduitBlock>;
   struct Stages {
     ConduitEnds ends;

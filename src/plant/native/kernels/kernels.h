@@ -14,7 +14,7 @@ enum class InstructionSet : uint8_t { kSse2, kAvx2, kAvx512 };
 
 struct Kernels {
   // Each of these two sets the flows and transfers of `block_count` blocks, from slot `first_slot` on.
-  void (*update_conduits)(const ConduitBlock* blocks, size_t block_count, const ShapeTable* shapes,
+  void (*update_conduits)(const ConduitBlock* blocks, size_t block_count, ShapeTables shapes,
                           LinkArrays links, size_t first_slot);
   void (*update_orifices)(const OrificeBlock* blocks, size_t block_count, LinkArrays links,
                           size_t first_slot);

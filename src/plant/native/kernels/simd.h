@@ -27,8 +27,6 @@ inline constexpr size_t kWidth = STORMMESH_SIMD_WIDTH;
 using Floats = float __attribute__((vector_size(4 * kWidth)));
 using Integers = int32_t __attribute__((vector_size(4 * kWidth)));
 // Vectors of 8-byte elements fill a register with half as many lanes.
-using HalfFloats = float __attribute__((vector_size(2 * kWidth)));
-
 using Doubles = double __attribute__((vector_size(4 * kWidth)));
 using Longs = int64_t __attribute__((vector_size(4 * kWidth)));
 
@@ -51,18 +49,13 @@ struct FloatPairs {
   Floats second;
 };
 
-struct TablePosition {
-  Integers index;
-  Floats fraction;
+struct DoublePair {
+  Doubles low;
+  Doubles high;
 };
 
-// gather_half() joins these in registers. A gather instruction is slower, and so is the path through the
-// stack that the compiler takes when lanes are assigned one by one.
-template <typename Item>
-__m128 gather_two(const Item* items, const uint32_t* indices) {
-  return __m128(__m128d{load<double>(items + indices[0]), load<double>(items + indices[1])});
-}
-
+// What differs between the instruction sets. A "quad" is four lanes, within which shuffles are cheap, and
+// join_quads(get_quad) makes a vector from get_quad(0), get_quad(4) and so on.
 #if STORMMESH_SIMD_WIDTH == 16
 
 // The masked forms avoid a false "uninitialized" warning inside the intrinsics of g++ 12.
@@ -71,23 +64,31 @@ inline Floats max(Floats left, Floats right) { return _mm512_maskz_max_ps(0xFFFF
 inline Floats sqrt(Floats value) { return _mm512_maskz_sqrt_ps(0xFFFF, value); }
 inline uint32_t get_sign_bits(Floats value) { return _mm512_movepi32_mask(__m512i(value)); }
 
-inline Floats look_up(const float* table, Integers index) {
-  return _mm512_permutex2var_ps(load(table), __m512i(index), load(table + kWidth));
+template <int Selector>
+Floats shuffle_quads(Floats left, Floats right) {
+  return _mm512_maskz_shuffle_ps(0xFFFF, left, right, Selector);
 }
 
-template <typename Item>
-Floats gather_half(const Item* items, const uint32_t* indices) {
-  const __m256 low = _mm256_set_m128(gather_two(items, indices + 2), gather_two(items, indices));
-  const __m256 high = _mm256_set_m128(gather_two(items, indices + 6), gather_two(items, indices + 4));
-  return _mm512_insertf32x8(_mm512_castps256_ps512(low), high, 1);
+Floats join_quads(auto get_quad) {
+  const __m256 low = _mm256_set_m128(get_quad(4), get_quad(0));
+  return _mm512_insertf32x8(_mm512_castps256_ps512(low), _mm256_set_m128(get_quad(12), get_quad(8)), 1);
 }
 
-#define STORMMESH_LOW_LANES 0, 1, 2, 3, 4, 5, 6, 7
-#define STORMMESH_HIGH_LANES 8, 9, 10, 11, 12, 13, 14, 15
-#define STORMMESH_EVEN_LANES 0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30
-#define STORMMESH_ODD_LANES 1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31
-#define STORMMESH_LOW_PAIRS 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23
-#define STORMMESH_HIGH_PAIRS 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31
+inline DoublePair widen(Floats value) {
+  return {_mm512_maskz_cvtps_pd(0xFF, _mm512_extractf32x8_ps(value, 0)),
+          _mm512_maskz_cvtps_pd(0xFF, _mm512_extractf32x8_ps(value, 1))};
+}
+
+inline Floats narrow(DoublePair value) {
+  return _mm512_insertf32x8(_mm512_castps256_ps512(_mm512_maskz_cvtpd_ps(0xFF, value.low)),
+                            _mm512_maskz_cvtpd_ps(0xFF, value.high), 1);
+}
+
+inline FloatPairs interleave(Floats first, Floats second) {
+  return {
+      __builtin_shufflevector(first, second, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23),
+      __builtin_shufflevector(first, second, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31)};
+}
 
 #elif STORMMESH_SIMD_WIDTH == 8
 
@@ -96,26 +97,25 @@ inline Floats max(Floats left, Floats right) { return _mm256_max_ps(left, right)
 inline Floats sqrt(Floats value) { return _mm256_sqrt_ps(value); }
 inline uint32_t get_sign_bits(Floats value) { return _mm256_movemask_ps(value); }
 
-inline Floats look_up(const float* table, Integers index) {
-  const auto permute = [&](size_t quarter) {
-    return _mm256_permutevar8x32_ps(load(table + quarter * kWidth), __m256i(index));
-  };
-  const auto is_odd_quarter = __m256(index << 28);
-  return _mm256_blendv_ps(_mm256_blendv_ps(permute(0), permute(1), is_odd_quarter),
-                          _mm256_blendv_ps(permute(2), permute(3), is_odd_quarter), __m256(index << 27));
+template <int Selector>
+Floats shuffle_quads(Floats left, Floats right) {
+  return _mm256_shuffle_ps(left, right, Selector);
 }
 
-template <typename Item>
-Floats gather_half(const Item* items, const uint32_t* indices) {
-  return _mm256_set_m128(gather_two(items, indices + 2), gather_two(items, indices));
+Floats join_quads(auto get_quad) { return _mm256_set_m128(get_quad(4), get_quad(0)); }
+
+inline DoublePair widen(Floats value) {
+  return {_mm256_cvtps_pd(_mm256_castps256_ps128(value)), _mm256_cvtps_pd(_mm256_extractf128_ps(value, 1))};
 }
 
-#define STORMMESH_LOW_LANES 0, 1, 2, 3
-#define STORMMESH_HIGH_LANES 4, 5, 6, 7
-#define STORMMESH_EVEN_LANES 0, 2, 4, 6, 8, 10, 12, 14
-#define STORMMESH_ODD_LANES 1, 3, 5, 7, 9, 11, 13, 15
-#define STORMMESH_LOW_PAIRS 0, 8, 1, 9, 2, 10, 3, 11
-#define STORMMESH_HIGH_PAIRS 4, 12, 5, 13, 6, 14, 7, 15
+inline Floats narrow(DoublePair value) {
+  return _mm256_set_m128(_mm256_cvtpd_ps(value.high), _mm256_cvtpd_ps(value.low));
+}
+
+inline FloatPairs interleave(Floats first, Floats second) {
+  return {__builtin_shufflevector(first, second, 0, 8, 1, 9, 2, 10, 3, 11),
+          __builtin_shufflevector(first, second, 4, 12, 5, 13, 6, 14, 7, 15)};
+}
 
 #else
 
@@ -124,21 +124,22 @@ inline Floats max(Floats left, Floats right) { return _mm_max_ps(left, right); }
 inline Floats sqrt(Floats value) { return _mm_sqrt_ps(value); }
 inline uint32_t get_sign_bits(Floats value) { return _mm_movemask_ps(value); }
 
-inline Floats look_up(const float* table, Integers index) {
-  return Floats{table[index[0]], table[index[1]], table[index[2]], table[index[3]]};
+template <int Selector>
+Floats shuffle_quads(Floats left, Floats right) {
+  return _mm_shuffle_ps(left, right, Selector);
 }
 
-template <typename Item>
-Floats gather_half(const Item* items, const uint32_t* indices) {
-  return gather_two(items, indices);
-}
+Floats join_quads(auto get_quad) { return get_quad(0); }
 
-#define STORMMESH_LOW_LANES 0, 1
-#define STORMMESH_HIGH_LANES 2, 3
-#define STORMMESH_EVEN_LANES 0, 2, 4, 6
-#define STORMMESH_ODD_LANES 1, 3, 5, 7
-#define STORMMESH_LOW_PAIRS 0, 4, 1, 5
-#define STORMMESH_HIGH_PAIRS 2, 6, 3, 7
+inline DoublePair widen(Floats value) {
+  return {_mm_cvtps_pd(value), _mm_cvtps_pd(_mm_movehl_ps(value, value))};
+}
+inline Floats narrow(DoublePair value) {
+  return _mm_movelh_ps(_mm_cvtpd_ps(value.low), _mm_cvtpd_ps(value.high));
+}
+inline FloatPairs interleave(Floats first, Floats second) {
+  return {_mm_unpacklo_ps(first, second), _mm_unpackhi_ps(first, second)};
+}
 
 #endif
 
@@ -146,25 +147,45 @@ inline Floats min(Floats left, float right) { return min(left, broadcast(right))
 inline Floats max(Floats left, float right) { return max(left, broadcast(right)); }
 inline Floats abs(Floats value) { return Floats(Integers(value) & INT32_MAX); }
 
-// `fraction` is from 0 to 1 across the table.
-inline TablePosition locate_in_table(Floats fraction) {
-  const Floats position = min(fraction * (kTableSize - 1), kTableSize - 1.00001F);
-  const Integers index = __builtin_convertvector(position, Integers);
-  return {index, position - __builtin_convertvector(index, Floats)};
-}
+// For shuffle_quads(): two lanes of the left quad, and the same two of the right.
+inline constexpr int kEvenLanes = _MM_SHUFFLE(2, 0, 2, 0);
+inline constexpr int kOddLanes = _MM_SHUFFLE(3, 1, 3, 1);
+inline constexpr int kLowLanes = _MM_SHUFFLE(1, 0, 1, 0);
+inline constexpr int kHighLanes = _MM_SHUFFLE(3, 2, 3, 2);
 
-// For each lane, the two floats at items[indices[lane]].
+// For each lane, the first two floats at items[indices[lane]]. Whole items are loaded and then transposed,
+// which is faster than a gather instruction for each float.
 template <typename Item>
 FloatPairs gather_pairs(const Item* items, const uint32_t* indices) {
-  const Floats low = gather_half(items, indices);
-  const Floats high = gather_half(items, indices + kWidth / 2);
-  return {__builtin_shufflevector(low, high, STORMMESH_EVEN_LANES),
-          __builtin_shufflevector(low, high, STORMMESH_ODD_LANES)};
+  const auto gather = [&](size_t offset) {
+    return join_quads([&](size_t quad) {
+      const uint32_t* index = indices + quad + offset;
+      return _mm_loadh_pi(__m128(_mm_loadu_si64(items + index[0])),
+                          reinterpret_cast<const __m64*>(items + index[1]));
+    });
+  };
+  const Floats low = gather(0);
+  const Floats high = gather(2);
+  return {shuffle_quads<kEvenLanes>(low, high), shuffle_quads<kOddLanes>(low, high)};
 }
 
-inline void store_signals(StoreSignal* signals, FloatPairs pairs) {
-  store(signals, __builtin_shufflevector(pairs.first, pairs.second, STORMMESH_LOW_PAIRS));
-  store(signals + kWidth / 2, __builtin_shufflevector(pairs.first, pairs.second, STORMMESH_HIGH_PAIRS));
+struct FloatTriples {
+  Floats first;
+  Floats second;
+  Floats third;
+};
+
+// The same for three floats, of the four that it reads.
+inline FloatTriples gather_triples(const float* items, const uint32_t* indices) {
+  const auto gather = [&](size_t offset) {
+    return join_quads([&](size_t quad) { return load<__m128>(items + indices[quad + offset]); });
+  };
+  const Floats rows[] = {gather(0), gather(1), gather(2), gather(3)};
+  const Floats low = shuffle_quads<kLowLanes>(rows[0], rows[1]);
+  const Floats high = shuffle_quads<kLowLanes>(rows[2], rows[3]);
+  return {shuffle_quads<kEvenLanes>(low, high), shuffle_quads<kOddLanes>(low, high),
+          shuffle_quads<kEvenLanes>(shuffle_quads<kHighLanes>(rows[0], rows[1]),
+                                    shuffle_quads<kHighLanes>(rows[2], rows[3]))};
 }
 
 // Adding 1.5 * 2^52 to a double leaves the nearest integer in its low bits. Only AVX-512 has an
@@ -192,19 +213,13 @@ inline void store_longs(int64_t* destination, LongPair value) {
 
 // In this conversion and the next, magnitudes must be under 2^51.
 inline Floats convert_to_floats(LongPair value) {
-  const auto convert = [](Longs half) {
-    return __builtin_convertvector(Doubles(half + kIntegerBiasBits) - kIntegerBias, HalfFloats);
-  };
-  return __builtin_shufflevector(convert(value.low), convert(value.high), STORMMESH_LOW_LANES,
-                                 STORMMESH_HIGH_LANES);
+  return narrow({Doubles(value.low + kIntegerBiasBits) - kIntegerBias,
+                 Doubles(value.high + kIntegerBiasBits) - kIntegerBias});
 }
 
 inline LongPair round_to_longs(Floats value) {
-  const auto convert = [](HalfFloats half) {
-    return Longs(__builtin_convertvector(half, Doubles) + kIntegerBias) - kIntegerBiasBits;
-  };
-  return {convert(__builtin_shufflevector(value, value, STORMMESH_LOW_LANES)),
-          convert(__builtin_shufflevector(value, value, STORMMESH_HIGH_LANES))};
+  const auto [low, high] = widen(value);
+  return {Longs(low + kIntegerBias) - kIntegerBiasBits, Longs(high + kIntegerBias) - kIntegerBiasBits};
 }
 
 // For positive normal values: the exponent's bits, plus the series of atanh for the mantissa.

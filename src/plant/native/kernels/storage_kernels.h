@@ -15,7 +15,10 @@ inline uint32_t update_store_lanes(const StoreBlock& block, size_t lane, const S
   const Floats depth = load(block.low_depth_m + lane) + 2 * excess / (low_area + area);
   const Floats predicted = depth + (depth - load(stores.previous_depths_m + first_store));
   store(stores.depths_m + first_store, depth);
-  store_signals(stores.signals + first_store, {predicted, load(block.compliance_scale_s + lane) / area});
+  const auto [low_signals, high_signals] =
+      interleave(predicted, load(block.compliance_scale_s + lane) / area);
+  store(stores.signals + first_store, low_signals);
+  store(stores.signals + first_store + kWidth / 2, high_signals);
   const uint32_t below_high_bits = get_sign_bits(volume - load(block.high_volume_m3 + lane));
   return get_sign_bits(excess) | (below_high_bits ^ ((1U << kWidth) - 1));
 }
