@@ -54,13 +54,16 @@ struct NeighbourConfig {
 
 // What the control law knows of a site's reach.
 struct ReachConfig {
-  float full_depth_m = 0;     // Pressure is 1 here: the lower of the safety limit and the overflow crest.
+  float full_depth_m = 0;     // The lower of the safety limit and the overflow crest.
   float outlet_flow_m3s = 0;  // The capacity of the links that leave the site toward the plant.
+  float saturation_fraction =
+      0;                      // The part of `full_depth_m` at which an undriven outlet nears that capacity.
   float travel_time_s = 0;    // From the branches' actuators to the site.
   float dry_flow_m3s = 0;     // At the daily peak.
   float chamber_area_m2 = 0;  // The water surface that follows a change of flow within seconds, at the limit.
-  float surge_flow_m3s = 0;   // The largest pump that discharges into the reach.
-  float branch_volume_m3 = 0;        // The storage behind the next actuators upstream.
+  float pump_flow_m3s = 0;    // The largest pump that discharges into the reach.
+  float upstream_volume_m3 = 0;      // The storage behind the next actuators upstream.
+  float branch_volume_m3 = 0;        // The storage behind this site's actuators and all those upstream.
   uint32_t standing_offer_mlps = 0;  // The sum of the children's shares.
   UniformTable volumes_m3;           // Owners: depth to the volume of a level pool.
 };

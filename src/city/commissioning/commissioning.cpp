@@ -23,6 +23,12 @@ constexpr double kSensorHeadroomM = 2;
 // A lower crest is a permanent flow split, and no level that control could stay under.
 constexpr double kMinFullDepthM = 0.05;
 
+// Holding water before a bottleneck passes this much of its capacity would only idle it. The depth at
+// which it does is kept within a range that leaves pressure a span to act over.
+constexpr double kSaturatedFlowFraction = 0.9;
+constexpr double kMinSaturationFraction = 0.3;
+constexpr double kMaxSaturationFraction = 0.75;
+
 class Commissioner {
  public:
   Commissioner(const City& city, SiteMode highest_mode)
@@ -32,7 +38,8 @@ class Commissioner {
     find_overflows();
     assign_roles();
     measure_reaches(city_, tree_, result_);
-    assign_shares();
+    describe_outlets();
+    sum_branches();
     connect_neighbours(city_, result_);
     commission_mesh(city_.scenario.radio, result_.root_first_order, result_.sites, result_.neighbours);
     plan_logs(city_, result_);
@@ -136,34 +143,59 @@ class Commissioner {
     }
   }
 
+  void describe_outlets() {
+    for (SiteConfig& config : result_.sites) {
+      const uint32_t node = city_.sites[config.site].node;
+      config.reach.outlet_flow_m3s = shares_[node].capacity_m3s;
+      config.reach.dry_flow_m3s = shares_[node].dry_flow_m3s;
+      if (config.is_owner && config.actuators.empty()) {
+        config.reach.saturation_fraction = find_saturation_fraction(node, config.reach.full_depth_m);
+      }
+    }
+  }
+
   // A site with no actuator holds only what it passes on to its children.
-  void assign_shares() {
+  void sum_branches() {
     for (const SiteIndex site : result_.root_first_order | std::views::reverse) {
       SiteConfig& config = result_.sites[site];
       ReachConfig& reach = config.reach;
-      const NodeShare& share = shares_[city_.sites[site].node];
-      const SiteIndex parent = result_.topology[site].parent;
-      const bool has_own_share = !config.actuators.empty() || parent == kNoSite;
+      const SiteTopology& topology = result_.topology[site];
+      const bool can_hold = !config.actuators.empty();
+      const uint32_t share_mlps = convert_to_mlps(shares_[city_.sites[site].node].share_m3s);
       config.share_mlps =
-          std::max(reach.standing_offer_mlps, has_own_share ? convert_to_mlps(share.share_m3s) : 0);
-      reach.outlet_flow_m3s = share.capacity_m3s;
-      reach.dry_flow_m3s = share.dry_flow_m3s;
-
-      if (parent == kNoSite) {
+          std::max(reach.standing_offer_mlps, can_hold || topology.parent == kNoSite ? share_mlps : 0);
+      const float volume_m3 = can_hold ? reach.volumes_m3.interpolate(reach.full_depth_m) : 0;
+      reach.branch_volume_m3 += volume_m3;
+      if (topology.parent == kNoSite) {
         continue;
       }
+      ReachConfig& parent = result_.sites[topology.parent].reach;
+      parent.standing_offer_mlps += config.share_mlps;
+      parent.upstream_volume_m3 += can_hold ? volume_m3 : reach.upstream_volume_m3;
+      parent.branch_volume_m3 += reach.branch_volume_m3;
+      float& pump_flow_m3s = result_.sites[topology.owner].reach.pump_flow_m3s;
       for (const ActuatorConfig& actuator : config.actuators) {
-        if (actuator.limits.kind != ActuatorKind::kPump || actuator.is_diversion) {
-          continue;
+        if (actuator.limits.kind == ActuatorKind::kPump && !actuator.is_diversion) {
+          pump_flow_m3s = std::max(pump_flow_m3s, actuator.rated_flow_m3s);
         }
-        float& surge_flow_m3s = result_.sites[result_.topology[site].owner].reach.surge_flow_m3s;
-        surge_flow_m3s = std::max(surge_flow_m3s, actuator.rated_flow_m3s);
       }
-      result_.sites[parent].reach.standing_offer_mlps += config.share_mlps;
-      result_.sites[parent].reach.branch_volume_m3 += config.actuators.empty()
-                                                          ? reach.branch_volume_m3
-                                                          : reach.volumes_m3.interpolate(reach.full_depth_m);
     }
+  }
+
+  double find_saturation_fraction(uint32_t node, double full_depth_m) const {
+    const uint32_t link = tree_.get_outlet_link(node);
+    if (link == kNoIndex) {
+      return kMaxSaturationFraction;
+    }
+    const auto estimate_flow_m3s = [&](double fraction) {
+      return estimate_link_capacity_m3s(city_.model, city_.model.links[link], node, fraction * full_depth_m);
+    };
+    const double saturated_m3s = kSaturatedFlowFraction * estimate_flow_m3s(1);
+    double fraction = kMaxSaturationFraction;
+    while (fraction > kMinSaturationFraction && estimate_flow_m3s(fraction) > saturated_m3s) {
+      fraction -= 0.01;
+    }
+    return fraction;
   }
 
   const City& city_;

@@ -43,30 +43,16 @@ class ControlLaw {
     return sample.depth_m < quiet_high_m_ && sample.depth_m > quiet_low_m_;
   }
   void update_figures(const Sample& sample, bool is_suspect, const MeshView& view);
-  void update_relay_pressure(float depth_m);
-  void update_estimate(const Sample& sample);
-  void publish_reach(const MeshView& view);
-  void publish_pressure(float pressure);
-  void publish_offer(const MeshView& view);
-  void withdraw_room();
-  bool detect_storm() const;
-
-  float compute_volume_m3(float depth_m) const;
-  float get_area_m2() const;
-  float compute_room_to_limit_m3() const;
-  float compute_priority(const MeshView& view) const;
-  ReleasePlan plan_release(const MeshView& view);
-  void drive_diversions(const Sample& sample, Proposal& proposal) const;
+  // Returns whether the release stays above the holding until the equipment has caught up.
+  bool drive_actuators(ReleasePlan plan, const Sample& sample, Proposal& proposal);
 
   Publication publication_;
   float quiet_low_m_ = INFINITY;
   float quiet_high_m_ = -INFINITY;
   const SiteConfig& config_;
 
-  ReachEstimator estimate_;
-  int64_t estimated_at_ms_ = kNeverMs;
+  ReachEstimator estimator_;
   int64_t decided_at_ms_ = kNeverMs;
-  float full_volume_m3_ = 0;
   bool is_suspect_ = false;
   ActuatorMask gates_ = 0;
   ActuatorMask pumps_ = 0;

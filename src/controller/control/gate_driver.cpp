@@ -17,16 +17,22 @@ constexpr int kBisectionCount = 14;
 // The rated flow may exceed the holding by this much, which is inside P4's metering tolerance.
 constexpr float kHoldingTolerance = 1.07F;
 constexpr float kNegligibleFlowM3s = 0.002F;
-constexpr int32_t kSecondsPerHour = 3600;
+// Ends the decay of a peak at zero, so that a gate can shut and no arithmetic is subnormal.
+constexpr float kPeakCutoffM3s = 1e-5F;
+
 // After a longer gap between decisions, the gate stands where an operator or the hardware left it.
 constexpr int64_t kMaxDecisionGapMs = 3 * kActionPeriod.count();
 // Drives are rated for 900 s of running an hour. Beyond this much, only the flood level opens a gate.
-constexpr float kTravelBudgetS = 360;
+constexpr float kRunningBudgetS = 360;
+// A gate that closes must be able to open again for the flood level. One that opens must also be able
+// to close for its holding before that. Each count includes the reversal in question.
+constexpr int kReversalsToClose = 2;
+constexpr int kReversalsToOpen = 6;
 
 class GateGroup {
  public:
-  GateGroup(const SiteConfig& config, ActuatorMask gates, const Sample& sample, float depth_m)
-      : config_(config), sample_(sample), depth_m_(depth_m), gates_(gates) {}
+  GateGroup(const DriveInput& input, ActuatorMask gates)
+      : config_(input.config), sample_(input.sample), depth_m_(input.state.depth_m), gates_(gates) {}
 
   // `get_setting` maps an ActuatorReading to a setting.
   template <typename Function>
@@ -73,6 +79,15 @@ bool exceeds_holding(float flow_m3s, const ReleasePlan& plan) {
   return flow_m3s > plan.holding_m3s * kHoldingTolerance + kNegligibleFlowM3s;
 }
 
+// The flow to which changes are compared.
+float compute_flow_scale_m3s(const SiteConfig& config, float flow_m3s) {
+  return std::max(flow_m3s, config.tuning.deadband_floor * convert_to_m3s(config.share_mlps));
+}
+
+float compute_deadband_m3s(const SiteConfig& config, float flow_m3s) {
+  return config.tuning.gate_deadband * compute_flow_scale_m3s(config, flow_m3s) + kNegligibleFlowM3s / 2;
+}
+
 // Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
 float compute_max_cut_m3s(const SiteConfig& config, const ReleasePlan& plan, float flow_m3s) {
   const ControlTuning& tuning = config.tuning;
@@ -80,128 +95,117 @@ float compute_max_cut_m3s(const SiteConfig& config, const ReleasePlan& plan, flo
   return tuning.closing_step * flow_m3s + headroom_m3 / tuning.closing_time_s;
 }
 
-// Leaves a gate alone that is under way toward `setting` and will not stop before the next decision.
-float limit_step(const ActuatorReading& gate, float setting, float stroke_s) {
-  const float remaining = gate.target - gate.position;
-  if (remaining * (setting - gate.target) > 0 &&
-      std::fabs(remaining) * stroke_s > convert_to_seconds(kActionPeriod)) {
-    return gate.target;
+// Whether the drive needs longer than until the next decision to cover `distance`, a fraction of its stroke.
+bool is_long_move(float distance, float stroke_s) {
+  return std::fabs(distance) * stroke_s > convert_to_seconds(kActionPeriod);
+}
+
+float choose_setting(const ReleasePlan& plan, const ActuatorReading& gate, float stroke_s, float setting,
+                     float flow_m3s) {
+  if (plan.safety_m3s > flow_m3s) {
+    // A gate that must run at full speed until the next decision is not holding back meanwhile.
+    return plan.overshoot_m > 0 && is_long_move(setting - gate.position, stroke_s) ? 1 : setting;
   }
-  return std::clamp(setting, gate.position - kMaxStep, gate.position + kMaxStep);
+  // Any command may be the last to arrive, so one that the holding requires is not split into steps.
+  if (exceeds_holding(flow_m3s, plan)) {
+    return setting;
+  }
+  const float remaining = gate.target - gate.position;
+  const bool is_under_way = remaining * (setting - gate.target) > 0 && is_long_move(remaining, stroke_s);
+  return is_under_way ? gate.target : std::clamp(setting, gate.position - kMaxStep, gate.position + kMaxStep);
 }
 
 }  // namespace
 
-DriveResult GateDriver::drive(const SiteConfig& config, ActuatorMask gates, const ReleasePlan& plan,
-                              const Sample& sample, float elapsed_s, Proposal& proposal) {
-  const GateGroup group(config, gates, sample, plan.depth_m);
+DriveResult GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal) {
+  const auto& [config, sample, state, plan, elapsed_s] = input;
   const ActuatorReading& gate = sample.actuators[std::countr_zero(gates)];
   const float stroke_s = convert_to_seconds(config.actuators[std::countr_zero(gates)].limits.stroke);
-  is_taking_over_ |= position_ < 0 || !gate.is_driven || sample.time_ms > decided_at_ms_ + kMaxDecisionGapMs;
+  is_taking_over_ |= !gate.is_driven || sample.time_ms > decided_at_ms_ + kMaxDecisionGapMs;
   decided_at_ms_ = sample.time_ms;
-  record_motion(gate.position, stroke_s, elapsed_s, sample.time_ms);
+  wear_.record_position(sample.time_ms, elapsed_s, gate.position, stroke_s);
+  const float required_m3s =
+      plan.steady_m3s + config.tuning.peak_surge_weight * (plan.safety_m3s - plan.steady_m3s);
   const float fading = config.tuning.peak_time_s / (config.tuning.peak_time_s + elapsed_s);
-  safety_peak_m3s_ = plan.safety_m3s + fading * std::max(0.0F, safety_peak_m3s_ - plan.safety_m3s);
+  safety_peak_m3s_ = required_m3s + fading * std::max(0.0F, safety_peak_m3s_ - required_m3s - kPeakCutoffM3s);
 
-  // A gate under way is judged by where it stands, so that it can be stopped there.
+  const GateGroup group(input, gates);
   const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& each) { return each.position; });
   float flow_m3s = present_m3s;
-  std::optional<float> goal_m3s = choose_flow(config, plan, present_m3s, sample.time_ms);
+  std::optional<float> goal_m3s = choose_flow(input, present_m3s);
   if (goal_m3s && (is_safety_ || !exceeds_holding(present_m3s, plan))) {
     goal_m3s = std::max(*goal_m3s, present_m3s - compute_max_cut_m3s(config, plan, present_m3s));
   }
-  if (goal_m3s || gate.position != gate.target) {
+  // Full opening is only ever a direction, so such a move ends when no more is needed.
+  if (goal_m3s || (gate.target == 1 && gate.position < 1)) {
     float setting = goal_m3s ? group.find_setting(*goal_m3s) : gate.position;
     // A gate that is clear of the water passes no more by opening, and must not close instead.
     if (goal_m3s > present_m3s) {
       setting = std::max(setting, gate.position);
     }
-    if (plan.safety_m3s <= present_m3s) {
-      setting = limit_step(gate, setting, stroke_s);
-    }
+    setting = choose_setting(plan, gate, stroke_s, setting, present_m3s);
     visit_actuators(gates, [&](size_t index) { proposal.settings[index] = setting; });
     flow_m3s = group.compute_flow_m3s(setting);
   }
-
   const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
-  const bool is_level_high = safety_peak_m3s_ > plan.holding_m3s || sample.depth_m > config.max_depth_m;
-  is_taking_over_ &= is_above_holding;
-  // Above the holding with no goal, the gate has used up its reversals on the flood level.
-  const bool has_cause =
-      is_level_high || !goal_m3s || (is_taking_over_ && exceeds_holding(plan.outflow_m3s, plan));
-  is_safety_ =
-      is_above_holding ? is_safety_ || has_cause : is_safety_ && safety_peak_m3s_ > plan.holding_m3s / 2;
+  update_authority(input, is_above_holding, goal_m3s.has_value());
   return {flow_m3s, is_safety_, is_above_holding && !is_safety_};
 }
 
-std::optional<float> GateDriver::choose_flow(const SiteConfig& config, const ReleasePlan& plan,
-                                             float flow_m3s, int64_t time_ms) const {
-  const ControlTuning& tuning = config.tuning;
-  const float scale_m3s = std::max(flow_m3s, tuning.deadband_floor * convert_to_m3s(config.share_mlps));
-  const float deadband_m3s = tuning.gate_deadband * scale_m3s + kNegligibleFlowM3s / 2;
-  if (plan.safety_m3s > flow_m3s + (plan.overshoot_m > 0 ? 0 : deadband_m3s)) {
-    return std::max(plan.safety_m3s + tuning.opening_lead * deadband_m3s, plan.needed_m3s);
-  }
-  const float goal_m3s =
-      std::max(std::clamp(flow_m3s, plan.needed_m3s, plan.allowed_m3s), std::min(safety_peak_m3s_, flow_m3s));
-  if (exceeds_holding(flow_m3s, plan) && safety_peak_m3s_ <= plan.holding_m3s &&
-      (direction_ <= 0 || count_recent_reversals(time_ms) + 2 <= static_cast<int>(kMaxReversalsPerHour))) {
-    return goal_m3s;
-  }
-  const float change_m3s = goal_m3s - flow_m3s;
-  if (std::fabs(change_m3s) <= deadband_m3s && !(goal_m3s == 0 && flow_m3s > 0 && direction_ < 0)) {
-    return std::nullopt;
-  }
-  if (change_m3s > 0 && travel_s_ > kTravelBudgetS) {
-    return std::nullopt;
-  }
-  // Following a trend costs the drive nothing.
-  const bool is_reversal = change_m3s * static_cast<float>(direction_) < 0;
-  if (is_reversal && !may_reverse(tuning, change_m3s / scale_m3s, time_ms)) {
-    return std::nullopt;
-  }
-  return goal_m3s;
-}
-
-// A gate that closes must be able to open again for the flood level, and one that opens must also be
-// able to close for its holding first. Each reversal of the last hour raises the threshold for the next.
-bool GateDriver::may_reverse(const ControlTuning& tuning, float relative_change, int64_t time_ms) const {
-  const bool is_closing = relative_change < 0;
-  const int reversal_count = count_recent_reversals(time_ms);
-  if (reversal_count + (is_closing ? 2 : 4) > static_cast<int>(kMaxReversalsPerHour)) {
-    return false;
-  }
-  const int32_t last_expiry_s =
-      reversal_expiries_s_[(next_reversal_index_ + kMaxReversalsPerHour - 1) % kMaxReversalsPerHour];
-  const auto rest_s = static_cast<float>(time_ms / 1000 - (last_expiry_s - kSecondsPerHour));
-  const float threshold =
-      tuning.reversal_deadband + tuning.reversal_penalty * static_cast<float>(reversal_count);
-  return rest_s >= tuning.reversal_rest_s * static_cast<float>(reversal_count) &&
-         std::fabs(relative_change) > (is_closing ? threshold / (1 + threshold) : threshold);
-}
-
-// Counts what the gate did, so moves by the guard, an operator or the hardware use the budget too.
-void GateDriver::record_motion(float position, float stroke_s, float elapsed_s, int64_t time_ms) {
-  travel_s_ *= 1 - elapsed_s / kSecondsPerHour;
-  if (position == position_) {
+// A gate that is above its holding and not moving has used up its reversals on the flood level. The
+// label outlasts its cause a little, because each change of label costs a command.
+void GateDriver::update_authority(const DriveInput& input, bool is_above_holding, bool is_moving) {
+  const ReleasePlan& plan = input.plan;
+  is_taking_over_ &= is_above_holding;
+  if (!is_above_holding) {
+    is_safety_ &= safety_peak_m3s_ > plan.holding_m3s / 2;
     return;
   }
-  const int8_t direction = position > position_ ? 1 : -1;
-  if (direction == -direction_) {
-    reversal_expiries_s_[next_reversal_index_] = static_cast<int32_t>(time_ms / 1000) + kSecondsPerHour;
-    next_reversal_index_ = (next_reversal_index_ + 1) % kMaxReversalsPerHour;
-  }
-  if (position_ >= 0) {
-    direction_ = direction;
-    travel_s_ += stroke_s * std::fabs(position - position_);
-  }
-  position_ = position;
+  is_safety_ |= std::max(safety_peak_m3s_, plan.safety_m3s) > plan.holding_m3s ||
+                input.sample.depth_m > input.config.max_depth_m || !is_moving ||
+                (is_taking_over_ && exceeds_holding(input.state.outflow_m3s, plan));
 }
 
-int GateDriver::count_recent_reversals(int64_t time_ms) const {
-  const auto time_s = static_cast<int32_t>(time_ms / 1000);
-  return static_cast<int>(
-      std::ranges::count_if(reversal_expiries_s_, [=](int32_t expiry_s) { return expiry_s > time_s; }));
+std::optional<float> GateDriver::choose_flow(const DriveInput& input, float flow_m3s) const {
+  const ReleasePlan& plan = input.plan;
+  const float tolerance_m3s = plan.overshoot_m > 0 ? 0 : compute_deadband_m3s(input.config, flow_m3s);
+  if (plan.safety_m3s > flow_m3s + tolerance_m3s) {
+    return std::max(plan.safety_m3s, plan.needed_m3s);
+  }
+  const float floor_m3s = std::min(std::max(safety_peak_m3s_, plan.safety_m3s), flow_m3s);
+  const float goal_m3s = std::max(std::clamp(flow_m3s, plan.needed_m3s, plan.allowed_m3s), floor_m3s);
+  const bool must_close = exceeds_holding(flow_m3s, plan) && safety_peak_m3s_ <= plan.holding_m3s &&
+                          (wear_.get_direction() <= 0 ||
+                           wear_.count_reversals() + kReversalsToClose <= GateWear::kMaxReversalsPerHour);
+  return must_close || is_change_worthwhile(input, flow_m3s, goal_m3s) ? std::optional(goal_m3s)
+                                                                       : std::nullopt;
+}
+
+// Following a trend costs the drive no reversal. Each reversal of the last hour raises the threshold
+// for the next and lengthens the rest before it.
+bool GateDriver::is_change_worthwhile(const DriveInput& input, float flow_m3s, float goal_m3s) const {
+  const float change_m3s = goal_m3s - flow_m3s;
+  const bool is_closing = change_m3s < 0;
+  const bool is_reversal = change_m3s * static_cast<float>(wear_.get_direction()) < 0;
+  if (std::fabs(change_m3s) <= compute_deadband_m3s(input.config, flow_m3s)) {
+    return is_closing && goal_m3s == 0 && !is_reversal;
+  }
+  if (!is_closing && wear_.get_running_time_s() > kRunningBudgetS) {
+    return false;
+  }
+  if (!is_reversal) {
+    return true;
+  }
+  const ControlTuning& tuning = input.config.tuning;
+  const int reversal_count = wear_.count_reversals();
+  const auto used_count = static_cast<float>(reversal_count);
+  const float threshold = tuning.reversal_deadband + tuning.reversal_penalty * used_count;
+  const float min_change = is_closing ? threshold / (1 + threshold) : threshold;
+  return reversal_count + (is_closing ? kReversalsToClose : kReversalsToOpen) <=
+             GateWear::kMaxReversalsPerHour &&
+         wear_.get_reversal_age_s(0) >= tuning.reversal_rest_s * used_count &&
+         wear_.get_reversal_age_s(1) >= tuning.cycle_rest_s * used_count &&
+         std::fabs(change_m3s) > min_change * compute_flow_scale_m3s(input.config, flow_m3s);
 }
 
 }  // namespace stormmesh

@@ -6,7 +6,6 @@
 namespace stormmesh {
 namespace {
 
-constexpr float kSecondsPerHour = 3600;
 // From one decision to the first effect of the next.
 constexpr float kReactionTimeS = 15;
 // The starts of each hour that only the flood level may use.
@@ -64,10 +63,9 @@ struct Station {
   float starts_per_hour = 0;
 };
 
-bool is_limit_imminent(const Station& station, const ReleasePlan& plan) {
+bool is_limit_imminent(const Station& station, const ReleasePlan& plan, float rise_mps) {
   const float fill_rate_m3s = plan.inflow_m3s - station.flow_m3s;
-  return plan.overshoot_m > 0 ? plan.rise_mps > 0 || station.flow_m3s == 0
-                              : plan.room_m3 < 0 && fill_rate_m3s > 0;
+  return plan.overshoot_m > 0 ? rise_mps > 0 || station.flow_m3s == 0 : plan.room_m3 < 0 && fill_rate_m3s > 0;
 }
 
 // Whether a pump will be able to start again by the time that the well has refilled.
@@ -96,13 +94,13 @@ bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float 
 
 }  // namespace
 
-DriveResult PumpDriver::drive(const SiteConfig& config, ActuatorMask pumps, const ReleasePlan& plan,
-                              const Sample& sample, float elapsed_s, Proposal& proposal) {
-  const Station station(config, pumps, sample, plan.depth_m);
+DriveResult PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal) {
+  const auto& [config, sample, state, plan, elapsed_s] = input;
+  const Station station(config, pumps, sample, state.depth_m);
   const float surplus_m3s = plan.allowed_m3s - station.flow_m3s;
   credit_m3_ = std::clamp(credit_m3_ + surplus_m3s * elapsed_s, 0.0F, station.cycle_volume_m3);
   const float stop_depth_m = station.dry_run_depth_m + kDryRunNoiseFactor * config.sensor_noise_m;
-  const float usable_m3 = (plan.depth_m - stop_depth_m) * plan.area_m2;
+  const float usable_m3 = (state.depth_m - stop_depth_m) * state.area_m2;
 
   float flow_m3s = station.flow_m3s;
   const auto switch_pump = [&](const Candidate& pump, bool is_start) {
@@ -110,14 +108,14 @@ DriveResult PumpDriver::drive(const SiteConfig& config, ActuatorMask pumps, cons
     flow_m3s += is_start ? pump.flow_m3s : -pump.flow_m3s;
   };
   const bool is_emptying = usable_m3 < (station.flow_m3s - plan.inflow_m3s) * kReactionTimeS;
-  if (is_limit_imminent(station, plan) && usable_m3 > 0) {
+  if (is_limit_imminent(station, plan, state.rise_mps) && usable_m3 > 0) {
     if (station.next_to_start) {
       switch_pump(*station.next_to_start, true);
     }
     is_safety_ = true;
   } else if (station.next_to_stop && is_emptying) {
     switch_pump(*station.next_to_stop, false);
-  } else if (station.next_to_stop && credit_m3_ == 0 && surplus_m3s < 0) {
+  } else if (station.next_to_stop && credit_m3_ + surplus_m3s * kReactionTimeS < 0) {
     if (can_stop_safely(station, plan)) {
       switch_pump(*station.next_to_stop, false);
     } else {

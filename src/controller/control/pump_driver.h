@@ -3,16 +3,12 @@
 #pragma once
 
 #include "controller/control/release_plan.h"
-#include "controller/exchange.h"
-#include "protocol/site_config.h"
 
 namespace stormmesh {
 
 class PumpDriver {
  public:
-  // `elapsed_s` is the time since the previous call.
-  DriveResult drive(const SiteConfig& config, ActuatorMask pumps, const ReleasePlan& plan,
-                    const Sample& sample, float elapsed_s, Proposal& proposal);
+  DriveResult drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal);
 
  private:
   // The volume that the plan has allowed and the pumps have not lifted, from 0 to one cycle's volume.

@@ -5,55 +5,54 @@
 // tracked with no model at all.
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+
+#include "controller/control/actuator_drive.h"
 #include "protocol/site_config.h"
+#include "protocol/site_io.h"
 
 namespace stormmesh {
 
+struct ReachState {
+  float depth_m = 0;
+  float rise_mps = 0;
+  float area_m2 = 1;
+  float volume_m3 = 0;
+  float full_volume_m3 = 1;
+  float outflow_m3s = 0;  // Through the site's actuators.
+  // Inflows are net of what leaves by links that the site does not drive, so they may be negative.
+  float inflow_m3s = 0;
+  float mean_inflow_m3s = 0;  // These two are averaged over ControlTuning::trend_time_s.
+  float mean_outflow_m3s = 0;
+
+  float get_fill() const { return volume_m3 / full_volume_m3; }
+  float get_room_m3() const { return std::max(0.0F, full_volume_m3 - volume_m3); }
+};
+
 class ReachEstimator {
  public:
-  void reset(const ReachConfig& reach, float depth_m, float outflow_m3s) {
-    *this = {};
-    depth_m_ = depth_m;
-    volume_m3_ = reach.volumes_m3.extrapolate(depth_m);
-    outflow_m3s_ = outflow_m3s;
-    inflow_m3s_ = outflow_m3s;
-  }
+  // After a longer gap between samples the estimate starts afresh.
+  static constexpr float kMaxSampleGapS = 60;
 
-  void update(const SiteConfig& config, float elapsed_s, float depth_m, float outflow_m3s) {
-    const ControlTuning& tuning = config.tuning;
-    // An alpha-beta filter whose two poles lie at the same fading factor.
-    const float fading = tuning.level_time_s / (tuning.level_time_s + elapsed_s);
-    const float error_m = depth_m - (depth_m_ + rise_mps_ * elapsed_s);
-    depth_m_ = depth_m - fading * fading * error_m;
-    rise_mps_ += (1 - fading) * (1 - fading) * error_m / elapsed_s;
+  // Ignores a sample that is no newer than the last.
+  void update(const SiteConfig& config, const Sample& sample);
 
-    const float volume_m3 = config.reach.volumes_m3.extrapolate(depth_m_);
-    const float inflow_m3 = volume_m3 - volume_m3_ + outflow_m3s * elapsed_s;
-    inflow_m3s_ += (inflow_m3 - inflow_m3s_ * elapsed_s) / (tuning.inflow_time_s + elapsed_s);
-    mean_inflow_m3s_ += (inflow_m3 - mean_inflow_m3s_ * elapsed_s) / (tuning.trend_time_s + elapsed_s);
-    mean_outflow_m3s_ += (outflow_m3s - mean_outflow_m3s_) * elapsed_s / (tuning.trend_time_s + elapsed_s);
-    volume_m3_ = volume_m3;
-    outflow_m3s_ = outflow_m3s;
-  }
-
-  float get_depth_m() const { return depth_m_; }
-  float get_rise_mps() const { return rise_mps_; }
-  float get_volume_m3() const { return volume_m3_; }
-  float get_outflow_m3s() const { return outflow_m3s_; }
-  // Inflows are net of what leaves by links that the site does not drive, so they may be negative.
-  float get_inflow_m3s() const { return inflow_m3s_; }
-  // These two are averaged over ControlTuning::trend_time_s.
-  float get_mean_inflow_m3s() const { return mean_inflow_m3s_; }
-  float get_mean_outflow_m3s() const { return mean_outflow_m3s_; }
+  const ReachState& get_state() const { return state_; }
+  int64_t get_time_ms() const { return time_ms_; }
 
  private:
-  float depth_m_ = 0;
-  float rise_mps_ = 0;
-  float volume_m3_ = 0;
-  float outflow_m3s_ = 0;
-  float inflow_m3s_ = 0;
-  float mean_inflow_m3s_ = 0;
-  float mean_outflow_m3s_ = 0;
+  int64_t time_ms_ = kNeverMs;
+  ReachState state_;
 };
+
+// The area of the pool at `depth_m`, never zero.
+inline float get_pool_area_m2(const ReachConfig& reach, float depth_m) {
+  constexpr float kMinAreaM2 = 0.5F;
+  return std::max(reach.volumes_m3.get_slope(depth_m), kMinAreaM2);
+}
+
+// The rated flow through `actuators`.
+float compute_outflow_m3s(const SiteConfig& config, const Sample& sample, ActuatorMask actuators);
 
 }  // namespace stormmesh

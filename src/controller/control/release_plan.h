@@ -1,55 +1,37 @@
-// What the pressure law asks of a site's actuators in one decision.
+// The law itself: how much a site may, should and must release. docs/control.md explains it.
 #pragma once
 
-#include <bit>
-#include <cstddef>
-#include <cstdint>
-#include <initializer_list>
-
-#include "protocol/units.h"
+#include "controller/control/reach_estimator.h"
+#include "controller/exchange.h"
+#include "protocol/site_config.h"
 
 namespace stormmesh {
 
-constexpr float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
-
-// Bit i stands for the site's actuator i.
-using ActuatorMask = uint8_t;
-
-template <typename Visitor>
-void visit_actuators(ActuatorMask mask, Visitor visitor) {
-  for (unsigned bits = mask; bits != 0; bits &= bits - 1) {
-    visitor(static_cast<size_t>(std::countr_zero(bits)));
-  }
-}
-
 struct ReleasePlan {
+  float demand_m3s = 0;   // What the site would release if its holding were no limit.
   float holding_m3s = 0;  // Only the flood level justifies more.
   float allowed_m3s = 0;  // What pressure permits within the holding.
   float needed_m3s = 0;   // What drains the reach, within `allowed_m3s`.
-  float safety_m3s = 0;   // The least release that stops the level short of the safety limit.
+  float steady_m3s = 0;   // The least release that stops a level pool short of the safety limit.
+  float safety_m3s = 0;   // The same, and enough to stop a surge in the chamber too.
   float inflow_m3s = 0;
-  float outflow_m3s = 0;
-  float depth_m = 0;
-  float rise_mps = 0;
-  float area_m2 = 1;
-  float overshoot_m = 0;  // How far the level is about to rise past the safety limit, if positive.
-  float room_m3 = 0;      // Up to the highest level that the law holds; negative above it.
+  float room_m3 = 0;  // Up to the highest level that the law holds; negative above it.
+  float overshoot_m =
+      0;  // How far the level is about to rise past the safety limit; negative if short of it.
 
-  // The plan for the remaining actuators once others release `flow_m3s`.
-  ReleasePlan subtract_flow(float flow_m3s) const {
-    ReleasePlan rest = *this;
-    for (float* member :
-         {&rest.holding_m3s, &rest.allowed_m3s, &rest.needed_m3s, &rest.safety_m3s, &rest.inflow_m3s}) {
-      *member = *member > flow_m3s ? *member - flow_m3s : 0;
-    }
-    return rest;
-  }
+  // Leaves the plan for the remaining actuators once others release `flow_m3s`.
+  void subtract_flow(float flow_m3s);
 };
 
-struct DriveResult {
-  float flow_m3s = 0;             // Once the new settings are reached.
-  bool is_safety = false;         // The flood level keeps the release above the holding.
-  bool is_still_closing = false;  // The release is above the holding until the equipment has caught up.
+ReleasePlan plan_release(const SiteConfig& config, const ReachState& state, const MeshView& view);
+
+// All that a driver needs for one decision.
+struct DriveInput {
+  const SiteConfig& config;
+  const Sample& sample;
+  const ReachState& state;
+  const ReleasePlan& plan;
+  float elapsed_s;  // Since the previous decision.
 };
 
 }  // namespace stormmesh

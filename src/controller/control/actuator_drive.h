@@ -1,0 +1,32 @@
+// What the gate and pump drivers have in common.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "protocol/units.h"
+
+namespace stormmesh {
+
+inline constexpr float kSecondsPerHour = 3600;
+
+constexpr float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
+
+// Bit i stands for the site's actuator i.
+using ActuatorMask = uint8_t;
+
+template <typename Visitor>
+void visit_actuators(ActuatorMask mask, Visitor visitor) {
+  for (unsigned bits = mask; bits != 0; bits &= bits - 1) {
+    visitor(static_cast<size_t>(std::countr_zero(bits)));
+  }
+}
+
+struct DriveResult {
+  float flow_m3s = 0;             // Once the new settings are reached.
+  bool is_safety = false;         // The flood level keeps the release above the holding.
+  bool is_still_closing = false;  // The release is above the holding until the equipment has caught up.
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,183 @@
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "control/test_tank.h"
+
+namespace stormmesh::test {
+namespace {
+
+constexpr int kHourS = 3600;
+
+struct Equipment {
+  std::string name;
+  std::vector<ActuatorConfig> actuators;
+  int max_wear_count = 0;
+  float drained_depth_m = 0;
+};
+
+void PrintTo(const Equipment& equipment, std::ostream* stream) { *stream << equipment.name; }
+
+class EquipmentTest : public testing::TestWithParam<Equipment> {
+ protected:
+  TestTank tank{GetParam().actuators};
+};
+
+INSTANTIATE_TEST_SUITE_P(ControlLaw, EquipmentTest,
+                         testing::Values(Equipment{"Gate", {make_gate()}, 12, 0.2F},
+                                         Equipment{"TwinGates", {make_gate(), make_gate()}, 12, 0.2F},
+                                         Equipment{"Weir", {make_gate(RatingKind::kWeir)}, 12, 0.3F},
+                                         Equipment{"Pump", {make_pump(0.6F)}, 6, 1.3F},
+                                         Equipment{"TwinPumps", {make_pump(0.3F), make_pump(0.3F)}, 6, 0.8F},
+                                         Equipment{"GateAndPump", {make_gate(), make_pump(0.3F)}, 12, 0.2F}),
+                         testing::PrintToStringParamName());
+
+TEST_P(EquipmentTest, P4TheLocalRuleReleasesTheShare) {
+  tank.depth_m = 1.5F;
+  const TestTank::Totals totals = tank.run(3 * kHourS, 0.9F * kShareM3s);
+  EXPECT_GT(totals.mean_outflow_m3s, 0.85 * kShareM3s);
+  EXPECT_LT(totals.mean_outflow_m3s, 1.1 * kShareM3s);
+  EXPECT_EQ(totals.safety_fraction, 0);
+}
+
+TEST_P(EquipmentTest, P4ALoanIsUsedAndNotExceeded) {
+  tank.depth_m = 1.5F;
+  tank.set_news(0.25F, 0);
+  const TestTank::Totals totals = tank.run(2 * kHourS, 0.22F);
+  EXPECT_GT(totals.mean_outflow_m3s, 0.2);
+  EXPECT_LT(totals.mean_outflow_m3s, 0.275);
+  EXPECT_GT(tank.get_publication().demand_mlps, convert_to_mlps(2 * kShareM3s));
+}
+
+TEST_P(EquipmentTest, P4NothingIsReleasedWithNoHolding) {
+  tank.depth_m = 1.5F;
+  tank.view.holding_mlps = 0;
+  EXPECT_LT(tank.run(300, 0.05F).mean_outflow_m3s, 0.003);
+}
+
+TEST_P(EquipmentTest, HoldsWhileThePressureDownstreamIsHigher) {
+  tank.depth_m = 0.5F;
+  tank.set_news(0.3F, kFullPressure);
+  EXPECT_LT(tank.run(1200, 0.05F).mean_outflow_m3s, 0.003);
+  EXPECT_NEAR(tank.get_publication().pressure, kFullPressure * tank.depth_m / kTankLimitM, 5);
+  EXPECT_NEAR(tank.get_publication().sums.room_m3, kTankAreaM2 * (kTankLimitM - tank.depth_m), 10);
+}
+
+TEST_P(EquipmentTest, P1FillsToJustUnderTheLimitAndLabelsTheExcess) {
+  tank.set_news(kShareM3s, UINT8_MAX);
+  EXPECT_LT(tank.run(kHourS, 0.25F).max_depth_m, kTankLimitM + 0.03F);
+  const TestTank::Totals totals = tank.run(2 * kHourS, 0.25F);
+  EXPECT_LT(totals.max_depth_m, kTankLimitM + 0.03F);
+  EXPECT_GT(totals.max_depth_m, kTankLimitM - 0.15F);
+  EXPECT_GT(totals.safety_fraction, 0.35);
+  EXPECT_LE(totals.max_wear_count, GetParam().max_wear_count);
+}
+
+TEST_P(EquipmentTest, P1PulsesFromUpstreamTripNoFloatAndKeepWearInLimits) {
+  tank.depth_m = 2.5F;
+  tank.set_news(kShareM3s, UINT8_MAX);
+  const TestTank::Totals totals =
+      tank.run_with(4 * kHourS, [](int time_s) { return time_s % 400 < 130 ? 0.5F : 0.02F; });
+  EXPECT_LT(totals.max_depth_m, kTankLimitM + kFloatMarginM / 2);
+  EXPECT_LE(totals.max_wear_count, GetParam().max_wear_count);
+}
+
+TEST_P(EquipmentTest, DrainsAfterAStormAndThenRests) {
+  tank.depth_m = 2.9F;
+  tank.run(3 * kHourS, 0.02F);
+  const TestTank::Totals totals = tank.run(4 * kHourS, 0.02F);
+  EXPECT_LT(totals.max_depth_m, GetParam().drained_depth_m);
+  EXPECT_LE(totals.command_count, 20);
+  EXPECT_FALSE(tank.get_publication().is_urgent);
+}
+
+TEST(GateControl, NoisyPressureCannotExceedTheReversalLimit) {
+  TestTank tank({make_gate()});
+  tank.depth_m = 1.5F;
+  for (int minute = 0; minute < 240; ++minute) {
+    tank.set_news(minute % 3 == 0 ? 0.05F : 0.3F, minute % 2 == 0 ? 0 : kFullPressure);
+    ASSERT_LE(tank.run(60, 0.04F).max_wear_count, 12) << "minute " << minute;
+  }
+}
+
+TEST(GateControl, ALockedOutGateIsNotCountedOnAndItsFlowIsDeducted) {
+  TestTank tank({make_gate(), make_gate()});
+  tank.depth_m = 1.5F;
+  tank.readings[0] = {.position = 0.02F, .target = 0.02F, .is_locked_out = true};
+  tank.run(60, kShareM3s);
+  EXPECT_NEAR(tank.run(kHourS, kShareM3s).mean_outflow_m3s, kShareM3s, 0.1 * kShareM3s);
+  EXPECT_GT(tank.get_publication().sums.room_m3, 0);
+  tank.readings[1].is_locked_out = true;
+  tank.run(60, kShareM3s);
+  EXPECT_EQ(tank.get_publication().sums.room_m3, 0);
+}
+
+TEST(GateControl, P4AGateTakenOverWideOpenClosesInOneSafetyCommand) {
+  TestTank tank({make_gate()});
+  tank.depth_m = 0.7F;
+  tank.readings[0] = {.position = 1, .target = 1};
+  EXPECT_EQ(tank.run(10, 0).safety_fraction, 1);
+  EXPECT_LT(tank.readings[0].target, 0.06F);
+}
+
+TEST(GateControl, ADiversionOpensOnlyForTheFloodLevel) {
+  ActuatorConfig diversion = make_gate();
+  diversion.is_diversion = true;
+  TestTank tank({make_pump(0.2F), diversion});
+  tank.run(kHourS, 0.15F);
+  EXPECT_EQ(tank.readings[1].position, 0);
+  EXPECT_LT(tank.run(kHourS, 0.5F).max_depth_m, kTankLimitM + kFloatMarginM);
+}
+
+TEST(GateControl, RainIsReportedAsUrgentWithinMinutes) {
+  TestTank tank({make_gate()});
+  tank.run(kHourS, 0.02F);
+  EXPECT_FALSE(tank.get_publication().is_urgent);
+  tank.run(180, 0.2F);
+  EXPECT_TRUE(tank.get_publication().is_urgent);
+}
+
+// Feeds a site with no actuator one depth until its estimate has settled.
+Publication publish_at_depth(const SiteConfig& config, float depth_m, bool is_suspect = false) {
+  ControlLaw law(config, {});
+  const MeshView view{.upstream_demand_mlps = convert_to_mlps(5)};
+  for (int64_t time_ms = 0; time_ms <= 60'000; time_ms += kSamplePeriod.count()) {
+    law.observe({}, {.time_ms = time_ms, .depth_m = depth_m}, is_suspect && time_ms == 60'000, view);
+  }
+  return law.get_publication({}, view);
+}
+
+class InletTest : public testing::Test {
+ protected:
+  InletTest() { config.reach.standing_offer_mlps = config.share_mlps; }
+
+  SiteConfig config = make_tank_config({}, SiteRole::kInlet);
+};
+
+TEST_F(InletTest, PressureIsZeroUntilTheOutletNearsCapacity) {
+  EXPECT_EQ(publish_at_depth(config, 0.5F).pressure, 0);
+  EXPECT_GT(publish_at_depth(config, 2.5F).pressure, publish_at_depth(config, 2).pressure);
+}
+
+TEST_F(InletTest, P4TheOfferShrinksWithRoomAndWithTravelTime) {
+  const uint32_t empty_mlps = publish_at_depth(config, 0).offer_mlps;
+  EXPECT_LT(empty_mlps, convert_to_mlps(kShareM3s + kTankAreaM2 * kTankLimitM / 60));
+  EXPECT_LT(publish_at_depth(config, 2).offer_mlps, empty_mlps / 2);
+  EXPECT_EQ(publish_at_depth(config, kTankLimitM).offer_mlps, config.share_mlps);
+  config.reach.travel_time_s = 900;
+  EXPECT_LT(publish_at_depth(config, 0).offer_mlps, empty_mlps / 2);
+}
+
+TEST_F(InletTest, P1ASuspectSensorOffersNoRoomBeyondTheShares) {
+  EXPECT_GT(publish_at_depth(config, 1).offer_mlps, config.share_mlps);
+  EXPECT_EQ(publish_at_depth(config, 1, true).offer_mlps, config.share_mlps);
+}
+
+TEST(RelayControl, ReportsPressureOnlyNearItsLimit) {
+  const SiteConfig config = make_tank_config({}, SiteRole::kRelay);
+  EXPECT_EQ(publish_at_depth(config, 2).pressure, 0);
+  EXPECT_NEAR(publish_at_depth(config, kTankLimitM).pressure, kFullPressure, 1);
+}
+
+}  // namespace
+}  // namespace stormmesh::test

@@ -1,0 +1,176 @@
+// One controller's law and guard in closed loop with a level pool, and with no radio or log.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "city/commissioning/link_ratings.h"
+#include "controller/control/control_law.h"
+#include "controller/safety/guard.h"
+#include "support/random.h"
+
+namespace stormmesh::test {
+
+inline constexpr float kTankAreaM2 = 100;
+inline constexpr float kTankLimitM = 3;
+inline constexpr float kShareM3s = 0.1F;
+
+// A gate 1 m square, or a weir of that size on a crest 1 m high.
+inline ActuatorConfig make_gate(RatingKind kind = RatingKind::kSideOrifice) {
+  ActuatorConfig gate{.limits = {.stroke = Duration(120'000)},
+                      .rating = {.kind = kind, .height_m = 1, .downstream_invert_m = -2}};
+  gate.rating.table = tabulate_function(0, 1, [](double opening_m) { return 0.65 * opening_m; });
+  if (kind == RatingKind::kWeir) {
+    gate.rating.height_m = kTankLimitM;
+    gate.rating.table =
+        tabulate_function(0, kTankLimitM, [](double head_m) { return 1.84 * std::pow(head_m, 1.5); });
+  }
+  return gate;
+}
+
+inline ActuatorConfig make_pump(float flow_m3s) {
+  ActuatorConfig pump{.limits = {ActuatorKind::kPump, 6, 0.2F, Duration(120'000), Duration(60'000)},
+                      .rating = {.kind = RatingKind::kDepthCurve}};
+  pump.rating.table.values.fill(flow_m3s);
+  return pump;
+}
+
+inline SiteConfig make_tank_config(std::span<const ActuatorConfig> actuators,
+                                   SiteRole role = SiteRole::kHolder) {
+  SiteConfig config{.role = role, .is_owner = role != SiteRole::kRelay, .parent_index = 0};
+  config.share_mlps = convert_to_mlps(kShareM3s);
+  config.max_depth_m = kTankLimitM;
+  config.sensor_noise_m = 0.01F;
+  config.reach.full_depth_m = kTankLimitM;
+  config.reach.outlet_flow_m3s = actuators.empty() ? kShareM3s : 4;
+  config.reach.chamber_area_m2 = kTankAreaM2;
+  config.reach.saturation_fraction = 0.5F;
+  config.reach.dry_flow_m3s = 0.02F;
+  config.reach.volumes_m3 =
+      tabulate_function(0, kTankLimitM, [](double depth_m) { return kTankAreaM2 * depth_m; });
+  config.actuators = actuators;
+  return config;
+}
+
+class TestTank {
+ public:
+  struct Totals {
+    double mean_outflow_m3s = 0;
+    double safety_fraction = 0;  // Of the decisions.
+    float max_depth_m = 0;
+    int command_count = 0;
+    int max_wear_count = 0;  // Reversals or starts of one actuator in any hour.
+  };
+
+  explicit TestTank(std::vector<ActuatorConfig> actuators)
+      : actuators_(std::move(actuators)),
+        config_(make_tank_config(actuators_)),
+        law_(config_, {}),
+        guard_(config_),
+        readings(actuators_.size()),
+        drives_(actuators_.size()) {
+    view.holding_mlps = config_.share_mlps;
+  }
+
+  // `get_inflow_m3s` takes the seconds since this call.
+  template <typename Inflow>
+  Totals run_with(int duration_s, Inflow get_inflow_m3s) {
+    Totals totals;
+    for (int time_s = 0; time_s < duration_s; ++time_s, time_ms_ += 1000) {
+      if (time_ms_ % kSamplePeriod.count() == 0) {
+        take_sample(totals, duration_s);
+      }
+      const float outflow_m3s = std::min(move_actuators(totals), depth_m * kTankAreaM2);
+      depth_m += (get_inflow_m3s(time_s) - outflow_m3s) / kTankAreaM2;
+      totals.mean_outflow_m3s += outflow_m3s / static_cast<double>(duration_s);
+      totals.max_depth_m = std::max(totals.max_depth_m, depth_m);
+    }
+    return totals;
+  }
+
+  Totals run(int duration_s, float inflow_m3s) {
+    return run_with(duration_s, [=](int) { return inflow_m3s; });
+  }
+
+  void set_news(float holding_m3s, Pressure pressure) {
+    view.has_news = true;
+    view.holding_mlps = convert_to_mlps(holding_m3s);
+    view.pressures[kOverflowPressure] = pressure;
+  }
+
+  const Publication& get_publication() const { return law_.get_publication({}, view); }
+
+ private:
+  struct Drive {
+    float direction = 0;
+    std::deque<int64_t> wear_times_ms;
+  };
+
+  void take_sample(Totals& totals, int duration_s) {
+    const Sample sample{.time_ms = time_ms_,
+                        .depth_m = depth_m + 0.017F * static_cast<float>(random_.draw_between(-1, 1)),
+                        .actuators = readings};
+    law_.observe({}, sample, false, view);
+    if (time_ms_ % kActionPeriod.count() != 0) {
+      return;
+    }
+    const Proposal proposal = law_.decide({}, sample, view);
+    totals.safety_fraction += proposal.reason == Reason::kSafety ? 10.0 / duration_s : 0;
+    Commitment commitment;
+    for (size_t index = 0; index < readings.size(); ++index) {
+      commitment.is_unavailable[index] = readings[index].is_locked_out;
+      if (const std::optional<Command> command =
+              guard_.vet_request(index, {proposal.settings[index], proposal.reason}, sample, {}, true)) {
+        readings[index].target = command->value;
+        readings[index].is_driven = true;
+        ++totals.command_count;
+      }
+    }
+    law_.commit(commitment);
+  }
+
+  // Advances one second and returns the outflow.
+  float move_actuators(Totals& totals) {
+    float outflow_m3s = 0;
+    for (size_t index = 0; index < readings.size(); ++index) {
+      ActuatorReading& reading = readings[index];
+      Drive& drive = drives_[index];
+      const bool is_pump = actuators_[index].limits.kind == ActuatorKind::kPump;
+      const float step = is_pump ? 1 : 1.0F / 120;
+      const float position = std::clamp(reading.target, reading.position - step, reading.position + step);
+      if (const float motion = position - reading.position; motion != 0) {
+        if (is_pump ? motion > 0 : motion * drive.direction < 0) {
+          drive.wear_times_ms.push_back(time_ms_);
+        }
+        drive.direction = motion;
+        reading.position = position;
+        reading.run_state_since_ms = time_ms_;
+      }
+      std::erase_if(drive.wear_times_ms, [&](int64_t time_ms) { return time_ms <= time_ms_ - 3'600'000; });
+      reading.starts_in_last_hour = drive.wear_times_ms.size();
+      totals.max_wear_count = std::max<int>(totals.max_wear_count, reading.starts_in_last_hour);
+      outflow_m3s += actuators_[index].rating.compute_flow_m3s(position, depth_m, 0);
+    }
+    return outflow_m3s;
+  }
+
+  std::vector<ActuatorConfig> actuators_;
+  SiteConfig config_;
+  ControlLaw law_;
+  Guard guard_;
+
+ public:
+  float depth_m = 0;
+  MeshView view;
+  std::vector<ActuatorReading> readings;
+
+ private:
+  std::vector<Drive> drives_;
+  Random random_{1};
+  int64_t time_ms_ = 0;
+};
+
+}  // namespace stormmesh::test
