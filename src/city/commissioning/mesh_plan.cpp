@@ -16,8 +16,8 @@ constexpr double kMinIntervalS = 0.4;
 constexpr double kMaxSiteAirtimeFraction = 0.025;
 // The urgent interval of a site with one actuator site upstream: a fixed part for loss bursts, and a
 // part that grows with the hop delay, beside which a faster repeat would gain little.
-constexpr double kBaseIntervalS = 2.2;
-constexpr double kIntervalPerHopDelay = 1.25;
+constexpr double kBaseIntervalS = 1.2;
+constexpr double kIntervalPerHopDelay = 1.5;
 constexpr double kCalmToUrgentRatio = 2;
 // A lease must cross its hops and then have time for this many losses before it expires.
 constexpr double kToleratedLossCount = 3;
