@@ -120,6 +120,15 @@ TEST(GateControl, P4AGateTakenOverWideOpenClosesInOneSafetyCommand) {
   EXPECT_LT(tank.readings[0].target, 0.06F);
 }
 
+TEST(PumpControl, P4APumpThatTheHardwareStartedFinishesItsRunAsSafety) {
+  TestTank tank({make_pump(0.6F)});
+  tank.depth_m = 2;
+  tank.readings[0] = {.position = 1, .target = 1, .run_state_since_ms = 0};
+  EXPECT_NEAR(tank.run(120, 0).safety_fraction, 1, 1e-6);
+  EXPECT_EQ(tank.run(10, 0).safety_fraction, 0);
+  EXPECT_EQ(tank.readings[0].target, 0);
+}
+
 TEST(GateControl, ADiversionOpensOnlyForTheFloodLevel) {
   ActuatorConfig diversion = make_gate();
   diversion.is_diversion = true;

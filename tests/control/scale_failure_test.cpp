@@ -33,7 +33,8 @@ TEST(StaleNews, P4RoomThatWaterInTransitWillFillIsNotOfferedAgain) {
 }
 
 TEST(StaleNews, WithoutPredictionTheSurgeOverflows) {
-  EXPECT_GT(get_spill_m3(run_example("stale-news", "naive")), 1000);
+  const RunSummary naive = run_example("stale-news", "naive");
+  EXPECT_GT(naive.ledger.river_spill_ml, naive.ledger.inflow_ml / 20);
 }
 
 TEST(TwoBranches, P4ShareTheInterceptorWithoutOverflowOrOscillation) {

@@ -11,6 +11,7 @@ namespace {
 // A reading this many standard deviations from the estimate is news. The floor covers a noiseless sensor.
 constexpr float kQuietNoiseFactor = 4;
 constexpr float kMinQuietBandM = 0.02F;
+constexpr float kMaxDecisionGapS = 3 * convert_to_seconds(kActionPeriod);
 // An open diversion shuts again below this fraction of the safety limit.
 constexpr float kDiversionCloseFraction = 0.9F;
 
@@ -74,7 +75,10 @@ bool ControlLaw::drive_actuators(ReleasePlan plan, const Sample& sample, Proposa
   const float elapsed_s =
       std::min(convert_to_seconds(Duration(sample.time_ms - decided_at_ms_)), ReachEstimator::kMaxSampleGapS);
   decided_at_ms_ = sample.time_ms;
-  const DriveInput input{config_, sample, estimator_.get_state(), plan, elapsed_s};
+  bool is_taking_over = elapsed_s > kMaxDecisionGapS || (was_unavailable_ & ~unavailable_) != 0;
+  visit_actuators((gates_ | pumps_) & ~unavailable_,
+                  [&](size_t index) { is_taking_over |= !sample.actuators[index].is_driven; });
+  const DriveInput input{config_, sample, estimator_.get_state(), plan, elapsed_s, is_taking_over};
   DriveResult gates;
   DriveResult pumps;
   if (unavailable_ != 0) {
@@ -101,6 +105,7 @@ bool ControlLaw::drive_actuators(ReleasePlan plan, const Sample& sample, Proposa
 }
 
 void ControlLaw::commit(const Commitment& commitment) {
+  was_unavailable_ = unavailable_;
   unavailable_ = 0;
   for (size_t index = 0; index < config_.actuators.size(); ++index) {
     unavailable_ |= static_cast<unsigned>(commitment.is_unavailable[index]) << index;

@@ -58,6 +58,7 @@ class ControlLaw {
   ActuatorMask pumps_ = 0;
   ActuatorMask diversions_ = 0;
   ActuatorMask unavailable_ = 0;
+  ActuatorMask was_unavailable_ = 0;
   PumpDriver pump_driver_;
   GateDriver gate_driver_;
 };

@@ -20,8 +20,6 @@ constexpr float kNegligibleFlowM3s = 0.002F;
 // Ends the decay of a peak at zero, so that a gate can shut and no arithmetic is subnormal.
 constexpr float kPeakCutoffM3s = 1e-5F;
 
-// After a longer gap between decisions, the gate stands where an operator or the hardware left it.
-constexpr int64_t kMaxDecisionGapMs = 3 * kActionPeriod.count();
 // Drives are rated for 900 s of running an hour. Beyond this much, only the flood level opens a gate.
 constexpr float kRunningBudgetS = 360;
 // A gate that closes must be able to open again for the flood level. One that opens must also be able
@@ -118,11 +116,10 @@ float choose_setting(const ReleasePlan& plan, const ActuatorReading& gate, float
 }  // namespace
 
 DriveResult GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal) {
-  const auto& [config, sample, state, plan, elapsed_s] = input;
+  const auto& [config, sample, state, plan, elapsed_s, is_taking_over] = input;
   const ActuatorReading& gate = sample.actuators[std::countr_zero(gates)];
   const float stroke_s = convert_to_seconds(config.actuators[std::countr_zero(gates)].limits.stroke);
-  is_taking_over_ |= !gate.is_driven || sample.time_ms > decided_at_ms_ + kMaxDecisionGapMs;
-  decided_at_ms_ = sample.time_ms;
+  is_taking_over_ |= is_taking_over;
   wear_.record_position(sample.time_ms, elapsed_s, gate.position, stroke_s);
   const float required_m3s =
       plan.steady_m3s + config.tuning.peak_surge_weight * (plan.safety_m3s - plan.steady_m3s);

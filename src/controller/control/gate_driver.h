@@ -19,7 +19,6 @@ class GateDriver {
   bool is_change_worthwhile(const DriveInput& input, float flow_m3s, float goal_m3s) const;
   void update_authority(const DriveInput& input, bool is_above_holding, bool is_moving);
 
-  int64_t decided_at_ms_ = kNeverMs;
   // The recent peak of the release that the flood level needs. Closing no further than this rides
   // out the pulses from pumps upstream.
   float safety_peak_m3s_ = 0;

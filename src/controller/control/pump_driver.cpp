@@ -95,8 +95,13 @@ bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float 
 }  // namespace
 
 DriveResult PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal) {
-  const auto& [config, sample, state, plan, elapsed_s] = input;
+  const auto& [config, sample, state, plan, elapsed_s, is_taking_over] = input;
   const Station station(config, pumps, sample, state.depth_m);
+  // No grant backs the minimum run of a pump that the law did not start.
+  if (is_taking_over && station.flow_m3s > 0) {
+    credit_m3_ = 0;
+    is_safety_ = true;
+  }
   const float surplus_m3s = plan.allowed_m3s - station.flow_m3s;
   credit_m3_ = std::clamp(credit_m3_ + surplus_m3s * elapsed_s, 0.0F, station.cycle_volume_m3);
   const float stop_depth_m = station.dry_run_depth_m + kDryRunNoiseFactor * config.sensor_noise_m;

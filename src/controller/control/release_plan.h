@@ -31,7 +31,8 @@ struct DriveInput {
   const Sample& sample;
   const ReachState& state;
   const ReleasePlan& plan;
-  float elapsed_s;  // Since the previous decision.
+  float elapsed_s;      // Since the previous decision.
+  bool is_taking_over;  // The hardware, an operator or an earlier boot left the actuators as they are.
 };
 
 }  // namespace stormmesh
