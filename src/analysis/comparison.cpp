@@ -37,9 +37,7 @@ std::vector<Storm> check_storms(const ComparisonOptions& options) {
   for (const fs::path& path : options.scenario_paths) {
     const City city = load_city(path, options.overrides);
     require_treatment(city);
-    if (options.plant == PlantBackend::kNative) {
-      refuse_unsupported_features(city.model);
-    }
+    make_hydraulics(city, options.plant, PlantUse::kControlled);  // Throws if the plant cannot run the model.
     std::string name = path.stem();
     for (int number = 2; !names.insert(name).second; ++number) {
       name = fmt::format("{}-{}", path.stem().string(), number);

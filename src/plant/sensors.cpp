@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "protocol/planted_bug.h"
+
 namespace stormmesh {
 namespace {
 
@@ -23,8 +25,7 @@ Sensors::Sensors(const City& city, const DeviceFaults& faults)
   for (uint32_t site = 0; site < site_count_; ++site) {
     const uint32_t node = city.sites[site].node;
     const std::vector<uint32_t>& nodes = city.sites[site].totaliser_nodes;
-    gauges_.push_back(
-        {derive_seed(seed, site), node, SiteIndex(site), nodes.size() == 1 && nodes[0] == node});
+    gauges_.push_back({derive_seed(seed, site), node, SiteIndex(site)});
     first_totaliser_.push_back(totaliser_nodes_.size());
     totaliser_nodes_.insert(totaliser_nodes_.end(), nodes.begin(), nodes.end());
   }
@@ -32,8 +33,8 @@ Sensors::Sensors(const City& city, const DeviceFaults& faults)
   totaliser_readings_ml_.resize(totaliser_nodes_.size());
   for (uint32_t site = 0; site < site_count_; ++site) {
     for (const DrivenLink& actuator : city.sites[site].actuators) {
-      gauges_.push_back({derive_seed(seed, gauges_.size()), city.model.links[actuator.link].to_node,
-                         SiteIndex(site), false});
+      gauges_.push_back(
+          {derive_seed(seed, gauges_.size()), city.model.links[actuator.link].to_node, SiteIndex(site)});
     }
   }
 }
@@ -41,7 +42,7 @@ Sensors::Sensors(const City& city, const DeviceFaults& faults)
 void Sensors::set_time(int64_t time_ms, const Hydraulics& hydraulics) {
   time_key_ = mix_bits(time_ms);
   depths_m_ = hydraulics.get_node_depths_m();
-  outflows_ml_ = hydraulics.get_node_outflows_ml();
+  gather_totalisers(hydraulics.get_node_outflows_ml());
   latch_stuck_readings();
 }
 
@@ -73,17 +74,13 @@ float Sensors::read_faulty_gauge_m(uint32_t index) const {
       measure_m(gauge) + faults.sensor_drift_m + (is_spiking ? faults.sensor_spike_m : 0), kSaturationM));
 }
 
-std::span<const int64_t> Sensors::gather_totalisers_ml(SiteIndex site) {
-  const uint32_t first = first_totaliser_[site];
-  const uint32_t end = first_totaliser_[site + 1];
-  for (uint32_t index = first; index < end; ++index) {
-    int64_t reading_ml = outflows_ml_[totaliser_nodes_[index]];
-    if (is_bug_planted("totaliser_skips_volume") && reading_ml > 0) {
-      --reading_ml;
-    }
-    totaliser_readings_ml_[index] = reading_ml;
+// One sweep while the hydraulics are in cache costs less than a lookup in each site's turn.
+void Sensors::gather_totalisers(std::span<const int64_t> outflows_ml) {
+  for (size_t index = 0; index < totaliser_nodes_.size(); ++index) {
+    const int64_t reading_ml = outflows_ml[totaliser_nodes_[index]];
+    totaliser_readings_ml_[index] =
+        reading_ml - (is_bug_planted("totaliser_skips_volume") && reading_ml > 0 ? 1 : 0);
   }
-  return std::span(totaliser_readings_ml_).subspan(first, end - first);
 }
 
 }  // namespace stormmesh

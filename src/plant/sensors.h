@@ -1,5 +1,5 @@
 // Depth gauges and spill totalisers. The simulator reads 41 million samples for each day of a city
-// of 2,400 sites, so the fault-free path is inline and touches 16 bytes of its own for each site.
+// of 2,400 sites, so the fault-free path is inline and touches 20 bytes of its own for each site.
 #pragma once
 
 #include <algorithm>
@@ -11,7 +11,6 @@
 #include "city/city.h"
 #include "plant/device_faults.h"
 #include "plant/hydraulics.h"
-#include "protocol/planted_bug.h"
 #include "protocol/units.h"
 #include "support/random.h"
 
@@ -36,7 +35,7 @@ class Sensors {
   [[gnu::always_inline]] void prefetch_gauge(uint32_t index) const { __builtin_prefetch(&gauges_[index]); }
   [[gnu::always_inline]] void prefetch_node(SiteIndex site) const {
     __builtin_prefetch(&depths_m_[gauges_[site].node]);
-    __builtin_prefetch(&outflows_ml_[gauges_[site].node]);
+    __builtin_prefetch(totaliser_readings_ml_.data() + first_totaliser_[site]);
   }
 
   // No current reading is further than this above the true depth.
@@ -45,12 +44,9 @@ class Sensors {
                                       : kMeanByteSum * noise_per_count_m_ + kResolutionM;
   }
 
-  std::span<const int64_t> read_totalisers_ml(SiteIndex site) {
-    const Gauge& gauge = gauges_[site];
-    if (gauge.has_only_own_totaliser && !is_bug_planted("totaliser_skips_volume")) {
-      return outflows_ml_.subspan(gauge.node, 1);
-    }
-    return gather_totalisers_ml(site);
+  std::span<const int64_t> read_totalisers_ml(SiteIndex site) const {
+    return {totaliser_readings_ml_.data() + first_totaliser_[site],
+            totaliser_readings_ml_.data() + first_totaliser_[site + 1]};
   }
 
   template <typename Self, typename Archive>
@@ -65,12 +61,12 @@ class Sensors {
     uint64_t seed;
     uint32_t node;
     SiteIndex site;
-    bool has_only_own_totaliser;
   };
 
+  // The conversion truncates a value that is never negative, without the library call of std::round.
   static float quantise(float depth_m) {
-    return static_cast<float>(static_cast<int32_t>(std::max(depth_m, 0.0F) * (1 / kResolutionM) + 0.5F)) *
-           kResolutionM;
+    const float step_count = std::max(depth_m, 0.0F) * (1 / kResolutionM) + 0.5F;
+    return static_cast<float>(static_cast<int32_t>(step_count)) * kResolutionM;
   }
 
   float read_gauge_m(uint32_t index) const {
@@ -92,14 +88,13 @@ class Sensors {
 
   float read_faulty_gauge_m(uint32_t index) const;
   void latch_stuck_readings();
-  std::span<const int64_t> gather_totalisers_ml(SiteIndex site);
+  void gather_totalisers(std::span<const int64_t> outflows_ml);
 
   const DeviceFaults& faults_;
   uint32_t site_count_;
   float noise_per_count_m_;
   uint64_t time_key_ = 0;
   std::span<const float> depths_m_;
-  std::span<const int64_t> outflows_ml_;
   std::vector<Gauge> gauges_;
   std::vector<float> stuck_readings_m_;  // Empty while no fault is in force; negative unless stuck.
   std::vector<uint32_t> first_totaliser_;

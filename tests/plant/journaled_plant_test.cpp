@@ -1,7 +1,8 @@
 // Promise P3: a killed plant resumes, and never shows a total that it could lose.
 #include <gmock/gmock.h>
 
-#include <cstring>
+#include <array>
+#include <bit>
 #include <thread>
 
 #include "city/generator.h"
@@ -60,9 +61,8 @@ void merge_batch(const RowBatch<Row>& batch, std::vector<Row>& rows) {
     if (batch.first_index + index == rows.size()) {
       rows.push_back(batch.rows[index]);
     }
-    ASSERT_EQ(std::memcmp(static_cast<const void*>(&batch.rows[index]), &rows[batch.first_index + index],
-                          sizeof(Row)),
-              0);
+    using Bytes = std::array<uint8_t, sizeof(Row)>;
+    ASSERT_EQ(std::bit_cast<Bytes>(batch.rows[index]), std::bit_cast<Bytes>(rows[batch.first_index + index]));
   }
 }
 

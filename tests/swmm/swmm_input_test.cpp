@@ -61,6 +61,15 @@ TEST(SwmmInputTest, WritesRainAtAnIntervalThatDividesEveryChange) {
                               "stormmesh_rain_0 0:08:00 12\nstormmesh_rain_0 0:10:00 0\n"));
 }
 
+TEST(SwmmInputTest, ChangesTheStepAndTheSurchargeMethodOnlyForControl) {
+  CityTexts texts = make_small_city_texts();
+  texts.model_inp += "[OPTIONS]\nSURCHARGE_METHOD EXTRAN\nROUTING_STEP 30\n";
+  const City city = parse_city(texts);
+  EXPECT_THAT(rewrite_model(city).text, HasSubstr("ROUTING_STEP 5\nSURCHARGE_METHOD SLOT\nTHREADS 1"));
+  EXPECT_THAT(swmm::rewrite_input(city, {}, swmm::RunPhase::kStorm, "/scratch").text,
+              HasSubstr("END_TIME 03:00:00\nTHREADS 1"));
+}
+
 TEST(SwmmInputTest, NeverWritesTheModelsOwnOutputFiles) {
   CityTexts texts = make_small_city_texts();
   texts.model_inp += "[FILES]\nSAVE HOTSTART \"precious.hsf\"\n";

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <fstream>
 #include <map>
+#include <utility>
 
 #include "plant/city_totals.h"
 #include "plant/swmm/swmm_input.h"
@@ -20,7 +21,16 @@ constexpr double kSecondsPerDay = 86400;
 
 int64_t convert_to_ml(double volume_m3) { return std::llround(volume_m3 * 1e6); }
 
-// SWMM's API has no cumulative volumes, so flows are integrated here over each routing step.
+// SWMM's API has no cumulative volumes. Its report uses the trapezoidal rule, and so does this.
+struct FlowIntegral {
+  double volume_m3 = 0;
+  double last_flow_m3s = 0;
+
+  void add_step(double flow_m3s, double step_s) {
+    volume_m3 += (std::exchange(last_flow_m3s, flow_m3s) + flow_m3s) / 2 * step_s;
+  }
+};
+
 class SwmmHydraulics final : public Hydraulics {
  public:
   SwmmHydraulics(const City& city, std::vector<uint32_t> drivable_links)
@@ -38,18 +48,18 @@ class SwmmHydraulics final : public Hydraulics {
         regulators_.push_back(link);
       }
     }
+    start_phase(has_warm_up() ? RunPhase::kWarmUp : RunPhase::kStorm);
   }
 
   void warm_up(WorkerPool* /*pool*/) override {
-    // The files are removed as soon as SWMM has opened them, so a killed process leaves none behind.
-    const TemporaryDirectory work_directory;
-    if (get_phase_duration_s(city_, RunPhase::kWarmUp) > 0) {
-      start_phase(RunPhase::kWarmUp, work_directory.get_path());
+    if (has_warm_up()) {
       while (elapsed_s_ < phase_duration_s_) {
         take_step();
       }
+      start_phase(RunPhase::kStorm);
     }
-    start_phase(RunPhase::kStorm, work_directory.get_path());
+    // SWMM has opened all its files, so they can go now, and a killed process leaves none behind.
+    work_directory_.reset();
     initial_storage_ml_ = convert_to_ml(session_->compute_storage_m3());
     publish_state(0);
   }
@@ -81,7 +91,7 @@ class SwmmHydraulics final : public Hydraulics {
   std::span<const int64_t> get_link_volumes_ml() const override { return link_volumes_ml_; }
 
   WaterLedger compute_ledger() const override {
-    WaterLedger ledger{.inflow_ml = convert_to_ml(inflow_m3_),
+    WaterLedger ledger{.inflow_ml = convert_to_ml(inflow_.volume_m3),
                        .initial_storage_ml = initial_storage_ml_,
                        .storage_ml = convert_to_ml(session_->compute_storage_m3())};
     add_outflows(city_, outflows_ml_, ledger);
@@ -109,7 +119,10 @@ class SwmmHydraulics final : public Hydraulics {
     return driver->second;
   }
 
-  void start_phase(RunPhase phase, const std::filesystem::path& work_directory) {
+  bool has_warm_up() const { return get_phase_duration_s(city_, RunPhase::kWarmUp) > 0; }
+
+  void start_phase(RunPhase phase) {
+    const std::filesystem::path& work_directory = work_directory_->get_path();
     drivers_.clear();
     session_.reset();  // Writes the warm-up's hot start file.
     const RewrittenInput input = rewrite_input(city_, drivable_links_, phase, work_directory);
@@ -124,9 +137,9 @@ class SwmmHydraulics final : public Hydraulics {
     phase_duration_s_ = get_phase_duration_s(city_, phase);
     last_step_s_ = session_->get_value(Property::kRoutingStep);
     elapsed_s_ = 0;
-    inflow_m3_ = 0;
-    outflows_m3_.assign(model_.nodes.size(), 0);
-    link_volumes_m3_.assign(model_.links.size(), 0);
+    inflow_ = {};
+    outflows_.assign(model_.nodes.size(), {});
+    link_flows_.assign(model_.links.size(), {});
   }
 
   void open_session(const std::string& text, const std::filesystem::path& input_file) {
@@ -156,14 +169,16 @@ class SwmmHydraulics final : public Hydraulics {
         elapsed_days > 0 ? std::round(elapsed_days * kSecondsPerDay * 1e6) / 1e6 : phase_duration_s_;
     last_step_s_ = elapsed_s - elapsed_s_;
     elapsed_s_ = elapsed_s;
+    double inflow_m3s = 0;
     for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
       const double lateral_m3s = read_node_flow_m3s(Property::kNodeLateralInflow, node);
       const double outflow_m3s = read_outflow_m3s(node, lateral_m3s);
-      inflow_m3_ += (lateral_m3s + std::max(-outflow_m3s, 0.0)) * last_step_s_;
-      outflows_m3_[node] += std::max(outflow_m3s, 0.0) * last_step_s_;
+      inflow_m3s += lateral_m3s + std::max(-outflow_m3s, 0.0);
+      outflows_[node].add_step(std::max(outflow_m3s, 0.0), last_step_s_);
     }
+    inflow_.add_step(inflow_m3s, last_step_s_);
     for (const uint32_t link : regulators_) {
-      link_volumes_m3_[link] += read_link_flow_m3s(link) * last_step_s_;
+      link_flows_[link].add_step(read_link_flow_m3s(link), last_step_s_);
     }
   }
 
@@ -202,10 +217,10 @@ class SwmmHydraulics final : public Hydraulics {
   void publish_state(double interval_s) {
     for (size_t node = 0; node < model_.nodes.size(); ++node) {
       depths_m_[node] = session_->get_value(Property::kNodeDepth, node_indices_[node]) * units_.length_m;
-      outflows_ml_[node] = convert_to_ml(outflows_m3_[node]);
+      outflows_ml_[node] = convert_to_ml(outflows_[node].volume_m3);
     }
     for (const uint32_t link : regulators_) {
-      const int64_t volume_ml = convert_to_ml(link_volumes_m3_[link]);
+      const int64_t volume_ml = convert_to_ml(link_flows_[link].volume_m3);
       flows_m3s_[link] = interval_s > 0 ? (volume_ml - link_volumes_ml_[link]) / 1e6 / interval_s : 0;
       link_volumes_ml_[link] = volume_ml;
       settings_[link] = session_->get_value(Property::kLinkSetting, link_indices_[link]);
@@ -219,6 +234,7 @@ class SwmmHydraulics final : public Hydraulics {
   std::vector<uint32_t> drivable_links_;
   std::vector<uint32_t> regulators_;  // Every link that is not a conduit.
 
+  std::optional<TemporaryDirectory> work_directory_{std::in_place};
   std::optional<Session> session_;
   std::map<uint32_t, LinkDriver> drivers_;
   std::vector<int> node_indices_;  // SWMM numbers assets in the order of the file's sections.
@@ -226,9 +242,9 @@ class SwmmHydraulics final : public Hydraulics {
   double phase_duration_s_ = 0;
   double elapsed_s_ = 0;  // SWMM's own clock.
   double last_step_s_ = 0;
-  double inflow_m3_ = 0;
-  std::vector<double> outflows_m3_;
-  std::vector<double> link_volumes_m3_;
+  FlowIntegral inflow_;
+  std::vector<FlowIntegral> outflows_;
+  std::vector<FlowIntegral> link_flows_;
 
   int64_t time_ms_ = 0;
   int64_t initial_storage_ml_ = 0;

@@ -104,7 +104,7 @@ class InputRewriter {
   }
 
   // A later option replaces an earlier one.
-  void set_options(bool has_drivable_links) {
+  void set_options(const std::vector<uint32_t>& drivable_links) {
     const int64_t duration_s = get_phase_duration_s(city_, phase_);
     const int64_t start_s = model_.options.start_unix_s - (phase_ == RunPhase::kWarmUp ? duration_s : 0);
     append_line("[OPTIONS]");
@@ -114,9 +114,18 @@ class InputRewriter {
     }
     // Sensors need a new state in every sample period, and SWMM refuses a step longer than the run.
     const double max_step_s =
-        std::min<double>(has_drivable_links ? Hydraulics::kStepMs / 1000 : INT32_MAX, duration_s);
+        std::min<double>(drivable_links.empty() ? INT32_MAX : Hydraulics::kStepMs / 1000, duration_s);
     if (model_.options.routing_step_s > max_step_s) {
       append_line("ROUTING_STEP {}", max_step_s);
+    }
+    // EXTRAN invents storage behind a shut gate at a storage node, which flatters control
+    // (journal/swmm-plant.md).
+    const bool has_gated_storage = std::ranges::any_of(drivable_links, [&](uint32_t index) {
+      const Link& link = model_.links[index];
+      return link.kind != LinkKind::kPump && model_.nodes[link.from_node].kind == NodeKind::kStorage;
+    });
+    if (has_gated_storage) {
+      append_line("SURCHARGE_METHOD SLOT");
     }
     append_line("THREADS 1");
   }
@@ -269,7 +278,7 @@ RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& driv
                              const std::filesystem::path& work_directory) {
   InputRewriter rewriter(city, drivable_links, phase);
   rewriter.redirect_files(work_directory);
-  rewriter.set_options(!drivable_links.empty());
+  rewriter.set_options(drivable_links);
   if (city.has_replacement_rain) {
     rewriter.replace_rain();
   }
