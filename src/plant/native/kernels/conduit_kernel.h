@@ -44,13 +44,12 @@ struct TablePosition {
 };
 
 // `fraction` is from 0 to 1 across the shape's rows.
-template <typename Row>
+template <int32_t FloatsPerRow>
 TablePosition locate_in_table(ConduitLanes lanes, Floats fraction) {
   const Floats position = min(fraction * float{kTableSize - 1}, kTableSize - 1.00001F);
   const Integers row = __builtin_convertvector(position, Integers);
   TablePosition result;
-  store(result.offsets,
-        (load<Integers>(lanes.block.first_rows + lanes.lane) + row) * int32_t{sizeof(Row) / sizeof(float)});
+  store(result.offsets, (load<Integers>(lanes.block.first_rows + lanes.lane) + row) * FloatsPerRow);
   // Keeps the offsets in memory: loading them is cheaper than extracting them from the register.
   asm("" : "+m"(result.offsets));
   result.fraction = position - __builtin_convertvector(row, Floats);
@@ -58,7 +57,7 @@ TablePosition locate_in_table(ConduitLanes lanes, Floats fraction) {
 }
 
 inline Floats look_up_depth_root(ConduitLanes lanes, const float* depth_roots, Floats fraction) {
-  const TablePosition position = locate_in_table<float>(lanes, fraction);
+  const TablePosition position = locate_in_table<1>(lanes, fraction);
   const auto [low, high] = gather_pairs(depth_roots, position.offsets);
   return position.interpolate(low, high);
 }
@@ -98,7 +97,7 @@ inline ConduitEnds read_ends(ConduitLanes lanes, const ShapeTables& shapes, cons
 
 inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTables& shapes, Floats filling) {
   const Floats wetted = min(filling, 1);
-  const TablePosition position = locate_in_table<SectionRow>(lanes, sqrt(wetted));
+  const TablePosition position = locate_in_table<sizeof(SectionRow) / sizeof(float)>(lanes, sqrt(wetted));
   const FloatTriples low = gather_triples(&shapes.sections[0].mean_width, position.offsets);
   const FloatTriples high = gather_triples(&shapes.sections[1].mean_width, position.offsets);
   return {wetted * position.interpolate(low.first, high.first), position.interpolate(low.second, high.second),
@@ -164,9 +163,11 @@ inline FlowDemand limit_flow(ConduitLanes lanes, const ConduitEnds& ends, const 
 // section implies. It returns at most half of what it holds.
 inline Floats compute_middle_draw_ml(ConduitLanes lanes, const ConduitEnds& ends, const WettedSection& middle,
                                      const LinkArrays& links) {
-  const Floats volume_ml = lanes.get(&ConduitBlock::middle_volume_ml) * middle.area;
+  const Floats filling_sum = ends.from_filling + ends.to_filling;
+  const Floats volume_ml =
+      filling_sum > 2 * kMinFilling ? lanes.get(&ConduitBlock::middle_volume_ml) * middle.area : 0;
   // It also holds the last quarter of the conduit above a free fall, which no node does.
-  const Floats fall_part = min(ends.fall_filling / (ends.from_filling + ends.to_filling), 0.5F);
+  const Floats fall_part = min(ends.fall_filling / filling_sum, 0.5F);
   const Floats deficit_ml =
       volume_ml + volume_ml * fall_part - convert_to_floats(load_longs(links.middle_volumes_ml + lanes.slot));
   // A draw lowers an end, and so the volume that is due, by the top width, which is area / celerity^2.
