@@ -8,7 +8,7 @@ namespace {
 
 // From one decision to the first effect of the next.
 constexpr float kReactionTimeS = 15;
-// The starts of each hour that only the flood level may use.
+// The starts of each hour that a nearly empty well may not use.
 constexpr int kReservedStartCount = 2;
 // Cycles at the safety limit are this much longer than the starts per hour require.
 constexpr float kCycleMargin = 1.3F;
@@ -83,12 +83,14 @@ bool can_stop_safely(const Station& station, const ReleasePlan& plan) {
          station.last_start_age_s + refill_time_s > min_cycle_s;
 }
 
-// Whether the well holds enough for one more pump's minimum run, and for a cycle of full length.
-bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float usable_m3) {
+// Whether the well holds enough for one more pump's minimum run, and for a cycle of full length. The
+// last starts of the hour are kept for ever higher levels.
+bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float usable_m3,
+                         float depth_fraction) {
   const Candidate& pump = *station.next_to_start;
   const float drawdown_m3s = station.flow_m3s + pump.flow_m3s - plan.inflow_m3s;
-  return pump.spare_start_count > kReservedStartCount && usable_m3 > station.cycle_volume_m3 &&
-         usable_m3 > drawdown_m3s * station.min_run_s &&
+  return static_cast<float>(pump.spare_start_count) > (1 - depth_fraction) * (kReservedStartCount + 1) &&
+         usable_m3 > station.cycle_volume_m3 && usable_m3 > drawdown_m3s * station.min_run_s &&
          (station.flow_m3s == 0 || plan.needed_m3s > station.flow_m3s);
 }
 
@@ -114,7 +116,8 @@ DriveResult PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Propo
   };
   const bool is_emptying = usable_m3 < (station.flow_m3s - plan.inflow_m3s) * kReactionTimeS;
   if (is_limit_imminent(station, plan, state.rise_mps) && usable_m3 > 0) {
-    if (station.next_to_start) {
+    // The estimated rise lags, so the last start gets time to show its effect.
+    if (station.next_to_start && station.last_start_age_s > kReactionTimeS) {
       switch_pump(*station.next_to_start, true);
     }
     is_safety_ = true;
@@ -127,7 +130,7 @@ DriveResult PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Propo
       is_safety_ = true;
     }
   } else if (station.next_to_start && credit_m3_ == station.cycle_volume_m3 && surplus_m3s > 0 &&
-             is_start_worthwhile(station, plan, usable_m3)) {
+             is_start_worthwhile(station, plan, usable_m3, state.depth_m / config.reach.full_depth_m)) {
     switch_pump(*station.next_to_start, true);
   }
   const bool is_above_holding = flow_m3s > plan.holding_m3s + 1e-6F;

@@ -37,6 +37,7 @@ void ReachEstimator::update(const SiteConfig& config, const Sample& sample) {
               .volume_m3 = volumes_m3.extrapolate(sample.depth_m),
               .full_volume_m3 = std::max(volumes_m3.extrapolate(config.reach.full_depth_m), kMinFullVolumeM3),
               .inflow_m3s = outflow_m3s};
+    age_s_ = 0;
   } else {
     // An alpha-beta filter whose two poles lie at the same fading factor.
     const ControlTuning& tuning = config.tuning;
@@ -49,7 +50,9 @@ void ReachEstimator::update(const SiteConfig& config, const Sample& sample) {
     const float outflow_m3 = outflow_m3s * elapsed_s;
     const float inflow_m3 = volume_m3 - state_.volume_m3 + outflow_m3;
     state_.volume_m3 = volume_m3;
-    smooth_flow(state_.inflow_m3s, inflow_m3, elapsed_s, tuning.inflow_time_s);
+    // Until the memory has filled, this is the mean since the start.
+    age_s_ = std::min(age_s_ + elapsed_s, tuning.inflow_time_s);
+    smooth_flow(state_.inflow_m3s, inflow_m3, elapsed_s, age_s_);
     smooth_flow(state_.mean_inflow_m3s, inflow_m3, elapsed_s, tuning.trend_time_s);
     smooth_flow(state_.mean_outflow_m3s, outflow_m3, elapsed_s, tuning.trend_time_s);
   }

@@ -43,6 +43,7 @@ class ReachEstimator {
 
  private:
   int64_t time_ms_ = kNeverMs;
+  float age_s_ = 0;  // Since the estimate started afresh, up to ControlTuning::inflow_time_s.
   ReachState state_;
 };
 
