@@ -26,7 +26,7 @@ not rare after the historian loses its disk, so they go eight to a flood and sta
 ## Back-pressure starved the farthest site
 
 The test of a 4 h outage with 48-slot spools failed: seven sites caught up, and the eighth had delivered 101 of 2,949
-records four hours later. One of 750 random fault seeds failed in the same way. There were three faults:
+records four hours later. Random fault seed 186 failed in the same way. There were three faults:
 
 1. A site counted unacknowledged records as a backlog, and so exported one record an item during an outage. Fixing only
    this did not pass the test.
