@@ -40,14 +40,18 @@ struct Decoder {
   const uint8_t* position;
 
   template <typename Field>
-  void transfer(Field& field, size_t size = sizeof(Field)) {
-    std::memcpy(&field, position, size);
-    position += size;
+  void transfer(Field& field) {
+    std::memcpy(&field, position, sizeof field);
+    position += sizeof field;
   }
   void transfer_sums(BranchSums& sums) {
-    uint64_t bits = 0;
-    transfer(bits, kBranchSumsSize);
-    sums = unpack_branch_sums(bits);
+    // Copying six bytes into one word and then reading it would stall the processor.
+    uint32_t low_bits = 0;
+    uint16_t high_bits = 0;
+    static_assert(sizeof low_bits + sizeof high_bits == kBranchSumsSize);
+    transfer(low_bits);
+    transfer(high_bits);
+    sums = unpack_branch_sums(uint64_t{high_bits} << 32 | low_bits);
   }
 };
 

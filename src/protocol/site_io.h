@@ -41,10 +41,12 @@ struct Sample {
 };
 
 constexpr int64_t sum_totalisers_ml(const Sample& sample) {
-  // Most sites have one totaliser, for which the vectorised loop would be slower.
-  return sample.totalisers_ml.size() == 1
-             ? sample.totalisers_ml[0]
-             : std::accumulate(sample.totalisers_ml.begin(), sample.totalisers_ml.end(), int64_t{0});
+  // Most sites have one or two totalisers, for which the vectorised loop would be slower.
+  const std::span<const int64_t> totals_ml = sample.totalisers_ml;
+  if (totals_ml.size() == 1 || totals_ml.size() == 2) {
+    return totals_ml.front() + (totals_ml.size() == 2 ? totals_ml.back() : 0);
+  }
+  return std::accumulate(totals_ml.begin(), totals_ml.end(), int64_t{0});
 }
 
 enum class CommandKind : uint8_t {
