@@ -7,6 +7,7 @@
 
 #include "analysis/comparison_figures.h"
 #include "analysis/comparison_jobs.h"
+#include "analysis/page/page.h"
 #include "baselines/foresight_bound.h"
 #include "baselines/foresight_search.h"
 #include "runtime/plant_recorder.h"
@@ -49,7 +50,8 @@ std::vector<Storm> check_storms(const ComparisonOptions& options) {
 
 void prepare_output_directory(const ComparisonOptions& options) {
   const fs::path& directory = options.output_directory;
-  for (const char* name : {kComparisonJsonName, kComparisonCsvName, kRunsDirectoryName}) {
+  for (const char* name :
+       {kComparisonJsonName, kComparisonCsvName, kComparisonPageName, kRunsDirectoryName}) {
     if (exists(directory / name) && !options.replaces_output) {
       throw InputError(fmt::format("{} holds another comparison ({}); pass --force to replace it",
                                    directory.string(), name));
@@ -62,6 +64,7 @@ void prepare_output_directory(const ComparisonOptions& options) {
   // Tables of an earlier comparison must not outlive the runs that they describe.
   fs::remove(directory / kComparisonJsonName);
   fs::remove(directory / kComparisonCsvName);
+  fs::remove(directory / kComparisonPageName);
 }
 
 json convert_summary(const RunSummary& summary) {
@@ -196,6 +199,7 @@ nlohmann::ordered_json compare_policies(const ComparisonOptions& options) {
                                     {"seed_count", options.seed_count}};
   comparison.update(tabulate_storms(JobPlan(options, storms).run_jobs()));
   write_text_file(options.output_directory / kComparisonCsvName, format_comparison_csv(comparison));
+  write_text_file(options.output_directory / kComparisonPageName, format_page("comparison", comparison));
   write_text_file(options.output_directory / kComparisonJsonName,
                   comparison.dump(2, ' ', false, json::error_handler_t::replace) + "\n");
   return comparison;

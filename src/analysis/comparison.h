@@ -16,6 +16,7 @@ namespace stormmesh {
 
 inline constexpr const char* kComparisonJsonName = "comparison.json";
 inline constexpr const char* kComparisonCsvName = "comparison.csv";
+inline constexpr const char* kComparisonPageName = "comparison.html";
 
 struct ComparisonOptions {
   std::vector<std::filesystem::path> scenario_paths;

@@ -17,6 +17,8 @@ int main(int argc, char** argv) {
   add_order_commands(app);
   add_audit_command(app);
   add_compare_command(app);
+  add_report_command(app);
+  add_watch_command(app);
 
   try {
     app.parse(argc, argv);

@@ -53,6 +53,10 @@ enum class DischargeClass : uint8_t {
 // Whether a node of this class has a spill totaliser.
 inline bool is_spill(DischargeClass discharge) { return discharge <= DischargeClass::kRiver; }
 
+inline bool is_river(DischargeClass discharge) {
+  return discharge == DischargeClass::kOverflow || discharge == DischargeClass::kRiver;
+}
+
 struct DrivenLink {
   uint32_t link = kNoIndex;
   AssetLimits limits;  // gate_stroke_s is the stroke that applies: the model's own where it gives one.

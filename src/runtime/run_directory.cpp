@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "audit/evidence_file.h"
+#include "protocol/checksum.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
 
@@ -31,8 +32,8 @@ std::vector<fs::path> list_existing_results(const fs::path& directory) {
   for (const char* suffix : {"", "-wal", "-shm", "-journal"}) {
     paths.push_back(directory / (std::string(kHistorianFileName) + suffix));
   }
-  for (const char* name :
-       {"report.html", "spills.csv", kTimeSeriesFileName, kSummaryFileName, kRunFileName}) {
+  for (const char* name : {kReportFileName, kSpillsFileName, kBaselinesFileName, kTimeSeriesFileName,
+                           kSummaryFileName, kRunFileName}) {
     paths.push_back(directory / name);
   }
   std::erase_if(paths, [](const fs::path& path) { return !exists(symlink_status(path)); });
@@ -81,11 +82,26 @@ std::string format_description(const RunDescription& description) {
                                     {"plant", description.plant},
                                     {"seed", description.overrides.seed.value()},
                                     {"duration_h", description.overrides.duration_h.value()},
-                                    {"treatment", description.overrides.treatment}};
+                                    {"treatment", description.overrides.treatment},
+                                    {"input_checksum", description.input_checksum},
+                                    {"start_unix_s", description.start_unix_s},
+                                    {"has_rain_gauges", description.has_rain_gauges}};
   return json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 
 }  // namespace
+
+uint32_t compute_input_checksum(const Scenario& scenario) {
+  uint32_t checksum = 0;
+  for (const fs::path& path : {scenario.path, scenario.model_path, scenario.sites_path, scenario.rain_path}) {
+    // A city that was parsed from memory has no files.
+    if (is_regular_file(path)) {
+      const std::string text = read_text_file(path, SIZE_MAX);
+      checksum = compute_crc32c({reinterpret_cast<const uint8_t*>(text.data()), text.size()}, checksum);
+    }
+  }
+  return checksum;
+}
 
 RunDescription describe_run(std::string command, const City& city, const RunOptions& options) {
   RunDescription description{
@@ -94,7 +110,10 @@ RunDescription describe_run(std::string command, const City& city, const RunOpti
           city.scenario.path.empty() ? fs::path() : absolute(city.scenario.path).lexically_normal(),
       .overrides = {.seed = city.scenario.seed, .duration_h = city.model.options.duration_s / 3600},
       .policy = std::string(get_policy_name(options.policy)),
-      .plant = std::string(get_plant_name(options.plant))};
+      .plant = std::string(get_plant_name(options.plant)),
+      .input_checksum = compute_input_checksum(city.scenario),
+      .start_unix_s = city.model.options.start_unix_s,
+      .has_rain_gauges = !city.model.gauges.empty()};
   for (const uint32_t node : city.treatment_nodes) {
     description.overrides.treatment.push_back(city.model.nodes[node].name);
   }
@@ -119,7 +138,10 @@ RunDescription read_run_description(const fs::path& directory) {
                           .duration_h = json.at("duration_h").get<double>(),
                           .treatment = json.at("treatment").get<std::vector<std::string>>()},
             .policy = json.at("policy"),
-            .plant = json.at("plant")};
+            .plant = json.at("plant"),
+            .input_checksum = json.at("input_checksum"),
+            .start_unix_s = json.at("start_unix_s"),
+            .has_rain_gauges = json.at("has_rain_gauges")};
   } catch (const nlohmann::json::exception& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }

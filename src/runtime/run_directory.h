@@ -13,6 +13,9 @@ inline constexpr const char* kRunFileName = "run.json";
 inline constexpr const char* kSummaryFileName = "summary.json";
 inline constexpr const char* kTimeSeriesFileName = "time_series.bin";
 inline constexpr const char* kHistorianFileName = "historian.sqlite";
+inline constexpr const char* kReportFileName = "report.html";
+inline constexpr const char* kSpillsFileName = "spills.csv";
+inline constexpr const char* kBaselinesFileName = "baselines.json";
 inline constexpr const char* kTraceDirectoryName = "trace";
 // The working files of real processes: disks, checkpoints, commissioning records and logs.
 inline constexpr const char* kStateDirectoryName = "state";
@@ -24,7 +27,13 @@ struct RunDescription {
   CityOverrides overrides;              // The seed, duration and treatment outfalls in force.
   std::string policy;
   std::string plant;
+  uint32_t input_checksum = 0;  // See compute_input_checksum.
+  int64_t start_unix_s = 0;     // With the next field, what spills.csv needs from the model.
+  bool has_rain_gauges = false;
 };
+
+// Covers the contents of the scenario, model, sites and rain files, and not their paths.
+uint32_t compute_input_checksum(const Scenario& scenario);
 
 RunDescription describe_run(std::string command, const City& city, const RunOptions& options);
 

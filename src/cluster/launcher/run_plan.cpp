@@ -7,6 +7,7 @@
 
 #include "cluster/secret.h"
 #include "cluster/site_record.h"
+#include "runtime/run_directory.h"
 #include "support/input_error.h"
 
 namespace stormmesh::cluster {
@@ -40,12 +41,7 @@ uint64_t compute_plan_fingerprint(const RunPlan& plan) {
   transfer_values(writer, scenario.seed, plan.city.model.options.duration_s, plan.city.treatment_nodes,
                   plan.run_options.policy, plan.run_options.plant, plan.options.speed, layout.placement,
                   layout.plant_host, layout.historian_host, layout.is_dedicated, host_count, config_size);
-  for (const std::filesystem::path& path :
-       {scenario.path, scenario.model_path, scenario.sites_path, scenario.rain_path}) {
-    if (!path.empty()) {
-      writer.transfer(read_file_bytes(path));
-    }
-  }
+  writer.transfer(compute_input_checksum(scenario));
   return compute_fingerprint(view_as_octets(writer.take_bytes()));
 }
 

@@ -3,11 +3,6 @@
 namespace stormmesh {
 namespace {
 
-// P3 asks for a reading every 60 s while a spill lasts.
-constexpr int64_t kSpillReadingPeriodMs = 60'000;
-// Dry readings at river overflows are the evidence of coverage: they show that the monitor was working.
-constexpr int64_t kIdleReadingPeriodMs = 900'000;
-
 // A skipped reading's volume is in the next one.
 bool has_room_for_reading(const EventLog& log) {
   return log.get_free_count() > log.get_capacity() / LogConfig::kReserveDivisor;

@@ -12,6 +12,11 @@
 
 namespace stormmesh {
 
+// P3 asks for a reading every 60 s while a spill lasts.
+inline constexpr int64_t kSpillReadingPeriodMs = 60'000;
+// Dry readings at river overflows are the evidence of coverage: they show that the monitor was working.
+inline constexpr int64_t kIdleReadingPeriodMs = 900'000;
+
 class SpillLogger {
  public:
   explicit SpillLogger(const SiteConfig& config) : config_(config.log) {}

@@ -1,0 +1,20 @@
+// What a page shows of the historian's records and orders.
+#pragma once
+
+#include <span>
+
+#include "analysis/page/page.h"
+#include "historian/historian_reader.h"
+
+namespace stormmesh {
+
+// Whether a site's list of events shows `record`: its commands and what explains them.
+bool is_site_event(const Record& record);
+
+// `EventColumns` in web/src/data.ts. `events` are in the order of the `records` view.
+PageJson describe_site_events(std::span<const StoredRecord> events);
+
+// `Order[]` in web/src/data.ts.
+PageJson describe_orders(std::span<const StoredOrder> orders);
+
+}  // namespace stormmesh

@@ -1,0 +1,18 @@
+// The same storm under `passive` and `local`, against which a report measures its run.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "city/city.h"
+#include "runtime/run_directory.h"
+
+namespace stormmesh {
+
+// `PolicyOutcome[]` in web/src/data.ts, without the run's own policy. Simulates the policies unless
+// `run_directory` has their outcomes from an earlier call. The caller must have no other threads. Throws
+// InputError if the run's plant is not available.
+nlohmann::json obtain_baselines(const std::filesystem::path& run_directory, const RunDescription& run,
+                                const City& city, bool shows_progress);
+
+}  // namespace stormmesh

@@ -1,0 +1,21 @@
+// A run's time series, in the form that the report's charts and map read.
+#pragma once
+
+#include <span>
+
+#include "analysis/page/page.h"
+#include "city/city.h"
+#include "runtime/time_series.h"
+
+namespace stormmesh {
+
+// `Timeline` in web/src/data.ts: the figures of the whole city.
+PageJson describe_timeline(std::span<const TimeSeriesFrame> frames);
+
+// `ReplayColumns` in web/src/data.ts: the state of each node, actuator and site.
+PageJson describe_replay(std::span<const TimeSeriesFrame> frames);
+
+// The volume that left at each river outfall by the time of `frame`, in the model's order.
+std::vector<int64_t> list_river_volumes_ml(const City& city, const TimeSeriesFrame& frame);
+
+}  // namespace stormmesh

@@ -1,0 +1,215 @@
+#include "analysis/report/report.h"
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "analysis/page/network_description.h"
+#include "analysis/page/site_events.h"
+#include "analysis/report/baselines.h"
+#include "analysis/report/replay.h"
+#include "analysis/report/spills.h"
+#include "analysis/run_city.h"
+#include "runtime/fault_schedule.h"
+#include "support/input_error.h"
+#include "support/text_file.h"
+
+namespace stormmesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct RunLog {
+  std::vector<OutfallLog> outfalls;
+  std::vector<StoredRecord> events;
+  std::vector<StoredOrder> orders;
+};
+
+PageJson read_summary(const fs::path& run_directory) {
+  const fs::path path = run_directory / kSummaryFileName;
+  if (!exists(path)) {
+    throw InputError(fmt::format(
+        "{} is missing: the run has not finished, or its plant was on another machine", path.string()));
+  }
+  PageJson summary = PageJson::parse(std::ifstream(path), nullptr, false);
+  if (!summary.contains("water")) {
+    throw InputError(fmt::format("{}: not a run's summary", path.string()));
+  }
+  return summary;
+}
+
+RunLog read_log(const fs::path& historian_path) {
+  const HistorianReader reader(historian_path);
+  RunLog log{.orders = reader.read_orders()};
+  std::map<std::pair<SiteIndex, uint16_t>, size_t> outfall_indices;
+  const Catalogue catalogue = reader.read_catalogue();
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    for (size_t asset = 0; asset < catalogue[site].totalisers.size(); ++asset) {
+      if (const CatalogueTotaliser& totaliser = catalogue[site].totalisers[asset]; totaliser.is_river) {
+        outfall_indices[{site, asset}] = log.outfalls.size();
+        log.outfalls.push_back({totaliser.node});
+      }
+    }
+  }
+  reader.scan_records([&](const StoredRecord& stored) {
+    if (is_site_event(stored.record)) {
+      log.events.push_back(stored);
+    } else if (const auto entry = outfall_indices.find({stored.site, stored.record.asset});
+               stored.record.kind == RecordKind::kOverflow && entry != outfall_indices.end()) {
+      log.outfalls[entry->second].readings.push_back(stored.record);
+    }
+  });
+  std::ranges::stable_sort(log.outfalls, {}, &OutfallLog::name);
+  return log;
+}
+
+RunLog make_empty_log(const City& city) {
+  RunLog log;
+  for (size_t node = 0; node < city.model.nodes.size(); ++node) {
+    if (is_river(city.discharge_classes[node])) {
+      log.outfalls.push_back({city.model.nodes[node].name});
+    }
+  }
+  return log;
+}
+
+std::vector<RainSample> list_rain_samples(std::span<const TimeSeriesFrame> frames) {
+  std::vector<RainSample> samples;
+  int64_t previous_ms = 0;
+  for (const TimeSeriesFrame& frame : frames) {
+    const double interval_h =
+        static_cast<double>(frame.time_ms - std::exchange(previous_ms, frame.time_ms)) / 3.6e6;
+    samples.push_back({frame.time_ms, frame.rain_mm_per_h * interval_h});
+  }
+  return samples;
+}
+
+PageJson describe_logged_spills(const OutfallSpills& outfall) {
+  int64_t volume_ml = 0;
+  int64_t duration_ms = 0;
+  int count_12_24 = 0;
+  int dry_weather_count = 0;
+  for (const Spill& spill : outfall.spills) {
+    volume_ml += spill.volume_ml;
+    duration_ms += spill.end_ms - spill.start_ms;
+    count_12_24 += spill.count_12_24;
+    dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
+  }
+  return {{"name", outfall.name},
+          {"volume_ml", volume_ml},
+          {"duration_s", duration_ms / 1000},
+          {"count_12_24", count_12_24},
+          {"dry_weather_count", dry_weather_count},
+          {"coverage_fraction", outfall.coverage_fraction},
+          {"is_complete", !outfall.unknown_from_ms}};
+}
+
+// Collects the parts of a report. A part whose source is missing leaves a notice.
+class ReportWriter {
+ public:
+  explicit ReportWriter(const ReportOptions& options)
+      : options_(options),
+        run_(read_run_description(options.run_directory)),
+        data_{{"run", describe_run_heading(run_)}, {"summary", read_summary(options.run_directory)}},
+        frames_(read_time_series(options.run_directory)) {
+    if (frames_.empty()) {
+      throw InputError(
+          fmt::format("{}: holds no frame", (options.run_directory / kTimeSeriesFileName).string()));
+    }
+  }
+
+  std::vector<std::string> write_files() {
+    const std::optional<City> city = load_city_if_unchanged();
+    const RunLog log = read_log_if_present(city);
+    data_["timeline"] = describe_timeline(frames_);
+    data_["events"] = describe_site_events(log.events);
+    data_["orders"] = describe_orders(log.orders);
+    data_["baselines"] =
+        city && options_.runs_baselines ? obtain_baselines_if_possible(*city) : PageJson::array();
+    if (city) {
+      data_["city"] = {{"network", describe_network(*city)},
+                       {"replay", describe_replay(frames_)},
+                       {"outfalls_ml", list_river_volumes_ml(*city, frames_.back())}};
+    }
+    write_spills(log);
+    data_["notices"] = notices_;
+    write_text_file(options_.run_directory / kReportFileName, format_page("report", data_));
+    return notices_;
+  }
+
+ private:
+  std::optional<City> load_city_if_unchanged() {
+    if (!options_.scenario_path.empty()) {
+      run_.scenario_path = options_.scenario_path;
+      return load_run_city(run_);
+    }
+    try {
+      return load_run_city(run_);
+    } catch (const InputError& error) {
+      notices_.push_back(fmt::format(
+          "The report has no map and no baselines; pass --scenario with the run's original scenario. {}",
+          error.what()));
+      return std::nullopt;
+    }
+  }
+
+  RunLog read_log_if_present(const std::optional<City>& city) {
+    const fs::path path = options_.run_directory / kHistorianFileName;
+    if (exists(path)) {
+      return read_log(path);
+    }
+    const bool had_historian =
+        run_.policy == get_policy_name(Policy::kMesh) || run_.policy == get_policy_name(Policy::kLocal);
+    const std::string cause =
+        had_historian ? fmt::format("{} is missing; copy it from the historian's machine", kHistorianFileName)
+                      : fmt::format("policy {} has no controllers to log them", run_.policy);
+    if (!city) {
+      // A table without rows would read as a run without spills.
+      throw InputError(
+          fmt::format("{}: cannot list the outfalls, because {}, and the scenario has changed or gone; "
+                      "pass --scenario",
+                      options_.run_directory.string(), cause));
+    }
+    notices_.push_back(
+        fmt::format("{} lists every outfall's spills as unknown: {}.", kSpillsFileName, cause));
+    return make_empty_log(*city);
+  }
+
+  PageJson obtain_baselines_if_possible(const City& city) {
+    try {
+      return obtain_baselines(options_.run_directory, run_, city, options_.shows_progress);
+    } catch (const InputError& error) {
+      notices_.push_back(fmt::format("The report has no baselines. {}", error.what()));
+      return PageJson::array();
+    }
+  }
+
+  void write_spills(const RunLog& log) {
+    const int64_t duration_ms = convert_to_ms(run_.overrides.duration_h.value() * 3600);
+    const std::vector<RainSample> rain =
+        run_.has_rain_gauges ? list_rain_samples(frames_) : std::vector<RainSample>();
+    std::vector<OutfallSpills> outfalls;
+    PageJson& rows = data_["logged_spills"] = PageJson::array();
+    for (const OutfallLog& outfall : log.outfalls) {
+      rows.push_back(describe_logged_spills(outfalls.emplace_back(find_spills(outfall, rain, duration_ms))));
+    }
+    write_text_file(options_.run_directory / kSpillsFileName,
+                    format_spills_csv(outfalls, run_.start_unix_s, duration_ms));
+  }
+
+  const ReportOptions& options_;
+  RunDescription run_;
+  PageJson data_;
+  std::vector<TimeSeriesFrame> frames_;
+  std::vector<std::string> notices_;
+};
+
+}  // namespace
+
+std::vector<std::string> write_report(const ReportOptions& options) {
+  return ReportWriter(options).write_files();
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,88 @@
+// Builders of elements. Strings always become text nodes, so no name is ever parsed as markup.
+import type { RunHeading } from "./data";
+import { formatDuration, formatIdentifier, formatUtc } from "./format";
+import { getStateColour } from "./palette";
+
+export type Child = Node | string;
+
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  attributes: Record<string, string> = {},
+  ...children: Child[]
+): HTMLElementTagNameMap[Tag] {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    element.setAttribute(name, value);
+  }
+  element.append(...children);
+  return element;
+}
+
+export function createDiv(className: string, ...children: Child[]): HTMLDivElement {
+  return createElement("div", { class: className }, ...children);
+}
+
+export function createNote(text: string): HTMLElement {
+  return createElement("p", { class: "note" }, text);
+}
+
+export function createCard(title: string, ...children: Child[]): HTMLElement {
+  return createDiv("card", createElement("h3", {}, title), ...children);
+}
+
+export function createSection(id: string, title: string, ...children: Child[]): HTMLElement {
+  return createElement("section", { id }, createElement("h2", {}, title), ...children);
+}
+
+/** With `className` "figures", every column but the first is aligned as numbers. */
+export function createTable(className: string, header: string[], rows: Child[][]): HTMLElement {
+  const createRow = (tag: "th" | "td", cells: Child[]) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const head = createElement("thead", {}, createRow("th", header));
+  const body = createElement("tbody");
+  rows.forEach((cells) => body.append(createRow("td", cells)));
+  return createDiv("table-scroller", createElement("table", { class: className }, head, body));
+}
+
+export function createTile(label: string, value: string, detail: string, colour: string): HTMLElement {
+  const tile = createDiv(
+    "tile",
+    createDiv("label", label),
+    createDiv("value", value),
+    createDiv("detail", detail),
+  );
+  tile.style.setProperty("--colour", colour);
+  return tile;
+}
+
+/** `state` is a mode, a reason, an alarm or the like. */
+export function createBadge(state: string): HTMLElement {
+  const badge = createElement("span", { class: "badge" }, formatIdentifier(state));
+  badge.style.setProperty("--colour", getStateColour(state));
+  return badge;
+}
+
+export function createLinkButton(text: string, handleClick: () => void): HTMLElement {
+  const button = createElement("button", { class: "link", type: "button" }, text);
+  button.addEventListener("click", handleClick);
+  return button;
+}
+
+export function describeRun(run: RunHeading): string {
+  const period = `${formatDuration(run.duration_s)} from ${formatUtc(run.start_unix_s)}`;
+  return `${run.scenario} · policy ${run.policy} · ${run.plant} plant · seed ${run.seed} · ${period}`;
+}
+
+/** Adds the page's header, and returns its empty main element. */
+export function mountPage(subtitle: string, ...headerItems: Child[]): HTMLElement {
+  const main = createElement("main");
+  const header = createElement(
+    "header",
+    {},
+    createElement("strong", {}, "stormmesh"),
+    createDiv("subtitle", subtitle),
+    ...headerItems,
+  );
+  document.body.append(header, main);
+  return main;
+}

@@ -1,0 +1,44 @@
+export const ML_PER_M3 = 1e6;
+export const SECONDS_PER_HOUR = 3600;
+
+/** An unknown value shows as a dash. */
+export function formatNumber(value: number | null | undefined, decimalCount = 0): string {
+  if (value === null || value === undefined) {
+    return "–";
+  }
+  const options = { minimumFractionDigits: decimalCount, maximumFractionDigits: decimalCount };
+  // Adding 0 turns a negative zero into a positive one.
+  return (Number(value.toFixed(decimalCount)) + 0).toLocaleString("en-GB", options);
+}
+
+/** A trickle must not round to zero. */
+export function formatM3(volumeMl: number): string {
+  return volumeMl > 0 && volumeMl < ML_PER_M3 ? "<1" : formatNumber(volumeMl / ML_PER_M3);
+}
+
+export function formatPercent(fraction: number | null, decimalCount = 0): string {
+  return fraction === null ? "–" : `${formatNumber(100 * fraction, decimalCount)}%`;
+}
+
+/** Hours, minutes and seconds from the start of the run. */
+export function formatElapsed(timeS: number): string {
+  const parts = [timeS / SECONDS_PER_HOUR, (timeS / 60) % 60, timeS % 60];
+  return parts.map((part) => String(Math.floor(part)).padStart(2, "0")).join(":");
+}
+
+export function formatDuration(durationS: number): string {
+  if (durationS < 120) {
+    return `${formatNumber(durationS)} s`;
+  }
+  return durationS < 2 * SECONDS_PER_HOUR
+    ? `${formatNumber(durationS / 60)} min`
+    : `${formatNumber(durationS / SECONDS_PER_HOUR, 1)} h`;
+}
+
+export function formatUtc(unixS: number): string {
+  return `${new Date(1000 * unixS).toISOString().slice(0, 16).replace("T", " ")} UTC`;
+}
+
+export function formatIdentifier(identifier: string): string {
+  return identifier.replaceAll("_", " ");
+}

@@ -1,0 +1,203 @@
+// Draws the network on a canvas. Strokes are batched by style, so a frame costs a few dozen draw calls.
+import type { Network, NetworkLink, Point } from "../data";
+import { COLOURS, FILL_CLASSES, getStateColour, UNKNOWN_FILL_COLOUR } from "../palette";
+
+export interface MapState {
+  /** NaN where nothing is known. */
+  getDepthMm(node: number): number;
+  /** From 0 (shut or stopped) to 1, or NaN. */
+  getSetting(site: number, actuator: number): number;
+  /** The mode or alarm that sets the site apart, if any. */
+  getHighlight(site: number): string | undefined;
+  /** The nodes that are spilling. `size` is from 0 to 1. */
+  spills: { node: number; size: number }[];
+}
+
+export interface Viewport {
+  project(point: Point): Point;
+  /** The usual distance between nodes, in pixels. */
+  spacing: number;
+}
+
+const MAX_LABELLED_OUTFALL_COUNT = 60;
+const TRUNK_DEPTH_MM = 1000;
+const MIN_SPACING_FOR_NAMES = 90;
+
+const clamp = (value: number, min: number, max: number) => Math.min(Math.max(value, min), max);
+
+/** The mean fraction of the full depth at the ends whose depth is known; NaN if neither is. */
+function computeFill({ from, to, conduit_mm }: NetworkLink, state: MapState): number {
+  if (!conduit_mm?.[0]) {
+    return NaN;
+  }
+  const [fullDepth, fromOffset, toOffset] = conduit_mm;
+  const fromFill = clamp((state.getDepthMm(from) - fromOffset) / fullDepth, 0, 1);
+  const toFill = clamp((state.getDepthMm(to) - toOffset) / fullDepth, 0, 1);
+  return Number.isNaN(fromFill) ? toFill : Number.isNaN(toFill) ? fromFill : (fromFill + toFill) / 2;
+}
+
+function addCircle(path: Path2D, [x, y]: Point, radius: number): Path2D {
+  path.moveTo(x + radius, y);
+  path.arc(x, y, radius, 0, 2 * Math.PI);
+  return path;
+}
+
+function addPolyline(path: Path2D, points: Point[]): void {
+  points.forEach((point, index) => (index === 0 ? path.moveTo(...point) : path.lineTo(...point)));
+}
+
+function addActuatorSymbol(path: Path2D, [x, y]: Point, radius: number, isPump: boolean): void {
+  if (isPump) {
+    addPolyline(path, [
+      [x, y - 1.4 * radius],
+      [x + 1.3 * radius, y + radius],
+      [x - 1.3 * radius, y + radius],
+    ]);
+    path.closePath();
+  } else {
+    path.rect(x - radius, y - radius, 2 * radius, 2 * radius);
+  }
+}
+
+/** The colour of an actuator's symbol: a gate that holds water back and a pump that runs stand out. */
+export function getActuatorColour(setting: number, isPump: boolean): string {
+  if (Number.isNaN(setting)) {
+    return UNKNOWN_FILL_COLOUR;
+  }
+  if (isPump) {
+    return setting > 0 ? COLOURS.green : "#ffffff";
+  }
+  return setting > 0.95 ? "#ffffff" : setting > 0.05 ? "#f3d27a" : "#7a4b00";
+}
+
+/** Paths by colour. */
+class PathBatch extends Map<string, Path2D> {
+  obtainPath(colour: string): Path2D {
+    const path = this.get(colour) ?? new Path2D();
+    this.set(colour, path);
+    return path;
+  }
+}
+
+export class Painter {
+  private readonly points: Point[];
+  private readonly symbolRadius: number;
+
+  constructor(
+    private readonly context: CanvasRenderingContext2D,
+    private readonly network: Network,
+    private readonly viewport: Viewport,
+    private readonly state: MapState,
+  ) {
+    this.points = network.nodes.map((node) => viewport.project(node.position));
+    this.symbolRadius = clamp(viewport.spacing / 6, 1.5, 6);
+  }
+
+  paint(selectedSite: number | undefined): void {
+    this.context.lineJoin = "round";
+    this.paintLinks();
+    this.paintSites();
+    this.paintSpills();
+    this.paintOutfalls();
+    if (selectedSite !== undefined) {
+      const point = this.points[this.network.sites[selectedSite].node];
+      this.strokePath(addCircle(new Path2D(), point, this.symbolRadius + 9), COLOURS.ink, 2);
+    }
+  }
+
+  private strokePath(path: Path2D, colour: string, width: number): void {
+    this.context.strokeStyle = colour;
+    this.context.lineWidth = width;
+    this.context.stroke(path);
+  }
+
+  private fillPath(path: Path2D, colour: string): void {
+    this.context.fillStyle = colour;
+    this.context.fill(path);
+  }
+
+  private paintLabel(text: string, [x, y]: Point, colour: string, weight: number): void {
+    const left = x + this.symbolRadius + 7;
+    Object.assign(this.context, {
+      font: `${weight} 11px system-ui, sans-serif`,
+      lineWidth: 3,
+      strokeStyle: "#ffffff",
+      fillStyle: colour,
+    });
+    this.context.strokeText(text, left, y + 4);
+    this.context.fillText(text, left, y + 4);
+  }
+
+  private paintLinks(): void {
+    const [branches, trunks] = [new PathBatch(), new PathBatch()];
+    for (const link of this.network.links) {
+      const fill = computeFill(link, this.state);
+      const colour = FILL_CLASSES.findLast(({ from }) => fill >= from)?.colour ?? UNKNOWN_FILL_COLOUR;
+      const batch = (link.conduit_mm?.[0] ?? 0) >= TRUNK_DEPTH_MM ? trunks : branches;
+      const vertices = link.vertices?.map((vertex) => this.viewport.project(vertex)) ?? [];
+      addPolyline(batch.obtainPath(colour), [this.points[link.from], ...vertices, this.points[link.to]]);
+    }
+    const width = clamp(this.viewport.spacing / 9, 1, 4);
+    branches.forEach((path, colour) => this.strokePath(path, colour, width));
+    trunks.forEach((path, colour) => this.strokePath(path, colour, 2 * width));
+  }
+
+  private paintSites(): void {
+    const [symbols, halos] = [new PathBatch(), new PathBatch()];
+    const sensors = new Path2D();
+    this.network.sites.forEach((site, index) => {
+      const point = this.points[site.node];
+      const highlight = this.state.getHighlight(index);
+      if (highlight !== undefined) {
+        addCircle(halos.obtainPath(getStateColour(highlight)), point, this.symbolRadius + 3.5);
+      }
+      if (site.actuators.length === 0 && this.symbolRadius >= 4) {
+        addCircle(sensors, point, 2);
+      }
+      site.actuators.forEach(({ is_pump }, actuator) => {
+        const path = symbols.obtainPath(getActuatorColour(this.state.getSetting(index, actuator), is_pump));
+        addActuatorSymbol(
+          path,
+          [point[0] + 2.6 * this.symbolRadius * actuator, point[1]],
+          this.symbolRadius,
+          is_pump,
+        );
+      });
+    });
+    halos.forEach((path, colour) => this.fillPath(path, `${colour}b0`));
+    this.fillPath(sensors, COLOURS.grey);
+    symbols.forEach((path, colour) => {
+      this.fillPath(path, colour);
+      this.strokePath(path, "#566575", this.symbolRadius / 4);
+    });
+    if (this.viewport.spacing >= MIN_SPACING_FOR_NAMES) {
+      this.network.sites.forEach(({ node }) =>
+        this.paintLabel(this.network.nodes[node].name, this.points[node], "#566575", 400),
+      );
+    }
+  }
+
+  private paintSpills(): void {
+    for (const { node, size } of this.state.spills) {
+      const colour = this.network.nodes[node].discharge === "river" ? COLOURS.red : COLOURS.purple;
+      const path = addCircle(new Path2D(), this.points[node], 8 + 20 * Math.sqrt(size));
+      this.fillPath(path, `${colour}50`);
+      this.strokePath(path, colour, 1.5);
+    }
+  }
+
+  private paintOutfalls(): void {
+    const outfalls = [...this.network.nodes.entries()].filter(([, node]) => node.discharge !== "flood");
+    const hasLabels = outfalls.length <= MAX_LABELLED_OUTFALL_COUNT || this.symbolRadius >= 4;
+    for (const [index, { name, discharge }] of outfalls) {
+      const colour =
+        discharge === "treatment" ? COLOURS.green : discharge === "river" ? COLOURS.red : COLOURS.grey;
+      const path = addCircle(new Path2D(), this.points[index], discharge === "treatment" ? 6 : 4);
+      this.fillPath(path, colour);
+      this.strokePath(path, "#ffffff", 1.5);
+      if (hasLabels || discharge === "treatment") {
+        this.paintLabel(name, this.points[index], COLOURS.ink, 600);
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+// Spill by outfall and policy, for the report and the comparison.
+import { createBarChart } from "./charts";
+import { createCard, createDiv, createNote, createTable } from "./dom";
+import { formatM3, formatNumber, ML_PER_M3 } from "./format";
+import { getStateColour } from "./palette";
+
+const MAX_CHARTED_OUTFALL_COUNT = 16;
+
+export interface OutfallRow {
+  name: string;
+  /** For each policy. */
+  volumesMl: number[];
+}
+
+export function createOutfallCards(policies: string[], outfalls: OutfallRow[]): HTMLElement {
+  const getPeakMl = ({ volumesMl }: OutfallRow) => Math.max(...volumesMl);
+  const rows = outfalls
+    .filter((row) => getPeakMl(row) > 0)
+    .sort((first, second) => getPeakMl(second) - getPeakMl(first));
+  if (rows.length === 0) {
+    return createCard("River spill by outfall", createNote("No outfall spilled."));
+  }
+  const charted = rows.slice(0, MAX_CHARTED_OUTFALL_COUNT);
+  const series = policies.map((policy, index) => ({
+    label: policy,
+    colour: getStateColour(policy),
+    values: charted.map(({ volumesMl }) => volumesMl[index] / ML_PER_M3),
+  }));
+  const title =
+    charted.length < rows.length
+      ? `River spill at the ${charted.length} largest outfalls`
+      : "River spill by outfall";
+  return createDiv(
+    "grid wide-narrow",
+    createCard(
+      title,
+      createBarChart(
+        charted.map(({ name }) => name),
+        series,
+        "m³",
+      ),
+    ),
+    createCard(
+      `${formatNumber(rows.length)} of ${formatNumber(outfalls.length)} outfalls spilled, m³`,
+      createTable(
+        "figures outfalls",
+        ["Outfall", ...policies],
+        rows.map(({ name, volumesMl }) => [name, ...volumesMl.map(formatM3)]),
+      ),
+    ),
+  );
+}
