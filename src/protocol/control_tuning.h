@@ -37,11 +37,12 @@ struct ControlTuning {
   // The safety limit.
   float inflow_margin_s = 1.5F;     // Room is kept for the inflow of this time,
   float pump_margin_s = 52;         // and for the largest pump upstream running this long.
+  float chamber_margin_s = 26;      // That pump running this long must not lift the chamber to the float.
   float approach_time_s = 160;      // The time constant of filling the last room,
   float recovery_time_s = 280;      // and of coming back from above it.
-  float surge_time_s = 20;          // How far ahead the level is extrapolated.
+  float surge_time_s = 27;          // How far ahead the level is extrapolated.
   float surge_noise_factor = 2.1F;  // Standard deviations of sensor noise added to that level.
-  float surge_gain = 2.5F;          // From the predicted overshoot to the increase in release.
+  float surge_gain = 2.9F;          // From the predicted overshoot to the increase in release.
   float peak_time_s = 120;          // The decay time of the peak release under which a gate does not close.
   float peak_surge_weight = 0.8F;   // How much a surge counts toward that peak.
 

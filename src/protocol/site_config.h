@@ -60,7 +60,7 @@ struct ReachConfig {
       0;                      // The part of `full_depth_m` at which an undriven outlet nears that capacity.
   float travel_time_s = 0;    // From the branches' actuators to the site.
   float dry_flow_m3s = 0;     // At the daily peak.
-  float chamber_area_m2 = 0;  // The water surface that follows a change of flow within seconds, at the limit.
+  float chamber_area_m2 = 1;  // The water surface that follows a change of flow within seconds, at the limit.
   float pump_flow_m3s = 0;    // The largest pump that discharges into the reach.
   float upstream_volume_m3 = 0;      // The storage behind the next actuators upstream.
   float branch_volume_m3 = 0;        // The storage behind this site's actuators and all those upstream.

@@ -44,6 +44,7 @@ constexpr std::array kParameters{
     Parameter{"trend_time_s", &ControlTuning::trend_time_s, 0, 10000},
     Parameter{"inflow_margin_s", &ControlTuning::inflow_margin_s, 0, 600},
     Parameter{"pump_margin_s", &ControlTuning::pump_margin_s, 0, 600},
+    Parameter{"chamber_margin_s", &ControlTuning::chamber_margin_s, 0, 600},
     Parameter{"approach_time_s", &ControlTuning::approach_time_s, 10, 3600},
     Parameter{"recovery_time_s", &ControlTuning::recovery_time_s, 10, 3600},
     Parameter{"surge_time_s", &ControlTuning::surge_time_s, 1, 600},

@@ -12,6 +12,8 @@ constexpr float kReactionTimeS = 15;
 constexpr int kReservedStartCount = 2;
 // Cycles at the safety limit are this much longer than the starts per hour require.
 constexpr float kCycleMargin = 1.3F;
+// A pump with no start left stops only if the well could take this multiple of the inflow for half an hour.
+constexpr float kInflowGrowthFactor = 2;
 constexpr float kDryRunNoiseFactor = 4;
 
 struct Candidate {
@@ -70,14 +72,20 @@ bool is_limit_imminent(const Station& station, const ReleasePlan& plan, float ri
 
 // Whether a pump will be able to start again by the time that the well has refilled.
 bool can_stop_safely(const Station& station, const ReleasePlan& plan) {
-  const float fill_rate_m3s = plan.inflow_m3s - (station.flow_m3s - station.next_to_stop->flow_m3s);
+  const float remaining_m3s = station.flow_m3s - station.next_to_stop->flow_m3s;
+  if (station.next_to_stop->spare_start_count <= 0) {
+    // The others' starts are no substitute, because the inflow may grow to need every pump.
+    const float standby_m3s = station.next_to_start ? station.next_to_start->flow_m3s : 0;
+    const float shortfall_m3s = kInflowGrowthFactor * plan.inflow_m3s - remaining_m3s - standby_m3s;
+    if (shortfall_m3s * kSecondsPerHour / 2 > plan.room_m3) {
+      return false;
+    }
+  }
+  const float fill_rate_m3s = plan.inflow_m3s - remaining_m3s;
   if (fill_rate_m3s <= 0) {
     return plan.room_m3 > 0;
   }
   const float refill_time_s = plan.room_m3 / fill_rate_m3s;
-  if (!station.next_to_start && station.next_to_stop->spare_start_count <= 0) {
-    return refill_time_s > kSecondsPerHour;
-  }
   const float min_cycle_s = kCycleMargin * kSecondsPerHour / station.starts_per_hour;
   return refill_time_s > (station.next_to_start ? 0 : station.min_rest_s) + 2 * kReactionTimeS &&
          station.last_start_age_s + refill_time_s > min_cycle_s;

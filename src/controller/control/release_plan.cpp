@@ -59,7 +59,11 @@ void plan_safety(const SiteConfig& config, const ReachState& state, ReleasePlan&
       tuning.inflow_margin_s * plan.inflow_m3s + tuning.pump_margin_s * reach.pump_flow_m3s;
   const float margin_m =
       kMarginNoiseFactor * config.sensor_noise_m + reserve_m3 / get_pool_area_m2(reach, config.max_depth_m);
-  const float hold_depth_m = config.max_depth_m - std::min(margin_m, kMaxMarginFraction * config.max_depth_m);
+  // Pumps that start just after a decision must not lift the chamber to the float before the next.
+  const float float_margin_m =
+      tuning.chamber_margin_s * reach.pump_flow_m3s / reach.chamber_area_m2 - kFloatMarginM;
+  const float hold_depth_m = config.max_depth_m - std::min(std::max(margin_m, float_margin_m),
+                                                           kMaxMarginFraction * config.max_depth_m);
   plan.room_m3 = reach.volumes_m3.extrapolate(hold_depth_m) - state.volume_m3;
   const float approach_time_s = plan.room_m3 > 0 ? tuning.approach_time_s : tuning.recovery_time_s;
   plan.steady_m3s = std::max(0.0F, plan.inflow_m3s - plan.room_m3 / approach_time_s);
