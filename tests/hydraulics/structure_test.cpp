@@ -132,6 +132,23 @@ TEST(StructureTest, PassesOnWhateverReachesAnIdealPumpOrADummyConduit) {
   EXPECT_NEAR(sewer.get_storage_m3(), 0, 1e-4);
 }
 
+TEST(StructureTest, KeepsTheLevelOfAWellWithAnIdealPump) {
+  TestSewer sewer(write_reservoirs(2, 0, 10) + "[PUMPS]\nL UP DOWN *\n[DWF]\nUP FLOW 0.1\n");
+  sewer.run_until(600);
+  EXPECT_NEAR(sewer.get_flow_m3s("L"), 0.1, 1e-4);
+  EXPECT_NEAR(sewer.get_depth_m("UP"), 2, 0.06);
+}
+
+TEST(StructureTest, StoresAlmostNothingInTheSealedJointOfARisingMain) {
+  TestSewer sewer(
+      "[STORAGE]\nWELL 0 5 4 FUNCTIONAL 0 0 1e5\n[JUNCTIONS]\nJOINT 0 0 0 200\n[OUTFALLS]\nOUT 0 FIXED 80\n"
+      "[PUMPS]\nP WELL JOINT R\n[CURVES]\nR PUMP2 10 0.02\n[CONDUITS]\nMAIN JOINT OUT 1000 0.01 0 0\n"
+      "[XSECTIONS]\nMAIN FORCE_MAIN 0.2 120 0 0\n[LOSSES]\nMAIN 0 0 0 YES\n");
+  sewer.run_until(3600);
+  EXPECT_GT(sewer.get_depth_m("JOINT"), 80);
+  EXPECT_NEAR(sewer.get_outflow_m3("OUT"), 72 - 500 * std::numbers::pi * 0.01, 0.5);
+}
+
 TEST(StructureTest, PumpsNoMoreThanTheWellHolds) {
   TestSewer sewer(write_reservoirs(1, 0, 10) + kPump + "RATING PUMP2 10 3\n");
   sewer.run_until(60);

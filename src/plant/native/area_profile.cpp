@@ -12,6 +12,10 @@ namespace {
 
 // A shaft 0.6 m across: no manhole is smaller, whatever the model's own minimum.
 constexpr double kMinAreaM2 = 0.28;
+// A sealed joint stores nothing, but an explicit step needs some surface. A conduit keeps its own inertia
+// with this many times its section * step^2 / length, in m/s2, at each end.
+constexpr double kSealedAreaScale = 25;
+constexpr double kMinSealedAreaM2 = 0.002;
 constexpr double kMinSegmentM = 0.002;
 
 // Fractions of the full depth between which a width is close to linear.
@@ -48,6 +52,21 @@ AreaProfile::AreaProfile(const City& city, const Sections& sections, uint32_t no
       chambers_.push_back({crest_m, kChamberLengthM * link.section.max_width_m});
     }
   }
+  sealed_depth_m_ = find_sealed_depth_m();
+}
+
+double AreaProfile::find_sealed_depth_m() const {
+  if (model_.options.uses_slot || conduit_ends_.empty() || !chambers_.empty()) {
+    return top_depth_m_;
+  }
+  double crown_m = 0;
+  for (const ConduitEnd& end : conduit_ends_) {
+    if (end.section->shape != SectionShape::kForceMain || node_.kind == NodeKind::kStorage) {
+      return node_.max_depth_m;
+    }
+    crown_m = std::max(crown_m, end.offset_m + end.section->full_depth_m);
+  }
+  return crown_m;
 }
 
 void AreaProfile::add_conduit(const Sections& sections, uint32_t link_index, uint32_t node, double step_s) {
@@ -57,6 +76,7 @@ void AreaProfile::add_conduit(const Sections& sections, uint32_t link_index, uin
   // A very short conduit joins chambers as wide as itself, not manholes. With less surface it would need so
   // much inertia that a change of flow raised metres of head.
   min_area_m2_ = std::max(min_area_m2_, conduit.full_area_m2 * (1 - conduit.model_length_m / length_m));
+  sealed_area_m2_ += conduit.full_area_m2 * std::min(kSealedAreaScale * step_s * step_s / length_m, 1.0);
   conduit_ends_.push_back(
       {.geometry = &sections.get_geometry(link_index),
        .section = &section,
@@ -77,7 +97,8 @@ double AreaProfile::sum_areas_m2(double depth_m, double min_filling) const {
   for (const OrificeChamber& chamber : chambers_) {
     area_m2 += depth_m >= chamber.crest_m ? chamber.area_m2 : 0;
   }
-  return std::max(area_m2, min_area_m2_);
+  area_m2 = std::max(area_m2, min_area_m2_);
+  return depth_m > sealed_depth_m_ ? std::clamp(sealed_area_m2_, kMinSealedAreaM2, area_m2) : area_m2;
 }
 
 double AreaProfile::compute_end_area_m2(const ConduitEnd& end, double depth_m) const {
@@ -93,7 +114,7 @@ double AreaProfile::compute_end_area_m2(const ConduitEnd& end, double depth_m) c
 }
 
 std::vector<double> AreaProfile::list_breakpoints() const {
-  std::vector<double> depths_m{0};
+  std::vector<double> depths_m{0, sealed_depth_m_};
   const auto add_uniform = [&](double base_m, double height_m) {
     for (int index = 1; index <= kUniformSegmentCount; ++index) {
       depths_m.push_back(base_m + height_m * index / kUniformSegmentCount);

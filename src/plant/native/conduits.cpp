@@ -88,10 +88,11 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
   block.gravity_gain[lane] = kGravityMps2 * step_per_length * conduit.full_area_m2 * full_depth_m;
   block.friction_gain[lane] = friction_scale * resistance;
   block.entry_loss_gain[lane] = entry_loss * loss_scale;
-  block.other_loss_gain[lane] = (exit_loss + link.conduit.average_loss) * loss_scale;
+  block.exit_loss_gain[lane] = exit_loss * loss_scale;
+  block.average_loss_gain[lane] = link.conduit.average_loss * loss_scale;
   block.flags[lane] = compute_flags(model_, conduit);
   block.first_rows[lane] = sections_.get_first_row(link_index);
-  block.has_losses |= block.entry_loss_gain[lane] > 0 || block.other_loss_gain[lane] > 0;
+  block.has_losses |= entry_loss + exit_loss + link.conduit.average_loss > 0;
 
   if (layout_.link_by_slot[slot] == kNoIndex) {
     return;

@@ -51,14 +51,25 @@ double get_peak_factor(const Model& model, uint32_t pattern) {
                                                          [](double factor) { return std::abs(factor); }));
 }
 
-void check_node(const Model& model, const Node& node) {
-  // Without surcharge SWMM splits the flow at a divider by its rule. Here the heads would decide instead.
-  if (node.kind == NodeKind::kDivider && model.options.routing != FlowRouting::kDynamicWave) {
-    throw InputError(
-        model.path, node.line_number,
-        fmt::format("divider '{}' needs FLOW_ROUTING DYNWAVE on the native plant; use --plant swmm",
-                    node.name));
+// Without the dynamic wave, SWMM splits the flow at a divider by its rule, and lets water leave at any node
+// that has no outgoing link. Here the heads would decide, and the water would stay.
+void check_kinematic_nodes(const Model& model) {
+  std::vector<bool> has_exit(model.nodes.size());
+  for (const Link& link : model.links) {
+    has_exit[link.from_node] = true;
   }
+  for (size_t index = 0; index < model.nodes.size(); ++index) {
+    const Node& node = model.nodes[index];
+    if (node.kind == NodeKind::kDivider || (node.kind == NodeKind::kJunction && !has_exit[index])) {
+      throw InputError(model.path, node.line_number,
+                       fmt::format("'{}': a divider, or a junction with no outgoing link, needs FLOW_ROUTING "
+                                   "DYNWAVE on the native plant; use --plant swmm",
+                                   node.name));
+    }
+  }
+}
+
+void check_node(const Model& model, const Node& node) {
   const Asset asset{model, node.name, node.line_number};
   asset.require_range("the invert in m", node.invert_m, -kMaxHeightM, kMaxHeightM);
   asset.require_range("the depth in m", node.max_depth_m, 0, kMaxHeightM);
@@ -120,6 +131,9 @@ void check_inflows(const Model& model) {
 
 void refuse_unroutable_model(const Model& model) {
   refuse_unsupported_features(model);
+  if (model.options.routing != FlowRouting::kDynamicWave) {
+    check_kinematic_nodes(model);
+  }
   for (const Node& node : model.nodes) {
     check_node(model, node);
   }

@@ -62,6 +62,13 @@ void Stores::set_outfall_depth(uint32_t store, float depth_m) {
   load_segment(store, make_outfall_segment(depth_m));
 }
 
+float Stores::get_net_inflow_m3(uint32_t store) const {
+  const StoreSignal signal = signals_[store];
+  const float area_m2 =
+      blocks_[store / kLaneCount].compliance_scale_s[store % kLaneCount] / signal.compliance_s_m2;
+  return (signal.depth_m - depths_m_[store]) * area_m2;
+}
+
 void Stores::settle() {
   std::vector<uint32_t> out_of_range_stores;
   for (int pass = 0; pass < 2; ++pass) {

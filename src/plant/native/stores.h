@@ -23,6 +23,8 @@ class Stores {
   std::span<const int64_t> get_volumes_ml() const { return volumes_ml_; }
   const StoreSignal* get_signals() const { return signals_.data(); }
   float get_depth_m(uint32_t store) const { return depths_m_[store]; }
+  // The gain of volume in the last step, as the change of depth implies it. Not for an outfall.
+  float get_net_inflow_m3(uint32_t store) const;
   // Above this volume the store floods.
   int64_t get_capacity_ml(uint32_t store) const { return ranges_[store].capacity_ml; }
   bool is_outfall(uint32_t store) const { return ranges_[store].count == 0; }

@@ -110,15 +110,25 @@ void Structures::switch_by_depth(const Pump& pump, float depth_m, int64_t time_m
   }
 }
 
+float Structures::compute_ideal_flow_m3s(const Pump& pump, const LinkArrays& links) const {
+  const uint32_t inlet = links.from_stores[pump.slot];
+  if (stores_.is_outfall(inlet)) {
+    return 0;
+  }
+  // A wet well keeps its level. Elsewhere this asks for more than has arrived, and
+  // Transfers::cut_overdrafts() then leaves the inlet exactly empty.
+  const bool has_well = model_.nodes[model_.links[pump.link].from_node].kind == NodeKind::kStorage;
+  return links.flows_m3s[pump.slot] + (has_well ? stores_.get_net_inflow_m3(inlet) * float{kMlPerM3} / 2
+                                                : 2.0F * stores_.get_volumes_ml()[inlet]) /
+                                          links.ml_per_m3s;
+}
+
 Structures::Demand Structures::compute_pump_demand(const Pump& pump, const LinkArrays& links) const {
   const float setting = settings_.get_setting(pump.link);
   const uint32_t inlet_store = links.from_stores[pump.slot];
   const RatingPoint* point = &rating_points_[pump.first_point];
   if (pump.kind == PumpKind::kIdeal) {
-    // More than has arrived; Transfers::cut_overdrafts() then leaves the inlet exactly empty.
-    const float stored_m3s = stores_.get_volumes_ml()[inlet_store] / links.ml_per_m3s;
-    const float flow_m3s = stores_.is_outfall(inlet_store) ? 0 : links.flows_m3s[pump.slot] + 2 * stored_m3s;
-    return {std::min(flow_m3s * setting, point->flow_m3s), 0};
+    return {std::clamp(compute_ideal_flow_m3s(pump, links) * setting, 0.0F, point->flow_m3s), 0};
   }
   const StoreSignal inlet = links.signals[inlet_store];
   float x = inlet.depth_m;

@@ -55,6 +55,7 @@ class Structures {
 
   void add_pump(uint32_t slot, uint32_t link_index);
   void switch_by_depth(const Pump& pump, float depth_m, int64_t time_ms);
+  float compute_ideal_flow_m3s(const Pump& pump, const LinkArrays& links) const;
   Demand compute_pump_demand(const Pump& pump, const LinkArrays& links) const;
   Demand compute_regulator_demand(const Regulator& regulator, const LinkArrays& links) const;
   static float relax_flow(float flow_m3s, Demand demand);

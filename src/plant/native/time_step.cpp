@@ -15,8 +15,22 @@ constexpr std::array<int64_t, 4> kStepsMs{2500, 1250, 1000, 500};
 constexpr double kMaxAddedStorage = 0.01;
 constexpr double kMaxAddedInertia = 1.0;
 
-bool is_step_accurate(const std::vector<ConduitProperties>& conduits, const std::vector<double>& stiffnesses,
-                      double step_s) {
+// Each node's link count over its surface area at the rim.
+std::vector<double> compute_stiffnesses(const City& city, const Sections& sections, double step_s) {
+  const std::vector<Node>& nodes = city.model.nodes;
+  std::vector<double> stiffnesses(nodes.size());
+  for (uint32_t node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].kind != NodeKind::kOutfall) {
+      stiffnesses[node] = city.adjacency.get_links(node).size() /
+                          AreaProfile(city, sections, node, step_s).compute_area_m2(nodes[node].max_depth_m);
+    }
+  }
+  return stiffnesses;
+}
+
+bool is_step_accurate(const City& city, const Sections& sections,
+                      const std::vector<ConduitProperties>& conduits, double step_s) {
+  const std::vector<double> stiffnesses = compute_stiffnesses(city, sections, step_s);
   double volume_m3 = 0;
   double added_volume_m3 = 0;
   double length_m = 0;
@@ -43,16 +57,8 @@ int64_t choose_step_ms(const City& city, const Sections& sections) {
       conduits.push_back(compute_conduit_properties(model, sections, link));
     }
   }
-  // Each node's link count over its surface area at the rim.
-  std::vector<double> stiffnesses(model.nodes.size());
-  for (uint32_t node = 0; node < model.nodes.size(); ++node) {
-    if (model.nodes[node].kind != NodeKind::kOutfall) {
-      stiffnesses[node] = city.adjacency.get_links(node).size() /
-                          AreaProfile(city, sections, node, 0).compute_area_m2(model.nodes[node].max_depth_m);
-    }
-  }
   return *std::find_if(kStepsMs.begin(), kStepsMs.end() - 1, [&](int64_t step_ms) {
-    return is_step_accurate(conduits, stiffnesses, step_ms / 1000.0);
+    return is_step_accurate(city, sections, conduits, step_ms / 1000.0);
   });
 }
 

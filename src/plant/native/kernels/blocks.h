@@ -89,9 +89,10 @@ struct alignas(64) ConduitBlock {
   float max_flow_m3s[kLaneCount];
   int32_t flags[kLaneCount];
   int32_t first_rows[kLaneCount];                 // Of the shape, in each table.
-  bool has_losses;                                // In any lane; otherwise the two gains are not read.
+  bool has_losses;                                // In any lane; otherwise the rest is not read.
   alignas(64) float entry_loss_gain[kLaneCount];  // As friction_gain.
-  float other_loss_gain[kLaneCount];
+  float exit_loss_gain[kLaneCount];
+  float average_loss_gain[kLaneCount];
 };
 
 inline constexpr int32_t kFromEndFalls = 1;  // The end is above its node's invert, or at an outfall.

@@ -13,6 +13,8 @@ inline constexpr float kMaxVelocityMps = 15;
 // The normal-flow limit rises to that velocity over this much surcharge at the entry, so it ends with no
 // jump.
 inline constexpr float kReliefFilling = 0.5F;
+// Of the middle section. A loss at a dry exit would otherwise keep it dry.
+inline constexpr float kMinExitArea = 0.25F;
 inline constexpr float kMinFilling = 1e-5F;
 
 struct ConduitEnds {
@@ -105,8 +107,8 @@ inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTables& sha
 }
 
 // With implicit friction: new flow + resistance * new flow * |new flow| = frictionless flow.
-inline Momentum solve_momentum(ConduitLanes lanes, const ConduitEnds& ends, const WettedSection& entry,
-                               const WettedSection& middle, Floats flow) {
+inline Momentum solve_momentum(ConduitLanes lanes, const ShapeTables& shapes, const ConduitEnds& ends,
+                               const WettedSection& entry, const WettedSection& middle, Floats flow) {
   const Floats head = lanes.get(&ConduitBlock::drop_filling) + (ends.from_filling - ends.to_filling);
   // From a Froude number of 0.5 to 1 the governing section moves from the middle to the entry, since
   // supercritical flow does not feel the water downstream.
@@ -119,8 +121,10 @@ inline Momentum solve_momentum(ConduitLanes lanes, const ConduitEnds& ends, cons
   const Floats frictionless = flow + head_gain * head;
   Floats resistance = lanes.get(&ConduitBlock::friction_gain) / (radius * radius * middle.area);
   if (lanes.block.has_losses) {
-    resistance += lanes.get(&ConduitBlock::other_loss_gain) / middle.area +
-                  lanes.get(&ConduitBlock::entry_loss_gain) / (flow > 0 ? entry.area : middle.area);
+    const Floats exit_area = evaluate_section(lanes, shapes, ends.to_filling).area;
+    resistance += lanes.get(&ConduitBlock::average_loss_gain) / middle.area +
+                  lanes.get(&ConduitBlock::entry_loss_gain) / (flow > 0 ? entry.area : middle.area) +
+                  lanes.get(&ConduitBlock::exit_loss_gain) / max(exit_area, kMinExitArea * middle.area);
   }
   const Floats root = sqrt(1 + 4 * resistance * abs(frictionless));
   const Floats retention = 1 / root;
@@ -211,8 +215,8 @@ inline void store_transfers(size_t slot, LongPair transfer, Floats draw_ml, Floa
     });
     batch.run([&](size_t index, ConduitLanes lanes) {
       Stages& stage = stages[index];
-      stage.momentum =
-          solve_momentum(lanes, stage.ends, stage.entry, stage.middle, load(links.flows_m3s + lanes.slot));
+      stage.momentum = solve_momentum(lanes, shapes, stage.ends, stage.entry, stage.middle,
+                                      load(links.flows_m3s + lanes.slot));
     });
     batch.run([&](size_t index, ConduitLanes lanes) {
       Stages& stage = stages[index];
