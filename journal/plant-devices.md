@@ -19,9 +19,8 @@ a hash of the seed, the gauge and the time, with no state. The sum of the hash's
 to 4.9 standard deviations, for three multiplications and no table. Four 16-bit fields would cut the tails at 3.5, which
 hides the false alarms that a limit check must survive.
 
-Totalisers were first looked up in each site's turn, with a shortcut for a site that logs only its own node. Every gate
-site also logs the manhole below it, so a third of the sites took the slow path: 2.1% of a closed-loop run's profile, in
-cache misses. One sweep after each step replaced both paths. The scans over actuators and sites were 8% of a passive run's
+Totalisers were first looked up in each site's turn, with a shortcut for a site that logs only its own node. A site also
+logs the manholes near it that have no controller, and those lookups took 2.1% of a closed-loop run's profile. One sweep after each step replaced both paths. The scans over actuators and sites were 8% of a passive run's
 profile, about 0.1 s a day, and were left simple. (Profiles from a loaded machine.)
 
 ## Resuming a killed plant

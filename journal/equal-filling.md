@@ -1,0 +1,61 @@
+# The central yardstick
+
+The mesh is judged against a central rule, so a weak one would flatter it. A prototype with no limit on wear had spilled
+592,500 m3 over Lindmere's six storms on EPA SWMM. This one had to stay under 604,000 while keeping the mesh's limit of 12
+reversals a gate in an hour. Figures are river spill and flooding in m3.
+
+## The wear limit was the whole problem
+
+Lindmere's gates are as wide as their pipes, and hold their level at openings of 2 to 15%. Near the safety limit the pipes
+are full, and only the chamber's few square metres absorb a mistake.
+
+These ran on the first native solver, which stored less than today's (`plant-storage.md`), so compare them only with each other.
+
+| law | six storms | most reversals in an hour |
+| --- | ---: | ---: |
+| The prototype's: open fully over the last 0.35 m; at most 5 closings an hour | `cells` alone: 158,900 | 11 |
+| Pass the estimated inflow, and approach a safe level with a time constant; at most 5 closings an hour | 895,700 (`cells` 144,200) | 11 |
+| The same with no limit on reversals | 746,900 | 360 |
+| Proportional on level alone, no limit | 755,100, with 88 hardware trips | 360 |
+| Inflow law, closings at least 700 s apart instead of counted | 831,300 | 11 |
+| Plus slower time constants and a 10% reserve | 814,500 | 11 |
+| Plus separate levels for opening and closing, and tuned | 754,100 | 9 |
+| The last with no limit on reversals | 703,800 | 96 |
+
+Opening over the last 0.35 m is a loop gain far too high for a 10 s cycle and a 120 s stroke. The gate cycles, spends its
+five closings in minutes, and then stands open for the rest of the hour while its pool drains into a spilling overflow.
+Spacing the closings beats counting them, because no gate is ever stuck for long. The wear limit still costs 7%.
+
+## Tuning
+
+An evolution strategy (18 candidates a generation, about 90 generations in three rounds) tuned the parameters on generated
+cities of 400 to 2,000 sites. Lindmere was used to diagnose the structure above, and for no parameter. On 18 generated storms:
+
+| idea, each by itself | spill | kept |
+| --- | ---: | --- |
+| none | 364,271 | |
+| Upstream sites start holding later (target less 0.15) | 366,276 | no |
+| A regulator weighs its whole district's filling, at 0.3 or 0.7 | 365,361; 365,496 | no |
+| A regulator weighs its district's filling trend, at 0.5 or 2 | 363,050; 365,179 | no |
+| Wet wells fill before gates' reaches | 364,827 | no |
+| On today's solver: none | 299,224 | |
+| A spare reversal for a gate that passes 1.6 or 1.2 times what it needs | 302,382; 305,144 | no |
+
+The last was a wrong guess. One run showed a trunk gate dumping 3,000 m3 after the flood level had opened it, but closing
+such gates early cost more than it saved.
+
+Differences under about 1.5% are noise: pump cycles and gate reversals make the result chaotic in the parameters. The third
+round gained 1.3% on the generated storms (300,457 to 296,589) and lost 2% on Lindmere's native plant (572,562 to 584,855).
+The set that won on generated cities was kept.
+
+## Result
+
+On SWMM the first round's set spilled 613,008. The final set spills 595,676 with the water left at the end, at 11 reversals
+and 6 starts an hour, with 3 hardware trips and 11 m3 of flooding. Gate duty reaches 25% there and 41% on generated cities,
+which the mesh is not allowed.
+
+## A fault that only the tests saw
+
+The rule read the room upstream of each site from the commissioning record. That field later came to mean the room behind
+the next actuators only. The mean filling degree then exceeded 1, every gate shut, and cities overflowed in dry weather.
+The rule now sums the room with the same function that sums the water, and six generated cities must drain in a test.
