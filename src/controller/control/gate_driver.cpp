@@ -20,8 +20,10 @@ constexpr float kNegligibleFlowM3s = 0.002F;
 // Ends the decay of a peak at zero, so that a gate can shut and no arithmetic is subnormal.
 constexpr float kPeakCutoffM3s = 1e-5F;
 
-// Drives are rated for 900 s of running an hour. Beyond this much, only the flood level opens a gate.
-constexpr float kRunningBudgetS = 360;
+// Drives are rated for 900 s of running an hour, which GateWear's fading sum shows as about 570 s.
+// Beyond these, only the flood level opens a gate and only its holding closes it.
+constexpr float kOpeningBudgetS = 250;
+constexpr float kClosingBudgetS = 380;
 // A gate that closes must be able to open again for the flood level. One that opens must also be able
 // to close for its holding before that. Each count includes the reversal in question.
 constexpr int kReversalsToClose = 2;
@@ -187,7 +189,7 @@ bool GateDriver::is_change_worthwhile(const DriveInput& input, float flow_m3s, f
   if (std::fabs(change_m3s) <= compute_deadband_m3s(input.config, flow_m3s)) {
     return is_closing && goal_m3s == 0 && !is_reversal;
   }
-  if (!is_closing && wear_.get_running_time_s() > kRunningBudgetS) {
+  if (wear_.get_running_time_s() > (is_closing ? kClosingBudgetS : kOpeningBudgetS)) {
     return false;
   }
   if (!is_reversal) {
