@@ -15,7 +15,6 @@ void District::assign_range(uint32_t begin, uint32_t end) {
 }
 
 void District::sweep(const Window& window, std::span<const District> districts) {
-  const Clock::time_point start_time = districts.size() > 1 ? Clock::now() : Clock::time_point();
   window_index_ = window.index;
   is_plant_accessible_ = window.starts_period;
   outboxes_[window.index % 2].frames.clear();
@@ -31,9 +30,6 @@ void District::sweep(const Window& window, std::span<const District> districts) 
     sweep_all_sites(window.end_ms);
   } else {
     sweep_woken_sites(window.end_ms);
-  }
-  if (districts.size() > 1) {
-    busy_time_ += Clock::now() - start_time;
   }
 }
 

@@ -51,16 +51,14 @@ class alignas(64) District final : public SiteOutput {
   // at the end of a pause, arrive with this call at the start of the next period.
   void deliver_late_commands();
 
-  // The wall time of the sweeps since the last call.
-  double take_busy_time_s() { return std::chrono::duration<double>(std::exchange(busy_time_, {})).count(); }
+  void add_busy_time(std::chrono::duration<double> time) { busy_time_s_ += time.count(); }
+  double take_busy_time_s() { return std::exchange(busy_time_s_, 0); }
   const AgeHistogram& get_news_ages() const { return news_ages_; }
   // The outputs since the caller last emptied them.
   BackhaulQueue& get_backhaul() { return backhaul_; }
   SiteEvidence<RowBuffer>& get_evidence() { return evidence_; }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct OutgoingFrame {
     Listener listener;
     Frame frame;
@@ -106,7 +104,7 @@ class alignas(64) District final : public SiteOutput {
   std::vector<uint32_t> woken_positions_;
   FramePool frame_pool_;
   AgeHistogram news_ages_;
-  Clock::duration busy_time_{0};
+  double busy_time_s_ = 0;
   BackhaulQueue backhaul_;
   SiteEvidence<RowBuffer> evidence_;
   std::vector<LateCommand> late_commands_;

@@ -1,6 +1,7 @@
 #include "simulator/simulated_mesh.h"
 
 #include <algorithm>
+#include <chrono>
 
 #include "historian/historian_reader.h"
 #include "runtime/run_directory.h"
@@ -22,15 +23,11 @@ constexpr size_t kMaxLinkCountForPlantThread = 6000;
 // Long enough to average the cycles of decisions and uploads.
 constexpr int64_t kBalancePeriodMs = 300'000;
 
-// The longest window that divides the sample period almost evenly and is shorter than any frame's flight.
-// Carrier sense needs each slot finished before the next begins.
+// The least time that a frame takes to arrive. Carrier sense needs each slot finished before the next begins.
 int64_t choose_window_ms(const RadioConfig& radio) {
-  if (radio.access == RadioAccess::kCsma) {
-    return radio.slot_ms;
-  }
-  const int64_t lookahead_ms = radio.slot_ms + radio.min_hop_delay_ms;
-  const int64_t window_count = (kSamplePeriod.count() + lookahead_ms - 1) / lookahead_ms;
-  return (kSamplePeriod.count() + window_count - 1) / window_count;
+  const int64_t lookahead_ms =
+      radio.slot_ms + (radio.access == RadioAccess::kCsma ? 0 : radio.min_hop_delay_ms);
+  return std::min(lookahead_ms, kSamplePeriod.count());
 }
 
 }  // namespace
@@ -71,8 +68,10 @@ void SimulatedMesh::run_period() {
   for (District& district : districts_) {
     district.deliver_late_commands();
   }
-  for (int64_t time_ms = start_ms; time_ms < end_ms; time_ms += window_ms_) {
-    const Window window{std::min(time_ms + window_ms_, end_ms), window_count_++, time_ms == start_ms};
+  // The first window takes the remainder, so that the last, which may overlap the plant, is the longest.
+  const int64_t first_end_ms = start_ms + (kSamplePeriod.count() - 1) % window_ms_ + 1;
+  for (int64_t time_ms = first_end_ms; time_ms <= end_ms; time_ms += window_ms_) {
+    const Window window{time_ms, window_count_++, time_ms == first_end_ms};
     sweep_districts(window, has_plant_thread_ && window.end_ms == end_ms);
     collect_outputs(start_ms);
   }
@@ -95,7 +94,12 @@ void SimulatedMesh::sweep_districts(const Window& window, bool advances_plant) {
         plant_.advance(false);
       }
     } else if (const size_t index = thread_index - (has_plant_thread_ ? 1 : 0); index < districts_.size()) {
+      const auto start_time = std::chrono::steady_clock::now();
       districts_[index].sweep(window, districts_);
+      // The plant takes longer than the districts in the window that they share.
+      if (!advances_plant) {
+        districts_[index].add_busy_time(std::chrono::steady_clock::now() - start_time);
+      }
     }
   });
 }
