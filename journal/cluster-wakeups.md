@@ -1,0 +1,73 @@
+# How often a controller process wakes
+
+## Problem
+
+At 60 times real time, 2,400 processes receive 28,800 samples and about 27,000 frames a second, and send about 13,000
+broadcasts in slots that last 170 us of real time. An early prototype measured 80 us of CPU for a datagram that wakes its
+receiver, against 28 us for one drained on a timer. A profile of the first version agreed: `ppoll`, the scheduler and the
+UDP path took nearly all the time, and the controller, the cipher and the log hardly showed.
+
+## Options
+
+A frame leaves at the start of its hop delay and is stamped with its slot. So a process can sleep, then run the site's events
+in order, each at its own simulated time, provided that what it sends late is still in the neighbour's socket before the
+delay ends. Samples arrive on a second socket and wake it at once, because they have a deadline.
+
+| option | wake-ups in a 5 s period | controller CPU |
+| --- | --- | --- |
+| wake for every datagram, arrival and slot | 1, plus 2 for each frame received and 1 for each sent | not built |
+| a fixed tick of 1.75 s | 3 | 99.0 s |
+| sleep until 1.8 s after the next known event, and at most 2.7 s | 2 when idle | 78.4 s, 21% less |
+
+Both rows are the first 15 minutes of Lindmere at 20 times real time, run side by side on a loaded machine. Over the whole
+storm on 50 machines the figure fell from 1,890-1,920 s to 1,480-1,490 s; the control law changed between those two builds
+too. The cost is late frames: 366 against 722, from about 155,000 broadcasts.
+
+The third row rests on one observation. A frame that is not yet in the socket was built at most 1.8 s ago, so it takes effect
+no sooner than 1.2 s from now, and its forwarding may itself be 1.8 s late. The first guess was that frames would dominate.
+They do not: the average site sends one in 10 s, so idle wake-ups were the cost.
+
+A process that wakes more than 1.8 s after it planned to does not run the missed events in their past. That would be safe,
+like a slow network, but it would hide a real pause from the controller and make an overloaded machine fall further behind.
+
+With no hop delay there is no slack, and the limits are those of a 0.4 s delay. On a city of 24 sites that cost 1 s of news
+age: p99 16 s against the simulator's 15 s.
+
+## The first minute
+
+The first Lindmere run missed 35,511 deadlines at 40 times real time, all in its first 10 real seconds. At the first sample
+every site allocated its log and synced twice, and the plant's own sync queued behind them.
+
+| change | deadlines missed at the start |
+| --- | --- |
+| none | 35,511 at speed 40 |
+| allocate before the start, by writing zeros so that later syncs change no metadata | about 8,000 at speed 20, with two runs at once |
+| also hand over sample 0 before the clock starts, which replaced the early allocation | 0 at speed 20 |
+
+These were single runs on a loaded machine, so only the last step's result is clear-cut.
+
+## The plant
+
+Its samples go through up to 8 sockets, each with a thread that lives for one period. That needs no lock around the water,
+and took 0.3 to 0.6 of a core at speed 60. Samples are spread over 1.5 s, owners first, so that no queue sees 2,400 at once.
+Only actuator sites answer.
+
+What limits many machines is the packet rate of the plant's network path, not its CPU. At speed 60, 50 machines with
+neighbours together missed 0.02% of deadlines. 250 scattered ones missed 1.8%, with the median answer taking 2.0 s instead of
+1.05 s, while the plant used a quarter of a core. The likely cause is that the test network's tunnel batches packets for each
+peer, and consecutive samples then go to different peers. Sending a machine's samples in one datagram would cut the rate, at
+the price of a relay on each machine. It was not built.
+
+## A real gate moved half as often
+
+The plant first dated a command by its arrival, say T + 0.1 s. The guard then saw only 9.9 s at the sample of T + 10 s, and
+would have held every second decision, which the simulator never shows. Found by reading. Commands are now dated by the
+period in which the water feels them, and the arrival time decides only expiry and the age of the data.
+
+## Overload
+
+With 59% of deadlines missed on a saturated machine, P4 broke 21 times, and it broke again on 50 machines after a partition
+(4 times) and a pause (12 times). In the two cases examined, a gate was closing from a hardware trip under the label `mesh`,
+far above its holding. The control law now labels that move `safety`. After that, a city of 200 sites pinned to one core kept
+all four promises with 49%, 91% and 99% of its deadlines missed. The plant also ignores a heartbeat that comes too late to
+carry a valid command: otherwise a slow controller would keep the hardware from taking over.
