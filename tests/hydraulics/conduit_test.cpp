@@ -188,6 +188,21 @@ TEST(ConduitTest, CapsAKinematicWaveModelAtFullFlowAndFloodsTheRest) {
   EXPECT_NEAR(sewer.measure_outflow_m3s("J0"), 1.5 - full_m3s, 0.005);
 }
 
+TEST(ConduitTest, SpillsSteadilyFromAManholeIntoAWideStreetAboveThePipe) {
+  TestSewer sewer(
+      make_city(
+          "[JUNCTIONS]\nJ0 1 9\nJ1 0.5 9\n[OUTFALLS]\nOUT 0 FREE\n[CONDUITS]\nPIPE J0 J1 75 0.013 0 0\n"
+          "STREET J0 J1 75 0.02 1.5 1.5\nEXIT J1 OUT 50 0.013 0 0\n[XSECTIONS]\nPIPE CIRCULAR 0.8 0 0 0\n"
+          "STREET RECT_OPEN 0.5 90 0 0\nEXIT RECT_OPEN 3 9 0 0\n" +
+          write_inflow(3)),
+      {.step_ms = 2500});
+  sewer.run_until(600);
+  for (int time_s = 605; time_s < 1200; time_s += 5) {
+    sewer.run_until(time_s);
+    ASSERT_NEAR(sewer.get_depth_m("J0"), 1.53, 0.03) << time_s;
+  }
+}
+
 TEST(ConduitTest, PassesFlowThroughShortConduitsAndTinyNodesAtTheLongestStep) {
   for (const double tailwater_m : {0, 5}) {
     const Channel channel{.count = 20,

@@ -22,7 +22,8 @@ Stores::Stores(const City& city, const Sections& sections, const Layout& layout,
       blocks_(native::get_block_count(layout.get_store_count())),
       volumes_ml_(blocks_.size() * kLaneCount),
       depths_m_(volumes_ml_.size()),
-      previous_depths_m_(volumes_ml_.size()),
+      volumes_m3_(volumes_ml_.size()),
+      previous_volumes_m3_(volumes_ml_.size()),
       signals_(volumes_ml_.size()),
       stale_stores_(volumes_ml_.size()) {
   ranges_.resize(volumes_ml_.size());
@@ -60,13 +61,6 @@ void Stores::fill_to_depth(uint32_t store, double depth_m) {
 
 void Stores::set_outfall_depth(uint32_t store, float depth_m) {
   load_segment(store, make_outfall_segment(depth_m));
-}
-
-float Stores::get_net_inflow_m3(uint32_t store) const {
-  const StoreSignal signal = signals_[store];
-  const float area_m2 =
-      blocks_[store / kLaneCount].compliance_scale_s[store % kLaneCount] / signal.compliance_s_m2;
-  return (signal.depth_m - depths_m_[store]) * area_m2;
 }
 
 void Stores::settle() {
@@ -123,7 +117,8 @@ void Stores::load_segment(uint32_t store, const AreaSegment& segment) {
 }
 
 size_t Stores::run_kernel(size_t first_block, size_t block_count, uint32_t* stale_stores) {
-  const StoreArrays arrays{volumes_ml_.data(), previous_depths_m_.data(), depths_m_.data(), signals_.data()};
+  const StoreArrays arrays{volumes_ml_.data(), previous_volumes_m3_.data(), volumes_m3_.data(),
+                           depths_m_.data(), signals_.data()};
   return kernels_.update_stores(blocks_.data() + first_block, block_count, arrays, first_block * kLaneCount,
                                 stale_stores);
 }

@@ -23,8 +23,8 @@ class Stores {
   std::span<const int64_t> get_volumes_ml() const { return volumes_ml_; }
   const StoreSignal* get_signals() const { return signals_.data(); }
   float get_depth_m(uint32_t store) const { return depths_m_[store]; }
-  // The gain of volume in the last step, as the change of depth implies it. Not for an outfall.
-  float get_net_inflow_m3(uint32_t store) const;
+  // The gain of volume in the last step.
+  float get_net_inflow_m3(uint32_t store) const { return volumes_m3_[store] - previous_volumes_m3_[store]; }
   // Above this volume the store floods.
   int64_t get_capacity_ml(uint32_t store) const { return ranges_[store].capacity_ml; }
   bool is_outfall(uint32_t store) const { return ranges_[store].count == 0; }
@@ -36,8 +36,8 @@ class Stores {
   // Derives every depth from its volume, with the water at rest.
   void settle();
 
-  // Makes the current depths the previous ones, from which the signals are predicted.
-  void begin_step() { depths_m_.swap(previous_depths_m_); }
+  // Makes the current volumes the previous ones, from which the signals are predicted.
+  void begin_step() { volumes_m3_.swap(previous_volumes_m3_); }
   // Derives the slice's depths from its volumes, and appends the stores that are negative or over their
   // capacity to `out_of_range_stores`, ascending. Their depths need refresh_depth() once they are in range.
   void update_depths(Slice slice, std::vector<uint32_t>& out_of_range_stores);
@@ -45,6 +45,8 @@ class Stores {
 
   void transfer_state(auto& archive) {
     archive.transfer(volumes_ml_);
+    archive.transfer(volumes_m3_);
+    archive.transfer(previous_volumes_m3_);
     archive.transfer(depths_m_);
     archive.transfer(signals_);
   }
@@ -67,7 +69,8 @@ class Stores {
   std::vector<StoreBlock> blocks_;
   AlignedVector<int64_t> volumes_ml_;
   AlignedVector<float> depths_m_;
-  AlignedVector<float> previous_depths_m_;
+  AlignedVector<float> volumes_m3_;  // At the end of the last step, and of the one before.
+  AlignedVector<float> previous_volumes_m3_;
   AlignedVector<StoreSignal> signals_;
   AlignedVector<uint32_t> stale_stores_;
 };

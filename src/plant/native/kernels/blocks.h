@@ -13,10 +13,10 @@ inline constexpr double kMlPerM3 = 1e6;
 // Several times the Amazon's flow: it keeps every transfer within the kernels' integer range.
 inline constexpr float kMaxFlowM3s = 1e6F;
 
-// Links see each depth extrapolated by one step, which damps oscillations that are a few steps long and
-// leaves steady flow unchanged. A link whose loop gain would pass this limit, of the 2 at which it would
-// oscillate, takes only part of its change of flow. journal/plant-stability.md has the derivation and the
-// trials.
+// Links see each depth extrapolated by one step of its net inflow, which damps oscillations that are a few
+// steps long and leaves steady flow unchanged. A link whose loop gain would pass this limit, of the 2 at
+// which it would oscillate, takes only part of its change of flow. journal/plant-stability.md has the
+// derivation and the trials.
 inline constexpr float kMaxLoopGain = 1.6F;
 // The extrapolation raises the gain by half, and the rest of this factor is margin.
 inline constexpr float kComplianceFactor = 2;
@@ -137,7 +137,8 @@ struct LinkArrays {
 // The state of all stores.
 struct StoreArrays {
   const int64_t* volumes_ml;
-  const float* previous_depths_m;
+  const float* previous_volumes_m3;
+  float* volumes_m3;  // An output, as are the rest.
   float* depths_m;
   StoreSignal* signals;
 };

@@ -15,6 +15,7 @@ inline constexpr float kMaxVelocityMps = 15;
 inline constexpr float kReliefFilling = 0.5F;
 // Of the middle section. A loss at a dry exit would otherwise keep it dry.
 inline constexpr float kMinExitArea = 0.25F;
+// Keeps divisions finite. An end at this filling is dry.
 inline constexpr float kMinFilling = 1e-5F;
 
 struct ConduitEnds {
@@ -146,13 +147,13 @@ inline Floats compute_forward_limit(ConduitLanes lanes, const ConduitEnds& ends,
   const Floats conveyance = entry.area * entry.radius_factor * entry.radius_factor;
   const Floats coasting = max(flow - steady, 0) * conveyance /
                           (conveyance + lanes.get(&ConduitBlock::friction_gain) * (abs(flow) + steady));
-  return min(steady + coasting, fastest);
+  return ends.from_filling > kMinFilling ? min(steady + coasting, fastest) : 0;
 }
 
 inline FlowDemand limit_flow(ConduitLanes lanes, const ConduitEnds& ends, const Momentum& momentum,
                              Floats forward_limit) {
   const Floats reverse_limit =
-      lanes.get(&ConduitBlock::full_area_m2) * kMaxVelocityMps * min(ends.to_filling, 1);
+      lanes.get(&ConduitBlock::full_area_m2) * kMaxVelocityMps * min(ends.to_filling - kMinFilling, 1);
   const Floats flow = max(min(momentum.flow_m3s, forward_limit), -reverse_limit);
   // The flow answers to the head at both ends, and to the wetted section at the end that supplies it.
   const Floats damping = 1 - momentum.retention;

@@ -13,10 +13,13 @@ inline uint32_t update_store_lanes(const StoreBlock& block, size_t lane, const S
   const Floats low_area = load(block.low_area_m2 + lane);
   const Floats area = sqrt(max(low_area * low_area + 2 * load(block.area_slope_m + lane) * excess, 1e-6F));
   const Floats depth = load(block.low_depth_m + lane) + 2 * excess / (low_area + area);
-  const Floats predicted = depth + (depth - load(stores.previous_depths_m + first_store));
+  // By volume: a store that has just spread into a wide channel will not rise as it did in the shaft below.
+  const Floats per_area = 1 / area;
+  const Floats predicted = depth + (volume - load(stores.previous_volumes_m3 + first_store)) * per_area;
+  store(stores.volumes_m3 + first_store, volume);
   store(stores.depths_m + first_store, depth);
   const auto [low_signals, high_signals] =
-      interleave(predicted, load(block.compliance_scale_s + lane) / area);
+      interleave(predicted, load(block.compliance_scale_s + lane) * per_area);
   store(stores.signals + first_store, low_signals);
   store(stores.signals + first_store + kWidth / 2, high_signals);
   const uint32_t below_high_bits = get_sign_bits(volume - load(block.high_volume_m3 + lane));
