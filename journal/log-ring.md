@@ -29,11 +29,11 @@ bit by trying all 256, so that fault costs no record.
 
 The first plan was a gap record written by the site. But the site does not know what left it, and a rolled-back disk
 does not know that it is one. So the site states only facts: each boot record names the last key on the disk and whether
-the actuator echoed a later one, and an absence item names a range that the disk lacks. The historian derives the gaps from
+the I/O module holds a later one, and an absence item names a range that the disk lacks. The historian derives the gaps from
 the keys that it holds. A late copy then needs no special case: the site's gaps are deleted and derived again.
 
-One loss stays invisible: a rollback of records that never left and moved nothing. Closing it needs the last synced key
-in the I/O hardware, sent with each heartbeat. That was not built.
+At first the I/O module held only each actuator's last command, so a rollback of records that never left and moved nothing
+was invisible. It now also keeps the last synced key; see [review.md](review.md).
 
 ## Size
 

@@ -23,7 +23,8 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
 
 }  // namespace
 
-Controller::Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch)
+Controller::Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch,
+                       RecordKey synced_key)
     : sensor_monitor_(config),
       next_decision_ms_(config.actuators.empty() ? INT64_MAX : 0),
       config_(config),
@@ -31,7 +32,7 @@ Controller::Controller(const SiteConfig& config, Platform& platform, Instant now
       mode_(get_commissioned_mode(config.mode)),
       law_(config, now),
       mesh_(config, now, epoch),
-      log_(config, platform.get_disk(), epoch),
+      log_(config, platform.get_disk(), epoch, synced_key),
       uplink_(config, platform, log_, epoch),
       actuators_(config, log_, uplink_, epoch),
       spill_logger_(config) {}

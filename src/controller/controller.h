@@ -23,8 +23,10 @@ namespace stormmesh {
 
 class Controller {
  public:
-  // `epoch` comes from the hardware boot counter and starts at 1.
-  Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch);
+  // `epoch` and `synced_key` come from the I/O module; see EventLog. After each cycle the host stores
+  // get_log().get_last_key() there.
+  Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch,
+             RecordKey synced_key = {});
   Controller(const Controller&) = delete;
   Controller& operator=(const Controller&) = delete;
 

@@ -6,8 +6,8 @@ namespace stormmesh {
 namespace {
 
 // The first frame of the file is the plant's state, or empty to start from the warm-up. Each later
-// frame is a series of inputs: a kind, a site, and for a command its content and arrival time.
-enum class InputKind : uint8_t { kHeartbeat, kCommand, kBoot, kAdvance };
+// frame is a series of inputs: a kind, a site, and the other arguments of the call.
+enum class InputKind : uint8_t { kHeartbeat, kCommand, kBoot, kAdvance, kSyncedKey };
 
 }  // namespace
 
@@ -51,6 +51,13 @@ uint32_t JournaledPlant::increment_boot_count(SiteIndex site) {
   return plant_.increment_boot_count(site);
 }
 
+void JournaledPlant::record_synced_key(SiteIndex site, RecordKey key) {
+  if (key > plant_.get_synced_key(site)) {
+    plant_.record_synced_key(site, key);
+    append_input(InputKind::kSyncedKey, site, key);
+  }
+}
+
 void JournaledPlant::advance() {
   plant_.advance(pool_);
   append_input(InputKind::kAdvance, kNoSite);
@@ -89,6 +96,10 @@ void JournaledPlant::replay_inputs(std::span<const std::byte> inputs) {
       plant_.record_heartbeat(site);
     } else if (kind == InputKind::kBoot) {
       plant_.increment_boot_count(site);
+    } else if (kind == InputKind::kSyncedKey) {
+      RecordKey key;
+      reader.transfer(key);
+      plant_.record_synced_key(site, key);
     } else {
       Command command;
       int64_t now_ms = 0;

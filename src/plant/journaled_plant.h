@@ -27,6 +27,7 @@ class JournaledPlant {
   void record_heartbeat(SiteIndex site);
   CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms);
   uint32_t increment_boot_count(SiteIndex site);
+  void record_synced_key(SiteIndex site, RecordKey key);
   void advance();
 
   // Makes every input so far durable with one write and one sync. Safe beside the calls that take a site.

@@ -20,7 +20,8 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics)
       release_meter_(actuators_),
       history_(city),
       readings_(actuators_.get_drives().size()),
-      boot_counts_(city.sites.size()) {
+      boot_counts_(city.sites.size()),
+      synced_keys_(city.sites.size()) {
   for (const Site& site : city.sites) {
     site_nodes_.push_back(site.node);
   }
@@ -143,6 +144,7 @@ void Plant::transfer_state(Self& self, Archive& archive) {
   };
   archive.transfer(self.time_ms_);
   archive.transfer(self.boot_counts_);
+  archive.transfer(self.synced_keys_);
   Sensors::transfer_state(self.sensors_, archive);
   Actuators::transfer_state(self.actuators_, archive);
   ReleaseMeter::transfer_state(self.release_meter_, archive);

@@ -7,6 +7,7 @@
 // The plant applies the scenario's sensor_* and actuator_stuck faults itself.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -81,6 +82,12 @@ class Plant {
   // The hardware boot counter: returns the new epoch, from 1.
   uint32_t increment_boot_count(SiteIndex site) { return ++boot_counts_[site]; }
 
+  // The I/O module keeps the largest key that its controller has reported durable, which exposes a rollback.
+  void record_synced_key(SiteIndex site, RecordKey key) {
+    synced_keys_[site] = std::max(synced_keys_[site], key);
+  }
+  RecordKey get_synced_key(SiteIndex site) const { return synced_keys_[site]; }
+
   // The rows of the sample periods that have ended since the last call.
   PlantEvidence take_evidence();
   PlantStatistics compute_statistics() const;
@@ -113,6 +120,7 @@ class Plant {
   std::vector<uint32_t> site_nodes_;
   std::vector<ActuatorReading> readings_;
   std::vector<uint32_t> boot_counts_;
+  std::vector<RecordKey> synced_keys_;
   PlantEvidence evidence_;
 };
 

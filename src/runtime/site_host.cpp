@@ -38,12 +38,12 @@ SiteHost::SiteHost(const SiteSetup& setup, DiskMedium& medium, SiteObservations&
   find_next_fault_event();
 }
 
-void SiteHost::boot(int64_t now_ms, uint32_t epoch) {
+void SiteHost::boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key) {
   run_until(now_ms);
   const Instant origin(Duration(derive_seed(random_.draw_bits(), epoch) >> 32));
   clock_.set(now_ms_, origin, crystal_drift_ppm_ + faults_.clock_drift_ppm);
   epoch_ = epoch;
-  controller_.emplace(*setup_.config, static_cast<Platform&>(*this), origin, epoch);
+  controller_.emplace(*setup_.config, static_cast<Platform&>(*this), origin, epoch, synced_key);
   is_running_ = true;
   ++observations_.statistics.boot_count;
   trace_leases();
@@ -61,6 +61,10 @@ LinkFilter SiteHost::get_link_filter(size_t link_index) const {
 void SiteHost::finish_cycle(const CycleResult& result) {
   if (result.has_decided) {
     count_decision(result);
+  }
+  if (const RecordKey key = controller_->get_log().get_last_key(); key != sent_synced_key_) {
+    sent_synced_key_ = key;
+    output_->send_synced_key(site_, key);
   }
   follow_controller();
 }

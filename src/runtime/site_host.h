@@ -58,6 +58,8 @@ class SiteOutput {
   // To every radio neighbour.
   virtual void send_frame(SiteIndex site, const Frame& frame) = 0;
   virtual void send_command(SiteIndex site, const Command& command, int64_t now_ms) = 0;
+  // To the I/O module, after a cycle that finds a newer durable record.
+  virtual void send_synced_key(SiteIndex site, RecordKey key) = 0;
   virtual void send_backhaul(SiteIndex site, std::span<const uint8_t> message) = 0;
   virtual void record(const OfferRow& row) = 0;
   virtual void record(const HoldingRow& row) = 0;
@@ -88,7 +90,8 @@ class SiteHost final : private Platform {
   // A fault has killed the controller and is still in force.
   bool is_down() const { return faults_.is_down || (has_crashed_at_step_ && faults_.crash_step); }
   bool needs_boot() const { return !is_running_ && !controller_ && !is_down() && !faults_.is_paused; }
-  void boot(int64_t now_ms, uint32_t epoch);
+  // `epoch` and `synced_key` come from the I/O module.
+  void boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key);
 
   // Takes note of a neighbour's transmission, before or after its arrival time. Frames of different
   // links may come in any order.
@@ -218,6 +221,7 @@ class SiteHost final : private Platform {
   AgeHistogram* news_ages_;
   int64_t fault_event_ms_ = INT64_MAX;  // The next one.
   int64_t weather_change_ms_ = 0;
+  RecordKey sent_synced_key_;
   uint32_t epoch_ = 0;
   bool expects_news_;
   bool is_wet_ = false;  // Until `weather_change_ms_`.

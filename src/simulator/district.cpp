@@ -86,7 +86,7 @@ inline void District::take_sample(uint32_t position, int64_t now_ms) {
   if (host.find_running_controller() == nullptr || wake_times_ms_[position] <= now_ms) [[unlikely]] {
     host.run_until(now_ms);
     if (host.needs_boot()) {
-      host.boot(now_ms, plant_.increment_boot_count(site));
+      host.boot(now_ms, plant_.increment_boot_count(site), plant_.get_synced_key(site));
     }
   }
   const Sample sample = plant_.read_sample(site);

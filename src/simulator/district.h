@@ -71,6 +71,7 @@ class alignas(64) District final : public SiteOutput {
 
   void send_frame(SiteIndex site, const Frame& frame) override;
   void send_command(SiteIndex site, const Command& command, int64_t now_ms) override;
+  void send_synced_key(SiteIndex site, RecordKey key) override { plant_.record_synced_key(site, key); }
   void send_backhaul(SiteIndex site, std::span<const uint8_t> message) override {
     backhaul_.push(site, message);
   }

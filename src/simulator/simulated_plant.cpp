@@ -48,6 +48,10 @@ uint32_t SimulatedPlant::increment_boot_count(SiteIndex site) {
   return journal_ ? journal_->increment_boot_count(site) : plant_->increment_boot_count(site);
 }
 
+void SimulatedPlant::record_synced_key(SiteIndex site, RecordKey key) {
+  journal_ ? journal_->record_synced_key(site, key) : plant_->record_synced_key(site, key);
+}
+
 void SimulatedPlant::advance(bool is_pool_free) {
   if (!is_finished()) {
     journal_ ? journal_->advance() : plant_->advance(is_pool_free ? &pool_ : nullptr);

@@ -26,7 +26,7 @@ class SimulatedPlant {
   bool is_finished() const { return plant_->is_finished(); }
   bool is_reachable() const { return is_reachable_; }
 
-  // These four may run concurrently for different sites.
+  // The functions that take a site may run concurrently for different sites.
   Sample read_sample(SiteIndex site) {
     Sample sample = plant_->read_sample(site);
     sample.wall_time_ms += time_ms_ - sample.time_ms;
@@ -36,6 +36,8 @@ class SimulatedPlant {
   void record_heartbeat(SiteIndex site);
   void apply_command(SiteIndex site, const Command& command, int64_t now_ms);
   uint32_t increment_boot_count(SiteIndex site);
+  void record_synced_key(SiteIndex site, RecordKey key);
+  RecordKey get_synced_key(SiteIndex site) const { return plant_->get_synced_key(site); }
 
   // With `is_pool_free` false, the calling thread does it all, beside other work on the pool.
   void advance(bool is_pool_free);

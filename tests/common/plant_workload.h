@@ -16,7 +16,7 @@ inline void run_random_period(JournaledPlant& journal, const Plant& plant) {
   for (size_t site = 0; site < plant.get_site_count() && !is_silent; ++site) {
     journal.record_heartbeat(site);
     if (random.draw_bool(0.01)) {
-      journal.increment_boot_count(site);
+      journal.record_synced_key(site, {journal.increment_boot_count(site), 1});
     }
     if (random.draw_bool(0.05)) {
       journal.apply_command(site, make_command(plant, random.draw_index(2)), plant.get_time_ms() + 7);
@@ -35,6 +35,7 @@ inline std::vector<double> list_observations(Plant& plant) {
   for (size_t site = 0; site < plant.get_site_count(); ++site) {
     const Sample sample = plant.read_sample(site);
     values.push_back(sample.depth_m);
+    values.push_back(plant.get_synced_key(site).epoch);
     values.insert(values.end(), sample.totalisers_ml.begin(), sample.totalisers_ml.end());
     for (const ActuatorReading& reading : sample.actuators) {
       values.insert(

@@ -17,6 +17,8 @@ struct ReceivedFrame {
 const SiteConfig& get_site_config();
 Platform& get_platform();
 uint32_t get_boot_count();
+RecordKey get_synced_key();
+void store_synced_key(RecordKey key);
 Instant get_time();
 const Sample* poll_sample();
 const ReceivedFrame* poll_frame();
@@ -37,13 +39,14 @@ extern "C" void abort() { __builtin_trap(); }
 extern "C" [[noreturn]] void run_firmware() {
   using namespace stormmesh;
   controller.emplace(board::get_site_config(), board::get_platform(), board::get_time(),
-                     board::get_boot_count());
+                     board::get_boot_count(), board::get_synced_key());
   for (;;) {
     const Instant now = board::get_time();
     if (const Sample* sample = board::poll_sample();
         sample != nullptr && controller->handle_sample(now, now, *sample).has_heartbeat) {
       board::send_heartbeat();
     }
+    board::store_synced_key(controller->get_log().get_last_key());
     if (const board::ReceivedFrame* frame = board::poll_frame()) {
       controller->handle_frame(now, frame->neighbour_index, frame->payload, frame->waited);
     }

@@ -71,6 +71,22 @@ TEST_F(FaultTest, DamagedDisksAreReported) {
   EXPECT_EQ(run_fault("log_bit_flip", kAll).read_rows<DiskDamageRow>().size(), kSiteCount);
 }
 
+// P2. The historian and the radio are down, so nothing that a site logs after 600 s leaves it.
+TEST_F(FaultTest, ARollbackOfRecordsThatNeverLeftTheSiteLeavesAGap) {
+  const SimulatedRun run({.scenario_tables = format_fault("historian_outage", 600, 1800) +
+                                             format_fault("radio_loss", 600, 1800, kAll, "1.0") +
+                                             format_fault("clock_jump", 1500, 100, kAll, "3600") +
+                                             format_fault("disk_rollback", 1800, 60, kAll, "600")});
+  run.expect_recovery();
+  std::vector<bool> has_gap(kSiteCount);
+  for (const StoredRecord& stored : run.read_records()) {
+    if (stored.record.kind == RecordKind::kGap) {
+      has_gap[stored.site] = true;
+    }
+  }
+  EXPECT_THAT(has_gap, Each(true)) << "every site logged the clock jump and lost that record";
+}
+
 TEST_F(FaultTest, AFullDiskDoesNotHinderAPreallocatedLog) {
   EXPECT_EQ(run_fault("disk_full", kAll).summary.ledger, get_calm_run().summary.ledger);
 }

@@ -83,7 +83,7 @@ class ControllerDaemon final : private SiteOutput {
     if (const int64_t earliest_ms = trace_.get_page().earliest_boot_ms; earliest_ms > 0) {
       std::this_thread::sleep_for(std::chrono::microseconds(clock_.read_wait_us(earliest_ms)));
     }
-    boot(request_epoch());
+    boot(request_boot());
     trace_.get_page().is_ready = true;
     while (!host_->is_down() && !host_->needs_boot()) {
       const int64_t wake_ms =
@@ -95,28 +95,29 @@ class ControllerDaemon final : private SiteOutput {
   }
 
  private:
-  uint32_t request_epoch() {
+  BootReply request_boot() {
     const BootRequest request{boot_nonce_, medium_.get_size() == 0};
-    for (int64_t retry_us = kFirstBootRetryUs; !epoch_; retry_us = std::min(2 * retry_us, kMaxBootRetryUs)) {
+    for (int64_t retry_us = kFirstBootRetryUs; !boot_reply_;
+         retry_us = std::min(2 * retry_us, kMaxBootRetryUs)) {
       io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(request)));
       io_port_.flush();
       io_port_.get_socket().wait_readable(retry_us);
       io_port_.receive([this](const ReceivedMessage& message) { handle_io_message(message); });
     }
-    return *epoch_;
+    return *boot_reply_;
   }
 
-  void boot(uint32_t epoch) {
+  void boot(const BootReply& reply) {
     read_clock();
     boot_ms_ = now_ms_;
     next_due_ms_ = (now_ms_ + kPeriodMs - 1) / kPeriodMs * kPeriodMs;
-    trace_.begin_boot(now_ms_, epoch);
+    trace_.begin_boot(now_ms_, reply.epoch);
     host_.emplace(setup_, medium_, trace_.get_progress().observations, now_ms_);
     host_->set_output(*this);
     if (!host_->needs_boot()) {
       die();
     }
-    host_->boot(now_ms_, epoch);
+    host_->boot(now_ms_, reply.epoch, reply.synced_key);
     publish();
     handle_pending_sample();
     publish();
@@ -155,7 +156,7 @@ class ControllerDaemon final : private SiteOutput {
 
   void accept_message(const BootReply& reply) {
     if (reply.nonce == boot_nonce_) {
-      epoch_ = reply.epoch;
+      boot_reply_ = reply;
     }
   }
 
@@ -177,7 +178,8 @@ class ControllerDaemon final : private SiteOutput {
     now_ms_ = std::max(now_ms_, sample.time_ms);
     reply_ = {.sample_time_ms = sample.time_ms};
     reply_.has_heartbeat = host_->handle_sample(now_ms_, sample);
-    has_reply_ = !record_.actuators.empty();
+    reply_.synced_key = synced_key_;
+    has_reply_ = !record_.actuators.empty() || synced_key_ > message->synced_key;
 
     count_deadlines(sample.time_ms);
     if (!sample.is_final && record_.config.mode == SiteMode::kMesh) {
@@ -237,6 +239,7 @@ class ControllerDaemon final : private SiteOutput {
   void send_command(SiteIndex /*site*/, const Command& command, int64_t /*now_ms*/) override {
     reply_.commands.push_back(command);
   }
+  void send_synced_key(SiteIndex /*site*/, RecordKey key) override { synced_key_ = key; }
   void send_backhaul(SiteIndex /*site*/, std::span<const uint8_t> message) override {
     io_port_.queue(kHistorianPeerIndex, std::as_bytes(message));
   }
@@ -257,7 +260,8 @@ class ControllerDaemon final : private SiteOutput {
   std::optional<SiteHost> host_;
   int64_t now_ms_ = 0;
   uint64_t boot_nonce_ = draw_nonce();
-  std::optional<uint32_t> epoch_;
+  std::optional<BootReply> boot_reply_;
+  RecordKey synced_key_;
   int64_t boot_ms_ = 0;
   int64_t newest_sample_ms_ = -1;
   int64_t next_due_ms_ = 0;

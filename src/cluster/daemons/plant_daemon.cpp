@@ -79,11 +79,13 @@ class PlantShard {
 
  private:
   void queue_sample(size_t peer_index, int64_t time_ms) {
-    Sample sample = context_.plant->read_sample(peers_[peer_index].id);
+    const SiteIndex site = peers_[peer_index].id;
+    Sample sample = context_.plant->read_sample(site);
     // After the storm the water stands still, but the sites need time to pass to upload their logs.
     sample.wall_time_ms += time_ms - sample.time_ms;
     sample.time_ms = time_ms;
-    port_.queue(peer_index, serialise_value(MessageFromPlant(SampleMessage::copy_sample(sample))));
+    port_.queue(peer_index, serialise_value(MessageFromPlant(
+                                SampleMessage::copy_sample(sample, context_.plant->get_synced_key(site)))));
   }
 
   void handle_message(size_t peer_index, const SampleReply& reply) {
@@ -97,7 +99,8 @@ class PlantShard {
     if (reply.has_heartbeat && is_timely) {
       context_.journal.record_heartbeat(site);
     }
-    if (!context_.plant->is_finished()) {
+    context_.journal.record_synced_key(site, reply.synced_key);
+    if (context_.plant->has_actuators(site) && !context_.plant->is_finished()) {
       const std::lock_guard lock(context_.mutex);
       context_.status->replies.add(now_ms - reply.sample_time_ms);
     }
@@ -107,7 +110,8 @@ class PlantShard {
     const SiteIndex site = peers_[peer_index].id;
     BootReply& boot = boots_[peer_index];
     if (boot.nonce != request.nonce) {
-      boot = {request.nonce, context_.journal.increment_boot_count(site)};
+      boot = {request.nonce, context_.journal.increment_boot_count(site),
+              context_.plant->get_synced_key(site)};
       if (request.has_empty_disk && boot.epoch > 1) {
         const std::lock_guard lock(context_.mutex);
         context_.disk_damage.append(

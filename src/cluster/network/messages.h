@@ -23,6 +23,8 @@ struct BootRequest {
 struct BootReply {
   uint64_t nonce = 0;
   uint32_t epoch = 0;
+  RecordKey synced_key;
+  uint32_t reserved = 0;
 };
 
 // A Sample that owns its readings.
@@ -30,11 +32,13 @@ struct SampleMessage {
   Sample sample;  // Its spans are empty.
   std::vector<ActuatorReading> actuators;
   std::vector<int64_t> totalisers_ml;
+  RecordKey synced_key;  // As the I/O module has it.
 
-  static SampleMessage copy_sample(const Sample& sample) {
+  static SampleMessage copy_sample(const Sample& sample, RecordKey synced_key) {
     SampleMessage message{sample,
                           {sample.actuators.begin(), sample.actuators.end()},
-                          {sample.totalisers_ml.begin(), sample.totalisers_ml.end()}};
+                          {sample.totalisers_ml.begin(), sample.totalisers_ml.end()},
+                          synced_key};
     message.sample.actuators = {};
     message.sample.totalisers_ml = {};
     return message;
@@ -49,18 +53,20 @@ struct SampleMessage {
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.sample.time_ms, self.sample.wall_time_ms, self.sample.depth_m,
-                    self.sample.is_final, self.actuators, self.totalisers_ml);
+                    self.sample.is_final, self.actuators, self.totalisers_ml, self.synced_key);
   }
 };
 
-// An actuator site's answer to a sample. The heartbeat never arrives without the commands of its cycle.
+// The answer to a sample, from a site that has actuators or a newer synced key than the sample's.
+// The heartbeat never arrives without the commands of its cycle.
 struct SampleReply {
   int64_t sample_time_ms = 0;
   bool has_heartbeat = false;
   std::vector<Command> commands;
+  RecordKey synced_key;
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.sample_time_ms, self.has_heartbeat, self.commands);
+    transfer_values(archive, self.sample_time_ms, self.has_heartbeat, self.commands, self.synced_key);
   }
 };
 

@@ -24,20 +24,24 @@ constexpr uint64_t get_checkpoint_offset(uint8_t index) {
 
 }  // namespace
 
-EventLog::EventLog(const SiteConfig& config, Disk& disk, uint32_t epoch)
+EventLog::EventLog(const SiteConfig& config, Disk& disk, uint32_t epoch, RecordKey synced_key)
     : capacity_(config.log.record_capacity),
       next_key_{epoch, 1},
       disk_(disk),
-      offset_(get_log_offset(config.log)) {}
+      offset_(get_log_offset(config.log)),
+      synced_key_at_boot_(synced_key) {}
 
 void EventLog::open(const Sample& sample) {
   is_recovered_ = is_recovered_ || recover();
   if (!is_recovered_ || get_free_count() == 0) {
     return;
   }
-  // The I/O module is not on the disk, so its echo exposes a rollback that took a command's record.
-  const bool has_lost_records = std::ranges::any_of(
-      sample.actuators, [&](const ActuatorReading& actuator) { return actuator.last_key > get_last_key(); });
+  // The I/O module is not on the disk, so its keys expose a rollback. A command may have reached it from a
+  // cycle that did not live to store the synced key.
+  const bool has_lost_records = synced_key_at_boot_ > get_last_key() ||
+                                std::ranges::any_of(sample.actuators, [&](const ActuatorReading& actuator) {
+                                  return actuator.last_key > get_last_key();
+                                });
   is_open_ = true;
   append({{}, sample.time_ms, RecordKind::kBoot, has_lost_records, 0, 0, pack_key(get_last_key())});
   commit();

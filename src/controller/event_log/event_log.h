@@ -22,8 +22,9 @@ struct LogCursor {
 
 class EventLog {
  public:
-  // `epoch` comes from the hardware boot counter and starts at 1.
-  EventLog(const SiteConfig& config, Disk& disk, uint32_t epoch);
+  // `epoch` comes from the hardware boot counter and starts at 1. `synced_key` is the last value of
+  // get_last_key() that an earlier boot stored in the I/O module.
+  EventLog(const SiteConfig& config, Disk& disk, uint32_t epoch, RecordKey synced_key = {});
 
   // Call first in every cycle. The first call that succeeds recovers the ring and commits the boot record.
   void handle_sample(const Sample& sample) {
@@ -84,6 +85,7 @@ class EventLog {
   RecordKey next_key_;
   Disk& disk_;
   uint64_t offset_;
+  RecordKey synced_key_at_boot_;
   std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer_;
 };
 
