@@ -1,4 +1,4 @@
-add_executable(fault_search fault_search_main.cpp fault_scenario.cpp)
+add_executable(fault_search fault_search_main.cpp fault_scenario.cpp recovery.cpp)
 set_target_properties(fault_search PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 target_link_libraries(fault_search PRIVATE stormmesh_test_support stormmesh_simulator CLI11::CLI11)
 
@@ -9,7 +9,7 @@ foreach(first_seed RANGE 1 200 20)
 endforeach()
 
 # Seeds that once failed. journal/fault-search.md has the causes.
-foreach(seed 243 253 393 610 1267)
+foreach(seed 243 253 393 610 1267 3557)
   add_test(NAME FaultSearch.BroadRegression${seed} COMMAND fault_search --first-seed ${seed})
 endforeach()
 

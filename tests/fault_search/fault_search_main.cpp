@@ -11,6 +11,7 @@
 
 #include "common/files.h"
 #include "fault_search/fault_scenario.h"
+#include "fault_search/recovery.h"
 #include "simulator/simulator.h"
 #include "support/text_file.h"
 #include "support/worker_pool.h"
@@ -65,8 +66,8 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
     if (!summary.undrained_sites.empty()) {
       result.failure += fmt::format("logs not drained: {}\n", fmt::join(summary.undrained_sites, " "));
     }
-    if (!summary.fallback_sites.empty()) {
-      result.failure += fmt::format("not back on the mesh: {}\n", fmt::join(summary.fallback_sites, " "));
+    if (const auto names = list_unrecovered_sites(summary, directory / "run"); !names.empty()) {
+      result.failure += fmt::format("not back on the mesh: {}\n", fmt::join(names, " "));
     }
   } catch (const std::exception& error) {
     result.failure = fmt::format("exception: {}\n", error.what());

@@ -1,0 +1,43 @@
+# The fault search
+
+## Problem
+
+Faults chosen by hand test what their author thought of. The search draws a city, a storm, faults and operators' orders
+from one seed, and needs no expected output: the audit and recovery are the oracle. Cities of 10 to 59 sites over 4 h cost
+about 0.1 s a seed, so 10,000 seeds take minutes.
+
+## Is the search strong enough?
+
+Planted bugs measure that. The first mix drew 2 to 13 faults of any of 28 kinds, with log-uniform durations of 1 to 2,400 s.
+
+| planted bug | seeds to catch it, broad mix | races mix | why the broad mix was weak |
+| --- | ---: | ---: | --- |
+| `apply_expired_command` | none in 300 | 1 | a pause must start exactly with a sample to fall between deciding and acting |
+| `ignore_min_run` | none in 300 | 1 | the law keeps the minimum run by itself; only contradictory orders reach the guard |
+| `reboot_into_share` | none in 242 | 1 | the site must return while its old loan still runs |
+| `log_spill_increments` | about 24 | 1 | it needs a crash during a spill |
+| `reset_age_at_relay` | about 7 | 1 | |
+| ten others | 1 | 1 | |
+| `acknowledge_before_commit` | none in 300 | not run | the historian's refill repairs it, so it is harmless end to end; it was removed and a unit test checks the order |
+
+A wrong guess: `reboot_into_share` seemed to be caught at seed 243. That was the real bug below. Planted bugs are now sought
+only on seeds that a plain build is tested to pass.
+
+The races mix is a second workload, not a change to the first, so that every seed that had failed kept its meaning.
+
+## What it found
+
+| seeds | violation | cause |
+| --- | --- | --- |
+| 26 of the first 1,600 broad seeds, such as 243, 253, 393, 610 and 1267; races seed 167 | P4: a release of 3 to 15 times the holding, or against a holding of 0 | After a hardware trip the gate was wide open. The controller stepped it shut over a whole stroke under the reason `mesh`, though no grant covered those steps. Fixed in the controller; the audit was not changed. |
+| broad seed 3557 | a site was not back on the mesh | The test was wrong, see below. |
+
+## A test that was replaced
+
+Recovery was first judged at one instant, the end of the run. In seed 3557 the site had rejoined at 8,055 s, stayed on the
+mesh for 6,340 s, and lost its news 5 s before the end to ordinary frame loss. On a radio that loses 15 to 30% of frames no
+protocol can pass a one-instant test on every seed. That test would also have passed a site that had flapped for the whole
+healing time.
+
+The replacement reads the mode records of the last 15 minutes. It fails a site that was in fallback for over 90 s of them, or
+that ends the run in a fallback older than 60 s. The seed and the workload are unchanged, and 3557 is a regression test.
