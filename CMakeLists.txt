@@ -41,6 +41,8 @@ foreach(layer protocol controller support city radio historian plant baselines a
   endif()
 endforeach()
 
+include(cmake/Packaging.cmake)
+
 if(STORMMESH_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -7,7 +7,7 @@ ifneq ($(STORMMESH_SWMM_LIBRARY),)
 export STORMMESH_SWMM_LIBRARY
 endif
 
-.PHONY: build demo test build-tests check-tools lint sanitize fuzz firmware bench swmm clean
+.PHONY: build demo package test build-tests check-tools lint sanitize fuzz firmware bench swmm clean
 
 build:
 	scripts/install_packages.sh scripts/packages.txt
@@ -17,6 +17,10 @@ build:
 demo: build
 	build/bin/stormmesh run examples/lindmere/cells.toml --out out/demo --force
 	@echo "Results are in out/demo"
+
+package: build
+	printf '%s\n' dpkg-dev file | scripts/install_packages.sh -
+	cpack --config build/CPackConfig.cmake -B dist
 
 build-tests:
 	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt

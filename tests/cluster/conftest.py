@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-PROGRAM = os.environ.get("STORMMESH_PROGRAM", str(Path(__file__).parents[2] / "build/bin/stormmesh"))
+PROGRAM = os.environ.get("STORMMESH_PROGRAM", str(Path(__file__).resolve().parents[2] / "build/bin/stormmesh"))
 SECRET = "5a" * 32
 SITE_COUNT = 24
 # Only a hung run reaches it, on any machine.
@@ -27,7 +27,7 @@ def make_environment(secret):
 
 def run_program(*arguments, secret=None):
     return subprocess.run([PROGRAM, *map(str, arguments)], env=make_environment(secret), text=True,
-                          capture_output=True, timeout=TIMEOUT_S)
+                          errors="replace", capture_output=True, timeout=TIMEOUT_S)
 
 
 def wait_until(condition):
@@ -56,7 +56,7 @@ class Launcher:
                                             start_new_session=True)
 
     def read_output(self):
-        return self.log_path.read_text()
+        return self.log_path.read_text(errors="replace")
 
     def wait_for_exit(self, expected_status=0):
         assert self.process.wait(TIMEOUT_S) == expected_status, self.read_output()

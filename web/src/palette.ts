@@ -8,6 +8,7 @@ export const COLOURS = {
   amber: "#dd8a00",
   red: "#d12f2f",
   purple: "#8a3fc7",
+  olive: "#6b6a1e",
   magenta: "#c2287e",
 };
 
@@ -31,8 +32,8 @@ const STATE_COLOURS = new Map(
     safety: COLOURS.magenta,
     override: COLOURS.purple,
     lockout: COLOURS.red,
-    down: COLOURS.ink,
-    silent: COLOURS.ink,
+    down: COLOURS.olive,
+    silent: COLOURS.olive,
     spill: COLOURS.red,
     high_level: COLOURS.magenta,
     hardware_trip: COLOURS.magenta,

@@ -6,7 +6,8 @@ namespace stormmesh {
 namespace {
 
 // A status tells the historian which records to ask for again, so it is frequent while a run waits for logs.
-constexpr int64_t kFinalStatusPeriodMs = 120'000;
+// It is also how an operator sees an overridden gate reach its setting.
+constexpr int64_t kAwaitedStatusPeriodMs = 120'000;
 
 // Clamps to 0..max_value, and maps NaN to 0.
 uint32_t round_into(float value, float max_value) {
@@ -21,7 +22,8 @@ StatusReporter::StatusReporter(const SiteConfig& config)
 
 Status StatusReporter::make_status(const Sample& sample, SiteCondition condition) {
   // All sites share the period's phase, so that their statuses share frames.
-  const int64_t period_ms = sample.is_final ? kFinalStatusPeriodMs : kIdleStatusPeriodMs;
+  const bool is_awaited = sample.is_final || condition.mode == OperatingMode::kOverride;
+  const int64_t period_ms = is_awaited ? kAwaitedStatusPeriodMs : kIdleStatusPeriodMs;
   due_ms_ = (sample.time_ms / period_ms + 1) * period_ms;
   depth_m_ = sample.depth_m;
   condition_ = condition;

@@ -26,6 +26,7 @@ export function createLegend(highlights: string[]): HTMLElement {
     ),
     createKey("square", gateColours, "gate open to shut"),
     createKey("triangle", [getActuatorColour(1, true)], "pump running"),
+    createKey("dot", [COLOURS.ink], "outfall"),
     createKey("ring", [COLOURS.red], "river spill"),
     createKey("ring", [COLOURS.purple], "street flooding"),
     ...highlights.map((state) => createKey("dot", [getStateColour(state)], formatIdentifier(state))),

@@ -20,6 +20,7 @@ export interface Viewport {
 }
 
 const MAX_LABELLED_OUTFALL_COUNT = 60;
+const LABEL_HEIGHT = 10;
 const TRUNK_DEPTH_MM = 1000;
 const MIN_SPACING_FOR_NAMES = 90;
 
@@ -82,6 +83,7 @@ class PathBatch extends Map<string, Path2D> {
 export class Painter {
   private readonly points: Point[];
   private readonly symbolRadius: number;
+  private readonly labels: { left: number; right: number; y: number }[] = [];
 
   constructor(
     private readonly context: CanvasRenderingContext2D,
@@ -99,6 +101,11 @@ export class Painter {
     this.paintSites();
     this.paintSpills();
     this.paintOutfalls();
+    if (this.viewport.spacing >= MIN_SPACING_FOR_NAMES) {
+      this.network.sites.forEach(({ node }) =>
+        this.paintLabel(this.network.nodes[node].name, this.points[node], "#566575", 400),
+      );
+    }
     if (selectedSite !== undefined) {
       const point = this.points[this.network.sites[selectedSite].node];
       this.strokePath(addCircle(new Path2D(), point, this.symbolRadius + 9), COLOURS.ink, 2);
@@ -116,16 +123,26 @@ export class Painter {
     this.context.fill(path);
   }
 
+  /** Puts `text` on the right of the point, or on its left if another label is there, or nowhere. */
   private paintLabel(text: string, [x, y]: Point, colour: string, weight: number): void {
-    const left = x + this.symbolRadius + 7;
-    Object.assign(this.context, {
-      font: `${weight} 11px system-ui, sans-serif`,
-      lineWidth: 3,
-      strokeStyle: "#ffffff",
-      fillStyle: colour,
-    });
-    this.context.strokeText(text, left, y + 4);
-    this.context.fillText(text, left, y + 4);
+    const { context } = this;
+    if (x < 0 || y < 0 || x > context.canvas.width || y > context.canvas.height) {
+      return;
+    }
+    context.font = `${weight} 11px system-ui, sans-serif`;
+    const { width } = context.measureText(text);
+    const offset = this.symbolRadius + 7;
+    const isFree = (left: number) =>
+      !this.labels.some(
+        (label) => Math.abs(label.y - y) < LABEL_HEIGHT && left < label.right && label.left < left + width,
+      );
+    const left = [x + offset, x - offset - width].find(isFree);
+    if (left !== undefined) {
+      this.labels.push({ left, right: left + width, y });
+      Object.assign(context, { lineWidth: 3, strokeStyle: "#ffffff", fillStyle: colour });
+      context.strokeText(text, left, y + 4);
+      context.fillText(text, left, y + 4);
+    }
   }
 
   private paintLinks(): void {
@@ -170,11 +187,6 @@ export class Painter {
       this.fillPath(path, colour);
       this.strokePath(path, "#566575", this.symbolRadius / 4);
     });
-    if (this.viewport.spacing >= MIN_SPACING_FOR_NAMES) {
-      this.network.sites.forEach(({ node }) =>
-        this.paintLabel(this.network.nodes[node].name, this.points[node], "#566575", 400),
-      );
-    }
   }
 
   private paintSpills(): void {
@@ -191,7 +203,7 @@ export class Painter {
     const hasLabels = outfalls.length <= MAX_LABELLED_OUTFALL_COUNT || this.symbolRadius >= 4;
     for (const [index, { name, discharge }] of outfalls) {
       const colour =
-        discharge === "treatment" ? COLOURS.green : discharge === "river" ? COLOURS.red : COLOURS.grey;
+        discharge === "treatment" ? COLOURS.green : discharge === "river" ? COLOURS.ink : COLOURS.grey;
       const path = addCircle(new Path2D(), this.points[index], discharge === "treatment" ? 6 : 4);
       this.fillPath(path, colour);
       this.strokePath(path, "#ffffff", 1.5);

@@ -84,7 +84,7 @@ export class OrderForm {
         headers,
         body: JSON.stringify(order),
       });
-      this.result.value = `The historian has stored order ${receipt.id}. It is pending until the site acknowledges it.`;
+      this.result.value = `The historian has stored order ${receipt.id}. The list of orders shows when the site acknowledges it.`;
     } catch (error) {
       this.result.value = getErrorMessage(error);
       this.result.className = "error";

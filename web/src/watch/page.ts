@@ -40,6 +40,7 @@ export async function mountWatch({ run, network }: WatchData): Promise<void> {
     "spills",
   ].map((id) => createElement("div", { id, class: id }));
   const panel = new LiveSitePanel(network);
+  const overview = createDiv("", createElement("h3", {}, "Alarms"), alarms);
   const hint = createNote("Click a site for its status and its records, or to send it an order.");
   const mapCard = createDiv("card map-card");
   mountPage(describeRun(run), clock).append(
@@ -48,10 +49,10 @@ export async function mountWatch({ run, network }: WatchData): Promise<void> {
       {},
       notice,
       tiles,
-      createDiv("map-row", mapCard, createDiv("card side-panel", hint, panel.element)),
+      createDiv("map-row", mapCard, createDiv("card side-panel", hint, overview, panel.element)),
       createDiv(
-        "grid thirds",
-        createCard("Alarms", alarms),
+        "grid halves",
+
         createCard("Orders", orders),
         createCard("Logged spills", spills),
       ),
@@ -60,7 +61,7 @@ export async function mountWatch({ run, network }: WatchData): Promise<void> {
 
   let state: LiveState | undefined;
   const map = new NetworkMap(mapCard, network, LIVE_HIGHLIGHTS, (site) => {
-    hint.hidden = site !== undefined;
+    hint.hidden = overview.hidden = site !== undefined;
     panel.selectSite(site);
     if (state) {
       void panel.showState(state);
