@@ -31,13 +31,13 @@ constexpr double kMaxSaturationFraction = 0.75;
 
 class Commissioner {
  public:
-  Commissioner(const City& city, SiteMode highest_mode)
-      : city_(city), tree_(city), shares_(compute_node_shares(city, tree_)) {
+  Commissioner(const City& city, SiteMode highest_mode) : city_(city), tree_(city) {
     describe_sites(highest_mode);
     build_control_tree();
     find_overflows();
     assign_roles();
     measure_reaches(city_, tree_, result_);
+    shares_ = compute_node_shares(city_, tree_, result_.sites);
     describe_outlets();
     sum_branches();
     connect_neighbours(city_, result_);

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "city/commissioning/link_ratings.h"
-#include "city/cross_section.h"
 
 namespace stormmesh {
 namespace {
@@ -36,7 +35,7 @@ uint32_t find_outlet_node(const Model& model, const Subcatchment& origin) {
 }
 
 // For each node, over all that drains through it.
-std::vector<Load> sum_loads(const City& city, const DrainageTree& tree) {
+std::vector<Load> sum_loads(const City& city, const DrainageTree& tree, std::span<const SiteConfig> sites) {
   const Model& model = city.model;
   std::vector<Load> loads(model.nodes.size());
   for (const Subcatchment& catchment : model.subcatchments) {
@@ -64,10 +63,10 @@ std::vector<Load> sum_loads(const City& city, const DrainageTree& tree) {
   }
   for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
     // An off-line tank has no catchment on its route, and still needs a share to empty.
-    if (city.site_by_node[node] != kNoSiteIndex && !city.sites[city.site_by_node[node]].actuators.empty() &&
-        model.nodes[node].kind == NodeKind::kStorage) {
-      const double volume_m3 =
-          get_storage_volume_m3(model, model.nodes[node], city.sites[city.site_by_node[node]].max_depth_m);
+    const SiteIndex site = city.site_by_node[node];
+    if (site != kNoSite && !sites[site].actuators.empty()) {
+      const ReachConfig& reach = sites[site].reach;
+      const double volume_m3 = reach.volumes_m3.interpolate(reach.full_depth_m);
       loads[node].wet_m3s = std::max(loads[node].wet_m3s, volume_m3 / kReferenceStormS);
     }
     const uint32_t next = tree.get_next_node(node);
@@ -121,8 +120,9 @@ double divide_share_m3s(double share_m3s, const Load& whole, const Load& part) {
 
 }  // namespace
 
-std::vector<NodeShare> compute_node_shares(const City& city, const DrainageTree& tree) {
-  const std::vector<Load> loads = sum_loads(city, tree);
+std::vector<NodeShare> compute_node_shares(const City& city, const DrainageTree& tree,
+                                           std::span<const SiteConfig> sites) {
+  const std::vector<Load> loads = sum_loads(city, tree, sites);
   std::vector<NodeShare> shares(loads.size());
   for (const uint32_t node : tree.get_root_first_order()) {
     const uint32_t next = tree.get_next_node(node);

@@ -1,10 +1,12 @@
 // Divides the capacity of every bottleneck among the nodes that drain through it.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "city/city.h"
 #include "city/commissioning/drainage.h"
+#include "protocol/site_config.h"
 
 namespace stormmesh {
 
@@ -16,7 +18,9 @@ struct NodeShare {
   double share_m3s = 0;
 };
 
-// Peak dry-weather flow is served first, and the rest is divided by runoff.
-std::vector<NodeShare> compute_node_shares(const City& city, const DrainageTree& tree);
+// Peak dry-weather flow is served first, and the rest is divided by runoff. `sites` need their
+// volume tables.
+std::vector<NodeShare> compute_node_shares(const City& city, const DrainageTree& tree,
+                                           std::span<const SiteConfig> sites);
 
 }  // namespace stormmesh
