@@ -10,20 +10,14 @@
 #include <csignal>
 #include <cstdio>
 #include <list>
-#include <system_error>
 
+#include "support/file.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
 namespace {
 
 using nlohmann::json;
-
-void check_system_call(bool has_succeeded, const char* name) {
-  if (!has_succeeded) {
-    throw std::system_error(errno, std::generic_category(), name);
-  }
-}
 
 json compute_reply(const ComparisonJob& job) {
   try {
@@ -50,15 +44,14 @@ class JobProcess {
  public:
   JobProcess(const ComparisonJob& job, size_t index) : job_(job), index_(index) {
     std::array<int, 2> ends{};
-    check_system_call(pipe(ends.data()) == 0, "pipe");
+    check_system_call(pipe(ends.data()), "pipe");
+    reply_pipe_ = FileDescriptor(ends[0]);
+    const FileDescriptor write_end(ends[1]);
     const pid_t parent_pid = getpid();
-    pid_ = fork();
+    pid_ = static_cast<pid_t>(check_system_call(fork(), "fork"));
     if (pid_ == 0) {
-      run_child(job, ends[1], parent_pid);
+      run_child(job, write_end.get(), parent_pid);
     }
-    descriptor_ = ends[0];
-    close(ends[1]);
-    check_system_call(pid_ > 0, "fork");
   }
   JobProcess(const JobProcess&) = delete;
   JobProcess& operator=(const JobProcess&) = delete;
@@ -67,17 +60,15 @@ class JobProcess {
       kill(pid_, SIGKILL);
       waitpid(pid_, nullptr, 0);
     }
-    close(descriptor_);
   }
 
   size_t get_index() const { return index_; }
-  int get_descriptor() const { return descriptor_; }
+  int get_descriptor() const { return reply_pipe_.get(); }
 
   // Returns false at the end of the reply.
   bool read_reply_part() {
     std::array<char, 4096> buffer;
-    const ssize_t size = read(descriptor_, buffer.data(), buffer.size());
-    check_system_call(size >= 0, "read");
+    const ssize_t size = check_system_call(read(reply_pipe_.get(), buffer.data(), buffer.size()), "read");
     reply_.append(buffer.data(), size);
     return size > 0;
   }
@@ -105,7 +96,7 @@ class JobProcess {
   const ComparisonJob& job_;
   size_t index_;
   pid_t pid_ = 0;
-  int descriptor_ = -1;
+  FileDescriptor reply_pipe_;
   std::string reply_;
 };
 
@@ -119,7 +110,7 @@ std::list<JobProcess>::iterator wait_for_reply(std::list<JobProcess>& processes)
     if (ready_count < 0 && errno == EINTR) {
       continue;
     }
-    check_system_call(ready_count > 0, "poll");
+    check_system_call(ready_count, "poll");
     auto process = processes.begin();
     for (const pollfd& descriptor : descriptors) {
       if (descriptor.revents != 0 && !process->read_reply_part()) {

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <cerrno>
 #include <cstdint>
 #include <string>
 #include <system_error>
@@ -22,14 +21,6 @@ struct FileHeader {
   bool operator==(const FileHeader&) const = default;
 };
 
-template <typename Result>
-Result check_call(Result result, const std::filesystem::path& path) {
-  if (result < 0) {
-    throw std::system_error(errno, std::generic_category(), path.string());
-  }
-  return result;
-}
-
 }  // namespace
 
 std::filesystem::path get_evidence_directory(const std::filesystem::path& run_directory) {
@@ -42,29 +33,22 @@ EvidenceFile::EvidenceFile(std::filesystem::path path, size_t row_size, Access a
     std::filesystem::create_directories(path_.parent_path());
   }
   const int flags = access == Access::kAppend ? O_RDWR | O_CREAT | O_APPEND : O_RDONLY;
-  descriptor_ = check_call(open(path_.c_str(), flags | O_CLOEXEC, 0644), path_);
-  try {
-    check_header(access);
-  } catch (...) {
-    close(descriptor_);
-    throw;
-  }
+  file_ = open_file(path_, flags);
+  check_header(access);
 }
-
-EvidenceFile::~EvidenceFile() { close(descriptor_); }
 
 void EvidenceFile::check_header(Access access) {
   const FileHeader expected{.row_size = static_cast<uint32_t>(row_size_)};
   const size_t size = std::filesystem::file_size(path_);
   if (size < sizeof expected) {
     if (access == Access::kAppend) {
-      check_call(ftruncate(descriptor_, 0), path_);
-      check_call(write(descriptor_, &expected, sizeof expected), path_);
+      check_system_call(ftruncate(file_.get(), 0), path_.native());
+      write_all(file_, std::as_bytes(std::span(&expected, 1)), path_);
     }
     return;
   }
   FileHeader header;
-  check_call(pread(descriptor_, &header, sizeof header, 0), path_);
+  check_system_call(pread(file_.get(), &header, sizeof header, 0), path_.native());
   if (header != expected) {
     throw InputError(fmt::format("{}: not an evidence file of format version {} with rows of {} bytes",
                                  path_.string(), expected.version, row_size_));
@@ -77,7 +61,8 @@ void EvidenceFile::check_header(Access access) {
 
 void EvidenceFile::read_rows(std::span<std::byte> bytes) const {
   for (off_t offset = sizeof(FileHeader); !bytes.empty();) {
-    const ssize_t count = check_call(pread(descriptor_, bytes.data(), bytes.size(), offset), path_);
+    const ssize_t count =
+        check_system_call(pread(file_.get(), bytes.data(), bytes.size(), offset), path_.native());
     if (count == 0) {
       throw std::runtime_error(fmt::format("{}: truncated while being read", path_.string()));
     }
@@ -88,17 +73,23 @@ void EvidenceFile::read_rows(std::span<std::byte> bytes) const {
 
 void EvidenceFile::append_rows(std::span<const std::byte> bytes) {
   row_count_ += bytes.size() / row_size_;
-  while (!bytes.empty()) {
-    bytes = bytes.subspan(check_call(write(descriptor_, bytes.data(), bytes.size()), path_));
-  }
+  write_all(file_, bytes, path_);
 }
 
 void EvidenceFile::truncate_rows(size_t row_count) {
   row_count_ = std::min(row_count_, row_count);
-  check_call(ftruncate(descriptor_, sizeof(FileHeader) + row_count_ * row_size_), path_);
+  check_system_call(ftruncate(file_.get(), sizeof(FileHeader) + row_count_ * row_size_), path_.native());
 }
 
-void EvidenceFile::sync() const { check_call(fdatasync(descriptor_), path_); }
+void EvidenceFile::sync() {
+  check_system_call(fdatasync(file_.get()), path_.native());
+  // The constructor may have created both the file and its directory.
+  if (!is_path_durable_) {
+    sync_parent_directory(path_);
+    sync_parent_directory(path_.parent_path());
+    is_path_durable_ = true;
+  }
+}
 
 std::filesystem::path EvidenceFile::make_path(const std::filesystem::path& run_directory,
                                               std::string_view stem, std::string_view writer_name) {

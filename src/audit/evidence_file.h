@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "protocol/evidence.h"
+#include "support/file.h"
 
 namespace stormmesh {
 
@@ -23,15 +24,12 @@ class EvidenceFile {
 
   // Throws InputError if the file is not evidence of this format version and `row_size`.
   EvidenceFile(std::filesystem::path path, size_t row_size, Access access);
-  EvidenceFile(const EvidenceFile&) = delete;
-  EvidenceFile& operator=(const EvidenceFile&) = delete;
-  ~EvidenceFile();
 
   size_t get_row_count() const { return row_count_; }
   void read_rows(std::span<std::byte> bytes) const;
   void append_rows(std::span<const std::byte> bytes);
   void truncate_rows(size_t row_count);
-  void sync() const;
+  void sync();
 
   static std::filesystem::path make_path(const std::filesystem::path& run_directory, std::string_view stem,
                                          std::string_view writer_name);
@@ -45,7 +43,8 @@ class EvidenceFile {
   std::filesystem::path path_;
   size_t row_size_;
   size_t row_count_ = 0;
-  int descriptor_ = -1;
+  FileDescriptor file_;
+  bool is_path_durable_ = false;
 };
 
 // Appends to a new or existing file. Processes that write one row type need distinct `writer_name`s.

@@ -8,7 +8,7 @@
 #include <charconv>
 #include <cstdlib>
 
-#include "cluster/system/file.h"
+#include "support/file.h"
 #include "support/input_error.h"
 
 namespace stormmesh::cluster {

@@ -13,8 +13,8 @@
 #include <variant>
 #include <vector>
 
-#include "cluster/system/file.h"
 #include "plant/state_archive.h"
+#include "support/file.h"
 
 namespace stormmesh::cluster {
 

@@ -6,11 +6,9 @@
 
 #include <array>
 #include <boost/crc.hpp>
-#include <cerrno>
 #include <cstring>
-#include <fstream>
 #include <optional>
-#include <system_error>
+#include <stdexcept>
 
 namespace stormmesh {
 namespace {
@@ -74,19 +72,11 @@ bool contains_frame(std::span<const std::byte> bytes) {
 
 JournalFile::JournalFile(std::filesystem::path path) : path_(std::move(path)) {}
 
-JournalFile::~JournalFile() {
-  if (descriptor_ >= 0) {
-    close(descriptor_);
-  }
-}
-
 std::vector<std::vector<std::byte>> JournalFile::recover_frames() {
   if (!std::filesystem::exists(path_)) {
     return {};
   }
-  std::vector<std::byte> content(std::filesystem::file_size(path_));
-  std::ifstream stream(path_, std::ios::binary);
-  check_result(stream.read(reinterpret_cast<char*>(content.data()), content.size()).good(), "read");
+  const std::vector<std::byte> content = read_file_bytes(path_);
   if (content.size() < kSignature.size() ||
       std::memcmp(content.data(), kSignature.data(), kSignature.size()) != 0) {
     throw std::runtime_error(
@@ -104,53 +94,25 @@ std::vector<std::vector<std::byte>> JournalFile::recover_frames() {
     throw std::runtime_error(
         fmt::format("{}: committed data is damaged at byte {}", path_.string(), intact_size));
   }
-  open_file(path_, O_WRONLY | O_APPEND);
-  // A killed process may have left its last frame unsynced, and the caller is about to rely on it.
-  check_result(ftruncate(descriptor_, intact_size) == 0 && fdatasync(descriptor_) == 0, "truncate");
+  file_ = open_file(path_, O_WRONLY | O_APPEND);
+  check_system_call(ftruncate(file_.get(), intact_size), path_.native());
+  // A killed process may have left its last frame or its rename unsynced, and the caller will rely on both.
+  check_system_call(fdatasync(file_.get()), path_.native());
+  sync_parent_directory(path_);
   return frames;
 }
 
 void JournalFile::replace_frames(std::span<const std::byte> frame) {
-  const std::filesystem::path new_path = std::filesystem::path(path_) += ".new";
   std::vector<std::byte> content = encode_frame(frame);
   const auto signature = std::as_bytes(std::span(kSignature));
   content.insert(content.begin(), signature.begin(), signature.end());
-  open_file(new_path, O_WRONLY | O_CREAT | O_TRUNC);
-  write_synced(content);
-  std::filesystem::rename(new_path, path_);
-  open_file(std::filesystem::absolute(path_).parent_path(), O_RDONLY | O_DIRECTORY);
-  check_result(fsync(descriptor_) == 0, "sync of the directory");
-  open_file(path_, O_WRONLY | O_APPEND);
+  replace_file_durably(path_, content);
+  file_ = open_file(path_, O_WRONLY | O_APPEND);
 }
 
-void JournalFile::append_frame(std::span<const std::byte> frame) { write_synced(encode_frame(frame)); }
-
-void JournalFile::open_file(const std::filesystem::path& path, int flags) {
-  if (descriptor_ >= 0) {
-    close(descriptor_);
-  }
-  descriptor_ = open(path.c_str(), flags | O_CLOEXEC, 0644);
-  check_result(descriptor_ >= 0, "open");
-}
-
-void JournalFile::write_synced(std::span<const std::byte> bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written_count = write(descriptor_, bytes.data(), bytes.size());
-    if (written_count < 0 && errno == EINTR) {
-      continue;
-    }
-    check_result(written_count > 0, "write");
-    bytes = bytes.subspan(written_count);
-  }
-  check_result(fdatasync(descriptor_) == 0, "sync");
-}
-
-void JournalFile::check_result(bool has_succeeded, const char* operation) const {
-  if (has_succeeded) {
-    return;
-  }
-  throw std::system_error(errno, std::generic_category(),
-                          fmt::format("{}: {} failed", path_.string(), operation));
+void JournalFile::append_frame(std::span<const std::byte> frame) {
+  write_all(file_, encode_frame(frame), path_);
+  check_system_call(fdatasync(file_.get()), path_.native());
 }
 
 }  // namespace stormmesh

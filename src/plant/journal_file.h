@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "support/file.h"
+
 namespace stormmesh {
 
 // A versioned, append-only file of checksummed frames. Each frame is synced before the next is
@@ -12,9 +14,6 @@ namespace stormmesh {
 class JournalFile {
  public:
   explicit JournalFile(std::filesystem::path path);
-  JournalFile(const JournalFile&) = delete;
-  JournalFile& operator=(const JournalFile&) = delete;
-  ~JournalFile();
 
   // Opens the file for appending and returns its frames, or none if it does not exist. Cuts off a torn
   // last frame, and refuses any other damage.
@@ -24,12 +23,8 @@ class JournalFile {
   void append_frame(std::span<const std::byte> frame);
 
  private:
-  void open_file(const std::filesystem::path& path, int flags);
-  void write_synced(std::span<const std::byte> bytes);
-  void check_result(bool has_succeeded, const char* operation) const;
-
   std::filesystem::path path_;
-  int descriptor_ = -1;
+  FileDescriptor file_;
 };
 
 }  // namespace stormmesh

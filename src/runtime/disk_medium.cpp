@@ -6,31 +6,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
-#include <system_error>
 #include <utility>
 #include <vector>
 
 namespace stormmesh {
-namespace {
-
-int check_call(int result, const std::filesystem::path& path) {
-  if (result < 0) {
-    throw std::system_error(errno, std::generic_category(), path.string());
-  }
-  return result;
-}
-
-// fdatasync on a new file does not make its directory entry durable.
-void sync_parent_directory(const std::filesystem::path& path) {
-  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
-  const int descriptor = check_call(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), directory);
-  const int result = fsync(descriptor);
-  close(descriptor);
-  check_call(result, directory);
-}
-
-}  // namespace
 
 bool MemoryMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
   while (!bytes.empty()) {
@@ -74,18 +53,15 @@ void MemoryMedium::restore_snapshot(uint32_t snapshot_id) {
 }
 
 FileMedium::FileMedium(std::filesystem::path path)
-    : path_(std::move(path)),
-      descriptor_(check_call(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644), path_)) {
+    : path_(std::move(path)), file_(open_file(path_, O_RDWR | O_CREAT)) {
   if (FileMedium::get_size() == 0) {
     sync_parent_directory(path_);
   }
 }
 
-FileMedium::~FileMedium() { close(descriptor_); }
-
 bool FileMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
   // A regular file gives a short read only at its end.
-  const ssize_t count = pread(descriptor_, bytes.data(), bytes.size(), offset);
+  const ssize_t count = pread(file_.get(), bytes.data(), bytes.size(), offset);
   if (count < 0) {
     return false;
   }
@@ -94,10 +70,10 @@ bool FileMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
 }
 
 bool FileMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
-  return std::cmp_equal(pwrite(descriptor_, bytes.data(), bytes.size(), offset), bytes.size());
+  return std::cmp_equal(pwrite(file_.get(), bytes.data(), bytes.size(), offset), bytes.size());
 }
 
-bool FileMedium::sync() { return fdatasync(descriptor_) == 0; }
+bool FileMedium::sync() { return fdatasync(file_.get()) == 0; }
 
 // Blocks from fallocate would need a metadata update in the sync after the first write to each.
 bool FileMedium::reserve(uint64_t size) {
@@ -107,11 +83,11 @@ bool FileMedium::reserve(uint64_t size) {
 
 uint64_t FileMedium::get_size() const {
   struct stat status {};
-  check_call(fstat(descriptor_, &status), path_);
+  check_system_call(fstat(file_.get(), &status), path_.native());
   return status.st_size;
 }
 
-void FileMedium::erase() { check_call(ftruncate(descriptor_, 0), path_); }
+void FileMedium::erase() { check_system_call(ftruncate(file_.get(), 0), path_.native()); }
 
 void FileMedium::save_snapshot(uint32_t snapshot_id) {
   copy_file(path_, get_snapshot_path(snapshot_id), std::filesystem::copy_options::overwrite_existing);

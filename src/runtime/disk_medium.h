@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "controller/platform.h"
+#include "support/file.h"
 
 namespace stormmesh {
 
@@ -57,9 +58,6 @@ class FileMedium final : public DiskMedium {
  public:
   // Opens `path`, or creates it and syncs its directory.
   explicit FileMedium(std::filesystem::path path);
-  FileMedium(const FileMedium&) = delete;
-  FileMedium& operator=(const FileMedium&) = delete;
-  ~FileMedium() override;
 
   bool read(uint64_t offset, std::span<uint8_t> bytes) override;
   bool write(uint64_t offset, std::span<const uint8_t> bytes) override;
@@ -74,7 +72,7 @@ class FileMedium final : public DiskMedium {
   std::filesystem::path get_snapshot_path(uint32_t snapshot_id) const;
 
   std::filesystem::path path_;
-  int descriptor_;
+  FileDescriptor file_;
 };
 
 }  // namespace stormmesh

@@ -58,20 +58,19 @@ void remove_results(const fs::path& directory, bool replaces_output) {
   rmdir((directory / kTraceDirectoryName).c_str());  // Fails, as intended, if other files are in it.
 }
 
-int lock_directory(const fs::path& path) {
+FileDescriptor lock_directory(const fs::path& path) {
   std::error_code error;
   if (create_directories(path, error); error) {
     throw InputError(fmt::format("--out {}: {}", path.string(), error.message()));
   }
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) {
+  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory.get() < 0) {
     throw InputError(fmt::format("--out {}: {}", path.string(), std::strerror(errno)));
   }
-  if (flock(descriptor, LOCK_EX | LOCK_NB) < 0 && errno == EWOULDBLOCK) {
-    close(descriptor);
+  if (flock(directory.get(), LOCK_EX | LOCK_NB) < 0 && errno == EWOULDBLOCK) {
     throw InputError(fmt::format("--out {}: another run is still writing to it", path.string()));
   }
-  return descriptor;
+  return directory;
 }
 
 std::string format_description(const RunDescription& description) {
@@ -148,18 +147,11 @@ RunDescription read_run_description(const fs::path& directory) {
 }
 
 RunDirectory::RunDirectory(const fs::path& path, const RunDescription& description, bool replaces_output)
-    : lock_descriptor_(lock_directory(path)) {
-  try {
-    remove_results(path, replaces_output);
-    write_text_file(path / kRunFileName, format_description(description));
-  } catch (...) {
-    close(lock_descriptor_);
-    throw;
-  }
+    : lock_(lock_directory(path)) {
+  remove_results(path, replaces_output);
+  write_text_file(path / kRunFileName, format_description(description));
 }
 
-RunDirectory::RunDirectory(const fs::path& path) : lock_descriptor_(lock_directory(path)) {}
-
-RunDirectory::~RunDirectory() { close(lock_descriptor_); }
+RunDirectory::RunDirectory(const fs::path& path) : lock_(lock_directory(path)) {}
 
 }  // namespace stormmesh

@@ -6,6 +6,7 @@
 
 #include "city/city.h"
 #include "runtime/run_options.h"
+#include "support/file.h"
 
 namespace stormmesh {
 
@@ -48,12 +49,9 @@ class RunDirectory {
   RunDirectory(const std::filesystem::path& path, const RunDescription& description, bool replaces_output);
   // Claims the directory of a run that this process resumes, and changes nothing in it.
   explicit RunDirectory(const std::filesystem::path& path);
-  RunDirectory(const RunDirectory&) = delete;
-  RunDirectory& operator=(const RunDirectory&) = delete;
-  ~RunDirectory();
 
  private:
-  int lock_descriptor_;
+  FileDescriptor lock_;
 };
 
 }  // namespace stormmesh

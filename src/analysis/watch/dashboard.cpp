@@ -8,7 +8,7 @@
 #include "cluster/order_client.h"
 #include "cluster/run_clock.h"
 #include "cluster/state_files.h"
-#include "cluster/system/file.h"
+#include "support/file.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
@@ -125,7 +125,7 @@ std::optional<int64_t> Dashboard::read_clock_ms() const {
   if (!exists(path) || file_size(path) < sizeof(cluster::ClockPage)) {
     return std::nullopt;
   }
-  const cluster::RunClock clock(cluster::map_value<const cluster::ClockPage>(path));
+  const cluster::RunClock clock(map_value<const cluster::ClockPage>(path));
   if (clock.is_finished()) {
     return std::nullopt;
   }

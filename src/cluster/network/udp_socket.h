@@ -10,8 +10,8 @@
 #include <span>
 #include <string>
 
-#include "cluster/system/file.h"
 #include "runtime/datagram.h"
+#include "support/file.h"
 
 namespace stormmesh::cluster {
 

@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "cluster/system/file.h"
+#include "support/file.h"
 
 namespace stormmesh::cluster {
 

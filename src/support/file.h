@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-namespace stormmesh::cluster {
+namespace stormmesh {
 
 // Returns `result`, or throws with errno and `context` if it is negative.
 long check_system_call(long result, std::string_view context);
@@ -37,6 +37,8 @@ void write_all(const FileDescriptor& file, std::span<const std::byte> bytes,
                const std::filesystem::path& path);
 std::vector<std::byte> read_file_bytes(const std::filesystem::path& path);
 
+// Makes the entry of `path` in its directory durable, which fdatasync on a new file does not.
+void sync_parent_directory(const std::filesystem::path& path);
 // After a power loss, `path` holds either all of `bytes` or what it held before.
 void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes);
 // Makes `directory`, its entry in its parent and everything below it durable.
@@ -51,4 +53,4 @@ std::shared_ptr<Value> map_value(const std::filesystem::path& path) {
   return std::static_pointer_cast<Value>(map_file(path, sizeof(Value), !std::is_const_v<Value>));
 }
 
-}  // namespace stormmesh::cluster
+}  // namespace stormmesh

@@ -1,4 +1,4 @@
-#include "cluster/system/file.h"
+#include "support/file.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -8,8 +8,7 @@
 #include <string>
 #include <system_error>
 
-namespace stormmesh::cluster {
-
+namespace stormmesh {
 namespace {
 
 void sync_path(const std::filesystem::path& path) {
@@ -54,13 +53,17 @@ std::vector<std::byte> read_file_bytes(const std::filesystem::path& path) {
   return bytes;
 }
 
+void sync_parent_directory(const std::filesystem::path& path) {
+  sync_path(std::filesystem::absolute(path).parent_path());
+}
+
 void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes) {
   const std::filesystem::path temporary_path = path.native() + ".new";
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
   write_all(file, bytes, temporary_path);
   check_system_call(fdatasync(file.get()), temporary_path.native());
   std::filesystem::rename(temporary_path, path);
-  sync_path(std::filesystem::absolute(path).parent_path());
+  sync_parent_directory(path);
 }
 
 void sync_directory_tree(const std::filesystem::path& directory) {
@@ -86,4 +89,4 @@ std::shared_ptr<void> map_file(const std::filesystem::path& path, size_t size, b
   return {address, [size](void* mapping) { munmap(mapping, size); }};
 }
 
-}  // namespace stormmesh::cluster
+}  // namespace stormmesh
