@@ -181,6 +181,13 @@ TEST(ModelReader, ConvertsEveryFlowUnit) {
   }
 }
 
+TEST(ModelReader, AcceptsEverySpellingOfKinematicRouting) {
+  for (const char* keyword : {"KINWAVE", "KW", "XKINWAVE", "EKW"}) {
+    const Model model = parse_model(kSmallModel + "[OPTIONS]\nFLOW_ROUTING " + keyword);
+    EXPECT_EQ(model.options.routing, FlowRouting::kKinematicWave) << keyword;
+  }
+}
+
 TEST(ModelReader, ConvertsElevationsToOffsets) {
   const Model model = parse_model(kSmallModel + R"([OPTIONS]
 LINK_OFFSETS ELEVATION

@@ -47,10 +47,11 @@ void read_routing_option(const Row& row, Model& model) {
   ModelOptions& options = model.options;
   bool ignores_routing = false;
   if (row.has_keyword(0, "FLOW_ROUTING")) {
-    // The second three are SWMM 4's spellings.
-    const size_t choice =
-        row.get_choice(1, "value", {"STEADY", "KINWAVE", "DYNWAVE", "NF", "KW", "DW", "NONE"});
-    options.routing = static_cast<FlowRouting>(choice % 3);
+    // The second three are older spellings. SWMM routes the extended kinematic wave as the plain one.
+    const size_t choice = row.get_choice(
+        1, "value", {"STEADY", "KINWAVE", "DYNWAVE", "NF", "KW", "DW", "NONE", "XKINWAVE", "EKW"});
+    const bool is_extended = row.find_keyword(1, {"XKINWAVE", "EKW"}).has_value();
+    options.routing = is_extended ? FlowRouting::kKinematicWave : static_cast<FlowRouting>(choice % 3);
     ignores_routing = row.has_keyword(1, "NONE");
   } else if (row.has_keyword(0, "IGNORE_ROUTING")) {
     ignores_routing = row.get_flag(1, "value");
