@@ -7,6 +7,7 @@
 #include "city/csv_reader.h"
 #include "city/input_limits.h"
 #include "city/text.h"
+#include "city/unit_conversions.h"
 
 namespace stormmesh {
 namespace {
@@ -57,7 +58,6 @@ void refuse_extra_rain(const CsvReader& csv, const std::vector<size_t>& extra_co
 }  // namespace
 
 void apply_rain_csv(std::string_view text, const std::filesystem::path& path, Model& model) {
-  constexpr double kMillimetresPerHourMps = 1e-3 / 3600;
   CsvReader csv(text, path, "minute");
   std::vector<size_t> extra_columns;
   const std::vector<GaugeColumn> columns = match_gauge_columns(csv, model, extra_columns);

@@ -32,10 +32,6 @@ int64_t RunClock::read_simulated_ms() const {
   return std::floor(static_cast<double>(read().time_us - page_->start_us) * page_->speed / 1000);
 }
 
-int64_t RunClock::read_error_ms() const {
-  return std::ceil(static_cast<double>(read().error_us) * page_->speed / 1000);
-}
-
 int64_t RunClock::read_wait_us(int64_t time_ms) const {
   const int64_t elapsed_us = std::ceil(static_cast<double>(time_ms) * 1000 / page_->speed);
   return page_->start_us + elapsed_us - read().time_us;

@@ -45,8 +45,6 @@ class RunClock {
 
   // Negative before the start. A correction can move it back by up to the error bound.
   int64_t read_simulated_ms() const;
-  // The error bound in simulated milliseconds, rounded up.
-  int64_t read_error_ms() const;
   // The real time until simulated `time_ms`; negative if it has passed.
   int64_t read_wait_us(int64_t time_ms) const;
 

@@ -93,7 +93,6 @@ class Controller {
   // For the hosts' traces and statistics.
   const Mesh& get_mesh() const { return mesh_; }
   const EventLog& get_log() const { return log_; }
-  OperatingMode get_mode() const { return mode_; }
 
  private:
   // In a payload's first byte.

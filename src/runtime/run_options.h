@@ -9,6 +9,9 @@
 
 namespace stormmesh {
 
+// How long the logs may take to reach the historian after the storm, or after a fault that outlasts it.
+inline constexpr int64_t kDrainTimeoutMs = 2 * 3'600'000;
+
 enum class Policy : uint8_t { kMesh, kLocal, kPassive, kEqualFilling };
 
 // The names on the command line and in result files.

@@ -16,8 +16,6 @@
 namespace stormmesh {
 namespace {
 
-// How long the logs may take to drain after the storm, or after a fault that outlasts it.
-constexpr int64_t kDrainTimeoutMs = 2 * 3'600'000;
 // A fault that lasts longer than this past the storm is not waited for.
 constexpr int64_t kMaxFaultOverrunMs = 6 * 3'600'000;
 

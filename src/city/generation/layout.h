@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "city/generator.h"
+#include "city/unit_conversions.h"
 
 // A synthetic sewer before it is written as text.
 namespace stormmesh::generation {
@@ -12,7 +13,6 @@ inline constexpr double kRoughness = 0.013;
 inline constexpr double kGateCoefficient = 0.65;
 inline constexpr double kWeirCoefficient = 1.84;
 inline constexpr double kPumpLiftM = 4;
-inline constexpr double kMillimetresPerHourMps = 1e-3 / 3600;
 
 enum class ManholeRole : uint8_t { kPlantInlet, kInterceptor, kRegulator, kSewer };
 enum class Equipment : uint8_t { kNone, kGate, kTwinGates, kWeirGate, kPumps };

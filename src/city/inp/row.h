@@ -8,12 +8,12 @@
 #include <vector>
 
 #include "city/text.h"
+#include "city/unit_conversions.h"
 
 // The syntax of SWMM's input files: sections, rows and fields.
 namespace stormmesh::inp {
 
 inline constexpr double kSecondsPerHour = 3600;
-inline constexpr double kSecondsPerDay = 86400;
 
 // A line without its comment and surrounding whitespace; never empty.
 struct Line {

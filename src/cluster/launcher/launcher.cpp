@@ -20,8 +20,6 @@ namespace {
 
 constexpr int64_t kPollPeriodUs = 10'000;
 constexpr int64_t kResultTimeoutUs = 10'000'000;
-// After the storm and its faults, the logs get this much simulated time to reach the historian.
-constexpr int64_t kDrainTimeoutMs = 2 * 3'600'000;
 
 constexpr int64_t kOverloadCheckPeriodUs = 10'000'000;
 

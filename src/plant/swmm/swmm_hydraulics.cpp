@@ -8,6 +8,7 @@
 #include <map>
 #include <utility>
 
+#include "city/unit_conversions.h"
 #include "plant/city_totals.h"
 #include "plant/swmm/swmm_input.h"
 #include "plant/swmm/swmm_link_driver.h"
@@ -16,8 +17,6 @@
 
 namespace stormmesh::swmm {
 namespace {
-
-constexpr double kSecondsPerDay = 86400;
 
 int64_t convert_to_ml(double volume_m3) { return std::llround(volume_m3 * 1e6); }
 
