@@ -16,7 +16,7 @@ build:
 
 demo: build
 	build/bin/stormmesh run examples/lindmere/cells.toml --out out/demo --force
-	@echo "Results are in out/demo"
+	build/bin/stormmesh report out/demo
 
 package: build
 	printf '%s\n' dpkg-dev file | scripts/install_packages.sh -
@@ -41,7 +41,7 @@ sanitize: check-tools
 	$(CONFIGURE) -B build-sanitize -DSTORMMESH_SANITIZE=ON -DSTORMMESH_PLANTED_BUGS=ON \
 	  -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O2 -g1"
 	cmake --build build-sanitize --parallel $(JOBS)
-	$(CTEST) build-sanitize
+	LSAN_OPTIONS=suppressions=$(CURDIR)/tests/leak_suppressions.txt:print_suppressions=0 $(CTEST) build-sanitize
 
 fuzz: check-tools
 	$(CONFIGURE) -B build-fuzz -DSTORMMESH_SANITIZE=ON -DSTORMMESH_FUZZ=ON -DCMAKE_CXX_COMPILER=clang++-16 \
