@@ -1,0 +1,49 @@
+#!/usr/bin/python3
+"""Checks P1 to P4 on a run made with --trace, from its public outputs and input files alone.
+
+It shares no code with the product or its audit. Exit status: 0 no violation, 1 a violation, 2 unusable input.
+"""
+
+import argparse
+import math
+import sqlite3
+import sys
+from pathlib import Path
+
+from findings import Findings
+from format_checks import check_formats
+from grant_checks import check_grants
+from log_checks import check_conservation, check_log
+from run_files import Run
+from safety_checks import check_safety
+from scenario import Fault, Scenario
+
+
+def check_run(scenario_path: Path, directories: list[Path], lost_disk_count: int = 0) -> Findings:
+    findings = Findings()
+    scenario = Scenario(scenario_path)
+    scenario.faults.append(Fault("disk_loss", 0, math.inf, lost_disk_count))
+    run = Run(directories, findings)
+    for check in (check_formats, check_safety, check_log, check_conservation, check_grants):
+        check(scenario, run, findings)
+    return findings
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", type=Path, help="the run's TOML file, which must name a sites.csv")
+    parser.add_argument("directories", type=Path, nargs="+", help="the run directory of each machine")
+    parser.add_argument("--lost-disk-count", type=int, default=0,
+                        help="the number of sites that lost a disk other than by a fault in the scenario")
+    arguments = parser.parse_args()
+    try:
+        findings = check_run(arguments.scenario, arguments.directories, arguments.lost_disk_count)
+    except (OSError, KeyError, ValueError, sqlite3.Error) as error:
+        print(f"cannot check the run: {type(error).__name__}: {error}", file=sys.stderr)
+        return 2
+    print(findings.format_report())
+    return 1 if findings.violation_counts else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

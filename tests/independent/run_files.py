@@ -1,0 +1,136 @@
+"""Reads the public outputs of one run from the directories of its machines. Names are in upper case."""
+
+import contextlib
+import csv
+import json
+import sqlite3
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+from findings import Findings
+
+Row = TypeVar("Row")
+
+TRACE_HEADERS = {
+    "actuations": "time_ms,site,epoch,sequence,asset,value,true_depth_m,data_age_ms",
+    "offers": "time_ms,site,offer_lps",
+    "holdings": "time_ms,site,branch,flow_lps",
+    "releases": "time_ms,site,flow_lps,reason",
+    "missing_leases": "time_ms,end_ms,site",
+}
+RECORD_QUERY = """SELECT upper(site), epoch, sequence, time_ms, kind, upper(asset), value, volume_ml, reason,
+                         command_sequence, is_raised, gap_last_sequence FROM records"""
+
+
+class Actuation(NamedTuple):
+    time_ms: int
+    site: str
+    epoch: int
+    sequence: int
+    asset: str
+    value: float
+    true_depth_m: float
+    data_age_ms: int
+
+
+class LeaseChange(NamedTuple):
+    """A row of holdings.csv, or of offers.csv if `branch` is empty."""
+
+    time_ms: int
+    site: str
+    branch: str
+    flow_lps: float
+
+
+class Release(NamedTuple):
+    time_ms: int
+    site: str
+    flow_lps: float
+    reason: str
+
+
+class Record(NamedTuple):
+    """A row of `records`. Columns that do not apply to its `kind` are None."""
+
+    site: str
+    epoch: int
+    sequence: int
+    time_ms: int
+    kind: str
+    asset: str
+    value: float
+    volume_ml: int
+    reason: str
+    command_sequence: int
+    is_raised: int
+    gap_last_sequence: int | None
+
+
+def group_by(rows: Iterable[Row], get_key: Callable[[Row], str]) -> dict[str, list[Row]]:
+    groups = defaultdict(list)
+    for row in rows:
+        groups[get_key(row)].append(row)
+    return groups
+
+
+def find_only_file(directories: list[Path], name: str) -> Path:
+    paths = [directory / name for directory in directories if (directory / name).exists()]
+    if len(paths) != 1:
+        raise ValueError(f"expected {name} in exactly one directory, found it in {len(paths)}")
+    return paths[0]
+
+
+def read_trace(directories: list[Path], name: str, findings: Findings) -> Iterator[list[str]]:
+    """Yields the rows of trace/`name`.csv of every directory, and checks each file's header and order."""
+    for path in (directory / "trace" / f"{name}.csv" for directory in directories):
+        with open(path, newline="", errors="replace") as file:
+            header, *rows = csv.reader(file)
+        findings.check("format.trace_header", ",".join(header) == TRACE_HEADERS[name], path, header)
+        times_ms = [int(row[0]) for row in rows]
+        findings.check("format.trace_order", times_ms == sorted(times_ms), path)
+        yield from rows
+
+
+def parse_name(cell: str) -> str:
+    return cell.removeprefix("'").upper()
+
+
+class Run:
+    def __init__(self, directories: list[Path], findings: Findings) -> None:
+        self.summary: dict[str, Any] = json.loads(find_only_file(directories, "summary.json").read_text())
+        uri = find_only_file(directories, "historian.sqlite").resolve().as_uri() + "?mode=ro"
+        with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+            self.records = [Record(*row) for row in database.execute(RECORD_QUERY)]
+        self.site_records = group_by(self.records, lambda record: record.site)
+        self.commands = {(record.site, record.epoch, record.sequence): record
+                         for record in self.records if record.kind == "command"}
+        self.actuations = [
+            Actuation(int(time_ms), parse_name(site), int(epoch), int(sequence), parse_name(asset),
+                      float(value), float(depth_m), int(age_ms))
+            for time_ms, site, epoch, sequence, asset, value, depth_m, age_ms
+            in read_trace(directories, "actuations", findings)]
+        self.offers = [LeaseChange(int(time_ms), parse_name(site), "", float(flow_lps))
+                       for time_ms, site, flow_lps in read_trace(directories, "offers", findings)]
+        self.holdings = [LeaseChange(int(time_ms), parse_name(site), parse_name(branch), float(flow_lps))
+                         for time_ms, site, branch, flow_lps in read_trace(directories, "holdings", findings)]
+        self.releases = group_by(
+            (Release(int(time_ms), parse_name(site), float(flow_lps), reason)
+             for time_ms, site, flow_lps, reason in read_trace(directories, "releases", findings)),
+            lambda release: release.site)
+        self.missing_spans: dict[str, list[tuple[int, int]]] = defaultdict(list)
+        for start_ms, end_ms, site in read_trace(directories, "missing_leases", findings):
+            self.missing_spans[parse_name(site)].append((int(start_ms), int(end_ms)))
+
+    def get_command(self, actuation: Actuation) -> Record | None:
+        return self.commands.get((actuation.site, actuation.epoch, actuation.sequence))
+
+    def has_missing_leases(self, site: str, start_ms: float, end_ms: float) -> bool:
+        return any(first_ms <= end_ms and start_ms <= last_ms
+                   for first_ms, last_ms in self.missing_spans[site])
+
+    def has_hardware_control(self, site: str, start_ms: int, end_ms: int) -> bool:
+        """Returns whether the fail-safe drove an actuator of `site` in a minute touching the interval."""
+        return any(release.reason == "hardware"
+                   for release in self.releases[site][max(start_ms - 1, 0) // 60_000:end_ms // 60_000 + 1])

@@ -1,0 +1,126 @@
+"""Reads a SWMM input file and bounds flows and volumes from its geometry, in SI units."""
+
+import math
+import re
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+GRAVITY_M_S2 = 9.81
+FOOT_M = 0.3048
+# Metres per length unit and L/s per flow unit, by the value of FLOW_UNITS.
+UNIT_FACTORS = {"CMS": (1.0, 1000.0), "LPS": (1.0, 1.0), "MLD": (1.0, 11.574),
+                "CFS": (FOOT_M, 28.317), "GPM": (FOOT_M, 0.06309), "MGD": (FOOT_M, 43.813)}
+LINK_SECTIONS = ("CONDUITS", "PUMPS", "ORIFICES", "WEIRS", "OUTLETS")
+
+
+@dataclass(frozen=True)
+class Link:
+    name: str
+    section: str
+    source: str
+    target: str
+    fields: list[str]
+
+    def get_number(self, index: int) -> float:
+        """Returns column `index` of the link's row, or 0 if the row omits it."""
+        return float(self.fields[index]) if index < len(self.fields) and self.fields[index] != "*" else 0.0
+
+
+def read_sections(path: Path) -> dict[str, list[list[str]]]:
+    """Returns the rows of each section in upper case, because SWMM ignores letter case."""
+    sections: dict[str, list[list[str]]] = defaultdict(list)
+    section = ""
+    for line in path.read_text("utf-8-sig", errors="replace").upper().splitlines():
+        fields = [field.strip('"') for field in re.findall(r'"[^"]*"|\S+', line.partition(";")[0])]
+        if fields and fields[0].startswith("["):
+            section = fields[0].strip("[]")
+        elif fields:
+            sections[section].append(fields)
+    return sections
+
+
+class Model:
+    def __init__(self, path: Path) -> None:
+        sections = read_sections(path)
+        options = {row[0]: row[-1] for row in sections["OPTIONS"]}
+        self.length_unit_m, self.flow_unit_lps = UNIT_FACTORS[options.get("FLOW_UNITS", "CFS")]
+        self.outfalls = {row[0] for row in sections["OUTFALLS"]}
+        self.storages = {row[0]: row for row in sections["STORAGE"]}
+        self.nodes = {row[0]: row for section in ("JUNCTIONS", "STORAGE", "OUTFALLS", "DIVIDERS")
+                      for row in sections[section]}
+        self.cross_sections = {row[0]: row for row in sections["XSECTIONS"]}
+        self.curves: dict[str, list[float]] = defaultdict(list)
+        for name, *fields in sections["CURVES"]:
+            self.curves[name] += [float(field) for field in fields if not field[0].isalpha()]
+        self.links = {row[0]: Link(row[0], section, row[1], row[2], row)
+                      for section in LINK_SECTIONS for row in sections[section]}
+        self.inlets: dict[str, list[Link]] = defaultdict(list)
+        self.outlets: dict[str, list[Link]] = defaultdict(list)
+        for link in self.links.values():
+            self.inlets[link.target].append(link)
+            self.outlets[link.source].append(link)
+
+    def get_invert_m(self, node: str) -> float:
+        return float(self.nodes[node][1]) * self.length_unit_m
+
+    def get_full_depth_m(self, node: str) -> float:
+        return float(self.nodes[node][2]) * self.length_unit_m
+
+    def get_opening_m(self, link: Link) -> tuple[float, float]:
+        """Returns the height and width of the link's cross-section."""
+        _, shape, height, width, *_ = self.cross_sections[link.name]
+        width = height if shape == "CIRCULAR" else width
+        return float(height) * self.length_unit_m, float(width) * self.length_unit_m
+
+    def compute_area_m2(self, link: Link) -> float:
+        """Exact for circles and rectangles; the bounding rectangle for other shapes."""
+        height_m, width_m = self.get_opening_m(link)
+        return height_m * width_m * (math.pi / 4 if self.cross_sections[link.name][1] == "CIRCULAR" else 1)
+
+    def compute_capacity_lps(self, link: Link, depth_m: float) -> float:
+        """Returns the flow of `link`, fully open and discharging freely, at upstream depth `depth_m`."""
+        if link.section == "PUMPS":
+            return max(self.curves[link.fields[3]][1::2], default=math.inf) * self.flow_unit_lps
+        if link.section == "ORIFICES":
+            speed_m_s = link.get_number(5) * math.sqrt(2 * GRAVITY_M_S2 * depth_m)
+            return 1000 * self.compute_area_m2(link) * speed_m_s
+        if link.section == "WEIRS":
+            coefficient = link.get_number(5) * math.sqrt(self.length_unit_m)
+            return 1000 * coefficient * self.get_opening_m(link)[1] * math.pow(depth_m, 1.5)
+        if link.section == "CONDUITS":
+            head_m = depth_m + self.get_invert_m(link.source) - self.get_invert_m(link.target)
+            slope = max(head_m, 0) / (link.get_number(3) * self.length_unit_m)
+            radius_m = max(self.get_opening_m(link)) / 4
+            speed_m_s = math.pow(radius_m, 2 / 3) * math.sqrt(slope) / link.get_number(4)
+            flow_limit_lps = link.get_number(8) * self.flow_unit_lps or math.inf
+            return min(1000 * self.compute_area_m2(link) * speed_m_s, flow_limit_lps)
+        raise ValueError(f"link {link.name}: no capacity formula for section {link.section}")
+
+    def compute_storage_m3(self, node: str) -> float:
+        """Returns the volume of a full storage node, and 0 for other nodes."""
+        if node not in self.storages:
+            return 0.0
+        _, _, depth, _, shape, *parameters = self.storages[node]
+        if shape == "TABULAR":
+            volume = max(self.curves[parameters[0]][1::2]) * float(depth)
+        elif shape == "FUNCTIONAL":
+            factor, exponent, constant = map(float, parameters[:3])
+            volume = factor * math.pow(float(depth), exponent + 1) / (exponent + 1) + constant * float(depth)
+        else:
+            raise ValueError(f"storage node {node}: no volume formula for shape {shape}")
+        return volume * self.length_unit_m ** 3
+
+    def compute_reach_volume_m3(self, node: str) -> float:
+        """Returns the volume that drains to `node` through conduits alone."""
+        volume_m3, pending, visited = 0.0, [node], {node}
+        while pending:
+            current = pending.pop()
+            volume_m3 += self.compute_storage_m3(current)
+            for link in self.inlets[current]:
+                if link.section == "CONDUITS":
+                    volume_m3 += self.compute_area_m2(link) * link.get_number(3) * self.length_unit_m
+                    if link.source not in visited:
+                        visited.add(link.source)
+                        pending.append(link.source)
+        return volume_m3

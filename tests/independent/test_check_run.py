@@ -1,0 +1,153 @@
+"""P1 to P4: the independent checker passes real runs under faults, and each rule fails on an altered copy."""
+
+import contextlib
+import csv
+import json
+import os
+import shutil
+import sqlite3
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from check_run import check_run
+
+PROGRAM = os.environ.get("STORMMESH_PROGRAM", str(Path(__file__).parents[2] / "build/bin/stormmesh"))
+FAULT_TABLES = "".join(
+    f'\n[[fault]]\nkind = "{kind}"\nstart_s = {start_s}\nduration_s = {duration_s}\n{keys}\n'
+    for kind, start_s, duration_s, keys in [
+        ("power_loss", 2400, 300, "fraction = 0.3"),
+        ("historian_outage", 3000, 1800, ""),
+        ("partition", 3600, 900, "fraction = 0.3"),
+        ("pause", 4800, 90, "fraction = 0.3"),
+        ("disk_loss", 5400, 120, 'sites = ["N3", "N4"]'),
+        ("plant_crash", 6600, 30, ""),
+    ])
+
+
+def run_program(*arguments):
+    result = subprocess.run([PROGRAM, *map(str, arguments)], text=True, capture_output=True, timeout=1200)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.fixture(scope="module")
+def scenario_path(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("generated") / "city"
+    run_program("generate", "--sites", 60, "--seed", 3, "--out", directory)
+    with open(directory / "scenario.toml", "a") as file:
+        file.write(FAULT_TABLES)
+    return directory / "scenario.toml"
+
+
+@pytest.fixture(scope="module")
+def simulated_directory(scenario_path):
+    directory = scenario_path.parent / "simulated"
+    run_program("run", scenario_path, "--trace", "--duration-h", 4, "--threads", 1, "--out", directory)
+    return directory
+
+
+def test_simulated_run_keeps_every_promise(scenario_path, simulated_directory):
+    findings = check_run(scenario_path, [simulated_directory])
+    assert not findings.violation_counts, findings.format_report()
+
+
+def test_real_processes_keep_every_promise(scenario_path, tmp_path):
+    run_program("cluster", scenario_path, "--trace", "--duration-h", 2.5, "--speed", 300, "--out", tmp_path)
+    findings = check_run(scenario_path, [tmp_path])
+    assert not findings.violation_counts, findings.format_report()
+    assert findings.checked_counts["P2.command_logged"] > 0 and findings.checked_counts["P4.4.release"] > 0
+
+
+def edit_trace(name, transform_rows):
+    def edit(directory):
+        path = directory / "trace" / f"{name}.csv"
+        with open(path, newline="") as file:
+            rows = transform_rows(list(csv.DictReader(file)))
+        with open(path, "w", newline="") as file:
+            writer = csv.DictWriter(file, rows[0].keys())
+            writer.writeheader()
+            writer.writerows(rows)
+    return edit
+
+
+def set_columns(name, **columns):
+    return edit_trace(name, lambda rows: [row | columns for row in rows])
+
+
+def shift_actuations(offset_ms):
+    return edit_trace("actuations",
+                      lambda rows: [row | {"time_ms": int(row["time_ms"]) + offset_ms} for row in rows])
+
+
+def switch_pump(*times_s):
+    """Replaces the actuations with starts and stops of one pump, in turn, before the first fault."""
+    return edit_trace("actuations", lambda rows: [
+        rows[0] | {"time_ms": 1000 * time_s, "site": "N53", "asset": "P_N53", "value": 1 - index % 2,
+                   "true_depth_m": 1} for index, time_s in enumerate(times_s)])
+
+
+def edit_records(statement):
+    """Replaces the `records` view with a table, and runs `statement` on it."""
+    def edit(directory):
+        with contextlib.closing(sqlite3.connect(directory / "historian.sqlite")) as database:
+            database.executescript("CREATE TABLE copy AS SELECT * FROM records; DROP VIEW records;"
+                                   f"ALTER TABLE copy RENAME TO records; {statement};")
+    return edit
+
+
+def add_to_water(key, volume_ml):
+    def edit(directory):
+        summary = json.loads((directory / "summary.json").read_text())
+        summary["water"][key] += volume_ml
+        (directory / "summary.json").write_text(json.dumps(summary))
+    return edit
+
+
+ALTERATIONS = {
+    "format.command": edit_records("UPDATE records SET reason = 'other' WHERE kind = 'command'"),
+    "format.lease": set_columns("holdings", flow_lps=-1),
+    "format.releases": edit_trace("releases", lambda rows: rows[:-1]),
+    "format.summary": add_to_water("inflow_ml", 0.5),
+    "format.trace_header": edit_trace(
+        "offers", lambda rows: [dict(zip(["time_ms", "site", "offer"], row.values())) for row in rows]),
+    "format.trace_order": edit_trace("offers", lambda rows: rows[::-1]),
+    "P1.change_interval": switch_pump(600, 609),
+    "P1.data_age": set_columns("actuations", data_age_ms=60_001),
+    "P1.dry_run": set_columns("actuations", true_depth_m=0),
+    "P1.flood_level": set_columns("actuations", true_depth_m=9),
+    "P1.key_order": set_columns("actuations", sequence=1),
+    "P1.override_order": edit_records("UPDATE records SET reason = 'override' WHERE kind = 'command'"),
+    "P1.pump_rest": switch_pump(600, 720, 779),
+    "P1.pump_run": switch_pump(600, 719),
+    "P1.pump_starts": switch_pump(*range(120, 120 + 13 * 120, 120)),
+    "P1.sample_age": shift_actuations(10_001),
+    "P2.command_logged": edit_records("UPDATE records SET value = value / 2 WHERE kind = 'command'"),
+    "P2.final_record": edit_records("DELETE FROM records WHERE kind = 'final' AND site = 'INLET'"),
+    "P2.gap_cause": edit_records("UPDATE records SET kind = 'gap', reason = 'lost', gap_last_sequence = 2 "
+                                 "WHERE site = 'INLET' AND sequence = 2"),
+    "P2.key_sequence": edit_records("DELETE FROM records WHERE site = 'INLET' AND sequence = 2"),
+    "P2.logged_before_action": shift_actuations(-1),
+    "P2.outcome": edit_trace("actuations", lambda rows: rows[1:]),
+    "P2.time_order": edit_records("UPDATE records SET time_ms = 0 WHERE kind = 'final'"),
+    "P3.balance": add_to_water("treated_ml", 1),
+    "P3.outfall": edit_records("UPDATE records SET volume_ml = volume_ml + 1 WHERE asset = 'CSO_R2'"),
+    "P3.spill_total": add_to_water("flood_ml", 1),
+    "P3.totaliser": edit_records("UPDATE records SET volume_ml = -1 WHERE asset = 'CSO_R2'"),
+    "P4.1.holdings": edit_trace(
+        "holdings", lambda rows: [row | {"flow_lps": float(row["flow_lps"]) + 0.001} for row in rows]),
+    "P4.2.relay_offer": set_columns("holdings", flow_lps=0),
+    "P4.3.owner_offer": set_columns("offers", offer_lps=1e6),
+    "P4.4.release": set_columns("releases", flow_lps=3000, reason="mesh"),
+}
+
+
+@pytest.mark.parametrize("rule", ALTERATIONS)
+def test_rule_fails_on_altered_run(rule, scenario_path, simulated_directory, tmp_path):
+    directory = shutil.copytree(simulated_directory, tmp_path / "altered")
+    ALTERATIONS[rule](directory)
+    assert check_run(scenario_path, [directory]).violation_counts[rule] > 0
+
+
+def test_every_rule_has_an_alteration(scenario_path, simulated_directory):
+    assert check_run(scenario_path, [simulated_directory]).checked_counts.keys() <= ALTERATIONS.keys()
