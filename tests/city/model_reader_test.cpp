@@ -228,6 +228,15 @@ G VOLUME 0:15 1 FILE )";
               throws_input_error("no rows for station 'W'"));
 }
 
+TEST(ModelReader, SkipsRainBeforeTheStartDateOfAGauge) {
+  const TemporaryDirectory directory;
+  directory.write_file("rain.dat", "Y 2004 1 1 0 0 9\nY 2004 1 2 0 0 0.1\n");
+  const std::string text = kSmallModel + "[SUBCATCHMENTS]\nS G A 1 50 10 1 0\n" +
+                           "[RAINGAGES]\nG VOLUME 0:15 1 FILE rain.dat Y IN 01/02/2004";
+  EXPECT_THAT(read_model(directory.write_file("a.inp", text)).gauges[0].intensities,
+              ElementsAre(is_point(86400, 0.1 * kInchM / 900), is_point(87300, 0)));
+}
+
 TEST(ModelReader, ListsFeaturesThatOnlySwmmRuns) {
   for (const char* section :
        {"[LID_USAGE]\nS L 1", "[GROUNDWATER]\nS Q A", "[RDII]\nA U 1", "[INLET_USAGE]\nC I A",

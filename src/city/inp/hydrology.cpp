@@ -39,6 +39,7 @@ std::optional<std::vector<CurvePoint>> read_rain_file(const Row& gauge_row, cons
   constexpr size_t kFieldCount = 7;
   const auto [path, text] = reader.tables.read_named_file(gauge_row, 5);
   const std::string_view station = gauge_row.get_text(6, "station");
+  const int64_t first_day = gauge_row.has_value(8) ? gauge_row.get_day(8, "start date") : INT64_MIN;
   std::optional<std::vector<CurvePoint>> readings;
   Row row(path, "station");
   for (const Line& line : split_lines(text, path)) {
@@ -56,6 +57,9 @@ std::optional<std::vector<CurvePoint>> read_rain_file(const Row& gauge_row, cons
         get_day_number(row.get_number(1, "year"), row.get_number(2, "month"), row.get_number(3, "day"));
     if (!day) {
       row.throw_error("the date does not exist");
+    }
+    if (*day < first_day) {
+      continue;
     }
     const double time_s = *day * kSecondsPerDay + row.get_integer(4, "hour", 0, 24) * kSecondsPerHour +
                           row.get_integer(5, "minute", 0, 60) * 60.0 - reader.model.options.start_unix_s;
