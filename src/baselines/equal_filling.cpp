@@ -21,7 +21,8 @@ EqualFilling::EqualFilling(const City& city, const EqualFillingTuning& tuning, T
       commissioning_(commission_city(city)),
       stored_m3_(city.sites.size()),
       pressures_(city.sites.size()) {
-  for (const SiteConfig& config : commissioning_.sites) {
+  for (SiteConfig& config : commissioning_.sites) {
+    config.sensor_noise_m = 0;  // The rule reads true depths, so its guard needs no margin.
     if (!config.actuators.empty()) {
       stations_.emplace_back(city, config, tuning_);
     }

@@ -35,7 +35,8 @@ struct ControlTuning {
   float trend_time_s = 750;   // The memory of the inflow that serves as a forecast.
 
   // The safety limit.
-  float inflow_margin_s = 1.5F;     // Room is kept for the inflow of this time,
+  float margin_noise_factor = 3;    // Room is kept for this many standard deviations of sensor noise,
+  float inflow_margin_s = 1.5F;     // for the inflow of this time,
   float pump_margin_s = 52;         // and for the largest pump upstream running this long.
   float chamber_margin_s = 26;      // That pump running this long must not lift the chamber to the float.
   float approach_time_s = 160;      // The time constant of filling the last room,

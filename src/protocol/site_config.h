@@ -108,6 +108,10 @@ struct SiteConfig {
   MeshConfig mesh;
   std::span<const ActuatorConfig> actuators;
   std::span<const NeighbourConfig> neighbours;
+
+  // P1: above this reading the true depth may exceed `max_depth_m`. Noise passes four standard
+  // deviations in 3 samples of 100,000.
+  float get_flood_reading_m() const { return max_depth_m - 4 * sensor_noise_m; }
 };
 
 // Calls `visitor` with each span member, whose elements are trivially copyable like the rest of the record.

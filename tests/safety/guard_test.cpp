@@ -87,6 +87,14 @@ TEST_F(GuardTest, FloodLevelOutranksAnOverrideUntilTheLevelHasFallen) {
   EXPECT_EQ(vet(shut)->value, 0);
 }
 
+TEST_F(GuardTest, NothingHoldsBackWhileNoiseCouldHideALevelAboveTheLimit) {
+  config.sensor_noise_m = 0.01F;
+  sample.depth_m = 1.95F;
+  EXPECT_EQ(vet({.setting = 0.3F})->value, 0.3F);
+  sample.depth_m = 1.97F;
+  EXPECT_EQ(vet({.setting = 0.3F})->value, 1);
+}
+
 TEST_F(GuardTest, LockoutOutranksTheFloodLevel) {
   reading.is_locked_out = true;
   sample.depth_m = 3;

@@ -42,6 +42,7 @@ constexpr std::array kParameters{
     Parameter{"level_time_s", &ControlTuning::level_time_s, 0, 600},
     Parameter{"inflow_time_s", &ControlTuning::inflow_time_s, 0, 3600},
     Parameter{"trend_time_s", &ControlTuning::trend_time_s, 0, 10000},
+    Parameter{"margin_noise_factor", &ControlTuning::margin_noise_factor, 0, 100},
     Parameter{"inflow_margin_s", &ControlTuning::inflow_margin_s, 0, 600},
     Parameter{"pump_margin_s", &ControlTuning::pump_margin_s, 0, 600},
     Parameter{"chamber_margin_s", &ControlTuning::chamber_margin_s, 0, 600},

@@ -93,8 +93,8 @@ bool ControlLaw::drive_actuators(ReleasePlan plan, const Sample& sample, Proposa
   }
   bool is_safety = gates.is_safety || pumps.is_safety;
   visit_actuators(diversions_, [&](size_t index) {
-    const bool stays_open =
-        sample.actuators[index].target > 0 && sample.depth_m > kDiversionCloseFraction * config_.max_depth_m;
+    const bool stays_open = sample.actuators[index].target > 0 &&
+                            sample.depth_m > kDiversionCloseFraction * config_.get_flood_reading_m();
     proposal.settings[index] = stays_open ? 1 : 0;
     is_safety |= stays_open;
   });

@@ -161,7 +161,7 @@ void GateDriver::update_authority(const DriveInput& input, bool is_above_holding
     return;
   }
   is_safety_ |= std::max(safety_peak_m3s_, plan.safety_m3s) > plan.holding_m3s ||
-                input.sample.depth_m > input.config.max_depth_m || !is_moving ||
+                input.sample.depth_m > input.config.get_flood_reading_m() || !is_moving ||
                 (is_taking_over_ && exceeds_holding(input.state.outflow_m3s, plan));
 }
 

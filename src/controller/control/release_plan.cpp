@@ -8,9 +8,7 @@
 namespace stormmesh {
 namespace {
 
-// The law holds this many standard deviations of sensor noise under the safety limit, and more for
-// the flows that can change, but in all no more than this fraction of the limit.
-constexpr float kMarginNoiseFactor = 3;
+// The margin under the safety limit is at most this fraction of it.
 constexpr float kMaxMarginFraction = 0.3F;
 
 // The filling degree toward which the pressures downstream ask a site to hold.
@@ -57,19 +55,19 @@ void plan_safety(const SiteConfig& config, const ReachState& state, ReleasePlan&
   const ReachConfig& reach = config.reach;
   const float reserve_m3 =
       tuning.inflow_margin_s * plan.inflow_m3s + tuning.pump_margin_s * reach.pump_flow_m3s;
-  const float margin_m =
-      kMarginNoiseFactor * config.sensor_noise_m + reserve_m3 / get_pool_area_m2(reach, config.max_depth_m);
+  const float margin_m = tuning.margin_noise_factor * config.sensor_noise_m +
+                         reserve_m3 / get_pool_area_m2(reach, config.max_depth_m);
   // Pumps that start just after a decision must not lift the chamber to the float before the next.
   const float float_margin_m =
       tuning.chamber_margin_s * reach.pump_flow_m3s / reach.chamber_area_m2 - kFloatMarginM;
-  const float hold_depth_m = config.max_depth_m - std::min(std::max(margin_m, float_margin_m),
-                                                           kMaxMarginFraction * config.max_depth_m);
+  const float hold_depth_m = config.get_flood_reading_m() - std::min(std::max(margin_m, float_margin_m),
+                                                                     kMaxMarginFraction * config.max_depth_m);
   plan.room_m3 = reach.volumes_m3.extrapolate(hold_depth_m) - state.volume_m3;
   const float approach_time_s = plan.room_m3 > 0 ? tuning.approach_time_s : tuning.recovery_time_s;
   plan.steady_m3s = std::max(0.0F, plan.inflow_m3s - plan.room_m3 / approach_time_s);
 
   plan.overshoot_m = state.depth_m + state.rise_mps * tuning.surge_time_s +
-                     tuning.surge_noise_factor * config.sensor_noise_m - config.max_depth_m;
+                     tuning.surge_noise_factor * config.sensor_noise_m - config.get_flood_reading_m();
   plan.safety_m3s = plan.steady_m3s;
   if (plan.overshoot_m > 0) {
     const float surge_m3s = reach.chamber_area_m2 * plan.overshoot_m / tuning.surge_time_s;

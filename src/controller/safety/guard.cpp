@@ -68,9 +68,10 @@ std::optional<Command> Guard::vet_request(uint8_t actuator_index, const Request&
 
 Guard::Decision Guard::apply_flood_level(uint8_t actuator_index, const Request& request, float depth_m) {
   bool& is_override_suspended = actuators_[actuator_index].is_override_suspended;
-  const float limit_m = config_.max_depth_m * (is_override_suspended ? kOverrideResumeFraction : 1.0F);
+  const float limit_m =
+      config_.get_flood_reading_m() * (is_override_suspended ? kOverrideResumeFraction : 1.0F);
   const bool is_override = request.reason == Reason::kOverride;
-  const bool is_above_limit = depth_m > (is_override ? limit_m : config_.max_depth_m);
+  const bool is_above_limit = depth_m > (is_override ? limit_m : config_.get_flood_reading_m());
   is_override_suspended = is_override && is_above_limit;
   if (is_above_limit && !is_bug_planted("ignore_flood_level")) {
     return {1.0F, Reason::kSafety};
@@ -97,7 +98,7 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
     return decision;
   }
   // A pump that its own floats still switch is taken over as it stands, unless the level is high.
-  if (!reading.is_driven && sample.depth_m <= config_.max_depth_m) {
+  if (!reading.is_driven && sample.depth_m <= config_.get_flood_reading_m()) {
     return Decision{reading.target, Reason::kSafety};
   }
   return std::nullopt;
