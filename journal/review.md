@@ -4,7 +4,7 @@
 
 A disk that came back old lost its newest records with no `gap`, unless one had left the site or was an applied command.
 `FaultTest.ARollbackOfRecordsThatNeverLeftTheSiteLeavesAGap` cuts the radio, makes all 40 sites log an alarm and rolls
-every disk back. Without the fix it fails; with it every site has a gap. 300 fault seeds pass, with and without `--races`.
+every disk back. Without the fix it fails; with it every site has a gap. 300 fault seeds passed on that change, with and without `--races`.
 
 | option | verdict |
 | --- | --- |
