@@ -148,13 +148,14 @@ export class NetworkMap {
 
   private paint(): void {
     this.isPaintScheduled = false;
-    const size = this.map.getSize().multiplyBy(devicePixelRatio);
-    // Setting the size also clears the canvas.
-    this.canvas.width = size.x;
-    this.canvas.height = size.y;
+    const size = this.map.getSize().multiplyBy(devicePixelRatio).round();
+    if (this.canvas.width !== size.x || this.canvas.height !== size.y) {
+      Object.assign(this.canvas, { width: size.x, height: size.y });
+    }
     const context = this.canvas.getContext("2d");
     if (context && this.state) {
-      context.scale(devicePixelRatio, devicePixelRatio);
+      context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
+      context.clearRect(0, 0, this.map.getSize().x, this.map.getSize().y);
       new Painter(context, this.network, this.getViewport(), this.state).paint(this.selectedSite);
     }
   }

@@ -96,7 +96,7 @@ export class Painter {
   }
 
   paint(selectedSite: number | undefined): void {
-    this.context.lineJoin = "round";
+    this.context.lineJoin = "bevel";
     this.paintLinks();
     this.paintSites();
     this.paintSpills();
@@ -123,10 +123,11 @@ export class Painter {
     this.context.fill(path);
   }
 
-  /** Puts `text` on the right of the point, or on its left if another label is there, or nowhere. */
+  /** Puts `text` on the right of the point, or on its left if there is no room, or nowhere. */
   private paintLabel(text: string, [x, y]: Point, colour: string, weight: number): void {
     const { context } = this;
-    if (x < 0 || y < 0 || x > context.canvas.width || y > context.canvas.height) {
+    const { clientWidth, clientHeight } = context.canvas;
+    if (x < 0 || y < 0 || x > clientWidth || y > clientHeight) {
       return;
     }
     context.font = `${weight} 11px system-ui, sans-serif`;
@@ -136,7 +137,9 @@ export class Painter {
       !this.labels.some(
         (label) => Math.abs(label.y - y) < LABEL_HEIGHT && left < label.right && label.left < left + width,
       );
-    const left = [x + offset, x - offset - width].find(isFree);
+    const left = [x + offset, x - offset - width].find(
+      (start) => start + width <= clientWidth && isFree(start),
+    );
     if (left !== undefined) {
       this.labels.push({ left, right: left + width, y });
       Object.assign(context, { lineWidth: 3, strokeStyle: "#ffffff", fillStyle: colour });
@@ -154,7 +157,8 @@ export class Painter {
       const vertices = link.vertices?.map((vertex) => this.viewport.project(vertex)) ?? [];
       addPolyline(batch.obtainPath(colour), [this.points[link.from], ...vertices, this.points[link.to]]);
     }
-    const width = clamp(this.viewport.spacing / 9, 1, 4);
+    // Browsers have a fast path for lines of one pixel, which is most lines of a large city.
+    const width = clamp(Math.floor(this.viewport.spacing / 9), 1, 4);
     branches.forEach((path, colour) => this.strokePath(path, colour, width));
     trunks.forEach((path, colour) => this.strokePath(path, colour, 2 * width));
   }

@@ -5,6 +5,12 @@ import { formatM3, formatPercent } from "../format";
 import { createOutfallCards } from "../outfalls";
 import { COLOURS, getStateColour } from "../palette";
 
+const DEFINITION =
+  "Spill is river overflow, street flooding, and water still stored at the end above what passive leaves. " +
+  "Passive is the network without controllers; local is controllers that do not coordinate.";
+const DEFINITION_WITHOUT_PASSIVE =
+  "Spill is river overflow and street flooding. Without a passive baseline, water still stored is not counted.";
+
 interface Spill extends PolicyOutcome {
   /** Still stored at the end, above what `passive` leaves. */
   residualMl: number;
@@ -56,7 +62,7 @@ function createPromiseTile({ summary }: ReportData): HTMLElement {
     ? createTile("promises", `${broken.join(", ")} broken`, "see the accounts below", COLOURS.red)
     : createTile(
         "promises",
-        `${checkedCount} of ${promises.length} held`,
+        checkedCount < promises.length ? "none broken" : `all ${checkedCount} held`,
         detail,
         checkedCount > 0 ? COLOURS.green : COLOURS.grey,
       );
@@ -84,9 +90,7 @@ export function createAnswer(data: ReportData): HTMLElement {
     "section",
     { id: "answer" },
     createElement("h1", {}, headline),
-    createNote(
-      "Spill is river overflow, street flooding, and water still stored at the end above what passive leaves. Passive is the network without controllers; local is controllers that do not coordinate.",
-    ),
+    createNote(spills.some(({ policy }) => policy === "passive") ? DEFINITION : DEFINITION_WITHOUT_PASSIVE),
     ...data.notices.map((notice) => createDiv("notice", notice)),
     createDiv("tiles", ...tiles, createPromiseTile(data)),
   );
