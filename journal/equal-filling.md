@@ -50,8 +50,8 @@ The set that won on generated cities was kept.
 
 ## Result
 
-On SWMM the first round's set spilled 613,008. The final set spills 595,676 with the water left at the end, at 11 reversals
-and 6 starts an hour, with 3 hardware trips and 11 m3 of flooding. Gate duty reaches 25% there and 41% on generated cities,
+On SWMM the first round's set spilled 613,008. The final set spills 594,607 with the water left at the end, at 11 reversals
+and 6 starts an hour, with 1 hardware trip and 2 m3 of flooding. Gate duty reaches 25% there and 41% on generated cities,
 which the mesh is not allowed.
 
 ## A fault that only the tests saw

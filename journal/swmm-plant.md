@@ -12,7 +12,7 @@ total of the six storms to the cubic metre, 1,375,904.
 The first version integrated with rectangles. On 30 public models the inflow, outfall and flood volumes matched SWMM's
 report within 0.25%, except for one whose flooding was 12,859 m3 against 12,537. The first guess was ponded water, but that
 model has no ponding. SWMM's report uses the trapezoidal rule, and the model's steps vary and 83% of them do not converge.
-With the same rule it gives 12,537.
+With the same rule it gives 12,537, and all 30 models match within 0.1% of their inflow.
 
 The API has no conduit volume either. Area at the reported mid-depth is not what SWMM counts, and `swmm_getLinkResult`
 exists only in one fork. `massbal_getStorage` is not in the public header, but it is the report's own figure.

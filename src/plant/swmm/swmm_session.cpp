@@ -10,6 +10,10 @@
 
 #include "support/input_error.h"
 
+#ifdef STORMMESH_SANITIZE
+#include <sanitizer/lsan_interface.h>
+#endif
+
 namespace stormmesh::swmm {
 namespace {
 
@@ -96,6 +100,9 @@ Session::Session(const std::filesystem::path& input_file, const std::filesystem:
   }
   const std::filesystem::path report_file = std::filesystem::path(input_file).replace_extension("rpt");
   const std::filesystem::path output_file = std::filesystem::path(input_file).replace_extension("out");
+#ifdef STORMMESH_SANITIZE
+  const __lsan::ScopedDisabler disabler;  // SWMM 5.2.4 never frees a few arrays of project_readInput().
+#endif
   if (library_->open(input_file.c_str(), report_file.c_str(), output_file.c_str()) != 0 ||
       library_->start(/*saveResults=*/0) != 0) {
     const std::string summary = describe_error();
