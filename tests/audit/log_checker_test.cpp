@@ -19,7 +19,8 @@ class LogCheckerTest : public testing::Test {
         visit({.record = record});
       }
     };
-    return check_log(manifest, {actuations, unsynced_commands, disk_damage, conflicts}, scan_records).examples;
+    return check_log(manifest, {actuations, unsynced_commands, disk_damage, conflicts}, scan_records)
+        .examples;
   }
 
   AuditManifest manifest{.sites = {{.name = "S"}}};

@@ -63,7 +63,8 @@ void allocate_offer(uint32_t offer_mlps, std::span<Claim> claims) {
   for (Claim& claim : claims) {
     claim.target_mlps = 0;
   }
-  uint64_t spare_mlps = fill_targets(offer_mlps, claims, [](const Claim& claim) { return claim.demand_mlps; });
+  uint64_t spare_mlps =
+      fill_targets(offer_mlps, claims, [](const Claim& claim) { return claim.demand_mlps; });
   spare_mlps = fill_targets(spare_mlps, claims, [](const Claim& claim) { return claim.share_mlps; });
   fill_targets(spare_mlps, claims, [](const Claim& claim) {
     return claim.can_borrow ? add_headroom(claim.demand_mlps) : claim.share_mlps;
