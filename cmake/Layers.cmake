@@ -28,3 +28,14 @@ function(add_layer_test name)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES LABELS ${name} TIMEOUT 3000)
 endfunction()
+
+# Adds each test_*.py of the current directory as one test of the suite `name`. They run the programs.
+function(add_program_tests name)
+  file(GLOB files CONFIGURE_DEPENDS test_*.py)
+  foreach(file ${files})
+    cmake_path(GET file STEM stem)
+    add_test(NAME ${name}.${stem} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${file})
+    set_tests_properties(${name}.${stem} PROPERTIES LABELS ${name} TIMEOUT 3000
+                         ENVIRONMENT STORMMESH_PROGRAM=$<TARGET_FILE:stormmesh>)
+  endforeach()
+endfunction()
