@@ -1,0 +1,62 @@
+# Speed of the native plant
+
+**Problem.** A passive day of Lindmere must be 80 times faster than EPA SWMM, which takes 155-195 s here, and the whole
+closed loop has only four times that budget. The day is 34,560 steps of 3,374 links and 3,195 nodes.
+
+## Design
+
+- Blocks of 16 links or nodes as arrays of floats, and no branch in the flow laws. The kernels are compiled for SSE2,
+  AVX2 and AVX-512 and chosen at run time. They use only exactly rounded operations and our own `pow`, so all three give
+  the same bits.
+- A link reads 8 bytes from each end. Nothing else is gathered from the network.
+- A node keeps its current segment of the area table in its block, where depth from volume is one square root. It
+  searches only when the volume leaves the segment: about 1% of the time spent.
+- Nodes are in depth-first order, so a thread's slice is a district. Integer sums commute, and the rare floods and
+  overdrafts are settled serially in node order, so results do not depend on the slices.
+
+## Changes
+
+Six hours of `cells` on one thread, the least of five alternating runs **on a loaded machine**. Differences under about
+15% are within its noise.
+
+| change | before, s | after, s |
+| --- | ---: | ---: |
+| run each kernel in stages over 8 blocks: one conduit is a chain longer than the reorder window | 0.388 | 0.237 |
+| build gathered vectors in registers; the compiler went through the stack and stalled on each load | 0.338 | 0.293 |
+| apply each node's first inflow and outflow in one sweep; run runoff's substeps across blocks | 0.286 | 0.225 |
+| look sections up by loading rows and transposing, not by permuting tables: AVX-512 | 0.189 | 0.212 |
+| the same: AVX2 | 0.309 | 0.284 |
+| the same: SSE2 | 0.815 | 0.652 |
+
+The last is a trade. A table of 32 entries is one instruction with AVX-512 and seven with AVX2, and permuting also needs
+every conduit of a block to have one shape. That made `user2`, with 43 surveyed sections, slower than SWMM (1.7 s
+against 1.6 s), and then needed a second path for mixed blocks. Rows serve every shape and processor with less code.
+
+What did not help:
+
+- Splitting the scatter into one loop for each end, or reading four indices ahead. We guessed that loads were waiting for
+  the addresses of earlier stores; the profile did not move.
+- The middle stores ([plant-storage.md](plant-storage.md)) cost about a third. They were a fault's repair, and stay.
+
+## Roofline
+
+With AVX2 the conduit kernel is about 700 instructions for 8 conduits, 430 of them on the four vector pipes: 110 cycles,
+or 33,000 for a step. Orifices, nodes, transfers, pumps and runoff add about 22,000 by the same count. At 3.5 GHz that is
+16 us a step, or 0.55 s a day. The state is about 0.6 MB, so it streams from the second-level cache, and on a processor
+with 512 KB of it, from the third.
+
+On a quiet 32-core EPYC with AVX2, before the change to rows, `hydraulics_benchmark` gave these for 24 h, as the median
+and range of three runs:
+
+| city | threads | s |
+| --- | ---: | --- |
+| Lindmere | 1 | 1.49 (1.44-1.52); 2.33 with SSE2 |
+| Lindmere | 2 | 1.38 (0.88-1.39) |
+| generated, 2,400 sites | 1 | 1.74 (1.71-1.77) |
+| generated, 24,000 sites | 1 | 19.0 (18.8-19.1) |
+| | 2, 4, 8, 16 | 10.9, 7.5, 5.8, 5.0 |
+| Bellinge, 6 h | 1 | 0.15 |
+| Hoboken, 6 h at 0.5 s | 1 | 0.55 (0.53-0.57) |
+
+A step has two barriers, and at Lindmere's size a second thread barely pays for them, so a slice has at least 1,500
+links. At 24,000 sites the serial parts set the limit: set-up, rounding the inflows, floods and overdrafts.
