@@ -4,7 +4,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <span>
 #include <utility>
 #include <vector>
@@ -41,12 +40,14 @@ struct alignas(64) ReceivedFrame {
 static_assert(sizeof(ReceivedFrame) == 2 * kCacheLineSize);
 
 // Storage for the inboxes of one thread's sites. It hands out the frame that it last took back, which is
-// still in the cache. It may take back another pool's frames, as long as that pool lives.
+// still in the cache.
 class FramePool {
  public:
   ReceivedFrame& allocate() {
     if (free_frames_.empty()) {
-      return frames_.emplace_back();
+      for (ReceivedFrame& frame : blocks_.emplace_back(kBlockSize)) {
+        release(frame);
+      }
     }
     ReceivedFrame& frame = *free_frames_.back();
     free_frames_.pop_back();
@@ -55,8 +56,10 @@ class FramePool {
   void release(ReceivedFrame& frame) { free_frames_.push_back(&frame); }
 
  private:
+  static constexpr size_t kBlockSize = 128;
+
   std::vector<ReceivedFrame*> free_frames_;
-  std::deque<ReceivedFrame> frames_;
+  std::vector<std::vector<ReceivedFrame>> blocks_;
 };
 
 // The frames that a site has heard and that are still in their hop delay. They leave by arrival time,

@@ -2,21 +2,22 @@
 
 namespace stormmesh {
 
-void District::assign_range(uint32_t begin, uint32_t end) {
-  const uint32_t previous_begin = std::exchange(begin_, begin);
-  const uint32_t previous_end = std::exchange(end_, end);
-  woken_positions_.resize(end - begin);
+District::District(SiteArray& sites, SimulatedPlant& plant, std::span<int64_t> wake_times_ms, uint32_t begin,
+                   uint32_t end)
+    : sites_(sites),
+      plant_(plant),
+      wake_times_ms_(wake_times_ms),
+      begin_(begin),
+      end_(end),
+      woken_positions_(end - begin) {
   for (uint32_t position = begin; position < end; ++position) {
-    if (position < previous_begin || position >= previous_end) {
-      sites_.get_host(position).set_output(*this);
-      sites_.get_host(position).share_storage(frame_pool_, news_ages_);
-    }
+    sites.get_host(position).set_output(*this);
+    sites.get_host(position).share_storage(frame_pool_, news_ages_);
   }
 }
 
 void District::sweep(const Window& window, std::span<const District> districts) {
   window_index_ = window.index;
-  is_plant_accessible_ = window.starts_period;
   outboxes_[window.index % 2].frames.clear();
   for (const District& district : districts) {
     for (const OutgoingFrame& outgoing : district.outboxes_[(window.index + 1) % 2].frames) {
@@ -99,21 +100,6 @@ inline void District::run_site(uint32_t position, int64_t end_ms) {
   SiteHost& host = sites_.get_host(position);
   host.run_until(end_ms);
   wake_times_ms_[position] = host.get_wake_time_ms();
-}
-
-void District::send_command(SiteIndex site, const Command& command, int64_t now_ms) {
-  if (is_plant_accessible_) {
-    plant_.apply_command(site, command, now_ms);
-  } else {
-    late_commands_.push_back({site, command});
-  }
-}
-
-void District::deliver_late_commands() {
-  for (const LateCommand& late : late_commands_) {
-    plant_.apply_command(late.site, late.command, plant_.get_time_ms());
-  }
-  late_commands_.clear();
 }
 
 void District::send_frame(SiteIndex site, const Frame& frame) {

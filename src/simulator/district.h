@@ -6,11 +6,9 @@
 #pragma once
 
 #include <array>
-#include <chrono>
 #include <cstdint>
 #include <span>
 #include <tuple>
-#include <utility>
 #include <vector>
 
 #include "simulator/backhaul_queue.h"
@@ -35,24 +33,14 @@ struct Window {
 
 class alignas(64) District final : public SiteOutput {
  public:
-  // The references outlive this object. `wake_times_ms` has an entry for each position in the city.
-  District(SiteArray& sites, SimulatedPlant& plant, std::span<int64_t> wake_times_ms)
-      : sites_(sites), plant_(plant), wake_times_ms_(wake_times_ms) {}
-
-  // Takes over the sites from `begin` up to `end`, between windows.
-  void assign_range(uint32_t begin, uint32_t end);
-  uint32_t get_begin() const { return begin_; }
-  uint32_t get_end() const { return end_; }
+  // Takes the sites from position `begin` up to `end`, which then refer to this object, so it must not move.
+  // The references outlive it. `wake_times_ms` has an entry for each position in the city.
+  District(SiteArray& sites, SimulatedPlant& plant, std::span<int64_t> wake_times_ms, uint32_t begin,
+           uint32_t end);
 
   // Delivers the frames that `districts` sent to this one in the previous window, and runs its sites.
   void sweep(const Window& window, std::span<const District> districts);
 
-  // The plant may be moving during any window but a period's first, so the commands that leave in those,
-  // at the end of a pause, arrive with this call at the start of the next period.
-  void deliver_late_commands();
-
-  void add_busy_time(std::chrono::duration<double> time) { busy_time_s_ += time.count(); }
-  double take_busy_time_s() { return std::exchange(busy_time_s_, 0); }
   const AgeHistogram& get_news_ages() const { return news_ages_; }
   // The outputs since the caller last emptied them.
   BackhaulQueue& get_backhaul() { return backhaul_; }
@@ -64,13 +52,10 @@ class alignas(64) District final : public SiteOutput {
     Frame frame;
   };
 
-  struct LateCommand {
-    SiteIndex site;
-    Command command;
-  };
-
   void send_frame(SiteIndex site, const Frame& frame) override;
-  void send_command(SiteIndex site, const Command& command, int64_t now_ms) override;
+  void send_command(SiteIndex site, const Command& command, int64_t now_ms) override {
+    plant_.apply_command(site, command, now_ms);
+  }
   void send_synced_key(SiteIndex site, RecordKey key) override { plant_.record_synced_key(site, key); }
   void send_backhaul(SiteIndex site, std::span<const uint8_t> message) override {
     backhaul_.push(site, message);
@@ -98,17 +83,14 @@ class alignas(64) District final : public SiteOutput {
   SiteArray& sites_;
   SimulatedPlant& plant_;
   std::span<int64_t> wake_times_ms_;  // Copied out of the sites, so that a sweep skips idle ones unread.
-  uint32_t begin_ = 0;
-  uint32_t end_ = 0;
+  uint32_t begin_;
+  uint32_t end_;
   uint32_t window_index_ = 0;
-  bool is_plant_accessible_ = true;
   std::vector<uint32_t> woken_positions_;
   FramePool frame_pool_;
   AgeHistogram news_ages_;
-  double busy_time_s_ = 0;
   BackhaulQueue backhaul_;
   SiteEvidence<RowBuffer> evidence_;
-  std::vector<LateCommand> late_commands_;
   // Frames for other districts, by the parity of the window: one is written while the other is read.
   struct alignas(64) Outbox {
     std::vector<OutgoingFrame> frames;

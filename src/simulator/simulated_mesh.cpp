@@ -1,11 +1,9 @@
 #include "simulator/simulated_mesh.h"
 
 #include <algorithm>
-#include <chrono>
 
 #include "historian/historian_reader.h"
 #include "runtime/run_directory.h"
-#include "simulator/range_balance.h"
 #include "support/worker_pool.h"
 
 namespace stormmesh {
@@ -16,12 +14,6 @@ constexpr OrderKey kOrderKey{};
 // A district must have about this many sites and this long a window to repay a barrier.
 constexpr size_t kMinDistrictSize = 32;
 constexpr int64_t kMinParallelWindowMs = 250;
-// With this many threads, one does better to keep the hydraulics in its cache and move them during the
-// period's last window, unless the network is large enough to be split among all.
-constexpr size_t kMinThreadCountForPlantThread = 6;
-constexpr size_t kMaxLinkCountForPlantThread = 6000;
-// Long enough to average the cycles of decisions and uploads.
-constexpr int64_t kBalancePeriodMs = 300'000;
 
 // The least time that a frame takes to arrive. Carrier sense needs each slot finished before the next begins.
 int64_t choose_window_ms(const RadioConfig& radio) {
@@ -48,15 +40,11 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
   const bool is_parallel =
       window_ms_ >= kMinParallelWindowMs && city.scenario.radio.access == RadioAccess::kSlots;
   const size_t size = sites_.get_size();
-  const size_t thread_count = is_parallel ? pool.get_thread_count() : 1;
-  has_plant_thread_ = thread_count >= kMinThreadCountForPlantThread && window_ms_ < kSamplePeriod.count() &&
-                      size >= 2 * kMinDistrictSize && city.model.links.size() <= kMaxLinkCountForPlantThread;
   const size_t count =
-      std::clamp<size_t>(size / kMinDistrictSize, 1, thread_count - (has_plant_thread_ ? 1 : 0));
+      std::clamp<size_t>(size / kMinDistrictSize, 1, is_parallel ? pool.get_thread_count() : 1);
   districts_.reserve(count);
   for (size_t index = 0; index < count; ++index) {
-    districts_.emplace_back(sites_, plant, wake_times_ms_)
-        .assign_range(size * index / count, size * (index + 1) / count);
+    districts_.emplace_back(sites_, plant, wake_times_ms_, size * index / count, size * (index + 1) / count);
   }
 }
 
@@ -65,57 +53,22 @@ void SimulatedMesh::run_period() {
   const int64_t end_ms = start_ms + kSamplePeriod.count();
   historian_.advance(start_ms, plant_.is_finished());
   deliver_replies();
-  for (District& district : districts_) {
-    district.deliver_late_commands();
-  }
-  // The first window takes the remainder, so that the last, which may overlap the plant, is the longest.
-  const int64_t first_end_ms = start_ms + (kSamplePeriod.count() - 1) % window_ms_ + 1;
-  for (int64_t time_ms = first_end_ms; time_ms <= end_ms; time_ms += window_ms_) {
-    const Window window{time_ms, window_count_++, time_ms == first_end_ms};
-    sweep_districts(window, has_plant_thread_ && window.end_ms == end_ms);
-    collect_outputs(start_ms);
-  }
-  if (!has_plant_thread_) {
-    plant_.advance(true);
-  }
-  if (districts_.size() > 1 && end_ms % kBalancePeriodMs == 0) {
-    balance_districts();
+  for (int64_t time_ms = start_ms; time_ms < end_ms; time_ms += window_ms_) {
+    sweep_districts({std::min(time_ms + window_ms_, end_ms), window_count_++, time_ms == start_ms});
+    collect_outputs();
   }
 }
 
-void SimulatedMesh::sweep_districts(const Window& window, bool advances_plant) {
+void SimulatedMesh::sweep_districts(const Window& window) {
   if (districts_.size() == 1) {
     districts_.front().sweep(window, districts_);
     return;
   }
-  pool_.run_on_each_thread([&](size_t thread_index) {
-    if (has_plant_thread_ && thread_index == 0) {
-      if (advances_plant) {
-        plant_.advance(false);
-      }
-    } else if (const size_t index = thread_index - (has_plant_thread_ ? 1 : 0); index < districts_.size()) {
-      const auto start_time = std::chrono::steady_clock::now();
+  pool_.run_on_each_thread([&](size_t index) {
+    if (index < districts_.size()) {
       districts_[index].sweep(window, districts_);
-      // The plant takes longer than the districts in the window that they share.
-      if (!advances_plant) {
-        districts_[index].add_busy_time(std::chrono::steady_clock::now() - start_time);
-      }
     }
   });
-}
-
-// Trunk sites cost many times what sensors do, and the rain moves. Results do not depend on the borders,
-// so they can follow the measured times.
-void SimulatedMesh::balance_districts() {
-  std::vector<RangeCost> costs;
-  costs.reserve(districts_.size());
-  for (District& district : districts_) {
-    costs.push_back({district.get_end(), district.take_busy_time_s()});
-  }
-  const std::vector<uint32_t> ends = balance_ranges(costs);
-  for (size_t index = 0; index < districts_.size(); ++index) {
-    districts_[index].assign_range(index == 0 ? 0 : ends[index - 1], ends[index]);
-  }
 }
 
 void SimulatedMesh::deliver_replies() {
@@ -127,7 +80,7 @@ void SimulatedMesh::deliver_replies() {
 }
 
 // Districts are in sweep order, so the outputs are in the same order for any number of them.
-void SimulatedMesh::collect_outputs(int64_t now_ms) {
+void SimulatedMesh::collect_outputs() {
   const auto write_rows = [&]<typename Row>(RowBuffer<Row>& rows) {
     if (!rows.empty()) {
       std::get<EvidenceWriter<Row>>(evidence_).append(rows);
@@ -135,7 +88,7 @@ void SimulatedMesh::collect_outputs(int64_t now_ms) {
     }
   };
   for (District& district : districts_) {
-    historian_.receive(now_ms, district.get_backhaul());
+    historian_.receive(plant_.get_time_ms(), district.get_backhaul());
     std::apply([&](auto&... buffers) { (write_rows(buffers), ...); }, district.get_evidence());
   }
 }

@@ -17,7 +17,7 @@ class SimulatedMesh {
   SimulatedMesh(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule,
                 const std::filesystem::path& run_directory, SimulatedPlant& plant, WorkerPool& pool);
 
-  // Runs the sample period that starts at the plant's time, and advances the plant to its end.
+  // Runs the sample period that starts at the plant's time.
   void run_period();
 
   MeshSnapshot take_snapshot() const;
@@ -30,9 +30,8 @@ class SimulatedMesh {
 
  private:
   void deliver_replies();
-  void sweep_districts(const Window& window, bool advances_plant);
-  void collect_outputs(int64_t now_ms);
-  void balance_districts();
+  void sweep_districts(const Window& window);
+  void collect_outputs();
   SiteActivity get_activity(SiteIndex site) const;
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
   const SiteHost& get_host(SiteIndex site) const { return sites_.get_host(sites_.get_position(site)); }
@@ -44,7 +43,6 @@ class SimulatedMesh {
   WorkerPool& pool_;
   SiteArray sites_;
   int64_t window_ms_;
-  bool has_plant_thread_ = false;
   uint32_t window_count_ = 0;
   std::vector<int64_t> wake_times_ms_;
   std::vector<District> districts_;

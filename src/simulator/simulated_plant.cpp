@@ -52,9 +52,9 @@ void SimulatedPlant::record_synced_key(SiteIndex site, RecordKey key) {
   journal_ ? journal_->record_synced_key(site, key) : plant_->record_synced_key(site, key);
 }
 
-void SimulatedPlant::advance(bool is_pool_free) {
+void SimulatedPlant::advance() {
   if (!is_finished()) {
-    journal_ ? journal_->advance() : plant_->advance(is_pool_free ? &pool_ : nullptr);
+    journal_ ? journal_->advance() : plant_->advance(&pool_);
   }
   time_ms_ += kSamplePeriod.count();
   apply_faults();

@@ -39,8 +39,7 @@ class SimulatedPlant {
   void record_synced_key(SiteIndex site, RecordKey key);
   RecordKey get_synced_key(SiteIndex site) const { return plant_->get_synced_key(site); }
 
-  // With `is_pool_free` false, the calling thread does it all, beside other work on the pool.
-  void advance(bool is_pool_free);
+  void advance();
 
   bool is_frame_due() const { return recorder_.is_frame_due(time_ms_); }
   // Call before the first advance() and after each, up to the one that ends the storm.

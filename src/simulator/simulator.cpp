@@ -46,6 +46,7 @@ RunSummary run_closed_loop(const City& city, const RunOptions& options, std::uni
   SimulatedMesh mesh(city, commissioning, schedule, options.output_directory, plant, pool);
   const auto run_period = [&] {
     mesh.run_period();
+    plant.advance();
     progress.update(plant.get_time_ms());
   };
 

@@ -64,7 +64,8 @@ TEST(Simulator, ALockoutWaitsForTheHistorianAndHoldsAcrossAPowerLoss) {
 TEST(Simulator, CommandsHeldByAPauseApplyLateOnlyWhileTheyAreFresh) {
   const auto run_pauses = [](double duration_s) {
     std::string faults;
-    for (int start_s = 3600; start_s < 7000; start_s += 100) {
+    // An odd number of samples apart, so that pauses meet decisions whichever samples those fall on.
+    for (int start_s = 3600; start_s < 7000; start_s += 105) {
       faults += format_fault("pause", start_s, duration_s, "fraction = 1.0");
     }
     const SimulatedRun run({.scenario_tables = faults, .duration_h = 2.5});
@@ -74,7 +75,7 @@ TEST(Simulator, CommandsHeldByAPauseApplyLateOnlyWhileTheyAreFresh) {
     });
     return std::pair(late_count, run.summary.plant_statistics.refused_command_count);
   };
-  EXPECT_GT(run_pauses(4).first, 0);
+  EXPECT_GT(run_pauses(7).first, 0);
   EXPECT_THAT(run_pauses(11), testing::Pair(0, testing::Gt(0)));
 }
 
