@@ -13,7 +13,12 @@ constexpr float kShadowDeadband = 0.05F;
 }  // namespace
 
 ActuatorBank::ActuatorBank(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch)
-    : may_have_earlier_commands_(epoch > 1), config_(config), log_(log), uplink_(uplink), guard_(config) {}
+    : may_have_earlier_commands_(epoch > 1),
+      has_taken_over_(epoch == 1 || config.actuators.empty()),
+      config_(config),
+      log_(log),
+      uplink_(uplink),
+      guard_(config) {}
 
 void ActuatorBank::observe(const Sample& sample, AlarmLog& alarms) {
   std::optional<uint8_t> stuck_index;
@@ -49,6 +54,7 @@ Commitment ActuatorBank::prepare_commands(const Proposal& proposal, const Decisi
   const bool is_shadow = config_.mode == SiteMode::kShadow;
   Commitment commitment;
   operator_mode_.reset();
+  has_taken_over_ = !monitors_.front().is_unknown_command_pending();
   for (size_t index = 0; index < basis.sample.actuators.size(); ++index) {
     const ActuatorReading& reading = basis.sample.actuators[index];
     const Request request = make_request(index, proposal, basis);

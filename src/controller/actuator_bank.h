@@ -38,6 +38,9 @@ class ActuatorBank {
   // Sends the prepared commands if `are_durable`, and discards them otherwise.
   void finish_commands(bool are_durable, Platform& platform);
 
+  // False after a reboot until the first decision that may send commands.
+  bool has_taken_over() const { return has_taken_over_; }
+
   // kLockout or kOverride if the last decision found an actuator in that state.
   std::optional<OperatingMode> get_operator_mode() const { return operator_mode_; }
 
@@ -47,6 +50,7 @@ class ActuatorBank {
 
   uint8_t command_count_ = 0;
   bool may_have_earlier_commands_;
+  bool has_taken_over_;
   std::optional<OperatingMode> operator_mode_;
   const SiteConfig& config_;
   EventLog& log_;

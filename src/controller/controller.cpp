@@ -55,7 +55,8 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
     }
     mesh_.publish(now, sampled_at, law_.get_publication(now, view));
     // Without a heartbeat the hardware takes over, which is safer than holding back blind or unlogged.
-    result.has_heartbeat = is_plausible;
+    // A controller that cannot command yet must not postpone that, or reboots could do so for ever.
+    result.has_heartbeat = is_plausible && actuators_.has_taken_over();
   }
   const bool is_durable = log_.commit();
   if (result.has_decided) {

@@ -13,7 +13,8 @@ from pathlib import Path
 
 import pytest
 
-PROGRAM = os.environ.get("STORMMESH_PROGRAM", str(Path(__file__).resolve().parents[2] / "build/bin/stormmesh"))
+DEFAULT_PROGRAM = Path(__file__).resolve().parents[2] / "build/bin/stormmesh"
+PROGRAM = os.environ.get("STORMMESH_PROGRAM", str(DEFAULT_PROGRAM))
 SECRET = "5a" * 32
 SITE_COUNT = 24
 # Only a hung run reaches it, on any machine.

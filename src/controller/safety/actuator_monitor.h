@@ -21,6 +21,7 @@ class ActuatorMonitor {
   void expect_unknown_command(int64_t time_ms) { pending_until_ms_ = time_ms + kActionPeriod.count(); }
 
   bool is_command_pending() const { return pending_until_ms_ != kNeverMs; }
+  bool is_unknown_command_pending() const { return is_command_pending() && pending_key_ == RecordKey{}; }
 
   // Returns the outcome record once `reading` settles the pending command of this boot.
   std::optional<Record> settle_command(int64_t time_ms, uint8_t actuator_index,
