@@ -41,7 +41,7 @@ sanitize: check-tools
 	$(CONFIGURE) -B build-sanitize -DSTORMMESH_SANITIZE=ON -DSTORMMESH_PLANTED_BUGS=ON \
 	  -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O2 -g1"
 	cmake --build build-sanitize --parallel $(JOBS)
-	LSAN_OPTIONS=suppressions=$(CURDIR)/tests/leak_suppressions.txt:print_suppressions=0 $(CTEST) build-sanitize
+	$(CTEST) build-sanitize
 
 fuzz: check-tools
 	$(CONFIGURE) -B build-fuzz -DSTORMMESH_SANITIZE=ON -DSTORMMESH_FUZZ=ON -DCMAKE_CXX_COMPILER=clang++-16 \
