@@ -61,22 +61,27 @@ TEST(Simulator, ALockoutWaitsForTheHistorianAndHoldsAcrossAPowerLoss) {
 }
 
 // P1.
-TEST(Simulator, CommandsHeldByAPauseApplyLateOnlyWhileTheyAreFresh) {
-  const auto run_pauses = [](double duration_s) {
-    std::string faults;
-    // An odd number of samples apart, so that pauses meet decisions whichever samples those fall on.
-    for (int start_s = 3600; start_s < 7000; start_s += 105) {
-      faults += format_fault("pause", start_s, duration_s, "fraction = 1.0");
-    }
-    const SimulatedRun run({.scenario_tables = faults, .duration_h = 2.5});
+TEST(Simulator, ACommandHeldByAPauseAppliesLateOnlyWhileItIsFresh) {
+  const std::vector<ActuationRow> calm_rows = SimulatedRun({}).read_rows<ActuationRow>();
+  const auto command = std::ranges::find_if(calm_rows, [](const ActuationRow& row) {
+    return row.time_ms >= 3'600'000 && row.not_after_ms == row.time_ms + kActionPeriod.count();
+  });
+  ASSERT_NE(command, calm_rows.end());
+  // Up to the pause the run is the calm one, so the site decides on the same command.
+  const auto measure_delay_ms = [&](double pause_s) -> std::optional<int64_t> {
+    const SimulatedRun run(
+        {.scenario_tables = format_fault("pause", command->time_ms / 1000.0, pause_s, "fraction = 1.0")});
     run.expect_recovery();
-    const auto late_count = std::ranges::count_if(run.read_rows<ActuationRow>(), [](const ActuationRow& row) {
-      return row.time_ms > row.sample_time_ms;
-    });
-    return std::pair(late_count, run.summary.plant_statistics.refused_command_count);
+    for (const ActuationRow& row : run.read_rows<ActuationRow>()) {
+      if (row.site == command->site && row.key == command->key) {
+        return row.time_ms - command->time_ms;
+      }
+    }
+    EXPECT_GT(run.summary.plant_statistics.refused_command_count, 0);
+    return std::nullopt;
   };
-  EXPECT_GT(run_pauses(7).first, 0);
-  EXPECT_THAT(run_pauses(11), testing::Pair(0, testing::Gt(0)));
+  EXPECT_EQ(measure_delay_ms(7), kSamplePeriod.count());
+  EXPECT_EQ(measure_delay_ms(11), std::nullopt);
 }
 
 TEST(Simulator, TheTimeSeriesEndsAtTheSummary) {
