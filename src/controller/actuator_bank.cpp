@@ -62,7 +62,6 @@ Commitment ActuatorBank::prepare_commands(const Proposal& proposal, const Decisi
     if (reading.is_locked_out || (is_overridden && !operator_mode_)) {
       operator_mode_ = reading.is_locked_out ? OperatingMode::kLockout : OperatingMode::kOverride;
     }
-    commitment.settings[index] = reading.target;
     commitment.is_unavailable[index] = reading.is_locked_out || is_overridden || monitors_[index].is_stuck();
     if (monitors_[index].is_command_pending()) {
       continue;
@@ -78,7 +77,6 @@ Commitment ActuatorBank::prepare_commands(const Proposal& proposal, const Decisi
     } else if (const std::optional<RecordKey> key = log_.append(make_command_record(*command))) {
       command->key = *key;
       monitors_[index].expect_command(*command);
-      commitment.settings[index] = command->value;
       commands_[command_count_++] = *command;
     } else {
       guard_.forget_last_command(index);

@@ -30,7 +30,7 @@ Controller::Controller(const SiteConfig& config, Platform& platform, Instant now
       config_(config),
       platform_(platform),
       mode_(get_commissioned_mode(config.mode)),
-      law_(config, now),
+      law_(config),
       mesh_(config, now, epoch),
       log_(config, platform.get_disk(), epoch, synced_key),
       uplink_(config, platform, log_, epoch),
@@ -46,14 +46,14 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
     watch_site(sample, is_plausible);
     const bool is_deciding = is_decision_due(sample.time_ms);
     const MeshView view = is_deciding || law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{};
-    law_.observe(now, sample, !is_plausible, view);
+    law_.observe(sample, !is_plausible, view);
     if (!sample.actuators.empty()) {
       actuators_.observe(sample, alarms_);
     }
     if (is_deciding) {
-      result = decide(now, {sample, sampled_at, now - sampled_at, is_plausible, view});
+      result = decide({sample, sampled_at, now - sampled_at, is_plausible, view});
     }
-    mesh_.publish(now, sampled_at, law_.get_publication(now, view));
+    mesh_.publish(now, sampled_at, law_.get_publication());
     // Without a heartbeat the hardware takes over, which is safer than holding back blind or unlogged.
     // A controller that cannot command yet must not postpone that, or reboots could do so for ever.
     result.has_heartbeat = is_plausible && actuators_.has_taken_over();
@@ -97,10 +97,10 @@ void Controller::watch_site(const Sample& sample, bool is_plausible) {
                     static_cast<float>(jump_ms) / 1000);
 }
 
-CycleResult Controller::decide(Instant now, const DecisionBasis& basis) {
+CycleResult Controller::decide(const DecisionBasis& basis) {
   const Sample& sample = basis.sample;
   next_decision_ms_ = sample.time_ms + kActionPeriod.count();
-  law_.commit(actuators_.prepare_commands(law_.decide(now, sample, basis.view), basis));
+  law_.commit(actuators_.prepare_commands(law_.decide(sample, basis.view), basis));
   if (is_bug_planted("act_before_sync")) {
     actuators_.finish_commands(true, platform_);
   }

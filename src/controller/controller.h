@@ -103,7 +103,7 @@ class Controller {
   CycleResult run_cycle(Instant now, Instant sampled_at, const Sample& sample, bool is_plausible);
   void update_idle_range(const Sample& sample);
   void watch_site(const Sample& sample, bool is_plausible);
-  CycleResult decide(Instant now, const DecisionBasis& basis);
+  CycleResult decide(const DecisionBasis& basis);
   void set_mode(OperatingMode mode, int64_t time_ms);
   SiteCondition get_condition() const;
 

@@ -28,9 +28,8 @@ struct Proposal {
   Reason reason = Reason::kLocal;  // kSafety where the level makes it release above its holding.
 };
 
-// Safety guard to control law: the settings in force once this cycle's commands are applied.
+// Safety guard to control law, after each decision.
 struct Commitment {
-  std::array<float, kMaxActuators> settings{};
   std::array<bool, kMaxActuators> is_unavailable{};  // Locked out, overridden or stuck.
 };
 

@@ -68,7 +68,7 @@ TEST_P(EquipmentTest, P1FillsToJustUnderTheLimitAndLabelsTheExcess) {
   EXPECT_LT(tank.run(kHourS, 0.25F).max_depth_m, kTankLimitM + 0.03F);
   const TestTank::Totals totals = tank.run(2 * kHourS, 0.25F);
   EXPECT_LT(totals.max_depth_m, kTankLimitM + 0.03F);
-  EXPECT_GT(totals.max_depth_m, kTankLimitM - 0.15F);
+  EXPECT_GT(totals.max_depth_m, make_tank_config({}).get_flood_reading_m() - 0.15F);
   EXPECT_GT(totals.safety_fraction, 0.35);
   EXPECT_LE(totals.max_wear_count, GetParam().max_wear_count);
 }
@@ -148,12 +148,12 @@ TEST(GateControl, RainIsReportedAsUrgentWithinMinutes) {
 
 // Feeds a site with no actuator one depth until its estimate has settled.
 Publication publish_at_depth(const SiteConfig& config, float depth_m, bool is_suspect = false) {
-  ControlLaw law(config, {});
+  ControlLaw law(config);
   const MeshView view{.upstream_demand_mlps = convert_to_mlps(5)};
   for (int64_t time_ms = 0; time_ms <= 60'000; time_ms += kSamplePeriod.count()) {
-    law.observe({}, {.time_ms = time_ms, .depth_m = depth_m}, is_suspect && time_ms == 60'000, view);
+    law.observe({.time_ms = time_ms, .depth_m = depth_m}, is_suspect && time_ms == 60'000, view);
   }
-  return law.get_publication({}, view);
+  return law.get_publication();
 }
 
 class InletTest : public testing::Test {

@@ -68,7 +68,7 @@ class TestTank {
   explicit TestTank(std::vector<ActuatorConfig> actuators)
       : actuators_(std::move(actuators)),
         config_(make_tank_config(actuators_)),
-        law_(config_, {}),
+        law_(config_),
         guard_(config_),
         readings(actuators_.size()),
         drives_(actuators_.size()) {
@@ -101,7 +101,7 @@ class TestTank {
     view.pressures[kOverflowPressure] = pressure;
   }
 
-  const Publication& get_publication() const { return law_.get_publication({}, view); }
+  const Publication& get_publication() const { return law_.get_publication(); }
 
  private:
   struct Drive {
@@ -113,11 +113,11 @@ class TestTank {
     const Sample sample{.time_ms = time_ms_,
                         .depth_m = depth_m + 0.017F * static_cast<float>(random_.draw_between(-1, 1)),
                         .actuators = readings};
-    law_.observe({}, sample, false, view);
+    law_.observe(sample, false, view);
     if (time_ms_ % kActionPeriod.count() != 0) {
       return;
     }
-    const Proposal proposal = law_.decide({}, sample, view);
+    const Proposal proposal = law_.decide(sample, view);
     totals.safety_fraction += proposal.reason == Reason::kSafety ? 10.0 / duration_s : 0;
     Commitment commitment;
     for (size_t index = 0; index < readings.size(); ++index) {

@@ -139,7 +139,6 @@ class Commissioner {
       topology.owner = is_parent_owner ? topology.parent : parent.owner;
       topology.owner_hop_count = is_parent_owner ? 1 : parent.owner_hop_count + 1;
       topology.root = parent.root;
-      topology.root_hop_count = parent.root_hop_count + 1;
     }
   }
 

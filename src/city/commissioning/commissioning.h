@@ -15,7 +15,6 @@ struct SiteTopology {
   SiteIndex owner = kNoSite;   // The nearest owner downstream, never the site itself; kNoSite at a root.
   SiteIndex root = kNoSite;    // Its role is kInlet unless the site is cut off from treatment.
   uint16_t owner_hop_count = 0;
-  uint16_t root_hop_count = 0;
 };
 
 // Move-only, because the spans in `sites` point into `actuators` and `neighbours`.
@@ -23,7 +22,6 @@ struct Commissioning {
   std::vector<SiteConfig> sites;  // In the order of City::sites, as is `topology`.
   std::vector<SiteTopology> topology;
   std::vector<SiteIndex> root_first_order;  // Every site, each after its parent.
-  std::vector<SiteIndex> reach_by_node;     // The owner whose reach holds each node, or kNoSite.
   std::vector<ActuatorConfig> actuators;
   std::vector<NeighbourConfig> neighbours;
 

@@ -95,8 +95,7 @@ void add_node_to_reach(const City& city, const DrainageTree& tree, uint32_t node
 
 void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& commissioning) {
   const Model& model = city.model;
-  std::vector<SiteIndex>& owners = commissioning.reach_by_node;
-  owners.assign(model.nodes.size(), kNoSite);
+  std::vector<SiteIndex> owners(model.nodes.size(), kNoSite);
   // For each node: the level that the pool must exceed to reach it, and the pipe length to its owner.
   std::vector<double> sills_m(model.nodes.size());
   std::vector<double> distances_m(model.nodes.size());

@@ -6,7 +6,7 @@
 
 namespace stormmesh {
 
-// Fills in `reach_by_node` and each owner's volume table and travel time. Needs `is_owner`.
+// Fills in each owner's volume table, chamber area and travel time. Needs `is_owner`.
 void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& commissioning);
 
 }  // namespace stormmesh

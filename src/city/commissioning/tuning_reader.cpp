@@ -47,7 +47,6 @@ constexpr std::array kParameters{
     Parameter{"pump_margin_s", &ControlTuning::pump_margin_s, 0, 600},
     Parameter{"chamber_margin_s", &ControlTuning::chamber_margin_s, 0, 600},
     Parameter{"approach_time_s", &ControlTuning::approach_time_s, 10, 3600},
-    Parameter{"recovery_time_s", &ControlTuning::recovery_time_s, 10, 3600},
     Parameter{"surge_time_s", &ControlTuning::surge_time_s, 1, 600},
     Parameter{"surge_noise_factor", &ControlTuning::surge_noise_factor, 0, 100},
     Parameter{"surge_gain", &ControlTuning::surge_gain, 0, 20},

@@ -17,7 +17,7 @@ constexpr float kDiversionCloseFraction = 0.9F;
 
 }  // namespace
 
-ControlLaw::ControlLaw(const SiteConfig& config, Instant /*now*/) : config_(config) {
+ControlLaw::ControlLaw(const SiteConfig& config) : config_(config) {
   publication_.offer_mlps = config.reach.standing_offer_mlps;
   for (size_t index = 0; index < config.actuators.size(); ++index) {
     const ActuatorConfig& actuator = config.actuators[index];
@@ -52,7 +52,7 @@ void ControlLaw::update_figures(const Sample& sample, bool is_suspect, const Mes
   }
 }
 
-Proposal ControlLaw::decide(Instant /*now*/, const Sample& sample, const MeshView& view) {
+Proposal ControlLaw::decide(const Sample& sample, const MeshView& view) {
   Proposal proposal{.reason = view.has_news ? Reason::kMesh : Reason::kLocal};
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     proposal.settings[index] = sample.actuators[index].target;

@@ -14,10 +14,10 @@ namespace stormmesh {
 class ControlLaw {
  public:
   // `config` must outlive the law.
-  ControlLaw(const SiteConfig& config, Instant now);
+  explicit ControlLaw(const SiteConfig& config);
 
   // For every sample. `is_suspect` means that the depth reading cannot be trusted.
-  void observe(Instant /*now*/, const Sample& sample, bool is_suspect, const MeshView& view) {
+  void observe(const Sample& sample, bool is_suspect, const MeshView& view) {
     publication_.tag = make_sample_tag(sample.time_ms);
     if (is_quiet(sample) && !is_suspect) {
       return;
@@ -32,11 +32,11 @@ class ControlLaw {
 
   // Actuator sites only, after observe() of the same sample. A setting equal to the actuator's
   // present target asks for no command.
-  Proposal decide(Instant now, const Sample& sample, const MeshView& view);
+  Proposal decide(const Sample& sample, const MeshView& view);
   // After each decide().
   void commit(const Commitment& commitment);
 
-  const Publication& get_publication(Instant /*now*/, const MeshView& /*view*/) const { return publication_; }
+  const Publication& get_publication() const { return publication_; }
 
  private:
   bool is_quiet(const Sample& sample) const {

@@ -63,8 +63,7 @@ void plan_safety(const SiteConfig& config, const ReachState& state, ReleasePlan&
   const float hold_depth_m = config.get_flood_reading_m() - std::min(std::max(margin_m, float_margin_m),
                                                                      kMaxMarginFraction * config.max_depth_m);
   plan.room_m3 = reach.volumes_m3.extrapolate(hold_depth_m) - state.volume_m3;
-  const float approach_time_s = plan.room_m3 > 0 ? tuning.approach_time_s : tuning.recovery_time_s;
-  plan.steady_m3s = std::max(0.0F, plan.inflow_m3s - plan.room_m3 / approach_time_s);
+  plan.steady_m3s = std::max(0.0F, plan.inflow_m3s - std::max(plan.room_m3, 0.0F) / tuning.approach_time_s);
 
   plan.overshoot_m = state.depth_m + state.rise_mps * tuning.surge_time_s +
                      tuning.surge_noise_factor * config.sensor_noise_m - config.get_flood_reading_m();
