@@ -5,6 +5,9 @@
 namespace stormmesh {
 namespace {
 
+// A fault that lasts longer than this past the storm is not waited for.
+constexpr int64_t kMaxFaultOverrunMs = 6 * 3'600'000;
+
 int64_t get_end_ms(const Fault& fault) { return convert_to_ms(fault.start_s + fault.duration_s); }
 
 bool is_in_force(const Fault& fault, int64_t time_ms) {
@@ -140,6 +143,11 @@ bool FaultSchedule::is_historian_down(int64_t time_ms) const {
 
 bool FaultSchedule::is_plant_down(int64_t time_ms) const {
   return is_active(FaultKind::kPlantCrash, time_ms) || is_active(FaultKind::kPlantPause, time_ms);
+}
+
+int64_t FaultSchedule::find_recovery_ms(int64_t storm_end_ms, int64_t now_ms) const {
+  return std::clamp(find_last_end_ms(std::max(storm_end_ms, now_ms)), storm_end_ms,
+                    storm_end_ms + kMaxFaultOverrunMs);
 }
 
 int64_t FaultSchedule::find_last_end_ms(int64_t time_ms) const {

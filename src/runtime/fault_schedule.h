@@ -99,6 +99,9 @@ class FaultSchedule {
   bool is_plant_down(int64_t time_ms) const;
   // The end of the last fault that starts before `time_ms`, or 0.
   int64_t find_last_end_ms(int64_t time_ms) const;
+  // When the drain timeout starts: after the storm and the faults that have begun by `now_ms`, within a
+  // bound.
+  int64_t find_recovery_ms(int64_t storm_end_ms, int64_t now_ms) const;
 
  private:
   ControllerFaults get_site_faults(SiteIndex site, int64_t time_ms) const;

@@ -16,9 +16,6 @@
 namespace stormmesh {
 namespace {
 
-// A fault that lasts longer than this past the storm is not waited for.
-constexpr int64_t kMaxFaultOverrunMs = 6 * 3'600'000;
-
 // The plant under a yardstick policy: no controllers, and so no faults but those of its devices.
 RunSummary run_yardstick(const City& city, const RunOptions& options, Plant& plant,
                          EqualFilling* equal_filling, WorkerPool& pool, ProgressBar& progress) {
@@ -59,10 +56,9 @@ RunSummary run_closed_loop(const City& city, const RunOptions& options, std::uni
   summary.fallback_sites = mesh.list_fallback_sites();
 
   const int64_t storm_end_ms = plant.get_time_ms();
-  const int64_t deadline_ms =
-      std::clamp(schedule.find_last_end_ms(storm_end_ms), storm_end_ms, storm_end_ms + kMaxFaultOverrunMs) +
-      kDrainTimeoutMs;
-  while (!mesh.is_drained() && plant.get_time_ms() < deadline_ms) {
+  while (!mesh.is_drained() &&
+         plant.get_time_ms() <
+             schedule.find_recovery_ms(storm_end_ms, plant.get_time_ms()) + kDrainTimeoutMs) {
     run_period();
   }
   summary.drain_s = static_cast<double>(plant.get_time_ms() - storm_end_ms) / 1000;

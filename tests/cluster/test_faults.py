@@ -68,3 +68,11 @@ def test_signals_that_no_schedule_announces(workspace):
     launcher.wait_for_exit()
     assert_promises_kept(launcher.read_summary())
     assert min(read_epochs(launcher).values()) == 2
+
+
+def test_drain_waits_for_a_fault_that_starts_as_the_storm_ends(workspace):
+    workspace.add_table("fault", kind="historian_outage", start_s=360, duration_s=7500)
+    launcher = workspace.launch("--wait-s", 0, speed=500, duration_h=0.1)
+    launcher.wait_for_exit()
+    log = launcher.read_summary()["log"]
+    assert log["undrained_sites"] == [] and log["drain_s"] > 7500

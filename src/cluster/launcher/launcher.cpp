@@ -93,9 +93,10 @@ class Launcher {
       poll();
     }
     const int64_t drain_timeout_us = read_monotonic_us() + wait_us_;
-    const int64_t drain_timeout_ms = get_last_event_ms() + kDrainTimeoutMs;
+
     while (!collector.is_historian_complete() &&
-           (clock_.read_simulated_ms() < drain_timeout_ms || read_monotonic_us() < drain_timeout_us)) {
+           (clock_.read_simulated_ms() < find_recovery_ms() + kDrainTimeoutMs ||
+            read_monotonic_us() < drain_timeout_us)) {
       poll();
     }
     const int64_t end_ms = clock_.read_simulated_ms();
@@ -114,7 +115,7 @@ class Launcher {
     ReportSender sender(plan_, session_.get_run_id(), clock_);
     bool is_finished = false;
     while (!is_finished &&
-           (session_.measure_silence_us() < wait_us_ || clock_.read_simulated_ms() < get_last_event_ms())) {
+           (session_.measure_silence_us() < wait_us_ || clock_.read_simulated_ms() < find_recovery_ms())) {
       is_finished = sender.poll(poll_machine(), machine_->read_progress()).is_finished;
     }
     const MachineResult result = stop_machine();
@@ -133,8 +134,8 @@ class Launcher {
   }
 
  private:
-  int64_t get_last_event_ms() const {
-    return std::max(plan_.get_duration_ms(), plan_.schedule.find_last_end_ms(plan_.get_duration_ms()));
+  int64_t find_recovery_ms() const {
+    return plan_.schedule.find_recovery_ms(plan_.get_duration_ms(), clock_.read_simulated_ms());
   }
 
   // Returns how long the caller may wait before the next call.
