@@ -7,7 +7,8 @@ closed loop has only four times that budget. The day is 34,560 steps of 3,374 li
 
 - Blocks of 16 links or nodes as arrays of floats, and no branch in the flow laws. The kernels are compiled for SSE2,
   AVX2 and AVX-512 and chosen at run time. They use only exactly rounded operations and our own `pow`, so all three give
-  the same bits.
+  the same bits. The C library's `pow` remains in doubles that are then rounded to floats: when the tables are built, and
+  for a functional storage shape in losses and rules. We have seen no difference come of that.
 - A link reads 8 bytes from each end. Nothing else is gathered from the network.
 - A node keeps its current segment of the area table in its block, where depth from volume is one square root. It
   searches only when the volume leaves the segment: about 1% of the time spent.
@@ -57,6 +58,11 @@ and range of three runs:
 | | 2, 4, 8, 16 | 10.9, 7.5, 5.8, 5.0 |
 | Bellinge, 6 h | 1 | 0.15 |
 | Hoboken, 6 h at 0.5 s | 1 | 0.55 (0.53-0.57) |
+
+Timed alternately with that version, the final solver takes 1.38 s (1.38-1.42) for Lindmere against 1.47 s (1.45-1.51),
+2.14 s with SSE2, 0.14 s for Bellinge and 0.51 s for Hoboken. That is 2.5 times the estimate above, which assumes that
+all four pipes are always full. The conduit kernel is half of the time, and scalar code a third: transfers, infiltration,
+pumps, and copying results into the model's order.
 
 A step has two barriers, and at Lindmere's size a second thread barely pays for them, so a slice has at least 1,500
 links. At 24,000 sites the serial parts set the limit: set-up, rounding the inflows, floods and overdrafts.

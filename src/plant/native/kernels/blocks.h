@@ -16,7 +16,7 @@ inline constexpr float kMaxFlowM3s = 1e6F;
 // Links see each depth extrapolated by one step of its net inflow, which damps oscillations that are a few
 // steps long and leaves steady flow unchanged. A link whose loop gain would pass this limit, of the 2 at
 // which it would oscillate, takes only part of its change of flow. journal/plant-stability.md has the
-// derivation and the trials.
+// trials.
 inline constexpr float kMaxLoopGain = 1.6F;
 // The extrapolation raises the gain by half, and the rest of this factor is margin.
 inline constexpr float kComplianceFactor = 2;

@@ -1,4 +1,4 @@
-// One step of the conduits: local-inertial momentum, and the middle stores. docs/plant.md has the equations.
+// One step of the conduits: local-inertial momentum, and the middle stores. docs/plant.md has the method.
 // Depths are fractions of the full depth ("fillings"), and areas fractions of the full area.
 #pragma once
 
