@@ -12,7 +12,7 @@ struct ControlTuning {
   float overflow_full = 1.07F;    // Pressure 1 there, as a part of its crest depth.
   float regulator_onset = 0.86F;  // Pressure 0 at an overflow with actuators, as a filling degree.
   float prediction_time_s = 50;   // How far ahead an overflow without actuators reports its level.
-  float transit_weight = 1.2F;    // The part of the water in transit that an offer allows for.
+  float transit_weight = 1.5F;    // The multiple of the water in transit that an offer allows for.
 
   // Release.
   float holder_band = 0.32F;       // The difference of filling degree that changes the release by one share.
