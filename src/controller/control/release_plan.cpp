@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <initializer_list>
+#include <span>
 
 #include "protocol/planted_bug.h"
 
@@ -10,10 +11,11 @@ namespace {
 
 // The margin under the safety limit is at most this fraction of it.
 constexpr float kMaxMarginFraction = 0.3F;
+constexpr float kMaxDrainTimeS = 2 * kSecondsPerHour;
 
 // The filling degree toward which the pressures downstream ask a site to hold.
-float compute_target_fill(const ControlTuning& tuning, const MeshView& view) {
-  return tuning.pressure_gain * static_cast<float>(std::ranges::max(view.pressures)) / kFullPressure;
+float compute_target_fill(const ControlTuning& tuning, std::span<const Pressure> pressures) {
+  return tuning.pressure_gain * static_cast<float>(std::ranges::max(pressures)) / kFullPressure;
 }
 
 // The site's own side of the comparison: the filling degree of its reach and the next ones upstream,
@@ -41,11 +43,13 @@ float compute_priority(const SiteConfig& config, const ReachState& state, const 
 float compute_pressure_flow_m3s(const SiteConfig& config, const ReachState& state, const MeshView& view,
                                 float drain_m3s) {
   const ControlTuning& tuning = config.tuning;
-  const float target = compute_target_fill(tuning, view);
+  const float target = compute_target_fill(tuning, view.pressures);
+  // A full holder is no scarcity: it can drain too, and its offer limits what it is sent.
+  const float scarcity = compute_target_fill(tuning, std::span(view.pressures).subspan(kOverflowPressure));
   const float band = config.role == SiteRole::kHolder ? tuning.holder_band : tuning.regulator_band;
   const float share_count = std::max(0.0F, 1 + (compute_priority(config, state, view) - target) / band);
   return share_count * convert_to_m3s(config.share_mlps) +
-         drain_m3s * std::max(0.0F, 1 - target / tuning.free_target);
+         drain_m3s * std::max(0.0F, 1 - scarcity / tuning.free_target);
 }
 
 // The level approaches its highest hold exponentially. A surge that outruns this is met from the
@@ -92,9 +96,11 @@ ReleasePlan plan_release(const SiteConfig& config, const ReachState& state, cons
   }
   plan_safety(config, state, plan);
 
-  const float drain_m3s =
-      tuning.drain_inflow_factor * plan.inflow_m3s +
-      std::min(state.volume_m3 / tuning.drain_time_s, tuning.drain_share_factor * share_m3s);
+  // A large reach with a small share must still empty before the next storm.
+  const float max_drawdown_m3s =
+      std::max(tuning.drain_share_factor * share_m3s, state.full_volume_m3 / kMaxDrainTimeS);
+  const float drain_m3s = tuning.drain_inflow_factor * plan.inflow_m3s +
+                          std::min(state.volume_m3 / tuning.drain_time_s, max_drawdown_m3s);
   // With no news this is the local rule.
   const float pressure_m3s =
       view.has_news ? compute_pressure_flow_m3s(config, state, view, drain_m3s) : share_m3s;

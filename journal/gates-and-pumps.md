@@ -1,0 +1,57 @@
+# Holding a level near the limit with 12 reversals an hour
+
+## Problem
+
+The last 0.35 m under the safety limits is worth 9% of the spill. But there the pipes are full, so only a chamber of 10 to
+50 m2 answers a change of flow, and a gate sized for the whole pipe works at 2% of its stroke. The first law reversed gates
+up to 96 times an hour, ran their drives 60% of the time, and tripped floats.
+
+## Gates
+
+Figures are for Lindmere's `frontal` storm with an idealised mesh unless stated.
+
+| step | result | why |
+| --- | --- | --- |
+| Kalman filter on a level pool; release = inflow - room / 120 s | 96 reversals, 285 gates over the limit | Every pump cycle upstream is two reversals. |
+| Close only down to the decaying peak of that release, and rest between reversals | 14 reversals; districts only 80% full | See the next row. |
+| Two time scales: a slow inflow from the pool, and a model-free rate against the chamber's area | 3% less spill | When a pipe seals, the chamber swings by 0.3 to 0.5 m with a period near 170 s. The filter multiplied that by the pool's area, saw 2.9 m3/s where there was about 0.6, and emptied the reach into the next one. |
+| Close only while two reversals remain, and open at discretion only while more do | 12, by construction | |
+| Limit each cut to what the chamber's headroom absorbs | 2.5% less on generated cities | One large cut raised a surge, which reopened the gate wider than before, until its reversals ran out. |
+| Let a gate finish a move, and let the demand cover the deadband | 3% fewer commands | It had stopped each move at the deadband's edge. |
+| Budget running time in both directions | duty from 28% to 23% on generated cities | Drowned gates need long strokes for small flows. |
+
+Letting a gate close again at once after a surge, which looked obviously right, was 0.8% worse.
+
+## Trips
+
+A pump of 0.4 to 0.8 m3/s that starts into a chamber of 15 to 21 m2 lifts it by 0.4 m between two decisions, and the float
+is 0.3 m above the limit. Three things removed the trips: a margin from pump flow over chamber area (no measurable cost); a
+look-ahead of 27 s in place of 20 (0.2%); and commanding fully open whenever the gate has to run at full speed anyway.
+
+## The guard's margin
+
+With the guard acting on the reading, 34 commands in one run held back at a true depth up to 14 mm over the limit. Over 12
+storms:
+
+| option | spill | readings over the limit |
+| --- | ---: | ---: |
+| no margin | 1,204,150 | 1,238 |
+| open fully from 4 standard deviations under the limit; chosen | 1,224,260 | 119 |
+| only withhold partial commands in that band | 1,220,900 | 1,278 |
+
+## Pumps
+
+A station integrates allowed minus actual flow, starts a pump when one cycle's volume is due, and stops it when that is
+spent. Faults found on the way:
+
+- A single pump overran its holding's burst by one decision. It now stops a decision early.
+- A pump with no start left was stopped because its twin covered the inflow. The inflow then grew, and the float tripped.
+  Such a pump now stops only if the well could take twice the inflow for half an hour.
+- Keeping two starts an hour for the flood level left Bellinge's small wells full. They are now released as the level rises.
+- After a restart the estimate took a running pump's flow for inflow, for five minutes. It now starts as a running mean.
+
+## Labels
+
+The fault search broke P4 whenever the controller took over from the hardware: a wide-open gate or a pump in its minimum run
+was labelled `mesh`. Both are now `safety` until they are within the holding. On an overloaded cluster a gate also stopped
+at an intermediate step because later commands were lost, so a move that the holding requires is one command.
