@@ -33,5 +33,8 @@ The wrong assumption was that an appended file loses only a suffix. The resumed 
 The plant's journal and the sites' logs had checksums from the start and were not affected. The tests now append a page of
 zeros before resuming.
 
+With the fix, a storm on 8 machines went through five real power losses on the plant's machine, one on the historian's and two
+on others, and passed the audit.
+
 Rows that excuse a `gap` record are kept on the plant's machine, because the machine that lost its disk may lose it again. A
 controller reports an empty disk in the request for its epoch.

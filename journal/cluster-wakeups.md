@@ -58,6 +58,16 @@ neighbours together missed 0.02% of deadlines. 250 scattered ones missed 1.8%, w
 peer, and consecutive samples then go to different peers. Sending a machine's samples in one datagram would cut the rate, at
 the price of a relay on each machine. It was not built.
 
+The one run on 1,000 machines was planned for speed 30 and made at 40, to fit the machine time that was left. It missed 1.4%
+of deadlines against a target of 1%. Actuator sites, which are served first, answered within 2.55 s at p99. The misses sat at
+the end of the round: 95% of them were on the second half of the machines, whose relay sites are served last. So the round
+probably took nearly the whole 125 ms period to leave the plant's machine, and would fit the 167 ms of speed 30. That was not
+measured. The next things to try are ordering each round by machine, and then one datagram for each machine.
+
+On one machine, 8 cores held speed 60 with 0.016% missed and failed at 90 with 63%. A 32-core machine that other work kept at
+85 to 100% load missed 8.5% at speed 60, even at raised priority. Speed 120 on 32 idle cores was not measured; the CPU time
+suggests that it needs about 8 to 10 busy cores.
+
 ## A real gate moved half as often
 
 The plant first dated a command by its arrival, say T + 0.1 s. The guard then saw only 9.9 s at the sample of T + 10 s, and
@@ -68,6 +78,11 @@ period in which the water feels them, and the arrival time decides only expiry a
 
 With 59% of deadlines missed on a saturated machine, P4 broke 21 times, and it broke again on 50 machines after a partition
 (4 times) and a pause (12 times). In the two cases examined, a gate was closing from a hardware trip under the label `mesh`,
-far above its holding. The control law now labels that move `safety`. After that, a city of 200 sites pinned to one core kept
-all four promises with 49%, 91% and 99% of its deadlines missed. The plant also ignores a heartbeat that comes too late to
+far above its holding. The control law now labels that move `safety`. After that, a city of 200 sites pinned to one core passed
+the audit with 49%, 91% and 99% of its deadlines missed. The plant also ignores a heartbeat that comes too late to
 carry a valid command: otherwise a slow controller would keep the hardware from taking over.
+
+The independent check, written later, found the P4 violations of those two 50-machine runs too. It also found what the audit
+had passed: in every run on real machines that it was given, 65 to 96 commands held water back at a true depth just above the
+limit, because the guard trusted a noisy reading. The guard now keeps a margin, and the fault list was repeated on 50 machines
+with no violation from either check. The runs on 250 and 1,000 machines were not repeated.
