@@ -42,3 +42,8 @@ healing time.
 
 The replacement reads the mode records of the last 15 minutes. It fails a site that was in fallback for over 90 s of them, or
 that ends the run in a fallback older than 60 s. The seed and the workload are unchanged, and 3557 is a regression test.
+
+A simulator test of commands held by a pause was replaced too. It paused at fixed times and asserted that some command was
+late, which stopped being true once the law moved gates less often. It now finds a command in a calm run and pauses exactly
+there: after 7 s that command must apply late, and after 11 s it must be refused. A reviewer who had not written the change
+found it as strict, since the audit of the same run rejects any other command applied after its expiry.
