@@ -1,5 +1,9 @@
 #pragma once
 
+// toml++ 3.3 asserts on some malformed input, such as a line break after "[", just before it reports the
+// error properly. Its release builds leave the assertions out, and so does every build here.
+#define TOML_ASSERT(expression) static_assert(true)
+
 // toml++ 3.3 marks its whitespace test as unreachable for most accented letters, which people do type in
 // unquoted keys. False is the right answer there.
 // clang-format off

@@ -89,6 +89,7 @@ TEST(Scenario, NamesLineAndKeyOfBadInput) {
            {"\nsed = 1", ":2: scenario: unknown key 'sed'"},
            {"seed = -1", ":1: scenario: seed must be"},
            {"\n[storm", ":2: "},
+           {"\n[=storm]", ":2: "},
            {"[radio]\nlos = 1", ":2: [radio]: unknown key 'los'"},
            {"[radio]\nloss = 0.2", ":2: [radio]: loss must be [lowest, highest]"},
            {"[radio]\nloss = [0.3, 0.2]", ":2: [radio]: loss is 0.2; expected a number from 0.3 to 1"},
