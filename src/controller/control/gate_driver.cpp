@@ -115,6 +115,14 @@ float choose_setting(const ReleasePlan& plan, const ActuatorReading& gate, float
   return is_under_way ? gate.target : std::clamp(setting, gate.position - kMaxStep, gate.position + kMaxStep);
 }
 
+// A wide-open gate under water loses too little head for its rating to show the flow, so the estimated
+// outflow is believed only in a reach that is nearly dry.
+bool may_exceed_holding(const DriveInput& input) {
+  constexpr float kNearlyDryFraction = 0.1F;
+  return input.sample.depth_m > kNearlyDryFraction * input.config.max_depth_m ||
+         exceeds_holding(input.state.outflow_m3s, input.plan);
+}
+
 }  // namespace
 
 DriveResult GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal) {
@@ -162,7 +170,7 @@ void GateDriver::update_authority(const DriveInput& input, bool is_above_holding
   }
   is_safety_ |= std::max(safety_peak_m3s_, plan.safety_m3s) > plan.holding_m3s ||
                 input.sample.depth_m > input.config.get_flood_reading_m() || !is_moving ||
-                (is_taking_over_ && exceeds_holding(input.state.outflow_m3s, plan));
+                (is_taking_over_ && may_exceed_holding(input));
 }
 
 std::optional<float> GateDriver::choose_flow(const DriveInput& input, float flow_m3s) const {
