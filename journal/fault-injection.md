@@ -32,3 +32,7 @@ duplicates, forgeries and replays the water is then identical to the calm run's,
 
 The first run of the test of each kind found two bugs: a false clock-jump alarm at every boot, and a gate that released 80 L/s
 against a holding of 23 L/s three minutes after a reboot that followed a hardware trip.
+
+The test of `clock_jump` first required spill within 2% of the calm run's, and later failed at 2.1%. The test was wrong: the
+alarm's upload shifts the radio's random draws, and six seeds of that city alone spread from 4,319 to 4,653 m3. It now requires
+a bit-identical ledger for jumps of 6 s, -1 h and 24 h.

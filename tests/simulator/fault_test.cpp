@@ -126,10 +126,14 @@ TEST_F(FaultTest, CorruptAndReorderedDatagramsOnlyDelayNews) {
   EXPECT_NE(run.summary.sites.news_ages, get_calm_run().summary.sites.news_ages);
 }
 
+// The alarm's upload shifts the radio's random draws, so the calm run is no reference for the water.
 TEST_F(FaultTest, AWallClockJumpRaisesAnAlarmAndLeavesControlAlone) {
-  const SimulatedRun& run = run_fault("clock_jump", kAll, "-3600");
-  EXPECT_GE(run.count_alarms(AlarmCode::kClockJump), kSiteCount);
-  EXPECT_NEAR(run.get_spill_ml(), get_calm_run().get_spill_ml(), 0.02 * get_calm_run().get_spill_ml());
+  const WaterLedger small_jump_ledger = run_fault("clock_jump", kAll, "6").summary.ledger;
+  for (const char* jump_s : {"-3600", "86400"}) {
+    const SimulatedRun& run = run_fault("clock_jump", kAll, jump_s);
+    EXPECT_GE(run.count_alarms(AlarmCode::kClockJump), kSiteCount);
+    EXPECT_EQ(run.summary.ledger, small_jump_ledger) << jump_s;
+  }
 }
 
 TEST_F(FaultTest, ClockDriftShiftsTheTiming) {
