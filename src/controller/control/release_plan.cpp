@@ -13,6 +13,11 @@ namespace {
 constexpr float kMaxMarginFraction = 0.3F;
 constexpr float kMaxDrainTimeS = 2 * kSecondsPerHour;
 
+// Rain fills a reach faster than its share empties it. What drains from upstream does not.
+bool is_storm_over(const SiteConfig& config, const ReachState& state) {
+  return state.mean_inflow_m3s - state.mean_outflow_m3s < convert_to_m3s(config.share_mlps) / 4;
+}
+
 // The filling degree toward which the pressures downstream ask a site to hold.
 float compute_target_fill(const ControlTuning& tuning, std::span<const Pressure> pressures) {
   return tuning.pressure_gain * static_cast<float>(std::ranges::max(pressures)) / kFullPressure;
@@ -44,8 +49,11 @@ float compute_pressure_flow_m3s(const SiteConfig& config, const ReachState& stat
                                 float drain_m3s) {
   const ControlTuning& tuning = config.tuning;
   const float target = compute_target_fill(tuning, view.pressures);
-  // A full holder is no scarcity: it can drain too, and its offer limits what it is sent.
-  const float scarcity = compute_target_fill(tuning, std::span(view.pressures).subspan(kOverflowPressure));
+  // After a storm a full holder is no scarcity: it can drain too, and its offer limits what it is sent.
+  const float scarcity =
+      is_storm_over(config, state)
+          ? compute_target_fill(tuning, std::span(view.pressures).subspan(kOverflowPressure))
+          : target;
   const float band = config.role == SiteRole::kHolder ? tuning.holder_band : tuning.regulator_band;
   const float share_count = std::max(0.0F, 1 + (compute_priority(config, state, view) - target) / band);
   return share_count * convert_to_m3s(config.share_mlps) +
@@ -98,7 +106,8 @@ ReleasePlan plan_release(const SiteConfig& config, const ReachState& state, cons
 
   // A large reach with a small share must still empty before the next storm.
   const float max_drawdown_m3s =
-      std::max(tuning.drain_share_factor * share_m3s, state.full_volume_m3 / kMaxDrainTimeS);
+      std::max(tuning.drain_share_factor * share_m3s,
+               is_storm_over(config, state) ? state.full_volume_m3 / kMaxDrainTimeS : 0);
   const float drain_m3s = tuning.drain_inflow_factor * plan.inflow_m3s +
                           std::min(state.volume_m3 / tuning.drain_time_s, max_drawdown_m3s);
   // With no news this is the local rule.
