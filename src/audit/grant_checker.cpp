@@ -113,14 +113,19 @@ class GrantChecker {
     if (row.reason > Reason::kLocal || site.parent == kNoSite) {
       return;
     }
-    if (row.has_sensor_fault || !state.has_holding || is_unknown(state, window_start_ms, row.time_ms)) {
+    if (!state.has_holding || is_unknown(state, window_start_ms, row.time_ms)) {
+      ++unchecked_count_;
+      return;
+    }
+    const uint32_t past_mlps = state.past_holdings.empty() ? 0 : state.past_holdings.front().flow_mlps;
+    const double holding_lps = std::max(state.holding_mlps, past_mlps) / kMillilitresPerLitre;
+    const double allowed_lps = holding_lps * (1 + kRelativeTolerance) + kAbsoluteToleranceLps;
+    // A falsified sensor excuses an excess, but a shortfall in such a minute is as real as any other.
+    if (row.has_sensor_fault && row.flow_lps > allowed_lps) {
       ++unchecked_count_;
       return;
     }
     ++report_.checked_count;
-    const uint32_t past_mlps = state.past_holdings.empty() ? 0 : state.past_holdings.front().flow_mlps;
-    const double holding_lps = std::max(state.holding_mlps, past_mlps) / kMillilitresPerLitre;
-    const double allowed_lps = holding_lps * (1 + kRelativeTolerance) + kAbsoluteToleranceLps;
     state.excess_l = std::max(0.0, state.excess_l + (row.flow_lps - allowed_lps) * 60);
     if (state.excess_l > get_burst_l(site)) {
       add_violation(report_, row.time_ms, "{} released {:.1f} L/s under {} against a holding of {:.1f} L/s",

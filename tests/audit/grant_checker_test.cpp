@@ -80,6 +80,20 @@ TEST_F(GrantCheckerTest, PumpMayCycleButNotRunOnAboveItsHolding) {
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("pump released")));
 }
 
+TEST_F(GrantCheckerTest, OnlyATrueShortfallDrainsTheExcessWhileASensorIsFalsified) {
+  const auto check_with_middle_flow = [&](float middle_flow_lps) {
+    releases.clear();
+    for (int minute = 0; minute < 15; ++minute) {
+      const bool is_middle = minute / 5 == 1;
+      add_release(minute, kPump, is_middle ? middle_flow_lps : 200);
+      releases.back().has_sensor_fault = is_middle;
+    }
+    return check().violation_count;
+  };
+  EXPECT_EQ(check_with_middle_flow(0), 0);
+  EXPECT_EQ(check_with_middle_flow(200), 1);
+}
+
 TEST_F(GrantCheckerTest, LostEvidenceIsReportedAndNotHeldAgainstASite) {
   missing_leases.push_back({.time_ms = 500, .end_ms = 90'000, .site = kPump});
   holdings.push_back({1000, 150'000, kRelay, kGate});
