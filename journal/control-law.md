@@ -36,6 +36,8 @@ Lindmere's six storms, m3. The native plant's storage was corrected between the 
 | demands follow pressure, draining capped, round 4 | 536,527 | 557,923 | 2 trips |
 | margins against the float | 538,739 | 555,396 | no trip; the SWMM run is two small changes earlier |
 | guard 4 standard deviations under the limit, round 5 | | 563,660 | the guard alone costs 1.7% |
+| full holders drain each other | | 568,865 | `cloudburst` 7,493 |
+| the same, but only once a reach has stopped filling | | 563,362 | the default |
 
 ## What each part gains by itself
 
@@ -88,7 +90,10 @@ The next step would be for a pump to announce its start, so that the gate below 
 A generated city that had not been tuned on kept 1,700 to 3,900 m3 more than `passive` at 24 h. One of its branches had much
 storage and shares barely above its dry-weather flow. Draining was capped in shares, and each full holder's pressure also
 stopped the next one from draining. Letting only overflows stop it removed a fifth of the residue, and a cap of at least the
-reach's volume in 2 h most of the rest. Neither changed the spill on other storms.
+reach's volume in 2 h most of the rest. Totals over a dozen storms did not move, and we took that to mean no harm. It was wrong: `cloudburst`, which the districts can almost
+hold, went from 1,109 to 7,493 m3, because they were flushed into their regulators during the burst. Both changes now apply
+only once a reach has stopped filling. That is a real trade: over that city's four storms the residue is 12,177 m3 with neither,
+3,370 with both always, and 5,442 as it stands. Next: find why its trunk gate releases a third of its holding while draining.
 
 ## Stale news and two branches
 
