@@ -32,7 +32,7 @@ The races mix is a second workload, not a change to the first, so that every see
 | 26 of the first 1,600 broad seeds, such as 243, 253, 393, 610 and 1267; races seed 167 | P4: a release of 3 to 15 times the holding, or against a holding of 0 | After a hardware trip the gate was wide open. The controller stepped it shut over a whole stroke under the reason `mesh`, though no grant covered those steps. Fixed in the controller; the audit was not changed. |
 | races seed 52 | P4: a pump ran 95 s past its minimum run against a holding of 20 L/s | A 51 s crash came just before the stop. The new boot sent heartbeats at once but had to wait 20 s before its first command, so neither it nor the hardware was in charge. A boot now sends no heartbeat until it can command. |
 | broad seed 8742, 1 of 10,000 | P4: 761 L/s under `local` against a holding of 103 | The plant was reachable for 10 s between two outages, and the controller took over a wide-open gate. The gate was drowned, so its rating showed no flow and the command was labelled as within the holding. The estimate is now believed only in a nearly dry reach. |
-| broad seed 1294, 1 of 10,000 | P4: a pump's accumulated excess | The checker was wrong. It skipped every minute with a falsified sensor, so 25 minutes of standstill did not drain the excess of the cycle before them, and two lawful cycles were added up. It now skips only an excess in such a minute. A reviewer who had not written the change checked it. |
+| broad seed 1294, 1 of 10,000 | P4: a pump's accumulated excess | The checker was wrong. It skipped every minute with a falsified sensor, so 26 minutes of standstill did not drain the excess of the cycle before them, and two lawful cycles were added up. A first repair credited every shortfall in such minutes. A reviewer who had not written it confirmed the cause, but showed that it let an excused excess and its shortfall cancel an earlier, unexcused one. As the reviewer proposed, a shortfall now first makes up for the excused excess. |
 | broad seed 3557 | a site was not back on the mesh | The test was wrong, see below. |
 
 ## A test that was replaced
@@ -49,3 +49,6 @@ A simulator test of commands held by a pause was replaced too. It paused at fixe
 late, which stopped being true once the law moved gates less often. It now finds a command in a calm run and pauses exactly
 there: after 7 s that command must apply late, and after 11 s it must be refused. A reviewer who had not written the change
 found it as strict, since the audit of the same run rejects any other command applied after its expiry.
+
+The same reviewer checked the replaced wall-clock test ([fault-injection.md](fault-injection.md)): a bit-identical ledger
+across jump sizes is stricter than a tolerance of 2%.

@@ -35,6 +35,7 @@ struct SiteState {
   bool has_holding = false;
   bool is_changed = false;
   double excess_l = 0;                     // Released above the holding and not yet made up for.
+  double true_excess_l = 0;                // The same, with the minutes in which the sensor was falsified.
   std::vector<PastHolding> past_holdings;  // Flows descending, so the first is the largest.
   std::vector<MissingLeasesRow> unknown_periods;
 };
@@ -120,13 +121,16 @@ class GrantChecker {
     const uint32_t past_mlps = state.past_holdings.empty() ? 0 : state.past_holdings.front().flow_mlps;
     const double holding_lps = std::max(state.holding_mlps, past_mlps) / kMillilitresPerLitre;
     const double allowed_lps = holding_lps * (1 + kRelativeTolerance) + kAbsoluteToleranceLps;
-    // A falsified sensor excuses an excess, but a shortfall in such a minute is as real as any other.
-    if (row.has_sensor_fault && row.flow_lps > allowed_lps) {
+    const double surplus_l = (row.flow_lps - allowed_lps) * 60;
+    state.true_excess_l = std::max(0.0, state.true_excess_l + surplus_l);
+    // A falsified sensor excuses an excess. A shortfall in such a minute first makes up for that.
+    if (row.has_sensor_fault) {
       ++unchecked_count_;
+      state.excess_l = std::min(state.excess_l, state.true_excess_l);
       return;
     }
     ++report_.checked_count;
-    state.excess_l = std::max(0.0, state.excess_l + (row.flow_lps - allowed_lps) * 60);
+    state.excess_l = std::max(0.0, state.excess_l + surplus_l);
     if (state.excess_l > get_burst_l(site)) {
       add_violation(report_, row.time_ms, "{} released {:.1f} L/s under {} against a holding of {:.1f} L/s",
                     site.name, row.flow_lps, get_reason_name(row.reason), holding_lps);

@@ -94,6 +94,16 @@ TEST_F(GrantCheckerTest, OnlyATrueShortfallDrainsTheExcessWhileASensorIsFalsifie
   EXPECT_EQ(check_with_middle_flow(200), 1);
 }
 
+TEST_F(GrantCheckerTest, AShortfallUnderAFalsifiedSensorFirstMakesUpForTheExcusedExcess) {
+  for (int minute = 0; minute < 14; ++minute) {
+    const bool is_falsified = minute >= 5 && minute < 11;
+    const float falsified_flow_lps = minute < 8 ? 240 : 0;
+    add_release(minute, kPump, is_falsified ? falsified_flow_lps : 200);
+    releases.back().has_sensor_fault = is_falsified;
+  }
+  EXPECT_EQ(check().violation_count, 1);
+}
+
 TEST_F(GrantCheckerTest, LostEvidenceIsReportedAndNotHeldAgainstASite) {
   missing_leases.push_back({.time_ms = 500, .end_ms = 90'000, .site = kPump});
   holdings.push_back({1000, 150'000, kRelay, kGate});
