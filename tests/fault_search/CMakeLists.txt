@@ -9,7 +9,7 @@ foreach(first_seed RANGE 1 200 20)
 endforeach()
 
 # Seeds that once failed. journal/fault-search.md has the causes.
-foreach(seed 243 253 393 610 1267 1294 3557 8742)
+foreach(seed 243 253 393 610 1267 1294 3557 8742 9674)
   add_test(NAME FaultSearch.BroadRegression${seed} COMMAND fault_search --first-seed ${seed})
 endforeach()
 

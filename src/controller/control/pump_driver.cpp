@@ -49,7 +49,9 @@ struct Station {
     const float min_cycle_s = kSecondsPerHour / std::max<float>(1, limits.max_starts_per_hour);
     min_run_s = std::max(min_run_s, convert_to_seconds(limits.min_run));
     min_rest_s = std::max(min_rest_s, convert_to_seconds(limits.min_rest));
-    cycle_volume_m3 = std::max(cycle_volume_m3, candidate.flow_m3s * std::max(min_run_s, min_cycle_s / 4));
+    // P4: a pump runs on for up to the heartbeat timeout if an outage comes just before its stop.
+    const float burst_s = std::max(min_run_s, min_cycle_s / 4 - convert_to_seconds(kHeartbeatTimeout));
+    cycle_volume_m3 = std::max(cycle_volume_m3, candidate.flow_m3s * burst_s);
     starts_per_hour += limits.max_starts_per_hour;
     dry_run_depth_m = std::max(dry_run_depth_m, limits.dry_run_depth_m);
   }
