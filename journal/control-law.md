@@ -111,3 +111,10 @@ reversals, which cost 0.2%.
 Confirmed: delay is nearly free under a smooth law; holding before the plant is at capacity loses; time-to-full and equal
 filling end up close; good rules save about 1.5% on Astlingen. Wrong guess of ours: that estimation and noise would be
 minor. Wear and surges took most of the work (`gates-and-pumps.md`).
+
+## After the slack in a pump's run
+
+Shortening a pump's planned run for P4 ([fault-search.md](fault-search.md)) moved the six storms on SWMM from 563,362 to
+562,386 m3, and the held-out seeds 401 to 405 from 468,362 to 466,984, against 467,094 for the central rule. Both cross their
+targets, but by less than the 0.5% that any small change moves a total, so neither is a real gain. The comparison with a
+perfect radio (463,071 against 468,362, or 1.1%) was made before this change and not repeated.

@@ -69,3 +69,17 @@ requires that every site joins the mesh within the test's own 22 s and never fal
 correct site can be in fallback at any given instant. The new one passes a fallback that began in the last minute, which
 is that error, and fails a site that flaps, which the old one passed. It also passes a site that is down with `mesh` as its
 last mode, but such a site has no final record and fails as an undrained log. Accepted unchanged.
+
+## Repeated after the last fix
+
+On commit `5f3d362`, the last that changes the programs:
+
+| run | audit | independent check |
+| --- | --- | --- |
+| `faults.toml` as 2,400 processes, 5.6 h at speed 50, on a loaded machine | clean | clean |
+| a generated city of 400 sites scattered over 6 machines at speed 80, with a real power loss on one machine and on the historian's, a partition and a pause | clean | clean |
+| 10,000 broad and 10,000 races fault seeds | clean | not run |
+
+Each of the three earlier sweeps of 10,000 broad seeds on late commits had found one new failure
+([fault-search.md](fault-search.md)), and any change to the law gives every seed a new history. So a clean sweep bounds the
+failure rate near 1 in 10,000; it does not show that none is left.
