@@ -8,11 +8,17 @@
 namespace stormmesh::test {
 namespace {
 
-RunSummary run_example(const std::string& example, const std::string& scenario,
-                       Policy policy = Policy::kMesh) {
+City load_example(const std::string& example, const std::string& scenario) {
+  return load_city(get_source_directory() / "examples" / example / (scenario + ".toml"));
+}
+
+RunSummary run_city(const City& city) {
   const TemporaryDirectory directory;
-  return simulate(load_city(get_source_directory() / "examples" / example / (scenario + ".toml")),
-                  {.output_directory = directory.get_path(), .policy = policy, .thread_count = 1});
+  return simulate(city, {.output_directory = directory.get_path(), .thread_count = 1});
+}
+
+RunSummary run_example(const std::string& example, const std::string& scenario) {
+  return run_city(load_example(example, scenario));
 }
 
 double get_spill_m3(const RunSummary& summary) {
@@ -30,6 +36,12 @@ void expect_no_spill_or_wear(const RunSummary& summary) {
 
 TEST(StaleNews, P4RoomThatWaterInTransitWillFillIsNotOfferedAgain) {
   expect_no_spill_or_wear(run_example("stale-news", "scenario"));
+}
+
+TEST(StaleNews, P4NothingSpillsAtTheDefaultHopDelayEither) {
+  City city = load_example("stale-news", "scenario");
+  city.scenario.radio = {};
+  expect_no_spill_or_wear(run_city(city));
 }
 
 TEST(StaleNews, WithoutPredictionTheSurgeOverflows) {
