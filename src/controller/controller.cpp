@@ -23,7 +23,8 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
 
 }  // namespace
 
-Controller::Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch,
+Controller::Controller(const SiteConfig& config, Platform& platform,
+                       [[maybe_unused]] ControllerMemory& memory, Instant now, uint32_t epoch,
                        RecordKey synced_key)
     : sensor_monitor_(config),
       next_decision_ms_(config.actuators.empty() ? INT64_MAX : 0),

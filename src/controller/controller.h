@@ -8,6 +8,7 @@
 
 #include "controller/actuator_bank.h"
 #include "controller/alarm_log.h"
+#include "controller/arena.h"
 #include "controller/control/control_law.h"
 #include "controller/event_log/event_log.h"
 #include "controller/event_log/spill_logger.h"
@@ -25,8 +26,8 @@ class Controller {
  public:
   // `epoch` and `synced_key` come from the I/O module; see EventLog. After each cycle the host stores
   // get_log().get_last_key() there.
-  Controller(const SiteConfig& config, Platform& platform, Instant now, uint32_t epoch,
-             RecordKey synced_key = {});
+  Controller(const SiteConfig& config, Platform& platform, ControllerMemory& memory, Instant now,
+             uint32_t epoch, RecordKey synced_key = {});
   Controller(const Controller&) = delete;
   Controller& operator=(const Controller&) = delete;
 

@@ -43,7 +43,8 @@ void SiteHost::boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key) {
   const Instant origin(Duration(derive_seed(random_.draw_bits(), epoch) >> 32));
   clock_.set(now_ms_, origin, crystal_drift_ppm_ + faults_.clock_drift_ppm);
   epoch_ = epoch;
-  controller_.emplace(*setup_.config, static_cast<Platform&>(*this), origin, epoch, synced_key);
+  controller_.emplace(*setup_.config, static_cast<Platform&>(*this), controller_storage_->reset(), origin,
+                      epoch, synced_key);
   is_running_ = true;
   ++observations_.statistics.boot_count;
   trace_leases();

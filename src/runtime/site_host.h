@@ -230,6 +230,8 @@ class SiteHost final : private Platform {
 
   SiteSetup setup_;                 // Its fault events are those still to come.
   std::vector<float> link_losses_;  // In force; empty at a site without link faults.
+  std::unique_ptr<ControllerStorage> controller_storage_ =
+      std::make_unique_for_overwrite<ControllerStorage>();
   FramePool own_frame_pool_;
   SiteDisk disk_;
   Random random_;

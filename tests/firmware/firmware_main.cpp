@@ -30,15 +30,16 @@ void send_heartbeat();
 }  // namespace stormmesh::board
 
 namespace {
+stormmesh::ControllerStorage storage;
 std::optional<stormmesh::Controller> controller;
-}
+}  // namespace
 
 // The C library's abort() brings in signals and the heap. A board resets instead.
 extern "C" void abort() { __builtin_trap(); }
 
 extern "C" [[noreturn]] void run_firmware() {
   using namespace stormmesh;
-  controller.emplace(board::get_site_config(), board::get_platform(), board::get_time(),
+  controller.emplace(board::get_site_config(), board::get_platform(), storage.reset(), board::get_time(),
                      board::get_boot_count(), board::get_synced_key());
   for (;;) {
     const Instant now = board::get_time();

@@ -1,0 +1,81 @@
+// The memory that a controller's parts take while it boots, in amounts that depend only on its
+// commissioning record. Nothing is allocated later, and nothing is freed before the next boot.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <type_traits>
+#include <utility>
+
+namespace stormmesh {
+
+inline constexpr size_t kArenaAlignment = 64;
+
+// A bump allocator. Exhausting it is a defect of the build, and traps.
+class Arena {
+ public:
+  // `bytes` is aligned to kArenaAlignment.
+  explicit Arena(std::span<std::byte> bytes) : bytes_(bytes) {}
+
+  template <typename Value, typename... Arguments>
+  Value& create(Arguments&&... arguments) {
+    static_assert(std::is_trivially_destructible_v<Value>);
+    return *std::construct_at(reserve<Value>(1), std::forward<Arguments>(arguments)...);
+  }
+
+  // The elements are value-initialised.
+  template <typename Value>
+  std::span<Value> create_array(size_t count) {
+    static_assert(std::is_trivially_destructible_v<Value>);
+    const std::span<Value> values(reserve<Value>(count), count);
+    std::uninitialized_value_construct(values.begin(), values.end());
+    return values;
+  }
+
+  // Uninitialised storage, for std::construct_at.
+  template <typename Value>
+  Value* reserve(size_t count) {
+    static_assert(alignof(Value) <= kArenaAlignment);
+    return reinterpret_cast<Value*>(reserve_bytes(count * sizeof(Value), alignof(Value)).data());
+  }
+
+  std::span<std::byte> reserve_bytes(size_t size, size_t alignment = kArenaAlignment) {
+    const size_t offset = (used_size_ + alignment - 1) / alignment * alignment;
+    used_size_ = offset + size;
+    if (used_size_ > bytes_.size()) {
+      __builtin_trap();
+    }
+    return bytes_.subspan(offset, size);
+  }
+
+  size_t get_used_size() const { return used_size_; }
+
+ private:
+  std::span<std::byte> bytes_;
+  size_t used_size_ = 0;
+};
+
+// A simulator cycles through more controllers than its cache holds, so it packs their hot parts together.
+struct ControllerMemory {
+  Arena hot;   // What ordinary samples and control frames touch.
+  Arena cold;  // Buffers, and all that is seldom used.
+};
+
+// Enough for the largest commissioning record.
+class ControllerStorage {
+ public:
+  static constexpr size_t kHotSize = size_t{5} * 1024;
+  static constexpr size_t kColdSize = size_t{13} * 1024;
+
+  // For a new boot: it hands out the same bytes again.
+  ControllerMemory& reset() { return memory_ = {Arena(hot_), Arena(cold_)}; }
+
+ private:
+  alignas(kArenaAlignment) std::array<std::byte, kHotSize> hot_;
+  alignas(kArenaAlignment) std::array<std::byte, kColdSize> cold_;
+  ControllerMemory memory_{Arena(hot_), Arena(cold_)};
+};
+
+}  // namespace stormmesh
