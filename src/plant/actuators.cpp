@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <limits>
 
 #include "protocol/planted_bug.h"
@@ -17,10 +18,24 @@ std::vector<uint32_t> number_actuators(const City& city) {
   return first_actuator;
 }
 
+// Calls visit(index) for each flag that is 1. std::memchr skips the others a vector at a time.
+void visit_set_flags(std::span<const uint8_t> flags, const auto& visit) {
+  for (size_t index = 0; index < flags.size(); ++index) {
+    const auto* flag = static_cast<const uint8_t*>(std::memchr(&flags[index], 1, flags.size() - index));
+    if (flag == nullptr) {
+      return;
+    }
+    index = flag - flags.data();
+    visit(index);
+  }
+}
+
 }  // namespace
 
-Actuators::Actuators(const City& city)
+Actuators::Actuators(const City& city, const SiteOrder& order)
     : first_actuator_(number_actuators(city)),
+      change_flags_(first_actuator_.back()),
+      readings_(first_actuator_.back()),
       last_heartbeat_ms_(first_actuator_.back(), kNeverMs),
       pending_rows_(first_actuator_.back()),
       pump_starts_(first_actuator_.back()),
@@ -28,22 +43,29 @@ Actuators::Actuators(const City& city)
       gate_running_ms_(first_actuator_.back()) {
   for (size_t index = 0; index < city.sites.size(); ++index) {
     const Site& site = city.sites[index];
+    uint32_t reading = order.get_first_reading(order.get_position(index));
     for (const DrivenLink& actuator : site.actuators) {
       const bool is_pump = city.model.links[actuator.link].kind == LinkKind::kPump;
       drives_.push_back({.link = actuator.link,
                          .node = site.node,
                          .max_depth_m = static_cast<float>(site.max_depth_m),
                          .site = static_cast<SiteIndex>(index),
-                         .is_pump = is_pump});
+                         .is_pump = is_pump,
+                         .reading = reading++});
       registers_.push_back({.stroke_s = is_pump ? 0 : static_cast<float>(actuator.limits.gate_stroke_s)});
     }
   }
 }
 
-ActuatorReading Actuators::read_actuator(uint32_t actuator) const {
+const ActuatorReading& Actuators::update_reading(uint32_t actuator) {
+  return readings_[drives_[actuator].reading] = make_reading(actuator);
+}
+
+ActuatorReading Actuators::make_reading(uint32_t actuator) const {
   const Drive& drive = drives_[actuator];
   const Registers& registers = registers_[actuator];
-  return {.position = drive.position,
+  return {.downstream_depth_m = readings_[drive.reading].downstream_depth_m,
+          .position = drive.position,
           .target = drive.is_driven ? drive.target : drive.position,
           .last_key = registers.last_key,
           .last_change_ms = registers.last_change_ms,
@@ -65,7 +87,7 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
     ++registers_[actuator].refused_count;
     return result;
   }
-  const ActuatorReading previous = read_actuator(actuator);
+  const ActuatorReading previous = make_reading(actuator);
   const bool uses_news = command.reason == Reason::kMesh;
   pending_rows_[actuator].push_back(
       {.time_ms = time_ms,
@@ -87,7 +109,7 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
        .was_locked_out = previous.is_locked_out});
   execute_command(actuator, command);
   registers_[actuator].last_change_ms = time_ms;
-  record_heartbeat(site, time_ms);
+  record_heartbeat(get_first_reading(site), time_ms);
   return CommandResult::kApplied;
 }
 
@@ -120,7 +142,7 @@ void Actuators::execute_command(uint32_t actuator, const Command& command) {
   Drive& drive = drives_[actuator];
   registers_[actuator].last_key = command.key;
   drive.reason = command.reason;
-  drive.has_changed = true;
+  change_flags_[actuator] = 1;
   if (command.kind == CommandKind::kSet) {
     drive.target = command.value;
     drive.is_driven = true;
@@ -137,21 +159,26 @@ void Actuators::execute_command(uint32_t actuator, const Command& command) {
 
 void Actuators::read_initial_positions(const Hydraulics& hydraulics) {
   const std::span<const float> settings = hydraulics.get_link_settings();
-  for (Drive& drive : drives_) {
+  probes_.clear();
+  for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
+    Drive& drive = drives_[actuator];
     drive.position = std::min(settings[drive.link], 1.0F);
+    probes_.push_back({drive.link, drive.node, drive.max_depth_m, drive.position});
+    update_reading(actuator);
   }
 }
 
-void Actuators::drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows) {
-  for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
-    if (!drives_[actuator].has_changed) {
-      continue;
-    }
-    drives_[actuator].has_changed = false;
+std::span<const uint32_t> Actuators::drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows) {
+  changed_actuators_.clear();
+  visit_set_flags(change_flags_, [&](uint32_t actuator) {
+    change_flags_[actuator] = 0;
+    changed_actuators_.push_back(actuator);
     drive_link(actuator, hydraulics);
+    update_reading(actuator);
     rows.insert(rows.end(), pending_rows_[actuator].begin(), pending_rows_[actuator].end());
     pending_rows_[actuator].clear();
-  }
+  });
+  return changed_actuators_;
 }
 
 void Actuators::drive_link(uint32_t actuator, Hydraulics& hydraulics) const {
@@ -170,30 +197,58 @@ void Actuators::drive_link(uint32_t actuator, Hydraulics& hydraulics) const {
   }
 }
 
-void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics) {
-  for (HourlyCounter* counter : {&pump_starts_, &gate_reversals_, &gate_running_ms_}) {
-    counter->set_time(time_ms);
-  }
+void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics, float max_error_m) {
+  pump_starts_.set_time(time_ms, [this](uint32_t actuator) { update_reading(actuator); });
+  gate_reversals_.set_time(time_ms);
+  gate_running_ms_.set_time(time_ms);
   const std::span<const float> settings = hydraulics.get_link_settings();
   const std::span<const float> depths_m = hydraulics.get_node_depths_m();
-  for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
-    Drive& drive = drives_[actuator];
+  high_actuators_.clear();
+  for (uint32_t actuator = 0; Probe & probe : probes_) {
     // A model's own rules may run a pump above its rated speed.
-    const float position = std::min(settings[drive.link], 1.0F);
-    if (position != drive.position) {
+    const float position = std::min(settings[probe.link], 1.0F);
+    if (position != probe.position) [[unlikely]] {
+      probe.position = position;
       meter_movement(actuator, position, time_ms);
     }
+    if (depths_m[probe.node] + max_error_m > probe.max_depth_m) [[unlikely]] {
+      high_actuators_.push_back(actuator);
+    }
+    ++actuator;
+  }
+  for (const uint32_t actuator : high_actuators_) {
+    const Drive& drive = drives_[actuator];
+    if (drive.is_holding_back() && depths_m[drive.node] >= drive.max_depth_m + kFloatMarginM) {
+      trip_fail_safe(actuator);
+    }
+  }
+  if (time_ms >= next_heartbeat_check_ms_) {
+    check_heartbeats(time_ms);
+  }
+}
+
+// An actuator that is not driven yet will get a command first, which counts as a heartbeat.
+void Actuators::check_heartbeats(int64_t time_ms) {
+  next_heartbeat_check_ms_ = time_ms + kHeartbeatTimeout.count();
+  for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
+    const Drive& drive = drives_[actuator];
     if (!drive.is_driven || drive.is_locked_out) {
       continue;
     }
-    const bool is_silent = time_ms - get_last_heartbeat_ms(drive.site) >= kHeartbeatTimeout.count();
-    const bool is_float_up = depths_m[drive.node] >= drive.max_depth_m + kFloatMarginM && drive.target < 1;
-    if (is_silent || is_float_up) {
-      drive.is_driven = false;
-      drive.has_changed = true;
-      ++trip_count_;
+    const int64_t deadline_ms = get_last_heartbeat_ms(drive.site) + kHeartbeatTimeout.count();
+    if (time_ms >= deadline_ms) {
+      trip_fail_safe(actuator);
+    } else {
+      next_heartbeat_check_ms_ = std::min(next_heartbeat_check_ms_, deadline_ms);
     }
   }
+}
+
+void Actuators::trip_fail_safe(uint32_t actuator) {
+  drives_[actuator].is_driven = false;
+  change_flags_[actuator] = 1;
+  ++trip_count_;
+  update_reading(actuator);
 }
 
 void Actuators::meter_movement(uint32_t actuator, float position, int64_t time_ms) {
@@ -217,6 +272,7 @@ void Actuators::meter_movement(uint32_t actuator, float position, int64_t time_m
     }
   }
   drive.position = position;
+  update_reading(actuator);
 }
 
 void Actuators::apply_faults(const DeviceFaults& faults) {
@@ -224,9 +280,10 @@ void Actuators::apply_faults(const DeviceFaults& faults) {
     return;
   }
   had_active_fault_ = faults.has_active_fault();
-  for (Drive& drive : drives_) {
+  for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
+    Drive& drive = drives_[actuator];
     const bool is_stuck = faults.get_site_faults(drive.site).is_actuator_stuck;
-    drive.has_changed |= is_stuck != drive.is_stuck;
+    change_flags_[actuator] |= is_stuck != drive.is_stuck ? 1 : 0;
     drive.is_stuck = is_stuck;
   }
 }

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <ranges>
+#include <span>
 #include <vector>
 
 #include "city/city.h"
@@ -12,6 +13,7 @@
 #include "plant/hourly_counter.h"
 #include "plant/hydraulics.h"
 #include "plant/plant_statistics.h"
+#include "plant/site_order.h"
 #include "protocol/evidence.h"
 #include "protocol/site_io.h"
 
@@ -22,7 +24,7 @@ enum class CommandResult : uint8_t { kApplied, kInvalid, kExpired, kStaleKey, kL
 // Actuators are numbered through all sites, in the order of the city's sites.
 class Actuators {
  public:
-  // The part of a module's state that is examined in every sample period.
+  // The part of a module's state that the meters read.
   struct Drive {
     uint32_t link = 0;
     uint32_t node = 0;  // The site's.
@@ -36,45 +38,44 @@ class Actuators {
     bool is_driven = false;
     bool is_locked_out = false;
     bool is_stuck = false;
-    bool has_changed = false;  // Since the hydraulics were last told.
-    uint8_t reserved[3] = {};
+    uint32_t reading = 0;  // The index in get_readings().
 
     bool is_holding_back() const { return is_driven && !is_locked_out && target < 1; }
   };
 
-  explicit Actuators(const City& city);
+  Actuators(const City& city, const SiteOrder& order);
 
   bool has_actuators(SiteIndex site) const { return first_actuator_[site] != first_actuator_[site + 1]; }
   auto get_site_actuators(SiteIndex site) const {
     return std::views::iota(first_actuator_[site], first_actuator_[site + 1]);
   }
   const std::vector<Drive>& get_drives() const { return drives_; }
-  // Everything but the downstream depth.
-  ActuatorReading read_actuator(uint32_t actuator) const;
-  [[gnu::always_inline]] void prefetch_site(SiteIndex site) const {
-    __builtin_prefetch(&first_actuator_[site]);
-  }
-  [[gnu::always_inline]] void prefetch_actuator(uint32_t actuator) const {
-    __builtin_prefetch(&drives_[actuator]);
-    __builtin_prefetch(&registers_[actuator]);
-  }
-  int64_t get_last_heartbeat_ms(SiteIndex site) const { return last_heartbeat_ms_[first_actuator_[site]]; }
 
-  void record_heartbeat(SiteIndex site, int64_t time_ms) {
-    if (has_actuators(site)) {
-      last_heartbeat_ms_[first_actuator_[site]] = time_ms;
-    }
+  // Indexed as in SiteOrder, and rewritten only on a change; the downstream depths are the caller's to set.
+  // A command shows after drive_links() or update_reading().
+  std::span<ActuatorReading> get_readings() { return readings_; }
+  std::span<const ActuatorReading> get_readings() const { return readings_; }
+  const ActuatorReading& update_reading(uint32_t actuator);
+
+  // `first_reading` is that of a site with actuators.
+  void record_heartbeat(uint32_t first_reading, int64_t time_ms) {
+    last_heartbeat_ms_[first_reading] = time_ms;
   }
+  int64_t get_last_heartbeat_ms(SiteIndex site) const { return last_heartbeat_ms_[get_first_reading(site)]; }
+
   // `time_ms` is the start of the current period. An applied command also counts as a heartbeat.
   CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms, int64_t time_ms,
                               float true_depth_m);
 
-  // Takes the positions at time 0.
+  // Takes the positions at time 0, or after transfer_state().
   void read_initial_positions(const Hydraulics& hydraulics);
-  // Hands the changes of this period to `hydraulics`, and moves the applied commands to `rows`.
-  void drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows);
+  // Hands the changes of this period to `hydraulics`, and moves the applied commands to `rows`. Returns the
+  // actuators that changed, ascending.
+  std::span<const uint32_t> drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows);
   // After the hydraulics have reached `time_ms`: meters the movement and trips the fail-safes.
-  void observe_links(int64_t time_ms, const Hydraulics& hydraulics);
+  void observe_links(int64_t time_ms, const Hydraulics& hydraulics, float max_error_m);
+  // Ascending, those whose site's depth was above its limit less `max_error_m` at the last observe_links().
+  std::span<const uint32_t> get_high_actuators() const { return high_actuators_; }
   void apply_faults(const DeviceFaults& faults);
 
   void add_statistics(PlantStatistics& statistics) const;
@@ -83,7 +84,10 @@ class Actuators {
   static void transfer_state(Self& self, Archive& archive) {
     archive.transfer(self.drives_);
     archive.transfer(self.registers_);
+    archive.transfer(self.change_flags_);
     archive.transfer(self.last_heartbeat_ms_);
+    archive.transfer(self.next_heartbeat_check_ms_);
+    archive.transfer(self.high_actuators_);
     archive.transfer(self.trip_count_);
     archive.transfer(self.had_active_fault_);
     for (auto& rows : self.pending_rows_) {
@@ -105,15 +109,33 @@ class Actuators {
     float stroke_s = 0;  // 0 for a pump.
   };
 
+  // A copy of the fields of a Drive that are examined in every sample period.
+  struct Probe {
+    uint32_t link;
+    uint32_t node;
+    float max_depth_m;
+    float position;
+  };
+
+  uint32_t get_first_reading(SiteIndex site) const { return drives_[first_actuator_[site]].reading; }
+  ActuatorReading make_reading(uint32_t actuator) const;
   CommandResult check_command(uint32_t actuator, const Command& command, int64_t now_ms) const;
   void execute_command(uint32_t actuator, const Command& command);
   void drive_link(uint32_t actuator, Hydraulics& hydraulics) const;
   void meter_movement(uint32_t actuator, float position, int64_t time_ms);
+  void check_heartbeats(int64_t time_ms);
+  void trip_fail_safe(uint32_t actuator);
 
   std::vector<uint32_t> first_actuator_;  // By site, and then the total.
   std::vector<Drive> drives_;
   std::vector<Registers> registers_;
-  std::vector<int64_t> last_heartbeat_ms_;  // A site's is stored at its first actuator.
+  std::vector<Probe> probes_;
+  std::vector<uint8_t> change_flags_;  // 1 if the actuator has changed since the hydraulics were last told.
+  std::vector<ActuatorReading> readings_;
+  std::vector<int64_t> last_heartbeat_ms_;  // A site's is stored at the index of its first reading.
+  int64_t next_heartbeat_check_ms_ = 0;     // No heartbeat times out earlier.
+  std::vector<uint32_t> changed_actuators_;
+  std::vector<uint32_t> high_actuators_;
   std::vector<std::vector<ActuationRow>> pending_rows_;
   HourlyCounter pump_starts_;
   HourlyCounter gate_reversals_;

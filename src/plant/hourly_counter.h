@@ -13,16 +13,22 @@ class HourlyCounter {
  public:
   explicit HourlyCounter(size_t device_count) : sums_(device_count) {}
 
-  // Drops the events that are an hour old or older. `time_ms` never decreases.
-  void set_time(int64_t time_ms) {
+  // Drops the events that are an hour old or older, and calls handle_drop(device) after each. `time_ms` never
+  // decreases.
+  void set_time(int64_t time_ms, const auto& handle_drop) {
     time_ms_ = time_ms;
     for (; head_ < events_.size() && events_[head_].time_ms <= time_ms - kWindowMs; ++head_) {
       sums_[events_[head_].device] -= events_[head_].amount;
+      handle_drop(events_[head_].device);
     }
     if (2 * head_ > events_.size()) {
       events_.erase(events_.begin(), events_.begin() + head_);
       head_ = 0;
     }
+  }
+
+  void set_time(int64_t time_ms) {
+    set_time(time_ms, [](uint32_t /*device*/) {});
   }
 
   void add_event(uint32_t device, int32_t amount = 1) {

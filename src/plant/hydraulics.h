@@ -62,6 +62,8 @@ class Hydraulics {
   // By node, the volume that has left the network: the discharge of an outfall, without
   // subtracting backflow, or the flooding of any other node. Never decreases.
   virtual std::span<const int64_t> get_node_outflows_ml() const = 0;
+  // The nodes whose outflow grew in the last advance(), in any order and perhaps repeated.
+  virtual std::span<const uint32_t> get_discharging_nodes() const = 0;
   // By link, the net volume passed downstream. Defined for orifices, weirs, outlets and pumps.
   virtual std::span<const int64_t> get_link_volumes_ml() const = 0;
 

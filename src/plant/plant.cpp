@@ -10,16 +10,17 @@ namespace stormmesh {
 
 static_assert(Hydraulics::kStepMs == kSamplePeriod.count());
 
-Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics)
+Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span<const SiteIndex> site_order)
     : hydraulics_(std::move(hydraulics)),
       start_unix_ms_(city.model.options.start_unix_s * 1000),
       duration_ms_(std::llround(city.model.options.duration_s * 1000)),
+      order_(city, site_order),
       faults_(city),
-      sensors_(city, faults_),
-      actuators_(city),
+      sensors_(city, order_, faults_),
+      totalisers_(city, order_),
+      actuators_(city, order_),
       release_meter_(actuators_),
       history_(city),
-      readings_(actuators_.get_drives().size()),
       boot_counts_(city.sites.size()),
       synced_keys_(city.sites.size()) {
   for (const Site& site : city.sites) {
@@ -29,8 +30,8 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics)
 
 void Plant::warm_up(WorkerPool* pool) {
   hydraulics_->warm_up(pool);
-  actuators_.read_initial_positions(*hydraulics_);
-  start_sample_period();
+  read_all_devices();
+  actuators_.observe_links(time_ms_, *hydraulics_, sensors_.get_max_error_m());
   record_ledger();
 }
 
@@ -39,14 +40,20 @@ void Plant::advance(WorkerPool* pool) {
     throw std::logic_error("Plant::advance() was called after the end of the run");
   }
   record_holding_back();
-  actuators_.drive_links(*hydraulics_, evidence_.actuations.rows);
-  release_meter_.record_period(actuators_, faults_);
+  const std::span<const uint32_t> changed_actuators =
+      actuators_.drive_links(*hydraulics_, evidence_.actuations.rows);
+  release_meter_.record_period(time_ms_, actuators_, changed_actuators, faults_);
 
   const int64_t step_ms = std::min(Hydraulics::kStepMs, duration_ms_ - time_ms_);
   hydraulics_->advance(step_ms, pool);
   time_ms_ += Hydraulics::kStepMs;
 
-  actuators_.observe_links(time_ms_, *hydraulics_);
+  start_sample_period();
+  actuators_.observe_links(time_ms_, *hydraulics_, sensors_.get_max_error_m());
+  const std::span<const int64_t> outflows_ml = hydraulics_->get_node_outflows_ml();
+  for (const uint32_t node : hydraulics_->get_discharging_nodes()) {
+    totalisers_.set_outflow(node, outflows_ml[node]);
+  }
   history_.count_sites_over_limit(*hydraulics_, step_ms);
   const bool is_minute_end = time_ms_ % ReleaseMeter::kPeriodMs == 0;
   if (is_minute_end) {
@@ -54,6 +61,14 @@ void Plant::advance(WorkerPool* pool) {
   }
   if (is_minute_end || is_finished()) {
     record_ledger();
+  }
+}
+
+void Plant::read_all_devices() {
+  actuators_.read_initial_positions(*hydraulics_);
+  const std::span<const int64_t> outflows_ml = hydraulics_->get_node_outflows_ml();
+  for (uint32_t node = 0; node < outflows_ml.size(); ++node) {
+    totalisers_.set_outflow(node, outflows_ml[node]);
   }
   start_sample_period();
 }
@@ -64,13 +79,28 @@ void Plant::start_sample_period() {
   actuators_.apply_faults(faults_);
 }
 
-std::span<ActuatorReading> Plant::read_actuators(SiteIndex site) {
-  const auto actuators = actuators_.get_site_actuators(site);
-  for (const uint32_t actuator : actuators) {
-    readings_[actuator] = actuators_.read_actuator(actuator);
-    readings_[actuator].downstream_depth_m = sensors_.read_downstream_depth_m(actuator);
+Sample Plant::read_sample(SiteIndex site) {
+  const uint32_t position = order_.get_position(site);
+  for (const uint32_t actuator : actuators_.get_site_actuators(site)) {
+    actuators_.update_reading(actuator);
   }
-  return std::span(readings_).subspan(actuators.front(), actuators.size());
+  sample_sites(position, position + 1);
+  return get_sample_at(position);
+}
+
+void Plant::record_heartbeat(SiteIndex site) {
+  if (has_actuators(site)) {
+    record_heartbeat_at(order_.get_position(site));
+  }
+}
+
+void Plant::sample_sites(uint32_t begin, uint32_t end) {
+  sensors_.sample_sites(begin, end);
+  const std::span<ActuatorReading> readings = actuators_.get_readings();
+  const uint32_t end_reading = order_.get_first_reading(end);
+  for (uint32_t reading = order_.get_first_reading(begin); reading < end_reading; ++reading) {
+    readings[reading].downstream_depth_m = sensors_.get_downstream_reading_m(reading);
+  }
 }
 
 CommandResult Plant::apply_command(SiteIndex site, const Command& command, int64_t now_ms) {
@@ -84,21 +114,13 @@ CommandResult Plant::apply_command(SiteIndex site, const Command& command, int64
 
 // Runs at the end of the sample's period, so that a controller which has answered it is not listed.
 void Plant::record_holding_back() {
-  const std::span<const Actuators::Drive> drives = actuators_.get_drives();
-  const std::span<const float> depths_m = hydraulics_->get_node_depths_m();
-  const float max_error_m = sensors_.get_max_error_m();
-  for (uint32_t actuator = 0; actuator < drives.size(); ++actuator) {
-    const Actuators::Drive& drive = drives[actuator];
-    if (depths_m[drive.node] + max_error_m <= drive.max_depth_m || !drive.is_holding_back()) {
+  for (const uint32_t actuator : actuators_.get_high_actuators()) {
+    const Actuators::Drive& drive = actuators_.get_drives()[actuator];
+    if (!drive.is_holding_back() || actuators_.get_last_heartbeat_ms(drive.site) != time_ms_ ||
+        read_sample(drive.site).depth_m <= drive.max_depth_m) {
       continue;
     }
-    if (sensors_.read_depth_m(drive.site) <= drive.max_depth_m) {
-      continue;
-    }
-    if (actuators_.get_last_heartbeat_ms(drive.site) != time_ms_) {
-      continue;
-    }
-    const ActuatorReading reading = actuators_.read_actuator(actuator);
+    const ActuatorReading& reading = actuators_.get_readings()[drive.reading];
     evidence_.holding_back.rows.push_back(
         {.time_ms = time_ms_,
          .run_state_since_ms = reading.run_state_since_ms,
@@ -162,6 +184,7 @@ std::vector<std::byte> Plant::save_state() const {
   }
   StateWriter writer;
   writer.transfer(hydraulics_state);
+  writer.transfer(std::vector(get_site_order().begin(), get_site_order().end()));
   transfer_state(*this, writer);
   return writer.take_bytes();
 }
@@ -171,12 +194,14 @@ void Plant::restore_state(std::span<const std::byte> state) {
   std::vector<std::byte> hydraulics_state;
   reader.transfer(hydraulics_state);
   hydraulics_->restore_state(hydraulics_state);
+  std::vector<SiteIndex> site_order;
+  reader.transfer(site_order);
   transfer_state(*this, reader);
-  if (!reader.is_at_end() || boot_counts_.size() != site_nodes_.size() ||
-      actuators_.get_drives().size() != readings_.size()) {
-    throw std::runtime_error("the saved plant state belongs to a city with other sites or actuators");
+  if (!reader.is_at_end() || !std::ranges::equal(site_order, get_site_order()) ||
+      actuators_.get_drives().size() != actuators_.get_readings().size()) {
+    throw std::runtime_error("the saved plant state has other sites or actuators, or another site order");
   }
-  start_sample_period();
+  read_all_devices();
 }
 
 }  // namespace stormmesh

@@ -1,8 +1,9 @@
 // The physical world of a run: the water, and each site's sensors, actuators and fail-safes.
 //
 // A host repeats: read_sample() for each site; record_heartbeat() and apply_command() as controllers
-// send them; advance(). The calls that take a site may run concurrently for different sites, and
-// their order across sites changes nothing. Every other call needs exclusive access.
+// send them; advance(). The calls that take a site or a position may run concurrently for different sites,
+// and their order across sites changes nothing. Boot counts and synced keys may also be used during
+// advance(). Every other call needs exclusive access.
 //
 // The plant applies the scenario's sensor_* and actuator_stuck faults itself.
 #pragma once
@@ -22,22 +23,25 @@
 #include "plant/plant_statistics.h"
 #include "plant/release_meter.h"
 #include "plant/sensors.h"
+#include "plant/site_order.h"
 #include "plant/storm_history.h"
-#include "protocol/prefetch.h"
+#include "plant/totalisers.h"
 #include "protocol/site_io.h"
 
 namespace stormmesh {
 
 class Plant {
  public:
-  // `city` must outlive the plant. Call either warm_up() or restore_state() next.
-  Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics);
+  // `city` must outlive the plant. See SiteOrder for `site_order`. Call either warm_up() or restore_state()
+  // next.
+  Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span<const SiteIndex> site_order = {});
   Plant(const Plant&) = delete;
   Plant& operator=(const Plant&) = delete;
 
   void warm_up(WorkerPool* pool = nullptr);
 
   size_t get_site_count() const { return site_nodes_.size(); }
+  std::span<const SiteIndex> get_site_order() const { return order_.get_sites(); }
   bool has_actuators(SiteIndex site) const { return actuators_.has_actuators(site); }
 
   // A multiple of kSamplePeriod. The last period of a run may hold less than that of hydraulics.
@@ -49,31 +53,29 @@ class Plant {
 
   // The readings at get_time_ms(), identical however often they are read. The spans stay valid until
   // the next call for this site or advance(). `wall_time_ms` is the model's calendar in Unix time.
-  Sample read_sample(SiteIndex site) {
+  Sample read_sample(SiteIndex site);
+  // Counts as received at get_time_ms(). Does nothing at a site without actuators.
+  void record_heartbeat(SiteIndex site);
+
+  // The same for a host that sweeps the sites by position. sample_sites() takes the readings of the positions
+  // from `begin` up to `end`. The getters then return them until advance(), unaffected by commands.
+  void sample_sites(uint32_t begin, uint32_t end);
+  std::span<const float> get_depth_readings_m() const { return sensors_.get_depth_readings_m(); }
+  std::span<const int64_t> get_totaliser_sums_ml() const { return totalisers_.get_sums_ml(); }
+  Sample get_sample_at(uint32_t position) const {
+    const ActuatorReading* readings = actuators_.get_readings().data();
     return {.time_ms = time_ms_,
             .wall_time_ms = start_unix_ms_ + time_ms_,
-            .depth_m = sensors_.read_depth_m(site),
+            .depth_m = get_depth_readings_m()[position],
             .is_final = is_finished(),
-            .actuators = has_actuators(site) ? read_actuators(site) : std::span<ActuatorReading>(),
-            .totalisers_ml = sensors_.read_totalisers_ml(site)};
+            .actuators = {readings + order_.get_first_reading(position),
+                          readings + order_.get_first_reading(position + 1)},
+            .totalisers_ml = totalisers_.get_readings_ml(position)};
   }
-
-  // For a host that visits the sites in its own order. The second reads what the first has fetched.
-  [[gnu::always_inline]] void prefetch_site(SiteIndex site) const {
-    sensors_.prefetch_gauge(site);
-    actuators_.prefetch_site(site);
+  // The site must have actuators.
+  void record_heartbeat_at(uint32_t position) {
+    actuators_.record_heartbeat(order_.get_first_reading(position), time_ms_);
   }
-  [[gnu::always_inline]] void prefetch_readings(SiteIndex site) const {
-    sensors_.prefetch_node(site);
-    for (const uint32_t actuator : actuators_.get_site_actuators(site)) {
-      actuators_.prefetch_actuator(actuator);
-      sensors_.prefetch_gauge(get_site_count() + actuator);
-      prefetch_bytes<sizeof(ActuatorReading)>(&readings_[actuator]);
-    }
-  }
-
-  // Counts as received at get_time_ms(). Does nothing at a site without actuators.
-  void record_heartbeat(SiteIndex site) { actuators_.record_heartbeat(site, time_ms_); }
 
   // `now_ms` is the arrival time on the I/O clock. It decides expiry and the age of the data. The
   // change is recorded at get_time_ms(), from when the water feels it.
@@ -96,11 +98,11 @@ class Plant {
 
   // Everything, evidence not yet taken included; or no bytes if the back end cannot save its state.
   std::vector<std::byte> save_state() const;
-  // `state` comes from a plant of the same city. Throws std::runtime_error if it does not fit.
+  // `state` comes from a plant of the same city and site order. Throws std::runtime_error if it does not fit.
   void restore_state(std::span<const std::byte> state);
 
  private:
-  std::span<ActuatorReading> read_actuators(SiteIndex site);
+  void read_all_devices();
   void start_sample_period();
   void record_holding_back();
   void record_ledger();
@@ -112,13 +114,14 @@ class Plant {
   int64_t start_unix_ms_;
   int64_t duration_ms_;
   int64_t time_ms_ = 0;
+  SiteOrder order_;
   DeviceFaults faults_;
   Sensors sensors_;
+  Totalisers totalisers_;
   Actuators actuators_;
   ReleaseMeter release_meter_;
   StormHistory history_;
   std::vector<uint32_t> site_nodes_;
-  std::vector<ActuatorReading> readings_;
   std::vector<uint32_t> boot_counts_;
   std::vector<RecordKey> synced_keys_;
   PlantEvidence evidence_;

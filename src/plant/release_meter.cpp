@@ -25,9 +25,13 @@ ReleaseMeter::ReleaseMeter(const Actuators& actuators)
       highest_reasons_(start_volumes_ml_.size(), kLowestReason),
       had_sensor_fault_(start_volumes_ml_.size()) {}
 
-void ReleaseMeter::record_period(const Actuators& actuators, const DeviceFaults& faults) {
+void ReleaseMeter::record_period(int64_t time_ms, const Actuators& actuators,
+                                 std::span<const uint32_t> changed_actuators, const DeviceFaults& faults) {
   const std::span<const Actuators::Drive> drives = actuators.get_drives();
-  for (size_t actuator = 0; actuator < drives.size(); ++actuator) {
+  if (time_ms % kPeriodMs == 0) {
+    std::ranges::transform(drives, highest_reasons_.begin(), get_reason_in_force);
+  }
+  for (const uint32_t actuator : changed_actuators) {
     highest_reasons_[actuator] = std::max(highest_reasons_[actuator], get_reason_in_force(drives[actuator]));
   }
   if (!faults.has_active_fault()) {
@@ -48,7 +52,7 @@ void ReleaseMeter::append_rows(int64_t time_ms, const Actuators& actuators, cons
     for (; actuator < drives.size() && drives[actuator].site == row.site; ++actuator) {
       const int64_t volume_ml = volumes_ml[drives[actuator].link];
       released_ml += volume_ml - std::exchange(start_volumes_ml_[actuator], volume_ml);
-      row.reason = std::max(row.reason, std::exchange(highest_reasons_[actuator], kLowestReason));
+      row.reason = std::max(row.reason, highest_reasons_[actuator]);
       row.has_sensor_fault |= std::exchange(had_sensor_fault_[actuator], 0) != 0;
     }
     row.flow_lps = static_cast<float>(static_cast<double>(released_ml) / kPeriodMs);  // 1 ml/ms is 1 l/s.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "city/city.h"
@@ -18,8 +19,9 @@ class ReleaseMeter {
 
   explicit ReleaseMeter(const Actuators& actuators);
 
-  // Notes the reasons and faults that are in force for the sample period about to run.
-  void record_period(const Actuators& actuators, const DeviceFaults& faults);
+  // Notes the reasons and faults that are in force for the sample period that starts at `time_ms`.
+  void record_period(int64_t time_ms, const Actuators& actuators, std::span<const uint32_t> changed_actuators,
+                     const DeviceFaults& faults);
   // `time_ms` is the end of a minute.
   void append_rows(int64_t time_ms, const Actuators& actuators, const Hydraulics& hydraulics,
                    std::vector<ReleaseRow>& rows);

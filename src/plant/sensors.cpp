@@ -1,8 +1,10 @@
 #include "plant/sensors.h"
 
+#include <algorithm>
 #include <cmath>
+#include <limits>
 
-#include "protocol/planted_bug.h"
+#include "support/random.h"
 
 namespace stormmesh {
 namespace {
@@ -12,75 +14,120 @@ constexpr float kNotStuck = -1;
 // A spiking gauge adds its spike to one sample in this many, at random.
 constexpr uint64_t kMeanSpikeSpacing = 4;
 
-// Of the sum of eight independent bytes.
+// These two are of the sum of eight independent bytes.
+constexpr int32_t kMeanByteSum = 8 * 255 / 2;
 double get_byte_sum_deviation() { return std::sqrt(8 * (256.0 * 256.0 - 1) / 12); }
+
+// The sum of eight uniform bytes is close to normal, with tails out to 4.9 standard deviations.
+float draw_noise_count(uint64_t key) {
+  constexpr uint32_t kEvenBytes = 0x00FF00FF;
+  const auto sum_pairs = [](uint32_t bytes) { return (bytes & kEvenBytes) + ((bytes >> 8) & kEvenBytes); };
+  const uint64_t bits = mix_bits(key);
+  const uint32_t half_sums = sum_pairs(bits) + sum_pairs(bits >> 32);
+  return static_cast<float>(static_cast<int32_t>((half_sums & 0xFFFF) + (half_sums >> 16)) - kMeanByteSum);
+}
+
+// The conversion truncates a value that is never negative, without the library call of std::round.
+float quantise(float depth_m) {
+  const float step_count = std::max(depth_m, 0.0F) * (1 / Sensors::kResolutionM) + 0.5F;
+  return static_cast<float>(static_cast<int32_t>(step_count)) * Sensors::kResolutionM;
+}
+
+// Every operation is exact or exactly rounded, so both versions give the same bits.
+[[gnu::target_clones("avx2", "default")]] void add_noise(std::span<float> readings_m, const uint64_t* seeds,
+                                                         uint64_t time_key, float noise_per_count_m) {
+  for (size_t index = 0; index < readings_m.size(); ++index) {
+    readings_m[index] =
+        quantise(readings_m[index] + draw_noise_count(seeds[index] + time_key) * noise_per_count_m);
+  }
+}
 
 }  // namespace
 
-Sensors::Sensors(const City& city, const DeviceFaults& faults)
-    : faults_(faults),
+Sensors::Sensors(const City& city, const SiteOrder& order, const DeviceFaults& faults)
+    : order_(order),
+      faults_(faults),
       site_count_(city.sites.size()),
       noise_per_count_m_(city.scenario.sensors.noise_m / get_byte_sum_deviation()) {
   const uint64_t seed = derive_seed(city.scenario.seed, kNoiseStream);
-  for (uint32_t site = 0; site < site_count_; ++site) {
-    const uint32_t node = city.sites[site].node;
-    const std::vector<uint32_t>& nodes = city.sites[site].totaliser_nodes;
-    gauges_.push_back({derive_seed(seed, site), node, SiteIndex(site)});
-    first_totaliser_.push_back(totaliser_nodes_.size());
-    totaliser_nodes_.insert(totaliser_nodes_.end(), nodes.begin(), nodes.end());
+  for (const SiteIndex site : order.get_sites()) {
+    add_gauge(derive_seed(seed, site), city.sites[site].node, site);
   }
-  first_totaliser_.push_back(totaliser_nodes_.size());
-  totaliser_readings_ml_.resize(totaliser_nodes_.size());
-  for (uint32_t site = 0; site < site_count_; ++site) {
+  const SiteOrder city_order(city, {});
+  for (const SiteIndex site : order.get_sites()) {
+    uint64_t stream = site_count_ + city_order.get_first_reading(site);
     for (const DrivenLink& actuator : city.sites[site].actuators) {
-      gauges_.push_back(
-          {derive_seed(seed, gauges_.size()), city.model.links[actuator.link].to_node, SiteIndex(site)});
+      add_gauge(derive_seed(seed, stream++), city.model.links[actuator.link].to_node, site);
     }
   }
+}
+
+void Sensors::add_gauge(uint64_t seed, uint32_t node, SiteIndex site) {
+  seeds_.push_back(seed);
+  nodes_.push_back(node);
+  sites_.push_back(site);
+  readings_m_.push_back(0);
 }
 
 void Sensors::set_time(int64_t time_ms, const Hydraulics& hydraulics) {
   time_key_ = mix_bits(time_ms);
   depths_m_ = hydraulics.get_node_depths_m();
-  gather_totalisers(hydraulics.get_node_outflows_ml());
   latch_stuck_readings();
 }
 
-void Sensors::latch_stuck_readings() {
-  stuck_readings_m_.resize(faults_.has_active_fault() ? gauges_.size() : 0, kNotStuck);
-  for (size_t index = 0; index < stuck_readings_m_.size(); ++index) {
-    if (!faults_.get_site_faults(gauges_[index].site).is_sensor_stuck) {
-      stuck_readings_m_[index] = kNotStuck;
-    } else if (stuck_readings_m_[index] == kNotStuck) {
-      stuck_readings_m_[index] = quantise(measure_m(gauges_[index]));
+void Sensors::sample_sites(uint32_t begin, uint32_t end) {
+  sample_gauges(begin, end);
+  sample_gauges(site_count_ + order_.get_first_reading(begin), site_count_ + order_.get_first_reading(end));
+}
+
+void Sensors::sample_gauges(uint32_t begin, uint32_t end) {
+  for (size_t gauge = begin; gauge < end; ++gauge) {
+    readings_m_[gauge] = depths_m_[nodes_[gauge]];
+  }
+  add_noise({readings_m_.data() + begin, end - begin}, seeds_.data() + begin, time_key_, noise_per_count_m_);
+  if (faults_.has_active_fault()) {
+    for (uint32_t gauge = begin; gauge < end; ++gauge) {
+      if (faults_.get_site_faults(sites_[gauge]).has_sensor_fault()) {
+        readings_m_[gauge] = read_faulty_gauge_m(gauge);
+      }
     }
   }
 }
 
-float Sensors::read_faulty_gauge_m(uint32_t index) const {
-  const Gauge& gauge = gauges_[index];
-  const SiteFaults& faults = faults_.get_site_faults(gauge.site);
+float Sensors::get_max_error_m() const {
+  return faults_.has_active_fault() ? std::numeric_limits<float>::infinity()
+                                    : kMeanByteSum * noise_per_count_m_ + kResolutionM;
+}
+
+float Sensors::measure_m(uint32_t gauge) const {
+  return depths_m_[nodes_[gauge]] + draw_noise_count(seeds_[gauge] + time_key_) * noise_per_count_m_;
+}
+
+void Sensors::latch_stuck_readings() {
+  stuck_readings_m_.resize(faults_.has_active_fault() ? sites_.size() : 0, kNotStuck);
+  for (uint32_t gauge = 0; gauge < stuck_readings_m_.size(); ++gauge) {
+    if (!faults_.get_site_faults(sites_[gauge]).is_sensor_stuck) {
+      stuck_readings_m_[gauge] = kNotStuck;
+    } else if (stuck_readings_m_[gauge] == kNotStuck) {
+      stuck_readings_m_[gauge] = quantise(measure_m(gauge));
+    }
+  }
+}
+
+float Sensors::read_faulty_gauge_m(uint32_t gauge) const {
+  const SiteFaults& faults = faults_.get_site_faults(sites_[gauge]);
   if (faults.is_sensor_zero) {
     return 0;
   }
   if (faults.is_sensor_stuck) {
-    return stuck_readings_m_[index];
+    return stuck_readings_m_[gauge];
   }
   const bool is_spiking =
-      faults.sensor_spike_m != 0 && derive_seed(gauge.seed, time_key_) % kMeanSpikeSpacing == 0;
+      faults.sensor_spike_m != 0 && derive_seed(seeds_[gauge], time_key_) % kMeanSpikeSpacing == 0;
   // The converter saturates long before the conversion to an integer could overflow.
   constexpr float kSaturationM = 1000;
   return quantise(std::min(
       measure_m(gauge) + faults.sensor_drift_m + (is_spiking ? faults.sensor_spike_m : 0), kSaturationM));
-}
-
-// One sweep while the hydraulics are in cache costs less than a lookup in each site's turn.
-void Sensors::gather_totalisers(std::span<const int64_t> outflows_ml) {
-  for (size_t index = 0; index < totaliser_nodes_.size(); ++index) {
-    const int64_t reading_ml = outflows_ml[totaliser_nodes_[index]];
-    totaliser_readings_ml_[index] =
-        reading_ml - (is_bug_planted("totaliser_skips_volume") && reading_ml > 0 ? 1 : 0);
-  }
 }
 
 }  // namespace stormmesh

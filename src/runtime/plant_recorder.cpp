@@ -17,9 +17,10 @@ void store_rows(EvidenceWriter<Row>& writer, const RowBatch<Row>& batch) {
 
 }  // namespace
 
-std::unique_ptr<Plant> make_plant(const City& city, const RunOptions& options) {
+std::unique_ptr<Plant> make_plant(const City& city, const RunOptions& options,
+                                  std::span<const SiteIndex> site_order) {
   const PlantUse use = options.policy == Policy::kPassive ? PlantUse::kPassive : PlantUse::kControlled;
-  return std::make_unique<Plant>(city, make_hydraulics(city, options.plant, use));
+  return std::make_unique<Plant>(city, make_hydraulics(city, options.plant, use), site_order);
 }
 
 PlantRecorder::PlantRecorder(const std::filesystem::path& run_directory, const City& city)

@@ -14,7 +14,8 @@
 namespace stormmesh {
 
 // Throws InputError if the city cannot run on options.plant.
-std::unique_ptr<Plant> make_plant(const City& city, const RunOptions& options);
+std::unique_ptr<Plant> make_plant(const City& city, const RunOptions& options,
+                                  std::span<const SiteIndex> site_order = {});
 
 // Continues existing files, and replaces the rows that a resumed plant produces again.
 class PlantRecorder {

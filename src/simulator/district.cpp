@@ -38,14 +38,13 @@ void District::sweep(const Window& window, std::span<const District> districts) 
 // stages, each of which finds the addresses or the conditions for the next.
 void District::sweep_all_sites(int64_t end_ms) {
   const int64_t now_ms = plant_.get_time_ms();
+  plant_.sample_sites(begin_, end_);
   for (uint32_t position = begin_; position < end_; ++position) {
     if (const uint32_t ahead = position + 14; ahead < end_) {
       sites_.get_host(ahead).prefetch_idle_state();
-      plant_.get_plant().prefetch_site(sites_.get_site(ahead));
     }
     if (const uint32_t ahead = position + 7; ahead < end_) {
       sites_.prefetch_cycle_state(ahead, now_ms);
-      plant_.get_plant().prefetch_readings(sites_.get_site(ahead));
     }
     if (const uint32_t ahead = position + 6; is_woken(ahead, end_ms)) {
       sites_.prefetch_frame_state(ahead);
@@ -90,9 +89,9 @@ inline void District::take_sample(uint32_t position, int64_t now_ms) {
       host.boot(now_ms, plant_.increment_boot_count(site), plant_.get_synced_key(site));
     }
   }
-  const Sample sample = plant_.read_sample(site);
+  const Sample sample = plant_.get_sample(position);
   if (host.handle_sample(now_ms, sample) && !sample.actuators.empty()) {
-    plant_.record_heartbeat(site);
+    plant_.record_heartbeat(position);
   }
 }
 

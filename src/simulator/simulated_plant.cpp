@@ -21,7 +21,6 @@ SimulatedPlant::SimulatedPlant(std::unique_ptr<Plant> plant, const City& city, c
     : city_(city),
       options_(options),
       schedule_(schedule),
-      pool_(pool),
       plant_(std::move(plant)),
       recorder_(options.output_directory, city),
       pending_events_(schedule.get_events()) {
@@ -31,11 +30,8 @@ SimulatedPlant::SimulatedPlant(std::unique_ptr<Plant> plant, const City& city, c
   } else {
     plant_->warm_up(&pool);
   }
+  is_finished_ = plant_->is_finished();
   apply_faults();
-}
-
-void SimulatedPlant::record_heartbeat(SiteIndex site) {
-  journal_ ? journal_->record_heartbeat(site) : plant_->record_heartbeat(site);
 }
 
 void SimulatedPlant::apply_command(SiteIndex site, const Command& command, int64_t now_ms) {
@@ -52,10 +48,14 @@ void SimulatedPlant::record_synced_key(SiteIndex site, RecordKey key) {
   journal_ ? journal_->record_synced_key(site, key) : plant_->record_synced_key(site, key);
 }
 
-void SimulatedPlant::advance() {
+void SimulatedPlant::move_water(WorkerPool* pool) {
   if (!is_finished()) {
-    journal_ ? journal_->advance() : plant_->advance(&pool_);
+    journal_ ? journal_->advance() : plant_->advance(pool);
   }
+}
+
+void SimulatedPlant::start_period() {
+  is_finished_ = plant_->is_finished();
   time_ms_ += kSamplePeriod.count();
   apply_faults();
 }
@@ -78,8 +78,9 @@ void SimulatedPlant::apply_faults() {
       // A real process commits after every advance; only the last of those commits matters here.
       journal_->commit();
       journal_.reset();
+      const std::vector site_order(plant_->get_site_order().begin(), plant_->get_site_order().end());
       plant_.reset();  // EPA SWMM holds one model at a time.
-      plant_ = make_plant(city_, options_);
+      plant_ = make_plant(city_, options_, site_order);
       journal_.emplace(*plant_, get_journal_path(options_));
     }
   }

@@ -23,26 +23,38 @@ class SimulatedPlant {
   const Plant& get_plant() const { return *plant_; }
   // Continues after the storm's end, when the water stands still and the logs drain.
   int64_t get_time_ms() const { return time_ms_; }
-  bool is_finished() const { return plant_->is_finished(); }
+  bool is_finished() const { return is_finished_; }
   bool is_reachable() const { return is_reachable_; }
 
-  // The functions that take a site may run concurrently for different sites.
-  Sample read_sample(SiteIndex site) {
-    Sample sample = plant_->read_sample(site);
+  // As in Plant. The functions that take a site or a position may run concurrently for different sites. The
+  // spans are valid until start_period().
+  void sample_sites(uint32_t begin, uint32_t end) { plant_->sample_sites(begin, end); }
+  std::span<const float> get_depth_readings_m() const { return plant_->get_depth_readings_m(); }
+  std::span<const int64_t> get_totaliser_sums_ml() const { return plant_->get_totaliser_sums_ml(); }
+  Sample get_sample(uint32_t position) const {
+    Sample sample = plant_->get_sample_at(position);
     sample.wall_time_ms += time_ms_ - sample.time_ms;
     sample.time_ms = time_ms_;
     return sample;
   }
-  void record_heartbeat(SiteIndex site);
+  // The site must have actuators.
+  void record_heartbeat(uint32_t position) {
+    journal_ ? journal_->record_heartbeat(plant_->get_site_order()[position])
+             : plant_->record_heartbeat_at(position);
+  }
   void apply_command(SiteIndex site, const Command& command, int64_t now_ms);
   uint32_t increment_boot_count(SiteIndex site);
   void record_synced_key(SiteIndex site, RecordKey key);
   RecordKey get_synced_key(SiteIndex site) const { return plant_->get_synced_key(site); }
 
-  void advance();
+  // Moves the water to the end of the period, after its last command. The time, the two flags, boot counts
+  // and synced keys may be used meanwhile, and are those of this period until start_period(). `pool` may be
+  // null.
+  void move_water(WorkerPool* pool);
+  void start_period();
 
   bool is_frame_due() const { return recorder_.is_frame_due(time_ms_); }
-  // Call before the first advance() and after each, up to the one that ends the storm.
+  // Call before the first period and after each, up to the one that ends the storm.
   void record(MeshSnapshot mesh);
 
  private:
@@ -51,12 +63,12 @@ class SimulatedPlant {
   const City& city_;
   const RunOptions& options_;
   const FaultSchedule& schedule_;
-  WorkerPool& pool_;
   std::unique_ptr<Plant> plant_;
   std::optional<JournaledPlant> journal_;  // Only in scenarios with a plant_crash.
   PlantRecorder recorder_;
   std::span<const FaultEvent> pending_events_;
   int64_t time_ms_ = 0;
+  bool is_finished_ = false;
   bool is_reachable_ = true;
 };
 

@@ -43,7 +43,8 @@ RunSummary run_closed_loop(const City& city, const RunOptions& options, std::uni
   SimulatedMesh mesh(city, commissioning, schedule, options.output_directory, plant, pool);
   const auto run_period = [&] {
     mesh.run_period();
-    plant.advance();
+    plant.move_water(&pool);
+    plant.start_period();
     progress.update(plant.get_time_ms());
   };
 
@@ -80,7 +81,8 @@ struct PreparedRun {
     } else if (options.policy == Policy::kEqualFilling) {
       equal_filling.emplace(city);
     }
-    plant = make_plant(city, options);
+    plant = make_plant(city, options,
+                       commissioning ? order_depth_first(commissioning->topology) : std::vector<SiteIndex>());
     manifest = make_audit_manifest(city, commissioning ? commissioning->sites : std::span<const SiteConfig>(),
                                    options.plant == PlantBackend::kNative);
   }

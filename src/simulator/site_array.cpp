@@ -3,7 +3,6 @@
 #include <algorithm>
 
 namespace stormmesh {
-namespace {
 
 std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology) {
   std::vector<std::vector<SiteIndex>> children(topology.size());
@@ -19,6 +18,8 @@ std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology)
   }
   return order;
 }
+
+namespace {
 
 bool has_datagram_faults(const SiteFaultEvent& event) {
   return event.faults_after.datagram_rates != DatagramFaultRates{};

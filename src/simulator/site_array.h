@@ -14,6 +14,9 @@
 
 namespace stormmesh {
 
+// The sites by position in the sweep.
+std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology);
+
 // Where a site's transmission is heard.
 struct Listener {
   uint16_t position = 0;

@@ -46,7 +46,7 @@ void Discharges::collect_flood(uint32_t store) {
   int64_t& volume_ml = stores_.get_volumes_ml()[store];
   const int64_t capacity_ml = stores_.get_capacity_ml(store);
   if (volume_ml > capacity_ml) {
-    outflows_ml_[layout_.node_by_store[store]] += volume_ml - capacity_ml;
+    add_outflow(layout_.node_by_store[store], volume_ml - capacity_ml);
     volume_ml = capacity_ml;
   }
 }
@@ -54,11 +54,20 @@ void Discharges::collect_flood(uint32_t store) {
 void Discharges::collect_outfalls(LateralInflows& lateral_inflows) {
   for (const auto [store, node, subcatchment] : outfalls_) {
     const int64_t volume_ml = std::exchange(stores_.get_volumes_ml()[store], 0);
-    (volume_ml > 0 ? outflows_ml_[node] : backflow_ml_) += std::abs(volume_ml);
-    if (subcatchment != kNoIndex && volume_ml > 0) {
+    if (volume_ml <= 0) {
+      backflow_ml_ -= volume_ml;
+      continue;
+    }
+    add_outflow(node, volume_ml);
+    if (subcatchment != kNoIndex) {
       lateral_inflows.add_runon(subcatchment, volume_ml / kMlPerM3);
     }
   }
+}
+
+void Discharges::add_outflow(uint32_t node, int64_t volume_ml) {
+  outflows_ml_[node] += volume_ml;
+  discharging_nodes_.push_back(node);
 }
 
 void Discharges::reset_totals() {

@@ -24,6 +24,9 @@ class Discharges {
   void collect_outfalls(LateralInflows& lateral_inflows);
 
   std::span<const int64_t> get_outflows_ml() const { return outflows_ml_; }  // By node.
+  // The nodes whose outflow has grown since clear_nodes(), once for each time that it grew.
+  std::span<const uint32_t> get_nodes() const { return discharging_nodes_; }
+  void clear_nodes() { discharging_nodes_.clear(); }
   int64_t get_backflow_ml() const { return backflow_ml_; }
   void reset_totals();
 
@@ -39,6 +42,7 @@ class Discharges {
     uint32_t subcatchment;
   };
 
+  void add_outflow(uint32_t node, int64_t volume_ml);
   void set_stage(uint32_t node, double stage_m);
 
   const Model& model_;
@@ -47,6 +51,7 @@ class Discharges {
   std::vector<OutfallStore> outfalls_;
   std::vector<uint32_t> varying_nodes_;
   std::vector<int64_t> outflows_ml_;
+  std::vector<uint32_t> discharging_nodes_;
   int64_t backflow_ml_ = 0;
 };
 

@@ -40,6 +40,7 @@ class Solver final : public Hydraulics {
   std::span<const float> get_link_settings() const override { return settings_.get_settings(); }
   std::span<const float> get_link_flows_m3s() const override { return link_flows_m3s_; }
   std::span<const int64_t> get_node_outflows_ml() const override { return discharges_.get_outflows_ml(); }
+  std::span<const uint32_t> get_discharging_nodes() const override { return discharges_.get_nodes(); }
   std::span<const int64_t> get_link_volumes_ml() const override { return link_volumes_ml_; }
   float get_mean_rain_mm_per_h() const override { return mean_rain_.compute_mm_per_h(time_ms_ / 1000.0); }
 
@@ -143,6 +144,7 @@ void Solver::warm_up(WorkerPool* pool) {
   conduits_.fill_middle_stores(transfers_.get_arrays(step_ms_));
   while (time_ms_ < 0) {
     run_step(step_ms_);
+    discharges_.clear_nodes();
   }
   transfers_.reset_totals();
   intakes_.reset_totals();
@@ -153,6 +155,7 @@ void Solver::warm_up(WorkerPool* pool) {
 
 void Solver::advance(int64_t duration_ms, WorkerPool* pool) {
   select_threads(pool);
+  discharges_.clear_nodes();
   for (const int64_t end_ms = time_ms_ + duration_ms; time_ms_ < end_ms;) {
     run_step(std::min(step_ms_, end_ms - time_ms_));
   }

@@ -87,6 +87,7 @@ class SwmmHydraulics final : public Hydraulics {
   std::span<const float> get_link_settings() const override { return settings_; }
   std::span<const float> get_link_flows_m3s() const override { return flows_m3s_; }
   std::span<const int64_t> get_node_outflows_ml() const override { return outflows_ml_; }
+  std::span<const uint32_t> get_discharging_nodes() const override { return discharging_nodes_; }
   std::span<const int64_t> get_link_volumes_ml() const override { return link_volumes_ml_; }
 
   WaterLedger compute_ledger() const override {
@@ -214,9 +215,13 @@ class SwmmHydraulics final : public Hydraulics {
   }
 
   void publish_state(double interval_s) {
+    discharging_nodes_.clear();
     for (size_t node = 0; node < model_.nodes.size(); ++node) {
       depths_m_[node] = session_->get_value(Property::kNodeDepth, node_indices_[node]) * units_.length_m;
-      outflows_ml_[node] = convert_to_ml(outflows_[node].volume_m3);
+      const int64_t outflow_ml = convert_to_ml(outflows_[node].volume_m3);
+      if (std::exchange(outflows_ml_[node], outflow_ml) != outflow_ml) {
+        discharging_nodes_.push_back(node);
+      }
     }
     for (const uint32_t link : regulators_) {
       const int64_t volume_ml = convert_to_ml(link_flows_[link].volume_m3);
@@ -249,6 +254,7 @@ class SwmmHydraulics final : public Hydraulics {
   int64_t initial_storage_ml_ = 0;
   std::vector<float> depths_m_;
   std::vector<int64_t> outflows_ml_;
+  std::vector<uint32_t> discharging_nodes_;
   std::vector<float> settings_;
   std::vector<float> flows_m3s_;
   std::vector<int64_t> link_volumes_ml_;
