@@ -33,7 +33,7 @@ struct SiteRecord {
   SiteSetup make_setup() {
     config.actuators = actuators;
     config.neighbours = neighbours;
-    return {&config, radio, links, fault_events, link_faults, wet_intervals, order_key, seed};
+    return {&config, radio, fault_events, order_key, seed};
   }
 
   static void transfer_fields(auto& archive, auto& self) {

@@ -50,7 +50,7 @@ class EvidenceExporter {
       export_row(site, row);
     }
     if (progress.has_tracer) {
-      progress.observations.leases.advance(kEndOfRunMs, *this);
+      progress.history.leases.advance(kEndOfRunMs, *this);
     } else {
       missing_.append({complete_ms_, kEndOfRunMs, site});
     }
@@ -113,7 +113,7 @@ void SiteTraceWriter::begin_boot(int64_t now_ms, uint32_t epoch) {
   is_first_boot_ = epoch == 1;
   if (!progress_.has_tracer) {
     progress_.has_tracer = true;
-    progress_.observations.leases = LeaseTracer(config_);
+    progress_.history.leases = LeaseTracer(config_);
     if (!is_first_boot_) {
       pending_rows_.push_back({.time_ms = now_ms + kLostLeaseLifetimeMs, .kind = Kind::kMissing});
     }

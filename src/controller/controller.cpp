@@ -23,10 +23,10 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
 
 }  // namespace
 
-Controller::Controller(const SiteConfig& config, Platform& platform,
+Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter,
                        [[maybe_unused]] ControllerMemory& memory, Instant now, uint32_t epoch,
                        RecordKey synced_key)
-    : sensor_monitor_(config),
+    : filter_(filter = SampleFilter(config)),
       next_decision_ms_(config.actuators.empty() ? INT64_MAX : 0),
       config_(config),
       platform_(platform),
@@ -45,7 +45,7 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
   CycleResult result;
   if (!sample.is_final) {
     watch_site(sample, is_plausible);
-    const bool is_deciding = is_decision_due(sample.time_ms);
+    const bool is_deciding = sample.time_ms >= next_decision_ms_;
     const MeshView view = is_deciding || law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{};
     law_.observe(sample, !is_plausible, view);
     if (!sample.actuators.empty()) {
@@ -73,12 +73,11 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
 
 void Controller::update_idle_range(const Sample& sample) {
   if (mesh_.is_idle() && log_.is_healthy() && alarms_.get_bits() == 0 && implausible_count_ == 0) {
-    idle_range_ = {.end_ms = std::min(uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()),
-                   .total_ml = sum_totalisers_ml(sample),
-                   .low_m = law_.get_quiet_low_m(),
-                   .high_m = std::min(law_.get_quiet_high_m(), config_.max_depth_m)};
+    idle_total_ml_ = sum_totalisers_ml(sample);
+    filter_.set_idle_range(std::min(uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()),
+                           law_.get_quiet_low_m(), std::min(law_.get_quiet_high_m(), config_.max_depth_m));
   } else {
-    idle_range_.cancel();
+    filter_.cancel_idle_range();
   }
 }
 

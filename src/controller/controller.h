@@ -13,36 +13,35 @@
 #include "controller/event_log/event_log.h"
 #include "controller/event_log/spill_logger.h"
 #include "controller/event_log/uplink.h"
-#include "controller/idle_range.h"
 #include "controller/mesh/mesh.h"
 #include "controller/platform.h"
-#include "controller/safety/sensor_monitor.h"
+#include "controller/sample_filter.h"
 #include "protocol/frame_size.h"
-#include "protocol/prefetch.h"
 
 namespace stormmesh {
 
 class Controller {
  public:
   // `epoch` and `synced_key` come from the I/O module; see EventLog. After each cycle the host stores
-  // get_log().get_last_key() there.
-  Controller(const SiteConfig& config, Platform& platform, ControllerMemory& memory, Instant now,
-             uint32_t epoch, RecordKey synced_key = {});
+  // get_log().get_last_key() there. The controller takes over `filter`, and what it needs of `memory`.
+  Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter, ControllerMemory& memory,
+             Instant now, uint32_t epoch, RecordKey synced_key = {});
   Controller(const Controller&) = delete;
   Controller& operator=(const Controller&) = delete;
 
-  // Samples must come in the order in which they were taken; some may be missing.
+  // Samples must come in the order in which they were taken; some may be missing. A host may offer a sample
+  // that differs from the last only in time and depth to SampleFilter::absorb_reading first.
   CycleResult handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
-    const bool is_plausible = sensor_monitor_.check_reading(sample.depth_m);
-    if (is_plausible && idle_range_.contains(sample) && get_wall_offset_ms(sample) == wall_offset_ms_) {
+    if (sample.actuators.empty() && has_only_new_depth(sample) &&
+        filter_.absorb_reading(sample.time_ms, sample.depth_m)) {
       return {.was_idle = true};
     }
-    return run_cycle(now, sampled_at, sample, is_plausible);
+    return run_cycle(now, sampled_at, sample, filter_.check_reading(sample.depth_m));
   }
 
   // `waited` is the time since the sender built the frame, pauses included.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited) {
-    idle_range_.cancel();
+    filter_.cancel_idle_range();
     if (!payload.empty() && (payload[0] & kUplinkFlag) != 0) {
       uplink_.handle_frame(now, neighbour_index, payload, waited);
     } else {
@@ -51,7 +50,7 @@ class Controller {
   }
 
   void handle_backhaul(Instant now, std::span<const uint8_t> message) {
-    idle_range_.cancel();
+    filter_.cancel_idle_range();
     uplink_.handle_backhaul(now, message);
   }
 
@@ -63,32 +62,9 @@ class Controller {
   // The radio calls this in the site's first slot from the transmit time on, and broadcasts the
   // payload unless its size is 0. Control outranks the uplink.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
-    idle_range_.cancel();
+    filter_.cancel_idle_range();
     const size_t size = mesh_.get_next_transmit_time() <= now ? mesh_.build_frame(now, payload) : 0;
     return size == 0 && uplink_.get_next_transmit_time() <= now ? uplink_.build_frame(now, payload) : size;
-  }
-
-  // Whether the next sample is likely to be idle, or to bring a decision. Both read only the first cache
-  // line.
-  bool is_idle_at(int64_t time_ms) const { return time_ms < idle_range_.end_ms; }
-  bool is_decision_due(int64_t time_ms) const { return time_ms >= next_decision_ms_; }
-  // What every frame and every cycle that is not idle reads. Each part keeps those members first.
-  [[gnu::always_inline]] void prefetch_frame_state() const {
-    prefetch_bytes<sizeof(Mesh) - (kMaxNeighbours - 2) * sizeof(Branch)>(&mesh_);
-    prefetch_bytes<kCacheLineSize>(&uplink_);
-  }
-  // What such a cycle reads besides.
-  [[gnu::always_inline]] void prefetch_cycle_state(int64_t time_ms) const {
-    __builtin_prefetch(&alarms_);
-    prefetch_bytes<sizeof(ControlLaw)>(&law_);
-    prefetch_bytes<kCacheLineSize>(&log_);
-    if (next_decision_ms_ != INT64_MAX) {
-      prefetch_bytes<kCacheLineSize * 3 / 2>(&actuators_);
-    }
-    if (is_decision_due(time_ms)) {
-      __builtin_prefetch(&uplink_.get_standing_order(0));
-    }
-    prefetch_bytes<kCacheLineSize / 4>(&spill_logger_);
   }
 
   // For the hosts' traces and statistics.
@@ -101,6 +77,10 @@ class Controller {
 
   static int64_t get_wall_offset_ms(const Sample& sample) { return sample.wall_time_ms - sample.time_ms; }
 
+  bool has_only_new_depth(const Sample& sample) const {
+    return !sample.is_final && get_wall_offset_ms(sample) == wall_offset_ms_ &&
+           sum_totalisers_ml(sample) == idle_total_ml_;
+  }
   CycleResult run_cycle(Instant now, Instant sampled_at, const Sample& sample, bool is_plausible);
   void update_idle_range(const Sample& sample);
   void watch_site(const Sample& sample, bool is_plausible);
@@ -108,12 +88,10 @@ class Controller {
   void set_mode(OperatingMode mode, int64_t time_ms);
   SiteCondition get_condition() const;
 
-  // An idle cycle touches only these, which fill one cache line.
-  SensorMonitor sensor_monitor_;
-  IdleRange idle_range_;
+  SampleFilter& filter_;
   int64_t wall_offset_ms_ = kNeverMs;  // Until the first sample.
+  int64_t idle_total_ml_ = 0;          // Of all totalisers, when the idle range was set.
   int64_t next_decision_ms_;           // Never, at a site without actuators.
-
   const SiteConfig& config_;
   Platform& platform_;
   uint32_t implausible_count_ = 0;

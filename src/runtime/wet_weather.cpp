@@ -37,17 +37,4 @@ std::vector<TimeInterval> find_wet_intervals(const Model& model) {
   return intervals;
 }
 
-bool contains_time(std::span<const TimeInterval> intervals, int64_t time_ms) {
-  const auto interval = std::ranges::upper_bound(intervals, time_ms, {}, &TimeInterval::end_ms);
-  return interval != intervals.end() && interval->start_ms <= time_ms;
-}
-
-int64_t find_next_boundary_ms(std::span<const TimeInterval> intervals, int64_t time_ms) {
-  const auto interval = std::ranges::upper_bound(intervals, time_ms, {}, &TimeInterval::end_ms);
-  if (interval == intervals.end()) {
-    return INT64_MAX;
-  }
-  return interval->start_ms > time_ms ? interval->start_ms : interval->end_ms;
-}
-
 }  // namespace stormmesh

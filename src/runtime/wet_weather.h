@@ -18,8 +18,21 @@ struct TimeInterval {
 // without rain, whose storm is in its inflows, the whole run.
 std::vector<TimeInterval> find_wet_intervals(const Model& model);
 
-bool contains_time(std::span<const TimeInterval> intervals, int64_t time_ms);
-// The first start or end of an interval after `time_ms`, or INT64_MAX.
-int64_t find_next_boundary_ms(std::span<const TimeInterval> intervals, int64_t time_ms);
+class WetWeather {
+ public:
+  // `intervals` come from find_wet_intervals, and outlive this object.
+  explicit WetWeather(std::span<const TimeInterval> intervals) : intervals_(intervals) {}
+
+  // `time_ms` never decreases.
+  bool is_wet_at(int64_t time_ms) {
+    while (!intervals_.empty() && intervals_.front().end_ms <= time_ms) {
+      intervals_ = intervals_.subspan(1);
+    }
+    return !intervals_.empty() && intervals_.front().start_ms <= time_ms;
+  }
+
+ private:
+  std::span<const TimeInterval> intervals_;  // Those that have not ended.
+};
 
 }  // namespace stormmesh

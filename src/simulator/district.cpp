@@ -1,120 +1,146 @@
 #include "simulator/district.h"
 
+#include <algorithm>
+
 namespace stormmesh {
 
-District::District(SiteArray& sites, SimulatedPlant& plant, std::span<int64_t> wake_times_ms, uint32_t begin,
-                   uint32_t end)
-    : sites_(sites),
-      plant_(plant),
-      wake_times_ms_(wake_times_ms),
-      begin_(begin),
-      end_(end),
-      woken_positions_(end - begin) {
-  for (uint32_t position = begin; position < end; ++position) {
-    sites.get_host(position).set_output(*this);
-    sites.get_host(position).share_storage(frame_pool_, news_ages_);
+SiteActivity get_activity(const SiteHost& host, int64_t now_ms) {
+  if (host.find_running_controller() == nullptr) {
+    return SiteActivity::kDown;
+  }
+  return host.has_news(now_ms) ? SiteActivity::kMesh : SiteActivity::kLocal;
+}
+
+District::District(const DistrictSetup& setup, size_t district)
+    : plant_(setup.plant),
+      first_position_(setup.plan.first_positions[district]),
+      sites_(setup.plan.get_district_sites(district)),
+      wake_times_ms_(sites_.size()),
+      totaliser_sums_ml_(sites_.size()),
+      media_(sites_.size()),
+      selected_indices_(sites_.size()),
+      context_{*this, statistics_, WetWeather(setup.plan.wet_intervals)},
+      radio_(setup.plan, district, setup.borders, context_.frames, wake_times_ms_) {
+  filters_.reserve(sites_.size());
+  for (const SiteIndex site : sites_) {
+    add_site(setup, site);
   }
 }
 
-void District::sweep(const Window& window, std::span<const District> districts) {
-  window_index_ = window.index;
-  outboxes_[window.index % 2].frames.clear();
-  for (const District& district : districts) {
-    for (const OutgoingFrame& outgoing : district.outboxes_[(window.index + 1) % 2].frames) {
-      if (contains(outgoing.listener)) {
-        deliver(outgoing.listener, outgoing.frame);
-      }
-    }
-  }
+// All that the site reads in an ordinary period goes into one run of memory.
+void District::add_site(const DistrictSetup& setup, SiteIndex site) {
+  const SitePlan& plan = setup.plan.sites[site];
+  const size_t index = hosts_.size();
+  ControllerMemory& memory = setup.memory.get_memory(*plan.config);
+  SiteConfig& config = memory.hot.create<SiteConfig>(*plan.config);
+  const std::span actuators = memory.hot.create_array<ActuatorConfig>(config.actuators.size());
+  std::ranges::copy(config.actuators, actuators.begin());
+  config.actuators = actuators;
+  const SiteParts parts{context_, media_[index], memory.hot.create<SiteHistory>(LeaseTracer(config)),
+                        radio_.add_site(site, memory.hot), filters_.emplace_back(config)};
+  const SiteSetup site_setup{&config, plan.radio.config, plan.fault_events, setup.order_key, setup.plan.seed};
+  hosts_.emplace_back(std::construct_at(memory.hot.reserve<SiteHost>(1), site_setup, parts, memory));
+
+  all_indices_.push_back(index);
+  (actuators.empty() && plan.fault_events.empty() ? filtered_indices_ : unfiltered_indices_).push_back(index);
+  (radio_.is_at_border(index) ? border_indices_ : inner_indices_).push_back(index);
+}
+
+template <typename Visitor>
+void District::visit_site(size_t index, const Visitor& visit) {
+  running_index_ = index;
+  SiteHost& host = *hosts_[index];
+  visit(host);
+  wake_times_ms_[index] = host.get_wake_time_ms();
+}
+
+void District::start_period() {
+  context_.frames.release_before(plant_.get_time_ms());
   // The I/O module, which gives the sample and the boot count, is part of the plant's process.
-  if (window.starts_period && plant_.is_reachable()) {
-    sweep_all_sites(window.end_ms);
-  } else {
-    sweep_woken_sites(window.end_ms);
+  if (plant_.is_reachable()) {
+    take_samples(plant_.get_time_ms());
   }
 }
 
-// The sites' state is several times the size of the level 2 cache, so each site's is fetched in
-// stages, each of which finds the addresses or the conditions for the next.
-void District::sweep_all_sites(int64_t end_ms) {
-  const int64_t now_ms = plant_.get_time_ms();
-  plant_.sample_sites(begin_, end_);
-  for (uint32_t position = begin_; position < end_; ++position) {
-    if (const uint32_t ahead = position + 14; ahead < end_) {
-      sites_.get_host(ahead).prefetch_idle_state();
-    }
-    if (const uint32_t ahead = position + 7; ahead < end_) {
-      sites_.prefetch_cycle_state(ahead, now_ms);
-    }
-    if (const uint32_t ahead = position + 6; is_woken(ahead, end_ms)) {
-      sites_.prefetch_frame_state(ahead);
-    }
-    if (const uint32_t ahead = position + 3; is_woken(ahead, end_ms)) {
-      sites_.get_host(ahead).get_inbox().prefetch_first();
-      sites_.prefetch_listeners(ahead);
-    }
-    if (const uint32_t ahead = position + 1; is_woken(ahead, end_ms)) {
-      sites_.get_host(ahead).get_inbox().prefetch_second();
-    }
-    take_sample(position, now_ms);
-    run_site(position, end_ms);
-  }
-}
-
-void District::sweep_woken_sites(int64_t end_ms) {
+void District::take_samples(int64_t now_ms) {
+  plant_.sample_sites(first_position_, first_position_ + sites_.size());
+  const std::span<const float> depths_m = plant_.get_depth_readings_m().subspan(first_position_);
+  const std::span<const int64_t> sums_ml = plant_.get_totaliser_sums_ml().subspan(first_position_);
+  const bool is_final = plant_.is_finished();
   size_t count = 0;
-  for (uint32_t position = begin_; position < end_; ++position) {
-    woken_positions_[count] = position;
-    count += wake_times_ms_[position] <= end_ms ? 1 : 0;
+  for (const uint16_t index : filtered_indices_) {
+    if (is_final || sums_ml[index] != totaliser_sums_ml_[index] ||
+        !filters_[index].absorb_reading(now_ms, depths_m[index])) {
+      totaliser_sums_ml_[index] = sums_ml[index];
+      selected_indices_[count++] = index;
+    }
   }
-  for (size_t index = 0; index < count; ++index) {
-    const auto get_position_ahead = [&](size_t distance) {
-      return woken_positions_[std::min(index + distance, count - 1)];
-    };
-    sites_.get_host(get_position_ahead(5)).prefetch_idle_state();
-    sites_.prefetch_frame_state(get_position_ahead(3));
-    sites_.get_host(get_position_ahead(2)).get_inbox().prefetch_first();
-    sites_.get_host(get_position_ahead(1)).get_inbox().prefetch_second();
-    sites_.prefetch_listeners(get_position_ahead(1));
-    run_site(woken_positions_[index], end_ms);
+  for (const uint16_t index : unfiltered_indices_) {
+    take_sample(index, now_ms);
+  }
+  for (const uint16_t index : std::span(selected_indices_).first(count)) {
+    take_sample(index, now_ms);
   }
 }
 
-inline void District::take_sample(uint32_t position, int64_t now_ms) {
-  SiteHost& host = sites_.get_host(position);
-  const SiteIndex site = sites_.get_site(position);
-  if (host.find_running_controller() == nullptr || wake_times_ms_[position] <= now_ms) [[unlikely]] {
+void District::take_sample(size_t index, int64_t now_ms) {
+  visit_site(index, [&](SiteHost& host) {
+    const SiteIndex site = sites_[index];
     host.run_until(now_ms);
-    if (host.needs_boot()) {
+    if (host.needs_boot()) [[unlikely]] {
       host.boot(now_ms, plant_.increment_boot_count(site), plant_.get_synced_key(site));
     }
+    const Sample sample = plant_.get_sample(first_position_ + index);
+    if (host.handle_sample(now_ms, sample) && !sample.actuators.empty()) {
+      plant_.record_heartbeat(first_position_ + index);
+    }
+  });
+}
+
+void District::run_windows(int64_t first_end_ms, int64_t second_end_ms) {
+  radio_.start_step();
+  run_woken_sites(all_indices_, first_end_ms);
+  run_woken_sites(inner_indices_, second_end_ms);
+}
+
+void District::run_border(int64_t second_end_ms) {
+  radio_.start_step();
+  run_woken_sites(border_indices_, second_end_ms);
+}
+
+// The sites are selected first, without a branch, because whether one is woken cannot be predicted.
+void District::run_woken_sites(std::span<const uint16_t> indices, int64_t end_ms) {
+  size_t count = 0;
+  for (const uint16_t index : indices) {
+    selected_indices_[count] = index;
+    count += wake_times_ms_[index] <= end_ms ? 1 : 0;
   }
-  const Sample sample = plant_.get_sample(position);
-  if (host.handle_sample(now_ms, sample) && !sample.actuators.empty()) {
-    plant_.record_heartbeat(position);
+  for (const uint16_t index : std::span(selected_indices_).first(count)) {
+    visit_site(index, [&](SiteHost& host) { host.run_until(end_ms); });
   }
 }
 
-inline void District::run_site(uint32_t position, int64_t end_ms) {
-  SiteHost& host = sites_.get_host(position);
-  host.run_until(end_ms);
-  wake_times_ms_[position] = host.get_wake_time_ms();
+void District::handle_backhaul(size_t index, int64_t now_ms, std::span<const uint8_t> message) {
+  visit_site(index, [&](SiteHost& host) { host.handle_backhaul(now_ms, message); });
 }
 
-void District::send_frame(SiteIndex site, const Frame& frame) {
-  for (const Listener listener : sites_.get_listeners(sites_.get_position(site))) {
-    if (contains(listener)) [[likely]] {
-      deliver(listener, frame);
-    } else {
-      outboxes_[window_index_ % 2].frames.push_back({listener, frame});
+void District::take_snapshot() {
+  const int64_t now_ms = plant_.get_time_ms();
+  snapshot_.activities.clear();
+  snapshot_.news_ages_s.clear();
+  for (const auto& host : hosts_) {
+    snapshot_.activities.push_back(get_activity(*host, now_ms));
+    if (host->is_expecting_news()) {
+      snapshot_.news_ages_s.push_back(host->measure_news_age_ms(now_ms) / 1000.0F);
     }
   }
+  snapshot_.frame_count = statistics_.frame_count;
+  snapshot_.collision_count = statistics_.collision_count;
 }
 
-inline void District::deliver(Listener listener, const Frame& frame) {
-  if (sites_.deliver(listener, frame)) {
-    wake_times_ms_[listener.position] = std::min(wake_times_ms_[listener.position], frame.arrival_ms);
-  }
+void District::add_statistics(SiteStatistics& total) const {
+  total.merge(statistics_);
+  radio_.add_statistics(total);
 }
 
 }  // namespace stormmesh

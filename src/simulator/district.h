@@ -1,19 +1,24 @@
-// A contiguous range of sites that one thread sweeps.
+// A range of sites that one thread sweeps.
 //
-// A window is no longer than the least time that a frame takes to arrive, so nothing sent in a window
-// affects any site within it. The sites can therefore run one after another, each through the whole
-// window, and districts can run at the same time.
+// Nothing sent in a window affects any site within it. The sites can therefore run one after another, each
+// through the whole window, and districts can run at the same time. Windows come in pairs, so that most sites
+// are visited only while they are in the cache:
+//
+//   run_windows   every site through the first, and those with no neighbour elsewhere through the second
+//   run_border    once all districts have done that, the others through the second
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <tuple>
 #include <vector>
 
+#include "runtime/time_series.h"
 #include "simulator/backhaul_queue.h"
+#include "simulator/district_radio.h"
 #include "simulator/simulated_plant.h"
-#include "simulator/site_array.h"
+#include "simulator/site_memory.h"
 
 namespace stormmesh {
 
@@ -25,34 +30,55 @@ using SiteEvidence = std::tuple<Container<OfferRow>, Container<HoldingRow>, Cont
 template <typename Row>
 using RowBuffer = std::vector<Row>;
 
-struct Window {
-  int64_t end_ms = 0;
-  uint32_t index = 0;          // Counts all windows of the run.
-  bool starts_period = false;  // Sites boot and take their sample at its start.
+// What the districts of a city share. All of it outlives them.
+struct DistrictSetup {
+  const SweepPlan& plan;
+  SimulatedPlant& plant;
+  SiteMemory& memory;
+  Borders& borders;
+  OrderKey order_key;
 };
 
-class alignas(64) District final : public SiteOutput {
+// A district's part of a MeshSnapshot.
+struct DistrictSnapshot {
+  std::vector<SiteActivity> activities;  // By the site's index.
+  std::vector<float> news_ages_s;        // Of the sites that expect news.
+  int64_t frame_count = 0;
+  int64_t collision_count = 0;
+};
+
+SiteActivity get_activity(const SiteHost& host, int64_t now_ms);
+
+class alignas(64) District final : private SiteOutput {
  public:
-  // Takes the sites from position `begin` up to `end`, which then refer to this object, so it must not move.
-  // The references outlive it. `wake_times_ms` has an entry for each position in the city.
-  District(SiteArray& sites, SimulatedPlant& plant, std::span<int64_t> wake_times_ms, uint32_t begin,
-           uint32_t end);
+  District(const DistrictSetup& setup, size_t district);
+  District(const District&) = delete;
+  District& operator=(const District&) = delete;
 
-  // Delivers the frames that `districts` sent to this one in the previous window, and runs its sites.
-  void sweep(const Window& window, std::span<const District> districts);
+  // Call when every district has reached the plant's time. Boots the sites that need it, and samples all.
+  void start_period();
+  void run_windows(int64_t first_end_ms, int64_t second_end_ms);
+  void run_border(int64_t second_end_ms);
 
-  const AgeHistogram& get_news_ages() const { return news_ages_; }
+  void handle_backhaul(size_t index, int64_t now_ms, std::span<const uint8_t> message);
+
+  const SiteHost& get_host(size_t index) const { return *hosts_[index]; }
+  void take_snapshot();
+  const DistrictSnapshot& get_snapshot() const { return snapshot_; }
+  void add_statistics(SiteStatistics& total) const;
+
   // The outputs since the caller last emptied them.
   BackhaulQueue& get_backhaul() { return backhaul_; }
   SiteEvidence<RowBuffer>& get_evidence() { return evidence_; }
 
  private:
-  struct OutgoingFrame {
-    Listener listener;
-    Frame frame;
+  struct HostDestroyer {
+    void operator()(SiteHost* host) const { std::destroy_at(host); }
   };
 
-  void send_frame(SiteIndex site, const Frame& frame) override;
+  void send_frame(SiteIndex /*site*/, const FrameView& frame) override {
+    radio_.broadcast(running_index_, frame);
+  }
   void send_command(SiteIndex site, const Command& command, int64_t now_ms) override {
     plant_.apply_command(site, command, now_ms);
   }
@@ -70,32 +96,37 @@ class alignas(64) District final : public SiteOutput {
     std::get<RowBuffer<Row>>(evidence_).push_back(row);
   }
 
-  bool contains(Listener listener) const { return listener.position - begin_ < end_ - begin_; }
-  bool is_woken(uint32_t position, int64_t end_ms) const {
-    return position < end_ && wake_times_ms_[position] <= end_ms;
-  }
-  void deliver(Listener listener, const Frame& frame);
-  void sweep_all_sites(int64_t end_ms);
-  void sweep_woken_sites(int64_t end_ms);
-  void take_sample(uint32_t position, int64_t now_ms);
-  void run_site(uint32_t position, int64_t end_ms);
+  void add_site(const DistrictSetup& setup, SiteIndex site);
+  // Calls visit(host) for the site, and keeps track of it.
+  template <typename Visitor>
+  void visit_site(size_t index, const Visitor& visit);
+  void take_samples(int64_t now_ms);
+  void take_sample(size_t index, int64_t now_ms);
+  void run_woken_sites(std::span<const uint16_t> indices, int64_t end_ms);
 
-  SiteArray& sites_;
   SimulatedPlant& plant_;
-  std::span<int64_t> wake_times_ms_;  // Copied out of the sites, so that a sweep skips idle ones unread.
-  uint32_t begin_;
-  uint32_t end_;
-  uint32_t window_index_ = 0;
-  std::vector<uint32_t> woken_positions_;
-  FramePool frame_pool_;
-  AgeHistogram news_ages_;
+  uint32_t first_position_;
+  std::span<const SiteIndex> sites_;
+  size_t running_index_ = 0;
+  // These are by the site's index. They are dense, so that a sweep passes an idle site without reading it.
+  std::vector<int64_t> wake_times_ms_;
+  std::vector<SampleFilter> filters_;
+  std::vector<int64_t> totaliser_sums_ml_;  // At the site's last cycle.
+  std::vector<MemoryMedium> media_;
+  std::vector<std::unique_ptr<SiteHost, HostDestroyer>> hosts_;
+  // Indices of sites.
+  std::vector<uint16_t> filtered_indices_;  // They have no actuator and no fault.
+  std::vector<uint16_t> unfiltered_indices_;
+  std::vector<uint16_t> all_indices_;
+  std::vector<uint16_t> inner_indices_;
+  std::vector<uint16_t> border_indices_;
+  std::vector<uint16_t> selected_indices_;
+  SiteStatistics statistics_;
+  HostContext context_;
+  DistrictRadio radio_;
   BackhaulQueue backhaul_;
   SiteEvidence<RowBuffer> evidence_;
-  // Frames for other districts, by the parity of the window: one is written while the other is read.
-  struct alignas(64) Outbox {
-    std::vector<OutgoingFrame> frames;
-  };
-  std::array<Outbox, 2> outboxes_;
+  DistrictSnapshot snapshot_;
 };
 
 }  // namespace stormmesh

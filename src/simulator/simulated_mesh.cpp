@@ -1,6 +1,7 @@
 #include "simulator/simulated_mesh.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "historian/historian_reader.h"
 #include "runtime/run_directory.h"
@@ -11,15 +12,20 @@ namespace {
 
 // Simulated operators and sites are in one process, so their key need not be secret.
 constexpr OrderKey kOrderKey{};
-// A district must have about this many sites and this long a window to repay a barrier.
-constexpr size_t kMinDistrictSize = 32;
-constexpr int64_t kMinParallelWindowMs = 250;
+// Moving the water takes about this fraction of the time that the frames take.
+constexpr double kWaterToFrameCost = 0.4;
+// Above this, the hydraulics gain more from all threads than from running beside the frames.
+constexpr size_t kMaxOverlapNodeCount = 8000;
 
-// The least time that a frame takes to arrive. Carrier sense needs each slot finished before the next begins.
-int64_t choose_window_ms(const RadioConfig& radio) {
-  const int64_t lookahead_ms =
-      radio.slot_ms + (radio.access == RadioAccess::kCsma ? 0 : radio.min_hop_delay_ms);
-  return std::min(lookahead_ms, kSamplePeriod.count());
+// `head_start` is the other work of the first thread, in districts.
+std::vector<size_t> divide_districts(size_t district_count, size_t thread_count, double head_start) {
+  const double even_share = (district_count + head_start) / thread_count;
+  const size_t first_share = std::lround(std::max(0.0, even_share - head_start));
+  std::vector<size_t> first_districts{0, first_share};
+  for (size_t index = 1; index < thread_count; ++index) {
+    first_districts.push_back(first_share + (district_count - first_share) * index / (thread_count - 1));
+  }
+  return first_districts;
 }
 
 }  // namespace
@@ -32,19 +38,35 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
       run_directory_(run_directory),
       plant_(plant),
       pool_(pool),
-      sites_(city, commissioning, schedule, kOrderKey),
-      window_ms_(choose_window_ms(sites_.get_radio_config())),
-      wake_times_ms_(sites_.get_size()),
+      plan_(city, commissioning, schedule),
+      memory_(plan_),
+      // Under faults, a command can leave a site at any time.
+      overlaps_water_(pool.get_thread_count() > 1 && plan_.get_district_count() > 1 &&
+                      schedule.get_events().empty() && city.model.nodes.size() <= kMaxOverlapNodeCount),
+      first_districts_(
+          divide_districts(plan_.get_district_count(), pool.get_thread_count(),
+                           overlaps_water_ ? kWaterToFrameCost * plan_.get_district_count() : 0)),
       historian_(city, run_directory, schedule, kOrderKey),
       evidence_(run_directory, run_directory, run_directory, run_directory) {
-  const bool is_parallel =
-      window_ms_ >= kMinParallelWindowMs && city.scenario.radio.access == RadioAccess::kSlots;
-  const size_t size = sites_.get_size();
-  const size_t count =
-      std::clamp<size_t>(size / kMinDistrictSize, 1, is_parallel ? pool.get_thread_count() : 1);
-  districts_.reserve(count);
-  for (size_t index = 0; index < count; ++index) {
-    districts_.emplace_back(sites_, plant, wake_times_ms_, size * index / count, size * (index + 1) / count);
+  for (size_t district = 0; district < plan_.get_district_count(); ++district) {
+    districts_.push_back(
+        std::make_unique<District>(DistrictSetup{plan_, plant, memory_, borders_, kOrderKey}, district));
+  }
+}
+
+template <typename Visitor>
+void SimulatedMesh::visit_share(size_t thread_index, const Visitor& visit) const {
+  for (size_t index = first_districts_[thread_index]; index < first_districts_[thread_index + 1]; ++index) {
+    visit(*districts_[index]);
+  }
+}
+
+template <typename Visitor>
+void SimulatedMesh::visit_districts(const Visitor& visit) const {
+  if (districts_.size() == 1) {
+    visit(*districts_.front());
+  } else {
+    pool_.run_on_each_thread([&](size_t thread_index) { visit_share(thread_index, visit); });
   }
 }
 
@@ -53,33 +75,48 @@ void SimulatedMesh::run_period() {
   const int64_t end_ms = start_ms + kSamplePeriod.count();
   historian_.advance(start_ms, plant_.is_finished());
   deliver_replies();
-  for (int64_t time_ms = start_ms; time_ms < end_ms; time_ms += window_ms_) {
-    sweep_districts({std::min(time_ms + window_ms_, end_ms), window_count_++, time_ms == start_ms});
-    collect_outputs();
+  for (int64_t time_ms = start_ms; time_ms < end_ms; time_ms += 2 * plan_.window_ms) {
+    const int64_t first_end_ms = std::min(time_ms + plan_.window_ms, end_ms);
+    const int64_t second_end_ms = std::min(first_end_ms + plan_.window_ms, end_ms);
+    if (time_ms == start_ms) {
+      run_first_windows(first_end_ms, second_end_ms);
+    } else {
+      visit_districts([&](District& district) { district.run_windows(first_end_ms, second_end_ms); });
+    }
+    visit_districts([&](District& district) { district.run_border(second_end_ms); });
+  }
+  collect_outputs();
+  if (!overlaps_water_) {
+    plant_.move_water(&pool_);
   }
 }
 
-void SimulatedMesh::sweep_districts(const Window& window) {
-  if (districts_.size() == 1) {
-    districts_.front().sweep(window, districts_);
+void SimulatedMesh::run_first_windows(int64_t first_end_ms, int64_t second_end_ms) {
+  const auto start_period = [](District& district) { district.start_period(); };
+  const auto run_windows = [&](District& district) { district.run_windows(first_end_ms, second_end_ms); };
+  if (!overlaps_water_) {
+    visit_districts([&](District& district) {
+      start_period(district);
+      run_windows(district);
+    });
     return;
   }
-  pool_.run_on_each_thread([&](size_t index) {
-    if (index < districts_.size()) {
-      districts_[index].sweep(window, districts_);
+  visit_districts(start_period);
+  pool_.run_on_each_thread([&](size_t thread_index) {
+    if (thread_index == 0) {
+      plant_.move_water(nullptr);
     }
+    visit_share(thread_index, run_windows);
   });
 }
 
 void SimulatedMesh::deliver_replies() {
   historian_.get_replies().drain([&](SiteIndex gateway, std::span<const uint8_t> message) {
-    const size_t position = sites_.get_position(gateway);
-    sites_.get_host(position).handle_backhaul(plant_.get_time_ms(), message);
-    wake_times_ms_[position] = sites_.get_host(position).get_wake_time_ms();
+    const SiteLocation location = plan_.sites[gateway].location;
+    districts_[location.district]->handle_backhaul(location.index, plant_.get_time_ms(), message);
   });
 }
 
-// Districts are in sweep order, so the outputs are in the same order for any number of them.
 void SimulatedMesh::collect_outputs() {
   const auto write_rows = [&]<typename Row>(RowBuffer<Row>& rows) {
     if (!rows.empty()) {
@@ -87,36 +124,32 @@ void SimulatedMesh::collect_outputs() {
       rows.clear();
     }
   };
-  for (District& district : districts_) {
-    historian_.receive(plant_.get_time_ms(), district.get_backhaul());
-    std::apply([&](auto&... buffers) { (write_rows(buffers), ...); }, district.get_evidence());
+  for (const std::unique_ptr<District>& district : districts_) {
+    historian_.receive(plant_.get_time_ms(), district->get_backhaul());
+    std::apply([&](auto&... buffers) { (write_rows(buffers), ...); }, district->get_evidence());
   }
-}
-
-SiteActivity SimulatedMesh::get_activity(SiteIndex site) const {
-  const SiteHost& host = get_host(site);
-  if (host.find_running_controller() == nullptr) {
-    return SiteActivity::kDown;
-  }
-  return host.has_news(plant_.get_time_ms()) ? SiteActivity::kMesh : SiteActivity::kLocal;
 }
 
 MeshSnapshot SimulatedMesh::take_snapshot() const {
+  visit_districts([](District& district) { district.take_snapshot(); });
   MeshSnapshot snapshot;
+  snapshot.site_activities.resize(plan_.sites.size());
   std::vector<float> news_ages_s;
-  for (const SiteConfig& config : commissioning_.sites) {
-    const SiteHost& host = get_host(config.site);
-    snapshot.site_activities.push_back(get_activity(config.site));
-    snapshot.frame_count += host.get_radio_statistics().frame_count;
-    snapshot.collision_count += host.get_radio_statistics().collision_count;
-    if (expects_news(config)) {
-      news_ages_s.push_back(host.measure_news_age_ms(plant_.get_time_ms()) / 1000.0F);
+  for (size_t index = 0; index < districts_.size(); ++index) {
+    const DistrictSnapshot& part = districts_[index]->get_snapshot();
+    for (const SiteActivity* activity = part.activities.data();
+         const SiteIndex site : plan_.get_district_sites(index)) {
+      snapshot.site_activities[site] = *activity++;
     }
+    snapshot.frame_count += part.frame_count;
+    snapshot.collision_count += part.collision_count;
+    news_ages_s.insert(news_ages_s.end(), part.news_ages_s.begin(), part.news_ages_s.end());
   }
   if (!news_ages_s.empty()) {
-    std::ranges::sort(news_ages_s);
-    snapshot.median_news_age_s = news_ages_s[news_ages_s.size() / 2];
-    snapshot.max_news_age_s = news_ages_s.back();
+    const auto median = news_ages_s.begin() + std::ssize(news_ages_s) / 2;
+    std::ranges::nth_element(news_ages_s, median);
+    snapshot.median_news_age_s = *median;
+    snapshot.max_news_age_s = std::ranges::max(news_ages_s);
   }
   return snapshot;
 }
@@ -124,7 +157,7 @@ MeshSnapshot SimulatedMesh::take_snapshot() const {
 std::vector<std::string> SimulatedMesh::list_fallback_sites() const {
   std::vector<std::string> names;
   for (const SiteConfig& config : commissioning_.sites) {
-    const SiteActivity activity = get_activity(config.site);
+    const SiteActivity activity = get_activity(get_host(config.site), plant_.get_time_ms());
     if (activity == SiteActivity::kDown || (activity == SiteActivity::kLocal && expects_news(config))) {
       names.push_back(city_.sites[config.site].name);
     }
@@ -156,9 +189,8 @@ void SimulatedMesh::finish(RunSummary& summary) {
   for (const SiteIndex site : list_undrained_sites(historian_.finish(plant_.get_time_ms()))) {
     summary.undrained_sites.push_back(city_.sites[site].name);
   }
-  summary.sites = sites_.collect_statistics();
-  for (const District& district : districts_) {
-    summary.sites.news_ages.merge(district.get_news_ages());
+  for (const std::unique_ptr<District>& district : districts_) {
+    district->add_statistics(summary.sites);
   }
   summary.record_count = HistorianReader(run_directory_ / kHistorianFileName).count_records();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "audit/evidence_file.h"
@@ -13,11 +14,11 @@ namespace stormmesh {
 
 class SimulatedMesh {
  public:
-  // The references outlive this object.
+  // The references outlive this object. The plant's sites are in the order of order_depth_first().
   SimulatedMesh(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule,
                 const std::filesystem::path& run_directory, SimulatedPlant& plant, WorkerPool& pool);
 
-  // Runs the sample period that starts at the plant's time.
+  // Runs the sample period that starts at the plant's time, and moves the water through it.
   void run_period();
 
   MeshSnapshot take_snapshot() const;
@@ -30,22 +31,30 @@ class SimulatedMesh {
 
  private:
   void deliver_replies();
-  void sweep_districts(const Window& window);
+  void run_first_windows(int64_t first_end_ms, int64_t second_end_ms);
+  // Calls visit(district) for each district, always on the same thread.
+  template <typename Visitor>
+  void visit_districts(const Visitor& visit) const;
+  template <typename Visitor>
+  void visit_share(size_t thread_index, const Visitor& visit) const;
   void collect_outputs();
-  SiteActivity get_activity(SiteIndex site) const;
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
-  const SiteHost& get_host(SiteIndex site) const { return sites_.get_host(sites_.get_position(site)); }
+  const SiteHost& get_host(SiteIndex site) const {
+    const SiteLocation location = plan_.sites[site].location;
+    return districts_[location.district]->get_host(location.index);
+  }
 
   const City& city_;
   const Commissioning& commissioning_;
   std::filesystem::path run_directory_;
   SimulatedPlant& plant_;
   WorkerPool& pool_;
-  SiteArray sites_;
-  int64_t window_ms_;
-  uint32_t window_count_ = 0;
-  std::vector<int64_t> wake_times_ms_;
-  std::vector<District> districts_;
+  SweepPlan plan_;
+  SiteMemory memory_;
+  Borders borders_;
+  std::vector<std::unique_ptr<District>> districts_;
+  bool overlaps_water_;                  // The first thread moves it while the others exchange frames.
+  std::vector<size_t> first_districts_;  // Of each thread, and then the number of districts.
   SimulatedHistorian historian_;
   SiteEvidence<EvidenceWriter> evidence_;
 };

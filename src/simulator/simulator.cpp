@@ -43,7 +43,6 @@ RunSummary run_closed_loop(const City& city, const RunOptions& options, std::uni
   SimulatedMesh mesh(city, commissioning, schedule, options.output_directory, plant, pool);
   const auto run_period = [&] {
     mesh.run_period();
-    plant.move_water(&pool);
     plant.start_period();
     progress.update(plant.get_time_ms());
   };

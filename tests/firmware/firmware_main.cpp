@@ -39,8 +39,9 @@ extern "C" void abort() { __builtin_trap(); }
 
 extern "C" [[noreturn]] void run_firmware() {
   using namespace stormmesh;
-  controller.emplace(board::get_site_config(), board::get_platform(), storage.reset(), board::get_time(),
-                     board::get_boot_count(), board::get_synced_key());
+  SampleFilter filter(board::get_site_config());
+  controller.emplace(board::get_site_config(), board::get_platform(), filter, storage.reset(),
+                     board::get_time(), board::get_boot_count(), board::get_synced_key());
   for (;;) {
     const Instant now = board::get_time();
     if (const Sample* sample = board::poll_sample();

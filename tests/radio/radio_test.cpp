@@ -1,8 +1,11 @@
-#include "radio/radio.h"
-
 #include <gtest/gtest.h>
 
 #include <set>
+
+#include "protocol/control_frame.h"
+#include "radio/incoming_link.h"
+#include "radio/receiver.h"
+#include "radio/transmitter.h"
 
 namespace stormmesh {
 namespace {
@@ -12,9 +15,9 @@ using RadioGraph = std::vector<std::vector<SiteIndex>>;
 // Sites 0 and 2 are hidden from each other.
 const RadioGraph kLine{{1}, {0, 2}, {1}};
 
-RadioSettings make_lossless(RadioAccess access) { return {.loss = {0, 0}, .access = access}; }
-
-Radio make_radio(const SiteRadioPlan& plan) { return {plan.config, plan.links}; }
+Receiver make_csma_receiver() {
+  return Receiver(plan_radios(kLine, {.access = RadioAccess::kCsma}, 1)[1].config);
+}
 
 RadioGraph draw_graph(Random& random, size_t site_count, size_t link_count) {
   std::vector<std::set<SiteIndex>> neighbours(site_count);
@@ -68,69 +71,57 @@ TEST(RadioPlan, SlotHoldsTheLongestFrameAtALowBitrate) {
   EXPECT_EQ(plan_radios(kLine, {.bitrate_bps = 20'000}, 1)[0].config.slot_ms, 54);  // 133 bytes: 53.2 ms.
 }
 
-TEST(Radio, NextSlotIsTheSitesOwnAndNeverRepeats) {
-  const SiteRadioPlan plan = plan_radios(kLine, {}, 1)[1];
-  Radio radio = make_radio(plan);
-  EXPECT_EQ(radio.get_next_slot_ms(0), 10);
-  EXPECT_EQ(radio.get_next_slot_ms(10), 10);
-  EXPECT_EQ(radio.get_next_slot_ms(11), 40);
-  radio.transmit(10, 20);
-  EXPECT_EQ(radio.get_next_slot_ms(10), 40);
+TEST(Transmitter, NextSlotIsTheSitesOwnAndNeverRepeats) {
+  Transmitter transmitter(plan_radios(kLine, {}, 1)[1].config);
+  EXPECT_EQ(transmitter.get_next_slot_ms(0), 10);
+  EXPECT_EQ(transmitter.get_next_slot_ms(10), 10);
+  EXPECT_EQ(transmitter.get_next_slot_ms(11), 40);
+  transmitter.transmit(10);
+  EXPECT_EQ(transmitter.get_next_slot_ms(10), 40);
 }
 
-TEST(Radio, HopDelayCoversItsRange) {
-  Radio radio = make_radio(plan_radios(kLine, {.hop_delay_s = {3, 5}}, 1)[0]);
+TEST(Transmitter, HopDelayCoversItsRange) {
+  Transmitter transmitter(plan_radios(kLine, {.hop_delay_s = {3, 5}}, 1)[0].config);
   std::set<int64_t> delays_ms;
   for (int64_t slot_ms = 0; slot_ms < 3'000'000; slot_ms += 30) {
-    delays_ms.insert(radio.transmit(slot_ms, 20) - slot_ms);
+    delays_ms.insert(transmitter.transmit(slot_ms) - slot_ms);
   }
   EXPECT_EQ(*delays_ms.begin(), 3'010);
   EXPECT_EQ(*delays_ms.rbegin(), 5'010);
 }
 
-TEST(Radio, HiddenTerminalsCollideUnderCsma) {
-  const std::vector<SiteRadioPlan> plans = plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1);
-  Radio middle = make_radio(plans[1]);
-  EXPECT_TRUE(make_radio(plans[2]).is_channel_clear(100));
-  EXPECT_TRUE(middle.hear(0, 100, 20));
-  EXPECT_TRUE(middle.hear(0, 110, 20));
-  EXPECT_TRUE(middle.hear(1, 100, 20));
-  EXPECT_FALSE(middle.resolve_collision(100));
-  EXPECT_FALSE(middle.resolve_collision(100));
-  EXPECT_TRUE(middle.resolve_collision(110));
-  EXPECT_EQ(middle.get_statistics().collision_count, 2);
+TEST(Receiver, FramesThatShareASlotCollideUnderCsma) {
+  Receiver middle = make_csma_receiver();
+  middle.sense(100, 20);
+  middle.sense(110, 20);
+  middle.sense(100, 20);
+  EXPECT_FALSE(middle.survives(100));
+  EXPECT_TRUE(middle.survives(110));
 }
 
-TEST(Radio, FrameLostToFadingStillInterferes) {
-  Radio middle = make_radio(plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1)[1]);
-  middle.set_link_loss(1, 1);
-  EXPECT_TRUE(middle.hear(0, 100, 20));
-  EXPECT_FALSE(middle.hear(1, 100, 20));
-  EXPECT_FALSE(middle.resolve_collision(100));
-}
-
-TEST(Radio, SiteCannotReceiveWhileItTransmits) {
-  Radio middle = make_radio(plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1)[1]);
-  middle.transmit(100, 20);
-  middle.hear(0, 100, 20);
-  EXPECT_FALSE(middle.resolve_collision(100));
-}
-
-TEST(Radio, CarrierSenseDefersToANeighbourInTheSameSlot) {
-  Radio middle = make_radio(plan_radios(kLine, make_lossless(RadioAccess::kCsma), 1)[1]);
-  middle.hear(0, 100, 20);
+TEST(Receiver, CarrierSenseDefersToANeighbourInTheSameSlot) {
+  Receiver middle = make_csma_receiver();
+  EXPECT_TRUE(middle.is_channel_clear(100));
+  middle.sense(100, 20);
   EXPECT_FALSE(middle.is_channel_clear(100));
-  EXPECT_TRUE(middle.is_channel_clear(middle.get_next_slot_ms(101)));
+  EXPECT_TRUE(middle.is_channel_clear(110));
 }
 
-TEST(Radio, PeakAirtimeCountsHeadersOfTheSiteAndItsNeighbours) {
-  Radio middle = make_radio(plan_radios(kLine, {.loss = {1, 1}}, 1)[1]);
-  middle.transmit(10, kMaxPayloadSize);
-  middle.hear(1, 10'020, 5);  // The next window, reported early.
-  middle.hear(0, 9'990, kMaxPayloadSize);
-  middle.hear(0, 20'010, kMaxPayloadSize);
-  EXPECT_DOUBLE_EQ(middle.get_statistics().get_peak_airtime_fraction(), 2 * 133 * 32e-6 / 10);
-  EXPECT_EQ(middle.get_statistics().frame_count, 1);
+TEST(Receiver, PeakAirtimeCountsHeaders) {
+  Receiver middle(plan_radios(kLine, {}, 1)[1].config);
+  middle.sense(10, kMaxPayloadSize);
+  middle.sense(10'020, 5);  // The next window, reported early.
+  middle.sense(9'990, kMaxPayloadSize);
+  middle.sense(20'010, kMaxPayloadSize);
+  EXPECT_DOUBLE_EQ(middle.get_peak_airtime_fraction(), 2 * 133 * 32e-6 / 10);
+}
+
+TEST(IncomingLink, CarriesOnlyFramesThatAreAddressedToTheListenerAndNotLost) {
+  IncomingLink link({}, {.neighbour_index = 3, .address_mask = kHasNewsBit}, 0);
+  EXPECT_EQ(link.carry(10, std::array{kHasNewsBit}), 3);
+  EXPECT_EQ(link.carry(20, std::array{kHasReportBit}), kNoNeighbour);
+  link.set_mean_loss(1, 0);
+  EXPECT_EQ(link.carry(30, std::array{kHasNewsBit}), kNoNeighbour);
 }
 
 struct LossMeasurement {

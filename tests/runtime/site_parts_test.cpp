@@ -1,8 +1,10 @@
 // The small parts of a SiteHost: its clock, inbox and statistics.
 #include <gmock/gmock.h>
 
-#include "runtime/frame_inbox.h"
+#include <set>
+
 #include "runtime/site_clock.h"
+#include "runtime/site_receiver.h"
 #include "runtime/site_statistics.h"
 #include "runtime/wet_weather.h"
 #include "support/random.h"
@@ -36,29 +38,43 @@ TEST(SiteClock, FindsTheFirstTimeOfAnInstant) {
 }
 
 TEST(FrameInbox, OrdersByArrivalThenNeighbourThenPush) {
-  FramePool pool;
+  FrameStore store;
   FrameInbox inbox;
-  inbox.push({.slot_ms = 4, .arrival_ms = 200}, 0, pool);
-  inbox.push({.slot_ms = 2, .arrival_ms = 100}, 1, pool);
-  inbox.push({.slot_ms = 3, .arrival_ms = 100}, 1, pool);
-  inbox.push({.slot_ms = 1, .arrival_ms = 100}, 0, pool);
+  inbox.push({.slot_ms = 4, .arrival_ms = 200}, 0, store);
+  inbox.push({.slot_ms = 2, .arrival_ms = 100}, 1, store);
+  inbox.push({.slot_ms = 3, .arrival_ms = 100}, 1, store);
+  inbox.push({.slot_ms = 1, .arrival_ms = 100}, 0, store);
   EXPECT_EQ(inbox.get_next_arrival_ms(), 100);
   for (const int64_t expected_slot_ms : {1, 2, 3, 4}) {
-    EXPECT_EQ(inbox.pop().get_slot_ms(), expected_slot_ms);
+    EXPECT_EQ(inbox.pop().get_view().slot_ms, expected_slot_ms);
   }
   EXPECT_EQ(inbox.get_next_arrival_ms(), INT64_MAX);
 }
 
-TEST(FrameInbox, ReusesReleasedStorage) {
-  FramePool pool;
-  FrameInbox inbox;
-  inbox.push({.size = 3, .bytes = {1, 2, 3}}, 0, pool);
-  ReceivedFrame& first = inbox.pop();
-  pool.release(first);
-  inbox.push({.size = 2, .bytes = {4, 5}}, 7, pool);
-  EXPECT_EQ(&inbox.pop(), &first);
-  EXPECT_TRUE(std::ranges::equal(first.get_payload(), std::array{4, 5}));
-  EXPECT_EQ(first.get_neighbour_index(), 7);
+TEST(SiteReceiver, FrameThatTheLinkLosesStillInterferes) {
+  FrameStore store;
+  SiteReceiver receiver({.can_collide = true});
+  receiver.hear({.slot_ms = 100, .arrival_ms = 300}, 0, store);
+  receiver.hear({.slot_ms = 100, .arrival_ms = 200}, kNoNeighbour, store);
+  EXPECT_EQ(receiver.inbox.get_next_arrival_ms(), 300);
+  EXPECT_FALSE(receiver.channel.survives(100));
+}
+
+TEST(FrameStore, KeepsAPayloadUntilItsArrivalAndThenReusesItsBytes) {
+  constexpr int64_t kFlightMs = 500;
+  FrameStore store;
+  std::vector<FrameView> frames;
+  std::set<const uint8_t*> addresses;
+  for (int64_t time_ms = 0; time_ms < 20 * kFlightMs; ++time_ms) {
+    store.release_before(time_ms);
+    const std::vector<uint8_t> payload(kMaxPayloadSize, time_ms % 251);
+    frames.push_back(store.copy_frame({time_ms, time_ms + kFlightMs, payload}));
+    addresses.insert(frames.back().payload.data());
+    if (const int64_t slot_ms = time_ms - kFlightMs; slot_ms >= 0) {
+      ASSERT_EQ(std::ranges::count(frames[slot_ms].payload, slot_ms % 251), kMaxPayloadSize) << slot_ms;
+    }
+  }
+  EXPECT_LT(addresses.size(), 2 * kFlightMs);
 }
 
 TEST(AgeHistogram, PercentilesRoundUpAndNeverExceedTheMaximum) {
@@ -79,17 +95,18 @@ TEST(AgeHistogram, PercentilesRoundUpAndNeverExceedTheMaximum) {
 TEST(WetWeather, LastsUntilThreeHoursAfterTheRainAtAnyGauge) {
   Model model;
   model.options.duration_s = 86'400;
-  EXPECT_TRUE(contains_time(find_wet_intervals(model), 80'000'000));
+  EXPECT_TRUE(WetWeather(find_wet_intervals(model)).is_wet_at(80'000'000));
 
   model.gauges = {{.intensities = {{600, 1e-6}, {1200, 0}, {50'000, 1e-6}, {50'600, 0}}},
                   {.intensities = {{3600, 1e-6}, {7200, 0}}}};
   const std::vector<TimeInterval> intervals = find_wet_intervals(model);
   EXPECT_EQ(intervals.size(), 2U);
-  EXPECT_FALSE(contains_time(intervals, 599'999));
-  EXPECT_TRUE(contains_time(intervals, 600'000));
-  EXPECT_TRUE(contains_time(intervals, 17'999'999));
-  EXPECT_FALSE(contains_time(intervals, 18'000'000));
-  EXPECT_TRUE(contains_time(intervals, 50'000'000));
+  WetWeather weather(intervals);
+  EXPECT_FALSE(weather.is_wet_at(599'999));
+  EXPECT_TRUE(weather.is_wet_at(600'000));
+  EXPECT_TRUE(weather.is_wet_at(17'999'999));
+  EXPECT_FALSE(weather.is_wet_at(18'000'000));
+  EXPECT_TRUE(weather.is_wet_at(50'000'000));
 }
 
 }  // namespace

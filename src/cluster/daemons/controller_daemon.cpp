@@ -14,6 +14,7 @@
 #include "cluster/site_record.h"
 #include "cluster/site_trace.h"
 #include "runtime/datagram_faults.h"
+#include "runtime/link_loss_faults.h"
 
 namespace stormmesh::cluster {
 namespace {
@@ -77,7 +78,15 @@ class ControllerDaemon final : private SiteOutput {
         io_port_(record_, record_.io_address, record_.io_peers, clock_),
         radio_port_(record_, record_.radio_address, record_.radio_peers, clock_),
         medium_(paths.get_site_disk(site)),
-        trace_(paths, record_.config) {}
+        trace_(paths, record_.config),
+        context_{*this, trace_.get_progress().statistics, WetWeather(record_.wet_intervals)},
+        receiver_(record_.radio),
+        filter_(record_.config) {
+    for (size_t index = 0; index < record_.links.size(); ++index) {
+      links_.emplace_back(record_.radio, record_.links[index], index);
+      link_faults_.emplace_back(record_.radio, record_.links[index], index, record_.link_faults);
+    }
+  }
 
   [[noreturn]] void run() {
     if (const int64_t earliest_ms = trace_.get_page().earliest_boot_ms; earliest_ms > 0) {
@@ -112,8 +121,8 @@ class ControllerDaemon final : private SiteOutput {
     boot_ms_ = now_ms_;
     next_due_ms_ = (now_ms_ + kPeriodMs - 1) / kPeriodMs * kPeriodMs;
     trace_.begin_boot(now_ms_, reply.epoch);
-    host_.emplace(setup_, medium_, trace_.get_progress().observations, now_ms_);
-    host_->set_output(*this);
+    host_.emplace(setup_, SiteParts{context_, medium_, trace_.get_progress().history, receiver_, filter_},
+                  storage_.reset(), now_ms_);
     if (!host_->needs_boot()) {
       die();
     }
@@ -134,15 +143,21 @@ class ControllerDaemon final : private SiteOutput {
     radio_port_.receive_with_faults(rates, [&](const ReceivedMessage& message) {
       const auto frame = deserialise_value<Frame>(message.bytes);
       trace_.get_progress().late_frame_count += frame.arrival_ms < previous_ms ? 1 : 0;
-      host_->hear(message.peer_index, frame);
+      hear(message.peer_index, context_.frames.copy_frame(frame.get_view()));
     });
     host_->run_until(now_ms_);
+    context_.frames.release_before(now_ms_);
     if (has_io_message) {
       io_port_.receive_with_faults(rates,
                                    [this](const ReceivedMessage& message) { handle_io_message(message); });
     }
     handle_pending_sample();
     publish();
+  }
+
+  void hear(size_t link_index, const FrameView& frame) {
+    link_faults_[link_index].apply(frame.slot_ms, links_[link_index]);
+    receiver_.hear(frame, links_[link_index].carry(frame.slot_ms, frame.payload), context_.frames);
   }
 
   void handle_io_message(const ReceivedMessage& message) {
@@ -195,16 +210,16 @@ class ControllerDaemon final : private SiteOutput {
     const bool is_timely = clock_.read_simulated_ms() < sample_ms + kPeriodMs;
     for (; next_due_ms_ <= sample_ms && next_due_ms_ < record_.duration_ms; next_due_ms_ += kPeriodMs) {
       ++progress.deadline_count;
-      progress.observations.statistics.missed_deadline_count +=
-          next_due_ms_ == sample_ms && is_timely ? 0 : 1;
+      progress.statistics.missed_deadline_count += next_due_ms_ == sample_ms && is_timely ? 0 : 1;
     }
   }
 
   // Nothing leaves the process before the evidence behind it is safe from SIGKILL.
   void publish() {
-    host_->collect_radio_statistics();
+    double& peak_airtime_fraction = context_.statistics.peak_airtime_fraction;
+    peak_airtime_fraction = std::max(peak_airtime_fraction, receiver_.channel.get_peak_airtime_fraction());
     const int64_t rejected_count = io_port_.get_rejected_count() + radio_port_.get_rejected_count();
-    trace_.get_progress().observations.statistics.rejected_datagram_count +=
+    trace_.get_progress().statistics.rejected_datagram_count +=
         rejected_count - std::exchange(counted_rejection_count_, rejected_count);
     trace_.commit(now_ms_);
     if (std::exchange(has_reply_, false)) {
@@ -235,7 +250,9 @@ class ControllerDaemon final : private SiteOutput {
 
   void read_clock() { now_ms_ = std::max(now_ms_, clock_.read_simulated_ms()); }
 
-  void send_frame(SiteIndex /*site*/, const Frame& frame) override { frames_.push_back(frame); }
+  void send_frame(SiteIndex /*site*/, const FrameView& frame) override {
+    frames_.push_back(Frame::copy_from(frame));
+  }
   void send_command(SiteIndex /*site*/, const Command& command, int64_t /*now_ms*/) override {
     reply_.commands.push_back(command);
   }
@@ -257,6 +274,12 @@ class ControllerDaemon final : private SiteOutput {
   FaultyPort radio_port_;
   FileMedium medium_;
   SiteTraceWriter trace_;
+  HostContext context_;
+  std::vector<IncomingLink> links_;
+  std::vector<LinkLossFaults> link_faults_;
+  SiteReceiver receiver_;
+  SampleFilter filter_;
+  ControllerStorage storage_;
   std::optional<SiteHost> host_;
   int64_t now_ms_ = 0;
   uint64_t boot_nonce_ = draw_nonce();

@@ -157,7 +157,7 @@ MachineTotals Machine::read_totals() const {
                        .historian_cpu_s = historian_ ? supervisor_.get_cpu_s(*historian_) : 0};
   for (const LocalSite& site : sites_) {
     const SiteProgress& progress = site.status->get_progress();
-    totals.merge({.sites = progress.observations.statistics,
+    totals.merge({.sites = progress.statistics,
                   .deadline_count = progress.deadline_count,
                   .late_frame_count = progress.late_frame_count,
                   .controller_cpu_s = supervisor_.get_cpu_s(site.program)});

@@ -1,0 +1,64 @@
+#include "simulator/sweep_plan.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace stormmesh {
+namespace {
+
+// A district's state stays in the level 2 cache from its samples to its last window.
+constexpr size_t kMaxDistrictSize = 80;
+// Shorter windows have too little work to repay the exchange between districts.
+constexpr int64_t kMinDividedWindowMs = 250;
+
+// The least time that a frame takes to arrive. Carrier sense needs each slot finished before the next begins.
+int64_t choose_window_ms(const RadioConfig& radio) {
+  const int64_t lookahead_ms =
+      radio.slot_ms + (radio.access == RadioAccess::kCsma ? 0 : radio.min_hop_delay_ms);
+  return std::min(lookahead_ms, kSamplePeriod.count());
+}
+
+}  // namespace
+
+std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology) {
+  std::vector<std::vector<SiteIndex>> children(topology.size());
+  std::vector<SiteIndex> stack;
+  for (size_t site = topology.size(); site-- > 0;) {
+    (topology[site].parent == kNoSite ? stack : children[topology[site].parent]).push_back(site);
+  }
+  std::vector<SiteIndex> order;
+  while (!stack.empty()) {
+    order.push_back(stack.back());
+    stack.pop_back();
+    stack.insert(stack.end(), children[order.back()].begin(), children[order.back()].end());
+  }
+  return order;
+}
+
+SweepPlan::SweepPlan(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule)
+    : seed(city.scenario.seed),
+      order(order_depth_first(commissioning.topology)),
+      wet_intervals(find_wet_intervals(city.model)) {
+  for (SiteRadioPlan& radio : plan_radios(city, commissioning.sites)) {
+    const SiteIndex site = sites.size();
+    std::vector<LinkFault> link_faults = schedule.collect_link_faults(site, radio.links);
+    sites.push_back({.config = &commissioning.sites[site],
+                     .radio = std::move(radio),
+                     .fault_events = schedule.collect_site_events(site),
+                     .link_faults = std::move(link_faults)});
+  }
+  const RadioConfig& radio = sites.front().radio.config;
+  window_ms = choose_window_ms(radio);
+  const bool is_divided = window_ms >= kMinDividedWindowMs && radio.access == RadioAccess::kSlots;
+  const size_t district_count = is_divided ? (order.size() + kMaxDistrictSize - 1) / kMaxDistrictSize : 1;
+  for (size_t district = 0; district <= district_count; ++district) {
+    first_positions.push_back(order.size() * district / district_count);
+  }
+  for (size_t district = 0; district < district_count; ++district) {
+    for (uint16_t index = 0; const SiteIndex site : get_district_sites(district)) {
+      sites[site].location = {static_cast<uint16_t>(district), index++};
+    }
+  }
+}
+
+}  // namespace stormmesh

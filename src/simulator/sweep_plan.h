@@ -1,0 +1,49 @@
+// How the simulator orders and divides a city's sites, and what it has prepared for each.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "city/commissioning/commissioning.h"
+#include "runtime/site_host.h"
+
+namespace stormmesh {
+
+// The sites by position: depth first along the control tree, so that radio neighbours are close in memory
+// and a range of positions has few links to other ranges.
+std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology);
+
+struct SiteLocation {
+  uint16_t district = 0;
+  uint16_t index = 0;  // Within the district.
+};
+
+struct SitePlan {
+  SiteLocation location;
+  const SiteConfig* config = nullptr;
+  SiteRadioPlan radio;
+  std::vector<SiteFaultEvent> fault_events;
+  std::vector<LinkFault> link_faults;
+};
+
+// The districts do not depend on the number of threads, and so neither does the order of any two events.
+struct SweepPlan {
+  // `commissioning` outlives this object.
+  SweepPlan(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule);
+
+  size_t get_district_count() const { return first_positions.size() - 1; }
+  std::span<const SiteIndex> get_district_sites(size_t district) const {
+    return {order.data() + first_positions[district], order.data() + first_positions[district + 1]};
+  }
+
+  uint64_t seed;
+  std::vector<SiteIndex> order;
+  std::vector<uint32_t> first_positions;  // Of each district, and then the number of sites.
+  std::vector<SitePlan> sites;            // By site.
+  std::vector<TimeInterval> wet_intervals;
+  // Nothing sent in a window of this length affects any site within it.
+  int64_t window_ms = 0;
+};
+
+}  // namespace stormmesh
