@@ -100,6 +100,9 @@ Request ActuatorBank::make_request(uint8_t index, const Proposal& proposal,
     request.valid_until_ms = basis.view.has_news ? basis.sample.time_ms + validity.count() : kNeverMs;
     request.news_tag = basis.view.news_tag;
   }
+  if (!uplink_.has_standing_orders()) {
+    return request;
+  }
   const StandingOrder& order = uplink_.get_standing_order(index);
   if (order.action != OrderAction::kOverride) {
     request.latch_order_id = order.id;

@@ -24,7 +24,7 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
 }  // namespace
 
 Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter,
-                       [[maybe_unused]] ControllerMemory& memory, Instant now, uint32_t epoch,
+                       ControllerMemory& memory, Instant now, uint32_t epoch,
                        RecordKey synced_key)
     : filter_(filter = SampleFilter(config)),
       next_decision_ms_(config.actuators.empty() ? INT64_MAX : 0),
@@ -33,10 +33,10 @@ Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilte
       mode_(get_commissioned_mode(config.mode)),
       law_(config),
       mesh_(config, now, epoch),
-      log_(config, platform.get_disk(), epoch, synced_key),
-      uplink_(config, platform, log_, epoch),
+      log_(config, memory, platform.get_disk(), epoch, synced_key),
+      uplink_(config, memory, platform, log_, epoch),
       actuators_(config, log_, uplink_, epoch),
-      spill_logger_(config) {}
+      spill_logger_(config, memory) {}
 
 CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample& sample, bool is_plausible) {
   log_.handle_sample(sample);
@@ -64,7 +64,7 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
     actuators_.finish_commands(is_durable, platform_);
   }
   result.has_heartbeat = result.has_heartbeat && log_.is_healthy();
-  uplink_.handle_cycle(now, sample, get_condition());
+  uplink_.handle_cycle(now, sample, get_condition(), log_);
   if (sample.actuators.empty()) {
     update_idle_range(sample);
   }
@@ -75,7 +75,7 @@ void Controller::update_idle_range(const Sample& sample) {
   if (mesh_.is_idle() && log_.is_healthy() && alarms_.get_bits() == 0 && implausible_count_ == 0) {
     idle_total_ml_ = sum_totalisers_ml(sample);
     filter_.set_idle_range(std::min(uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()),
-                           law_.get_quiet_low_m(), std::min(law_.get_quiet_high_m(), config_.max_depth_m));
+                           std::max(law_.get_quiet_low_m(), uplink_.get_quiet_low_m()), std::min({law_.get_quiet_high_m(), uplink_.get_quiet_high_m(), config_.max_depth_m}));
   } else {
     filter_.cancel_idle_range();
   }

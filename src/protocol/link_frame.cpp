@@ -16,12 +16,18 @@ using Bitmap = std::bitset<kLinkWindowSize>;
 LinkFrameWriter::LinkFrameWriter(const LinkHeader& header, std::span<uint8_t> frame)
     : writer_(frame), committed_end_(header.committed_end) {
   writer_.write<uint8_t>(kLinkFrameTag | (header.is_poll ? kPollBit : 0));
+  writer_.write<AddressBits>(header.is_poll ? get_address_bit(header.next_hop) : 0);
   writer_.write(header.credit_count);
   writer_.write(header.hop_count);
   writer_.write(header.next_hop);
   writer_.write_varint(header.epoch);
   writer_.write_varint(header.committed_end);
   writer_.write_varint(header.spool_end - header.committed_end);
+}
+
+void LinkFrameWriter::add_addressees(AddressBits bits) {
+  const std::span<uint8_t> field = writer_.get_written().subspan(kAddressBitsOffset);
+  WireWriter(field).write<AddressBits>(WireReader(field).read<AddressBits>() | bits);
 }
 
 bool LinkFrameWriter::add_acknowledgement(const LinkAcknowledgement& acknowledgement) {
@@ -42,6 +48,7 @@ bool LinkFrameWriter::add_acknowledgement(const LinkAcknowledgement& acknowledge
   frame[offset] = bitmap_size;
   frame[continuation_offset_] |= continuation_offset_ == 0 ? kAcknowledgementsBit : kMoreBit;
   continuation_offset_ = offset;
+  add_addressees(get_address_bit(acknowledgement.site));
   return true;
 }
 
@@ -69,6 +76,7 @@ LinkFrameReader::LinkFrameReader(std::span<const uint8_t> frame) : reader_(frame
   }
   header_.is_poll = (flags & kPollBit) != 0;
   has_acknowledgement_ = (flags & kAcknowledgementsBit) != 0;
+  reader_.read<AddressBits>();
   header_.credit_count = reader_.read<uint8_t>();
   header_.hop_count = reader_.read<uint8_t>();
   header_.next_hop = reader_.read<SiteIndex>();

@@ -14,7 +14,7 @@
 namespace stormmesh {
 
 // The high nibble of a frame's first byte: the uplink bit, the format version and the frame type.
-inline constexpr uint8_t kLinkFrameTag = 0xA0;
+inline constexpr uint8_t kLinkFrameTag = 0xC0;
 inline constexpr uint8_t kDownlinkFrameTag = 0xB0;
 inline constexpr uint8_t kFrameTagMask = 0xF0;
 
@@ -24,6 +24,21 @@ inline constexpr size_t kMaxBackhaulSize = 1200;
 inline constexpr uint32_t kLinkWindowSize = 256;
 inline constexpr uint8_t kMaxCreditCount = UINT8_MAX;
 inline constexpr uint8_t kNoRoute = UINT8_MAX;
+
+// A link frame's second and third bytes have a bit for each addressee, as a multicast hash filter does. A
+// site that shares an addressee's bit receives a frame that it does not need, which does no harm.
+using AddressBits = uint16_t;
+inline constexpr AddressBits kAllAddressBits = UINT16_MAX;
+inline constexpr size_t kAddressBitsOffset = 1;
+
+constexpr AddressBits get_address_bit(SiteIndex site) { return 1U << (site % (8 * sizeof(AddressBits))); }
+
+// The radio's address filter, for a frame with the uplink bit. Floods are for every neighbour.
+inline bool is_uplink_frame_for(std::span<const uint8_t> payload, SiteIndex listener) {
+  WireReader reader(payload);
+  return (reader.read<uint8_t>() & kFrameTagMask) != kLinkFrameTag ||
+         (reader.read<AddressBits>() & get_address_bit(listener)) != 0;
+}
 
 struct LinkHeader {
   uint8_t hop_count = kNoRoute;  // From the sender to its gateway.
@@ -53,11 +68,12 @@ struct LinkItem {
 };
 
 // Add all acknowledgements before the first item. Each `add` returns false, and changes nothing, if the
-// frame has no room.
+// frame has no room. The frame is addressed to the next hop if it is a poll, and to each acknowledged site.
 class LinkFrameWriter {
  public:
   LinkFrameWriter(const LinkHeader& header, std::span<uint8_t> frame);
 
+  void add_addressees(AddressBits bits);
   bool add_acknowledgement(const LinkAcknowledgement& acknowledgement);
   // Indices must ascend, and lie within kLinkWindowSize of the first.
   bool add_item(const LinkItem& item);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 
 #include "protocol/checksum.h"
 #include "protocol/order.h"
@@ -111,11 +112,11 @@ std::optional<LogSlot> decode_log_slot(std::span<const uint8_t, kLogSlotSize> by
 
 // CRC-32C has a Hamming distance of 6 at this length, so a slot one bit from a valid one is that slot.
 std::optional<LogSlot> repair_log_slot(std::span<const uint8_t, kLogSlotSize> bytes) {
-  std::optional<LogSlot> slot = decode_log_slot(bytes);
-  if (slot || std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; })) {
-    return slot;
-  }
   std::array<uint8_t, kLogSlotSize> candidate{};
+  if (std::memcmp(bytes.data(), candidate.data(), kLogSlotSize) == 0) {
+    return std::nullopt;
+  }
+  std::optional<LogSlot> slot = decode_log_slot(bytes);
   for (size_t bit = 0; bit < 8 * kLogSlotSize && !slot; ++bit) {
     std::ranges::copy(bytes, candidate.begin());
     candidate[bit / 8] ^= 1U << (bit % 8);

@@ -15,6 +15,8 @@ namespace stormmesh {
 
 // What remains of a radio payload after the longest link header.
 inline constexpr size_t kMaxItemSize = 84;
+// So that a spool's length and an item's offset in it take at most two bytes of that header each.
+inline constexpr uint32_t kMaxSpoolCapacity = (1U << 14) - 1;
 using ItemBuffer = std::array<uint8_t, kMaxItemSize>;
 
 enum class ItemType : uint8_t { kRecords, kAbsence, kStatus };

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <span>
 
+#include "protocol/control_frame.h"
+#include "protocol/link_frame.h"
 #include "radio/loss_process.h"
 #include "radio/radio_plan.h"
 
@@ -16,13 +18,14 @@ class IncomingLink {
       : loss_(link.mean_loss, config.burst_ms),
         seed_(mix_bits(config.seed) + link_index),
         neighbour_index_(link.neighbour_index),
-        address_mask_(link.address_mask) {}
+        address_mask_(link.address_mask), listener_(link.listener) {}
 
   // Returns the sender's index among the neighbours of the listener's controller, or kNoNeighbour if the
   // frame is meant for other sites or is lost. `payload` is not empty.
   uint8_t carry(int64_t slot_ms, std::span<const uint8_t> payload) {
-    return (payload[0] & address_mask_) != 0 && !loss_.is_lost(slot_ms, seed_) ? neighbour_index_
-                                                                               : kNoNeighbour;
+    const bool is_addressed = (payload[0] & address_mask_) != 0 &&
+                              ((payload[0] & kUplinkFrameBit) == 0 || is_uplink_frame_for(payload, listener_));
+    return is_addressed && !loss_.is_lost(slot_ms, seed_) ? neighbour_index_ : kNoNeighbour;
   }
 
   // The hook for faults. It applies to the frames from now on.
@@ -33,6 +36,7 @@ class IncomingLink {
   uint64_t seed_;
   uint8_t neighbour_index_;
   uint8_t address_mask_;
+  SiteIndex listener_;
 };
 
 }  // namespace stormmesh

@@ -106,6 +106,7 @@ std::vector<SiteRadioPlan> plan_radios(const City& city, std::span<const SiteCon
       if (found != site.neighbours.end()) {
         link.neighbour_index = found - site.neighbours.begin();
         link.address_mask = make_address_mask(site, link.neighbour_index);
+        link.listener = site.site;
       }
     }
   }

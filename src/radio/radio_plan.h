@@ -32,6 +32,7 @@ struct RadioLink {
   uint8_t neighbour_index = kNoNeighbour;  // Into SiteConfig::neighbours; kNoNeighbour if only heard.
   // The address filter: a frame is meant for this site if its first byte has one of these bits.
   uint8_t address_mask = 0;
+  SiteIndex listener = kNoSite;  // An uplink frame must also be addressed to it.
 };
 
 struct SiteRadioPlan {

@@ -11,36 +11,68 @@
 
 namespace stormmesh {
 
-bool MemoryMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
-  while (!bytes.empty()) {
-    const size_t count = std::min<uint64_t>(bytes.size(), kPageSize - offset % kPageSize);
-    if (has_page(offset / kPageSize)) {
-      std::copy_n(content_.pages[offset / kPageSize].begin() + offset % kPageSize, count, bytes.begin());
-    } else {
-      std::fill_n(bytes.begin(), count, 0);
+namespace {
+
+// Extents grow in these steps. The first covers the headers of a site's disk and the start of its spool.
+constexpr uint64_t kGrowthSize = 2048;
+
+}  // namespace
+
+void copy_overlap(uint64_t source_offset, std::span<const uint8_t> source, uint64_t target_offset,
+                  std::span<uint8_t> target) {
+  const uint64_t begin = std::max(source_offset, target_offset);
+  const uint64_t end = std::min(source_offset + source.size(), target_offset + target.size());
+  if (begin < end) {
+    std::ranges::copy(source.subspan(begin - source_offset, end - begin), &target[begin - target_offset]);
+  }
+}
+
+inline uint8_t* MemoryMedium::find_bytes(uint64_t offset, size_t size) {
+  for (Extent& extent : content_.extents) {
+    if (extent.offset <= offset && offset + size <= extent.get_end()) {
+      return extent.bytes.data() + (offset - extent.offset);
     }
-    offset += count;
-    bytes = bytes.subspan(count);
+  }
+  return nullptr;
+}
+
+bool MemoryMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
+  if (const uint8_t* stored = find_bytes(offset, bytes.size())) {
+    std::copy_n(stored, bytes.size(), bytes.begin());
+    return true;
+  }
+  std::ranges::fill(bytes, 0);
+  for (const Extent& extent : content_.extents) {
+    copy_overlap(extent.offset, extent.bytes, offset, bytes);
   }
   return true;
 }
 
 bool MemoryMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
-  content_.size = std::max<uint64_t>(content_.size, offset + bytes.size());
-  while (!bytes.empty()) {
-    const auto part = bytes.first(std::min<uint64_t>(bytes.size(), kPageSize - offset % kPageSize));
-    const uint64_t index = offset / kPageSize;
-    if (!has_page(index) && std::ranges::any_of(part, [](uint8_t byte) { return byte != 0; })) {
-      content_.pages.resize(std::max<size_t>(content_.pages.size(), index + 1));
-      content_.pages[index].resize(kPageSize);
-    }
-    if (has_page(index)) {
-      std::ranges::copy(part, content_.pages[index].begin() + offset % kPageSize);
-    }
-    offset += part.size();
-    bytes = bytes.subspan(part.size());
+  const uint64_t end = offset + bytes.size();
+  content_.size = std::max(content_.size, end);
+  uint8_t* stored = find_bytes(offset, bytes.size());
+  if (stored == nullptr) {
+    allocate_range(offset / kGrowthSize * kGrowthSize, (end / kGrowthSize + 1) * kGrowthSize);
+    stored = find_bytes(offset, bytes.size());
   }
+  std::ranges::copy(bytes, stored);
   return true;
+}
+
+// Merges the range and the extents that touch it into one extent.
+void MemoryMedium::allocate_range(uint64_t begin, uint64_t end) {
+  auto& extents = content_.extents;
+  auto merged = std::ranges::lower_bound(extents, begin, {}, &Extent::get_end);
+  if (merged == extents.end() || merged->offset > begin) {
+    merged = extents.insert(merged, Extent{begin});
+  }
+  const auto after = std::ranges::upper_bound(extents, end, {}, &Extent::offset);
+  merged->bytes.resize(std::max(end, std::prev(after)->get_end()) - merged->offset);
+  for (auto extent = std::next(merged); extent != after; ++extent) {
+    copy_overlap(extent->offset, extent->bytes, merged->offset, merged->bytes);
+  }
+  extents.erase(std::next(merged), after);
 }
 
 bool MemoryMedium::reserve(uint64_t size) {

@@ -1,6 +1,7 @@
 // The durable bytes of one site's disk: in memory for the simulator, in a file for real processes.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -11,6 +12,10 @@
 #include "support/file.h"
 
 namespace stormmesh {
+
+// Copies the bytes that two ranges of a disk have in common.
+void copy_overlap(uint64_t source_offset, std::span<const uint8_t> source, uint64_t target_offset,
+                  std::span<uint8_t> target);
 
 class DiskMedium : public Disk {
  public:
@@ -24,7 +29,7 @@ class DiskMedium : public Disk {
   virtual void restore_snapshot(uint32_t snapshot_id) = 0;
 };
 
-// Sparse, so that a preallocated ring costs only the pages that hold records.
+// Sparse, so that a preallocated ring costs only the part that holds records.
 class MemoryMedium final : public DiskMedium {
  public:
   bool read(uint64_t offset, std::span<uint8_t> bytes) override;
@@ -37,16 +42,22 @@ class MemoryMedium final : public DiskMedium {
   void restore_snapshot(uint32_t snapshot_id) override;
 
  private:
-  static constexpr uint64_t kPageSize = 1024;
+  struct Extent {
+    uint64_t offset = 0;
+    std::vector<uint8_t> bytes;
 
-  struct Content {
-    std::vector<std::vector<uint8_t>> pages;  // By offset / kPageSize. Empty where all bytes are zero.
-    uint64_t size = 0;
+    uint64_t get_end() const { return offset + bytes.size(); }
   };
 
-  bool has_page(uint64_t index) const {
-    return index < content_.pages.size() && !content_.pages[index].empty();
-  }
+  // A controller fills its spool and its ring from their starts, so two extents are the rule.
+  struct Content {
+    uint64_t size = 0;
+    boost::container::small_vector<Extent, 2> extents;  // Ascending and disjoint. All other bytes are zero.
+  };
+
+  // The `size` bytes from `offset`, or null unless one extent holds them all.
+  uint8_t* find_bytes(uint64_t offset, size_t size);
+  void allocate_range(uint64_t begin, uint64_t end);
 
   Content content_;
   std::map<uint32_t, Content> snapshots_;

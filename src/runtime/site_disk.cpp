@@ -19,11 +19,7 @@ bool SiteDisk::read(uint64_t offset, std::span<uint8_t> bytes) {
     return false;
   }
   for (const CachedWrite& write : cached_writes_) {
-    const uint64_t begin = std::max(offset, write.offset);
-    const uint64_t end = std::min(offset + bytes.size(), write.offset + write.size);
-    if (begin < end) {
-      std::ranges::copy(get_bytes(write).subspan(begin - write.offset, end - begin), &bytes[begin - offset]);
-    }
+    copy_overlap(write.offset, get_bytes(write), offset, bytes);
   }
   return true;
 }
@@ -35,6 +31,9 @@ bool SiteDisk::write(uint64_t offset, std::span<const uint8_t> bytes) {
   if (const std::optional<KeyRange> keys = find_written_keys(bytes)) {
     last_written_key_ = std::max(last_written_key_, keys->last);
   }
+  if (!has_write_cache_) {
+    return medium_->write(offset, bytes);
+  }
   if (cached_bytes_.size() + bytes.size() > kMaxCachedBytes) {
     return write_back() && medium_->write(offset, bytes);
   }
@@ -45,7 +44,7 @@ bool SiteDisk::write(uint64_t offset, std::span<const uint8_t> bytes) {
 }
 
 bool SiteDisk::sync() {
-  if (reach_step(CrashStep::kBeforeSync) || !write_back() || !medium_->sync()) {
+  if (reach_step(CrashStep::kBeforeSync) || (has_write_cache_ && !write_back()) || !medium_->sync()) {
     return false;
   }
   last_synced_key_ = last_written_key_;

@@ -16,7 +16,9 @@ namespace stormmesh {
 
 class SiteDisk final : public Disk {
  public:
-  explicit SiteDisk(DiskMedium& medium) : medium_(&medium) {}
+  // Without `has_write_cache`, writes go straight to the medium, and lose_power() must not be called.
+  explicit SiteDisk(DiskMedium& medium, bool has_write_cache = true)
+      : medium_(&medium), has_write_cache_(has_write_cache) {}
 
   bool read(uint64_t offset, std::span<uint8_t> bytes) override;
   bool write(uint64_t offset, std::span<const uint8_t> bytes) override;
@@ -52,13 +54,14 @@ class SiteDisk final : public Disk {
   void clear_cache();
 
   DiskMedium* medium_;
-  std::vector<CachedWrite> cached_writes_;
-  std::vector<uint8_t> cached_bytes_;
-  RecordKey last_written_key_;
-  RecordKey last_synced_key_;
-  std::optional<CrashStep> crash_step_;
+  bool has_write_cache_;
   bool has_crashed_ = false;
   bool is_full_ = false;
+  std::optional<CrashStep> crash_step_;
+  RecordKey last_written_key_;
+  RecordKey last_synced_key_;
+  std::vector<CachedWrite> cached_writes_;
+  std::vector<uint8_t> cached_bytes_;
 };
 
 // Flips one bit of a random nonzero byte, so that it hits a record and not preallocated space.

@@ -19,7 +19,7 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, ControllerMem
       context_(parts.context),
       history_(parts.history),
       receiver_(parts.receiver),
-      cold_(new ColdState{setup, parts.filter, SiteDisk(parts.medium),
+      cold_(new ColdState{setup, parts.filter, SiteDisk(parts.medium, has_fault_events_),
                           Random(derive_seed(derive_seed(setup.seed, kHostStream), site_))}),
       transmitter_(setup.radio) {
   cold_->crystal_drift_ppm =

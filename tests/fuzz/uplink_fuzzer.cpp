@@ -4,6 +4,7 @@
 
 #include "controller/event_log/uplink.h"
 #include "log/test_disk.h"
+#include "protocol/link_frame.h"
 
 namespace stormmesh {
 namespace {
@@ -44,8 +45,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   config.actuators = {&actuator_config, 1};
   config.neighbours = neighbours;
   FuzzPlatform platform;
-  EventLog log(config, platform.get_disk(), 1);
-  Uplink uplink(config, platform, log, 1);
+  ControllerStorage storage;
+  ControllerMemory& memory = storage.reset();
+  EventLog log(config, memory, platform.get_disk(), 1);
+  Uplink uplink(config, memory, platform, log, 1);
   for (int64_t now_ms = 0; !reader.is_at_end();) {
     const auto control = reader.read<uint8_t>();
     now_ms += (control >> 4) * kSamplePeriod.count();
@@ -54,7 +57,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     log.handle_sample(sample);
     log.append(make_mode_record(now_ms, OperatingMode::kMesh));
     log.commit();
-    uplink.handle_cycle(now, sample, {});
+    uplink.handle_cycle(now, sample, {}, log);
     const std::span<const uint8_t> frame = reader.read_bytes(reader.read<uint8_t>());
     if ((control & 4) != 0) {
       uplink.handle_backhaul(now, frame);

@@ -148,8 +148,21 @@ TEST(Codec, ALinkFrameRoundTrips) {
 TEST(Codec, TheLongestItemFitsAfterTheLongestHeader) {
   std::array<uint8_t, kMaxPayloadSize> payload{};
   constexpr uint32_t kIndex = 0xF0000000;
-  LinkFrameWriter writer({1, 1, UINT32_MAX, kIndex, kIndex + 0xFFFF}, payload);
-  EXPECT_TRUE(writer.add_item({kIndex + 0xFFFE, ItemBuffer{}}));
+  LinkFrameWriter writer({1, 1, UINT32_MAX, kIndex, kIndex + kMaxSpoolCapacity}, payload);
+  EXPECT_TRUE(writer.add_item({kIndex + kMaxSpoolCapacity - 1, ItemBuffer{}}));
+}
+
+TEST(Codec, ALinkFrameIsAddressedToThePolledAndTheAcknowledgedSites) {
+  std::array<uint8_t, kMaxPayloadSize> payload{};
+  LinkFrameWriter writer({.next_hop = 17, .is_poll = true}, payload);
+  writer.add_acknowledgement({.site = 20});
+  EXPECT_TRUE(is_uplink_frame_for(payload, 17));
+  EXPECT_TRUE(is_uplink_frame_for(payload, 20));
+  EXPECT_FALSE(is_uplink_frame_for(payload, 18));
+  writer.add_addressees(kAllAddressBits);
+  EXPECT_TRUE(is_uplink_frame_for(payload, 18));
+  encode_downlink({}, payload);
+  EXPECT_TRUE(is_uplink_frame_for(payload, 18));
 }
 
 TEST(Codec, DownlinksRoundTripAndRefuseTruncation) {

@@ -21,7 +21,7 @@ class Log : public testing::Test {
 
   void boot(RecordKey echoed_key = {}) {
     const ActuatorReading actuator{.last_key = echoed_key};
-    log.emplace(config, disk, ++epoch);
+    log.emplace(config, storage.reset(), disk, ++epoch);
     log->handle_sample({.actuators = {&actuator, 1}});
   }
 
@@ -38,6 +38,7 @@ class Log : public testing::Test {
   TestDisk disk;
   Random random;
   uint32_t epoch = 0;
+  ControllerStorage storage;
   std::optional<EventLog> log;
 };
 

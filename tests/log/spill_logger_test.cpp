@@ -24,7 +24,8 @@ class SpillLogging : public testing::Test {
  protected:
   SpillLogging() {
     config.log.is_river_totaliser[kRiver] = true;
-    logger.emplace(config);
+    config.totaliser_count = 2;
+    logger.emplace(config, memory);
   }
 
   // The manhole floods by `flood_ml` before each sample.
@@ -50,7 +51,9 @@ class SpillLogging : public testing::Test {
 
   SiteConfig config;
   TestDisk disk;
-  EventLog log{config, disk, 1};
+  ControllerStorage storage;
+  ControllerMemory& memory = storage.reset();
+  EventLog log{config, memory, disk, 1};
   std::optional<SpillLogger> logger;
   std::array<int64_t, 2> totals_ml{};
   int64_t now_s = 0;
@@ -81,7 +84,7 @@ TEST_F(SpillLogging, OnlyADryRiverOverflowLogsEveryQuarterOfAnHour) {
 TEST_F(SpillLogging, P3ABootLogsWhatSpilledMeanwhile) {
   run_until(30);
   totals_ml[kManhole] = 500;
-  logger.emplace(config);
+  logger.emplace(config, memory);
   run_until(100);
   EXPECT_THAT(read_readings(kManhole), ElementsAre(Reading{30, SpillPhase::kIdle, 500}));
 }

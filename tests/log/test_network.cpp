@@ -6,6 +6,7 @@
 #include <string>
 
 #include "log/test_records.h"
+#include "protocol/link_frame.h"
 
 namespace stormmesh::test {
 namespace {
@@ -61,9 +62,10 @@ void TestSite::boot() {
   config.actuators = {&actuator_config_, 1};
   config.neighbours = neighbours;
   ++epoch;
-  log.emplace(config, disk, epoch);
-  spill_logger.emplace(config);
-  uplink.emplace(config, *this, *log, epoch);
+  ControllerMemory& memory = storage.reset();
+  log.emplace(config, memory, disk, epoch);
+  spill_logger.emplace(config, memory);
+  uplink.emplace(config, memory, *this, *log, epoch);
 }
 
 void TestSite::stop() {
@@ -89,7 +91,7 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
     }
   }
   log->commit();
-  uplink->handle_cycle(get_instant(now_ms), sample, condition);
+  uplink->handle_cycle(get_instant(now_ms), sample, condition, *log);
 }
 
 TestNetwork::TestNetwork(const NetworkPlan& plan) : random(plan.seed) {
@@ -99,6 +101,7 @@ TestNetwork::TestNetwork(const NetworkPlan& plan) : random(plan.seed) {
     config.is_gateway = std::ranges::count(plan.gateways, index) > 0;
     config.gateway_hop_count = config.is_gateway ? 0 : kNoRoute;
     config.max_depth_m = 2;
+    config.totaliser_count = 1;
     config.log = {plan.record_capacity, plan.spool_capacity, 1};
   }
   for (const auto& [first, second] : plan.links) {
@@ -174,7 +177,8 @@ void TestNetwork::transmit_frame(TestSite& site) {
   }
   ++frame_count;
   for (const NeighbourConfig& neighbour : site.neighbours) {
-    if (!site.is_cut_off && !sites[neighbour.site].is_cut_off && !random.draw_bool(loss)) {
+    if (is_uplink_frame_for(payload, neighbour.site) && !site.is_cut_off &&
+        !sites[neighbour.site].is_cut_off && !random.draw_bool(loss)) {
       send_packet(site.config.site, neighbour.site, std::span(payload).first(size),
                   min_delay_ms + random.draw_index(max_delay_ms - min_delay_ms + 1));
     }

@@ -60,6 +60,7 @@ class TestSite final : public Platform {
   SiteCondition condition;
   ActuatorReading actuator;
   std::vector<Record> sent_commands;
+  ControllerStorage storage;
   std::optional<EventLog> log;
   std::optional<SpillLogger> spill_logger;
   std::optional<Uplink> uplink;

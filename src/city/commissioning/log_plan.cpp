@@ -21,7 +21,6 @@ constexpr uint32_t kRecordsPerFloodTotaliser = 7 * 60;        // Flooding for an
 constexpr uint32_t kBaseItemCount = 128;
 constexpr uint32_t kItemsPerActuatorSite = 32;
 constexpr uint32_t kItemsPerSensorSite = 4;
-constexpr uint32_t kMaxItemCount = 16'384;
 
 void size_ring(const City& city, SiteConfig& config) {
   config.log.record_capacity = kBaseRecordCount + kRecordsPerActuator * config.actuators.size();
@@ -43,7 +42,7 @@ void size_spools(std::vector<SiteConfig>& sites) {
   for (const SiteIndex index : farthest_first) {
     SiteConfig& site = sites[index];
     item_counts[index] += site.actuators.empty() ? kItemsPerSensorSite : kItemsPerActuatorSite;
-    site.log.spool_capacity = std::min(kBaseItemCount + item_counts[index], kMaxItemCount);
+    site.log.spool_capacity = std::min(kBaseItemCount + item_counts[index], kMaxSpoolCapacity);
     if (!site.is_gateway && site.gateway_hop_count != kNoRoute) {
       const auto next_hop =
           std::ranges::min_element(site.neighbours, {}, &NeighbourConfig::gateway_hop_count);

@@ -24,12 +24,16 @@ constexpr uint64_t get_checkpoint_offset(uint8_t index) {
 
 }  // namespace
 
-EventLog::EventLog(const SiteConfig& config, Disk& disk, uint32_t epoch, RecordKey synced_key)
-    : capacity_(config.log.record_capacity),
-      next_key_{epoch, 1},
-      disk_(disk),
-      offset_(get_log_offset(config.log)),
-      synced_key_at_boot_(synced_key) {}
+EventLog::Ring::Ring(const SiteConfig& config, Disk& site_disk, uint32_t epoch, RecordKey synced_key)
+    : disk(site_disk),
+      next_key{epoch, 1},
+      synced_key_at_boot(synced_key),
+      offset(get_log_offset(config.log)),
+      capacity(config.log.record_capacity) {}
+
+EventLog::EventLog(const SiteConfig& config, ControllerMemory& memory, Disk& disk, uint32_t epoch,
+                   RecordKey synced_key)
+    : ring_(memory.cold.create<Ring>(config, disk, epoch, synced_key)) {}
 
 void EventLog::open(const Sample& sample) {
   is_recovered_ = is_recovered_ || recover();
@@ -38,7 +42,7 @@ void EventLog::open(const Sample& sample) {
   }
   // The I/O module is not on the disk, so its keys expose a rollback. A command may have reached it from a
   // cycle that did not live to store the synced key.
-  const bool has_lost_records = synced_key_at_boot_ > get_last_key() ||
+  const bool has_lost_records = ring_.synced_key_at_boot > get_last_key() ||
                                 std::ranges::any_of(sample.actuators, [&](const ActuatorReading& actuator) {
                                   return actuator.last_key > get_last_key();
                                 });
@@ -49,27 +53,30 @@ void EventLog::open(const Sample& sample) {
 
 bool EventLog::recover() {
   // A killed process may have left unsynced records, and the boot record will assert that they are durable.
-  if (!disk_.reserve(offset_ + capacity_ * uint64_t{kLogSlotSize}) || !disk_.sync() || !find_end()) {
+  if (!ring_.disk.reserve(ring_.offset + ring_.capacity * uint64_t{kLogSlotSize}) || !ring_.disk.sync() ||
+      !find_end()) {
     return false;
   }
-  acknowledged_ = find_cursor_after(std::min(read_acknowledged_key(), get_last_key()));
+  ring_.acknowledged = find_cursor_after(std::min(read_acknowledged_key(), get_last_key()));
   return true;
 }
 
 // The newest lap starts at slot 0, and keys rise along it. A record after a hole counts only if it starts a
 // group: otherwise it survived a torn write, and neither it nor the hole was ever reported durable.
 bool EventLog::find_end() {
-  end_ = {capacity_, {}};
-  const uint64_t lap_end = 2 * uint64_t{capacity_};
-  for (uint64_t position = capacity_; position < std::min(lap_end, end_.position + kMaxDamagedSlotCount);
-       ++position) {
+  ring_.end_position = ring_.capacity;
+  last_key_ = {};
+  const uint64_t lap_end = 2 * uint64_t{ring_.capacity};
+  for (uint64_t position = ring_.capacity;
+       position < std::min(lap_end, ring_.end_position + kMaxDamagedSlotCount); ++position) {
     std::optional<LogSlot> slot;
     if (!read_slot(position, slot)) {
       return false;
     }
-    if (slot && slot->record.key > end_.previous_key &&
-        (slot->starts_group || slot->record.key == get_next_key(end_.previous_key))) {
-      end_ = {position + 1, slot->record.key};
+    if (slot && slot->record.key > last_key_ &&
+        (slot->starts_group || slot->record.key == get_next_key(last_key_))) {
+      ring_.end_position = position + 1;
+      last_key_ = slot->record.key;
     }
   }
   return true;
@@ -79,7 +86,7 @@ RecordKey EventLog::read_acknowledged_key() const {
   RecordKey key;
   for (uint8_t index = 0; index < kCheckpointCount; ++index) {
     Checkpoint checkpoint;
-    if (disk_.read(get_checkpoint_offset(index), checkpoint) &&
+    if (ring_.disk.read(get_checkpoint_offset(index), checkpoint) &&
         is_block_intact(checkpoint, kCheckpointSeed)) {
       key = std::max(key, WireReader(std::span(checkpoint).subspan<kChecksumSize>()).read<RecordKey>());
     }
@@ -89,29 +96,33 @@ RecordKey EventLog::read_acknowledged_key() const {
 
 std::optional<RecordKey> EventLog::append(const Record& record) {
   if (is_bug_planted("overwrite_unacknowledged") && get_backlog_count() - buffered_count_ > 3) {
-    acknowledged_.position = end_.position - 3;
+    ring_.acknowledged.position = ring_.end_position - 3;
   }
   // A group does not wrap, so slot 0 always starts one.
-  const bool is_group_full = buffered_count_ == kMaxGroupCount ||
-                             (buffered_count_ > 0 && (end_.position + buffered_count_) % capacity_ == 0);
-  if (!is_open_ || get_free_count() == 0 || (is_group_full && !write_buffer())) {
+  const bool is_group_full =
+      buffered_count_ == kMaxGroupCount ||
+      (buffered_count_ > 0 && (ring_.end_position + buffered_count_) % ring_.capacity == 0);
+  if (!is_open_ || is_full_ || (is_group_full && !write_buffer())) {
     return std::nullopt;
   }
   LogSlot slot{record, buffered_count_ == 0};
-  slot.record.key = next_key_;
-  encode_log_slot(slot, std::span(buffer_).subspan(buffered_count_ * kLogSlotSize).first<kLogSlotSize>());
+  slot.record.key = ring_.next_key;
+  encode_log_slot(slot,
+                  std::span(ring_.buffer).subspan(buffered_count_ * kLogSlotSize).first<kLogSlotSize>());
   ++buffered_count_;
-  next_key_ = get_next_key(next_key_);
+  is_full_ = get_free_count() == 0;
+  ring_.next_key = get_next_key(ring_.next_key);
   return slot.record.key;
 }
 
 // A failed sync may have dropped the written pages, so each attempt writes the whole group again.
 bool EventLog::write_buffer() {
-  has_failed_ = !disk_.write(get_slot_offset(end_.position),
-                             std::span(buffer_).first(buffered_count_ * kLogSlotSize)) ||
-                !(is_bug_planted("skip_sync") || disk_.sync());
+  has_failed_ = !ring_.disk.write(get_slot_offset(ring_.end_position),
+                                  std::span(ring_.buffer).first(buffered_count_ * kLogSlotSize)) ||
+                !(is_bug_planted("skip_sync") || ring_.disk.sync());
   if (!has_failed_) {
-    end_ = {end_.position + buffered_count_, {next_key_.epoch, next_key_.sequence - 1}};
+    ring_.end_position += buffered_count_;
+    last_key_ = {ring_.next_key.epoch, ring_.next_key.sequence - 1};
     buffered_count_ = 0;
   }
   return !has_failed_;
@@ -119,7 +130,7 @@ bool EventLog::write_buffer() {
 
 bool EventLog::read_slot(uint64_t position, std::optional<LogSlot>& slot) const {
   std::array<uint8_t, kLogSlotSize> bytes;
-  if (!disk_.read(get_slot_offset(position), bytes)) {
+  if (!ring_.disk.read(get_slot_offset(position), bytes)) {
     return false;
   }
   slot = repair_log_slot(bytes);
@@ -129,11 +140,12 @@ bool EventLog::read_slot(uint64_t position, std::optional<LogSlot>& slot) const 
 std::optional<Record> EventLog::read_next(LogCursor& cursor) const {
   // A cursor that was moved back for a refill does not hold back the writer, which may have passed it.
   uint64_t position =
-      std::max(cursor.position, std::min(acknowledged_.position, end_.position + kMaxGroupCount - capacity_));
+      std::max(cursor.position,
+               std::min(ring_.acknowledged.position, ring_.end_position + kMaxGroupCount - ring_.capacity));
   if (is_bug_planted("overwrite_unacknowledged")) {
-    position = std::max(position, acknowledged_.position);
+    position = std::max(position, ring_.acknowledged.position);
   }
-  for (; position < end_.position; ++position) {
+  for (; position < ring_.end_position; ++position) {
     std::optional<LogSlot> slot;
     if (!read_slot(position, slot)) {
       return std::nullopt;
@@ -143,15 +155,18 @@ std::optional<Record> EventLog::read_next(LogCursor& cursor) const {
       return slot->record;
     }
   }
-  cursor.position = end_.position;
+  cursor.position = ring_.end_position;
   return std::nullopt;
 }
 
 LogCursor EventLog::find_cursor_after(RecordKey key) const {
-  LogCursor cursor{end_.position, key};
+  LogCursor cursor{ring_.end_position, key};
+  if (key >= last_key_) {
+    return cursor;
+  }
   RecordKey later_key = get_next_key(get_last_key());
-  for (uint64_t position = end_.position;
-       position > end_.position - capacity_ && cursor.position - position < kMaxDamagedSlotCount;) {
+  for (uint64_t position = ring_.end_position;
+       position > ring_.end_position - ring_.capacity && cursor.position - position < kMaxDamagedSlotCount;) {
     std::optional<LogSlot> slot;
     // An unreadable slot may hold a record, so the cursor must not be left after it.
     if (!read_slot(--position, slot)) {
@@ -167,16 +182,17 @@ LogCursor EventLog::find_cursor_after(RecordKey key) const {
 }
 
 void EventLog::acknowledge(const LogCursor& cursor) {
-  if (cursor.position <= acknowledged_.position) {
+  if (cursor.position <= ring_.acknowledged.position) {
     return;
   }
-  acknowledged_ = cursor;
+  ring_.acknowledged = cursor;
+  is_full_ = false;
   Checkpoint checkpoint;
   WireWriter{std::span(checkpoint).subspan<kChecksumSize>()}.write(cursor.previous_key);
   seal_block(checkpoint, kCheckpointSeed);
   // Neither a failure nor the missing sync matters: an older checkpoint only uploads some records twice.
-  disk_.write(get_checkpoint_offset(checkpoint_index_), checkpoint);
-  checkpoint_index_ = (checkpoint_index_ + 1) % kCheckpointCount;
+  ring_.disk.write(get_checkpoint_offset(ring_.checkpoint_index), checkpoint);
+  ring_.checkpoint_index = (ring_.checkpoint_index + 1) % kCheckpointCount;
 }
 
 }  // namespace stormmesh

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "controller/arena.h"
 #include "controller/platform.h"
 #include "protocol/record.h"
 #include "protocol/site_config.h"
@@ -24,7 +25,8 @@ class EventLog {
  public:
   // `epoch` comes from the hardware boot counter and starts at 1. `synced_key` is the last value of
   // get_last_key() that an earlier boot stored in the I/O module.
-  EventLog(const SiteConfig& config, Disk& disk, uint32_t epoch, RecordKey synced_key = {});
+  EventLog(const SiteConfig& config, ControllerMemory& memory, Disk& disk, uint32_t epoch,
+           RecordKey synced_key = {});
 
   // Call first in every cycle. The first call that succeeds recovers the ring and commits the boot record.
   void handle_sample(const Sample& sample) {
@@ -41,19 +43,21 @@ class EventLog {
   bool commit() { return buffered_count_ == 0 ? is_open_ : write_buffer(); }
 
   // False if a command could not be logged now. The controller then stops its heartbeat.
-  bool is_healthy() const { return is_open_ && !has_failed_ && get_free_count() > 0; }
+  bool is_healthy() const { return is_open_ && !has_failed_ && !is_full_; }
   // The ring can be read. A full ring is recovered and uploaded before it has room for the boot record.
   bool is_recovered() const { return is_recovered_; }
   // The historian has acknowledged every record.
   bool is_drained() const { return is_open_ && get_backlog_count() == 0; }
-  uint32_t get_backlog_count() const { return end_.position - acknowledged_.position + buffered_count_; }
-  uint32_t get_free_count() const { return capacity_ - get_backlog_count(); }
-  uint32_t get_capacity() const { return capacity_; }
+  uint32_t get_backlog_count() const {
+    return ring_.end_position - ring_.acknowledged.position + buffered_count_;
+  }
+  uint32_t get_free_count() const { return ring_.capacity - get_backlog_count(); }
+  uint32_t get_capacity() const { return ring_.capacity; }
   // Of the last durable record.
-  RecordKey get_last_key() const { return end_.previous_key; }
+  RecordKey get_last_key() const { return last_key_; }
 
-  const LogCursor& get_acknowledged_cursor() const { return acknowledged_; }
-  uint32_t count_records_after(const LogCursor& cursor) const { return end_.position - cursor.position; }
+  const LogCursor& get_acknowledged_cursor() const { return ring_.acknowledged; }
+  uint32_t count_records_after(const LogCursor& cursor) const { return ring_.end_position - cursor.position; }
   // Reads the durable record after `cursor`, skipping damaged slots, and advances `cursor` past it.
   std::optional<Record> read_next(LogCursor& cursor) const;
   // The point before the oldest record in the ring whose key exceeds `key`.
@@ -65,28 +69,39 @@ class EventLog {
   // The most records in one write, and so the most that one power loss can tear.
   static constexpr uint32_t kMaxGroupCount = 32;
 
+  // What a cycle that logs nothing does not touch.
+  struct Ring {
+    Ring(const SiteConfig& config, Disk& site_disk, uint32_t epoch, RecordKey synced_key);
+
+    Disk& disk;
+    uint64_t end_position = 0;
+    LogCursor acknowledged;
+    RecordKey next_key;
+    RecordKey synced_key_at_boot;
+    uint32_t offset;
+    uint32_t capacity;
+    uint8_t checkpoint_index = 0;
+    std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer;
+  };
+
   void open(const Sample& sample);
   bool recover();
   bool find_end();
   RecordKey read_acknowledged_key() const;
   bool write_buffer();
-  uint64_t get_slot_offset(uint64_t position) const { return offset_ + position % capacity_ * kLogSlotSize; }
+  uint64_t get_slot_offset(uint64_t position) const {
+    return ring_.offset + position % ring_.capacity * kLogSlotSize;
+  }
   // False if the disk fails. `slot` is empty if the bytes hold no record.
   bool read_slot(uint64_t position, std::optional<LogSlot>& slot) const;
 
+  Ring& ring_;
+  RecordKey last_key_;
   bool is_open_ = false;  // The boot record has been appended.
   bool is_recovered_ = false;
   bool has_failed_ = false;
+  bool is_full_ = false;
   uint8_t buffered_count_ = 0;
-  uint8_t checkpoint_index_ = 0;
-  uint32_t capacity_;
-  LogCursor end_;
-  LogCursor acknowledged_;
-  RecordKey next_key_;
-  Disk& disk_;
-  uint64_t offset_;
-  RecordKey synced_key_at_boot_;
-  std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer_;
 };
 
 }  // namespace stormmesh

@@ -1,5 +1,7 @@
 #include "controller/event_log/order_book.h"
 
+#include <algorithm>
+#include <array>
 #include <bit>
 
 namespace stormmesh {
@@ -12,10 +14,14 @@ using AuthorWords = std::array<int64_t, kMaxAuthorSize / sizeof(int64_t)>;
 void OrderBook::restore(const EventLog& log) {
   LogCursor cursor = log.find_cursor_after({});
   while (const std::optional<Record> record = log.read_next(cursor)) {
-    if (record->kind == RecordKind::kOrder && record->asset < kMaxActuators) {
+    if (record->kind == RecordKind::kOrder && record->asset < standing_.size()) {
       standing_[record->asset] = parse_order_record(*record);
     }
   }
+}
+
+bool OrderBook::has_orders() const {
+  return std::ranges::any_of(standing_, [](const StandingOrder& order) { return order.id != 0; });
 }
 
 void OrderBook::accept(const Order& order) {

@@ -1,8 +1,8 @@
 // The operators' orders that stand at a site. They live in its log, so they survive restarts.
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <span>
 
 #include "controller/event_log/event_log.h"
 #include "protocol/order.h"
@@ -11,6 +11,10 @@ namespace stormmesh {
 
 class OrderBook {
  public:
+  OrderBook(const SiteConfig& config, Arena& arena)
+      : standing_(arena.create_array<StandingOrder>(config.actuators.size())),
+        accepted_(arena.create_array<Order>(config.actuators.size())) {}
+
   // Reads the newest order for each actuator from a recovered log.
   void restore(const EventLog& log);
 
@@ -19,6 +23,7 @@ class OrderBook {
   // Logs the accepted orders with their authors, which makes them stand. Returns whether it logged any.
   bool log_orders(const Sample& sample, EventLog& log);
 
+  bool has_orders() const;
   const StandingOrder& get_standing_order(uint8_t actuator_index) const { return standing_[actuator_index]; }
 
  private:
@@ -27,8 +32,8 @@ class OrderBook {
   // A bit for each actuator.
   uint8_t accepted_bits_ = 0;
   uint8_t logged_bits_ = 0;  // The standing order was logged in this epoch.
-  std::array<StandingOrder, kMaxActuators> standing_;
-  std::array<Order, kMaxActuators> accepted_;
+  std::span<StandingOrder> standing_;
+  std::span<Order> accepted_;
 };
 
 }  // namespace stormmesh

@@ -3,6 +3,8 @@
 namespace stormmesh {
 namespace {
 
+constexpr uint32_t kReadingMask = INT32_MAX;
+
 // A skipped reading's volume is in the next one.
 bool has_room_for_reading(const EventLog& log) {
   return log.get_free_count() > log.get_capacity() / LogConfig::kReserveDivisor;
@@ -19,48 +21,53 @@ bool advance_deadline(int64_t& deadline_ms, int64_t now_ms, int64_t period_ms) {
 
 }  // namespace
 
+SpillLogger::SpillLogger(const SiteConfig& config, ControllerMemory& memory)
+    : state_(memory.cold.create<ScanState>(
+          ScanState{config.log, memory.cold.create_array<Totaliser>(config.totaliser_count)})) {}
+
 void SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
   if (sample.is_final) {
     log_final_readings(sample, log);
     return;
   }
   const bool is_spill_reading_due =
-      advance_deadline(next_spill_reading_ms_, sample.time_ms, kSpillReadingPeriodMs);
+      advance_deadline(state_.next_spill_reading_ms, sample.time_ms, kSpillReadingPeriodMs);
   const bool is_idle_reading_due =
-      advance_deadline(next_idle_reading_ms_, sample.time_ms, kIdleReadingPeriodMs);
+      advance_deadline(state_.next_idle_reading_ms, sample.time_ms, kIdleReadingPeriodMs);
   const auto count = static_cast<uint16_t>(sample.totalisers_ml.size());
   is_any_spilling_ = false;
   for (uint16_t index = 0; index < count; ++index) {
+    Totaliser& totaliser = state_.totalisers[index];
     const int64_t total_ml = sample.totalisers_ml[index];
-    const bool has_moved = has_baseline_ && static_cast<uint32_t>(total_ml) != previous_ml_[index];
+    const bool has_moved = state_.has_baseline && (total_ml & kReadingMask) != totaliser.previous_ml;
     // After a boot, a reading accounts for what spilled while the controller was down.
-    const bool needs_idle_reading =
-        (is_idle_reading_due && config_.is_river_totaliser[index]) || (!has_baseline_ && total_ml != 0);
-    if (has_moved != is_spilling_[index]) {
+    const bool needs_idle_reading = (is_idle_reading_due && state_.config.is_river_totaliser[index]) ||
+                                    (!state_.has_baseline && total_ml != 0);
+    if (has_moved != (totaliser.is_spilling != 0)) {
       log_reading(sample, index, has_moved ? SpillPhase::kStart : SpillPhase::kStop, log);
     } else if (has_moved ? is_spill_reading_due : needs_idle_reading) {
       log_reading(sample, index, has_moved ? SpillPhase::kContinue : SpillPhase::kIdle, log);
     }
-    previous_ml_[index] = static_cast<uint32_t>(total_ml);
-    is_spilling_[index] = has_moved;
+    totaliser.previous_ml = total_ml & kReadingMask;
+    totaliser.is_spilling = has_moved ? 1 : 0;
     is_any_spilling_ |= has_moved;
   }
-  has_baseline_ = true;
+  state_.has_baseline = true;
   if (is_any_spilling_) {
     next_scan_ms_ = 0;
   } else {
-    next_scan_ms_ = config_.is_river_totaliser.any() ? next_idle_reading_ms_ : INT64_MAX;
+    next_scan_ms_ = state_.config.is_river_totaliser.any() ? state_.next_idle_reading_ms : INT64_MAX;
   }
 }
 
 void SpillLogger::log_final_readings(const Sample& sample, EventLog& log) {
   is_any_spilling_ = false;
   const size_t count = sample.totalisers_ml.size();
-  while (final_count_ < count && log_reading(sample, final_count_, SpillPhase::kFinal, log)) {
-    ++final_count_;
+  while (state_.final_count < count && log_reading(sample, state_.final_count, SpillPhase::kFinal, log)) {
+    ++state_.final_count;
   }
-  if (final_count_ == count && log.append({{}, sample.time_ms, RecordKind::kFinal})) {
-    ++final_count_;
+  if (state_.final_count == count && log.append({{}, sample.time_ms, RecordKind::kFinal})) {
+    ++state_.final_count;
   }
 }
 

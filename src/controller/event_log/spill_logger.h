@@ -2,9 +2,8 @@
 // a volume but neither loses nor doubles it.
 #pragma once
 
-#include <array>
-#include <bitset>
 #include <cstdint>
+#include <span>
 
 #include "controller/event_log/event_log.h"
 #include "protocol/site_config.h"
@@ -19,12 +18,12 @@ inline constexpr int64_t kIdleReadingPeriodMs = 900'000;
 
 class SpillLogger {
  public:
-  explicit SpillLogger(const SiteConfig& config) : config_(config.log) {}
+  SpillLogger(const SiteConfig& config, ControllerMemory& memory);
 
   // Appends the readings that are due, and the kFinal record once the run has ended. The caller commits.
   void observe(const Sample& sample, EventLog& log) {
     // Totalisers never fall, so an unchanged sum means that none has moved.
-    const int64_t sum_ml = sum_totalisers_ml(sample);
+    const auto sum_ml = static_cast<uint32_t>(sum_totalisers_ml(sample));
     if (sum_ml != sum_ml_ || sample.time_ms >= next_scan_ms_ || sample.is_final) {
       sum_ml_ = sum_ml;
       scan_totalisers(sample, log);
@@ -36,21 +35,29 @@ class SpillLogger {
   bool is_spilling() const { return is_any_spilling_; }
 
  private:
+  struct Totaliser {
+    uint32_t previous_ml : 31 = 0;  // The low bits of the previous reading, which suffice to see a change.
+    uint32_t is_spilling : 1 = 0;
+  };
+
+  // What only a scan touches.
+  struct ScanState {
+    const LogConfig& config;
+    std::span<Totaliser> totalisers;
+    int64_t next_spill_reading_ms = 0;
+    int64_t next_idle_reading_ms = 0;
+    bool has_baseline = false;
+    uint16_t final_count = 0;  // Final readings logged; one more than the totalisers after the kFinal record.
+  };
+
   void scan_totalisers(const Sample& sample, EventLog& log);
   void log_final_readings(const Sample& sample, EventLog& log);
-  bool log_reading(const Sample& sample, uint16_t index, SpillPhase phase, EventLog& log);
+  static bool log_reading(const Sample& sample, uint16_t index, SpillPhase phase, EventLog& log);
 
-  int64_t sum_ml_ = 0;
+  ScanState& state_;
   int64_t next_scan_ms_ = 0;
+  uint32_t sum_ml_ = 0;  // The low bits, as in Totaliser.
   bool is_any_spilling_ = false;
-  bool has_baseline_ = false;
-  uint16_t final_count_ = 0;  // Final readings logged; one more than the totalisers after the kFinal record.
-  int64_t next_spill_reading_ms_ = 0;
-  int64_t next_idle_reading_ms_ = 0;
-  const LogConfig& config_;
-  std::bitset<kMaxTotalisers> is_spilling_;
-  // The low halves of the previous readings, which suffice to see a change.
-  std::array<uint32_t, kMaxTotalisers> previous_ml_;
 };
 
 }  // namespace stormmesh

@@ -1,6 +1,7 @@
 #include "controller/event_log/status_reporter.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace stormmesh {
 namespace {
@@ -16,17 +17,20 @@ uint32_t round_into(float value, float max_value) {
 
 }  // namespace
 
-// Eight standard deviations, so that noise alone sends nothing.
-StatusReporter::StatusReporter(const SiteConfig& config)
-    : depth_step_m_(std::max(0.125F * config.max_depth_m, 8 * config.sensor_noise_m)) {}
+ReportedRange make_reported_range(const SiteConfig& config, const Sample& sample, SiteCondition condition) {
+  // Eight standard deviations, so that noise alone sends nothing.
+  const float step_m = std::max(0.125F * config.max_depth_m, 8 * config.sensor_noise_m);
+  return {sample.depth_m - step_m, sample.depth_m + step_m, condition};
+}
 
-Status StatusReporter::make_status(const Sample& sample, SiteCondition condition) {
-  // All sites share the period's phase, so that their statuses share frames.
+// All sites share the period's phase, so that their statuses share frames.
+int64_t get_next_status_ms(const Sample& sample, SiteCondition condition) {
   const bool is_awaited = sample.is_final || condition.mode == OperatingMode::kOverride;
   const int64_t period_ms = is_awaited ? kAwaitedStatusPeriodMs : kIdleStatusPeriodMs;
-  due_ms_ = (sample.time_ms / period_ms + 1) * period_ms;
-  depth_m_ = sample.depth_m;
-  condition_ = condition;
+  return (sample.time_ms / period_ms + 1) * period_ms;
+}
+
+Status make_status(const Sample& sample, SiteCondition condition) {
   Status status{sample.time_ms, round_into(sample.depth_m * 1000, 1e6F), condition.mode,
                 condition.alarm_bits};
   for (const ActuatorReading& actuator : sample.actuators) {

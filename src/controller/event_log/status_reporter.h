@@ -1,7 +1,6 @@
 // Decides when a site reports its state for the dashboard: on a change, and otherwise rarely.
 #pragma once
 
-#include <cmath>
 #include <cstdint>
 
 #include "protocol/site_config.h"
@@ -21,27 +20,23 @@ struct SiteCondition {
   bool operator==(const SiteCondition&) const = default;
 };
 
-class StatusReporter {
- public:
-  explicit StatusReporter(const SiteConfig& config);
+// The states that differ too little from the last status for a new one.
+struct ReportedRange {
+  float low_m = 0;
+  float high_m = 0;
+  SiteCondition condition;
 
-  bool is_due(const Sample& sample, SiteCondition condition) const {
-    return sample.time_ms >= due_ms_ || condition != condition_ ||
-           std::fabs(sample.depth_m - depth_m_) > depth_step_m_;
+  // A depth of NaN counts as unchanged.
+  bool contains(const Sample& sample, SiteCondition present) const {
+    return !(sample.depth_m < low_m || sample.depth_m > high_m) && present == condition;
   }
-  bool has_new_alarm(SiteCondition condition) const {
-    return (condition.alarm_bits & ~condition_.alarm_bits) != 0;
-  }
-  void set_due() { due_ms_ = 0; }
-
-  // Fills the fields that come from `sample` and `condition`, and counts them as reported.
-  Status make_status(const Sample& sample, SiteCondition condition);
-
- private:
-  int64_t due_ms_ = 0;
-  float depth_m_ = 0;
-  float depth_step_m_;
-  SiteCondition condition_;
+  bool lacks_alarm(SiteCondition present) const { return (present.alarm_bits & ~condition.alarm_bits) != 0; }
 };
+
+// Fills the fields that come from `sample` and `condition`.
+Status make_status(const Sample& sample, SiteCondition condition);
+ReportedRange make_reported_range(const SiteConfig& config, const Sample& sample, SiteCondition condition);
+// When the status after that of `sample` is due, if nothing changes.
+int64_t get_next_status_ms(const Sample& sample, SiteCondition condition);
 
 }  // namespace stormmesh

@@ -3,6 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "controller/event_log/downlink_relay.h"
+#include "controller/event_log/log_exporter.h"
+#include "controller/event_log/order_book.h"
+#include "controller/event_log/spool.h"
+#include "controller/event_log/upload_link.h"
+
 namespace stormmesh {
 namespace {
 
@@ -18,22 +24,59 @@ static_assert(kMaxDownlinkSize <= kMaxPayloadSize);
 
 }  // namespace
 
-Uplink::Uplink(const SiteConfig& config, Platform& platform, EventLog& log, uint32_t epoch)
-    : status_(config),
-      log_(log),
-      exporter_(config.site, log),
-      config_(config),
-      platform_(platform),
-      spool_(config, platform.get_disk()),
-      link_(config, spool_, epoch) {}
+struct Uplink::State {
+  State(const SiteConfig& site_config, Arena& arena, Platform& site_platform, EventLog& site_log,
+        uint32_t epoch)
+      : config(site_config),
+        platform(site_platform),
+        log(site_log),
+        spool(config, platform.get_disk()),
+        link(config, arena, spool, epoch),
+        exporter(config.site, log),
+        orders(config, arena) {}
+
+  // Frames bring no sample, so their time on the I/O clock follows from that of the last cycle.
+  int64_t convert_to_io_ms(Instant time) const { return (time - io_origin).count(); }
+  bool has_downlink_frame() const { return has_downlink_work && downlink_relay.has_due_frame(); }
+
+  const SiteConfig& config;
+  Platform& platform;
+  EventLog& log;
+  Instant io_origin;
+  int64_t status_due_ms = 0;
+  uint32_t status_end = 0;  // The spool index after the last status.
+  bool has_run_ended = false;
+  bool has_downlink_work = false;  // Saves most cycles from touching `orders` and `downlink_relay`.
+  Spool spool;
+  UploadLink link;
+  LogExporter exporter;
+  OrderBook orders;
+  DownlinkRelay downlink_relay;
+};
+
+Uplink::Uplink(const SiteConfig& config, ControllerMemory& memory, Platform& platform, EventLog& log,
+               uint32_t epoch)
+    : state_(memory.cold.create<State>(config, memory.cold, platform, log, epoch)),
+      hop_count_(state_.link.get_hop_count()) {}
 
 void Uplink::start() {
-  has_started_ = true;
-  spool_.recover();
-  exporter_.start();
-  if (!config_.actuators.empty()) {
-    orders_.restore(log_);
+  if (!state_.log.is_recovered()) {
+    return;
   }
+  has_started_ = true;
+  state_.spool.recover();
+  state_.exporter.start();
+  if (!state_.config.actuators.empty()) {
+    state_.orders.restore(state_.log);
+    has_orders_ = state_.orders.has_orders();
+  }
+}
+
+void Uplink::schedule_batch(const Sample& sample, SiteCondition condition, const EventLog& log) {
+  noticed_sequence_ = static_cast<uint16_t>(log.get_last_key().sequence);
+  wake_ms_ =
+      std::min(wake_ms_, reported_.lacks_alarm(condition) ? sample.time_ms
+                                                          : get_batch_time_ms(sample.time_ms, hop_count_));
 }
 
 void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition condition) {
@@ -42,119 +85,149 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   if (!has_started_) {
     return;
   }
-  if (sample.is_final && !has_run_ended_) {
-    has_run_ended_ = true;
-    status_.set_due();
+  state_.io_origin = now - Duration(sample.time_ms);
+  if (sample.is_final && !state_.has_run_ended) {
+    state_.has_run_ended = true;
+    state_.status_due_ms = 0;
   }
-  const bool is_batch_time = sample.time_ms >= batch_ms_;
-  bool has_order = false;
-  if (has_downlink_work_) {
-    has_order = orders_.log_orders(sample, log_);
-    downlink_relay_.start_cycle();
-    has_downlink_work_ = !downlink_relay_.is_idle();
-  }
-  const bool is_urgent = has_order || has_run_ended_;
-  const bool has_backlog = exporter_.get_unexported_count() > kBacklogRecordCount;
+  // The sample of the batch's own time may be missing.
+  const bool is_batch_time =
+      get_batch_time_ms(std::min(wake_ms_, sample.time_ms), hop_count_) <= sample.time_ms;
+  const bool is_urgent = run_downlink_cycle(sample) || state_.has_run_ended;
+  const bool has_backlog = state_.exporter.get_unexported_count() > kBacklogRecordCount;
   if (is_batch_time || is_urgent || has_backlog) {
     // A congested spool takes only full items, so that it carries more and has room for the sites upstream.
-    if (is_urgent || has_backlog || !spool_.is_congested()) {
-      exporter_.export_records(spool_, is_urgent);
+    if (is_urgent || has_backlog || !state_.spool.is_congested()) {
+      state_.exporter.export_records(state_.spool, is_urgent);
     }
     const bool has_urgent_status = report_status(sample, condition);
-    link_.release_items(is_urgent || has_urgent_status);
+    state_.link.release_items(is_urgent || has_urgent_status);
+  } else if (reported_.lacks_alarm(condition) && report_status(sample, condition)) {
+    state_.link.release_items(true);
   }
-  link_.start_cycle(sample.time_ms, is_batch_time, has_run_ended_);
+  state_.link.start_cycle(sample.time_ms, is_batch_time, state_.has_run_ended);
   send_backhaul_messages();
-  schedule_frame(now + get_transmit_delay(config_.site));
+  schedule_frame(now + get_transmit_delay(state_.config.site));
+  schedule_cycle(sample.time_ms);
+}
 
-  batch_ms_ = link_.get_next_batch_time_ms(sample.time_ms);
-  wake_ms_ = has_backlog || has_downlink_work_ ? 0 : link_.get_wake_time_ms(sample_ms_);
+// Returns whether it logged an order.
+bool Uplink::run_downlink_cycle(const Sample& sample) {
+  if (!state_.has_downlink_work) {
+    return false;
+  }
+  const bool has_logged = state_.orders.log_orders(sample, state_.log);
+  has_orders_ = state_.orders.has_orders();
+  state_.downlink_relay.start_cycle();
+  state_.has_downlink_work = !state_.downlink_relay.is_idle();
+  return has_logged;
 }
 
 // Returns whether it added an urgent status to the spool.
 bool Uplink::report_status(const Sample& sample, SiteCondition condition) {
+  const bool is_due = sample.time_ms >= state_.status_due_ms || !reported_.contains(sample, condition);
   // Statuses must not queue up behind a blocked link: only the newest is of use.
-  if (!status_.is_due(sample, condition) || link_.get_delivered_end() < status_end_ ||
-      spool_.is_congested()) {
+  if (!is_due || state_.link.get_delivered_end() < state_.status_end || state_.spool.is_congested()) {
     return false;
   }
-  const bool is_urgent = has_run_ended_ || status_.has_new_alarm(condition);
-  Status status = status_.make_status(sample, condition);
-  status.backlog_count = log_.get_backlog_count();
-  status.acknowledged_key = exporter_.get_acknowledged_key();
+  const bool is_urgent = state_.has_run_ended || reported_.lacks_alarm(condition);
+  Status status = make_status(sample, condition);
+  status.backlog_count = state_.log.get_backlog_count();
+  status.acknowledged_key = state_.exporter.get_acknowledged_key();
   ItemBuffer buffer;
-  spool_.append(encode_status(config_.site, status, is_urgent, buffer), ItemType::kStatus);
-  status_end_ = spool_.get_end();
+  state_.spool.append(encode_status(state_.config.site, status, is_urgent, buffer), ItemType::kStatus);
+  state_.status_end = state_.spool.get_end();
+  state_.status_due_ms = get_next_status_ms(sample, condition);
+  reported_ = make_reported_range(state_.config, sample, condition);
   return is_urgent;
+}
+
+void Uplink::schedule_cycle(int64_t now_ms) {
+  hop_count_ = state_.link.get_hop_count();
+  const uint32_t unexported_count = state_.exporter.get_unexported_count();
+  if (unexported_count > kBacklogRecordCount || state_.has_downlink_work) {
+    wake_ms_ = now_ms + 1;
+    return;
+  }
+  const int64_t own_item_ms = unexported_count > 0 ? 0 : state_.status_due_ms;
+  wake_ms_ = std::min(get_batch_time_ms(std::max(own_item_ms, now_ms + 1), hop_count_),
+                      state_.link.get_wake_time_ms(now_ms));
 }
 
 void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
                           Duration waited) {
-  if (!has_started_ || neighbour_index >= config_.neighbours.size()) {
+  if (!has_started_ || !state_.link.has_neighbour(neighbour_index)) {
     return;
   }
   if (LinkFrameReader frame(payload); frame.is_valid()) {
-    const uint32_t previous_begin = spool_.get_begin();
-    link_.handle_neighbour_frame(sample_ms_, neighbour_index, frame, waited);
-    follow_link(previous_begin);
+    const int64_t now_ms = state_.convert_to_io_ms(now);
+    const uint32_t previous_begin = state_.spool.get_begin();
+    state_.link.handle_neighbour_frame(now_ms, neighbour_index, frame, waited);
+    follow_link(now_ms, previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(payload);
-             downlink && (!downlink->is_tree_only || link_.is_next_hop(neighbour_index))) {
-    handle_downlink(*downlink);
-    schedule_frame(now);
+             downlink && (!downlink->is_tree_only || state_.link.is_next_hop(neighbour_index))) {
+    handle_downlink(now, *downlink);
   }
 }
 
 void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
-  if (!has_started_ || !config_.is_gateway) {
+  if (!has_started_ || !state_.config.is_gateway) {
     return;
   }
   if (LinkFrameReader frame(message); frame.is_valid()) {
-    const uint32_t previous_begin = spool_.get_begin();
-    link_.handle_receiver_frame(sample_ms_, frame);
-    follow_link(previous_begin);
+    const int64_t now_ms = state_.convert_to_io_ms(now);
+    const uint32_t previous_begin = state_.spool.get_begin();
+    state_.link.handle_receiver_frame(now_ms, frame);
+    follow_link(now_ms, previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(message)) {
-    handle_downlink(*downlink);
-    schedule_frame(now);
+    handle_downlink(now, *downlink);
   }
 }
 
-void Uplink::follow_link(uint32_t previous_begin) {
-  if (spool_.get_begin() != previous_begin) {
-    exporter_.handle_commit(spool_.get_begin());
+void Uplink::follow_link(int64_t now_ms, uint32_t previous_begin) {
+  if (state_.spool.get_begin() != previous_begin) {
+    state_.exporter.handle_commit(state_.spool.get_begin());
   }
-  wake_ms_ = std::min(wake_ms_, link_.get_wake_time_ms(sample_ms_));
+  // A cycle that is already due must still run. A later one may no longer be needed.
+  if (wake_ms_ > now_ms + kSamplePeriod.count()) {
+    schedule_cycle(now_ms);
+  } else {
+    wake_ms_ = std::min(wake_ms_, state_.link.get_wake_time_ms(now_ms));
+  }
 }
 
-void Uplink::handle_downlink(const Downlink& downlink) {
-  if (!downlink_relay_.accept(downlink)) {
+void Uplink::handle_downlink(Instant now, const Downlink& downlink) {
+  if (!state_.downlink_relay.accept(downlink)) {
     return;
   }
-  wake_ms_ = 0;
-  has_downlink_work_ = true;
+  wake_ms_ = std::min(wake_ms_, state_.convert_to_io_ms(now));
+  state_.has_downlink_work = true;
+  schedule_frame(now);
+  const SiteConfig& config = state_.config;
   if (const auto* signed_order = std::get_if<SignedOrder>(&downlink.body)) {
     const Order& order = signed_order->order;
-    if (order.site == config_.site && order.actuator_index < config_.actuators.size() &&
-        platform_.verify_order(order, signed_order->tag)) {
-      orders_.accept(order);
+    if (order.site == config.site && order.actuator_index < config.actuators.size() &&
+        state_.platform.verify_order(order, signed_order->tag)) {
+      state_.orders.accept(order);
     }
     return;
   }
   for (const ResendRequest& request : *std::get_if<ResendRequests>(&downlink.body)) {
-    if (request.site == config_.site) {
-      exporter_.handle_resend_request(request.after);
+    if (request.site == config.site) {
+      state_.exporter.handle_resend_request(request.after);
     }
   }
 }
 
 void Uplink::send_backhaul_messages() {
-  while (link_.has_backhaul_message()) {
+  while (state_.link.has_backhaul_message()) {
     std::array<uint8_t, kMaxBackhaulSize> message;
-    platform_.send_backhaul(std::span(message).first(link_.build_backhaul_message(message)));
+    state_.platform.send_backhaul(std::span(message).first(state_.link.build_backhaul_message(message)));
   }
 }
 
 void Uplink::schedule_frame(Instant time) {
-  if (transmit_time_ == Instant::max() && has_frame()) {
+  if (transmit_time_ == Instant::max() && (state_.has_downlink_frame() || state_.link.has_radio_frame())) {
     transmit_time_ = time;
   }
 }
@@ -164,14 +237,18 @@ size_t Uplink::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payl
     return 0;
   }
   size_t size = 0;
-  if (has_downlink_frame()) {
-    size = downlink_relay_.build_frame(payload);
-  } else if (link_.has_radio_frame()) {
-    size = link_.build_radio_frame(payload);
+  if (state_.has_downlink_frame()) {
+    size = state_.downlink_relay.build_frame(payload);
+  } else if (state_.link.has_radio_frame()) {
+    size = state_.link.build_radio_frame(payload);
   }
   transmit_time_ = Instant::max();
   schedule_frame(now + kFrameSpacing);
   return size;
+}
+
+const StandingOrder& Uplink::get_standing_order(uint8_t actuator_index) const {
+  return state_.orders.get_standing_order(actuator_index);
 }
 
 }  // namespace stormmesh

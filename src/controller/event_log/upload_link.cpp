@@ -17,20 +17,26 @@ constexpr uint8_t kMaxItemAttemptCount = 6;
 // Until this many attempts have failed, or this many items wait, a retry rides with the next batch.
 constexpr uint8_t kMaxBatchedAttemptCount = 3;
 constexpr uint32_t kMaxBatchedItemCount = 32;
-// How long a sender waits for news of a commit before it asks.
-constexpr int64_t kPollPeriodMs = 600'000;
-constexpr int64_t kHurriedPollPeriodMs = 30'000;
+// News of a commit comes with the next acknowledgement. A sender asks for it after this long: seldom while
+// its spool is nearly empty, so that the idle status comes first, and often while anything waits for it.
+constexpr int64_t kQuietPollPeriodMs = 2'100'000;
+constexpr int64_t kPollPeriodMs = 300'000;
+constexpr int64_t kFinalPollPeriodMs = 30'000;
+constexpr int64_t kBacklogPollPeriodMs = 10'000;
 // Spool slots that relayed items may not take, so that back-pressure does not starve the site's own log.
-constexpr uint32_t kOwnSlotCount = 16;
+constexpr uint32_t kOwnSlotCount = 8;
 
 }  // namespace
 
-UploadLink::UploadLink(const SiteConfig& config, Spool& spool, uint32_t epoch)
-    : config_(config), spool_(spool), epoch_(epoch), timeout_cycles_(kMinTimeoutCycles), router_(config) {}
-
-int64_t UploadLink::get_next_batch_time_ms(int64_t now_ms) const {
-  return now_ms + kBatchPeriodMs - (now_ms + router_.get_hop_count() * kWaveStepMs) % kBatchPeriodMs;
-}
+UploadLink::UploadLink(const SiteConfig& config, Arena& arena, Spool& spool, uint32_t epoch)
+    : config_(config),
+      spool_(spool),
+      epoch_(epoch),
+      timeout_cycles_(kMinTimeoutCycles),
+      // After a reboot, the sites that send here must offer again what is not committed.
+      owes_header_(epoch > 1),
+      receivers_(arena.create_array<ReceiveWindow>(config.neighbours.size())),
+      router_(config) {}
 
 void UploadLink::release_items(bool is_urgent) {
   released_end_ = spool_.get_end();
@@ -41,14 +47,15 @@ void UploadLink::release_items(bool is_urgent) {
   has_urgent_item_ = false;
 }
 
-void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried) {
+void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool has_run_ended) {
+  has_run_ended_ = has_run_ended;
   now_ms_ = now_ms;
   spool_.flush();
   if (is_batch_time || has_urgent_item_ || has_full_frame() || config_.is_gateway) {
     release_items(false);
   }
   if (router_.has_route()) {
-    run_timeouts(is_hurried || sender_.is_receiver_full() || spool_.is_congested());
+    run_timeouts();
   } else if (is_batch_time && spool_.get_count() > 0) {
     // A neighbour that has a route answers a header that has none.
     owes_header_ = true;
@@ -59,7 +66,7 @@ void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried
   }
 }
 
-void UploadLink::run_timeouts(bool is_hurried) {
+void UploadLink::run_timeouts() {
   sender_.expire_items(get_cycle(), timeout_cycles_);
   const bool is_request_overdue =
       unanswered_count_ > 0 && spool_.get_count() > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
@@ -71,9 +78,18 @@ void UploadLink::run_timeouts(bool is_hurried) {
     return;
   }
   const bool is_news_overdue =
-      unanswered_count_ == 0 && spool_.get_begin() < released_end_ &&
-      now_ms_ - last_heard_ms_ >= (is_hurried ? kHurriedPollPeriodMs : kPollPeriodMs);
+      unanswered_count_ == 0 && spool_.get_begin() < released_end_ && now_ms_ >= get_poll_time_ms();
   is_poll_due_ = is_poll_due_ || is_request_overdue || is_news_overdue;
+}
+
+int64_t UploadLink::get_poll_time_ms() const {
+  if (sender_.is_receiver_full() || spool_.is_congested()) {
+    return last_heard_ms_ + kBacklogPollPeriodMs;
+  }
+  if (has_run_ended_) {
+    return last_heard_ms_ + kFinalPollPeriodMs;
+  }
+  return last_heard_ms_ + (spool_.is_nearly_empty() ? kQuietPollPeriodMs : kPollPeriodMs);
 }
 
 int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
@@ -83,9 +99,12 @@ int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
     return INT64_MAX;
   }
   const int64_t batch_ms = get_next_batch_time_ms(now_ms);
-  const bool needs_next_cycle =
-      (owes_frame && batch_ms - now_ms > kWaveStepMs) || has_urgent_item_ || needs_prompt_retry();
-  return needs_next_cycle ? 0 : batch_ms;
+  if ((owes_frame && batch_ms - now_ms > kWaveStepMs) || has_urgent_item_ || needs_prompt_retry()) {
+    return now_ms + 1;
+  }
+  const bool awaits_only_commit =
+      !owes_frame && get_delivered_end() == spool_.get_end() && unanswered_count_ == 0;
+  return awaits_only_commit ? get_next_batch_time_ms(std::max(now_ms, get_poll_time_ms())) : batch_ms;
 }
 
 bool UploadLink::needs_prompt_retry() const {
@@ -145,10 +164,9 @@ void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
 
 void UploadLink::commit_items(uint32_t committed_end) {
   if (committed_end > spool_.get_begin()) {
+    // The sites that send here may be waiting for the room, and for their own commits.
+    owes_header_ = owes_header_ || !spool_.is_nearly_empty();
     spool_.release(committed_end);
-    // The header carries the commit on to the sites that send here.
-    owes_header_ = owes_header_ || has_relayed_log_items_;
-    has_relayed_log_items_ = has_relayed_log_items_ && spool_.has_log_items();
   }
   if (!spool_.has_log_items() && get_delivered_end() > spool_.get_begin()) {
     spool_.release(get_delivered_end());
@@ -183,7 +201,6 @@ bool UploadLink::store_item(std::span<const uint8_t> item) {
   }
   unreleased_size_ += item.size();
   has_urgent_item_ = has_urgent_item_ || header.is_urgent;
-  has_relayed_log_items_ = has_relayed_log_items_ || header.type != ItemType::kStatus;
   return true;
 }
 
@@ -218,6 +235,11 @@ size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
     owed_acknowledgements_ &= owed_acknowledgements_ - 1;
   }
   due_acknowledgements_ &= owed_acknowledgements_;
+  // A neighbour that hears of a detour answers if it has a shorter route. A backlog drains only as fast as
+  // news of room and of commits comes down.
+  if (owes_header_ || get_hop_count() != config_.gateway_hop_count || !spool_.is_nearly_empty()) {
+    frame.add_addressees(kAllAddressBits);
+  }
   owes_header_ = is_header_due_ = false;
   if (has_output) {
     add_items(frame);

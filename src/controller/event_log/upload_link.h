@@ -5,10 +5,10 @@
 // route changes. So a relay may fail at any moment, and needs no state for the sites behind its neighbours.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 
+#include "controller/arena.h"
 #include "controller/event_log/receive_window.h"
 #include "controller/event_log/router.h"
 #include "controller/event_log/send_window.h"
@@ -22,17 +22,21 @@ namespace stormmesh {
 inline constexpr int64_t kBatchPeriodMs = 60'000;
 inline constexpr int64_t kWaveStepMs = 10'000;
 
+// The first time from `earliest_ms` on at which a site `hop_count` hops from its gateway sends its batch.
+constexpr int64_t get_batch_time_ms(int64_t earliest_ms, uint8_t hop_count) {
+  const int64_t last_ms = earliest_ms + kBatchPeriodMs - 1;
+  return last_ms - (last_ms + hop_count * kWaveStepMs) % kBatchPeriodMs;
+}
+
 // Every `now_ms` is on the I/O clock. The sites' clocks need not agree: a skew only costs frames.
 class UploadLink {
  public:
-  UploadLink(const SiteConfig& config, Spool& spool, uint32_t epoch);
+  UploadLink(const SiteConfig& config, Arena& arena, Spool& spool, uint32_t epoch);
 
-  // The first time after `now_ms` at which this site sends its batch.
-  int64_t get_next_batch_time_ms(int64_t now_ms) const;
   // Allows every item now in the spool to be sent. Urgent ones are retried without waiting for a batch.
   void release_items(bool is_urgent);
-  // Runs the timeouts. `is_hurried` makes it ask for commits often.
-  void start_cycle(int64_t now_ms, bool is_batch_time, bool is_hurried);
+  // Runs the timeouts. It asks for commits often if `has_run_ended`.
+  void start_cycle(int64_t now_ms, bool is_batch_time, bool has_run_ended);
 
   void handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index, LinkFrameReader& frame,
                               Duration waited);
@@ -44,9 +48,12 @@ class UploadLink {
   bool has_backhaul_message() const { return config_.is_gateway && has_output_for_receiver(); }
   size_t build_backhaul_message(std::span<uint8_t> message);
 
-  // The time until which start_cycle has nothing to do, unless a frame arrives or an item is added.
+  // A time after `now_ms`, until which start_cycle has nothing to do, unless a frame arrives or an item is
+  // added.
   int64_t get_wake_time_ms(int64_t now_ms) const;
+  bool has_neighbour(uint8_t neighbour_index) const { return neighbour_index < receivers_.size(); }
   bool is_next_hop(uint8_t neighbour_index) const { return router_.get_next_hop_index() == neighbour_index; }
+  uint8_t get_hop_count() const { return router_.get_hop_count(); }
   uint32_t get_delivered_end() const { return sender_.get_delivered_end(); }
 
  private:
@@ -54,8 +61,12 @@ class UploadLink {
   bool store_item(std::span<const uint8_t> item);
   void handle_route_change(uint8_t previous_next_hop_index);
   void commit_items(uint32_t committed_end);
-  void run_timeouts(bool is_hurried);
+  void run_timeouts();
 
+  int64_t get_next_batch_time_ms(int64_t now_ms) const {
+    return get_batch_time_ms(now_ms + 1, get_hop_count());
+  }
+  int64_t get_poll_time_ms() const;
   bool has_full_frame() const { return unreleased_size_ >= kMaxPayloadSize; }
   bool needs_prompt_retry() const;
   uint8_t get_credit_count() const;
@@ -80,14 +91,13 @@ class UploadLink {
   uint8_t unanswered_count_ = 0;
   uint8_t timeout_cycles_;
   bool has_urgent_item_ = false;
-
-  bool has_relayed_log_items_ = false;
-  bool owes_header_ = false;  // Neighbours should hear the header even if there is nothing else to send.
+  bool has_run_ended_ = false;
+  bool owes_header_;  // Every neighbour should hear the header, even if there is nothing else to send.
   bool is_header_due_ = false;
   bool is_poll_due_ = false;
+  std::span<ReceiveWindow> receivers_;  // By neighbour.
   Router router_;
   SendWindow sender_;
-  std::array<ReceiveWindow, kMaxNeighbours> receivers_;
 };
 
 }  // namespace stormmesh
