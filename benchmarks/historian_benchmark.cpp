@@ -144,9 +144,10 @@ int64_t time_audit(const std::filesystem::path& path, const Workload& workload) 
   AuditManifest manifest;
   manifest.sites.resize(kSiteCount);
   const Clock::time_point start = Clock::now();
-  const PromiseReport report =
-      audit::check_log(manifest, {.actuations = workload.actuations},
-                       [&](const RecordVisitor& visit) { HistorianReader(path).scan_records(visit); });
+  const PromiseReport report = audit::check_log(
+      manifest, {.actuations = workload.actuations}, [&](audit::SiteRange range, const RecordVisitor& visit) {
+        HistorianReader(path).scan_site_records(range.begin, range.end - 1, visit);
+      });
   fmt::print("P2 audit: {} checks, {} violations, {:.2f} s\n", report.checked_count, report.violation_count,
              measure_seconds(start));
   return report.violation_count;

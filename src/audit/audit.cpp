@@ -1,11 +1,11 @@
 #include "audit/audit.h"
 
-#include <future>
 #include <iterator>
 #include <optional>
 
 #include "audit/checkers.h"
 #include "audit/evidence_file.h"
+#include "support/input_error.h"
 
 namespace stormmesh {
 namespace {
@@ -25,30 +25,48 @@ std::optional<std::filesystem::path> find_historian(Directories directories) {
 
 // One scan of the historian serves P2 and sums the overflow records for P3.
 PromiseReport audit_log(const AuditManifest& manifest, Directories directories,
-                        const HistorianReader& historian, std::span<const ActuationRow> actuations,
-                        audit::LoggedSpill& spill) {
+                        const std::filesystem::path& historian_path, std::span<const ActuationRow> actuations,
+                        size_t thread_count, audit::LoggedSpill& total_spill) {
+  const HistorianReader historian(historian_path);
   const Catalogue catalogue = historian.read_catalogue();
-  const auto scan_records = [&](const RecordVisitor& check_record) {
-    historian.scan_records([&](const StoredRecord& stored) {
-      check_record(stored);
-      if (stored.record.kind == RecordKind::kOverflow) {
-        const bool is_river = catalogue.at(stored.site).totalisers.at(stored.record.asset).is_river;
-        (is_river ? spill.river_ml : spill.flood_ml) += stored.volume_ml;
-        spill.negative_count += stored.volume_ml < 0 ? 1 : 0;
-        ++spill.record_count;
-      }
-    });
+  if (catalogue.size() != manifest.sites.size()) {
+    throw InputError(fmt::format("{} has {} sites, but the run has {}", historian_path.string(),
+                                 catalogue.size(), manifest.sites.size()));
+  }
+  std::vector<audit::LoggedSpill> site_spills(catalogue.size());
+  const auto scan_records = [&](audit::SiteRange range, const RecordVisitor& check_record) {
+    HistorianReader(historian_path)
+        .scan_site_records(range.begin, range.end - 1, [&](const StoredRecord& stored) {
+          check_record(stored);
+          if (stored.record.kind == RecordKind::kOverflow) {
+            audit::LoggedSpill& spill = site_spills[stored.site];
+            const bool is_river = catalogue[stored.site].totalisers.at(stored.record.asset).is_river;
+            (is_river ? spill.river_ml : spill.flood_ml) += stored.volume_ml;
+            spill.negative_count += stored.volume_ml < 0 ? 1 : 0;
+            ++spill.record_count;
+          }
+        });
   };
-  return audit::check_log(manifest,
-                          {actuations, read_evidence<UnsyncedCommandRow>(directories),
-                           read_evidence<DiskDamageRow>(directories), historian.read_conflicts()},
-                          scan_records);
+  PromiseReport report =
+      audit::check_log(manifest,
+                       {actuations, read_evidence<UnsyncedCommandRow>(directories),
+                        read_evidence<DiskDamageRow>(directories), historian.read_conflicts()},
+                       scan_records, thread_count);
+  for (const audit::LoggedSpill& spill : site_spills) {
+    total_spill.river_ml += spill.river_ml;
+    total_spill.flood_ml += spill.flood_ml;
+    total_spill.record_count += spill.record_count;
+    total_spill.negative_count += spill.negative_count;
+  }
+  return report;
 }
 
-PromiseReport audit_grants(const AuditManifest& manifest, Directories directories) {
+PromiseReport audit_grants(const AuditManifest& manifest, Directories directories, size_t thread_count) {
   return audit::check_grants(
-      manifest, {read_evidence<OfferRow>(directories), read_evidence<HoldingRow>(directories),
-                 read_evidence<ReleaseRow>(directories), read_evidence<MissingLeasesRow>(directories)});
+      manifest,
+      {StoredRows<OfferRow>(directories).get_rows(), StoredRows<HoldingRow>(directories).get_rows(),
+       StoredRows<ReleaseRow>(directories).get_rows(), StoredRows<MissingLeasesRow>(directories).get_rows()},
+      thread_count);
 }
 
 }  // namespace
@@ -72,19 +90,16 @@ AuditReport audit_run(Directories run_directories, size_t thread_count) {
     return report;
   }
 
-  std::future<PromiseReport> grant_report =
-      std::async(thread_count > 1 ? std::launch::async : std::launch::deferred,
-                 [&] { return audit_grants(manifest, run_directories); });
+  const StoredRows<ActuationRow> actuations(run_directories);
+  safety = audit::check_safety(manifest, actuations.get_rows(),
+                               StoredRows<HoldingBackRow>(run_directories).get_rows(), thread_count);
   std::optional<audit::LoggedSpill> logged_spill;
-  {
-    const std::vector<ActuationRow> actuations = read_evidence<ActuationRow>(run_directories);
-    safety = audit::check_safety(manifest, actuations, read_evidence<HoldingBackRow>(run_directories));
-    if (const std::optional<std::filesystem::path> path = find_historian(run_directories)) {
-      log = audit_log(manifest, run_directories, HistorianReader(*path), actuations, logged_spill.emplace());
-    }
+  if (const std::optional<std::filesystem::path> path = find_historian(run_directories)) {
+    log = audit_log(manifest, run_directories, *path, actuations.get_rows(), thread_count,
+                    logged_spill.emplace());
   }
   conservation = audit::check_conservation(manifest, ledger, logged_spill);
-  grants = grant_report.get();
+  grants = audit_grants(manifest, run_directories, thread_count);
 
   if (!logged_spill) {
     log.notes.emplace_back("not checked: no directory holds historian.sqlite");

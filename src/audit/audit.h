@@ -15,7 +15,7 @@ struct PromiseReport {
 
   int64_t checked_count = 0;
   int64_t violation_count = 0;
-  std::vector<std::string> examples;  // The first violations.
+  std::vector<std::string> examples;  // The earliest violations.
   std::vector<std::string> notes;     // What could not be checked or does not apply, and labelled totals.
 };
 
@@ -26,7 +26,8 @@ struct AuditReport {
 };
 
 // Takes one directory for each machine; those of destroyed machines may be absent. Throws
-// InputError if none holds a run, or if they hold different runs. It uses at most two threads.
+// InputError if none holds a run, or if they hold different runs. The report does not depend on
+// `thread_count`.
 AuditReport audit_run(std::span<const std::filesystem::path> run_directories, size_t thread_count = 1);
 
 // A line for each promise, followed by its examples and notes.

@@ -1,7 +1,6 @@
-// One checker for each promise. None calls the code that it checks.
+// One checker for each promise. None calls the code that it checks. Rows may come in any order, except the
+// ledger's, and no report depends on `thread_count`.
 #pragma once
-
-#include <fmt/format.h>
 
 #include <functional>
 #include <optional>
@@ -9,23 +8,14 @@
 
 #include "audit/audit.h"
 #include "audit/manifest.h"
+#include "audit/site_rows.h"
 #include "historian/historian_reader.h"
 #include "protocol/evidence.h"
 
 namespace stormmesh::audit {
 
-// Counts a violation at `time_ms`, and keeps its description if it is among the first.
-template <typename... Arguments>
-void add_violation(PromiseReport& report, int64_t time_ms, fmt::format_string<Arguments...> format,
-                   Arguments&&... arguments) {
-  if (++report.violation_count <= static_cast<int64_t>(PromiseReport::kMaxExampleCount)) {
-    report.examples.push_back(fmt::format("at {:.3f} s, {}", static_cast<double>(time_ms) / 1000,
-                                          fmt::format(format, std::forward<Arguments>(arguments)...)));
-  }
-}
-
 PromiseReport check_safety(const AuditManifest& manifest, std::span<const ActuationRow> actuations,
-                           std::span<const HoldingBackRow> holding_back);
+                           std::span<const HoldingBackRow> holding_back, size_t thread_count = 1);
 
 struct LogEvidence {
   std::span<const ActuationRow> actuations;
@@ -34,11 +24,12 @@ struct LogEvidence {
   std::span<const RecordConflict> conflicts;
 };
 
-// Passes each of the historian's records to the visitor, by site and key.
-using RecordScan = std::function<void(const RecordVisitor&)>;
+// Passes each of the historian's records of a range of sites to the visitor, by site and key. Each thread
+// calls it.
+using RecordScan = std::function<void(SiteRange, const RecordVisitor&)>;
 
 PromiseReport check_log(const AuditManifest& manifest, const LogEvidence& evidence,
-                        const RecordScan& scan_records);
+                        const RecordScan& scan_records, size_t thread_count = 1);
 
 // The sums of the historian's overflow records.
 struct LoggedSpill {
@@ -59,6 +50,7 @@ struct GrantEvidence {
   std::span<const MissingLeasesRow> missing_leases;
 };
 
-PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& evidence);
+PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& evidence,
+                           size_t thread_count = 1);
 
 }  // namespace stormmesh::audit

@@ -1,6 +1,7 @@
 // P3: inflow = change in storage + treated + logged spills, to the millilitre.
 
 #include "audit/checkers.h"
+#include "audit/findings.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -10,61 +11,62 @@ int64_t compute_imbalance_ml(const LedgerRow& first, const LedgerRow& row, int64
          spill_ml;
 }
 
-void check_ledger(std::span<const LedgerRow> ledger, PromiseReport& report) {
+void check_ledger(std::span<const LedgerRow> ledger, Findings& findings) {
   const LedgerRow* previous = &ledger.front();
   for (const LedgerRow& row : ledger) {
-    ++report.checked_count;
+    findings.count_checks();
     if (const int64_t imbalance_ml =
             compute_imbalance_ml(ledger.front(), row, row.river_spill_ml + row.flood_ml)) {
-      add_violation(report, row.time_ms, "the plant's ledger is out by {} ml", imbalance_ml);
+      findings.add_violation(row.time_ms, "the plant's ledger is out by {} ml", imbalance_ml);
     }
     if (row.storage_ml < 0 || row.treated_ml < previous->treated_ml ||
         row.river_spill_ml < previous->river_spill_ml || row.flood_ml < previous->flood_ml) {
-      add_violation(report, row.time_ms, "storage is negative or a cumulative outflow fell");
+      findings.add_violation(row.time_ms, "storage is negative or a cumulative outflow fell");
     }
     previous = &row;
   }
 }
 
-void check_logged_spill(std::span<const LedgerRow> ledger, const LoggedSpill& logged, PromiseReport& report) {
+// Returns whether the balance closes.
+bool check_logged_spill(std::span<const LedgerRow> ledger, const LoggedSpill& logged, Findings& findings) {
   const LedgerRow& last = ledger.back();
-  report.checked_count += logged.record_count + 1;
+  findings.count_checks(logged.record_count + 1);
   if (logged.negative_count > 0) {
-    add_violation(report, last.time_ms, "{} overflow records have a negative volume", logged.negative_count);
+    findings.add_violation(last.time_ms, "{} overflow records have a negative volume", logged.negative_count);
   }
   const int64_t imbalance_ml = compute_imbalance_ml(ledger.front(), last, logged.river_ml + logged.flood_ml);
   if (imbalance_ml != 0 || logged.river_ml != last.river_spill_ml) {
-    add_violation(
-        report, last.time_ms,
+    findings.add_violation(
+        last.time_ms,
         "the balance from the historian's overflow records is out by {} ml; they give {} ml of river "
         "spill, and the plant {} ml",
         imbalance_ml, logged.river_ml, last.river_spill_ml);
-  } else {
-    report.notes.emplace_back("the balance closes to 0 ml from the historian's overflow records");
+    return false;
   }
+  return true;
 }
 
 }  // namespace
 
 PromiseReport check_conservation(const AuditManifest& manifest, std::span<const LedgerRow> ledger,
                                  const std::optional<LoggedSpill>& logged_spill) {
-  PromiseReport report;
   if (ledger.empty()) {
-    report.notes.emplace_back("not checked: the plant's directory is missing");
-  } else if (!manifest.is_plant_exact) {
-    report.notes.push_back(fmt::format("not applicable to EPA SWMM, whose continuity error is {:.3f}%",
-                                       ledger.back().continuity_error_percent));
-  } else {
-    check_ledger(ledger, report);
-    if (ledger.front().time_ms != 0 || ledger.back().time_ms < manifest.duration_ms) {
-      add_violation(report, ledger.back().time_ms, "the ledger does not cover the run of {} ms",
-                    manifest.duration_ms);
-    }
-    if (logged_spill) {
-      check_logged_spill(ledger, *logged_spill, report);
-    }
+    return {.notes = {"not checked: the plant's directory is missing"}};
   }
-  return report;
+  if (!manifest.is_plant_exact) {
+    return {.notes = {fmt::format("not applicable to EPA SWMM, whose continuity error is {:.3f}%",
+                                  ledger.back().continuity_error_percent)}};
+  }
+  Findings findings;
+  check_ledger(ledger, findings);
+  if (ledger.front().time_ms != 0 || ledger.back().time_ms < manifest.duration_ms) {
+    findings.add_violation(ledger.back().time_ms, "the ledger does not cover the run of {} ms",
+                           manifest.duration_ms);
+  }
+  if (logged_spill && check_logged_spill(ledger, *logged_spill, findings)) {
+    return findings.make_report({"the balance closes to 0 ml from the historian's overflow records"});
+  }
+  return findings.make_report();
 }
 
 }  // namespace stormmesh::audit

@@ -59,16 +59,13 @@ void EvidenceFile::check_header(Access access) {
   }
 }
 
-void EvidenceFile::read_rows(std::span<std::byte> bytes) const {
-  for (off_t offset = sizeof(FileHeader); !bytes.empty();) {
-    const ssize_t count =
-        check_system_call(pread(file_.get(), bytes.data(), bytes.size(), offset), path_.native());
-    if (count == 0) {
-      throw std::runtime_error(fmt::format("{}: truncated while being read", path_.string()));
-    }
-    bytes = bytes.subspan(count);
-    offset += count;
+std::shared_ptr<const void> EvidenceFile::map_rows() const {
+  if (row_count_ == 0) {
+    return nullptr;
   }
+  const std::shared_ptr<void> mapping =
+      map_file(path_, sizeof(FileHeader) + row_count_ * row_size_, /*is_writable=*/false);
+  return {mapping, static_cast<const FileHeader*>(mapping.get()) + 1};
 }
 
 void EvidenceFile::append_rows(std::span<const std::byte> bytes) {

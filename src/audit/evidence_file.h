@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <filesystem>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <type_traits>
@@ -26,7 +27,8 @@ class EvidenceFile {
   EvidenceFile(std::filesystem::path path, size_t row_size, Access access);
 
   size_t get_row_count() const { return row_count_; }
-  void read_rows(std::span<std::byte> bytes) const;
+  // The rows as they are now, read-only. The mapping outlives this object.
+  std::shared_ptr<const void> map_rows() const;
   void append_rows(std::span<const std::byte> bytes);
   void truncate_rows(size_t row_count);
   void sync();
@@ -91,15 +93,36 @@ class EvidenceWriter {
   std::vector<Row> buffer_;
 };
 
+// The rows of all writers in all directories, one file after another. A single file is mapped and not copied.
+template <typename Row>
+class StoredRows {
+ public:
+  explicit StoredRows(std::span<const std::filesystem::path> run_directories) {
+    const std::vector<std::filesystem::path> paths =
+        EvidenceFile::list_paths(run_directories, Row::kFileStem);
+    for (const std::filesystem::path& path : paths) {
+      const EvidenceFile file(path, sizeof(Row), EvidenceFile::Access::kRead);
+      mapping_ = file.map_rows();
+      mapped_rows_ = {static_cast<const Row*>(mapping_.get()), file.get_row_count()};
+      if (paths.size() > 1) {
+        joined_rows_.insert(joined_rows_.end(), mapped_rows_.begin(), mapped_rows_.end());
+      }
+    }
+  }
+
+  std::span<const Row> get_rows() const { return joined_rows_.empty() ? mapped_rows_ : joined_rows_; }
+
+ private:
+  std::shared_ptr<const void> mapping_;
+  std::span<const Row> mapped_rows_;
+  std::vector<Row> joined_rows_;
+};
+
 // The rows of all writers in all directories, by time. Rows of one writer with equal times keep their order.
 template <typename Row>
 std::vector<Row> read_evidence(std::span<const std::filesystem::path> run_directories) {
-  std::vector<Row> rows;
-  for (const std::filesystem::path& path : EvidenceFile::list_paths(run_directories, Row::kFileStem)) {
-    const EvidenceFile file(path, sizeof(Row), EvidenceFile::Access::kRead);
-    rows.resize(rows.size() + file.get_row_count());
-    file.read_rows(std::as_writable_bytes(std::span(rows).last(file.get_row_count())));
-  }
+  const StoredRows<Row> stored(run_directories);
+  std::vector<Row> rows(stored.get_rows().begin(), stored.get_rows().end());
   if (!std::ranges::is_sorted(rows, {}, &Row::time_ms)) {
     std::ranges::stable_sort(rows, {}, &Row::time_ms);
   }

@@ -3,11 +3,11 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
-#include <utility>
+#include <cmath>
 #include <vector>
 
 #include "audit/checkers.h"
+#include "audit/findings.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -22,23 +22,60 @@ constexpr double kGateBurstFraction = 0.05;  // Of a gate's capacity, for one mi
 constexpr int64_t kReactionMs = 120'000;
 constexpr int64_t kQuarterHourMs = 900'000;
 
-struct PastHolding {
-  int64_t end_ms = 0;
-  uint32_t flow_mlps = 0;
+using Offers = SiteRows<OfferRow>;
+using Holdings = SiteRows<HoldingRow, &HoldingRow::branch>;
+using UnknownPeriods = std::span<const MissingLeasesRow>;
+
+struct GrantFindings {
+  Findings findings;
+  int64_t unchecked_count = 0;
+  std::array<int64_t, static_cast<size_t>(Reason::kHardware) + 1> released_ml{};  // By reason.
 };
 
-struct SiteState {
-  int64_t branch_sum_mlps = 0;
-  uint32_t offer_mlps = 0;
-  uint32_t holding_mlps = 0;
-  bool has_offer = false;
-  bool has_holding = false;
-  bool is_changed = false;
-  double excess_l = 0;                     // Released above the holding and not yet made up for.
-  double true_excess_l = 0;                // The same, with the minutes in which the sensor was falsified.
-  std::vector<PastHolding> past_holdings;  // Flows descending, so the first is the largest.
-  std::vector<MissingLeasesRow> unknown_periods;
+// Steps through the rows of one offer or holding, in order of time.
+template <typename Row, uint32_t Row::*kFlow>
+class FlowCursor {
+ public:
+  explicit FlowCursor(std::span<const Row> rows) : rows_(rows) {}
+
+  int64_t get_next_time_ms() const { return index_ < rows_.size() ? rows_[index_].time_ms : INT64_MAX; }
+  bool has_flow() const { return index_ > 0; }
+  uint32_t get_flow_mlps() const { return has_flow() ? rows_[index_ - 1].*kFlow : 0; }
+
+  // The largest flow from `start_ms` to the cursor's time.
+  uint32_t find_max_flow_mlps(int64_t start_ms) const {
+    uint32_t max_mlps = get_flow_mlps();
+    for (size_t index = index_; index > 1 && rows_[index - 1].time_ms >= start_ms; --index) {
+      max_mlps = std::max(max_mlps, rows_[index - 2].*kFlow);
+    }
+    return max_mlps;
+  }
+
+  void advance_to(int64_t time_ms) {
+    // Whether one row is due is unpredictable, so that step has no branch. A second row is seldom due.
+    index_ += get_next_time_ms() <= time_ms ? 1 : 0;
+    while (get_next_time_ms() <= time_ms) {
+      ++index_;
+    }
+  }
+
+ private:
+  std::span<const Row> rows_;
+  size_t index_ = 0;
 };
+
+using OfferCursor = FlowCursor<OfferRow, &OfferRow::offer_mlps>;
+using HoldingCursor = FlowCursor<HoldingRow, &HoldingRow::flow_mlps>;
+
+double get_allowed_flow_lps(uint32_t holding_mlps) {
+  return holding_mlps / kMillilitresPerLitre * (1 + kRelativeTolerance) + kAbsoluteToleranceLps;
+}
+
+bool is_unknown(UnknownPeriods periods, int64_t start_ms, int64_t end_ms) {
+  return !periods.empty() && std::ranges::any_of(periods, [&](const MissingLeasesRow& period) {
+    return period.time_ms <= end_ms && start_ms <= period.end_ms;
+  });
+}
 
 // How long a holding still covers a site's releases after it has been lowered.
 int64_t get_lookback_ms(const AuditedSite& site) {
@@ -63,186 +100,191 @@ double get_burst_l(const AuditedSite& site) {
   return burst_l;
 }
 
+// Checks a range of sites.
 class GrantChecker {
  public:
-  GrantChecker(const AuditManifest& manifest, std::span<const MissingLeasesRow> missing_leases)
-      : sites_(manifest.sites), states_(sites_.size()) {
-    for (const MissingLeasesRow& row : missing_leases) {
-      states_.at(row.site).unknown_periods.push_back(row);
-    }
-  }
-
-  void apply_offer(const OfferRow& row) {
-    SiteState& state = mark_changed(row.site);
-    state.offer_mlps = row.offer_mlps;
-    state.has_offer = true;
-  }
-
-  void apply_holding(const HoldingRow& row) {
-    SiteState& branch = mark_changed(row.branch);
-    if (row.site != sites_[row.branch].parent) {
-      add_violation(report_, row.time_ms, "{} holds flow at a site that is not its parent",
-                    sites_[row.branch].name);
-      return;
-    }
-    mark_changed(row.site).branch_sum_mlps += int64_t{row.flow_mlps} - branch.holding_mlps;
-    if (!sites_[row.branch].actuators.empty()) {
-      while (!branch.past_holdings.empty() && branch.past_holdings.back().flow_mlps <= branch.holding_mlps) {
-        branch.past_holdings.pop_back();
+  GrantChecker(const AuditManifest& manifest, const GrantEvidence& evidence, SiteRange range)
+      : sites_(manifest.sites),
+        branches_(sites_.size()),
+        offers_(evidence.offers, sites_.size(), range),
+        holdings_(
+            evidence.holdings, sites_.size(),
+            [&](SiteIndex site) { return range.contains(site) || range.contains(sites_[site].parent); }),
+        releases_(evidence.releases, sites_.size(), range),
+        missing_leases_(evidence.missing_leases, sites_.size(), SiteRange{0, sites_.size()}) {
+    for (size_t site = 0; site < sites_.size(); ++site) {
+      if (range.contains(sites_[site].parent)) {
+        branches_[sites_[site].parent].push_back(site);
       }
-      branch.past_holdings.push_back({row.time_ms, branch.holding_mlps});
-    }
-    branch.holding_mlps = row.flow_mlps;
-    branch.has_holding = true;
-  }
-
-  void check_changed_sites(int64_t time_ms) {
-    for (const SiteIndex site : changed_sites_) {
-      states_[site].is_changed = false;
-      check_offer(site, time_ms);
-    }
-    changed_sites_.clear();
-  }
-
-  void check_release(const ReleaseRow& row) {
-    SiteState& state = states_.at(row.site);
-    const AuditedSite& site = sites_[row.site];
-    volumes_l_.at(static_cast<size_t>(row.reason)) += row.flow_lps * 60.0;
-    const int64_t window_start_ms = row.time_ms - get_lookback_ms(site);
-    std::erase_if(state.past_holdings,
-                  [&](const PastHolding& past) { return past.end_ms < window_start_ms; });
-    if (row.reason > Reason::kLocal || site.parent == kNoSite) {
-      return;
-    }
-    if (!state.has_holding || is_unknown(state, window_start_ms, row.time_ms)) {
-      ++unchecked_count_;
-      return;
-    }
-    const uint32_t past_mlps = state.past_holdings.empty() ? 0 : state.past_holdings.front().flow_mlps;
-    const double holding_lps = std::max(state.holding_mlps, past_mlps) / kMillilitresPerLitre;
-    const double allowed_lps = holding_lps * (1 + kRelativeTolerance) + kAbsoluteToleranceLps;
-    const double surplus_l = (row.flow_lps - allowed_lps) * 60;
-    state.true_excess_l = std::max(0.0, state.true_excess_l + surplus_l);
-    // A falsified sensor excuses an excess. A shortfall in such a minute first makes up for that.
-    if (row.has_sensor_fault) {
-      ++unchecked_count_;
-      state.excess_l = std::min(state.excess_l, state.true_excess_l);
-      return;
-    }
-    ++report_.checked_count;
-    state.excess_l = std::max(0.0, state.excess_l + surplus_l);
-    if (state.excess_l > get_burst_l(site)) {
-      add_violation(report_, row.time_ms, "{} released {:.1f} L/s under {} against a holding of {:.1f} L/s",
-                    site.name, row.flow_lps, get_reason_name(row.reason), holding_lps);
-      state.excess_l = 0;
     }
   }
 
-  PromiseReport take_report() {
-    add_notes();
-    return std::move(report_);
+  void check_site(SiteIndex site) {
+    check_grantor(site);
+    check_offers(site);
+    check_releases(site);
   }
+
+  const GrantFindings& get_findings() const { return result_; }
 
  private:
-  SiteState& mark_changed(SiteIndex site) {
-    SiteState& state = states_.at(site);
-    if (!std::exchange(state.is_changed, true)) {
-      changed_sites_.push_back(site);
-    }
-    return state;
-  }
+  struct Branch {
+    HoldingCursor holding;
+    UnknownPeriods unknown_periods;
+  };
 
-  static bool is_unknown(const SiteState& state, int64_t start_ms, int64_t end_ms) {
-    return std::ranges::any_of(state.unknown_periods, [&](const MissingLeasesRow& period) {
-      return period.time_ms <= end_ms && start_ms <= period.end_ms;
-    });
-  }
-
-  // The last row of a branch whose later rows are lost says nothing about the present.
-  int64_t sum_known_holdings_mlps(SiteIndex site, int64_t time_ms) const {
-    int64_t sum_mlps = 0;
-    for (size_t branch = 0; branch < sites_.size(); ++branch) {
-      if (sites_[branch].parent == site && !is_unknown(states_[branch], time_ms, time_ms)) {
-        sum_mlps += states_[branch].holding_mlps;
+  void check_grantor(SiteIndex site) {
+    for (const HoldingRow& row : holdings_.get_rows(site)) {
+      if (row.site != sites_[site].parent) {
+        result_.findings.add_violation(row.time_ms, "{} holds flow at a site that is not its parent",
+                                       sites_[site].name);
       }
     }
-    return sum_mlps;
   }
 
-  void check_offer(SiteIndex site_index, int64_t time_ms) {
-    const SiteState& state = states_[site_index];
-    const AuditedSite& site = sites_[site_index];
-    if (!state.has_offer && state.branch_sum_mlps == 0) {
-      return;
+  // Checks the site at each time at which its offer, its holding or a branch's holding changes.
+  void check_offers(SiteIndex site) {
+    OfferCursor offer(offers_.get_rows(site));
+    HoldingCursor holding(holdings_.get_rows(site));
+    const UnknownPeriods unknown_periods = missing_leases_.get_rows(site);
+    std::vector<Branch> branches;
+    for (const SiteIndex branch : branches_[site]) {
+      branches.push_back({HoldingCursor(holdings_.get_rows(branch)), missing_leases_.get_rows(branch)});
     }
-    if (!state.has_offer || is_unknown(state, time_ms, time_ms)) {
-      ++unchecked_count_;
-      return;
+    while (true) {
+      int64_t time_ms = std::min(offer.get_next_time_ms(), holding.get_next_time_ms());
+      for (const Branch& branch : branches) {
+        time_ms = std::min(time_ms, branch.holding.get_next_time_ms());
+      }
+      if (time_ms == INT64_MAX) {
+        return;
+      }
+      offer.advance_to(time_ms);
+      holding.advance_to(time_ms);
+      int64_t branch_sum_mlps = 0;
+      int64_t known_sum_mlps = 0;
+      for (Branch& branch : branches) {
+        branch.holding.advance_to(time_ms);
+        branch_sum_mlps += branch.holding.get_flow_mlps();
+        // The last row of a branch whose later rows are lost says nothing about the present.
+        known_sum_mlps +=
+            is_unknown(branch.unknown_periods, time_ms, time_ms) ? 0 : branch.holding.get_flow_mlps();
+      }
+      if (offer.has_flow() && !is_unknown(unknown_periods, time_ms, time_ms)) {
+        check_offer(sites_[site], time_ms, offer.get_flow_mlps(), holding.get_flow_mlps(), known_sum_mlps);
+      } else if (offer.has_flow() || branch_sum_mlps > 0) {
+        ++result_.unchecked_count;
+      }
     }
-    ++report_.checked_count;
-    const double offer_lps = state.offer_mlps / kMillilitresPerLitre;
-    if (state.branch_sum_mlps > state.offer_mlps &&
-        sum_known_holdings_mlps(site_index, time_ms) > state.offer_mlps) {
-      add_violation(report_, time_ms, "the branches of {} hold {} L/s against its offer of {} L/s", site.name,
-                    state.branch_sum_mlps / kMillilitresPerLitre, offer_lps);
+  }
+
+  void check_offer(const AuditedSite& site, int64_t time_ms, uint32_t offer_mlps, uint32_t holding_mlps,
+                   int64_t branch_sum_mlps) {
+    Findings& findings = result_.findings;
+    findings.count_checks();
+    const double offer_lps = offer_mlps / kMillilitresPerLitre;
+    if (branch_sum_mlps > offer_mlps) {
+      findings.add_violation(time_ms, "the branches of {} hold {} L/s against its offer of {} L/s", site.name,
+                             branch_sum_mlps / kMillilitresPerLitre, offer_lps);
     }
-    if (!site.is_owner && state.offer_mlps > state.holding_mlps) {
-      add_violation(report_, time_ms, "relay {} offers {} L/s but holds {} L/s", site.name, offer_lps,
-                    state.holding_mlps / kMillilitresPerLitre);
+    if (!site.is_owner && offer_mlps > holding_mlps) {
+      findings.add_violation(time_ms, "relay {} offers {} L/s but holds {} L/s", site.name, offer_lps,
+                             holding_mlps / kMillilitresPerLitre);
     }
     if (site.is_owner && offer_lps > site.offer_capacity_lps) {
-      add_violation(report_, time_ms, "owner {} offers {} L/s against a capacity of {:.1f} L/s", site.name,
-                    offer_lps, site.offer_capacity_lps);
+      findings.add_violation(time_ms, "owner {} offers {} L/s against a capacity of {:.1f} L/s", site.name,
+                             offer_lps, site.offer_capacity_lps);
     }
   }
 
-  void add_notes() {
-    const auto get_volume_m3 = [&](Reason reason) { return volumes_l_[static_cast<size_t>(reason)] / 1000; };
-    report_.notes.push_back(fmt::format(
-        "released outside grants, summed over sites: {:.0f} m3 safety, {:.0f} m3 override, {:.0f} m3 "
-        "hardware",
-        get_volume_m3(Reason::kSafety), get_volume_m3(Reason::kOverride), get_volume_m3(Reason::kHardware)));
-    if (unchecked_count_ > 0) {
-      report_.notes.push_back(
-          fmt::format("not checked: {} offers and releases with missing lease evidence or a falsified sensor",
-                      unchecked_count_));
+  void check_releases(SiteIndex site_index) {
+    const AuditedSite& site = sites_[site_index];
+    const int64_t lookback_ms = get_lookback_ms(site);
+    const double burst_l = get_burst_l(site);
+    const UnknownPeriods unknown_periods = missing_leases_.get_rows(site_index);
+    HoldingCursor holding(holdings_.get_rows(site_index));
+    double excess_l = 0;       // Released above the holding and not yet made up for.
+    double true_excess_l = 0;  // The same, with the minutes in which the sensor was falsified.
+    for (const ReleaseRow& row : releases_.get_rows(site_index)) {
+      if (row.reason > Reason::kLocal) {
+        result_.released_ml.at(static_cast<size_t>(row.reason)) +=
+            std::llround(double{row.flow_lps} * kMinuteMs);
+        continue;
+      }
+      if (site.parent == kNoSite) {
+        continue;
+      }
+      holding.advance_to(row.time_ms);
+      if (!holding.has_flow() || is_unknown(unknown_periods, row.time_ms - lookback_ms, row.time_ms)) {
+        ++result_.unchecked_count;
+        continue;
+      }
+      // Earlier holdings cannot change the result for a site with no excess that is within its present one.
+      const bool is_within_holding = true_excess_l == 0 && excess_l == 0 &&
+                                     row.flow_lps <= get_allowed_flow_lps(holding.get_flow_mlps());
+      const uint32_t holding_mlps =
+          is_within_holding ? holding.get_flow_mlps() : holding.find_max_flow_mlps(row.time_ms - lookback_ms);
+      const double surplus_l = (row.flow_lps - get_allowed_flow_lps(holding_mlps)) * 60;
+      true_excess_l = std::max(0.0, true_excess_l + surplus_l);
+      // A falsified sensor excuses an excess. A shortfall in such a minute first makes up for that.
+      if (row.has_sensor_fault) {
+        ++result_.unchecked_count;
+        excess_l = std::min(excess_l, true_excess_l);
+        continue;
+      }
+      result_.findings.count_checks();
+      excess_l = std::max(0.0, excess_l + surplus_l);
+      if (excess_l > burst_l || std::isnan(row.flow_lps)) {
+        result_.findings.add_violation(
+            row.time_ms, "{} released {:.1f} L/s under {} against a holding of {:.1f} L/s", site.name,
+            row.flow_lps, get_reason_name(row.reason), holding_mlps / kMillilitresPerLitre);
+        excess_l = 0;
+      }
     }
   }
 
   const std::vector<AuditedSite>& sites_;
-  std::vector<SiteState> states_;
-  std::vector<SiteIndex> changed_sites_;
-  std::array<double, static_cast<size_t>(Reason::kHardware) + 1> volumes_l_{};
-  int64_t unchecked_count_ = 0;
-  PromiseReport report_;
+  std::vector<std::vector<SiteIndex>> branches_;
+  Offers offers_;
+  Holdings holdings_;  // Of the range's sites and their branches.
+  SiteRows<ReleaseRow> releases_;
+  SiteRows<MissingLeasesRow> missing_leases_;
+  GrantFindings result_;
 };
 
-template <typename Row>
-int64_t get_next_time_ms(std::span<const Row> rows) {
-  return rows.empty() ? std::numeric_limits<int64_t>::max() : rows.front().time_ms;
-}
-
-template <typename Row, typename Visitor>
-void consume_rows_at(int64_t time_ms, std::span<const Row>& rows, Visitor visit) {
-  for (; get_next_time_ms(rows) == time_ms; rows = rows.subspan(1)) {
-    visit(rows.front());
+std::vector<std::string> make_notes(const GrantFindings& total) {
+  const auto get_volume_m3 = [&](Reason reason) {
+    return total.released_ml[static_cast<size_t>(reason)] / 1e6;
+  };
+  std::vector notes{fmt::format(
+      "released outside grants, summed over sites: {:.0f} m3 safety, {:.0f} m3 override, {:.0f} m3 hardware",
+      get_volume_m3(Reason::kSafety), get_volume_m3(Reason::kOverride), get_volume_m3(Reason::kHardware))};
+  if (total.unchecked_count > 0) {
+    notes.push_back(
+        fmt::format("not checked: {} offers and releases with missing lease evidence or a falsified sensor",
+                    total.unchecked_count));
   }
+  return notes;
 }
 
 }  // namespace
 
-PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& evidence) {
-  GrantChecker checker(manifest, evidence.missing_leases);
-  auto [offers, holdings, releases, missing_leases] = evidence;
-  while (!offers.empty() || !holdings.empty() || !releases.empty()) {
-    const int64_t time_ms =
-        std::min({get_next_time_ms(offers), get_next_time_ms(holdings), get_next_time_ms(releases)});
-    consume_rows_at(time_ms, offers, [&](const OfferRow& row) { checker.apply_offer(row); });
-    consume_rows_at(time_ms, holdings, [&](const HoldingRow& row) { checker.apply_holding(row); });
-    checker.check_changed_sites(time_ms);
-    consume_rows_at(time_ms, releases, [&](const ReleaseRow& row) { checker.check_release(row); });
+PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& evidence,
+                           size_t thread_count) {
+  const auto check_range = [&](SiteRange range) {
+    GrantChecker checker(manifest, evidence, range);
+    for (size_t site = range.begin; site < range.end; ++site) {
+      checker.check_site(site);
+    }
+    return checker.get_findings();
+  };
+  GrantFindings total;
+  for (const GrantFindings& part : check_site_ranges(manifest.sites.size(), thread_count, check_range)) {
+    total.findings.merge(part.findings);
+    total.unchecked_count += part.unchecked_count;
+    std::ranges::transform(total.released_ml, part.released_ml, total.released_ml.begin(), std::plus());
   }
-  return checker.take_report();
+  return total.findings.make_report(make_notes(total));
 }
 
 }  // namespace stormmesh::audit

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "audit/checkers.h"
+#include "audit/findings.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -26,17 +27,15 @@ bool is_start_blocked(const AuditedActuator& actuator, int64_t rest_ms, int64_t 
   return actuator.is_pump && (rest_ms < actuator.min_rest_ms || start_count >= actuator.max_starts_per_hour);
 }
 
+// Checks the rows of one site.
 class SafetyChecker {
  public:
-  explicit SafetyChecker(const AuditManifest& manifest) : manifest_(manifest) {
-    for (const AuditedSite& site : manifest.sites) {
-      histories_.emplace_back(site.actuators.size());
-    }
-  }
+  SafetyChecker(const AuditedSite& site, Findings& findings)
+      : site_(site), histories_(site.actuators.size()), findings_(findings) {}
 
   void check_actuation(const ActuationRow& row) {
-    ++report_.checked_count;
-    ActuatorHistory& history = histories_.at(row.site).at(row.actuator_index);
+    findings_.count_checks();
+    ActuatorHistory& history = histories_.at(row.actuator_index);
     if (row.key <= history.last_key) {
       reject(row, "its key does not exceed the previous one");
     }
@@ -55,7 +54,7 @@ class SafetyChecker {
       reject(row, fmt::format("the previous change was {} ms earlier", row.time_ms - history.last_change_ms));
     }
     history.last_change_ms = row.time_ms;
-    if (row.value < 1 && row.sampled_depth_m > get_max_depth_m(row) && !is_dry(row)) {
+    if (row.value < 1 && row.sampled_depth_m > get_max_depth_m() && !is_dry(row)) {
       reject(row, fmt::format("it holds back at a depth of {} m", row.sampled_depth_m));
     }
     if (get_actuator(row).is_pump) {
@@ -64,22 +63,20 @@ class SafetyChecker {
   }
 
   void check_holding_back(const HoldingBackRow& row) {
-    ++report_.checked_count;
+    findings_.count_checks();
     const AuditedActuator& actuator = get_actuator(row);
-    ActuatorHistory& history = histories_[row.site][row.actuator_index];
+    ActuatorHistory& history = histories_[row.actuator_index];
     if (row.time_ms - history.last_holding_back_ms > kSampleIntervalMs ||
         is_start_blocked(actuator, row.time_ms - row.run_state_since_ms, row.starts_in_last_hour)) {
       history.holding_back_since_ms = row.time_ms;
     }
     history.last_holding_back_ms = row.time_ms;
     if (row.time_ms - history.holding_back_since_ms >= kMaxHoldingBackMs) {
-      add_violation(report_, row.time_ms, "{} has held back at {} for {} ms above max_depth_m", actuator.name,
-                    row.target, row.time_ms - history.holding_back_since_ms);
+      findings_.add_violation(row.time_ms, "{} has held back at {} for {} ms above max_depth_m",
+                              actuator.name, row.target, row.time_ms - history.holding_back_since_ms);
       history.holding_back_since_ms = row.time_ms;
     }
   }
-
-  PromiseReport take_report() { return std::move(report_); }
 
  private:
   void check_freshness(const ActuationRow& row) {
@@ -111,13 +108,11 @@ class SafetyChecker {
 
   template <typename Row>
   const AuditedActuator& get_actuator(const Row& row) const {
-    return manifest_.sites.at(row.site).actuators.at(row.actuator_index);
+    return site_.actuators.at(row.actuator_index);
   }
 
   // Sensors report in single precision, so limits are compared in it too.
-  float get_max_depth_m(const ActuationRow& row) const {
-    return static_cast<float>(manifest_.sites[row.site].max_depth_m);
-  }
+  float get_max_depth_m() const { return static_cast<float>(site_.max_depth_m); }
 
   bool is_dry(const ActuationRow& row) const {
     const AuditedActuator& actuator = get_actuator(row);
@@ -125,27 +120,40 @@ class SafetyChecker {
   }
 
   void reject(const ActuationRow& row, std::string_view cause) {
-    add_violation(report_, row.time_ms, "command {}.{} set {} to {}, but {}", row.key.epoch, row.key.sequence,
-                  get_actuator(row).name, row.value, cause);
+    findings_.add_violation(row.time_ms, "command {}.{} set {} to {}, but {}", row.key.epoch,
+                            row.key.sequence, get_actuator(row).name, row.value, cause);
   }
 
-  const AuditManifest& manifest_;
-  std::vector<std::vector<ActuatorHistory>> histories_;
-  PromiseReport report_;
+  const AuditedSite& site_;
+  std::vector<ActuatorHistory> histories_;
+  Findings& findings_;
 };
 
 }  // namespace
 
 PromiseReport check_safety(const AuditManifest& manifest, std::span<const ActuationRow> actuations,
-                           std::span<const HoldingBackRow> holding_back) {
-  SafetyChecker checker(manifest);
-  for (const ActuationRow& row : actuations) {
-    checker.check_actuation(row);
+                           std::span<const HoldingBackRow> holding_back, size_t thread_count) {
+  const size_t site_count = manifest.sites.size();
+  const auto check_range = [&](SiteRange range) {
+    const SiteRows<ActuationRow> site_actuations(actuations, site_count, range);
+    const SiteRows<HoldingBackRow> site_holding_back(holding_back, site_count, range);
+    Findings findings;
+    for (size_t site = range.begin; site < range.end; ++site) {
+      SafetyChecker checker(manifest.sites[site], findings);
+      for (const ActuationRow& row : site_actuations.get_rows(site)) {
+        checker.check_actuation(row);
+      }
+      for (const HoldingBackRow& row : site_holding_back.get_rows(site)) {
+        checker.check_holding_back(row);
+      }
+    }
+    return findings;
+  };
+  Findings total;
+  for (const Findings& findings : check_site_ranges(site_count, thread_count, check_range)) {
+    total.merge(findings);
   }
-  for (const HoldingBackRow& row : holding_back) {
-    checker.check_holding_back(row);
-  }
-  return checker.take_report();
+  return total.make_report();
 }
 
 }  // namespace stormmesh::audit

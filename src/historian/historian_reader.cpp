@@ -30,7 +30,8 @@ HistorianReader::HistorianReader(const std::filesystem::path& path) {
     throw InputError(error.what());
   }
   // A scan by site visits the rows of every commit in turn, and comes back to each page for the next site.
-  database_->execute("PRAGMA cache_size = -32768");
+  // Mapped pages are not copied, and the readers of all threads share them.
+  database_->execute("PRAGMA mmap_size = 2147418112");
 }
 
 HistorianReader::~HistorianReader() = default;
@@ -45,8 +46,9 @@ void HistorianReader::scan_records_of_kind(RecordKind kind, const RecordVisitor&
   scan_stored_records(*database_, {.kind = kind}, visit);
 }
 
-void HistorianReader::scan_site_records(SiteIndex site, const RecordVisitor& visit) const {
-  scan_stored_records(*database_, {.site = site}, visit);
+void HistorianReader::scan_site_records(SiteIndex first_site, SiteIndex last_site,
+                                        const RecordVisitor& visit) const {
+  scan_stored_records(*database_, {.first_site = first_site, .last_site = last_site}, visit);
 }
 
 uint64_t HistorianReader::count_records() const {

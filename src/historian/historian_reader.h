@@ -85,7 +85,7 @@ class HistorianReader {
   // Visit the rows of the `records` view in its order: by site index, epoch and sequence.
   void scan_records(const RecordVisitor& visit) const;
   void scan_records_of_kind(RecordKind kind, const RecordVisitor& visit) const;
-  void scan_site_records(SiteIndex site, const RecordVisitor& visit) const;
+  void scan_site_records(SiteIndex first_site, SiteIndex last_site, const RecordVisitor& visit) const;
 
   uint64_t count_records() const;
   std::vector<RecordConflict> read_conflicts() const;

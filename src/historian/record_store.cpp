@@ -166,8 +166,11 @@ std::vector<Record> RecordStore::read_held_records(SiteIndex site) {
 
 // Two statements, so that SQLite sorts the runs and not the records. The first holds the snapshot for both.
 void scan_stored_records(Database& database, const RecordFilter& filter, const RecordVisitor& visit) {
-  Statement runs(database, fmt::format("SELECT * FROM runs WHERE {} ORDER BY site_id, epoch, first_sequence",
-                                       filter.site ? fmt::format("site_id = {}", *filter.site) : "1"));
+  Statement runs(
+      database,
+      fmt::format(
+          "SELECT * FROM runs WHERE site_id BETWEEN {} AND {} ORDER BY site_id, epoch, first_sequence",
+          filter.first_site, filter.last_site));
   Statement rows(
       database,
       fmt::format("SELECT time_ms, code, value, amount, volume_ml, row_id - ?1 FROM record_rows "

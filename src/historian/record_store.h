@@ -68,7 +68,8 @@ class RecordStore {
 };
 
 struct RecordFilter {
-  std::optional<SiteIndex> site;
+  SiteIndex first_site = 0;
+  SiteIndex last_site = kNoSite;
   std::optional<RecordKind> kind;
 };
 

@@ -162,11 +162,12 @@ int64_t SiteLog::take_volume_ml(const Record& record) {
 void SiteLog::derive_volumes(RecordStore& store, LogChanges& changes) {
   std::ranges::fill(totals_ml_, 0);
   std::vector<StoredRecord> corrected;
-  scan_stored_records(store.get_database(), {.site = site_}, [&](const StoredRecord& stored) {
-    if (const int64_t volume_ml = take_volume_ml(stored.record); volume_ml != stored.volume_ml) {
-      corrected.push_back({site_, stored.record, volume_ml});
-    }
-  });
+  scan_stored_records(
+      store.get_database(), {.first_site = site_, .last_site = site_}, [&](const StoredRecord& stored) {
+        if (const int64_t volume_ml = take_volume_ml(stored.record); volume_ml != stored.volume_ml) {
+          corrected.push_back({site_, stored.record, volume_ml});
+        }
+      });
   for (const StoredRecord& stored : corrected) {
     store.update_volume(site_, stored.record.key, stored.volume_ml);
   }

@@ -73,19 +73,43 @@ FileDescriptor lock_directory(const fs::path& path) {
   return directory;
 }
 
+// A JSON string must be UTF-8, which a path or a name from a model need not be. Such a name is an array of
+// bytes.
+nlohmann::json encode_name(const std::string& name) {
+  nlohmann::json text = name;
+  try {
+    text.dump();
+    return text;
+  } catch (const nlohmann::json::type_error&) {
+    return std::vector<uint8_t>(name.begin(), name.end());
+  }
+}
+
+std::string decode_name(const nlohmann::json& json) {
+  if (!json.is_array()) {
+    return json.get<std::string>();
+  }
+  const auto bytes = json.get<std::vector<uint8_t>>();
+  return {bytes.begin(), bytes.end()};
+}
+
 std::string format_description(const RunDescription& description) {
+  nlohmann::json treatment = nlohmann::json::array();
+  for (const std::string& name : description.overrides.treatment) {
+    treatment.push_back(encode_name(name));
+  }
   const nlohmann::ordered_json json{{"format_version", kRunFormatVersion},
                                     {"command", description.command},
-                                    {"scenario", description.scenario_path.string()},
+                                    {"scenario", encode_name(description.scenario_path.string())},
                                     {"policy", description.policy},
                                     {"plant", description.plant},
                                     {"seed", description.overrides.seed.value()},
                                     {"duration_h", description.overrides.duration_h.value()},
-                                    {"treatment", description.overrides.treatment},
+                                    {"treatment", treatment},
                                     {"input_checksum", description.input_checksum},
                                     {"start_unix_s", description.start_unix_s},
                                     {"has_rain_gauges", description.has_rain_gauges}};
-  return json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  return json.dump(2) + "\n";
 }
 
 }  // namespace
@@ -131,11 +155,15 @@ RunDescription read_run_description(const fs::path& directory) {
       throw InputError(fmt::format("{}: format_version is {}, expected {}", path.string(),
                                    json.at("format_version").dump(), kRunFormatVersion));
     }
+    std::vector<std::string> treatment;
+    for (const nlohmann::json& name : json.at("treatment")) {
+      treatment.push_back(decode_name(name));
+    }
     return {.command = json.at("command"),
-            .scenario_path = json.at("scenario").get<std::string>(),
+            .scenario_path = decode_name(json.at("scenario")),
             .overrides = {.seed = json.at("seed").get<uint64_t>(),
                           .duration_h = json.at("duration_h").get<double>(),
-                          .treatment = json.at("treatment").get<std::vector<std::string>>()},
+                          .treatment = treatment},
             .policy = json.at("policy"),
             .plant = json.at("plant"),
             .input_checksum = json.at("input_checksum"),

@@ -104,6 +104,42 @@ TEST_F(GrantCheckerTest, AShortfallUnderAFalsifiedSensorFirstMakesUpForTheExcuse
   EXPECT_EQ(check().violation_count, 1);
 }
 
+TEST_F(GrantCheckerTest, AReleaseThatIsNotANumberIsAViolation) {
+  add_release(1, kGate, std::numeric_limits<float>::quiet_NaN());
+  EXPECT_EQ(check().violation_count, 1);
+}
+
+TEST_F(GrantCheckerTest, RefusesARowOfAnUnknownSite) {
+  offers.push_back({.time_ms = 1000, .site = 4});
+  EXPECT_THAT([&] { check(); }, testing::ThrowsMessage<InputError>(HasSubstr("site index 4")));
+}
+
+// Each site's parent is in another thread's range, and the rows are in no order of time.
+TEST(GrantChecker, ReportsTheEarliestViolationsAtAnyThreadCount) {
+  constexpr SiteIndex kPairCount = 100;
+  AuditManifest manifest;
+  manifest.sites.resize(size_t{2} * kPairCount);
+  std::vector<OfferRow> offers;
+  std::vector<HoldingRow> holdings;
+  for (SiteIndex owner = 0; owner < kPairCount; ++owner) {
+    const auto branch = static_cast<SiteIndex>(owner + kPairCount);
+    manifest.sites[owner] = {.name = fmt::format("S{}", owner), .is_owner = true, .offer_capacity_lps = 1};
+    manifest.sites[branch].parent = owner;
+    offers.push_back({0, 1000, owner});
+    holdings.push_back({int64_t{1000} * (25 - owner % 25), 2000, owner, branch});
+    holdings.push_back({0, 1000, owner, branch});
+  }
+  const PromiseReport expected = check_grants(manifest, {offers, holdings});
+  EXPECT_EQ(expected.violation_count, kPairCount);
+  EXPECT_THAT(expected.examples.front(), HasSubstr("at 1.000 s, the branches of S24"));
+  for (const size_t thread_count : {2, 5}) {
+    const PromiseReport report = check_grants(manifest, {offers, holdings}, thread_count);
+    EXPECT_EQ(report.checked_count, expected.checked_count);
+    EXPECT_EQ(report.violation_count, expected.violation_count);
+    EXPECT_EQ(report.examples, expected.examples);
+  }
+}
+
 TEST_F(GrantCheckerTest, LostEvidenceIsReportedAndNotHeldAgainstASite) {
   missing_leases.push_back({.time_ms = 500, .end_ms = 90'000, .site = kPump});
   holdings.push_back({1000, 150'000, kRelay, kGate});

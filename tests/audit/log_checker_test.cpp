@@ -14,7 +14,7 @@ using testing::IsEmpty;
 class LogCheckerTest : public testing::Test {
  protected:
   std::vector<std::string> find_violations() const {
-    const auto scan_records = [&](const RecordVisitor& visit) {
+    const auto scan_records = [&](SiteRange, const RecordVisitor& visit) {
       for (const Record& record : records) {
         visit({.record = record});
       }

@@ -220,7 +220,7 @@ void TestNetwork::deliver_packet(const Packet& packet) {
 
 std::vector<StoredRecord> TestNetwork::read_records(SiteIndex site) const {
   std::vector<StoredRecord> records;
-  HistorianReader(get_database_path()).scan_site_records(site, [&](const StoredRecord& record) {
+  HistorianReader(get_database_path()).scan_site_records(site, site, [&](const StoredRecord& record) {
     records.push_back(record);
   });
   return records;

@@ -30,6 +30,15 @@ TEST_F(RunDirectoryTest, DescriptionReadsBack) {
   EXPECT_THAT(read.overrides.treatment, testing::ElementsAre("WWTP"));
 }
 
+TEST_F(RunDirectoryTest, NamesThatAreNotUtf8ReadBack) {
+  description.scenario_path = "/M\xFCnster/storm.toml";
+  description.overrides.treatment = {"Kl\xE4rwerk", "Klärwerk"};
+  claim(false);
+  const RunDescription read = read_run_description(path);
+  EXPECT_EQ(read.scenario_path, description.scenario_path);
+  EXPECT_EQ(read.overrides.treatment, description.overrides.treatment);
+}
+
 TEST_F(RunDirectoryTest, RefusesAMissingDamagedOrNewerDescription) {
   const auto read = [&] { read_run_description(path); };
   EXPECT_THAT(read, ThrowsMessage<InputError>(HasSubstr("holds no run")));

@@ -141,7 +141,7 @@ HttpResponse Dashboard::obtain_site_events(std::string_view site_text) {
   const std::lock_guard lock(events_mutex_);
   if (Clock::now() >= site_events_[site].expiry) {
     std::vector<StoredRecord> events;
-    open_historian()->scan_site_records(site, [&](const StoredRecord& stored) {
+    open_historian()->scan_site_records(site, site, [&](const StoredRecord& stored) {
       if (is_site_event(stored.record)) {
         events.push_back(stored);
       }
