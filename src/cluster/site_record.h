@@ -12,7 +12,8 @@ namespace stormmesh::cluster {
 // The one file that a controller process reads: its commissioning record, the keys of its own links, and
 // what its host needs to play the radio and the site's faults.
 struct SiteRecord {
-  SiteConfig config;  // Its spans point into the two vectors below only after make_setup().
+  SiteConfig config;  // It points to the next three members only after make_setup().
+  ControlTuning tuning;
   std::vector<ActuatorConfig> actuators;
   std::vector<NeighbourConfig> neighbours;
   RadioConfig radio;
@@ -31,15 +32,17 @@ struct SiteRecord {
 
   // The result refers to this record.
   SiteSetup make_setup() {
+    config.tuning = &tuning;
     config.actuators = actuators;
     config.neighbours = neighbours;
     return {&config, radio, fault_events, order_key, seed};
   }
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.config, self.actuators, self.neighbours, self.radio, self.links,
-                    self.fault_events, self.link_faults, self.wet_intervals, self.order_key, self.seed,
-                    self.duration_ms, self.io_address, self.radio_address, self.io_peers, self.radio_peers);
+    transfer_values(archive, self.config, self.tuning, self.actuators, self.neighbours, self.radio,
+                    self.links, self.fault_events, self.link_faults, self.wet_intervals, self.order_key,
+                    self.seed, self.duration_ms, self.io_address, self.radio_address, self.io_peers,
+                    self.radio_peers);
   }
 };
 

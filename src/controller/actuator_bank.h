@@ -1,64 +1,70 @@
-// The way from a proposal to a site's actuators: operators' orders, the guard, the log, the send.
+// A site's actuators, as the controller's cycle sees them. In most cycles they are at rest and the law
+// asks for no change. This class recognises those cycles and passes all others to the CommandIssuer,
+// so it can omit a command but never issue one.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
 
-#include "controller/alarm_log.h"
-#include "controller/event_log/event_log.h"
-#include "controller/event_log/uplink.h"
-#include "controller/exchange.h"
-#include "controller/platform.h"
-#include "controller/safety/actuator_monitor.h"
-#include "controller/safety/guard.h"
+#include "controller/arena.h"
+#include "controller/safety/command_issuer.h"
 
 namespace stormmesh {
 
-// The sample of one decision, and what is known about it.
-struct DecisionBasis {
-  const Sample& sample;
-  Instant sampled_at;
-  Duration sample_age;
-  bool is_plausible;
-  const MeshView& view;
-};
-
 class ActuatorBank {
  public:
-  ActuatorBank(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch);
+  ActuatorBank(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch,
+               ControllerMemory& memory);
+
+  // Whether observe() has nothing to do.
+  bool is_settled(const Sample& sample) const { return is_settled_ && are_all_at_rest(sample); }
 
   // For every sample: logs the outcomes of earlier commands and the actuators' alarms.
-  void observe(const Sample& sample, AlarmLog& alarms);
+  void observe(const Sample& sample, AlarmLog& alarms) {
+    if (!is_settled(sample)) {
+      observe_unsettled(sample, alarms);
+    }
+  }
 
-  // Passes the proposal and the standing orders through the guard, and appends a record for each
-  // resulting command.
-  Commitment prepare_commands(const Proposal& proposal, const DecisionBasis& basis);
+  // After observe() of the same sample; see CommandIssuer. Returns the actuators that are locked out,
+  // overridden or stuck.
+  ActuatorMask prepare_commands(const Proposal& proposal, const DecisionBasis& basis,
+                                bool has_standing_orders) {
+    if (proposal.changed != 0 || has_standing_orders ||
+        !steady_range_.contains(proposal.reason, basis.sample.depth_m)) {
+      vet_proposal(proposal, basis);
+    }
+    return status_.unavailable;
+  }
 
   // Sends the prepared commands if `are_durable`, and discards them otherwise.
-  void finish_commands(bool are_durable, Platform& platform);
+  void finish_commands(bool are_durable, Platform& platform) {
+    if (status_.has_commands) {
+      issuer_->finish_commands(are_durable, platform);
+      status_.has_commands = false;
+    }
+  }
 
-  // False after a reboot until the first decision that may send commands.
-  bool has_taken_over() const { return has_taken_over_; }
-
-  // kLockout or kOverride if the last decision found an actuator in that state.
-  std::optional<OperatingMode> get_operator_mode() const { return operator_mode_; }
+  // Both are as of the last decision; see ActuatorStatus.
+  bool has_taken_over() const { return status_.has_taken_over; }
+  std::optional<OperatingMode> get_operator_mode() const { return status_.operator_mode; }
 
  private:
-  Request make_request(uint8_t index, const Proposal& proposal, const DecisionBasis& basis) const;
-  void log_shadow_command(const Command& command);
+  static bool are_all_at_rest(const Sample& sample) {
+    bool is_at_rest = true;
+    for (const ActuatorReading& reading : sample.actuators) {
+      is_at_rest &= reading.is_driven && !reading.is_locked_out && reading.position == reading.target;
+    }
+    return is_at_rest;
+  }
 
-  uint8_t command_count_ = 0;
-  bool may_have_earlier_commands_;
-  bool has_taken_over_;
-  std::optional<OperatingMode> operator_mode_;
-  const SiteConfig& config_;
-  EventLog& log_;
-  const Uplink& uplink_;
-  Guard guard_;
-  std::array<ActuatorMonitor, kMaxActuators> monitors_{};
-  std::array<Command, kMaxActuators> commands_{};
-  std::array<std::optional<float>, kMaxActuators> shadow_settings_{};
+  void observe_unsettled(const Sample& sample, AlarmLog& alarms);
+  void vet_proposal(const Proposal& proposal, const DecisionBasis& basis);
+
+  CommandIssuer* issuer_;     // Null without actuators.
+  SteadyRange steady_range_;  // Empty unless `is_settled_`.
+  ActuatorStatus status_;
+  bool is_settled_;  // At the last sample all were at rest, with no command pending and no alarm raised.
 };
 
 }  // namespace stormmesh

@@ -31,11 +31,11 @@ Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilte
       config_(config),
       platform_(platform),
       mode_(get_commissioned_mode(config.mode)),
-      law_(config),
+      law_(config, memory),
       mesh_(config, now, epoch),
       log_(config, memory, platform.get_disk(), epoch, synced_key),
       uplink_(config, memory, platform, log_, epoch),
-      actuators_(config, log_, uplink_, epoch),
+      actuators_(config, log_, uplink_, epoch, memory),
       spill_logger_(config, memory) {}
 
 CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample& sample, bool is_plausible) {
@@ -45,14 +45,11 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
   CycleResult result;
   if (!sample.is_final) {
     watch_site(sample, is_plausible);
-    const bool is_deciding = sample.time_ms >= next_decision_ms_;
-    const MeshView view = is_deciding || law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{};
-    law_.observe(sample, !is_plausible, view);
-    if (!sample.actuators.empty()) {
-      actuators_.observe(sample, alarms_);
-    }
-    if (is_deciding) {
-      result = decide({sample, sampled_at, now - sampled_at, is_plausible, view});
+    actuators_.observe(sample, alarms_);
+    if (sample.time_ms >= next_decision_ms_) {
+      result = decide({sample, sampled_at, now - sampled_at, is_plausible, mesh_.get_view(now)});
+    } else {
+      law_.observe(sample, !is_plausible, law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{});
     }
     mesh_.publish(now, sampled_at, law_.get_publication());
     // Without a heartbeat the hardware takes over, which is safer than holding back blind or unlogged.
@@ -60,9 +57,7 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
     result.has_heartbeat = is_plausible && actuators_.has_taken_over();
   }
   const bool is_durable = log_.commit();
-  if (result.has_decided) {
-    actuators_.finish_commands(is_durable, platform_);
-  }
+  actuators_.finish_commands(is_durable, platform_);
   result.has_heartbeat = result.has_heartbeat && log_.is_healthy();
   uplink_.handle_cycle(now, sample, get_condition(), log_);
   if (sample.actuators.empty()) {
@@ -100,7 +95,8 @@ void Controller::watch_site(const Sample& sample, bool is_plausible) {
 CycleResult Controller::decide(const DecisionBasis& basis) {
   const Sample& sample = basis.sample;
   next_decision_ms_ = sample.time_ms + kActionPeriod.count();
-  law_.commit(actuators_.prepare_commands(law_.decide(sample, basis.view), basis));
+  const Proposal proposal = law_.decide(sample, !basis.is_plausible, basis.view);
+  law_.set_unavailable(actuators_.prepare_commands(proposal, basis, uplink_.has_standing_orders()));
   if (is_bug_planted("act_before_sync")) {
     actuators_.finish_commands(true, platform_);
   }

@@ -24,13 +24,17 @@ struct MeshView {
 
 // Control law to safety guard.
 struct Proposal {
-  std::array<float, kMaxActuators> settings{};
   Reason reason = Reason::kLocal;  // kSafety where the level makes it release above its holding.
-};
+  ActuatorMask changed = 0;        // The others keep their targets.
+  std::array<float, kMaxActuators> settings{};
 
-// Safety guard to control law, after each decision.
-struct Commitment {
-  std::array<bool, kMaxActuators> is_unavailable{};  // Locked out, overridden or stuck.
+  void set_setting(size_t index, const ActuatorReading& reading, float setting) {
+    settings[index] = setting;
+    changed |= static_cast<unsigned>(setting != reading.target) << index;
+  }
+  float get_setting(size_t index, const ActuatorReading& reading) const {
+    return (changed >> index & 1U) != 0 ? settings[index] : reading.target;
+  }
 };
 
 // Control law to mesh.

@@ -55,6 +55,14 @@ struct ControlTuning {
   float cycle_rest_s = 59;          // and since the one before it.
   float closing_step = 0.032F;      // One decision cuts the flow by at most this much,
   float closing_time_s = 100;       // and by what fills the chamber's headroom in this time.
+
+  // The outage at the end of a run that a pump's share must cover under the local rule. 70 keeps a station
+  // with one pump inside P4's tolerance through any outage. It is off because such a station then seldom
+  // starts below its safety limit, which adds 19% to `local`'s spill. Turn it on where the bound matters more
+  // than the storage; see journal/gates-and-pumps.md.
+  float local_run_on_s = 0;
 };
+
+inline constexpr ControlTuning kDefaultTuning;
 
 }  // namespace stormmesh

@@ -1,5 +1,5 @@
 // A site's commissioning record: all that its controller knows in advance. It is read-only, as if
-// in flash, and the spans point into storage that outlives the controller.
+// in flash, and the pointer and the spans point into storage that outlives the controller.
 #pragma once
 
 #include <bitset>
@@ -103,7 +103,7 @@ struct SiteConfig {
   float sensor_range_m = 0;  // No true depth at the site's node exceeds this.
   float sensor_noise_m = 0;  // Standard deviation.
   ReachConfig reach;
-  ControlTuning tuning;
+  const ControlTuning* tuning = &kDefaultTuning;  // One for the whole city.
   LogConfig log;
   MeshConfig mesh;
   std::span<const ActuatorConfig> actuators;
@@ -113,12 +113,5 @@ struct SiteConfig {
   // deviations in 3 samples of 100,000.
   float get_flood_reading_m() const { return max_depth_m - 4 * sensor_noise_m; }
 };
-
-// Calls `visitor` with each span member, whose elements are trivially copyable like the rest of the record.
-template <typename Config, typename Visitor>
-void visit_spans(Config& config, Visitor visitor) {
-  visitor(config.actuators);
-  visitor(config.neighbours);
-}
 
 }  // namespace stormmesh

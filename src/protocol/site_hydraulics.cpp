@@ -5,8 +5,6 @@
 namespace stormmesh {
 namespace {
 
-constexpr float kTwiceGravityMps2 = 19.62F;
-
 // Villemonte's factor (1 - r^1.5)^0.385 for a drowned weir, with the exponent rounded to 3/8 so
 // that square roots suffice and every processor gives the same result.
 float compute_submergence_factor(float head_m, float downstream_head_m) {
@@ -20,31 +18,30 @@ float compute_submergence_factor(float head_m, float downstream_head_m) {
 
 }  // namespace
 
-float Rating::compute_flow_m3s(float setting, float depth_m, float downstream_depth_m) const {
-  const float head_m = depth_m - crest_m;
-  const float downstream_head_m = downstream_depth_m + downstream_invert_m - crest_m;
+void TableCursor::load_interval(const UniformTable& table, float x_m) {
+  const size_t index = UniformTable::find_interval(table.get_position(x_m));
+  low_m_ = table.get_point_m(index);
+  high_m_ = index + 1 < UniformTable::kIntervalCount ? table.get_point_m(index + 1) : INFINITY;
+  low_value_ = table.values[index];
+  slope_ = (table.values[index + 1] - low_value_) * table.intervals_per_m;
+}
+
+float Rating::compute_other_flow_m3s(float setting, float head_m, float downstream_head_m) const {
   if (kind == RatingKind::kDepthCurve) {
     return setting * table.interpolate(head_m);
   }
   if (kind == RatingKind::kHeadCurve) {
     return setting * table.interpolate(head_m - downstream_head_m);
   }
-  if (head_m <= 0 || head_m <= downstream_head_m) {
+  if (kind == RatingKind::kBottomOrifice) {
+    return compute_orifice_flow_m3s(setting * height_m, head_m - std::max(0.0F, downstream_head_m));
+  }
+  const float rise_m = (1 - setting) * height_m;
+  if (head_m <= std::max(rise_m, downstream_head_m)) {
     return 0;
   }
-
-  if (kind == RatingKind::kWeir) {
-    const float rise_m = (1 - setting) * height_m;
-    if (head_m <= rise_m) {
-      return 0;
-    }
-    return table.interpolate(head_m - rise_m) *
-           compute_submergence_factor(head_m - rise_m, downstream_head_m - rise_m);
-  }
-  const bool is_side = kind == RatingKind::kSideOrifice;
-  const float wetted_m = is_side ? std::min(setting * height_m, head_m) : setting * height_m;
-  const float outlet_head_m = std::max(downstream_head_m, is_side ? wetted_m / 2 : 0.0F);
-  return table.interpolate(wetted_m) * std::sqrt(kTwiceGravityMps2 * (head_m - outlet_head_m));
+  return table.interpolate(head_m - rise_m) *
+         compute_submergence_factor(head_m - rise_m, downstream_head_m - rise_m);
 }
 
 }  // namespace stormmesh

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 
@@ -20,27 +21,46 @@ struct UniformTable {
   static constexpr size_t kIntervalCount = 16;
 
   float start_m = 0;
-  float step_m = 1;
+  float intervals_per_m = 1;
   std::array<float, kIntervalCount + 1> values{};
 
-  float interpolate(float x_m) const { return extrapolate(std::min(x_m, start_m + step_m * kIntervalCount)); }
+  float get_point_m(size_t index) const { return start_m + static_cast<float>(index) / intervals_per_m; }
 
-  // As interpolate, but the last interval's slope continues above the table.
-  float extrapolate(float x_m) const {
-    const float position = std::max((x_m - start_m) / step_m, 0.0F);
-    const size_t index = find_interval(position);
+  float interpolate(float x_m) const {
+    const float position = get_position(x_m);
+    const int index = find_interval(position);
     return values[index] + (position - static_cast<float>(index)) * (values[index + 1] - values[index]);
   }
 
-  // Of the nearest interval.
-  float get_slope(float x_m) const {
-    const size_t index = find_interval((x_m - start_m) / step_m);
-    return (values[index + 1] - values[index]) / step_m;
+  // In intervals from the start, from 0 to kIntervalCount.
+  float get_position(float x_m) const {
+    return std::min(std::max(0.0F, (x_m - start_m) * intervals_per_m), float{kIntervalCount});
+  }
+  static int find_interval(float position) { return std::min<int>(position, kIntervalCount - 1); }
+};
+
+// Caches one interval of a table, so that an argument that changes slowly seldom reads the table.
+class TableCursor {
+ public:
+  // Every call must pass the same `table`. The last interval's slope continues above it.
+  float extrapolate(const UniformTable& table, float x_m) {
+    if (x_m < low_m_ || x_m > high_m_) [[unlikely]] {
+      x_m = std::max(x_m, table.start_m);
+      load_interval(table, x_m);
+    }
+    return low_value_ + (x_m - low_m_) * slope_;
   }
 
-  static size_t find_interval(float position) {
-    return position > 0 ? static_cast<int>(std::min(position, kIntervalCount - 1.0F)) : 0;
-  }
+  // At the last argument.
+  float get_slope() const { return slope_; }
+
+ private:
+  void load_interval(const UniformTable& table, float x_m);
+
+  float low_m_ = INFINITY;
+  float high_m_ = -INFINITY;
+  float low_value_ = 0;
+  float slope_ = 0;
 };
 
 // Each kind states what Rating::table holds.
@@ -61,7 +81,23 @@ struct Rating {
   UniformTable table;
 
   // Never negative, and never decreasing in `setting`.
-  float compute_flow_m3s(float setting, float depth_m, float downstream_depth_m) const;
+  float compute_flow_m3s(float setting, float depth_m, float downstream_depth_m) const {
+    const float head_m = depth_m - crest_m;
+    const float downstream_head_m = downstream_depth_m + downstream_invert_m - crest_m;
+    if (kind != RatingKind::kSideOrifice) {
+      return compute_other_flow_m3s(setting, head_m, downstream_head_m);
+    }
+    const float wetted_m = std::min(setting * height_m, head_m);
+    return compute_orifice_flow_m3s(wetted_m, head_m - std::max(downstream_head_m, wetted_m / 2));
+  }
+
+ private:
+  float compute_orifice_flow_m3s(float opening_m, float head_loss_m) const {
+    constexpr float kTwiceGravityMps2 = 19.62F;
+    return table.interpolate(opening_m) * std::sqrt(kTwiceGravityMps2 * std::max(0.0F, head_loss_m));
+  }
+  // Out of line, because most gates are side orifices.
+  float compute_other_flow_m3s(float setting, float head_m, float downstream_head_m) const;
 };
 
 }  // namespace stormmesh

@@ -12,6 +12,8 @@
 namespace stormmesh {
 
 inline constexpr size_t kMaxActuators = 8;
+// Bit i stands for the site's actuator i.
+using ActuatorMask = uint8_t;
 inline constexpr size_t kMaxTotalisers = 1024;
 
 // Marks a time on the I/O clock for an event that has not happened.

@@ -151,7 +151,7 @@ TEST_F(CommissioningTest, ASiteRunsInTheLowerOfItsModeAndThePolicy) {
 }
 
 TEST(ControlTable, SetsKnownKeysAndRefusesOthers) {
-  EXPECT_FLOAT_EQ(commission_city(make_city("[control]\nholder_band = 0.25")).sites[0].tuning.holder_band,
+  EXPECT_FLOAT_EQ(commission_city(make_city("[control]\nholder_band = 0.25")).sites[0].tuning->holder_band,
                   0.25F);
   EXPECT_THAT([] { commission_city(make_city("[control]\nband = 1")); },
               throws_input_error("'band'", "holder_band"));

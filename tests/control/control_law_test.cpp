@@ -148,7 +148,8 @@ TEST(GateControl, RainIsReportedAsUrgentWithinMinutes) {
 
 // Feeds a site with no actuator one depth until its estimate has settled.
 Publication publish_at_depth(const SiteConfig& config, float depth_m, bool is_suspect = false) {
-  ControlLaw law(config);
+  ControllerStorage storage;
+  ControlLaw law(config, storage.reset());
   const MeshView view{.upstream_demand_mlps = convert_to_mlps(5)};
   for (int64_t time_ms = 0; time_ms <= 60'000; time_ms += kSamplePeriod.count()) {
     law.observe({.time_ms = time_ms, .depth_m = depth_m}, is_suspect && time_ms == 60'000, view);

@@ -68,7 +68,7 @@ class TestTank {
   explicit TestTank(std::vector<ActuatorConfig> actuators)
       : actuators_(std::move(actuators)),
         config_(make_tank_config(actuators_)),
-        law_(config_),
+        law_(config_, storage_.reset()),
         guard_(config_),
         readings(actuators_.size()),
         drives_(actuators_.size()) {
@@ -113,23 +113,23 @@ class TestTank {
     const Sample sample{.time_ms = time_ms_,
                         .depth_m = depth_m + 0.017F * static_cast<float>(random_.draw_between(-1, 1)),
                         .actuators = readings};
-    law_.observe(sample, false, view);
     if (time_ms_ % kActionPeriod.count() != 0) {
+      law_.observe(sample, false, view);
       return;
     }
-    const Proposal proposal = law_.decide(sample, view);
+    const Proposal proposal = law_.decide(sample, false, view);
     totals.safety_fraction += proposal.reason == Reason::kSafety ? 10.0 / duration_s : 0;
-    Commitment commitment;
+    ActuatorMask unavailable = 0;
     for (size_t index = 0; index < readings.size(); ++index) {
-      commitment.is_unavailable[index] = readings[index].is_locked_out;
-      if (const std::optional<Command> command =
-              guard_.vet_request(index, {proposal.settings[index], proposal.reason}, sample, {}, true)) {
+      unavailable |= static_cast<unsigned>(readings[index].is_locked_out) << index;
+      if (const std::optional<Command> command = guard_.vet_request(
+              index, {proposal.get_setting(index, readings[index]), proposal.reason}, sample, {}, true)) {
         readings[index].target = command->value;
         readings[index].is_driven = true;
         ++totals.command_count;
       }
     }
-    law_.commit(commitment);
+    law_.set_unavailable(unavailable);
   }
 
   // Advances one second and returns the outflow.
@@ -159,6 +159,7 @@ class TestTank {
 
   std::vector<ActuatorConfig> actuators_;
   SiteConfig config_;
+  ControllerStorage storage_;
   ControlLaw law_;
   Guard guard_;
 

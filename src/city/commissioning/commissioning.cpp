@@ -49,7 +49,7 @@ class Commissioner {
 
  private:
   void describe_sites(SiteMode highest_mode) {
-    const ControlTuning tuning = read_control_tuning(city_.scenario);
+    result_.tuning = std::make_unique<ControlTuning>(read_control_tuning(city_.scenario));
     for (const Site& site : city_.sites) {
       for (const DrivenLink& driven : site.actuators) {
         result_.actuators.push_back(commission_actuator(city_.model, site, driven));
@@ -69,7 +69,7 @@ class Commissioner {
           std::max(node.max_depth_m + node.surcharge_depth_m, site.max_depth_m) + kSensorHeadroomM;
       config.sensor_noise_m = city_.scenario.sensors.noise_m;
       config.reach.full_depth_m = std::max(site.max_depth_m, kMinFullDepthM);
-      config.tuning = tuning;
+      config.tuning = result_.tuning.get();
       config.actuators = actuators.first(site.actuators.size());
       actuators = actuators.subspan(site.actuators.size());
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "city/city.h"
@@ -17,11 +18,12 @@ struct SiteTopology {
   uint16_t owner_hop_count = 0;
 };
 
-// Move-only, because the spans in `sites` point into `actuators` and `neighbours`.
+// Move-only, because `sites` point into `tuning`, `actuators` and `neighbours`.
 struct Commissioning {
   std::vector<SiteConfig> sites;  // In the order of City::sites, as is `topology`.
   std::vector<SiteTopology> topology;
   std::vector<SiteIndex> root_first_order;  // Every site, each after its parent.
+  std::unique_ptr<const ControlTuning> tuning;
   std::vector<ActuatorConfig> actuators;
   std::vector<NeighbourConfig> neighbours;
 

@@ -9,19 +9,28 @@
 namespace stormmesh {
 namespace {
 
-// Route costs are in metres of pipe. Each constant outweighs any sum of those before it.
+// Route costs are in metres of a pipe 1 m high. Each constant outweighs any sum of those before it.
 constexpr double kCostPerMetreOfRise = 1e4;
 constexpr double kDetourCost = 1e7;
 constexpr double kUntreatedCost = 1e10;
 constexpr double kUpstreamCost = 1e12;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
+// A smaller pipe counts as longer, so that at a flow split the route follows the trunk and not a short relief
+// pipe, whose capacity would then limit the shares of the whole branch.
+double compute_pipe_cost(const Link& link) {
+  constexpr double kMinHeightM = 0.2;
+  const double height_m =
+      link.section.shape == SectionShape::kDummy ? 1 : std::max(link.section.full_depth_m, kMinHeightM);
+  return link.conduit.length_m / (height_m * height_m);
+}
+
 double compute_route_cost(const City& city, uint32_t link_index, uint32_t node) {
   const Model& model = city.model;
   const Link& link = model.links[link_index];
   const bool is_conduit = link.kind == LinkKind::kConduit;
   const double elevation_m = get_link_elevation_m(model, link, node);
-  double cost = (is_conduit ? link.conduit.length_m : 0) + 1 +
+  double cost = (is_conduit ? compute_pipe_cost(link) : 0) + 1 +
                 kCostPerMetreOfRise * std::max(0.0, elevation_m - model.nodes[node].invert_m);
   if (link.from_node != node) {
     const bool is_drawn_backward =

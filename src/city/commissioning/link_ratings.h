@@ -15,7 +15,8 @@ template <typename Function>
 UniformTable tabulate_function(double start_m, double end_m, Function function) {
   constexpr double kMinSpanM = 1e-3;
   const double step_m = std::max(end_m - start_m, kMinSpanM) / UniformTable::kIntervalCount;
-  UniformTable table{.start_m = static_cast<float>(start_m), .step_m = static_cast<float>(step_m)};
+  UniformTable table{.start_m = static_cast<float>(start_m),
+                     .intervals_per_m = static_cast<float>(1 / step_m)};
   for (size_t index = 0; index < table.values.size(); ++index) {
     table.values[index] = static_cast<float>(function(start_m + step_m * static_cast<double>(index)));
   }

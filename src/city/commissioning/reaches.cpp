@@ -20,7 +20,7 @@ constexpr double kChamberLengthM = 30 * kWaveSpeedMps;
 template <typename Function>
 void add_pool_volumes(UniformTable& table, double datum_m, double sill_m, Function compute_volume_m3) {
   for (size_t index = 0; index < table.values.size(); ++index) {
-    const double level_m = datum_m + static_cast<double>(table.step_m) * static_cast<double>(index);
+    const double level_m = datum_m + static_cast<double>(table.get_point_m(index));
     // Water below the sill cannot drain to the owner, so it is no part of the pool.
     if (level_m > sill_m) {
       table.values[index] += compute_volume_m3(level_m) - compute_volume_m3(sill_m);

@@ -60,6 +60,7 @@ constexpr std::array kParameters{
     Parameter{"cycle_rest_s", &ControlTuning::cycle_rest_s, 0, 600},
     Parameter{"closing_step", &ControlTuning::closing_step, 0, 1},
     Parameter{"closing_time_s", &ControlTuning::closing_time_s, 1, 3600},
+    Parameter{"local_run_on_s", &ControlTuning::local_run_on_s, 0, 600},
 };
 
 }  // namespace

@@ -98,7 +98,9 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
                       .io_address = layout.get_bind_address(layout.get_io_address(site)),
                       .radio_address = layout.get_bind_address(layout.get_radio_address(site)),
                       .io_peers = {plan.make_peer(run_id, site, kPlantId, shard_address)}};
-    visit_spans(record.config, [](auto& span) { span = {}; });
+    record.tuning = *std::exchange(record.config.tuning, nullptr);
+    record.config.actuators = {};
+    record.config.neighbours = {};
     if (config.is_gateway) {
       record.io_peers.push_back(plan.make_peer(run_id, site, kHistorianId, layout.get_historian_address()));
     }

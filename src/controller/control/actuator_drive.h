@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "protocol/site_io.h"
 #include "protocol/units.h"
 
 namespace stormmesh {
@@ -12,9 +13,6 @@ namespace stormmesh {
 inline constexpr float kSecondsPerHour = 3600;
 
 constexpr float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
-
-// Bit i stands for the site's actuator i.
-using ActuatorMask = uint8_t;
 
 template <typename Visitor>
 void visit_actuators(ActuatorMask mask, Visitor visitor) {
@@ -25,6 +23,7 @@ void visit_actuators(ActuatorMask mask, Visitor visitor) {
 
 struct DriveResult {
   float flow_m3s = 0;             // Once the new settings are reached.
+  float min_holding_m3s = 0;      // The equipment cannot release under a smaller holding.
   bool is_safety = false;         // The flood level keeps the release above the holding.
   bool is_still_closing = false;  // The release is above the holding until the equipment has caught up.
 };

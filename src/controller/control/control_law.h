@@ -3,9 +3,8 @@
 
 #include <cmath>
 
-#include "controller/control/gate_driver.h"
-#include "controller/control/pump_driver.h"
-#include "controller/control/reach_estimator.h"
+#include "controller/arena.h"
+#include "controller/control/owner_law.h"
 #include "controller/exchange.h"
 #include "protocol/site_config.h"
 
@@ -14,27 +13,25 @@ namespace stormmesh {
 class ControlLaw {
  public:
   // `config` must outlive the law.
-  explicit ControlLaw(const SiteConfig& config);
+  ControlLaw(const SiteConfig& config, ControllerMemory& memory);
 
   // For every sample. `is_suspect` means that the depth reading cannot be trusted.
   void observe(const Sample& sample, bool is_suspect, const MeshView& view) {
     publication_.tag = make_sample_tag(sample.time_ms);
-    if (is_quiet(sample) && !is_suspect) {
-      return;
+    if (is_suspect || !is_quiet(sample)) {
+      update_figures(sample, is_suspect, view);
     }
-    update_figures(sample, is_suspect, view);
   }
   // Whether observe() would read its `view`.
-  bool needs_view(const Sample& sample) const { return !is_quiet(sample) && config_.is_owner; }
+  bool needs_view(const Sample& sample) const { return !is_quiet(sample) && owner_ != nullptr; }
   // A reading between these two confirms the published figures.
   float get_quiet_low_m() const { return quiet_low_m_; }
   float get_quiet_high_m() const { return quiet_high_m_; }
 
-  // Actuator sites only, after observe() of the same sample. A setting equal to the actuator's
-  // present target asks for no command.
-  Proposal decide(const Sample& sample, const MeshView& view);
-  // After each decide().
-  void commit(const Commitment& commitment);
+  // Actuator sites only, in place of observe().
+  Proposal decide(const Sample& sample, bool is_suspect, const MeshView& view);
+  // After each decide(): the actuators that are locked out, overridden or stuck.
+  void set_unavailable(ActuatorMask actuators) { owner_->set_unavailable(actuators); }
 
   const Publication& get_publication() const { return publication_; }
 
@@ -43,24 +40,14 @@ class ControlLaw {
     return sample.depth_m < quiet_high_m_ && sample.depth_m > quiet_low_m_;
   }
   void update_figures(const Sample& sample, bool is_suspect, const MeshView& view);
-  // Returns whether the release stays above the holding until the equipment has caught up.
-  bool drive_actuators(ReleasePlan plan, const Sample& sample, Proposal& proposal);
+  void set_quiet_depth(float depth_m);
 
   Publication publication_;
   float quiet_low_m_ = INFINITY;
   float quiet_high_m_ = -INFINITY;
+  float quiet_band_m_;
+  OwnerLaw* owner_;  // Null at a relay.
   const SiteConfig& config_;
-
-  ReachEstimator estimator_;
-  int64_t decided_at_ms_ = kNeverMs;
-  bool is_suspect_ = false;
-  ActuatorMask gates_ = 0;
-  ActuatorMask pumps_ = 0;
-  ActuatorMask diversions_ = 0;
-  ActuatorMask unavailable_ = 0;
-  ActuatorMask was_unavailable_ = 0;
-  PumpDriver pump_driver_;
-  GateDriver gate_driver_;
 };
 
 }  // namespace stormmesh

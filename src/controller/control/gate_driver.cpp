@@ -28,18 +28,21 @@ constexpr float kClosingBudgetS = 380;
 // to close for its holding before that. Each count includes the reversal in question.
 constexpr int kReversalsToClose = 2;
 constexpr int kReversalsToOpen = 6;
+// An overflow at its crest spills whatever its gates withhold, so they open for this part of the usual
+// change.
+constexpr float kSpillingThresholdFactor = 0.25F;
 
 class GateGroup {
  public:
   GateGroup(const DriveInput& input, ActuatorMask gates)
-      : config_(input.config), sample_(input.sample), depth_m_(input.state.depth_m), gates_(gates) {}
+      : reach_(input.reach), sample_(input.sample), depth_m_(input.state.depth_m), gates_(gates) {}
 
   // `get_setting` maps an ActuatorReading to a setting.
   template <typename Function>
   float sum_flows_m3s(Function get_setting) const {
     float flow_m3s = 0;
     visit_actuators(gates_, [&](size_t index) {
-      const Rating& rating = config_.actuators[index].rating;
+      const Rating& rating = *reach_.ratings[index];
       const ActuatorReading& reading = sample_.actuators[index];
       const float depth_m =
           std::max({depth_m_, rating.crest_m + kMinHeadM,
@@ -53,12 +56,21 @@ class GateGroup {
     return sum_flows_m3s([=](const ActuatorReading&) { return setting; });
   }
 
-  // The smallest setting that passes `flow_m3s`, or all that the gates can pass if that is less.
-  float find_setting(float flow_m3s) const {
-    if (flow_m3s <= 0) {
-      return 0;
+  // The setting for `goal_m3s`, or for all that the gates can pass if that is less. At `position` they pass
+  // `present_m3s`.
+  float find_move(float position, float present_m3s, float goal_m3s) const {
+    const float full_m3s = compute_flow_m3s(1);
+    if (goal_m3s <= present_m3s) {
+      return goal_m3s > 0 ? find_setting(std::min(goal_m3s, full_m3s)) : 0;
     }
-    const float goal_m3s = std::min(flow_m3s, compute_flow_m3s(1));
+    // A gate that is clear of the water passes no more by opening, and must not close instead.
+    return full_m3s <= present_m3s ? position
+                                   : std::max(position, find_setting(std::min(goal_m3s, full_m3s)));
+  }
+
+ private:
+  // The smallest setting that passes `goal_m3s`.
+  float find_setting(float goal_m3s) const {
     float low = 0;
     float high = 1;
     for (int step = 0; step < kBisectionCount; ++step) {
@@ -68,8 +80,7 @@ class GateGroup {
     return high;
   }
 
- private:
-  const SiteConfig& config_;
+  const ReachConstants& reach_;
   const Sample& sample_;
   float depth_m_;
   ActuatorMask gates_;
@@ -80,18 +91,18 @@ bool exceeds_holding(float flow_m3s, const ReleasePlan& plan) {
 }
 
 // The flow to which changes are compared.
-float compute_flow_scale_m3s(const SiteConfig& config, float flow_m3s) {
-  return std::max(flow_m3s, config.tuning.deadband_floor * convert_to_m3s(config.share_mlps));
+float compute_flow_scale_m3s(const ReachConstants& reach, float flow_m3s) {
+  return std::max(flow_m3s, reach.tuning.deadband_floor * reach.share_m3s);
 }
 
-float compute_deadband_m3s(const SiteConfig& config, float flow_m3s) {
-  return config.tuning.gate_deadband * compute_flow_scale_m3s(config, flow_m3s) + kNegligibleFlowM3s / 2;
+float compute_deadband_m3s(const ReachConstants& reach, float flow_m3s) {
+  return reach.tuning.gate_deadband * compute_flow_scale_m3s(reach, flow_m3s) + kNegligibleFlowM3s / 2;
 }
 
 // Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
-float compute_max_cut_m3s(const SiteConfig& config, const ReleasePlan& plan, float flow_m3s) {
-  const ControlTuning& tuning = config.tuning;
-  const float headroom_m3 = config.reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m);
+float compute_max_cut_m3s(const ReachConstants& reach, const ReleasePlan& plan, float flow_m3s) {
+  const ControlTuning& tuning = reach.tuning;
+  const float headroom_m3 = reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m);
   return tuning.closing_step * flow_m3s + headroom_m3 / tuning.closing_time_s;
 }
 
@@ -119,21 +130,20 @@ float choose_setting(const ReleasePlan& plan, const ActuatorReading& gate, float
 // outflow is believed only in a reach that is nearly dry.
 bool may_exceed_holding(const DriveInput& input) {
   constexpr float kNearlyDryFraction = 0.1F;
-  return input.sample.depth_m > kNearlyDryFraction * input.config.max_depth_m ||
+  return input.sample.depth_m > kNearlyDryFraction * input.reach.config.max_depth_m ||
          exceeds_holding(input.state.outflow_m3s, input.plan);
 }
 
 }  // namespace
 
 DriveResult GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal) {
-  const auto& [config, sample, state, plan, elapsed_s, is_taking_over] = input;
+  const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
   const ActuatorReading& gate = sample.actuators[std::countr_zero(gates)];
-  const float stroke_s = convert_to_seconds(config.actuators[std::countr_zero(gates)].limits.stroke);
   is_taking_over_ |= is_taking_over;
-  wear_.record_position(sample.time_ms, elapsed_s, gate.position, stroke_s);
+  wear_.record_position(sample.time_ms, elapsed_s, gate.position, stroke_s_);
   const float required_m3s =
-      plan.steady_m3s + config.tuning.peak_surge_weight * (plan.safety_m3s - plan.steady_m3s);
-  const float fading = config.tuning.peak_time_s / (config.tuning.peak_time_s + elapsed_s);
+      plan.steady_m3s + reach.tuning.peak_surge_weight * (plan.safety_m3s - plan.steady_m3s);
+  const float fading = reach.tuning.peak_time_s / (reach.tuning.peak_time_s + elapsed_s);
   safety_peak_m3s_ = required_m3s + fading * std::max(0.0F, safety_peak_m3s_ - required_m3s - kPeakCutoffM3s);
 
   const GateGroup group(input, gates);
@@ -141,22 +151,19 @@ DriveResult GateDriver::drive(const DriveInput& input, ActuatorMask gates, Propo
   float flow_m3s = present_m3s;
   std::optional<float> goal_m3s = choose_flow(input, present_m3s);
   if (goal_m3s && (is_safety_ || !exceeds_holding(present_m3s, plan))) {
-    goal_m3s = std::max(*goal_m3s, present_m3s - compute_max_cut_m3s(config, plan, present_m3s));
+    goal_m3s = std::max(*goal_m3s, present_m3s - compute_max_cut_m3s(reach, plan, present_m3s));
   }
   // Full opening is only ever a direction, so such a move ends when no more is needed.
   if (goal_m3s || (gate.target == 1 && gate.position < 1)) {
-    float setting = goal_m3s ? group.find_setting(*goal_m3s) : gate.position;
-    // A gate that is clear of the water passes no more by opening, and must not close instead.
-    if (goal_m3s > present_m3s) {
-      setting = std::max(setting, gate.position);
-    }
-    setting = choose_setting(plan, gate, stroke_s, setting, present_m3s);
-    visit_actuators(gates, [&](size_t index) { proposal.settings[index] = setting; });
+    float setting = goal_m3s ? group.find_move(gate.position, present_m3s, *goal_m3s) : gate.position;
+    setting = choose_setting(plan, gate, stroke_s_, setting, present_m3s);
+    visit_actuators(gates,
+                    [&](size_t index) { proposal.set_setting(index, sample.actuators[index], setting); });
     flow_m3s = group.compute_flow_m3s(setting);
   }
   const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
   update_authority(input, is_above_holding, goal_m3s.has_value());
-  return {flow_m3s, is_safety_, is_above_holding && !is_safety_};
+  return {.flow_m3s = flow_m3s, .is_safety = is_safety_, .is_still_closing = is_above_holding && !is_safety_};
 }
 
 // A gate that is above its holding and not moving has used up its reversals on the flood level. The
@@ -169,13 +176,13 @@ void GateDriver::update_authority(const DriveInput& input, bool is_above_holding
     return;
   }
   is_safety_ |= std::max(safety_peak_m3s_, plan.safety_m3s) > plan.holding_m3s ||
-                input.sample.depth_m > input.config.get_flood_reading_m() || !is_moving ||
+                input.sample.depth_m > input.reach.config.get_flood_reading_m() || !is_moving ||
                 (is_taking_over_ && may_exceed_holding(input));
 }
 
 std::optional<float> GateDriver::choose_flow(const DriveInput& input, float flow_m3s) const {
   const ReleasePlan& plan = input.plan;
-  const float tolerance_m3s = plan.overshoot_m > 0 ? 0 : compute_deadband_m3s(input.config, flow_m3s);
+  const float tolerance_m3s = plan.overshoot_m > 0 ? 0 : compute_deadband_m3s(input.reach, flow_m3s);
   if (plan.safety_m3s > flow_m3s + tolerance_m3s) {
     return std::max(plan.safety_m3s, plan.needed_m3s);
   }
@@ -194,7 +201,10 @@ bool GateDriver::is_change_worthwhile(const DriveInput& input, float flow_m3s, f
   const float change_m3s = goal_m3s - flow_m3s;
   const bool is_closing = change_m3s < 0;
   const bool is_reversal = change_m3s * static_cast<float>(wear_.get_direction()) < 0;
-  if (std::fabs(change_m3s) <= compute_deadband_m3s(input.config, flow_m3s)) {
+  const bool is_spilling = !input.reach.is_holder && input.state.fill > 1;
+  const float weighted_change_m3s =
+      std::fabs(change_m3s) * (is_spilling && !is_closing ? 1 / kSpillingThresholdFactor : 1);
+  if (weighted_change_m3s <= compute_deadband_m3s(input.reach, flow_m3s)) {
     return is_closing && goal_m3s == 0 && !is_reversal;
   }
   if (wear_.get_running_time_s() > (is_closing ? kClosingBudgetS : kOpeningBudgetS)) {
@@ -203,7 +213,7 @@ bool GateDriver::is_change_worthwhile(const DriveInput& input, float flow_m3s, f
   if (!is_reversal) {
     return true;
   }
-  const ControlTuning& tuning = input.config.tuning;
+  const ControlTuning& tuning = input.reach.tuning;
   const int reversal_count = wear_.count_reversals();
   const auto used_count = static_cast<float>(reversal_count);
   const float threshold = tuning.reversal_deadband + tuning.reversal_penalty * used_count;
@@ -212,7 +222,7 @@ bool GateDriver::is_change_worthwhile(const DriveInput& input, float flow_m3s, f
              GateWear::kMaxReversalsPerHour &&
          wear_.get_reversal_age_s(0) >= tuning.reversal_rest_s * used_count &&
          wear_.get_reversal_age_s(1) >= tuning.cycle_rest_s * used_count &&
-         std::fabs(change_m3s) > min_change * compute_flow_scale_m3s(input.config, flow_m3s);
+         weighted_change_m3s > min_change * compute_flow_scale_m3s(input.reach, flow_m3s);
 }
 
 }  // namespace stormmesh

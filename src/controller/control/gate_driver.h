@@ -11,6 +11,9 @@ namespace stormmesh {
 
 class GateDriver {
  public:
+  // `stroke` is that of the first gate, which stands for all.
+  explicit GateDriver(Duration stroke) : stroke_s_(convert_to_seconds(stroke)) {}
+
   DriveResult drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal);
 
  private:
@@ -19,6 +22,7 @@ class GateDriver {
   bool is_change_worthwhile(const DriveInput& input, float flow_m3s, float goal_m3s) const;
   void update_authority(const DriveInput& input, bool is_above_holding, bool is_moving);
 
+  float stroke_s_;
   // The recent peak of the release that the flood level needs. Closing no further than this rides
   // out the pulses from pumps upstream.
   float safety_peak_m3s_ = 0;

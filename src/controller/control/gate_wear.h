@@ -18,7 +18,7 @@ class GateWear {
 
   void record_position(int64_t time_ms, float elapsed_s, float position, float stroke_s) {
     time_s_ = static_cast<int32_t>(time_ms / 1000);
-    running_time_s_ *= 1 - elapsed_s / kSecondsPerHour;
+    running_time_s_ *= 1 - elapsed_s * (1 / kSecondsPerHour);
     if (position != position_ && position_ >= 0) {
       const int8_t direction = position > position_ ? 1 : -1;
       if (direction == -direction_) {

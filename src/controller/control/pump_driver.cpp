@@ -15,6 +15,8 @@ constexpr float kCycleMargin = 1.3F;
 // A pump with no start left stops only if the well could take this multiple of the inflow for half an hour.
 constexpr float kInflowGrowthFactor = 2;
 constexpr float kDryRunNoiseFactor = 4;
+// P4: if an outage comes just before the decision to stop a pump, it runs on for up to this long.
+constexpr float kRunOnTimeS = convert_to_seconds(kHeartbeatTimeout + kActionPeriod);
 
 struct Candidate {
   size_t index = 0;
@@ -49,17 +51,24 @@ struct Station {
     const float min_cycle_s = kSecondsPerHour / std::max<float>(1, limits.max_starts_per_hour);
     min_run_s = std::max(min_run_s, convert_to_seconds(limits.min_run));
     min_rest_s = std::max(min_rest_s, convert_to_seconds(limits.min_rest));
-    // P4: a pump runs on for up to the heartbeat timeout if an outage comes just before its stop.
+    tolerance_m3 += candidate.flow_m3s * std::max(convert_to_seconds(limits.min_run), min_cycle_s / 4);
     const float burst_s = std::max(min_run_s, min_cycle_s / 4 - convert_to_seconds(kHeartbeatTimeout));
     cycle_volume_m3 = std::max(cycle_volume_m3, candidate.flow_m3s * burst_s);
     starts_per_hour += limits.max_starts_per_hour;
     dry_run_depth_m = std::max(dry_run_depth_m, limits.dry_run_depth_m);
   }
 
+  // P4: the least holding under which a minimum run at `pumped_m3s`, and `run_on_s` more, stays within the
+  // tolerance.
+  float compute_min_holding_m3s(float pumped_m3s, float run_on_s) const {
+    return pumped_m3s - tolerance_m3 / std::max(min_run_s + run_on_s, 1.0F);
+  }
+
   std::optional<Candidate> next_to_start;
   std::optional<Candidate> next_to_stop;
   float flow_m3s = 0;
   float cycle_volume_m3 = 0;
+  float tolerance_m3 = 0;  // P4: how far the pumps may run ahead of the holding.
   float dry_run_depth_m = 0;
   float min_run_s = 0;
   float min_rest_s = 0;
@@ -67,27 +76,28 @@ struct Station {
   float starts_per_hour = 0;
 };
 
-bool is_limit_imminent(const Station& station, const ReleasePlan& plan, float rise_mps) {
+bool is_limit_imminent(const Station& station, const ReleasePlan& plan, const ReachState& state) {
   const float fill_rate_m3s = plan.inflow_m3s - station.flow_m3s;
-  return plan.overshoot_m > 0 ? rise_mps > 0 || station.flow_m3s == 0 : plan.room_m3 < 0 && fill_rate_m3s > 0;
+  return plan.overshoot_m > 0 ? state.rise_mps > 0 || station.flow_m3s == 0
+                              : state.hold_room_m3 < 0 && fill_rate_m3s > 0;
 }
 
 // Whether a pump will be able to start again by the time that the well has refilled.
-bool can_stop_safely(const Station& station, const ReleasePlan& plan) {
+bool can_stop_safely(const Station& station, const ReleasePlan& plan, float room_m3) {
   const float remaining_m3s = station.flow_m3s - station.next_to_stop->flow_m3s;
   if (station.next_to_stop->spare_start_count <= 0) {
     // The others' starts are no substitute, because the inflow may grow to need every pump.
     const float standby_m3s = station.next_to_start ? station.next_to_start->flow_m3s : 0;
     const float shortfall_m3s = kInflowGrowthFactor * plan.inflow_m3s - remaining_m3s - standby_m3s;
-    if (shortfall_m3s * kSecondsPerHour / 2 > plan.room_m3) {
+    if (shortfall_m3s * kSecondsPerHour / 2 > room_m3) {
       return false;
     }
   }
   const float fill_rate_m3s = plan.inflow_m3s - remaining_m3s;
   if (fill_rate_m3s <= 0) {
-    return plan.room_m3 > 0;
+    return room_m3 > 0;
   }
-  const float refill_time_s = plan.room_m3 / fill_rate_m3s;
+  const float refill_time_s = room_m3 / fill_rate_m3s;
   const float min_cycle_s = kCycleMargin * kSecondsPerHour / station.starts_per_hour;
   return refill_time_s > (station.next_to_start ? 0 : station.min_rest_s) + 2 * kReactionTimeS &&
          station.last_start_age_s + refill_time_s > min_cycle_s;
@@ -107,45 +117,69 @@ bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float 
 }  // namespace
 
 DriveResult PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal) {
-  const auto& [config, sample, state, plan, elapsed_s, is_taking_over] = input;
-  const Station station(config, pumps, sample, state.depth_m);
+  const float credit_m3 = credit_m3_ + input.plan.allowed_m3s * input.elapsed_s;
+  if (!can_stay_idle(input, pumps, credit_m3)) {
+    return switch_pumps(input, pumps, proposal);
+  }
+  credit_m3_ = std::min(credit_m3, cycle_volume_m3_);
+  is_safety_ = false;
+  return {};
+}
+
+// Most of the time no pump runs and none is due, which needs neither ratings nor limits.
+bool PumpDriver::can_stay_idle(const DriveInput& input, ActuatorMask pumps, float credit_m3) const {
+  bool is_running = false;
+  visit_actuators(pumps, [&](size_t index) { is_running |= input.sample.actuators[index].target > 0; });
+  return !is_running && input.plan.overshoot_m <= 0 && input.state.hold_room_m3 >= 0 &&
+         std::min(credit_m3, compute_usable_m3(input.state)) < cycle_volume_m3_ && !input.is_taking_over;
+}
+
+DriveResult PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal) {
+  const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
+  const Station station(reach.config, pumps, sample, state.depth_m);
+  cycle_volume_m3_ = station.cycle_volume_m3;
+  stop_depth_m_ = station.dry_run_depth_m + kDryRunNoiseFactor * reach.config.sensor_noise_m;
   // No grant backs the minimum run of a pump that the law did not start.
   if (is_taking_over && station.flow_m3s > 0) {
     credit_m3_ = 0;
     is_safety_ = true;
   }
   const float surplus_m3s = plan.allowed_m3s - station.flow_m3s;
-  credit_m3_ = std::clamp(credit_m3_ + surplus_m3s * elapsed_s, 0.0F, station.cycle_volume_m3);
-  const float stop_depth_m = station.dry_run_depth_m + kDryRunNoiseFactor * config.sensor_noise_m;
-  const float usable_m3 = (state.depth_m - stop_depth_m) * state.area_m2;
+  credit_m3_ = std::clamp(credit_m3_ + surplus_m3s * elapsed_s, 0.0F, cycle_volume_m3_);
+  const float usable_m3 = compute_usable_m3(state);
+  const bool is_emptying = usable_m3 < (station.flow_m3s - plan.inflow_m3s) * kReactionTimeS;
+  const float run_on_s = plan.can_borrow ? kRunOnTimeS : reach.tuning.local_run_on_s;
+  const float excess_m3 = cycle_volume_m3_ - credit_m3_ + (station.flow_m3s - plan.holding_m3s) * run_on_s;
+  const bool is_run_spent = credit_m3_ + surplus_m3s * kReactionTimeS < 0 || excess_m3 > station.tolerance_m3;
 
   float flow_m3s = station.flow_m3s;
   const auto switch_pump = [&](const Candidate& pump, bool is_start) {
-    proposal.settings[pump.index] = is_start ? 1 : 0;
+    proposal.set_setting(pump.index, input.sample.actuators[pump.index], is_start ? 1 : 0);
     flow_m3s += is_start ? pump.flow_m3s : -pump.flow_m3s;
   };
-  const bool is_emptying = usable_m3 < (station.flow_m3s - plan.inflow_m3s) * kReactionTimeS;
-  if (is_limit_imminent(station, plan, state.rise_mps) && usable_m3 > 0) {
+  float min_holding_m3s = is_safety_ ? 0 : station.compute_min_holding_m3s(flow_m3s, run_on_s);
+  if (is_limit_imminent(station, plan, state) && usable_m3 > 0) {
     // The estimated rise lags, so the last start gets time to show its effect.
     if (station.next_to_start && station.last_start_age_s > kReactionTimeS) {
       switch_pump(*station.next_to_start, true);
     }
     is_safety_ = true;
-  } else if (station.next_to_stop && is_emptying) {
-    switch_pump(*station.next_to_stop, false);
-  } else if (station.next_to_stop && credit_m3_ + surplus_m3s * kReactionTimeS < 0) {
-    if (can_stop_safely(station, plan)) {
+  } else if (station.next_to_stop && (is_emptying || is_run_spent)) {
+    if (is_emptying || can_stop_safely(station, plan, state.hold_room_m3)) {
       switch_pump(*station.next_to_stop, false);
     } else {
       is_safety_ = true;
     }
-  } else if (station.next_to_start && credit_m3_ == station.cycle_volume_m3 && surplus_m3s > 0 &&
-             is_start_worthwhile(station, plan, usable_m3, state.depth_m / config.reach.full_depth_m)) {
-    switch_pump(*station.next_to_start, true);
+  } else if (station.next_to_start && credit_m3_ == cycle_volume_m3_ && surplus_m3s > 0 &&
+             is_start_worthwhile(station, plan, usable_m3, state.depth_m / reach.config.reach.full_depth_m)) {
+    min_holding_m3s = station.compute_min_holding_m3s(flow_m3s + station.next_to_start->flow_m3s, run_on_s);
+    if (plan.holding_m3s >= min_holding_m3s) {
+      switch_pump(*station.next_to_start, true);
+    }
   }
   const bool is_above_holding = flow_m3s > plan.holding_m3s + 1e-6F;
   is_safety_ = is_safety_ && is_above_holding;
-  return {flow_m3s, is_safety_, is_above_holding && !is_safety_ && credit_m3_ == 0};
+  return {flow_m3s, min_holding_m3s, is_safety_, is_above_holding && !is_safety_ && credit_m3_ == 0};
 }
 
 }  // namespace stormmesh

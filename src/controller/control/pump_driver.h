@@ -11,9 +11,18 @@ class PumpDriver {
   DriveResult drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal);
 
  private:
+  bool can_stay_idle(const DriveInput& input, ActuatorMask pumps, float credit_m3) const;
+  DriveResult switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal);
+  float compute_usable_m3(const ReachState& state) const {
+    return (state.depth_m - stop_depth_m_) * state.area_m2;
+  }
+
   // The volume that the plan has allowed and the pumps have not lifted, from 0 to one cycle's volume.
   // A pump starts when it is full and stops when it is empty.
   float credit_m3_ = 0;
+  // As of the last call of switch_pumps.
+  float cycle_volume_m3_ = 0;
+  float stop_depth_m_ = 0;
   bool is_safety_ = false;
 };
 

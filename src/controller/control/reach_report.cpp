@@ -18,13 +18,8 @@ constexpr float kMinLoanFraction = 0.64F;
 constexpr float kMaxDemandFactor = 1.25F;
 // Offering more than this multiple of the branches' demand would only be a claim to withdraw later.
 constexpr float kMaxOfferFactor = 2;
-// From a sample to a gate's response: the oldest usable news, and a typical stroke.
-constexpr float kResponseTimeS = 180;
 
 constexpr Pressure kUrgentPressure = kFullPressure / 10;
-// Inflow above this multiple of the peak dry-weather flow, and above the error of the estimate, is rain.
-constexpr float kStormFlowFactor = 2;
-constexpr float kFlowErrorM3s = 0.005F;
 constexpr float kRatingErrorFraction = 0.1F;
 
 // 0 up to `start`, 1 at `end`, and not limited above.
@@ -48,28 +43,22 @@ void report_pressure(float pressure, Publication& publication) {
 }
 
 // An overflow passes more as its level rises, so it reports no pressure until that has been used.
-float compute_pressure(const SiteConfig& config, const ReachState& state) {
-  const ControlTuning& tuning = config.tuning;
-  if (config.actuators.empty()) {
-    const float predicted_m = state.depth_m + tuning.prediction_time_s * state.inflow_m3s / state.area_m2;
-    return compute_ramp(predicted_m / config.reach.full_depth_m,
-                        tuning.overflow_onset * config.reach.saturation_fraction, tuning.overflow_full);
+float compute_pressure(const ReachConstants& reach, const ReachState& state) {
+  const ControlTuning& tuning = reach.tuning;
+  if (reach.has_actuators) {
+    return reach.is_holder ? state.fill : compute_ramp(state.fill, tuning.regulator_onset, 1);
   }
-  return compute_ramp(state.get_fill(), config.role == SiteRole::kHolder ? 0 : tuning.regulator_onset, 1);
+  const ReachConfig& config = reach.config.reach;
+  const float predicted_m = state.depth_m + tuning.prediction_time_s * state.inflow_m3s / state.area_m2;
+  return compute_ramp(predicted_m / config.full_depth_m, tuning.overflow_onset * config.saturation_fraction,
+                      tuning.overflow_full);
 }
 
-// Whatever is lent keeps arriving for as long as news, gates and the water take to respond. Dividing
-// the room by that time as well is the same as subtracting the water in transit from it.
-void report_offer(const SiteConfig& config, const ReachState& state, const MeshView& view,
+void report_offer(const ReachConstants& reach, const ReachState& state, const MeshView& view,
                   Publication& publication) {
-  const ControlTuning& tuning = config.tuning;
-  const ReachConfig& reach = config.reach;
-
-  const float outlet_m3s = config.actuators.empty() ? reach.outlet_flow_m3s
-                                                    : std::min(state.mean_outflow_m3s, reach.outlet_flow_m3s);
-  const float transit_time_s = tuning.transit_weight * (reach.travel_time_s + kResponseTimeS);
-  const float capacity_m3s =
-      outlet_m3s + state.get_room_m3() / (convert_to_seconds(kMaxNewsAge) + transit_time_s);
+  const float outlet_m3s =
+      reach.has_actuators ? std::min(state.mean_outflow_m3s, reach.outlet_flow_m3s) : reach.outlet_flow_m3s;
+  const float capacity_m3s = outlet_m3s + state.room_m3 * reach.offer_rate_per_s;
   const float offer_m3s = std::min(capacity_m3s, kMaxOfferFactor * convert_to_m3s(view.upstream_demand_mlps));
   const float loan_m3s = std::max(0.0F, offer_m3s - convert_to_m3s(reach.standing_offer_mlps));
   uint32_t loan_mlps = publication.offer_mlps - reach.standing_offer_mlps;
@@ -77,10 +66,10 @@ void report_offer(const SiteConfig& config, const ReachState& state, const MeshV
   publication.offer_mlps = reach.standing_offer_mlps + loan_mlps;
 }
 
-void report_sums(const ReachState& state, BranchSums& sums) {
-  const float room_m3 = std::min(state.get_room_m3(), static_cast<float>(kMaxRoomM3));
+void report_sums(const ReachConstants& reach, const ReachState& state, BranchSums& sums) {
+  const float room_m3 = std::min(state.room_m3, static_cast<float>(kMaxRoomM3));
   if (std::fabs(room_m3 - static_cast<float>(sums.room_m3)) >
-      kRoomDeadbandFraction * state.full_volume_m3 + 1) {
+      kRoomDeadbandFraction * reach.full_volume_m3 + 1) {
     sums.room_m3 = static_cast<uint32_t>(room_m3);
   }
   const float fill_rate_lps =
@@ -91,42 +80,37 @@ void report_sums(const ReachState& state, BranchSums& sums) {
   }
 }
 
-// Pumps upstream make pulses that look like rain, so only the first actuator of a branch goes by flow.
-bool detect_storm(const SiteConfig& config, const ReachState& state, Pressure pressure) {
-  if (config.role != SiteRole::kHolder && pressure > kUrgentPressure) {
-    return true;
-  }
-  const float error_m3s = kFlowErrorM3s + kRatingErrorFraction * state.mean_outflow_m3s;
-  return config.reach.standing_offer_mlps == 0 &&
-         state.mean_inflow_m3s > kStormFlowFactor * config.reach.dry_flow_m3s + error_m3s;
+bool detect_storm(const ReachConstants& reach, const ReachState& state, Pressure pressure) {
+  return (!reach.is_holder && pressure > kUrgentPressure) ||
+         state.mean_inflow_m3s > reach.storm_flow_m3s + kRatingErrorFraction * state.mean_outflow_m3s;
 }
 
 }  // namespace
 
-void report_relay_depth(const SiteConfig& config, float depth_m, Publication& publication) {
-  report_pressure(compute_ramp(depth_m / config.max_depth_m, kRelayOnsetFraction, 1), publication);
+void report_relay_depth(float depth_fraction, Publication& publication) {
+  report_pressure(compute_ramp(depth_fraction, kRelayOnsetFraction, 1), publication);
 }
 
-void report_reach(const SiteConfig& config, const ReachState& state, const MeshView& view, bool can_hold,
+void report_reach(const ReachConstants& reach, const ReachState& state, const MeshView& view, bool can_hold,
                   Publication& publication) {
-  report_pressure(compute_pressure(config, state), publication);
-  if (config.reach.standing_offer_mlps > 0) {
-    report_offer(config, state, view, publication);
+  report_pressure(compute_pressure(reach, state), publication);
+  if (reach.standing_offer_mlps > 0) {
+    report_offer(reach, state, view, publication);
   }
   if (can_hold) {
-    report_sums(state, publication.sums);
+    report_sums(reach, state, publication.sums);
   } else {
     publication.sums = {};
   }
-  publication.is_urgent = detect_storm(config, state, publication.pressure);
+  publication.is_urgent = detect_storm(reach, state, publication.pressure);
 }
 
 // The demand covers a flow that is within the deadband, or a smaller grant would force the gate to move.
-void report_demand(const SiteConfig& config, const ReachState& state, float demand_m3s,
+void report_demand(const ReachConstants& reach, const ReachState& state, float demand_m3s,
                    Publication& publication) {
-  const float tolerated_m3s = demand_m3s / (1 - config.tuning.gate_deadband);
+  const float tolerated_m3s = demand_m3s / (1 - reach.tuning.gate_deadband);
   const float low_m3s = std::max(std::clamp(state.outflow_m3s, demand_m3s, tolerated_m3s),
-                                 config.tuning.min_demand_factor * convert_to_m3s(config.share_mlps));
+                                 reach.tuning.min_demand_factor * reach.share_m3s);
   follow_flow(publication.demand_mlps, low_m3s, kMaxDemandFactor * low_m3s);
 }
 

@@ -10,13 +10,14 @@ namespace stormmesh {
 // A relay has no pressure below this fraction of its safety limit.
 inline constexpr float kRelayOnsetFraction = 0.85F;
 
-void report_relay_depth(const SiteConfig& config, float depth_m, Publication& publication);
+// `depth_fraction` is 1 at the safety limit.
+void report_relay_depth(float depth_fraction, Publication& publication);
 
 // Owners: pressure, offer, urgency, and sums if the site `can_hold` water back.
-void report_reach(const SiteConfig& config, const ReachState& state, const MeshView& view, bool can_hold,
+void report_reach(const ReachConstants& reach, const ReachState& state, const MeshView& view, bool can_hold,
                   Publication& publication);
 
-void report_demand(const SiteConfig& config, const ReachState& state, float demand_m3s,
+void report_demand(const ReachConstants& reach, const ReachState& state, float demand_m3s,
                    Publication& publication);
 
 // P1: a suspect sensor offers no room beyond the shares. It claims no pressure either, which would

@@ -3,7 +3,6 @@
 
 #include "controller/control/reach_estimator.h"
 #include "controller/exchange.h"
-#include "protocol/site_config.h"
 
 namespace stormmesh {
 
@@ -15,19 +14,19 @@ struct ReleasePlan {
   float steady_m3s = 0;   // The least release that stops a level pool short of the safety limit.
   float safety_m3s = 0;   // The same, and enough to stop a surge in the chamber too.
   float inflow_m3s = 0;
-  float room_m3 = 0;  // Up to the highest level that the law holds; negative above it.
-  float overshoot_m =
-      0;  // How far the level is about to rise past the safety limit; negative if short of it.
+  // How far the level is about to rise past the safety limit; negative if short of it.
+  float overshoot_m = 0;
+  bool can_borrow = false;  // The site has news, so a higher demand can raise its holding.
 
   // Leaves the plan for the remaining actuators once others release `flow_m3s`.
   void subtract_flow(float flow_m3s);
 };
 
-ReleasePlan plan_release(const SiteConfig& config, const ReachState& state, const MeshView& view);
+ReleasePlan plan_release(const ReachConstants& reach, const ReachState& state, const MeshView& view);
 
 // All that a driver needs for one decision.
 struct DriveInput {
-  const SiteConfig& config;
+  const ReachConstants& reach;
   const Sample& sample;
   const ReachState& state;
   const ReleasePlan& plan;

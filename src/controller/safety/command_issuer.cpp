@@ -1,0 +1,140 @@
+#include "controller/safety/command_issuer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace stormmesh {
+namespace {
+
+// A shadow site's proposals never reach the actuator, so nothing else keeps them from being logged each
+// cycle.
+constexpr float kShadowDeadband = 0.05F;
+
+}  // namespace
+
+CommandIssuer::CommandIssuer(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch,
+                             Arena& arena)
+    : config_(config),
+      log_(log),
+      uplink_(uplink),
+      actuators_(arena.create_array<Actuator>(config.actuators.size())),
+      guard_(config),
+      may_have_earlier_commands_(epoch > 1) {}
+
+bool CommandIssuer::observe(const Sample& sample, AlarmLog& alarms) {
+  bool is_command_pending = false;
+  std::optional<uint8_t> stuck_index;
+  std::optional<uint8_t> tripped_index;
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const ActuatorReading& reading = sample.actuators[index];
+    ActuatorMonitor& monitor = actuators_[index].monitor;
+    if (may_have_earlier_commands_) {
+      monitor.expect_unknown_command(sample.time_ms);
+    }
+    if (const std::optional<Record> outcome = monitor.settle_command(sample.time_ms, index, reading)) {
+      log_.append(*outcome);
+      if (outcome->detail != static_cast<uint8_t>(Outcome::kApplied)) {
+        guard_.forget_last_command(index);
+      }
+    }
+    is_command_pending |= monitor.is_command_pending();
+    monitor.observe_position(reading);
+    if (monitor.is_stuck()) {
+      stuck_index = index;
+    }
+    if (!reading.is_driven && reading.last_key != RecordKey{} && config_.mode != SiteMode::kShadow) {
+      tripped_index = index;
+    }
+  }
+  may_have_earlier_commands_ = false;
+  alarms.set_alarm(AlarmCode::kStuckActuator, stuck_index.has_value(), sample.time_ms, log_, 0,
+                   stuck_index.value_or(0));
+  alarms.set_alarm(AlarmCode::kHardwareTrip, tripped_index.has_value(), sample.time_ms, log_, sample.depth_m,
+                   tripped_index.value_or(0));
+  return is_command_pending || alarms.is_raised(AlarmCode::kStuckActuator) ||
+         alarms.is_raised(AlarmCode::kHardwareTrip);
+}
+
+ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const DecisionBasis& basis) {
+  ActuatorStatus status{.has_taken_over = !actuators_.front().monitor.is_unknown_command_pending()};
+  for (size_t index = 0; index < basis.sample.actuators.size(); ++index) {
+    const ActuatorReading& reading = basis.sample.actuators[index];
+    const ActuatorMonitor& monitor = actuators_[index].monitor;
+    const Request request = make_request(index, proposal, basis);
+    const bool is_overridden = request.reason == Reason::kOverride;
+    if (reading.is_locked_out || (is_overridden && !status.operator_mode)) {
+      status.operator_mode = reading.is_locked_out ? OperatingMode::kLockout : OperatingMode::kOverride;
+    }
+    if (reading.is_locked_out || is_overridden || monitor.is_stuck()) {
+      status.unavailable |= 1U << index;
+    }
+    if (monitor.is_command_pending()) {
+      continue;
+    }
+    if (const std::optional<Command> command =
+            guard_.vet_request(index, request, basis.sample, basis.sample_age, basis.is_plausible)) {
+      status.has_commands |= log_command(*command);
+    }
+  }
+  return status;
+}
+
+void CommandIssuer::finish_commands(bool are_durable, Platform& platform) {
+  for (Actuator& actuator : actuators_) {
+    if (are_durable && actuator.prepared_command) {
+      platform.send_command(*actuator.prepared_command);
+    }
+    actuator.prepared_command.reset();
+  }
+}
+
+Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
+                                    const DecisionBasis& basis) const {
+  Request request{.setting = proposal.get_setting(index, basis.sample.actuators[index]),
+                  .reason = proposal.reason};
+  if (proposal.reason == Reason::kMesh) {
+    const Duration validity = std::min(basis.view.valid_until - basis.sampled_at, kActionPeriod);
+    request.valid_until_ms = basis.view.has_news ? basis.sample.time_ms + validity.count() : kNeverMs;
+    request.news_tag = basis.view.news_tag;
+  }
+  if (!uplink_.has_standing_orders()) {
+    return request;
+  }
+  const StandingOrder& order = uplink_.get_standing_order(index);
+  if (order.action != OrderAction::kOverride) {
+    request.latch_order_id = order.id;
+    request.is_lockout_ordered = order.action == OrderAction::kLockout;
+  } else if (basis.sample.time_ms < order.expires_at_ms) {
+    request = {.setting = order.setting, .reason = Reason::kOverride, .valid_until_ms = order.expires_at_ms};
+  }
+  return request;
+}
+
+bool CommandIssuer::log_command(Command command) {
+  // A lockout protects a crew, so a shadow site applies it too.
+  if (config_.mode == SiteMode::kShadow && command.kind == CommandKind::kSet) {
+    log_shadow_command(command);
+    return false;
+  }
+  const std::optional<RecordKey> key = log_.append(make_command_record(command));
+  if (!key) {
+    guard_.forget_last_command(command.actuator_index);
+    return false;
+  }
+  command.key = *key;
+  Actuator& actuator = actuators_[command.actuator_index];
+  actuator.monitor.expect_command(command);
+  actuator.prepared_command = command;
+  return true;
+}
+
+void CommandIssuer::log_shadow_command(const Command& command) {
+  std::optional<float>& logged_setting = actuators_[command.actuator_index].shadow_setting;
+  if ((!logged_setting || std::fabs(command.value - *logged_setting) >= kShadowDeadband) &&
+      log_.append(make_shadow_record(command.sample_time_ms, command.actuator_index, command.reason,
+                                     command.value))) {
+    logged_setting = command.value;
+  }
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,73 @@
+// The way from a proposal to a site's actuators: operators' orders, the guard, the log, the send.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "controller/alarm_log.h"
+#include "controller/arena.h"
+#include "controller/event_log/event_log.h"
+#include "controller/event_log/uplink.h"
+#include "controller/exchange.h"
+#include "controller/platform.h"
+#include "controller/safety/actuator_monitor.h"
+#include "controller/safety/guard.h"
+
+namespace stormmesh {
+
+// The sample of one decision, and what is known about it.
+struct DecisionBasis {
+  const Sample& sample;
+  Instant sampled_at;
+  Duration sample_age;
+  bool is_plausible;
+  const MeshView& view;
+};
+
+// What a decision found at a site's actuators.
+struct ActuatorStatus {
+  ActuatorMask unavailable = 0;  // Locked out, overridden or stuck.
+  bool has_commands = false;     // For finish_commands.
+  bool has_taken_over = false;   // False after a reboot until the first decision that may send commands.
+  std::optional<OperatingMode> operator_mode;  // kLockout or kOverride.
+};
+
+class CommandIssuer {
+ public:
+  CommandIssuer(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch, Arena& arena);
+
+  // Logs the outcomes of earlier commands and the actuators' alarms. Returns whether a command is pending
+  // or an alarm is raised.
+  bool observe(const Sample& sample, AlarmLog& alarms);
+
+  // Passes the proposal and the standing orders through the guard, and appends a record for each
+  // resulting command.
+  ActuatorStatus prepare_commands(const Proposal& proposal, const DecisionBasis& basis);
+
+  // Sends the prepared commands if `are_durable`, and discards them otherwise.
+  void finish_commands(bool are_durable, Platform& platform);
+
+  const Guard& get_guard() const { return guard_; }
+
+ private:
+  struct Actuator {
+    ActuatorMonitor monitor;
+    std::optional<Command> prepared_command;
+    std::optional<float> shadow_setting;  // The last one logged.
+  };
+
+  Request make_request(uint8_t index, const Proposal& proposal, const DecisionBasis& basis) const;
+  // Returns whether `command` is to be sent.
+  bool log_command(Command command);
+  void log_shadow_command(const Command& command);
+
+  const SiteConfig& config_;
+  EventLog& log_;
+  const Uplink& uplink_;
+  std::span<Actuator> actuators_;
+  Guard guard_;
+  bool may_have_earlier_commands_;
+};
+
+}  // namespace stormmesh
