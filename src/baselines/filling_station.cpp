@@ -103,7 +103,7 @@ void FillingStation::estimate_inflow(float depth_m, const Hydraulics& hydraulics
     if (config_.actuators[index].limits.kind != ActuatorKind::kGate) {
       continue;
     }
-    const int64_t passed_ml = hydraulics.get_link_volumes_ml()[actuators_[index].link];
+    const int64_t passed_ml = hydraulics.get_link_volume_ml(actuators_[index].link);
     inflow_m3 +=
         static_cast<float>(passed_ml - std::exchange(actuators_[index].passed_ml, passed_ml)) * 1e-6F;
   }

@@ -55,17 +55,16 @@ class Hydraulics {
   virtual void release_link(uint32_t link) = 0;
 
   virtual std::span<const float> get_node_depths_m() const = 0;
-  // These two are defined for orifices, weirs, outlets and pumps. Flow is the mean over the last advance().
+  // Defined for orifices, weirs, outlets and pumps.
   virtual std::span<const float> get_link_settings() const = 0;
-  virtual std::span<const float> get_link_flows_m3s() const = 0;
 
   // By node, the volume that has left the network: the discharge of an outfall, without
   // subtracting backflow, or the flooding of any other node. Never decreases.
   virtual std::span<const int64_t> get_node_outflows_ml() const = 0;
   // The nodes whose outflow grew in the last advance(), in any order and perhaps repeated.
   virtual std::span<const uint32_t> get_discharging_nodes() const = 0;
-  // By link, the net volume passed downstream. Defined for orifices, weirs, outlets and pumps.
-  virtual std::span<const int64_t> get_link_volumes_ml() const = 0;
+  // The net volume passed downstream. Defined for orifices, weirs, outlets and pumps.
+  virtual int64_t get_link_volume_ml(uint32_t link) const = 0;
 
   // O(nodes). Storage is summed from the stores, never derived from the other terms.
   virtual WaterLedger compute_ledger() const = 0;

@@ -45,12 +45,11 @@ void ReleaseMeter::record_period(int64_t time_ms, const Actuators& actuators,
 void ReleaseMeter::append_rows(int64_t time_ms, const Actuators& actuators, const Hydraulics& hydraulics,
                                std::vector<ReleaseRow>& rows) {
   const std::span<const Actuators::Drive> drives = actuators.get_drives();
-  const std::span<const int64_t> volumes_ml = hydraulics.get_link_volumes_ml();
   for (size_t actuator = 0; actuator < drives.size();) {
     ReleaseRow row{.time_ms = time_ms, .site = drives[actuator].site, .reason = kLowestReason};
     int64_t released_ml = 0;
     for (; actuator < drives.size() && drives[actuator].site == row.site; ++actuator) {
-      const int64_t volume_ml = volumes_ml[drives[actuator].link];
+      const int64_t volume_ml = hydraulics.get_link_volume_ml(drives[actuator].link);
       released_ml += volume_ml - std::exchange(start_volumes_ml_[actuator], volume_ml);
       row.reason = std::max(row.reason, highest_reasons_[actuator]);
       row.has_sensor_fault |= std::exchange(had_sensor_fault_[actuator], 0) != 0;

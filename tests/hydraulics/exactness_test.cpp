@@ -70,13 +70,15 @@ void run_driven(const City& city, Hydraulics& hydraulics, int first_period, int 
 
 struct Results {
   std::vector<float> depths_m;
-  std::vector<float> flows_m3s;
+  std::vector<int64_t> link_volumes_ml;
   std::vector<int64_t> outflows_ml;
   WaterLedger ledger;
 
   explicit Results(const Hydraulics& hydraulics) : ledger(hydraulics.compute_ledger()) {
     std::ranges::copy(hydraulics.get_node_depths_m(), std::back_inserter(depths_m));
-    std::ranges::copy(hydraulics.get_link_flows_m3s(), std::back_inserter(flows_m3s));
+    for (uint32_t link = 0; link < hydraulics.get_link_settings().size(); ++link) {
+      link_volumes_ml.push_back(hydraulics.get_link_volume_ml(link));
+    }
     std::ranges::copy(hydraulics.get_node_outflows_ml(), std::back_inserter(outflows_ml));
   }
   bool operator==(const Results&) const = default;

@@ -42,9 +42,9 @@ TEST_P(RatingTest, PassesTheFlowOfItsEquation) {
   const RatingCase& rating = GetParam();
   TestSewer sewer(write_reservoirs(rating.up_depth_m, rating.down_depth_m) + rating.link);
   sewer.get_hydraulics().drive_link(sewer.get_link_index("L"), rating.setting, kAtOnce);
-  sewer.run_until(20);
-  EXPECT_NEAR(sewer.get_flow_m3s("L"), rating.expected_m3s, 0.002 * std::abs(rating.expected_m3s));
-  EXPECT_NEAR(sewer.get_hydraulics().get_link_volumes_ml()[0] / 1e6, 20 * rating.expected_m3s,
+  sewer.run_until(15);
+  EXPECT_NEAR(sewer.measure_flow_m3s("L"), rating.expected_m3s, 0.002 * std::abs(rating.expected_m3s));
+  EXPECT_NEAR(sewer.get_volume_m3("L"), 20 * rating.expected_m3s,
               0.04 * std::abs(rating.expected_m3s));
 }
 
@@ -104,9 +104,9 @@ TEST(StructureTest, LevelsTwoSmallTanksThroughAWideGateWithoutChatter) {
   TestSewer sewer(std::string("[OUTFALLS]\nOUT 0 FREE\n[STORAGE]\nUP 0 10 6 FUNCTIONAL 0 0 2\n"
                               "DOWN 0 10 2 FUNCTIONAL 0 0 2\n") +
                   kGate);
-  sewer.run_until(120);
+  sewer.run_until(115);
   EXPECT_NEAR(sewer.get_depth_m("UP"), 4, 1e-3);
-  EXPECT_NEAR(sewer.get_flow_m3s("L"), 0, 1e-4);
+  EXPECT_NEAR(sewer.measure_flow_m3s("L"), 0, 1e-4);
 }
 
 TEST(StructureTest, GivesAJunctionTheSurfaceOfASideOrificeUnlessTheScenarioDeclines) {
@@ -117,7 +117,7 @@ TEST(StructureTest, GivesAJunctionTheSurfaceOfASideOrificeUnlessTheScenarioDecli
   const auto measure_volume_m3 = [&](const char* scenario_toml) {
     TestSewer sewer(make_city(sections, scenario_toml));
     sewer.run_until(1800);
-    return sewer.get_hydraulics().get_link_volumes_ml()[0] / 1e6;
+    return sewer.get_volume_m3("L");
   };
   EXPECT_NEAR(measure_volume_m3(""), 1.167 + 2 * 30.48 * 2, 0.1);
   EXPECT_NEAR(measure_volume_m3("[network]\norifice_storage = false\n"), 3 * 1.167, 0.01);
@@ -134,8 +134,8 @@ TEST(StructureTest, PassesOnWhateverReachesAnIdealPumpOrADummyConduit) {
 
 TEST(StructureTest, KeepsTheLevelOfAWellWithAnIdealPump) {
   TestSewer sewer(write_reservoirs(2, 0, 10) + "[PUMPS]\nL UP DOWN *\n[DWF]\nUP FLOW 0.1\n");
-  sewer.run_until(600);
-  EXPECT_NEAR(sewer.get_flow_m3s("L"), 0.1, 1e-4);
+  sewer.run_until(595);
+  EXPECT_NEAR(sewer.measure_flow_m3s("L"), 0.1, 1e-4);
   EXPECT_NEAR(sewer.get_depth_m("UP"), 2, 0.06);
 }
 
@@ -152,7 +152,7 @@ TEST(StructureTest, StoresAlmostNothingInTheSealedJointOfARisingMain) {
 TEST(StructureTest, PumpsNoMoreThanTheWellHolds) {
   TestSewer sewer(write_reservoirs(1, 0, 10) + kPump + "RATING PUMP2 10 3\n");
   sewer.run_until(60);
-  EXPECT_EQ(sewer.get_hydraulics().get_link_volumes_ml()[0], 10'000'000);
+  EXPECT_EQ(sewer.get_hydraulics().get_link_volume_ml(0), 10'000'000);
   EXPECT_EQ(sewer.get_depth_m("UP"), 0);
 }
 

@@ -66,6 +66,12 @@ void TestSewer::run_until(double time_s) {
   }
 }
 
+double TestSewer::measure_flow_m3s(std::string_view link) {
+  const double start_m3 = get_volume_m3(link);
+  run_until((time_ms_ + Hydraulics::kStepMs) / 1000.0);
+  return (get_volume_m3(link) - start_m3) * 1000 / Hydraulics::kStepMs;
+}
+
 double TestSewer::run_until_depth(std::string_view node, double depth_m, double timeout_s) {
   while (get_depth_m(node) < depth_m && time_ms_ < timeout_s * 1000) {
     run_until((time_ms_ + Hydraulics::kStepMs) / 1000.0);

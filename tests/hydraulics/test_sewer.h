@@ -49,6 +49,9 @@ class TestSewer {
   // Runs for `duration_s`, and returns the mean flow out of the network at `node`.
   double measure_outflow_m3s(std::string_view node, double duration_s = 60);
 
+  // Runs for one sample period, and returns the mean flow in `link`.
+  double measure_flow_m3s(std::string_view link);
+
   const City& get_city() const { return *city_; }
   Hydraulics& get_hydraulics() { return *hydraulics_; }
   uint32_t get_link_index(std::string_view link) const { return find_link(city_->model, link).value(); }
@@ -58,8 +61,8 @@ class TestSewer {
   double get_outflow_m3(std::string_view node) const {
     return hydraulics_->get_node_outflows_ml()[get_node_index(node)] / 1e6;
   }
-  double get_flow_m3s(std::string_view link) const {
-    return hydraulics_->get_link_flows_m3s()[get_link_index(link)];
+  double get_volume_m3(std::string_view link) const {
+    return hydraulics_->get_link_volume_ml(get_link_index(link)) / 1e6;
   }
   double get_setting(std::string_view link) const {
     return hydraulics_->get_link_settings()[get_link_index(link)];

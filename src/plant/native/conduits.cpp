@@ -43,7 +43,7 @@ Conduits::Conduits(const Model& model, const Sections& sections, const Layout& l
       layout_(layout),
       kernels_(kernels),
       sections_(sections),
-      blocks_(layout.first_orifice_slot / kLaneCount) {
+      blocks_(layout.first_orifice_slot / kLaneCount), losses_(blocks_.size()) {
   for (uint32_t slot = 0; slot < layout.first_orifice_slot; ++slot) {
     // A spare lane repeats the block's first conduit, shut, so that its arithmetic stays finite.
     const uint32_t link = layout.link_by_slot[slot];
@@ -87,12 +87,13 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
   block.normal_table_scale[lane] = compute_table_scale(conduit.full_flow_m3s);
   block.gravity_gain[lane] = kGravityMps2 * step_per_length * conduit.full_area_m2 * full_depth_m;
   block.friction_gain[lane] = friction_scale * resistance;
-  block.entry_loss_gain[lane] = entry_loss * loss_scale;
-  block.exit_loss_gain[lane] = exit_loss * loss_scale;
-  block.average_loss_gain[lane] = link.conduit.average_loss * loss_scale;
+  LossBlock& losses = losses_[slot / kLaneCount];
+  losses.entry_gain[lane] = entry_loss * loss_scale;
+  losses.exit_gain[lane] = exit_loss * loss_scale;
+  losses.average_gain[lane] = link.conduit.average_loss * loss_scale;
   block.flags[lane] = compute_flags(model_, conduit);
   block.first_rows[lane] = sections_.get_first_row(link_index);
-  block.has_losses |= entry_loss + exit_loss + link.conduit.average_loss > 0;
+  block.flags[0] |= entry_loss + exit_loss + link.conduit.average_loss > 0 ? kBlockHasLosses : 0;
 
   if (layout_.link_by_slot[slot] == kNoIndex) {
     return;
@@ -169,7 +170,7 @@ void Conduits::update_coefficients(const LinkArrays& links) {
 void Conduits::update_flows(Slice slice, const LinkArrays& links) const {
   const size_t first_block = slice.get_begin(blocks_.size());
   kernels_.update_conduits(blocks_.data() + first_block, slice.get_end(blocks_.size()) - first_block,
-                           sections_.get_tables(), links, first_block * kLaneCount);
+                           {sections_.get_tables(), losses_.data()}, links, first_block * kLaneCount);
 }
 
 }  // namespace stormmesh::native

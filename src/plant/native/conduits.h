@@ -49,6 +49,7 @@ class Conduits {
   const Kernels& kernels_;
   const Sections& sections_;
   std::vector<ConduitBlock> blocks_;
+  std::vector<LossBlock> losses_;
   std::vector<ForceMain> force_mains_;
   std::vector<Culvert> culverts_;
 };

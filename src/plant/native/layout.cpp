@@ -58,10 +58,6 @@ Layout::Layout(const City& city)
   first_structure_slot = append_blocks(orifices);
   link_by_slot.insert(link_by_slot.end(), structures.begin(), structures.end());
 
-  first_metered_link =
-      std::ranges::find_if(model.links, [](const Link& link) { return link.kind != LinkKind::kConduit; }) -
-      model.links.begin();
-
   from_stores.resize(link_by_slot.size());
   to_stores.resize(link_by_slot.size());
   for (uint32_t slot = 0; slot < link_by_slot.size(); ++slot) {

@@ -25,7 +25,6 @@ struct Layout {
   // By slot. A spare lane joins the first store of its block to itself.
   AlignedVector<uint32_t> from_stores;
   AlignedVector<uint32_t> to_stores;
-  size_t first_metered_link = 0;  // Every link before it is a conduit.
   size_t first_orifice_slot = 0;
   size_t first_structure_slot = 0;
 };

@@ -38,10 +38,9 @@ class Solver final : public Hydraulics {
 
   std::span<const float> get_node_depths_m() const override { return node_depths_m_; }
   std::span<const float> get_link_settings() const override { return settings_.get_settings(); }
-  std::span<const float> get_link_flows_m3s() const override { return link_flows_m3s_; }
   std::span<const int64_t> get_node_outflows_ml() const override { return discharges_.get_outflows_ml(); }
   std::span<const uint32_t> get_discharging_nodes() const override { return discharges_.get_nodes(); }
-  std::span<const int64_t> get_link_volumes_ml() const override { return link_volumes_ml_; }
+  int64_t get_link_volume_ml(uint32_t link) const override { return transfers_.get_total_ml(layout_.slot_by_link[link]); }
   float get_mean_rain_mm_per_h() const override { return mean_rain_.compute_mm_per_h(time_ms_ / 1000.0); }
 
   WaterLedger compute_ledger() const override;
@@ -53,7 +52,7 @@ class Solver final : public Hydraulics {
  private:
   // Identifies the format and the network of a saved state.
   struct StateHeader {
-    uint64_t version = 1;
+    uint64_t version = 2;
     uint64_t store_count = 0;
     uint64_t slot_count = 0;
     uint64_t subcatchment_count = 0;
@@ -71,10 +70,10 @@ class Solver final : public Hydraulics {
   void run_step(int64_t step_ms);
   void begin_interval();
   void update_flows(const LinkArrays& links);
-  void move_water(std::span<const int64_t> intakes_ml);
+  void move_water(const LinkArrays& links, std::span<const int64_t> intakes_ml);
   void bring_stores_into_range();
   void apply_setting(uint32_t link);
-  void publish_results(int64_t duration_ms);
+  void publish_depths();
   int64_t sum_storage_ml() const;
 
   StateHeader make_state_header() const;
@@ -103,8 +102,6 @@ class Solver final : public Hydraulics {
   int64_t next_interval_ms_ = 0;
   int64_t initial_storage_ml_ = 0;
   std::vector<float> node_depths_m_;
-  std::vector<float> link_flows_m3s_;
-  std::vector<int64_t> link_volumes_ml_;
 
   SliceRunner runner_;
   std::vector<SliceResult> slice_results_;
@@ -119,7 +116,7 @@ Solver::Solver(const City& city, const NativeOptions& options)
       step_ms_(options.step_ms ? *options.step_ms : choose_step_ms(city, sections_)),
       layout_(city),
       stores_(city, sections_, layout_, kernels_, step_ms_ / 1000.0),
-      transfers_(layout_, stores_),
+      transfers_(layout_, stores_, kernels_),
       settings_(city.model),
       conduits_(city.model, sections_, layout_, kernels_, step_ms_ / 1000.0),
       orifices_(city.model, sections_, layout_, kernels_),
@@ -131,9 +128,7 @@ Solver::Solver(const City& city, const NativeOptions& options)
       discharges_(city.model, layout_, stores_),
       rules_({city.model, sections_, layout_, stores_, transfers_, settings_, lateral_inflows_}, settings_,
              step_ms_),
-      node_depths_m_(city.model.nodes.size()),
-      link_flows_m3s_(city.model.links.size()),
-      link_volumes_ml_(city.model.links.size()) {}
+      node_depths_m_(city.model.nodes.size()) {}
 
 void Solver::warm_up(WorkerPool* pool) {
   select_threads(pool);
@@ -150,7 +145,7 @@ void Solver::warm_up(WorkerPool* pool) {
   intakes_.reset_totals();
   discharges_.reset_totals();
   initial_storage_ml_ = sum_storage_ml();
-  publish_results(kStepMs);
+  publish_depths();
 }
 
 void Solver::advance(int64_t duration_ms, WorkerPool* pool) {
@@ -159,7 +154,7 @@ void Solver::advance(int64_t duration_ms, WorkerPool* pool) {
   for (const int64_t end_ms = time_ms_ + duration_ms; time_ms_ < end_ms;) {
     run_step(std::min(step_ms_, end_ms - time_ms_));
   }
-  publish_results(duration_ms);
+  publish_depths();
 }
 
 void Solver::run_step(int64_t step_ms) {
@@ -171,8 +166,9 @@ void Solver::run_step(int64_t step_ms) {
     apply_setting(link);
   }
   discharges_.update_stages(time_ms_ + step_ms);
-  update_flows(transfers_.get_arrays(step_ms));
-  move_water(intakes_.begin_step(time_ms_, step_ms));
+  const LinkArrays links = transfers_.get_arrays(step_ms);
+  update_flows(links);
+  move_water(links, intakes_.begin_step(time_ms_, step_ms));
   bring_stores_into_range();
   discharges_.collect_outfalls(lateral_inflows_);
   time_ms_ += step_ms;
@@ -195,10 +191,10 @@ void Solver::update_flows(const LinkArrays& links) {
   transfers_.plant_bugs();
 }
 
-void Solver::move_water(std::span<const int64_t> intakes_ml) {
+void Solver::move_water(const LinkArrays& links, std::span<const int64_t> intakes_ml) {
   stores_.begin_step();
   runner_.run([&](Slice slice) {
-    transfers_.apply(slice, intakes_ml);
+    transfers_.apply(slice, links, intakes_ml);
     stores_.update_depths(slice, slice_results_[slice.index].out_of_range_stores);
   });
 }
@@ -228,20 +224,11 @@ void Solver::apply_setting(uint32_t link) {
   }
 }
 
-void Solver::publish_results(int64_t duration_ms) {
-  const float m3s_per_ml = 1e-3F / static_cast<float>(std::max<int64_t>(duration_ms, 1));
+void Solver::publish_depths() {
   runner_.run([&](Slice slice) {
     const size_t end_node = slice.get_end(node_depths_m_.size());
     for (size_t node = slice.get_begin(node_depths_m_.size()); node < end_node; ++node) {
       node_depths_m_[node] = stores_.get_depth_m(layout_.store_by_node[node]);
-    }
-    const size_t first_link = layout_.first_metered_link;
-    const size_t end_link = first_link + slice.get_end(link_volumes_ml_.size() - first_link);
-    for (size_t link = first_link + slice.get_begin(link_volumes_ml_.size() - first_link); link < end_link;
-         ++link) {
-      const int64_t total_ml = transfers_.get_total_ml(layout_.slot_by_link[link]);
-      link_flows_m3s_[link] = static_cast<float>(total_ml - link_volumes_ml_[link]) * m3s_per_ml;
-      link_volumes_ml_[link] = total_ml;
     }
   });
 }
@@ -278,8 +265,6 @@ void Solver::transfer_state(auto& archive) {
   archive.transfer(next_interval_ms_);
   archive.transfer(initial_storage_ml_);
   archive.transfer(node_depths_m_);
-  archive.transfer(link_flows_m3s_);
-  archive.transfer(link_volumes_ml_);
   stores_.transfer_state(archive);
   transfers_.transfer_state(archive);
   settings_.transfer_state(archive);

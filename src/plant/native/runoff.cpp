@@ -20,94 +20,115 @@ double compute_outflow_gain(const Subcatchment& subcatchment, double area_m2, do
 
 Runoff::Runoff(const Model& model, const Kernels& kernels)
     : kernels_(kernels),
-      blocks_(get_block_count(model.subcatchments.size()) * kSubareaCount),
-      runons_m3_(model.subcatchments.size()),
-      outflows_m3_(model.subcatchments.size()) {
+      groups_(get_block_count(model.subcatchments.size())),
+      subareas_(groups_.size() * kSubareaCount),
+      runons_m3_(groups_.size() * kLaneCount),
+      outflows_m3_(runons_m3_.size()) {
   for (const Subcatchment& subcatchment : model.subcatchments) {
     add_catchment(subcatchment);
   }
 }
 
 void Runoff::add_catchment(const Subcatchment& subcatchment) {
-  const size_t index = catchments_.size();
+  const size_t group_index = outlets_.size() / kLaneCount;
+  const size_t lane = outlets_.size() % kLaneCount;
   const double impervious_m2 = subcatchment.area_m2 * subcatchment.impervious_fraction;
   const double bare_m2 = impervious_m2 * subcatchment.zero_storage_fraction;
   const std::array areas_m2{bare_m2, impervious_m2 - bare_m2, subcatchment.area_m2 - impervious_m2};
   const std::array depressions_m{0.0, subcatchment.impervious_storage_m, subcatchment.pervious_storage_m};
-  Catchment catchment{.gauge = subcatchment.gauge,
-                      .outlet_node = subcatchment.outlet_node,
-                      .outlet_subcatchment = subcatchment.outlet_subcatchment,
-                      .per_area = static_cast<float>(1 / std::max(subcatchment.area_m2, 1e-6))};
+  Group& group = groups_[group_index];
+  group.gauges[lane] = subcatchment.gauge;
+  group.per_areas[lane] = 1 / std::max(subcatchment.area_m2, 1e-6);
   for (size_t subarea = 0; subarea < kSubareaCount; ++subarea) {
     const bool is_pervious = subarea == kPervious;
-    SubareaBlock& block = get_block(index, subarea);
-    block.outflow_gain[index % kLaneCount] =
+    SubareaBlock& block = subareas_[group_index * kSubareaCount + subarea];
+    block.outflow_gain[lane] =
         is_pervious ? compute_outflow_gain(subcatchment, areas_m2[kPervious], subcatchment.pervious_roughness)
                     : compute_outflow_gain(subcatchment, impervious_m2, subcatchment.impervious_roughness);
-    block.depression_m[index % kLaneCount] = depressions_m[subarea];
+    block.depression_m[lane] = depressions_m[subarea];
 
     const double receiving_m2 = areas_m2[is_pervious ? kImpervious : kPervious];
     const bool is_routed =
         receiving_m2 > 0 && subcatchment.routing == (is_pervious ? SubareaRouting::kPerviousToImpervious
                                                                  : SubareaRouting::kImperviousToPervious);
     const double routed_m2 = is_routed ? areas_m2[subarea] * subcatchment.routed_fraction : 0;
-    catchment.outlet_areas_m2[subarea] = areas_m2[subarea] - routed_m2;
-    catchment.routing_ratios[subarea] = is_routed ? routed_m2 / receiving_m2 : 0;
+    group.outlet_areas_m2[subarea][lane] = areas_m2[subarea] - routed_m2;
+    group.routing_ratios[subarea][lane] = is_routed ? routed_m2 / receiving_m2 : 0;
   }
-  catchments_.push_back(catchment);
+  outlets_.push_back({subcatchment.outlet_node, subcatchment.outlet_subcatchment});
   soils_.push_back(make_soil(subcatchment.infiltration));
 }
 
 void Runoff::drain_surfaces(Slice slice, const Weather& weather) {
-  const size_t group_count = blocks_.size() / kSubareaCount;
-  const size_t first_group = slice.get_begin(group_count);
-  const size_t end_group = slice.get_end(group_count);
-  const size_t end = std::min(end_group * kLaneCount, catchments_.size());
-  for (size_t index = first_group * kLaneCount; index < end; ++index) {
-    supply_water(index, weather);
-  }
-  kernels_.update_subareas(blocks_.data() + first_group * kSubareaCount,
-                           (end_group - first_group) * kSubareaCount, kForcingIntervalS);
-  for (size_t index = first_group * kLaneCount; index < end; ++index) {
-    float outflow_m3 = 0;
-    for (size_t subarea = 0; subarea < kSubareaCount; ++subarea) {
-      outflow_m3 += catchments_[index].outlet_areas_m2[subarea] *
-                    get_block(index, subarea).runoff_m[index % kLaneCount];
+  // A batch stays in the level 1 cache through all three passes.
+  constexpr size_t kBatchGroupCount = 8;
+  const size_t slice_end = slice.get_end(groups_.size());
+  for (size_t begin = slice.get_begin(groups_.size()); begin < slice_end; begin += kBatchGroupCount) {
+    const size_t end = std::min(begin + kBatchGroupCount, slice_end);
+    for (size_t index = begin; index < end; ++index) {
+      supply_water(index, weather);
     }
-    outflows_m3_[index] = outflow_m3;
+    kernels_.update_subareas(&subareas_[begin * kSubareaCount], (end - begin) * kSubareaCount, kForcingIntervalS);
+    for (size_t index = begin; index < end; ++index) {
+      sum_outflows(index);
+    }
   }
 }
 
-void Runoff::supply_water(size_t index, const Weather& weather) {
-  const Catchment& catchment = catchments_[index];
-  const size_t lane = index % kLaneCount;
-  const float rain_m =
-      catchment.gauge == kNoIndex ? 0 : weather.rain_mps[catchment.gauge] * kForcingIntervalS;
-  const float runon_m = runons_m3_[index] * catchment.per_area;
-  runons_m3_[index] = 0;
-  const float evaporation_m =
-      rain_m == 0 || weather.evaporates_in_rain ? weather.evaporation_mps * kForcingIntervalS : 0;
-  const auto get_routed_m = [&](Subarea subarea) {
-    return catchment.routing_ratios[subarea] * get_block(index, subarea).runoff_m[lane];
-  };
-  const float pervious_runon_m = runon_m + get_routed_m(kBareImpervious) + get_routed_m(kImpervious);
-  const float infiltration_m =
-      infiltrate(soils_[index], {rain_m, get_block(index, kPervious).depth_m[lane] + pervious_runon_m},
-                 weather.soil_recovery_factor);
-  const std::array others_m{runon_m, runon_m + get_routed_m(kPervious), pervious_runon_m - infiltration_m};
-  for (size_t subarea = 0; subarea < kSubareaCount; ++subarea) {
-    SubareaBlock& block = get_block(index, subarea);
-    block.supply_m[lane] = rain_m + others_m[subarea] - std::min(evaporation_m, block.depth_m[lane]);
+void Runoff::supply_water(size_t group_index, const Weather& weather) {
+  const Group& group = groups_[group_index];
+  SubareaBlock* const blocks = &subareas_[group_index * kSubareaCount];
+  const size_t first = group_index * kLaneCount;
+  std::array<LaneValues, kSubareaCount> runons_m;
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    const auto get_routed_m = [&](Subarea subarea) {
+      return group.routing_ratios[subarea][lane] * blocks[subarea].runoff_m[lane];
+    };
+    const float runon_m = runons_m3_[first + lane] * group.per_areas[lane];
+    runons_m[kBareImpervious][lane] = runon_m;
+    runons_m[kImpervious][lane] = runon_m + get_routed_m(kPervious);
+    runons_m[kPervious][lane] = runon_m + get_routed_m(kBareImpervious) + get_routed_m(kImpervious);
   }
+  std::fill_n(&runons_m3_[first], kLaneCount, 0.0F);
+
+  LaneValues rains_m{};
+  for (size_t lane = 0; lane < std::min(kLaneCount, soils_.size() - first); ++lane) {
+    const uint32_t gauge = group.gauges[lane];
+    rains_m[lane] = gauge == kNoIndex ? 0 : weather.rain_mps[gauge] * kForcingIntervalS;
+    const SurfaceWater water{rains_m[lane], blocks[kPervious].depth_m[lane] + runons_m[kPervious][lane]};
+    runons_m[kPervious][lane] -= infiltrate(soils_[first + lane], water, weather.soil_recovery_factor);
+  }
+
+  const float dry_evaporation_m = weather.evaporation_mps * kForcingIntervalS;
+  const float wet_evaporation_m = weather.evaporates_in_rain ? dry_evaporation_m : 0;
+  for (size_t subarea = 0; subarea < kSubareaCount; ++subarea) {
+    SubareaBlock& block = blocks[subarea];
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      const float evaporation_m = rains_m[lane] == 0 ? dry_evaporation_m : wet_evaporation_m;
+      const float depth_m = block.depth_m[lane];
+      block.supply_m[lane] = rains_m[lane] + runons_m[subarea][lane] - std::min(evaporation_m, depth_m);
+      block.runoff_m[lane] = 0;
+    }
+  }
+}
+
+void Runoff::sum_outflows(size_t group_index) {
+  LaneValues outflows_m3{};
+  for (size_t subarea = 0; subarea < kSubareaCount; ++subarea) {
+    const SubareaBlock& block = subareas_[group_index * kSubareaCount + subarea];
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      outflows_m3[lane] += groups_[group_index].outlet_areas_m2[subarea][lane] * block.runoff_m[lane];
+    }
+  }
+  std::ranges::copy(outflows_m3, &outflows_m3_[group_index * kLaneCount]);
 }
 
 void Runoff::deliver(std::span<float> inflows_m3s) {
-  for (size_t index = 0; index < catchments_.size(); ++index) {
-    const Catchment& catchment = catchments_[index];
-    if (catchment.outlet_node != kNoIndex) {
-      inflows_m3s[catchment.outlet_node] += outflows_m3_[index] * (1 / kForcingIntervalS);
+  for (size_t index = 0; index < outlets_.size(); ++index) {
+    if (const Outlet& outlet = outlets_[index]; outlet.node != kNoIndex) {
+      inflows_m3s[outlet.node] += outflows_m3_[index] * (1 / kForcingIntervalS);
     } else {
-      add_runon(catchment.outlet_subcatchment, outflows_m3_[index]);
+      add_runon(outlet.subcatchment, outflows_m3_[index]);
     }
   }
 }

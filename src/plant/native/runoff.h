@@ -26,7 +26,7 @@ class Runoff {
   void add_runon(uint32_t subcatchment, float volume_m3) { runons_m3_[subcatchment] += volume_m3; }
 
   void transfer_state(auto& archive) {
-    archive.transfer(blocks_);
+    archive.transfer(subareas_);
     archive.transfer(soils_);
     archive.transfer(runons_m3_);
   }
@@ -34,27 +34,32 @@ class Runoff {
  private:
   enum Subarea : uint8_t { kBareImpervious, kImpervious, kPervious, kSubareaCount };
 
-  struct Catchment {
-    uint32_t gauge;
-    uint32_t outlet_node;  // kNoIndex where it drains to `outlet_subcatchment`.
-    uint32_t outlet_subcatchment;
-    float per_area;
-    std::array<float, kSubareaCount> outlet_areas_m2;  // Each area, less the part that is routed internally.
+  using LaneValues = std::array<float, kLaneCount>;
+
+  // The constants of kLaneCount subcatchments, as arrays that the compiler turns into vector code.
+  struct alignas(64) Group {
+    std::array<uint32_t, kLaneCount> gauges;  // kNoIndex for none.
+    LaneValues per_areas;
+    std::array<LaneValues, kSubareaCount> outlet_areas_m2;  // Each area, less the part that is routed internally.
     // The depth of run-on for each depth of runoff from a sub-area. kPervious drains to kImpervious.
-    std::array<float, kSubareaCount> routing_ratios;
+    std::array<LaneValues, kSubareaCount> routing_ratios;
+  };
+
+  struct Outlet {
+    uint32_t node;  // kNoIndex where the water goes to `subcatchment`.
+    uint32_t subcatchment;
   };
 
   void add_catchment(const Subcatchment& subcatchment);
-  void supply_water(size_t index, const Weather& weather);
-  SubareaBlock& get_block(size_t index, size_t subarea) {
-    return blocks_[index / kLaneCount * kSubareaCount + subarea];
-  }
+  void supply_water(size_t group_index, const Weather& weather);
+  void sum_outflows(size_t group_index);
 
   const Kernels& kernels_;
-  std::vector<Catchment> catchments_;
-  std::vector<SubareaBlock> blocks_;
+  std::vector<Group> groups_;
+  std::vector<SubareaBlock> subareas_;  // kSubareaCount for each group.
+  std::vector<Outlet> outlets_;
   std::vector<Soil> soils_;
-  std::vector<float> runons_m3_;
+  std::vector<float> runons_m3_;  // These two are padded to whole groups.
   std::vector<float> outflows_m3_;
 };
 

@@ -7,11 +7,13 @@
 
 namespace stormmesh::native {
 
-Transfers::Transfers(const Layout& layout, Stores& stores)
+Transfers::Transfers(const Layout& layout, Stores& stores, const Kernels& kernels)
     : layout_(layout),
       stores_(stores),
+      kernels_(kernels),
       slots_by_store_(layout.get_store_count()),
-      first_slots_(stores.get_volumes_ml().size(), {get_idle_slot(), get_idle_slot()}),
+      entering_slots_(stores.get_volumes_ml().size(), get_idle_slot()),
+leaving_slots_(entering_slots_),
       flows_m3s_(layout.get_slot_count()),
       from_transfers_ml_(layout.get_slot_count() + 1),
       to_transfers_ml_(layout.get_slot_count() + 1),
@@ -30,8 +32,8 @@ Transfers::Transfers(const Layout& layout, Stores& stores)
     if (layout.link_by_slot[slot] != kNoIndex) {
       const uint32_t from_store = layout.from_stores[slot];
       const uint32_t to_store = layout.to_stores[slot];
-      add_end(slot, from_store, first_slots_[from_store].leaving, other_from_ends_);
-      add_end(slot, to_store, first_slots_[to_store].entering, other_to_ends_);
+      add_end(slot, from_store, leaving_slots_[from_store], other_from_ends_);
+      add_end(slot, to_store, entering_slots_[to_store], other_to_ends_);
     }
   }
   std::ranges::stable_sort(other_from_ends_, {}, &LinkEnd::store);
@@ -65,7 +67,7 @@ void Transfers::plant_bugs() {
   }
 }
 
-void Transfers::apply(Slice slice, std::span<const int64_t> intakes_ml) {
+void Transfers::apply(Slice slice, const LinkArrays& links, std::span<const int64_t> intakes_ml) {
   const auto first_store = static_cast<uint32_t>(slice.get_begin(stores_.get_block_count()) * kLaneCount);
   const auto end_store = static_cast<uint32_t>(slice.get_end(stores_.get_block_count()) * kLaneCount);
   const auto select_ends = [&](const std::vector<LinkEnd>& ends) {
@@ -75,11 +77,8 @@ void Transfers::apply(Slice slice, std::span<const int64_t> intakes_ml) {
   int64_t* volumes_ml = stores_.get_volumes_ml().data();
   const int64_t* from_transfers_ml = from_transfers_ml_.data();
   const int64_t* to_transfers_ml = to_transfers_ml_.data();
-  const FirstSlots* first_slots = first_slots_.data();
-  for (size_t store = first_store; store < end_store; ++store) {
-    const auto [leaving, entering] = first_slots[store];
-    volumes_ml[store] += intakes_ml[store] + to_transfers_ml[entering] - from_transfers_ml[leaving];
-  }
+  kernels_.add_inflows(volumes_ml, {intakes_ml.data(), entering_slots_.data(), leaving_slots_.data()}, links,
+                       first_store, end_store);
   for (const auto [slot, store] : select_ends(other_from_ends_)) {
     volumes_ml[store] -= from_transfers_ml[slot];
   }

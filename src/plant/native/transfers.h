@@ -14,7 +14,7 @@ namespace stormmesh::native {
 // integer that one store loses and another gains. A conduit has a store of its own between its two ends.
 class Transfers {
  public:
-  Transfers(const Layout& layout, Stores& stores);
+  Transfers(const Layout& layout, Stores& stores, const Kernels& kernels);
 
   // For the links to write the flows and transfers of a step of `step_ms`.
   LinkArrays get_arrays(int64_t step_ms);
@@ -28,7 +28,7 @@ class Transfers {
   // Does nothing, unless a test has selected a bug that makes links deliver other than what they take.
   void plant_bugs();
   // Applies the transfers, and `intakes_ml`, to the slice's stores. Some may be left negative.
-  void apply(Slice slice, std::span<const int64_t> intakes_ml);
+  void apply(Slice slice, const LinkArrays& links, std::span<const int64_t> intakes_ml);
   // Cuts the transfers out of each negative store in `stores` to what it had, and then those of any store
   // that this leaves negative. Appends every store that it changes. A store may thus pass on water in the
   // step in which it arrives, so a tiny node need not hold a step's flow.
@@ -46,12 +46,6 @@ class Transfers {
     uint32_t store;
   };
 
-  // Most stores have one link in and one out, so a sweep over the stores applies most transfers.
-  struct FirstSlots {
-    uint32_t leaving;
-    uint32_t entering;
-  };
-
   // Past the last link; its transfers are 0.
   uint32_t get_idle_slot() const { return layout_.get_slot_count(); }
   void cut_outflows(uint32_t store, std::vector<uint32_t>& changed_stores);
@@ -60,8 +54,10 @@ class Transfers {
 
   const Layout& layout_;
   Stores& stores_;
+  const Kernels& kernels_;
   std::vector<std::vector<uint32_t>> slots_by_store_;
-  std::vector<FirstSlots> first_slots_;
+  std::vector<uint32_t> entering_slots_;  // These two hold each store's first, or the idle slot.
+  std::vector<uint32_t> leaving_slots_;
   std::vector<LinkEnd> other_from_ends_;  // These two ascend by store.
   std::vector<LinkEnd> other_to_ends_;
   AlignedVector<float> flows_m3s_;

@@ -39,9 +39,7 @@ class SwmmHydraulics final : public Hydraulics {
         drivable_links_(std::move(drivable_links)),
         depths_m_(model_.nodes.size()),
         outflows_ml_(model_.nodes.size()),
-        settings_(model_.links.size()),
-        flows_m3s_(model_.links.size()),
-        link_volumes_ml_(model_.links.size()) {
+        settings_(model_.links.size()) {
     for (uint32_t link = 0; link < model_.links.size(); ++link) {
       if (model_.links[link].kind != LinkKind::kConduit) {
         regulators_.push_back(link);
@@ -60,22 +58,19 @@ class SwmmHydraulics final : public Hydraulics {
     // SWMM has opened all its files, so they can go now, and a killed process leaves none behind.
     work_directory_.reset();
     initial_storage_ml_ = convert_to_ml(session_->compute_storage_m3());
-    publish_state(0);
+    publish_state();
   }
 
   // SWMM keeps its own routing step, and stops at the end of a step that is nearest to the sample.
   // Cutting steps at each sample would add a fifth to Lindmere's steps and change the calibrated result.
   void advance(int64_t duration_ms, WorkerPool* /*pool*/) override {
-    const double start_s = elapsed_s_;
     time_ms_ += duration_ms;
     const bool is_last = time_ms_ >= std::llround(model_.options.duration_s * 1000);
     while (elapsed_s_ < phase_duration_s_ &&
            (is_last || elapsed_s_ + last_step_s_ / 2 <= time_ms_ / 1000.0)) {
       take_step();
     }
-    if (elapsed_s_ > start_s) {
-      publish_state(elapsed_s_ - start_s);
-    }
+    publish_state();
   }
 
   void drive_link(uint32_t link, float target_setting, float rate_per_s) override {
@@ -85,10 +80,9 @@ class SwmmHydraulics final : public Hydraulics {
 
   std::span<const float> get_node_depths_m() const override { return depths_m_; }
   std::span<const float> get_link_settings() const override { return settings_; }
-  std::span<const float> get_link_flows_m3s() const override { return flows_m3s_; }
   std::span<const int64_t> get_node_outflows_ml() const override { return outflows_ml_; }
   std::span<const uint32_t> get_discharging_nodes() const override { return discharging_nodes_; }
-  std::span<const int64_t> get_link_volumes_ml() const override { return link_volumes_ml_; }
+  int64_t get_link_volume_ml(uint32_t link) const override { return convert_to_ml(link_flows_[link].volume_m3); }
 
   WaterLedger compute_ledger() const override {
     WaterLedger ledger{.inflow_ml = convert_to_ml(inflow_.volume_m3),
@@ -214,7 +208,7 @@ class SwmmHydraulics final : public Hydraulics {
     return session_->get_value(Property::kLinkFlow, link_indices_[link]) * units_.flow_m3s;
   }
 
-  void publish_state(double interval_s) {
+  void publish_state() {
     discharging_nodes_.clear();
     for (size_t node = 0; node < model_.nodes.size(); ++node) {
       depths_m_[node] = session_->get_value(Property::kNodeDepth, node_indices_[node]) * units_.length_m;
@@ -224,9 +218,6 @@ class SwmmHydraulics final : public Hydraulics {
       }
     }
     for (const uint32_t link : regulators_) {
-      const int64_t volume_ml = convert_to_ml(link_flows_[link].volume_m3);
-      flows_m3s_[link] = interval_s > 0 ? (volume_ml - link_volumes_ml_[link]) / 1e6 / interval_s : 0;
-      link_volumes_ml_[link] = volume_ml;
       settings_[link] = session_->get_value(Property::kLinkSetting, link_indices_[link]);
     }
   }
@@ -256,8 +247,6 @@ class SwmmHydraulics final : public Hydraulics {
   std::vector<int64_t> outflows_ml_;
   std::vector<uint32_t> discharging_nodes_;
   std::vector<float> settings_;
-  std::vector<float> flows_m3s_;
-  std::vector<int64_t> link_volumes_ml_;
 };
 
 }  // namespace

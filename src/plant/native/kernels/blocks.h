@@ -89,16 +89,26 @@ struct alignas(64) ConduitBlock {
   float max_flow_m3s[kLaneCount];
   int32_t flags[kLaneCount];
   int32_t first_rows[kLaneCount];                 // Of the shape, in each table.
-  bool has_losses;                                // In any lane; otherwise the rest is not read.
-  alignas(64) float entry_loss_gain[kLaneCount];  // As friction_gain.
-  float exit_loss_gain[kLaneCount];
-  float average_loss_gain[kLaneCount];
+};
+
+// Each is as ConduitBlock::friction_gain. Most blocks have no losses, and their LossBlock is never read.
+struct alignas(64) LossBlock {
+  float entry_gain[kLaneCount];
+  float exit_gain[kLaneCount];
+  float average_gain[kLaneCount];
+};
+
+// What the conduit kernel reads, besides its blocks.
+struct ConduitTables {
+  ShapeTables shapes;
+  const LossBlock* losses;  // For every block of conduits.
 };
 
 inline constexpr int32_t kFromEndFalls = 1;  // The end is above its node's invert, or at an outfall.
 inline constexpr int32_t kToEndFalls = 2;
 inline constexpr int32_t kLimitsFlowBySlope = 4;   // To normal flow, while the depth grows downstream.
 inline constexpr int32_t kLimitsFlowByFroude = 8;  // To normal flow, while the entry is supercritical.
+inline constexpr int32_t kBlockHasLosses = 16;     // Set in the first lane of a block.
 
 // Heads are measured from the crest.
 struct alignas(64) OrificeBlock {
@@ -117,7 +127,7 @@ struct alignas(64) SubareaBlock {
   float depression_m[kLaneCount];
   float supply_m[kLaneCount];  // Input: the interval's rain and run-on, less its losses.
   float depth_m[kLaneCount];
-  float runoff_m[kLaneCount];  // Output: over the interval.
+  float runoff_m[kLaneCount];  // The kernel adds the interval's.
 };
 
 // The state of all links, by slot.
@@ -132,6 +142,13 @@ struct LinkArrays {
   int64_t* to_transfers_ml;
   int64_t* middle_volumes_ml;
   float ml_per_m3s;  // The step's length in microseconds.
+};
+
+// By store, what a step adds to it. Most stores have one link in and one out, so this is most of the transfers.
+struct StoreInflows {
+  const int64_t* intakes_ml;
+  const uint32_t* entering_slots;
+  const uint32_t* leaving_slots;
 };
 
 // The state of all stores.

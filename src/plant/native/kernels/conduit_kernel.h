@@ -6,7 +6,7 @@
 
 namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE {
 
-using ConduitLanes = Lanes<ConduitBlock>;
+using ConduitLanes = Lanes<const ConduitBlock>;
 
 // Faster than any flow in a sewer; it makes the flow from an end vanish as that end dries.
 inline constexpr float kMaxVelocityMps = 15;
@@ -18,11 +18,17 @@ inline constexpr float kMinExitArea = 0.25F;
 // Keeps divisions finite. An end at this filling is dry.
 inline constexpr float kMinFilling = 1e-5F;
 
-struct ConduitEnds {
-  Floats from_filling;  // Raised to the depth of a free fall.
+// The water in the nodes at a conduit's ends.
+struct EndLevels {
+  Floats from_filling;
   Floats to_filling;
   Floats from_compliance;  // In fillings.
   Floats to_compliance;
+};
+
+struct ConduitEnds {
+  Floats from_filling;  // Raised to the depth of a free fall.
+  Floats to_filling;
   Floats to_share;      // Of the middle store's exchange: the deeper end supplies most.
   Floats fall_filling;  // What a free fall added.
 };
@@ -31,6 +37,13 @@ struct WettedSection {
   Floats area;
   Floats radius_factor;
   Floats velocity_mps;  // Critical.
+};
+
+// With implicit friction: new flow + resistance * new flow * |new flow| = frictionless flow.
+struct MomentumTerms {
+  Floats frictionless_m3s;
+  Floats resistance;
+  Floats head_gain;  // The change of frictionless flow for a filling of head.
 };
 
 struct Momentum {
@@ -46,32 +59,51 @@ struct TablePosition {
   Floats interpolate(Floats low, Floats high) const { return low + fraction * (high - low); }
 };
 
+// What the stages of one vector of conduits pass on, in the order in which they compute it.
+struct ConduitStep {
+  EndLevels levels;
+  TablePosition critical_position;
+  TablePosition normal_position;
+  ConduitEnds ends;
+  TablePosition entry_position;
+  TablePosition middle_position;
+  WettedSection entry;
+  WettedSection middle;
+  MomentumTerms terms;
+  Floats draw_ml;
+  Momentum momentum;
+  Floats forward_limit;
+  FlowDemand demand;
+};
+
 // `fraction` is from 0 to 1 across the shape's rows.
 template <int32_t FloatsPerRow>
-TablePosition locate_in_table(ConduitLanes lanes, Floats fraction) {
+void locate_in_table(ConduitLanes lanes, Floats fraction, TablePosition& result) {
   const Floats position = min(fraction * float{kTableSize - 1}, kTableSize - 1.00001F);
   const Integers row = __builtin_convertvector(position, Integers);
-  TablePosition result;
   store(result.offsets, (load<Integers>(lanes.block.first_rows + lanes.lane) + row) * FloatsPerRow);
-  // Keeps the offsets in memory: loading them is cheaper than extracting them from the register.
-  asm("" : "+m"(result.offsets));
   result.fraction = position - __builtin_convertvector(row, Floats);
-  return result;
 }
 
-inline Floats look_up_depth_root(ConduitLanes lanes, const float* depth_roots, Floats fraction) {
-  const TablePosition position = locate_in_table<1>(lanes, fraction);
+inline void locate_flow(ConduitLanes lanes, Floats flow, ConduitStep& step) {
+  const Floats flow_root = sqrt(sqrt(abs(flow)));
+  locate_in_table<1>(lanes, flow_root * lanes.get(&ConduitBlock::critical_table_scale), step.critical_position);
+  locate_in_table<1>(lanes, flow_root * lanes.get(&ConduitBlock::normal_table_scale), step.normal_position);
+}
+
+inline void locate_filling(ConduitLanes lanes, Floats filling, TablePosition& result) {
+  locate_in_table<sizeof(SectionRow) / sizeof(float)>(lanes, sqrt(min(filling, 1)), result);
+}
+
+inline Floats look_up_depth_root(const float* depth_roots, const TablePosition& position) {
   const auto [low, high] = gather_pairs(depth_roots, position.offsets);
   return position.interpolate(low, high);
 }
 
-// The filling at which `flow` leaves a free end: the lesser of critical and normal depth.
-inline Floats compute_fall_filling(ConduitLanes lanes, const ShapeTables& shapes, Floats flow) {
-  const Floats flow_root = sqrt(sqrt(abs(flow)));
-  const Floats root = min(look_up_depth_root(lanes, shapes.critical_depth_roots,
-                                             flow_root * lanes.get(&ConduitBlock::critical_table_scale)),
-                          look_up_depth_root(lanes, shapes.normal_depth_roots,
-                                             flow_root * lanes.get(&ConduitBlock::normal_table_scale)));
+// The filling at which the flow leaves a free end: the lesser of critical and normal depth.
+inline Floats compute_fall_filling(const ShapeTables& shapes, const ConduitStep& step) {
+  const Floats root = min(look_up_depth_root(shapes.critical_depth_roots, step.critical_position),
+                          look_up_depth_root(shapes.normal_depth_roots, step.normal_position));
   return root * root;
 }
 
@@ -79,37 +111,41 @@ inline Integers has_flag(ConduitLanes lanes, int32_t flag) {
   return (load<Integers>(lanes.block.flags + lanes.lane) & flag) != 0;
 }
 
-inline ConduitEnds read_ends(ConduitLanes lanes, const ShapeTables& shapes, const LinkArrays& links) {
+inline EndLevels read_levels(ConduitLanes lanes, const LinkArrays& links) {
   const auto [from_depth, from_compliance] = gather_pairs(links.signals, links.from_stores + lanes.slot);
   const auto [to_depth, to_compliance] = gather_pairs(links.signals, links.to_stores + lanes.slot);
   const Floats per_depth = lanes.get(&ConduitBlock::per_full_depth);
-  const Floats from_level =
-      max((from_depth - lanes.get(&ConduitBlock::from_offset_m)) * per_depth, kMinFilling);
-  const Floats to_level = max((to_depth - lanes.get(&ConduitBlock::to_offset_m)) * per_depth, kMinFilling);
-  const Floats flow = load(links.flows_m3s + lanes.slot);
-  const Floats fall = compute_fall_filling(lanes, shapes, flow);
+  return {max((from_depth - lanes.get(&ConduitBlock::from_offset_m)) * per_depth, kMinFilling),
+          max((to_depth - lanes.get(&ConduitBlock::to_offset_m)) * per_depth, kMinFilling),
+          from_compliance * per_depth, to_compliance * per_depth};
+}
+
+inline ConduitEnds apply_free_fall(ConduitLanes lanes, const EndLevels& levels, Floats fall, Floats flow) {
+  const Floats from_level = levels.from_filling;
+  const Floats to_level = levels.to_filling;
   const Floats from_filling = max(from_level, has_flag(lanes, kFromEndFalls) ? (flow < 0 ? fall : 0) : 0);
   const Floats to_filling = max(to_level, has_flag(lanes, kToEndFalls) ? (flow > 0 ? fall : 0) : 0);
   return {.from_filling = from_filling,
           .to_filling = to_filling,
-          .from_compliance = from_compliance * per_depth,
-          .to_compliance = to_compliance * per_depth,
           .to_share = to_level * to_level / (from_level * from_level + to_level * to_level),
           .fall_filling = (from_filling - from_level) + (to_filling - to_level)};
 }
 
-inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTables& shapes, Floats filling) {
-  const Floats wetted = min(filling, 1);
-  const TablePosition position = locate_in_table<sizeof(SectionRow) / sizeof(float)>(lanes, sqrt(wetted));
+inline Floats get_middle_filling(const ConduitEnds& ends) { return 0.5F * (ends.from_filling + ends.to_filling); }
+
+inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTables& shapes, Floats filling,
+                                      const TablePosition& position) {
   const FloatTriples low = gather_triples(&shapes.sections[0].mean_width, position.offsets);
   const FloatTriples high = gather_triples(&shapes.sections[1].mean_width, position.offsets);
-  return {wetted * position.interpolate(low.first, high.first), position.interpolate(low.second, high.second),
+  return {min(filling, 1) * position.interpolate(low.first, high.first), position.interpolate(low.second, high.second),
           position.interpolate(low.third, high.third) * lanes.get(&ConduitBlock::full_celerity_mps)};
 }
 
-// With implicit friction: new flow + resistance * new flow * |new flow| = frictionless flow.
-inline Momentum solve_momentum(ConduitLanes lanes, const ShapeTables& shapes, const ConduitEnds& ends,
-                               const WettedSection& entry, const WettedSection& middle, Floats flow) {
+inline MomentumTerms compute_momentum_terms(ConduitLanes lanes, const ConduitTables& tables, const ConduitStep& step,
+                                            Floats flow) {
+  const ConduitEnds& ends = step.ends;
+  const WettedSection& entry = step.entry;
+  const WettedSection& middle = step.middle;
   const Floats head = lanes.get(&ConduitBlock::drop_filling) + (ends.from_filling - ends.to_filling);
   // From a Froude number of 0.5 to 1 the governing section moves from the middle to the entry, since
   // supercritical flow does not feel the water downstream.
@@ -119,17 +155,23 @@ inline Momentum solve_momentum(ConduitLanes lanes, const ShapeTables& shapes, co
   const Floats radius = middle.radius_factor + entry_weight * (entry.radius_factor - middle.radius_factor);
 
   const Floats head_gain = lanes.get(&ConduitBlock::gravity_gain) * area;
-  const Floats frictionless = flow + head_gain * head;
   Floats resistance = lanes.get(&ConduitBlock::friction_gain) / (radius * radius * middle.area);
-  if (lanes.block.has_losses) {
-    const Floats exit_area = evaluate_section(lanes, shapes, ends.to_filling).area;
-    resistance += lanes.get(&ConduitBlock::average_loss_gain) / middle.area +
-                  lanes.get(&ConduitBlock::entry_loss_gain) / (flow > 0 ? entry.area : middle.area) +
-                  lanes.get(&ConduitBlock::exit_loss_gain) / max(exit_area, kMinExitArea * middle.area);
+  if ((lanes.block.flags[0] & kBlockHasLosses) != 0) {
+    const Lanes<const LossBlock> losses{tables.losses[lanes.slot / kLaneCount], lanes.lane, lanes.slot};
+    TablePosition exit_position;
+    locate_filling(lanes, ends.to_filling, exit_position);
+    const Floats exit_area = evaluate_section(lanes, tables.shapes, ends.to_filling, exit_position).area;
+    resistance += losses.get(&LossBlock::average_gain) / middle.area +
+                  losses.get(&LossBlock::entry_gain) / (flow > 0 ? entry.area : middle.area) +
+                  losses.get(&LossBlock::exit_gain) / max(exit_area, kMinExitArea * middle.area);
   }
-  const Floats root = sqrt(1 + 4 * resistance * abs(frictionless));
+  return {flow + head_gain * head, resistance, head_gain};
+}
+
+inline Momentum solve_momentum(const MomentumTerms& terms) {
+  const Floats root = sqrt(1 + 4 * terms.resistance * abs(terms.frictionless_m3s));
   const Floats retention = 1 / root;
-  return {2 * frictionless / (1 + root), retention, head_gain * retention};
+  return {2 * terms.frictionless_m3s / (1 + root), retention, terms.head_gain * retention};
 }
 
 // What the entry can pass: normal flow where the model's option limits it to that.
@@ -150,23 +192,23 @@ inline Floats compute_forward_limit(ConduitLanes lanes, const ConduitEnds& ends,
   return ends.from_filling > kMinFilling ? min(steady + coasting, fastest) : 0;
 }
 
-inline FlowDemand limit_flow(ConduitLanes lanes, const ConduitEnds& ends, const Momentum& momentum,
-                             Floats forward_limit) {
+inline FlowDemand limit_flow(ConduitLanes lanes, const EndLevels& levels, const ConduitEnds& ends,
+                             const Momentum& momentum, Floats forward_limit) {
   const Floats reverse_limit =
       lanes.get(&ConduitBlock::full_area_m2) * kMaxVelocityMps * min(ends.to_filling - kMinFilling, 1);
   const Floats flow = max(min(momentum.flow_m3s, forward_limit), -reverse_limit);
   // The flow answers to the head at both ends, and to the wetted section at the end that supplies it.
   const Floats damping = 1 - momentum.retention;
-  const Floats section_gain = 2 * abs(flow) * (flow > 0 ? ends.from_compliance : ends.to_compliance) /
+  const Floats section_gain = 2 * abs(flow) * (flow > 0 ? levels.from_compliance : levels.to_compliance) /
                               (flow > 0 ? ends.from_filling : ends.to_filling);
   const Floats section_weight = momentum.flow_m3s > forward_limit ? 1 : (ends.from_filling < 1 ? damping : 0);
-  return {flow, damping + momentum.head_gain * (ends.from_compliance + ends.to_compliance) +
+  return {flow, damping + momentum.head_gain * (levels.from_compliance + levels.to_compliance) +
                     section_gain * section_weight};
 }
 
 // The millilitres that the middle store draws from the two ends, on its way to the volume that the middle
 // section implies. It returns at most half of what it holds.
-inline Floats compute_middle_draw_ml(ConduitLanes lanes, const ConduitEnds& ends, const WettedSection& middle,
+inline Floats compute_middle_draw_ml(ConduitLanes lanes, const EndLevels& levels, const ConduitEnds& ends, const WettedSection& middle,
                                      const LinkArrays& links) {
   const Floats filling_sum = ends.from_filling + ends.to_filling;
   const Floats volume_ml =
@@ -177,7 +219,7 @@ inline Floats compute_middle_draw_ml(ConduitLanes lanes, const ConduitEnds& ends
       volume_ml + volume_ml * fall_part - convert_to_floats(load_longs(links.middle_volumes_ml + lanes.slot));
   // A draw lowers an end, and so the volume that is due, by the top width, which is area / celerity^2.
   const Floats compliance =
-      ends.from_compliance + ends.to_share * (ends.to_compliance - ends.from_compliance);
+      levels.from_compliance + ends.to_share * (levels.to_compliance - levels.from_compliance);
   const Floats full_celerity = lanes.get(&ConduitBlock::full_celerity_mps);
   const Floats scale = middle.velocity_mps * middle.velocity_mps * links.ml_per_m3s;
   return deficit_ml * (scale / (2 * scale + volume_ml * compliance * full_celerity * full_celerity));
@@ -193,45 +235,40 @@ inline void store_transfers(size_t slot, LongPair transfer, Floats draw_ml, Floa
 }
 
 [[gnu::flatten]] inline void update_conduits(const ConduitBlock* blocks, size_t block_count,
-                                             ShapeTables shapes, LinkArrays links, size_t first_slot) {
-  using ConduitBatch = Batch<ConduitBlock>;
-  struct Stages {
-    ConduitEnds ends;
-    WettedSection entry;
-    WettedSection middle;
-    Momentum momentum;
-    Floats forward_limit;
-    Floats draw_ml;
-  } stages[ConduitBatch::kMaxVectorCount];
-
-  for (size_t first = 0; first < block_count; first += ConduitBatch::kMaxBlockCount) {
-    const ConduitBatch batch(blocks + first, block_count - first, first_slot + first * kLaneCount);
-    batch.run(
-        [&](size_t index, ConduitLanes lanes) { stages[index].ends = read_ends(lanes, shapes, links); });
-    batch.run([&](size_t index, ConduitLanes lanes) {
-      Stages& stage = stages[index];
-      stage.entry = evaluate_section(lanes, shapes, stage.ends.from_filling);
-      stage.middle =
-          evaluate_section(lanes, shapes, 0.5F * (stage.ends.from_filling + stage.ends.to_filling));
-    });
-    batch.run([&](size_t index, ConduitLanes lanes) {
-      Stages& stage = stages[index];
-      stage.momentum = solve_momentum(lanes, shapes, stage.ends, stage.entry, stage.middle,
-                                      load(links.flows_m3s + lanes.slot));
-    });
-    batch.run([&](size_t index, ConduitLanes lanes) {
-      Stages& stage = stages[index];
-      stage.forward_limit =
-          compute_forward_limit(lanes, stage.ends, stage.entry, load(links.flows_m3s + lanes.slot));
-      stage.draw_ml = compute_middle_draw_ml(lanes, stage.ends, stage.middle, links);
-    });
-    batch.run([&](size_t index, ConduitLanes lanes) {
-      const Stages& stage = stages[index];
-      const FlowDemand demand = limit_flow(lanes, stage.ends, stage.momentum, stage.forward_limit);
-      store_transfers(lanes.slot, commit_flows(lanes, demand, links), stage.draw_ml, stage.ends.to_share,
-                      links);
-    });
-  }
+                                             ConduitTables tables, LinkArrays links, size_t first_slot) {
+  const ShapeTables& shapes = tables.shapes;
+  const auto get_flow = [&](ConduitLanes lanes) { return load(links.flows_m3s + lanes.slot); };
+  run_stages<ConduitStep>(
+      blocks, block_count, first_slot,
+      [&](ConduitLanes lanes, ConduitStep& step) {
+        locate_flow(lanes, get_flow(lanes), step);
+        step.levels = read_levels(lanes, links);
+      },
+      [&](ConduitLanes lanes, ConduitStep& step) {
+        step.ends = apply_free_fall(lanes, step.levels, compute_fall_filling(shapes, step), get_flow(lanes));
+      },
+      [&](ConduitLanes lanes, ConduitStep& step) {
+        locate_filling(lanes, step.ends.from_filling, step.entry_position);
+        locate_filling(lanes, get_middle_filling(step.ends), step.middle_position);
+      },
+      [&](ConduitLanes lanes, ConduitStep& step) {
+        step.entry = evaluate_section(lanes, shapes, step.ends.from_filling, step.entry_position);
+        step.middle = evaluate_section(lanes, shapes, get_middle_filling(step.ends), step.middle_position);
+      },
+      [&](ConduitLanes lanes, ConduitStep& step) {
+        step.terms = compute_momentum_terms(lanes, tables, step, get_flow(lanes));
+        step.draw_ml = compute_middle_draw_ml(lanes, step.levels, step.ends, step.middle, links);
+      },
+      [&](ConduitLanes lanes, ConduitStep& step) {
+        step.momentum = solve_momentum(step.terms);
+        step.forward_limit = compute_forward_limit(lanes, step.ends, step.entry, get_flow(lanes));
+      },
+      [&](ConduitLanes lanes, ConduitStep& step) {
+        step.demand = limit_flow(lanes, step.levels, step.ends, step.momentum, step.forward_limit);
+      },
+      [&](ConduitLanes lanes, ConduitStep& step) {
+        store_transfers(lanes.slot, commit_flows(lanes, step.demand, links), step.draw_ml, step.ends.to_share, links);
+      });
 }
 
 }  // namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE

@@ -14,10 +14,12 @@ enum class InstructionSet : uint8_t { kSse2, kAvx2, kAvx512 };
 
 struct Kernels {
   // Each of these two sets the flows and transfers of `block_count` blocks, from slot `first_slot` on.
-  void (*update_conduits)(const ConduitBlock* blocks, size_t block_count, ShapeTables shapes,
+  void (*update_conduits)(const ConduitBlock* blocks, size_t block_count, ConduitTables tables,
                           LinkArrays links, size_t first_slot);
   void (*update_orifices)(const OrificeBlock* blocks, size_t block_count, LinkArrays links,
                           size_t first_slot);
+  // Adds `inflows` to `volumes_ml`, for the stores from `begin` up to `end`, which are whole blocks.
+  void (*add_inflows)(int64_t* volumes_ml, StoreInflows inflows, LinkArrays links, size_t begin, size_t end);
   // Sets depths and signals from volumes. Lists the stores whose volume is outside their block's segment
   // in `stale_stores`, ascending, and returns their count; their results are not valid.
   size_t (*update_stores)(const StoreBlock* blocks, size_t block_count, StoreArrays stores,

@@ -5,7 +5,7 @@
 
 namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE {
 
-using OrificeLanes = Lanes<OrificeBlock>;
+using OrificeLanes = Lanes<const OrificeBlock>;
 
 // Heads are measured from the crest.
 struct OrificeHeads {
@@ -50,22 +50,27 @@ inline FlowDemand compute_orifice_demand(OrificeLanes lanes, const OrificeHeads&
 
 [[gnu::flatten]] inline void update_orifices(const OrificeBlock* blocks, size_t block_count, LinkArrays links,
                                              size_t first_slot) {
-  using OrificeBatch = Batch<OrificeBlock>;
-  OrificeHeads heads[OrificeBatch::kMaxVectorCount];
-  Floats villemonte_factors[OrificeBatch::kMaxVectorCount];
-  for (size_t first = 0; first < block_count; first += OrificeBatch::kMaxBlockCount) {
-    const OrificeBatch batch(blocks + first, block_count - first, first_slot + first * kLaneCount);
-    batch.run([&](size_t index, OrificeLanes lanes) { heads[index] = read_heads(lanes, links); });
-    batch.run([&](size_t index, OrificeLanes /*lanes*/) {
-      villemonte_factors[index] = compute_power(heads[index].free_fraction, 0.385F);
-    });
-    batch.run([&](size_t index, OrificeLanes lanes) {
-      const LongPair transfer =
-          commit_flows(lanes, compute_orifice_demand(lanes, heads[index], villemonte_factors[index]), links);
-      store_longs(links.from_transfers_ml + lanes.slot, transfer);
-      store_longs(links.to_transfers_ml + lanes.slot, transfer);
-    });
-  }
+  struct OrificeStep {
+    OrificeHeads heads;
+    Floats logarithm;
+    Floats villemonte_factor;
+    FlowDemand demand;
+  };
+  run_stages<OrificeStep>(
+      blocks, block_count, first_slot,
+      [&](OrificeLanes lanes, OrificeStep& step) { step.heads = read_heads(lanes, links); },
+      [&](OrificeLanes /*lanes*/, OrificeStep& step) { step.logarithm = begin_power(step.heads.free_fraction); },
+      [&](OrificeLanes /*lanes*/, OrificeStep& step) {
+        step.villemonte_factor = finish_power(step.heads.free_fraction, step.logarithm, 0.385F);
+      },
+      [&](OrificeLanes lanes, OrificeStep& step) {
+        step.demand = compute_orifice_demand(lanes, step.heads, step.villemonte_factor);
+      },
+      [&](OrificeLanes lanes, OrificeStep& step) {
+        const LongPair transfer = commit_flows(lanes, step.demand, links);
+        store_longs(links.from_transfers_ml + lanes.slot, transfer);
+        store_longs(links.to_transfers_ml + lanes.slot, transfer);
+      });
 }
 
 }  // namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE

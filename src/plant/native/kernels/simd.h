@@ -153,6 +153,11 @@ inline constexpr int kOddLanes = _MM_SHUFFLE(3, 1, 3, 1);
 inline constexpr int kLowLanes = _MM_SHUFFLE(1, 0, 1, 0);
 inline constexpr int kHighLanes = _MM_SHUFFLE(3, 2, 3, 2);
 
+// The 8 bytes at each of two addresses.
+inline __m128 load_halves(const void* low, const void* high) {
+  return _mm_loadh_pi(__m128(_mm_loadu_si64(low)), static_cast<const __m64*>(high));
+}
+
 // For each lane, the first two floats at items[indices[lane]]. Whole items are loaded and then transposed,
 // which is faster than a gather instruction for each float.
 template <typename Item>
@@ -160,8 +165,7 @@ FloatPairs gather_pairs(const Item* items, const uint32_t* indices) {
   const auto gather = [&](size_t offset) {
     return join_quads([&](size_t quad) {
       const uint32_t* index = indices + quad + offset;
-      return _mm_loadh_pi(__m128(_mm_loadu_si64(items + index[0])),
-                          reinterpret_cast<const __m64*>(items + index[1]));
+      return load_halves(items + index[0], items + index[1]);
     });
   };
   const Floats low = gather(0);
@@ -211,6 +215,11 @@ inline void store_longs(int64_t* destination, LongPair value) {
   store(destination + kWidth / 2, value.high);
 }
 
+inline Longs gather_longs(const int64_t* items, const uint32_t* indices) {
+  return Longs(join_quads(
+      [&](size_t quad) { return load_halves(items + indices[quad / 2], items + indices[quad / 2 + 1]); }));
+}
+
 // In this conversion and the next, magnitudes must be under 2^51.
 inline Floats convert_to_floats(LongPair value) {
   return narrow({Doubles(value.low + kIntegerBiasBits) - kIntegerBias,
@@ -244,8 +253,13 @@ inline Floats compute_exp2(Floats exponent) {
   return Floats(Integers(series) + __builtin_convertvector(whole, Integers) * (1 << 23));
 }
 
-inline Floats compute_power(Floats base, float exponent) {
-  return base > 1e-20F ? compute_exp2(exponent * compute_log2(max(base, 1e-20F))) : 0;
+// A power in two halves, which a kernel runs as separate stages. `logarithm` is from begin_power(base).
+inline constexpr float kMinPowerBase = 1e-20F;
+inline Floats begin_power(Floats base) { return compute_log2(max(base, kMinPowerBase)); }
+inline Floats finish_power(Floats base, Floats logarithm, float exponent) {
+  return base > kMinPowerBase ? compute_exp2(exponent * logarithm) : 0;
 }
+
+inline Floats compute_power(Floats base, float exponent) { return finish_power(base, begin_power(base), exponent); }
 
 }  // namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE
