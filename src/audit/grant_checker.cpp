@@ -36,11 +36,12 @@ struct GrantFindings {
 template <typename Row, uint32_t Row::*kFlow>
 class FlowCursor {
  public:
-  explicit FlowCursor(std::span<const Row> rows) : rows_(rows) {}
+  explicit FlowCursor(std::span<const Row> rows)
+      : rows_(rows), next_time_ms_(rows.empty() ? INT64_MAX : rows.front().time_ms) {}
 
-  int64_t get_next_time_ms() const { return index_ < rows_.size() ? rows_[index_].time_ms : INT64_MAX; }
+  int64_t get_next_time_ms() const { return next_time_ms_; }
   bool has_flow() const { return index_ > 0; }
-  uint32_t get_flow_mlps() const { return has_flow() ? rows_[index_ - 1].*kFlow : 0; }
+  uint32_t get_flow_mlps() const { return flow_mlps_; }
 
   // The largest flow from `start_ms` to the cursor's time.
   uint32_t find_max_flow_mlps(int64_t start_ms) const {
@@ -52,16 +53,17 @@ class FlowCursor {
   }
 
   void advance_to(int64_t time_ms) {
-    // Whether one row is due is unpredictable, so that step has no branch. A second row is seldom due.
-    index_ += get_next_time_ms() <= time_ms ? 1 : 0;
-    while (get_next_time_ms() <= time_ms) {
-      ++index_;
+    while (next_time_ms_ <= time_ms && index_ < rows_.size()) {
+      flow_mlps_ = rows_[index_++].*kFlow;
+      next_time_ms_ = index_ < rows_.size() ? rows_[index_].time_ms : INT64_MAX;
     }
   }
 
  private:
   std::span<const Row> rows_;
   size_t index_ = 0;
+  int64_t next_time_ms_;
+  uint32_t flow_mlps_ = 0;
 };
 
 using OfferCursor = FlowCursor<OfferRow, &OfferRow::offer_mlps>;
@@ -151,20 +153,19 @@ class GrantChecker {
     for (const SiteIndex branch : branches_[site]) {
       branches.push_back({HoldingCursor(holdings_.get_rows(branch)), missing_leases_.get_rows(branch)});
     }
-    while (true) {
-      int64_t time_ms = std::min(offer.get_next_time_ms(), holding.get_next_time_ms());
-      for (const Branch& branch : branches) {
-        time_ms = std::min(time_ms, branch.holding.get_next_time_ms());
-      }
-      if (time_ms == INT64_MAX) {
-        return;
-      }
+    if (branches.empty() && offers_.get_rows(site).empty()) {
+      return;
+    }
+    for (int64_t next_ms = INT64_MIN; next_ms != INT64_MAX;) {
+      const int64_t time_ms = next_ms;
       offer.advance_to(time_ms);
       holding.advance_to(time_ms);
+      next_ms = std::min(offer.get_next_time_ms(), holding.get_next_time_ms());
       int64_t branch_sum_mlps = 0;
       int64_t known_sum_mlps = 0;
       for (Branch& branch : branches) {
         branch.holding.advance_to(time_ms);
+        next_ms = std::min(next_ms, branch.holding.get_next_time_ms());
         branch_sum_mlps += branch.holding.get_flow_mlps();
         // The last row of a branch whose later rows are lost says nothing about the present.
         known_sum_mlps +=

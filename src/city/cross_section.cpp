@@ -170,14 +170,14 @@ void SectionGeometry::integrate_transect(const Transect& transect) {
 }
 
 SectionGeometry::Level SectionGeometry::interpolate_levels(const std::vector<Level>& levels, double depth_m) {
+  if (depth_m < levels.front().depth_m) {
+    return levels.front();
+  }
+  if (!(depth_m < levels.back().depth_m)) {
+    return levels.back();
+  }
   const auto upper = std::ranges::upper_bound(levels, depth_m, {}, &Level::depth_m);
-  if (upper == levels.begin()) {
-    return *upper;
-  }
   const Level& lower = *(upper - 1);
-  if (upper == levels.end()) {
-    return lower;
-  }
   const double rise_m = depth_m - lower.depth_m;
   const double fraction = rise_m / (upper->depth_m - lower.depth_m);
   const double width_m = lower.width_m + fraction * (upper->width_m - lower.width_m);

@@ -29,7 +29,6 @@ HistorianReader::HistorianReader(const std::filesystem::path& path) {
   } catch (const std::runtime_error& error) {
     throw InputError(error.what());
   }
-  // A scan by site visits the rows of every commit in turn, and comes back to each page for the next site.
   // Mapped pages are not copied, and the readers of all threads share them.
   database_->execute("PRAGMA mmap_size = 2147418112");
 }

@@ -164,24 +164,31 @@ std::vector<Record> RecordStore::read_held_records(SiteIndex site) {
   return records;
 }
 
-// Two statements, so that SQLite sorts the runs and not the records. The first holds the snapshot for both.
+// Most runs hold two or three rows, so a scan in key order would spend its time on B-tree seeks. This reads
+// both tables in order of arrival, which is nearly key order within a site, and groups the records in memory.
 void scan_stored_records(Database& database, const RecordFilter& filter, const RecordVisitor& visit) {
-  Statement runs(
-      database,
-      fmt::format(
-          "SELECT * FROM runs WHERE site_id BETWEEN {} AND {} ORDER BY site_id, epoch, first_sequence",
-          filter.first_site, filter.last_site));
   Statement rows(
       database,
-      fmt::format("SELECT time_ms, code, value, amount, volume_ml, row_id - ?1 FROM record_rows "
-                  "WHERE row_id >= ?1 AND row_id < ?2 AND {}",
+      fmt::format("SELECT time_ms, code, value, amount, volume_ml, site_id, epoch, first_sequence + row_id - "
+                  "first_row_id "
+                  "FROM runs NOT INDEXED CROSS JOIN record_rows "
+                  "ON row_id >= first_row_id AND row_id < first_row_id + row_count "
+                  "WHERE site_id BETWEEN {} AND {} AND {}",
+                  filter.first_site, filter.last_site,
                   filter.kind ? fmt::format("code & 15 = {}", static_cast<int>(*filter.kind)) : "1"));
-  while (runs.step()) {
-    const RecordRun run = read_run(runs);
-    for (rows.bind(run.first_row_id, run.first_row_id + run.row_count); rows.step();) {
-      const RecordKey key{run.first_key.epoch, run.first_key.sequence + rows.get<uint32_t>(5)};
-      visit({run.site, read_record(rows, key), rows.get(4)});
+  std::vector<std::vector<StoredRecord>> site_records;
+  while (rows.step()) {
+    const auto site = rows.get<SiteIndex>(5);
+    site_records.resize(std::max<size_t>(site_records.size(), site + 1));
+    site_records[site].push_back(
+        {site, read_record(rows, {rows.get<uint32_t>(6), rows.get<uint32_t>(7)}), rows.get(4)});
+  }
+  const auto get_key = [](const StoredRecord& stored) { return stored.record.key; };
+  for (std::vector<StoredRecord>& records : site_records) {
+    if (!std::ranges::is_sorted(records, {}, get_key)) {
+      std::ranges::stable_sort(records, {}, get_key);
     }
+    std::ranges::for_each(records, std::cref(visit));
   }
 }
 

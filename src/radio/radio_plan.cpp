@@ -11,6 +11,8 @@ namespace {
 
 // The default TSCH timeslot of IEEE 802.15.4.
 constexpr uint32_t kMinSlotMs = 10;
+// Its macTsTxOffset: the time from the start of a slot to the frame, which covers the receiver's guard time.
+constexpr double kTransmitOffsetMs = 2.12;
 // Keeps the radio's draws apart from the other streams of the scenario's seed.
 constexpr uint64_t kRadioStream = 0x7261'6469'6FULL;
 
@@ -42,7 +44,8 @@ RadioConfig make_common_config(const RadioSettings& settings, uint32_t slot_coun
   RadioConfig config;
   config.byte_duration_ns = std::lround(8e9 / settings.bitrate_bps);
   const double longest_frame_ms = (kFrameOverheadSize + kMaxPayloadSize) * 8e3 / settings.bitrate_bps;
-  config.slot_ms = std::max(kMinSlotMs, static_cast<uint32_t>(std::ceil(longest_frame_ms)));
+  config.slot_ms =
+      std::max(kMinSlotMs, static_cast<uint32_t>(std::ceil(kTransmitOffsetMs + longest_frame_ms)));
   config.slotframe_ms = config.slot_ms * slot_count;
   config.min_hop_delay_ms = std::lround(settings.hop_delay_s[0] * 1000);
   config.max_hop_delay_ms = std::lround(settings.hop_delay_s[1] * 1000);

@@ -68,7 +68,7 @@ TEST(RadioPlan, EachDirectionDrawsItsOwnLossFromTheRange) {
 
 TEST(RadioPlan, SlotHoldsTheLongestFrameAtALowBitrate) {
   EXPECT_EQ(plan_radios(kLine, {.bitrate_bps = 250'000}, 1)[0].config.slot_ms, 10);
-  EXPECT_EQ(plan_radios(kLine, {.bitrate_bps = 20'000}, 1)[0].config.slot_ms, 54);  // 133 bytes: 53.2 ms.
+  EXPECT_EQ(plan_radios(kLine, {.bitrate_bps = 20'000}, 1)[0].config.slot_ms, 56);  // 2.12 + 53.2 ms.
 }
 
 TEST(Transmitter, NextSlotIsTheSitesOwnAndNeverRepeats) {
