@@ -12,3 +12,8 @@ foreach(role controller plant historian)
   target_link_libraries(stormmesh-${role} PRIVATE stormmesh_cluster)
   add_dependencies(stormmesh stormmesh-${role})
 endforeach()
+# A controller wakes with cold caches and TLB. Without shared libraries it touches fewer pages, at the same
+# addresses in every process, which saves a sixth of its CPU time (journal/cluster-wakeups.md).
+if(NOT STORMMESH_SANITIZE)
+  target_link_options(stormmesh-controller PRIVATE -static)
+endif()

@@ -103,6 +103,10 @@ SocketAddress Layout::get_shard_address(size_t shard_index) const {
   return get_address(options_.plant_host, kFirstShardOffset + shard_index);
 }
 
+SocketAddress Layout::get_forwarder_address(size_t host_index) const {
+  return get_address(host_index, kFirstShardOffset);
+}
+
 SocketAddress Layout::get_site_address(SiteIndex site, size_t port_index) const {
   return get_address(slots_[site].host_index,
                      kFirstSiteOffset + kPortsPerSite * slots_[site].index + port_index);
@@ -110,6 +114,10 @@ SocketAddress Layout::get_site_address(SiteIndex site, size_t port_index) const 
 
 SocketAddress Layout::get_bind_address(const SocketAddress& address) const {
   return {is_loopback_ ? address.ipv4 : INADDR_ANY, address.port};
+}
+
+SocketAddress Layout::get_local_address(const SocketAddress& address) const {
+  return {is_loopback_ ? address.ipv4 : INADDR_LOOPBACK, address.port};
 }
 
 }  // namespace stormmesh::cluster

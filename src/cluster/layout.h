@@ -17,8 +17,6 @@ inline constexpr EndpointId kHistorianId = 0x10001;
 inline constexpr EndpointId kOperatorId = 0x10002;
 constexpr EndpointId get_launcher_id(size_t host_index) { return 0x20000 + host_index; }
 
-constexpr size_t get_shard_index(SiteIndex site, size_t shard_count) { return site % shard_count; }
-
 enum class Placement : uint8_t {
   kTogether,   // Most frames stay within a machine.
   kScattered,  // Almost every frame crosses the network.
@@ -31,8 +29,8 @@ struct LayoutOptions {
   bool is_dedicated = false;  // No controller runs on the machine of the plant or of the historian.
 };
 
-// A machine's ports, from its first: the time service, the launcher, the historian, the plant's shards, then
-// two for each site.
+// A machine's ports, from its first: the time service, the launcher, the historian, the plant's shards or, on
+// other machines, the forwarder of its bundles, then two for each site.
 class Layout {
  public:
   // Throws InputError, which names `hosts_path`, if an option or a port range does not fit `hosts`.
@@ -50,6 +48,7 @@ class Layout {
   SocketAddress get_launcher_address(size_t host_index) const { return get_address(host_index, 1); }
   SocketAddress get_historian_address() const { return get_address(options_.historian_host, 2); }
   SocketAddress get_shard_address(size_t shard_index) const;
+  SocketAddress get_forwarder_address(size_t host_index) const;
   // Receives from the plant and, at a gateway, from the historian.
   SocketAddress get_io_address(SiteIndex site) const { return get_site_address(site, 0); }
   // Receives from neighbours.
@@ -58,6 +57,8 @@ class Layout {
   // What the process at `address` binds: that address if the whole run is on loopback, and otherwise its
   // port on every interface, since a machine may be known by an address that is not its own.
   SocketAddress get_bind_address(const SocketAddress& address) const;
+  // How another process of its own machine reaches the process at `address`.
+  SocketAddress get_local_address(const SocketAddress& address) const;
 
  private:
   struct Slot {

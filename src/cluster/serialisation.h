@@ -19,7 +19,7 @@
 namespace stormmesh::cluster {
 
 // Of every state file and message. It is part of the run's fingerprint.
-inline constexpr uint8_t kFormatVersion = 1;
+inline constexpr uint8_t kFormatVersion = 2;
 
 // A value is stored as it lies in memory, unless it lists its fields in a static transfer_fields().
 template <typename Archive, typename Value>

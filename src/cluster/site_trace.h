@@ -20,8 +20,9 @@ namespace stormmesh::cluster {
 struct SiteProgress {
   SiteHistory history;
   SiteStatistics statistics;
-  uint64_t row_count = 0;        // Of the trace file.
-  int64_t deadline_count = 0;    // The samples that were due while the controller had a process.
+  uint64_t row_count = 0;      // Of the trace file.
+  int64_t deadline_count = 0;  // The samples that were due while the controller had a process.
+  int64_t wake_count = 0;
   int64_t late_frame_count = 0;  // They reached the process after the end of their hop delay.
   bool has_tracer = false;       // Whether history.leases continues the rows of the file.
   bool is_in_fallback = false;   // At the latest sample of the storm.

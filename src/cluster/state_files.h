@@ -51,16 +51,27 @@ class StatePaths {
   std::filesystem::path directory_;
 };
 
+// Consecutive peers of the plant whose samples leave together.
+struct SampleGroupRecord {
+  uint32_t shard_index = 0;
+  uint32_t peer_count = 0;
+  SocketAddress forwarder;  // Unpacks their bundle. Without one, each gets its own datagram.
+
+  bool has_forwarder() const { return forwarder.port != 0; }
+};
+
 // The addresses and keys of the plant or the historian.
 struct ServiceRecord {
   std::vector<SocketAddress> bind_addresses;  // One for each shard.
   std::vector<PeerConfig> peers;
-  OrderKey order_key{};  // The historian's only.
+  std::vector<SampleGroupRecord> sample_groups;  // The plant's only.
+  OrderKey order_key{};                          // The historian's only.
   Policy policy = Policy::kMesh;
   PlantBackend plant = PlantBackend::kNative;
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.bind_addresses, self.peers, self.order_key, self.policy, self.plant);
+    transfer_values(archive, self.bind_addresses, self.peers, self.sample_groups, self.order_key, self.policy,
+                    self.plant);
   }
 };
 
@@ -96,7 +107,9 @@ struct PlantStatus {
   std::atomic<bool> is_ready;
   std::atomic<bool> is_finished;
   std::atomic<int64_t> skipped_period_count;  // The plant was too late to send their samples.
-  LatencyHistogram replies;  // From a sample's time until the answer of an actuator site arrives.
+  LatencyHistogram replies;            // From a sample's time until the answer of an actuator site arrives.
+  LatencyHistogram fault_replies;      // Those among them during a scheduled fault, or just after.
+  std::atomic<int64_t> max_commit_us;  // Of the journal, in real time.
 };
 
 struct HistorianStatus {

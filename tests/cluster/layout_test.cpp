@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/sample_groups.h"
 #include "common/files.h"
 #include "support/input_error.h"
 
@@ -121,6 +122,33 @@ TEST(LayoutTest, BindsLoopbackOnlyIfEveryHostIsLoopback) {
   EXPECT_EQ(make_layout(2, make_tree(3)).get_bind_address(local), local);
   EXPECT_EQ(Layout({{local}, {documentation}}, "hosts", make_tree(3), {}).get_bind_address(local).ipv4,
             INADDR_ANY);
+}
+
+TEST(SampleGroupsTest, EachSiteIsInOneGroupOfItsMachineAndOwnersComeFirst) {
+  const std::vector<Site> sites = make_tree(2400);
+  std::vector<SiteConfig> configs(sites.size());
+  for (size_t site = 0; site < configs.size(); site += 6) {
+    configs[site].is_owner = true;
+  }
+  for (const auto& [host_count, expected_count] : {std::pair(1U, 150U), {50U, 150U}, {1000U, 1000U}}) {
+    const Layout layout = make_layout(host_count, sites);
+    const std::vector<SampleGroup> groups = plan_sample_groups(layout, configs);
+    EXPECT_EQ(groups.size(), expected_count);
+    std::vector<int> counts_by_site(sites.size());
+    std::set<size_t> shards;
+    for (const SampleGroup& group : groups) {
+      shards.insert(group.shard_index);
+      for (const SiteIndex site : group.sites) {
+        ++counts_by_site[site];
+        ASSERT_EQ(layout.get_host_index(site), group.host_index);
+      }
+    }
+    EXPECT_THAT(counts_by_site, testing::Each(1));
+    EXPECT_EQ(shards.size(), layout.get_shard_count());
+    EXPECT_TRUE(std::ranges::is_partitioned(groups, [&](const SampleGroup& group) {
+      return std::ranges::any_of(group.sites, [&](SiteIndex site) { return configs[site].is_owner; });
+    }));
+  }
 }
 
 }  // namespace

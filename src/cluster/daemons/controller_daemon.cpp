@@ -1,6 +1,5 @@
-// One site as a process. It wakes at once for a sample or a backhaul message, and otherwise on a timer: a
-// frame leaves at the start of its hop delay, so it can wait in the receiver's socket and still be handled at
-// its own simulated time. journal/cluster-wakeups.md has the measurements.
+// One site as a process. It wakes at once for a sample or a backhaul message, and otherwise as its
+// WakeSchedule says.
 #include <algorithm>
 #include <chrono>
 #include <csignal>
@@ -8,7 +7,9 @@
 #include <thread>
 
 #include "cluster/daemons/daemons.h"
+#include "cluster/daemons/wake_schedule.h"
 #include "cluster/layout.h"
+#include "cluster/network/frame_batch.h"
 #include "cluster/network/messages.h"
 #include "cluster/secret.h"
 #include "cluster/site_record.h"
@@ -24,25 +25,6 @@ constexpr size_t kHistorianPeerIndex = 1;
 constexpr int64_t kPeriodMs = kSamplePeriod.count();
 constexpr int64_t kFirstBootRetryUs = 20'000;
 constexpr int64_t kMaxBootRetryUs = 500'000;
-
-// How long a site may sleep. A frame sent `lag_ms` late still has the rest of its hop delay for the network.
-// One that is not yet in the socket takes effect no sooner than that, so `idle_ms` can be longer than
-// `lag_ms`.
-struct SleepLimits {
-  // With less than this hop delay, sleeping adds up to a third of a second to each hop.
-  static constexpr int64_t kMinHopDelayMs = 400;
-  // From this hop delay on, an idle site wakes once between two samples.
-  static constexpr int64_t kMaxHopDelayMs = 3000;
-
-  explicit SleepLimits(const RadioConfig& radio) {
-    const int64_t hop_delay_ms = std::clamp<int64_t>(radio.min_hop_delay_ms, kMinHopDelayMs, kMaxHopDelayMs);
-    lag_ms = hop_delay_ms * 6 / 10;
-    idle_ms = hop_delay_ms * 9 / 10;
-  }
-
-  int64_t lag_ms;   // After the next known event.
-  int64_t idle_ms;  // After the last wake-up.
-};
 
 // A port whose incoming datagrams pass through the scenario's datagram faults.
 class FaultyPort : public MessagePort {
@@ -73,7 +55,7 @@ class ControllerDaemon final : private SiteOutput {
   ControllerDaemon(const StatePaths& paths, SiteIndex site)
       : record_(load_value<SiteRecord>(paths.get_site_record(site))),
         setup_(record_.make_setup()),
-        sleep_limits_(record_.radio),
+        wake_schedule_(record_.radio, record_.config),
         clock_(map_value<const ClockPage>(paths.get_clock())),
         io_port_(record_, record_.io_address, record_.io_peers, clock_),
         radio_port_(record_, record_.radio_address, record_.radio_peers, clock_),
@@ -95,9 +77,7 @@ class ControllerDaemon final : private SiteOutput {
     boot(request_boot());
     trace_.get_page().is_ready = true;
     while (!host_->is_down() && !host_->needs_boot()) {
-      const int64_t wake_ms =
-          std::min(host_->get_wake_time_ms(), now_ms_ + sleep_limits_.idle_ms - sleep_limits_.lag_ms) +
-          sleep_limits_.lag_ms;
+      const int64_t wake_ms = wake_schedule_.plan_wake_ms(now_ms_, host_->get_wake_time_ms());
       serve(wake_ms, io_port_.get_socket().wait_readable(clock_.read_wait_us(wake_ms)));
     }
     die();
@@ -135,15 +115,17 @@ class ControllerDaemon final : private SiteOutput {
   void serve(int64_t planned_ms, bool has_io_message) {
     const int64_t previous_ms = now_ms_;
     read_clock();
+    ++trace_.get_progress().wake_count;
     // The site was frozen or starved. It lives on from now, and does not act in its past.
-    if (now_ms_ > planned_ms + sleep_limits_.lag_ms) {
+    if (now_ms_ > planned_ms + wake_schedule_.get_max_lag_ms()) {
       host_->skip_until(now_ms_);
     }
     const DatagramFaultRates rates = host_->get_faults().datagram_rates;
     radio_port_.receive_with_faults(rates, [&](const ReceivedMessage& message) {
-      const auto frame = deserialise_value<Frame>(message.bytes);
-      trace_.get_progress().late_frame_count += frame.arrival_ms < previous_ms ? 1 : 0;
-      hear(message.peer_index, context_.frames.copy_frame(frame.get_view()));
+      read_frame_batch(message.bytes, [&](const FrameView& frame) {
+        trace_.get_progress().late_frame_count += frame.arrival_ms < previous_ms ? 1 : 0;
+        hear(message.peer_index, context_.frames.copy_frame(frame));
+      });
     });
     host_->run_until(now_ms_);
     context_.frames.release_before(now_ms_);
@@ -226,13 +208,11 @@ class ControllerDaemon final : private SiteOutput {
       io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(std::move(reply_))));
     }
     io_port_.flush();
-    for (const Frame& frame : frames_) {
-      const std::vector<std::byte> message = serialise_value(frame);
+    frames_.flush([this](std::span<const std::byte> message) {
       for (size_t link_index = 0; link_index < record_.links.size(); ++link_index) {
         radio_port_.queue(link_index, message);
       }
-    }
-    frames_.clear();
+    });
     radio_port_.flush();
   }
 
@@ -250,9 +230,7 @@ class ControllerDaemon final : private SiteOutput {
 
   void read_clock() { now_ms_ = std::max(now_ms_, clock_.read_simulated_ms()); }
 
-  void send_frame(SiteIndex /*site*/, const FrameView& frame) override {
-    frames_.push_back(Frame::copy_from(frame));
-  }
+  void send_frame(SiteIndex /*site*/, const FrameView& frame) override { frames_.add(frame); }
   void send_command(SiteIndex /*site*/, const Command& command, int64_t /*now_ms*/) override {
     reply_.commands.push_back(command);
   }
@@ -268,7 +246,7 @@ class ControllerDaemon final : private SiteOutput {
 
   SiteRecord record_;
   SiteSetup setup_;
-  SleepLimits sleep_limits_;
+  WakeSchedule wake_schedule_;
   RunClock clock_;
   FaultyPort io_port_;
   FaultyPort radio_port_;
@@ -291,7 +269,7 @@ class ControllerDaemon final : private SiteOutput {
   std::optional<SampleMessage> pending_sample_;
   SampleReply reply_;
   bool has_reply_ = false;
-  std::vector<Frame> frames_;
+  FrameBatchWriter frames_;
   int64_t counted_rejection_count_ = 0;
 };
 

@@ -7,8 +7,8 @@
 namespace stormmesh::cluster {
 namespace {
 
-double compute_reply_percentile_s(const ClusterFigures& figures, double fraction) {
-  return static_cast<double>(figures.replies.compute_percentile_ms(fraction)) / 1000;
+double compute_percentile_s(const LatencyHistogram& histogram, double fraction) {
+  return static_cast<double>(histogram.compute_percentile_ms(fraction)) / 1000;
 }
 
 }  // namespace
@@ -21,10 +21,15 @@ std::string format_cluster_summary_json(const RunSummary& summary, const Cluster
                      {"reporting_machine_count", figures.reporting_machine_count},
                      {"deadline_count", totals.deadline_count},
                      {"skipped_period_count", figures.skipped_period_count},
+                     {"wake_count", totals.wake_count},
                      {"late_frame_count", totals.late_frame_count},
-                     {"decision_latency_p50_s", compute_reply_percentile_s(figures, 0.5)},
-                     {"decision_latency_p99_s", compute_reply_percentile_s(figures, 0.99)},
-                     {"decision_latency_max_s", compute_reply_percentile_s(figures, 1)},
+                     {"decision_latency_p50_s", compute_percentile_s(figures.replies, 0.5)},
+                     {"decision_latency_p99_s", compute_percentile_s(figures.replies, 0.99)},
+                     {"decision_latency_max_s", compute_percentile_s(figures.replies, 1)},
+                     {"fault_decision_latency_p50_s", compute_percentile_s(figures.fault_replies, 0.5)},
+                     {"fault_decision_latency_p99_s", compute_percentile_s(figures.fault_replies, 0.99)},
+                     {"fault_decision_latency_max_s", compute_percentile_s(figures.fault_replies, 1)},
+                     {"max_plant_commit_us", figures.max_plant_commit_us},
                      {"max_clock_error_us", totals.max_clock_error_us},
                      {"controller_cpu_s", totals.controller_cpu_s},
                      {"plant_cpu_s", totals.plant_cpu_s},
@@ -46,8 +51,8 @@ std::string format_cluster_text(const ClusterResult& result) {
   if (result.summary) {
     text +=
         fmt::format("  sample to actuator  p50 {:.2f} s, p99 {:.2f} s, worst {:.2f} s of simulated time\n",
-                    compute_reply_percentile_s(figures, 0.5), compute_reply_percentile_s(figures, 0.99),
-                    compute_reply_percentile_s(figures, 1));
+                    compute_percentile_s(figures.replies, 0.5), compute_percentile_s(figures.replies, 0.99),
+                    compute_percentile_s(figures.replies, 1));
   }
   if (is_overloaded(missed_count, totals.deadline_count)) {
     text += "  Unless faults explain those deadlines, the machines cannot keep up with this --speed.\n";

@@ -9,6 +9,7 @@
 #include "cluster/launcher/coordination.h"
 #include "cluster/launcher/machine.h"
 #include "cluster/launcher/run_session.h"
+#include "cluster/network/datagram_bundle.h"
 #include "runtime/plant_recorder.h"
 #include "runtime/progress_bar.h"
 #include "runtime/trace_export.h"
@@ -52,6 +53,16 @@ void write_scheduled_disk_damage(const RunPlan& plan) {
     }
   }
   writer.sync();
+}
+
+BundleForwarder start_sample_forwarder(const RunPlan& plan) {
+  const Layout& layout = plan.layout;
+  std::vector<SocketAddress> destinations;
+  for (const SiteIndex site : plan.get_local_sites()) {
+    destinations.push_back(layout.get_local_address(layout.get_io_address(site)));
+  }
+  return {layout.get_bind_address(layout.get_forwarder_address(plan.options.host_index)),
+          std::move(destinations)};
 }
 
 class Launcher {
@@ -112,6 +123,7 @@ class Launcher {
   }
 
   ClusterResult follow_run() {
+    const BundleForwarder forwarder = start_sample_forwarder(plan_);
     ReportSender sender(plan_, session_.get_run_id(), clock_);
     bool is_finished = false;
     while (!is_finished &&
@@ -200,11 +212,14 @@ class Launcher {
   ClusterResult summarise_run(const std::vector<MachineResult>& machines, int64_t end_ms) const {
     const std::filesystem::path& directory = plan_.paths.get_run_directory();
     RunSummary summary = load_value<PlantResult>(plan_.paths.get_plant_result()).summary;
+    const PlantStatus& plant = machine_->get_plant_status();
     ClusterFigures figures{.speed = plan_.options.speed,
                            .machine_count = plan_.layout.get_host_count(),
                            .reporting_machine_count = machines.size(),
-                           .replies = machine_->get_plant_status().replies,
-                           .skipped_period_count = machine_->get_plant_status().skipped_period_count};
+                           .replies = plant.replies,
+                           .fault_replies = plant.fault_replies,
+                           .skipped_period_count = plant.skipped_period_count,
+                           .max_plant_commit_us = plant.max_commit_us};
     for (const MachineResult& machine : machines) {
       figures.totals.merge(machine.totals);
       for (const SiteIndex site : machine.undrained_sites) {

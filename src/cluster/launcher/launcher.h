@@ -20,7 +20,9 @@ struct ClusterFigures {
   size_t reporting_machine_count = 0;  // Those whose totals are included.
   MachineTotals totals;
   LatencyHistogram replies;
+  LatencyHistogram fault_replies;
   int64_t skipped_period_count = 0;
+  int64_t max_plant_commit_us = 0;
 };
 
 struct ClusterResult {

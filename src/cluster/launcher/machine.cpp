@@ -159,6 +159,7 @@ MachineTotals Machine::read_totals() const {
     const SiteProgress& progress = site.status->get_progress();
     totals.merge({.sites = progress.statistics,
                   .deadline_count = progress.deadline_count,
+                  .wake_count = progress.wake_count,
                   .late_frame_count = progress.late_frame_count,
                   .controller_cpu_s = supervisor_.get_cpu_s(site.program)});
   }

@@ -20,6 +20,7 @@ struct MachineProgress {
 struct MachineTotals {
   SiteStatistics sites;
   int64_t deadline_count = 0;
+  int64_t wake_count = 0;
   int64_t late_frame_count = 0;
   int64_t record_count = 0;
   bool has_historian = false;  // `record_count` and the undrained sites come from its database.
@@ -31,6 +32,7 @@ struct MachineTotals {
   void merge(const MachineTotals& other) {
     sites.merge(other.sites);
     deadline_count += other.deadline_count;
+    wake_count += other.wake_count;
     late_frame_count += other.late_frame_count;
     record_count += other.record_count;
     has_historian |= other.has_historian;

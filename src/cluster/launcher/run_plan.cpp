@@ -80,10 +80,14 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
   const Layout& layout = plan.layout;
   const std::vector<SiteRadioPlan> radios = plan_radios(plan.city, plan.commissioning.sites);
   const std::vector<TimeInterval> wet_intervals = find_wet_intervals(plan.city.model);
+  std::vector<SocketAddress> shard_addresses(radios.size());
+  for (const SampleGroup& group : plan.sample_groups) {
+    for (const SiteIndex site : group.sites) {
+      shard_addresses[site] = layout.get_shard_address(group.shard_index);
+    }
+  }
   for (const SiteIndex site : plan.get_local_sites()) {
     const SiteConfig& config = plan.commissioning.sites[site];
-    const SocketAddress shard_address =
-        layout.get_shard_address(get_shard_index(site, layout.get_shard_count()));
     SiteRecord record{.config = config,
                       .actuators = {config.actuators.begin(), config.actuators.end()},
                       .neighbours = {config.neighbours.begin(), config.neighbours.end()},
@@ -97,7 +101,7 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
                       .duration_ms = plan.get_duration_ms(),
                       .io_address = layout.get_bind_address(layout.get_io_address(site)),
                       .radio_address = layout.get_bind_address(layout.get_radio_address(site)),
-                      .io_peers = {plan.make_peer(run_id, site, kPlantId, shard_address)}};
+                      .io_peers = {plan.make_peer(run_id, site, kPlantId, shard_addresses[site])}};
     record.tuning = *std::exchange(record.config.tuning, nullptr);
     record.config.actuators = {};
     record.config.neighbours = {};
@@ -117,15 +121,15 @@ ServiceRecord make_plant_record(const RunPlan& plan, uint64_t run_id) {
   for (size_t shard = 0; shard < plan.layout.get_shard_count(); ++shard) {
     record.bind_addresses.push_back(plan.layout.get_bind_address(plan.layout.get_shard_address(shard)));
   }
-  for (const SiteConfig& config : plan.commissioning.sites) {
-    record.peers.push_back(
-        plan.make_peer(run_id, kPlantId, config.site, plan.layout.get_io_address(config.site)));
+  for (const SampleGroup& group : plan.sample_groups) {
+    const bool is_bundled = group.host_index != plan.options.host_index && group.sites.size() > 1;
+    record.sample_groups.push_back(
+        {static_cast<uint32_t>(group.shard_index), static_cast<uint32_t>(group.sites.size()),
+         is_bundled ? plan.layout.get_forwarder_address(group.host_index) : SocketAddress{}});
+    for (const SiteIndex site : group.sites) {
+      record.peers.push_back(plan.make_peer(run_id, kPlantId, site, plan.layout.get_io_address(site)));
+    }
   }
-  // Samples leave in this order: the sources of news, then the sites that act, then the relays.
-  std::ranges::stable_sort(record.peers, {}, [&](const PeerConfig& peer) {
-    const SiteConfig& config = plan.commissioning.sites[peer.id];
-    return std::pair(!config.is_owner, !config.actuators.empty());
-  });
   return record;
 }
 
@@ -157,6 +161,7 @@ RunPlan::RunPlan(const City& planned_city, const RunOptions& run, const ClusterO
       paths(absolute(run.output_directory)),
       layout(make_layout(city, options)),
       commissioning(commission_for_policy(city, run.policy)),
+      sample_groups(plan_sample_groups(layout, commissioning.sites)),
       schedule(city.scenario.faults) {
   const std::optional<Secret> shared_secret = read_environment_secret();
   if (!shared_secret && !options.hosts_path.empty()) {

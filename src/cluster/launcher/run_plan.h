@@ -7,6 +7,7 @@
 #include "city/commissioning/commissioning.h"
 #include "cluster/launcher/cluster_options.h"
 #include "cluster/layout.h"
+#include "cluster/sample_groups.h"
 #include "cluster/state_files.h"
 #include "runtime/fault_schedule.h"
 #include "runtime/run_options.h"
@@ -35,6 +36,7 @@ struct RunPlan {
   StatePaths paths;
   Layout layout;
   Commissioning commissioning;
+  std::vector<SampleGroup> sample_groups;
   FaultSchedule schedule;
   bool is_secret_generated = false;
   Secret secret{};

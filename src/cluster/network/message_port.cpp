@@ -51,6 +51,13 @@ MessagePort::MessagePort(EndpointId local, const SocketAddress& address, std::sp
 
 void MessagePort::queue(size_t peer_index, std::span<const std::byte> message,
                         std::optional<SocketAddress> destination) {
+  const SocketAddress address = destination.value_or(peers_[peer_index].address);
+  seal(peer_index, message,
+       [&](std::span<const uint8_t> datagram) { socket_.queue_copy(address, datagram); });
+}
+
+void MessagePort::seal(size_t peer_index, std::span<const std::byte> message,
+                       const std::function<void(std::span<const uint8_t> datagram)>& sink) {
   constexpr size_t kHeaderBytes = MessageAssembler::kPartHeaderBytes;
   constexpr size_t kPartBytes = MessageAssembler::kMaxPartBytes;
   if (message.empty() || message.size() > kMaxMessageBytes) {
@@ -66,9 +73,8 @@ void MessagePort::queue(size_t peer_index, std::span<const std::byte> message,
     payload[0] = index;
     payload[1] = part_count;
     std::memcpy(&payload[kHeaderBytes], &message[index * kPartBytes], size);
-    const auto datagram =
-        peer.link.seal(now_us, std::span(payload).first(kHeaderBytes + size), socket_.get_send_buffer());
-    socket_.queue(destination.value_or(peer.address), datagram.size());
+    std::array<uint8_t, kMaxDatagramBytes> buffer;
+    sink(peer.link.seal(now_us, std::span(payload).first(kHeaderBytes + size), buffer));
   }
 }
 

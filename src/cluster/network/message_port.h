@@ -61,6 +61,9 @@ class MessagePort {
   void queue(size_t peer_index, std::span<const std::byte> message,
              std::optional<SocketAddress> destination = std::nullopt);
   void flush() { socket_.flush(); }
+  // Passes the message's datagrams to `sink` in place of the socket.
+  void seal(size_t peer_index, std::span<const std::byte> message,
+            const std::function<void(std::span<const uint8_t> datagram)>& sink);
 
   void receive(const Handler& handler);
   // As receive(), for a datagram that the caller took from the socket.

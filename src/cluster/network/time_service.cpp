@@ -9,7 +9,6 @@ namespace stormmesh::cluster {
 namespace {
 
 constexpr uint64_t kNoRunId = 0;
-constexpr int64_t kStopCheckPeriodUs = 20'000;
 
 // The stamp of a request is the client's monotonic time, and the answer echoes it.
 struct TimeRequest {
@@ -57,13 +56,8 @@ TimeServer::TimeServer(const Layout& layout, const Secret& secret, const RunIden
   for (size_t host = 0; host < layout.get_host_count(); ++host) {
     authenticators_.push_back(make_authenticator(secret, layout.get_options().plant_host, host));
   }
-  thread_ = std::jthread([this](const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      socket_.wait_readable(kStopCheckPeriodUs);
-      socket_.receive(
-          [this](std::span<const uint8_t> datagram, const SocketAddress&) { answer_request(datagram); });
-    }
-  });
+  thread_ = start_receiving_thread(
+      socket_, [this](std::span<const uint8_t> datagram, const SocketAddress&) { answer_request(datagram); });
 }
 
 void TimeServer::answer_request(std::span<const uint8_t> datagram) {

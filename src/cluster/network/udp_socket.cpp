@@ -67,6 +67,11 @@ void UdpSocket::queue(const SocketAddress& destination, size_t size) {
   }
 }
 
+void UdpSocket::queue_copy(const SocketAddress& destination, std::span<const uint8_t> datagram) {
+  std::ranges::copy(datagram, get_send_buffer().begin());
+  queue(destination, datagram.size());
+}
+
 void UdpSocket::flush() {
   for (size_t next = 0; next < queued_count_;) {
     next += std::max(1, sendmmsg(descriptor_.get(), &outgoing_->headers[next], queued_count_ - next, 0));
@@ -90,6 +95,16 @@ bool UdpSocket::wait_readable(int64_t timeout_us) const {
   const timespec timeout{timeout_us / 1'000'000, timeout_us % 1'000'000 * 1000};
   pollfd request{.fd = descriptor_.get(), .events = POLLIN};
   return ppoll(&request, 1, &timeout, nullptr) > 0;
+}
+
+std::jthread start_receiving_thread(UdpSocket& socket, UdpSocket::Handler handler) {
+  return std::jthread([&socket, handler = std::move(handler)](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (socket.wait_readable(kStopCheckPeriodUs)) {
+        socket.receive(handler);
+      }
+    }
+  });
 }
 
 }  // namespace stormmesh::cluster

@@ -9,6 +9,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <thread>
 
 #include "runtime/datagram.h"
 #include "support/file.h"
@@ -39,6 +40,7 @@ class UdpSocket {
   // The space in which to build the next datagram; queue() then takes its size.
   std::span<uint8_t> get_send_buffer() { return outgoing_->buffers[queued_count_]; }
   void queue(const SocketAddress& destination, size_t size);
+  void queue_copy(const SocketAddress& destination, std::span<const uint8_t> datagram);
   // A datagram that the kernel refuses is lost, as on any network.
   void flush();
 
@@ -65,5 +67,11 @@ class UdpSocket {
   std::unique_ptr<Batch> outgoing_ = std::make_unique<Batch>();
   size_t queued_count_ = 0;
 };
+
+// Bounds the time that a thread which waits on a socket takes to stop.
+inline constexpr int64_t kStopCheckPeriodUs = 20'000;
+
+// Passes what arrives at `socket` to `handler`, until the thread is destroyed. No other thread may use it.
+std::jthread start_receiving_thread(UdpSocket& socket, UdpSocket::Handler handler);
 
 }  // namespace stormmesh::cluster
