@@ -24,13 +24,14 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
 }  // namespace
 
 Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter,
-                       ControllerMemory& memory, Instant now, uint32_t epoch,
-                       RecordKey synced_key)
+                       ControllerMemory& memory, Instant now, uint32_t epoch, RecordKey synced_key)
     : filter_(filter = SampleFilter(config)),
       next_decision_ms_(config.actuators.empty() ? INT64_MAX : 0),
-      config_(config),
       platform_(platform),
-      mode_(get_commissioned_mode(config.mode)),
+      max_depth_m_(config.max_depth_m),
+      commissioned_mode_(get_commissioned_mode(config.mode)),
+      mode_(commissioned_mode_),
+      has_parent_(config.parent_index != kNoNeighbour),
       law_(config, memory),
       mesh_(config, now, epoch),
       log_(config, memory, platform.get_disk(), epoch, synced_key),
@@ -70,7 +71,8 @@ void Controller::update_idle_range(const Sample& sample) {
   if (mesh_.is_idle() && log_.is_healthy() && alarms_.get_bits() == 0 && implausible_count_ == 0) {
     idle_total_ml_ = sum_totalisers_ml(sample);
     filter_.set_idle_range(std::min(uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()),
-                           std::max(law_.get_quiet_low_m(), uplink_.get_quiet_low_m()), std::min({law_.get_quiet_high_m(), uplink_.get_quiet_high_m(), config_.max_depth_m}));
+                           std::max(law_.get_quiet_low_m(), uplink_.get_quiet_low_m()),
+                           std::min({law_.get_quiet_high_m(), uplink_.get_quiet_high_m(), max_depth_m_}));
   } else {
     filter_.cancel_idle_range();
   }
@@ -82,8 +84,8 @@ void Controller::watch_site(const Sample& sample, bool is_plausible) {
                     log_, sample.depth_m);
   if (is_plausible) {
     const float fraction = alarms_.is_raised(AlarmCode::kHighLevel) ? kHighLevelClearFraction : 1.0F;
-    alarms_.set_alarm(AlarmCode::kHighLevel, sample.depth_m > fraction * config_.max_depth_m, sample.time_ms,
-                      log_, sample.depth_m);
+    alarms_.set_alarm(AlarmCode::kHighLevel, sample.depth_m > fraction * max_depth_m_, sample.time_ms, log_,
+                      sample.depth_m);
   }
   const int64_t wall_offset_ms = get_wall_offset_ms(sample);
   const int64_t jump_ms = wall_offset_ms_ == kNeverMs ? 0 : wall_offset_ms - wall_offset_ms_;
@@ -101,9 +103,8 @@ CycleResult Controller::decide(const DecisionBasis& basis) {
     actuators_.finish_commands(true, platform_);
   }
 
-  const bool is_fallback =
-      config_.mode == SiteMode::kMesh && config_.parent_index != kNoNeighbour && !basis.view.has_news;
-  OperatingMode mode = is_fallback ? OperatingMode::kFallback : get_commissioned_mode(config_.mode);
+  const bool is_fallback = commissioned_mode_ == OperatingMode::kMesh && has_parent_ && !basis.view.has_news;
+  OperatingMode mode = is_fallback ? OperatingMode::kFallback : commissioned_mode_;
   if (alarms_.is_raised(AlarmCode::kSuspectSensor)) {
     mode = OperatingMode::kSafety;
   }

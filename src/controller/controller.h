@@ -92,10 +92,12 @@ class Controller {
   int64_t wall_offset_ms_ = kNeverMs;  // Until the first sample.
   int64_t idle_total_ml_ = 0;          // Of all totalisers, when the idle range was set.
   int64_t next_decision_ms_;           // Never, at a site without actuators.
-  const SiteConfig& config_;
   Platform& platform_;
   uint32_t implausible_count_ = 0;
+  float max_depth_m_;
+  OperatingMode commissioned_mode_;
   OperatingMode mode_;
+  bool has_parent_;
   bool is_mode_logged_ = false;
   AlarmLog alarms_;
   ControlLaw law_;

@@ -1,20 +1,17 @@
 #include "runtime/frame_store.h"
 
-#include <utility>
-
 namespace stormmesh {
 
 void FrameStore::start_block() {
   if (!blocks_.empty()) {
-    blocks_.back()->last_arrival_ms = last_arrival_ms_;
+    blocks_.back().last_arrival_ms = last_arrival_ms_;
   }
-  if (!blocks_.empty() && blocks_.front()->last_arrival_ms < released_ms_) {
-    blocks_.push_back(std::move(blocks_.front()));
-    blocks_.pop_front();
+  if (!blocks_.empty() && blocks_.front().last_arrival_ms < released_ms_) {
+    blocks_.splice(blocks_.end(), blocks_, blocks_.begin());
   } else {
-    blocks_.push_back(std::make_unique<Block>());
+    blocks_.emplace_back();
   }
-  free_bytes_ = blocks_.back()->bytes;
+  free_bytes_ = blocks_.back().bytes;
 }
 
 }  // namespace stormmesh

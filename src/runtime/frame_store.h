@@ -4,8 +4,9 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
+#include <list>
 #include <memory>
+#include <memory_resource>
 #include <span>
 
 #include "runtime/frame.h"
@@ -16,6 +17,9 @@ namespace stormmesh {
 // it holds has arrived, so a frame is written once, is never freed, and lies next to those of nearby sites.
 class FrameStore {
  public:
+  explicit FrameStore(std::pmr::memory_resource* memory = std::pmr::get_default_resource())
+      : blocks_(memory) {}
+
   // Room for the next payload. It stays free until keep_payload().
   std::span<uint8_t, kMaxPayloadSize> get_free_payload() {
     return std::span<uint8_t, kMaxPayloadSize>(find_free_bytes(kMaxPayloadSize), kMaxPayloadSize);
@@ -65,7 +69,7 @@ class FrameStore {
   std::span<uint8_t> free_bytes_;  // Of the last block.
   int64_t last_arrival_ms_ = 0;
   int64_t released_ms_ = 0;
-  std::deque<std::unique_ptr<Block>> blocks_;  // Oldest first.
+  std::pmr::list<Block> blocks_;  // Oldest first.
 };
 
 }  // namespace stormmesh

@@ -1,8 +1,23 @@
 #include "simulator/district.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace stormmesh {
+namespace {
+
+std::pmr::monotonic_buffer_resource make_tables(Arena& arena, size_t site_count) {
+  const std::span<std::byte> bytes = arena.reserve_bytes(SiteMemory::get_table_size(site_count));
+  return {bytes.data(), bytes.size()};
+}
+
+// Fills `indices` with those that satisfy `is_in_group` and then the others, and returns the group's size.
+size_t list_group_first(std::span<uint16_t> indices, const auto& is_in_group) {
+  std::iota(indices.begin(), indices.end(), 0);
+  return std::ranges::stable_partition(indices, is_in_group).begin() - indices.begin();
+}
+
+}  // namespace
 
 SiteActivity get_activity(const SiteHost& host, int64_t now_ms) {
   if (host.find_running_controller() == nullptr) {
@@ -15,39 +30,37 @@ District::District(const DistrictSetup& setup, size_t district)
     : plant_(setup.plant),
       first_position_(setup.plan.first_positions[district]),
       sites_(setup.plan.get_district_sites(district)),
-      wake_times_ms_(sites_.size()),
-      totaliser_sums_ml_(sites_.size()),
-      media_(sites_.size()),
-      selected_indices_(sites_.size()),
-      context_{*this, statistics_, WetWeather(setup.plan.wet_intervals)},
-      radio_(setup.plan, district, setup.borders, context_.frames, wake_times_ms_) {
+      tables_(make_tables(setup.memory.get_district_arena(), sites_.size())),
+      context_{*this, statistics_, WetWeather(setup.plan.wet_intervals), FrameStore(&tables_)},
+      radio_(setup.plan, district, setup.borders, context_.frames, wake_times_ms_, &tables_) {
   filters_.reserve(sites_.size());
+  hosts_.reserve(sites_.size());
   for (const SiteIndex site : sites_) {
     add_site(setup, site);
   }
+  hot_bytes_ = {reinterpret_cast<std::byte*>(this),
+                setup.memory.get_district_arena().reserve_bytes(0).data()};
+  filtered_count_ = list_group_first(filtered_first_, [&](size_t index) {
+    const SitePlan& plan = setup.plan.sites[sites_[index]];
+    return plan.config->actuators.empty() && plan.fault_events.empty();
+  });
+  inner_count_ = list_group_first(inner_first_, [&](size_t index) { return !radio_.is_at_border(index); });
 }
 
-// All that the site reads in an ordinary period goes into one run of memory.
 void District::add_site(const DistrictSetup& setup, SiteIndex site) {
   const SitePlan& plan = setup.plan.sites[site];
-  const size_t index = hosts_.size();
-  ControllerMemory& memory = setup.memory.get_memory(*plan.config);
-  SiteConfig& config = memory.hot.create<SiteConfig>(*plan.config);
-  const std::span actuators = memory.hot.create_array<ActuatorConfig>(config.actuators.size());
-  std::ranges::copy(config.actuators, actuators.begin());
-  config.actuators = actuators;
-  const SiteParts parts{context_, media_[index], memory.hot.create<SiteHistory>(LeaseTracer(config)),
-                        radio_.add_site(site, memory.hot), filters_.emplace_back(config)};
-  const SiteSetup site_setup{&config, plan.radio.config, plan.fault_events, setup.order_key, setup.plan.seed};
-  hosts_.emplace_back(std::construct_at(memory.hot.reserve<SiteHost>(1), site_setup, parts, memory));
-
-  all_indices_.push_back(index);
-  (actuators.empty() && plan.fault_events.empty() ? filtered_indices_ : unfiltered_indices_).push_back(index);
-  (radio_.is_at_border(index) ? border_indices_ : inner_indices_).push_back(index);
+  ControllerMemory& memory = setup.memory.get_site_memory(*plan.config);
+  const SiteParts parts{context_, media_[hosts_.size()],
+                        memory.hot.create<SiteHistory>(LeaseTracer(*plan.config)),
+                        radio_.add_site(site, memory.hot), filters_.emplace_back(*plan.config)};
+  const SiteSetup site_setup{plan.config, plan.radio.config, plan.fault_events, setup.order_key,
+                             setup.plan.seed};
+  hosts_.push_back(make_in_arena<SiteHost>(memory.hot, site_setup, parts, memory));
 }
 
 template <typename Visitor>
 void District::visit_site(size_t index, const Visitor& visit) {
+  prefetcher_.step();
   running_index_ = index;
   SiteHost& host = *hosts_[index];
   visit(host);
@@ -55,6 +68,7 @@ void District::visit_site(size_t index, const Visitor& visit) {
 }
 
 void District::start_period() {
+  prefetcher_.start_pass();
   context_.frames.release_before(plant_.get_time_ms());
   // The I/O module, which gives the sample and the boot count, is part of the plant's process.
   if (plant_.is_reachable()) {
@@ -68,14 +82,14 @@ void District::take_samples(int64_t now_ms) {
   const std::span<const int64_t> sums_ml = plant_.get_totaliser_sums_ml().subspan(first_position_);
   const bool is_final = plant_.is_finished();
   size_t count = 0;
-  for (const uint16_t index : filtered_indices_) {
+  for (const uint16_t index : std::span(filtered_first_).first(filtered_count_)) {
     if (is_final || sums_ml[index] != totaliser_sums_ml_[index] ||
         !filters_[index].absorb_reading(now_ms, depths_m[index])) {
       totaliser_sums_ml_[index] = sums_ml[index];
       selected_indices_[count++] = index;
     }
   }
-  for (const uint16_t index : unfiltered_indices_) {
+  for (const uint16_t index : std::span(filtered_first_).subspan(filtered_count_)) {
     take_sample(index, now_ms);
   }
   for (const uint16_t index : std::span(selected_indices_).first(count)) {
@@ -99,13 +113,13 @@ void District::take_sample(size_t index, int64_t now_ms) {
 
 void District::run_windows(int64_t first_end_ms, int64_t second_end_ms) {
   radio_.start_step();
-  run_woken_sites(all_indices_, first_end_ms);
-  run_woken_sites(inner_indices_, second_end_ms);
+  run_woken_sites(inner_first_, first_end_ms);
+  run_woken_sites(std::span(inner_first_).first(inner_count_), second_end_ms);
 }
 
 void District::run_border(int64_t second_end_ms) {
   radio_.start_step();
-  run_woken_sites(border_indices_, second_end_ms);
+  run_woken_sites(std::span(inner_first_).subspan(inner_count_), second_end_ms);
 }
 
 // The sites are selected first, without a branch, because whether one is woken cannot be predicted.

@@ -9,7 +9,7 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <memory_resource>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -17,6 +17,7 @@
 #include "runtime/time_series.h"
 #include "simulator/backhaul_queue.h"
 #include "simulator/district_radio.h"
+#include "simulator/prefetcher.h"
 #include "simulator/simulated_plant.h"
 #include "simulator/site_memory.h"
 
@@ -51,9 +52,13 @@ SiteActivity get_activity(const SiteHost& host, int64_t now_ms);
 
 class alignas(64) District final : private SiteOutput {
  public:
+  // The object must be the last one in SiteMemory::get_district_arena().
   District(const DistrictSetup& setup, size_t district);
   District(const District&) = delete;
   District& operator=(const District&) = delete;
+
+  // For the district that the same thread sweeps next.
+  void prefetch_during_sweeps(const District& next) { prefetcher_.set_range(next.hot_bytes_); }
 
   // Call when every district has reached the plant's time. Boots the sites that need it, and samples all.
   void start_period();
@@ -72,10 +77,6 @@ class alignas(64) District final : private SiteOutput {
   SiteEvidence<RowBuffer>& get_evidence() { return evidence_; }
 
  private:
-  struct HostDestroyer {
-    void operator()(SiteHost* host) const { std::destroy_at(host); }
-  };
-
   void send_frame(SiteIndex /*site*/, const FrameView& frame) override {
     radio_.broadcast(running_index_, frame);
   }
@@ -107,20 +108,22 @@ class alignas(64) District final : private SiteOutput {
   SimulatedPlant& plant_;
   uint32_t first_position_;
   std::span<const SiteIndex> sites_;
+  std::span<const std::byte> hot_bytes_;  // This object, its tables and its busy sites.
+  std::pmr::monotonic_buffer_resource tables_;
+  Prefetcher prefetcher_;
   size_t running_index_ = 0;
   // These are by the site's index. They are dense, so that a sweep passes an idle site without reading it.
-  std::vector<int64_t> wake_times_ms_;
-  std::vector<SampleFilter> filters_;
-  std::vector<int64_t> totaliser_sums_ml_;  // At the site's last cycle.
-  std::vector<MemoryMedium> media_;
-  std::vector<std::unique_ptr<SiteHost, HostDestroyer>> hosts_;
-  // Indices of sites.
-  std::vector<uint16_t> filtered_indices_;  // They have no actuator and no fault.
-  std::vector<uint16_t> unfiltered_indices_;
-  std::vector<uint16_t> all_indices_;
-  std::vector<uint16_t> inner_indices_;
-  std::vector<uint16_t> border_indices_;
-  std::vector<uint16_t> selected_indices_;
+  std::pmr::vector<int64_t> wake_times_ms_{sites_.size(), &tables_};
+  std::pmr::vector<int64_t> totaliser_sums_ml_{sites_.size(), &tables_};  // At the site's last cycle.
+  std::pmr::vector<SampleFilter> filters_{&tables_};
+  std::vector<MemoryMedium> media_{sites_.size()};
+  std::pmr::vector<ArenaPointer<SiteHost>> hosts_{&tables_};
+  // The indices of the sites in two orders, each with a group first, and those that a sweep has selected.
+  std::pmr::vector<uint16_t> filtered_first_{sites_.size(), &tables_};  // They have no actuator and no fault.
+  std::pmr::vector<uint16_t> inner_first_{sites_.size(), &tables_};     // They are not at the border.
+  std::pmr::vector<uint16_t> selected_indices_{sites_.size(), &tables_};
+  size_t filtered_count_ = 0;
+  size_t inner_count_ = 0;
   SiteStatistics statistics_;
   HostContext context_;
   DistrictRadio radio_;

@@ -5,8 +5,15 @@
 namespace stormmesh {
 
 DistrictRadio::DistrictRadio(const SweepPlan& plan, size_t district, Borders& borders, FrameStore& store,
-                             std::span<int64_t> wake_times_ms)
-    : store_(store), wake_times_ms_(wake_times_ms), plan_(plan), district_(district), borders_(borders) {
+                             std::span<int64_t> wake_times_ms, std::pmr::memory_resource* tables)
+    : store_(store),
+      wake_times_ms_(wake_times_ms),
+      senders_(tables),
+      receivers_(tables),
+      plan_(plan),
+      district_(district),
+      borders_(borders) {
+  senders_.reserve(wake_times_ms.size());
   receivers_.reserve(wake_times_ms.size());
 }
 

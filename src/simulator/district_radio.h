@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <memory>
+#include <memory_resource>
 #include <span>
 #include <utility>
 #include <vector>
@@ -34,7 +34,7 @@ class DistrictRadio {
  public:
   // The references outlive this object. `wake_times_ms` is by site, and falls to each arrival.
   DistrictRadio(const SweepPlan& plan, size_t district, Borders& borders, FrameStore& store,
-                std::span<int64_t> wake_times_ms);
+                std::span<int64_t> wake_times_ms, std::pmr::memory_resource* tables);
 
   // Call once for each site, in order. Its links go into `memory`, beside the rest of its state.
   SiteReceiver& add_site(SiteIndex site, Arena& memory);
@@ -94,8 +94,8 @@ class DistrictRadio {
 
   FrameStore& store_;
   std::span<int64_t> wake_times_ms_;
-  std::vector<Sender> senders_;
-  std::vector<SiteReceiver> receivers_;
+  std::pmr::vector<Sender> senders_;
+  std::pmr::vector<SiteReceiver> receivers_;
   size_t step_parity_ = 0;
   std::vector<Border*> outgoing_borders_;
   std::vector<Border*> incoming_borders_;

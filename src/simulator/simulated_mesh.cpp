@@ -49,8 +49,11 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
       historian_(city, run_directory, schedule, kOrderKey),
       evidence_(run_directory, run_directory, run_directory, run_directory) {
   for (size_t district = 0; district < plan_.get_district_count(); ++district) {
-    districts_.push_back(
-        std::make_unique<District>(DistrictSetup{plan_, plant, memory_, borders_, kOrderKey}, district));
+    districts_.push_back(make_in_arena<District>(
+        memory_.get_district_arena(), DistrictSetup{plan_, plant, memory_, borders_, kOrderKey}, district));
+    if (!std::ranges::binary_search(first_districts_, district)) {
+      districts_[district - 1]->prefetch_during_sweeps(*districts_[district]);
+    }
   }
 }
 
@@ -124,7 +127,7 @@ void SimulatedMesh::collect_outputs() {
       rows.clear();
     }
   };
-  for (const std::unique_ptr<District>& district : districts_) {
+  for (const ArenaPointer<District>& district : districts_) {
     historian_.receive(plant_.get_time_ms(), district->get_backhaul());
     std::apply([&](auto&... buffers) { (write_rows(buffers), ...); }, district->get_evidence());
   }
@@ -189,7 +192,7 @@ void SimulatedMesh::finish(RunSummary& summary) {
   for (const SiteIndex site : list_undrained_sites(historian_.finish(plant_.get_time_ms()))) {
     summary.undrained_sites.push_back(city_.sites[site].name);
   }
-  for (const std::unique_ptr<District>& district : districts_) {
+  for (const ArenaPointer<District>& district : districts_) {
     district->add_statistics(summary.sites);
   }
   summary.record_count = HistorianReader(run_directory_ / kHistorianFileName).count_records();

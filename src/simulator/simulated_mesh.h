@@ -52,7 +52,7 @@ class SimulatedMesh {
   SweepPlan plan_;
   SiteMemory memory_;
   Borders borders_;
-  std::vector<std::unique_ptr<District>> districts_;
+  std::vector<ArenaPointer<District>> districts_;
   bool overlaps_water_;                  // The first thread moves it while the others exchange frames.
   std::vector<size_t> first_districts_;  // Of each thread, and then the number of districts.
   SimulatedHistorian historian_;

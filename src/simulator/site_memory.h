@@ -10,10 +10,12 @@
 
 namespace stormmesh {
 
-// The memory of all simulated sites. A sample period reads the busy sites' hot state in the order of its
-// addresses, and little else, which the processor's prefetcher and its TLB handle best.
+// The memory of all simulated sites. What a sample period reads of one district is one run of addresses.
 class SiteMemory {
  public:
+  // Room for a district's own arrays, and for the frames in flight.
+  static constexpr size_t get_table_size(size_t site_count) { return 2048 + 256 * site_count; }
+
   explicit SiteMemory(const SweepPlan& plan)
       : hot_size_(compute_max_hot_size(plan)),
         cold_size_(plan.sites.size() * ControllerStorage::kColdSize),
@@ -21,14 +23,13 @@ class SiteMemory {
         busy_(make_memory(0)),
         quiet_(make_memory(hot_size_ + cold_size_)) {}
 
-  ControllerMemory& get_memory(const SiteConfig& config) {
-    return config.mesh.takes_leases || config.is_owner ? busy_ : quiet_;
-  }
+  Arena& get_district_arena() { return busy_.hot; }
+  ControllerMemory& get_site_memory(const SiteConfig& config) { return is_busy(config) ? busy_ : quiet_; }
 
  private:
   // Only the bytes that are used take physical memory.
   static size_t compute_max_hot_size(const SweepPlan& plan) {
-    constexpr size_t kMaxHostSize = sizeof(SiteHost) + 4096;
+    constexpr size_t kMaxHostSize = 4 * sizeof(SiteHost) + get_table_size(1);
     size_t size = 0;
     for (const SitePlan& site : plan.sites) {
       size += kMaxHostSize + ControllerStorage::kHotSize + site.radio.links.size() * kArenaAlignment;
@@ -45,7 +46,20 @@ class SiteMemory {
   size_t cold_size_;
   std::unique_ptr<void, FreeDeleter> bytes_;
   ControllerMemory busy_;
-  ControllerMemory quiet_;  // Sites whose samples are mostly idle, and that send few frames.
+  ControllerMemory quiet_;
 };
+
+// Owns an object that lives in an arena.
+struct InPlaceDestroyer {
+  void operator()(auto* object) const { std::destroy_at(object); }
+};
+template <typename Object>
+using ArenaPointer = std::unique_ptr<Object, InPlaceDestroyer>;
+
+template <typename Object, typename... Arguments>
+ArenaPointer<Object> make_in_arena(Arena& arena, Arguments&&... arguments) {
+  return ArenaPointer<Object>(
+      std::construct_at(arena.reserve<Object>(1), std::forward<Arguments>(arguments)...));
+}
 
 }  // namespace stormmesh

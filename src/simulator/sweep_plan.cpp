@@ -7,7 +7,9 @@ namespace stormmesh {
 namespace {
 
 // A district's state stays in the level 2 cache from its samples to its last window.
-constexpr size_t kMaxDistrictSize = 80;
+constexpr size_t kMeanDistrictSize = 160;
+// The work of a busy site, where that of another is 1.
+constexpr size_t kBusySiteWeight = 10;
 // Shorter windows have too little work to repay the exchange between districts.
 constexpr int64_t kMinDividedWindowMs = 250;
 
@@ -16,6 +18,21 @@ int64_t choose_window_ms(const RadioConfig& radio) {
   const int64_t lookahead_ms =
       radio.slot_ms + (radio.access == RadioAccess::kCsma ? 0 : radio.min_hop_delay_ms);
   return std::min(lookahead_ms, kSamplePeriod.count());
+}
+
+// Returns the first positions of `district_count` ranges of about equal work, and then the end.
+std::vector<uint32_t> divide_sites(std::span<const SiteIndex> order, std::span<const SiteConfig> configs,
+                                   size_t district_count) {
+  std::vector<size_t> work_before{0};
+  for (const SiteIndex site : order) {
+    work_before.push_back(work_before.back() + (is_busy(configs[site]) ? kBusySiteWeight : 1));
+  }
+  std::vector<uint32_t> first_positions;
+  for (size_t district = 0; district <= district_count; ++district) {
+    const size_t work = work_before.back() * district / district_count;
+    first_positions.push_back(std::ranges::lower_bound(work_before, work) - work_before.begin());
+  }
+  return first_positions;
 }
 
 }  // namespace
@@ -50,10 +67,8 @@ SweepPlan::SweepPlan(const City& city, const Commissioning& commissioning, const
   const RadioConfig& radio = sites.front().radio.config;
   window_ms = choose_window_ms(radio);
   const bool is_divided = window_ms >= kMinDividedWindowMs && radio.access == RadioAccess::kSlots;
-  const size_t district_count = is_divided ? (order.size() + kMaxDistrictSize - 1) / kMaxDistrictSize : 1;
-  for (size_t district = 0; district <= district_count; ++district) {
-    first_positions.push_back(order.size() * district / district_count);
-  }
+  const size_t district_count = is_divided ? (order.size() + kMeanDistrictSize - 1) / kMeanDistrictSize : 1;
+  first_positions = divide_sites(order, commissioning.sites, district_count);
   for (size_t district = 0; district < district_count; ++district) {
     for (uint16_t index = 0; const SiteIndex site : get_district_sites(district)) {
       sites[site].location = {static_cast<uint16_t>(district), index++};

@@ -14,6 +14,9 @@ namespace stormmesh {
 // and a range of positions has few links to other ranges.
 std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology);
 
+// Whether the site has work in most sample periods. The others only watch their level and relay logs.
+inline bool is_busy(const SiteConfig& config) { return config.mesh.takes_leases || config.is_owner; }
+
 struct SiteLocation {
   uint16_t district = 0;
   uint16_t index = 0;  // Within the district.
