@@ -1,6 +1,7 @@
 #include "baselines/equal_filling.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <ranges>
 
@@ -27,7 +28,8 @@ EqualFilling::EqualFilling(const City& city, const EqualFillingTuning& tuning, T
       stations_.emplace_back(city, config, tuning_);
     }
   }
-  sum_stored_volumes(std::vector(city.model.nodes.size(), std::numeric_limits<float>::max()));
+  const std::array full_depth_m{std::numeric_limits<float>::max()};
+  sum_stored_volumes({full_depth_m, std::vector<uint32_t>(city.model.nodes.size(), 0)});
   rooms_m3_ = stored_m3_;
 }
 
@@ -36,7 +38,7 @@ void EqualFilling::issue_commands(Plant& plant) {
   if (time_ms % kActionPeriod.count() != 0) {
     return;
   }
-  const std::span<const float> depths_m = plant.get_hydraulics().get_node_depths_m();
+  const NodeDepths depths_m = plant.get_hydraulics().get_node_depths_m();
   sum_stored_volumes(depths_m);
   pass_pressures_upstream(depths_m, time_ms);
   for (FillingStation& station : stations_) {
@@ -49,7 +51,7 @@ void EqualFilling::issue_commands(Plant& plant) {
   decision_count_ += stations_.size();
 }
 
-void EqualFilling::sum_stored_volumes(std::span<const float> depths_m) {
+void EqualFilling::sum_stored_volumes(const NodeDepths& depths_m) {
   std::ranges::fill(stored_m3_, 0);
   for (const FillingStation& station : stations_) {
     const ReachConfig& reach = commissioning_.sites[station.get_site()].reach;
@@ -63,7 +65,7 @@ void EqualFilling::sum_stored_volumes(std::span<const float> depths_m) {
   }
 }
 
-void EqualFilling::pass_pressures_upstream(std::span<const float> depths_m, int64_t time_ms) {
+void EqualFilling::pass_pressures_upstream(const NodeDepths& depths_m, int64_t time_ms) {
   for (const SiteIndex site : commissioning_.root_first_order) {
     const float own_pressure =
         compute_own_pressure(commissioning_.sites[site], depths_m[city_.sites[site].node]);

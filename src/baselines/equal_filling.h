@@ -28,8 +28,8 @@ class EqualFilling {
   uint64_t get_decision_count() const { return decision_count_; }
 
  private:
-  void sum_stored_volumes(std::span<const float> depths_m);
-  void pass_pressures_upstream(std::span<const float> depths_m, int64_t time_ms);
+  void sum_stored_volumes(const NodeDepths& depths_m);
+  void pass_pressures_upstream(const NodeDepths& depths_m, int64_t time_ms);
   float compute_own_pressure(const SiteConfig& config, float depth_m) const;
   float get_downstream_pressure(SiteIndex site) const;
 

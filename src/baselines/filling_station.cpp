@@ -70,7 +70,7 @@ FillingStation::FillingStation(const City& city, const SiteConfig& config, const
 }
 
 void FillingStation::issue_commands(Plant& plant, float target) {
-  const std::span<const float> depths_m = plant.get_hydraulics().get_node_depths_m();
+  const NodeDepths depths_m = plant.get_hydraulics().get_node_depths_m();
   Sample sample = plant.read_sample(config_.site);
   sample.depth_m = depths_m[node_];
   estimate_inflow(sample.depth_m, plant.get_hydraulics());

@@ -44,7 +44,7 @@ class FillingStation {
 
   struct Conditions {
     const Sample& sample;
-    std::span<const float> depths_m;
+    NodeDepths depths_m;
     float target;
     float filling_degree;
   };

@@ -83,8 +83,10 @@ PassiveRun run_passive(const City& city) {
   hydraulics->warm_up(nullptr);
   for (int64_t time_ms = 0; time_ms < get_duration_ms(city); time_ms += Hydraulics::kStepMs) {
     hydraulics->advance(std::min(Hydraulics::kStepMs, get_duration_ms(city) - time_ms), nullptr);
-    std::ranges::transform(run.peak_depths_m, hydraulics->get_node_depths_m(), run.peak_depths_m.begin(),
-                           [](float peak_m, float depth_m) { return std::max(peak_m, depth_m); });
+    const NodeDepths depths_m = hydraulics->get_node_depths_m();
+    for (size_t node = 0; node < run.peak_depths_m.size(); ++node) {
+      run.peak_depths_m[node] = std::max(run.peak_depths_m[node], depths_m[node]);
+    }
   }
   const WaterLedger ledger = hydraulics->compute_ledger();
   int64_t lost_ml = ledger.other_outflow_ml;

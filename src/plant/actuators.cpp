@@ -163,7 +163,7 @@ void Actuators::read_initial_positions(const Hydraulics& hydraulics) {
   for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
     Drive& drive = drives_[actuator];
     drive.position = std::min(settings[drive.link], 1.0F);
-    probes_.push_back({drive.link, drive.node, drive.max_depth_m, drive.position});
+    probes_.push_back({drive.link, hydraulics.get_node_depths_m().indices[drive.node], drive.max_depth_m, drive.position});
     update_reading(actuator);
   }
 }
@@ -202,7 +202,7 @@ void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics, flo
   gate_reversals_.set_time(time_ms);
   gate_running_ms_.set_time(time_ms);
   const std::span<const float> settings = hydraulics.get_link_settings();
-  const std::span<const float> depths_m = hydraulics.get_node_depths_m();
+  const NodeDepths depths_m = hydraulics.get_node_depths_m();
   high_actuators_.clear();
   for (uint32_t actuator = 0; Probe & probe : probes_) {
     // A model's own rules may run a pump above its rated speed.
@@ -211,7 +211,7 @@ void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics, flo
       probe.position = position;
       meter_movement(actuator, position, time_ms);
     }
-    if (depths_m[probe.node] + max_error_m > probe.max_depth_m) [[unlikely]] {
+    if (depths_m.values_m[probe.depth_index] + max_error_m > probe.max_depth_m) [[unlikely]] {
       high_actuators_.push_back(actuator);
     }
     ++actuator;

@@ -112,7 +112,7 @@ class Actuators {
   // A copy of the fields of a Drive that are examined in every sample period.
   struct Probe {
     uint32_t link;
-    uint32_t node;
+    uint32_t depth_index;
     float max_depth_m;
     float position;
   };

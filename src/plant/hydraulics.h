@@ -32,6 +32,15 @@ struct WaterLedger {
   bool operator==(const WaterLedger&) const = default;
 };
 
+// The depth at each node, as a view of the back end's own array. Both spans are fixed when the back end is built,
+// so a loop that runs in every period can look its indices up once.
+struct NodeDepths {
+  std::span<const float> values_m;    // In the back end's order, perhaps with padding.
+  std::span<const uint32_t> indices;  // By node, into `values_m`.
+
+  float operator[](size_t node) const { return values_m[indices[node]]; }
+};
+
 class Hydraulics {
  public:
   // The longest advance(), and the period of the sensors.
@@ -54,7 +63,7 @@ class Hydraulics {
   // its initial setting at the rate of the last drive_link().
   virtual void release_link(uint32_t link) = 0;
 
-  virtual std::span<const float> get_node_depths_m() const = 0;
+  virtual NodeDepths get_node_depths_m() const = 0;
   // Defined for orifices, weirs, outlets and pumps.
   virtual std::span<const float> get_link_settings() const = 0;
 

@@ -16,11 +16,11 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
       duration_ms_(std::llround(city.model.options.duration_s * 1000)),
       order_(city, site_order),
       faults_(city),
-      sensors_(city, order_, faults_),
+      sensors_(city, hydraulics_->get_node_depths_m(), order_, faults_),
       totalisers_(city, order_),
       actuators_(city, order_),
       release_meter_(actuators_),
-      history_(city),
+      history_(city, hydraulics_->get_node_depths_m()),
       boot_counts_(city.sites.size()),
       synced_keys_(city.sites.size()) {
   for (const Site& site : city.sites) {
@@ -75,7 +75,7 @@ void Plant::read_all_devices() {
 
 void Plant::start_sample_period() {
   faults_.set_time(time_ms_);
-  sensors_.set_time(time_ms_, *hydraulics_);
+  sensors_.set_time(time_ms_);
   actuators_.apply_faults(faults_);
 }
 

@@ -44,34 +44,33 @@ float quantise(float depth_m) {
 
 }  // namespace
 
-Sensors::Sensors(const City& city, const SiteOrder& order, const DeviceFaults& faults)
+Sensors::Sensors(const City& city, const NodeDepths& depths_m, const SiteOrder& order, const DeviceFaults& faults)
     : order_(order),
       faults_(faults),
       site_count_(city.sites.size()),
-      noise_per_count_m_(city.scenario.sensors.noise_m / get_byte_sum_deviation()) {
+      noise_per_count_m_(city.scenario.sensors.noise_m / get_byte_sum_deviation()), depths_m_(depths_m.values_m) {
   const uint64_t seed = derive_seed(city.scenario.seed, kNoiseStream);
   for (const SiteIndex site : order.get_sites()) {
-    add_gauge(derive_seed(seed, site), city.sites[site].node, site);
+    add_gauge(derive_seed(seed, site), depths_m.indices[city.sites[site].node], site);
   }
   const SiteOrder city_order(city, {});
   for (const SiteIndex site : order.get_sites()) {
     uint64_t stream = site_count_ + city_order.get_first_reading(site);
     for (const DrivenLink& actuator : city.sites[site].actuators) {
-      add_gauge(derive_seed(seed, stream++), city.model.links[actuator.link].to_node, site);
+      add_gauge(derive_seed(seed, stream++), depths_m.indices[city.model.links[actuator.link].to_node], site);
     }
   }
 }
 
-void Sensors::add_gauge(uint64_t seed, uint32_t node, SiteIndex site) {
+void Sensors::add_gauge(uint64_t seed, uint32_t depth_index, SiteIndex site) {
   seeds_.push_back(seed);
-  nodes_.push_back(node);
+  depth_indices_.push_back(depth_index);
   sites_.push_back(site);
   readings_m_.push_back(0);
 }
 
-void Sensors::set_time(int64_t time_ms, const Hydraulics& hydraulics) {
+void Sensors::set_time(int64_t time_ms) {
   time_key_ = mix_bits(time_ms);
-  depths_m_ = hydraulics.get_node_depths_m();
   latch_stuck_readings();
 }
 
@@ -82,7 +81,7 @@ void Sensors::sample_sites(uint32_t begin, uint32_t end) {
 
 void Sensors::sample_gauges(uint32_t begin, uint32_t end) {
   for (size_t gauge = begin; gauge < end; ++gauge) {
-    readings_m_[gauge] = depths_m_[nodes_[gauge]];
+    readings_m_[gauge] = depths_m_[depth_indices_[gauge]];
   }
   add_noise({readings_m_.data() + begin, end - begin}, seeds_.data() + begin, time_key_, noise_per_count_m_);
   if (faults_.has_active_fault()) {
@@ -100,7 +99,7 @@ float Sensors::get_max_error_m() const {
 }
 
 float Sensors::measure_m(uint32_t gauge) const {
-  return depths_m_[nodes_[gauge]] + draw_noise_count(seeds_[gauge] + time_key_) * noise_per_count_m_;
+  return depths_m_[depth_indices_[gauge]] + draw_noise_count(seeds_[gauge] + time_key_) * noise_per_count_m_;
 }
 
 void Sensors::latch_stuck_readings() {

@@ -19,11 +19,11 @@ class Sensors {
   // About the step of a 12-bit converter over a range of 4 m.
   static constexpr float kResolutionM = 0.001F;
 
-  // `order` and `faults` must outlive this object.
-  Sensors(const City& city, const SiteOrder& order, const DeviceFaults& faults);
+  // `order`, `faults` and the spans of `depths_m` must outlive this object.
+  Sensors(const City& city, const NodeDepths& depths_m, const SiteOrder& order, const DeviceFaults& faults);
 
   // Call after the hydraulics and the faults have reached `time_ms`.
-  void set_time(int64_t time_ms, const Hydraulics& hydraulics);
+  void set_time(int64_t time_ms);
 
   // Updates both kinds of reading for the positions from `begin` up to `end`. Disjoint ranges may run
   // concurrently.
@@ -42,7 +42,7 @@ class Sensors {
   }
 
  private:
-  void add_gauge(uint64_t seed, uint32_t node, SiteIndex site);
+  void add_gauge(uint64_t seed, uint32_t depth_index, SiteIndex site);
   void sample_gauges(uint32_t begin, uint32_t end);
   float measure_m(uint32_t gauge) const;
   float read_faulty_gauge_m(uint32_t gauge) const;
@@ -56,7 +56,7 @@ class Sensors {
   std::span<const float> depths_m_;
   // By gauge: those at the sites, and then those downstream of actuators, each kind by position.
   std::vector<uint64_t> seeds_;
-  std::vector<uint32_t> nodes_;
+  std::vector<uint32_t> depth_indices_;
   std::vector<SiteIndex> sites_;
   std::vector<float> readings_m_;
   std::vector<float> stuck_readings_m_;  // Empty while no fault is in force; negative unless stuck.

@@ -16,25 +16,25 @@ constexpr float kHoldingDepthFraction = 0.25F;
 
 }  // namespace
 
-StormHistory::StormHistory(const City& city)
-    : max_depths_m_(city.model.nodes.size(), std::numeric_limits<float>::infinity()) {
+StormHistory::StormHistory(const City& city, const NodeDepths& depths_m)
+    : max_depths_m_(depths_m.values_m.size(), std::numeric_limits<float>::infinity()) {
   for (const Site& site : city.sites) {
-    max_depths_m_[site.node] = static_cast<float>(site.max_depth_m);
+    max_depths_m_[depths_m.indices[site.node]] = static_cast<float>(site.max_depth_m);
   }
 }
 
 void StormHistory::count_sites_over_limit(const Hydraulics& hydraulics, int64_t duration_ms) {
-  const std::span<const float> depths_m = hydraulics.get_node_depths_m();
+  const std::span<const float> depths_m = hydraulics.get_node_depths_m().values_m;
   int32_t site_count = 0;
-  for (size_t node = 0; node < max_depths_m_.size(); ++node) {
-    site_count += depths_m[node] > max_depths_m_[node];
+  for (size_t index = 0; index < max_depths_m_.size(); ++index) {
+    site_count += depths_m[index] > max_depths_m_[index];
   }
   over_limit_site_ms_ += site_count * duration_ms;
 }
 
 void StormHistory::add_snapshot(int64_t time_ms, const WaterLedger& ledger, const Hydraulics& hydraulics,
                                 const Actuators& actuators) {
-  const std::span<const float> depths_m = hydraulics.get_node_depths_m();
+  const NodeDepths depths_m = hydraulics.get_node_depths_m();
   const int64_t holding_count =
       std::ranges::count_if(actuators.get_drives(), [&](const Actuators::Drive& drive) {
         return drive.is_holding_back() && !drive.is_pump &&

@@ -13,7 +13,7 @@ namespace stormmesh {
 // The city-wide course of a storm, and the statistics that derive from it.
 class StormHistory {
  public:
-  explicit StormHistory(const City& city);
+  StormHistory(const City& city, const NodeDepths& depths_m);
 
   // After each sample period.
   void count_sites_over_limit(const Hydraulics& hydraulics, int64_t duration_ms);
@@ -43,7 +43,7 @@ class StormHistory {
   int64_t compute_dry_weather_overflow_ml() const;
   void add_idle_treatment(PlantStatistics& statistics) const;
 
-  std::vector<float> max_depths_m_;  // By node; infinite where no site stands.
+  std::vector<float> max_depths_m_;  // As NodeDepths::values_m; infinite where no site stands.
   std::vector<Snapshot> snapshots_;
   int64_t over_limit_site_ms_ = 0;
 };

@@ -38,7 +38,7 @@ TimeSeriesFrame capture_frame(int64_t time_ms, const City& city, const Hydraulic
   TimeSeriesFrame frame{.time_ms = time_ms,
                         .rain_mm_per_h = hydraulics.get_mean_rain_mm_per_h(),
                         .ledger = hydraulics.compute_ledger()};
-  const std::span<const float> depths_m = hydraulics.get_node_depths_m();
+  const NodeDepths depths_m = hydraulics.get_node_depths_m();
   const std::span<const int64_t> outflows_ml = hydraulics.get_node_outflows_ml();
   frame.node_depths_mm.resize(city.model.nodes.size());
   for (size_t node = 0; node < frame.node_depths_mm.size(); ++node) {

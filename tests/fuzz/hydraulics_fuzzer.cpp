@@ -18,7 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     }
     const auto is_valid = [](float depth_m) { return std::isfinite(depth_m) && depth_m >= 0; };
     if (hydraulics->compute_ledger().get_imbalance_ml() != 0 ||
-        !std::ranges::all_of(hydraulics->get_node_depths_m(), is_valid)) {
+        !std::ranges::all_of(hydraulics->get_node_depths_m().values_m, is_valid)) {
       std::abort();
     }
   } catch (const InputError&) {

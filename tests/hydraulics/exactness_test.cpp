@@ -75,7 +75,7 @@ struct Results {
   WaterLedger ledger;
 
   explicit Results(const Hydraulics& hydraulics) : ledger(hydraulics.compute_ledger()) {
-    std::ranges::copy(hydraulics.get_node_depths_m(), std::back_inserter(depths_m));
+    std::ranges::copy(hydraulics.get_node_depths_m().values_m, std::back_inserter(depths_m));
     for (uint32_t link = 0; link < hydraulics.get_link_settings().size(); ++link) {
       link_volumes_ml.push_back(hydraulics.get_link_volume_ml(link));
     }
@@ -101,7 +101,7 @@ TEST(ExactnessTest, P3HoldsAtEveryStepOfHostileNetworks) {
       run_driven(sewer.get_city(), hydraulics, period, period + 1);
       ASSERT_EQ(hydraulics.compute_ledger().get_imbalance_ml(), 0)
           << "seed " << seed << ", period " << period;
-      ASSERT_TRUE(std::ranges::all_of(hydraulics.get_node_depths_m(),
+      ASSERT_TRUE(std::ranges::all_of(hydraulics.get_node_depths_m().values_m,
                                       [](float depth_m) { return depth_m >= 0 && depth_m < 200; }))
           << "seed " << seed << ", period " << period;
     }

@@ -43,7 +43,8 @@ Conduits::Conduits(const Model& model, const Sections& sections, const Layout& l
       layout_(layout),
       kernels_(kernels),
       sections_(sections),
-      blocks_(layout.first_orifice_slot / kLaneCount), losses_(blocks_.size()) {
+      blocks_(layout.first_orifice_slot / kLaneCount), losses_(blocks_.size()),
+partition_(layout.partition_links(model, blocks_.size(), [](size_t block) { return block * kLaneCount; })) {
   for (uint32_t slot = 0; slot < layout.first_orifice_slot; ++slot) {
     // A spare lane repeats the block's first conduit, shut, so that its arithmetic stays finite.
     const uint32_t link = layout.link_by_slot[slot];
@@ -168,8 +169,8 @@ void Conduits::update_coefficients(const LinkArrays& links) {
 }
 
 void Conduits::update_flows(Slice slice, const LinkArrays& links) const {
-  const size_t first_block = slice.get_begin(blocks_.size());
-  kernels_.update_conduits(blocks_.data() + first_block, slice.get_end(blocks_.size()) - first_block,
+  const size_t first_block = partition_.get_begin(slice);
+  kernels_.update_conduits(blocks_.data() + first_block, partition_.get_end(slice) - first_block,
                            {sections_.get_tables(), losses_.data()}, links, first_block * kLaneCount);
 }
 

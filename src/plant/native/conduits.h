@@ -50,6 +50,7 @@ class Conduits {
   const Sections& sections_;
   std::vector<ConduitBlock> blocks_;
   std::vector<LossBlock> losses_;
+  Partition partition_;
   std::vector<ForceMain> force_mains_;
   std::vector<Culvert> culverts_;
 };

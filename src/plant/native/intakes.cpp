@@ -1,6 +1,7 @@
 #include "plant/native/intakes.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace stormmesh::native {
 
@@ -22,12 +23,14 @@ void Intakes::begin_interval() {
   rounding_ = {};
 }
 
-std::span<const int64_t> Intakes::begin_step(int64_t time_ms, int64_t step_ms) {
+std::span<const int64_t> Intakes::begin_step(int64_t time_ms, int64_t step_ms, const SliceRunner& runner) {
+  const auto ml_per_m3s = static_cast<float>(step_ms * 1000);
   if (step_ms != rounding_.step_ms) {
-    round_step_volumes(step_ms);
+    std::atomic<int64_t> sum_ml = 0;
+    runner.run([&](Slice slice) { sum_ml += round_step_volumes(slice, ml_per_m3s); });
+    rounding_ = {step_ms, sum_ml};
   }
   totals_.added_ml += rounding_.sum_ml;
-  const auto ml_per_m3s = static_cast<float>(step_ms * 1000);
   inflows_.visit_series_flows((time_ms + step_ms / 2.0) / 1000, [&](uint32_t node, double flow_m3s) {
     exchange(layout_.store_by_node[node], round_to_integer(flow_m3s * ml_per_m3s));
   });
@@ -37,11 +40,11 @@ std::span<const int64_t> Intakes::begin_step(int64_t time_ms, int64_t step_ms) {
   return step_volumes_ml_;
 }
 
-void Intakes::round_step_volumes(int64_t step_ms) {
+int64_t Intakes::round_step_volumes(Slice slice, float ml_per_m3s) {
   const std::span<const float> flows_m3s = inflows_.get_steady_flows_m3s();
-  const auto ml_per_m3s = static_cast<float>(step_ms * 1000);
+  const size_t end = std::min(stores_.get_end(slice), remainders_ml_.size());
   int64_t sum_ml = 0;
-  for (size_t store = 0; store < remainders_ml_.size(); ++store) {
+  for (size_t store = stores_.get_begin(slice); store < end; ++store) {
     const float exact_ml =
         std::max(flows_m3s[layout_.node_by_store[store]], 0.0F) * ml_per_m3s + remainders_ml_[store];
     const auto rounded_ml = static_cast<int64_t>(exact_ml);
@@ -49,7 +52,7 @@ void Intakes::round_step_volumes(int64_t step_ms) {
     step_volumes_ml_[store] = rounded_ml;
     sum_ml += rounded_ml;
   }
-  rounding_ = {step_ms, sum_ml};
+  return sum_ml;
 }
 
 void Intakes::exchange(uint32_t store, int64_t volume_ml) {

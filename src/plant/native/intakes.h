@@ -23,7 +23,7 @@ class Intakes {
 
   // Applies the time series and the withdrawals. Returns the step's steady inflows by store, which it has
   // counted and which the caller must add.
-  [[nodiscard]] std::span<const int64_t> begin_step(int64_t time_ms, int64_t step_ms);
+  [[nodiscard]] std::span<const int64_t> begin_step(int64_t time_ms, int64_t step_ms, const SliceRunner& runner);
 
   int64_t get_added_ml() const { return totals_.added_ml; }
   int64_t get_withdrawn_ml() const { return totals_.withdrawn_ml; }
@@ -53,13 +53,14 @@ class Intakes {
     int64_t withdrawn_ml = 0;
   };
 
-  void round_step_volumes(int64_t step_ms);
+  // Returns their sum.
+  int64_t round_step_volumes(Slice slice, float ml_per_m3s);
   void exchange(uint32_t store, int64_t volume_ml);
 
   const LateralInflows& inflows_;
   const Layout& layout_;
   Stores& stores_;
-  std::vector<float> remainders_ml_;  // Carried over, so that a flow under 1 ml a step is not lost.
+  AlignedVector<float> remainders_ml_;  // Carried over, so that a flow under 1 ml a step is not lost.
   AlignedVector<int64_t> step_volumes_ml_;
   Rounding rounding_;
   std::vector<Withdrawal> withdrawals_;

@@ -36,7 +36,7 @@ class Solver final : public Hydraulics {
   }
   void release_link(uint32_t link) override { settings_.release(link); }
 
-  std::span<const float> get_node_depths_m() const override { return node_depths_m_; }
+  NodeDepths get_node_depths_m() const override { return {stores_.get_depths_m(), layout_.store_by_node}; }
   std::span<const float> get_link_settings() const override { return settings_.get_settings(); }
   std::span<const int64_t> get_node_outflows_ml() const override { return discharges_.get_outflows_ml(); }
   std::span<const uint32_t> get_discharging_nodes() const override { return discharges_.get_nodes(); }
@@ -73,7 +73,6 @@ class Solver final : public Hydraulics {
   void move_water(const LinkArrays& links, std::span<const int64_t> intakes_ml);
   void bring_stores_into_range();
   void apply_setting(uint32_t link);
-  void publish_depths();
   int64_t sum_storage_ml() const;
 
   StateHeader make_state_header() const;
@@ -101,7 +100,6 @@ class Solver final : public Hydraulics {
   int64_t time_ms_ = 0;
   int64_t next_interval_ms_ = 0;
   int64_t initial_storage_ml_ = 0;
-  std::vector<float> node_depths_m_;
 
   SliceRunner runner_;
   std::vector<SliceResult> slice_results_;
@@ -127,8 +125,7 @@ Solver::Solver(const City& city, const NativeOptions& options)
       losses_(city.model, sections_, layout_, stores_),
       discharges_(city.model, layout_, stores_),
       rules_({city.model, sections_, layout_, stores_, transfers_, settings_, lateral_inflows_}, settings_,
-             step_ms_),
-      node_depths_m_(city.model.nodes.size()) {}
+             step_ms_) {}
 
 void Solver::warm_up(WorkerPool* pool) {
   select_threads(pool);
@@ -145,7 +142,6 @@ void Solver::warm_up(WorkerPool* pool) {
   intakes_.reset_totals();
   discharges_.reset_totals();
   initial_storage_ml_ = sum_storage_ml();
-  publish_depths();
 }
 
 void Solver::advance(int64_t duration_ms, WorkerPool* pool) {
@@ -154,7 +150,6 @@ void Solver::advance(int64_t duration_ms, WorkerPool* pool) {
   for (const int64_t end_ms = time_ms_ + duration_ms; time_ms_ < end_ms;) {
     run_step(std::min(step_ms_, end_ms - time_ms_));
   }
-  publish_depths();
 }
 
 void Solver::run_step(int64_t step_ms) {
@@ -168,7 +163,7 @@ void Solver::run_step(int64_t step_ms) {
   discharges_.update_stages(time_ms_ + step_ms);
   const LinkArrays links = transfers_.get_arrays(step_ms);
   update_flows(links);
-  move_water(links, intakes_.begin_step(time_ms_, step_ms));
+  move_water(links, intakes_.begin_step(time_ms_, step_ms, runner_));
   bring_stores_into_range();
   discharges_.collect_outfalls(lateral_inflows_);
   time_ms_ += step_ms;
@@ -183,19 +178,25 @@ void Solver::begin_interval() {
 
 void Solver::update_flows(const LinkArrays& links) {
   conduits_.update_coefficients(links);
-  runner_.run([&](Slice slice) {
+  runner_.run([this, links, time_ms = time_ms_](Slice slice) {
     conduits_.update_flows(slice, links);
     orifices_.update_flows(slice, links);
-    structures_.update_flows(slice, links, time_ms_);
+    structures_.update_flows(slice, links, time_ms);
   });
   transfers_.plant_bugs();
 }
 
 void Solver::move_water(const LinkArrays& links, std::span<const int64_t> intakes_ml) {
   stores_.begin_step();
-  runner_.run([&](Slice slice) {
-    transfers_.apply(slice, links, intakes_ml);
-    stores_.update_depths(slice, slice_results_[slice.index].out_of_range_stores);
+  // The volumes of a part stay in the level 1 cache from their first transfer to their depths.
+  constexpr size_t kPartStoreCount = 400;
+  const size_t part_count = layout_.get_store_count() / runner_.slice_count / kPartStoreCount + 1;
+  runner_.run([this, links, intakes_ml, part_count](Slice slice) {
+    for (size_t index = 0; index < part_count; ++index) {
+      const Slice part = slice.get_part(index, part_count);
+      transfers_.apply(part, links, intakes_ml);
+      stores_.update_depths(part, slice_results_[slice.index].out_of_range_stores);
+    }
   });
 }
 
@@ -222,15 +223,6 @@ void Solver::apply_setting(uint32_t link) {
   } else if (slot < layout_.first_structure_slot) {
     orifices_.set_setting(link, settings_.get_setting(link));
   }
-}
-
-void Solver::publish_depths() {
-  runner_.run([&](Slice slice) {
-    const size_t end_node = slice.get_end(node_depths_m_.size());
-    for (size_t node = slice.get_begin(node_depths_m_.size()); node < end_node; ++node) {
-      node_depths_m_[node] = stores_.get_depth_m(layout_.store_by_node[node]);
-    }
-  });
 }
 
 void Solver::select_threads(WorkerPool* pool) {
@@ -264,7 +256,6 @@ void Solver::transfer_state(auto& archive) {
   archive.transfer(time_ms_);
   archive.transfer(next_interval_ms_);
   archive.transfer(initial_storage_ml_);
-  archive.transfer(node_depths_m_);
   stores_.transfer_state(archive);
   transfers_.transfer_state(archive);
   settings_.transfer_state(archive);

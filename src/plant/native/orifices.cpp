@@ -21,7 +21,8 @@ float compute_flap_head_fraction(float froude_number) {
 Orifices::Orifices(const Model& model, const Sections& sections, const Layout& layout, const Kernels& kernels)
     : layout_(layout),
       kernels_(kernels),
-      blocks_((layout.first_structure_slot - layout.first_orifice_slot) / kLaneCount) {
+      blocks_((layout.first_structure_slot - layout.first_orifice_slot) / kLaneCount),
+partition_(layout.partition_links(model, blocks_.size(), [&](size_t block) { return layout.first_orifice_slot + block * kLaneCount; })) {
   for (size_t index = 0; index < blocks_.size() * kLaneCount; ++index) {
     OrificeBlock& block = blocks_[index / kLaneCount];
     const size_t lane = index % kLaneCount;
@@ -73,8 +74,8 @@ void Orifices::set_setting(uint32_t link, float setting) {
 }
 
 void Orifices::update_flows(Slice slice, const LinkArrays& links) const {
-  const size_t first_block = slice.get_begin(blocks_.size());
-  kernels_.update_orifices(blocks_.data() + first_block, slice.get_end(blocks_.size()) - first_block, links,
+  const size_t first_block = partition_.get_begin(slice);
+  kernels_.update_orifices(blocks_.data() + first_block, partition_.get_end(slice) - first_block, links,
                            layout_.first_orifice_slot + first_block * kLaneCount);
 }
 

@@ -36,6 +36,7 @@ class Orifices {
   const Layout& layout_;
   const Kernels& kernels_;
   std::vector<OrificeBlock> blocks_;
+  Partition partition_;
   std::vector<Opening> openings_;
 };
 

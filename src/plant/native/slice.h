@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <new>
-#include <span>
 #include <vector>
 
 #include "support/worker_pool.h"
@@ -16,11 +15,8 @@ struct Slice {
 
   size_t get_begin(size_t item_count) const { return item_count * index / count; }
   size_t get_end(size_t item_count) const { return item_count * (index + 1) / count; }
-
-  template <typename Item>
-  std::span<const Item> select(const std::vector<Item>& items) const {
-    return {items.data() + get_begin(items.size()), items.data() + get_end(items.size())};
-  }
+  // One of `part_count` consecutive parts that together cover this slice.
+  Slice get_part(size_t part, size_t part_count) const { return {index * part_count + part, count * part_count}; }
 };
 
 // Runs a phase in `slice_count` slices, each on its own thread of `pool`, and waits for all.

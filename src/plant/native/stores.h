@@ -22,13 +22,16 @@ class Stores {
   std::span<int64_t> get_volumes_ml() { return volumes_ml_; }
   std::span<const int64_t> get_volumes_ml() const { return volumes_ml_; }
   const StoreSignal* get_signals() const { return signals_.data(); }
+  std::span<const float> get_depths_m() const { return depths_m_; }
   float get_depth_m(uint32_t store) const { return depths_m_[store]; }
   // The gain of volume in the last step.
   float get_net_inflow_m3(uint32_t store) const { return volumes_m3_[store] - previous_volumes_m3_[store]; }
   // Above this volume the store floods.
   int64_t get_capacity_ml(uint32_t store) const { return ranges_[store].capacity_ml; }
   bool is_outfall(uint32_t store) const { return ranges_[store].count == 0; }
-  size_t get_block_count() const { return blocks_.size(); }
+  // A slice's stores are whole blocks.
+  size_t get_begin(Slice slice) const { return slice.get_begin(blocks_.size()) * kLaneCount; }
+  size_t get_end(Slice slice) const { return slice.get_end(blocks_.size()) * kLaneCount; }
 
   // For the initial state; call settle() afterwards.
   void fill_to_depth(uint32_t store, double depth_m);

@@ -29,8 +29,10 @@ float compute_outlet_flow_m3s(const Model& model, const Outlet& outlet, float he
 }
 
 void commit_flow(uint32_t slot, float flow_m3s, const LinkArrays& links) {
+  const int64_t transfer_ml = round_to_integer(flow_m3s * links.ml_per_m3s);
   links.flows_m3s[slot] = flow_m3s;
-  links.from_transfers_ml[slot] = links.to_transfers_ml[slot] = round_to_integer(flow_m3s * links.ml_per_m3s);
+  links.from_transfers_ml[slot] = links.to_transfers_ml[slot] = transfer_ml;
+  links.totals_ml[slot] += transfer_ml;
 }
 
 }  // namespace
@@ -50,6 +52,8 @@ Structures::Structures(const Model& model, const Layout& layout, const Stores& s
                            static_cast<float>(crest_m - model.nodes[link.to_node].invert_m),
                            get_flow_range(model, link)});
   }
+  pump_partition_ = layout.partition_links(model, pumps_.size(), [&](size_t index) { return pumps_[index].slot; });
+  regulator_partition_ = layout.partition_links(model, regulators_.size(), [&](size_t index) { return regulators_[index].slot; });
 }
 
 void Structures::add_pump(uint32_t slot, uint32_t link_index) {
@@ -86,13 +90,16 @@ void Structures::add_pump(uint32_t slot, uint32_t link_index) {
 }
 
 void Structures::update_flows(Slice slice, const LinkArrays& links, int64_t time_ms) {
-  for (const Pump& pump : slice.select(pumps_)) {
+  for (const Pump& pump : pump_partition_.select(slice, pumps_)) {
     switch_by_depth(pump, stores_.get_depth_m(links.from_stores[pump.slot]), time_ms);
     const bool is_on = settings_.get_setting(pump.link) > 0;
-    commit_flow(pump.slot,
-                is_on ? relax_flow(links.flows_m3s[pump.slot], compute_pump_demand(pump, links)) : 0, links);
+    if (is_on) {
+      commit_flow(pump.slot, relax_flow(links.flows_m3s[pump.slot], compute_pump_demand(pump, links)), links);
+    } else if (links.flows_m3s[pump.slot] != 0) {
+      commit_flow(pump.slot, 0, links);
+    }
   }
-  for (const Regulator& regulator : slice.select(regulators_)) {
+  for (const Regulator& regulator : regulator_partition_.select(slice, regulators_)) {
     // A flap gate bounds the flow, not the demand. Dropping a relaxed flow to 0 at once would be a water
     // hammer.
     const float flow_m3s =

@@ -66,6 +66,8 @@ class Structures {
   std::vector<Pump> pumps_;
   std::vector<RatingPoint> rating_points_;
   std::vector<Regulator> regulators_;
+  Partition pump_partition_;
+  Partition regulator_partition_;
 };
 
 }  // namespace stormmesh::native

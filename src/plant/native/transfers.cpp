@@ -36,14 +36,18 @@ leaving_slots_(entering_slots_),
       add_end(slot, to_store, entering_slots_[to_store], other_to_ends_);
     }
   }
-  std::ranges::stable_sort(other_from_ends_, {}, &LinkEnd::store);
-  std::ranges::stable_sort(other_to_ends_, {}, &LinkEnd::store);
+  const auto partition_ends = [&](std::vector<LinkEnd>& ends) {
+    std::ranges::stable_sort(ends, {}, &LinkEnd::store);
+    return Partition(layout.get_store_count(), ends.size(), [&](size_t index) { return ends[index].store; });
+  };
+  from_partition_ = partition_ends(other_from_ends_);
+  to_partition_ = partition_ends(other_to_ends_);
 }
 
 LinkArrays Transfers::get_arrays(int64_t step_ms) {
   return {layout_.from_stores.data(), layout_.to_stores.data(),          stores_.get_signals(),
           flows_m3s_.data(),          from_transfers_ml_.data(),         to_transfers_ml_.data(),
-          middle_volumes_ml_.data(),  static_cast<float>(step_ms * 1000)};
+          middle_volumes_ml_.data(), totals_ml_.data(),  static_cast<float>(step_ms * 1000)};
 }
 
 int64_t Transfers::sum_middle_volumes_ml() const {
@@ -68,29 +72,14 @@ void Transfers::plant_bugs() {
 }
 
 void Transfers::apply(Slice slice, const LinkArrays& links, std::span<const int64_t> intakes_ml) {
-  const auto first_store = static_cast<uint32_t>(slice.get_begin(stores_.get_block_count()) * kLaneCount);
-  const auto end_store = static_cast<uint32_t>(slice.get_end(stores_.get_block_count()) * kLaneCount);
-  const auto select_ends = [&](const std::vector<LinkEnd>& ends) {
-    return std::span(std::ranges::lower_bound(ends, first_store, {}, &LinkEnd::store),
-                     std::ranges::lower_bound(ends, end_store, {}, &LinkEnd::store));
-  };
   int64_t* volumes_ml = stores_.get_volumes_ml().data();
-  const int64_t* from_transfers_ml = from_transfers_ml_.data();
-  const int64_t* to_transfers_ml = to_transfers_ml_.data();
   kernels_.add_inflows(volumes_ml, {intakes_ml.data(), entering_slots_.data(), leaving_slots_.data()}, links,
-                       first_store, end_store);
-  for (const auto [slot, store] : select_ends(other_from_ends_)) {
-    volumes_ml[store] -= from_transfers_ml[slot];
+                       stores_.get_begin(slice), stores_.get_end(slice));
+  for (const auto [slot, store] : from_partition_.select(slice, other_from_ends_)) {
+    volumes_ml[store] -= links.from_transfers_ml[slot];
   }
-  for (const auto [slot, store] : select_ends(other_to_ends_)) {
-    volumes_ml[store] += to_transfers_ml[slot];
-  }
-
-  const size_t first_slot = layout_.first_orifice_slot;
-  const size_t slot_count = layout_.get_slot_count() - first_slot;
-  const size_t end_slot = first_slot + slice.get_end(slot_count);
-  for (size_t slot = first_slot + slice.get_begin(slot_count); slot < end_slot; ++slot) {
-    totals_ml_[slot] += to_transfers_ml[slot];
+  for (const auto [slot, store] : to_partition_.select(slice, other_to_ends_)) {
+    volumes_ml[store] += links.to_transfers_ml[slot];
   }
 }
 

@@ -60,6 +60,8 @@ class Transfers {
   std::vector<uint32_t> leaving_slots_;
   std::vector<LinkEnd> other_from_ends_;  // These two ascend by store.
   std::vector<LinkEnd> other_to_ends_;
+  Partition from_partition_;
+  Partition to_partition_;
   AlignedVector<float> flows_m3s_;
   AlignedVector<int64_t> from_transfers_ml_;
   AlignedVector<int64_t> to_transfers_ml_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <fstream>
 #include <map>
 #include <utility>
@@ -38,8 +39,10 @@ class SwmmHydraulics final : public Hydraulics {
         units_(get_unit_scales(model_.options.flow_units)),
         drivable_links_(std::move(drivable_links)),
         depths_m_(model_.nodes.size()),
+ depth_indices_(model_.nodes.size()),
         outflows_ml_(model_.nodes.size()),
         settings_(model_.links.size()) {
+    std::iota(depth_indices_.begin(), depth_indices_.end(), 0);
     for (uint32_t link = 0; link < model_.links.size(); ++link) {
       if (model_.links[link].kind != LinkKind::kConduit) {
         regulators_.push_back(link);
@@ -78,7 +81,7 @@ class SwmmHydraulics final : public Hydraulics {
   }
   void release_link(uint32_t link) override { get_driver(link).release_link(); }
 
-  std::span<const float> get_node_depths_m() const override { return depths_m_; }
+  NodeDepths get_node_depths_m() const override { return {depths_m_, depth_indices_}; }
   std::span<const float> get_link_settings() const override { return settings_; }
   std::span<const int64_t> get_node_outflows_ml() const override { return outflows_ml_; }
   std::span<const uint32_t> get_discharging_nodes() const override { return discharging_nodes_; }
@@ -244,6 +247,7 @@ class SwmmHydraulics final : public Hydraulics {
   int64_t time_ms_ = 0;
   int64_t initial_storage_ml_ = 0;
   std::vector<float> depths_m_;
+  std::vector<uint32_t> depth_indices_;
   std::vector<int64_t> outflows_ml_;
   std::vector<uint32_t> discharging_nodes_;
   std::vector<float> settings_;

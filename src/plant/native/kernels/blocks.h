@@ -141,6 +141,7 @@ struct LinkArrays {
   int64_t* from_transfers_ml;
   int64_t* to_transfers_ml;
   int64_t* middle_volumes_ml;
+  int64_t* totals_ml;  // The sum of the transfers. Conduits keep none.
   float ml_per_m3s;  // The step's length in microseconds.
 };
 

@@ -70,6 +70,7 @@ inline FlowDemand compute_orifice_demand(OrificeLanes lanes, const OrificeHeads&
         const LongPair transfer = commit_flows(lanes, step.demand, links);
         store_longs(links.from_transfers_ml + lanes.slot, transfer);
         store_longs(links.to_transfers_ml + lanes.slot, transfer);
+store_longs(links.totals_ml + lanes.slot, load_longs(links.totals_ml + lanes.slot) + transfer);
       });
 }
 
