@@ -13,8 +13,8 @@ namespace stormmesh::cluster {
 namespace {
 
 constexpr int64_t kRetryPeriodUs = 100'000;
-// Covers a restart of the historian.
-constexpr int64_t kAnswerTimeoutUs = 10'000'000;
+// Covers a restart of the historian, and two cycles of a gateway in real time.
+constexpr int64_t kAnswerTimeoutUs = 15'000'000;
 constexpr size_t kMaxNameBytes = 1000;
 constexpr double kMaxOverrideS = 365 * 86'400;
 
@@ -63,15 +63,16 @@ OrderSubmission make_submission(const OperatorOrder& order) {
 
 OrderReceipt send_order(const std::filesystem::path& run_directory, const OperatorOrder& order,
                         std::chrono::milliseconds acknowledgement_timeout) {
-  const OrderSubmission submission = make_submission(order);
+  OrderSubmission submission = make_submission(order);
   MessagePort port = connect_to_historian(StatePaths(run_directory));
   const int64_t start_us = read_monotonic_us();
   std::optional<OrderAnswer> answer;
   const auto is_done = [&] {
     const int64_t elapsed_us = read_monotonic_us() - start_us;
-    return answer ? !answer->refusal.empty() || answer->state != OrderState::kPending ||
-                        elapsed_us / 1000 >= acknowledgement_timeout.count()
-                  : elapsed_us >= kAnswerTimeoutUs;
+    if (answer && answer->is_replicated) {
+      return answer->state != OrderState::kPending || elapsed_us / 1000 >= acknowledgement_timeout.count();
+    }
+    return (answer && !answer->refusal.empty()) || elapsed_us >= kAnswerTimeoutUs;
   };
   for (int64_t retry_us = 0; !is_done();) {
     if (read_monotonic_us() >= retry_us) {
@@ -82,6 +83,8 @@ OrderReceipt send_order(const std::filesystem::path& run_directory, const Operat
     port.get_socket().wait_readable(retry_us - read_monotonic_us());
     port.receive([&](const ReceivedMessage& message) {
       if (auto received = deserialise_value<OrderAnswer>(message.bytes); received.nonce == submission.nonce) {
+        submission.replicated_order_id =
+            received.is_replicated ? received.order_id : submission.replicated_order_id;
         answer = std::move(received);
       }
     });
@@ -93,6 +96,12 @@ OrderReceipt send_order(const std::filesystem::path& run_directory, const Operat
   }
   if (!answer->refusal.empty()) {
     throw InputError("order refused: " + answer->refusal);
+  }
+  if (!answer->is_replicated) {
+    throw std::runtime_error(
+        fmt::format("order {} is pending, but no gateway confirmed a copy within {} s, so it would be lost "
+                    "with the historian's disk; send it again",
+                    answer->order_id, kAnswerTimeoutUs / 1'000'000));
   }
   return {answer->order_id, answer->state};
 }

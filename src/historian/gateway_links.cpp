@@ -5,13 +5,19 @@
 #include "support/random.h"
 
 namespace stormmesh {
+namespace {
+
+// About half of the smallest spool.
+constexpr uint8_t kCongestedCreditCount = 64;
+
+}  // namespace
 
 // Sites remember recent serials across the historian's restarts, so each boot starts elsewhere.
 GatewayLinks::GatewayLinks(const Catalogue& catalogue, const HistorianOptions& options)
     : options_(options), next_serial_(static_cast<uint32_t>(derive_seed(options.boot_id, 0))) {
   for (size_t site = 0; site < catalogue.size(); ++site) {
     if (catalogue[site].is_gateway) {
-      links_.emplace(site, Link{});
+      links_.emplace(site, Link{ReceiveWindow(site)});
     }
   }
 }
@@ -23,6 +29,7 @@ void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> me
   if (entry == links_.end() || !frame.is_valid() || !entry->second.window.synchronise(frame.get_header())) {
     return;
   }
+  has_congested_gateway_ = has_congested_gateway_ || frame.get_header().credit_count < kCongestedCreditCount;
   Link& link = entry->second;
   while (const std::optional<LinkItem> item = frame.read_item()) {
     if (link.window.is_expected(item->index)) {
@@ -34,10 +41,17 @@ void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> me
   send_acknowledgement(gateway, link);
 }
 
+void GatewayLinks::begin_commit() {
+  for (auto& [gateway, link] : links_) {
+    link.marked_count = link.received_count;
+  }
+  has_congested_gateway_ = false;
+}
+
 void GatewayLinks::acknowledge_commit() {
   for (auto& [gateway, link] : links_) {
-    if (link.committed_count != link.received_count) {
-      link.committed_count = link.received_count;
+    if (link.committed_count != link.marked_count) {
+      link.committed_count = link.marked_count;
       send_acknowledgement(gateway, link);
     }
   }
@@ -47,13 +61,21 @@ void GatewayLinks::send_acknowledgement(SiteIndex gateway, const Link& link) con
   std::array<uint8_t, kMaxDownlinkSize> message{};
   LinkFrameWriter frame(
       {0, kNoSite, options_.boot_id, link.committed_count, link.received_count, kMaxCreditCount}, message);
-  frame.add_acknowledgement(link.window.make_acknowledgement(gateway));
+  frame.add_acknowledgement(link.window.get_acknowledgement());
   options_.send_to_gateway(gateway, frame.get_frame());
 }
 
 void GatewayLinks::send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body) {
+  send_to_gateways(gateway, {next_serial_++, kNoRoute, gateway != kNoSite, body});
+}
+
+void GatewayLinks::send_copy_request(const SignedOrder& order) {
+  send_to_gateways(kNoSite, {.serial = next_serial_++, .hop_limit = 0, .body = order});
+}
+
+void GatewayLinks::send_to_gateways(SiteIndex gateway, const Downlink& downlink) const {
   std::array<uint8_t, kMaxDownlinkSize> message{};
-  const size_t size = encode_downlink({next_serial_++, kNoRoute, gateway != kNoSite, body}, message);
+  const size_t size = encode_downlink(downlink, message);
   for (const auto& [site, link] : links_) {
     if (gateway == kNoSite || site == gateway) {
       options_.send_to_gateway(site, std::span(message).first(size));

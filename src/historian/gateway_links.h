@@ -21,24 +21,33 @@ class GatewayLinks {
 
   // Passes each new item to `handle_item`, and confirms its receipt.
   void handle_message(SiteIndex gateway, std::span<const uint8_t> message, const ItemHandler& handle_item);
-  // Tells the gateways that every item received so far is durable.
+  // Marks the items received so far as those of the next commit.
+  void begin_commit();
+  // Tells the gateways that the marked items are durable.
   void acknowledge_commit();
+  // Whether a gateway has been short of room since the last begin_commit.
+  bool has_congested_gateway() const { return has_congested_gateway_; }
 
   // Floods the sites that route through `gateway`, or the whole city if it is kNoSite.
   void send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body);
+  // Asks every gateway to log a copy.
+  void send_copy_request(const SignedOrder& order);
 
  private:
   // The counts stand in for the indices of a relay's spool.
   struct Link {
     ReceiveWindow window;
     uint32_t received_count = 0;
+    uint32_t marked_count = 0;
     uint32_t committed_count = 0;
   };
 
   void send_acknowledgement(SiteIndex gateway, const Link& link) const;
+  void send_to_gateways(SiteIndex gateway, const Downlink& downlink) const;
 
   const HistorianOptions& options_;
   uint32_t next_serial_;
+  bool has_congested_gateway_ = false;
   std::map<SiteIndex, Link> links_;
 };
 

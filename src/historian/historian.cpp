@@ -3,15 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
+#include <future>
 #include <utility>
 
+#include "historian/archive.h"
 #include "historian/gateway_links.h"
-#include "historian/order_queue.h"
-#include "historian/resend_scheduler.h"
-#include "historian/schema.h"
-#include "historian/site_log.h"
-#include "historian/status_table.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
@@ -19,19 +15,6 @@ namespace {
 
 // A site's ring holds its orders for at least a week.
 constexpr int64_t kMaxOverrideMs = int64_t{7} * 24 * 3600 * 1000;
-
-struct SiteState {
-  SiteLog log;
-  SiteIndex gateway = kNoSite;  // That it was last heard through.
-  RecordKey claimed_key;        // From a status since the last commit.
-  bool is_changed = false;
-};
-
-Database open_database(const std::filesystem::path& path, const Catalogue& catalogue) {
-  Database database(path, Database::Access::kReadWrite);
-  prepare_database(database, catalogue);
-  return database;
-}
 
 void validate_order(const Catalogue& catalogue, const OrderRequest& request) {
   if (request.site >= catalogue.size() ||
@@ -55,98 +38,62 @@ void validate_order(const Catalogue& catalogue, const OrderRequest& request) {
   }
 }
 
-// Commands are far more frequent than statuses, so they keep the dashboard's positions current.
-void apply_command(std::optional<Status>& status, const Record& command) {
-  if (status && command.time_ms >= status->time_ms && command.asset < status->actuator_count &&
-      command.value >= 0 && command.value <= 1) {
-    status->position_percents[command.asset] = std::lround(command.value * 100);
-  }
-}
-
 }  // namespace
 
 class Historian::Implementation {
  public:
   Implementation(const std::filesystem::path& path, Catalogue site_catalogue, HistorianOptions boot_options)
-      : catalogue(std::move(site_catalogue)),
-        options(std::move(boot_options)),
-        database(open_database(path, catalogue)) {
-    std::vector<std::vector<int64_t>> totals_ml = read_totals_ml(database);
-    sites.reserve(rows.size());
-    for (size_t site = 0; site < rows.size(); ++site) {
-      sites.push_back({SiteLog(site, store, std::move(totals_ml[site]), rows[site].final_epoch)});
-    }
+      : catalogue(std::move(site_catalogue)), options(std::move(boot_options)), archive_(path, catalogue) {
+    update_downlink_work();
   }
 
-  void handle_item(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> item) {
-    WireReader reader(item);
-    const ItemHeader header = read_item_header(reader);
-    if (!reader.is_valid() || header.origin >= sites.size()) {
+  // The only way to the archive. It waits for the writer, so no result depends on the writer's speed.
+  Archive& await_archive() {
+    if (writer_.valid()) {
+      writer_.get();
+    }
+    return archive_;
+  }
+
+  void store_received_items(int64_t now_ms) {
+    Archive& archive = await_archive();
+    stored_items_.swap(received_items);
+    received_items.clear();
+    if (stored_items_.empty()) {
       return;
     }
-    SiteState& site = sites[header.origin];
-    if (!std::exchange(site.is_changed, true)) {
-      changed_sites.push_back(header.origin);
-    }
-    site.gateway = gateway;
-    StatusRow& row = rows[header.origin];
-    row.last_heard_ms = now_ms;
-    if (header.type == ItemType::kRecords) {
-      handle_records(site, row, reader);
-    } else if (header.type == ItemType::kStatus) {
-      handle_status(site, row, reader);
-    } else if (const Absence absence = read_absence(reader); reader.is_valid()) {
-      site.log.add_absence(absence);
+    const auto store_items = [this, &archive, now_ms] { archive.store_items(now_ms, stored_items_); };
+    if (options.uses_writer_thread) {
+      writer_ = std::async(std::launch::async, store_items);
+    } else {
+      store_items();
     }
   }
 
-  void handle_records(SiteState& site, StatusRow& row, WireReader& reader) {
-    RecordBatchReader batch(reader);
-    while (const std::optional<Record> record = batch.read_record()) {
-      site.log.add_record(*record);
-      if (record->kind == RecordKind::kCommand) {
-        apply_command(row.status, *record);
-      } else if (record->kind == RecordKind::kOrder && record->key > site.log.get_last_key()) {
-        orders.stop_sending(parse_order_record(*record).id);
-      }
-    }
+  void update_downlink_work() {
+    Archive& archive = await_archive();
+    has_downlink_work = archive.get_orders().has_pending_orders() || archive.get_resends().has_requests();
   }
 
-  static void handle_status(SiteState& site, StatusRow& row, WireReader& reader) {
-    const Status status = read_status(reader);
-    if (reader.is_valid() && (!row.status || status.time_ms >= row.status->time_ms)) {
-      row.status = status;
-      site.claimed_key = status.acknowledged_key;
-    }
-  }
-
-  void store_site(int64_t now_ms, SiteIndex index) {
-    SiteState& site = sites[index];
-    const LogChanges changes = site.log.store_records(store);
-    for (const uint16_t totaliser : changes.moved_totalisers) {
-      update_total.run(site.log.get_totals_ml()[totaliser], index, totaliser);
-    }
-    if (changes.has_lost_disk) {
-      orders.reissue_orders(now_ms, index);
-    }
-    for (const Record& record : changes.order_records) {
-      store.flush();
-      orders.acknowledge(index, record, store);
-    }
-    rows[index].final_epoch = site.log.get_final_epoch();
-    rows[index].is_complete = site.log.is_complete();
-    resends.update_site(index, site.gateway, site.log.get_last_key(), std::exchange(site.claimed_key, {}));
-    site.is_changed = false;
+  // Throws if the writer has failed.
+  void finish_commit() {
+    update_downlink_work();
+    links.acknowledge_commit();
   }
 
   // The sites' flood queues hold one order a cycle.
-  void send_due_order(int64_t now_ms) {
+  void send_due_orders(int64_t now_ms) {
     if (now_ms < next_order_ms) {
       return;
     }
-    if (const std::optional<OrderAttempt> attempt = orders.take_due_order(now_ms)) {
+    Archive& archive = await_archive();
+    for (const Order& order : archive.get_orders().take_due_copies(now_ms)) {
+      links.send_copy_request({order, sign_order(options.order_key, order)});
+      next_order_ms = now_ms + kSamplePeriod.count();
+    }
+    if (const std::optional<OrderAttempt> attempt = archive.get_orders().take_due_order(now_ms)) {
       // A retry floods the whole city, which finds any path that is left.
-      links.send_downlink(attempt->is_first ? sites[attempt->order.site].gateway : kNoSite,
+      links.send_downlink(attempt->is_first ? archive.get_gateway(attempt->order.site) : kNoSite,
                           SignedOrder{attempt->order, sign_order(options.order_key, attempt->order)});
       next_order_ms = now_ms + kSamplePeriod.count();
     }
@@ -154,89 +101,97 @@ class Historian::Implementation {
 
   const Catalogue catalogue;
   const HistorianOptions options;
-  Database database;
-  RecordStore store{database, catalogue.size()};
-  std::vector<StatusRow> rows = read_status_rows(database);
-  Statement update_total{database, "UPDATE totalisers SET total_ml = ? WHERE site_id = ? AND asset_id = ?"};
-  OrderQueue orders{database};
   GatewayLinks links{catalogue, options};
-  ResendScheduler resends;
-  std::vector<SiteState> sites;
-  std::vector<SiteIndex> changed_sites;
+  std::vector<ReceivedItem> received_items;
+  bool has_downlink_work = false;  // As of the last finished commit or order, so that a tick need not wait.
   int64_t next_order_ms = 0;
   int64_t next_resend_ms = 0;
+
+ private:
+  Archive archive_;
+  std::vector<ReceivedItem> stored_items_;
+  std::future<void> writer_;  // Last, because its destructor waits for a thread that uses the others.
 };
 
 Historian::Historian(const std::filesystem::path& path, Catalogue catalogue, HistorianOptions options)
     : implementation_(std::make_unique<Implementation>(path, std::move(catalogue), std::move(options))) {}
 
-Historian::~Historian() { seal_database(implementation_->database); }
+Historian::~Historian() = default;
 
 void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> message) {
-  implementation_->links.handle_message(gateway, message, [&](std::span<const uint8_t> item) {
-    implementation_->handle_item(now_ms, gateway, item);
+  implementation_->links.handle_message(gateway, message, [&](std::span<const uint8_t> bytes) {
+    ReceivedItem& item = implementation_->received_items.emplace_back(
+        ReceivedItem{now_ms, gateway, static_cast<uint8_t>(bytes.size())});
+    std::ranges::copy(bytes, item.bytes.begin());
   });
 }
 
 void Historian::commit(int64_t now_ms) {
-  Implementation& state = *implementation_;
-  if (!state.changed_sites.empty()) {
-    Transaction transaction(state.database);
-    std::ranges::sort(state.changed_sites);
-    for (const SiteIndex site : state.changed_sites) {
-      state.store_site(now_ms, site);
-    }
-    write_status_rows(state.database, state.rows, state.changed_sites);
-    state.changed_sites.clear();
-    state.store.flush();
-    transaction.commit();
-  }
-  state.links.acknowledge_commit();
+  begin_commit(now_ms);
+  implementation_->finish_commit();
+}
+
+void Historian::begin_commit(int64_t now_ms) {
+  implementation_->finish_commit();
+  implementation_->links.begin_commit();
+  implementation_->store_received_items(now_ms);
+}
+
+bool Historian::is_commit_awaited() const {
+  return implementation_->has_downlink_work || implementation_->links.has_congested_gateway();
 }
 
 void Historian::handle_tick(int64_t now_ms) {
   Implementation& state = *implementation_;
-  state.send_due_order(now_ms);
+  if (!state.has_downlink_work) {
+    return;
+  }
+  state.send_due_orders(now_ms);
   if (now_ms >= state.next_resend_ms) {
-    state.resends.send_requests(now_ms, state.links);
+    state.await_archive().get_resends().send_requests(now_ms, state.links);
     state.next_resend_ms = now_ms + kSamplePeriod.count();
   }
 }
 
 uint32_t Historian::submit_order(int64_t now_ms, const OrderRequest& request) {
-  validate_order(implementation_->catalogue, request);
-  if (request.action == OrderAction::kOverride &&
-      implementation_->orders.is_locked_out(request.site, request.actuator_index)) {
-    throw InputError(fmt::format("{}: the actuator is locked out; release it first",
-                                 implementation_->catalogue[request.site].actuators[request.actuator_index]));
+  Implementation& state = *implementation_;
+  OrderQueue& orders = state.await_archive().get_orders();
+  if (const std::optional<uint32_t> id = orders.find_order_id(request)) {
+    return *id;
   }
-  const uint32_t id = implementation_->orders.submit(now_ms, request);
-  implementation_->send_due_order(now_ms);
+  validate_order(state.catalogue, request);
+  if (request.action == OrderAction::kOverride &&
+      orders.is_locked_out(request.site, request.actuator_index)) {
+    throw InputError(fmt::format("{}: the actuator is locked out; release it first",
+                                 state.catalogue[request.site].actuators[request.actuator_index]));
+  }
+  const uint32_t id = orders.submit(now_ms, request);
+  state.has_downlink_work = true;
+  state.send_due_orders(now_ms);
   return id;
 }
 
 RecordKey Historian::get_last_key(SiteIndex site) const {
-  return implementation_->sites.at(site).log.get_last_key();
+  return implementation_->await_archive().get_log(site).get_last_key();
 }
 
 std::vector<SiteIndex> Historian::list_incomplete_sites() const {
+  const Archive& archive = implementation_->await_archive();
   std::vector<SiteIndex> incomplete;
-  for (size_t site = 0; site < implementation_->sites.size(); ++site) {
-    if (!implementation_->sites[site].log.is_complete()) {
+  for (size_t site = 0; site < implementation_->catalogue.size(); ++site) {
+    if (!archive.get_log(site).is_complete()) {
       incomplete.push_back(site);
     }
   }
   return incomplete;
 }
 
-bool Historian::is_complete() const {
-  return std::ranges::all_of(implementation_->sites,
-                             [](const SiteState& site) { return site.log.is_complete(); });
-}
+bool Historian::is_complete() const { return list_incomplete_sites().empty(); }
 
 void Historian::save_copy(const std::filesystem::path& path) const {
   remove_database(path);
-  Statement(implementation_->database, "VACUUM INTO ?").run(std::filesystem::absolute(path).string());
+  Statement(implementation_->await_archive().get_database(), "VACUUM INTO ?")
+      .run(std::filesystem::absolute(path).string());
 }
 
 void remove_database(const std::filesystem::path& path) {

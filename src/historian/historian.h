@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ struct HistorianOptions {
   OrderKey order_key{};
   // Sends a message of at most 128 bytes to a gateway. Any method below that takes `now_ms` may call it.
   std::function<void(SiteIndex gateway, std::span<const uint8_t> message)> send_to_gateway;
+  // begin_commit returns at once and leaves the transaction to another thread. No result depends on this.
+  bool uses_writer_thread = false;
 };
 
 struct OrderRequest {
@@ -33,6 +36,7 @@ struct OrderRequest {
   float setting = 0;  // Overrides only, as is `duration_ms`.
   int64_t duration_ms = 0;
   std::string author;
+  std::optional<int64_t> request_id;  // Requests with the same one are repeats, and store one order.
 };
 
 // Every `now_ms` is on the I/O clock.
@@ -48,13 +52,19 @@ class Historian {
   // Makes everything received durable in one transaction, then acknowledges it. Readers see it from then
   // on. Call it at least every 10 simulated minutes; it costs nothing when nothing has arrived.
   void commit(int64_t now_ms);
+  // Acknowledges the commit that the last call began, once it is durable, and begins one of everything
+  // received since. Messages can be handled meanwhile; the methods that need the database wait for it.
+  void begin_commit(int64_t now_ms);
+  // Whether orders, a refill or a gateway short of room would gain from an early commit.
+  bool is_commit_awaited() const;
 
   // Sends pending orders and requests for missing records. Call it about every 5 simulated seconds.
   void handle_tick(int64_t now_ms);
 
-  // Stores the order durably and returns its id. It is sent until the site has logged it. Throws InputError
-  // for an unknown actuator, a setting outside 0 to 1, an author that is empty or over 32 bytes, or an
-  // override of an actuator whose last order is a lockout.
+  // Stores the order durably and returns its id. It is sent until the site has logged it, and the gateways
+  // log a copy: see StoredOrder::is_replicated. Throws InputError for an unknown actuator, a setting outside
+  // 0 to 1, an author that is empty or over 32 bytes, or an override of an actuator whose last order is a
+  // lockout.
   uint32_t submit_order(int64_t now_ms, const OrderRequest& request);
 
   // The last key of the site's committed log with no hole before it that a gap record does not cover.

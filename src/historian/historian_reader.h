@@ -70,6 +70,10 @@ struct StoredOrder {
   int64_t submitted_ms = 0;
   OrderState state = OrderState::kPending;
   std::optional<int64_t> acknowledged_ms;  // When the site logged it.
+  bool has_copy = false;                   // A gateway has logged it.
+
+  // Whether the loss of the historian's disk would neither lose it nor matter.
+  bool is_replicated() const { return has_copy || state != OrderState::kPending; }
 };
 
 using RecordVisitor = std::function<void(const StoredRecord&)>;

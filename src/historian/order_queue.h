@@ -21,28 +21,36 @@ class OrderQueue {
 
   // Whether the actuator's last order, pending or not, is a lockout.
   bool is_locked_out(SiteIndex site, uint8_t actuator_index) const;
+  // The id of the stored order with `request.request_id`.
+  std::optional<uint32_t> find_order_id(const OrderRequest& request) const;
+  bool has_pending_orders() const { return !pending_.empty(); }
   // Runs its own transaction. `request` has been validated.
   uint32_t submit(int64_t now_ms, const OrderRequest& request);
   // The pending order that is next due to be sent, which counts as sent. Stores any expiries.
   std::optional<OrderAttempt> take_due_order(int64_t now_ms);
-  // Stops sending an order as soon as its record arrives, ahead of the commit.
+  // The pending orders of which the gateways are due to be asked for a copy, which count as asked for.
+  std::vector<Order> take_due_copies(int64_t now_ms);
+  // For an order whose record has arrived, even if it waits for earlier records.
   void stop_sending(uint32_t id);
 
-  // These two belong in the transaction that stores the site's records.
+  // These three belong in the transaction that stores the site's records.
   void acknowledge(SiteIndex site, const Record& order_record, RecordStore& store);
+  // For each kOrderCopy record. Restores the order as pending if it was lost with the historian's disk.
+  void handle_copy_record(SiteIndex gateway, const Record& record, RecordStore& store);
   // Makes the site's standing orders pending again, since its disk may have lost them.
   void reissue_orders(int64_t now_ms, SiteIndex site);
 
  private:
   struct PendingOrder {
     Order order;
+    int64_t copy_due_ms = 0;  // INT64_MAX once a gateway has a copy.
     int64_t due_ms = 0;
     uint32_t attempt_count = 0;
   };
 
   void load_pending_orders();
-  template <typename Predicate>
-  void end_pending_orders(OrderState state, const Predicate& predicate);
+  void supersede_orders();
+  void expire_orders(int64_t now_ms);
 
   Database& database_;
   std::vector<PendingOrder> pending_;  // In order of id.

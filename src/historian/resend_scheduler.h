@@ -15,6 +15,7 @@ class ResendScheduler {
   // zero without one. `gateway` is the one that the site was last heard through.
   void update_site(SiteIndex site, SiteIndex gateway, RecordKey last_key, RecordKey claimed_key);
   // Sends at most one flood for each gateway.
+  bool has_requests() const { return !requests_.empty(); }
   void send_requests(int64_t now_ms, GatewayLinks& links);
 
  private:

@@ -9,7 +9,7 @@ namespace stormmesh {
 namespace {
 
 constexpr int kApplicationId = 0x53544D48;  // "STMH".
-constexpr int kSchemaVersion = 1;
+constexpr int kSchemaVersion = 2;
 
 // In WAL mode only `synchronous = FULL` syncs at each commit; NORMAL may lose commits on power loss.
 constexpr const char* kSettings = R"sql(
@@ -42,7 +42,7 @@ CREATE TABLE conflicts(site_id INTEGER, epoch INTEGER, sequence INTEGER, slot BL
 CREATE TABLE statuses(first_site_id INTEGER PRIMARY KEY, block BLOB NOT NULL);
 CREATE TABLE orders(order_id INTEGER PRIMARY KEY, site_id INTEGER, asset_id INTEGER, action INTEGER,
                     setting REAL, expires_at_ms INTEGER, author TEXT, submitted_ms INTEGER, state INTEGER,
-                    acknowledged_ms INTEGER);
+                    acknowledged_ms INTEGER, has_copy INTEGER, request_id INTEGER UNIQUE);
 
 CREATE VIEW records AS
 SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequence, time_ms,
@@ -74,7 +74,7 @@ CREATE INDEX sites_by_name ON sites(name);
 void insert_names(Database& database) {
   Statement insert_kind(database, "INSERT INTO kinds VALUES(?, ?)");
   Statement insert_detail(database, "INSERT INTO details VALUES(?, ?, ?)");
-  for (uint8_t index = 0; index <= static_cast<uint8_t>(RecordKind::kGap); ++index) {
+  for (uint8_t index = 0; index <= static_cast<uint8_t>(kLastRecordKind); ++index) {
     const RecordKind kind{index};
     insert_kind.run(kind, get_record_kind_name(kind));
     for (uint8_t detail = 0; get_detail_name(kind, detail) != nullptr; ++detail) {

@@ -135,7 +135,7 @@ void SiteLog::store_record(const Record& record, RecordStore& store, LogChanges&
   if (volume_ml != 0 &&
       std::ranges::find(changes.moved_totalisers, record.asset) == changes.moved_totalisers.end()) {
     changes.moved_totalisers.push_back(record.asset);
-  } else if (record.kind == RecordKind::kOrder) {
+  } else if (record.kind == RecordKind::kOrder || record.kind == RecordKind::kOrderCopy) {
     changes.order_records.push_back(record);
   } else if (record.kind == RecordKind::kFinal) {
     final_epoch_ = std::max(final_epoch_, record.key.epoch);

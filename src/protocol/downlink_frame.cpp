@@ -1,5 +1,7 @@
 #include "protocol/downlink_frame.h"
 
+#include <bit>
+
 #include "protocol/link_frame.h"
 
 namespace stormmesh {
@@ -33,6 +35,20 @@ void write_order(WireWriter& writer, const Order& order) {
   writer.write(order.setting);
   writer.write(order.expires_at_ms);
   writer.write(order.author);
+}
+
+OrderCopy encode_order_copy(const Order& order) {
+  std::array<uint8_t, sizeof(OrderCopy)> bytes{};
+  WireWriter writer(bytes);
+  write_order(writer, order);
+  return std::bit_cast<OrderCopy>(bytes);
+}
+
+std::optional<Order> decode_order_copy(const OrderCopy& copy) {
+  const auto bytes = std::bit_cast<std::array<uint8_t, sizeof(OrderCopy)>>(copy);
+  WireReader reader(bytes);
+  const Order order = read_order(reader);
+  return reader.is_valid() ? std::optional(order) : std::nullopt;
 }
 
 size_t encode_downlink(const Downlink& downlink, std::span<uint8_t> frame) {

@@ -13,6 +13,9 @@
 
 namespace stormmesh {
 
+// The requests for a copy that a gateway can take in one cycle.
+inline constexpr size_t kMaxOrderCopyCount = 4;
+
 // The longest encoding is of a full ResendRequests.
 inline constexpr size_t kMaxDownlinkSize = 104;
 
@@ -40,6 +43,8 @@ struct Downlink {
   bool is_tree_only = false;  // Only sites that route through the gateway relay it.
   std::variant<SignedOrder, ResendRequests> body;
 
+  // An order that may take no hop asks the gateway to log a copy, from which a historian can restore it.
+  bool is_copy_request() const { return hop_limit == 0 && std::holds_alternative<SignedOrder>(body); }
   bool operator==(const Downlink&) const = default;
 };
 
@@ -49,5 +54,10 @@ std::optional<Downlink> decode_downlink(std::span<const uint8_t> frame);
 
 // The bytes that an order's tag authenticates.
 void write_order(WireWriter& writer, const Order& order);
+
+// The same bytes as the amounts of consecutive kOrderCopy records.
+using OrderCopy = std::array<int64_t, 7>;
+OrderCopy encode_order_copy(const Order& order);
+std::optional<Order> decode_order_copy(const OrderCopy& copy);
 
 }  // namespace stormmesh

@@ -34,8 +34,8 @@ bool Record::operator==(const Record& other) const {
 }
 
 const char* get_record_kind_name(RecordKind kind) {
-  static constexpr std::array kNames{"boot",  "command", "outcome", "overflow", "mode",  "alarm",
-                                     "order", "author",  "shadow",  "latch",    "final", "gap"};
+  static constexpr std::array kNames{"boot",   "command", "outcome", "overflow", "mode", "alarm",     "order",
+                                     "author", "shadow",  "latch",   "final",    "gap",  "order_copy"};
   return find_name(kNames, static_cast<size_t>(kind));
 }
 
@@ -75,6 +75,7 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
       return find_name(std::array{"lost", "empty_epoch"}, detail);
     case RecordKind::kAuthor:
     case RecordKind::kFinal:
+    case RecordKind::kOrderCopy:
       break;
   }
   return nullptr;

@@ -25,7 +25,10 @@ enum class RecordKind : uint8_t {
   kLatch,   // A lockout or release command. asset: actuator. detail: CommandKind. amount: the order's id.
   kFinal,   // The run has ended and every totaliser's final reading precedes this record.
   kGap,     // Never on a site's disk: the historian writes one in place of lost records.
+  kOrderCopy,  // At a gateway. detail: an index into OrderCopy. amount: that word.
 };
+
+inline constexpr RecordKind kLastRecordKind = RecordKind::kOrderCopy;
 
 enum class Outcome : uint8_t { kApplied, kNotApplied };
 enum class SpillPhase : uint8_t { kStart, kContinue, kStop, kIdle, kFinal };

@@ -108,8 +108,8 @@ std::optional<Record> RecordBatchReader::read_record() {
   if ((flags & kHasAmount) != 0) {
     record.amount = static_cast<int64_t>(reader_.read_varint(UINT64_MAX));
   }
-  if (record.kind >= RecordKind::kGap || time_ms_ > kMaxRecordTimeMs || record.key.epoch == 0 ||
-      record.key.sequence == 0) {
+  if (record.kind == RecordKind::kGap || record.kind > kLastRecordKind || time_ms_ > kMaxRecordTimeMs ||
+      record.key.epoch == 0 || record.key.sequence == 0) {
     reader_.invalidate();
   }
   next_key_ = get_next_key(next_key_);

@@ -31,7 +31,8 @@ std::vector<ScheduledOrder> list_scheduled_orders(const Scenario& scenario) {
                        .action = get_order_action(event.action),
                        .setting = static_cast<float>(event.setting),
                        .duration_ms = convert_to_ms(event.for_s),
-                       .author = event.by}});
+                       .author = event.by,
+                       .request_id = std::ssize(orders)}});
   }
   std::ranges::stable_sort(orders, {}, &ScheduledOrder::time_ms);
   return orders;

@@ -8,18 +8,21 @@
 namespace stormmesh {
 namespace {
 
-// Each commit is a real transaction and sync, so the period is long while nobody waits for it.
+// Each commit is a real transaction and sync, so the period is long while nobody waits for it. It is
+// acknowledged when the next begins, so a writer thread has a whole period, at any number of threads alike.
 constexpr int64_t kCommitPeriodMs = 300'000;
-constexpr int64_t kFinalCommitPeriodMs = 30'000;
+constexpr int64_t kAwaitedCommitPeriodMs = 30'000;
 
 }  // namespace
 
 SimulatedHistorian::SimulatedHistorian(const City& city, std::filesystem::path run_directory,
-                                       const FaultSchedule& schedule, const OrderKey& order_key)
+                                       const FaultSchedule& schedule, const OrderKey& order_key,
+                                       bool uses_writer_thread)
     : catalogue_(make_catalogue(city)),
       run_directory_(std::move(run_directory)),
       schedule_(schedule),
       order_key_(order_key),
+      uses_writer_thread_(uses_writer_thread),
       pending_events_(schedule.get_events()),
       orders_(list_scheduled_orders(city.scenario)) {
   boot();
@@ -47,8 +50,9 @@ void SimulatedHistorian::advance(int64_t now_ms, bool is_final) {
        ++submitted_order_count_) {
     historian_->submit_order(now_ms, orders_[submitted_order_count_].request);
   }
-  if (now_ms % (is_final ? kFinalCommitPeriodMs : kCommitPeriodMs) == 0) {
-    historian_->commit(now_ms);
+  if (now_ms % (is_final || historian_->is_commit_awaited() ? kAwaitedCommitPeriodMs : kCommitPeriodMs) ==
+      0) {
+    historian_->begin_commit(now_ms);
   }
   historian_->handle_tick(now_ms);
 }
@@ -83,10 +87,11 @@ void SimulatedHistorian::boot() {
   const auto send_to_gateway = [this](SiteIndex gateway, std::span<const uint8_t> message) {
     replies_.push(gateway, message);
   };
-  historian_.emplace(
-      run_directory_ / kHistorianFileName, catalogue_,
-      HistorianOptions{
-          .boot_id = ++boot_count_, .order_key = order_key_, .send_to_gateway = send_to_gateway});
+  historian_.emplace(run_directory_ / kHistorianFileName, catalogue_,
+                     HistorianOptions{.boot_id = ++boot_count_,
+                                      .order_key = order_key_,
+                                      .send_to_gateway = send_to_gateway,
+                                      .uses_writer_thread = uses_writer_thread_});
 }
 
 }  // namespace stormmesh

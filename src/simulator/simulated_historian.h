@@ -18,7 +18,7 @@ class SimulatedHistorian {
  public:
   // `schedule` outlives this object.
   SimulatedHistorian(const City& city, std::filesystem::path run_directory, const FaultSchedule& schedule,
-                     const OrderKey& order_key);
+                     const OrderKey& order_key, bool uses_writer_thread);
 
   // Empties `messages`. They are lost if the historian is down.
   void receive(int64_t now_ms, BackhaulQueue& messages);
@@ -39,6 +39,7 @@ class SimulatedHistorian {
   std::filesystem::path run_directory_;
   const FaultSchedule& schedule_;
   OrderKey order_key_;
+  bool uses_writer_thread_;
   std::span<const FaultEvent> pending_events_;
   std::vector<ScheduledOrder> orders_;
   size_t submitted_order_count_ = 0;

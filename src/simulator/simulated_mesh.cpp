@@ -46,7 +46,7 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
       first_districts_(
           divide_districts(plan_.get_district_count(), pool.get_thread_count(),
                            overlaps_water_ ? kWaterToFrameCost * plan_.get_district_count() : 0)),
-      historian_(city, run_directory, schedule, kOrderKey),
+      historian_(city, run_directory, schedule, kOrderKey, pool.get_thread_count() > 1),
       evidence_(run_directory, run_directory, run_directory, run_directory) {
   for (size_t district = 0; district < plan_.get_district_count(); ++district) {
     districts_.push_back(make_in_arena<District>(

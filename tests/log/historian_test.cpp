@@ -38,9 +38,12 @@ class HistorianView : public testing::Test {
 
   void restart() {
     historian.emplace(path, catalogue,
-                      HistorianOptions{++boot_id, {}, [this](SiteIndex, std::span<const uint8_t> message) {
+                      HistorianOptions{++boot_id,
+                                       {},
+                                       [this](SiteIndex, std::span<const uint8_t> message) {
                                          last_header = LinkFrameReader(message).get_header();
-                                       }});
+                                       },
+                                       uses_writer_thread});
   }
 
   void commit_records(const std::vector<Record>& records) {
@@ -68,6 +71,7 @@ class HistorianView : public testing::Test {
   std::filesystem::path path = directory.get_path() / "historian.sqlite";
   Catalogue catalogue{{"=J'1\"", {"<b>gate"}, {{"O;1", true}}, true}};
   uint32_t boot_id = 0;
+  bool uses_writer_thread = false;
   LinkHeader last_header;
   TestGateway gateway;
   std::optional<Historian> historian;
@@ -95,6 +99,21 @@ TEST_F(HistorianView, P2AcknowledgesOnlyWhatItHasCommitted) {
   EXPECT_EQ(last_header.committed_end, 1);
   EXPECT_EQ(last_header.epoch, boot_id);
   EXPECT_THAT(select_keys(), ElementsAre("1 1 boot"));
+}
+
+TEST_F(HistorianView, P2AWriterThreadAcknowledgesOnlyTheCommitBefore) {
+  uses_writer_thread = true;
+  restart();
+  gateway.send_records(*historian, 0, std::vector{make_boot(1, {})});
+  historian->begin_commit(0);
+  gateway.send_records(*historian, 0, std::vector{make_command({1, 2})});
+  EXPECT_EQ(historian->get_last_key(0), (RecordKey{1, 1}));
+  EXPECT_EQ(last_header.committed_end, 0);
+  historian->begin_commit(0);
+  EXPECT_EQ(last_header.spool_end, 2);
+  EXPECT_EQ(last_header.committed_end, 1);
+  historian.reset();
+  EXPECT_THAT(select_keys(), ElementsAre("1 1 boot", "1 2 command"));
 }
 
 TEST_F(HistorianView, P2HoldsRecordsAfterAHoleDurablyUntilItIsFilled) {
@@ -163,7 +182,7 @@ TEST_F(HistorianView, RefusesAnotherCityVersionOrFile) {
   historian.reset();
   catalogue[0].name = "J2";
   EXPECT_THROW(restart(), InputError);
-  Database(path, Database::Access::kReadWrite).execute("PRAGMA user_version = 2");
+  Database(path, Database::Access::kReadWrite).execute("PRAGMA user_version = 99");
   EXPECT_THROW(HistorianReader{path}, InputError);
   EXPECT_THROW(HistorianReader{directory.write_file("text.sqlite", std::string(2000, 'x'))}, InputError);
   EXPECT_THROW(HistorianReader{directory.get_path() / "absent.sqlite"}, InputError);

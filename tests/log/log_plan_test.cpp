@@ -12,11 +12,17 @@ namespace {
 
 class LogPlan : public testing::Test {
  protected:
-  const City city = load_city(get_lindmere_directory() / "cells.toml");
+  static City load_city_for_a_month() {
+    City city = load_city(get_lindmere_directory() / "cells.toml");
+    city.model.options.duration_s = 30 * 86'400;
+    return city;
+  }
+
+  const City city = load_city_for_a_month();
   const Commissioning commissioning = commission_city(city);
 };
 
-TEST_F(LogPlan, P2AnOverflowWithAGateLogsForAWeekWithNoAcknowledgement) {
+TEST_F(LogPlan, P2AnOverflowWithAGateLogsEveryAllowedChangeForAWeekWithNoAcknowledgement) {
   const auto config = std::ranges::find_if(commissioning.sites, [](const SiteConfig& site) {
     return !site.actuators.empty() && site.log.is_river_totaliser.any();
   });
@@ -34,7 +40,7 @@ TEST_F(LogPlan, P2AnOverflowWithAGateLogsForAWeekWithNoAcknowledgement) {
     const Sample sample{.time_ms = time_ms, .totalisers_ml = totals_ml};
     log.handle_sample(sample);
     spill_logger.observe(sample, log);
-    if (time_ms % 120'000 == 0) {
+    if (time_ms % kActionPeriod.count() == 0) {
       const RecordKey key = log.append(make_command_record({.sample_time_ms = time_ms})).value();
       log.append(make_outcome_record(time_ms, 0, key, Outcome::kApplied, 0));
     }

@@ -88,6 +88,50 @@ TEST_F(Orders, AnEmptyHistorianRecoversOrdersWithTheirAuthors) {
   EXPECT_GT(submit_order(OrderAction::kRelease), id);
 }
 
+TEST_F(Orders, ARepeatedRequestStoresOneOrderAcrossARestart) {
+  const OrderRequest request{kTarget, 0, OrderAction::kLockout, 0, 0, "crew", -7};
+  const uint32_t id = network.historian->submit_order(network.now_ms, request);
+  network.run_for(5);
+  network.start_historian();
+  EXPECT_EQ(network.historian->submit_order(network.now_ms, request), id);
+  EXPECT_EQ(read_orders().size(), 1);
+}
+
+TEST_F(Orders, P2AReplicatedPendingOrderSurvivesTheLossOfTheHistoriansDisk) {
+  submit_order(OrderAction::kOverride, 86'400);
+  network.run_for(600);
+  target.is_cut_off = true;
+  const uint32_t superseded_id = submit_order(OrderAction::kRelease);
+  network.run_for(10);
+  const uint32_t id = submit_order(OrderAction::kLockout, 0, "night crew");
+  EXPECT_FALSE(read_orders().back().is_replicated());
+  network.run_for(300);
+  ASSERT_TRUE(read_orders().back().is_replicated());
+
+  network.historian.reset();
+  remove_database(network.get_database_path());
+  network.start_historian();
+  network.run_for(3600);
+  const std::vector<StoredOrder> orders = read_orders();
+  ASSERT_EQ(orders.size(), 3);
+  EXPECT_EQ(orders[1].id, superseded_id);
+  EXPECT_EQ(orders[1].state, OrderState::kSuperseded);
+  EXPECT_EQ(orders[2].state, OrderState::kPending);
+  EXPECT_EQ(orders[2].author, "night crew");
+
+  target.is_cut_off = false;
+  network.run_for(1800);
+  EXPECT_EQ(get_standing_order().id, id);
+  EXPECT_EQ(read_orders().back().state, OrderState::kAcknowledged);
+}
+
+TEST_F(Orders, AnOrderIsNotReplicatedWhileNoGatewayRuns) {
+  network.sites[0].stop();
+  submit_order(OrderAction::kLockout);
+  network.run_for(600);
+  EXPECT_FALSE(read_orders().at(0).is_replicated());
+}
+
 TEST_F(Orders, PendingOrdersAreSupersededOrExpire) {
   target.is_cut_off = true;
   submit_order(OrderAction::kLockout);

@@ -27,6 +27,7 @@ bool is_site_event(const Record& record) {
       return record.detail == static_cast<uint8_t>(Outcome::kNotApplied);
     case RecordKind::kOverflow:
     case RecordKind::kAuthor:
+    case RecordKind::kOrderCopy:
     case RecordKind::kFinal:
       return false;
     default:

@@ -1,6 +1,7 @@
 #include "city/commissioning/log_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <numeric>
 #include <vector>
@@ -10,10 +11,10 @@
 namespace stormmesh {
 namespace {
 
-// The ring holds a week cut off at these sustained rates; docs/log.md compares them with a storm's.
+// Every ring holds a week cut off at these sustained rates; docs/log.md compares them with a storm's.
 constexpr uint32_t kWeekMinutes = 7 * 24 * 60;
 constexpr uint32_t kBaseRecordCount = 1024;
-constexpr uint32_t kRecordsPerActuator = kWeekMinutes;        // A command and its outcome every 2 minutes.
+constexpr uint32_t kMinRecordsPerActuator = kWeekMinutes;     // A command and its outcome every 2 minutes.
 constexpr uint32_t kRecordsPerRiverTotaliser = kWeekMinutes;  // Spilling without a break.
 constexpr uint32_t kRecordsPerFloodTotaliser = 7 * 60;        // Flooding for an hour a day.
 
@@ -22,8 +23,17 @@ constexpr uint32_t kBaseItemCount = 128;
 constexpr uint32_t kItemsPerActuatorSite = 32;
 constexpr uint32_t kItemsPerSensorSite = 4;
 
+// A command and its outcome at every change that the guard allows, for a week. A city that is commissioned
+// for less time cannot be cut off for longer, and real processes preallocate the ring: 4.4 MB an actuator for
+// a week.
+uint32_t count_records_per_actuator(const City& city) {
+  const double duration_s = std::min(city.model.options.duration_s, 60.0 * kWeekMinutes);
+  const auto change_count = static_cast<uint32_t>(std::ceil(duration_s * 1000 / kActionPeriod.count()));
+  return std::max(2 * change_count, kMinRecordsPerActuator);
+}
+
 void size_ring(const City& city, SiteConfig& config) {
-  config.log.record_capacity = kBaseRecordCount + kRecordsPerActuator * config.actuators.size();
+  config.log.record_capacity = kBaseRecordCount + count_records_per_actuator(city) * config.actuators.size();
   const std::vector<uint32_t>& nodes = city.sites[config.site].totaliser_nodes;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const bool is_river = city.discharge_classes[nodes[index]] != DischargeClass::kFlood;

@@ -1,6 +1,5 @@
 // Connects the historian to its gateways and to operators.
 #include <algorithm>
-#include <map>
 #include <string>
 
 #include "cluster/daemons/daemons.h"
@@ -114,20 +113,21 @@ class HistorianDaemon {
   }
 
   OrderAnswer answer_submission(const OrderSubmission& submission) {
-    OrderAnswer answer{.nonce = submission.nonce};
+    OrderAnswer answer{.nonce = submission.nonce,
+                       .order_id = submission.replicated_order_id,
+                       .is_replicated = submission.replicated_order_id != 0};
     try {
-      if (!order_id_by_nonce_.contains(submission.nonce)) {
-        const uint32_t order_id = historian_.submit_order(now_ms_, resolve_submission(submission));
-        order_id_by_nonce_[submission.nonce] = order_id;
+      if (!answer.is_replicated) {
+        answer.order_id = historian_.submit_order(now_ms_, resolve_submission(submission));
       }
     } catch (const InputError& error) {
       answer.refusal = error.what();
       return answer;
     }
-    answer.order_id = order_id_by_nonce_[submission.nonce];
     for (const StoredOrder& order : HistorianReader(get_database_path()).read_orders()) {
       if (order.id == answer.order_id) {
         answer.state = order.state;
+        answer.is_replicated = answer.is_replicated || order.is_replicated();
       }
     }
     return answer;
@@ -146,7 +146,8 @@ class HistorianDaemon {
             .action = submission.action,
             .setting = submission.setting,
             .duration_ms = submission.duration_ms,
-            .author = submission.author};
+            .author = submission.author,
+            .request_id = static_cast<int64_t>(submission.nonce)};
   }
 
   const StatePaths& paths_;
@@ -158,7 +159,6 @@ class HistorianDaemon {
   FaultSchedule schedule_;
   std::vector<ScheduledOrder> scheduled_orders_;
   size_t submitted_order_count_ = 0;
-  std::map<uint64_t, uint32_t> order_id_by_nonce_;
   Historian historian_;
   int64_t now_ms_ = 0;
   int64_t next_tick_ms_ = 0;

@@ -81,10 +81,11 @@ struct OrderSubmission {
   int64_t duration_ms = 0;
   std::string asset;
   std::string author;
+  uint32_t replicated_order_id = 0;  // Once an answer has said so, the submission only asks for the state.
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.nonce, self.action, self.setting, self.duration_ms, self.asset,
-                    self.author);
+    transfer_values(archive, self.nonce, self.replicated_order_id, self.action, self.setting,
+                    self.duration_ms, self.asset, self.author);
   }
 };
 
@@ -92,10 +93,11 @@ struct OrderAnswer {
   uint64_t nonce = 0;
   uint32_t order_id = 0;
   OrderState state = OrderState::kPending;
-  std::string refusal;  // Empty if the order was stored.
+  bool is_replicated = false;  // See StoredOrder.
+  std::string refusal;         // Empty if the order was stored.
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.nonce, self.order_id, self.state, self.refusal);
+    transfer_values(archive, self.nonce, self.order_id, self.state, self.is_replicated, self.refusal);
   }
 };
 

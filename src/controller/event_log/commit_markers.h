@@ -38,6 +38,7 @@ class CommitMarkers {
     return progress;
   }
 
+  bool is_empty() const { return count_ == 0; }
   void clear() { count_ = 0; }
 
  private:

@@ -57,7 +57,9 @@ class EventLog {
   RecordKey get_last_key() const { return last_key_; }
 
   const LogCursor& get_acknowledged_cursor() const { return ring_.acknowledged; }
-  uint32_t count_records_after(const LogCursor& cursor) const { return ring_.end_position - cursor.position; }
+  uint32_t count_records_after(const LogCursor& cursor) const {
+    return cursor.previous_key == last_key_ ? 0 : ring_.end_position - cursor.position;
+  }
   // Reads the durable record after `cursor`, skipping damaged slots, and advances `cursor` past it.
   std::optional<Record> read_next(LogCursor& cursor) const;
   // The point before the oldest record in the ring whose key exceeds `key`.

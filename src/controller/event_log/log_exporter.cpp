@@ -15,6 +15,7 @@ void LogExporter::export_records(Spool& spool, bool is_urgent) {
   }
   if (cursor_.position != first_position) {
     markers_.add(spool.get_end(), cursor_);
+    has_markers_ = true;
   }
 }
 
@@ -46,9 +47,13 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
 }
 
 void LogExporter::handle_commit(uint32_t committed_end) {
+  if (!has_markers_) {
+    return;
+  }
   if (const std::optional<LogCursor> cursor = markers_.take_committed(committed_end)) {
     acknowledged_key_ = cursor->previous_key;
     log_.acknowledge(*cursor);
+    has_markers_ = !markers_.is_empty();
   }
 }
 

@@ -11,7 +11,8 @@ namespace stormmesh {
 
 class LogExporter {
  public:
-  LogExporter(SiteIndex site, EventLog& log) : log_(log), site_(site) {}
+  LogExporter(SiteIndex site, Arena& arena, EventLog& log)
+      : log_(log), markers_(arena.create<CommitMarkers<LogCursor>>()), site_(site) {}
 
   // Resumes from the acknowledged cursor of a recovered log.
   void start() { rewind(log_.get_acknowledged_cursor()); }
@@ -31,10 +32,11 @@ class LogExporter {
   bool export_batch(Spool& spool, bool is_urgent);
 
   EventLog& log_;
+  CommitMarkers<LogCursor>& markers_;
   LogCursor cursor_;
   RecordKey acknowledged_key_;
   SiteIndex site_;
-  CommitMarkers<LogCursor> markers_;
+  bool has_markers_ = false;  // Spares a relayed commit the cache miss.
 };
 
 }  // namespace stormmesh

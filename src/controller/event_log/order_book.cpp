@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 namespace stormmesh {
 namespace {
@@ -36,8 +37,29 @@ void OrderBook::accept(const Order& order) {
   }
 }
 
+void OrderBook::accept_copy(const Order& order) {
+  if (copy_count_ < copies_.size()) {
+    copies_[copy_count_++] = order;
+  }
+}
+
+// The historian asks again for a copy that is missing or incomplete.
+bool OrderBook::log_copies(int64_t time_ms, EventLog& log) {
+  const std::span<const Order> orders = copies_.first(std::exchange(copy_count_, 0));
+  for (const Order& order : orders) {
+    const OrderCopy words = encode_order_copy(order);
+    for (size_t index = 0; index < words.size(); ++index) {
+      if (!log.append(
+              {{}, time_ms, RecordKind::kOrderCopy, static_cast<uint8_t>(index), 0, 0, words[index]})) {
+        return false;
+      }
+    }
+  }
+  return !orders.empty() && log.commit();
+}
+
 bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
-  bool has_logged = false;
+  bool has_logged = log_copies(sample.time_ms, log);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const unsigned bit = 1U << index;
     if ((accepted_bits_ & bit) != 0 && log_order(accepted_[index], sample, log)) {

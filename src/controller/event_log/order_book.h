@@ -5,6 +5,7 @@
 #include <span>
 
 #include "controller/event_log/event_log.h"
+#include "protocol/downlink_frame.h"
 #include "protocol/order.h"
 
 namespace stormmesh {
@@ -13,14 +14,18 @@ class OrderBook {
  public:
   OrderBook(const SiteConfig& config, Arena& arena)
       : standing_(arena.create_array<StandingOrder>(config.actuators.size())),
-        accepted_(arena.create_array<Order>(config.actuators.size())) {}
+        accepted_(arena.create_array<Order>(config.actuators.size())),
+        copies_(arena.create_array<Order>(config.is_gateway ? kMaxOrderCopyCount : 0)) {}
 
   // Reads the newest order for each actuator from a recovered log.
   void restore(const EventLog& log);
 
   // Holds an authentic order until the next log_orders. Ignores one that a newer order has replaced.
   void accept(const Order& order);
-  // Logs the accepted orders with their authors, which makes them stand. Returns whether it logged any.
+  // Holds an authentic order for any site until the next log_orders, which logs a copy for the historian.
+  void accept_copy(const Order& order);
+  // Logs the accepted orders with their authors, which makes them stand, and the accepted copies. Returns
+  // whether it logged any.
   bool log_orders(const Sample& sample, EventLog& log);
 
   bool has_orders() const;
@@ -28,12 +33,15 @@ class OrderBook {
 
  private:
   bool log_order(const Order& order, const Sample& sample, EventLog& log);
+  bool log_copies(int64_t time_ms, EventLog& log);
 
+  uint8_t copy_count_ = 0;
   // A bit for each actuator.
   uint8_t accepted_bits_ = 0;
   uint8_t logged_bits_ = 0;  // The standing order was logged in this epoch.
   std::span<StandingOrder> standing_;
   std::span<Order> accepted_;
+  std::span<Order> copies_;
 };
 
 }  // namespace stormmesh

@@ -9,13 +9,15 @@ namespace stormmesh {
 
 class ReceiveWindow {
  public:
+  explicit ReceiveWindow(SiteIndex sender = kNoSite) : state_{.site = sender} {}
+
   // Call for each frame before its items. False if the frame is from an earlier boot of the sender.
   bool synchronise(const LinkHeader& header) {
     if (header.epoch < state_.epoch) {
       return false;
     }
     if (header.epoch > state_.epoch) {
-      state_ = {.epoch = header.epoch};
+      state_ = {.site = state_.site, .epoch = header.epoch};
     }
     // The sender no longer holds what it knows to be committed, whichever way that went.
     if (header.committed_end > state_.received_end) {
@@ -37,9 +39,8 @@ class ReceiveWindow {
     slide();
   }
 
-  LinkAcknowledgement make_acknowledgement(SiteIndex sender) const {
-    return {sender, state_.epoch, state_.received_end, state_.received};
-  }
+  SiteIndex get_sender() const { return state_.site; }
+  const LinkAcknowledgement& get_acknowledgement() const { return state_; }
 
  private:
   void slide() {

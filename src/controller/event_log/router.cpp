@@ -8,7 +8,7 @@ constexpr unsigned kMaxDetourHopCount = 48;
 
 }  // namespace
 
-Router::Router(const SiteConfig& config) : config_(config) {
+Router::Router(const SiteConfig& config) : site_(config.site), config_(config) {
   for (size_t index = 0; index < config.neighbours.size(); ++index) {
     hop_counts_[index] = config.neighbours[index].gateway_hop_count;
   }
@@ -30,7 +30,9 @@ bool Router::select_route() {
   }
   const bool has_changed = best_index != next_hop_index_ || best_hop_count != hop_count_;
   next_hop_index_ = best_index;
+  next_hop_ = best_index == kNoNeighbour ? kNoSite : config_.neighbours[best_index].site;
   hop_count_ = best_hop_count;
+  is_on_detour_ = hop_count_ != config_.gateway_hop_count;
   return has_changed;
 }
 

@@ -16,7 +16,7 @@ class Router {
 
   // These return whether the route has changed.
   bool handle_header(uint8_t neighbour_index, const LinkHeader& header) {
-    return set_hop_count(neighbour_index, header.next_hop == config_.site ? kNoRoute : header.hop_count);
+    return set_hop_count(neighbour_index, header.next_hop == site_ ? kNoRoute : header.hop_count);
   }
   bool abandon_next_hop() { return set_hop_count(next_hop_index_, kNoRoute); }
 
@@ -24,9 +24,10 @@ class Router {
   bool has_route() const { return hop_count_ != kNoRoute; }
   // kNoNeighbour and kNoSite at a gateway, and without a route.
   uint8_t get_next_hop_index() const { return next_hop_index_; }
-  SiteIndex get_next_hop() const {
-    return next_hop_index_ == kNoNeighbour ? kNoSite : config_.neighbours[next_hop_index_].site;
-  }
+  SiteIndex get_next_hop() const { return next_hop_; }
+  SiteIndex get_site() const { return site_; }
+  bool is_gateway() const { return hop_count_ == 0; }
+  bool is_on_detour() const { return is_on_detour_; }
 
  private:
   bool set_hop_count(uint8_t neighbour_index, uint8_t hop_count) {
@@ -38,6 +39,10 @@ class Router {
   }
   bool select_route();
 
+  // Copies spare a frame the cache misses of `config_`.
+  SiteIndex site_;
+  SiteIndex next_hop_ = kNoSite;
+  bool is_on_detour_ = false;
   uint8_t hop_count_ = kNoRoute;
   uint8_t next_hop_index_ = kNoNeighbour;
   std::array<uint8_t, kMaxNeighbours> hop_counts_{};

@@ -32,7 +32,6 @@ class Spool {
   uint32_t get_end() const { return end_; }
   uint32_t get_count() const { return end_ - begin_; }
   uint32_t get_free_count() const { return capacity_ - get_count(); }
-  bool is_nearly_empty() const { return get_count() <= capacity_ / 8; }
   bool is_congested() const { return get_count() > capacity_ / 2; }
   // False if only statuses remain, which nobody needs to keep once they have been passed on.
   bool has_log_items() const { return log_items_end_ > begin_; }

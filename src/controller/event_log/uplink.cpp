@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
+#include <utility>
 
 #include "controller/event_log/downlink_relay.h"
 #include "controller/event_log/log_exporter.h"
@@ -24,20 +26,29 @@ static_assert(kMaxDownlinkSize <= kMaxPayloadSize);
 
 }  // namespace
 
-struct Uplink::State {
+struct alignas(kArenaAlignment) Uplink::State {
   State(const SiteConfig& site_config, Arena& arena, Platform& site_platform, EventLog& site_log,
         uint32_t epoch)
       : config(site_config),
         platform(site_platform),
         log(site_log),
         spool(config, platform.get_disk()),
+        exporter(config.site, arena, log),
         link(config, arena, spool, epoch),
-        exporter(config.site, log),
         orders(config, arena) {}
 
   // Frames bring no sample, so their time on the I/O clock follows from that of the last cycle.
   int64_t convert_to_io_ms(Instant time) const { return (time - io_origin).count(); }
   bool has_downlink_frame() const { return has_downlink_work && downlink_relay.has_due_frame(); }
+
+  // A minute passes between two uses of this state, so it has left the cache. Asking for the lines that
+  // nearly every use reads overlaps their misses.
+  [[gnu::always_inline]] void prefetch() const {
+    constexpr size_t kLineCount = 7;
+    for (size_t line = 0; line < kLineCount; ++line) {
+      __builtin_prefetch(reinterpret_cast<const std::byte*>(this) + line * kArenaAlignment);
+    }
+  }
 
   const SiteConfig& config;
   Platform& platform;
@@ -45,11 +56,12 @@ struct Uplink::State {
   Instant io_origin;
   int64_t status_due_ms = 0;
   uint32_t status_end = 0;  // The spool index after the last status.
+  std::optional<uint32_t> historian_boot_id;
   bool has_run_ended = false;
   bool has_downlink_work = false;  // Saves most cycles from touching `orders` and `downlink_relay`.
   Spool spool;
-  UploadLink link;
   LogExporter exporter;
+  UploadLink link;
   OrderBook orders;
   DownlinkRelay downlink_relay;
 };
@@ -85,6 +97,7 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   if (!has_started_) {
     return;
   }
+  state_.prefetch();
   state_.io_origin = now - Duration(sample.time_ms);
   if (sample.is_final && !state_.has_run_ended) {
     state_.has_run_ended = true;
@@ -107,7 +120,7 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   }
   state_.link.start_cycle(sample.time_ms, is_batch_time, state_.has_run_ended);
   send_backhaul_messages();
-  schedule_frame(now + get_transmit_delay(state_.config.site));
+  schedule_frame(now + get_transmit_delay(state_.link.get_site()));
   schedule_cycle(sample.time_ms);
 }
 
@@ -156,6 +169,7 @@ void Uplink::schedule_cycle(int64_t now_ms) {
 
 void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
                           Duration waited) {
+  state_.prefetch();
   if (!has_started_ || !state_.link.has_neighbour(neighbour_index)) {
     return;
   }
@@ -177,6 +191,11 @@ void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
   if (LinkFrameReader frame(message); frame.is_valid()) {
     const int64_t now_ms = state_.convert_to_io_ms(now);
     const uint32_t previous_begin = state_.spool.get_begin();
+    // A historian that has restarted may have lost its disk, and only a status makes it ask for a refill.
+    const uint32_t boot_id = frame.get_header().epoch;
+    if (std::exchange(state_.historian_boot_id, boot_id).value_or(boot_id) != boot_id) {
+      state_.status_due_ms = 0;
+    }
     state_.link.handle_receiver_frame(now_ms, frame);
     follow_link(now_ms, previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(message)) {
@@ -206,8 +225,13 @@ void Uplink::handle_downlink(Instant now, const Downlink& downlink) {
   const SiteConfig& config = state_.config;
   if (const auto* signed_order = std::get_if<SignedOrder>(&downlink.body)) {
     const Order& order = signed_order->order;
-    if (order.site == config.site && order.actuator_index < config.actuators.size() &&
-        state_.platform.verify_order(order, signed_order->tag)) {
+    const bool is_own = order.site == config.site && order.actuator_index < config.actuators.size();
+    if (!(is_own || downlink.is_copy_request()) || !state_.platform.verify_order(order, signed_order->tag)) {
+      return;
+    }
+    if (downlink.is_copy_request()) {
+      state_.orders.accept_copy(order);
+    } else {
       state_.orders.accept(order);
     }
     return;
@@ -236,6 +260,7 @@ size_t Uplink::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payl
   if (now < transmit_time_) {
     return 0;
   }
+  state_.prefetch();
   size_t size = 0;
   if (state_.has_downlink_frame()) {
     size = state_.downlink_relay.build_frame(payload);

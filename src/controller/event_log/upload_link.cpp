@@ -17,10 +17,8 @@ constexpr uint8_t kMaxItemAttemptCount = 6;
 // Until this many attempts have failed, or this many items wait, a retry rides with the next batch.
 constexpr uint8_t kMaxBatchedAttemptCount = 3;
 constexpr uint32_t kMaxBatchedItemCount = 32;
-// News of a commit comes with the next acknowledgement. A sender asks for it after this long: seldom while
-// its spool is nearly empty, so that the idle status comes first, and often while anything waits for it.
-constexpr int64_t kQuietPollPeriodMs = 2'100'000;
-constexpr int64_t kPollPeriodMs = 300'000;
+// How long a sender waits for news of a commit before it asks.
+constexpr int64_t kPollPeriodMs = 600'000;
 constexpr int64_t kFinalPollPeriodMs = 30'000;
 constexpr int64_t kBacklogPollPeriodMs = 10'000;
 // Spool slots that relayed items may not take, so that back-pressure does not starve the site's own log.
@@ -29,14 +27,16 @@ constexpr uint32_t kOwnSlotCount = 8;
 }  // namespace
 
 UploadLink::UploadLink(const SiteConfig& config, Arena& arena, Spool& spool, uint32_t epoch)
-    : config_(config),
-      spool_(spool),
+    : spool_(spool),
       epoch_(epoch),
       timeout_cycles_(kMinTimeoutCycles),
       // After a reboot, the sites that send here must offer again what is not committed.
-      owes_header_(epoch > 1),
+      header_addressees_(epoch > 1 ? kAllAddressBits : 0),
       receivers_(arena.create_array<ReceiveWindow>(config.neighbours.size())),
-      router_(config) {}
+      router_(config) {
+  std::ranges::transform(config.neighbours, receivers_.begin(),
+                         [](const NeighbourConfig& neighbour) { return ReceiveWindow(neighbour.site); });
+}
 
 void UploadLink::release_items(bool is_urgent) {
   released_end_ = spool_.get_end();
@@ -51,18 +51,18 @@ void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool has_run_en
   has_run_ended_ = has_run_ended;
   now_ms_ = now_ms;
   spool_.flush();
-  if (is_batch_time || has_urgent_item_ || has_full_frame() || config_.is_gateway) {
+  if (is_batch_time || has_urgent_item_ || has_full_frame() || router_.is_gateway()) {
     release_items(false);
   }
   if (router_.has_route()) {
     run_timeouts();
   } else if (is_batch_time && spool_.get_count() > 0) {
     // A neighbour that has a route answers a header that has none.
-    owes_header_ = true;
+    header_addressees_ = kAllAddressBits;
   }
   if (is_batch_time || get_next_batch_time_ms(now_ms) - now_ms > kCycleMs) {
     due_acknowledgements_ = owed_acknowledgements_;
-    is_header_due_ = owes_header_;
+    is_header_due_ = header_addressees_ != 0;
   }
 }
 
@@ -71,7 +71,7 @@ void UploadLink::run_timeouts() {
   const bool is_request_overdue =
       unanswered_count_ > 0 && spool_.get_count() > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
   // A gateway has no other way to the historian.
-  if (is_request_overdue && unanswered_count_ >= kMaxUnansweredCount && !config_.is_gateway) {
+  if (is_request_overdue && unanswered_count_ >= kMaxUnansweredCount && !router_.is_gateway()) {
     const uint8_t previous_next_hop_index = router_.get_next_hop_index();
     router_.abandon_next_hop();
     handle_route_change(previous_next_hop_index);
@@ -86,15 +86,12 @@ int64_t UploadLink::get_poll_time_ms() const {
   if (sender_.is_receiver_full() || spool_.is_congested()) {
     return last_heard_ms_ + kBacklogPollPeriodMs;
   }
-  if (has_run_ended_) {
-    return last_heard_ms_ + kFinalPollPeriodMs;
-  }
-  return last_heard_ms_ + (spool_.is_nearly_empty() ? kQuietPollPeriodMs : kPollPeriodMs);
+  return last_heard_ms_ + (has_run_ended_ ? kFinalPollPeriodMs : kPollPeriodMs);
 }
 
 int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
-  const bool owes_frame =
-      owed_acknowledgements_ != due_acknowledgements_ || owes_header_ != is_header_due_ || has_full_frame();
+  const bool owes_frame = owed_acknowledgements_ != due_acknowledgements_ ||
+                          (header_addressees_ != 0) != is_header_due_ || has_full_frame();
   if (!owes_frame && spool_.get_count() == 0) {
     return INT64_MAX;
   }
@@ -127,18 +124,18 @@ void UploadLink::handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index,
     timeout_cycles_ = std::clamp<int64_t>(std::max<int64_t>(round_trip_cycles, timeout_cycles_ - 1),
                                           kMinTimeoutCycles, kMaxTimeoutCycles);
     handle_receiver_frame(now_ms, frame);
-  } else if (header.next_hop != config_.site) {
-    owes_header_ = owes_header_ || header.hop_count > router_.get_hop_count() + 1;
+  } else if (header.next_hop != router_.get_site()) {
+    header_addressees_ |= header.hop_count > router_.get_hop_count() + 1 ? kAllAddressBits : 0;
   } else if (header.hop_count > router_.get_hop_count()) {
     receive_items(neighbour_index, frame);
   } else {
     // The sender's route is out of date, and its items might circle.
-    owes_header_ = true;
+    header_addressees_ = kAllAddressBits;
   }
 }
 
 void UploadLink::handle_route_change(uint8_t previous_next_hop_index) {
-  owes_header_ = true;
+  header_addressees_ = kAllAddressBits;
   if (router_.get_next_hop_index() != previous_next_hop_index) {
     sender_.restart(spool_.get_begin());
     unanswered_count_ = 0;
@@ -151,7 +148,7 @@ void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
   uint32_t committed_end = sender_.handle_header(header, spool_.get_begin());
   last_heard_ms_ = now_ms;
   while (const std::optional<LinkAcknowledgement> acknowledgement = frame.read_acknowledgement()) {
-    if (acknowledgement->site == config_.site && acknowledgement->epoch == epoch_ &&
+    if (acknowledgement->site == router_.get_site() && acknowledgement->epoch == epoch_ &&
         acknowledgement->received_end <= spool_.get_end()) {
       sender_.handle_acknowledgement(header, *acknowledgement);
       committed_end = sender_.handle_header(header, committed_end);
@@ -164,9 +161,10 @@ void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
 
 void UploadLink::commit_items(uint32_t committed_end) {
   if (committed_end > spool_.get_begin()) {
-    // The sites that send here may be waiting for the room, and for their own commits.
-    owes_header_ = owes_header_ || !spool_.is_nearly_empty();
     spool_.release(committed_end);
+    // The header carries the commit on to the sites whose records are here.
+    header_addressees_ |= committing_senders_;
+    committing_senders_ = spool_.has_log_items() ? committing_senders_ : 0;
   }
   if (!spool_.has_log_items() && get_delivered_end() > spool_.get_begin()) {
     spool_.release(get_delivered_end());
@@ -179,7 +177,7 @@ void UploadLink::receive_items(uint8_t neighbour_index, LinkFrameReader& frame) 
     return;
   }
   while (const std::optional<LinkItem> item = frame.read_item()) {
-    if (receiver.is_expected(item->index) && store_item(item->bytes)) {
+    if (receiver.is_expected(item->index) && store_item(item->bytes, receiver.get_sender())) {
       receiver.mark_received(item->index);
     }
   }
@@ -189,7 +187,7 @@ void UploadLink::receive_items(uint8_t neighbour_index, LinkFrameReader& frame) 
 }
 
 // Returns false if the sender must offer the item again.
-bool UploadLink::store_item(std::span<const uint8_t> item) {
+bool UploadLink::store_item(std::span<const uint8_t> item, SiteIndex sender) {
   WireReader reader(item);
   const ItemHeader header = read_item_header(reader);
   // A status would be stale by the time it left a congested spool, and would keep records out of it.
@@ -201,6 +199,7 @@ bool UploadLink::store_item(std::span<const uint8_t> item) {
   }
   unreleased_size_ += item.size();
   has_urgent_item_ = has_urgent_item_ || header.is_urgent;
+  committing_senders_ |= header.type == ItemType::kStatus ? 0 : get_address_bit(sender);
   return true;
 }
 
@@ -216,7 +215,7 @@ bool UploadLink::has_output_for_receiver() const {
 }
 
 bool UploadLink::has_radio_frame() const {
-  return due_acknowledgements_ != 0 || is_header_due_ || (!config_.is_gateway && has_output_for_receiver());
+  return due_acknowledgements_ != 0 || is_header_due_ || (!router_.is_gateway() && has_output_for_receiver());
 }
 
 LinkHeader UploadLink::make_header(bool is_poll) const {
@@ -225,11 +224,11 @@ LinkHeader UploadLink::make_header(bool is_poll) const {
 }
 
 size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
-  const bool has_output = !config_.is_gateway && has_output_for_receiver();
+  const bool has_output = !router_.is_gateway() && has_output_for_receiver();
   LinkFrameWriter frame(make_header(has_output), payload);
   while (owed_acknowledgements_ != 0) {
     const int index = std::countr_zero(owed_acknowledgements_);
-    if (!frame.add_acknowledgement(receivers_[index].make_acknowledgement(config_.neighbours[index].site))) {
+    if (!frame.add_acknowledgement(receivers_[index].get_acknowledgement())) {
       break;
     }
     owed_acknowledgements_ &= owed_acknowledgements_ - 1;
@@ -237,10 +236,10 @@ size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
   due_acknowledgements_ &= owed_acknowledgements_;
   // A neighbour that hears of a detour answers if it has a shorter route. A backlog drains only as fast as
   // news of room and of commits comes down.
-  if (owes_header_ || get_hop_count() != config_.gateway_hop_count || !spool_.is_nearly_empty()) {
-    frame.add_addressees(kAllAddressBits);
-  }
-  owes_header_ = is_header_due_ = false;
+  frame.add_addressees(router_.is_on_detour() || spool_.is_congested() ? kAllAddressBits
+                                                                       : header_addressees_);
+  header_addressees_ = 0;
+  is_header_due_ = false;
   if (has_output) {
     add_items(frame);
   }

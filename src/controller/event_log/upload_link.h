@@ -45,7 +45,7 @@ class UploadLink {
 
   bool has_radio_frame() const;
   size_t build_radio_frame(std::span<uint8_t> payload);
-  bool has_backhaul_message() const { return config_.is_gateway && has_output_for_receiver(); }
+  bool has_backhaul_message() const { return router_.is_gateway() && has_output_for_receiver(); }
   size_t build_backhaul_message(std::span<uint8_t> message);
 
   // A time after `now_ms`, until which start_cycle has nothing to do, unless a frame arrives or an item is
@@ -53,12 +53,13 @@ class UploadLink {
   int64_t get_wake_time_ms(int64_t now_ms) const;
   bool has_neighbour(uint8_t neighbour_index) const { return neighbour_index < receivers_.size(); }
   bool is_next_hop(uint8_t neighbour_index) const { return router_.get_next_hop_index() == neighbour_index; }
+  SiteIndex get_site() const { return router_.get_site(); }
   uint8_t get_hop_count() const { return router_.get_hop_count(); }
   uint32_t get_delivered_end() const { return sender_.get_delivered_end(); }
 
  private:
   void receive_items(uint8_t neighbour_index, LinkFrameReader& frame);
-  bool store_item(std::span<const uint8_t> item);
+  bool store_item(std::span<const uint8_t> item, SiteIndex sender);
   void handle_route_change(uint8_t previous_next_hop_index);
   void commit_items(uint32_t committed_end);
   void run_timeouts();
@@ -76,12 +77,11 @@ class UploadLink {
   void add_items(LinkFrameWriter& frame);
   uint8_t get_cycle() const { return static_cast<uint8_t>(now_ms_ / kSamplePeriod.count()); }
 
-  const SiteConfig& config_;
   Spool& spool_;
-  uint32_t epoch_;
   int64_t now_ms_ = 0;
   int64_t last_heard_ms_ = 0;  // From the receiver.
   int64_t request_ms_ = 0;     // Of the last unanswered attempt.
+  uint32_t epoch_;
   uint32_t released_end_ = 0;
   uint32_t urgent_end_ = 0;
   uint32_t unreleased_size_ = 0;  // Of relayed items, in bytes.
@@ -92,7 +92,8 @@ class UploadLink {
   uint8_t timeout_cycles_;
   bool has_urgent_item_ = false;
   bool has_run_ended_ = false;
-  bool owes_header_;  // Every neighbour should hear the header, even if there is nothing else to send.
+  AddressBits header_addressees_;       // They should hear the header even if there is nothing else to send.
+  AddressBits committing_senders_ = 0;  // Their records may be in the spool.
   bool is_header_due_ = false;
   bool is_poll_due_ = false;
   std::span<ReceiveWindow> receivers_;  // By neighbour.
