@@ -107,7 +107,7 @@ enum class SectionShape : uint8_t {
   kRectOpen,     // [0] number of side walls without friction
   kTrapezoidal,  // [0] bottom width, [1] and [2] side slopes as run over rise
   kTriangular,
-  kHorizontalEllipse,
+  kHorizontalEllipse,  // These three, if given by a size code: [0] full area in m2, [1] full hydraulic radius
   kVerticalEllipse,
   kArch,
   kParabolic,

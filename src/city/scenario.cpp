@@ -5,6 +5,7 @@
 #include "city/input_limits.h"
 #include "city/text.h"
 #include "city/toml_reader.h"
+#include "protocol/order.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
 
@@ -156,6 +157,11 @@ OperatorEvent read_operator_event(TomlTableReader& table) {
   table.read_number("time_s", kTimeRange, event.time_s);
   table.read_text("asset", event.asset);
   table.read_text("by", event.by);
+  if (event.by.size() > kMaxAuthorSize || event.by.find('\0') != std::string::npos) {
+    table.throw_error(
+        *table.get_table().get("by"),
+        fmt::format("by has {} bytes; expected 1 to {} bytes of text", event.by.size(), kMaxAuthorSize));
+  }
   if (event.action == OperatorAction::kOverride) {
     table.require_key("setting");
     table.require_key("for_s");

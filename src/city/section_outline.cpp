@@ -133,6 +133,13 @@ SectionOutline trace_outline(const CrossSection& section, const Model& model) {
   const auto make_standard = [](Widths widths, double size_m, double area_ratio, double radius_ratio) {
     return SectionOutline{std::move(widths), true, area_ratio * size_m * size_m, radius_ratio * size_m};
   };
+  const auto apply_size_code = [&](SectionOutline outline) {
+    if (section.parameters[0] > 0) {
+      outline.full_area_m2 = section.parameters[0];
+      outline.full_hydraulic_radius_m = section.parameters[1];
+    }
+    return outline;
+  };
   const auto trace_power_law = [&](double exponent) {
     return SectionOutline{
         sample_unit_widths(section, [&](double depth) { return std::pow(depth, 1 / exponent); }), false};
@@ -161,11 +168,12 @@ SectionOutline trace_outline(const CrossSection& section, const Model& model) {
       return {trace_custom_shape(section, model.curves[section.table])};
     // SWMM derives an ellipse's area from its minor axis alone, and calibrated models rely on that.
     case SectionShape::kHorizontalEllipse:
-      return make_standard(trace_ellipse(section), depth_m, 1.2692, 0.3061);
+      return apply_size_code(make_standard(trace_ellipse(section), depth_m, 1.2692, 0.3061));
     case SectionShape::kVerticalEllipse:
-      return make_standard(trace_ellipse(section), width_m, 1.2692, 0.3061);
+      return apply_size_code(make_standard(trace_ellipse(section), width_m, 1.2692, 0.3061));
     case SectionShape::kArch:
-      return make_standard(scale_table(section, kArchWidths), depth_m, 0.7879 * width_m / depth_m, 0.2991);
+      return apply_size_code(
+          make_standard(scale_table(section, kArchWidths), depth_m, 0.7879 * width_m / depth_m, 0.2991));
     case SectionShape::kEgg:
       return make_standard(sample_unit_widths(section, get_unit_egg_width), depth_m, 0.5105, 0.1931);
     case SectionShape::kHorseshoe:

@@ -228,6 +228,15 @@ G VOLUME 0:15 1 FILE )";
               throws_input_error("no rows for station 'W'"));
 }
 
+TEST(ModelReader, ReadsARainRowWithTextAfterItsValue) {
+  const TemporaryDirectory directory;
+  directory.write_file("rain.dat", "Y 2004 1 1 0 0 0.1 estimated\nY 2004 1 1 0 15 0\n");
+  const std::string text = kSmallModel + "[SUBCATCHMENTS]\nS G A 1 50 10 1 0\n" +
+                           "[RAINGAGES]\nG VOLUME 0:15 1 FILE rain.dat Y IN";
+  EXPECT_THAT(read_model(directory.write_file("a.inp", text)).gauges[0].intensities.at(0),
+              is_point(0, 0.1 * kInchM / 900));
+}
+
 TEST(ModelReader, SkipsRainBeforeTheStartDateOfAGauge) {
   const TemporaryDirectory directory;
   directory.write_file("rain.dat", "Y 2004 1 1 0 0 9\nY 2004 1 2 0 0 0.1\n");
@@ -269,6 +278,7 @@ TEST(ModelReader, NamesFileLineAndAssetOfBadInput) {
            {"[CONDUITS]\nD A A 1 0.01 0 0", "conduit 'D': downstream node is 'A'"},
            {"[CONDUITS]\nD A Z 1 0.01 0 0", "link 'D' has no row in [XSECTIONS]"},
            {"[XSECTIONS]\nC OVAL 1 0 0 0", "cross section of 'C': shape is 'OVAL'"},
+           {"[STORAGE]\nT 1 2 0 FUNCTIONAL -5 1 1", "storage node 'T': coefficient is '-5'"},
            {"[XSECTIONS]\nC ARCH 103 0 0 0", "cross section of 'C': size code is '103'"},
            {"[PUMPS]\nP A Z * ON 1 2", "pump 'P': startup depth is '1'"},
            {"[CURVES]\nK PUMP3 2 1 1 2\n[PUMPS]\nP A Z K", "curve 'K': the point comes before"},

@@ -104,6 +104,8 @@ TEST(Scenario, NamesLineAndKeyOfBadInput) {
            {fault + "kind = 'radio_loss'\nfraction = 1", "the key 'value' is missing"},
            {fault + "kind = 'historian_outage'\nsites = ['A']", ":5: [[fault]]: unknown key 'sites'"},
            {"[[operator]]\naction = 'lockout'\ntime_s = 1\nasset = 'G'", "the key 'by' is missing"},
+           {"[[operator]]\naction = 'lockout'\ntime_s = 1\nasset = 'G'\nby = '" + std::string(33, 'x') + "'",
+            ":5: [[operator]]: by has 33 bytes"},
            {"\n[limits.Pümpe]", ":2: Error while parsing"},
            {"a" + std::string(1000, '.'), ":1: a key or value has more than"}}) {
     EXPECT_THAT([toml = text] { parse_scenario(toml); }, throws_input_error("scenario.toml", expected));

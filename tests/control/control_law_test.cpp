@@ -117,7 +117,7 @@ TEST(GateControl, P4AGateTakenOverWideOpenClosesInOneSafetyCommand) {
   tank.depth_m = 0.7F;
   tank.readings[0] = {.position = 1, .target = 1};
   EXPECT_EQ(tank.run(10, 0).safety_fraction, 1);
-  EXPECT_LT(tank.readings[0].target, 0.06F);
+  EXPECT_LE(make_gate().rating.compute_flow_m3s(tank.readings[0].target, 0.7F, 0), 1.15F * kShareM3s);
 }
 
 TEST(PumpControl, P4APumpThatTheHardwareStartedFinishesItsRunAsSafety) {

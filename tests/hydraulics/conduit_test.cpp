@@ -70,28 +70,38 @@ INSTANTIATE_TEST_SUITE_P(
                     UniformFlowCase{"Trapezoid", "TRAPEZOIDAL 2 3 0.75 0.75", 0.0005, 1, 3.75, 5.5}),
     [](const auto& test) { return test.param.name; });
 
-TEST(ConduitTest, FollowsTheBackwaterCurveOfGraduallyVariedFlow) {
+// Compares 4 km of channel with dy/dx = (S0 - Sf) / (1 - inertia_weight Fr^2), integrated a metre at a time.
+void expect_backwater_curve(double slope, double inertia_weight, double relative_tolerance) {
   constexpr double kWidthM = 4;
   constexpr double kFlowM3s = 2;
-  const Channel channel{.count = 40, .slope = 0.0004, .section = "RECT_OPEN 4 4 0 0", .outfall = "FIXED 1.5"};
+  const Channel channel{.count = 40, .slope = slope, .section = "RECT_OPEN 4 4 0 0", .outfall = "FIXED 1.5"};
   TestSewer sewer(channel.write_sections() + write_inflow(kFlowM3s));
   sewer.run_until(12 * 3600);
 
-  // dy/dx = (S0 - Sf) / (1 - Fr^2), integrated upstream a metre at a time. The solver omits
-  // the Fr^2, which reaches 0.15 here.
   double depth_m = 1.5;
   for (int distance_m = 1; distance_m <= 4000; ++distance_m) {
     const double area_m2 = kWidthM * depth_m;
     const double friction_slope =
         std::pow(kFlowM3s / compute_manning_flow_m3s(area_m2, kWidthM + 2 * depth_m, 1), 2);
     const double froude_squared = std::pow(kFlowM3s / area_m2, 2) / (kGravityMps2 * depth_m);
-    depth_m -= (channel.slope - friction_slope) / (1 - froude_squared);
+    depth_m -= (slope - friction_slope) / (1 - inertia_weight * froude_squared);
     if (distance_m % 500 == 0) {
-      EXPECT_NEAR(sewer.get_depth_m(fmt::format("J{}", 40 - distance_m / 100)), depth_m, 0.03 * depth_m)
+      EXPECT_NEAR(sewer.get_depth_m(fmt::format("J{}", 40 - distance_m / 100)), depth_m,
+                  relative_tolerance * depth_m)
           << distance_m;
     }
   }
-  EXPECT_LT(depth_m, 0.7);
+  EXPECT_LT(depth_m, 1.0);
+}
+
+// The solver omits the convective term. Fr^2 reaches 0.15 at the greater slope, and 0.06 at the lesser.
+TEST(ConduitTest, FollowsTheBackwaterCurveOfGraduallyVariedFlow) {
+  expect_backwater_curve(0.0002, 1, 0.01);
+  expect_backwater_curve(0.0004, 1, 0.025);
+}
+
+TEST(ConduitTest, FollowsTheBackwaterCurveWithoutTheConvectiveTerm) {
+  expect_backwater_curve(0.0004, 0, 0.001);
 }
 
 TEST(ConduitTest, CarriesASmallWaveAtTheShallowWaterCelerity) {
@@ -200,6 +210,20 @@ TEST(ConduitTest, SpillsSteadilyFromAManholeIntoAWideStreetAboveThePipe) {
   for (int time_s = 605; time_s < 1200; time_s += 5) {
     sewer.run_until(time_s);
     ASSERT_NEAR(sewer.get_depth_m("J0"), 1.53, 0.03) << time_s;
+  }
+}
+
+TEST(ConduitTest, TinyNodesSettleAfterASuddenTailwaterAtTheStepThatThePlantChooses) {
+  for (const double tailwater_m : {0, 5}) {
+    const Channel channel{
+        .count = 20, .length_m = 0.3, .slope = 0.002, .outfall = fmt::format("FIXED {}", tailwater_m)};
+    TestSewer sewer(make_city("MIN_SURFAREA 0.01\n" + channel.write_sections() + write_inflow(0.6)), {});
+    sewer.run_until(2 * 3600);
+    for (int sample = 0; sample < 100; ++sample) {
+      ASSERT_NEAR(sewer.measure_outflow_m3s("OUT", 5), 0.6, 0.002) << tailwater_m;
+      ASSERT_NEAR(sewer.get_depth_m("J0"), std::max(tailwater_m, 0.45), 0.02) << tailwater_m;
+    }
+    EXPECT_EQ(sewer.get_hydraulics().compute_ledger().flood_ml, 0) << tailwater_m;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace stormmesh {
 namespace {
 
@@ -111,7 +113,13 @@ void TestNetwork::move_gate(size_t index) {
   site.flow_mlps += std::clamp(site.target_mlps_ - site.flow_mlps, -step_mlps, step_mlps);
   // A dead or paused controller cannot close its gate.
   const bool is_controlled = now_ms_ > site.last_fault_ms_ + (stroke + 2 * kActionPeriod).count();
-  if (is_controlled && site.flow_mlps > site.traced_holding_mlps * (1 + 1.0 / 16)) {
+  // A site gives up a holding once it is within a sixteenth of the lower one, and its gate then has to
+  // follow.
+  if (site.traced_holding_mlps < std::exchange(site.previous_holding_mlps_, site.traced_holding_mlps)) {
+    site.last_cut_ms_ = now_ms_;
+  }
+  const double tolerance = now_ms_ > site.last_cut_ms_ + (kActionPeriod + stroke / 16).count() ? 0 : 1.0 / 16;
+  if (is_controlled && site.flow_mlps > site.traced_holding_mlps * (1 + tolerance)) {
     report_violation(now_ms_, index,
                      fmt::format("P4: releases {} and holds {}", site.flow_mlps, site.traced_holding_mlps));
   }

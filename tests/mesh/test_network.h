@@ -48,6 +48,8 @@ class TestNetwork {
     int64_t boot_ms_ = 0;
     int64_t clock_origin_ms_ = 0;
     int64_t clock_rate_ppm_ = 0;
+    uint32_t previous_holding_mlps_ = 0;
+    int64_t last_cut_ms_ = kNeverMs;
     int64_t last_fault_ms_ = kNeverMs;
     double target_mlps_ = 0;
   };

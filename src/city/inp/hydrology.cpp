@@ -33,10 +33,24 @@ std::vector<CurvePoint> convert_to_intensities(const std::vector<CurvePoint>& re
   return intensities;
 }
 
+// As in SWMM, anything may follow the value. A bad value still counts, so that its row is refused and not
+// skipped.
+bool is_standard_rain_row(const Row& row) {
+  constexpr size_t kFieldCount = 7;
+  if (row.get_field_count() < kFieldCount) {
+    return false;
+  }
+  for (size_t field = 1; field < kFieldCount - 1; ++field) {
+    if (!parse_number(row.get_text(field, "number"))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 // Reads SWMM's standard rain format: station, year, month, day, hour, minute and value. Returns nothing
 // for a file in another format.
 std::optional<std::vector<CurvePoint>> read_rain_file(const Row& gauge_row, const Reader& reader) {
-  constexpr size_t kFieldCount = 7;
   const auto [path, text] = reader.tables.read_named_file(gauge_row, 5);
   const std::string_view station = gauge_row.get_text(6, "station");
   const int64_t first_day = gauge_row.has_value(8) ? gauge_row.get_day(8, "start date") : INT64_MIN;
@@ -44,7 +58,7 @@ std::optional<std::vector<CurvePoint>> read_rain_file(const Row& gauge_row, cons
   Row row(path, "station");
   for (const Line& line : split_lines(text, path)) {
     row.split_line(line);
-    if (!readings && (row.get_field_count() != kFieldCount || !parse_number(row.get_text(1, "year")))) {
+    if (!readings && !is_standard_rain_row(row)) {
       continue;
     }
     if (!readings) {

@@ -70,6 +70,9 @@ void read_storage(const Row& row, Reader& reader, Node& node) {
     if (!std::isfinite(storage.a1 * std::pow(node.max_depth_m, storage.a2))) {
       row.throw_unexpected(6, "exponent", "one that gives a finite area");
     }
+    if (storage.a0 + storage.a1 * std::pow(node.max_depth_m, storage.a2) / (storage.a2 + 1) < 0) {
+      row.throw_unexpected(5, "coefficient", "one that gives a volume of 0 or more at the maximum depth");
+    }
   } else {
     read_storage_solid(row, length_m, storage);
   }
