@@ -1,7 +1,8 @@
 #include "audit/manifest.h"
 
+#include <fcntl.h>
+
 #include <cmath>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -44,6 +45,16 @@ AuditedActuator describe_actuator(const Model& model, const DrivenLink& driven,
           .dry_run_depth_m = config.limits.dry_run_depth_m};
 }
 
+AuditManifest decode_manifest(std::span<const std::byte> bytes, const std::filesystem::path& path) {
+  const auto* data = reinterpret_cast<const uint8_t*>(bytes.data());
+  const nlohmann::json document =
+      nlohmann::json::from_cbor(data, data + bytes.size(), /*strict=*/true, /*allow_exceptions=*/false);
+  if (!document.is_object() || document.value("format_version", 0) != kFormatVersion) {
+    throw InputError(fmt::format("{}: not a manifest of format version {}", path.string(), kFormatVersion));
+  }
+  return document.get<AuditManifest>();
+}
+
 }  // namespace
 
 AuditManifest make_audit_manifest(const City& city, std::span<const SiteConfig> configs,
@@ -80,36 +91,34 @@ void write_audit_manifest(const std::filesystem::path& run_directory, const Audi
   nlohmann::json document = manifest;
   document["format_version"] = kFormatVersion;
   std::filesystem::create_directories(get_evidence_directory(run_directory));
-  std::ofstream file(get_manifest_path(run_directory), std::ios::binary);
-  nlohmann::json::to_cbor(document, file);
-  if (!file.flush()) {
-    throw std::runtime_error(fmt::format("{}: write failed", get_manifest_path(run_directory).string()));
-  }
+  const std::filesystem::path path = get_manifest_path(run_directory);
+  const std::vector<uint8_t> bytes = nlohmann::json::to_cbor(document);
+  write_all(open_file(path, O_WRONLY | O_CREAT | O_TRUNC), std::as_bytes(std::span(bytes)), path);
 }
 
 AuditManifest read_audit_manifest(std::span<const std::filesystem::path> run_directories) {
-  std::optional<nlohmann::json> first;
+  std::optional<AuditManifest> manifest;
+  std::vector<std::byte> first_bytes;
   for (const std::filesystem::path& run_directory : run_directories) {
     const std::filesystem::path path = get_manifest_path(run_directory);
-    std::ifstream file(path, std::ios::binary);
-    if (!file) {
+    if (!exists(path)) {
       continue;
     }
-    nlohmann::json document = nlohmann::json::from_cbor(file, /*strict=*/true, /*allow_exceptions=*/false);
-    if (!document.is_object() || document.value("format_version", 0) != kFormatVersion) {
-      throw InputError(fmt::format("{}: not a manifest of format version {}", path.string(), kFormatVersion));
-    }
-    if (first && document != *first) {
+    std::vector<std::byte> bytes = read_file_bytes(path);
+    if (!manifest) {
+      manifest = decode_manifest(bytes, path);
+      first_bytes = std::move(bytes);
+    } else if (bytes != first_bytes) {
+      decode_manifest(bytes, path);  // Damage is the more exact cause.
       throw InputError(
           fmt::format("{} holds a different run than the directories before it", run_directory.string()));
     }
-    first = std::move(document);
   }
-  if (!first) {
+  if (!manifest) {
     throw InputError(fmt::format("{} holds no run: {} is missing", run_directories.front().string(),
                                  get_manifest_path(run_directories.front()).string()));
   }
-  return first->get<AuditManifest>();
+  return std::move(*manifest);
 }
 
 }  // namespace stormmesh

@@ -1,10 +1,10 @@
 #include "runtime/trace_export.h"
 
-#include <fmt/format.h>
+#include <fcntl.h>
+#include <fmt/compile.h>
 
-#include <cerrno>
-#include <fstream>
-#include <system_error>
+#include <string>
+#include <vector>
 
 #include "audit/evidence_file.h"
 #include "runtime/run_directory.h"
@@ -13,19 +13,27 @@
 namespace stormmesh {
 namespace {
 
+// format_row(output, row) appends the row's line to the iterator `output`.
 template <typename Row, typename FormatRow>
 void export_rows(const std::filesystem::path& run_directory, std::string_view header,
                  const FormatRow& format_row) {
+  constexpr size_t kBufferBytes = size_t{128} << 10;
   const std::filesystem::path path =
       run_directory / kTraceDirectoryName / fmt::format("{}.csv", Row::kFileStem);
-  std::ofstream file(path, std::ios::binary);
-  file << header << '\n';
+  const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
+  fmt::memory_buffer text;
+  const auto flush_text = [&] {
+    write_all(file, std::as_bytes(std::span(text.data(), text.size())), path);
+    text.clear();
+  };
+  fmt::format_to(fmt::appender(text), "{}\n", header);
   for (const Row& row : read_evidence<Row>(run_directory)) {
-    file << format_row(row);
+    format_row(fmt::appender(text), row);
+    if (text.size() >= kBufferBytes) {
+      flush_text();
+    }
   }
-  if (!file.flush()) {
-    throw std::system_error(errno, std::generic_category(), path.string());
-  }
+  flush_text();
 }
 
 }  // namespace
@@ -39,29 +47,33 @@ void export_trace(const std::filesystem::path& run_directory, const City& city) 
   }
   export_rows<ActuationRow>(
       run_directory, "time_ms,site,epoch,sequence,asset,value,true_depth_m,data_age_ms",
-      [&](const ActuationRow& row) {
+      [&](fmt::appender output, const ActuationRow& row) {
         const Link& link = city.model.links[city.sites.at(row.site).actuators.at(row.actuator_index).link];
-        return row.kind != CommandKind::kSet
-                   ? ""
-                   : fmt::format("{},{},{},{},{},{},{},{}\n", row.time_ms, names[row.site], row.key.epoch,
-                                 row.key.sequence, escape_csv_field(link.name), row.value, row.true_depth_m,
-                                 row.data_age_ms);
+        if (row.kind == CommandKind::kSet) {
+          fmt::format_to(output, FMT_COMPILE("{},{},{},{},{},{},{},{}\n"), row.time_ms, names[row.site],
+                         row.key.epoch, row.key.sequence, escape_csv_field(link.name), row.value,
+                         row.true_depth_m, row.data_age_ms);
+        }
       });
-  export_rows<OfferRow>(run_directory, "time_ms,site,offer_lps", [&](const OfferRow& row) {
-    return fmt::format("{},{},{}.{:03}\n", row.time_ms, names[row.site], row.offer_mlps / 1000,
-                       row.offer_mlps % 1000);
-  });
-  export_rows<HoldingRow>(run_directory, "time_ms,site,branch,flow_lps", [&](const HoldingRow& row) {
-    return fmt::format("{},{},{},{}.{:03}\n", row.time_ms, names[row.site], names[row.branch],
-                       row.flow_mlps / 1000, row.flow_mlps % 1000);
-  });
-  export_rows<MissingLeasesRow>(run_directory, "time_ms,end_ms,site", [&](const MissingLeasesRow& row) {
-    return fmt::format("{},{},{}\n", row.time_ms, row.end_ms, names[row.site]);
-  });
-  export_rows<ReleaseRow>(run_directory, "time_ms,site,flow_lps,reason", [&](const ReleaseRow& row) {
-    return fmt::format("{},{},{:.3f},{}\n", row.time_ms, names[row.site], row.flow_lps,
-                       get_reason_name(row.reason));
-  });
+  export_rows<OfferRow>(run_directory, "time_ms,site,offer_lps",
+                        [&](fmt::appender output, const OfferRow& row) {
+                          fmt::format_to(output, FMT_COMPILE("{},{},{}.{:03}\n"), row.time_ms,
+                                         names[row.site], row.offer_mlps / 1000, row.offer_mlps % 1000);
+                        });
+  export_rows<HoldingRow>(
+      run_directory, "time_ms,site,branch,flow_lps", [&](fmt::appender output, const HoldingRow& row) {
+        fmt::format_to(output, FMT_COMPILE("{},{},{},{}.{:03}\n"), row.time_ms, names[row.site],
+                       names[row.branch], row.flow_mlps / 1000, row.flow_mlps % 1000);
+      });
+  export_rows<MissingLeasesRow>(
+      run_directory, "time_ms,end_ms,site", [&](fmt::appender output, const MissingLeasesRow& row) {
+        fmt::format_to(output, FMT_COMPILE("{},{},{}\n"), row.time_ms, row.end_ms, names[row.site]);
+      });
+  export_rows<ReleaseRow>(run_directory, "time_ms,site,flow_lps,reason",
+                          [&](fmt::appender output, const ReleaseRow& row) {
+                            fmt::format_to(output, FMT_COMPILE("{},{},{:.3f},{}\n"), row.time_ms,
+                                           names[row.site], row.flow_lps, get_reason_name(row.reason));
+                          });
 }
 
 }  // namespace stormmesh

@@ -47,9 +47,10 @@ std::string escape_for_script_element(std::string_view json) {
 
 std::vector<uint8_t> compress_bytes(std::span<const std::byte> bytes) {
   uLongf size = compressBound(bytes.size());
+  constexpr int kCompressionLevel = 4;  // zlib's default of 6 takes half of a report's time.
   std::vector<uint8_t> compressed(size);
-  const int status =
-      compress(compressed.data(), &size, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+  const int status = compress2(compressed.data(), &size, reinterpret_cast<const Bytef*>(bytes.data()),
+                               bytes.size(), kCompressionLevel);
   if (status != Z_OK) {
     throw std::runtime_error(fmt::format("zlib cannot compress {} bytes: {}", bytes.size(), zError(status)));
   }

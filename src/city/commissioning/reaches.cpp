@@ -19,11 +19,12 @@ constexpr double kChamberLengthM = 30 * kWaveSpeedMps;
 // Adds `compute_volume_m3(level)` at each tabulated level above `sill_m`, an elevation.
 template <typename Function>
 void add_pool_volumes(UniformTable& table, double datum_m, double sill_m, Function compute_volume_m3) {
+  const double sill_volume_m3 = compute_volume_m3(sill_m);
   for (size_t index = 0; index < table.values.size(); ++index) {
     const double level_m = datum_m + static_cast<double>(table.get_point_m(index));
     // Water below the sill cannot drain to the owner, so it is no part of the pool.
     if (level_m > sill_m) {
-      table.values[index] += compute_volume_m3(level_m) - compute_volume_m3(sill_m);
+      table.values[index] += compute_volume_m3(level_m) - sill_volume_m3;
     }
   }
 }

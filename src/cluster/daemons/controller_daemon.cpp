@@ -61,7 +61,7 @@ class ControllerDaemon final : private SiteOutput {
         radio_port_(record_, record_.radio_address, record_.radio_peers, clock_),
         medium_(paths.get_site_disk(site)),
         trace_(paths, record_.config),
-        context_{*this, trace_.get_progress().statistics, WetWeather(record_.wet_intervals)},
+        context_{*this, trace_.get_progress().statistics, WetWeather(record_.wet_intervals), FrameStore()},
         receiver_(record_.radio),
         filter_(record_.config) {
     for (size_t index = 0; index < record_.links.size(); ++index) {
