@@ -33,12 +33,21 @@ float quantise(float depth_m) {
   return static_cast<float>(static_cast<int32_t>(step_count)) * Sensors::kResolutionM;
 }
 
-// Every operation is exact or exactly rounded, so both versions give the same bits.
-[[gnu::target_clones("avx2", "default")]] void add_noise(std::span<float> readings_m, const uint64_t* seeds,
-                                                         uint64_t time_key, float noise_per_count_m) {
-  for (size_t index = 0; index < readings_m.size(); ++index) {
-    readings_m[index] =
-        quantise(readings_m[index] + draw_noise_count(seeds[index] + time_key) * noise_per_count_m);
+// Every operation is exact or exactly rounded, so both versions of these two give the same bits. As one loop they
+// would be a longer dependency chain than the processor can overlap.
+[[gnu::target_clones("avx2", "default")]] void draw_noise_counts(std::span<float> counts, const uint64_t* seeds,
+                                                                 uint64_t time_key) {
+  for (size_t index = 0; index < counts.size(); ++index) {
+    counts[index] = draw_noise_count(seeds[index] + time_key);
+  }
+}
+
+// Replaces each of `count` noise counts in `readings_m` by its reading.
+[[gnu::target_clones("avx2", "default")]] void add_depths(float* __restrict readings_m, size_t count,
+                                                          float noise_per_count_m, const float* depths_m,
+                                                          const uint32_t* depth_indices) {
+  for (size_t index = 0; index < count; ++index) {
+    readings_m[index] = quantise(depths_m[depth_indices[index]] + readings_m[index] * noise_per_count_m);
   }
 }
 
@@ -80,10 +89,9 @@ void Sensors::sample_sites(uint32_t begin, uint32_t end) {
 }
 
 void Sensors::sample_gauges(uint32_t begin, uint32_t end) {
-  for (size_t gauge = begin; gauge < end; ++gauge) {
-    readings_m_[gauge] = depths_m_[depth_indices_[gauge]];
-  }
-  add_noise({readings_m_.data() + begin, end - begin}, seeds_.data() + begin, time_key_, noise_per_count_m_);
+  float* const readings_m = readings_m_.data() + begin;
+  draw_noise_counts({readings_m, end - begin}, seeds_.data() + begin, time_key_);
+  add_depths(readings_m, end - begin, noise_per_count_m_, depths_m_.data(), depth_indices_.data() + begin);
   if (faults_.has_active_fault()) {
     for (uint32_t gauge = begin; gauge < end; ++gauge) {
       if (faults_.get_site_faults(sites_[gauge]).has_sensor_fault()) {

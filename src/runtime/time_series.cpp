@@ -34,13 +34,13 @@ void transfer_frame(Archive& archive, Frame& frame) {
   archive.transfer(frame.mesh.max_news_age_s);
 }
 
-TimeSeriesFrame capture_frame(int64_t time_ms, const City& city, const Hydraulics& hydraulics) {
+TimeSeriesFrame capture_frame(int64_t time_ms, std::span<const uint32_t> actuator_links, const Hydraulics& hydraulics) {
   TimeSeriesFrame frame{.time_ms = time_ms,
                         .rain_mm_per_h = hydraulics.get_mean_rain_mm_per_h(),
                         .ledger = hydraulics.compute_ledger()};
   const NodeDepths depths_m = hydraulics.get_node_depths_m();
   const std::span<const int64_t> outflows_ml = hydraulics.get_node_outflows_ml();
-  frame.node_depths_mm.resize(city.model.nodes.size());
+  frame.node_depths_mm.resize(outflows_ml.size());
   for (size_t node = 0; node < frame.node_depths_mm.size(); ++node) {
     frame.node_depths_mm[node] =
         static_cast<uint16_t>(std::clamp<float>(1000 * depths_m[node], 0, UINT16_MAX));
@@ -49,11 +49,9 @@ TimeSeriesFrame capture_frame(int64_t time_ms, const City& city, const Hydraulic
     }
   }
   const std::span<const float> settings = hydraulics.get_link_settings();
-  for (const Site& site : city.sites) {
-    for (const DrivenLink& actuator : site.actuators) {
-      frame.actuator_settings.push_back(
-          std::lround(TimeSeriesFrame::kFullSetting * std::clamp(settings[actuator.link], 0.0F, 1.0F)));
-    }
+  frame.actuator_settings.reserve(actuator_links.size());
+  for (const uint32_t link : actuator_links) {
+    frame.actuator_settings.push_back(std::lround(TimeSeriesFrame::kFullSetting * std::clamp(settings[link], 0.0F, 1.0F)));
   }
   return frame;
 }
@@ -91,11 +89,15 @@ void truncate_to_whole_blocks(const std::filesystem::path& path) {
 }  // namespace
 
 TimeSeriesWriter::TimeSeriesWriter(const std::filesystem::path& run_directory, const City& city)
-    : city_(&city),
-      duration_ms_(convert_to_ms(city.model.options.duration_s)),
+    : duration_ms_(convert_to_ms(city.model.options.duration_s)),
       interval_ms_(kIntervalPerDayMs * std::max<int64_t>(1, (duration_ms_ + kDayMs - 1) / kDayMs)),
       path_(run_directory / kTimeSeriesFileName),
       file_(path_, std::ios::binary | std::ios::app) {
+  for (const Site& site : city.sites) {
+    for (const DrivenLink& actuator : site.actuators) {
+      actuator_links_.push_back(actuator.link);
+    }
+  }
   truncate_to_whole_blocks(path_);
   if (file_size(path_) == 0) {
     file_ << kHeader;
@@ -103,7 +105,7 @@ TimeSeriesWriter::TimeSeriesWriter(const std::filesystem::path& run_directory, c
 }
 
 void TimeSeriesWriter::append(int64_t time_ms, const Hydraulics& hydraulics, MeshSnapshot mesh) {
-  TimeSeriesFrame frame = capture_frame(time_ms, *city_, hydraulics);
+  TimeSeriesFrame frame = capture_frame(time_ms, actuator_links_, hydraulics);
   frame.mesh = std::move(mesh);
   StateWriter writer;
   transfer_frame(writer, frame);

@@ -55,7 +55,7 @@ class TimeSeriesWriter {
  private:
   void write_block(const std::vector<std::byte>& bytes);
 
-  const City* city_;
+  std::vector<uint32_t> actuator_links_;  // By site and then actuator.
   int64_t duration_ms_;
   int64_t interval_ms_;
   std::filesystem::path path_;

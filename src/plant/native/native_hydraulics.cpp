@@ -192,11 +192,13 @@ void Solver::move_water(const LinkArrays& links, std::span<const int64_t> intake
   constexpr size_t kPartStoreCount = 400;
   const size_t part_count = layout_.get_store_count() / runner_.slice_count / kPartStoreCount + 1;
   runner_.run([this, links, intakes_ml, part_count](Slice slice) {
+    std::vector<uint32_t>& stale_stores = slice_results_[slice.index].out_of_range_stores;
     for (size_t index = 0; index < part_count; ++index) {
       const Slice part = slice.get_part(index, part_count);
       transfers_.apply(part, links, intakes_ml);
-      stores_.update_depths(part, slice_results_[slice.index].out_of_range_stores);
+      stores_.update_depths(part, stale_stores);
     }
+    stores_.refresh_depths(stale_stores);
   });
 }
 

@@ -25,7 +25,7 @@ Stores::Stores(const City& city, const Sections& sections, const Layout& layout,
       volumes_m3_(volumes_ml_.size()),
       previous_volumes_m3_(volumes_ml_.size()),
       signals_(volumes_ml_.size()),
-      stale_stores_(volumes_ml_.size()) {
+      kernel_stale_stores_(volumes_ml_.size()) {
   ranges_.resize(volumes_ml_.size());
   for (uint32_t store = 0; store < ranges_.size(); ++store) {
     if (store >= layout.get_store_count() ||
@@ -64,25 +64,38 @@ void Stores::set_outfall_depth(uint32_t store, float depth_m) {
 }
 
 void Stores::settle() {
-  std::vector<uint32_t> out_of_range_stores;
   for (int pass = 0; pass < 2; ++pass) {
+    std::vector<uint32_t> stale_stores;
     begin_step();
-    update_depths({}, out_of_range_stores);
+    update_depths({}, stale_stores);
+    refresh_depths(stale_stores);
   }
 }
 
-void Stores::update_depths(Slice slice, std::vector<uint32_t>& out_of_range_stores) {
+void Stores::update_depths(Slice slice, std::vector<uint32_t>& stale_stores) {
   const size_t first_block = slice.get_begin(blocks_.size());
-  uint32_t* stale_stores = stale_stores_.data() + first_block * kLaneCount;
-  const size_t stale_count =
-      run_kernel(first_block, slice.get_end(blocks_.size()) - first_block, stale_stores);
-  for (const uint32_t store : std::span(stale_stores, stale_count)) {
-    if (volumes_ml_[store] < 0 || volumes_ml_[store] > ranges_[store].capacity_ml) {
-      out_of_range_stores.push_back(store);
-    } else {
+  uint32_t* found_stores = kernel_stale_stores_.data() + first_block * kLaneCount;
+  const size_t count = run_kernel(first_block, slice.get_end(blocks_.size()) - first_block, found_stores);
+  for (const uint32_t store : std::span(found_stores, count)) {
+    __builtin_prefetch(&ranges_[store]);
+    stale_stores.push_back(store);
+  }
+}
+
+// Separate passes let the cache misses on the area tables overlap.
+void Stores::refresh_depths(std::vector<uint32_t>& stale_stores) {
+  for (const uint32_t store : stale_stores) {
+    __builtin_prefetch(segments_.data() + ranges_[store].current);
+  }
+  const auto is_in_range = [this](uint32_t store) {
+    return volumes_ml_[store] >= 0 && volumes_ml_[store] <= ranges_[store].capacity_ml;
+  };
+  for (const uint32_t store : stale_stores) {
+    if (is_in_range(store)) {
       refresh_depth(store);
     }
   }
+  std::erase_if(stale_stores, is_in_range);
 }
 
 void Stores::refresh_depth(uint32_t store) {

@@ -41,9 +41,12 @@ class Stores {
 
   // Makes the current volumes the previous ones, from which the signals are predicted.
   void begin_step() { volumes_m3_.swap(previous_volumes_m3_); }
-  // Derives the slice's depths from its volumes, and appends the stores that are negative or over their
-  // capacity to `out_of_range_stores`, ascending. Their depths need refresh_depth() once they are in range.
-  void update_depths(Slice slice, std::vector<uint32_t>& out_of_range_stores);
+  // Derives the slice's depths from its volumes, except in the stores that have left their segment. It appends
+  // those to `stale_stores`, ascending.
+  void update_depths(Slice slice, std::vector<uint32_t>& stale_stores);
+  // Refreshes and removes each of `stale_stores`, but for those that are negative or over their capacity. These
+  // need refresh_depth() once they are in range.
+  void refresh_depths(std::vector<uint32_t>& stale_stores);
   void refresh_depth(uint32_t store);
 
   void transfer_state(auto& archive) {
@@ -75,7 +78,7 @@ class Stores {
   AlignedVector<float> volumes_m3_;  // At the end of the last step, and of the one before.
   AlignedVector<float> previous_volumes_m3_;
   AlignedVector<StoreSignal> signals_;
-  AlignedVector<uint32_t> stale_stores_;
+  AlignedVector<uint32_t> kernel_stale_stores_;
 };
 
 }  // namespace stormmesh::native
