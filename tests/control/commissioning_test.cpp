@@ -105,6 +105,16 @@ TEST_F(CommissioningTest, ParentsFollowTheDryWeatherRoute) {
   EXPECT_EQ(topology[kTank].owner_hop_count, 2);
 }
 
+TEST(Commissioning, AtAFlowSplitTheRouteFollowsTheTrunkAndNotAShorterReliefPipe) {
+  std::string model = kModel;
+  model.insert(model.find("Bypass Tank Inlet"), "Short Manhole Inlet 120 0.013 0 0\n");
+  model += "Short CIRCULAR 0.2 0 0 0\n";
+  const Commissioning commissioning =
+      commission_city(parse_city({.model_inp = model, .scenario_toml = kScenario, .sites_csv = kSites}));
+  EXPECT_EQ(commissioning.topology[kWell].parent, kRelay);
+  EXPECT_NEAR(commissioning.sites[kWell].share_mlps, 100'000, 10);
+}
+
 TEST_F(CommissioningTest, RolesFollowWhatASiteControls) {
   EXPECT_EQ(sites[kInlet].role, SiteRole::kInlet);
   EXPECT_EQ(sites[kRelay].role, SiteRole::kRelay);

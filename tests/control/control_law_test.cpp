@@ -129,6 +129,43 @@ TEST(PumpControl, P4APumpThatTheHardwareStartedFinishesItsRunAsSafety) {
   EXPECT_EQ(tank.readings[0].target, 0);
 }
 
+// A pump of 600 L/s may run 90 m3 ahead of its holding. Its minimum run and an outage take 190 s.
+constexpr float kCoveringHoldingM3s = 0.6F - 90.0F / 190;
+
+TEST(PumpControl, P4ALonePumpBorrowsEnoughToCoverAnOutageBeforeItStarts) {
+  TestTank tank({make_pump(0.6F)});
+  tank.depth_m = 1.5F;
+  tank.set_news(kShareM3s, kFullPressure * 3 / 10);
+  EXPECT_EQ(tank.run(kHourS, 0).mean_outflow_m3s, 0);
+  const float demand_m3s = convert_to_m3s(tank.get_publication().demand_mlps);
+  EXPECT_GE(demand_m3s, kCoveringHoldingM3s);
+  tank.set_news(demand_m3s, kFullPressure * 3 / 10);
+  const TestTank::Totals totals = tank.run(300, 0);
+  EXPECT_EQ(totals.safety_fraction, 0);
+  const double run_s = totals.mean_outflow_m3s * 300 / 0.6;
+  EXPECT_GE(run_s, 119);
+  EXPECT_LE((run_s + 70) * (0.6 - demand_m3s), 90);
+}
+
+TEST(PumpControl, P4TheLocalRuleCoversAnOutageOnlyIfTunedTo) {
+  for (const float run_on_s : {0.0F, 70.0F}) {
+    TestTank tank({make_pump(0.6F)}, {.tuning = {.local_run_on_s = run_on_s}});
+    tank.depth_m = 1.5F;
+    EXPECT_EQ(tank.run(kHourS, 0).mean_outflow_m3s > 0, run_on_s == 0);
+  }
+}
+
+TEST(GateControl, ARegulatorAboveItsCrestOpensWithinTheUsualDeadband) {
+  for (const float depth_m : {1.5F, 2.2F}) {
+    TestTank tank({make_gate()}, {.crest_m = 2});
+    const float flow_m3s = 0.88F * kShareM3s;
+    const float position = flow_m3s / (0.65F * std::sqrt(19.62F * depth_m));
+    tank.depth_m = depth_m;
+    tank.readings[0] = {.position = position, .target = position, .is_driven = true};
+    EXPECT_NEAR(tank.run(300, flow_m3s).mean_outflow_m3s, depth_m > 2 ? kShareM3s : flow_m3s, 0.003);
+  }
+}
+
 TEST(GateControl, ADiversionOpensOnlyForTheFloodLevel) {
   ActuatorConfig diversion = make_gate();
   diversion.is_diversion = true;

@@ -55,6 +55,11 @@ inline SiteConfig make_tank_config(std::span<const ActuatorConfig> actuators,
   return config;
 }
 
+struct TankOptions {
+  ControlTuning tuning;
+  std::optional<float> crest_m;  // Makes the site a regulator. The pool itself does not spill.
+};
+
 class TestTank {
  public:
   struct Totals {
@@ -65,9 +70,10 @@ class TestTank {
     int max_wear_count = 0;  // Reversals or starts of one actuator in any hour.
   };
 
-  explicit TestTank(std::vector<ActuatorConfig> actuators)
+  explicit TestTank(std::vector<ActuatorConfig> actuators, const TankOptions& options = {})
       : actuators_(std::move(actuators)),
-        config_(make_tank_config(actuators_)),
+        options_(options),
+        config_(make_config()),
         law_(config_, storage_.reset()),
         guard_(config_),
         readings(actuators_.size()),
@@ -108,6 +114,14 @@ class TestTank {
     float direction = 0;
     std::deque<int64_t> wear_times_ms;
   };
+
+  SiteConfig make_config() const {
+    SiteConfig config =
+        make_tank_config(actuators_, options_.crest_m ? SiteRole::kOverflow : SiteRole::kHolder);
+    config.reach.full_depth_m = options_.crest_m.value_or(kTankLimitM);
+    config.tuning = &options_.tuning;
+    return config;
+  }
 
   void take_sample(Totals& totals, int duration_s) {
     const Sample sample{.time_ms = time_ms_,
@@ -158,6 +172,7 @@ class TestTank {
   }
 
   std::vector<ActuatorConfig> actuators_;
+  TankOptions options_;
   SiteConfig config_;
   ControllerStorage storage_;
   ControlLaw law_;

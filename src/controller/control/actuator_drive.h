@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 
@@ -14,6 +15,10 @@ inline constexpr float kSecondsPerHour = 3600;
 
 constexpr float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
 
+// Equals std::max(value, 0.0F) for a finite value. g++ compiles that to a branch, which a value that noise
+// scatters around zero makes unpredictable.
+inline float clamp_to_positive(float value) { return (value + std::fabs(value)) / 2; }
+
 template <typename Visitor>
 void visit_actuators(ActuatorMask mask, Visitor visitor) {
   for (unsigned bits = mask; bits != 0; bits &= bits - 1) {
@@ -21,6 +26,7 @@ void visit_actuators(ActuatorMask mask, Visitor visitor) {
   }
 }
 
+// Each driver adds its own part.
 struct DriveResult {
   float flow_m3s = 0;             // Once the new settings are reached.
   float min_holding_m3s = 0;      // The equipment cannot release under a smaller holding.

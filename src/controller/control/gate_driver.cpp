@@ -102,7 +102,7 @@ float compute_deadband_m3s(const ReachConstants& reach, float flow_m3s) {
 // Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
 float compute_max_cut_m3s(const ReachConstants& reach, const ReleasePlan& plan, float flow_m3s) {
   const ControlTuning& tuning = reach.tuning;
-  const float headroom_m3 = reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m);
+  const float headroom_m3 = reach.chamber_area_m2 * clamp_to_positive(-plan.overshoot_m);
   return tuning.closing_step * flow_m3s + headroom_m3 / tuning.closing_time_s;
 }
 
@@ -136,7 +136,7 @@ bool may_exceed_holding(const DriveInput& input) {
 
 }  // namespace
 
-DriveResult GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal) {
+void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal, DriveResult& result) {
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
   const ActuatorReading& gate = sample.actuators[std::countr_zero(gates)];
   is_taking_over_ |= is_taking_over;
@@ -144,7 +144,8 @@ DriveResult GateDriver::drive(const DriveInput& input, ActuatorMask gates, Propo
   const float required_m3s =
       plan.steady_m3s + reach.tuning.peak_surge_weight * (plan.safety_m3s - plan.steady_m3s);
   const float fading = reach.tuning.peak_time_s / (reach.tuning.peak_time_s + elapsed_s);
-  safety_peak_m3s_ = required_m3s + fading * std::max(0.0F, safety_peak_m3s_ - required_m3s - kPeakCutoffM3s);
+  safety_peak_m3s_ =
+      required_m3s + fading * clamp_to_positive(safety_peak_m3s_ - required_m3s - kPeakCutoffM3s);
 
   const GateGroup group(input, gates);
   const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& each) { return each.position; });
@@ -163,7 +164,9 @@ DriveResult GateDriver::drive(const DriveInput& input, ActuatorMask gates, Propo
   }
   const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
   update_authority(input, is_above_holding, goal_m3s.has_value());
-  return {.flow_m3s = flow_m3s, .is_safety = is_safety_, .is_still_closing = is_above_holding && !is_safety_};
+  result.flow_m3s += flow_m3s;
+  result.is_safety |= is_safety_;
+  result.is_still_closing |= is_above_holding && !is_safety_;
 }
 
 // A gate that is above its holding and not moving has used up its reversals on the flood level. The

@@ -14,7 +14,7 @@ class GateDriver {
   // `stroke` is that of the first gate, which stands for all.
   explicit GateDriver(Duration stroke) : stroke_s_(convert_to_seconds(stroke)) {}
 
-  DriveResult drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal);
+  void drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal, DriveResult& result);
 
  private:
   // Both take the present flow. No result means that the gates stay where they are.

@@ -34,7 +34,8 @@ void OwnerLaw::update_figures(const Sample& sample, const MeshView& view, Public
 void OwnerLaw::decide(const Sample& sample, const MeshView& view, Proposal& proposal,
                       Publication& publication) {
   ReleasePlan plan = plan_release(reach_, estimator_.get_state(), view);
-  const DriveResult result = drive_actuators(plan, sample, proposal);
+  DriveResult result;
+  drive_actuators(plan, sample, proposal, result);
   const bool is_diverting = diversions_ != 0 && close_diversions(sample, proposal);
   if (result.is_safety || is_diverting) {
     proposal.reason = Reason::kSafety;
@@ -46,7 +47,8 @@ void OwnerLaw::decide(const Sample& sample, const MeshView& view, Proposal& prop
 }
 
 // Gravity goes first, and pumps lift what is left.
-DriveResult OwnerLaw::drive_actuators(ReleasePlan& plan, const Sample& sample, Proposal& proposal) {
+void OwnerLaw::drive_actuators(ReleasePlan& plan, const Sample& sample, Proposal& proposal,
+                               DriveResult& result) {
   const float elapsed_s =
       std::min(convert_to_seconds(Duration(sample.time_ms - decided_at_ms_)), ReachEstimator::kMaxSampleGapS);
   decided_at_ms_ = sample.time_ms;
@@ -57,25 +59,19 @@ DriveResult OwnerLaw::drive_actuators(ReleasePlan& plan, const Sample& sample, P
   const DriveInput input{reach_, sample, estimator_.get_state(), plan, elapsed_s, is_taking_over};
 
   const float fixed_m3s = compute_outflow_m3s(reach_, sample, unavailable_);
+  result.flow_m3s = fixed_m3s;
   if (fixed_m3s > 0) {
     plan.subtract_flow(fixed_m3s);
   }
-  DriveResult result;
   if (gates != 0) {
-    result = gate_driver_->drive(input, gates, proposal);
+    gate_driver_->drive(input, gates, proposal, result);
   }
   if (pumps != 0) {
-    if (result.flow_m3s > 0) {
-      plan.subtract_flow(result.flow_m3s);
+    if (result.flow_m3s > fixed_m3s) {
+      plan.subtract_flow(result.flow_m3s - fixed_m3s);
     }
-    const DriveResult lifted = pump_driver_.drive(input, pumps, proposal);
-    result.min_holding_m3s =
-        lifted.min_holding_m3s > 0 ? fixed_m3s + result.flow_m3s + lifted.min_holding_m3s : 0;
-    result.flow_m3s += lifted.flow_m3s;
-    result.is_safety |= lifted.is_safety;
-    result.is_still_closing |= lifted.is_still_closing;
+    pump_driver_.drive(input, pumps, proposal, result);
   }
-  return result;
 }
 
 // Only the guard opens a diversion.

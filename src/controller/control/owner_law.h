@@ -28,7 +28,7 @@ class OwnerLaw {
   }
 
  private:
-  DriveResult drive_actuators(ReleasePlan& plan, const Sample& sample, Proposal& proposal);
+  void drive_actuators(ReleasePlan& plan, const Sample& sample, Proposal& proposal, DriveResult& result);
   // Returns whether one stays open.
   bool close_diversions(const Sample& sample, Proposal& proposal) const;
 

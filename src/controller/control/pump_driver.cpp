@@ -116,14 +116,14 @@ bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float 
 
 }  // namespace
 
-DriveResult PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal) {
+void PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal, DriveResult& result) {
   const float credit_m3 = credit_m3_ + input.plan.allowed_m3s * input.elapsed_s;
-  if (!can_stay_idle(input, pumps, credit_m3)) {
-    return switch_pumps(input, pumps, proposal);
+  if (can_stay_idle(input, pumps, credit_m3)) {
+    credit_m3_ = std::min(credit_m3, cycle_volume_m3_);
+    is_safety_ = false;
+  } else {
+    switch_pumps(input, pumps, proposal, result);
   }
-  credit_m3_ = std::min(credit_m3, cycle_volume_m3_);
-  is_safety_ = false;
-  return {};
 }
 
 // Most of the time no pump runs and none is due, which needs neither ratings nor limits.
@@ -134,7 +134,8 @@ bool PumpDriver::can_stay_idle(const DriveInput& input, ActuatorMask pumps, floa
          std::min(credit_m3, compute_usable_m3(input.state)) < cycle_volume_m3_ && !input.is_taking_over;
 }
 
-DriveResult PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal) {
+void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal,
+                              DriveResult& result) {
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
   const Station station(reach.config, pumps, sample, state.depth_m);
   cycle_volume_m3_ = station.cycle_volume_m3;
@@ -179,7 +180,10 @@ DriveResult PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps
   }
   const bool is_above_holding = flow_m3s > plan.holding_m3s + 1e-6F;
   is_safety_ = is_safety_ && is_above_holding;
-  return {flow_m3s, min_holding_m3s, is_safety_, is_above_holding && !is_safety_ && credit_m3_ == 0};
+  result.min_holding_m3s = min_holding_m3s > 0 ? result.flow_m3s + min_holding_m3s : 0;
+  result.flow_m3s += flow_m3s;
+  result.is_safety |= is_safety_;
+  result.is_still_closing |= is_above_holding && !is_safety_ && credit_m3_ == 0;
 }
 
 }  // namespace stormmesh

@@ -8,11 +8,11 @@ namespace stormmesh {
 
 class PumpDriver {
  public:
-  DriveResult drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal);
+  void drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal, DriveResult& result);
 
  private:
   bool can_stay_idle(const DriveInput& input, ActuatorMask pumps, float credit_m3) const;
-  DriveResult switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal);
+  void switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal, DriveResult& result);
   float compute_usable_m3(const ReachState& state) const {
     return (state.depth_m - stop_depth_m_) * state.area_m2;
   }
