@@ -11,6 +11,16 @@ std::pmr::monotonic_buffer_resource make_tables(Arena& arena, size_t site_count)
   return {bytes.data(), bytes.size()};
 }
 
+// Reading in order of address costs about 1 ns a line, where a miss in the middle of a site's work costs 20
+// to 150. journal/simulator-memory.md compares this with prefetch instructions.
+void load_into_cache(std::span<const std::byte> bytes) {
+  constexpr size_t kCacheLineSize = 64;
+  const volatile std::byte* first = bytes.data();
+  for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) {
+    [[maybe_unused]] const std::byte value = first[offset];
+  }
+}
+
 // Fills `indices` with those that satisfy `is_in_group` and then the others, and returns the group's size.
 size_t list_group_first(std::span<uint16_t> indices, const auto& is_in_group) {
   std::iota(indices.begin(), indices.end(), 0);
@@ -58,68 +68,59 @@ void District::add_site(const DistrictSetup& setup, SiteIndex site) {
   hosts_.push_back(make_in_arena<SiteHost>(memory.hot, site_setup, parts, memory));
 }
 
-template <typename Visitor>
-void District::visit_site(size_t index, const Visitor& visit) {
-  prefetcher_.step();
-  running_index_ = index;
-  SiteHost& host = *hosts_[index];
-  visit(host);
-  wake_times_ms_[index] = host.get_wake_time_ms();
-}
-
 void District::start_period() {
-  prefetcher_.start_pass();
+  load_into_cache(hot_bytes_);
   context_.frames.release_before(plant_.get_time_ms());
   // The I/O module, which gives the sample and the boot count, is part of the plant's process.
   if (plant_.is_reachable()) {
-    take_samples(plant_.get_time_ms());
+    take_samples();
   }
 }
 
-void District::take_samples(int64_t now_ms) {
+void District::take_samples() {
   plant_.sample_sites(first_position_, first_position_ + sites_.size());
   const std::span<const float> depths_m = plant_.get_depth_readings_m().subspan(first_position_);
   const std::span<const int64_t> sums_ml = plant_.get_totaliser_sums_ml().subspan(first_position_);
-  const bool is_final = plant_.is_finished();
+  const int64_t now_ms = plant_.get_time_ms();
+  const size_t filtered_count = plant_.is_finished() ? 0 : filtered_count_;
   size_t count = 0;
-  for (const uint16_t index : std::span(filtered_first_).first(filtered_count_)) {
-    if (is_final || sums_ml[index] != totaliser_sums_ml_[index] ||
+  for (const uint16_t index : std::span(filtered_first_).first(filtered_count)) {
+    if (sums_ml[index] != totaliser_sums_ml_[index] ||
         !filters_[index].absorb_reading(now_ms, depths_m[index])) {
       totaliser_sums_ml_[index] = sums_ml[index];
       selected_indices_[count++] = index;
     }
   }
-  for (const uint16_t index : std::span(filtered_first_).subspan(filtered_count_)) {
+  for (const uint16_t index : std::span(selected_indices_).first(count)) {
     take_sample(index, now_ms);
   }
-  for (const uint16_t index : std::span(selected_indices_).first(count)) {
+  for (const uint16_t index : std::span(filtered_first_).subspan(filtered_count)) {
     take_sample(index, now_ms);
   }
 }
 
 void District::take_sample(size_t index, int64_t now_ms) {
-  visit_site(index, [&](SiteHost& host) {
-    const SiteIndex site = sites_[index];
-    host.run_until(now_ms);
-    if (host.needs_boot()) [[unlikely]] {
-      host.boot(now_ms, plant_.increment_boot_count(site), plant_.get_synced_key(site));
-    }
-    const Sample sample = plant_.get_sample(first_position_ + index);
-    if (host.handle_sample(now_ms, sample) && !sample.actuators.empty()) {
-      plant_.record_heartbeat(first_position_ + index);
-    }
-  });
+  SiteHost& host = enter_site(index);
+  host.run_until(now_ms);
+  if (host.needs_boot()) [[unlikely]] {
+    host.boot(now_ms, plant_.increment_boot_count(sites_[index]), plant_.get_synced_key(sites_[index]));
+  }
+  const Sample sample = plant_.get_sample(first_position_ + index);
+  if (host.handle_sample(now_ms, sample) && !sample.actuators.empty()) {
+    plant_.record_heartbeat(first_position_ + index);
+  }
+  wake_times_ms_[index] = host.get_wake_time_ms();
 }
 
-void District::run_windows(int64_t first_end_ms, int64_t second_end_ms) {
+void District::run_windows(const WindowPair& windows) {
   radio_.start_step();
-  run_woken_sites(inner_first_, first_end_ms);
-  run_woken_sites(std::span(inner_first_).first(inner_count_), second_end_ms);
+  run_woken_sites(inner_first_, windows.first_end_ms);
+  run_woken_sites(std::span(inner_first_).first(inner_count_), windows.second_end_ms);
 }
 
-void District::run_border(int64_t second_end_ms) {
+void District::run_border_sites(const WindowPair& windows) {
   radio_.start_step();
-  run_woken_sites(std::span(inner_first_).subspan(inner_count_), second_end_ms);
+  run_woken_sites(std::span(inner_first_).subspan(inner_count_), windows.second_end_ms);
 }
 
 // The sites are selected first, without a branch, because whether one is woken cannot be predicted.
@@ -130,12 +131,15 @@ void District::run_woken_sites(std::span<const uint16_t> indices, int64_t end_ms
     count += wake_times_ms_[index] <= end_ms ? 1 : 0;
   }
   for (const uint16_t index : std::span(selected_indices_).first(count)) {
-    visit_site(index, [&](SiteHost& host) { host.run_until(end_ms); });
+    SiteHost& host = enter_site(index);
+    host.run_until(end_ms);
+    wake_times_ms_[index] = host.get_wake_time_ms();
   }
 }
 
 void District::handle_backhaul(size_t index, int64_t now_ms, std::span<const uint8_t> message) {
-  visit_site(index, [&](SiteHost& host) { host.handle_backhaul(now_ms, message); });
+  enter_site(index).handle_backhaul(now_ms, message);
+  wake_times_ms_[index] = hosts_[index]->get_wake_time_ms();
 }
 
 void District::take_snapshot() {

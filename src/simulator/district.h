@@ -1,11 +1,8 @@
 // A range of sites that one thread sweeps.
 //
 // Nothing sent in a window affects any site within it. The sites can therefore run one after another, each
-// through the whole window, and districts can run at the same time. Windows come in pairs, so that most sites
-// are visited only while they are in the cache:
-//
-//   run_windows   every site through the first, and those with no neighbour elsewhere through the second
-//   run_border    once all districts have done that, the others through the second
+// through the whole window, and districts can run at the same time. Windows come in pairs, so that nearly all
+// of a period's work is done while the district is in the cache.
 #pragma once
 
 #include <cstdint>
@@ -17,7 +14,6 @@
 #include "runtime/time_series.h"
 #include "simulator/backhaul_queue.h"
 #include "simulator/district_radio.h"
-#include "simulator/prefetcher.h"
 #include "simulator/simulated_plant.h"
 #include "simulator/site_memory.h"
 
@@ -30,6 +26,11 @@ using SiteEvidence = std::tuple<Container<OfferRow>, Container<HoldingRow>, Cont
 
 template <typename Row>
 using RowBuffer = std::vector<Row>;
+
+struct WindowPair {
+  int64_t first_end_ms = 0;
+  int64_t second_end_ms = 0;
+};
 
 // What the districts of a city share. All of it outlives them.
 struct DistrictSetup {
@@ -57,13 +58,13 @@ class alignas(64) District final : private SiteOutput {
   District(const District&) = delete;
   District& operator=(const District&) = delete;
 
-  // For the district that the same thread sweeps next.
-  void prefetch_during_sweeps(const District& next) { prefetcher_.set_range(next.hot_bytes_); }
-
-  // Call when every district has reached the plant's time. Boots the sites that need it, and samples all.
+  // Call when every district has reached the plant's time. Boots the sites that need it, and samples all. In
+  // a run without faults, no other call uses the plant.
   void start_period();
-  void run_windows(int64_t first_end_ms, int64_t second_end_ms);
-  void run_border(int64_t second_end_ms);
+  // Runs every site through the first window, and those with no neighbour elsewhere through the second.
+  void run_windows(const WindowPair& windows);
+  // Call when every district has finished run_windows(). Runs the other sites through the second.
+  void run_border_sites(const WindowPair& windows);
 
   void handle_backhaul(size_t index, int64_t now_ms, std::span<const uint8_t> message);
 
@@ -98,10 +99,8 @@ class alignas(64) District final : private SiteOutput {
   }
 
   void add_site(const DistrictSetup& setup, SiteIndex site);
-  // Calls visit(host) for the site, and keeps track of it.
-  template <typename Visitor>
-  void visit_site(size_t index, const Visitor& visit);
-  void take_samples(int64_t now_ms);
+  SiteHost& enter_site(size_t index) { return *hosts_[running_index_ = index]; }
+  void take_samples();
   void take_sample(size_t index, int64_t now_ms);
   void run_woken_sites(std::span<const uint16_t> indices, int64_t end_ms);
 
@@ -110,7 +109,6 @@ class alignas(64) District final : private SiteOutput {
   std::span<const SiteIndex> sites_;
   std::span<const std::byte> hot_bytes_;  // This object, its tables and its busy sites.
   std::pmr::monotonic_buffer_resource tables_;
-  Prefetcher prefetcher_;
   size_t running_index_ = 0;
   // These are by the site's index. They are dense, so that a sweep passes an idle site without reading it.
   std::pmr::vector<int64_t> wake_times_ms_{sites_.size(), &tables_};

@@ -1,7 +1,6 @@
 #include "simulator/simulated_mesh.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "historian/historian_reader.h"
 #include "runtime/run_directory.h"
@@ -12,19 +11,20 @@ namespace {
 
 // Simulated operators and sites are in one process, so their key need not be secret.
 constexpr OrderKey kOrderKey{};
-// Moving the water takes about this fraction of the time that the frames take.
-constexpr double kWaterToFrameCost = 0.4;
+// From this many threads on, the one that moves the water keeps its cache for that, and sweeps no district.
+constexpr size_t kMinThreadCountToReserveOne = 6;
 // Above this, the hydraulics gain more from all threads than from running beside the frames.
 constexpr size_t kMaxOverlapNodeCount = 8000;
 
-// `head_start` is the other work of the first thread, in districts.
-std::vector<size_t> divide_districts(size_t district_count, size_t thread_count, double head_start) {
-  const double even_share = (district_count + head_start) / thread_count;
-  const size_t first_share = std::lround(std::max(0.0, even_share - head_start));
-  std::vector<size_t> first_districts{0, first_share};
-  for (size_t index = 1; index < thread_count; ++index) {
-    first_districts.push_back(first_share + (district_count - first_share) * index / (thread_count - 1));
+// Returns the first district of each thread, and then `district_count`.
+std::vector<size_t> divide_districts(size_t district_count, size_t thread_count, bool overlaps_water) {
+  const bool reserves_thread = overlaps_water && thread_count >= kMinThreadCountToReserveOne;
+  std::vector<size_t> first_districts(reserves_thread ? 1 : 0);
+  const size_t share_count = std::min(thread_count - first_districts.size(), district_count);
+  for (size_t share = 0; share < share_count; ++share) {
+    first_districts.push_back(district_count * share / share_count);
   }
+  first_districts.resize(thread_count + 1, district_count);
   return first_districts;
 }
 
@@ -44,33 +44,17 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
       overlaps_water_(pool.get_thread_count() > 1 && plan_.get_district_count() > 1 &&
                       schedule.get_events().empty() && city.model.nodes.size() <= kMaxOverlapNodeCount),
       first_districts_(
-          divide_districts(plan_.get_district_count(), pool.get_thread_count(),
-                           overlaps_water_ ? kWaterToFrameCost * plan_.get_district_count() : 0)),
+          divide_districts(plan_.get_district_count(), pool.get_thread_count(), overlaps_water_)),
       historian_(city, run_directory, schedule, kOrderKey, pool.get_thread_count() > 1),
       evidence_(run_directory, run_directory, run_directory, run_directory) {
   for (size_t district = 0; district < plan_.get_district_count(); ++district) {
     districts_.push_back(make_in_arena<District>(
         memory_.get_district_arena(), DistrictSetup{plan_, plant, memory_, borders_, kOrderKey}, district));
-    if (!std::ranges::binary_search(first_districts_, district)) {
-      districts_[district - 1]->prefetch_during_sweeps(*districts_[district]);
-    }
   }
 }
 
-template <typename Visitor>
-void SimulatedMesh::visit_share(size_t thread_index, const Visitor& visit) const {
-  for (size_t index = first_districts_[thread_index]; index < first_districts_[thread_index + 1]; ++index) {
-    visit(*districts_[index]);
-  }
-}
-
-template <typename Visitor>
-void SimulatedMesh::visit_districts(const Visitor& visit) const {
-  if (districts_.size() == 1) {
-    visit(*districts_.front());
-  } else {
-    pool_.run_on_each_thread([&](size_t thread_index) { visit_share(thread_index, visit); });
-  }
+void SimulatedMesh::run_on_threads(const std::function<void(size_t)>& task) const {
+  districts_.size() == 1 ? task(0) : pool_.run_on_each_thread(task);
 }
 
 void SimulatedMesh::run_period() {
@@ -80,13 +64,8 @@ void SimulatedMesh::run_period() {
   deliver_replies();
   for (int64_t time_ms = start_ms; time_ms < end_ms; time_ms += 2 * plan_.window_ms) {
     const int64_t first_end_ms = std::min(time_ms + plan_.window_ms, end_ms);
-    const int64_t second_end_ms = std::min(first_end_ms + plan_.window_ms, end_ms);
-    if (time_ms == start_ms) {
-      run_first_windows(first_end_ms, second_end_ms);
-    } else {
-      visit_districts([&](District& district) { district.run_windows(first_end_ms, second_end_ms); });
-    }
-    visit_districts([&](District& district) { district.run_border(second_end_ms); });
+    const WindowPair windows{first_end_ms, std::min(first_end_ms + plan_.window_ms, end_ms)};
+    run_windows(windows, time_ms == start_ms);
   }
   collect_outputs();
   if (!overlaps_water_) {
@@ -94,23 +73,29 @@ void SimulatedMesh::run_period() {
   }
 }
 
-void SimulatedMesh::run_first_windows(int64_t first_end_ms, int64_t second_end_ms) {
-  const auto start_period = [](District& district) { district.start_period(); };
-  const auto run_windows = [&](District& district) { district.run_windows(first_end_ms, second_end_ms); };
-  if (!overlaps_water_) {
-    visit_districts([&](District& district) {
-      start_period(district);
-      run_windows(district);
+void SimulatedMesh::run_windows(const WindowPair& windows, bool starts_period) {
+  const auto visit_districts = [this](const auto& visit) {
+    run_on_threads([&](size_t thread_index) { std::ranges::for_each(get_share(thread_index), visit); });
+  };
+  if (starts_period && overlaps_water_) {
+    visit_districts(&District::start_period);
+    run_on_threads([&](size_t thread_index) {
+      if (thread_index == 0) {
+        plant_.move_water(nullptr);
+      }
+      for (const ArenaPointer<District>& district : get_share(thread_index)) {
+        district->run_windows(windows);
+      }
     });
-    return;
+  } else {
+    visit_districts([&](const ArenaPointer<District>& district) {
+      if (starts_period) {
+        district->start_period();
+      }
+      district->run_windows(windows);
+    });
   }
-  visit_districts(start_period);
-  pool_.run_on_each_thread([&](size_t thread_index) {
-    if (thread_index == 0) {
-      plant_.move_water(nullptr);
-    }
-    visit_share(thread_index, run_windows);
-  });
+  visit_districts([&](const ArenaPointer<District>& district) { district->run_border_sites(windows); });
 }
 
 void SimulatedMesh::deliver_replies() {
@@ -134,7 +119,8 @@ void SimulatedMesh::collect_outputs() {
 }
 
 MeshSnapshot SimulatedMesh::take_snapshot() const {
-  visit_districts([](District& district) { district.take_snapshot(); });
+  run_on_threads(
+      [&](size_t thread_index) { std::ranges::for_each(get_share(thread_index), &District::take_snapshot); });
   MeshSnapshot snapshot;
   snapshot.site_activities.resize(plan_.sites.size());
   std::vector<float> news_ages_s;

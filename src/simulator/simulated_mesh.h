@@ -2,7 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <functional>
+#include <span>
 #include <vector>
 
 #include "audit/evidence_file.h"
@@ -31,12 +32,12 @@ class SimulatedMesh {
 
  private:
   void deliver_replies();
-  void run_first_windows(int64_t first_end_ms, int64_t second_end_ms);
-  // Calls visit(district) for each district, always on the same thread.
-  template <typename Visitor>
-  void visit_districts(const Visitor& visit) const;
-  template <typename Visitor>
-  void visit_share(size_t thread_index, const Visitor& visit) const;
+  void run_windows(const WindowPair& windows, bool starts_period);
+  void run_on_threads(const std::function<void(size_t)>& task) const;
+  std::span<const ArenaPointer<District>> get_share(size_t thread_index) const {
+    return {districts_.data() + first_districts_[thread_index],
+            districts_.data() + first_districts_[thread_index + 1]};
+  }
   void collect_outputs();
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
   const SiteHost& get_host(SiteIndex site) const {
