@@ -32,6 +32,7 @@ endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/Layers.cmake)
+include(cmake/Optimisation.cmake)
 
 # Each layer depends only on layers earlier in this list.
 foreach(layer protocol controller support city radio historian plant baselines audit runtime simulator
@@ -40,6 +41,8 @@ foreach(layer protocol controller support city radio historian plant baselines a
     add_subdirectory(src/${layer})
   endif()
 endforeach()
+
+optimise_from_profile(protocol controller radio runtime simulator)
 
 include(cmake/Packaging.cmake)
 

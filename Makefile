@@ -7,11 +7,23 @@ ifneq ($(STORMMESH_SWMM_LIBRARY),)
 export STORMMESH_SWMM_LIBRARY
 endif
 
-.PHONY: build demo package test build-tests check-tools lint sanitize fuzz firmware bench swmm clean
+.PHONY: packages build demo package test build-tests check-tools lint sanitize fuzz firmware bench swmm clean
 
-build:
+packages:
 	scripts/install_packages.sh scripts/packages.txt
-	$(CONFIGURE) -B build -DSTORMMESH_TESTS=OFF
+
+# The compiler optimises the simulator from a profile of one storm on a small generated city.
+build/profile.stamp: $(shell find src cmake CMakeLists.txt -type f) | packages
+	$(CONFIGURE) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=generate
+	cmake --build build --parallel $(JOBS) --target stormmesh
+	rm -rf build/training
+	find build -name '*.gcda' -delete
+	build/bin/stormmesh generate --sites 400 --seed 1 --out build/training/city
+	build/bin/stormmesh run build/training/city/scenario.toml --threads 1 --out build/training/run >/dev/null
+	touch $@
+
+build: build/profile.stamp
+	$(CONFIGURE) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=use
 	cmake --build build --parallel $(JOBS)
 
 demo: build
@@ -22,9 +34,9 @@ package: build
 	printf '%s\n' dpkg-dev file | scripts/install_packages.sh -
 	cpack --config build/CPackConfig.cmake -B dist
 
-build-tests:
+build-tests: build/profile.stamp
 	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt
-	$(CONFIGURE) -B build -DSTORMMESH_TESTS=ON
+	$(CONFIGURE) -B build -DSTORMMESH_TESTS=ON -DSTORMMESH_PROFILE=use
 	cmake --build build --parallel $(JOBS)
 
 test: build-tests
@@ -33,7 +45,8 @@ test: build-tests
 check-tools:
 	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt scripts/check_packages.txt
 
-lint: check-tools build-tests
+lint: check-tools
+	$(CONFIGURE) -B build-lint
 	scripts/lint.sh
 
 # The tests under ASan and UBSan. This build also holds the planted bugs and the tests that catch them.
@@ -61,4 +74,4 @@ swmm:
 	micromamba create --quiet --yes --prefix $(SWMM_PREFIX) --channel conda-forge swmm-toolkit=0.17.0
 
 clean:
-	rm -rf build build-sanitize build-fuzz build-firmware
+	rm -rf build build-lint build-sanitize build-fuzz build-firmware
