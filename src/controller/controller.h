@@ -41,10 +41,11 @@ class Controller {
 
   // `waited` is the time since the sender built the frame, pauses included.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited) {
-    filter_.cancel_idle_range();
     if (!payload.empty() && (payload[0] & kUplinkFlag) != 0) {
       uplink_.handle_frame(now, neighbour_index, payload, waited);
+      filter_.limit_idle_range(uplink_.get_next_cycle_ms());
     } else {
+      filter_.cancel_idle_range();
       mesh_.handle_frame(now, neighbour_index, payload, waited);
     }
   }
@@ -62,8 +63,11 @@ class Controller {
   // The radio calls this in the site's first slot from the transmit time on, and broadcasts the
   // payload unless its size is 0. Control outranks the uplink.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
-    filter_.cancel_idle_range();
-    const size_t size = mesh_.get_next_transmit_time() <= now ? mesh_.build_frame(now, payload) : 0;
+    size_t size = 0;
+    if (mesh_.get_next_transmit_time() <= now) {
+      filter_.cancel_idle_range();
+      size = mesh_.build_frame(now, payload);
+    }
     return size == 0 && uplink_.get_next_transmit_time() <= now ? uplink_.build_frame(now, payload) : size;
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "controller/safety/sensor_monitor.h"
@@ -34,6 +35,7 @@ class SampleFilter {
     idle_low_m_ = low_m;
     idle_high_m_ = high_m;
   }
+  void limit_idle_range(int64_t end_ms) { idle_end_ms_ = std::min(idle_end_ms_, end_ms); }
   void cancel_idle_range() { idle_end_ms_ = kNeverMs; }
 
  private:

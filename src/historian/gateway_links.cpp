@@ -1,6 +1,7 @@
 #include "historian/gateway_links.h"
 
 #include <array>
+#include <utility>
 
 #include "support/random.h"
 
@@ -31,6 +32,11 @@ void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> me
   }
   has_congested_gateway_ = has_congested_gateway_ || frame.get_header().credit_count < kCongestedCreditCount;
   Link& link = entry->second;
+  // What an earlier boot committed may have been lost with its disk.
+  if (!std::exchange(link.is_heard, true) &&
+      (frame.get_header().committed_end > 0 || frame.get_header().epoch > 1)) {
+    send_downlink(gateway, ResendRequests{});
+  }
   while (const std::optional<LinkItem> item = frame.read_item()) {
     if (link.window.is_expected(item->index)) {
       handle_item(item->bytes);

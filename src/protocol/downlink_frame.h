@@ -45,6 +45,11 @@ struct Downlink {
 
   // An order that may take no hop asks the gateway to log a copy, from which a historian can restore it.
   bool is_copy_request() const { return hop_limit == 0 && std::holds_alternative<SignedOrder>(body); }
+  // Resend requests that name no site ask every site for a status, which shows what the historian lacks.
+  bool is_status_request() const {
+    const auto* requests = std::get_if<ResendRequests>(&body);
+    return requests != nullptr && requests->front().site == kNoSite;
+  }
   bool operator==(const Downlink&) const = default;
 };
 

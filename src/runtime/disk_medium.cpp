@@ -15,6 +15,7 @@ namespace {
 
 // Extents grow in these steps. The first covers the headers of a site's disk and the start of its spool.
 constexpr uint64_t kGrowthSize = 2048;
+constexpr size_t kLineSize = 64;
 
 }  // namespace
 
@@ -56,6 +57,9 @@ bool MemoryMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
     allocate_range(offset / kGrowthSize * kGrowthSize, (end / kGrowthSize + 1) * kGrowthSize);
     stored = find_bytes(offset, bytes.size());
   }
+  // Spools and rings are written in sequence, and have left the cache between two bursts.
+  __builtin_prefetch(stored + bytes.size() + kLineSize, 1);
+  __builtin_prefetch(stored + bytes.size() + 2 * kLineSize, 1);
   std::ranges::copy(bytes, stored);
   return true;
 }

@@ -19,8 +19,9 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, ControllerMem
       context_(parts.context),
       history_(parts.history),
       receiver_(parts.receiver),
-      cold_(new ColdState{setup, parts.filter, SiteDisk(parts.medium, has_fault_events_),
-                          Random(derive_seed(derive_seed(setup.seed, kHostStream), site_))}),
+      cold_(make_in_arena<ColdState>(
+          memory.cold, ColdState{SiteDisk(parts.medium, has_fault_events_), setup, parts.filter,
+                                 Random(derive_seed(derive_seed(setup.seed, kHostStream), site_))})),
       transmitter_(setup.radio) {
   cold_->crystal_drift_ppm =
       static_cast<int32_t>(cold_->random.draw_index(2 * kMaxCrystalDriftPpm + 1)) - kMaxCrystalDriftPpm;

@@ -17,6 +17,7 @@
 #include "controller/controller.h"
 #include "historian/order_signature.h"
 #include "radio/transmitter.h"
+#include "runtime/arena_pointer.h"
 #include "runtime/fault_schedule.h"
 #include "runtime/lease_tracer.h"
 #include "runtime/site_clock.h"
@@ -132,9 +133,9 @@ class SiteHost final : private Platform {
  private:
   // What an ordinary cycle or frame does not touch.
   struct ColdState {
+    SiteDisk disk;
     SiteSetup setup;  // Its fault events are those still to come.
     SampleFilter& filter;
-    SiteDisk disk;
     Random random;
     int32_t crystal_drift_ppm = 0;
     ControllerMemory memory{Arena({}), Arena({})};  // With nothing taken.
@@ -193,7 +194,7 @@ class SiteHost final : private Platform {
   HostContext& context_;
   SiteHistory& history_;
   SiteReceiver& receiver_;
-  std::unique_ptr<ColdState> cold_;
+  ArenaPointer<ColdState> cold_;
   Transmitter transmitter_;
   std::optional<Controller> controller_;
 };

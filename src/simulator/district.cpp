@@ -60,7 +60,7 @@ District::District(const DistrictSetup& setup, size_t district)
 void District::add_site(const DistrictSetup& setup, SiteIndex site) {
   const SitePlan& plan = setup.plan.sites[site];
   ControllerMemory& memory = setup.memory.get_site_memory(*plan.config);
-  const SiteParts parts{context_, media_[hosts_.size()],
+  const SiteParts parts{context_, *media_.emplace_back(make_in_arena<MemoryMedium>(memory.cold)),
                         memory.hot.create<SiteHistory>(LeaseTracer(*plan.config)),
                         radio_.add_site(site, memory.hot), filters_.emplace_back(*plan.config)};
   const SiteSetup site_setup{plan.config, plan.radio.config, plan.fault_events, setup.order_key,

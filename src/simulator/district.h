@@ -114,7 +114,7 @@ class alignas(64) District final : private SiteOutput {
   std::pmr::vector<int64_t> wake_times_ms_{sites_.size(), &tables_};
   std::pmr::vector<int64_t> totaliser_sums_ml_{sites_.size(), &tables_};  // At the site's last cycle.
   std::pmr::vector<SampleFilter> filters_{&tables_};
-  std::vector<MemoryMedium> media_{sites_.size()};
+  std::vector<ArenaPointer<MemoryMedium>> media_;
   std::pmr::vector<ArenaPointer<SiteHost>> hosts_{&tables_};
   // The indices of the sites in two orders, each with a group first, and those that a sweep has selected.
   std::pmr::vector<uint16_t> filtered_first_{sites_.size(), &tables_};  // They have no actuator and no fault.

@@ -18,7 +18,8 @@ class SiteMemory {
 
   explicit SiteMemory(const SweepPlan& plan)
       : hot_size_(compute_max_hot_size(plan)),
-        cold_size_(plan.sites.size() * ControllerStorage::kColdSize),
+        cold_size_(plan.sites.size() * (ControllerStorage::kColdSize + 2 * sizeof(MemoryMedium)) /
+                   kArenaAlignment * kArenaAlignment),
         bytes_(allocate_huge_pages(2 * (hot_size_ + cold_size_))),
         busy_(make_memory(0)),
         quiet_(make_memory(hot_size_ + cold_size_)) {}
@@ -48,18 +49,5 @@ class SiteMemory {
   ControllerMemory busy_;
   ControllerMemory quiet_;
 };
-
-// Owns an object that lives in an arena.
-struct InPlaceDestroyer {
-  void operator()(auto* object) const { std::destroy_at(object); }
-};
-template <typename Object>
-using ArenaPointer = std::unique_ptr<Object, InPlaceDestroyer>;
-
-template <typename Object, typename... Arguments>
-ArenaPointer<Object> make_in_arena(Arena& arena, Arguments&&... arguments) {
-  return ArenaPointer<Object>(
-      std::construct_at(arena.reserve<Object>(1), std::forward<Arguments>(arguments)...));
-}
 
 }  // namespace stormmesh

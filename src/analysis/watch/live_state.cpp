@@ -13,7 +13,6 @@
 namespace stormmesh {
 namespace {
 
-constexpr int64_t kSilenceTimeoutMs = 2 * kIdleStatusPeriodMs;
 // An actuator that moves at every decision logs this many records in about 20 minutes.
 constexpr uint32_t kBacklogAlarmCount = 256;
 constexpr std::string_view kSilentAlarm = "silent";

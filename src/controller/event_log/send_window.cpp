@@ -29,6 +29,7 @@ void SendWindow::handle_acknowledgement(const LinkHeader& header,
     const uint32_t delivered_count = acknowledgement.received_end - delivered_end_;
     is_received_ >>= delivered_count;
     is_expired_ >>= delivered_count;
+    first_expired_offset_ = 0;
     delivered_end_ = acknowledgement.received_end;
     sent_end_ = std::max(sent_end_, delivered_end_);
     markers_.add(header.spool_end, delivered_end_);
@@ -40,6 +41,7 @@ void SendWindow::handle_acknowledgement(const LinkHeader& header,
 }
 
 void SendWindow::expire_items(uint8_t cycle, uint8_t timeout_cycles) {
+  first_expired_offset_ = 0;
   for (uint32_t index = delivered_end_; index < sent_end_; ++index) {
     const uint32_t offset = index - delivered_end_;
     const auto age_cycles = static_cast<uint8_t>(cycle - sent_cycles_[index % kLinkWindowSize]);
@@ -53,7 +55,7 @@ void SendWindow::expire_items(uint8_t cycle, uint8_t timeout_cycles) {
 std::optional<uint32_t> SendWindow::find_due_index(uint32_t end) const {
   uint32_t offset = sent_end_ - delivered_end_;
   if (is_expired_.any()) {
-    for (offset = 0; !is_expired_[offset];) {
+    for (offset = first_expired_offset_; !is_expired_[offset];) {
       ++offset;
     }
   }
@@ -66,6 +68,7 @@ std::optional<uint32_t> SendWindow::find_due_index(uint32_t end) const {
 
 void SendWindow::mark_sent(uint32_t index, uint8_t cycle) {
   is_expired_[index - delivered_end_] = false;
+  first_expired_offset_ = index - delivered_end_;
   sent_cycles_[index % kLinkWindowSize] = cycle;
   sent_end_ = std::max(sent_end_, index + 1);
 }

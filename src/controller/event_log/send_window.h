@@ -35,6 +35,7 @@ class SendWindow {
  private:
   uint32_t delivered_end_ = 0;
   uint32_t sent_end_ = 0;
+  uint8_t first_expired_offset_ = 0;  // No item before it has expired.
   uint8_t credit_count_ = kMaxCreditCount;
   std::optional<uint32_t> receiver_epoch_;
   // Both count from `delivered_end_`.

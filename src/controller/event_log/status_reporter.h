@@ -9,8 +9,10 @@
 
 namespace stormmesh {
 
-// An unchanged site reports this often. The dashboard calls a site silent after two such periods.
-inline constexpr int64_t kIdleStatusPeriodMs = 1'800'000;
+// An unchanged site reports this often. A lost status is sent again, so the dashboard may call a site silent
+// after one period and the time for those retries.
+inline constexpr int64_t kIdleStatusPeriodMs = 2'700'000;
+inline constexpr int64_t kSilenceTimeoutMs = kIdleStatusPeriodMs + 900'000;
 
 // What the controller reports of itself, beyond the sample.
 struct SiteCondition {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <optional>
-#include <utility>
 
 #include "controller/event_log/downlink_relay.h"
 #include "controller/event_log/log_exporter.h"
@@ -56,7 +55,6 @@ struct alignas(kArenaAlignment) Uplink::State {
   Instant io_origin;
   int64_t status_due_ms = 0;
   uint32_t status_end = 0;  // The spool index after the last status.
-  std::optional<uint32_t> historian_boot_id;
   bool has_run_ended = false;
   bool has_downlink_work = false;  // Saves most cycles from touching `orders` and `downlink_relay`.
   Spool spool;
@@ -180,6 +178,7 @@ void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const 
     follow_link(now_ms, previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(payload);
              downlink && (!downlink->is_tree_only || state_.link.is_next_hop(neighbour_index))) {
+    state_.link.ask_for_lost_route();
     handle_downlink(now, *downlink);
   }
 }
@@ -191,11 +190,6 @@ void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
   if (LinkFrameReader frame(message); frame.is_valid()) {
     const int64_t now_ms = state_.convert_to_io_ms(now);
     const uint32_t previous_begin = state_.spool.get_begin();
-    // A historian that has restarted may have lost its disk, and only a status makes it ask for a refill.
-    const uint32_t boot_id = frame.get_header().epoch;
-    if (std::exchange(state_.historian_boot_id, boot_id).value_or(boot_id) != boot_id) {
-      state_.status_due_ms = 0;
-    }
     state_.link.handle_receiver_frame(now_ms, frame);
     follow_link(now_ms, previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(message)) {
@@ -235,6 +229,9 @@ void Uplink::handle_downlink(Instant now, const Downlink& downlink) {
       state_.orders.accept(order);
     }
     return;
+  }
+  if (downlink.is_status_request()) {
+    state_.status_due_ms = 0;
   }
   for (const ResendRequest& request : *std::get_if<ResendRequests>(&downlink.body)) {
     if (request.site == config.site) {

@@ -43,6 +43,9 @@ class UploadLink {
   // For a frame from the next hop, which at a gateway is the historian.
   void handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame);
 
+  // For a flood, which shows that a neighbour is connected to a gateway.
+  void ask_for_lost_route() { header_addressees_ |= router_.has_route() ? 0 : kAllAddressBits; }
+
   bool has_radio_frame() const;
   size_t build_radio_frame(std::span<uint8_t> payload);
   bool has_backhaul_message() const { return router_.is_gateway() && has_output_for_receiver(); }
