@@ -28,7 +28,40 @@ would then leave a gap for records that were never durable.
 | datagrams | the definition of CMAC, and each restart case | CMAC has no nonce. Link and order keys depend on a random run id, so one `STORMMESH_KEY` may serve many runs. The replay window starts at the boot's time and needs no disk. The time service's keys are the same in every run; its answers carry the client's nonce. |
 | IEEE 802.15.4 | known values; the standard's text was not consulted | 6 bytes of PHY header, 127 of frame, 21 of MAC overhead, 32 us a byte, 10 ms slots, 40 ppm and `macMinBE` 3 agree. |
 
-Node, link and cross-section rows were read, but not compared line by line with SWMM's source.
+A second reading, by someone who wrote none of this code, took what the first had left:
+
+| subject | read against | result |
+| --- | --- | --- |
+| SWMM's node, link, loss, cross-section, transect and street rows | 5.2.4, field by field: `node.c`, `link.c`, `xsect.c`, `xsect.dat`, `transect.c`, `street.c`, `shape.c`, `exfil.c`, `rain.c` | **Three mismatches, fixed with tests.** Ellipses and arches given by a size code took their area and radius from the general formula; SWMM has a table, up to 10% and 16% away. A rain file's leading rows were skipped silently if text followed the value. A storage function with a negative volume was accepted. The other fields, defaults, units and adjustments agree, as do all 125 sizes. |
+| IEEE 802.15.4 | Contiki-NG's `frame802154.c`, `tsch-timeslot-timing.c` and CSMA constants, and OpenThread's radio constants; the standard's text was not at hand | The 9-byte header with short addresses, the 6-byte security header with a key index, 127 bytes, 32 us a byte, the longest frame of 4,256 us, the 10 ms slot and `macMinBE` agree. **Fixed:** below 135 kbit/s a slot had no room for the 2.12 ms transmit offset. |
+| SQLite | its own `pragma.html`, `wal.html` and `mmap.html`, version 3.40.1 | `FULL` in WAL mode syncs the log after each commit, as assumed. The page size is set before WAL mode, as it must be. The journal mode may stay unchanged without an error, which sealing allows for. `EXTRA` would matter only to the two changes of mode, which carry no records. WAL needs a local file system. |
+| the 12/24 count | the Environment Agency's definition as UKWIR's case study "Improving knowledge on sewer spills" sets it out; the Agency's own page was not at hand | Agrees: 12 hours from the first discharge, then blocks of 24 hours, until a block has none. |
+| file syncs | `fsync(2)` of man-pages 6.03, and every sync and rename in `src` | No omission where a promise depends on it. A site's trace is synced without its directory, and a lost trace is reported as missing evidence. |
+| datagrams | every call of `derive_link_key` | There is no nonce to repeat. Run ids are odd and the time service's constant is even, so their keys cannot coincide. The source field is authenticated, which stops reflection under the key that both directions share. |
+
+Three differences from SWMM stay. It ignores an outfall's flap gate if the row also routes to a subcatchment, where we keep the
+gate. It refuses an initial depth above the rim, which we accept. It accepts a negative storage exponent and a link from
+a node to itself, which we refuse by name.
+
+## Files as people save them
+
+185 rewritten forms of a scenario, `sites.csv`, `rain.csv`, a model, a SWMM rain file, a time series file and a hosts file were
+run and compared with the original's result. Two were handled badly, and are fixed. An operator's name of over 32 bytes passed
+`check` and then failed in the run, with no file or line. In a hosts file with bare carriage returns, a comment swallowed
+the hosts after it. Separately, `run.json` replaced the bytes of a treatment name or a scenario path that was not UTF-8,
+so `report` and the daemons could not load the city again; it now keeps them.
+
+## Four tests that were changed after they failed
+
+Each was changed before its first commit, so the history does not hold the failing form. The reviewer wrote none of them, and
+asked of each what it should demand and whether the system meets that.
+
+| test | finding | verdict |
+| --- | --- | --- |
+| Gate takeover | It required a setting under 0.06, which in its tank passes 41% more than the share. | Weak, but it hid no defect. It now requires the flow to be within P4's 15% of the share, and passes. |
+| Backwater, 2% to 3% | The worst error is 2.12%. Against the same equation without the convective term, which the solver omits by design, it is 0.01%. | The change excused a documented approximation, and would have excused a 1% bug with it. There are now three cases: 0.1% against the solver's own equation, 1% against the full one at a lesser slope, and 2.5% at the old slope. The original 2% is still not met there. |
+| Tiny nodes | A sudden 5 m of tailwater on a dry chain became a ramp from a full one. The journal put the swing down to the forced 2.5 s step. At the step that the plant chooses it also swings: by 2.6 m after 10 minutes, 0.5 m after 30 and 4 cm after an hour, with no flooding. | **The change did hide a weakness:** a slowly damped wave in chains of surcharged 30 cm conduits. It is not fixed. The sudden case is back as a test, which requires 2 cm and 0.3% of the flow after 2 hours. |
+| A sanity check of holdings | The history does not say which it was. The likeliest is the lease tests' check that a gate stays within its holding, which allowed a sixteenth more at all times. Without that allowance 13 tests fail, because a site acknowledges a cut once it is within a sixteenth of it. | Intended, and inside P4's 15%, but wider than needed. The allowance now lasts one decision and a sixteenth of a stroke after a cut, and is otherwise zero. All pass. |
 
 ## Design
 
@@ -43,8 +76,7 @@ Node, link and cross-section rows were read, but not compared line by line with 
   client's retry stores the same order again under a new id.
 - After every machine loses power at once, the clock resumes 2 s past its last saved value. A disk that delayed that save
   for longer lets the clock repeat an interval, and datagrams captured in it could be replayed once.
-- Below about 135 kbit/s a slot leaves less than the standard's 2.12 ms transmit offset beside the longest frame. CSMA
-  backs off in whole slots with a fixed exponent, where the standard uses 320 us periods and raises the exponent.
+- CSMA backs off in whole slots with a fixed exponent, where the standard uses 320 us periods and raises the exponent.
 - Gravity is defined separately in the audit, the generator and the solver's kernels. The audit should share nothing with
   what it checks, and the kernels need a `float`.
 - The plant's journal uses Boost's CRC-32 and the site's log its own CRC-32C. Merging them would change a stored format.

@@ -56,6 +56,12 @@ std::vector<Host> read_hosts_file(const std::filesystem::path& path) {
     if (line.starts_with(kByteOrderMark)) {
       line.erase(0, kByteOrderMark.size());
     }
+    // Otherwise a comment would swallow the hosts after it.
+    if (const size_t offset = line.find('\r');
+        offset != std::string::npos && line.find_first_not_of('\r', offset) != std::string::npos) {
+      throw InputError(path, line_number,
+                       "lines end in a bare carriage return; save the file with LF or CRLF line ends");
+    }
     std::istringstream words(line.substr(0, line.find('#')));
     std::string entry;
     if (!(words >> entry)) {

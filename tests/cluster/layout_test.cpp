@@ -61,6 +61,8 @@ TEST(HostsFileTest, NamesTheLineOfABadEntry) {
                 ThrowsMessage<InputError>(HasSubstr("hosts:2:")))
         << entry;
   }
+  EXPECT_THAT([] { parse_hosts("127.0.0.1 # A\r127.0.0.2\r"); },
+              ThrowsMessage<InputError>(HasSubstr("carriage return")));
   EXPECT_THAT([] { parse_hosts("# empty\n"); }, ThrowsMessage<InputError>(HasSubstr("no host")));
 }
 
