@@ -18,12 +18,23 @@ constexpr uint64_t kMeanSpikeSpacing = 4;
 constexpr int32_t kMeanByteSum = 8 * 255 / 2;
 double get_byte_sum_deviation() { return std::sqrt(8 * (256.0 * 256.0 - 1) / 12); }
 
+// 2^32 over the golden ratio. It is odd, so multiplying by it maps different numbers to different ones.
+constexpr uint32_t kGoldenRatioBits = 0x9E3779B9;
+
+// MurmurHash3's 32-bit finaliser. AVX2 has no multiplication for the 64 bits of mix_bits().
+uint32_t mix_32_bits(uint32_t value) {
+  value = (value ^ (value >> 16)) * 0x85EBCA6B;
+  value = (value ^ (value >> 13)) * 0xC2B2AE35;
+  return value ^ (value >> 16);
+}
+
 // The sum of eight uniform bytes is close to normal, with tails out to 4.9 standard deviations.
-float draw_noise_count(uint64_t key) {
+float draw_noise_count(uint32_t key) {
   constexpr uint32_t kEvenBytes = 0x00FF00FF;
   const auto sum_pairs = [](uint32_t bytes) { return (bytes & kEvenBytes) + ((bytes >> 8) & kEvenBytes); };
-  const uint64_t bits = mix_bits(key);
-  const uint32_t half_sums = sum_pairs(bits) + sum_pairs(bits >> 32);
+  const uint32_t bits = mix_32_bits(key);
+  const uint32_t other_bits = bits * kGoldenRatioBits;
+  const uint32_t half_sums = sum_pairs(bits) + sum_pairs(other_bits ^ (other_bits >> 15));
   return static_cast<float>(static_cast<int32_t>((half_sums & 0xFFFF) + (half_sums >> 16)) - kMeanByteSum);
 }
 
@@ -35,8 +46,8 @@ float quantise(float depth_m) {
 
 // Every operation is exact or exactly rounded, so both versions of these two give the same bits. As one loop they
 // would be a longer dependency chain than the processor can overlap.
-[[gnu::target_clones("avx2", "default")]] void draw_noise_counts(std::span<float> counts, const uint64_t* seeds,
-                                                                 uint64_t time_key) {
+[[gnu::target_clones("avx2", "default")]] void draw_noise_counts(std::span<float> counts, const uint32_t* seeds,
+                                                                 uint32_t time_key) {
   for (size_t index = 0; index < counts.size(); ++index) {
     counts[index] = draw_noise_count(seeds[index] + time_key);
   }
@@ -58,20 +69,20 @@ Sensors::Sensors(const City& city, const NodeDepths& depths_m, const SiteOrder& 
       faults_(faults),
       site_count_(city.sites.size()),
       noise_per_count_m_(city.scenario.sensors.noise_m / get_byte_sum_deviation()), depths_m_(depths_m.values_m) {
-  const uint64_t seed = derive_seed(city.scenario.seed, kNoiseStream);
+  const auto seed = static_cast<uint32_t>(derive_seed(city.scenario.seed, kNoiseStream));
   for (const SiteIndex site : order.get_sites()) {
-    add_gauge(derive_seed(seed, site), depths_m.indices[city.sites[site].node], site);
+    add_gauge(seed + site * kGoldenRatioBits, depths_m.indices[city.sites[site].node], site);
   }
   const SiteOrder city_order(city, {});
   for (const SiteIndex site : order.get_sites()) {
-    uint64_t stream = site_count_ + city_order.get_first_reading(site);
+    uint32_t stream = site_count_ + city_order.get_first_reading(site);
     for (const DrivenLink& actuator : city.sites[site].actuators) {
-      add_gauge(derive_seed(seed, stream++), depths_m.indices[city.model.links[actuator.link].to_node], site);
+      add_gauge(seed + stream++ * kGoldenRatioBits, depths_m.indices[city.model.links[actuator.link].to_node], site);
     }
   }
 }
 
-void Sensors::add_gauge(uint64_t seed, uint32_t depth_index, SiteIndex site) {
+void Sensors::add_gauge(uint32_t seed, uint32_t depth_index, SiteIndex site) {
   seeds_.push_back(seed);
   depth_indices_.push_back(depth_index);
   sites_.push_back(site);

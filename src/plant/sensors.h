@@ -42,7 +42,7 @@ class Sensors {
   }
 
  private:
-  void add_gauge(uint64_t seed, uint32_t depth_index, SiteIndex site);
+  void add_gauge(uint32_t seed, uint32_t depth_index, SiteIndex site);
   void sample_gauges(uint32_t begin, uint32_t end);
   float measure_m(uint32_t gauge) const;
   float read_faulty_gauge_m(uint32_t gauge) const;
@@ -52,10 +52,10 @@ class Sensors {
   const DeviceFaults& faults_;
   uint32_t site_count_;
   float noise_per_count_m_;
-  uint64_t time_key_ = 0;
+  uint32_t time_key_ = 0;
   std::span<const float> depths_m_;
   // By gauge: those at the sites, and then those downstream of actuators, each kind by position.
-  std::vector<uint64_t> seeds_;
+  std::vector<uint32_t> seeds_;
   std::vector<uint32_t> depth_indices_;
   std::vector<SiteIndex> sites_;
   std::vector<float> readings_m_;
