@@ -8,7 +8,8 @@ order. The goal for everything outside the sample periods was 0.15 s on 16 threa
 
 The machine was loaded throughout (load average 20 to 50 on 32 cores), so the steps were judged by Cachegrind, on
 `stormmesh audit` of one Lindmere `cells` run. The printed report was byte for byte the old one after each step, and at
-24,000 sites too.
+24,000 sites too. On 48 fault seeds with a planted P1 or P4 bug, 33 of which break a promise, the old and the new audit count
+the same checks and violations, and all 15 planted bugs are still caught.
 
 ## What each change gained
 
