@@ -1,6 +1,8 @@
 add_executable(historian_benchmark historian_benchmark.cpp)
 set_target_properties(historian_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 target_link_libraries(historian_benchmark PRIVATE stormmesh_audit stormmesh_historian)
+target_compile_definitions(historian_benchmark PRIVATE STORMMESH_PROGRAM_PATH="$<TARGET_FILE:stormmesh>")
+add_dependencies(historian_benchmark stormmesh)
 
 add_executable(hydraulics_benchmark hydraulics_benchmark.cpp)
 set_target_properties(hydraulics_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)

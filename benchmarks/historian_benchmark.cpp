@@ -1,16 +1,23 @@
-// Times the historian from encoded backhaul messages to synced commits, and the audit's P2 check of the
-// result. Usage: historian_benchmark DIRECTORY [RECORD_COUNT [RECORDS_PER_COMMIT]]
+// Times the historian from encoded backhaul messages to synced commits, and then `stormmesh audit` on a run
+// directory with those records and matching evidence for P1 to P4. Usage: historian_benchmark DIRECTORY
+// [RECORD_COUNT [RECORDS_PER_COMMIT]]
 #include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstdlib>
 #include <filesystem>
+#include <numeric>
+#include <string>
 #include <vector>
 
-#include "audit/checkers.h"
+#include "audit/evidence_file.h"
+#include "audit/manifest.h"
 #include "historian/historian.h"
-#include "historian/historian_reader.h"
 #include "protocol/link_frame.h"
 #include "support/random.h"
 
@@ -47,6 +54,8 @@ struct Workload {
   std::vector<std::vector<Message>> commits;
   std::vector<ActuationRow> actuations;
   uint64_t record_count = 0;
+  int64_t duration_ms = 0;
+  std::vector<int64_t> spills_ml = std::vector<int64_t>(kSiteCount);
 };
 
 class WorkloadBuilder {
@@ -62,6 +71,7 @@ class WorkloadBuilder {
     for (SiteIndex site = 0; site < kSiteCount; ++site) {
       add_final_message(site);
     }
+    std::ranges::stable_sort(workload_.actuations, {}, &ActuationRow::time_ms);
     return std::move(workload_);
   }
 
@@ -94,9 +104,16 @@ class WorkloadBuilder {
     }
     ++sequences_[site];
     ++workload_.record_count;
+    workload_.duration_ms = std::max(workload_.duration_ms, record.time_ms);
     if (record.kind == RecordKind::kCommand) {
-      workload_.actuations.push_back(
-          {.time_ms = record.time_ms, .key = record.key, .value = record.value, .site = site});
+      workload_.actuations.push_back({.time_ms = record.time_ms,
+                                      .sample_time_ms = record.time_ms,
+                                      .not_after_ms = record.time_ms,
+                                      .key = record.key,
+                                      .value = record.value,
+                                      .site = site});
+    } else if (record.kind == RecordKind::kOverflow) {
+      workload_.spills_ml[site] = record.amount;
     }
   }
 
@@ -139,18 +156,77 @@ void time_ingest(const std::filesystem::path& path, const Workload& workload) {
              static_cast<double>(workload.record_count) / elapsed_s);
 }
 
-// Returns the number of violations.
-int64_t time_audit(const std::filesystem::path& path, const Workload& workload) {
-  AuditManifest manifest;
-  manifest.sites.resize(kSiteCount);
+// The sites form a binary tree of owners.
+SiteIndex get_parent(SiteIndex site) { return site == 0 ? kNoSite : (site - 1) / 2; }
+
+void write_manifest(const std::filesystem::path& directory, int64_t duration_ms) {
+  AuditManifest manifest{.duration_ms = duration_ms};
+  for (SiteIndex site = 0; site < kSiteCount; ++site) {
+    manifest.sites.push_back(
+        {.name = fmt::format("J{}", site),
+         .is_owner = true,
+         .parent = get_parent(site),
+         .max_depth_m = 2,
+         .offer_capacity_lps = 1000,
+         .actuators = {{.name = fmt::format("G{}", site), .stroke_ms = 120'000, .capacity_lps = 100}}});
+  }
+  write_audit_manifest(directory, manifest);
+}
+
+template <typename Row>
+void write_rows(const std::filesystem::path& directory, const std::vector<Row>& rows) {
+  EvidenceWriter<Row> writer(directory);
+  writer.append(rows);
+  writer.flush();
+}
+
+// Every offer and holding changes at every decision, which is about ten times a storm's rate.
+void write_leases(const std::filesystem::path& directory, int64_t duration_ms) {
+  std::vector<OfferRow> offers;
+  std::vector<HoldingRow> holdings;
+  std::vector<ReleaseRow> releases;
+  Random random;
+  for (int64_t time_ms = 0; time_ms <= duration_ms; time_ms += kActionPeriod.count()) {
+    for (SiteIndex site = 0; site < kSiteCount; ++site) {
+      offers.push_back({time_ms, 200'000 + random.draw_index(50'000), site});
+      if (site != 0) {
+        holdings.push_back({time_ms, 50'000 + random.draw_index(50'000), get_parent(site), site});
+      }
+      if (time_ms > 0 && time_ms % 60'000 == 0) {
+        releases.push_back({time_ms, 40, site, Reason::kMesh});
+      }
+    }
+  }
+  write_rows(directory, offers);
+  write_rows(directory, holdings);
+  write_rows(directory, releases);
+}
+
+void write_evidence(const std::filesystem::path& directory, const Workload& workload) {
+  write_manifest(directory, workload.duration_ms);
+  write_rows(directory, workload.actuations);
+  write_leases(directory, workload.duration_ms);
+  const int64_t spill_ml = std::reduce(workload.spills_ml.begin(), workload.spills_ml.end());
+  write_rows<LedgerRow>(
+      directory, {{}, {.time_ms = workload.duration_ms, .inflow_ml = spill_ml, .river_spill_ml = spill_ml}});
+}
+
+// Returns whether the audit ran and found no violation.
+bool time_audit(std::string directory) {
+  std::string program = STORMMESH_PROGRAM_PATH;
+  std::string command = "audit";
+  const std::array<char*, 4> arguments{program.data(), command.data(), directory.data(), nullptr};
+  std::fflush(stdout);
   const Clock::time_point start = Clock::now();
-  const PromiseReport report = audit::check_log(
-      manifest, {.actuations = workload.actuations}, [&](audit::SiteRange range, const RecordVisitor& visit) {
-        HistorianReader(path).scan_site_records(range.begin, range.end - 1, visit);
-      });
-  fmt::print("P2 audit: {} checks, {} violations, {:.2f} s\n", report.checked_count, report.violation_count,
-             measure_seconds(start));
-  return report.violation_count;
+  pid_t pid = 0;
+  int status = 0;
+  if (posix_spawn(&pid, program.c_str(), nullptr, nullptr, arguments.data(), environ) != 0 ||
+      waitpid(pid, &status, 0) != pid) {
+    fmt::print(stderr, "cannot run {}\n", program);
+    return false;
+  }
+  fmt::print("stormmesh audit: {:.2f} s\n", measure_seconds(start));
+  return status == 0;
 }
 
 }  // namespace
@@ -163,11 +239,13 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "usage: historian_benchmark DIRECTORY [RECORD_COUNT [RECORDS_PER_COMMIT]]\n");
     return 2;
   }
-  const std::filesystem::path path = std::filesystem::path(arguments[1]) / "historian_benchmark.sqlite";
-  stormmesh::remove_database(path);
+  const std::filesystem::path directory = std::filesystem::path(arguments[1]) / "historian_benchmark_run";
+  remove_all(directory);
+  create_directories(directory);
   const stormmesh::Workload workload = stormmesh::WorkloadBuilder().build(record_count, records_per_commit);
-  stormmesh::time_ingest(path, workload);
-  const int64_t violation_count = stormmesh::time_audit(path, workload);
-  stormmesh::remove_database(path);
-  return violation_count == 0 ? 0 : 1;
+  stormmesh::time_ingest(directory / "historian.sqlite", workload);
+  stormmesh::write_evidence(directory, workload);
+  const bool is_clean = stormmesh::time_audit(directory);
+  remove_all(directory);
+  return is_clean ? 0 : 1;
 }
