@@ -89,7 +89,7 @@ void read_radio(TomlTableReader& table, RadioSettings& radio) {
   table.read_number("burst_s", {0, 3600}, radio.burst_s);
   table.read_range("hop_delay_s", {0, 600}, radio.hop_delay_s);
   table.read_choice("access", {"slots", "csma"}, radio.access);
-  table.read_choice("sending", {"urgency", "periodic"}, radio.sending);
+  table.read_choice("sending", {"urgency", "periodic", "economy"}, radio.sending);
 }
 
 void read_limits(TomlTableReader& table, AssetLimits& limits) {

@@ -33,7 +33,7 @@ Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilte
       mode_(commissioned_mode_),
       has_parent_(config.parent_index != kNoNeighbour),
       law_(config, memory),
-      mesh_(config, now, epoch),
+      mesh_(config, memory, now, epoch),
       log_(config, memory, platform.get_disk(), epoch, synced_key),
       uplink_(config, memory, platform, log_, epoch),
       actuators_(config, log_, uplink_, epoch, memory),

@@ -45,7 +45,6 @@ class Controller {
       uplink_.handle_frame(now, neighbour_index, payload, waited);
       filter_.limit_idle_range(uplink_.get_next_cycle_ms());
     } else {
-      filter_.cancel_idle_range();
       mesh_.handle_frame(now, neighbour_index, payload, waited);
     }
   }
@@ -63,11 +62,7 @@ class Controller {
   // The radio calls this in the site's first slot from the transmit time on, and broadcasts the
   // payload unless its size is 0. Control outranks the uplink.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
-    size_t size = 0;
-    if (mesh_.get_next_transmit_time() <= now) {
-      filter_.cancel_idle_range();
-      size = mesh_.build_frame(now, payload);
-    }
+    const size_t size = mesh_.build_frame(now, payload);
     return size == 0 && uplink_.get_next_transmit_time() <= now ? uplink_.build_frame(now, payload) : size;
   }
 

@@ -19,7 +19,7 @@ struct MeshView {
   // As received from the parent; 0 where unknown or expired.
   std::array<Pressure, kPressureSlotCount> pressures{};
   BranchSums upstream;                // Over the children, without this site.
-  uint32_t upstream_demand_mlps = 0;  // Over the children.
+  uint32_t upstream_demand_mlps = 0;  // Over the children. A silent one counts at its share.
 };
 
 // Control law to safety guard.
@@ -45,7 +45,7 @@ struct Publication {
   uint32_t demand_mlps = 0;   // What own actuators would like to release.
   Pressure pressure = 0;      // This site's own, for add_own_pressure.
   BranchSums sums;            // This site's own, to be added to those of its children.
-  bool is_urgent = false;     // The site sees storm flow or holds storm water, so news must be fresh.
+  Urgency urgency = Urgency::kCalm;
 };
 
 // What a host reads after a sample, for its statistics and for the heartbeat.

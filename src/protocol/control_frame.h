@@ -1,10 +1,15 @@
 // The payload of a control frame; docs/mesh.md has the layout. One broadcast carries news for the
 // sender's children, a report for its parent, or both.
+//
+// Fields go straight between the payload and their users, with no decoded copy of the whole frame.
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <optional>
 #include <span>
 
 #include "protocol/figures.h"
@@ -22,36 +27,45 @@ static_assert(Duration(kSaturatedAge) > kMaxNewsAge);
 // What remains of the payload beside a report. A site with more branches sends several frames.
 inline constexpr size_t kMaxFrameGrants = 8;
 
+inline constexpr uint8_t kMaxStormSiteCount = 31;
+
 // Bits of the first byte, which lets a receiver discard a frame without decoding it.
 inline constexpr uint8_t kUplinkFrameBit = 0x80;  // Never set in a control frame.
 inline constexpr uint8_t kHasNewsBit = 0x01;
 inline constexpr uint8_t kHasReportBit = 0x02;
 
-struct FramePressure {
+// The frame's sequence number is also the number of its grants.
+struct FrameHeader {
+  uint16_t sequence = 0;
+  uint8_t epoch = 0;  // The low byte of the sender's.
+
+  bool operator==(const FrameHeader&) const = default;
+};
+
+// As on the air, so that a receiver stores all four with one copy.
+struct [[gnu::packed]] FramePressure {
   FrameAge age_ms = kUnknownAge;
   SampleTag tag = 0;
   Pressure pressure = 0;
 
   bool operator==(const FramePressure&) const = default;
 };
+using FramePressures = std::array<FramePressure, kPressureSlotCount>;
 
-// The frame's sequence number is the grant's number.
 struct FrameGrant {
-  uint32_t flow_mlps;
-  SiteIndex branch;
-  uint8_t branch_epoch;  // The low byte of the branch's epoch, as the grantor last heard it.
+  uint32_t flow_mlps = 0;
+  SiteIndex branch = kNoSite;
+  uint8_t branch_epoch = 0;  // The low byte of the branch's epoch, as the grantor last heard it.
 
   bool operator==(const FrameGrant&) const = default;
 };
 
 struct FrameNews {
-  std::array<FramePressure, kPressureSlotCount> pressures{};
+  FramePressures pressures{};
   FrameAge lease_age_ms = kUnknownAge;  // Of the owner's sample behind the grants.
   SampleTag lease_tag = 0;
-  bool is_urgent = false;
+  Urgency urgency = Urgency::kCalm;
   bool requests_acknowledgement = false;  // A raise is waiting for a cut to be acknowledged.
-  uint8_t grant_count = 0;
-  std::array<FrameGrant, kMaxFrameGrants> grants;  // Not initialised past `grant_count`, which saves time.
 
   bool operator==(const FrameNews&) const = default;
 };
@@ -69,7 +83,8 @@ struct FrameAcknowledgement {
 
 struct FrameReport {
   FrameAge age_ms = kUnknownAge;  // Of the oldest sample behind the demand and the sums.
-  bool is_urgent = false;
+  bool has_alert = false;         // The sender or a site upstream is above Urgency::kCalm.
+  uint8_t storm_site_count = 0;   // Of those at Urgency::kStorm, up to kMaxStormSiteCount.
   bool has_acknowledgement = false;
   uint32_t demand_mlps = 0;
   BranchSums sums;
@@ -78,22 +93,179 @@ struct FrameReport {
   bool operator==(const FrameReport&) const = default;
 };
 
-struct ControlFrame {
-  uint16_t sequence = 0;
-  uint8_t epoch = 0;  // The low byte of the sender's.
-  bool has_news = false;
-  bool has_report = false;
-  FrameNews news;
-  FrameReport report;
+namespace control_frame {
 
-  bool operator==(const ControlFrame&) const = default;
+static_assert(std::endian::native == std::endian::little, "fields are copied in host byte order");
+
+// The rest of the first byte.
+inline constexpr uint8_t kRequestBit = 0x04;          // Only with news.
+inline constexpr uint8_t kAcknowledgementBit = 0x08;  // Only with a report.
+inline constexpr uint8_t kVersionBits = 2 << 4;
+
+// The second byte: the urgency of the news, and above it two fields of the report.
+inline constexpr uint8_t kUrgencyBits = 0x03;
+inline constexpr uint8_t kAlertBit = 0x04;
+inline constexpr unsigned kStormCountShift = 3;
+
+inline constexpr size_t kHeaderSize = 5;
+inline constexpr size_t kReportSize = 6 + kBranchSumsSize;
+inline constexpr size_t kAcknowledgementSize = 9;
+inline constexpr size_t kNewsSize = sizeof(FramePressures) + 4;
+inline constexpr size_t kGrantSize = 7;
+static_assert(kHeaderSize + kReportSize + kAcknowledgementSize + kNewsSize + kMaxFrameGrants * kGrantSize <=
+              kMaxPayloadSize);
+
+// Reads one field and moves `position` past it.
+template <typename Field>
+Field read_field(const uint8_t*& position) {
+  Field field;
+  std::memcpy(&field, position, sizeof field);
+  position += sizeof field;
+  return field;
+}
+
+}  // namespace control_frame
+
+// The parts are optional. They must come in the order of the functions, with at most kMaxFrameGrants
+// grants, and those only after news.
+class ControlFrameWriter {
+ public:
+  ControlFrameWriter(std::span<uint8_t, kMaxPayloadSize> payload, FrameHeader header)
+      : start_(payload.data()), position_(start_ + 2) {
+    write_fields(header.epoch, header.sequence);
+  }
+
+  void write_report(const FrameReport& report) {
+    flags_ |= kHasReportBit;
+    weather_ |= (report.has_alert ? control_frame::kAlertBit : 0) | report.storm_site_count
+                                                                        << control_frame::kStormCountShift;
+    const uint64_t sums = pack_branch_sums(report.sums);
+    write_fields(report.age_ms, report.demand_mlps, static_cast<uint32_t>(sums),
+                 static_cast<uint16_t>(sums >> 32));
+    if (report.has_acknowledgement) {
+      flags_ |= control_frame::kAcknowledgementBit;
+      const FrameAcknowledgement& fields = report.acknowledgement;
+      write_fields(fields.grantor_epoch, fields.sequence, fields.ceiling_mlps, fields.promise_s);
+    }
+  }
+
+  void write_news(const FrameNews& news) {
+    flags_ |= kHasNewsBit | (news.requests_acknowledgement ? control_frame::kRequestBit : 0);
+    weather_ |= static_cast<unsigned>(news.urgency);
+    for (const FramePressure& figure : news.pressures) {
+      write_fields(figure.age_ms, figure.tag, figure.pressure);
+    }
+    write_fields(news.lease_age_ms, news.lease_tag);
+  }
+
+  void write_grant(const FrameGrant& grant) {
+    write_fields(grant.flow_mlps, grant.branch, grant.branch_epoch);
+  }
+
+  // Returns the payload's size.
+  size_t finish() {
+    start_[0] = flags_;
+    start_[1] = weather_;
+    return position_ - start_;
+  }
+
+ private:
+  template <typename... Fields>
+  void write_fields(Fields... fields) {
+    ((std::memcpy(position_, &fields, sizeof fields), position_ += sizeof fields), ...);
+  }
+
+  uint8_t* start_;
+  uint8_t* position_;
+  uint8_t flags_ = control_frame::kVersionBits;
+  uint8_t weather_ = 0;
 };
 
-// Returns the size. Absent parts, and grants past `grant_count`, are not encoded.
-size_t encode_control_frame(const ControlFrame& frame, std::span<uint8_t, kMaxPayloadSize> payload);
+// A view of a payload whose size has been checked, so that no field needs a check of its own.
+class ControlFrameReader {
+ public:
+  // Empty for another version, a wrong size, an unknown urgency or a flag of an absent part.
+  static std::optional<ControlFrameReader> parse(std::span<const uint8_t> payload) {
+    using namespace control_frame;
+    if (payload.size() < kHeaderSize) {
+      return std::nullopt;
+    }
+    const unsigned flags = payload[0];
+    const bool has_news = flags & kHasNewsBit;
+    const bool has_report = flags & kHasReportBit;
+    const size_t news_offset =
+        kHeaderSize + has_report * kReportSize + ((flags & kAcknowledgementBit) != 0) * kAcknowledgementSize;
+    // A payload that is too short gives a huge difference.
+    const size_t grants_size = payload.size() - (news_offset + has_news * kNewsSize);
+    const unsigned allowed_bits =
+        has_news * (kHasNewsBit | kRequestBit) | has_report * (kHasReportBit | kAcknowledgementBit);
+    constexpr auto kMaxUrgency = static_cast<unsigned>(Urgency::kStorm);
+    if ((flags & ~allowed_bits) != kVersionBits || grants_size > has_news * kMaxFrameGrants * kGrantSize ||
+        grants_size % kGrantSize != 0 || (payload[1] & kUrgencyBits) > has_news * kMaxUrgency ||
+        (!has_report && payload[1] > kUrgencyBits)) {
+      return std::nullopt;
+    }
+    return ControlFrameReader(payload, news_offset);
+  }
 
-// Returns false, with `frame` unspecified, for another version, a wrong length or an unknown flag.
-// Leaves absent parts of `frame` as they were.
-bool decode_control_frame(std::span<const uint8_t> payload, ControlFrame& frame);
+  bool has_news() const { return (payload_[0] & kHasNewsBit) != 0; }
+  bool has_report() const { return (payload_[0] & kHasReportBit) != 0; }
+
+  FrameHeader read_header() const {
+    const uint8_t* position = payload_.data() + 3;
+    return {control_frame::read_field<uint16_t>(position), payload_[2]};
+  }
+
+  // Requires has_report().
+  FrameReport read_report() const {
+    using namespace control_frame;
+    const uint8_t* position = payload_.data() + kHeaderSize;
+    FrameReport report{.age_ms = read_field<FrameAge>(position),
+                       .has_alert = (payload_[1] & kAlertBit) != 0,
+                       .storm_site_count = static_cast<uint8_t>(payload_[1] >> kStormCountShift),
+                       .has_acknowledgement = (payload_[0] & kAcknowledgementBit) != 0,
+                       .demand_mlps = read_field<uint32_t>(position)};
+    const uint64_t low_bits = read_field<uint32_t>(position);
+    report.sums = unpack_branch_sums(uint64_t{read_field<uint16_t>(position)} << 32 | low_bits);
+    if (report.has_acknowledgement) {
+      report.acknowledgement.grantor_epoch = read_field<uint8_t>(position);
+      report.acknowledgement.sequence = read_field<uint16_t>(position);
+      report.acknowledgement.ceiling_mlps = read_field<uint32_t>(position);
+      report.acknowledgement.promise_s = read_field<uint16_t>(position);
+    }
+    return report;
+  }
+
+  // This and find_grant require has_news().
+  FrameNews read_news() const {
+    using namespace control_frame;
+    const uint8_t* position = payload_.data() + news_offset_;
+    return {.pressures = read_field<FramePressures>(position),
+            .lease_age_ms = read_field<FrameAge>(position),
+            .lease_tag = read_field<SampleTag>(position),
+            .urgency = static_cast<Urgency>(payload_[1] & kUrgencyBits),
+            .requests_acknowledgement = (payload_[0] & kRequestBit) != 0};
+  }
+
+  std::optional<FrameGrant> find_grant(SiteIndex branch) const {
+    using namespace control_frame;
+    const uint8_t* const end = payload_.data() + payload_.size();
+    for (const uint8_t* position = payload_.data() + news_offset_ + kNewsSize; position < end;) {
+      const FrameGrant grant{read_field<uint32_t>(position), read_field<SiteIndex>(position),
+                             read_field<uint8_t>(position)};
+      if (grant.branch == branch) {
+        return grant;
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  ControlFrameReader(std::span<const uint8_t> payload, size_t news_offset)
+      : payload_(payload), news_offset_(news_offset) {}
+
+  std::span<const uint8_t> payload_;
+  size_t news_offset_;
+};
 
 }  // namespace stormmesh

@@ -21,6 +21,13 @@ enum class SiteRole : uint8_t {
   kInlet,     // The last site before a treatment outfall.
 };
 
+// What the sensors say about the weather, which decides how often sites send. In ascending order.
+enum class Urgency : uint8_t {
+  kCalm,
+  kDraining,  // An overflow or the plant inlet is under pressure, so branches compete for flow.
+  kStorm,     // Rain is flowing in, so pressures may change quickly.
+};
+
 // The index of each figure that a site receives from its parent.
 enum PressureSlot : uint8_t {
   kOwnerPressure,       // Of the nearest owner downstream, or of a surcharged relay before it.

@@ -77,16 +77,22 @@ struct LogConfig {
   std::bitset<kMaxTotalisers> is_river_totaliser;
 };
 
+// When a site sends news to its children; see NewsTimer.
+struct NewsIntervals {
+  ShortDuration forward_gap{0};   // The least time between the first frames of two waves.
+  ShortDuration first_repeat{0};  // From a wave's first frame to its second. Later intervals double,
+  ShortDuration max_repeat{0};    // up to this.
+};
+
 // How a site takes part in the leases, and how often it sends.
 struct MeshConfig {
-  bool takes_leases = false;  // It has a parent, and it or a site upstream drives an actuator.
-  bool is_periodic = false;   // See RadioSending::kPeriodic.
-  Duration settling_time{0};  // The city's slowest stroke or minimum run.
-  // The longest times between frames: news to the children, reports to the parent.
-  Duration calm_news_interval{0};
-  Duration urgent_news_interval{0};
-  Duration calm_report_interval{0};
-  Duration urgent_report_interval{0};
+  bool takes_leases = false;         // It has a parent, and it or a site upstream drives an actuator.
+  bool is_periodic = false;          // See RadioSending::kPeriodic.
+  uint8_t storm_quorum = 1;          // A root declares a storm once this many sites see one.
+  Duration settling_time{0};         // The city's slowest stroke or minimum run.
+  NewsIntervals storm_news;          // At Urgency::kStorm.
+  NewsIntervals calm_news;           // At any lower urgency.
+  ShortDuration report_interval{0};  // While the site has something to report.
 };
 
 struct SiteConfig {

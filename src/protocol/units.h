@@ -8,6 +8,8 @@
 namespace stormmesh {
 
 using Duration = std::chrono::duration<int64_t, std::milli>;
+// Half the size, for stored periods of up to 24 days.
+using ShortDuration = std::chrono::duration<int32_t, std::milli>;
 
 // A controller's own clock. It counts pauses, may drift, and has an arbitrary origin at each
 // boot, so an Instant means nothing at another site. Fields named `*_ms` that hold a point in

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "controller/mesh/flow_schedule.h"
 #include "protocol/evidence.h"
 #include "protocol/site_config.h"
+#include "runtime/site_clock.h"
 
 namespace stormmesh {
 
@@ -21,16 +23,24 @@ class LeaseTracer {
         parent_(config.parent_index == kNoNeighbour ? kNoSite : config.neighbours[config.parent_index].site),
         has_branches_(std::ranges::any_of(config.neighbours, &NeighbourConfig::is_child)) {}
 
-  // Call it after each boot, and whenever Mesh::get_lease_version has changed. `convert_to_ms` maps
-  // an Instant of that boot's clock to the I/O clock, with the clock's drift.
-  template <typename Clock, typename Sink>
-  void record(int64_t now_ms, uint32_t epoch, const LeaseSnapshot& snapshot, Clock convert_to_ms,
+  // Call it after each boot, when the rate of that boot's `clock` changes, and whenever
+  // Mesh::get_lease_version has changed.
+  template <typename Sink>
+  void record(int64_t now_ms, uint32_t epoch, const LeaseSnapshot& snapshot, const SiteClock& clock,
               Sink&& sink) {
-    advance(now_ms - 1, sink);
     const bool is_new_boot = epoch != epoch_;
+    if (!is_new_boot && clock == clock_ && is_renewal(clock.read_at(now_ms), snapshot)) {
+      leases_ = snapshot;
+      return;
+    }
+    advance(now_ms - 1, sink);
+    if (is_new_boot) {
+      inherit(now_ms, leases_.holding, leases_.inherits_holding, inherited_holding_);
+      inherit(now_ms, leases_.offer, leases_.inherits_offer, inherited_offer_);
+    }
     epoch_ = epoch;
-    holding_.update(now_ms, is_new_boot, convert(snapshot.holding, convert_to_ms), snapshot.inherits_holding);
-    offer_.update(now_ms, is_new_boot, convert(snapshot.offer, convert_to_ms), snapshot.inherits_offer);
+    clock_ = clock;
+    leases_ = snapshot;
     emit_rows(now_ms, sink);
   }
 
@@ -42,70 +52,84 @@ class LeaseTracer {
     }
   }
 
-  // INT64_MAX if nothing will expire.
+  // No later than the next expiry, which a renewal may have postponed. INT64_MAX if nothing will expire.
   int64_t get_next_expiry_ms() const { return next_expiry_ms_; }
 
  private:
   static constexpr Instant make_instant(int64_t time_ms) { return Instant(Duration(time_ms)); }
 
-  // One traced quantity. Its schedules are on the I/O clock.
-  struct Track {
-    FlowSchedule current;
-    FlowSchedule inherited;  // Of earlier boots; all zero once the site has superseded it.
-    uint32_t emitted_mlps = UINT32_MAX;
+  // Most calls only postpone the end of a flow that is still in force, which changes no row yet.
+  bool is_renewal(Instant now, const LeaseSnapshot& snapshot) const {
+    const auto is_extended = [&](const FlowSchedule& before, const FlowSchedule& after) {
+      return after.flow_mlps == before.flow_mlps &&
+             (after.until == before.until || (after.until > before.until && before.until > now));
+    };
+    return is_extended(leases_.holding, snapshot.holding) && is_extended(leases_.offer, snapshot.offer) &&
+           snapshot.inherits_holding == leases_.inherits_holding &&
+           snapshot.inherits_offer == leases_.inherits_offer;
+  }
 
-    void update(int64_t now_ms, bool is_new_boot, const FlowSchedule& schedule, bool inherits) {
-      if (!inherits) {
-        inherited = {};
-      } else if (is_new_boot && inherited == FlowSchedule{}) {
-        inherited = current;
-      } else if (is_new_boot) {
-        inherited.cover_grant(make_instant(now_ms), current.get_flow_at(make_instant(now_ms)), current.until);
+  // When `schedule` returns to its share, on the I/O clock, or `time_ms` if it is there already.
+  int64_t find_end_ms(const FlowSchedule& schedule, int64_t time_ms) const {
+    return schedule.flow_mlps == schedule.share_mlps ? time_ms : clock_.find_time_ms(schedule.until, time_ms);
+  }
+
+  // Adds the `schedule` of the boot that has ended to what that boot `had_inherited` itself.
+  void inherit(int64_t now_ms, FlowSchedule schedule, bool had_inherited, FlowSchedule& inherited) const {
+    const Instant now = make_instant(now_ms);
+    schedule.until = make_instant(find_end_ms(schedule, now_ms));
+    if (had_inherited && inherited.share_mlps == schedule.share_mlps) {
+      inherited.cover_grant(now, schedule.get_flow_at(now), schedule.until);
+    } else {
+      inherited = schedule;
+    }
+  }
+
+  // Returns whether the flow differs from `emitted_mlps`, and updates that and the next expiry.
+  bool evaluate(int64_t time_ms, const FlowSchedule& schedule, const FlowSchedule* inherited,
+                uint32_t& emitted_mlps) {
+    const auto get_flow_mlps = [&](const FlowSchedule& flows, int64_t end_ms) {
+      if (end_ms <= time_ms) {
+        return flows.share_mlps;
       }
-      current = schedule;
+      next_expiry_ms_ = std::min(next_expiry_ms_, end_ms);
+      return flows.flow_mlps;
+    };
+    uint32_t flow_mlps = get_flow_mlps(schedule, find_end_ms(schedule, time_ms));
+    if (inherited != nullptr) {
+      flow_mlps = std::max(flow_mlps, get_flow_mlps(*inherited, inherited->until.time_since_epoch().count()));
     }
-
-    // Returns whether the flow differs from the last row's.
-    bool evaluate(Instant time) {
-      const uint32_t flow_mlps = std::max(current.get_flow_at(time), inherited.get_flow_at(time));
-      const bool has_changed = flow_mlps != emitted_mlps;
-      emitted_mlps = flow_mlps;
-      return has_changed;
-    }
-  };
-
-  template <typename Clock>
-  static FlowSchedule convert(FlowSchedule schedule, Clock convert_to_ms) {
-    schedule.until = schedule.flow_mlps == schedule.share_mlps ? Instant::min()
-                                                               : make_instant(convert_to_ms(schedule.until));
-    return schedule;
+    return std::exchange(emitted_mlps, flow_mlps) != flow_mlps;
   }
 
   template <typename Sink>
   void emit_rows(int64_t time_ms, Sink& sink) {
-    const Instant time = make_instant(time_ms);
-    if (parent_ != kNoSite && holding_.evaluate(time)) {
-      sink(HoldingRow{time_ms, holding_.emitted_mlps, parent_, site_});
-    }
-    if (has_branches_ && offer_.evaluate(time)) {
-      sink(OfferRow{time_ms, offer_.emitted_mlps, site_});
-    }
     next_expiry_ms_ = INT64_MAX;
-    for (const Instant until :
-         {holding_.current.until, holding_.inherited.until, offer_.current.until, offer_.inherited.until}) {
-      if (until > time) {
-        next_expiry_ms_ = std::min(next_expiry_ms_, until.time_since_epoch().count());
-      }
+    if (parent_ != kNoSite &&
+        evaluate(time_ms, leases_.holding, leases_.inherits_holding ? &inherited_holding_ : nullptr,
+                 emitted_holding_mlps_)) {
+      sink(HoldingRow{time_ms, emitted_holding_mlps_, parent_, site_});
+    }
+    if (has_branches_ &&
+        evaluate(time_ms, leases_.offer, leases_.inherits_offer ? &inherited_offer_ : nullptr,
+                 emitted_offer_mlps_)) {
+      sink(OfferRow{time_ms, emitted_offer_mlps_, site_});
     }
   }
 
+  // A renewal reads only the members up to `epoch_`.
   int64_t next_expiry_ms_ = INT64_MAX;
-  Track holding_;
-  Track offer_;
+  SiteClock clock_;
+  LeaseSnapshot leases_;  // On `clock_`.
   uint32_t epoch_ = 0;
+  uint32_t emitted_holding_mlps_ = UINT32_MAX;
+  uint32_t emitted_offer_mlps_ = UINT32_MAX;
   SiteIndex site_ = kNoSite;
   SiteIndex parent_ = kNoSite;
   bool has_branches_ = false;
+  // Of earlier boots, on the I/O clock. They count only while `leases_` inherits them.
+  FlowSchedule inherited_holding_;
+  FlowSchedule inherited_offer_;
 };
 
 }  // namespace stormmesh

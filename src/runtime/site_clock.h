@@ -37,6 +37,8 @@ class SiteClock {
     return std::max(time_ms, from_ms);
   }
 
+  bool operator==(const SiteClock&) const = default;
+
  private:
   static constexpr int kDriftBitCount = 28;
   static constexpr double kDriftScale = 1 << kDriftBitCount;

@@ -184,9 +184,8 @@ int64_t SiteHost::measure_news_age_ms(int64_t now_ms) const {
 void SiteHost::trace_leases() {
   const Mesh& mesh = controller_->get_mesh();
   lease_version_ = mesh.get_lease_version();
-  history_.leases.record(
-      now_ms_, epoch_, mesh.get_leases(), [&](Instant until) { return clock_.find_time_ms(until, now_ms_); },
-      [&](const auto& row) { context_.output.record(row); });
+  history_.leases.record(now_ms_, epoch_, mesh.get_leases(), clock_,
+                         [&](const auto& row) { context_.output.record(row); });
   update_timer();
 }
 

@@ -88,7 +88,7 @@ TEST_P(EquipmentTest, DrainsAfterAStormAndThenRests) {
   const TestTank::Totals totals = tank.run(4 * kHourS, 0.02F);
   EXPECT_LT(totals.max_depth_m, GetParam().drained_depth_m);
   EXPECT_LE(totals.command_count, 20);
-  EXPECT_FALSE(tank.get_publication().is_urgent);
+  EXPECT_EQ(tank.get_publication().urgency, Urgency::kCalm);
 }
 
 TEST(GateControl, NoisyPressureCannotExceedTheReversalLimit) {
@@ -178,9 +178,9 @@ TEST(GateControl, ADiversionOpensOnlyForTheFloodLevel) {
 TEST(GateControl, RainIsReportedAsUrgentWithinMinutes) {
   TestTank tank({make_gate()});
   tank.run(kHourS, 0.02F);
-  EXPECT_FALSE(tank.get_publication().is_urgent);
+  EXPECT_EQ(tank.get_publication().urgency, Urgency::kCalm);
   tank.run(180, 0.2F);
-  EXPECT_TRUE(tank.get_publication().is_urgent);
+  EXPECT_EQ(tank.get_publication().urgency, Urgency::kStorm);
 }
 
 // Feeds a site with no actuator one depth until its estimate has settled.

@@ -5,6 +5,7 @@
 
 #include "controller/mesh/mesh.h"
 #include "mesh/test_tree.h"
+#include "mesh/whole_frame.h"
 
 namespace stormmesh {
 namespace {
@@ -16,15 +17,11 @@ void require(bool condition) {
 }
 
 void check_round_trip(std::span<const uint8_t> payload) {
-  ControlFrame frame{};
-  if (!decode_control_frame(payload, frame)) {
-    return;
+  const std::vector<SiteIndex> branches{1, 2, 3};
+  if (const std::optional<WholeFrame> frame = decode_frame(payload, branches)) {
+    const std::vector<uint8_t> encoded = encode_frame(*frame);
+    require(encoded.size() <= payload.size() && decode_frame(encoded, branches) == frame);
   }
-  std::array<uint8_t, kMaxPayloadSize> encoded;
-  const size_t size = encode_control_frame(frame, encoded);
-  ControlFrame decoded{};
-  require(size == payload.size() && decode_control_frame({encoded.data(), size}, decoded) &&
-          decoded == frame);
 }
 
 void run_relay(std::span<const uint8_t> input) {
@@ -33,7 +30,8 @@ void run_relay(std::span<const uint8_t> input) {
                                {.parent = 1, .share_mlps = 1000},
                                {.parent = 1, .share_mlps = 1000}});
   Instant now;
-  Mesh relay(kTree.get_config(1), now, 1);
+  ControllerStorage storage;
+  Mesh relay(kTree.get_config(1), storage.reset(), now, 1);
   while (input.size() >= 2) {
     const uint8_t choice = input[1];
     const auto payload = input.subspan(2, std::min<size_t>(input[0], input.size() - 2));
@@ -44,9 +42,8 @@ void run_relay(std::span<const uint8_t> input) {
     relay.handle_frame(now, choice % 4, payload, waited);
     relay.publish(now, now, {});
     std::array<uint8_t, kMaxPayloadSize> bytes;
-    ControlFrame frame;
     const size_t size = relay.build_frame(now, bytes);
-    require(size == 0 || decode_control_frame({bytes.data(), size}, frame));
+    require(size == 0 || ControlFrameReader::parse({bytes.data(), size}));
     // P4 rule 4 holds whatever the neighbours say.
     const LeaseSnapshot leases = relay.get_leases();
     require(leases.offer.get_flow_at(now) <= leases.holding.get_flow_at(now));

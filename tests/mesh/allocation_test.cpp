@@ -13,8 +13,7 @@ namespace {
 using testing::ElementsAre;
 
 Claim make_claim(uint32_t share_mlps, uint32_t demand_mlps, uint32_t granted_mlps = 0) {
-  return {
-      .share_mlps = share_mlps, .demand_mlps = demand_mlps, .granted_mlps = granted_mlps, .can_borrow = true};
+  return {.share_mlps = share_mlps, .demand_mlps = demand_mlps, .granted_mlps = granted_mlps};
 }
 
 std::vector<uint32_t> allocate(uint32_t offer_mlps, std::vector<Claim> claims) {
@@ -26,6 +25,10 @@ std::vector<uint32_t> allocate(uint32_t offer_mlps, std::vector<Claim> claims) {
 
 TEST(Allocation, BranchesKeepTheirSharesWhileNobodyNeedsMore) {
   EXPECT_THAT(allocate(9000, {make_claim(1000, 10), make_claim(2000, 0)}), ElementsAre(1000, 2000));
+}
+
+TEST(Allocation, OnlyABorrowerGetsHeadroom) {
+  EXPECT_THAT(allocate(9000, {make_claim(1000, 1000), make_claim(1000, 1200)}), ElementsAre(1000, 1800));
 }
 
 TEST(Allocation, UnusedShareGoesToTheBranchThatNeedsIt) {

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "mesh/whole_frame.h"
 #include "support/random.h"
 
 namespace stormmesh {
@@ -17,106 +18,112 @@ void randomise(Random& random, Fields&... fields) {
    ...);
 }
 
-void draw_news(Random& random, FrameNews& news) {
+FrameNews draw_news(Random& random) {
+  FrameNews news{.urgency = static_cast<Urgency>(random.draw_index(3)),
+                 .requests_acknowledgement = random.draw_bool(0.5)};
   for (FramePressure& figure : news.pressures) {
-    randomise(random, figure.age_ms, figure.tag, figure.pressure);
+    FrameAge age_ms = 0;
+    SampleTag tag = 0;
+    randomise(random, age_ms, tag, figure.pressure);
+    figure = {age_ms, tag, figure.pressure};
   }
   randomise(random, news.lease_age_ms, news.lease_tag);
-  news.is_urgent = random.draw_bool(0.5);
-  news.requests_acknowledgement = random.draw_bool(0.5);
-  news.grant_count = random.draw_index(kMaxFrameGrants + 1);
-  for (FrameGrant& grant : std::span(news.grants).first(news.grant_count)) {
-    randomise(random, grant.flow_mlps, grant.branch, grant.branch_epoch);
-  }
+  return news;
 }
 
-void draw_report(Random& random, FrameReport& report) {
+FrameReport draw_report(Random& random) {
+  FrameReport report{.has_alert = random.draw_bool(0.5),
+                     .storm_site_count = static_cast<uint8_t>(random.draw_index(kMaxStormSiteCount + 1)),
+                     .has_acknowledgement = random.draw_bool(0.5)};
   randomise(random, report.age_ms, report.demand_mlps);
   report.sums = unpack_branch_sums(random.draw_bits());
-  report.is_urgent = random.draw_bool(0.5);
-  report.has_acknowledgement = random.draw_bool(0.5);
   if (FrameAcknowledgement& fields = report.acknowledgement; report.has_acknowledgement) {
     randomise(random, fields.ceiling_mlps, fields.promise_s, fields.sequence, fields.grantor_epoch);
   }
+  return report;
 }
 
-ControlFrame draw_frame(Random& random) {
-  ControlFrame frame{};
-  frame.has_news = random.draw_bool(0.7);
-  frame.has_report = random.draw_bool(0.7);
-  randomise(random, frame.sequence, frame.epoch);
-  if (frame.has_news) {
-    draw_news(random, frame.news);
+const std::vector<SiteIndex> kBranches{7, 0, 65'534, 256, 1, 2, 3, 40'000};
+
+WholeFrame draw_frame(Random& random) {
+  WholeFrame frame;
+  randomise(random, frame.header.sequence, frame.header.epoch);
+  if (random.draw_bool(0.7)) {
+    frame.news = draw_news(random);
+    for (const SiteIndex branch : std::span(kBranches).first(random.draw_index(kMaxFrameGrants + 1))) {
+      FrameGrant& grant = frame.grants.emplace_back(FrameGrant{.branch = branch});
+      randomise(random, grant.flow_mlps, grant.branch_epoch);
+    }
   }
-  if (frame.has_report) {
-    draw_report(random, frame.report);
+  if (random.draw_bool(0.7)) {
+    frame.report = draw_report(random);
   }
   return frame;
-}
-
-std::vector<uint8_t> encode(const ControlFrame& frame) {
-  std::array<uint8_t, kMaxPayloadSize> payload{};
-  return {payload.begin(), payload.begin() + encode_control_frame(frame, payload)};
 }
 
 TEST(ControlFrame, EveryFrameSurvivesARoundTrip) {
   Random random(1);
   size_t max_size = 0;
   for (int trial = 0; trial < 20'000; ++trial) {
-    const ControlFrame frame = draw_frame(random);
-    const std::vector<uint8_t> payload = encode(frame);
-    ControlFrame decoded{};
-    ASSERT_TRUE(decode_control_frame(payload, decoded)) << "trial " << trial;
-    ASSERT_EQ(decoded, frame) << "trial " << trial;
+    const WholeFrame frame = draw_frame(random);
+    const std::vector<uint8_t> payload = encode_frame(frame);
+    ASSERT_EQ(decode_frame(payload, kBranches), frame) << "trial " << trial;
     ASSERT_EQ(payload[0] & kUplinkFrameBit, 0);
     max_size = std::max(max_size, payload.size());
   }
-  EXPECT_EQ(max_size + kMacOverheadSize, kMaxFrameSize - 1);
+  EXPECT_EQ(max_size + kMacOverheadSize, kMaxFrameSize);
 }
 
-TEST(ControlFrame, AnyBytesAreRejectedOrEncodeToTheSameLength) {
+TEST(ControlFrame, AnyFlagsAndSizeAreRejectedOrEncodeToTheSameFlagsAndSize) {
   Random random(2);
   size_t accepted_count = 0;
-  for (int trial = 0; trial < 100'000; ++trial) {
-    std::vector<uint8_t> payload(random.draw_index(kMaxFrameSize + 10));
-    std::ranges::generate(payload, [&] { return random.draw_bits(); });
-    if (ControlFrame frame; decode_control_frame(payload, frame)) {
+  for (int trial = 0; trial < 200'000; ++trial) {
+    std::vector<uint8_t> payload = encode_frame(draw_frame(random));
+    payload[random.draw_index(2)] ^= 1U << random.draw_index(8);
+    payload.resize(random.draw_index(kMaxFrameSize + 10));
+    if (std::optional<WholeFrame> frame = decode_frame(payload)) {
       ++accepted_count;
-      ASSERT_EQ(encode(frame).size(), payload.size());
-      ASSERT_EQ(encode(frame)[0], payload[0]);
+      frame->grants.resize((payload.size() - encode_frame(*frame).size()) / control_frame::kGrantSize);
+      ASSERT_LE(frame->grants.size(), frame->news ? kMaxFrameGrants : 0);
+      const std::vector<uint8_t> encoded = encode_frame(*frame);
+      ASSERT_EQ(encoded.size(), payload.size());
+      ASSERT_EQ(encoded[0], payload[0]);
+      ASSERT_EQ(encoded[1], payload[1]);
     }
   }
   EXPECT_GT(accepted_count, 100);
 }
 
-TEST(ControlFrame, RejectsAMissingByteAnExtraByteAndAnotherVersion) {
+TEST(ControlFrame, RejectsAMissingByteAnExtraByteAnUnknownUrgencyAndAnotherVersion) {
   Random random(3);
   for (int trial = 0; trial < 1'000; ++trial) {
-    std::vector<uint8_t> payload = encode(draw_frame(random));
-    ControlFrame frame;
-    ASSERT_FALSE(decode_control_frame(std::span(payload).first(payload.size() - 1), frame));
+    std::vector<uint8_t> payload = encode_frame(draw_frame(random));
+    ASSERT_FALSE(decode_frame(std::span(payload).first(payload.size() - 1)));
     payload.push_back(0);
-    ASSERT_FALSE(decode_control_frame(payload, frame));
+    ASSERT_FALSE(decode_frame(payload));
     payload.pop_back();
-    payload[0] |= 0x40;
-    ASSERT_FALSE(decode_control_frame(payload, frame));
+    std::vector<uint8_t> with_unknown_urgency = payload;
+    with_unknown_urgency[1] |= 0x03;
+    ASSERT_FALSE(decode_frame(with_unknown_urgency));
+    payload[0] ^= 0x10U << random.draw_index(3);
+    ASSERT_FALSE(decode_frame(payload));
   }
 }
 
 TEST(ControlFrame, ReportHasTheDocumentedLayout) {
-  const ControlFrame frame{
-      .sequence = 0x0302,
-      .epoch = 0x01,
-      .has_report = true,
-      .report = {
+  const WholeFrame frame{
+      .header = {.sequence = 0x0302, .epoch = 0x01},
+      .report = FrameReport{
           .age_ms = 0x0504,
+          .has_alert = true,
+          .storm_site_count = 2,
           .has_acknowledgement = true,
           .demand_mlps = 0x09080706,
           .sums = {.room_m3 = 0x0C0B0A, .fill_rate_lps = 1},
           .acknowledgement = {
               .ceiling_mlps = 0x13121110, .promise_s = 0x1514, .sequence = 0x0F0E, .grantor_epoch = 0x0D}}};
-  EXPECT_THAT(encode(frame), testing::ElementsAre(0x22, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 0, 0, 0x80, 13,
-                                                  14, 15, 16, 17, 18, 19, 20, 21));
+  EXPECT_THAT(encode_frame(frame), testing::ElementsAre(0x2A, 0x14, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 0,
+                                                        0, 0x80, 13, 14, 15, 16, 17, 18, 19, 20, 21));
 }
 
 }  // namespace

@@ -23,12 +23,12 @@ class LeaseTracerP4 : public testing::Test {
     const LeaseSnapshot snapshot{.holding = {Instant(Duration(until_ms)), flow_mlps, kShareMlps},
                                  .offer = FlowSchedule::make_standing(kShareMlps),
                                  .inherits_holding = inherits};
-    tracer_.record(
-        now_ms, epoch, snapshot, [](Instant time) { return time.time_since_epoch().count(); }, *this);
+    tracer_.record(now_ms, epoch, snapshot, clock_, *this);
   }
   void expire_all() { tracer_.advance(INT64_MAX - 1, *this); }
 
   TestTree tree_{{{}, {.parent = 0}, {.parent = 1}}};
+  SiteClock clock_;
   LeaseTracer tracer_{tree_.get_config(1)};
   std::vector<std::pair<int64_t, uint32_t>> holdings_;
   std::vector<std::pair<int64_t, uint32_t>> offers_;
@@ -37,10 +37,25 @@ class LeaseTracerP4 : public testing::Test {
 TEST_F(LeaseTracerP4, RenewalWritesNoRowAndMovesTheExpiry) {
   record(0, 1, 250, 190);
   record(50, 1, 250, 240);
+  tracer_.advance(239, *this);
   EXPECT_EQ(tracer_.get_next_expiry_ms(), 240);
   expire_all();
   EXPECT_THAT(holdings_, ElementsAre(Pair(0, 250), Pair(240, kShareMlps)));
   EXPECT_THAT(offers_, ElementsAre(Pair(0, kShareMlps)));
+}
+
+TEST_F(LeaseTracerP4, RenewalAfterTheExpiryLeavesAGap) {
+  record(0, 1, 250, 190);
+  record(200, 1, 250, 390);
+  EXPECT_THAT(holdings_, ElementsAre(Pair(0, 250), Pair(190, kShareMlps), Pair(200, 250)));
+}
+
+TEST_F(LeaseTracerP4, ExpiryFollowsAChangeOfTheClocksRate) {
+  record(0, 1, 250, 200'000);
+  clock_.set(100'000, clock_.read_at(100'000), -1000);
+  record(100'000, 1, 250, 200'000);
+  expire_all();
+  EXPECT_THAT(holdings_, ElementsAre(Pair(0, 250), Pair(200'101, kShareMlps)));
 }
 
 TEST_F(LeaseTracerP4, ExpiryThatPassedDuringAPauseHasItsOwnTime) {

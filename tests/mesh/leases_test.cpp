@@ -25,7 +25,7 @@ std::vector<TestSite> make_two_branches(size_t relay_count) {
 class LoanP4 : public testing::TestWithParam<size_t> {
  protected:
   void SetUp() override {
-    owner().publication = {.offer_mlps = kOfferMlps, .is_urgent = true};
+    owner().publication = {.offer_mlps = kOfferMlps, .urgency = Urgency::kStorm};
     borrower().publication.demand_mlps = kOfferMlps;
     network_.run_for(4 * kMinuteMs);
     ASSERT_EQ(borrower().flow_mlps, kOfferMlps);
@@ -126,7 +126,7 @@ TEST(LeasesP4, LocalSitesSendNothingAndHoldTheirSharesAfterAReboot) {
   }
   const TestTree tree(sites);
   TestNetwork network(tree, 1);
-  network.get_site(3).publication = {.demand_mlps = kOfferMlps, .is_urgent = true};
+  network.get_site(3).publication = {.demand_mlps = kOfferMlps, .urgency = Urgency::kStorm};
   network.boot(3);
   network.run_for(kMinuteMs);
   EXPECT_EQ(network.get_site(3).flow_mlps, kShareMlps);

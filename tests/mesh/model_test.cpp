@@ -51,8 +51,8 @@ class ModelReplay {
     } else if (verb == "release") {
       sites_[site].holder->release_unused(now_, values[0], Instant::max());
     } else if (verb == "acknowledge") {
-      get_account(site).record_acknowledgement(now_, get_sequence(values[0]), values[1],
-                                               now_ + values[2] * kTick);
+      get_branch(site).account.record_acknowledgement(now_, get_sequence(values[0]), values[1],
+                                                      now_ + values[2] * kTick);
     } else if (verb == "grant") {
       grant(site, values[0], values[1], {values[2], values[3]});
     } else if (verb == "state") {
@@ -64,6 +64,7 @@ class ModelReplay {
 
  private:
   struct Site {
+    std::unique_ptr<ControllerStorage> storage = std::make_unique<ControllerStorage>();
     std::optional<LeaseHolder> holder;
     std::optional<Grantor> grantor;
   };
@@ -79,31 +80,32 @@ class ModelReplay {
   void boot(size_t site, bool has_forgotten_leases) {
     const SiteConfig& config = tree_->get_config(site);
     sites_[site].holder.emplace(config.share_mlps, kPeriods, now_, has_forgotten_leases && site > 0);
-    sites_[site].grantor.emplace(config, now_, has_forgotten_leases);
+    sites_[site].grantor.emplace(config, sites_[site].storage->reset().hot, now_, has_forgotten_leases);
   }
 
   // The model numbers frames from 1 in each tick.
   uint32_t get_sequence(uint32_t number) const { return now_.time_since_epoch() / kTick * 4 + number; }
 
-  BranchAccount& get_account(size_t site) {
+  Branch& get_branch(size_t site) {
     const SiteIndex parent = test_sites_[site].parent;
     const auto neighbours = tree_->get_config(parent).neighbours;
     const auto index = std::ranges::find(neighbours, site, &NeighbourConfig::site) - neighbours.begin();
-    return sites_[parent].grantor->find_branch(index)->account;
+    return *sites_[parent].grantor->find_branch(index);
   }
 
   // The model's clocks do not drift, so the margin is cancelled.
   void accept(size_t site, uint32_t number, uint32_t flow_mlps) {
-    const ControlFrame frame{.sequence = static_cast<uint16_t>(get_sequence(number))};
-    sites_[site].holder->accept_grant(now_, frame, flow_mlps, now_ + get_drift_margin(kPeriods.loan));
+    const FrameHeader header{.sequence = static_cast<uint16_t>(get_sequence(number))};
+    sites_[site].holder->accept_grant(now_, header, flow_mlps, {now_ + get_drift_margin(kPeriods.loan)});
   }
 
   void grant(size_t site, uint32_t number, uint32_t offer_mlps, std::array<uint32_t, 2> targets_mlps) {
     Grantor& grantor = *sites_[site].grantor;
     ASSERT_TRUE(grantor.can_grant(now_));
-    const std::array<Claim, 2> claims{{{.target_mlps = targets_mlps[0]}, {.target_mlps = targets_mlps[1]}}};
-    grantor.grant_targets(now_, get_sequence(number), offer_mlps, now_,
-                          std::span(claims).first(grantor.get_leased_branches().size()));
+    for (size_t index = 0; index < grantor.get_branches().size(); ++index) {
+      get_branch(grantor.get_branches()[index].site).target_mlps = targets_mlps.at(index);
+    }
+    grantor.grant_targets(now_, get_sequence(number), offer_mlps, now_);
     if (is_lease_relay(tree_->get_config(site))) {
       sites_[site].holder->release_unused(now_, grantor.get_offer());
     }
@@ -114,7 +116,7 @@ class ModelReplay {
     if (site > 0) {
       EXPECT_EQ(actual.holder->get_allowance_mlps(now_), expected[0]) << "allowance";
       EXPECT_EQ(actual.holder->get_holding().get_flow_at(now_), expected[1]) << "holding";
-      EXPECT_EQ(get_account(site).get_count().get_flow_at(now_), expected[2]) << "count";
+      EXPECT_EQ(get_branch(site).account.get_count().get_flow_at(now_), expected[2]) << "count";
     }
     if (!actual.grantor->get_branches().empty()) {
       EXPECT_EQ(actual.grantor->get_offer().get_flow_at(now_), expected[3]) << "offer";

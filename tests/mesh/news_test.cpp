@@ -20,6 +20,7 @@ class NewsP1 : public testing::Test {
   void SetUp() override {
     get_site(kInlet).publication.pressure = 150;
     get_site(kLowerGate).publication.pressure = 70;
+    get_site(kInlet).publication.offer_mlps = get_site(kLowerGate).publication.offer_mlps = 1000;
     network_.run_for(2 * kMinuteMs);
   }
   void TearDown() override { EXPECT_EQ(network_.get_violation(), ""); }
@@ -78,38 +79,111 @@ TEST_F(NewsP1, FramesThatWaitedThroughAPauseAreNotFresh) {
 
 TEST_F(NewsP1, SumsPassThroughARelayAndExpire) {
   get_site(kUpperGate).publication = {.demand_mlps = 700, .sums = {.room_m3 = 40, .fill_rate_lps = -3}};
-  get_site(kRelay).publication.sums = {.room_m3 = 2};
-  get_site(kInlet).publication.is_urgent = true;
+  get_site(kInlet).publication.urgency = Urgency::kStorm;
   network_.run_for(2 * kMinuteMs);
-  EXPECT_EQ(get_site(kLowerGate).view.upstream, (BranchSums{42, -3}));
+  EXPECT_EQ(get_site(kLowerGate).view.upstream, (BranchSums{40, -3}));
   EXPECT_EQ(get_site(kLowerGate).view.upstream_demand_mlps, 700);
   network_.kill(kUpperGate);
   network_.run_for(kMinuteMs);
-  EXPECT_LE(get_site(kLowerGate).view.upstream.room_m3, 2);
+  EXPECT_EQ(get_site(kLowerGate).view.upstream.room_m3, 0);
 }
 
-TEST_F(NewsP1, SensorIsSilentUntilItHasSomethingToReport) {
+TEST_F(NewsP1, SensorAndRelayNeedNoCycles) {
   EXPECT_EQ(count_frames(kSensor, 10 * kMinuteMs), 0);
   EXPECT_TRUE(get_site(kSensor).mesh->is_idle());
-  get_site(kSensor).publication.sums.room_m3 = 5;
-  network_.run_for(15'000);
-  EXPECT_EQ(get_upper_view().upstream.room_m3, 5);
+  EXPECT_TRUE(get_site(kRelay).mesh->is_idle());
+  EXPECT_FALSE(get_site(kLowerGate).mesh->is_idle());
 }
 
-TEST_F(NewsP1, AlertFromASensorRaisesTheInletsRateUntilItHasPassed) {
+TEST_F(NewsP1, IdleRelayStillAddsAndWithdrawsItsOwnPressure) {
+  get_site(kRelay).publication.pressure = 90;
+  network_.run_for(30'000);
+  EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 90);
+  get_site(kRelay).publication.pressure = 0;
+  network_.run_for(30'000);
+  EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 70);
+}
+
+TEST_F(NewsP1, GateIsSilentInCalmWeatherUntilItNeedsMoreThanItsShare) {
+  get_site(kUpperGate).publication.demand_mlps = 1000;
+  EXPECT_EQ(count_frames(kUpperGate, 10 * kMinuteMs), 0);
+  get_site(kUpperGate).publication.demand_mlps = 1500;
+  network_.run_for(kMinuteMs);
+  EXPECT_EQ(get_site(kLowerGate).view.upstream_demand_mlps, 1500);
+}
+
+TEST_F(NewsP1, DrainingStartsTheReportsAndLeavesTheNewsAtItsCalmRate) {
   const uint64_t calm_count = count_frames(kInlet, 5 * kMinuteMs);
-  get_site(kSensor).publication.is_urgent = true;
-  EXPECT_EQ(count_frames(kSensor, 30'000), 1);
-  get_site(kSensor).publication.is_urgent = false;
-  EXPECT_GT(count_frames(kInlet, 5 * kMinuteMs), calm_count * 3 / 2);
-  network_.run_for(15 * kMinuteMs);
+  get_site(kInlet).publication.urgency = Urgency::kDraining;
   EXPECT_NEAR(count_frames(kInlet, 5 * kMinuteMs), calm_count, 1);
+  EXPECT_NEAR(count_frames(kUpperGate, 5 * kMinuteMs), 30, 1);
+  get_site(kInlet).publication.urgency = Urgency::kCalm;
+  network_.run_for(12 * kMinuteMs);
+  EXPECT_EQ(count_frames(kUpperGate, 5 * kMinuteMs), 0);
+}
+
+TEST_F(NewsP1, AlertFromASensorTakesOneFrameAndStartsTheReports) {
+  get_site(kSensor).publication.urgency = Urgency::kDraining;
+  EXPECT_EQ(count_frames(kSensor, 2 * kMinuteMs), 1);
+  EXPECT_NEAR(count_frames(kUpperGate, 5 * kMinuteMs), 30, 1);
+}
+
+TEST_F(NewsP1, StormRaisesTheInletsRateUntilHoursAfterItHasPassed) {
+  const uint64_t calm_count = count_frames(kInlet, 5 * kMinuteMs);
+  get_site(kUpperGate).publication.urgency = Urgency::kStorm;
+  network_.run_for(2 * kMinuteMs);
+  get_site(kUpperGate).publication.urgency = Urgency::kCalm;
+  network_.run_for(120 * kMinuteMs);
+  EXPECT_GT(count_frames(kInlet, 5 * kMinuteMs), calm_count * 3 / 2);
+  network_.run_for(70 * kMinuteMs);
+  EXPECT_NEAR(count_frames(kInlet, 5 * kMinuteMs), calm_count, 1);
+}
+
+TEST(StormQuorum, OneSiteOfManyDoesNotDeclareAStormAndTwoDo) {
+  std::vector<TestSite> sites{{}};
+  for (SiteIndex index = 1; index <= 200; ++index) {
+    sites.push_back({.parent = static_cast<SiteIndex>((index - 1) / 8)});
+  }
+  const TestTree tree(sites);
+  TestNetwork network(tree, 1);
+  const auto count_leaf_parents_frames = [&] {
+    network.run_for(3 * kMinuteMs);
+    const uint64_t before = network.get_site(20).frame_count;
+    network.run_for(2 * kMinuteMs);
+    return network.get_site(20).frame_count - before;
+  };
+  network.get_site(0).publication.urgency = Urgency::kDraining;
+  const uint64_t draining_count = count_leaf_parents_frames();
+  network.get_site(100).publication.urgency = Urgency::kStorm;
+  EXPECT_NEAR(count_leaf_parents_frames(), draining_count, 3);
+  network.get_site(200).publication.urgency = Urgency::kStorm;
+  EXPECT_GT(count_leaf_parents_frames(), draining_count * 3 / 2);
+}
+
+TEST(NewsTimer, RepeatsAtDoublingIntervalsAndForwardsANewWaveAfterTheGap) {
+  NewsTimer timer({ShortDuration(500), ShortDuration(1000), ShortDuration(5000)});
+  const auto send = [&] {
+    const Instant due = timer.get_due();
+    timer.restart(due);
+    return due.time_since_epoch().count();
+  };
+  timer.start_wave(Instant());
+  for (const int64_t expected_ms : {0, 1000, 3000, 7000, 12'000}) {
+    EXPECT_EQ(send(), expected_ms);
+  }
+  timer.start_wave(Instant(Duration(12'100)));
+  EXPECT_EQ(send(), 12'100);
+  timer.start_wave(Instant(Duration(12'200)));
+  EXPECT_EQ(send(), 12'600);
+  EXPECT_EQ(send(), 13'600);
 }
 
 TEST(Mesh, IgnoresMalformedFramesAndUnknownNeighbours) {
   const TestTree tree({{}, {.parent = 0, .share_mlps = 1000}});
-  Mesh inlet(tree.get_config(0), Instant(), 1);
-  Mesh gate(tree.get_config(1), Instant(), 1);
+  ControllerStorage storage;
+  ControllerMemory& memory = storage.reset();
+  Mesh inlet(tree.get_config(0), memory, Instant(), 1);
+  Mesh gate(tree.get_config(1), memory, Instant(), 1);
   inlet.publish(Instant(), Instant(), {});
   std::array<uint8_t, kMaxPayloadSize> bytes{};
   const std::span payload(bytes.data(), inlet.build_frame(Instant(), bytes));

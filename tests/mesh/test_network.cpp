@@ -8,7 +8,6 @@ namespace stormmesh {
 namespace {
 
 constexpr int64_t kStepMs = 500;
-constexpr int64_t kMillion = 1'000'000;
 constexpr double kGateCapacityMlps = 1'000'000;
 
 }  // namespace
@@ -23,17 +22,10 @@ TestNetwork::TestNetwork(const TestTree& tree, uint64_t seed, TestChannel channe
 
 void TestNetwork::boot(size_t site_index) {
   Site& site = sites_[site_index];
-  site.boot_ms_ = now_ms_;
-  site.clock_origin_ms_ = static_cast<int32_t>(random_.draw_bits());
-  site.clock_rate_ppm_ = kMillion + site.drift_ppm;
+  site.clock_.set(now_ms_, Instant(Duration(static_cast<int32_t>(random_.draw_bits()))), site.drift_ppm);
   site.last_fault_ms_ = site.epoch_ > 0 ? now_ms_ : kNeverMs;
-  site.mesh.emplace(tree_.get_config(site_index), read_clock(site), ++site.epoch_);
+  site.mesh.emplace(tree_.get_config(site_index), site.storage_->reset(), read_clock(site), ++site.epoch_);
   trace_leases(site_index, true);
-}
-
-Instant TestNetwork::read_clock(const Site& site) const {
-  return Instant(
-      Duration(site.clock_origin_ms_ + (now_ms_ - site.boot_ms_) * site.clock_rate_ppm_ / kMillion));
 }
 
 void TestNetwork::run_for(int64_t duration_ms) {
@@ -85,7 +77,7 @@ void TestNetwork::handle_sample(size_t index) {
   const Instant now = read_clock(site);
   site.view = site.mesh->get_view(now);
   if (site.view.has_news) {
-    const int64_t validity_ms = (site.view.valid_until - now).count() * kMillion / site.clock_rate_ppm_;
+    const int64_t validity_ms = site.clock_.find_time_ms(site.view.valid_until, now_ms_) - now_ms_;
     if (get_true_age_ms(site.view.news_tag, now_ms_) + validity_ms > kMaxNewsAge.count()) {
       report_violation(now_ms_, index, "P1: the view stays valid past 60 s of true age");
     }
@@ -153,12 +145,7 @@ void TestNetwork::trace_leases(size_t index, bool is_boot) {
     return;
   }
   site.lease_version_ = site.mesh->get_lease_version();
-  const auto convert_to_ms = [&](Instant until) {
-    const int64_t elapsed_ms =
-        std::max(until, read_clock(site)).time_since_epoch().count() - site.clock_origin_ms_;
-    return site.boot_ms_ + (elapsed_ms * kMillion + site.clock_rate_ppm_ - 1) / site.clock_rate_ppm_;
-  };
-  site.tracer_.record(now_ms_, site.epoch_, site.mesh->get_leases(), convert_to_ms, RowSink{*this});
+  site.tracer_.record(now_ms_, site.epoch_, site.mesh->get_leases(), site.clock_, RowSink{*this});
 }
 
 void TestNetwork::check_rows() {

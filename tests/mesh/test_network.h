@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -42,12 +43,11 @@ class TestNetwork {
    private:
     friend TestNetwork;
 
+    std::unique_ptr<ControllerStorage> storage_ = std::make_unique<ControllerStorage>();
+    SiteClock clock_;
     LeaseTracer tracer_;
     uint32_t epoch_ = 0;
     uint32_t lease_version_ = 0;
-    int64_t boot_ms_ = 0;
-    int64_t clock_origin_ms_ = 0;
-    int64_t clock_rate_ppm_ = 0;
     uint32_t previous_holding_mlps_ = 0;
     int64_t last_cut_ms_ = kNeverMs;
     int64_t last_fault_ms_ = kNeverMs;
@@ -74,7 +74,7 @@ class TestNetwork {
     std::vector<uint8_t> payload;
   };
 
-  Instant read_clock(const Site& site) const;
+  Instant read_clock(const Site& site) const { return site.clock_.read_at(now_ms_); }
   void run_step();
   void deliver_frames();
   void handle_sample(size_t site);

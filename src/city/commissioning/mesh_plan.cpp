@@ -5,6 +5,7 @@
 #include <ranges>
 #include <vector>
 
+#include "protocol/control_frame.h"
 #include "protocol/frame_size.h"
 
 namespace stormmesh {
@@ -14,19 +15,29 @@ namespace {
 constexpr double kMinIntervalS = 0.4;
 // Ten sites in one neighbourhood then stay within a quarter of its airtime.
 constexpr double kMaxSiteAirtimeFraction = 0.025;
-// The urgent interval of a site with one actuator site upstream: a fixed part for loss bursts, and a
-// part that grows with the hop delay, beside which a faster repeat would gain little.
-constexpr double kBaseIntervalS = 1.2;
-constexpr double kIntervalPerHopDelay = 1.5;
-constexpr double kCalmToUrgentRatio = 2;
+// An interval at a site with one actuator site upstream: a fixed part for loss bursts, and a part that
+// grows with the hop delay, beside which a faster repeat would gain little.
+struct IntervalRule {
+  double fixed_s;
+  double per_hop_delay;
+
+  double compute_s(double hop_delay_s) const { return fixed_s + per_hop_delay * hop_delay_s; }
+};
+constexpr IntervalRule kStormFirstRepeat{1.0, 1.4};
+constexpr IntervalRule kStormMaxRepeat{1.0, 2.4};
+constexpr IntervalRule kCalmFirstRepeat{1.6, 5.6};
+constexpr IntervalRule kCalmMaxRepeat{1.6, 3.6};
+// A storm's quorum is one site, and one more for each this many actuator sites.
+constexpr uint32_t kActuatorSitesPerVote = 200;
 // A lease must cross its hops and then have time for this many losses before it expires.
 constexpr double kToleratedLossCount = 3;
 // 60 s less the margin at the receiver and one sample period.
 constexpr double kLeaseBudgetS = 53;
-constexpr Duration kCalmReportInterval{45'000};
-constexpr Duration kUrgentReportInterval{20'000};
-// A report that shares a frame with news costs no frame of its own.
-constexpr int kNewsFramesPerReport = 3;
+// Two reports can then be lost before the parent's copy expires.
+constexpr double kReportIntervalS = 20;
+// A report that shares a frame with news costs no frame of its own, and spill rises if those of large
+// branches are old.
+constexpr double kRepeatsPerReport = 3;
 
 struct Subtree {
   uint32_t actuator_site_count = 0;  // Upstream of the site.
@@ -34,7 +45,7 @@ struct Subtree {
   uint32_t hops_from_owner = 0;      // The way of a lease from the site that backs it to this site.
 };
 
-Duration convert_to_duration(double seconds) { return Duration(std::lround(seconds * 1000)); }
+ShortDuration convert_to_duration(double seconds) { return ShortDuration(std::lround(seconds * 1000)); }
 
 SiteIndex get_parent(const SiteConfig& site) {
   return site.parent_index == kNoNeighbour ? kNoSite : site.neighbours[site.parent_index].site;
@@ -88,23 +99,30 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
       subtree.hops_to_holder + (site.actuators.empty() ? subtree.hops_from_owner : 0);
   const double lease_interval_s =
       (kLeaseBudgetS - lease_hop_count * hop_delay_s) / (lease_hop_count + kToleratedLossCount);
-  const double news_interval_s = (kBaseIntervalS + kIntervalPerHopDelay * hop_delay_s) /
-                                 std::sqrt(std::max<uint32_t>(1, subtree.actuator_site_count));
-  const auto limit = [&](double interval_s) {
-    return convert_to_duration(
-        std::max(compute_min_interval_s(radio, hop_delay_s), std::min(interval_s, lease_interval_s)));
+  const double scale = 1 / std::sqrt(std::max<uint32_t>(1, subtree.actuator_site_count));
+  const auto make_intervals = [&](IntervalRule first_repeat, IntervalRule max_repeat) {
+    const double first_repeat_s = first_repeat.compute_s(hop_delay_s) * scale;
+    const double max_repeat_s = max_repeat.compute_s(hop_delay_s);
+    const auto limit = [&](double interval_s) {
+      return convert_to_duration(std::max(compute_min_interval_s(radio, hop_delay_s),
+                                          std::min({interval_s, max_repeat_s, lease_interval_s})));
+    };
+    return NewsIntervals{limit(first_repeat_s / 2), limit(first_repeat_s), limit(max_repeat_s)};
   };
   MeshConfig& mesh = site.mesh;
-  mesh.urgent_news_interval = limit(news_interval_s);
-  mesh.calm_news_interval = limit(kCalmToUrgentRatio * news_interval_s);
-  mesh.calm_report_interval = kCalmReportInterval;
+  mesh.calm_news = make_intervals(kCalmFirstRepeat, kCalmMaxRepeat);
+  mesh.storm_news = radio.sending == RadioSending::kEconomy
+                        ? mesh.calm_news
+                        : make_intervals(kStormFirstRepeat, kStormMaxRepeat);
   // A report that passes through relays has the same 60 s for all its hops.
   const uint32_t report_hop_count = site.actuators.empty() ? lease_hop_count : subtree.hops_from_owner;
-  mesh.urgent_report_interval = kUrgentReportInterval / std::clamp<uint32_t>(report_hop_count, 1, 4);
+  double report_interval_s = kReportIntervalS / std::clamp<uint32_t>(report_hop_count, 1, 4);
   if (subtree.actuator_site_count > 0) {
-    mesh.urgent_report_interval =
-        std::min(mesh.urgent_report_interval, kNewsFramesPerReport * mesh.urgent_news_interval);
+    report_interval_s =
+        std::min(report_interval_s, kRepeatsPerReport * kStormFirstRepeat.compute_s(hop_delay_s) * scale);
   }
+  mesh.report_interval =
+      convert_to_duration(std::max(report_interval_s, compute_min_interval_s(radio, hop_delay_s)));
 }
 
 }  // namespace
@@ -118,6 +136,8 @@ void commission_mesh(const RadioSettings& radio, std::span<const SiteIndex> root
     site.mesh.takes_leases =
         site.parent_index != kNoNeighbour && (!site.actuators.empty() || subtree.actuator_site_count > 0);
     site.mesh.is_periodic = radio.sending == RadioSending::kPeriodic;
+    site.mesh.storm_quorum =
+        std::min<uint32_t>(1 + subtree.actuator_site_count / kActuatorSitesPerVote, kMaxStormSiteCount);
     site.mesh.settling_time = settling_time;
     set_intervals(radio, subtree, site);
   }

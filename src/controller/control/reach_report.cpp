@@ -80,9 +80,13 @@ void report_sums(const ReachConstants& reach, const ReachState& state, BranchSum
   }
 }
 
-bool detect_storm(const ReachConstants& reach, const ReachState& state, Pressure pressure) {
-  return (!reach.is_holder && pressure > kUrgentPressure) ||
-         state.mean_inflow_m3s > reach.storm_flow_m3s + kRatingErrorFraction * state.mean_outflow_m3s;
+// While a reach empties, the errors of its rating and its volume look like inflow.
+Urgency detect_urgency(const ReachConstants& reach, const ReachState& state, Pressure pressure) {
+  if (state.mean_inflow_m3s > reach.storm_flow_m3s + kRatingErrorFraction * state.mean_outflow_m3s &&
+      state.mean_inflow_m3s >= state.mean_outflow_m3s) {
+    return Urgency::kStorm;
+  }
+  return !reach.is_holder && pressure > kUrgentPressure ? Urgency::kDraining : Urgency::kCalm;
 }
 
 }  // namespace
@@ -102,7 +106,7 @@ void report_reach(const ReachConstants& reach, const ReachState& state, const Me
   } else {
     publication.sums = {};
   }
-  publication.is_urgent = detect_storm(reach, state, publication.pressure);
+  publication.urgency = detect_urgency(reach, state, publication.pressure);
 }
 
 // The demand covers a flow that is within the deadband, or a smaller grant would force the gate to move.

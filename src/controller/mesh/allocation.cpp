@@ -6,7 +6,9 @@ namespace stormmesh {
 namespace {
 
 // Spare flow lets a borrower's demand grow by half before it needs a larger loan.
-constexpr uint64_t add_headroom(uint64_t demand_mlps) { return demand_mlps + demand_mlps / 2; }
+constexpr uint64_t add_headroom(const Claim& claim) {
+  return claim.demand_mlps > claim.share_mlps ? uint64_t{claim.demand_mlps} + claim.demand_mlps / 2 : 0;
+}
 
 // A grant within a sixteenth of its target is not worth a gate movement or an acknowledgement.
 constexpr uint32_t kDeadbandDivisor = 16;
@@ -66,9 +68,7 @@ void allocate_offer(uint32_t offer_mlps, std::span<Claim> claims) {
   uint64_t spare_mlps =
       fill_targets(offer_mlps, claims, [](const Claim& claim) { return claim.demand_mlps; });
   spare_mlps = fill_targets(spare_mlps, claims, [](const Claim& claim) { return claim.share_mlps; });
-  fill_targets(spare_mlps, claims, [](const Claim& claim) {
-    return claim.can_borrow ? add_headroom(claim.demand_mlps) : claim.share_mlps;
-  });
+  fill_targets(spare_mlps, claims, [](const Claim& claim) { return add_headroom(claim); });
   if (are_grants_close_enough(offer_mlps, claims)) {
     for (Claim& claim : claims) {
       claim.target_mlps = claim.granted_mlps;

@@ -12,7 +12,6 @@ struct Claim {
   uint32_t demand_mlps;   // The share, for a branch with no fresh report.
   uint32_t granted_mlps;  // The grant in force.
   uint32_t target_mlps;   // The result.
-  bool can_borrow;        // The branch has a fresh report.
 };
 
 // The targets sum to no more than `offer_mlps`. Demands are met first, in proportion to the shares

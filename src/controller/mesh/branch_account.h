@@ -46,10 +46,6 @@ class BranchAccount {
     count_.lower_to(now, std::max(ceiling_mlps, covered_.max_mlps), promise_end);
   }
 
-  // Grants echo the low byte of the branch's epoch, as last heard.
-  void set_epoch(uint8_t epoch) { epoch_ = epoch; }
-  uint8_t get_epoch() const { return epoch_; }
-
   const FlowSchedule& get_count() const { return count_; }
   uint32_t get_share_mlps() const { return count_.share_mlps; }
   uint32_t get_granted_mlps() const { return granted_mlps_; }
@@ -64,7 +60,6 @@ class BranchAccount {
   GrantRange covered_;
   GrantRange cut_;
   uint32_t granted_mlps_ = 0;
-  uint8_t epoch_ = 1;
 };
 
 }  // namespace stormmesh

@@ -13,43 +13,43 @@ namespace stormmesh {
 
 class DownstreamNews {
  public:
-  using FramePressures = std::array<FramePressure, kPressureSlotCount>;
-
   // Overwrites every figure, unless a newer frame has been taken already.
-  bool accept(Instant now, Instant built_at, const ControlFrame& frame) {
-    if (!filter_.accept(now, frame.epoch, frame.sequence)) {
+  bool accept(Instant now, Instant built_at, FrameHeader header, const FramePressures& figures) {
+    if (!filter_.accept(now, header)) {
       return false;
     }
     built_at_ = built_at;
-    figures_ = frame.news.pressures;
+    figures_ = figures;
     return true;
   }
 
   // Copies the fresh pressures, and moves `oldest` back to the oldest sample behind them.
   void read_fresh(Instant now, std::array<Pressure, kPressureSlotCount>& pressures, Origin& oldest) const {
     const int64_t age_limit_ms = (kUsableNewsAge - (now - built_at_)).count();
-    const FramePressure* oldest_figure = nullptr;
+    // An age above its tag, so that the maximum finds the oldest figure without a branch.
+    int64_t oldest_key = -1;
     for (size_t slot = 0; slot < figures_.size(); ++slot) {
       const FramePressure& figure = figures_[slot];
       const bool is_usable = figure.age_ms < age_limit_ms;
       pressures[slot] = is_usable ? figure.pressure : 0;
-      if (is_usable && (oldest_figure == nullptr || figure.age_ms > oldest_figure->age_ms)) {
-        oldest_figure = &figure;
-      }
+      oldest_key = std::max(oldest_key, is_usable ? int64_t{figure.age_ms} << kTagBitCount | figure.tag : -1);
     }
-    if (oldest_figure != nullptr && decode_age(oldest_figure->age_ms, built_at_) < oldest.sampled_at) {
-      oldest = {decode_age(oldest_figure->age_ms, built_at_), oldest_figure->tag};
+    const Instant sampled_at = built_at_ - Duration(oldest_key >> kTagBitCount);
+    if (oldest_key >= 0 && sampled_at < oldest.sampled_at) {
+      oldest = {sampled_at, static_cast<SampleTag>(oldest_key)};
     }
   }
 
   // The figures for the site's children. One that has expired goes on with its age, and is not used.
   FramePressures make_outgoing(Instant now, SiteRole role, Origin own_origin, Pressure own_pressure) const {
-    const Instant counted_from = is_bug_planted("reset_age_at_relay") ? now : built_at_;
+    const Duration held =
+        is_bug_planted("reset_age_at_relay") ? Duration(0) : std::min(now - built_at_, Duration(kUnknownAge));
     std::array<Figure, kPressureSlotCount> figures;
     for (size_t slot = 0; slot < figures.size(); ++slot) {
       const FramePressure& figure = figures_[slot];
-      const Instant sampled_at = decode_age(figure.age_ms, counted_from);
-      figures[slot] = {encode_age(sampled_at, now), figure.tag, figure.pressure, is_fresh(sampled_at, now)};
+      const Duration age = Duration(int64_t{figure.age_ms}) + held;
+      figures[slot] = {figure.age_ms == kUnknownAge ? kUnknownAge : encode_age(age), figure.tag,
+                       figure.pressure, age < kUsableNewsAge};
     }
     add_own_pressure(role, Figure{encode_age(own_origin.sampled_at, now), own_origin.tag, own_pressure, true},
                      figures);
@@ -62,10 +62,12 @@ class DownstreamNews {
 
   std::optional<SampleTag> get_inlet_tag() const {
     const FramePressure& inlet = figures_[kInletPressure];
-    return inlet.age_ms == kUnknownAge ? std::nullopt : std::optional(inlet.tag);
+    return inlet.age_ms == kUnknownAge ? std::nullopt : std::optional(SampleTag{inlet.tag});
   }
 
  private:
+  static constexpr int kTagBitCount = 8 * sizeof(SampleTag);
+
   struct Figure {
     FrameAge age_ms;
     SampleTag tag;
@@ -74,8 +76,8 @@ class DownstreamNews {
   };
 
   Instant built_at_ = kDistantPast;  // The ages count up to this time.
-  FramePressures figures_{};
   SequenceFilter filter_;
+  FramePressures figures_{};
 };
 
 }  // namespace stormmesh

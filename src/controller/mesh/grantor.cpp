@@ -1,7 +1,9 @@
 #include "controller/mesh/grantor.h"
 
 #include <algorithm>
+#include <array>
 
+#include "controller/mesh/allocation.h"
 #include "protocol/planted_bug.h"
 
 namespace stormmesh {
@@ -12,15 +14,22 @@ constexpr Duration kPromiseLead{10'000};
 
 }  // namespace
 
-Grantor::Grantor(const SiteConfig& config, Instant now, bool has_forgotten_leases)
-    : is_relay_(is_lease_relay(config)), periods_(config.mesh.settling_time) {
-  branch_by_neighbour_.fill(kNoNeighbour);
-  add_branches(config, true);
-  leased_count_ = branch_count_;
-  add_branches(config, false);
+Grantor::Grantor(const SiteConfig& config, Arena& arena, Instant now, bool has_forgotten_leases)
+    : branches_(
+          arena.create_array<Branch>(std::ranges::count_if(config.neighbours, &NeighbourConfig::takes_leases))
+              .data()),
+      is_relay_(is_lease_relay(config)),
+      periods_(config.mesh.settling_time) {
   uint32_t share_sum_mlps = 0;
-  for (const Branch& branch : get_branches()) {
-    share_sum_mlps += branch.account.get_share_mlps();
+  for (size_t index = 0; index < config.neighbours.size(); ++index) {
+    const NeighbourConfig& neighbour = config.neighbours[index];
+    if (neighbour.takes_leases) {
+      branch_mask_ |= 1U << index;
+      branches_[branch_count_++] = {.account = BranchAccount(neighbour.share_mlps), .site = neighbour.site};
+    } else if (neighbour.is_child) {
+      reserved_mlps_ += neighbour.share_mlps;
+    }
+    share_sum_mlps += neighbour.is_child ? neighbour.share_mlps : 0;
   }
   offer_ = FlowSchedule::make_standing(is_relay_ ? config.share_mlps : share_sum_mlps);
   if (!has_forgotten_leases) {
@@ -35,55 +44,65 @@ Grantor::Grantor(const SiteConfig& config, Instant now, bool has_forgotten_lease
   }
 }
 
-void Grantor::add_branches(const SiteConfig& config, bool takes_leases) {
-  for (size_t index = 0; index < config.neighbours.size(); ++index) {
-    const NeighbourConfig& neighbour = config.neighbours[index];
-    if (neighbour.is_child && neighbour.takes_leases == takes_leases) {
-      branch_by_neighbour_[index] = branch_count_;
-      Branch& branch = branches_[branch_count_++];
-      branch.site = neighbour.site;
-      branch.account = BranchAccount(neighbour.share_mlps);
-      reserved_mlps_ += takes_leases ? 0 : neighbour.share_mlps;
-    }
+void Grantor::issue_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at) {
+  if (offer_mlps != allocated_offer_mlps_ || now >= targets_end_) {
+    update_targets(now, offer_mlps);
+  } else if (is_standing_) {
+    return;
   }
+  grant_targets(now, sequence, offer_mlps, sampled_at);
+  is_standing_ = is_standing(now, offer_mlps);
 }
 
-void Grantor::issue_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at) {
-  std::array<Claim, kMaxNeighbours> claim_storage;
-  const std::span claims(claim_storage.data(), leased_count_);
-  for (size_t index = 0; index < claims.size(); ++index) {
+void Grantor::update_targets(Instant now, uint32_t offer_mlps) {
+  allocated_offer_mlps_ = offer_mlps;
+  targets_end_ = Instant::max();
+  std::array<Claim, kMaxNeighbours> claims;
+  for (size_t index = 0; index < branch_count_; ++index) {
     const Branch& branch = branches_[index];
     claims[index] = {.share_mlps = branch.account.get_share_mlps(),
                      .demand_mlps = branch.get_demand_mlps(now),
-                     .granted_mlps = branch.account.get_granted_mlps(),
-                     .can_borrow = branch.has_report(now)};
+                     .granted_mlps = branch.account.get_granted_mlps()};
+    if (branch.has_report(now)) {
+      targets_end_ = std::min(targets_end_, branch.reported_at + kUsableNewsAge);
+    }
   }
-  allocate_offer(offer_mlps - std::min(offer_mlps, reserved_mlps_), claims);
-  grant_targets(now, sequence, offer_mlps, sampled_at, claims);
+  allocate_offer(offer_mlps - std::min(offer_mlps, reserved_mlps_), std::span(claims).first(branch_count_));
+  for (size_t index = 0; index < branch_count_; ++index) {
+    branches_[index].target_mlps = claims[index].target_mlps;
+  }
 }
 
-void Grantor::grant_targets(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at,
-                            std::span<const Claim> claims) {
+// Whether every flow is at its share. Shares do not expire, so granting them again would change nothing.
+bool Grantor::is_standing(Instant now, uint32_t offer_mlps) const {
+  return offer_.get_flow_at(now) == offer_.share_mlps && offer_mlps >= offer_.share_mlps &&
+         std::ranges::all_of(get_branches(), [&](const Branch& branch) {
+           const uint32_t share_mlps = branch.account.get_share_mlps();
+           return branch.target_mlps == share_mlps && branch.account.get_granted_mlps() == share_mlps &&
+                  branch.account.get_count().get_flow_at(now) == share_mlps;
+         });
+}
+
+void Grantor::grant_targets(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at) {
   // Only what the targets use is put on offer, so an offer that nobody needs does not stay in force.
   uint32_t needed_mlps = reserved_mlps_;
-  for (const Claim& claim : claims) {
-    needed_mlps += claim.target_mlps;
+  for (const Branch& branch : get_branches()) {
+    needed_mlps += branch.target_mlps;
   }
   const uint32_t issued_mlps = std::min(offer_mlps, std::max(needed_mlps, offer_.share_mlps));
   const Instant loan_end = sampled_at + periods_.loan;
   offer_.cover_grant(now, issued_mlps, loan_end);
-  record_grants(now, sequence, offer_mlps, loan_end, claims);
+  record_grants(now, sequence, offer_mlps, loan_end);
   lower_offer(now, issued_mlps, sampled_at);
 }
 
-void Grantor::record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant loan_end,
-                            std::span<const Claim> claims) {
+void Grantor::record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant loan_end) {
   // Past the horizon no loan is left, and the offer in force is back at no less than the shares.
   const Instant horizon = offer_.is_promise_at(now) ? std::max(loan_end, offer_.until) : loan_end;
   uint64_t counted_mlps = sum_counts_mlps(now, horizon);
   awaits_acknowledgement_ = counted_mlps > offer_mlps + offer_mlps / 16;
-  for (size_t index = 0; index < claims.size(); ++index) {
-    BranchAccount& account = branches_[index].account;
+  for (Branch& branch : std::span(branches_, branch_count_)) {
+    BranchAccount& account = branch.account;
     const uint32_t own_mlps = account.get_count().get_peak(now, horizon);
     const uint32_t current_mlps = account.get_count().get_flow_at(now);
     uint32_t limit_mlps = std::min(current_mlps, account.get_share_mlps());  // Changes no count.
@@ -92,8 +111,11 @@ void Grantor::record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps,
     } else if (counted_mlps <= offer_.get_minimum(now, horizon)) {
       limit_mlps = current_mlps;  // A loan is renewed within the offer that is still in force.
     }
-    const uint32_t flow_mlps = std::min(claims[index].target_mlps, limit_mlps);
-    awaits_acknowledgement_ |= flow_mlps < claims[index].target_mlps;
+    const uint32_t flow_mlps = std::min(branch.target_mlps, limit_mlps);
+    awaits_acknowledgement_ |= flow_mlps < branch.target_mlps;
+    if (flow_mlps != account.get_granted_mlps() && flow_mlps != branch.target_mlps) {
+      targets_end_ = kDistantPast;  // The allocation's deadband may now accept this grant.
+    }
     account.record_grant(now, sequence, flow_mlps, loan_end);
     counted_mlps += std::max(flow_mlps, own_mlps) - own_mlps;
   }
@@ -118,7 +140,7 @@ void Grantor::lower_offer(Instant now, uint32_t offer_mlps, Instant sampled_at) 
   // about to promise: that branch would never be counted if the deadline kept ahead of its own.
   const Instant earliest_end = now + periods_.loan + kPromiseLead;
   Instant promise_end = sampled_at + periods_.promise;
-  for (const Branch& branch : get_leased_branches()) {
+  for (const Branch& branch : get_branches()) {
     const BranchAccount& account = branch.account;
     if (account.get_count().is_promise_at(earliest_end - Duration(1))) {
       promise_end = std::min(promise_end, account.get_count().until);
@@ -133,23 +155,12 @@ void Grantor::lower_offer(Instant now, uint32_t offer_mlps, Instant sampled_at) 
 
 uint64_t Grantor::sum_counts_mlps(Instant now, Instant horizon) const {
   uint64_t sum_mlps = reserved_mlps_;
-  for (const Branch& branch : get_leased_branches()) {
+  for (const Branch& branch : get_branches()) {
     if (!is_bug_planted("free_flow_at_lease_end") || branch.has_report(now)) {
       sum_mlps += branch.account.get_count().get_peak(now, horizon);
     }
   }
   return sum_mlps;
-}
-
-void Grantor::handle_acknowledgement(Instant now, Instant built_at, Branch& branch,
-                                     const FrameAcknowledgement& acknowledgement, uint32_t last_sequence) {
-  const auto frames_since = static_cast<uint16_t>(last_sequence - acknowledgement.sequence);
-  if (frames_since >= last_sequence) {
-    return;
-  }
-  const Duration promise = std::chrono::seconds(acknowledgement.promise_s);
-  branch.account.record_acknowledgement(now, last_sequence - frames_since, acknowledgement.ceiling_mlps,
-                                        built_at + promise - get_drift_margin(promise + (now - built_at)));
 }
 
 }  // namespace stormmesh

@@ -26,13 +26,13 @@ class LeaseHolder {
   }
 
   // The grant must echo this boot's epoch. Ignores one that has expired or has been superseded.
-  void accept_grant(Instant now, const ControlFrame& frame, uint32_t flow_mlps, Instant sampled_at) {
-    sampled_at -= get_drift_margin(periods_.loan);
-    if (!is_fresh(sampled_at, now) || !filter_.accept(now, frame.epoch, frame.sequence)) {
+  void accept_grant(Instant now, FrameHeader header, uint32_t flow_mlps, Origin origin) {
+    const Instant sampled_at = origin.sampled_at - get_drift_margin(periods_.loan);
+    if (!is_fresh(sampled_at, now) || !filter_.accept(now, header)) {
       return;
     }
     // A grantor's samples only get newer, so an earlier estimate is a lower bound on this one too.
-    origin_ = {std::max(origin_.sampled_at, sampled_at), frame.news.lease_tag};
+    origin_ = {std::max(origin_.sampled_at, sampled_at), origin.tag};
     granted_mlps_ = flow_mlps;
     promise_end_ = std::max(promise_end_, origin_.sampled_at + periods_.promise);
     holding_.cover_grant(now, flow_mlps, origin_.sampled_at + periods_.loan);
@@ -62,8 +62,8 @@ class LeaseHolder {
     const Duration promise = holding_.is_promise_at(now) ? holding_.until - now : Duration(0);
     return {.ceiling_mlps = holding_.get_flow_at(now),
             .promise_s = static_cast<uint16_t>(std::min<int64_t>(promise.count() / 1000, UINT16_MAX)),
-            .sequence = filter_.get_sequence(),
-            .grantor_epoch = filter_.get_epoch()};
+            .sequence = filter_.get_accepted().sequence,
+            .grantor_epoch = filter_.get_accepted().epoch};
   }
 
   const FlowSchedule& get_holding() const { return holding_; }
@@ -73,9 +73,9 @@ class LeaseHolder {
   FlowSchedule holding_;
   Origin origin_;
   Instant promise_end_ = kDistantPast;
-  uint32_t granted_mlps_ = 0;
   SequenceFilter filter_;
   LeasePeriods periods_;
+  uint32_t granted_mlps_ = 0;
 };
 
 }  // namespace stormmesh

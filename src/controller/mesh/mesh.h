@@ -1,125 +1,86 @@
-// A site's part in the control mesh: it carries pressures upstream and sums downstream, each with the
-// age of its sample (P1), and it holds and issues the leases (P4).
-//
-// Fault model: frames may be lost, duplicated, reordered or delayed for any time; sites may pause or
-// reboot; clocks drift. Frames are authentic, and `waited` is never less than the truth.
-//
-// Nothing is queued. Each figure has one slot that newer news overwrites, and a frame is built from
-// the slots when the radio asks for it.
+// The controller's interface to the mesh. Most sites take no leases and are silent for days, so this
+// keeps only the answers that every site needs, and the MeshNode of such a site is in cold memory.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
 
-#include "controller/exchange.h"
-#include "controller/mesh/downstream_news.h"
-#include "controller/mesh/flow_schedule.h"
-#include "controller/mesh/grantor.h"
-#include "controller/mesh/lease_holder.h"
-#include "controller/mesh/send_timer.h"
-#include "controller/mesh/timing.h"
-#include "protocol/control_frame.h"
-#include "protocol/site_config.h"
+#include "controller/arena.h"
+#include "controller/mesh/mesh_node.h"
 
 namespace stormmesh {
 
 class Mesh {
  public:
   // `epoch` is 1 at a site's first boot ever.
-  Mesh(const SiteConfig& config, Instant now, uint32_t epoch);
-
-  MeshView get_view(Instant now) const {
-    return is_idle_ ? MeshView{.holding_mlps = share_mlps_} : make_view(now);
+  Mesh(const SiteConfig& config, ControllerMemory& memory, Instant now, uint32_t epoch)
+      : node_(create_node(config, is_in_lease_tree(config) ? memory.hot : memory.cold, now, epoch)),
+        is_in_lease_tree_(is_in_lease_tree(config)) {
+    copy_node_state();
   }
-  // Once for each sample, after that cycle's commands.
+
+  MeshView get_view(Instant now) const { return node_.make_view(now); }
+
+  // After each cycle's commands. A site other than a root may leave out samples between its decisions.
   void publish(Instant now, Instant sampled_at, const Publication& publication) {
-    if (is_active_ && (!is_idle_ || publication.is_urgent || publication.sums != BranchSums{})) {
-      run_cycle(now, sampled_at, publication);
+    const bool has_new_pressure = is_in_lease_tree_ && publication.pressure != pressure_;
+    if (!is_idle_ || has_new_pressure || publication.urgency != Urgency::kCalm) {
+      pressure_ = publication.pressure;
+      node_.publish(now, sampled_at, publication);
+      copy_node_state();
     }
   }
 
-  // Whether publish has nothing to do until a frame arrives or the site's own figures change.
+  // Whether publish has nothing to do while the site's pressure stays the same and it raises no alert.
+  // Once true, it stays true, whatever frames are received or built.
   bool is_idle() const { return is_idle_; }
 
   // `waited` runs from build_frame at the sender. Ignores a malformed frame.
-  void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);
+  void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited) {
+    node_.handle_frame(now, neighbour_index, payload, waited);
+    copy_node_state();
+  }
+
   // Instant::max() if there is nothing to send.
-  Instant get_next_transmit_time() const { return std::min(news_timer_.get_due(), report_timer_.get_due()); }
+  Instant get_next_transmit_time() const { return next_transmit_time_; }
   // Returns the size, or 0 before get_next_transmit_time.
-  size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
+  size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
+    if (now < next_transmit_time_) {
+      return 0;
+    }
+    const size_t size = node_.build_frame(now, payload);
+    copy_node_state();
+    return size;
+  }
 
   // For the hosts' traces. publish, handle_frame and build_frame may change the version; the leases
   // change only together with it.
-  LeaseSnapshot get_leases() const {
-    return {holder_.get_holding(), grantor_.get_offer(), inherits_holding_, inherits_offer_};
-  }
+  LeaseSnapshot get_leases() const { return node_.get_leases(); }
   uint32_t get_lease_version() const { return lease_version_; }
   // The sample behind the newest news from the plant inlet, used or not, since this boot.
-  std::optional<SampleTag> get_inlet_tag() const;
+  std::optional<SampleTag> get_inlet_tag() const { return node_.get_inlet_tag(); }
 
  private:
-  // What the last report said, to judge whether another is due.
-  struct Reported {
-    uint32_t demand_mlps = 0;
-    uint32_t ceiling_mlps = 0;
-  };
-
-  MeshView make_view(Instant now) const;
-  void run_cycle(Instant now, Instant sampled_at, const Publication& publication);
-  void finish_recovery();
-  void release_unused_holding(Instant now);
-  void update_urgency(Instant now);
-  void schedule_report(Instant now);
-  void schedule_sensor_report(Instant now);
-  void handle_news(Instant now, Instant built_at, const ControlFrame& frame);
-  void handle_grant(Instant now, Instant built_at, const ControlFrame& frame);
-  void handle_report(Instant now, Instant built_at, Branch& branch, const ControlFrame& frame);
-  void write_news(Instant now, FrameNews& news);
-  void issue_grants(Instant now);
-  void write_grants(Instant now, FrameNews& news);
-  FrameReport make_report(Instant now) const;
-  void note_change(const FlowSchedule& before, const FlowSchedule& after) {
-    lease_version_ += before != after;
+  static bool is_in_lease_tree(const SiteConfig& config) {
+    return config.mesh.takes_leases || config.parent_index == kNoNeighbour;
+  }
+  static MeshNode& create_node(const SiteConfig& config, Arena& arena, Instant now, uint32_t epoch) {
+    return arena.create<MeshNode>(config, arena, now, epoch);
   }
 
-  // Ordered by how often they are used. An idle site reads only those up to the timers.
-  bool is_idle_;    // It has no part in the leases, and nothing to report.
-  bool is_active_;  // It sends and receives.
-  bool is_periodic_;
-  bool is_root_;
-  bool is_relay_;
-  bool takes_leases_;
-  bool sends_news_;   // A branch of it takes leases.
-  bool uses_leases_;  // As holder and grantor; a shadow site with actuators only passes news on.
-  uint32_t lease_version_ = 0;
-  uint32_t share_mlps_;
-  SendTimer news_timer_;
-  SendTimer report_timer_;
+  void copy_node_state() {
+    next_transmit_time_ = node_.get_next_transmit_time();
+    lease_version_ = node_.get_lease_version();
+    is_idle_ = node_.is_idle();
+  }
 
-  bool is_urgent_ = false;
-  bool is_parent_urgent_ = false;
-  bool has_reported_urgency_ = false;
-  bool is_acknowledgement_requested_ = false;
-  bool inherits_holding_;
-  bool inherits_offer_;
-  bool are_grants_outdated_ = false;
-  SiteRole role_;  // These three repeat the commissioning record, to save a cache line for each frame.
-  uint8_t parent_index_;
-  SiteIndex site_;
-  uint8_t epoch_;
-  uint8_t next_grant_index_ = 0;
-  uint32_t sequence_ = 0;  // Of the last frame built.
-  const SiteConfig& config_;
-  Instant subtree_urgent_until_ = kDistantPast;
-  Instant sampled_at_ = kDistantPast;
-  Publication publication_;
-  Reported reported_;
-  DownstreamNews news_;
-  LeaseHolder holder_;
-  Origin grant_origin_;
-  Grantor grantor_;
+  MeshNode& node_;
+  Instant next_transmit_time_;
+  uint32_t lease_version_ = 0;
+  bool is_idle_ = false;
+  bool is_in_lease_tree_;
+  Pressure pressure_ = 0;  // The last that the node has.
 };
 
 }  // namespace stormmesh

@@ -1,37 +1,62 @@
+// When the two parts of a control frame are due. journal/send-schedule.md has the measurements.
 #pragma once
 
 #include <algorithm>
 
 #include "controller/mesh/timing.h"
+#include "protocol/site_config.h"
 #include "protocol/units.h"
 
 namespace stormmesh {
 
-// When one part of a control frame, the news or the report, is next due.
-class SendTimer {
+// Each sample of the plant inlet starts a wave of news. A site forwards a wave when it arrives, and
+// repeats it at intervals that double, since every repeat makes it likelier that the children have it.
+class NewsTimer {
  public:
-  explicit SendTimer(Duration interval) : interval_(interval) {}
+  explicit NewsTimer(NewsIntervals intervals) : intervals_(intervals), repeat_(intervals.first_repeat) {}
 
   Instant get_due() const { return due_; }
-  // The longest time between two frames.
-  Duration get_interval() const { return interval_; }
-  void set_interval(Duration interval) { interval_ = interval; }
+  void set_intervals(NewsIntervals intervals) { intervals_ = intervals; }
 
-  // Brings the next frame forward to `now`, but to no less than `gap` after the last one.
-  void expedite(Instant now, Duration gap) { due_ = std::min(due_, std::max(now, sent_at_ + gap)); }
-  // Starts a timer that is stopped, and applies a shortened interval.
-  void keep_running(Instant now) { expedite(now, interval_); }
+  void start_wave(Instant now) {
+    has_new_wave_ = true;
+    expedite(std::max(now, forwarded_at_ + intervals_.forward_gap));
+  }
+  void expedite(Instant due) { due_ = std::min(due_, due); }
 
+  // After each frame with news.
   void restart(Instant now) {
-    sent_at_ = now;
-    due_ = now + interval_;
+    forwarded_at_ = has_new_wave_ ? now : forwarded_at_;
+    repeat_ = has_new_wave_ ? intervals_.first_repeat : std::min(2 * repeat_, intervals_.max_repeat);
+    has_new_wave_ = false;
+    due_ = now + repeat_;
   }
   void stop() { due_ = Instant::max(); }
 
  private:
   Instant due_ = Instant::max();
+  Instant forwarded_at_ = kDistantPast;
+  NewsIntervals intervals_;
+  ShortDuration repeat_;
+  bool has_new_wave_ = false;
+};
+
+class ReportTimer {
+ public:
+  Instant get_due() const { return due_; }
+
+  // Brings the next report forward to `now`, but to no less than `gap` after the last one.
+  void expedite(Instant now, Duration gap) { due_ = std::min(due_, std::max(now, sent_at_ + gap)); }
+
+  // After each frame with a report.
+  void stop(Instant now) {
+    sent_at_ = now;
+    due_ = Instant::max();
+  }
+
+ private:
+  Instant due_ = Instant::max();
   Instant sent_at_ = kDistantPast;
-  Duration interval_;
 };
 
 }  // namespace stormmesh

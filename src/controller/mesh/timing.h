@@ -20,16 +20,17 @@ inline constexpr Instant kDistantPast{Duration::min() / 4};
 inline constexpr Duration kUsableNewsAge = kMaxNewsAge - Duration(2'000);
 
 // The most by which two clocks disagree about `period`, rounding to milliseconds included.
-constexpr Duration get_drift_margin(Duration period) { return period * 17 / 8192 + Duration(2); }
+constexpr Duration get_drift_margin(Duration period) { return Duration((period.count() * 17 >> 13) + 2); }
 
 constexpr bool is_fresh(Instant sampled_at, Instant now) { return now < sampled_at + kUsableNewsAge; }
 
-constexpr FrameAge encode_age(Instant sampled_at, Instant now) {
-  if (sampled_at == kDistantPast) {
-    return kUnknownAge;
-  }
-  const Duration age = std::clamp(now - sampled_at, Duration(0), Duration(kSaturatedAge));
+// Adds the margin to an age that is not negative, and saturates.
+constexpr FrameAge encode_age(Duration age) {
   return std::min<int64_t>((age + get_drift_margin(age)).count(), kSaturatedAge);
+}
+
+constexpr FrameAge encode_age(Instant sampled_at, Instant now) {
+  return sampled_at == kDistantPast ? kUnknownAge : encode_age(std::max(now - sampled_at, Duration(0)));
 }
 
 // `built_at` is the time of receipt less the time that the frame waited.
@@ -40,9 +41,9 @@ constexpr Instant decode_age(FrameAge age_ms, Instant built_at) {
 // P4 rule 1, counted from the sample behind a grant. `settling_time` is the slowest stroke or minimum run.
 struct LeasePeriods {
   // The grant's lifetime, one decision cycle, and the time for equipment to come back to the share.
-  Duration loan;
+  ShortDuration loan;
   // How long a grant below the share binds its holder.
-  Duration promise;
+  ShortDuration promise;
 
   constexpr explicit LeasePeriods(Duration settling_time)
       : loan(kMaxNewsAge + kActionPeriod + settling_time),
@@ -55,28 +56,29 @@ struct Origin {
   SampleTag tag = 0;
 };
 
+// Frames of different boots have no order, so each counts as newer than the other.
+constexpr bool is_newer(FrameHeader header, FrameHeader other) {
+  return static_cast<int16_t>(header.sequence - other.sequence) > 0 || header.epoch != other.epoch;
+}
+
 // Rejects a frame that is older than one already taken from the same boot of its sender. Frames that
 // waited for kMaxNewsAge are discarded beforehand, so after that long any number is new.
 class SequenceFilter {
  public:
-  bool accept(Instant now, uint8_t epoch, uint16_t sequence) {
-    const bool is_newer = static_cast<int16_t>(sequence - sequence_) > 0;
-    if (!is_newer && epoch == epoch_ && now < accepted_at_ + 2 * kMaxNewsAge) {
+  bool accept(Instant now, FrameHeader header) {
+    if (!is_newer(header, accepted_) && now < accepted_at_ + 2 * kMaxNewsAge) {
       return false;
     }
     accepted_at_ = now;
-    sequence_ = sequence;
-    epoch_ = epoch;
+    accepted_ = header;
     return true;
   }
 
-  uint16_t get_sequence() const { return sequence_; }
-  uint8_t get_epoch() const { return epoch_; }
+  FrameHeader get_accepted() const { return accepted_; }
 
  private:
   Instant accepted_at_ = kDistantPast;
-  uint16_t sequence_ = 0;
-  uint8_t epoch_ = 0;
+  FrameHeader accepted_;
 };
 
 }  // namespace stormmesh

@@ -1,0 +1,354 @@
+#include "controller/mesh/mesh_node.h"
+
+namespace stormmesh {
+namespace {
+
+// A root holds an alert for this long, so that the city does not alternate between two rates on sensor
+// noise. Hold times would add up along the way, so other sites only bridge the gaps between reports.
+constexpr Duration kRootAlertHoldTime = std::chrono::minutes(10);
+// Showers come in groups, and the next one is invisible until its runoff reaches a sensor.
+constexpr Duration kStormHoldTime = std::chrono::hours(3);
+// The least time between two reports that a change has brought forward.
+constexpr Duration kReportGap{2'500};
+// A gate's deadband leaves its flow this fraction above its target; that counts as on target.
+constexpr uint32_t kCeilingToleranceDivisor = 16;
+// A demand or a ceiling is worth an early report once it has changed by this fraction.
+constexpr uint32_t kReportDeadbandDivisor = 5;
+
+constexpr bool differs_by_more_than(uint32_t first, uint32_t second, uint32_t tolerance) {
+  return std::max(first, second) - std::min(first, second) > tolerance;
+}
+
+constexpr bool is_within_tolerance(uint32_t ceiling_mlps, uint32_t flow_mlps) {
+  return ceiling_mlps <= uint64_t{flow_mlps} + flow_mlps / kCeilingToleranceDivisor;
+}
+
+constexpr uint32_t saturate_flow(uint64_t flow_mlps) { return std::min<uint64_t>(flow_mlps, UINT32_MAX); }
+
+// What the branches have reported, together.
+struct BranchTotals {
+  BranchSums sums;
+  uint64_t demand_mlps = 0;
+  Instant oldest;  // The oldest sample behind the two.
+};
+
+BranchTotals sum_branches(const Grantor& grantor, Instant now) {
+  BranchTotals totals{.oldest = now};
+  for (const Branch& branch : grantor.get_branches()) {
+    totals.demand_mlps += branch.get_demand_mlps(now);
+    if (branch.has_report(now)) {
+      totals.sums = add_branch_sums(totals.sums, branch.sums);
+      totals.oldest = std::min(totals.oldest, branch.reported_at);
+    }
+  }
+  return totals;
+}
+
+}  // namespace
+
+MeshNode::MeshNode(const SiteConfig& config, Arena& arena, Instant now, uint32_t epoch)
+    : is_active_(config.mode != SiteMode::kLocal),
+      is_periodic_(config.mesh.is_periodic),
+      is_root_(config.parent_index == kNoNeighbour),
+      is_relay_(is_lease_relay(config)),
+      takes_leases_(config.mesh.takes_leases),
+      sends_news_(is_active_ && std::ranges::any_of(config.neighbours, &NeighbourConfig::takes_leases)),
+      uses_leases_(config.mode == SiteMode::kMesh || (is_active_ && config.actuators.empty())),
+      role_(config.role),
+      parent_index_(config.parent_index),
+      epoch_(epoch),
+      site_(config.site),
+      report_interval_(config.mesh.report_interval),
+      is_idle_(!is_active_),
+      inherits_holding_(epoch > 1 && uses_leases_ && takes_leases_),
+      inherits_offer_(epoch > 1 && uses_leases_ && sends_news_),
+      news_timer_(config.mesh.calm_news),
+      holder_(config.share_mlps, LeasePeriods(config.mesh.settling_time), now, inherits_holding_),
+      config_(config),
+      grantor_(config, arena, now, inherits_offer_) {}
+
+MeshView MeshNode::make_view(Instant now) const {
+  const BranchTotals totals = sum_branches(grantor_, now);
+  MeshView view{.holding_mlps = holder_.get_allowance_mlps(now),
+                .upstream = totals.sums,
+                .upstream_demand_mlps = saturate_flow(totals.demand_mlps)};
+  Origin oldest = holder_.has_lease(now) ? holder_.get_origin() : Origin{Instant::max()};
+  news_.read_fresh(now, view.pressures, oldest);
+  if (oldest.sampled_at != Instant::max()) {
+    view.has_news = true;
+    view.valid_until = oldest.sampled_at + kMaxNewsAge - get_drift_margin(kMaxNewsAge);
+    view.news_tag = oldest.tag;
+  }
+  return view;
+}
+
+void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publication) {
+  if (!is_active_) {
+    return;
+  }
+  if (sends_news_ && (is_root_ || sampled_at_ == kDistantPast) && !is_periodic_) {
+    news_timer_.start_wave(now);
+  }
+  sampled_at_ = sampled_at;
+  publication_ = publication;
+  if (publication.urgency != Urgency::kCalm) {
+    raise_alert(now);
+  }
+  if (is_root_) {
+    watch_weather(now);
+  }
+  update_urgency(now);
+  if (inherits_offer_ && grantor_.can_grant(now)) {
+    finish_recovery();
+  }
+  if (takes_leases_ && uses_leases_ && !is_relay_) {
+    release_unused_holding(now);
+  }
+  if (is_periodic_) {
+    report_timer_.expedite(now, Duration(0));
+    return;
+  }
+  schedule_report(now);
+  // No frame of these sites carries the age of their own sample, so frames alone drive them.
+  is_idle_ = !is_root_ && !inherits_offer_ && (!takes_leases_ || role_ == SiteRole::kRelay);
+}
+
+void MeshNode::finish_recovery() {
+  inherits_offer_ = false;
+  inherits_holding_ &= !is_relay_;
+  ++lease_version_;
+}
+
+// Lowers the holding as the site's own equipment comes down. While that sends more than the holding,
+// as at the flood level, a promise is not renewed.
+void MeshNode::release_unused_holding(Instant now) {
+  const FlowSchedule before = holder_.get_holding();
+  const uint32_t held_mlps = before.get_flow_at(now);
+  const uint32_t ceiling_mlps = publication_.ceiling_mlps;
+  if (!is_within_tolerance(ceiling_mlps, held_mlps)) {
+    return;
+  }
+  const bool is_on_target = is_within_tolerance(ceiling_mlps, holder_.get_allowance_mlps(now));
+  const bool is_far_below = ceiling_mlps < held_mlps - held_mlps / kReportDeadbandDivisor;
+  const uint32_t closing_mlps = is_far_below ? ceiling_mlps : held_mlps;
+  holder_.release_unused(now, is_on_target ? 0 : closing_mlps, Instant::max());
+  note_change(before, holder_.get_holding());
+  if (inherits_holding_) {
+    inherits_holding_ = false;
+    ++lease_version_;
+  }
+}
+
+// A site that takes no leases gets no news that could confirm an alert, so it reports each start once.
+inline void MeshNode::raise_alert(Instant now) {
+  if (!takes_leases_ && !is_root_ && !is_periodic_ && now >= alert_end_) {
+    report_timer_.expedite(now, kReportGap);
+  }
+  alert_end_ = now + (is_root_ ? kRootAlertHoldTime : kMaxNewsAge);
+}
+
+// A few sites mistake backwater or their own draining for rain, so a storm needs a quorum.
+void MeshNode::watch_weather(Instant now) {
+  if (count_storm_sites(now) >= config_.mesh.storm_quorum) {
+    storm_end_ = now + kStormHoldTime;
+  }
+  const Urgency alert_urgency = now < alert_end_ ? Urgency::kDraining : Urgency::kCalm;
+  city_urgency_ = now < storm_end_ ? Urgency::kStorm : alert_urgency;
+}
+
+inline uint8_t MeshNode::count_storm_sites(Instant now) const {
+  unsigned count = publication_.urgency == Urgency::kStorm ? 1 : 0;
+  for (const Branch& branch : grantor_.get_branches()) {
+    count += branch.has_report(now) ? branch.storm_site_count : 0;
+  }
+  return std::min<unsigned>(count, kMaxStormSiteCount);
+}
+
+inline void MeshNode::update_urgency(Instant now) {
+  const Urgency urgency = std::max(city_urgency_, now < alert_end_ ? Urgency::kDraining : Urgency::kCalm);
+  if (urgency != urgency_) [[unlikely]] {
+    urgency_ = urgency;
+    news_timer_.set_intervals(urgency == Urgency::kStorm ? config_.mesh.storm_news : config_.mesh.calm_news);
+  }
+}
+
+inline uint32_t MeshNode::get_demand_mlps(Instant now) const {
+  return is_relay_ ? saturate_flow(sum_branches(grantor_, now).demand_mlps + grantor_.get_reserved_mlps())
+                   : publication_.demand_mlps;
+}
+
+// A report goes out early when it would change the parent's decisions. In calm weather a site that is
+// content with its share says nothing, since that is what the parent assumes of a silent branch.
+void MeshNode::schedule_report(Instant now) {
+  if (!takes_leases_ || is_periodic_ || sampled_at_ == kDistantPast) {
+    return;
+  }
+  const uint32_t share_mlps = holder_.get_holding().share_mlps;
+  const uint32_t demand_mlps = get_demand_mlps(now);
+  if (urgency_ == Urgency::kCalm && demand_mlps <= share_mlps && !is_acknowledgement_requested_) {
+    return;
+  }
+  const bool raises_alert = urgency_ > city_urgency_;
+  const uint32_t demand_tolerance_mlps = std::max(share_mlps, reported_demand_mlps_) / kReportDeadbandDivisor;
+  const bool has_new_demand =
+      differs_by_more_than(demand_mlps, reported_demand_mlps_, demand_tolerance_mlps) &&
+      (is_acknowledgement_requested_ || demand_mlps > holder_.get_allowance_mlps(now));
+  const bool has_released =
+      is_acknowledgement_requested_ && holder_.get_holding().get_flow_at(now) < reported_ceiling_mlps_;
+  const bool is_early = raises_alert || has_new_demand || has_released;
+  report_timer_.expedite(now, is_early ? kReportGap : Duration(report_interval_));
+}
+
+void MeshNode::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
+                            Duration waited) {
+  const std::optional<ControlFrameReader> frame = ControlFrameReader::parse(payload);
+  if (!frame || !is_active_ || waited >= kMaxNewsAge || neighbour_index >= kMaxNeighbours) {
+    return;
+  }
+  if (neighbour_index != parent_index_) {
+    if (frame->has_report()) {
+      handle_report(now, now - waited, neighbour_index, *frame);
+    }
+  } else if (frame->has_news() && takes_leases_) {
+    handle_news(now, now - waited, *frame);
+  }
+}
+
+inline void MeshNode::handle_news(Instant now, Instant built_at, const ControlFrameReader& frame) {
+  const FrameHeader header = frame.read_header();
+  const FrameNews news = frame.read_news();
+  if (const std::optional<FrameGrant> grant = frame.find_grant(site_); grant && uses_leases_) {
+    handle_grant(now, header, *grant, {decode_age(news.lease_age_ms, built_at), news.lease_tag});
+  }
+  const std::optional<SampleTag> previous_inlet_tag = news_.get_inlet_tag();
+  if (!news_.accept(now, built_at, header, news.pressures)) {
+    return;
+  }
+  city_urgency_ = news.urgency;
+  is_acknowledgement_requested_ = news.requests_acknowledgement;
+  update_urgency(now);
+  if (sends_news_ && !is_periodic_ && news_.get_inlet_tag() != previous_inlet_tag) {
+    news_timer_.start_wave(now);
+  }
+}
+
+inline void MeshNode::handle_grant(Instant now, FrameHeader header, FrameGrant grant, Origin origin) {
+  if (grant.branch_epoch != epoch_) {
+    report_timer_.expedite(now, kReportGap);
+    return;
+  }
+  const FlowSchedule before = holder_.get_holding();
+  holder_.accept_grant(now, header, grant.flow_mlps, origin);
+  note_change(before, holder_.get_holding());
+}
+
+inline void MeshNode::handle_report(Instant now, Instant built_at, uint8_t neighbour_index,
+                                    const ControlFrameReader& frame) {
+  const FrameReport report = frame.read_report();
+  if (Branch* branch = grantor_.find_branch(neighbour_index)) {
+    if (report.has_acknowledgement && report.acknowledgement.grantor_epoch == epoch_) {
+      Grantor::handle_acknowledgement(now, built_at, *branch, report.acknowledgement, sequence_);
+    }
+    if (!grantor_.accept_report(now, built_at, *branch, frame.read_header(), report)) {
+      return;
+    }
+  } else if (neighbour_index >= config_.neighbours.size() || !config_.neighbours[neighbour_index].is_child) {
+    return;
+  }
+  if (report.has_alert) {
+    raise_alert(now);
+    if (urgency_ == Urgency::kCalm) {
+      update_urgency(now);
+      schedule_report(now);
+    }
+  }
+}
+
+// A site that sends news puts it in every frame, and a report that is nearly due shares the frame.
+size_t MeshNode::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
+  ControlFrameWriter writer(payload, {static_cast<uint16_t>(++sequence_), epoch_});
+  update_urgency(now);
+  if (sends_news_ && uses_leases_ && !inherits_offer_ && next_grant_index_ == 0) {
+    issue_grants(now);
+  }
+  if (is_relay_) {
+    schedule_report(now);
+  }
+  if (report_timer_.get_due() <= now + std::min(kSamplePeriod, Duration(report_interval_ / 2))) {
+    write_report(now, writer);
+  }
+  if (sends_news_) {
+    write_news(now, writer);
+  }
+  return writer.finish();
+}
+
+inline void MeshNode::issue_grants(Instant now) {
+  Origin origin{sampled_at_, publication_.tag};
+  uint32_t offer_mlps = publication_.offer_mlps;
+  if (is_relay_) {
+    origin = holder_.get_origin();
+    const bool has_own_limit = role_ != SiteRole::kRelay && is_fresh(sampled_at_, now);
+    offer_mlps = std::min(holder_.get_allowance_mlps(now), has_own_limit ? offer_mlps : UINT32_MAX);
+  }
+  if (!is_fresh(origin.sampled_at, now)) {
+    return;
+  }
+  grant_origin_ = origin;
+  const FlowSchedule offer_before = grantor_.get_offer();
+  grantor_.issue_grants(now, sequence_, offer_mlps, origin.sampled_at);
+  note_change(offer_before, grantor_.get_offer());
+  if (is_relay_) {
+    const FlowSchedule holding_before = holder_.get_holding();
+    holder_.release_unused(now, grantor_.get_offer());
+    note_change(holding_before, holder_.get_holding());
+  }
+}
+
+// A site with actuators reports for itself. A relay sums its branches, and the sum is as old as the
+// oldest of them.
+inline void MeshNode::write_report(Instant now, ControlFrameWriter& writer) {
+  const BranchTotals totals = is_relay_ ? sum_branches(grantor_, now)
+                                        : BranchTotals{.sums = publication_.sums, .oldest = sampled_at_};
+  FrameReport report{.age_ms = uses_leases_ ? encode_age(totals.oldest, now) : kUnknownAge,
+                     .has_alert = now < alert_end_,
+                     .storm_site_count = count_storm_sites(now),
+                     .has_acknowledgement = holder_.has_lease(now) && !inherits_holding_,
+                     .demand_mlps = get_demand_mlps(now),
+                     .sums = totals.sums};
+  if (report.has_acknowledgement) {
+    report.acknowledgement = holder_.make_acknowledgement(now);
+  }
+  writer.write_report(report);
+  reported_demand_mlps_ = report.demand_mlps;
+  reported_ceiling_mlps_ = holder_.get_holding().get_flow_at(now);
+  report_timer_.stop(now);
+  if (takes_leases_ && !is_periodic_ && urgency_ != Urgency::kCalm) {
+    report_timer_.expedite(now, report_interval_);
+  }
+}
+
+inline void MeshNode::write_news(Instant now, ControlFrameWriter& writer) {
+  const bool has_grants = is_fresh(grant_origin_.sampled_at, now);
+  writer.write_news(
+      {.pressures = news_.make_outgoing(now, role_, {sampled_at_, publication_.tag}, publication_.pressure),
+       .lease_age_ms = encode_age(grant_origin_.sampled_at, now),
+       .lease_tag = grant_origin_.tag,
+       .urgency = city_urgency_,
+       .requests_acknowledgement = has_grants && (grantor_.awaits_acknowledgement() ||
+                                                  (is_relay_ && is_acknowledgement_requested_))});
+  const std::span<const Branch> remaining =
+      has_grants ? grantor_.get_branches().subspan(next_grant_index_) : std::span<const Branch>();
+  for (const Branch& branch : remaining.first(std::min(remaining.size(), kMaxFrameGrants))) {
+    writer.write_grant({branch.account.get_granted_mlps(), branch.site, branch.report_header.epoch});
+  }
+  next_grant_index_ = remaining.size() > kMaxFrameGrants ? next_grant_index_ + kMaxFrameGrants : 0;
+  news_timer_.restart(now);
+  if (next_grant_index_ != 0) {
+    news_timer_.expedite(now);
+  } else if (is_periodic_) {
+    news_timer_.stop();
+  }
+}
+
+}  // namespace stormmesh
