@@ -163,7 +163,7 @@ void Actuators::read_initial_positions(const Hydraulics& hydraulics) {
   for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
     Drive& drive = drives_[actuator];
     drive.position = std::min(settings[drive.link], 1.0F);
-    probes_.push_back({drive.link, hydraulics.get_node_depths_m().indices[drive.node], drive.max_depth_m, drive.position});
+    probes_.push_back({drive.link, drive.position});
     update_reading(actuator);
   }
 }
@@ -197,13 +197,12 @@ void Actuators::drive_link(uint32_t actuator, Hydraulics& hydraulics) const {
   }
 }
 
-void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics, float max_error_m) {
+void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics,
+                              std::span<const SiteIndex> high_sites) {
   pump_starts_.set_time(time_ms, [this](uint32_t actuator) { update_reading(actuator); });
   gate_reversals_.set_time(time_ms);
   gate_running_ms_.set_time(time_ms);
   const std::span<const float> settings = hydraulics.get_link_settings();
-  const NodeDepths depths_m = hydraulics.get_node_depths_m();
-  high_actuators_.clear();
   for (uint32_t actuator = 0; Probe & probe : probes_) {
     // A model's own rules may run a pump above its rated speed.
     const float position = std::min(settings[probe.link], 1.0F);
@@ -211,19 +210,22 @@ void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics, flo
       probe.position = position;
       meter_movement(actuator, position, time_ms);
     }
-    if (depths_m.values_m[probe.depth_index] + max_error_m > probe.max_depth_m) [[unlikely]] {
-      high_actuators_.push_back(actuator);
-    }
     ++actuator;
   }
-  for (const uint32_t actuator : high_actuators_) {
-    const Drive& drive = drives_[actuator];
-    if (drive.is_holding_back() && depths_m[drive.node] >= drive.max_depth_m + kFloatMarginM) {
-      trip_fail_safe(actuator);
-    }
-  }
+  check_floats(high_sites, hydraulics.get_node_depths_m());
   if (time_ms >= next_heartbeat_check_ms_) {
     check_heartbeats(time_ms);
+  }
+}
+
+void Actuators::check_floats(std::span<const SiteIndex> sites, const NodeDepths& depths_m) {
+  for (const SiteIndex site : sites) {
+    for (const uint32_t actuator : get_site_actuators(site)) {
+      const Drive& drive = drives_[actuator];
+      if (drive.is_holding_back() && depths_m[drive.node] >= drive.max_depth_m + kFloatMarginM) {
+        trip_fail_safe(actuator);
+      }
+    }
   }
 }
 

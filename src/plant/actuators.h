@@ -73,9 +73,7 @@ class Actuators {
   // actuators that changed, ascending.
   std::span<const uint32_t> drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows);
   // After the hydraulics have reached `time_ms`: meters the movement and trips the fail-safes.
-  void observe_links(int64_t time_ms, const Hydraulics& hydraulics, float max_error_m);
-  // Ascending, those whose site's depth was above its limit less `max_error_m` at the last observe_links().
-  std::span<const uint32_t> get_high_actuators() const { return high_actuators_; }
+  void observe_links(int64_t time_ms, const Hydraulics& hydraulics, std::span<const SiteIndex> high_sites);
   void apply_faults(const DeviceFaults& faults);
 
   void add_statistics(PlantStatistics& statistics) const;
@@ -87,7 +85,6 @@ class Actuators {
     archive.transfer(self.change_flags_);
     archive.transfer(self.last_heartbeat_ms_);
     archive.transfer(self.next_heartbeat_check_ms_);
-    archive.transfer(self.high_actuators_);
     archive.transfer(self.trip_count_);
     archive.transfer(self.had_active_fault_);
     for (auto& rows : self.pending_rows_) {
@@ -112,8 +109,6 @@ class Actuators {
   // A copy of the fields of a Drive that are examined in every sample period.
   struct Probe {
     uint32_t link;
-    uint32_t depth_index;
-    float max_depth_m;
     float position;
   };
 
@@ -123,6 +118,7 @@ class Actuators {
   void execute_command(uint32_t actuator, const Command& command);
   void drive_link(uint32_t actuator, Hydraulics& hydraulics) const;
   void meter_movement(uint32_t actuator, float position, int64_t time_ms);
+  void check_floats(std::span<const SiteIndex> sites, const NodeDepths& depths_m);
   void check_heartbeats(int64_t time_ms);
   void trip_fail_safe(uint32_t actuator);
 
@@ -135,7 +131,6 @@ class Actuators {
   std::vector<int64_t> last_heartbeat_ms_;  // A site's is stored at the index of its first reading.
   int64_t next_heartbeat_check_ms_ = 0;     // No heartbeat times out earlier.
   std::vector<uint32_t> changed_actuators_;
-  std::vector<uint32_t> high_actuators_;
   std::vector<std::vector<ActuationRow>> pending_rows_;
   HourlyCounter pump_starts_;
   HourlyCounter gate_reversals_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <stdexcept>
+#include <utility>
 
 #include "plant/state_archive.h"
 
@@ -17,10 +18,10 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
       order_(city, site_order),
       faults_(city),
       sensors_(city, hydraulics_->get_node_depths_m(), order_, faults_),
+      high_sites_(city, hydraulics_->get_node_depths_m()),
       totalisers_(city, order_),
       actuators_(city, order_),
       release_meter_(actuators_),
-      history_(city, hydraulics_->get_node_depths_m()),
       boot_counts_(city.sites.size()),
       synced_keys_(city.sites.size()) {
   for (const Site& site : city.sites) {
@@ -31,7 +32,6 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
 void Plant::warm_up(WorkerPool* pool) {
   hydraulics_->warm_up(pool);
   read_all_devices();
-  actuators_.observe_links(time_ms_, *hydraulics_, sensors_.get_max_error_m());
   record_ledger();
 }
 
@@ -49,12 +49,12 @@ void Plant::advance(WorkerPool* pool) {
   time_ms_ += Hydraulics::kStepMs;
 
   start_sample_period();
-  actuators_.observe_links(time_ms_, *hydraulics_, sensors_.get_max_error_m());
+  actuators_.observe_links(time_ms_, *hydraulics_, high_sites_.get_sites());
   const std::span<const int64_t> outflows_ml = hydraulics_->get_node_outflows_ml();
   for (const uint32_t node : hydraulics_->get_discharging_nodes()) {
     totalisers_.set_outflow(node, outflows_ml[node]);
   }
-  history_.count_sites_over_limit(*hydraulics_, step_ms);
+  history_.add_over_limit_time(high_sites_.get_over_limit_count(), step_ms);
   const bool is_minute_end = time_ms_ % ReleaseMeter::kPeriodMs == 0;
   if (is_minute_end) {
     release_meter_.append_rows(time_ms_, actuators_, *hydraulics_, evidence_.releases.rows);
@@ -76,6 +76,7 @@ void Plant::read_all_devices() {
 void Plant::start_sample_period() {
   faults_.set_time(time_ms_);
   sensors_.set_time(time_ms_);
+  high_sites_.update(sensors_.get_max_error_m(), faults_);
   actuators_.apply_faults(faults_);
 }
 
@@ -114,10 +115,20 @@ CommandResult Plant::apply_command(SiteIndex site, const Command& command, int64
 
 // Runs at the end of the sample's period, so that a controller which has answered it is not listed.
 void Plant::record_holding_back() {
-  for (const uint32_t actuator : actuators_.get_high_actuators()) {
+  std::vector<HoldingBackRow>& rows = evidence_.holding_back.rows;
+  const auto first_row = std::ssize(rows);
+  for (const SiteIndex site : high_sites_.get_sites()) {
+    record_holding_back_at(site);
+  }
+  std::ranges::sort(rows.begin() + first_row, rows.end(), {},
+                    [](const HoldingBackRow& row) { return std::pair(row.site, row.actuator_index); });
+}
+
+void Plant::record_holding_back_at(SiteIndex site) {
+  for (const uint32_t actuator : actuators_.get_site_actuators(site)) {
     const Actuators::Drive& drive = actuators_.get_drives()[actuator];
-    if (!drive.is_holding_back() || actuators_.get_last_heartbeat_ms(drive.site) != time_ms_ ||
-        read_sample(drive.site).depth_m <= drive.max_depth_m) {
+    if (!drive.is_holding_back() || actuators_.get_last_heartbeat_ms(site) != time_ms_ ||
+        read_sample(site).depth_m <= drive.max_depth_m) {
       continue;
     }
     const ActuatorReading& reading = actuators_.get_readings()[drive.reading];
@@ -125,10 +136,9 @@ void Plant::record_holding_back() {
         {.time_ms = time_ms_,
          .run_state_since_ms = reading.run_state_since_ms,
          .target = drive.target,
-         .site = drive.site,
+         .site = site,
          .starts_in_last_hour = reading.starts_in_last_hour,
-         .actuator_index =
-             static_cast<uint8_t>(actuator - actuators_.get_site_actuators(drive.site).front())});
+         .actuator_index = static_cast<uint8_t>(actuator - actuators_.get_site_actuators(site).front())});
   }
 }
 

@@ -18,6 +18,7 @@
 #include "city/city.h"
 #include "plant/actuators.h"
 #include "plant/device_faults.h"
+#include "plant/high_sites.h"
 #include "plant/hydraulics.h"
 #include "plant/plant_evidence.h"
 #include "plant/plant_statistics.h"
@@ -105,6 +106,7 @@ class Plant {
   void read_all_devices();
   void start_sample_period();
   void record_holding_back();
+  void record_holding_back_at(SiteIndex site);
   void record_ledger();
 
   template <typename Self, typename Archive>
@@ -117,6 +119,7 @@ class Plant {
   SiteOrder order_;
   DeviceFaults faults_;
   Sensors sensors_;
+  HighSites high_sites_;
   Totalisers totalisers_;
   Actuators actuators_;
   ReleaseMeter release_meter_;

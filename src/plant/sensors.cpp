@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 #include "support/random.h"
 
@@ -44,10 +43,10 @@ float quantise(float depth_m) {
   return static_cast<float>(static_cast<int32_t>(step_count)) * Sensors::kResolutionM;
 }
 
-// Every operation is exact or exactly rounded, so both versions of these two give the same bits. As one loop they
-// would be a longer dependency chain than the processor can overlap.
-[[gnu::target_clones("avx2", "default")]] void draw_noise_counts(std::span<float> counts, const uint32_t* seeds,
-                                                                 uint32_t time_key) {
+// Every operation is exact or exactly rounded, so both versions of these two give the same bits. As one loop
+// they would be a longer dependency chain than the processor can overlap.
+[[gnu::target_clones("avx2", "default")]] void draw_noise_counts(std::span<float> counts,
+                                                                 const uint32_t* seeds, uint32_t time_key) {
   for (size_t index = 0; index < counts.size(); ++index) {
     counts[index] = draw_noise_count(seeds[index] + time_key);
   }
@@ -64,11 +63,13 @@ float quantise(float depth_m) {
 
 }  // namespace
 
-Sensors::Sensors(const City& city, const NodeDepths& depths_m, const SiteOrder& order, const DeviceFaults& faults)
+Sensors::Sensors(const City& city, const NodeDepths& depths_m, const SiteOrder& order,
+                 const DeviceFaults& faults)
     : order_(order),
       faults_(faults),
       site_count_(city.sites.size()),
-      noise_per_count_m_(city.scenario.sensors.noise_m / get_byte_sum_deviation()), depths_m_(depths_m.values_m) {
+      noise_per_count_m_(city.scenario.sensors.noise_m / get_byte_sum_deviation()),
+      depths_m_(depths_m.values_m) {
   const auto seed = static_cast<uint32_t>(derive_seed(city.scenario.seed, kNoiseStream));
   for (const SiteIndex site : order.get_sites()) {
     add_gauge(seed + site * kGoldenRatioBits, depths_m.indices[city.sites[site].node], site);
@@ -77,7 +78,8 @@ Sensors::Sensors(const City& city, const NodeDepths& depths_m, const SiteOrder& 
   for (const SiteIndex site : order.get_sites()) {
     uint32_t stream = site_count_ + city_order.get_first_reading(site);
     for (const DrivenLink& actuator : city.sites[site].actuators) {
-      add_gauge(seed + stream++ * kGoldenRatioBits, depths_m.indices[city.model.links[actuator.link].to_node], site);
+      add_gauge(seed + stream++ * kGoldenRatioBits, depths_m.indices[city.model.links[actuator.link].to_node],
+                site);
     }
   }
 }
@@ -112,10 +114,7 @@ void Sensors::sample_gauges(uint32_t begin, uint32_t end) {
   }
 }
 
-float Sensors::get_max_error_m() const {
-  return faults_.has_active_fault() ? std::numeric_limits<float>::infinity()
-                                    : kMeanByteSum * noise_per_count_m_ + kResolutionM;
-}
+float Sensors::get_max_error_m() const { return kMeanByteSum * noise_per_count_m_ + kResolutionM; }
 
 float Sensors::measure_m(uint32_t gauge) const {
   return depths_m_[depth_indices_[gauge]] + draw_noise_count(seeds_[gauge] + time_key_) * noise_per_count_m_;

@@ -33,7 +33,7 @@ class Sensors {
   // `reading` is an index of SiteOrder::get_first_reading().
   float get_downstream_reading_m(uint32_t reading) const { return readings_m_[site_count_ + reading]; }
 
-  // No current reading is further than this above the true depth.
+  // No reading without a fault is further than this above the true depth.
   float get_max_error_m() const;
 
   template <typename Self, typename Archive>

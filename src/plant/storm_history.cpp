@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 namespace stormmesh {
 namespace {
@@ -15,22 +14,6 @@ constexpr double kDrainedFraction = 0.05;
 constexpr float kHoldingDepthFraction = 0.25F;
 
 }  // namespace
-
-StormHistory::StormHistory(const City& city, const NodeDepths& depths_m)
-    : max_depths_m_(depths_m.values_m.size(), std::numeric_limits<float>::infinity()) {
-  for (const Site& site : city.sites) {
-    max_depths_m_[depths_m.indices[site.node]] = static_cast<float>(site.max_depth_m);
-  }
-}
-
-void StormHistory::count_sites_over_limit(const Hydraulics& hydraulics, int64_t duration_ms) {
-  const std::span<const float> depths_m = hydraulics.get_node_depths_m().values_m;
-  int32_t site_count = 0;
-  for (size_t index = 0; index < max_depths_m_.size(); ++index) {
-    site_count += depths_m[index] > max_depths_m_[index];
-  }
-  over_limit_site_ms_ += site_count * duration_ms;
-}
 
 void StormHistory::add_snapshot(int64_t time_ms, const WaterLedger& ledger, const Hydraulics& hydraulics,
                                 const Actuators& actuators) {

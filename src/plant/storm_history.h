@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "city/city.h"
 #include "plant/actuators.h"
 #include "plant/hydraulics.h"
 #include "plant/plant_statistics.h"
@@ -13,10 +12,10 @@ namespace stormmesh {
 // The city-wide course of a storm, and the statistics that derive from it.
 class StormHistory {
  public:
-  StormHistory(const City& city, const NodeDepths& depths_m);
-
   // After each sample period.
-  void count_sites_over_limit(const Hydraulics& hydraulics, int64_t duration_ms);
+  void add_over_limit_time(int32_t site_count, int64_t duration_ms) {
+    over_limit_site_ms_ += site_count * duration_ms;
+  }
   // At time 0, after each minute and at the end.
   void add_snapshot(int64_t time_ms, const WaterLedger& ledger, const Hydraulics& hydraulics,
                     const Actuators& actuators);
@@ -43,7 +42,6 @@ class StormHistory {
   int64_t compute_dry_weather_overflow_ml() const;
   void add_idle_treatment(PlantStatistics& statistics) const;
 
-  std::vector<float> max_depths_m_;  // As NodeDepths::values_m; infinite where no site stands.
   std::vector<Snapshot> snapshots_;
   int64_t over_limit_site_ms_ = 0;
 };

@@ -17,7 +17,7 @@ struct NativeOptions {
   // Neither of these two changes a result.
   native::InstructionSet instruction_set = native::detect_instruction_set();
   // With fewer, a thread spends more on its barriers than it saves (journal/plant-speed.md).
-  size_t min_links_per_thread = 1500;
+  size_t min_links_per_thread = 200;
 };
 
 // Runoff and explicit local-inertial hydraulics on whole millilitres; docs/plant.md has the method.
