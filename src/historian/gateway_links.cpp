@@ -6,12 +6,6 @@
 #include "support/random.h"
 
 namespace stormmesh {
-namespace {
-
-// About half of the smallest spool.
-constexpr uint8_t kCongestedCreditCount = 64;
-
-}  // namespace
 
 // Sites remember recent serials across the historian's restarts, so each boot starts elsewhere.
 GatewayLinks::GatewayLinks(const Catalogue& catalogue, const HistorianOptions& options)
@@ -30,7 +24,6 @@ void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> me
   if (entry == links_.end() || !frame.is_valid() || !entry->second.window.synchronise(frame.get_header())) {
     return;
   }
-  has_congested_gateway_ = has_congested_gateway_ || frame.get_header().credit_count < kCongestedCreditCount;
   Link& link = entry->second;
   // What an earlier boot committed may have been lost with its disk.
   if (!std::exchange(link.is_heard, true) &&
@@ -51,7 +44,6 @@ void GatewayLinks::begin_commit() {
   for (auto& [gateway, link] : links_) {
     link.marked_count = link.received_count;
   }
-  has_congested_gateway_ = false;
 }
 
 void GatewayLinks::acknowledge_commit() {

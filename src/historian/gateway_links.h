@@ -25,8 +25,6 @@ class GatewayLinks {
   void begin_commit();
   // Tells the gateways that the marked items are durable.
   void acknowledge_commit();
-  // Whether a gateway has been short of room since the last begin_commit.
-  bool has_congested_gateway() const { return has_congested_gateway_; }
 
   // Floods the sites that route through `gateway`, or the whole city if it is kNoSite.
   void send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body);
@@ -48,7 +46,6 @@ class GatewayLinks {
 
   const HistorianOptions& options_;
   uint32_t next_serial_;
-  bool has_congested_gateway_ = false;
   std::map<SiteIndex, Link> links_;
 };
 

@@ -16,6 +16,20 @@ namespace {
 // A site's ring holds its orders for at least a week.
 constexpr int64_t kMaxOverrideMs = int64_t{7} * 24 * 3600 * 1000;
 
+// Retries alone seldom delay a record this long.
+constexpr int64_t kMinBacklogAgeMs = 1'200'000;
+// A backlog has ended when none of its records has arrived for this long.
+constexpr int64_t kBacklogPauseMs = 600'000;
+
+bool is_from_backlog(std::span<const uint8_t> item, int64_t now_ms) {
+  WireReader reader(item);
+  if (read_item_header(reader).type != ItemType::kRecords) {
+    return false;
+  }
+  const std::optional<Record> record = RecordBatchReader(reader).read_record();
+  return record && now_ms - record->time_ms >= kMinBacklogAgeMs;
+}
+
 void validate_order(const Catalogue& catalogue, const OrderRequest& request) {
   if (request.site >= catalogue.size() ||
       request.actuator_index >= catalogue[request.site].actuators.size()) {
@@ -72,7 +86,7 @@ class Historian::Implementation {
 
   void update_downlink_work() {
     Archive& archive = await_archive();
-    has_downlink_work = archive.get_orders().has_pending_orders() || archive.get_resends().has_requests();
+    has_downlink_work = archive.get_orders().has_orders_to_send() || archive.get_resends().has_requests();
   }
 
   // Throws if the writer has failed.
@@ -104,6 +118,7 @@ class Historian::Implementation {
   GatewayLinks links{catalogue, options};
   std::vector<ReceivedItem> received_items;
   bool has_downlink_work = false;  // As of the last finished commit or order, so that a tick need not wait.
+  int64_t backlog_end_ms = 0;
   int64_t next_order_ms = 0;
   int64_t next_resend_ms = 0;
 
@@ -123,6 +138,9 @@ void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<cons
     ReceivedItem& item = implementation_->received_items.emplace_back(
         ReceivedItem{now_ms, gateway, static_cast<uint8_t>(bytes.size())});
     std::ranges::copy(bytes, item.bytes.begin());
+    if (is_from_backlog(bytes, now_ms)) {
+      implementation_->backlog_end_ms = now_ms + kBacklogPauseMs;
+    }
   });
 }
 
@@ -137,8 +155,8 @@ void Historian::begin_commit(int64_t now_ms) {
   implementation_->store_received_items(now_ms);
 }
 
-bool Historian::is_commit_awaited() const {
-  return implementation_->has_downlink_work || implementation_->links.has_congested_gateway();
+bool Historian::is_commit_awaited(int64_t now_ms) const {
+  return implementation_->has_downlink_work || now_ms < implementation_->backlog_end_ms;
 }
 
 void Historian::handle_tick(int64_t now_ms) {

@@ -55,8 +55,8 @@ class Historian {
   // Acknowledges the commit that the last call began, once it is durable, and begins one of everything
   // received since. Messages can be handled meanwhile; the methods that need the database wait for it.
   void begin_commit(int64_t now_ms);
-  // Whether orders, a refill or a gateway short of room would gain from an early commit.
-  bool is_commit_awaited() const;
+  // Whether orders, a refill or a backlog would gain from an early commit.
+  bool is_commit_awaited(int64_t now_ms) const;
 
   // Sends pending orders and requests for missing records. Call it about every 5 simulated seconds.
   void handle_tick(int64_t now_ms);

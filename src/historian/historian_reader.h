@@ -72,8 +72,8 @@ struct StoredOrder {
   std::optional<int64_t> acknowledged_ms;  // When the site logged it.
   bool has_copy = false;                   // A gateway has logged it.
 
-  // Whether the loss of the historian's disk would neither lose it nor matter.
-  bool is_replicated() const { return has_copy || state != OrderState::kPending; }
+  // Whether the loss of the historian's disk would not lose it.
+  bool is_replicated() const { return has_copy || state == OrderState::kAcknowledged; }
 };
 
 using RecordVisitor = std::function<void(const StoredRecord&)>;

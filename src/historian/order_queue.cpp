@@ -63,15 +63,19 @@ std::optional<Order> read_order_copy(SiteIndex gateway, const Record& record, Re
 
 }  // namespace
 
-OrderQueue::OrderQueue(Database& database) : database_(database) { load_pending_orders(); }
+OrderQueue::OrderQueue(Database& database) : database_(database) { load_orders(); }
 
-void OrderQueue::load_pending_orders() {
+void OrderQueue::load_orders() {
   pending_.clear();
-  for (const StoredOrder& order : read_stored_orders(database_)) {
-    if (order.state == OrderState::kPending) {
-      pending_.push_back({{order.id, order.site, order.actuator_index, order.action, order.setting,
-                           order.expires_at_ms, pad_author(order.author)},
-                          order.has_copy ? INT64_MAX : 0});
+  uncopied_.clear();
+  for (const StoredOrder& stored : read_stored_orders(database_)) {
+    const Order order{stored.id,      stored.site,          stored.actuator_index,    stored.action,
+                      stored.setting, stored.expires_at_ms, pad_author(stored.author)};
+    if (stored.state == OrderState::kPending) {
+      pending_.push_back({order});
+    }
+    if (!stored.has_copy) {
+      uncopied_.push_back({order});
     }
   }
 }
@@ -128,6 +132,7 @@ uint32_t OrderQueue::submit(int64_t now_ms, const OrderRequest& request) {
   supersede_orders();
   transaction.commit();
   pending_.push_back({order});
+  uncopied_.push_back({order});
   return order.id;
 }
 
@@ -151,9 +156,9 @@ std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms) {
 
 std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms) {
   std::vector<Order> orders;
-  for (PendingOrder& pending : pending_) {
-    if (pending.copy_due_ms <= now_ms && orders.size() < kMaxOrderCopyCount) {
-      pending.copy_due_ms = now_ms + kRetryPeriodMs;
+  for (PendingOrder& pending : uncopied_) {
+    if (pending.due_ms <= now_ms && orders.size() < kMaxOrderCopyCount) {
+      pending.due_ms = now_ms + kRetryPeriodMs;
       orders.push_back(pending.order);
     }
   }
@@ -183,9 +188,7 @@ void OrderQueue::handle_copy_record(SiteIndex gateway, const Record& record, Rec
   }
   Statement(database_, "UPDATE orders SET has_copy = 1 WHERE order_id = ?").run(order->id);
   if (sqlite3_changes(database_.get_handle()) > 0) {
-    for (PendingOrder& pending : pending_) {
-      pending.copy_due_ms = pending.order.id == order->id ? INT64_MAX : pending.copy_due_ms;
-    }
+    std::erase_if(uncopied_, [&](const PendingOrder& uncopied) { return uncopied.order.id == order->id; });
     return;
   }
   Statement(database_,
@@ -194,7 +197,7 @@ void OrderQueue::handle_copy_record(SiteIndex gateway, const Record& record, Rec
       .run(order->id, order->site, order->actuator_index, order->action, order->setting, order->expires_at_ms,
            trim_author(order->author), record.time_ms, OrderState::kPending);
   supersede_orders();
-  load_pending_orders();
+  load_orders();
 }
 
 // A lockout latches in the site's hardware, but the disk may have been lost just before it did.
@@ -204,7 +207,7 @@ void OrderQueue::reissue_orders(int64_t now_ms, SiteIndex site) {
             "AND order_id IN (SELECT max(order_id) FROM orders WHERE site_id = ?5 GROUP BY asset_id)")
       .run(OrderState::kPending, OrderState::kAcknowledged, OrderAction::kOverride, now_ms, site);
   if (sqlite3_changes(database_.get_handle()) > 0) {
-    load_pending_orders();
+    load_orders();
   }
 }
 

@@ -23,12 +23,12 @@ class OrderQueue {
   bool is_locked_out(SiteIndex site, uint8_t actuator_index) const;
   // The id of the stored order with `request.request_id`.
   std::optional<uint32_t> find_order_id(const OrderRequest& request) const;
-  bool has_pending_orders() const { return !pending_.empty(); }
+  bool has_orders_to_send() const { return !pending_.empty() || !uncopied_.empty(); }
   // Runs its own transaction. `request` has been validated.
   uint32_t submit(int64_t now_ms, const OrderRequest& request);
   // The pending order that is next due to be sent, which counts as sent. Stores any expiries.
   std::optional<OrderAttempt> take_due_order(int64_t now_ms);
-  // The pending orders of which the gateways are due to be asked for a copy, which count as asked for.
+  // The orders of which the gateways are due to be asked for a copy, which count as asked for.
   std::vector<Order> take_due_copies(int64_t now_ms);
   // For an order whose record has arrived, even if it waits for earlier records.
   void stop_sending(uint32_t id);
@@ -43,17 +43,17 @@ class OrderQueue {
  private:
   struct PendingOrder {
     Order order;
-    int64_t copy_due_ms = 0;  // INT64_MAX once a gateway has a copy.
     int64_t due_ms = 0;
     uint32_t attempt_count = 0;
   };
 
-  void load_pending_orders();
+  void load_orders();
   void supersede_orders();
   void expire_orders(int64_t now_ms);
 
   Database& database_;
-  std::vector<PendingOrder> pending_;  // In order of id.
+  std::vector<PendingOrder> pending_;   // In order of id.
+  std::vector<PendingOrder> uncopied_;  // In any state; no gateway has logged them yet.
 };
 
 // In order of id.

@@ -50,7 +50,8 @@ void SimulatedHistorian::advance(int64_t now_ms, bool is_final) {
        ++submitted_order_count_) {
     historian_->submit_order(now_ms, orders_[submitted_order_count_].request);
   }
-  if (now_ms % (is_final || historian_->is_commit_awaited() ? kAwaitedCommitPeriodMs : kCommitPeriodMs) ==
+  if (now_ms %
+          (is_final || historian_->is_commit_awaited(now_ms) ? kAwaitedCommitPeriodMs : kCommitPeriodMs) ==
       0) {
     historian_->begin_commit(now_ms);
   }

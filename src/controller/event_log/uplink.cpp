@@ -38,6 +38,12 @@ struct alignas(kArenaAlignment) Uplink::State {
 
   // Frames bring no sample, so their time on the I/O clock follows from that of the last cycle.
   int64_t convert_to_io_ms(Instant time) const { return (time - io_origin).count(); }
+  // A historian that lost its disk sees what it lacks from the key that a status claims. Records that it
+  // committed before may not be known as such yet, so a second status follows when they are.
+  void offer_refill() {
+    status_due_ms = 0;
+    unclaimed_key = exporter.get_acknowledged_key() < log.get_last_key() ? log.get_last_key() : RecordKey{};
+  }
   bool has_downlink_frame() const { return has_downlink_work && downlink_relay.has_due_frame(); }
 
   // A minute passes between two uses of this state, so it has left the cache. Asking for the lines that
@@ -54,6 +60,7 @@ struct alignas(kArenaAlignment) Uplink::State {
   EventLog& log;
   Instant io_origin;
   int64_t status_due_ms = 0;
+  RecordKey unclaimed_key;  // See offer_refill.
   uint32_t status_end = 0;  // The spool index after the last status.
   bool has_run_ended = false;
   bool has_downlink_work = false;  // Saves most cycles from touching `orders` and `downlink_relay`.
@@ -174,7 +181,12 @@ void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const 
   if (LinkFrameReader frame(payload); frame.is_valid()) {
     const int64_t now_ms = state_.convert_to_io_ms(now);
     const uint32_t previous_begin = state_.spool.get_begin();
+    const bool had_route = state_.link.get_hop_count() != kNoRoute;
     state_.link.handle_neighbour_frame(now_ms, neighbour_index, frame, waited);
+    // It may have missed a request for its status.
+    if (!had_route && state_.link.get_hop_count() != kNoRoute) {
+      state_.offer_refill();
+    }
     follow_link(now_ms, previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(payload);
              downlink && (!downlink->is_tree_only || state_.link.is_next_hop(neighbour_index))) {
@@ -200,6 +212,11 @@ void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
 void Uplink::follow_link(int64_t now_ms, uint32_t previous_begin) {
   if (state_.spool.get_begin() != previous_begin) {
     state_.exporter.handle_commit(state_.spool.get_begin());
+    if (state_.unclaimed_key != RecordKey{} &&
+        state_.unclaimed_key <= state_.exporter.get_acknowledged_key()) {
+      state_.unclaimed_key = {};
+      state_.status_due_ms = 0;
+    }
   }
   // A cycle that is already due must still run. A later one may no longer be needed.
   if (wake_ms_ > now_ms + kSamplePeriod.count()) {
@@ -231,7 +248,7 @@ void Uplink::handle_downlink(Instant now, const Downlink& downlink) {
     return;
   }
   if (downlink.is_status_request()) {
-    state_.status_due_ms = 0;
+    state_.offer_refill();
   }
   for (const ResendRequest& request : *std::get_if<ResendRequests>(&downlink.body)) {
     if (request.site == config.site) {

@@ -18,7 +18,7 @@ constexpr uint8_t kMaxItemAttemptCount = 6;
 constexpr uint8_t kMaxBatchedAttemptCount = 3;
 constexpr uint32_t kMaxBatchedItemCount = 32;
 // How long a sender waits for news of a commit before it asks.
-constexpr int64_t kPollPeriodMs = 600'000;
+constexpr int64_t kPollPeriodMs = 900'000;
 constexpr int64_t kFinalPollPeriodMs = 30'000;
 constexpr int64_t kBacklogPollPeriodMs = 10'000;
 // Spool slots that relayed items may not take, so that back-pressure does not starve the site's own log.
@@ -62,6 +62,7 @@ void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool has_run_en
   }
   if (is_batch_time || get_next_batch_time_ms(now_ms) - now_ms > kCycleMs) {
     due_acknowledgements_ = owed_acknowledgements_;
+    header_addressees_ |= is_batch_time ? batch_addressees_ : 0;
     is_header_due_ = header_addressees_ != 0;
   }
 }
@@ -92,7 +93,8 @@ int64_t UploadLink::get_poll_time_ms() const {
 int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
   const bool owes_frame = owed_acknowledgements_ != due_acknowledgements_ ||
                           (header_addressees_ != 0) != is_header_due_ || has_full_frame();
-  if (!owes_frame && spool_.get_count() == 0) {
+  const bool needs_batch = owes_frame || batch_addressees_ != 0;
+  if (!needs_batch && spool_.get_count() == 0) {
     return INT64_MAX;
   }
   const int64_t batch_ms = get_next_batch_time_ms(now_ms);
@@ -100,7 +102,7 @@ int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
     return now_ms + 1;
   }
   const bool awaits_only_commit =
-      !owes_frame && get_delivered_end() == spool_.get_end() && unanswered_count_ == 0;
+      !needs_batch && get_delivered_end() == spool_.get_end() && unanswered_count_ == 0;
   return awaits_only_commit ? get_next_batch_time_ms(std::max(now_ms, get_poll_time_ms())) : batch_ms;
 }
 
@@ -161,9 +163,10 @@ void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
 
 void UploadLink::commit_items(uint32_t committed_end) {
   if (committed_end > spool_.get_begin()) {
+    // A header carries the commit on to the sites whose records are here: at once if they may be waiting for
+    // it.
+    (spool_.is_congested() || has_run_ended_ ? header_addressees_ : batch_addressees_) |= committing_senders_;
     spool_.release(committed_end);
-    // The header carries the commit on to the sites whose records are here.
-    header_addressees_ |= committing_senders_;
     committing_senders_ = spool_.has_log_items() ? committing_senders_ : 0;
   }
   if (!spool_.has_log_items() && get_delivered_end() > spool_.get_begin()) {
@@ -236,9 +239,10 @@ size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
   due_acknowledgements_ &= owed_acknowledgements_;
   // A neighbour that hears of a detour answers if it has a shorter route. A backlog drains only as fast as
   // news of room and of commits comes down.
-  frame.add_addressees(router_.is_on_detour() || spool_.is_congested() ? kAllAddressBits
-                                                                       : header_addressees_);
-  header_addressees_ = 0;
+  frame.add_addressees(router_.is_on_detour() || spool_.is_congested()
+                           ? kAllAddressBits
+                           : header_addressees_ | batch_addressees_);
+  header_addressees_ = batch_addressees_ = 0;
   is_header_due_ = false;
   if (has_output) {
     add_items(frame);

@@ -96,6 +96,7 @@ class UploadLink {
   bool has_urgent_item_ = false;
   bool has_run_ended_ = false;
   AddressBits header_addressees_;       // They should hear the header even if there is nothing else to send.
+  AddressBits batch_addressees_ = 0;    // The same, but they can wait for the next batch.
   AddressBits committing_senders_ = 0;  // Their records may be in the spool.
   bool is_header_due_ = false;
   bool is_poll_due_ = false;
