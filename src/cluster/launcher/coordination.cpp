@@ -43,8 +43,10 @@ void ReportCollector::poll(int64_t timeout_us, bool is_finished) {
   port_.get_socket().wait_readable(timeout_us);
   port_.receive([&](const ReceivedMessage& message) {
     add_report(message.peer_index, deserialise_value<MachineReport>(message.bytes));
-    port_.queue(message.peer_index,
-                serialise_value(RunDirective{is_finished, entries_[message.peer_index].result.has_value()}));
+    if (is_finished) {
+      port_.queue(message.peer_index, serialise_value(RunDirective{
+                                          is_finished, entries_[message.peer_index].result.has_value()}));
+    }
   });
   port_.flush();
 }

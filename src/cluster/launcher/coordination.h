@@ -18,7 +18,7 @@ class ReportCollector {
   ReportCollector(const RunPlan& plan, uint64_t run_id, RunClock clock);
 
   void add_report(size_t host_index, MachineReport report);
-  // Waits up to `timeout_us` for reports, and answers them.
+  // Waits up to `timeout_us` for reports, and answers them if `is_finished`.
   void poll(int64_t timeout_us, bool is_finished);
 
   size_t count_ready_machines() const;

@@ -58,7 +58,7 @@ struct MachineResult {
 
 using MachineReport = std::variant<MachineProgress, MachineResult>;
 
-// The answer to each report.
+// The answer to each report once the run is finished.
 struct RunDirective {
   bool is_finished = false;
   bool has_result = false;  // This machine's MachineResult has arrived.
