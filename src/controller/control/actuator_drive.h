@@ -2,7 +2,6 @@
 #pragma once
 
 #include <bit>
-#include <cmath>
 #include <cstddef>
 #include <cstdint>
 
@@ -14,10 +13,6 @@ namespace stormmesh {
 inline constexpr float kSecondsPerHour = 3600;
 
 constexpr float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
-
-// Equals std::max(value, 0.0F) for a finite value. g++ compiles that to a branch, which a value that noise
-// scatters around zero makes unpredictable.
-inline float clamp_to_positive(float value) { return (value + std::fabs(value)) / 2; }
 
 template <typename Visitor>
 void visit_actuators(ActuatorMask mask, Visitor visitor) {

@@ -30,7 +30,7 @@ constexpr int kReversalsToClose = 2;
 constexpr int kReversalsToOpen = 6;
 // An overflow at its crest spills whatever its gates withhold, so they open for this part of the usual
 // change.
-constexpr float kSpillingThresholdFactor = 0.25F;
+constexpr float kSpillingThresholdFactor = 0.08F;
 
 class GateGroup {
  public:
@@ -102,7 +102,7 @@ float compute_deadband_m3s(const ReachConstants& reach, float flow_m3s) {
 // Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
 float compute_max_cut_m3s(const ReachConstants& reach, const ReleasePlan& plan, float flow_m3s) {
   const ControlTuning& tuning = reach.tuning;
-  const float headroom_m3 = reach.chamber_area_m2 * clamp_to_positive(-plan.overshoot_m);
+  const float headroom_m3 = reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m);
   return tuning.closing_step * flow_m3s + headroom_m3 / tuning.closing_time_s;
 }
 
@@ -144,8 +144,7 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
   const float required_m3s =
       plan.steady_m3s + reach.tuning.peak_surge_weight * (plan.safety_m3s - plan.steady_m3s);
   const float fading = reach.tuning.peak_time_s / (reach.tuning.peak_time_s + elapsed_s);
-  safety_peak_m3s_ =
-      required_m3s + fading * clamp_to_positive(safety_peak_m3s_ - required_m3s - kPeakCutoffM3s);
+  safety_peak_m3s_ = required_m3s + fading * std::max(0.0F, safety_peak_m3s_ - required_m3s - kPeakCutoffM3s);
 
   const GateGroup group(input, gates);
   const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& each) { return each.position; });

@@ -49,16 +49,14 @@ void ReachEstimator::update(const ReachConstants& reach, const Sample& sample) {
 }
 
 void ReachEstimator::measure_pool(const ReachConstants& reach) {
-  state_.volume_m3 =
-      pool_volume_.extrapolate(reach.config.reach.volumes_m3, clamp_to_positive(state_.depth_m));
+  state_.volume_m3 = pool_volume_.extrapolate(reach.config.reach.volumes_m3, std::max(0.0F, state_.depth_m));
   state_.area_m2 = std::max(pool_volume_.get_slope(), kMinPoolAreaM2);
   state_.fill = state_.volume_m3 * reach.fill_per_m3;
-  state_.room_m3 = clamp_to_positive(reach.full_volume_m3 - state_.volume_m3);
+  state_.room_m3 = std::max(0.0F, reach.full_volume_m3 - state_.volume_m3);
 }
 
 void ReachEstimator::measure_hold_room(const ReachConstants& reach) {
-  const float depth_m =
-      reach.dry_hold_depth_m - reach.hold_drop_s_per_m2 * clamp_to_positive(state_.inflow_m3s);
+  const float depth_m = reach.dry_hold_depth_m - reach.hold_drop_s_per_m2 * std::max(0.0F, state_.inflow_m3s);
   const float hold_depth_m = std::max(std::min(depth_m, reach.max_hold_depth_m), reach.min_hold_depth_m);
   state_.hold_room_m3 =
       hold_volume_.extrapolate(reach.config.reach.volumes_m3, hold_depth_m) - state_.volume_m3;

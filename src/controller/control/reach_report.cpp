@@ -24,7 +24,7 @@ constexpr float kRatingErrorFraction = 0.1F;
 
 // 0 up to `start`, 1 at `end`, and not limited above.
 float compute_ramp(float value, float start, float end) {
-  return clamp_to_positive((value - start) / std::max(end - start, 1e-3F));
+  return std::max(0.0F, (value - start) / std::max(end - start, 1e-3F));
 }
 
 // Keeps `published_mlps` between `low_m3s` and `high_m3s`.
@@ -60,7 +60,7 @@ void report_offer(const ReachConstants& reach, const ReachState& state, const Me
       reach.has_actuators ? std::min(state.mean_outflow_m3s, reach.outlet_flow_m3s) : reach.outlet_flow_m3s;
   const float capacity_m3s = outlet_m3s + state.room_m3 * reach.offer_rate_per_s;
   const float offer_m3s = std::min(capacity_m3s, kMaxOfferFactor * convert_to_m3s(view.upstream_demand_mlps));
-  const float loan_m3s = clamp_to_positive(offer_m3s - convert_to_m3s(reach.standing_offer_mlps));
+  const float loan_m3s = std::max(0.0F, offer_m3s - convert_to_m3s(reach.standing_offer_mlps));
   uint32_t loan_mlps = publication.offer_mlps - reach.standing_offer_mlps;
   follow_flow(loan_mlps, kMinLoanFraction * loan_m3s, loan_m3s);
   publication.offer_mlps = reach.standing_offer_mlps + loan_mlps;

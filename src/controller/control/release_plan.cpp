@@ -26,14 +26,13 @@ float compute_target_fill(const ControlTuning& tuning, Pressure pressure) {
 float compute_priority(const ReachConstants& reach, const ReachState& state, const MeshView& view) {
   const ControlTuning& tuning = reach.tuning;
   const float joint_room_m3 = state.room_m3 + static_cast<float>(view.upstream.room_m3);
-  const float joint_fill = clamp_to_positive(1 - joint_room_m3 * reach.joint_fill_per_m3);
+  const float joint_fill = std::max(0.0F, 1 - joint_room_m3 * reach.joint_fill_per_m3);
   const float own_fill = std::min(state.fill, 1.0F);
   const float fill = own_fill + tuning.upstream_weight * (joint_fill - own_fill);
 
   const float joint_inflow_m3s =
       state.mean_inflow_m3s + static_cast<float>(view.upstream.fill_rate_lps) * 1e-3F;
-  const float fills_per_hour =
-      clamp_to_positive(joint_inflow_m3s) * (kSecondsPerHour * reach.joint_fill_per_m3);
+  const float fills_per_hour = std::max(0.0F, joint_inflow_m3s) * (kSecondsPerHour * reach.joint_fill_per_m3);
   const float weight = reach.is_holder
                            ? tuning.holder_weight + tuning.holder_trend_weight * fills_per_hour
                            : tuning.regulator_weight + tuning.regulator_trend_weight * fills_per_hour;
@@ -54,18 +53,16 @@ float compute_pressure_flow_m3s(const ReachConstants& reach, const ReachState& s
   const float scarcity =
       compute_target_fill(tuning, is_storm_over(reach, state) ? overflow_pressure : pressure);
   const float band = reach.is_holder ? tuning.holder_band : tuning.regulator_band;
-  const float share_count =
-      clamp_to_positive(1 + (compute_priority(reach, state, view) - target) * (1 / band));
-  return share_count * reach.share_m3s +
-         drain_m3s * clamp_to_positive(1 - scarcity * (1 / tuning.free_target));
+  const float share_count = std::max(0.0F, 1 + (compute_priority(reach, state, view) - target) * (1 / band));
+  return share_count * reach.share_m3s + drain_m3s * std::max(0.0F, 1 - scarcity * (1 / tuning.free_target));
 }
 
 // The level approaches its highest hold exponentially. A surge that outruns this is met from the
 // chamber's own area, which is all that absorbs it in the first seconds.
 void plan_safety(const ReachConstants& reach, const ReachState& state, ReleasePlan& plan) {
   const ControlTuning& tuning = reach.tuning;
-  plan.steady_m3s = clamp_to_positive(plan.inflow_m3s -
-                                      clamp_to_positive(state.hold_room_m3) * (1 / tuning.approach_time_s));
+  plan.steady_m3s =
+      std::max(0.0F, plan.inflow_m3s - std::max(0.0F, state.hold_room_m3) * (1 / tuning.approach_time_s));
   plan.overshoot_m = state.depth_m + state.rise_mps * tuning.surge_time_s - reach.surge_depth_m;
   plan.safety_m3s = plan.steady_m3s;
   if (plan.overshoot_m > 0) {
@@ -78,7 +75,7 @@ void plan_safety(const ReachConstants& reach, const ReachState& state, ReleasePl
 
 void ReleasePlan::subtract_flow(float flow_m3s) {
   for (float* member : {&holding_m3s, &allowed_m3s, &needed_m3s, &steady_m3s, &safety_m3s, &inflow_m3s}) {
-    *member = clamp_to_positive(*member - flow_m3s);
+    *member = std::max(0.0F, *member - flow_m3s);
   }
 }
 
@@ -86,7 +83,7 @@ ReleasePlan plan_release(const ReachConstants& reach, const ReachState& state, c
   const ControlTuning& tuning = reach.tuning;
   const float share_m3s = reach.share_m3s;
   ReleasePlan plan{.holding_m3s = convert_to_m3s(view.holding_mlps),
-                   .inflow_m3s = clamp_to_positive(state.inflow_m3s),
+                   .inflow_m3s = std::max(0.0F, state.inflow_m3s),
                    .can_borrow = view.has_news};
   if (is_bug_planted("release_ignores_holding")) {
     plan.holding_m3s = reach.outlet_flow_m3s;
