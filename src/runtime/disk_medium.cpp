@@ -13,7 +13,7 @@ namespace stormmesh {
 
 namespace {
 
-// Extents grow in these steps. The first covers the headers of a site's disk and the start of its spool.
+// Extents grow in these steps. The first covers the header of a site's disk and the start of its spool.
 constexpr uint64_t kGrowthSize = 2048;
 constexpr size_t kLineSize = 64;
 

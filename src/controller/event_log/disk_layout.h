@@ -12,8 +12,7 @@ inline constexpr uint64_t kSectorSize = 512;
 inline constexpr uint64_t kSpoolSlotSize = 96;
 
 inline constexpr uint64_t kLogHeaderOffset = 0;
-inline constexpr uint64_t kSpoolHeaderOffset = kSectorSize;
-inline constexpr uint64_t kSpoolOffset = 2 * kSectorSize;
+inline constexpr uint64_t kSpoolOffset = kSectorSize;
 
 constexpr uint64_t get_log_offset(const LogConfig& config) {
   const uint64_t spool_size = config.spool_capacity * kSpoolSlotSize;

@@ -9,33 +9,53 @@
 namespace stormmesh {
 namespace {
 
-constexpr uint32_t kHeaderSeed = 0x53504801;  // "SPH", version 1.
-constexpr uint32_t kSlotSeed = 0x53505301;    // "SPS", version 1.
+constexpr uint32_t kSlotSeed = 0x53505302;  // "SPS", version 2.
 
-// A checksum, the first slot in use and the number in use.
-using Header = std::array<uint8_t, kChecksumSize + 2 * sizeof(uint32_t)>;
+// The spool has no header of its own, which would double the pages that a sync writes. The newest slot says
+// which slots were in use when it was written.
+struct [[gnu::packed]] SlotHeader {
+  uint32_t checksum = 0;
+  uint32_t serial = 0;         // Counts the appends of all boots, and may wrap.
+  uint16_t earlier_count = 0;  // The items in the spool before this one.
+  uint8_t item_size = 0;
+};
 
-// A checksum, the item's size and the item.
-constexpr size_t kItemOffset = kChecksumSize + 1;
-using Slot = std::array<uint8_t, kItemOffset + kMaxItemSize>;
+struct [[gnu::packed]] Slot {
+  SlotHeader header;
+  ItemBuffer item;
+
+  // The bytes up to the end of the item.
+  std::span<uint8_t> get_block() {
+    return {reinterpret_cast<uint8_t*>(this), sizeof header + header.item_size};
+  }
+};
 static_assert(sizeof(Slot) <= kSpoolSlotSize);
+
+// Slots fill from the first, so recovery ends after this many without an item: more than a damaged 4 KiB
+// page.
+constexpr uint32_t kMaxDamagedSlotCount = 48;
+
+bool read_slot(Disk& disk, uint64_t offset, Slot& slot) {
+  return disk.read(offset, {reinterpret_cast<uint8_t*>(&slot), sizeof slot}) &&
+         slot.header.item_size <= kMaxItemSize && is_block_intact(slot.get_block(), kSlotSeed);
+}
 
 }  // namespace
 
+// Items that were committed after the last append are adopted too. Sending them again does no harm.
 void Spool::recover() {
-  Header header{};
-  const bool is_read = disk_.read(kSpoolHeaderOffset, header);
-  if (is_read && is_block_intact(header, kHeaderSeed)) {
-    WireReader reader{std::span(header).subspan<kChecksumSize>()};
-    begin_slot_ = reader.read<uint32_t>() % capacity_;
-    end_ = std::min(reader.read<uint32_t>(), capacity_);
-  } else if (!is_read || header != Header{}) {
-    // The header is torn. Every intact slot is safe to send again.
-    end_ = capacity_;
-    ItemBuffer buffer;
-    while (end_ > 0 && read(end_ - 1, buffer).empty()) {
-      --end_;
+  for (uint32_t index = 0, intact_end = 0; index < std::min(capacity_, intact_end + kMaxDamagedSlotCount);
+       ++index) {
+    Slot slot;
+    if (!read_slot(disk_, kSpoolOffset + index * kSpoolSlotSize, slot)) {
+      continue;
     }
+    if (intact_end == 0 || static_cast<int32_t>(slot.header.serial - next_serial_) >= 0) {
+      next_serial_ = slot.header.serial + 1;
+      end_ = std::min<uint32_t>(slot.header.earlier_count + 1, capacity_);
+      begin_slot_ = (index + 1 + capacity_ - end_) % capacity_;
+    }
+    intact_end = index + 1;
   }
   log_items_end_ = end_;
 }
@@ -46,14 +66,15 @@ uint64_t Spool::get_slot_offset(uint32_t index) const {
 
 bool Spool::append(std::span<const uint8_t> item, ItemType type) {
   Slot slot;
-  slot[kChecksumSize] = item.size();
-  std::ranges::copy(item, slot.begin() + kItemOffset);
-  const std::span<uint8_t> block = std::span(slot).first(kItemOffset + item.size());
+  slot.header = {0, next_serial_, static_cast<uint16_t>(get_count()), static_cast<uint8_t>(item.size())};
+  std::ranges::copy(item, slot.item.begin());
+  const std::span<uint8_t> block = slot.get_block();
   seal_block(block, kSlotSeed);
   if (get_free_count() == 0 || !disk_.write(get_slot_offset(end_), block)) {
     return false;
   }
   ++end_;
+  ++next_serial_;
   if (type != ItemType::kStatus) {
     log_items_end_ = end_;
     needs_flush_ = true;
@@ -63,43 +84,25 @@ bool Spool::append(std::span<const uint8_t> item, ItemType type) {
 
 std::span<const uint8_t> Spool::read(uint32_t index, ItemBuffer& buffer) const {
   Slot slot;
-  if (!disk_.read(get_slot_offset(index), slot)) {
+  if (!read_slot(disk_, get_slot_offset(index), slot)) {
     return {};
   }
-  const size_t size = slot[kChecksumSize];
-  if (size > kMaxItemSize || !is_block_intact(std::span(slot).first(kItemOffset + size), kSlotSeed)) {
-    return {};
-  }
-  std::copy_n(slot.begin() + kItemOffset, kMaxItemSize, buffer.begin());
-  return std::span(buffer).first(size);
+  buffer = slot.item;
+  return std::span(buffer).first(slot.header.item_size);
 }
 
 void Spool::release(uint32_t index) {
-  const bool had_log_items = has_log_items();
   // An empty spool starts again at slot 0, so a quiet site touches few pages.
   begin_slot_ = index == end_ ? 0 : (begin_slot_ + (index - begin_)) % capacity_;
   begin_ = index;
-  if (had_log_items && !has_log_items()) {
-    write_header();
-  }
 }
 
 void Spool::flush() {
   if (needs_flush_) {
-    write_header();
     // After a failure the copies are only less durable: the sender of each still holds it.
     disk_.sync();
     needs_flush_ = false;
   }
-}
-
-void Spool::write_header() {
-  Header header;
-  WireWriter writer{std::span(header).subspan<kChecksumSize>()};
-  writer.write(begin_slot_);
-  writer.write(has_log_items() ? log_items_end_ - begin_ : 0);
-  seal_block(header, kHeaderSeed);
-  disk_.write(kSpoolHeaderOffset, header);
 }
 
 }  // namespace stormmesh

@@ -28,6 +28,7 @@ class Spool {
   // One sync covers every append since the last call.
   void flush();
 
+  const Disk& get_disk() const { return disk_; }
   uint32_t get_begin() const { return begin_; }
   uint32_t get_end() const { return end_; }
   uint32_t get_count() const { return end_ - begin_; }
@@ -38,12 +39,12 @@ class Spool {
 
  private:
   uint64_t get_slot_offset(uint32_t index) const;
-  void write_header();
 
   uint32_t begin_ = 0;
   uint32_t end_ = 0;
   uint32_t log_items_end_ = 0;
   uint32_t begin_slot_ = 0;
+  uint32_t next_serial_ = 0;
   uint32_t capacity_;
   bool needs_flush_ = false;
   Disk& disk_;

@@ -21,6 +21,12 @@ constexpr uint32_t kBacklogRecordCount = 32;
 // Control frames follow each sample at once, so uploads start later, at a time that neighbours do not share.
 Duration get_transmit_delay(SiteIndex site) { return Duration{500 + site * 613 % 1500}; }
 
+[[gnu::always_inline]] inline void prefetch_lines(const void* first, size_t line_count) {
+  for (size_t line = 0; line < line_count; ++line) {
+    __builtin_prefetch(static_cast<const std::byte*>(first) + line * kArenaAlignment);
+  }
+}
+
 static_assert(kMaxDownlinkSize <= kMaxPayloadSize);
 
 }  // namespace
@@ -49,10 +55,9 @@ struct alignas(kArenaAlignment) Uplink::State {
   // A minute passes between two uses of this state, so it has left the cache. Asking for the lines that
   // nearly every use reads overlaps their misses.
   [[gnu::always_inline]] void prefetch() const {
-    constexpr size_t kLineCount = 7;
-    for (size_t line = 0; line < kLineCount; ++line) {
-      __builtin_prefetch(reinterpret_cast<const std::byte*>(this) + line * kArenaAlignment);
-    }
+    prefetch_lines(this, 7);
+    prefetch_lines(&spool.get_disk(), 1);
+    prefetch_lines(link.get_receivers().data(), 3);
   }
 
   const SiteConfig& config;
@@ -175,7 +180,7 @@ void Uplink::schedule_cycle(int64_t now_ms) {
 void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
                           Duration waited) {
   state_.prefetch();
-  if (!has_started_ || !state_.link.has_neighbour(neighbour_index)) {
+  if (!has_started_ || neighbour_index >= state_.link.get_receivers().size()) {
     return;
   }
   if (LinkFrameReader frame(payload); frame.is_valid()) {

@@ -54,7 +54,7 @@ class UploadLink {
   // A time after `now_ms`, until which start_cycle has nothing to do, unless a frame arrives or an item is
   // added.
   int64_t get_wake_time_ms(int64_t now_ms) const;
-  bool has_neighbour(uint8_t neighbour_index) const { return neighbour_index < receivers_.size(); }
+  std::span<const ReceiveWindow> get_receivers() const { return receivers_; }
   bool is_next_hop(uint8_t neighbour_index) const { return router_.get_next_hop_index() == neighbour_index; }
   SiteIndex get_site() const { return router_.get_site(); }
   uint8_t get_hop_count() const { return router_.get_hop_count(); }

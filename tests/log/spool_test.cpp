@@ -1,0 +1,74 @@
+// P2: a spool finds its items again after a reboot.
+#include "controller/event_log/spool.h"
+
+#include <gmock/gmock.h>
+
+#include <optional>
+#include <vector>
+
+#include "controller/event_log/disk_layout.h"
+#include "log/test_disk.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::ElementsAre;
+
+class SpoolRecovery : public testing::Test {
+ protected:
+  SpoolRecovery() {
+    config.log.spool_capacity = 4;
+    disk.reserve(get_disk_size(config.log));
+    boot();
+  }
+
+  void boot() { spool.emplace(config, disk).recover(); }
+
+  void append_items(const std::vector<uint8_t>& values) {
+    for (const uint8_t& value : values) {
+      ASSERT_TRUE(spool->append({&value, 1}, ItemType::kRecords));
+    }
+  }
+
+  // 0 stands for an unreadable item.
+  std::vector<uint8_t> read_items() const {
+    std::vector<uint8_t> values;
+    for (uint32_t index = spool->get_begin(); index < spool->get_end(); ++index) {
+      ItemBuffer buffer;
+      values.push_back(spool->read(index, buffer).empty() ? 0 : buffer[0]);
+    }
+    return values;
+  }
+
+  SiteConfig config;
+  TestDisk disk;
+  std::optional<Spool> spool;
+};
+
+TEST_F(SpoolRecovery, P2KeepsTheOrderOfItemsThatWrapAround) {
+  append_items({1, 2, 3});
+  spool->release(2);
+  append_items({4, 5, 6});
+  boot();
+  EXPECT_THAT(read_items(), ElementsAre(3, 4, 5, 6));
+}
+
+TEST_F(SpoolRecovery, IgnoresTheOlderSlotsOfASpoolThatWasEmptied) {
+  append_items({1, 2, 3});
+  boot();
+  spool->release(3);
+  append_items({4});
+  boot();
+  EXPECT_THAT(read_items(), ElementsAre(4));
+}
+
+TEST_F(SpoolRecovery, P2ADamagedSlotCostsOnlyItsOwnItem) {
+  append_items({1, 2, 3, 4});
+  disk.bytes[kSpoolOffset] ^= 1;
+  disk.bytes[kSpoolOffset + 3 * kSpoolSlotSize] ^= 1;
+  boot();
+  EXPECT_THAT(read_items(), ElementsAre(0, 2, 3));
+}
+
+}  // namespace
+}  // namespace stormmesh::test
