@@ -69,7 +69,7 @@ def format_latencies(cluster: dict[str, Any], prefix: str) -> str:
 def measure_run(scenario: Path, speed: float, arguments: argparse.Namespace) -> dict[str, str]:
     run_directory = scenario.parent / "run"
     first_datagram_count = read_sent_datagram_count()
-    command = [arguments.program, "cluster", scenario, "--out", run_directory, "--force",
+    command = [arguments.program, "cluster", scenario, "--out", run_directory, "--force", "--quiet",
                "--speed", str(speed), "--duration-h", str(arguments.duration_h)]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
         with contextlib.suppress(subprocess.TimeoutExpired):

@@ -1,5 +1,4 @@
-// DIR/state: what a launcher and the processes of its machine pass to each other. docs/cluster.md lists
-// the files.
+// DIR/state: what a launcher and the processes of its machine pass to each other.
 #pragma once
 
 #include <atomic>

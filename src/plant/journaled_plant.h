@@ -2,8 +2,8 @@
 //
 // The plant is a deterministic function of its inputs, so one file holds a checkpoint and the inputs
 // since. Whatever a host reveals after commit() is reproduced by a resumed plant; inputs after the
-// last commit() are lost like datagrams. A host therefore commits before it sends out a sample, a
-// boot count or an evidence row.
+// last commit() are lost like datagrams. A host therefore commits before it shows a total, an applied
+// command or a boot count.
 #pragma once
 
 #include <cstdint>

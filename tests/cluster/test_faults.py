@@ -24,6 +24,8 @@ def test_controller_and_disk_faults(workspace):
                             **keys)
     summary = run_storm(workspace).read_summary()
     assert summary["control"]["boot_count"] > SITE_COUNT
+    cluster = summary["cluster"]
+    assert 0 < cluster["fault_decision_latency_max_s"] <= cluster["decision_latency_max_s"]
 
 
 def test_power_loss_of_every_controller_at_once(workspace):

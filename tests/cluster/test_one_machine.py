@@ -17,6 +17,7 @@ def test_storm_keeps_p1_to_p4_and_agrees_with_the_simulator(workspace):
     assert summary["control"]["boot_count"] == SITE_COUNT
     assert summary["control"]["fallback_decision_count"] < summary["control"]["decision_count"]
     assert summary["cluster"]["deadline_count"] > 0
+    assert summary["cluster"]["fault_decision_latency_max_s"] == 0
     assert run_program("audit", launcher.directory).returncode == 0
 
     logged = set(launcher.query("SELECT site, epoch, sequence FROM records WHERE kind = 'command'"))

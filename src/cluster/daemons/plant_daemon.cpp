@@ -24,9 +24,10 @@ class PlantDaemon {
         city_(city),
         options_(options),
         context_(paths, city, options),
+        committer_([this] { commit_journal(); }),
         recorder_(paths.get_run_directory(), city) {
     for (size_t shard_index = 0; shard_index < record.bind_addresses.size(); ++shard_index) {
-      shards_.emplace_back(context_, record, shard_index);
+      shards_.emplace_back(context_, committer_, record, shard_index);
     }
   }
 
@@ -66,12 +67,20 @@ class PlantDaemon {
     }
   }
 
+  // On the committer's thread.
+  void commit_journal() {
+    const int64_t start_us = read_monotonic_us();
+    context_.journal.commit();
+    std::atomic<int64_t>& max_commit_us = context_.status->max_commit_us;
+    max_commit_us = std::max<int64_t>(max_commit_us, read_monotonic_us() - start_us);
+  }
+
   void advance_plant() {
     // A checkpoint blocks the next period, so it waits for a moment when the disk keeps up.
-    const bool is_disk_responsive = context_.committer.poll_commit(context_.advance_commit_id);
+    const bool is_disk_responsive = committer_.poll_commit(context_.advance_commit_id);
     context_.journal.advance();
-    context_.advance_commit_id = context_.committer.get_next_commit_id();
-    context_.committer.poll_commit(context_.advance_commit_id);
+    context_.advance_commit_id = committer_.get_next_commit_id();
+    committer_.poll_commit(context_.advance_commit_id);
     record_period();
     if (is_disk_responsive && context_.plant->get_time_ms() >= checkpoint_ms_ + kCheckpointPeriodMs) {
       checkpoint_ms_ = context_.plant->get_time_ms();
@@ -96,6 +105,7 @@ class PlantDaemon {
   const City& city_;
   const RunOptions& options_;
   PlantContext context_;
+  BackgroundCommitter committer_;
   PlantRecorder recorder_;
   std::list<PlantShard> shards_;
   int64_t checkpoint_ms_ = 0;

@@ -38,20 +38,18 @@ PlantContext::PlantContext(const StatePaths& paths, const City& city, const RunO
       status(map_value<PlantStatus>(paths.get_plant_status())),
       plant(make_plant(city, options)),
       journal(*plant, paths.get_plant_journal()),
-      committer([this] {
-        const int64_t start_us = read_monotonic_us();
-        journal.commit();
-        status->max_commit_us = std::max<int64_t>(status->max_commit_us, read_monotonic_us() - start_us);
-      }),
       disk_damage(paths.get_run_directory(), "plant") {
   disk_damage.sync();
 }
 
-PlantShard::PlantShard(PlantContext& context, const ServiceRecord& record, size_t shard_index)
+PlantShard::PlantShard(PlantContext& context, BackgroundCommitter& committer, const ServiceRecord& record,
+                       size_t shard_index)
     : context_(context),
+      committer_(committer),
       peers_(select_peers(record, shard_index)),
       peer_states_(peers_.size()),
-      port_(kPlantId, record.bind_addresses[shard_index], peers_, context.clock) {
+      port_(kPlantId, record.bind_addresses[shard_index], peers_, context.clock),
+      process_start_ms_(context.clock.read_simulated_ms()) {
   std::ranges::copy_if(record.sample_groups, std::back_inserter(groups_),
                        [&](const SampleGroupRecord& group) { return group.shard_index == shard_index; });
 }
@@ -108,7 +106,7 @@ std::vector<std::byte> PlantShard::prepare_sample(size_t peer_index) {
     state.totaliser_sum_ml = sum_ml;
     state.commit_id = std::max(state.commit_id, context_.advance_commit_id);
   }
-  if (!context_.committer.poll_commit(state.commit_id)) {
+  if (!committer_.poll_commit(state.commit_id)) {
     return {};
   }
   // After the storm the water stands still, but the sites need time to pass to upload their logs.
@@ -128,7 +126,7 @@ bool PlantShard::try_queue_sample(size_t peer_index) {
 
 bool PlantShard::try_queue_boot_reply(size_t peer_index) {
   const PeerState& state = peer_states_[peer_index];
-  if (!context_.committer.poll_commit(state.commit_id)) {
+  if (!committer_.poll_commit(state.commit_id)) {
     return false;
   }
   // At its first sample a site allocates and syncs its log. A whole machine's worth of that would stall
@@ -147,13 +145,17 @@ void PlantShard::send_waiting_messages() {
 }
 
 void PlantShard::handle_message(size_t peer_index, const SampleReply& reply) {
+  // P1: an earlier process may have shown a state that was never committed, so answers to it count as lost.
+  if (reply.sample_time_ms <= process_start_ms_) {
+    return;
+  }
   const SiteIndex site = peers_[peer_index].id;
   const int64_t now_ms = std::max<int64_t>(0, context_.clock.read_simulated_ms() + 1);  // Rounded up.
   // A controller that is too slow to act must not keep the hardware fail-safe from acting.
   bool is_timely = now_ms <= reply.sample_time_ms + kActionPeriod.count();
   for (const Command& command : reply.commands) {
     is_timely &= context_.journal.apply_command(site, command, now_ms) != CommandResult::kExpired;
-    peer_states_[peer_index].commit_id = context_.committer.get_next_commit_id();
+    peer_states_[peer_index].commit_id = committer_.get_next_commit_id();
   }
   if (reply.has_heartbeat && is_timely) {
     context_.journal.record_heartbeat(site);
@@ -170,7 +172,7 @@ void PlantShard::handle_message(size_t peer_index, const BootRequest& request) {
   if (state.boot.nonce != request.nonce) {
     state.boot = {request.nonce, context_.journal.increment_boot_count(site),
                   context_.plant->get_synced_key(site)};
-    state.commit_id = context_.committer.get_next_commit_id();
+    state.commit_id = committer_.get_next_commit_id();
     if (request.has_empty_disk && state.boot.epoch > 1) {
       const std::lock_guard lock(context_.mutex);
       context_.disk_damage.append(

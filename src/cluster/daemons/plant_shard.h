@@ -24,7 +24,6 @@ struct PlantContext {
   std::shared_ptr<PlantStatus> status;
   std::unique_ptr<Plant> plant;
   JournaledPlant journal;
-  BackgroundCommitter committer;
   uint64_t advance_commit_id = 0;  // Makes the water's present state durable.
   std::mutex mutex;                // Guards the histograms in `status`, and `disk_damage`.
   EvidenceWriter<DiskDamageRow> disk_damage;
@@ -34,7 +33,9 @@ struct PlantContext {
 // waits for the journal's commit, and all others leave without it.
 class PlantShard {
  public:
-  PlantShard(PlantContext& context, const ServiceRecord& record, size_t shard_index);
+  // `committer` commits `context.journal`.
+  PlantShard(PlantContext& context, BackgroundCommitter& committer, const ServiceRecord& record,
+             size_t shard_index);
 
   // Sends the samples of `time_ms`, and serves the sites until the period ends.
   void serve_period(int64_t time_ms);
@@ -58,10 +59,12 @@ class PlantShard {
   void record_latency(int64_t sample_time_ms, int64_t now_ms);
 
   PlantContext& context_;
+  BackgroundCommitter& committer_;
   std::vector<SampleGroupRecord> groups_;
   std::vector<PeerConfig> peers_;  // Those of each group in turn.
   std::vector<PeerState> peer_states_;
   MessagePort port_;
+  int64_t process_start_ms_;
   int64_t period_start_ms_ = 0;
   std::vector<size_t> peers_awaiting_sample_;
   std::vector<size_t> peers_awaiting_boot_;
