@@ -43,7 +43,7 @@ void change_load(Random& random, const SiteConfig& config, Publication& publicat
   publication.offer_mlps = random.draw_bool(0.5) ? config.share_mlps : draw_flow(3);
   publication.demand_mlps = config.actuators.empty() ? 0 : draw_flow(4);
   publication.pressure = random.draw_index(kFullPressure);
-  publication.urgency = static_cast<Urgency>(random.draw_index(3));
+  publication.urgency = random.draw_bool(0.7) ? Urgency::kStorm : static_cast<Urgency>(random.draw_index(2));
 }
 
 void toggle_fault(Random& random, TestNetwork& network, size_t index) {
