@@ -21,6 +21,12 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
   return mode == SiteMode::kLocal ? OperatingMode::kLocal : OperatingMode::kMesh;
 }
 
+// A site with branches publishes every sample, because its grants run from the sample behind them.
+bool can_publish_by_decision(const SiteConfig& config) {
+  return !config.actuators.empty() && config.reach.standing_offer_mlps == 0 &&
+         config.parent_index != kNoNeighbour && !config.mesh.is_periodic;
+}
+
 }  // namespace
 
 Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter,
@@ -32,6 +38,7 @@ Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilte
       commissioned_mode_(get_commissioned_mode(config.mode)),
       mode_(commissioned_mode_),
       has_parent_(config.parent_index != kNoNeighbour),
+      publishes_by_decision_(can_publish_by_decision(config)),
       law_(config, memory),
       mesh_(config, memory, now, epoch),
       log_(config, memory, platform.get_disk(), epoch, synced_key),
@@ -61,18 +68,18 @@ CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample&
   actuators_.finish_commands(is_durable, platform_);
   result.has_heartbeat = result.has_heartbeat && log_.is_healthy();
   uplink_.handle_cycle(now, sample, get_condition(), log_);
-  if (sample.actuators.empty()) {
-    update_idle_range(sample);
-  }
+  update_idle_range(sample);
   return result;
 }
 
 void Controller::update_idle_range(const Sample& sample) {
-  if (mesh_.is_idle() && log_.is_healthy() && alarms_.get_bits() == 0 && implausible_count_ == 0) {
+  if ((publishes_by_decision_ || mesh_.is_idle()) && log_.is_healthy() && alarms_.get_bits() == 0 &&
+      implausible_count_ == 0) {
     idle_total_ml_ = sum_totalisers_ml(sample);
-    filter_.set_idle_range(std::min(uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()),
-                           std::max(law_.get_quiet_low_m(), uplink_.get_quiet_low_m()),
-                           std::min({law_.get_quiet_high_m(), uplink_.get_quiet_high_m(), max_depth_m_}));
+    filter_.set_idle_range(
+        std::min({next_decision_ms_, uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()}),
+        std::max(law_.get_quiet_low_m(), uplink_.get_quiet_low_m()),
+        std::min({law_.get_quiet_high_m(), uplink_.get_quiet_high_m(), max_depth_m_}));
   } else {
     filter_.cancel_idle_range();
   }

@@ -29,12 +29,13 @@ class Controller {
   Controller(const Controller&) = delete;
   Controller& operator=(const Controller&) = delete;
 
-  // Samples must come in the order in which they were taken; some may be missing. A host may offer a sample
-  // that differs from the last only in time and depth to SampleFilter::absorb_reading first.
+  // Samples must come in the order in which they were taken; some may be missing. At a site without
+  // actuators, a host may offer a sample that differs from the last only in time and depth to
+  // SampleFilter::absorb_reading first.
   CycleResult handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
-    if (sample.actuators.empty() && has_only_new_depth(sample) &&
+    if (actuators_.is_settled(sample) && has_only_new_depth(sample) &&
         filter_.absorb_reading(sample.time_ms, sample.depth_m)) {
-      return {.was_idle = true};
+      return {.has_heartbeat = actuators_.has_taken_over() && log_.is_healthy(), .was_idle = true};
     }
     return run_cycle(now, sampled_at, sample, filter_.check_reading(sample.depth_m));
   }
@@ -97,6 +98,7 @@ class Controller {
   OperatingMode commissioned_mode_;
   OperatingMode mode_;
   bool has_parent_;
+  bool publishes_by_decision_;  // The mesh needs no sample between two decisions.
   bool is_mode_logged_ = false;
   AlarmLog alarms_;
   ControlLaw law_;

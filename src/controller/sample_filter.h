@@ -8,7 +8,7 @@
 
 namespace stormmesh {
 
-// The part of a controller that sees every depth reading first. On most readings of a site without actuators
+// The part of a controller that sees every depth reading first. On most readings that bring no decision
 // no other part would act, and settling them here spares a field unit's battery and a simulator's cache.
 class SampleFilter {
  public:
