@@ -64,5 +64,59 @@ Timed alternately with that version, the final solver takes 1.38 s (1.38-1.42) f
 all four pipes are always full. The conduit kernel is half of the time, and scalar code a third: transfers, infiltration,
 pumps, and copying results into the model's order.
 
-A step has two barriers, and at Lindmere's size a second thread barely pays for them, so a slice has at least 1,500
-links. At 24,000 sites the serial parts set the limit: set-up, rounding the inflows, floods and overdrafts.
+A step has two barriers, and at Lindmere's size a second thread barely pays for them, so a slice had at least 1,500
+links. At 24,000 sites the serial parts set the limit. The next section changed both.
+
+## Second round: inside the closed loop
+
+**Problem.** The closed loop has 8 s on one thread and 2.6 s on 16, and the hydraulics were 10% of a 20 s run and the
+whole critical path of a parallel one. Every change below leaves the results bit-identical: the passive ledgers of
+Lindmere, a generated city and 29 public models equal the old ones, and `user2` changed only with the reader's size codes.
+
+**Method.** The machine was a shared Zen 5 on which one core can be 60% slower than the next. So the variants ran at once,
+pinned to one core, with the AVX2 kernels, and each simulated minute counts its least time of five runs. "Evicted" writes
+3 MB between periods, as the sites do. Each row is against the one above.
+
+| change | alone | evicted |
+| --- | ---: | ---: |
+| eight stages for a conduit instead of five, and five for an orifice instead of three; table offsets are stored a stage before they are loaded; both vectors of a block are unrolled | -11% | -14% |
+| runoff supplied by vector loops in batches; staged kernels for stores and subareas; a vector kernel for each node's first transfers; losses out of the conduit block; link volumes read on demand | -10% | -7% |
+| each stage prefetches part of the next batch | -5%, +7% | -2%, -9% |
+| depths read in the solver's own order; transfers and depths in parts of 400 nodes; stopped pumps skipped | 0% | -4% |
+| all, against the start | -16% | -29% |
+
+The prefetch was timed twice. In the closed loop, a node that leaves its
+area segment misses the cache twice; prefetching all such nodes of a step in two passes took that from 0.45% of the run's
+profile to 0.21%. On a quiet Zen 3, `hydraulics_benchmark` now takes 1.08-1.39 s, against 1.38-1.42 s on an earlier day.
+
+What did not help:
+
+| option | result |
+| --- | --- |
+| Cache each conduit's current rows of the depth tables, as nodes do | 0 to -6%, for 24 more bytes a conduit |
+| The same for the section tables too | -2 to -12%, but +3% at 24,000 sites. The 80 bytes raise the state from 560 to 750 kB, which this machine's 1 MB level 2 cache hides and a Zen 3's would not. Left out. |
+| Batches of 4 blocks | -4 to +9% |
+| Nine or ten stages | within 1% |
+| `-fschedule-insns`, `-mtune=znver3` | -2% and 0% |
+| Huge pages for the heap | no change in the plant's share of the profile |
+| Loading four scatter indices ahead, again suspecting that loads wait for stores | twice as slow in isolation |
+
+The conduit kernel is now about 515 instructions for 8 conduits, 190 of them for the gathers. `llvm-mca` gives 166 cycles
+on Zen 3, or 0.5 s a day, against 110 if no instruction waited. Fewer would take coarser tables.
+
+### Threads
+
+Links were sliced by their own count, so a thread's orifices and pumps lay in other threads' districts, and a fifth
+fork-join copied every depth into the model's order, which sent each cache line to every thread. Links now follow their
+nodes' slices, the copy is gone, and rounding the inflows is sliced too. Microseconds a period, on the shared machine:
+
+| threads | 1 | 2 | 4 | 8 | 16 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Lindmere | 76 | 42-67 | 37-45 | 34-35 | 30-34 |
+| 24,000 sites, before | 1,080 | | | | 196 |
+| 24,000 sites, after | 1,000 | | | | 132 |
+
+A slice therefore has at least 200 links. On 16 threads Lindmere's work is 5 us, and the rest is four fork-joins and the
+cache misses between core complexes. A flag for each thread in place of the pool's shared counter gained nothing. On the
+quiet Zen 3 a day takes 0.70-1.01 s on 2 threads and 0.71-0.80 s on 4 or 8, which is less gain than running the whole step
+on one thread beside the radio's frames ([simulator-sweep.md](simulator-sweep.md)).
