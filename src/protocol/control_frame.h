@@ -60,8 +60,8 @@ struct FrameGrant {
   bool operator==(const FrameGrant&) const = default;
 };
 
+// What news carries between its pressures and its grants.
 struct FrameNews {
-  FramePressures pressures{};
   FrameAge lease_age_ms = kUnknownAge;  // Of the owner's sample behind the grants.
   SampleTag lease_tag = 0;
   Urgency urgency = Urgency::kCalm;
@@ -100,6 +100,7 @@ static_assert(std::endian::native == std::endian::little, "fields are copied in 
 // The rest of the first byte.
 inline constexpr uint8_t kRequestBit = 0x04;          // Only with news.
 inline constexpr uint8_t kAcknowledgementBit = 0x08;  // Only with a report.
+inline constexpr uint8_t kPartBits = kHasNewsBit | kHasReportBit | kRequestBit | kAcknowledgementBit;
 inline constexpr uint8_t kVersionBits = 2 << 4;
 
 // The second byte: the urgency of the news, and above it two fields of the report.
@@ -114,6 +115,38 @@ inline constexpr size_t kNewsSize = sizeof(FramePressures) + 4;
 inline constexpr size_t kGrantSize = 7;
 static_assert(kHeaderSize + kReportSize + kAcknowledgementSize + kNewsSize + kMaxFrameGrants * kGrantSize <=
               kMaxPayloadSize);
+
+// What a combination of the part flags implies.
+struct Layout {
+  uint8_t news_offset = 0;
+  uint8_t fixed_size = UINT8_MAX;  // Without grants. No payload has the default, which marks invalid flags.
+  uint8_t max_grants_size = 0;
+  uint8_t weather_bits = 0;  // Those that the second byte may have.
+};
+
+constexpr Layout make_layout(unsigned flags) {
+  const bool has_news = (flags & kHasNewsBit) != 0;
+  const bool has_report = (flags & kHasReportBit) != 0;
+  const bool has_acknowledgement = (flags & kAcknowledgementBit) != 0;
+  if ((has_acknowledgement && !has_report) || ((flags & kRequestBit) != 0 && !has_news)) {
+    return {};
+  }
+  Layout layout;
+  layout.news_offset =
+      kHeaderSize + (has_report ? kReportSize : 0) + (has_acknowledgement ? kAcknowledgementSize : 0);
+  layout.fixed_size = layout.news_offset + (has_news ? kNewsSize : 0);
+  layout.max_grants_size = has_news ? kMaxFrameGrants * kGrantSize : 0;
+  layout.weather_bits = (has_news ? kUrgencyBits : 0) | (has_report ? ~kUrgencyBits : 0);
+  return layout;
+}
+
+inline constexpr auto kLayouts = [] {
+  std::array<Layout, kPartBits + 1> layouts;
+  for (unsigned flags = 0; flags < layouts.size(); ++flags) {
+    layouts[flags] = make_layout(flags);
+  }
+  return layouts;
+}();
 
 // Reads one field and moves `position` past it.
 template <typename Field>
@@ -149,10 +182,10 @@ class ControlFrameWriter {
     }
   }
 
-  void write_news(const FrameNews& news) {
+  void write_news(const FramePressures& pressures, const FrameNews& news) {
     flags_ |= kHasNewsBit | (news.requests_acknowledgement ? control_frame::kRequestBit : 0);
     weather_ |= static_cast<unsigned>(news.urgency);
-    for (const FramePressure& figure : news.pressures) {
+    for (const FramePressure& figure : pressures) {
       write_fields(figure.age_ms, figure.tag, figure.pressure);
     }
     write_fields(news.lease_age_ms, news.lease_tag);
@@ -187,25 +220,19 @@ class ControlFrameReader {
   // Empty for another version, a wrong size, an unknown urgency or a flag of an absent part.
   static std::optional<ControlFrameReader> parse(std::span<const uint8_t> payload) {
     using namespace control_frame;
-    if (payload.size() < kHeaderSize) {
+    if (payload.size() < kHeaderSize || payload.size() > kMaxPayloadSize ||
+        (payload[0] & ~kPartBits) != kVersionBits) {
       return std::nullopt;
     }
-    const unsigned flags = payload[0];
-    const bool has_news = flags & kHasNewsBit;
-    const bool has_report = flags & kHasReportBit;
-    const size_t news_offset =
-        kHeaderSize + has_report * kReportSize + ((flags & kAcknowledgementBit) != 0) * kAcknowledgementSize;
+    const Layout& layout = kLayouts[payload[0] & kPartBits];
     // A payload that is too short gives a huge difference.
-    const size_t grants_size = payload.size() - (news_offset + has_news * kNewsSize);
-    const unsigned allowed_bits =
-        has_news * (kHasNewsBit | kRequestBit) | has_report * (kHasReportBit | kAcknowledgementBit);
-    constexpr auto kMaxUrgency = static_cast<unsigned>(Urgency::kStorm);
-    if ((flags & ~allowed_bits) != kVersionBits || grants_size > has_news * kMaxFrameGrants * kGrantSize ||
-        grants_size % kGrantSize != 0 || (payload[1] & kUrgencyBits) > has_news * kMaxUrgency ||
-        (!has_report && payload[1] > kUrgencyBits)) {
+    const uint32_t grants_size = payload.size() - layout.fixed_size;
+    if (grants_size > layout.max_grants_size || grants_size % kGrantSize != 0 ||
+        (payload[1] & ~layout.weather_bits) != 0 ||
+        (payload[1] & kUrgencyBits) > static_cast<uint8_t>(Urgency::kStorm)) {
       return std::nullopt;
     }
-    return ControlFrameReader(payload, news_offset);
+    return ControlFrameReader(payload, layout.news_offset);
   }
 
   bool has_news() const { return (payload_[0] & kHasNewsBit) != 0; }
@@ -236,12 +263,15 @@ class ControlFrameReader {
     return report;
   }
 
-  // This and find_grant require has_news().
+  // This and the functions below require has_news().
+  void read_pressures(FramePressures& pressures) const {
+    std::memcpy(pressures.data(), payload_.data() + news_offset_, sizeof pressures);
+  }
+
   FrameNews read_news() const {
     using namespace control_frame;
-    const uint8_t* position = payload_.data() + news_offset_;
-    return {.pressures = read_field<FramePressures>(position),
-            .lease_age_ms = read_field<FrameAge>(position),
+    const uint8_t* position = payload_.data() + news_offset_ + sizeof(FramePressures);
+    return {.lease_age_ms = read_field<FrameAge>(position),
             .lease_tag = read_field<SampleTag>(position),
             .urgency = static_cast<Urgency>(payload_[1] & kUrgencyBits),
             .requests_acknowledgement = (payload_[0] & kRequestBit) != 0};

@@ -84,15 +84,19 @@ struct NewsIntervals {
   ShortDuration max_repeat{0};    // up to this.
 };
 
+struct SendIntervals {
+  NewsIntervals news;
+  ShortDuration report{0};  // While the site has something to report.
+};
+
 // How a site takes part in the leases, and how often it sends.
 struct MeshConfig {
-  bool takes_leases = false;         // It has a parent, and it or a site upstream drives an actuator.
-  bool is_periodic = false;          // See RadioSending::kPeriodic.
-  uint8_t storm_quorum = 1;          // A root declares a storm once this many sites see one.
-  Duration settling_time{0};         // The city's slowest stroke or minimum run.
-  NewsIntervals storm_news;          // At Urgency::kStorm.
-  NewsIntervals calm_news;           // At any lower urgency.
-  ShortDuration report_interval{0};  // While the site has something to report.
+  bool takes_leases = false;  // It has a parent, and it or a site upstream drives an actuator.
+  bool is_periodic = false;   // See RadioSending::kPeriodic.
+  uint8_t storm_quorum = 1;   // A root declares a storm once this many sites see one.
+  Duration settling_time{0};  // The city's slowest stroke or minimum run.
+  SendIntervals storm;        // At Urgency::kStorm.
+  SendIntervals calm;         // At any lower urgency.
 };
 
 struct SiteConfig {

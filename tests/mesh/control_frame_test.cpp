@@ -18,10 +18,10 @@ void randomise(Random& random, Fields&... fields) {
    ...);
 }
 
-FrameNews draw_news(Random& random) {
+FrameNews draw_news(Random& random, FramePressures& pressures) {
   FrameNews news{.urgency = static_cast<Urgency>(random.draw_index(3)),
                  .requests_acknowledgement = random.draw_bool(0.5)};
-  for (FramePressure& figure : news.pressures) {
+  for (FramePressure& figure : pressures) {
     FrameAge age_ms = 0;
     SampleTag tag = 0;
     randomise(random, age_ms, tag, figure.pressure);
@@ -49,7 +49,7 @@ WholeFrame draw_frame(Random& random) {
   WholeFrame frame;
   randomise(random, frame.header.sequence, frame.header.epoch);
   if (random.draw_bool(0.7)) {
-    frame.news = draw_news(random);
+    frame.news = draw_news(random, frame.pressures);
     for (const SiteIndex branch : std::span(kBranches).first(random.draw_index(kMaxFrameGrants + 1))) {
       FrameGrant& grant = frame.grants.emplace_back(FrameGrant{.branch = branch});
       randomise(random, grant.flow_mlps, grant.branch_epoch);

@@ -141,22 +141,22 @@ TEST_F(NewsP1, StormRaisesTheInletsRateUntilHoursAfterItHasPassed) {
 
 TEST(StormQuorum, OneSiteOfManyDoesNotDeclareAStormAndTwoDo) {
   std::vector<TestSite> sites{{}};
-  for (SiteIndex index = 1; index <= 200; ++index) {
+  for (SiteIndex index = 1; index <= 120; ++index) {
     sites.push_back({.parent = static_cast<SiteIndex>((index - 1) / 8)});
   }
   const TestTree tree(sites);
   TestNetwork network(tree, 1);
   const auto count_leaf_parents_frames = [&] {
     network.run_for(3 * kMinuteMs);
-    const uint64_t before = network.get_site(20).frame_count;
+    const uint64_t before = network.get_site(10).frame_count;
     network.run_for(2 * kMinuteMs);
-    return network.get_site(20).frame_count - before;
+    return network.get_site(10).frame_count - before;
   };
   network.get_site(0).publication.urgency = Urgency::kDraining;
   const uint64_t draining_count = count_leaf_parents_frames();
   network.get_site(100).publication.urgency = Urgency::kStorm;
   EXPECT_NEAR(count_leaf_parents_frames(), draining_count, 3);
-  network.get_site(200).publication.urgency = Urgency::kStorm;
+  network.get_site(120).publication.urgency = Urgency::kStorm;
   EXPECT_GT(count_leaf_parents_frames(), draining_count * 3 / 2);
 }
 

@@ -13,6 +13,7 @@ struct WholeFrame {
   FrameHeader header;
   std::optional<FrameReport> report;
   std::optional<FrameNews> news;
+  FramePressures pressures{};
   std::vector<FrameGrant> grants;
 
   bool operator==(const WholeFrame&) const = default;
@@ -25,7 +26,7 @@ inline std::vector<uint8_t> encode_frame(const WholeFrame& frame) {
     writer.write_report(*frame.report);
   }
   if (frame.news) {
-    writer.write_news(*frame.news);
+    writer.write_news(frame.pressures, *frame.news);
   }
   for (const FrameGrant& grant : frame.grants) {
     writer.write_grant(grant);
@@ -46,6 +47,7 @@ inline std::optional<WholeFrame> decode_frame(std::span<const uint8_t> payload,
   }
   if (reader->has_news()) {
     frame.news = reader->read_news();
+    reader->read_pressures(frame.pressures);
     for (const SiteIndex branch : branches) {
       if (const std::optional<FrameGrant> grant = reader->find_grant(branch)) {
         frame.grants.push_back(*grant);

@@ -25,10 +25,10 @@ struct IntervalRule {
 };
 constexpr IntervalRule kStormFirstRepeat{1.0, 1.4};
 constexpr IntervalRule kStormMaxRepeat{1.0, 2.4};
-constexpr IntervalRule kCalmFirstRepeat{1.6, 5.6};
+constexpr IntervalRule kCalmFirstRepeat{1.6, 5.0};
 constexpr IntervalRule kCalmMaxRepeat{1.6, 3.6};
 // A storm's quorum is one site, and one more for each this many actuator sites.
-constexpr uint32_t kActuatorSitesPerVote = 200;
+constexpr uint32_t kActuatorSitesPerVote = 100;
 // A lease must cross its hops and then have time for this many losses before it expires.
 constexpr double kToleratedLossCount = 3;
 // 60 s less the margin at the receiver and one sample period.
@@ -99,30 +99,26 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
       subtree.hops_to_holder + (site.actuators.empty() ? subtree.hops_from_owner : 0);
   const double lease_interval_s =
       (kLeaseBudgetS - lease_hop_count * hop_delay_s) / (lease_hop_count + kToleratedLossCount);
-  const double scale = 1 / std::sqrt(std::max<uint32_t>(1, subtree.actuator_site_count));
-  const auto make_intervals = [&](IntervalRule first_repeat, IntervalRule max_repeat) {
-    const double first_repeat_s = first_repeat.compute_s(hop_delay_s) * scale;
-    const double max_repeat_s = max_repeat.compute_s(hop_delay_s);
-    const auto limit = [&](double interval_s) {
-      return convert_to_duration(std::max(compute_min_interval_s(radio, hop_delay_s),
-                                          std::min({interval_s, max_repeat_s, lease_interval_s})));
-    };
-    return NewsIntervals{limit(first_repeat_s / 2), limit(first_repeat_s), limit(max_repeat_s)};
-  };
-  MeshConfig& mesh = site.mesh;
-  mesh.calm_news = make_intervals(kCalmFirstRepeat, kCalmMaxRepeat);
-  mesh.storm_news = radio.sending == RadioSending::kEconomy
-                        ? mesh.calm_news
-                        : make_intervals(kStormFirstRepeat, kStormMaxRepeat);
   // A report that passes through relays has the same 60 s for all its hops.
   const uint32_t report_hop_count = site.actuators.empty() ? lease_hop_count : subtree.hops_from_owner;
-  double report_interval_s = kReportIntervalS / std::clamp<uint32_t>(report_hop_count, 1, 4);
-  if (subtree.actuator_site_count > 0) {
-    report_interval_s =
-        std::min(report_interval_s, kRepeatsPerReport * kStormFirstRepeat.compute_s(hop_delay_s) * scale);
-  }
-  mesh.report_interval =
-      convert_to_duration(std::max(report_interval_s, compute_min_interval_s(radio, hop_delay_s)));
+  const double max_report_s = kReportIntervalS / std::clamp<uint32_t>(report_hop_count, 1, 4);
+  const auto limit = [&](double interval_s, double max_s) {
+    return convert_to_duration(
+        std::max(compute_min_interval_s(radio, hop_delay_s), std::min(interval_s, max_s)));
+  };
+  const auto make_intervals = [&](IntervalRule first_repeat, IntervalRule max_repeat) {
+    const double first_s =
+        first_repeat.compute_s(hop_delay_s) / std::sqrt(std::max<uint32_t>(1, subtree.actuator_site_count));
+    const double max_s = std::min(max_repeat.compute_s(hop_delay_s), lease_interval_s);
+    const double report_s = subtree.actuator_site_count > 0 ? kRepeatsPerReport * first_s : max_report_s;
+    return SendIntervals{
+        .news = {limit(first_s / 2, max_s * 3 / 4), limit(first_s, max_s), limit(max_s, max_s)},
+        .report = limit(report_s, max_report_s)};
+  };
+  MeshConfig& mesh = site.mesh;
+  mesh.calm = make_intervals(kCalmFirstRepeat, kCalmMaxRepeat);
+  mesh.storm = radio.sending == RadioSending::kEconomy ? mesh.calm
+                                                       : make_intervals(kStormFirstRepeat, kStormMaxRepeat);
 }
 
 }  // namespace

@@ -47,6 +47,16 @@ uint64_t fill_targets(uint64_t spare_mlps, std::span<Claim> claims, Limit get_li
   return spare_mlps;
 }
 
+void share_out_offer(uint32_t offer_mlps, std::span<Claim> claims) {
+  for (Claim& claim : claims) {
+    claim.target_mlps = 0;
+  }
+  uint64_t spare_mlps =
+      fill_targets(offer_mlps, claims, [](const Claim& claim) { return claim.demand_mlps; });
+  spare_mlps = fill_targets(spare_mlps, claims, [](const Claim& claim) { return claim.share_mlps; });
+  fill_targets(spare_mlps, claims, [](const Claim& claim) { return add_headroom(claim); });
+}
+
 bool are_grants_close_enough(uint32_t offer_mlps, std::span<const Claim> claims) {
   uint64_t granted_sum_mlps = 0;
   for (const Claim& claim : claims) {
@@ -62,13 +72,16 @@ bool are_grants_close_enough(uint32_t offer_mlps, std::span<const Claim> claims)
 }  // namespace
 
 void allocate_offer(uint32_t offer_mlps, std::span<Claim> claims) {
+  // Most offers have one claim or cover all, and then need no sharing out.
+  uint64_t limit_sum_mlps = 0;
   for (Claim& claim : claims) {
-    claim.target_mlps = 0;
+    const uint64_t limit_mlps = std::max<uint64_t>(claim.share_mlps, add_headroom(claim));
+    claim.target_mlps = std::min<uint64_t>(limit_mlps, offer_mlps);
+    limit_sum_mlps += claim.target_mlps;
   }
-  uint64_t spare_mlps =
-      fill_targets(offer_mlps, claims, [](const Claim& claim) { return claim.demand_mlps; });
-  spare_mlps = fill_targets(spare_mlps, claims, [](const Claim& claim) { return claim.share_mlps; });
-  fill_targets(spare_mlps, claims, [](const Claim& claim) { return add_headroom(claim); });
+  if (limit_sum_mlps > offer_mlps) {
+    share_out_offer(offer_mlps, claims);
+  }
   if (are_grants_close_enough(offer_mlps, claims)) {
     for (Claim& claim : claims) {
       claim.target_mlps = claim.granted_mlps;

@@ -14,12 +14,12 @@ namespace stormmesh {
 class DownstreamNews {
  public:
   // Overwrites every figure, unless a newer frame has been taken already.
-  bool accept(Instant now, Instant built_at, FrameHeader header, const FramePressures& figures) {
-    if (!filter_.accept(now, header)) {
+  bool accept(Instant now, Instant built_at, const ControlFrameReader& frame) {
+    if (!filter_.accept(now, frame.read_header())) {
       return false;
     }
     built_at_ = built_at;
-    figures_ = figures;
+    frame.read_pressures(figures_);
     return true;
   }
 
@@ -42,14 +42,15 @@ class DownstreamNews {
 
   // The figures for the site's children. One that has expired goes on with its age, and is not used.
   FramePressures make_outgoing(Instant now, SiteRole role, Origin own_origin, Pressure own_pressure) const {
-    const Duration held =
-        is_bug_planted("reset_age_at_relay") ? Duration(0) : std::min(now - built_at_, Duration(kUnknownAge));
+    // A received age already has the margin for the clocks before this one.
+    const uint32_t held_ms = is_bug_planted("reset_age_at_relay") ? 0 : encode_age(built_at_, now);
     std::array<Figure, kPressureSlotCount> figures;
     for (size_t slot = 0; slot < figures.size(); ++slot) {
       const FramePressure& figure = figures_[slot];
-      const Duration age = Duration(int64_t{figure.age_ms}) + held;
-      figures[slot] = {figure.age_ms == kUnknownAge ? kUnknownAge : encode_age(age), figure.tag,
-                       figure.pressure, age < kUsableNewsAge};
+      // The maximum keeps kUnknownAge.
+      const FrameAge age_ms =
+          std::max<uint32_t>(figure.age_ms, std::min<uint32_t>(figure.age_ms + held_ms, kSaturatedAge));
+      figures[slot] = {age_ms, figure.tag, figure.pressure, age_ms < kUsableNewsAge.count()};
     }
     add_own_pressure(role, Figure{encode_age(own_origin.sampled_at, now), own_origin.tag, own_pressure, true},
                      figures);

@@ -58,11 +58,11 @@ MeshNode::MeshNode(const SiteConfig& config, Arena& arena, Instant now, uint32_t
       parent_index_(config.parent_index),
       epoch_(epoch),
       site_(config.site),
-      report_interval_(config.mesh.report_interval),
+      report_interval_(config.mesh.calm.report),
       is_idle_(!is_active_),
       inherits_holding_(epoch > 1 && uses_leases_ && takes_leases_),
       inherits_offer_(epoch > 1 && uses_leases_ && sends_news_),
-      news_timer_(config.mesh.calm_news),
+      news_timer_(config.mesh.calm.news),
       holder_(config.share_mlps, LeasePeriods(config.mesh.settling_time), now, inherits_holding_),
       config_(config),
       grantor_(config, arena, now, inherits_offer_) {}
@@ -168,7 +168,9 @@ inline void MeshNode::update_urgency(Instant now) {
   const Urgency urgency = std::max(city_urgency_, now < alert_end_ ? Urgency::kDraining : Urgency::kCalm);
   if (urgency != urgency_) [[unlikely]] {
     urgency_ = urgency;
-    news_timer_.set_intervals(urgency == Urgency::kStorm ? config_.mesh.storm_news : config_.mesh.calm_news);
+    const SendIntervals& intervals = urgency == Urgency::kStorm ? config_.mesh.storm : config_.mesh.calm;
+    news_timer_.set_intervals(intervals.news);
+    report_interval_ = intervals.report;
   }
 }
 
@@ -215,13 +217,12 @@ void MeshNode::handle_frame(Instant now, uint8_t neighbour_index, std::span<cons
 }
 
 inline void MeshNode::handle_news(Instant now, Instant built_at, const ControlFrameReader& frame) {
-  const FrameHeader header = frame.read_header();
   const FrameNews news = frame.read_news();
   if (const std::optional<FrameGrant> grant = frame.find_grant(site_); grant && uses_leases_) {
-    handle_grant(now, header, *grant, {decode_age(news.lease_age_ms, built_at), news.lease_tag});
+    handle_grant(now, frame.read_header(), *grant, {decode_age(news.lease_age_ms, built_at), news.lease_tag});
   }
   const std::optional<SampleTag> previous_inlet_tag = news_.get_inlet_tag();
-  if (!news_.accept(now, built_at, header, news.pressures)) {
+  if (!news_.accept(now, built_at, frame)) {
     return;
   }
   city_urgency_ = news.urgency;
@@ -331,8 +332,8 @@ inline void MeshNode::write_report(Instant now, ControlFrameWriter& writer) {
 inline void MeshNode::write_news(Instant now, ControlFrameWriter& writer) {
   const bool has_grants = is_fresh(grant_origin_.sampled_at, now);
   writer.write_news(
-      {.pressures = news_.make_outgoing(now, role_, {sampled_at_, publication_.tag}, publication_.pressure),
-       .lease_age_ms = encode_age(grant_origin_.sampled_at, now),
+      news_.make_outgoing(now, role_, {sampled_at_, publication_.tag}, publication_.pressure),
+      {.lease_age_ms = encode_age(grant_origin_.sampled_at, now),
        .lease_tag = grant_origin_.tag,
        .urgency = city_urgency_,
        .requests_acknowledgement = has_grants && (grantor_.awaits_acknowledgement() ||

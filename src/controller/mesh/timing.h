@@ -24,13 +24,10 @@ constexpr Duration get_drift_margin(Duration period) { return Duration((period.c
 
 constexpr bool is_fresh(Instant sampled_at, Instant now) { return now < sampled_at + kUsableNewsAge; }
 
-// Adds the margin to an age that is not negative, and saturates.
-constexpr FrameAge encode_age(Duration age) {
-  return std::min<int64_t>((age + get_drift_margin(age)).count(), kSaturatedAge);
-}
-
 constexpr FrameAge encode_age(Instant sampled_at, Instant now) {
-  return sampled_at == kDistantPast ? kUnknownAge : encode_age(std::max(now - sampled_at, Duration(0)));
+  const Duration age = std::clamp(now - sampled_at, Duration(0), Duration(kSaturatedAge));
+  return sampled_at == kDistantPast ? kUnknownAge
+                                    : std::min<int64_t>((age + get_drift_margin(age)).count(), kSaturatedAge);
 }
 
 // `built_at` is the time of receipt less the time that the frame waited.
