@@ -12,6 +12,17 @@ passive run would be exact, but would tie commissioning to a plant and a storm. 
 outfalls, whose costs rank the choices: treatment before any river; a site's own actuators before its bypass; the lowest
 outlet; the shortest pipe. A flow split's whole load is put on the chosen branch, which can only make shares smaller.
 
+"Only smaller" was a real fault. `stormmesh generate --sites 400 --seed 401` kept 4,909 m3 more than `passive` at 24 h, over
+four storms. We had blamed the drain term of the law. Printing each site's plan showed a share of 71 L/s against a dry-weather
+peak of 79 L/s at a trunk gate that can pass 18 m3/s. The site has two gates: one into the 2.1 m trunk, 687 m from the
+regulator, and one into a 0.3 m relief pipe, 377 m from it. The route took the shorter, whose capacity then bounded the shares
+of the whole branch. The branch could drain only on loans. Whenever one lapsed the gate had to close to its share, and it then
+had no reversal left to open again.
+
+A pipe now counts as its length over the square of its height. By itself that took the water left in those four storms from
+14,150 to 7,710 m3, against 9,241 for `passive`. River spill over 24 storms on six generated cities went from 221,156 to
+220,430 m3. Bellinge and Astlingen did not change at all.
+
 A site with more children than its neighbour table holds could be refused, or the extra ones could hang under a sibling.
 The second would make that sibling grant capacity that it does not own. They become roots that keep to their shares.
 

@@ -93,7 +93,7 @@ stopped the next one from draining. Letting only overflows stop it removed a fif
 reach's volume in 2 h most of the rest. Totals over a dozen storms did not move, and we took that to mean no harm. It was wrong: `cloudburst`, which the districts can almost
 hold, went from 1,109 to 7,493 m3, because they were flushed into their regulators during the burst. Both changes now apply
 only once a reach has stopped filling. That is a real trade: over that city's four storms the residue is 12,177 m3 with neither,
-3,370 with both always, and 5,442 as it stands. Next: find why its trunk gate releases a third of its holding while draining.
+3,370 with both always, and 5,442 as it stands. The real cause was its route, and the residue is gone ([commissioning.md](commissioning.md)).
 
 ## Stale news and two branches
 

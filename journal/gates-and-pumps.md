@@ -22,6 +22,22 @@ Figures are for Lindmere's `frontal` storm with an idealised mesh unless stated.
 
 Letting a gate close again at once after a surge, which looked obviously right, was 0.8% worse.
 
+## A regulator that spills inside its deadband
+
+`local` had 90 m3 of dry-weather overflow over Lindmere's six storms. In `cells` one regulator spilled for more than 6 h after the
+rain. Its gate passed 585 L/s of a share of 649, which is inside the deadband of 26%, while its branches drained at their
+shares. Above the crest, both thresholds for opening are now scaled down. Six storms, native plant, m3:
+
+| factor | `local` | its dry-weather overflow | `mesh` |
+| ---: | ---: | ---: | ---: |
+| 1 | 666,784 | 90 | 544,617 |
+| 0.25 | 662,165 | 43 | 544,328 |
+| 0.08; chosen | 653,938 | 0 | not run by itself |
+| 0, from 97% full | 649,861 | 0 | 544,373 |
+
+The mesh gains nothing measurable, so the radios now buy less than we had reported. The last row is better still for `local`,
+but with no threshold sensor noise can command a gate at every decision.
+
 ## Trips
 
 A pump of 0.4 to 0.8 m3/s that starts into a chamber of 15 to 21 m2 lifts it by 0.4 m between two decisions, and the float
@@ -49,6 +65,19 @@ spent. Faults found on the way:
   Such a pump now stops only if the well could take twice the inflow for half an hour.
 - Keeping two starts an hour for the flood level left Bellinge's small wells full. They are now released as the level rises.
 - After a restart the estimate took a running pump's flow for inflow, for five minutes. It now starts as a running mean.
+
+## An outage at the end of a minimum run
+
+P4 lets a pump run ahead of its holding by 150 s of its flow. A minimum run of 120 s, a decision period and the heartbeat
+timeout make 190 s. Stations with two equal pumps have twice the tolerance, so only a lone pump with a small holding exceeds it.
+A standstill before the run earns no credit, so the only remedy in the law is a holding of at least 21% of the pump's flow.
+
+| option | result over 24 storms on six generated cities |
+| --- | --- |
+| With news: raise the demand to that, start only once it is granted, and stop while an outage still fits. Chosen. | `mesh` 220,430 to 221,544 m3 of river spill, which is at the edge of the noise. Lindmere has no lone pump. |
+| The same under the local rule (`local_run_on_s = 70`) | In the city examined, shares are about 3.5% of such a pump's flow, so it waits for the flood level. Water left at the end rose from 83,555 to 134,247 m3, which is 19% of `local`'s river spill. The same bursts still happen, as `safety`. Selectable, and off. |
+| Label such a start `safety`, or withhold heartbeats so that the hardware takes over sooner | Not built. Either moves the same water out of the audit's sight. |
+| A stop time in the start command, enforced by the I/O module | Not built. It is the only full remedy, but it changes the hardware's contract, the command record and both P1 checkers. |
 
 ## Labels
 
