@@ -38,6 +38,7 @@ class Arena {
   template <typename Value>
   Value* reserve(size_t count) {
     static_assert(alignof(Value) <= kArenaAlignment);
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): `Value` may be a pointer.
     return reinterpret_cast<Value*>(reserve_bytes(count * sizeof(Value), alignof(Value)).data());
   }
 
