@@ -38,8 +38,13 @@ was invisible. It now also keeps the last synced key; see [review.md](review.md)
 ## Size
 
 The worst case, a move every 10 s for a week, is 3.9 MB an actuator, or 3 GB for Lindmere's 780. The busiest site logged
-1,853 records in a storm day with the first control law, and 786 with a later one. The rings are sized for 1,440 a day for
-seven days, 547 MB in all.
+1,853 records in a storm day with the first control law, and 786 with a later one. The rings were first sized for 1,440 a day for
+seven days, 547 MB in all, so a gate that moved every 10 s would have stopped after 18 h.
+
+They now hold the worst case, which costs the simulator nothing, since its disks are sparse. Real processes preallocate,
+and 3.5 GB of zeros for every run of a few hours is a real cost. No run can be cut off for longer than it lasts, so the
+worst case is taken over the shorter of a week and the scenario. A sparse file was rejected: a disk that fills later
+would then stop the controller.
 
 A wrong guess: the first sizing forgot that spill readings leave an eighth of the ring to commands. A test that really
 logs for a week found 445 of 10,081 readings skipped. The reserve is now added on top.

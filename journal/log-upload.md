@@ -39,6 +39,8 @@ The second and third were fixed together. The test is unchanged, and 2,000 seeds
 
 ## Frames
 
+These counts are from the first version. [log-speed.md](log-speed.md) has the later ones.
+
 Lindmere, `cells`, 24 h. Each row changes one thing from the first. The record counts differ by up to 4%, because any
 change in the frames changes the channel's draws. Delay is from a record's time to the newest record stored before it, and
 includes the simulator's 300 s between commits.

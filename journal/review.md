@@ -72,8 +72,7 @@ asked of each what it should demand and whether the system meets that.
 
 ## Left as it is
 
-- The historian remembers an order's nonce only in memory. If it restarts between storing an order and answering, the
-  client's retry stores the same order again under a new id.
+- The historian remembered an order's nonce only in memory. That has since been fixed; see [orders.md](orders.md).
 - After every machine loses power at once, the clock resumes 2 s past its last saved value. A disk that delayed that save
   for longer lets the clock repeat an interval, and datagrams captured in it could be replayed once.
 - CSMA backs off in whole slots with a fixed exponent, where the standard uses 320 us periods and raises the exponent.

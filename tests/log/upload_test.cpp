@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "controller/controller.h"
 #include "log/test_network.h"
 #include "log/test_records.h"
 
@@ -197,6 +198,21 @@ TEST(Upload, P2ARefillShowsOverwrittenRecordsAsAGap) {
   ASSERT_TRUE(network.drain_logs(3600));
   EXPECT_EQ(expect_consistent_logs(network), 1);
   EXPECT_GT(network.read_records(1).size(), 512);
+}
+
+TEST(Upload, TheLargestSiteFitsInItsStorageBesideItsHost) {
+  TestNetwork network(make_chain_plan(1));
+  const std::vector<ActuatorConfig> actuators(kMaxActuators);
+  const std::vector<NeighbourConfig> neighbours(kMaxNeighbours);
+  const SiteConfig config{.is_gateway = true,
+                          .totaliser_count = kMaxTotalisers,
+                          .actuators = actuators,
+                          .neighbours = neighbours};
+  ControllerStorage storage;
+  ControllerMemory& memory = storage.reset();
+  SampleFilter filter(config);
+  const Controller controller(config, network.sites[0], filter, memory, Instant(), 1);
+  EXPECT_LE(memory.cold.get_used_size(), ControllerStorage::kColdSize - 512);
 }
 
 NetworkPlan draw_plan(uint64_t seed) {
