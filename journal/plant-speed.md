@@ -79,8 +79,8 @@ pinned to one core, with the AVX2 kernels, and each simulated minute counts its 
 
 | change | alone | evicted |
 | --- | ---: | ---: |
-| eight stages for a conduit instead of five, and five for an orifice instead of three; table offsets are stored a stage before they are loaded; both vectors of a block are unrolled | -11% | -14% |
-| runoff supplied by vector loops in batches; staged kernels for stores and subareas; a vector kernel for each node's first transfers; losses out of the conduit block; link volumes read on demand | -10% | -7% |
+| eight stages for a conduit instead of five, and five for an orifice instead of three; table offsets are stored a stage before they are loaded; both vectors of a block are unrolled | -11 to -14% | the same range |
+| runoff supplied by vector loops in batches; staged kernels for stores and subareas; a vector kernel for each node's first transfers; losses out of the conduit block; link volumes read on demand | -7 to -10% | the same range |
 | each stage prefetches part of the next batch | -5%, +7% | -2%, -9% |
 | depths read in the solver's own order; transfers and depths in parts of 400 nodes; stopped pumps skipped | 0% | -4% |
 | all, against the start | -16% | -29% |
