@@ -24,9 +24,8 @@ struct NameReference {
 enum class RadioAccess : uint8_t { kSlots, kCsma };
 // kPeriodic sends one frame for each sample and never forwards on receipt, which triples the age of news
 // at rain onset. Choose it only to compare; see journal/send-schedule.md.
-// kEconomy keeps the calm rate of news in storms, which saves a fifth of the frames. It is off because it
-// adds 10 s to the p99 age of news and about 1% to spill. Choose it for sites on batteries; see the same
-// entry.
+// kEconomy keeps the calm rate of news in storms, which saves a sixth of the frames. It is off because it
+// adds 10 s to the p99 age of news. Choose it for sites on batteries; see the same entry.
 enum class RadioSending : uint8_t { kUrgency, kPeriodic, kEconomy };
 
 struct RadioSettings {

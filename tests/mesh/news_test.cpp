@@ -139,6 +139,19 @@ TEST_F(NewsP1, StormRaisesTheInletsRateUntilHoursAfterItHasPassed) {
   EXPECT_NEAR(count_frames(kInlet, 5 * kMinuteMs), calm_count, 1);
 }
 
+TEST(EconomySending, KeepsTheCalmRateInAStorm) {
+  const auto count_inlet_frames = [](RadioSending sending, Urgency urgency) {
+    const TestTree tree({{}, {.parent = 0}}, {.sending = sending});
+    TestNetwork network(tree, 1);
+    network.get_site(0).publication.urgency = urgency;
+    network.run_for(5 * kMinuteMs);
+    return network.get_site(0).frame_count;
+  };
+  const uint64_t calm_count = count_inlet_frames(RadioSending::kUrgency, Urgency::kCalm);
+  EXPECT_GT(count_inlet_frames(RadioSending::kUrgency, Urgency::kStorm), calm_count * 3 / 2);
+  EXPECT_EQ(count_inlet_frames(RadioSending::kEconomy, Urgency::kStorm), calm_count);
+}
+
 TEST(StormQuorum, OneSiteOfManyDoesNotDeclareAStormAndTwoDo) {
   std::vector<TestSite> sites{{}};
   for (SiteIndex index = 1; index <= 120; ++index) {

@@ -47,6 +47,11 @@ class LeaseHolder {
     return now < promise_end_ ? std::min(granted_mlps_, holding_.share_mlps) : holding_.share_mlps;
   }
 
+  // Whether the site holds its share and has been granted no less, which leaves nothing to release.
+  bool is_standing() const {
+    return holding_.flow_mlps == holding_.share_mlps && granted_mlps_ >= holding_.share_mlps;
+  }
+
   // Gives up what exceeds both the allowance and `used_mlps`, which bounds the flow until `used_until`.
   void release_unused(Instant now, uint32_t used_mlps, Instant used_until) {
     holding_.lower_to(now, std::max(used_mlps, get_allowance_mlps(now)), std::min(used_until, promise_end_));

@@ -22,7 +22,7 @@ class Mesh {
 
   MeshView get_view(Instant now) const { return node_.make_view(now); }
 
-  // After each cycle's commands. A site other than a root may leave out samples between its decisions.
+  // After each cycle's commands. A site without branches may leave out samples between its decisions.
   void publish(Instant now, Instant sampled_at, const Publication& publication) {
     const bool has_new_pressure = is_in_lease_tree_ && publication.pressure != pressure_;
     if (!is_idle_ || has_new_pressure || publication.urgency != Urgency::kCalm) {

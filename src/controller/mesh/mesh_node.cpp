@@ -32,7 +32,7 @@ struct BranchTotals {
   Instant oldest;  // The oldest sample behind the two.
 };
 
-BranchTotals sum_branches(const Grantor& grantor, Instant now) {
+inline BranchTotals sum_branches(const Grantor& grantor, Instant now) {
   BranchTotals totals{.oldest = now};
   for (const Branch& branch : grantor.get_branches()) {
     totals.demand_mlps += branch.get_demand_mlps(now);
@@ -86,7 +86,7 @@ void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publi
   if (!is_active_) {
     return;
   }
-  if (sends_news_ && (is_root_ || sampled_at_ == kDistantPast) && !is_periodic_) {
+  if ((is_root_ || sampled_at_ == kDistantPast) && sends_news_ && !is_periodic_) {
     news_timer_.start_wave(now);
   }
   sampled_at_ = sampled_at;
@@ -101,7 +101,7 @@ void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publi
   if (inherits_offer_ && grantor_.can_grant(now)) {
     finish_recovery();
   }
-  if (takes_leases_ && uses_leases_ && !is_relay_) {
+  if (takes_leases_ && uses_leases_ && !is_relay_ && (inherits_holding_ || !holder_.is_standing())) {
     release_unused_holding(now);
   }
   if (is_periodic_) {
@@ -299,7 +299,7 @@ inline void MeshNode::issue_grants(Instant now) {
   const FlowSchedule offer_before = grantor_.get_offer();
   grantor_.issue_grants(now, sequence_, offer_mlps, origin.sampled_at);
   note_change(offer_before, grantor_.get_offer());
-  if (is_relay_) {
+  if (is_relay_ && !holder_.is_standing()) {
     const FlowSchedule holding_before = holder_.get_holding();
     holder_.release_unused(now, grantor_.get_offer());
     note_change(holding_before, holder_.get_holding());
