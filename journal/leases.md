@@ -10,7 +10,7 @@ to 7 owners deep. The audit allows no tolerance on the sums.
 
 A holding, an offer and a grantor's count are each a flow until a time, and the share afterwards. There are two
 operations: cover a grant, which lowers the function nowhere, and lower to a ceiling, which raises it nowhere. The proof
-is then one invariant, that the counts never sum above the offer in force, and a branch takes 64 bytes.
+is then one invariant, that the counts never sum above the offer in force, and a branch takes constant space.
 
 | option | verdict |
 | --- | --- |
@@ -66,7 +66,7 @@ River spill plus flooding in m3 over the first 9 h of Lindmere's six storms, one
 | that, with scarce flow split by demand instead of by share | 548,510 |
 | that, with loans up to 2.5 times demand instead of 1.5 | 546,712 |
 | that, with no leases at all | 551,634 |
-| shipped: every third news frame | 549,092 |
+| chosen: every third news frame | 549,092 |
 
 The guess was wrong. Once the regulators' reports are fresh, leases cost nothing measurable: near-identical variants
 differ by about 0.3%, and no leases at all is no better.
