@@ -56,7 +56,8 @@ A grant runs from the sample behind it, so the last row buys speed with older ne
 
 ## Result
 
-Side by side, the cycle with all that is inlined into it took 1.9 and 2.4 s in two builds against 3.7 s, before the idle cycles.
-That is short of a third. What remains is the law's own arithmetic, about 820 instructions in chains of dependent divisions
+Side by side, the cycle with all that is inlined into it took 1.83 s against 4.42 s on a loaded machine, and the new figure
+includes the profile-guided build. Before the idle cycles, two builds took 1.9 and 2.4 s against 3.7 s. That is short of a third.
+What remains is the law's own arithmetic, about 820 instructions in chains of dependent divisions
 and square roots. The next step would be to decide for several sites at once in vector registers, which the simulator could do
 only by running other code than the field unit.

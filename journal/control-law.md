@@ -118,3 +118,6 @@ Shortening a pump's planned run for P4 ([fault-search.md](fault-search.md)) move
 562,386 m3, and the held-out seeds 401 to 405 from 468,362 to 466,984, against 467,094 for the central rule. Both cross their
 targets, but by less than the 0.5% that any small change moves a total, so neither is a real gain. The comparison with a
 perfect radio (463,071 against 468,362, or 1.1%) was made before this change and not repeated.
+
+With the route, the spilling regulator and the pump's loan corrected, and the shorter cycle, three commits gave 559,728, 562,068
+and 560,333 m3 on SWMM. The spread between them is the noise, and the margin on 563,000 is still inside it.
