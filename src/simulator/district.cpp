@@ -65,6 +65,9 @@ void District::add_site(const DistrictSetup& setup, SiteIndex site) {
                         radio_.add_site(site, memory.hot), filters_.emplace_back(*plan.config)};
   const SiteSetup site_setup{plan.config, plan.radio.config, plan.fault_events, setup.order_key,
                              setup.plan.seed};
+  if (is_busy(*plan.config) || !plan.fault_events.empty()) {
+    observed_indices_.push_back(hosts_.size());
+  }
   hosts_.push_back(make_in_arena<SiteHost>(memory.hot, site_setup, parts, memory));
 }
 
@@ -144,12 +147,13 @@ void District::handle_backhaul(size_t index, int64_t now_ms, std::span<const uin
 
 void District::take_snapshot() {
   const int64_t now_ms = plant_.get_time_ms();
-  snapshot_.activities.clear();
+  snapshot_.activities.assign(sites_.size(), SiteActivity::kLocal);
   snapshot_.news_ages_s.clear();
-  for (const auto& host : hosts_) {
-    snapshot_.activities.push_back(get_activity(*host, now_ms));
-    if (host->is_expecting_news()) {
-      snapshot_.news_ages_s.push_back(host->measure_news_age_ms(now_ms) / 1000.0F);
+  for (const uint16_t index : observed_indices_) {
+    const SiteHost& host = *hosts_[index];
+    snapshot_.activities[index] = get_activity(host, now_ms);
+    if (host.is_expecting_news()) {
+      snapshot_.news_ages_s.push_back(host.measure_news_age_ms(now_ms) / 1000.0F);
     }
   }
   snapshot_.frame_count = statistics_.frame_count;

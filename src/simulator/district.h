@@ -120,13 +120,14 @@ class alignas(64) District final : private SiteOutput {
   std::pmr::vector<uint16_t> filtered_first_{sites_.size(), &tables_};  // They have no actuator and no fault.
   std::pmr::vector<uint16_t> inner_first_{sites_.size(), &tables_};     // They are not at the border.
   std::pmr::vector<uint16_t> selected_indices_{sites_.size(), &tables_};
+  std::vector<uint16_t> observed_indices_;  // The others have no news and never stop, which a snapshot knows.
   size_t filtered_count_ = 0;
   size_t inner_count_ = 0;
   SiteStatistics statistics_;
   HostContext context_;
   DistrictRadio radio_;
-  BackhaulQueue backhaul_;
   SiteEvidence<RowBuffer> evidence_;
+  alignas(64) BackhaulQueue backhaul_;  // Another thread polls it.
   DistrictSnapshot snapshot_;
 };
 

@@ -13,6 +13,8 @@ namespace {
 constexpr OrderKey kOrderKey{};
 // From this many threads on, the one that moves the water keeps its cache for that, and sweeps no district.
 constexpr size_t kMinThreadCountToReserveOne = 6;
+// Fetching a few rows from another core costs as much as fetching many.
+constexpr int64_t kEvidencePeriodMs = 120'000;
 // Above this, the hydraulics gain more from all threads than from running beside the frames.
 constexpr size_t kMaxOverlapNodeCount = 8000;
 
@@ -106,6 +108,15 @@ void SimulatedMesh::deliver_replies() {
 }
 
 void SimulatedMesh::collect_outputs() {
+  for (const ArenaPointer<District>& district : districts_) {
+    historian_.receive(plant_.get_time_ms(), district->get_backhaul());
+  }
+  if (plant_.get_time_ms() % kEvidencePeriodMs == 0) {
+    collect_evidence();
+  }
+}
+
+void SimulatedMesh::collect_evidence() {
   const auto write_rows = [&]<typename Row>(RowBuffer<Row>& rows) {
     if (!rows.empty()) {
       std::get<EvidenceWriter<Row>>(evidence_).append(rows);
@@ -113,7 +124,6 @@ void SimulatedMesh::collect_outputs() {
     }
   };
   for (const ArenaPointer<District>& district : districts_) {
-    historian_.receive(plant_.get_time_ms(), district->get_backhaul());
     std::apply([&](auto&... buffers) { (write_rows(buffers), ...); }, district->get_evidence());
   }
 }
@@ -174,6 +184,7 @@ bool SimulatedMesh::is_drained() const {
 }
 
 void SimulatedMesh::finish(RunSummary& summary) {
+  collect_evidence();
   std::apply([](auto&... writers) { (writers.flush(), ...); }, evidence_);
   for (const SiteIndex site : list_undrained_sites(historian_.finish(plant_.get_time_ms()))) {
     summary.undrained_sites.push_back(city_.sites[site].name);

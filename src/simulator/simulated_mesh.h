@@ -39,6 +39,7 @@ class SimulatedMesh {
             districts_.data() + first_districts_[thread_index + 1]};
   }
   void collect_outputs();
+  void collect_evidence();
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
   const SiteHost& get_host(SiteIndex site) const {
     const SiteLocation location = plan_.sites[site].location;
