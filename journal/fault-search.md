@@ -34,6 +34,7 @@ The races mix is a second workload, not a change to the first, so that every see
 | broad seed 8742, 1 of 10,000 | P4: 761 L/s under `local` against a holding of 103 | The plant was reachable for 10 s between two outages, and the controller took over a wide-open gate. The gate was drowned, so its rating showed no flow and the command was labelled as within the holding. The estimate is now believed only in a nearly dry reach. |
 | broad seed 1294, 1 of 10,000 | P4: a pump's accumulated excess | The checker was wrong. It skipped every minute with a falsified sensor, so 26 minutes of standstill did not drain the excess of the cycle before them, and two lawful cycles were added up. A first repair credited every shortfall in such minutes. A reviewer who had not written it confirmed the cause, but showed that it let an excused excess and its shortfall cancel an earlier, unexcused one. As the reviewer proposed, a shortfall now first makes up for the excused excess. |
 | broad seed 9674, 1 of 10,000 | P4: a pump ran 200 s against a holding of 12 L/s | A 50 s plant outage began just before the stop, and the law had planned to use all of the metering tolerance. A run now leaves one heartbeat timeout of it unused, as far as the minimum run allows. Lindmere's six storms on the native plant went from 544,300 to 544,617 m3, which is within the noise. |
+| races seed 20363, 1 of 4,000 | P4: 548 L/s under `mesh` against a holding of 28 | An override ended while the flood level had the gate wide open. The law plans an actuator only from the next decision, but its present setting was commanded under `mesh` at once, and a crash came before the correction. That command is now left out. |
 | broad seed 3557 | a site was not back on the mesh | The test was wrong, see below. |
 
 ## A test that was replaced

@@ -12,6 +12,7 @@ endforeach()
 foreach(seed 243 253 393 610 1267 1294 3557 8742 9674)
   add_test(NAME FaultSearch.BroadRegression${seed} COMMAND fault_search --first-seed ${seed})
 endforeach()
+add_test(NAME FaultSearch.RacesRegression20363 COMMAND fault_search --first-seed 20363 --races)
 
 # With each planted bug, the checker of its promise must fail on one of the seeds that pass above.
 function(add_planted_bug_tests promise)

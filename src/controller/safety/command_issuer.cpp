@@ -10,6 +10,13 @@ namespace {
 // cycle.
 constexpr float kShadowDeadband = 0.05F;
 
+// Whether `command` only puts the present setting under the law's authority. The law plans an actuator from
+// the decision after it has become available, and until then its setting may exceed the holding (P4).
+bool is_adoption(const Command& command, const ActuatorReading& reading) {
+  return command.kind == CommandKind::kSet && command.value == reading.target &&
+         command.reason < Reason::kSafety;
+}
+
 }  // namespace
 
 CommandIssuer::CommandIssuer(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch,
@@ -71,11 +78,16 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
     if (monitor.is_command_pending()) {
       continue;
     }
-    if (const std::optional<Command> command =
-            guard_.vet_request(index, request, basis.sample, basis.sample_age, basis.is_plausible)) {
+    const std::optional<Command> command =
+        guard_.vet_request(index, request, basis.sample, basis.sample_age, basis.is_plausible);
+    const bool has_returned = ((unavailable_ & ~status.unavailable) >> index & 1U) != 0;
+    if (command && has_returned && is_adoption(*command, reading)) {
+      guard_.forget_last_command(index);
+    } else if (command) {
       status.has_commands |= log_command(*command);
     }
   }
+  unavailable_ = status.unavailable;
   return status;
 }
 

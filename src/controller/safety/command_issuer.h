@@ -67,6 +67,7 @@ class CommandIssuer {
   const Uplink& uplink_;
   std::span<Actuator> actuators_;
   Guard guard_;
+  ActuatorMask unavailable_ = 0;  // At the last decision.
   bool may_have_earlier_commands_;
 };
 
