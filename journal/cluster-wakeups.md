@@ -33,6 +33,42 @@ like a slow network, but it would hide a real pause from the controller and make
 With no hop delay there is no slack, and the limits are those of a 0.4 s delay. On a city of 24 sites that cost 1 s of news
 age: p99 16 s against the simulator's 15 s.
 
+## The roofline, and a second round
+
+On 32 idle cores (Zen 3, virtual), `4e84ad9` ran the storm at speed 120 with 0.26% of deadlines missed, on 7.3 busy cores. Each
+sample cost 2.8 datagrams, about 2.2 wake-ups, 102 us in the controllers and 23 us in the plant.
+
+| resource | floor | measured at `a0833ae` | speed that it would allow |
+| --- | --- | --- | ---: |
+| wake-ups | 1 for each sample | 1.58 | |
+| datagrams | 1 sample and 0.17 answers, plus frames | 2.5 | |
+| CPU | 24 us to receive a sample, 21 us to send it | 92 and 25 us beside it; 76 and 23 us on 32 idle cores | 670 on 32 cores |
+| disk, whole storm | 1 sync for each cycle that logs or relays | 776,000 block writes; the disk takes about 30,000 a second | 800 |
+| disk, first 150 s | the same | about 15,000 syncs, of about 3 writes each | about 100 |
+
+The CPU floor is a program of 2,400 processes that only block in `recv`, run beside the cluster on the same 8 cores. So the plant
+is within 20% of its floor, and the controllers within 4 times, frames included. 42% of their time was in user space, with no
+hot function: `clock_gettime` and `malloc` led, because a process wakes with nothing in its caches or TLB.
+
+Each row is a pair of runs side by side on 8 loaded cores: Lindmere, 6 minutes at speed 20, with the logs in memory. The pairs
+drain for different times, so the CPU is divided by the samples or, in the first five rows, the frames. Noise is about 4%.
+
+| change, by itself | controllers' CPU | verdict |
+| --- | ---: | --- |
+| link the controller statically | -16% | kept |
+| only a fixed address, with shared libraries | -4% | dropped |
+| round timers down to a grid of 0.2 s | -11% | kept |
+| a timer slack of 0.15 s instead | -9% | dropped: the grid needs no system call |
+| `SCHED_BATCH`, so that no controller preempts the plant | 0% | dropped |
+| sites that forward no news or grant sleep until their sample | -8%; 2.22 to 1.66 wake-ups | kept |
+| one datagram for all frames of a wake-up, without padding | -3% | kept: it also takes packets off a real network |
+
+Together, on the 32 cores: 102 to 76 us. The controller's own code changed between those two commits too. Late frames fell from
+5,979 to 2,433, and p99 news age stayed at 66 s. The wrong guess was that a quarter fewer wake-ups would save a quarter: a timer
+on the grid is much cheaper than a datagram from another core.
+
+One wake-up a period for every site was rejected on paper. The hop delay is shorter than the period, so news would get older.
+
 ## The first minute
 
 The first Lindmere run missed 35,511 deadlines at 40 times real time, all in its first 10 real seconds. At the first sample
@@ -50,23 +86,11 @@ These were single runs on a loaded machine, so only the last step's result is cl
 
 Its samples go through up to 8 sockets, each with a thread that lives for one period. That needs no lock around the water,
 and took 0.3 to 0.6 of a core at speed 60. Samples are spread over 1.5 s, owners first, so that no queue sees 2,400 at once.
-Only actuator sites answer.
+Only actuator sites answer. cluster-plant-commits.md has its disk, and cluster-sample-bundles.md its network.
 
-What limits many machines is the packet rate of the plant's network path, not its CPU. At speed 60, 50 machines with
-neighbours together missed 0.02% of deadlines. 250 scattered ones missed 1.8%, with the median answer taking 2.0 s instead of
-1.05 s, while the plant used a quarter of a core. The likely cause is that the test network's tunnel batches packets for each
-peer, and consecutive samples then go to different peers. Sending a machine's samples in one datagram would cut the rate, at
-the price of a relay on each machine. It was not built.
-
-The one run on 1,000 machines was planned for speed 30 and made at 40, to fit the machine time that was left. It missed 1.4%
-of deadlines against a target of 1%. Actuator sites, which are served first, answered within 2.55 s at p99. The misses sat at
-the end of the round: 95% of them were on the second half of the machines, whose relay sites are served last. So the round
-probably took nearly the whole 125 ms period to leave the plant's machine, and would fit the 167 ms of speed 30. That was not
-measured. The next things to try are ordering each round by machine, and then one datagram for each machine.
-
-On one machine, 8 cores held speed 60 with 0.016% missed and failed at 90 with 63%. A 32-core machine that other work kept at
-85 to 100% load missed 8.5% at speed 60, even at raised priority. Speed 120 on 32 idle cores was not measured; the CPU time
-suggests that it needs about 8 to 10 busy cores.
+Before the second round, 8 cores held speed 60 with 0.016% missed and failed at 90 with 63%. A 32-core machine that other work
+kept at 85 to 100% load missed 8.5% at speed 60, even at raised priority. A busy hypervisor does the same: with 22% of the cores'
+time withheld, speed 120 missed 2.9% where an idle host had missed 0.06%. That run was not repeated.
 
 ## A real gate moved half as often
 
@@ -79,7 +103,7 @@ period in which the water feels them, and the arrival time decides only expiry a
 With 59% of deadlines missed on a saturated machine, P4 broke 21 times, and it broke again on 50 machines after a partition
 (4 times) and a pause (12 times). In the two cases examined, a gate was closing from a hardware trip under the label `mesh`,
 far above its holding. The control law now labels that move `safety`. After that, a city of 200 sites pinned to one core passed
-the audit with 49%, 91% and 99% of its deadlines missed. The plant also ignores a heartbeat that comes too late to
+the audit with 49%, 91% and 99% of its deadlines missed, and so did Lindmere at speed 600 with 89%. The plant also ignores a heartbeat that comes too late to
 carry a valid command: otherwise a slow controller would keep the hardware from taking over.
 
 The independent check, written later, found the P4 violations of those two 50-machine runs too. It also found what the audit

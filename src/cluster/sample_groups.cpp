@@ -21,6 +21,7 @@ std::vector<SampleGroup> plan_sample_groups(const Layout& layout, std::span<cons
     }
   }
   std::vector<SampleGroup> groups;
+  groups.reserve(sites_by_priority.size());
   for (auto& [priority, sites] : sites_by_priority) {
     groups.push_back({std::get<2>(priority), groups.size() % layout.get_shard_count(), std::move(sites)});
   }
