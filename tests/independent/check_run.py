@@ -5,27 +5,31 @@ It shares no code with the product or its audit. Exit status: 0 no violation, 1 
 """
 
 import argparse
-import math
 import sqlite3
 import sys
 from pathlib import Path
 
+from fault_checks import check_fault_responses
 from findings import Findings
 from format_checks import check_formats
 from grant_checks import check_grants
 from log_checks import check_conservation, check_log
+from order_checks import check_orders
 from run_files import Run
 from safety_checks import check_safety
-from scenario import Fault, Scenario
+from scenario import Scenario
 
 
-def check_run(scenario_path: Path, directories: list[Path], lost_disk_count: int = 0) -> Findings:
+def check_run(scenario_path: Path, directories: list[Path], lost_disk_count: int = 0,
+              orders_path: Path | None = None) -> Findings:
     findings = Findings()
     scenario = Scenario(scenario_path)
-    scenario.faults.append(Fault("disk_loss", 0, math.inf, lost_disk_count))
+    scenario.disk_replacement.site_count = lost_disk_count
     run = Run(directories, findings)
-    for check in (check_formats, check_safety, check_log, check_conservation, check_grants):
+    for check in (check_formats, check_safety, check_log, check_conservation, check_grants,
+                  check_fault_responses):
         check(scenario, run, findings)
+    check_orders(scenario, run, orders_path, findings)
     return findings
 
 
@@ -35,9 +39,13 @@ def main() -> int:
     parser.add_argument("directories", type=Path, nargs="+", help="the run directory of each machine")
     parser.add_argument("--lost-disk-count", type=int, default=0,
                         help="the number of sites that lost a disk other than by a fault in the scenario")
+    parser.add_argument("--orders", type=Path,
+                        help="a CSV file of the orders that operators sent, each with an author of its own: "
+                             "author,action,asset,setting,duration_s,answer")
     arguments = parser.parse_args()
     try:
-        findings = check_run(arguments.scenario, arguments.directories, arguments.lost_disk_count)
+        findings = check_run(arguments.scenario, arguments.directories, arguments.lost_disk_count,
+                             arguments.orders)
     except (OSError, KeyError, ValueError, sqlite3.Error) as error:
         print(f"cannot check the run: {type(error).__name__}: {error}", file=sys.stderr)
         return 2

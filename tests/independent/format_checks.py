@@ -33,7 +33,7 @@ def check_formats(scenario: Scenario, run: Run, findings: Findings) -> None:
         assets = [link.name for link in scenario.sites[command.site].actuators]
         findings.check("format.command", command.asset in assets and 0 <= command.value <= 1
                        and command.reason in COMMAND_REASONS, command)
-    expected_times_ms = list(range(60_000, int(1000 * run.summary["run"]["simulated_s"]) + 1, 60_000))
+    expected_times_ms = list(range(60_000, run.duration_ms + 1, 60_000))
     for site in scenario.sites.values():
         releases = run.releases[site.name]
         times_ms = [release.time_ms for release in releases]

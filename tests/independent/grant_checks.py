@@ -108,12 +108,11 @@ def check_releases(scenario: Scenario, run: Run, site: Site, holdings: list[Leas
 def check_grants(scenario: Scenario, run: Run, findings: Findings) -> None:
     offers = group_by(run.offers, lambda row: row.site)
     branch_holdings = group_by(run.holdings, lambda row: row.site)
-    own_holdings = group_by(run.holdings, lambda row: row.branch)
     for name, site in scenario.sites.items():
         check_holdings(run, site, offers[name] + branch_holdings[name], findings)
-        if own_holdings[name] and not site.actuators:
-            check_relay(run, site, offers[name] + own_holdings[name], findings)
+        if run.own_holdings[name] and not site.actuators:
+            check_relay(run, site, offers[name] + run.own_holdings[name], findings)
         else:
             check_owner(scenario, site, offers[name], findings)
         if site.actuators:
-            check_releases(scenario, run, site, own_holdings[name], findings)
+            check_releases(scenario, run, site, run.own_holdings[name], findings)

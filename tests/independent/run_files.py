@@ -21,7 +21,14 @@ TRACE_HEADERS = {
     "missing_leases": "time_ms,end_ms,site",
 }
 RECORD_QUERY = """SELECT upper(site), epoch, sequence, time_ms, kind, upper(asset), value, volume_ml, reason,
-                         command_sequence, is_raised, gap_last_sequence FROM records"""
+                         command_sequence, is_raised, gap_last_sequence, total_ml, author FROM records"""
+AUTHOR_QUERY = "SELECT author FROM orders ORDER BY order_id"
+DATABASE_QUERIES = {
+    "application_id": "PRAGMA application_id",
+    "integrity": "PRAGMA integrity_check",
+    "conflict_count": "SELECT count(*) FROM conflicts",
+    "held_record_count": "SELECT count(*) FROM held_records",
+}
 
 
 class Actuation(NamedTuple):
@@ -66,6 +73,8 @@ class Record(NamedTuple):
     command_sequence: int
     is_raised: int
     gap_last_sequence: int | None
+    total_ml: int
+    author: str | None
 
 
 def group_by(rows: Iterable[Row], get_key: Callable[[Row], str]) -> dict[str, list[Row]]:
@@ -103,6 +112,10 @@ class Run:
         uri = find_only_file(directories, "historian.sqlite").resolve().as_uri() + "?mode=ro"
         with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
             self.records = [Record(*row) for row in database.execute(RECORD_QUERY)]
+            self.database_facts = {name: database.execute(query).fetchone()[0]
+                                   for name, query in DATABASE_QUERIES.items()}
+            self.order_authors = [row[0] for row in database.execute(AUTHOR_QUERY)]
+        self.duration_ms = int(1000 * self.summary["run"]["simulated_s"])
         self.site_records = group_by(self.records, lambda record: record.site)
         self.commands = {(record.site, record.epoch, record.sequence): record
                          for record in self.records if record.kind == "command"}
@@ -111,10 +124,12 @@ class Run:
                       float(value), float(depth_m), int(age_ms))
             for time_ms, site, epoch, sequence, asset, value, depth_m, age_ms
             in read_trace(directories, "actuations", findings)]
+        self.asset_actuations = group_by(self.actuations, lambda actuation: actuation.asset)
         self.offers = [LeaseChange(int(time_ms), parse_name(site), "", float(flow_lps))
                        for time_ms, site, flow_lps in read_trace(directories, "offers", findings)]
         self.holdings = [LeaseChange(int(time_ms), parse_name(site), parse_name(branch), float(flow_lps))
                          for time_ms, site, branch, flow_lps in read_trace(directories, "holdings", findings)]
+        self.own_holdings = group_by(self.holdings, lambda holding: holding.branch)
         self.releases = group_by(
             (Release(int(time_ms), parse_name(site), float(flow_lps), reason)
              for time_ms, site, flow_lps, reason in read_trace(directories, "releases", findings)),
@@ -125,6 +140,13 @@ class Run:
 
     def get_command(self, actuation: Actuation) -> Record | None:
         return self.commands.get((actuation.site, actuation.epoch, actuation.sequence))
+
+    def find_records(self, site: str, kind: str) -> list[Record]:
+        return [record for record in self.site_records[site] if record.kind == kind]
+
+    def find_releases(self, site: str, start_ms: float, end_ms: float) -> list[Release]:
+        """Returns the minutes that lie wholly inside the interval."""
+        return [release for release in self.releases[site] if start_ms + 60_000 <= release.time_ms <= end_ms]
 
     def has_missing_leases(self, site: str, start_ms: float, end_ms: float) -> bool:
         return any(first_ms <= end_ms and start_ms <= last_ms

@@ -1,15 +1,18 @@
 """P1: the limits that every applied command must keep."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 from findings import Findings
-from run_files import Actuation, Run, group_by
-from scenario import SENSOR_FAULTS, Scenario
+from order_checks import is_locked_out
+from run_files import Actuation, Run
+from scenario import SENSOR_FAULTS, Scenario, Site
 from swmm_model import Link
 
 MAX_SAMPLE_AGE_MS = 10_000
 MAX_DATA_AGE_MS = 60_000
 MIN_CHANGE_INTERVAL_MS = 10_000
+BOOT_DELAY_MS = 20_000
+OPENING_TIMEOUT_MS = 60_000
 HOUR_MS = 3_600_000
 # The dry-run depth is a limit on readings, whose error is this many standard deviations at most.
 NOISE_SIGMA_COUNT = 5
@@ -67,6 +70,9 @@ def check_pump(scenario: Scenario, run: Run, pump: Link, actuations: list[Actuat
         if run.has_hardware_control(actuation.site, previous.time_ms, actuation.time_ms):
             findings.add_note("pump runs and rests not checked, because the hardware interrupted them")
             continue
+        if is_locked_out(run, actuation.site, pump.name, previous.time_ms, actuation.time_ms):
+            findings.add_note("pump runs and rests not checked, because a lockout interrupted them")
+            continue
         duration_s = (actuation.time_ms - previous.time_ms) / 1000
         if is_on:
             findings.check("P1.pump_rest", duration_s >= scenario.get_limit(pump, "pump_min_rest_s"),
@@ -80,10 +86,46 @@ def check_pump(scenario: Scenario, run: Run, pump: Link, actuations: list[Actuat
             findings.check("P1.pump_run", not is_short, previous, actuation)
 
 
+def check_command_preconditions(run: Run, site: str, findings: Findings) -> None:
+    """A site commands nothing just after a reboot, or while it suspects its sensor."""
+    earliest_ms = 0
+    is_sensor_suspect = False
+    for record in run.site_records[site]:
+        if record.kind in ("boot", "gap"):
+            is_sensor_suspect = False
+        if record.kind == "boot" and record.epoch > 1:
+            earliest_ms = record.time_ms + BOOT_DELAY_MS
+        elif (record.kind, record.reason) == ("alarm", "suspect_sensor"):
+            is_sensor_suspect = bool(record.is_raised)
+        elif record.kind == "command":
+            findings.check("P1.boot_delay", record.time_ms >= earliest_ms, record, "earliest", earliest_ms)
+            findings.check("P1.suspect_sensor", not is_sensor_suspect, record)
+
+
+def check_high_levels(run: Run, site: Site, findings: Findings) -> None:
+    """Each gate is fully open within 60 s of a `high_level` alarm, unless the site lost control of it."""
+    alarms = [record for record in run.find_records(site.name, "alarm")
+              if record.reason == "high_level" and record.is_raised]
+    for alarm, gate in product(alarms, (link for link in site.actuators if link.section != "PUMPS")):
+        end_ms = alarm.time_ms + OPENING_TIMEOUT_MS
+        actuations = [row for row in run.asset_actuations[gate.name] if row.time_ms <= end_ms]
+        first_index = max(sum(row.time_ms <= alarm.time_ms for row in actuations) - 1, 0)
+        if any(row.value == 1 for row in actuations[first_index:]) or end_ms > run.duration_ms:
+            findings.check("P1.high_level", True)
+        elif run.has_hardware_control(site.name, alarm.time_ms, end_ms + OPENING_TIMEOUT_MS):
+            findings.add_note("high levels not checked, because the hardware had the gate")
+        else:
+            findings.check("P1.high_level", is_locked_out(run, site.name, gate.name, alarm.time_ms, end_ms),
+                           alarm)
+
+
 def check_safety(scenario: Scenario, run: Run, findings: Findings) -> None:
+    for site in scenario.sites.values():
+        check_command_preconditions(run, site.name, findings)
+        check_high_levels(run, site, findings)
     for actuation in run.actuations:
         check_actuation(scenario, run, actuation, findings)
-    for asset, actuations in group_by(run.actuations, lambda actuation: actuation.asset).items():
+    for asset, actuations in run.asset_actuations.items():
         for first, second in pairwise(actuations):
             findings.check("P1.key_order", (first.epoch, first.sequence) < (second.epoch, second.sequence),
                            first, second)

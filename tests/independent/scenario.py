@@ -13,6 +13,8 @@ DEFAULT_LIMITS = {"pump_starts_per_hour": 6, "pump_min_run_s": 120, "pump_min_re
 DEFAULT_NOISE_M = 0.01
 SENSOR_FAULTS = {"sensor_stuck", "sensor_zero", "sensor_drift", "sensor_spike"}
 DISK_FAULTS = {"disk_loss", "disk_rollback", "log_bit_flip"}
+STOP_FAULTS = {"crash", "power_loss", "pause", "disk_loss", "disk_rollback"}
+PLANT_FAULTS = {"plant_pause", "plant_crash"}
 
 
 @dataclass(frozen=True)
@@ -27,7 +29,7 @@ class Fault:
     """A fault at `site_count` sites.
 
     A `fraction` fault does not name its sites, so `sites` starts empty and takes the first `site_count`
-    sites that need the fault as an explanation.
+    sites that need the fault as an explanation. `known_sites` are those that the scenario alone identifies.
     """
 
     kind: str
@@ -35,6 +37,7 @@ class Fault:
     end_ms: float
     site_count: int
     sites: set[str] = field(default_factory=set)
+    known_sites: frozenset[str] = frozenset()
 
 
 class Scenario:
@@ -55,12 +58,17 @@ class Scenario:
         limits = document.get("limits", {})
         self.limits = DEFAULT_LIMITS | {key: limits[key] for key in DEFAULT_LIMITS if key in limits}
         self.asset_limits = {key.upper(): limits[key] for key in limits if key not in DEFAULT_LIMITS}
+        # Disks lost outside the scenario, at unknown times.
+        self.disk_replacement = Fault("disk_loss", 0, math.inf, 0)
         self.faults = []
         for table in document.get("fault", []):
             names = {name.upper() for name in table.get("sites", [])}
+            if table.get("fraction") == 1:
+                names = set(self.sites)
             self.faults.append(Fault(table["kind"], 1000 * table["start_s"],
                                      1000 * (table["start_s"] + table.get("duration_s", 0)),
-                                     len(names) or math.ceil(table.get("fraction", 0) * len(sites)), names))
+                                     len(names) or math.ceil(table.get("fraction", 0) * len(sites)), names,
+                                     frozenset(names)))
 
     def get_limit(self, link: Link, key: str) -> float:
         return float(self.asset_limits.get(link.name, {}).get(key, self.limits[key]))
@@ -76,7 +84,7 @@ class Scenario:
 
     def attribute_to_fault(self, kinds: set[str], site: str, start_ms: float, end_ms: float) -> bool:
         """Returns whether a fault of `kinds` that overlaps the interval can have affected `site`."""
-        faults = [fault for fault in self.faults
+        faults = [fault for fault in [*self.faults, self.disk_replacement]
                   if fault.kind in kinds and fault.start_ms <= end_ms and start_ms <= fault.end_ms]
         if any(site in fault.sites for fault in faults):
             return True

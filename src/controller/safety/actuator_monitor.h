@@ -17,8 +17,9 @@ class ActuatorMonitor {
     pending_key_ = command.key;
     pending_until_ms_ = command.not_after_ms;
   }
-  // For a command that the previous boot may have sent just before `time_ms`.
-  void expect_unknown_command(int64_t time_ms) { pending_until_ms_ = time_ms + kActionPeriod.count(); }
+  // For a command that the previous boot may have sent just before `time_ms`. The wait is the same
+  // whichever samples are missed meanwhile.
+  void expect_unknown_command(int64_t time_ms) { pending_until_ms_ = time_ms + kBootDelay.count() - 1; }
 
   bool is_command_pending() const { return pending_until_ms_ != kNeverMs; }
   bool is_unknown_command_pending() const { return is_command_pending() && pending_key_ == RecordKey{}; }
@@ -50,6 +51,8 @@ class ActuatorMonitor {
   bool is_stuck() const { return stall_count_ >= kMaxStallCount; }
 
  private:
+  // One period for the previous boot's last command to expire, and one between changes.
+  static constexpr Duration kBootDelay = 2 * kActionPeriod;
   static constexpr float kTolerance = 0.01F;
   // Samples without movement toward the target. A drive starts within one.
   static constexpr uint32_t kMaxStallCount = 4;
