@@ -43,7 +43,7 @@ class FrameStore {
     return *std::construct_at(storage, value);
   }
 
-  // Every frame that arrives before `time_ms` has been delivered, at every listener.
+  // Every frame stored so far that arrives before `time_ms` has been delivered, at every listener.
   void release_before(int64_t time_ms) { released_ms_ = time_ms; }
 
  private:

@@ -77,6 +77,21 @@ TEST(FrameStore, KeepsAPayloadUntilItsArrivalAndThenReusesItsBytes) {
   EXPECT_LT(addresses.size(), 2 * kFlightMs);
 }
 
+// After a stall of the network, a process reads many frames at once whose arrival times have passed.
+TEST(FrameStore, KeepsLateFramesUntilTheNextRelease) {
+  constexpr int64_t kFrameCount = 200;
+  FrameStore store;
+  store.release_before(60'000);
+  std::vector<FrameView> frames;
+  for (int64_t slot_ms = 0; slot_ms < kFrameCount; ++slot_ms) {
+    const std::vector<uint8_t> payload(kMaxPayloadSize, slot_ms);
+    frames.push_back(store.copy_frame({slot_ms, slot_ms + 500, payload}));
+  }
+  for (const FrameView& frame : frames) {
+    ASSERT_EQ(std::ranges::count(frame.payload, frame.slot_ms), kMaxPayloadSize) << frame.slot_ms;
+  }
+}
+
 TEST(AgeHistogram, PercentilesRoundUpAndNeverExceedTheMaximum) {
   AgeHistogram histogram;
   EXPECT_EQ(histogram.compute_percentile_s(0.99), 0);
