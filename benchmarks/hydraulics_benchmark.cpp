@@ -18,7 +18,8 @@ void time_run(const City& city, native::InstructionSet instruction_set, size_t t
   constexpr const char* kNames[] = {"SSE2", "AVX2", "AVX-512"};
   WorkerPool pool(thread_count);
   const auto start = std::chrono::steady_clock::now();
-  const auto hydraulics = make_native_hydraulics(city, {.instruction_set = instruction_set, .min_links_per_thread = 1});
+  const auto hydraulics =
+      make_native_hydraulics(city, {.instruction_set = instruction_set, .min_links_per_thread = 1});
   hydraulics->warm_up(&pool);
   for (auto left_ms = static_cast<int64_t>(city.model.options.duration_s * 1000); left_ms > 0;
        left_ms -= Hydraulics::kStepMs) {
@@ -33,7 +34,8 @@ void time_run(const City& city, native::InstructionSet instruction_set, size_t t
 }  // namespace
 }  // namespace stormmesh
 
-// Without thread counts, it times each instruction set on one thread. It uses every thread, however small the city.
+// Without thread counts, it times each instruction set on one thread. It uses every thread, however small the
+// city.
 int main(int argument_count, char** arguments) {
   using namespace stormmesh;
   if (argument_count < 2) {

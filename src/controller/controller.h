@@ -16,6 +16,7 @@
 #include "controller/mesh/mesh.h"
 #include "controller/platform.h"
 #include "controller/sample_filter.h"
+#include "protocol/control_frame.h"
 #include "protocol/frame_size.h"
 
 namespace stormmesh {
@@ -42,7 +43,7 @@ class Controller {
 
   // `waited` is the time since the sender built the frame, pauses included.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited) {
-    if (!payload.empty() && (payload[0] & kUplinkFlag) != 0) {
+    if (!payload.empty() && (payload[0] & kUplinkFrameBit) != 0) {
       uplink_.handle_frame(now, neighbour_index, payload, waited);
       filter_.limit_idle_range(uplink_.get_next_cycle_ms());
     } else {
@@ -72,9 +73,6 @@ class Controller {
   const EventLog& get_log() const { return log_; }
 
  private:
-  // In a payload's first byte.
-  static constexpr uint8_t kUplinkFlag = 0x80;
-
   static int64_t get_wall_offset_ms(const Sample& sample) { return sample.wall_time_ms - sample.time_ms; }
 
   bool has_only_new_depth(const Sample& sample) const {
@@ -110,6 +108,6 @@ class Controller {
 };
 
 // So that it fits the RAM of a small Cortex-M4.
-static_assert(sizeof(Controller) < size_t{32} * 1024);
+static_assert(sizeof(Controller) + sizeof(SampleFilter) + sizeof(ControllerStorage) < size_t{32} * 1024);
 
 }  // namespace stormmesh

@@ -32,8 +32,8 @@ struct WaterLedger {
   bool operator==(const WaterLedger&) const = default;
 };
 
-// The depth at each node, as a view of the back end's own array. Both spans are fixed when the back end is built,
-// so a loop that runs in every period can look its indices up once.
+// The depth at each node, as a view of the back end's own array. Both spans are fixed when the back end is
+// built, so a loop that runs in every period can look its indices up once.
 struct NodeDepths {
   std::span<const float> values_m;    // In the back end's order, perhaps with padding.
   std::span<const uint32_t> indices;  // By node, into `values_m`.

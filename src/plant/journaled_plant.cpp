@@ -77,6 +77,7 @@ void JournaledPlant::write_checkpoint() {
   commit();
   const std::vector<std::byte> state = plant_.save_state();
   if (!state.empty()) {
+    const std::lock_guard file_lock(file_mutex_);
     file_.replace_frames(state);
   }
 }

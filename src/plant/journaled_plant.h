@@ -18,6 +18,9 @@ namespace stormmesh {
 
 class JournaledPlant {
  public:
+  // Between a host's calls of write_checkpoint(). It bounds the journal that a restarted plant replays.
+  static constexpr int64_t kCheckpointPeriodMs = 1'800'000;
+
   // `plant` is newly constructed and outlives this object. Resumes it from `file` if that exists, and
   // otherwise warms it up and creates the file. Throws std::runtime_error for a file that is damaged
   // before its last commit.
@@ -30,7 +33,7 @@ class JournaledPlant {
   void record_synced_key(SiteIndex site, RecordKey key);
   void advance();
 
-  // Makes every input so far durable with one write and one sync. Safe beside the calls that take a site.
+  // Makes every input so far durable with one write and one sync. Safe beside any other call.
   void commit();
 
   // Commits, and replaces the journal by the plant's state, which bounds the time to resume. Rows

@@ -18,13 +18,14 @@ class IncomingLink {
       : loss_(link.mean_loss, config.burst_ms),
         seed_(mix_bits(config.seed) + link_index),
         neighbour_index_(link.neighbour_index),
-        address_mask_(link.address_mask), listener_(link.listener) {}
+        address_mask_(link.address_mask),
+        listener_(link.listener) {}
 
   // Returns the sender's index among the neighbours of the listener's controller, or kNoNeighbour if the
   // frame is meant for other sites or is lost. `payload` is not empty.
   uint8_t carry(int64_t slot_ms, std::span<const uint8_t> payload) {
-    const bool is_addressed = (payload[0] & address_mask_) != 0 &&
-                              ((payload[0] & kUplinkFrameBit) == 0 || is_uplink_frame_for(payload, listener_));
+    const bool is_addressed = (payload[0] & address_mask_) != 0 && ((payload[0] & kUplinkFrameBit) == 0 ||
+                                                                    is_uplink_frame_for(payload, listener_));
     return is_addressed && !loss_.is_lost(slot_ms, seed_) ? neighbour_index_ : kNoNeighbour;
   }
 

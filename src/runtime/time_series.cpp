@@ -34,7 +34,8 @@ void transfer_frame(Archive& archive, Frame& frame) {
   archive.transfer(frame.mesh.max_news_age_s);
 }
 
-TimeSeriesFrame capture_frame(int64_t time_ms, std::span<const uint32_t> actuator_links, const Hydraulics& hydraulics) {
+TimeSeriesFrame capture_frame(int64_t time_ms, std::span<const uint32_t> actuator_links,
+                              const Hydraulics& hydraulics) {
   TimeSeriesFrame frame{.time_ms = time_ms,
                         .rain_mm_per_h = hydraulics.get_mean_rain_mm_per_h(),
                         .ledger = hydraulics.compute_ledger()};
@@ -51,7 +52,8 @@ TimeSeriesFrame capture_frame(int64_t time_ms, std::span<const uint32_t> actuato
   const std::span<const float> settings = hydraulics.get_link_settings();
   frame.actuator_settings.reserve(actuator_links.size());
   for (const uint32_t link : actuator_links) {
-    frame.actuator_settings.push_back(std::lround(TimeSeriesFrame::kFullSetting * std::clamp(settings[link], 0.0F, 1.0F)));
+    frame.actuator_settings.push_back(
+        std::lround(TimeSeriesFrame::kFullSetting * std::clamp(settings[link], 0.0F, 1.0F)));
   }
   return frame;
 }

@@ -8,8 +8,6 @@
 namespace stormmesh {
 namespace {
 
-constexpr int64_t kCheckpointPeriodMs = 1'800'000;
-
 std::filesystem::path get_journal_path(const RunOptions& options) {
   return options.output_directory / kStateDirectoryName / "plant.journal";
 }
@@ -64,7 +62,7 @@ void SimulatedPlant::record(MeshSnapshot mesh) {
   recorder_.record(*plant_, std::move(mesh));
   if (is_finished()) {
     recorder_.flush();
-  } else if (journal_ && time_ms_ % kCheckpointPeriodMs == 0) {
+  } else if (journal_ && time_ms_ % JournaledPlant::kCheckpointPeriodMs == 0) {
     journal_->write_checkpoint();
   }
 }

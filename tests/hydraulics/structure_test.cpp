@@ -44,8 +44,7 @@ TEST_P(RatingTest, PassesTheFlowOfItsEquation) {
   sewer.get_hydraulics().drive_link(sewer.get_link_index("L"), rating.setting, kAtOnce);
   sewer.run_until(15);
   EXPECT_NEAR(sewer.measure_flow_m3s("L"), rating.expected_m3s, 0.002 * std::abs(rating.expected_m3s));
-  EXPECT_NEAR(sewer.get_volume_m3("L"), 20 * rating.expected_m3s,
-              0.04 * std::abs(rating.expected_m3s));
+  EXPECT_NEAR(sewer.get_volume_m3("L"), 20 * rating.expected_m3s, 0.04 * std::abs(rating.expected_m3s));
 }
 
 INSTANTIATE_TEST_SUITE_P(

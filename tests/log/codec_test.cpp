@@ -149,7 +149,12 @@ TEST(Codec, TheLongestItemFitsAfterTheLongestHeader) {
   std::array<uint8_t, kMaxPayloadSize> payload{};
   constexpr uint32_t kIndex = 0xF0000000;
   LinkFrameWriter writer({1, 1, UINT32_MAX, kIndex, kIndex + kMaxSpoolCapacity}, payload);
-  EXPECT_TRUE(writer.add_item({kIndex + kMaxSpoolCapacity - 1, ItemBuffer{}}));
+  ASSERT_TRUE(writer.add_item({kIndex + kMaxSpoolCapacity - 1, ItemBuffer{}}));
+  EXPECT_EQ(writer.get_frame().size(), kMaxPayloadSize);
+  const std::optional<LinkItem> item = LinkFrameReader(writer.get_frame()).read_item();
+  ASSERT_TRUE(item);
+  EXPECT_EQ(item->index, kIndex + kMaxSpoolCapacity - 1);
+  EXPECT_EQ(item->bytes.size(), kMaxItemSize);
 }
 
 TEST(Codec, ALinkFrameIsAddressedToThePolledAndTheAcknowledgedSites) {

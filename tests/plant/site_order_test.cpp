@@ -35,7 +35,8 @@ class SiteOrderTest : public PlantFixture {
     ordered_plant.sample_sites(0, kSiteOrder.size());
     for (uint32_t position = 0; position < kSiteOrder.size(); ++position) {
       const Sample expected = plant->read_sample(kSiteOrder[position]);
-      ASSERT_EQ(list_fields(ordered_plant.get_sample_at(position)), list_fields(expected)) << expected.time_ms;
+      ASSERT_EQ(list_fields(ordered_plant.get_sample_at(position)), list_fields(expected))
+          << expected.time_ms;
       ASSERT_EQ(ordered_plant.get_totaliser_sums_ml()[position],
                 std::reduce(expected.totalisers_ml.begin(), expected.totalisers_ml.end()));
     }

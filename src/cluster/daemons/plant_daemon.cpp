@@ -13,8 +13,6 @@ namespace stormmesh::cluster {
 namespace {
 
 constexpr int64_t kPeriodMs = kSamplePeriod.count();
-// Bounds the journal that a restarted plant replays.
-constexpr int64_t kCheckpointPeriodMs = 1'800'000;
 
 class PlantDaemon {
  public:
@@ -82,7 +80,8 @@ class PlantDaemon {
     context_.advance_commit_id = committer_.get_next_commit_id();
     committer_.poll_commit(context_.advance_commit_id);
     record_period();
-    if (is_disk_responsive && context_.plant->get_time_ms() >= checkpoint_ms_ + kCheckpointPeriodMs) {
+    if (is_disk_responsive &&
+        context_.plant->get_time_ms() >= checkpoint_ms_ + JournaledPlant::kCheckpointPeriodMs) {
       checkpoint_ms_ = context_.plant->get_time_ms();
       recorder_.sync();
       context_.journal.write_checkpoint();

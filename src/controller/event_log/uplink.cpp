@@ -55,9 +55,11 @@ struct alignas(kArenaAlignment) Uplink::State {
   // A minute passes between two uses of this state, so it has left the cache. Asking for the lines that
   // nearly every use reads overlaps their misses.
   [[gnu::always_inline]] void prefetch() const {
-    prefetch_lines(this, 7);
+    constexpr size_t kStateLineCount = 7;
+    constexpr size_t kReceiverLineCount = 3;
+    prefetch_lines(this, kStateLineCount);
     prefetch_lines(&spool.get_disk(), 1);
-    prefetch_lines(link.get_receivers().data(), 3);
+    prefetch_lines(link.get_receivers().data(), kReceiverLineCount);
   }
 
   const SiteConfig& config;

@@ -43,8 +43,10 @@ Conduits::Conduits(const Model& model, const Sections& sections, const Layout& l
       layout_(layout),
       kernels_(kernels),
       sections_(sections),
-      blocks_(layout.first_orifice_slot / kLaneCount), losses_(blocks_.size()),
-partition_(layout.partition_links(model, blocks_.size(), [](size_t block) { return block * kLaneCount; })) {
+      blocks_(layout.first_orifice_slot / kLaneCount),
+      losses_(blocks_.size()),
+      partition_(
+          layout.partition_links(model, blocks_.size(), [](size_t block) { return block * kLaneCount; })) {
   for (uint32_t slot = 0; slot < layout.first_orifice_slot; ++slot) {
     // A spare lane repeats the block's first conduit, shut, so that its arithmetic stays finite.
     const uint32_t link = layout.link_by_slot[slot];

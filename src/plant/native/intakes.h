@@ -23,7 +23,8 @@ class Intakes {
 
   // Applies the time series and the withdrawals. Returns the step's steady inflows by store, which it has
   // counted and which the caller must add.
-  [[nodiscard]] std::span<const int64_t> begin_step(int64_t time_ms, int64_t step_ms, const SliceRunner& runner);
+  [[nodiscard]] std::span<const int64_t> begin_step(int64_t time_ms, int64_t step_ms,
+                                                    const SliceRunner& runner);
 
   int64_t get_added_ml() const { return totals_.added_ml; }
   int64_t get_withdrawn_ml() const { return totals_.withdrawn_ml; }

@@ -20,8 +20,9 @@ struct Layout {
   size_t get_slot_count() const { return link_by_slot.size(); }
   // Of `link_count` links of one kind, by the model's first node of each, in the slots get_slot(index).
   Partition partition_links(const Model& model, size_t link_count, const auto& get_slot) const {
-    return {get_store_count(), link_count,
-            [&](size_t index) { return store_by_node[model.links[link_by_slot[get_slot(index)]].from_node]; }};
+    return {get_store_count(), link_count, [&](size_t index) {
+              return store_by_node[model.links[link_by_slot[get_slot(index)]].from_node];
+            }};
   }
 
   std::vector<uint32_t> store_by_node;

@@ -40,7 +40,9 @@ class Solver final : public Hydraulics {
   std::span<const float> get_link_settings() const override { return settings_.get_settings(); }
   std::span<const int64_t> get_node_outflows_ml() const override { return discharges_.get_outflows_ml(); }
   std::span<const uint32_t> get_discharging_nodes() const override { return discharges_.get_nodes(); }
-  int64_t get_link_volume_ml(uint32_t link) const override { return transfers_.get_total_ml(layout_.slot_by_link[link]); }
+  int64_t get_link_volume_ml(uint32_t link) const override {
+    return transfers_.get_total_ml(layout_.slot_by_link[link]);
+  }
   float get_mean_rain_mm_per_h() const override { return mean_rain_.compute_mm_per_h(time_ms_ / 1000.0); }
 
   WaterLedger compute_ledger() const override;

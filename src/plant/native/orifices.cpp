@@ -22,7 +22,9 @@ Orifices::Orifices(const Model& model, const Sections& sections, const Layout& l
     : layout_(layout),
       kernels_(kernels),
       blocks_((layout.first_structure_slot - layout.first_orifice_slot) / kLaneCount),
-partition_(layout.partition_links(model, blocks_.size(), [&](size_t block) { return layout.first_orifice_slot + block * kLaneCount; })) {
+      partition_(layout.partition_links(model, blocks_.size(), [&](size_t block) {
+        return layout.first_orifice_slot + block * kLaneCount;
+      })) {
   for (size_t index = 0; index < blocks_.size() * kLaneCount; ++index) {
     OrificeBlock& block = blocks_[index / kLaneCount];
     const size_t lane = index % kLaneCount;

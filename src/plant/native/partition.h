@@ -10,8 +10,8 @@
 
 namespace stormmesh::native {
 
-// Divides items that each belong to a store as a Slice divides the blocks of stores. A thread then reads in one
-// phase mostly what it wrote in the other.
+// Divides items that each belong to a store as a Slice divides the blocks of stores. A thread then reads in
+// one phase mostly what it wrote in the other.
 class Partition {
  public:
   Partition() = default;

@@ -68,7 +68,8 @@ void Runoff::drain_surfaces(Slice slice, const Weather& weather) {
     for (size_t index = begin; index < end; ++index) {
       supply_water(index, weather);
     }
-    kernels_.update_subareas(&subareas_[begin * kSubareaCount], (end - begin) * kSubareaCount, kForcingIntervalS);
+    kernels_.update_subareas(&subareas_[begin * kSubareaCount], (end - begin) * kSubareaCount,
+                             kForcingIntervalS);
     for (size_t index = begin; index < end; ++index) {
       sum_outflows(index);
     }

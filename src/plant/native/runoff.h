@@ -40,7 +40,8 @@ class Runoff {
   struct alignas(64) Group {
     std::array<uint32_t, kLaneCount> gauges;  // kNoIndex for none.
     LaneValues per_areas;
-    std::array<LaneValues, kSubareaCount> outlet_areas_m2;  // Each area, less the part that is routed internally.
+    std::array<LaneValues, kSubareaCount>
+        outlet_areas_m2;  // Each area, less the part that is routed internally.
     // The depth of run-on for each depth of runoff from a sub-area. kPervious drains to kImpervious.
     std::array<LaneValues, kSubareaCount> routing_ratios;
   };

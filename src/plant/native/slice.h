@@ -16,7 +16,9 @@ struct Slice {
   size_t get_begin(size_t item_count) const { return item_count * index / count; }
   size_t get_end(size_t item_count) const { return item_count * (index + 1) / count; }
   // One of `part_count` consecutive parts that together cover this slice.
-  Slice get_part(size_t part, size_t part_count) const { return {index * part_count + part, count * part_count}; }
+  Slice get_part(size_t part, size_t part_count) const {
+    return {index * part_count + part, count * part_count};
+  }
 };
 
 // Runs a phase in `slice_count` slices, each on its own thread of `pool`, and waits for all.

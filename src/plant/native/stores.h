@@ -41,11 +41,11 @@ class Stores {
 
   // Makes the current volumes the previous ones, from which the signals are predicted.
   void begin_step() { volumes_m3_.swap(previous_volumes_m3_); }
-  // Derives the slice's depths from its volumes, except in the stores that have left their segment. It appends
-  // those to `stale_stores`, ascending.
+  // Derives the slice's depths from its volumes, except in the stores that have left their segment. It
+  // appends those to `stale_stores`, ascending.
   void update_depths(Slice slice, std::vector<uint32_t>& stale_stores);
-  // Refreshes and removes each of `stale_stores`, but for those that are negative or over their capacity. These
-  // need refresh_depth() once they are in range.
+  // Refreshes and removes each of `stale_stores`, but for those that are negative or over their capacity.
+  // These need refresh_depth() once they are in range.
   void refresh_depths(std::vector<uint32_t>& stale_stores);
   void refresh_depth(uint32_t store);
 

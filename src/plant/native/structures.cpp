@@ -52,8 +52,10 @@ Structures::Structures(const Model& model, const Layout& layout, const Stores& s
                            static_cast<float>(crest_m - model.nodes[link.to_node].invert_m),
                            get_flow_range(model, link)});
   }
-  pump_partition_ = layout.partition_links(model, pumps_.size(), [&](size_t index) { return pumps_[index].slot; });
-  regulator_partition_ = layout.partition_links(model, regulators_.size(), [&](size_t index) { return regulators_[index].slot; });
+  pump_partition_ =
+      layout.partition_links(model, pumps_.size(), [&](size_t index) { return pumps_[index].slot; });
+  regulator_partition_ = layout.partition_links(model, regulators_.size(),
+                                                [&](size_t index) { return regulators_[index].slot; });
 }
 
 void Structures::add_pump(uint32_t slot, uint32_t link_index) {

@@ -13,7 +13,7 @@ Transfers::Transfers(const Layout& layout, Stores& stores, const Kernels& kernel
       kernels_(kernels),
       slots_by_store_(layout.get_store_count()),
       entering_slots_(stores.get_volumes_ml().size(), get_idle_slot()),
-leaving_slots_(entering_slots_),
+      leaving_slots_(entering_slots_),
       flows_m3s_(layout.get_slot_count()),
       from_transfers_ml_(layout.get_slot_count() + 1),
       to_transfers_ml_(layout.get_slot_count() + 1),
@@ -45,9 +45,9 @@ leaving_slots_(entering_slots_),
 }
 
 LinkArrays Transfers::get_arrays(int64_t step_ms) {
-  return {layout_.from_stores.data(), layout_.to_stores.data(),          stores_.get_signals(),
-          flows_m3s_.data(),          from_transfers_ml_.data(),         to_transfers_ml_.data(),
-          middle_volumes_ml_.data(), totals_ml_.data(),  static_cast<float>(step_ms * 1000)};
+  return {layout_.from_stores.data(), layout_.to_stores.data(),  stores_.get_signals(),
+          flows_m3s_.data(),          from_transfers_ml_.data(), to_transfers_ml_.data(),
+          middle_volumes_ml_.data(),  totals_ml_.data(),         static_cast<float>(step_ms * 1000)};
 }
 
 int64_t Transfers::sum_middle_volumes_ml() const {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <fstream>
 #include <map>
+#include <numeric>
 #include <utility>
 
 #include "city/unit_conversions.h"
@@ -39,7 +39,7 @@ class SwmmHydraulics final : public Hydraulics {
         units_(get_unit_scales(model_.options.flow_units)),
         drivable_links_(std::move(drivable_links)),
         depths_m_(model_.nodes.size()),
- depth_indices_(model_.nodes.size()),
+        depth_indices_(model_.nodes.size()),
         outflows_ml_(model_.nodes.size()),
         settings_(model_.links.size()) {
     std::iota(depth_indices_.begin(), depth_indices_.end(), 0);
@@ -85,7 +85,9 @@ class SwmmHydraulics final : public Hydraulics {
   std::span<const float> get_link_settings() const override { return settings_; }
   std::span<const int64_t> get_node_outflows_ml() const override { return outflows_ml_; }
   std::span<const uint32_t> get_discharging_nodes() const override { return discharging_nodes_; }
-  int64_t get_link_volume_ml(uint32_t link) const override { return convert_to_ml(link_flows_[link].volume_m3); }
+  int64_t get_link_volume_ml(uint32_t link) const override {
+    return convert_to_ml(link_flows_[link].volume_m3);
+  }
 
   WaterLedger compute_ledger() const override {
     WaterLedger ledger{.inflow_ml = convert_to_ml(inflow_.volume_m3),

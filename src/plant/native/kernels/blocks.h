@@ -88,7 +88,7 @@ struct alignas(64) ConduitBlock {
   float min_flow_m3s[kLaneCount];
   float max_flow_m3s[kLaneCount];
   int32_t flags[kLaneCount];
-  int32_t first_rows[kLaneCount];                 // Of the shape, in each table.
+  int32_t first_rows[kLaneCount];  // Of the shape, in each table.
 };
 
 // Each is as ConduitBlock::friction_gain. Most blocks have no losses, and their LossBlock is never read.
@@ -142,10 +142,11 @@ struct LinkArrays {
   int64_t* to_transfers_ml;
   int64_t* middle_volumes_ml;
   int64_t* totals_ml;  // The sum of the transfers. Conduits keep none.
-  float ml_per_m3s;  // The step's length in microseconds.
+  float ml_per_m3s;    // The step's length in microseconds.
 };
 
-// By store, what a step adds to it. Most stores have one link in and one out, so this is most of the transfers.
+// By store, what a step adds to it. Most stores have one link in and one out, so this is most of the
+// transfers.
 struct StoreInflows {
   const int64_t* intakes_ml;
   const uint32_t* entering_slots;

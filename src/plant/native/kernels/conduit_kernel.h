@@ -87,7 +87,8 @@ void locate_in_table(ConduitLanes lanes, Floats fraction, TablePosition& result)
 
 inline void locate_flow(ConduitLanes lanes, Floats flow, ConduitStep& step) {
   const Floats flow_root = sqrt(sqrt(abs(flow)));
-  locate_in_table<1>(lanes, flow_root * lanes.get(&ConduitBlock::critical_table_scale), step.critical_position);
+  locate_in_table<1>(lanes, flow_root * lanes.get(&ConduitBlock::critical_table_scale),
+                     step.critical_position);
   locate_in_table<1>(lanes, flow_root * lanes.get(&ConduitBlock::normal_table_scale), step.normal_position);
 }
 
@@ -131,18 +132,21 @@ inline ConduitEnds apply_free_fall(ConduitLanes lanes, const EndLevels& levels, 
           .fall_filling = (from_filling - from_level) + (to_filling - to_level)};
 }
 
-inline Floats get_middle_filling(const ConduitEnds& ends) { return 0.5F * (ends.from_filling + ends.to_filling); }
+inline Floats get_middle_filling(const ConduitEnds& ends) {
+  return 0.5F * (ends.from_filling + ends.to_filling);
+}
 
 inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTables& shapes, Floats filling,
                                       const TablePosition& position) {
   const FloatTriples low = gather_triples(&shapes.sections[0].mean_width, position.offsets);
   const FloatTriples high = gather_triples(&shapes.sections[1].mean_width, position.offsets);
-  return {min(filling, 1) * position.interpolate(low.first, high.first), position.interpolate(low.second, high.second),
+  return {min(filling, 1) * position.interpolate(low.first, high.first),
+          position.interpolate(low.second, high.second),
           position.interpolate(low.third, high.third) * lanes.get(&ConduitBlock::full_celerity_mps)};
 }
 
-inline MomentumTerms compute_momentum_terms(ConduitLanes lanes, const ConduitTables& tables, const ConduitStep& step,
-                                            Floats flow) {
+inline MomentumTerms compute_momentum_terms(ConduitLanes lanes, const ConduitTables& tables,
+                                            const ConduitStep& step, Floats flow) {
   const ConduitEnds& ends = step.ends;
   const WettedSection& entry = step.entry;
   const WettedSection& middle = step.middle;
@@ -208,8 +212,8 @@ inline FlowDemand limit_flow(ConduitLanes lanes, const EndLevels& levels, const 
 
 // The millilitres that the middle store draws from the two ends, on its way to the volume that the middle
 // section implies. It returns at most half of what it holds.
-inline Floats compute_middle_draw_ml(ConduitLanes lanes, const EndLevels& levels, const ConduitEnds& ends, const WettedSection& middle,
-                                     const LinkArrays& links) {
+inline Floats compute_middle_draw_ml(ConduitLanes lanes, const EndLevels& levels, const ConduitEnds& ends,
+                                     const WettedSection& middle, const LinkArrays& links) {
   const Floats filling_sum = ends.from_filling + ends.to_filling;
   const Floats volume_ml =
       filling_sum > 2 * kMinFilling ? lanes.get(&ConduitBlock::middle_volume_ml) * middle.area : 0;
@@ -267,7 +271,8 @@ inline void store_transfers(size_t slot, LongPair transfer, Floats draw_ml, Floa
         step.demand = limit_flow(lanes, step.levels, step.ends, step.momentum, step.forward_limit);
       },
       [&](ConduitLanes lanes, ConduitStep& step) {
-        store_transfers(lanes.slot, commit_flows(lanes, step.demand, links), step.draw_ml, step.ends.to_share, links);
+        store_transfers(lanes.slot, commit_flows(lanes, step.demand, links), step.draw_ml, step.ends.to_share,
+                        links);
       });
 }
 

@@ -11,8 +11,8 @@ namespace stormmesh::native {
 // SSE2, unless the whole build targets more.
 namespace baseline = STORMMESH_SIMD_NAMESPACE;
 
-const Kernels kSse2Kernels{baseline::update_conduits, baseline::update_orifices, baseline::add_inflows, baseline::update_stores,
-                           baseline::update_subareas};
+const Kernels kSse2Kernels{baseline::update_conduits, baseline::update_orifices, baseline::add_inflows,
+                           baseline::update_stores, baseline::update_subareas};
 
 InstructionSet detect_instruction_set() {
   if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512dq") &&

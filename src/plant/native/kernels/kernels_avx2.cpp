@@ -6,7 +6,7 @@
 
 namespace stormmesh::native {
 
-const Kernels kAvx2Kernels{avx2::update_conduits, avx2::update_orifices, avx2::add_inflows, avx2::update_stores,
-                           avx2::update_subareas};
+const Kernels kAvx2Kernels{avx2::update_conduits, avx2::update_orifices, avx2::add_inflows,
+                           avx2::update_stores, avx2::update_subareas};
 
 }  // namespace stormmesh::native

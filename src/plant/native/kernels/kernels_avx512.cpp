@@ -6,7 +6,7 @@
 
 namespace stormmesh::native {
 
-const Kernels kAvx512Kernels{avx512::update_conduits, avx512::update_orifices, avx512::add_inflows, avx512::update_stores,
-                             avx512::update_subareas};
+const Kernels kAvx512Kernels{avx512::update_conduits, avx512::update_orifices, avx512::add_inflows,
+                             avx512::update_stores, avx512::update_subareas};
 
 }  // namespace stormmesh::native

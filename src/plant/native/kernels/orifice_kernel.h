@@ -59,7 +59,9 @@ inline FlowDemand compute_orifice_demand(OrificeLanes lanes, const OrificeHeads&
   run_stages<OrificeStep>(
       blocks, block_count, first_slot,
       [&](OrificeLanes lanes, OrificeStep& step) { step.heads = read_heads(lanes, links); },
-      [&](OrificeLanes /*lanes*/, OrificeStep& step) { step.logarithm = begin_power(step.heads.free_fraction); },
+      [&](OrificeLanes /*lanes*/, OrificeStep& step) {
+        step.logarithm = begin_power(step.heads.free_fraction);
+      },
       [&](OrificeLanes /*lanes*/, OrificeStep& step) {
         step.villemonte_factor = finish_power(step.heads.free_fraction, step.logarithm, 0.385F);
       },
@@ -70,7 +72,7 @@ inline FlowDemand compute_orifice_demand(OrificeLanes lanes, const OrificeHeads&
         const LongPair transfer = commit_flows(lanes, step.demand, links);
         store_longs(links.from_transfers_ml + lanes.slot, transfer);
         store_longs(links.to_transfers_ml + lanes.slot, transfer);
-store_longs(links.totals_ml + lanes.slot, load_longs(links.totals_ml + lanes.slot) + transfer);
+        store_longs(links.totals_ml + lanes.slot, load_longs(links.totals_ml + lanes.slot) + transfer);
       });
 }
 

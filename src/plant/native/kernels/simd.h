@@ -260,6 +260,8 @@ inline Floats finish_power(Floats base, Floats logarithm, float exponent) {
   return base > kMinPowerBase ? compute_exp2(exponent * logarithm) : 0;
 }
 
-inline Floats compute_power(Floats base, float exponent) { return finish_power(base, begin_power(base), exponent); }
+inline Floats compute_power(Floats base, float exponent) {
+  return finish_power(base, begin_power(base), exponent);
+}
 
 }  // namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE

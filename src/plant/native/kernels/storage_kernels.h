@@ -5,7 +5,8 @@
 
 namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE {
 
-inline void add_inflows(int64_t* volumes_ml, StoreInflows inflows, LinkArrays links, size_t begin, size_t end) {
+inline void add_inflows(int64_t* volumes_ml, StoreInflows inflows, LinkArrays links, size_t begin,
+                        size_t end) {
 #pragma GCC unroll 2
   for (size_t index = begin; index < end; index += kWidth / 2) {
     store(volumes_ml + index, load<Longs>(volumes_ml + index) + load<Longs>(inflows.intakes_ml + index) +
@@ -27,7 +28,8 @@ inline uint32_t find_store_area(StoreLanes lanes, const StoreArrays& stores, Sto
   const Floats low_area = lanes.get(&StoreBlock::low_area_m2);
   store(stores.volumes_m3 + lanes.slot, volume);
   step.excess_m3 = volume - lanes.get(&StoreBlock::low_volume_m3);
-  step.area_m2 = sqrt(max(low_area * low_area + 2 * lanes.get(&StoreBlock::area_slope_m) * step.excess_m3, 1e-6F));
+  step.area_m2 =
+      sqrt(max(low_area * low_area + 2 * lanes.get(&StoreBlock::area_slope_m) * step.excess_m3, 1e-6F));
   const uint32_t below_high_bits = get_sign_bits(volume - lanes.get(&StoreBlock::high_volume_m3));
   return get_sign_bits(step.excess_m3) | (below_high_bits ^ ((1U << kWidth) - 1));
 }
