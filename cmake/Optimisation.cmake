@@ -9,8 +9,9 @@ function(optimise_from_profile)
       target_link_options(stormmesh_${layer} INTERFACE -fprofile-generate)
     elseif(STORMMESH_PROFILE STREQUAL use)
       # Code that the training run does not reach, such as that for faults, is still optimised for speed.
+      # The loops here are a few iterations long, so the options that duplicate them only cost code size.
       target_compile_options(stormmesh_${layer} PRIVATE -flto -fprofile-use -fprofile-partial-training
-                             -Wno-missing-profile)
+                             -Wno-missing-profile -fno-tree-vectorize -fno-unroll-loops -fno-peel-loops -fno-tracer)
       target_link_options(stormmesh_${layer} INTERFACE -flto=auto)
     endif()
   endforeach()

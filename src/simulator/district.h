@@ -63,7 +63,8 @@ class alignas(64) District final : private SiteOutput {
   void start_period();
   // Runs every site through the first window, and those with no neighbour elsewhere through the second.
   void run_windows(const WindowPair& windows);
-  // Call when every district has finished run_windows(). Runs the other sites through the second.
+  // Call when this district and its neighbours have finished run_windows(). Runs the other sites through the
+  // second.
   void run_border_sites(const WindowPair& windows);
 
   void handle_backhaul(size_t index, int64_t now_ms, std::span<const uint8_t> message);

@@ -11,23 +11,13 @@ namespace {
 
 // Simulated operators and sites are in one process, so their key need not be secret.
 constexpr OrderKey kOrderKey{};
-// From this many threads on, the one that moves the water keeps its cache for that, and sweeps no district.
-constexpr size_t kMinThreadCountToReserveOne = 6;
 // Fetching a few rows from another core costs as much as fetching many.
 constexpr int64_t kEvidencePeriodMs = 120'000;
-// Above this, the hydraulics gain more from all threads than from running beside the frames.
-constexpr size_t kMaxOverlapNodeCount = 8000;
 
-// Returns the first district of each thread, and then `district_count`.
-std::vector<size_t> divide_districts(size_t district_count, size_t thread_count, bool overlaps_water) {
-  const bool reserves_thread = overlaps_water && thread_count >= kMinThreadCountToReserveOne;
-  std::vector<size_t> first_districts(reserves_thread ? 1 : 0);
-  const size_t share_count = std::min(thread_count - first_districts.size(), district_count);
-  for (size_t share = 0; share < share_count; ++share) {
-    first_districts.push_back(district_count * share / share_count);
+void run_border_sites(std::span<District* const> districts, const WindowPair& windows) {
+  for (District* district : districts) {
+    district->run_border_sites(windows);
   }
-  first_districts.resize(thread_count + 1, district_count);
-  return first_districts;
 }
 
 }  // namespace
@@ -42,21 +32,39 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
       pool_(pool),
       plan_(city, commissioning, schedule),
       memory_(plan_),
-      // Under faults, a command can leave a site at any time.
-      overlaps_water_(pool.get_thread_count() > 1 && plan_.get_district_count() > 1 &&
-                      schedule.get_events().empty() && city.model.nodes.size() <= kMaxOverlapNodeCount),
-      first_districts_(
-          divide_districts(plan_.get_district_count(), pool.get_thread_count(), overlaps_water_)),
       historian_(city, run_directory, schedule, kOrderKey, pool.get_thread_count() > 1),
       evidence_(run_directory, run_directory, run_directory, run_directory) {
   for (size_t district = 0; district < plan_.get_district_count(); ++district) {
     districts_.push_back(make_in_arena<District>(
         memory_.get_district_arena(), DistrictSetup{plan_, plant, memory_, borders_, kOrderKey}, district));
   }
+  plan_shares();
 }
 
-void SimulatedMesh::run_on_threads(const std::function<void(size_t)>& task) const {
-  districts_.size() == 1 ? task(0) : pool_.run_on_each_thread(task);
+void SimulatedMesh::plan_shares() {
+  const size_t share_count = std::min(pool_.get_thread_count(), districts_.size());
+  shares_.resize(pool_.get_thread_count());
+  for (size_t index = 0; index < share_count; ++index) {
+    Share& share = shares_[index];
+    const size_t begin = districts_.size() * index / share_count;
+    const size_t end = districts_.size() * (index + 1) / share_count;
+    for (size_t district = begin; district < end; ++district) {
+      share.turns.push_back({districts_[district].get()});
+    }
+    for (size_t district = begin; district < end; ++district) {
+      const auto [first, last] = plan_.find_neighbour_range(district);
+      (first >= begin && last < end ? share.turns[last - begin].ready_districts : share.waiting_districts)
+          .push_back(districts_[district].get());
+    }
+  }
+}
+
+void SimulatedMesh::visit_shares(const std::function<void(const Share&)>& visit) const {
+  if (districts_.size() == 1) {
+    visit(shares_.front());
+  } else {
+    pool_.run_on_each_thread([&](size_t thread_index) { visit(shares_[thread_index]); });
+  }
 }
 
 void SimulatedMesh::run_period() {
@@ -70,34 +78,19 @@ void SimulatedMesh::run_period() {
     run_windows(windows, time_ms == start_ms);
   }
   collect_outputs();
-  if (!overlaps_water_) {
-    plant_.move_water(&pool_);
-  }
 }
 
 void SimulatedMesh::run_windows(const WindowPair& windows, bool starts_period) {
-  const auto visit_districts = [this](const auto& visit) {
-    run_on_threads([&](size_t thread_index) { std::ranges::for_each(get_share(thread_index), visit); });
-  };
-  if (starts_period && overlaps_water_) {
-    visit_districts(&District::start_period);
-    run_on_threads([&](size_t thread_index) {
-      if (thread_index == 0) {
-        plant_.move_water(nullptr);
-      }
-      for (const ArenaPointer<District>& district : get_share(thread_index)) {
-        district->run_windows(windows);
-      }
-    });
-  } else {
-    visit_districts([&](const ArenaPointer<District>& district) {
+  visit_shares([&](const Share& share) {
+    for (const Turn& turn : share.turns) {
       if (starts_period) {
-        district->start_period();
+        turn.district->start_period();
       }
-      district->run_windows(windows);
-    });
-  }
-  visit_districts([&](const ArenaPointer<District>& district) { district->run_border_sites(windows); });
+      turn.district->run_windows(windows);
+      run_border_sites(turn.ready_districts, windows);
+    }
+  });
+  visit_shares([&](const Share& share) { run_border_sites(share.waiting_districts, windows); });
 }
 
 void SimulatedMesh::deliver_replies() {
@@ -129,8 +122,9 @@ void SimulatedMesh::collect_evidence() {
 }
 
 MeshSnapshot SimulatedMesh::take_snapshot() const {
-  run_on_threads(
-      [&](size_t thread_index) { std::ranges::for_each(get_share(thread_index), &District::take_snapshot); });
+  visit_shares([](const Share& share) {
+    std::ranges::for_each(share.turns, &District::take_snapshot, &Turn::district);
+  });
   MeshSnapshot snapshot;
   snapshot.site_activities.resize(plan_.sites.size());
   std::vector<float> news_ages_s;

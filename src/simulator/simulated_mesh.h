@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <span>
 #include <vector>
 
 #include "audit/evidence_file.h"
@@ -19,7 +18,7 @@ class SimulatedMesh {
   SimulatedMesh(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule,
                 const std::filesystem::path& run_directory, SimulatedPlant& plant, WorkerPool& pool);
 
-  // Runs the sample period that starts at the plant's time, and moves the water through it.
+  // Runs the sample period that starts at the plant's time.
   void run_period();
 
   MeshSnapshot take_snapshot() const;
@@ -31,13 +30,20 @@ class SimulatedMesh {
   void finish(RunSummary& summary);
 
  private:
+  struct Turn {
+    District* district = nullptr;
+    std::vector<District*> ready_districts;  // The last of their neighbours has now had its turn.
+  };
+  // The districts of one thread.
+  struct Share {
+    std::vector<Turn> turns;
+    std::vector<District*> waiting_districts;  // They have a neighbour on another thread.
+  };
+
+  void plan_shares();
+  void visit_shares(const std::function<void(const Share&)>& visit) const;
   void deliver_replies();
   void run_windows(const WindowPair& windows, bool starts_period);
-  void run_on_threads(const std::function<void(size_t)>& task) const;
-  std::span<const ArenaPointer<District>> get_share(size_t thread_index) const {
-    return {districts_.data() + first_districts_[thread_index],
-            districts_.data() + first_districts_[thread_index + 1]};
-  }
   void collect_outputs();
   void collect_evidence();
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
@@ -55,8 +61,7 @@ class SimulatedMesh {
   SiteMemory memory_;
   Borders borders_;
   std::vector<ArenaPointer<District>> districts_;
-  bool overlaps_water_;                  // The first thread moves it while the others exchange frames.
-  std::vector<size_t> first_districts_;  // Of each thread, and then the number of districts.
+  std::vector<Share> shares_;  // By thread.
   SimulatedHistorian historian_;
   SiteEvidence<EvidenceWriter> evidence_;
 };

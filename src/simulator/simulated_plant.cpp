@@ -28,7 +28,6 @@ SimulatedPlant::SimulatedPlant(std::unique_ptr<Plant> plant, const City& city, c
   } else {
     plant_->warm_up(&pool);
   }
-  is_finished_ = plant_->is_finished();
   apply_faults();
 }
 
@@ -46,14 +45,10 @@ void SimulatedPlant::record_synced_key(SiteIndex site, RecordKey key) {
   journal_ ? journal_->record_synced_key(site, key) : plant_->record_synced_key(site, key);
 }
 
-void SimulatedPlant::move_water(WorkerPool* pool) {
+void SimulatedPlant::advance(WorkerPool& pool) {
   if (!is_finished()) {
-    journal_ ? journal_->advance() : plant_->advance(pool);
+    journal_ ? journal_->advance() : plant_->advance(&pool);
   }
-}
-
-void SimulatedPlant::start_period() {
-  is_finished_ = plant_->is_finished();
   time_ms_ += kSamplePeriod.count();
   apply_faults();
 }

@@ -23,11 +23,11 @@ class SimulatedPlant {
   const Plant& get_plant() const { return *plant_; }
   // Continues after the storm's end, when the water stands still and the logs drain.
   int64_t get_time_ms() const { return time_ms_; }
-  bool is_finished() const { return is_finished_; }
+  bool is_finished() const { return plant_->is_finished(); }
   bool is_reachable() const { return is_reachable_; }
 
   // As in Plant. The functions that take a site or a position may run concurrently for different sites. The
-  // spans are valid until start_period().
+  // spans are valid until advance().
   void sample_sites(uint32_t begin, uint32_t end) { plant_->sample_sites(begin, end); }
   std::span<const float> get_depth_readings_m() const { return plant_->get_depth_readings_m(); }
   std::span<const int64_t> get_totaliser_sums_ml() const { return plant_->get_totaliser_sums_ml(); }
@@ -47,11 +47,8 @@ class SimulatedPlant {
   void record_synced_key(SiteIndex site, RecordKey key);
   RecordKey get_synced_key(SiteIndex site) const { return plant_->get_synced_key(site); }
 
-  // Moves the water to the end of the period, after its last command. The time, the two flags, boot counts
-  // and synced keys may be used meanwhile, and are those of this period until start_period(). `pool` may be
-  // null.
-  void move_water(WorkerPool* pool);
-  void start_period();
+  // Moves the water to the end of the period, after its last command, and starts the next.
+  void advance(WorkerPool& pool);
 
   bool is_frame_due() const { return recorder_.is_frame_due(time_ms_); }
   // Call before the first period and after each, up to the one that ends the storm.
@@ -68,7 +65,6 @@ class SimulatedPlant {
   PlantRecorder recorder_;
   std::span<const FaultEvent> pending_events_;
   int64_t time_ms_ = 0;
-  bool is_finished_ = false;
   bool is_reachable_ = true;
 };
 

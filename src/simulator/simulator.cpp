@@ -43,7 +43,7 @@ RunSummary run_closed_loop(const City& city, const RunOptions& options, std::uni
   SimulatedMesh mesh(city, commissioning, schedule, options.output_directory, plant, pool);
   const auto run_period = [&] {
     mesh.run_period();
-    plant.start_period();
+    plant.advance(pool);
     progress.update(plant.get_time_ms());
   };
 

@@ -7,7 +7,7 @@ namespace stormmesh {
 namespace {
 
 // A district's state stays in the level 2 cache from its samples to its last window.
-constexpr size_t kMeanDistrictSize = 160;
+constexpr size_t kMeanDistrictSize = 75;
 // The work of a busy site, where that of another is 1.
 constexpr size_t kBusySiteWeight = 10;
 // Shorter windows have too little work to repay the exchange between districts.
@@ -74,6 +74,17 @@ SweepPlan::SweepPlan(const City& city, const Commissioning& commissioning, const
       sites[site].location = {static_cast<uint16_t>(district), index++};
     }
   }
+}
+
+std::pair<size_t, size_t> SweepPlan::find_neighbour_range(size_t district) const {
+  std::pair range(district, district);
+  for (const SiteIndex site : get_district_sites(district)) {
+    for (const RadioLink& link : sites[site].radio.links) {
+      const size_t other = sites[link.neighbour].location.district;
+      range = {std::min(range.first, other), std::max(range.second, other)};
+    }
+  }
+  return range;
 }
 
 }  // namespace stormmesh

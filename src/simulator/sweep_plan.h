@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "city/commissioning/commissioning.h"
@@ -39,6 +40,8 @@ struct SweepPlan {
   std::span<const SiteIndex> get_district_sites(size_t district) const {
     return {order.data() + first_positions[district], order.data() + first_positions[district + 1]};
   }
+  // The lowest and the highest index among the district and those that it has links to.
+  std::pair<size_t, size_t> find_neighbour_range(size_t district) const;
 
   uint64_t seed;
   std::vector<SiteIndex> order;
