@@ -63,6 +63,22 @@ asked of each what it should demand and whether the system meets that.
 | Tiny nodes | A sudden 5 m of tailwater on a dry chain became a ramp from a full one. The journal put the swing down to the forced 2.5 s step. At the step that the plant chooses it also swings: by 2.6 m after 10 minutes, 0.5 m after 30 and 4 cm after an hour, with no flooding. | **The change did hide a weakness:** a slowly damped wave in chains of surcharged 30 cm conduits. It is not fixed. The sudden case is back as a test, which requires 2 cm and 0.3% of the flow after 2 hours. |
 | A sanity check of holdings | The history does not say which it was. The likeliest is the lease tests' check that a gate stays within its holding, which allowed a sixteenth more at all times. Without that allowance 13 tests fail, because a site acknowledges a cut once it is within a sixteenth of it. | Intended, and inside P4's 15%, but wider than needed. The allowance now lasts one decision and a sixteenth of a stroke after a cut, and is otherwise zero. All pass. |
 
+## Tests and checkers changed during the speed work
+
+The changes to fault tests and checkers from `4e84ad9` to `d2117a3` were read by someone who made none of them, except the
+audit's own rewrite, whose evidence is in `audit-speed.md`. No limit or seed of the fault search, and no line of the spin
+model, changed.
+
+| change | verdict |
+| --- | --- |
+| The random lease test drew a storm in a third of its loads, where it had drawn one in 70%. | A lighter workload, from a new third level of urgency. Restored, and it passes. |
+| The radio's tests lost half duplex, and a site's own frames in its peak airtime. | `SiteHost::transmit` still does both, but no test is aimed at that line. A gap in the tests. |
+| The lease tracer skips renewals and converts times late. | It writes the same rows, and has new tests for a renewal after expiry and a change of the clock's rate. Accepted. |
+| The independent check excuses a pump's run or rest that a lockout overlaps. | A lockout stops the pump outside the trace, and ranks above equipment protection. The audit still checks the true timers. Accepted. |
+| It skips the outcome rule for latches, and on real processes tolerates four rules about timely reactions. | The trace has no latches. The four rules are new and hold strictly in the simulator. Accepted. |
+| Races seed 20363 failed P4 after an override ended. | Fixed in the controller and kept as a regression. The override's label, which part 4 does not meter, lasts one more decision. Accepted. |
+| Tests of the send schedule expect other frame counts. | They follow a new schedule, and check no promise less strictly. Accepted. |
+
 ## Design
 
 - No include points to a later layer. Of the 40 largest repeated runs of six lines, those in `src` match by shape alone.
