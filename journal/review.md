@@ -72,7 +72,7 @@ model, changed.
 | change | verdict |
 | --- | --- |
 | The random lease test drew a storm in a third of its loads, where it had drawn one in 70%. | A lighter workload, from a new third level of urgency. Restored, and it passes. |
-| The radio's tests lost half duplex, and a site's own frames in its peak airtime. | `SiteHost::transmit` still does both, but no test is aimed at that line. A gap in the tests. |
+| The radio's tests lost half duplex, and a site's own frames in its peak airtime. | `SiteHost::transmit` still does both, but no test was aimed at that line. `site_host_test.cpp` now covers both. |
 | The lease tracer skips renewals and converts times late. | It writes the same rows, and has new tests for a renewal after expiry and a change of the clock's rate. Accepted. |
 | The independent check excuses a pump's run or rest that a lockout overlaps. | A lockout stops the pump outside the trace, and ranks above equipment protection. The audit still checks the true timers. Accepted. |
 | It skips the outcome rule for latches, and on real processes tolerates four rules about timely reactions. | The trace has no latches. The four rules are new and hold strictly in the simulator. Accepted. |
