@@ -58,8 +58,7 @@ class alignas(64) District final : private SiteOutput {
   District(const District&) = delete;
   District& operator=(const District&) = delete;
 
-  // Call when every district has reached the plant's time. Boots the sites that need it, and samples all. In
-  // a run without faults, no other call uses the plant.
+  // Call when every district has reached the plant's time. Boots the sites that need it, and samples all.
   void start_period();
   // Runs every site through the first window, and those with no neighbour elsewhere through the second.
   void run_windows(const WindowPair& windows);
