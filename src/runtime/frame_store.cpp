@@ -2,17 +2,17 @@
 
 namespace stormmesh {
 
+// Taking the first free block leaves unused those that only a burst has needed, and keeps the rest in the
+// cache.
 void FrameStore::start_block() {
-  if (!blocks_.empty()) {
+  if (block_ != nullptr) {
     // A frame that was stored after its arrival time is delivered only by the next release.
-    blocks_.back().last_arrival_ms = std::max(last_arrival_ms_, released_ms_);
+    block_->last_arrival_ms = std::max(last_arrival_ms_, released_ms_);
   }
-  if (!blocks_.empty() && blocks_.front().last_arrival_ms < released_ms_) {
-    blocks_.splice(blocks_.end(), blocks_, blocks_.begin());
-  } else {
-    blocks_.emplace_back();
-  }
-  free_bytes_ = blocks_.back().bytes;
+  const auto free_block = std::ranges::find_if(
+      blocks_, [this](const Block& block) { return block.last_arrival_ms < released_ms_; });
+  block_ = free_block == blocks_.end() ? &blocks_.emplace_back() : &*free_block;
+  free_bytes_ = block_->bytes;
 }
 
 }  // namespace stormmesh

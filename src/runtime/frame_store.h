@@ -66,10 +66,11 @@ class FrameStore {
   }
   void start_block();
 
-  std::span<uint8_t> free_bytes_;  // Of the last block.
+  Block* block_ = nullptr;  // The one being filled.
+  std::span<uint8_t> free_bytes_;
   int64_t last_arrival_ms_ = 0;
   int64_t released_ms_ = 0;
-  std::pmr::list<Block> blocks_;  // Oldest first.
+  std::pmr::list<Block> blocks_;
 };
 
 }  // namespace stormmesh
