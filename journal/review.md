@@ -86,6 +86,29 @@ model, changed.
   sync. They now share `support/file.h`.
 - Both hosts defined the drain timeout, and two unit conversions were defined twice. Two accessors had no caller.
 
+## The design after the speed work
+
+Someone who wrote none of it read the changes since `4e84ad9` to the controller's cycle, mesh and log, the site host, the
+simulator, the historian, the plant's devices, the daemons and the checkers of P1, P2 and P4. The hydraulic kernels and the
+launcher were only linted and tested.
+
+**One bug, fixed.** `FrameStore` reused a block once the last arrival time in it had been released. A real process can store a
+frame whose arrival time has passed already, so after a network stall a burst of more than the store's size, 2 kB at a
+quiet site, overwrote payloads and list nodes that the inbox still held. No sanitizer can see that, because the memory stays
+allocated, and it was found by reading. `FrameStore.KeepsLateFramesUntilTheNextRelease` fails without the fix. A block now
+also waits for a release later than the one in force when it was filled.
+
+| question | method | result |
+| --- | --- | --- |
+| Does the largest legal site exhaust `ControllerStorage`? | 32 branches, 8 gates, 1,024 totalisers, at a gateway; now a test | No: 3,760 of 5,120 hot bytes and 11,880 of 13,312 cold ones. The assertion of 32 KiB had stopped counting the arenas, and so could not fail. It counts them now. |
+| Data races | ThreadSanitizer: 800 generated sites for 1 h and 4 h and Lindmere's `faults` for 3 h, on 8 threads; 40 real processes for 1 h | No report. The build needs `-Wno-tsan`, no `-static` and no `target_clones`, whose resolver runs before the sanitizer has started. |
+| Can an idle range hide a sample that matters to P1? | reading | No. The range ends at the next decision and below `max_depth_m`. An alarm, an implausible reading, a pending command, a moving or released actuator, a moved totaliser and a clock jump each force a cycle. The guard's steady range ends at the flood reading and at a running pump's dry level. |
+| 32-bit times | reading | Instants have 64 bits. Only periods, a frame's flight time and the index of a 10 s window have 32. |
+| Is the rewritten check of P4 weaker? | both versions, side by side | No. The times checked, the look-back and both excess counters are the same. It also rejects a release of NaN, and its shortcut applies only where both counters are and stay zero. |
+| The test of the longest link header, changed after it failed | arithmetic | Accepted. The address bits took two bytes, so an offset of 65,535 no longer fits. No spool was ever longer than 16,384, and commissioning now caps it at 16,383, which the test uses. The test now also requires exactly 106 bytes and decodes the item. |
+| Stored and sent formats | the diff | The database, the spool's slots, the plant's journal and state, the state files and both radio frames changed, and each has a new version. |
+| Dependencies, duplicates and dead code | scripts over the whole tree | No include points to a later layer. The checkpoint period and the uplink bit were each defined twice. The other repeated runs of six lines in `src` match by shape alone. A few short accessors are called only by tests. |
+
 ## Left as it is
 
 - The historian remembered an order's nonce only in memory. That has since been fixed; see [orders.md](orders.md).

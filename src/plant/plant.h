@@ -2,8 +2,7 @@
 //
 // A host repeats: read_sample() for each site; record_heartbeat() and apply_command() as controllers
 // send them; advance(). The calls that take a site or a position may run concurrently for different sites,
-// and their order across sites changes nothing. Boot counts and synced keys may also be used during
-// advance(). Every other call needs exclusive access.
+// and their order across sites changes nothing. Every other call needs exclusive access.
 //
 // The plant applies the scenario's sensor_* and actuator_stuck faults itself.
 #pragma once
