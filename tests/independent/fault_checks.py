@@ -23,6 +23,9 @@ def check_hardware_takeover(run: Run, site: Site, fault: Fault, findings: Findin
     """The hardware has the actuators from 60 s after the last heartbeat, which may be a cycle late."""
     start_ms = fault.start_ms + DECISION_PERIOD_MS + HEARTBEAT_TIMEOUT_MS
     for release in run.find_releases(site.name, start_ms, fault.end_ms):
+        if release.reason == "override" and run.has_lost_records(site.name):
+            findings.add_note("minutes under a lockout whose record may have been lost with a disk")
+            continue
         findings.check("P1.hardware_takeover", release.reason == "hardware" or any(
             is_locked_out(run, site.name, link.name, fault.start_ms, release.time_ms)
             for link in site.actuators), release, fault.kind)
@@ -31,8 +34,7 @@ def check_hardware_takeover(run: Run, site: Site, fault: Fault, findings: Findin
 def check_loan_expiry(scenario: Scenario, run: Run, site: Site, fault: Fault, findings: Findings) -> None:
     """Without grants, a site holds at most its share, with which its first boot starts."""
     holdings = run.own_holdings[site.name]
-    response_s = max(scenario.get_response_time_s(link) for link in site.actuators)
-    start_ms = fault.start_ms + LOAN_MS + 1000 * response_s
+    start_ms = fault.start_ms + LOAN_MS + 1000 * scenario.max_response_time_s
     if start_ms >= fault.end_ms or not holdings or run.has_missing_leases(site.name, 0, fault.end_ms):
         return
     in_force = [row for row in holdings if row.time_ms <= start_ms][-1:]
@@ -48,7 +50,7 @@ def check_local_rule(run: Run, site: Site, fault: Fault, findings: Findings) -> 
                if record.kind in ("command", "mode") and start_ms < record.time_ms < fault.end_ms]
     if records:
         records += [record for record in run.find_records(site.name, "mode")
-                    if record[1:3] <= records[0][1:3]][-1:]
+                    if record.time_ms <= records[0].time_ms][-1:]
         on_mesh = [record for record in records if record.reason == "mesh"]
         findings.check("P1.local_rule", not on_mesh, on_mesh[:1], "cut off at", fault.start_ms)
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from findings import Findings
 from run_files import Record, Run
-from scenario import Scenario, Site
+from scenario import HISTORIAN_DISK_FAULTS, Scenario, Site
 
 # A latch takes effect between its sample and the expiry of its command.
 LATCH_DELAY_MS = 10_000
@@ -14,15 +14,31 @@ SETTING_TOLERANCE = 1e-3
 CONFIRMED_ANSWERS = {"acknowledged", "pending"}
 
 
+def find_lockout_end_ms(later_records: list[Record], latch: Record) -> float:
+    """Returns the time of the next attempt to release `latch`, or of the last record before a gap that may
+    hold one. The site logs a release order again after such a loss."""
+    before_gap_ms, time_ms = math.inf, latch.time_ms
+    is_release_ordered = False
+    for record in later_records:
+        if (record.asset, record.reason) == (latch.asset, "release"):
+            if record.kind == "latch":
+                return record.time_ms
+            is_release_ordered = True
+        elif (record.kind, record.reason) == ("gap", "lost"):
+            before_gap_ms = min(before_gap_ms, time_ms)
+        time_ms = record.time_ms
+    return before_gap_ms if is_release_ordered else math.inf
+
+
 def find_lockouts(run: Run, site: str, asset: str) -> list[tuple[int, float]]:
-    """Returns the spans from each lockout that was applied to the next attempt to release it."""
+    """Returns the span of each lockout that was applied."""
     applied_keys = {(outcome.epoch, outcome.command_sequence) for outcome in run.find_records(site, "outcome")
                     if outcome.reason == "applied"}
-    latches = [latch for latch in run.find_records(site, "latch") if latch.asset == asset]
-    return [(latch.time_ms, next((later.time_ms for later in latches[index:] if later.reason == "release"),
-                                 math.inf))
-            for index, latch in enumerate(latches)
-            if latch.reason == "lockout" and (latch.epoch, latch.sequence) in applied_keys]
+    records = run.site_records[site]
+    return [(record.time_ms, find_lockout_end_ms(records[index:], record))
+            for index, record in enumerate(records)
+            if (record.kind, record.asset, record.reason) == ("latch", asset, "lockout")
+            and (record.epoch, record.sequence) in applied_keys]
 
 
 def is_locked_out(run: Run, site: str, asset: str, start_ms: float, end_ms: float) -> bool:
@@ -31,14 +47,16 @@ def is_locked_out(run: Run, site: str, asset: str, start_ms: float, end_ms: floa
                for first_ms, last_ms in find_lockouts(run, site, asset))
 
 
-def check_lockouts(run: Run, site: Site, findings: Findings) -> None:
+def check_lockouts(scenario: Scenario, run: Run, site: Site, findings: Findings) -> None:
     """Neither a command nor the hardware moves an actuator that is locked out."""
     for link in site.actuators:
         for start_ms, end_ms in find_lockouts(run, site.name, link.name):
             actuations = [row for row in run.asset_actuations[link.name] if start_ms < row.time_ms <= end_ms]
             # A release row covers the whole site, so it describes `link` only if that is the sole actuator.
             trips = [release for release in run.find_releases(site.name, start_ms + LATCH_DELAY_MS, end_ms)
-                     if release.reason == "hardware" and len(site.actuators) == 1]
+                     if release.reason == "hardware" and len(site.actuators) == 1
+                     and not scenario.attribute_to_fault({"actuator_stuck"}, site.name,
+                                                         release.time_ms - 60_000, release.time_ms)]
             findings.check("P1.lockout", not actuations and not trips, link.name, "locked out from", start_ms,
                            "to", end_ms, actuations[:1], trips[:1])
 
@@ -60,11 +78,15 @@ def check_overrides(run: Run, site: Site, orders: dict[str, dict[str, str]], fin
                            record, order)
 
 
-def check_answer(run: Run, order: dict[str, str], logged: list[Record], findings: Findings) -> None:
+def check_answer(run: Run, order: dict[str, str], logged: list[Record], may_be_lost: bool,
+                 findings: Findings) -> None:
     """A confirmed order stays stored, and its site logs it unless it expires or a later order replaces it."""
     is_stored = order["author"] in run.order_authors
     findings.check("P2.order_stored", is_stored, order)
     actions = {record.reason for record in logged if record.author == order["author"]}
+    if may_be_lost and not actions and order["answer"] == "acknowledged":
+        findings.add_note("orders whose record was lost with both the site's disk and the historian's")
+        return
     if is_stored and not actions and order["answer"] == "pending":
         later_authors = run.order_authors[run.order_authors.index(order["author"]) + 1:]
         if order["action"] == "override" or any(record.author in later_authors for record in logged):
@@ -83,16 +105,18 @@ def check_final_latch(run: Run, site: Site, asset: str, logged: list[Record], fi
 
 def check_orders(scenario: Scenario, run: Run, orders_path: Path | None, findings: Findings) -> None:
     for site in scenario.sites.values():
-        check_lockouts(run, site, findings)
+        check_lockouts(scenario, run, site, findings)
     if orders_path is None:
         return
     with open(orders_path, newline="") as file:
         orders = {order["author"]: order for order in csv.DictReader(file)}
+    has_historian_lost_disk = any(fault.kind in HISTORIAN_DISK_FAULTS for fault in scenario.faults)
     for site in scenario.sites.values():
         check_overrides(run, site, orders, findings)
+        may_be_lost = has_historian_lost_disk and run.has_lost_records(site.name)
         for link in site.actuators:
             logged = [record for record in run.find_records(site.name, "order") if record.asset == link.name]
             check_final_latch(run, site, link.name, logged, findings)
             for order in orders.values():
                 if order["asset"].upper() == link.name and order["answer"] in CONFIRMED_ANSWERS:
-                    check_answer(run, order, logged, findings)
+                    check_answer(run, order, logged, may_be_lost, findings)

@@ -148,6 +148,9 @@ class Run:
         """Returns the minutes that lie wholly inside the interval."""
         return [release for release in self.releases[site] if start_ms + 60_000 <= release.time_ms <= end_ms]
 
+    def has_lost_records(self, site: str) -> bool:
+        return any(gap.reason == "lost" for gap in self.find_records(site, "gap"))
+
     def has_missing_leases(self, site: str, start_ms: float, end_ms: float) -> bool:
         return any(first_ms <= end_ms and start_ms <= last_ms
                    for first_ms, last_ms in self.missing_spans[site])

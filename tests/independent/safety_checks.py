@@ -70,8 +70,8 @@ def check_pump(scenario: Scenario, run: Run, pump: Link, actuations: list[Actuat
         if run.has_hardware_control(actuation.site, previous.time_ms, actuation.time_ms):
             findings.add_note("pump runs and rests not checked, because the hardware interrupted them")
             continue
-        if is_locked_out(run, actuation.site, pump.name, previous.time_ms, actuation.time_ms):
-            findings.add_note("pump runs and rests not checked, because a lockout interrupted them")
+        if not is_on and is_locked_out(run, actuation.site, pump.name, previous.time_ms, actuation.time_ms):
+            findings.add_note("pump runs not checked, because a lockout interrupted them")
             continue
         duration_s = (actuation.time_ms - previous.time_ms) / 1000
         if is_on:

@@ -14,6 +14,7 @@ DEFAULT_NOISE_M = 0.01
 SENSOR_FAULTS = {"sensor_stuck", "sensor_zero", "sensor_drift", "sensor_spike"}
 DISK_FAULTS = {"disk_loss", "disk_rollback", "log_bit_flip"}
 STOP_FAULTS = {"crash", "power_loss", "pause", "disk_loss", "disk_rollback"}
+HISTORIAN_DISK_FAULTS = {"historian_disk_loss", "historian_disk_rollback"}
 PLANT_FAULTS = {"plant_pause", "plant_crash"}
 
 
@@ -58,6 +59,8 @@ class Scenario:
         limits = document.get("limits", {})
         self.limits = DEFAULT_LIMITS | {key: limits[key] for key in DEFAULT_LIMITS if key in limits}
         self.asset_limits = {key.upper(): limits[key] for key in limits if key not in DEFAULT_LIMITS}
+        self.max_response_time_s = max((self.get_response_time_s(link) for site in sites
+                                        for link in site.actuators), default=0)
         # Disks lost outside the scenario, at unknown times.
         self.disk_replacement = Fault("disk_loss", 0, math.inf, 0)
         self.faults = []

@@ -61,7 +61,9 @@ def test_simulated_run_keeps_every_promise(scenario_path, simulated_directory):
 def test_real_processes_keep_every_promise(scenario_path, tmp_path):
     run_program("cluster", scenario_path, "--trace", "--duration-h", 2.5, "--speed", 300, "--out", tmp_path)
     findings = check_run(scenario_path, [tmp_path])
-    assert findings.violation_counts.keys() <= LIVENESS_RULES, findings.format_report()
+    has_kept_up = json.loads((tmp_path / "summary.json").read_text())["run"]["missed_deadline_count"] == 0
+    exempt_rules = set() if has_kept_up else LIVENESS_RULES
+    assert findings.violation_counts.keys() <= exempt_rules, findings.format_report()
     assert findings.checked_counts["P2.command_logged"] > 0 and findings.checked_counts["P4.4.release"] > 0
 
 
