@@ -20,7 +20,7 @@ source because no document gave it: a pump's dry-run depth is half its shutoff d
 | P4 | holdings within the offer, a relay's offer within its holding, an owner's within the model, releases within the holding | `P4.1` to `P4.4` |
 | formats | the keys of `summary.json`, the columns of `records` and of the trace | `format.*` |
 
-Promised, but not visible in the public outputs: the sync before an action, plausible samples, the 60 s to open fully, the
+Not checked by this first version: the sync before an action, plausible samples, the 60 s to open fully, the
 hardware's trip times, lockouts, the balance at each minute, and authentication.
 
 ## Runs
@@ -70,9 +70,9 @@ correct site can be in fallback at any given instant. The new one passes a fallb
 is that error, and fails a site that flaps, which the old one passed. It also passes a site that is down with `mesh` as its
 last mode, but such a site has no final record and fails as an undrained log. Accepted unchanged.
 
-## Repeated after the last fix
+## Repeated before the speed work
 
-On commit `5f3d362`, the last that changes the programs:
+On commit `5f3d362`:
 
 | run | audit | independent check |
 | --- | --- | --- |
@@ -83,3 +83,5 @@ On commit `5f3d362`, the last that changes the programs:
 Each of the three earlier sweeps of 10,000 broad seeds on late commits had found one new failure
 ([fault-search.md](fault-search.md)), and any change to the law gives every seed a new history. So a clean sweep bounds the
 failure rate near 1 in 10,000; it does not show that none is left.
+
+[independent-recheck.md](independent-recheck.md) repeats the check after the speed work.
