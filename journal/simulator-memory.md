@@ -50,8 +50,51 @@ After all this Cachegrind counted 5.5 billion instructions and 52 million misses
 - That each hot miss in the profile could be removed by prefetching it. The time mostly moved into the prefetch instructions,
   which wait for the TLB.
 
+## Second round: pack the state and stream it
+
+The first round left 19.6 s on a quiet Zen 3, against a budget of 8 s. Each controller was 14 kB, of which a period touched about
+20 lines on three or four pages, and hand-written prefetches named each hot member. A microbenchmark on the Zen 5 settled the
+direction: over 4 MB a dependent miss costs 29 ns, and over 16 MB 166 ns, but reading in order costs 1 ns a line at either size.
+
+So each part now takes its hot state from one arena and its buffers from another (`controller/arena.h`), and a district's tables,
+frames in flight and busy sites are one run of memory. The sites that mostly sleep are elsewhere, and their readings are settled
+in a dense array of `SampleFilter`s. A frame is written once, in place, and its listeners share it.
+
+The variants below ran at once on one core, on three cores in turn; see `simulator-compiler.md` for why. Seconds for 2 h of `cells`:
+
+| how a district gets into the cache | sample and frames in one visit | samples first, then frames |
+| --- | --- | --- |
+| not at all | 3.13, 2.83, 2.75 | |
+| a few prefetch instructions for the next district at each visit | 2.78, 2.55, 2.45 | 2.46, 2.28, 2.21 |
+| plain loads of every line, before its sweep | 2.39, 2.33, 2.30 | 2.26, 2.26, 2.14 (chosen) |
+
+| other change | gain by itself | verdict |
+| --- | --- | --- |
+| a burst of prefetch instructions in place of the loads | -20%, -7%, -9% | rejected; the processor seems to drop many |
+| on Zen 3, prefetching at each visit in place of the loads | 4% at 2,400 sites; none at 24,000 | rejected: it loses on Zen 5 |
+| both | 2% at 2,400 sites on Zen 3; none at 24,000 | rejected |
+| districts of 80 sites instead of 160 | 2.7%, 5.3%, 1.0% | 75 chosen; 38 is 6% slower |
+| a district's border sites as soon as its neighbours allow, not after all districts | 2.7%, 2.7%, 0.6% | kept |
+| reusing the first free block of frames, not the oldest | 0.5-1.7% | kept |
+| prefetching the next site, the border queues or the plant's readings | about 1% each | rejected |
+| running a site with no neighbour left through both windows in one visit | none | removed |
+| sorting the sites by kind, for the branch predictor | none | removed |
+| address filter, loss and delivery as three loops without branches | 1-2% in one comparison, none in the next | removed |
+
+Together with the other parts' first changes, and before any frame was saved, the day went from 19.5, 19.7 and 28.5 s to 13.9,
+20.2 and 13.7 s. The packing was not timed by itself: it needs every part's split at once.
+
+### Wrong guesses
+
+- That the hardware prefetcher would stream packed state by itself. With the old prefetches gone and the parts not yet split, the
+  day took 48 s beside the old program's 31 s, and the first row above shows that packing alone is not enough either.
+- That fewer visits must be faster. One loop for all samples and another for all frames beats one visit that does both.
+- That the unpredictable branches of the radio could be bought off with batches. The lists cost what the branches had.
+
 ## What is left
 
-The profile is flat: no function has more than 10%, and frames account for over half. Fewer frames is the one large lever, and
-it costs news age, which ranks higher (`send-schedule.md`). Untried: splitting each controller's large arrays from its hot
-members so that a site fits one page, and profile-guided optimisation.
+A city of 240 sites now costs as much for each site as one of 2,400, so at that size the cache is no longer the limit. What
+remains is about 12 million frames and 6.7 million decisions of irregular code. Fewer frames cost news age or spill, which rank
+higher (`send-schedule.md`). The next step would be to vectorise the law across sites, which would end the rule that the
+simulator runs the firmware's own code. At 24,000 sites a fifth of the time is streaming some 20 MB a period from main memory;
+32-bit times in the hosts' state would shrink that.

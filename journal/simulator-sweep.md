@@ -22,12 +22,14 @@ sites, and it runs on one thread because a barrier would cost more than the wind
 
 ## What makes it independent of the thread count
 
-- Sites are in depth-first order, and a district is a range of that order. Outputs are collected district by district after
-  each window, which gives the same order for any number of districts. Collecting once a period would not.
-- A frame for another district is heard a window later than one for the same district. So hearing must commute between
-  links: each link has its own loss draws, the inbox sorts by arrival and neighbour, and radio and datagram faults are looked
-  up by the frame's own time, never by the listener's.
-- A paused site's buffer overflows at arrival time. Dropping at hearing time would depend on that order.
+At first a district was one thread's range of sites, and a frame for another district was heard a window later than one for the
+same district. Hearing therefore had to commute between links, and outputs had to be collected after each window. Now the
+districts are fixed, about 75 sites of equal work each, and threads take whole districts. Every district then does the same things
+in the same order on any number of threads. Hearing still commutes, since real processes need that.
+
+Two windows in a row would fetch each district twice. A site whose neighbours are all in its district can take the second window
+at once, so only the sites at a border wait. A red-black order with staggered horizons would give every site one visit, but it
+fails on a triangle of neighbours, and the variant that handles those gained nothing (`simulator-memory.md`).
 
 `Determinism.*` compares every evidence file, the time series, the historian and the summary on 1, 2, 7 and 16 threads under
 nine kinds of fault.
@@ -49,8 +51,21 @@ either way. Moving the borders gained nothing measurable either. On a loaded mac
 times the mean with it or without it, so the imbalance is within single windows. Both were removed, and with the first a
 queue for commands that left while the plant was moving.
 
-Overlapping the historian was not built. Its cost is 288 commits a day that each last many sample periods, and its replies
-feed the next period, so it would need a longer backhaul delay in the model.
+### The plant beside the frames, again
+
+Once the sites were faster, the serial hydraulics were half of a period on 16 threads. All commands of a period leave at its
+sample, so the water can move while the frames are exchanged. By then the hydraulics could also be split by district. Seconds for
+a day on the same kind of machine, three rounds:
+
+| variant | 16 threads | 8 threads |
+| --- | --- | --- |
+| the water on one reserved thread, beside the frames | 2.69, 2.68, 3.11 | 2.87, 2.50, 2.82 |
+| the water on a pool of 3 or 4 threads, beside the frames | 2.34, 2.05, 2.29 and 2.20, 2.11, 2.32 | |
+| no overlap: sites, then water, each on all threads | 2.24, 2.36, 2.24 (chosen) | 2.88, 2.41, 2.83 |
+
+The second pool is within the spread of the simplest variant, needs a barrier more, and cannot be used under faults, where a
+resumed site sends commands at any time. The overlap was deleted a second time. The historian's commits did move to a thread of
+their own (`log-speed.md`).
 
 ## A busy machine
 
