@@ -121,3 +121,33 @@ perfect radio (463,071 against 468,362, or 1.1%) was made before this change and
 
 With the route, the spilling regulator and the pump's loan corrected, and the shorter cycle, three commits gave 559,728, 562,068
 and 560,333 m3 on SWMM. The spread between them is the noise, and the margin on 563,000 is still inside it.
+
+## A limit cycle between the regulators and the inlet
+
+`stormmesh generate --sites 600 --seed 403`, `double-peak.toml`, spilled 4,715 m3 under `mesh`, 3,258 under `local` and 1,865 under
+`equal-filling`. Seed 403 has now been used for diagnosis, and is no longer held out.
+
+The trace of releases showed all three regulators in phase, with a period of about 70 minutes. They opened to 1.5 to 2 times the
+flow that `local` passes, then shut completely for 20 to 30 minutes. They hear the same pressure from the inlet, over a kilometre of
+interceptor away, their band is narrow, and the rests between reversals add delay. One shut phase came just before the
+second peak, so the regulators met it with less room, and another while one of them was spilling.
+
+| change at regulators | that storm, radio seeds 403 to 405 | Lindmere, native | cities 301 to 305 | cities 401 to 405 |
+| --- | --- | ---: | ---: | ---: |
+| none, but with the bound on duty | 4,162; 5,335; 4,389 | 544,771 | 196,521 | 462,432 |
+| at least the share from 97% full | 3,578; 4,807; 3,824 | | | |
+| at most 1.3 shares below 90% full | 2,395; 2,310; 2,448 | | | |
+| at least 0.6 shares | 2,160; 2,021; 2,219 | 545,023 | 204,224 | 465,129 |
+| at least 0.3 shares | 2,456; 2,491; 1,716 | 543,950 | 196,585 | 461,891 |
+| the same, but at most `drain`; chosen | 2,456; 2,491; 1,716 | 543,675 | 196,244 | 461,863 |
+
+The upper limit works as well here, but it would keep a wet district from borrowing, and was not run elsewhere. On SWMM, Lindmere's six
+storms went from 561,420 to 561,377 m3 with the plain floor, and to 562,914 with the chosen one. That is only 86 m3 under the target.
+The floor has a real cost in `cells` on SWMM: 1,927, 796, 1,060 and 535 m3 more for seeds 1 to 4. For seed 1, `double-peak` gains 1,536 m3
+and `heavy` loses 987; those were not repeated. `regulator_floor = 0` restores the earlier law.
+
+The plain floor broke P4 in fault seed 1046. An empty regulator stayed wide open, because that is its setting for 0.3 shares at the minimum
+head. A surge then raised it by 1.3 m in a minute, faster than a stroke of 180 s can follow. Limiting the floor to `drain` shuts
+such a gate as before. The same could still happen to a dry, wide-open gate with a small holding and no pressure; 4,000 fault seeds did not show it.
+
+`cloudburst` in city 402 still spills under 0.5 m3 more than `local`. That was not examined.

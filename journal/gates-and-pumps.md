@@ -22,6 +22,25 @@ Figures are for Lindmere's `frontal` storm with an idealised mesh unless stated.
 
 Letting a gate close again at once after a surge, which looked obviously right, was 0.8% worse.
 
+## A bound on the drive's duty
+
+`stormmesh generate --sites 800 --seed 405`, `one-sided.toml`, ran one drive for 27.3% of an hour. Seed 405 has now been used for
+diagnosis, and is no longer held out. The gate has a stroke of 180 s and a chamber of 8 m2. A surge opened it fully, the chamber
+emptied, the holding closed it, and the next surge came 14 minutes later. The budgets counted all of that, but restrained only
+discretionary moves, and none of these was one. They also use a fading sum, which bounds a true hour only to twice its value.
+
+Opening for the flood level cannot be refused, but it can only undo an earlier closing. So the driver now sums a true hour, in 13
+buckets of 5 minutes, and keeps `running time + travel to fully open` within 880 s. Opening leaves that sum unchanged. Closing
+adds twice its travel, and is deferred if that does not fit; the release is then labelled `safety`, as when reversals run out. A
+discretionary opening must leave room to close completely, so a lost loan alone never defers a closing.
+
+A first version exempted closings that the holding forces under the label `mesh`. A tank with a surge every 12 minutes then ran
+its drive for 1,000 s, because the label ended while the tank was empty. That case is now a test.
+
+The worst duty of that storm over radio seeds 405 to 408 fell from 27.3% to 23.3%. By itself the bound left the total of cities 301 to 305
+at 196,521 m3, and moved that of 401 to 405 from 462,225 to 462,432. It does not cover moves by an operator or the hardware, the
+hour before a reboot, or a stroke over 293 s, which cannot open, close and open again within the limit.
+
 ## A regulator that spills inside its deadband
 
 `local` had 90 m3 of dry-weather overflow over Lindmere's six storms. In `cells` one regulator spilled for more than 6 h after the

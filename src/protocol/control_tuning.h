@@ -17,6 +17,7 @@ struct ControlTuning {
   // Release.
   float holder_band = 0.32F;       // The difference of filling degree that changes the release by one share.
   float regulator_band = 0.13F;    // The same at an overflow.
+  float regulator_floor = 0.3F;    // In shares: the least release that pressure leaves an overflow.
   float holder_weight = 0.21F;     // Multiplies the odds of fill to room. Below 1, this room is used first.
   float regulator_weight = 0.97F;  // The same at an overflow.
   float holder_trend_weight = 1.45F;     // Added to the weight for each filling an hour that flows in.

@@ -166,6 +166,34 @@ TEST(GateControl, ARegulatorAboveItsCrestOpensWithinTheUsualDeadband) {
   }
 }
 
+TEST(GateControl, ARegulatorReleasesItsFloorUnderFullPressureButNotAboveItsHolding) {
+  for (const float holding_m3s : {kShareM3s, 0.0F}) {
+    TestTank tank({make_gate()}, {.crest_m = 2});
+    tank.depth_m = 1;
+    tank.set_news(holding_m3s, UINT8_MAX);
+    const float expected_m3s = std::min(holding_m3s, kDefaultTuning.regulator_floor * kShareM3s);
+    EXPECT_NEAR(tank.run(600, expected_m3s).mean_outflow_m3s, expected_m3s, 0.003);
+  }
+}
+
+TEST(GateControl, P4AnEmptyRegulatorDoesNotStayOpenForItsFloor) {
+  TestTank tank({make_gate()}, {.tuning = {.regulator_floor = 1}, .crest_m = 2});
+  tank.readings[0] = {.position = 0.2F, .target = 0.2F, .is_driven = true};
+  tank.set_news(kShareM3s, UINT8_MAX);
+  tank.run(600, 0);
+  const float flow_m3s = make_gate().rating.compute_flow_m3s(tank.readings[0].position, 2, 0);
+  EXPECT_LT(flow_m3s, kShareM3s) << "at a depth of 2 m";
+}
+
+TEST(GateControl, P1RepeatedSurgesKeepTheDriveUnderItsDutyLimit) {
+  TestTank tank({make_gate()});
+  tank.set_news(3 * kShareM3s, 0);
+  const TestTank::Totals totals =
+      tank.run_with(6 * kHourS, [](int time_s) { return time_s % 720 < 200 ? 3.5F : 0.02F; });
+  EXPECT_LT(totals.max_running_s_per_hour, 0.25 * kHourS);
+  EXPECT_GT(totals.max_running_s_per_hour, 0.15 * kHourS) << "the surges must exercise the drive";
+}
+
 TEST(GateControl, ADiversionOpensOnlyForTheFloodLevel) {
   ActuatorConfig diversion = make_gate();
   diversion.is_diversion = true;

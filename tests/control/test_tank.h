@@ -67,7 +67,8 @@ class TestTank {
     double safety_fraction = 0;  // Of the decisions.
     float max_depth_m = 0;
     int command_count = 0;
-    int max_wear_count = 0;  // Reversals or starts of one actuator in any hour.
+    int max_wear_count = 0;            // Reversals or starts of one actuator in any hour.
+    float max_running_s_per_hour = 0;  // Of one gate.
   };
 
   explicit TestTank(std::vector<ActuatorConfig> actuators, const TankOptions& options = {})
@@ -113,6 +114,7 @@ class TestTank {
   struct Drive {
     float direction = 0;
     std::deque<int64_t> wear_times_ms;
+    std::deque<float> running_totals_s{0.0F};  // Cumulative, at each second of the last hour.
   };
 
   SiteConfig make_config() const {
@@ -146,6 +148,16 @@ class TestTank {
     law_.set_unavailable(unavailable);
   }
 
+  static void record_running_time(float duration_s, Drive& drive, Totals& totals) {
+    std::deque<float>& totals_s = drive.running_totals_s;
+    totals_s.push_back(totals_s.back() + duration_s);
+    totals.max_running_s_per_hour =
+        std::max(totals.max_running_s_per_hour, totals_s.back() - totals_s.front());
+    if (totals_s.size() > 3600) {
+      totals_s.pop_front();
+    }
+  }
+
   // Advances one second and returns the outflow.
   float move_actuators(Totals& totals) {
     float outflow_m3s = 0;
@@ -155,6 +167,9 @@ class TestTank {
       const bool is_pump = actuators_[index].limits.kind == ActuatorKind::kPump;
       const float step = is_pump ? 1 : 1.0F / 120;
       const float position = std::clamp(reading.target, reading.position - step, reading.position + step);
+      if (!is_pump) {
+        record_running_time(std::fabs(position - reading.position) / step, drive, totals);
+      }
       if (const float motion = position - reading.position; motion != 0) {
         if (is_pump ? motion > 0 : motion * drive.direction < 0) {
           drive.wear_times_ms.push_back(time_ms_);

@@ -28,6 +28,7 @@ constexpr std::array kParameters{
     Parameter{"transit_weight", &ControlTuning::transit_weight, 0, 10},
     Parameter{"holder_band", &ControlTuning::holder_band, 0.001, 2},
     Parameter{"regulator_band", &ControlTuning::regulator_band, 0.001, 2},
+    Parameter{"regulator_floor", &ControlTuning::regulator_floor, 0, 1},
     Parameter{"holder_weight", &ControlTuning::holder_weight, 0.001, 100},
     Parameter{"regulator_weight", &ControlTuning::regulator_weight, 0.001, 100},
     Parameter{"holder_trend_weight", &ControlTuning::holder_trend_weight, 0, 100},

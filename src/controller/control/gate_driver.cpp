@@ -20,10 +20,15 @@ constexpr float kNegligibleFlowM3s = 0.002F;
 // Ends the decay of a peak at zero, so that a gate can shut and no arithmetic is subnormal.
 constexpr float kPeakCutoffM3s = 1e-5F;
 
-// Drives are rated for 900 s of running an hour, which GateWear's fading sum shows as about 570 s.
-// Beyond these, only the flood level opens a gate and only its holding closes it.
+// Budgets on GateWear's fading sum. Beyond these, only the flood level opens a gate and only its holding
+// closes it.
 constexpr float kOpeningBudgetS = 250;
 constexpr float kClosingBudgetS = 380;
+// The drive's rating, less the travel of one decision period at each end of the hour.
+constexpr float kDutyLimitS = GateWear::kMaxRunningSPerHour - 2 * convert_to_seconds(kActionPeriod);
+// A slower drive cannot open, close and open again within `kDutyLimitS`. It reserves only this much for a
+// stroke, or it could never use its whole range.
+constexpr float kMaxReservedStrokeS = kDutyLimitS / 3;
 // A gate that closes must be able to open again for the flood level. One that opens must also be able
 // to close for its holding before that. Each count includes the reversal in question.
 constexpr int kReversalsToClose = 2;
@@ -153,9 +158,13 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
   if (goal_m3s && (is_safety_ || !exceeds_holding(present_m3s, plan))) {
     goal_m3s = std::max(*goal_m3s, present_m3s - compute_max_cut_m3s(reach, plan, present_m3s));
   }
+  float setting = goal_m3s ? group.find_move(gate.position, present_m3s, *goal_m3s) : gate.position;
+  if (goal_m3s && !fits_duty_limit(plan, present_m3s, gate.position, setting)) {
+    goal_m3s.reset();
+    setting = gate.position;
+  }
   // Full opening is only ever a direction, so such a move ends when no more is needed.
   if (goal_m3s || (gate.target == 1 && gate.position < 1)) {
-    float setting = goal_m3s ? group.find_move(gate.position, present_m3s, *goal_m3s) : gate.position;
     setting = choose_setting(plan, gate, stroke_s_, setting, present_m3s);
     visit_actuators(gates,
                     [&](size_t index) { proposal.set_setting(index, sample.actuators[index], setting); });
@@ -168,7 +177,22 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
   result.is_still_closing |= is_above_holding && !is_safety_;
 }
 
-// A gate that is above its holding and not moving has used up its reversals on the flood level. The
+// The flood level may open a gate fully at any time, so that travel is always reserved. Opening only uses the
+// reserve, and closing costs its travel twice. A discretionary opening also reserves the closing that a
+// smaller holding would force, so that closing is deferred only after the flood level has used the drive.
+// See journal/gates-and-pumps.md.
+bool GateDriver::fits_duty_limit(const ReleasePlan& plan, float flow_m3s, float position,
+                                 float setting) const {
+  const bool is_opening = setting > position;
+  if (is_opening && plan.safety_m3s > flow_m3s) {
+    return true;
+  }
+  const float closing_distance = is_opening ? setting : position - setting;
+  const float reserve_s = std::min(stroke_s_, kMaxReservedStrokeS) * (1 - position + 2 * closing_distance);
+  return wear_.sum_hourly_running_time_s() + reserve_s <= kDutyLimitS;
+}
+
+// A gate that is above its holding and not moving has used up its reversals or duty on the flood level. The
 // label outlasts its cause a little, because each change of label costs a command.
 void GateDriver::update_authority(const DriveInput& input, bool is_above_holding, bool is_moving) {
   const ReleasePlan& plan = input.plan;

@@ -20,6 +20,7 @@ class GateDriver {
   // Both take the present flow. No result means that the gates stay where they are.
   std::optional<float> choose_flow(const DriveInput& input, float flow_m3s) const;
   bool is_change_worthwhile(const DriveInput& input, float flow_m3s, float goal_m3s) const;
+  bool fits_duty_limit(const ReleasePlan& plan, float flow_m3s, float position, float setting) const;
   void update_authority(const DriveInput& input, bool is_above_holding, bool is_moving);
 
   float stroke_s_;

@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <cstdint>
+#include <numeric>
 
 #include "controller/control/actuator_drive.h"
 
@@ -15,6 +16,7 @@ class GateWear {
  public:
   // The rating of a modulating drive.
   static constexpr int kMaxReversalsPerHour = 12;
+  static constexpr float kMaxRunningSPerHour = 900;
 
   void record_position(int64_t time_ms, float elapsed_s, float position, float stroke_s) {
     time_s_ = static_cast<int32_t>(time_ms / 1000);
@@ -26,7 +28,7 @@ class GateWear {
         reversal_expiries_s_[0] = time_s_ + kWindowS;
       }
       direction_ = direction;
-      running_time_s_ += stroke_s * std::fabs(position - position_);
+      add_running_time(stroke_s * std::fabs(position - position_));
     }
     position_ = position;
   }
@@ -35,6 +37,12 @@ class GateWear {
   int get_direction() const { return direction_; }
   // Fades over an hour.
   float get_running_time_s() const { return running_time_s_; }
+
+  // Covers the last hour and at most `kBucketS` before it.
+  float sum_hourly_running_time_s() const {
+    return std::accumulate(running_buckets_s_.begin(), running_buckets_s_.end() - count_expired_buckets(),
+                           0.0F);
+  }
 
   int count_reversals() const {
     return static_cast<int>(
@@ -48,12 +56,29 @@ class GateWear {
 
  private:
   static constexpr auto kWindowS = static_cast<int32_t>(kSecondsPerHour);
+  static constexpr int32_t kBucketS = 300;
+  static constexpr int32_t kBucketCount = kWindowS / kBucketS + 1;
+
+  int32_t count_expired_buckets() const {
+    return std::clamp<int32_t>(time_s_ / kBucketS - latest_bucket_number_, 0, kBucketCount);
+  }
+
+  void add_running_time(float duration_s) {
+    running_time_s_ += duration_s;
+    const int32_t expired_count = count_expired_buckets();
+    std::shift_right(running_buckets_s_.begin(), running_buckets_s_.end(), expired_count);
+    std::fill_n(running_buckets_s_.begin(), expired_count, 0.0F);
+    latest_bucket_number_ = time_s_ / kBucketS;
+    running_buckets_s_[0] += duration_s;
+  }
 
   float position_ = -1;
   float running_time_s_ = 0;
   int32_t time_s_ = 0;
   int8_t direction_ = 0;
   std::array<int32_t, kMaxReversalsPerHour> reversal_expiries_s_{};
+  int32_t latest_bucket_number_ = 0;  // Of `running_buckets_s_[0]`, counted from time 0.
+  std::array<float, kBucketCount> running_buckets_s_{};
 };
 
 }  // namespace stormmesh

@@ -54,7 +54,13 @@ float compute_pressure_flow_m3s(const ReachConstants& reach, const ReachState& s
       compute_target_fill(tuning, is_storm_over(reach, state) ? overflow_pressure : pressure);
   const float band = reach.is_holder ? tuning.holder_band : tuning.regulator_band;
   const float share_count = std::max(0.0F, 1 + (compute_priority(reach, state, view) - target) * (1 / band));
-  return share_count * reach.share_m3s + drain_m3s * std::max(0.0F, 1 - scarcity * (1 / tuning.free_target));
+  const float flow_m3s =
+      share_count * reach.share_m3s + drain_m3s * std::max(0.0F, 1 - scarcity * (1 / tuning.free_target));
+  // Regulators that all shut for the same pressure empty the interceptor, and then all open together. The
+  // floor damps that limit cycle. An empty reach has none, because its gate would be wide open when a surge
+  // arrives. See journal/control-law.md.
+  const float floor_m3s = reach.is_holder ? 0 : std::min(tuning.regulator_floor * reach.share_m3s, drain_m3s);
+  return std::max(flow_m3s, floor_m3s);
 }
 
 // The level approaches its highest hold exponentially. A surge that outruns this is met from the
