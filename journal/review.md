@@ -100,14 +100,22 @@ also waits for a release later than the one in force when it was filled.
 
 | question | method | result |
 | --- | --- | --- |
-| Does the largest legal site exhaust `ControllerStorage`? | 32 branches, 8 gates, 1,024 totalisers, at a gateway; now a test | No: 3,760 of 5,120 hot bytes and 11,880 of 13,312 cold ones. The assertion of 32 KiB had stopped counting the arenas, and so could not fail. It counts them now. |
+| Does the largest legal site exhaust `ControllerStorage`? | 32 branches, 8 gates, 1,024 totalisers, at a gateway; now a test | No: at `618d86a`, 3,760 of 5,120 hot bytes and 11,880 of 13,312 cold ones. The assertion of 32 KiB had stopped counting the arenas, and so could not fail. It counts them now. |
 | Data races | ThreadSanitizer: 800 generated sites for 1 h and 4 h and Lindmere's `faults` for 3 h, on 8 threads; 40 real processes for 1 h | No report. The build needs `-Wno-tsan`, no `-static` and no `target_clones`, whose resolver runs before the sanitizer has started. |
 | Can an idle range hide a sample that matters to P1? | reading | No. The range ends at the next decision and below `max_depth_m`. An alarm, an implausible reading, a pending command, a moving or released actuator, a moved totaliser and a clock jump each force a cycle. The guard's steady range ends at the flood reading and at a running pump's dry level. |
-| 32-bit times | reading | Instants have 64 bits. Only periods, a frame's flight time and the index of a 10 s window have 32. |
+| 32-bit times | reading | Instants have 64 bits. Only periods, a frame's flight time, the index of a 10 s window and a gate's wear, in whole seconds, have 32. |
 | Is the rewritten check of P4 weaker? | both versions, side by side | No. The times checked, the look-back and both excess counters are the same. It also rejects a release of NaN, and its shortcut applies only where both counters are and stay zero. |
 | The test of the longest link header, changed after it failed | arithmetic | Accepted. The address bits took two bytes, so an offset of 65,535 no longer fits. No spool was ever longer than 16,384, and commissioning now caps it at 16,383, which the test uses. The test now also requires exactly 106 bytes and decodes the item. |
-| Stored and sent formats | the diff | The database, the spool's slots, the plant's journal and state, the state files and both radio frames changed, and each has a new version. |
+| Stored and sent formats | the diff | The database, the spool's slots, the plant's journal and state, the state files, the control frame and the link frame changed, and each has a new version. |
 | Dependencies, duplicates and dead code | scripts over the whole tree | No include points to a later layer. The checkpoint period and the uplink bit were each defined twice. The other repeated runs of six lines in `src` match by shape alone. A few short accessors are called only by tests. |
+
+The same reviewer read the changes to the independent check in `d2117a3` and `8c3ba3f`, most of them made after a rule had failed.
+
+| change | verdict |
+| --- | --- |
+| A lockout excused a pump's rest as well as its run, and real processes were excused four rules about timely reactions. | Both were wider than needed. A rest is checked again, and the four rules are excused only if a deadline was missed. |
+| A loan expires after the city's slowest stroke, not the site's. A mode record is found by time. `hardware` may label a stuck gate. | The rules were wrong: these are the protocol's period and the trace's labels. Accepted. |
+| A lockout or release may lie in a gap, and an order's record may be lost with both the site's disk and the historian's. | Accepted, as a limit that `docs/promises.md` now states. The order itself must still be stored. Both excuses apply to the whole run of a site with a gap, which is wider than the gap. |
 
 ## Left as it is
 
