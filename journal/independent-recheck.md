@@ -83,3 +83,28 @@ Five new rules failed on the random storms through the checker's fault, and were
 
 Two older rules had never met an order. `outcome` now skips latches, which the trace lacks, and `pump_run` skips a run that a
 lockout stopped. A reviewer who had not written these found the second too wide, since it skipped rests too, and it was narrowed.
+
+## After the last fix
+
+On commit `96dfe90`, built without the compiler's profile. Each run is the first 6 h of `cells` on 2,400 processes. The first
+two shared one loaded machine.
+
+| run | applied commands | deadlines missed | river spill, m3 | audit | independent check |
+| --- | ---: | ---: | ---: | --- | --- |
+| `faults.toml` at 60x | 61,873 | 129,134 | 90,379 | clean | clean, 43 rules |
+| the harsh storm at 60x, with 1,469 signals and 134 orders | 70,206 | 600,849 | 118,748 | clean | clean, 51 rules |
+| scattered over 6 machines of 4 cores at 50x, with 85 orders | 68,225 | 184,969 | 123,730 | clean | clean, 47 rules |
+
+A rule runs only where its case occurs. The six machines had, in turn: a power loss on one, a partition, a pause, a power loss on
+the historian's, one destroyed and replaced with an empty disk, a power loss on the plant's, and a one-way partition. The rules
+for faults at named sites could not run there.
+
+What the documented limits exempted:
+
+- 202 applied commands in the harsh storm, and 40 on the destroyed machine, were lost with a disk. A gap stands for each.
+- In the harsh storm 67 records that the live database had shown were gone at the end, at 16 sites. The two sites that were
+  examined had lost their disk before the rolled-back historian was refilled (finding 2). No record changed.
+- Seven orders were sent during the historian's outage, and the operator was told that they had failed. All 212 that were
+  confirmed stayed stored.
+- On the six machines, lost lease rows left 18,744 offers and 22,653 release minutes unchecked.
+- The two runs with orders flooded 1,964 and 922 m3, all but 10 m3 of it at sites with a lockout, which outranks the flood level.
