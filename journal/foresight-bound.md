@@ -63,3 +63,6 @@ With 250 runs a storm on the native plant:
 Foresight buys 4.3% here, and some of that is luck in a chaotic objective, though the plant really does follow the schedule.
 The search is local, keeps the wear limit and has not converged, so the optimum lies somewhere below 560,299. Much of the gap is
 the bound's: it counts 247,000 m3 of room, and `equal-filling` stores at most 213,000.
+
+The search was not repeated on the final law. On `ff8350b`, `equal-filling` spills 582,957 m3 and `mesh` 543,675, which is under
+the searched total above. The bounds are unchanged.

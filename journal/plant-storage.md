@@ -82,3 +82,8 @@ than any pipe; exit losses of 130 act at a nearly dry outlet; its runoff has a 2
 
 Capping both end depths at the crown before averaging, as `EXTRAN` does, brought two more within 3%, and moved Bellinge
 from 3.2% to 3.6%. It gives up the storage of steep pipes that the middle store exists for, so it is not in.
+
+## Where `beta` floods
+
+As recorded at `5f3d362`, from SWMM's own report, and not repeated: 83% of its steps do not converge, and it floods 3,900 m3 at
+nodes that stay under their rims on the native plant, mostly J56, J145 and J146.
