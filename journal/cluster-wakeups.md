@@ -110,3 +110,23 @@ The independent check, written later, found the P4 violations of those two 50-ma
 had passed: in every run on real machines that it was given, 65 to 96 commands held water back at a true depth just above the
 limit, because the guard trusted a noisy reading. The guard now keeps a margin, and the fault list was repeated on 50 machines
 with no violation from either check. The runs on 250 and 1,000 machines were not repeated.
+
+## Earlier figures from one machine
+
+On 8 cores at `0c1d015`, speed 60 missed 0.016% of deadlines and speed 90 missed 63%. 
+`faults.toml` there at speed 60 passed the audit and spilled 90,012 m3 in 6 hours. It missed 2.4% of deadlines,
+pauses included, with latencies of 0.95, 5.2 and 32.8 s.
+
+On 32 cores, with a tenth of the controllers losing power:
+
+| speed | 60 | 120 | 120, busy host | 600 |
+| --- | ---: | ---: | ---: | ---: |
+| deadlines missed | 0.014% | 0.060% | 2.9% | 89% |
+| violations of P1 to P4 | 0 | 0 | 0 | 0 |
+| latency p50, p99, worst | 0.3, 0.8, 7.6 | 0.4, 1.1, 16.6 | 0.8, over 10, 78 | over 10, over 10, 251 |
+| the same in the outage | 0.35, 2.8, 4.1 | 0.4, 2.7, 4.9 | 0.9, 3.7, 6.2 | over 10, over 10, 131 |
+| river spill, m3 | 89,939 | 89,772 | 89,254 | 209,392 |
+| CPU for each sample in controllers, plant, us | 85, 28 | 76, 23 | 113, 34 | 64, 11 |
+| largest private memory of a controller, kB | 244 | 256 | 252 | 296 |
+| share of the cores that the hypervisor withheld | 2.2% | 0.2% | 22% | 6% |
+| commit | `a6f7b1d` | `a0833ae` | `a6f7b1d` | `a6f7b1d` |
