@@ -130,3 +130,5 @@ On 32 cores, with a tenth of the controllers losing power:
 | largest private memory of a controller, kB | 244 | 256 | 252 | 296 |
 | share of the cores that the hypervisor withheld | 2.2% | 0.2% | 22% | 6% |
 | commit | `a6f7b1d` | `a0833ae` | `a6f7b1d` | `a6f7b1d` |
+
+Three more runs at speed 120 on `9809b92`, with an idle host, missed 0.021%, 0.020% and 0.027%.
