@@ -79,6 +79,9 @@ The variants below ran at once on one core, on three cores in turn; see `simulat
 | prefetching the next site, the border queues or the plant's readings | about 1% each | rejected |
 | running a site with no neighbour left through both windows in one visit | none | removed |
 | sorting the sites by kind, for the branch predictor | none | removed |
+| inverting a site's clock without a loop | -0.5%, 1.1%, 0.7%: within the noise | removed |
+| selecting a link's loss state with a mask | -1.1%, 1.9%, 0.2%: within the noise | removed |
+| collecting evidence every 2 minutes, and leaving sleeping sites out of snapshots | not timed | kept: both remove serial work |
 | address filter, loss and delivery as three loops without branches | 1-2% in one comparison, none in the next | removed |
 
 Together with the other parts' first changes, and before any frame was saved, the day went from 19.5, 19.7 and 28.5 s to 13.9,

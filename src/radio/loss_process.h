@@ -33,9 +33,8 @@ class LossProcess {
     const float interval_ms = mean_interval_ms_ * kExponentialQuantiles[bits % kExponentialQuantiles.size()];
     const bool is_bad = bits >> (64 - kLossBitCount) < loss_threshold_;
     const int64_t redrawn_state = 2 * (time_ms + static_cast<int64_t>(interval_ms)) + is_bad;
-    // Drawing every time and masking is faster than a branch that is taken at random.
-    const int64_t redraw_mask = -static_cast<int64_t>(time_ms >= state_ >> 1);
-    state_ ^= (state_ ^ redrawn_state) & redraw_mask;
+    // Drawing every time and selecting is faster than a branch that is taken at random.
+    state_ = time_ms >= state_ >> 1 ? redrawn_state : state_;
     return state_ & 1;
   }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "protocol/units.h"
@@ -24,17 +23,14 @@ class SiteClock {
   // change. `instant` is at most a day ahead.
   int64_t find_time_ms(Instant instant, int64_t from_ms) const {
     const Instant from = read_at(from_ms);
-    const Instant target = std::max(instant, from);
-    // The estimate is nearly always early by 0 to 3 ms. Counting those is faster than an unpredictable loop.
-    const int64_t early_ms = from_ms + add_drift((target - from).count(), inverse_drift_) - 1;
-    int64_t time_ms = early_ms;
-    for (int64_t offset_ms = 0; offset_ms < 3; ++offset_ms) {
-      time_ms += read_at(early_ms + offset_ms) < target ? 1 : 0;
+    if (instant <= from) {
+      return from_ms;
     }
-    while (read_at(time_ms) < target) [[unlikely]] {
+    int64_t time_ms = from_ms + add_drift((instant - from).count(), inverse_drift_) - 1;
+    while (read_at(time_ms) < instant) {
       ++time_ms;
     }
-    return std::max(time_ms, from_ms);
+    return time_ms;
   }
 
   bool operator==(const SiteClock&) const = default;
