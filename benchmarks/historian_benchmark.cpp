@@ -180,17 +180,17 @@ void write_rows(const std::filesystem::path& directory, const std::vector<Row>& 
   writer.flush();
 }
 
-// Every offer and holding changes at every decision, which is about ten times a storm's rate.
+// Every offer and allocation changes at every decision, which is about ten times a storm's rate.
 void write_leases(const std::filesystem::path& directory, int64_t duration_ms) {
   std::vector<OfferRow> offers;
-  std::vector<HoldingRow> holdings;
+  std::vector<AllocationRow> allocations;
   std::vector<ReleaseRow> releases;
   Random random;
   for (int64_t time_ms = 0; time_ms <= duration_ms; time_ms += kActionPeriod.count()) {
     for (SiteIndex site = 0; site < kSiteCount; ++site) {
       offers.push_back({time_ms, 200'000 + random.draw_index(50'000), site});
       if (site != 0) {
-        holdings.push_back({time_ms, 50'000 + random.draw_index(50'000), get_parent(site), site});
+        allocations.push_back({time_ms, 50'000 + random.draw_index(50'000), get_parent(site), site});
       }
       if (time_ms > 0 && time_ms % 60'000 == 0) {
         releases.push_back({time_ms, 40, site, Reason::kMesh});
@@ -198,7 +198,7 @@ void write_leases(const std::filesystem::path& directory, int64_t duration_ms) {
     }
   }
   write_rows(directory, offers);
-  write_rows(directory, holdings);
+  write_rows(directory, allocations);
   write_rows(directory, releases);
 }
 

@@ -17,12 +17,12 @@ cousins_loss := -DTOPOLOGY=COUSINS $(LOSS)
 cascade_reboot := -DTOPOLOGY=CASCADE $(REBOOT) -DPROMPT_ACKNOWLEDGEMENTS
 chain_reboot := -DTOPOLOGY=CHAIN $(REBOOT)
 
-MUTANTS := RAISE_BEFORE_CUT FREE_AT_LEASE_END REBOOT_INTO_SHARE IGNORE_PROMISE_END \
+MUTANTS := RAISE_BEFORE_CUT FREE_AT_LEASE_END REBOOT_INTO_SHARE IGNORE_WAIVER_END \
            RELAY_ANSWERS_FOR_BRANCHES STALE_FRAME_IS_FRESH GRANT_AT_ONCE_AFTER_BOOT IGNORE_EPOCH IGNORE_ORDER
 RAISE_BEFORE_CUT := $(siblings_reboot)
 FREE_AT_LEASE_END := $(siblings_reboot)
 REBOOT_INTO_SHARE := $(siblings_reboot)
-IGNORE_PROMISE_END := $(siblings_reboot)
+IGNORE_WAIVER_END := $(siblings_reboot)
 RELAY_ANSWERS_FOR_BRANCHES := $(relay_loss)
 STALE_FRAME_IS_FRESH := $(siblings_reboot)
 GRANT_AT_ONCE_AFTER_BOOT := $(siblings_reboot)
@@ -31,7 +31,7 @@ IGNORE_ORDER := $(siblings_reorder)
 
 # Arguments: spin's options, the compiler's options. Leaves pan's output in the target's directory.
 search = mkdir -p $(BUILD_DIRECTORY)/$@ && cd $(BUILD_DIRECTORY)/$@ && \
-  spin -DPROMISE=4 $(1) -a $(CURDIR)/leases.pml && \
+  spin -DWAIVER=4 $(1) -a $(CURDIR)/leases.pml && \
   $(CC) $(2) -w -DSAFETY -DNOFAIR -DNOREDUCE -DMEMLIM=4000 -o pan pan.c && \
   { ./pan -m4000000 -w23 -n > result.txt || true; }
 result = $(BUILD_DIRECTORY)/$@/result.txt

@@ -8,7 +8,7 @@
  * TOPOLOGY chooses the tree. MUTANT breaks one rule, and must then break an assertion. */
 
 #define LOAN 2    /* 60 s of grant, and 60 s to decide and to close. */
-#define LEAD 3    /* The least length of a relay's promise. */
+#define LEAD 3    /* The least length of a relay's waiver. */
 
 #define SIBLINGS 1 /* owner(gate, gate) */
 #define RELAY 2    /* owner(relay(gate, gate)) */
@@ -50,8 +50,8 @@
 #define MIDDLE 1
 #endif
 
-#ifndef PROMISE
-#define PROMISE 6 /* 360 s. An exhaustive search shortens it. */
+#ifndef WAIVER
+#define WAIVER 6 /* 360 s. An exhaustive search shortens it. */
 #endif
 #ifndef CAPACITY
 #define CAPACITY 2 /* The largest offer of an owner. */
@@ -66,7 +66,7 @@
 #define RAISE_BEFORE_CUT 1
 #define FREE_AT_LEASE_END 2
 #define REBOOT_INTO_SHARE 3
-#define IGNORE_PROMISE_END 4
+#define IGNORE_WAIVER_END 4
 #define RELAY_ANSWERS_FOR_BRANCHES 5
 #define STALE_FRAME_IS_FRESH 6
 #define GRANT_AT_ONCE_AFTER_BOOT 7
@@ -85,12 +85,12 @@
 typedef Schedule { byte flow; byte ticks };
 
 typedef Holder {
-  Schedule holding;
+  Schedule allocation;
   byte granted;
-  byte promise_ticks;
+  byte waiver_ticks;
   byte sequence; /* Of the grant in force; 0 without a lease. */
   bit epoch;     /* Changes at a boot. */
-  bit inherits;  /* After a boot, until the site is sure that it is within its holding. */
+  bit inherits;  /* After a boot, until the site is sure that it is within its allocation. */
   byte flow      /* What a gate truly passes. */
 };
 
@@ -101,7 +101,7 @@ typedef Account {
   bit has_cut;
   byte cut_sequence;
   byte cut_max;
-  bit epoch /* The branch's, as last heard. */
+  bit epoch /* The branch's, as last received. */
 };
 
 typedef Grantor { Schedule in_force; byte sequence; byte recovery_ticks };
@@ -118,25 +118,25 @@ byte boot_count;
 
 /* Scratch values, which are zero between steps. */
 byte offer, first_target, second_target;
-hidden byte s, b, k, counted, horizon, limit, own, issued, promise_deadline, ceiling, total;
+hidden byte s, b, k, counted, horizon, limit, own, issued, waiver_deadline, ceiling, total;
 
 #define get_peak(schedule, base, end) (schedule.ticks >= (end) -> schedule.flow : max(schedule.flow, base))
 #define get_minimum(schedule, base, end) (schedule.ticks >= (end) -> schedule.flow : min(schedule.flow, base))
 #define get_allowance(i) (holders[i].sequence > 0 -> holders[i].granted : \
-                         (holders[i].promise_ticks > 0 -> min(holders[i].granted, share(i)) : share(i)))
+                         (holders[i].waiver_ticks > 0 -> min(holders[i].granted, share(i)) : share(i)))
 
 #define cover_grant(schedule, base, granted_flow) \
   when(granted_flow > base, schedule.ticks = LOAN); \
   schedule.flow = max(schedule.flow, granted_flow); \
   when(schedule.flow == base, schedule.ticks = 0)
 
-#define lower_to(schedule, base, new_flow, promise_end) \
+#define lower_to(schedule, base, new_flow, waiver_end) \
   ceiling = new_flow; \
-  when(ceiling < base && promise_end == 0, ceiling = base); \
+  when(ceiling < base && waiver_end == 0, ceiling = base); \
   if \
   :: ceiling <= schedule.flow -> \
     when(ceiling < base, \
-         schedule.ticks = (schedule.flow < base -> max(schedule.ticks, promise_end) : promise_end)); \
+         schedule.ticks = (schedule.flow < base -> max(schedule.ticks, waiver_end) : waiver_end)); \
     schedule.flow = ceiling; \
     when(schedule.flow == base, schedule.ticks = 0) \
   :: else \
@@ -149,15 +149,15 @@ hidden byte s, b, k, counted, horizon, limit, own, issued, promise_deadline, cei
 inline accept_grant(i, number) {
   holders[i].sequence = number;
   holders[i].granted = links[i].grants[number - 1].flow;
-  holders[i].promise_ticks = PROMISE;
-  cover_grant(holders[i].holding, share(i), holders[i].granted);
+  holders[i].waiver_ticks = WAIVER;
+  cover_grant(holders[i].allocation, share(i), holders[i].granted);
   printf("accept %d %d %d\n", i, number, holders[i].granted)
 }
 
 inline release_unused(i, used, used_ticks) {
-  promise_deadline = min(used_ticks, holders[i].promise_ticks);
+  waiver_deadline = min(used_ticks, holders[i].waiver_ticks);
   ceiling = get_allowance(i);
-  lower_to(holders[i].holding, share(i), max(used, ceiling), promise_deadline)
+  lower_to(holders[i].allocation, share(i), max(used, ceiling), waiver_deadline)
 }
 
 inline record_grant(i, number, granted_flow) {
@@ -172,15 +172,15 @@ inline record_grant(i, number, granted_flow) {
   fi;
   accounts[i].covered_max = max(accounts[i].covered_max, granted_flow);
 #if MUTANT == RAISE_BEFORE_CUT
-  lower_to(accounts[i].count, share(i), granted_flow, PROMISE);
+  lower_to(accounts[i].count, share(i), granted_flow, WAIVER);
 #endif
   links[i].grants[number - 1].is_sent = true;
   links[i].grants[number - 1].flow = granted_flow;
   links[i].grants[number - 1].epoch = accounts[i].epoch
 }
 
-inline record_acknowledgement(i, number, acknowledged_flow, promise_end) {
-  printf("acknowledge %d %d %d %d\n", i, number, acknowledged_flow, promise_end);
+inline record_acknowledgement(i, number, acknowledged_flow, waiver_end) {
+  printf("acknowledge %d %d %d %d\n", i, number, acknowledged_flow, waiver_end);
   if
   :: number >= accounts[i].covered_sequence ->
     if
@@ -192,12 +192,12 @@ inline record_acknowledgement(i, number, acknowledged_flow, promise_end) {
       accounts[i].cut_max = 0
     :: else
     fi;
-    lower_to(accounts[i].count, share(i), max(acknowledged_flow, accounts[i].covered_max), promise_end)
+    lower_to(accounts[i].count, share(i), max(acknowledged_flow, accounts[i].covered_max), waiver_end)
   :: else
   fi
 }
 
-#if MUTANT == IGNORE_PROMISE_END
+#if MUTANT == IGNORE_WAIVER_END
 #define get_count(i, end) accounts[i].count.flow
 #else
 #define get_count(i, end) get_peak(accounts[i].count, share(i), end)
@@ -237,17 +237,17 @@ inline lower_offer(i) {
     sum_counts(i, grantors[i].in_force.ticks);
     lower_to(grantors[i].in_force, share(i), max(counted, issued), 0)
   :: else ->
-    promise_deadline = PROMISE;
+    waiver_deadline = WAIVER;
     for (b : 1 .. SITES - 1) {
       when(parent(b) == i && accounts[b].count.flow < share(b) && accounts[b].count.ticks >= LEAD,
-           promise_deadline = min(promise_deadline, accounts[b].count.ticks))
+           waiver_deadline = min(waiver_deadline, accounts[b].count.ticks))
     }
     horizon = (grantors[i].in_force.flow < share(i) -> max(LEAD, grantors[i].in_force.ticks) : LEAD);
     sum_counts(i, horizon);
 #if MUTANT == RELAY_ANSWERS_FOR_BRANCHES
     counted = 0;
 #endif
-    lower_to(grantors[i].in_force, share(i), max(counted, issued), promise_deadline)
+    lower_to(grantors[i].in_force, share(i), max(counted, issued), waiver_deadline)
   fi
 }
 
@@ -279,16 +279,16 @@ inline boot(i) {
     holders[i].inherits = true;
     holders[i].sequence = 0;
     holders[i].granted = 0;
-    holders[i].promise_ticks = (MUTANT == REBOOT_INTO_SHARE -> 0 : PROMISE);
-    holders[i].holding.flow = (MUTANT == REBOOT_INTO_SHARE -> share(i) : 0);
-    holders[i].holding.ticks = holders[i].promise_ticks
+    holders[i].waiver_ticks = (MUTANT == REBOOT_INTO_SHARE -> 0 : WAIVER);
+    holders[i].allocation.flow = (MUTANT == REBOOT_INTO_SHARE -> share(i) : 0);
+    holders[i].allocation.ticks = holders[i].waiver_ticks
   :: else
   fi;
   if
   :: first_branch(i) > 0 ->
-    grantors[i].recovery_ticks = (MUTANT == GRANT_AT_ONCE_AFTER_BOOT -> 0 : (is_relay(i) -> PROMISE : LOAN));
+    grantors[i].recovery_ticks = (MUTANT == GRANT_AT_ONCE_AFTER_BOOT -> 0 : (is_relay(i) -> WAIVER : LOAN));
     grantors[i].in_force.flow = (is_relay(i) -> 0 : share(i));
-    grantors[i].in_force.ticks = (is_relay(i) -> PROMISE : 0)
+    grantors[i].in_force.ticks = (is_relay(i) -> WAIVER : 0)
   :: else
   fi;
   for (b : 1 .. SITES - 1) {
@@ -313,10 +313,10 @@ inline tick() {
   for (s : 0 .. SITES - 1) {
     when(is_gate(s), holders[s].flow = min(holders[s].flow, get_allowance(s)));
     holders[s].sequence = 0;
-    when(holders[s].promise_ticks > 0, holders[s].promise_ticks--);
-    holders[s].granted = (holders[s].promise_ticks > 0 -> min(holders[s].granted, share(s)) : 0);
-    when(holders[s].granted == share(s), holders[s].promise_ticks = 0; holders[s].granted = 0);
-    age_schedule(holders[s].holding, share(s));
+    when(holders[s].waiver_ticks > 0, holders[s].waiver_ticks--);
+    holders[s].granted = (holders[s].waiver_ticks > 0 -> min(holders[s].granted, share(s)) : 0);
+    when(holders[s].granted == share(s), holders[s].waiver_ticks = 0; holders[s].granted = 0);
+    age_schedule(holders[s].allocation, share(s));
     age_schedule(accounts[s].count, share(s));
     age_schedule(grantors[s].in_force, share(s));
 #if MUTANT == FREE_AT_LEASE_END
@@ -338,7 +338,7 @@ inline tick() {
   }
 }
 
-#define get_held(b) ((b) > 0 -> holders[b].holding.flow : 0)
+#define get_held(b) ((b) > 0 -> holders[b].allocation.flow : 0)
 #define get_sent(b) (is_relay(b) -> holders[first_branch(b)].flow + holders[second_branch(b)].flow : holders[b].flow)
 
 /* True flow is checked at all times. The traced quantities are checked except where a boot has erased them. */
@@ -349,7 +349,7 @@ inline tick() {
   :: grantors[i].recovery_ticks == 0 -> \
     assert(total <= grantors[i].in_force.flow); \
     assert(get_held(first_branch(i)) + get_held(second_branch(i)) <= grantors[i].in_force.flow); \
-    assert(!is_relay(i) || grantors[i].in_force.flow <= holders[i].holding.flow) \
+    assert(!is_relay(i) || grantors[i].in_force.flow <= holders[i].allocation.flow) \
   :: else \
   fi
 
@@ -360,7 +360,7 @@ inline check_sites() {
 #endif
 #ifdef REPLAY
   for (s : 0 .. SITES - 1) {
-    printf("state %d %d %d %d %d\n", s, get_allowance(s), holders[s].holding.flow, accounts[s].count.flow,
+    printf("state %d %d %d %d %d\n", s, get_allowance(s), holders[s].allocation.flow, accounts[s].count.flow,
            grantors[s].in_force.flow)
   }
 #endif
@@ -372,7 +372,7 @@ inline check_sites() {
     (links[i].grants[(number - 1) % FRAMES].epoch == holders[i].epoch || MUTANT == IGNORE_EPOCH))
 /* The echo of the grantor's epoch makes it ignore acknowledgements while it recovers. */
 #define can_acknowledge(i) (holders[i].sequence > 0 && !holders[i].inherits && grantors[parent(i)].recovery_ticks == 0)
-#define get_promise_ticks(i) (holders[i].holding.flow < share(i) -> holders[i].holding.ticks : 0)
+#define get_waiver_ticks(i) (holders[i].allocation.flow < share(i) -> holders[i].allocation.ticks : 0)
 
 /* A random run needs several steps in each tick and several ticks between boots to reach deep states. */
 #ifdef REPLAY
@@ -396,21 +396,21 @@ proctype run_site(byte i) {
   :: d_step { is_gate(i) && holders[i].flow != get_allowance(i) ->
        holders[i].flow = (holders[i].flow < get_allowance(i) -> get_allowance(i) : holders[i].flow - 1);
        check_sites() }
-  :: d_step { is_gate(i) && holders[i].flow <= holders[i].holding.flow ->
+  :: d_step { is_gate(i) && holders[i].flow <= holders[i].allocation.flow ->
        printf("release %d %d\n", i, holders[i].flow);
-       release_unused(i, holders[i].flow, PROMISE);
+       release_unused(i, holders[i].flow, WAIVER);
        holders[i].inherits = false;
        check_sites() }
   :: d_step { i > 0 && accounts[i].epoch != holders[i].epoch -> accounts[i].epoch = holders[i].epoch }
   :: d_step { i > 0 && can_acknowledge(i) ->
-       promise_deadline = get_promise_ticks(i);
-       record_acknowledgement(i, holders[i].sequence, holders[i].holding.flow, promise_deadline);
+       waiver_deadline = get_waiver_ticks(i);
+       record_acknowledgement(i, holders[i].sequence, holders[i].allocation.flow, waiver_deadline);
        check_sites() }
 #ifndef PROMPT_ACKNOWLEDGEMENTS
   :: d_step { i > 0 && can_acknowledge(i) ->
        links[i].delayed.sequence = holders[i].sequence;
-       links[i].delayed.flow = holders[i].holding.flow;
-       links[i].delayed.ticks = get_promise_ticks(i) }
+       links[i].delayed.flow = holders[i].allocation.flow;
+       links[i].delayed.ticks = get_waiver_ticks(i) }
   :: d_step { links[i].delayed.sequence > 0 ->
        record_acknowledgement(i, links[i].delayed.sequence, links[i].delayed.flow, links[i].delayed.ticks);
        check_sites() }
@@ -433,7 +433,7 @@ init {
   atomic {
     d_step {
       for (s : 0 .. SITES - 1) {
-        holders[s].holding.flow = share(s);
+        holders[s].allocation.flow = share(s);
         accounts[s].count.flow = share(s);
         grantors[s].in_force.flow = share(s);
         printf("site %d %d %d %d\n", s, (s == 0 -> 0 : parent(s)), share(s), is_relay(s))

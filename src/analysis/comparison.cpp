@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 
-#include "analysis/comparison_figures.h"
 #include "analysis/comparison_jobs.h"
+#include "analysis/comparison_metrics.h"
 #include "analysis/page/page.h"
 #include "baselines/foresight_bound.h"
 #include "baselines/foresight_search.h"
@@ -97,7 +97,9 @@ json run_foresight(const City& city, const ComparisonOptions& options) {
 json compute_bounds(const City& city, PlantBackend plant) {
   try {
     const ForesightBounds bounds = compute_foresight_bounds(city);
-    return {{"bound_m3", bounds.tight_m3}, {"loose_bound_m3", bounds.loose_m3}, {"room_m3", bounds.room_m3}};
+    return {{"bound_m3", bounds.tight_m3},
+            {"loose_bound_m3", bounds.loose_m3},
+            {"room_m3", bounds.free_volume_m3}};
   } catch (const InputError&) {
     // The bound needs the native plant, and EPA SWMM runs models that the native plant refuses.
     if (plant == PlantBackend::kNative) {

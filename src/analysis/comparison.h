@@ -1,5 +1,5 @@
 // `stormmesh compare`: every policy on every storm and seed, beside the foresight bound.
-// docs/comparison.md defines the figures and the files.
+// docs/comparison.md defines the metrics and the files.
 #pragma once
 
 #include <cstddef>

@@ -53,15 +53,15 @@ std::string format_table(const Table& table) {
 std::vector<std::string> make_row(std::string label, const Json& storm,
                                   const std::function<std::string(const Json&)>& format_cell) {
   std::vector<std::string> row{std::move(label)};
-  for (const Json& figures : storm["policies"]) {
-    row.push_back(format_cell(figures));
+  for (const Json& metrics : storm["policies"]) {
+    row.push_back(format_cell(metrics));
   }
   return row;
 }
 
 Table make_header(std::string title, const Json& storm) {
   Table table{{std::move(title)}};
-  for (const auto& [policy, figures] : storm["policies"].items()) {
+  for (const auto& [policy, metrics] : storm["policies"].items()) {
     table.front().push_back(policy);
   }
   return table;
@@ -78,7 +78,7 @@ std::string format_spill(const Json& comparison) {
   table.front().insert(table.front().end(), {"bound", "loose bound", "radios buy"});
   for (const Json& storm : list_storms_and_total(comparison)) {
     table.push_back(make_row(storm["name"], storm,
-                             [](const Json& figures) { return format_value(figures["spill_m3"]); }));
+                             [](const Json& metrics) { return format_value(metrics["spill_m3"]); }));
     for (const char* name : {"bound_m3", "loose_bound_m3", "radio_gain_m3"}) {
       table.back().push_back(format_value(storm[name]));
     }
@@ -86,24 +86,24 @@ std::string format_spill(const Json& comparison) {
   return format_table(table);
 }
 
-struct FigureRow {
+struct MetricRow {
   const char* label;
   const char* name;
   Formatter format = format_whole;
 };
 
-Table make_figure_table(const char* title, const Json& total, std::initializer_list<FigureRow> rows) {
+Table make_metric_table(const char* title, const Json& total, std::initializer_list<MetricRow> rows) {
   Table table = make_header(title, total);
-  for (const FigureRow& row : rows) {
+  for (const MetricRow& row : rows) {
     table.push_back(make_row(
-        row.label, total, [&](const Json& figures) { return format_value(figures[row.name], row.format); }));
+        row.label, total, [&](const Json& metrics) { return format_value(metrics[row.name], row.format); }));
   }
   return table;
 }
 
 std::string format_totals(const Json& total) {
   return format_table(
-      make_figure_table("All storms", total,
+      make_metric_table("All storms", total,
                         {{"share of avoidable spill avoided", "avoided_fraction", format_percent},
                          {"worst storm", "worst_storm"},
                          {"spill with the best seeds, m3", "best_seed_spill_m3"},
@@ -124,15 +124,15 @@ std::string format_totals(const Json& total) {
 }
 
 std::string format_losses(const Json& total) {
-  Table table = make_figure_table("Where the water was lost", total,
+  Table table = make_metric_table("Where the water was lost", total,
                                   {{"treatment idle while gates held, m3", "idle_treatment_while_holding_m3"},
                                    {"treatment idle otherwise, m3", "idle_treatment_otherwise_m3"},
                                    {"room unused at peak storage, m3", "unused_room_m3"},
                                    {"flow held but not released, m3", "stranded_m3"}});
-  table.push_back(make_row("wet decisions in fallback", total, [](const Json& figures) {
-    const double decision_count = figures["wet_decision_count"];
+  table.push_back(make_row("wet decisions in fallback", total, [](const Json& metrics) {
+    const double decision_count = metrics["wet_decision_count"];
     return decision_count > 0
-               ? format_percent(figures["wet_fallback_decision_count"].get<double>() / decision_count)
+               ? format_percent(metrics["wet_fallback_decision_count"].get<double>() / decision_count)
                : "-";
   }));
   return format_table(table);
@@ -162,8 +162,8 @@ std::string format_outfalls(const Json& total) {
   Table table = make_header("Outfall, m3", total);
   table.front().push_back(policy + " - passive");
   for (const auto& change : changes_m3) {
-    table.push_back(make_row(change.second, total, [&](const Json& figures) {
-      return format_value(figures["outfalls_m3"][change.second]);
+    table.push_back(make_row(change.second, total, [&](const Json& metrics) {
+      return format_value(metrics["outfalls_m3"][change.second]);
     }));
     table.back().push_back(format_whole(change.first));
   }
@@ -186,18 +186,18 @@ std::string format_comparison_text(const Json& comparison) {
 }
 
 std::string format_comparison_csv(const Json& comparison) {
-  std::vector<std::string> figure_names;
+  std::vector<std::string> metric_names;
   for (const auto& [name, value] : comparison["storms"].front()["policies"].front().items()) {
     if (!value.is_object()) {
-      figure_names.push_back(name);
+      metric_names.push_back(name);
     }
   }
-  std::string text = fmt::format("storm,policy,{},bound_m3,loose_bound_m3\n", fmt::join(figure_names, ","));
+  std::string text = fmt::format("storm,policy,{},bound_m3,loose_bound_m3\n", fmt::join(metric_names, ","));
   for (const Json& storm : list_storms_and_total(comparison)) {
-    for (const auto& [policy, figures] : storm["policies"].items()) {
+    for (const auto& [policy, metrics] : storm["policies"].items()) {
       text += escape_csv_field(storm["name"].get<std::string>()) + ',' + policy;
-      for (const std::string& name : figure_names) {
-        text += ',' + format_csv_value(figures[name]);
+      for (const std::string& name : metric_names) {
+        text += ',' + format_csv_value(metrics[name]);
       }
       text += fmt::format(",{},{}\n", format_csv_value(storm["bound_m3"]),
                           format_csv_value(storm["loose_bound_m3"]));

@@ -64,7 +64,7 @@ PromiseReport audit_log(const AuditManifest& manifest, Directories directories,
 PromiseReport audit_grants(const AuditManifest& manifest, Directories directories, size_t thread_count) {
   return audit::check_grants(
       manifest,
-      {StoredRows<OfferRow>(directories).get_rows(), StoredRows<HoldingRow>(directories).get_rows(),
+      {StoredRows<OfferRow>(directories).get_rows(), StoredRows<AllocationRow>(directories).get_rows(),
        StoredRows<ReleaseRow>(directories).get_rows(), StoredRows<MissingLeasesRow>(directories).get_rows()},
       thread_count);
 }

@@ -100,7 +100,7 @@ double compute_link_capacity_m3s(const Model& model, const Link& link) {
 
 std::vector<double> compute_offer_capacities_m3s(const City& city, std::span<const uint32_t> owner_nodes) {
   const Model& model = city.model;
-  const double lease_s = std::chrono::duration<double>(kMaxNewsAge).count();
+  const double lease_s = std::chrono::duration<double>(kMaxDownstreamStateAge).count();
   ReachMeter meter(city, owner_nodes);
   std::vector<double> capacities_m3s(model.nodes.size());
   for (const uint32_t node : owner_nodes) {

@@ -45,7 +45,7 @@ PromiseReport check_conservation(const AuditManifest& manifest, std::span<const 
 
 struct GrantEvidence {
   std::span<const OfferRow> offers;
-  std::span<const HoldingRow> holdings;
+  std::span<const AllocationRow> allocations;
   std::span<const ReleaseRow> releases;
   std::span<const MissingLeasesRow> missing_leases;
 };

@@ -1,5 +1,5 @@
-// P4, in four parts: the holdings at a site sum to no more than its offer; a relay's offer is within
-// its own holding; an owner's offer is within its capacity; and true releases stay within the holding.
+// P4, in four parts: the allocations at a site sum to no more than its offer; a relay's offer is within
+// its own allocation; an owner's offer is within its capacity; and true releases stay within the allocation.
 
 #include <algorithm>
 #include <array>
@@ -23,7 +23,7 @@ constexpr int64_t kReactionMs = 120'000;
 constexpr int64_t kQuarterHourMs = 900'000;
 
 using Offers = SiteRows<OfferRow>;
-using Holdings = SiteRows<HoldingRow, &HoldingRow::branch>;
+using Allocations = SiteRows<AllocationRow, &AllocationRow::branch>;
 using UnknownPeriods = std::span<const MissingLeasesRow>;
 
 struct GrantFindings {
@@ -32,7 +32,7 @@ struct GrantFindings {
   std::array<int64_t, static_cast<size_t>(Reason::kHardware) + 1> released_ml{};  // By reason.
 };
 
-// Steps through the rows of one offer or holding, in order of time.
+// Steps through the rows of one offer or allocation, in order of time.
 template <typename Row, uint32_t Row::*kFlow>
 class FlowCursor {
  public:
@@ -67,10 +67,10 @@ class FlowCursor {
 };
 
 using OfferCursor = FlowCursor<OfferRow, &OfferRow::offer_mlps>;
-using HoldingCursor = FlowCursor<HoldingRow, &HoldingRow::flow_mlps>;
+using AllocationCursor = FlowCursor<AllocationRow, &AllocationRow::flow_mlps>;
 
-double get_allowed_flow_lps(uint32_t holding_mlps) {
-  return holding_mlps / kMillilitresPerLitre * (1 + kRelativeTolerance) + kAbsoluteToleranceLps;
+double get_allowed_flow_lps(uint32_t allocation_mlps) {
+  return allocation_mlps / kMillilitresPerLitre * (1 + kRelativeTolerance) + kAbsoluteToleranceLps;
 }
 
 bool is_unknown(UnknownPeriods periods, int64_t start_ms, int64_t end_ms) {
@@ -79,7 +79,7 @@ bool is_unknown(UnknownPeriods periods, int64_t start_ms, int64_t end_ms) {
   });
 }
 
-// How long a holding still covers a site's releases after it has been lowered.
+// How long an allocation still covers a site's releases after it has been lowered.
 int64_t get_lookback_ms(const AuditedSite& site) {
   int64_t slowest_ms = 0;
   for (const AuditedActuator& actuator : site.actuators) {
@@ -88,7 +88,7 @@ int64_t get_lookback_ms(const AuditedSite& site) {
   return kMinuteMs + kReactionMs + slowest_ms;
 }
 
-// A fixed-speed pump can only keep to a holding on average. With n starts an hour, a cycle of
+// A fixed-speed pump can only keep to an allocation on average. With n starts an hour, a cycle of
 // 3600 s / n at the worst duty, one half, runs ahead of its mean by a quarter of the cycle.
 double get_burst_l(const AuditedSite& site) {
   double burst_l = 0;
@@ -109,8 +109,8 @@ class GrantChecker {
       : sites_(manifest.sites),
         branches_(sites_.size()),
         offers_(evidence.offers, sites_.size(), range),
-        holdings_(
-            evidence.holdings, sites_.size(),
+        allocations_(
+            evidence.allocations, sites_.size(),
             [&](SiteIndex site) { return range.contains(site) || range.contains(sites_[site].parent); }),
         releases_(evidence.releases, sites_.size(), range),
         missing_leases_(evidence.missing_leases, sites_.size(), SiteRange{0, sites_.size()}) {
@@ -131,12 +131,12 @@ class GrantChecker {
 
  private:
   struct Branch {
-    HoldingCursor holding;
+    AllocationCursor allocation;
     UnknownPeriods unknown_periods;
   };
 
   void check_grantor(SiteIndex site) {
-    for (const HoldingRow& row : holdings_.get_rows(site)) {
+    for (const AllocationRow& row : allocations_.get_rows(site)) {
       if (row.site != sites_[site].parent) {
         result_.findings.add_violation(row.time_ms, "{} holds flow at a site that is not its parent",
                                        sites_[site].name);
@@ -144,14 +144,14 @@ class GrantChecker {
     }
   }
 
-  // Checks the site at each time at which its offer, its holding or a branch's holding changes.
+  // Checks the site at each time at which its offer, its allocation or a branch's allocation changes.
   void check_offers(SiteIndex site) {
     OfferCursor offer(offers_.get_rows(site));
-    HoldingCursor holding(holdings_.get_rows(site));
+    AllocationCursor allocation(allocations_.get_rows(site));
     const UnknownPeriods unknown_periods = missing_leases_.get_rows(site);
     std::vector<Branch> branches;
     for (const SiteIndex branch : branches_[site]) {
-      branches.push_back({HoldingCursor(holdings_.get_rows(branch)), missing_leases_.get_rows(branch)});
+      branches.push_back({AllocationCursor(allocations_.get_rows(branch)), missing_leases_.get_rows(branch)});
     }
     if (branches.empty() && offers_.get_rows(site).empty()) {
       return;
@@ -159,27 +159,27 @@ class GrantChecker {
     for (int64_t next_ms = INT64_MIN; next_ms != INT64_MAX;) {
       const int64_t time_ms = next_ms;
       offer.advance_to(time_ms);
-      holding.advance_to(time_ms);
-      next_ms = std::min(offer.get_next_time_ms(), holding.get_next_time_ms());
+      allocation.advance_to(time_ms);
+      next_ms = std::min(offer.get_next_time_ms(), allocation.get_next_time_ms());
       int64_t branch_sum_mlps = 0;
       int64_t known_sum_mlps = 0;
       for (Branch& branch : branches) {
-        branch.holding.advance_to(time_ms);
-        next_ms = std::min(next_ms, branch.holding.get_next_time_ms());
-        branch_sum_mlps += branch.holding.get_flow_mlps();
+        branch.allocation.advance_to(time_ms);
+        next_ms = std::min(next_ms, branch.allocation.get_next_time_ms());
+        branch_sum_mlps += branch.allocation.get_flow_mlps();
         // The last row of a branch whose later rows are lost says nothing about the present.
         known_sum_mlps +=
-            is_unknown(branch.unknown_periods, time_ms, time_ms) ? 0 : branch.holding.get_flow_mlps();
+            is_unknown(branch.unknown_periods, time_ms, time_ms) ? 0 : branch.allocation.get_flow_mlps();
       }
       if (offer.has_flow() && !is_unknown(unknown_periods, time_ms, time_ms)) {
-        check_offer(sites_[site], time_ms, offer.get_flow_mlps(), holding.get_flow_mlps(), known_sum_mlps);
+        check_offer(sites_[site], time_ms, offer.get_flow_mlps(), allocation.get_flow_mlps(), known_sum_mlps);
       } else if (offer.has_flow() || branch_sum_mlps > 0) {
         ++result_.unchecked_count;
       }
     }
   }
 
-  void check_offer(const AuditedSite& site, int64_t time_ms, uint32_t offer_mlps, uint32_t holding_mlps,
+  void check_offer(const AuditedSite& site, int64_t time_ms, uint32_t offer_mlps, uint32_t allocation_mlps,
                    int64_t branch_sum_mlps) {
     Findings& findings = result_.findings;
     findings.count_checks();
@@ -188,9 +188,9 @@ class GrantChecker {
       findings.add_violation(time_ms, "the branches of {} hold {} L/s against its offer of {} L/s", site.name,
                              branch_sum_mlps / kMillilitresPerLitre, offer_lps);
     }
-    if (!site.is_owner && offer_mlps > holding_mlps) {
+    if (!site.is_owner && offer_mlps > allocation_mlps) {
       findings.add_violation(time_ms, "relay {} offers {} L/s but holds {} L/s", site.name, offer_lps,
-                             holding_mlps / kMillilitresPerLitre);
+                             allocation_mlps / kMillilitresPerLitre);
     }
     if (site.is_owner && offer_lps > site.offer_capacity_lps) {
       findings.add_violation(time_ms, "owner {} offers {} L/s against a capacity of {:.1f} L/s", site.name,
@@ -203,8 +203,8 @@ class GrantChecker {
     const int64_t lookback_ms = get_lookback_ms(site);
     const double burst_l = get_burst_l(site);
     const UnknownPeriods unknown_periods = missing_leases_.get_rows(site_index);
-    HoldingCursor holding(holdings_.get_rows(site_index));
-    double excess_l = 0;       // Released above the holding and not yet made up for.
+    AllocationCursor allocation(allocations_.get_rows(site_index));
+    double excess_l = 0;       // Released above the allocation and not yet made up for.
     double true_excess_l = 0;  // The same, with the minutes in which the sensor was falsified.
     for (const ReleaseRow& row : releases_.get_rows(site_index)) {
       if (row.reason > Reason::kLocal) {
@@ -215,17 +215,19 @@ class GrantChecker {
       if (site.parent == kNoSite) {
         continue;
       }
-      holding.advance_to(row.time_ms);
-      if (!holding.has_flow() || is_unknown(unknown_periods, row.time_ms - lookback_ms, row.time_ms)) {
+      allocation.advance_to(row.time_ms);
+      if (!allocation.has_flow() || is_unknown(unknown_periods, row.time_ms - lookback_ms, row.time_ms)) {
         ++result_.unchecked_count;
         continue;
       }
-      // Earlier holdings cannot change the result for a site with no excess that is within its present one.
-      const bool is_within_holding = true_excess_l == 0 && excess_l == 0 &&
-                                     row.flow_lps <= get_allowed_flow_lps(holding.get_flow_mlps());
-      const uint32_t holding_mlps =
-          is_within_holding ? holding.get_flow_mlps() : holding.find_max_flow_mlps(row.time_ms - lookback_ms);
-      const double surplus_l = (row.flow_lps - get_allowed_flow_lps(holding_mlps)) * 60;
+      // Earlier allocations cannot change the result for a site with no excess that is within its present
+      // one.
+      const bool is_within_allocation = true_excess_l == 0 && excess_l == 0 &&
+                                        row.flow_lps <= get_allowed_flow_lps(allocation.get_flow_mlps());
+      const uint32_t allocation_mlps = is_within_allocation
+                                           ? allocation.get_flow_mlps()
+                                           : allocation.find_max_flow_mlps(row.time_ms - lookback_ms);
+      const double surplus_l = (row.flow_lps - get_allowed_flow_lps(allocation_mlps)) * 60;
       true_excess_l = std::max(0.0, true_excess_l + surplus_l);
       // A falsified sensor excuses an excess. A shortfall in such a minute first makes up for that.
       if (row.has_sensor_fault) {
@@ -238,7 +240,7 @@ class GrantChecker {
       if (excess_l > burst_l || std::isnan(row.flow_lps)) {
         result_.findings.add_violation(
             row.time_ms, "{} released {:.1f} L/s under {} against a holding of {:.1f} L/s", site.name,
-            row.flow_lps, get_reason_name(row.reason), holding_mlps / kMillilitresPerLitre);
+            row.flow_lps, get_reason_name(row.reason), allocation_mlps / kMillilitresPerLitre);
         excess_l = 0;
       }
     }
@@ -247,7 +249,7 @@ class GrantChecker {
   const std::vector<AuditedSite>& sites_;
   std::vector<std::vector<SiteIndex>> branches_;
   Offers offers_;
-  Holdings holdings_;  // Of the range's sites and their branches.
+  Allocations allocations_;  // Of the range's sites and their branches.
   SiteRows<ReleaseRow> releases_;
   SiteRows<MissingLeasesRow> missing_leases_;
   GrantFindings result_;

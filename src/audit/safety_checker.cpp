@@ -9,7 +9,7 @@
 namespace stormmesh::audit {
 namespace {
 
-// The figures of the promise, restated so that a change to the controller's constants fails the audit.
+// The metrics of the promise, restated so that a change to the controller's constants fails the audit.
 constexpr int64_t kMinChangeIntervalMs = 10'000;
 constexpr int64_t kMaxSampleAgeMs = 10'000;
 constexpr int64_t kMaxDataAgeMs = 60'000;

@@ -30,7 +30,7 @@ EqualFilling::EqualFilling(const City& city, const EqualFillingTuning& tuning, T
   }
   const std::array full_depth_m{std::numeric_limits<float>::max()};
   sum_stored_volumes({full_depth_m, std::vector<uint32_t>(city.model.nodes.size(), 0)});
-  rooms_m3_ = stored_m3_;
+  free_volumes_m3_ = stored_m3_;
 }
 
 void EqualFilling::issue_commands(Plant& plant) {
@@ -83,8 +83,8 @@ float EqualFilling::compute_own_pressure(const SiteConfig& config, float depth_m
   if (!can_spill(config)) {
     return (depth_fraction - kSurchargeFraction) / (1 - kSurchargeFraction);
   }
-  const float room_m3 = rooms_m3_[config.site];
-  const float mean_filling_degree = room_m3 > 0 ? stored_m3_[config.site] / room_m3 : 0;
+  const float free_volume_m3 = free_volumes_m3_[config.site];
+  const float mean_filling_degree = free_volume_m3 > 0 ? stored_m3_[config.site] / free_volume_m3 : 0;
   return mean_filling_degree + (depth_fraction - tuning_.level_setpoint) / tuning_.level_band;
 }
 

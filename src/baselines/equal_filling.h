@@ -38,9 +38,9 @@ class EqualFilling {
   TargetSchedule schedule_;
   Commissioning commissioning_;
   std::vector<FillingStation> stations_;
-  // By site: the water and the room behind its own actuators and all those upstream of it.
+  // By site: the water and the free volume behind its own actuators and all those upstream of it.
   std::vector<float> stored_m3_;
-  std::vector<float> rooms_m3_;
+  std::vector<float> free_volumes_m3_;
   std::vector<float> pressures_;  // By site: what it hands to the sites upstream.
   uint64_t decision_count_ = 0;
 };

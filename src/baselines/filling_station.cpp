@@ -79,7 +79,7 @@ void FillingStation::issue_commands(Plant& plant, float target) {
     const bool is_pump = config_.actuators[index].limits.kind == ActuatorKind::kPump;
     const Request request{.setting = is_pump ? choose_pump_setting(index, conditions)
                                              : choose_gate_setting(index, conditions)};
-    std::optional<Command> command = guard_.vet_request(index, request, sample, Duration(0), true);
+    std::optional<Command> command = guard_.validate_request(index, request, sample, Duration(0), true);
     if (!command) {
       continue;
     }
@@ -116,10 +116,10 @@ float FillingStation::compute_gate_flow_m3s(const ActuatorConfig& gate, const Co
                                             float reserve_fraction) const {
   const float safe_volume_m3 =
       config_.reach.volumes_m3.interpolate(get_depth_below_limit_m(tuning_.gate_margin_m));
-  const float room_m3 = safe_volume_m3 * (1 - reserve_fraction) -
-                        tuning_.surge_time_s * std::max(inflow_m3s_, 0.0F) - *volume_m3_;
+  const float free_volume_m3 = safe_volume_m3 * (1 - reserve_fraction) -
+                               tuning_.surge_time_s * std::max(inflow_m3s_, 0.0F) - *volume_m3_;
   const float safety_flow_m3s =
-      inflow_m3s_ - room_m3 / (room_m3 > 0 ? tuning_.approach_time_s : tuning_.recovery_time_s);
+      inflow_m3s_ - free_volume_m3 / (free_volume_m3 > 0 ? tuning_.approach_time_s : tuning_.recovery_time_s);
   if (gate.is_diversion) {
     return std::max(safety_flow_m3s - gate_rated_flow_m3s_, 0.0F);
   }
@@ -188,9 +188,9 @@ float FillingStation::choose_pump_setting(uint8_t index, const Conditions& condi
   // A pump that could not start again keeps running.
   const bool can_restart = reading.starts_in_last_hour < pump.limits.max_starts_per_hour;
   const bool is_below_target = pump.is_diversion || (!is_draining && excess < -tuning_.pump_band);
-  const bool has_room =
+  const bool has_space =
       conditions.filling_degree < compute_filling_degree(config_, highest_start_m) - tuning_.pump_drawdown;
-  return can_restart && is_below_target && has_room ? 0 : 1;
+  return can_restart && is_below_target && has_space ? 0 : 1;
 }
 
 }  // namespace stormmesh

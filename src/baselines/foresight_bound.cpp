@@ -17,7 +17,8 @@ namespace {
 // A longer step only relaxes the problem, so the bound stays true when a long run needs one.
 constexpr int64_t kMinStepMs = 600'000;
 constexpr int64_t kMaxStepCount = 150;
-// Each window gives a true bound. A longer one leaves less room in steep pipes, but flattens the storm.
+// Each window gives a true bound. A longer one leaves less free volume in steep pipes, but flattens the
+// storm.
 constexpr size_t kWindowStepCounts[] = {3, 6};
 
 class FlowNetwork {
@@ -155,7 +156,7 @@ FlowWindow make_flow_window(const Inflows& averages, size_t window_step_count) {
 
 // Whatever the maximum flow leaves at the source is spill.
 double compute_bound_m3(const StorageGraph& graph, const Inflows& inflows, const PassiveRun& passive) {
-  const size_t reservoir_count = graph.rooms_m3.size();
+  const size_t reservoir_count = graph.free_volumes_m3.size();
   const size_t step_count = inflows.volumes_m3.size();
   FlowNetwork network;
   network.add_vertices(step_count * reservoir_count);
@@ -182,7 +183,7 @@ double compute_bound_m3(const StorageGraph& graph, const Inflows& inflows, const
       const uint32_t vertex = first + reservoir;
       supply_l += network.add_edge(source, vertex, inflows_m3[reservoir]);
       network.add_edge(vertex, step + 1 < step_count ? vertex + reservoir_count : final_water,
-                       graph.rooms_m3[reservoir]);
+                       graph.free_volumes_m3[reservoir]);
       if (step == 0) {
         network.add_edge(initial_water, vertex, passive.initial_storage_m3);
       }
@@ -204,7 +205,7 @@ ForesightBounds compute_foresight_bounds(const City& city) {
     const StorageGraph graph =
         build_tight_graph(city, passive.peak_depths_m, make_flow_window(averages, window_step_count));
     bounds.tight_m3 = std::max(bounds.tight_m3, compute_bound_m3(graph, averages, passive));
-    bounds.room_m3 = std::accumulate(graph.rooms_m3.begin(), graph.rooms_m3.end(), 0.0);
+    bounds.free_volume_m3 = std::accumulate(graph.free_volumes_m3.begin(), graph.free_volumes_m3.end(), 0.0);
   }
   return bounds;
 }

@@ -8,8 +8,8 @@ namespace stormmesh {
 
 struct ForesightBounds {
   double loose_m3 = 0;
-  double tight_m3 = 0;  // Never below `loose_m3`.
-  double room_m3 = 0;   // The most that the network can store, as a mean over the longest window.
+  double tight_m3 = 0;        // Never below `loose_m3`.
+  double free_volume_m3 = 0;  // The most that the network can store, as a mean over the longest window.
 };
 
 // Uses the native plant for the runoff and for one passive run, so it throws InputError for a model

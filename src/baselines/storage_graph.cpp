@@ -64,7 +64,7 @@ class GraphBuilder {
         continue;
       }
       const auto compute_volume_m3 = [&](double level_m) { return compute_node_volume_m3(node, level_m); };
-      add_room(graph_.reservoir_by_node[node], compute_volume_m3(levels_m_[node]), compute_volume_m3);
+      add_free_volume(graph_.reservoir_by_node[node], compute_volume_m3(levels_m_[node]), compute_volume_m3);
     }
   }
 
@@ -214,7 +214,7 @@ class GraphBuilder {
       graph_.reservoir_by_node[node] = exits_.size();
       exits_.push_back(exit);
     }
-    graph_.rooms_m3.resize(exits_.size());
+    graph_.free_volumes_m3.resize(exits_.size());
   }
 
   // Other water than that which has just come down enters no earlier than the next confluence.
@@ -262,7 +262,7 @@ class GraphBuilder {
       return;
     }
     if (native::is_true_conduit(link)) {
-      add_conduit_room(index, is_outfall(downstream_node) ? from : to);
+      add_conduit_free_volume(index, is_outfall(downstream_node) ? from : to);
     }
     if (from == to) {
       return;
@@ -275,7 +275,7 @@ class GraphBuilder {
     }
   }
 
-  void add_conduit_room(uint32_t index, uint32_t reservoir) {
+  void add_conduit_free_volume(uint32_t index, uint32_t reservoir) {
     const Link& link = model_.links[index];
     const SectionGeometry& geometry = sections_.get_geometry(index);
     const auto compute_volume_m3 = [&](double from_level_m, double to_level_m, double normal_depth_m) {
@@ -287,20 +287,22 @@ class GraphBuilder {
     // The area at normal depth is concave in the flow, so the mean flow bounds the mean area.
     const double normal_depth_m =
         fraction < 1 ? native::compute_normal_depth_m(geometry, fraction) : geometry.get_full_depth_m();
-    add_room(reservoir, compute_volume_m3(levels_m_[link.from_node], levels_m_[link.to_node], normal_depth_m),
-             [&](double level_m) { return compute_volume_m3(level_m, level_m, 0); });
+    add_free_volume(reservoir,
+                    compute_volume_m3(levels_m_[link.from_node], levels_m_[link.to_node], normal_depth_m),
+                    [&](double level_m) { return compute_volume_m3(level_m, level_m, 0); });
   }
 
   // The part that backwater can fill moves to the reservoir downstream, where water from both can use it.
   // Where a capacity lies between the two, that part counts in both instead.
   template <typename Function>
-  void add_room(uint32_t reservoir, double room_m3, Function compute_volume_below_m3) {
-    for (double level_m = kInfinity; room_m3 > 0; reservoir = exits_[reservoir].reservoir) {
+  void add_free_volume(uint32_t reservoir, double free_volume_m3, Function compute_volume_below_m3) {
+    for (double level_m = kInfinity; free_volume_m3 > 0; reservoir = exits_[reservoir].reservoir) {
       const Exit& exit = exits_[reservoir];
       level_m = std::min(level_m, exit.backwater_level_m);
-      const double shared_m3 = level_m > -kInfinity ? std::min(room_m3, compute_volume_below_m3(level_m)) : 0;
-      graph_.rooms_m3[reservoir] += exit.has_capacity ? room_m3 : room_m3 - shared_m3;
-      room_m3 = shared_m3;
+      const double shared_m3 =
+          level_m > -kInfinity ? std::min(free_volume_m3, compute_volume_below_m3(level_m)) : 0;
+      graph_.free_volumes_m3[reservoir] += exit.has_capacity ? free_volume_m3 : free_volume_m3 - shared_m3;
+      free_volume_m3 = shared_m3;
     }
   }
 

@@ -1,5 +1,5 @@
 // A sewer network reduced to reservoirs and the capacities between them. Every simplification adds
-// room or capacity, so whatever the real network can do, the graph can.
+// free volume or capacity, so whatever the real network can do, the graph can.
 #pragma once
 
 #include <cstdint>
@@ -26,7 +26,7 @@ struct StorageGraph {
   };
 
   std::vector<uint32_t> reservoir_by_node;  // kSink at the outfalls that it stands for.
-  std::vector<double> rooms_m3;
+  std::vector<double> free_volumes_m3;
   std::vector<Edge> edges;
 };
 
@@ -39,7 +39,7 @@ StorageGraph build_loose_graph(const City& city, std::span<const float> passive_
 
 // Also one reservoir behind each actuator, which water from downstream fills only as far as backwater
 // reaches. A pipe above the level pools holds only flowing water. A gate can fill it for a moment, so
-// these rooms limit only the mean storage over `window`, in which a pipe passes at most the inflow and
+// these free volumes limit only the mean storage over `window`, in which a pipe passes at most the inflow and
 // the storage upstream of it.
 StorageGraph build_tight_graph(const City& city, std::span<const float> passive_depths_m,
                                const FlowWindow& window);

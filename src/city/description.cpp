@@ -113,11 +113,12 @@ Lines describe_sites(const City& city) {
           fmt::format("radio: at most {} neighbours at a site", max_neighbour_count)};
 }
 
-// The most hops over which a figure is still under the age limit when the next one replaces it.
+// The most hops over which a metric is still under the age limit when the next one replaces it.
 size_t get_max_usable_hop_count(const RadioSettings& radio) {
   constexpr double kRepeatWaitS = 1;  // What lost frames add to a hop; see docs/input.md.
   const double hop_s = (radio.hop_delay_s[0] + radio.hop_delay_s[1]) / 2 + kRepeatWaitS;
-  return static_cast<size_t>(std::chrono::duration<double>(kMaxNewsAge - kActionPeriod).count() / hop_s);
+  return static_cast<size_t>(std::chrono::duration<double>(kMaxDownstreamStateAge - kActionPeriod).count() /
+                             hop_s);
 }
 
 void warn_about_control(const City& city, Lines& warnings) {

@@ -22,10 +22,10 @@ struct NameReference {
 // kCsma needs no slot plan, but hidden terminals collide and real processes cannot sense the carrier.
 // Choose it only to compare; see journal/radio-channel.md.
 enum class RadioAccess : uint8_t { kSlots, kCsma };
-// kPeriodic sends one frame for each sample and never forwards on receipt, which triples the age of news
-// at rain onset. Choose it only to compare; see journal/send-schedule.md.
-// kEconomy keeps the calm rate of news in storms, which saves a sixth of the frames. It is off because it
-// adds 10 s to the p99 age of news. Choose it for sites on batteries; see the same entry.
+// kPeriodic sends one frame for each sample and never forwards on receipt, which triples the age of
+// downstream state at rain onset. Choose it only to compare; see journal/send-schedule.md. kEconomy keeps the
+// dry weather rate of downstream state in storms, which saves a sixth of the frames. It is off because it
+// adds 10 s to the p99 age of downstream state. Choose it for sites on batteries; see the same entry.
 enum class RadioSending : uint8_t { kUrgency, kPeriodic, kEconomy };
 
 struct RadioSettings {
@@ -72,7 +72,7 @@ enum class FaultKind : uint8_t {
   kPlantPause,
   kHistorianDiskLoss,
   kHistorianDiskRollback,  // value: the disk's age in s
-  kPartitionOneWay,        // The listed sites hear the others, and are not heard.
+  kPartitionOneWay,        // The listed sites receive the others, and are not received.
   kDatagramDuplicate,      // The five datagram kinds take value: probability for each datagram
   kDatagramReorder,
   kDatagramCorrupt,

@@ -20,8 +20,8 @@ struct SampleGroup {
   std::vector<SiteIndex> sites;
 };
 
-// Every site is in one group. First come the groups with sources of news, then those with sites that act,
-// then the relays. Within each class the machines take turns, and throughout so do the shards.
+// Every site is in one group. First come the groups with sources of downstream state, then those with sites
+// that act, then the relays. Within each class the machines take turns, and throughout so do the shards.
 std::vector<SampleGroup> plan_sample_groups(const Layout& layout, std::span<const SiteConfig> configs);
 
 }  // namespace stormmesh::cluster

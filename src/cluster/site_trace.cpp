@@ -34,14 +34,14 @@ class EvidenceExporter {
  public:
   explicit EvidenceExporter(const std::filesystem::path& run_directory)
       : offers_(run_directory),
-        holdings_(run_directory),
+        allocations_(run_directory),
         unsynced_commands_(run_directory),
         missing_(run_directory) {
     for_each_writer([](auto& writer) { writer.truncate_rows(0); });
   }
 
   void operator()(const OfferRow& row) { offers_.append(row); }
-  void operator()(const HoldingRow& row) { holdings_.append(row); }
+  void operator()(const AllocationRow& row) { allocations_.append(row); }
 
   void export_site(SiteIndex site, std::span<const TraceRow> rows, SiteProgress progress) {
     complete_ms_ = 0;
@@ -66,8 +66,8 @@ class EvidenceExporter {
       case Kind::kOffer:
         offers_.append({row.time_ms, row.value, site});
         break;
-      case Kind::kHolding:
-        holdings_.append({row.time_ms, row.value, row.detail, site});
+      case Kind::kAllocation:
+        allocations_.append({row.time_ms, row.value, row.detail, site});
         break;
       case Kind::kUnsyncedCommand:
         unsynced_commands_.append({row.time_ms, {row.detail, row.value}, site});
@@ -83,13 +83,13 @@ class EvidenceExporter {
 
   void for_each_writer(auto visit) {
     visit(offers_);
-    visit(holdings_);
+    visit(allocations_);
     visit(unsynced_commands_);
     visit(missing_);
   }
 
   EvidenceWriter<OfferRow> offers_;
-  EvidenceWriter<HoldingRow> holdings_;
+  EvidenceWriter<AllocationRow> allocations_;
   EvidenceWriter<UnsyncedCommandRow> unsynced_commands_;
   EvidenceWriter<MissingLeasesRow> missing_;
   int64_t complete_ms_ = 0;
@@ -124,8 +124,8 @@ void SiteTraceWriter::append(const OfferRow& row) {
   pending_rows_.push_back({row.time_ms, row.offer_mlps, 0, Kind::kOffer});
 }
 
-void SiteTraceWriter::append(const HoldingRow& row) {
-  pending_rows_.push_back({row.time_ms, row.flow_mlps, row.site, Kind::kHolding});
+void SiteTraceWriter::append(const AllocationRow& row) {
+  pending_rows_.push_back({row.time_ms, row.flow_mlps, row.site, Kind::kAllocation});
 }
 
 void SiteTraceWriter::append(const UnsyncedCommandRow& row) {

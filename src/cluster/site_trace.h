@@ -40,11 +40,11 @@ struct SiteStatusPage {
 };
 
 struct TraceRow {
-  enum class Kind : uint8_t { kOffer, kHolding, kUnsyncedCommand, kComplete, kMissing };
+  enum class Kind : uint8_t { kOffer, kAllocation, kUnsyncedCommand, kComplete, kMissing };
 
   int64_t time_ms = 0;  // kComplete: every earlier row precedes this one. kMissing: the end of the span.
   uint32_t value = 0;   // A flow in ml/s, or a command's sequence.
-  uint16_t detail = 0;  // The site of a holding, or the low bits of a command's epoch.
+  uint16_t detail = 0;  // The site of an allocation, or the low bits of a command's epoch.
   Kind kind = Kind::kOffer;
   uint8_t version = kFormatVersion;
 };
@@ -61,7 +61,7 @@ class SiteTraceWriter {
   // Call before the controller boots, and commit() right after.
   void begin_boot(int64_t now_ms, uint32_t epoch);
   void append(const OfferRow& row);
-  void append(const HoldingRow& row);
+  void append(const AllocationRow& row);
   void append(const UnsyncedCommandRow& row);
   // Every row before `now_ms` has been appended.
   void commit(int64_t now_ms);

@@ -15,7 +15,7 @@ void ActuatorBank::observe_unsettled(const Sample& sample, AlarmLog& alarms) {
   steady_range_ = {};
 }
 
-void ActuatorBank::vet_proposal(const Proposal& proposal, const DecisionBasis& basis) {
+void ActuatorBank::validate_proposal(const Proposal& proposal, const DecisionBasis& basis) {
   status_ = issuer_->prepare_commands(proposal, basis);
   is_settled_ = is_settled_ && !status_.has_commands;
   steady_range_ = is_settled_ ? issuer_->get_guard().find_steady_range(basis.sample) : SteadyRange{};

@@ -29,10 +29,10 @@ class ActuatorBank {
   // After observe() of the same sample; see CommandIssuer. Returns the actuators that are locked out,
   // overridden or stuck.
   ActuatorMask prepare_commands(const Proposal& proposal, const DecisionBasis& basis,
-                                bool has_standing_orders) {
-    if (proposal.changed != 0 || has_standing_orders ||
+                                bool has_active_orders) {
+    if (proposal.changed != 0 || has_active_orders ||
         !steady_range_.contains(proposal.reason, basis.sample.depth_m)) {
-      vet_proposal(proposal, basis);
+      validate_proposal(proposal, basis);
     }
     return status_.unavailable;
   }
@@ -59,7 +59,7 @@ class ActuatorBank {
   }
 
   void observe_unsettled(const Sample& sample, AlarmLog& alarms);
-  void vet_proposal(const Proposal& proposal, const DecisionBasis& basis);
+  void validate_proposal(const Proposal& proposal, const DecisionBasis& basis);
 
   CommandIssuer* issuer_;     // Null without actuators.
   SteadyRange steady_range_;  // Empty unless `is_settled_`.

@@ -23,7 +23,7 @@ OperatingMode get_commissioned_mode(SiteMode mode) {
 
 // A site with branches publishes every sample, because its grants run from the sample behind them.
 bool can_publish_by_decision(const SiteConfig& config) {
-  return !config.actuators.empty() && config.reach.standing_offer_mlps == 0 &&
+  return !config.actuators.empty() && config.reach.default_offer_mlps == 0 &&
          config.parent_index != kNoNeighbour && !config.mesh.is_periodic;
 }
 
@@ -105,12 +105,13 @@ CycleResult Controller::decide(const DecisionBasis& basis) {
   const Sample& sample = basis.sample;
   next_decision_ms_ = sample.time_ms + kActionPeriod.count();
   const Proposal proposal = law_.decide(sample, !basis.is_plausible, basis.view);
-  law_.set_unavailable(actuators_.prepare_commands(proposal, basis, uplink_.has_standing_orders()));
+  law_.set_unavailable(actuators_.prepare_commands(proposal, basis, uplink_.has_active_orders()));
   if (is_bug_planted("act_before_sync")) {
     actuators_.finish_commands(true, platform_);
   }
 
-  const bool is_fallback = commissioned_mode_ == OperatingMode::kMesh && has_parent_ && !basis.view.has_news;
+  const bool is_fallback =
+      commissioned_mode_ == OperatingMode::kMesh && has_parent_ && !basis.view.has_downstream_state;
   OperatingMode mode = is_fallback ? OperatingMode::kFallback : commissioned_mode_;
   if (alarms_.is_raised(AlarmCode::kSuspectSensor)) {
     mode = OperatingMode::kSafety;

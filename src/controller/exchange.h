@@ -4,18 +4,18 @@
 #include <array>
 #include <cstdint>
 
-#include "protocol/figures.h"
+#include "protocol/fields.h"
 #include "protocol/site_io.h"
 #include "protocol/units.h"
 
 namespace stormmesh {
 
-// Mesh to control law. It holds no figure older than kMaxNewsAge.
+// Mesh to control law. It holds no field older than kMaxDownstreamStateAge.
 struct MeshView {
-  bool has_news = false;      // If false, the local rule applies.
-  Instant valid_until;        // The earliest of the oldest downstream figure's expiry and the lease's end.
-  SampleTag news_tag = 0;     // The oldest downstream sample in this view.
-  uint32_t holding_mlps = 0;  // What this branch may send now, by lease or by share.
+  bool has_downstream_state = false;  // If false, the local rule applies.
+  Instant valid_until;  // The earliest of the oldest downstream field's expiry and the lease's end.
+  SampleTag downstream_state_tag = 0;  // The oldest downstream sample in this view.
+  uint32_t allocation_mlps = 0;        // What this branch may send now, by lease or by share.
   // As received from the parent; 0 where unknown or expired.
   std::array<Pressure, kPressureSlotCount> pressures{};
   BranchSums upstream;                // Over the children, without this site.
@@ -24,7 +24,7 @@ struct MeshView {
 
 // Control law to safety guard.
 struct Proposal {
-  Reason reason = Reason::kLocal;  // kSafety where the level makes it release above its holding.
+  Reason reason = Reason::kLocal;  // kSafety where the level makes it release above its allocation.
   ActuatorMask changed = 0;        // The others keep their targets.
   std::array<float, kMaxActuators> settings{};
 
@@ -40,12 +40,12 @@ struct Proposal {
 // Control law to mesh.
 struct Publication {
   SampleTag tag = 0;
-  uint32_t offer_mlps = 0;    // Owners: what their outlet and room can take from their branches.
+  uint32_t offer_mlps = 0;    // Owners: what their outlet and free volume can take from their branches.
   uint32_t ceiling_mlps = 0;  // The most that own actuators release, closing gates included.
   uint32_t demand_mlps = 0;   // What own actuators would like to release.
   Pressure pressure = 0;      // This site's own, for add_own_pressure.
   BranchSums sums;            // This site's own, to be added to those of its children.
-  Urgency urgency = Urgency::kCalm;
+  Urgency urgency = Urgency::kDryWeather;
 };
 
 // What a host reads after a sample, for its statistics and for the heartbeat.

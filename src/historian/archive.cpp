@@ -67,7 +67,7 @@ void Archive::decode_item(const ReceivedItem& item) {
   }
   site.gateway = item.gateway;
   StatusRow& row = rows_[header.origin];
-  row.last_heard_ms = item.time_ms;
+  row.last_received_ms = item.time_ms;
   if (header.type == ItemType::kRecords) {
     decode_records(site, row, reader);
   } else if (header.type == ItemType::kStatus) {

@@ -31,7 +31,7 @@ class Archive {
   void store_items(int64_t now_ms, std::span<const ReceivedItem> items);
 
   const SiteLog& get_log(SiteIndex site) const { return sites_.at(site).log; }
-  // That the site was last heard through, or kNoSite.
+  // That the site was last received through, or kNoSite.
   SiteIndex get_gateway(SiteIndex site) const { return sites_.at(site).gateway; }
   OrderQueue& get_orders() { return orders_; }
   ResendScheduler& get_resends() { return resends_; }

@@ -26,7 +26,7 @@ void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> me
   }
   Link& link = entry->second;
   // What an earlier boot committed may have been lost with its disk.
-  if (!std::exchange(link.is_heard, true) &&
+  if (!std::exchange(link.is_received, true) &&
       (frame.get_header().committed_end > 0 || frame.get_header().epoch > 1)) {
     send_downlink(gateway, ResendRequests{});
   }

@@ -36,7 +36,7 @@ class GatewayLinks {
   struct Link {
     ReceiveWindow window;
     uint32_t received_count = 0;
-    bool is_heard = false;
+    bool is_received = false;
     uint32_t marked_count = 0;
     uint32_t committed_count = 0;
   };

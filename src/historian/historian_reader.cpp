@@ -71,7 +71,7 @@ std::vector<std::vector<int64_t>> HistorianReader::read_spill_totals() const {
 std::vector<SiteStatus> HistorianReader::read_statuses() const {
   std::vector<SiteStatus> statuses;
   for (const StatusRow& row : read_status_rows(*database_)) {
-    SiteStatus& site = statuses.emplace_back(SiteStatus{row.last_heard_ms});
+    SiteStatus& site = statuses.emplace_back(SiteStatus{row.last_received_ms});
     site.is_complete = row.is_complete;
     if (row.status) {
       site.time_ms = row.status->time_ms;

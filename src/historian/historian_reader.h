@@ -40,8 +40,8 @@ struct RecordConflict {
 };
 
 struct SiteStatus {
-  std::optional<int64_t> last_heard_ms;  // When anything from the site last arrived. Empty if never.
-  std::optional<int64_t> time_ms;        // When the site sampled the fields below. Empty if never.
+  std::optional<int64_t> last_received_ms;  // When anything from the site last arrived. Empty if never.
+  std::optional<int64_t> time_ms;           // When the site sampled the fields below. Empty if never.
   float depth_m = 0;
   OperatingMode mode = OperatingMode::kMesh;
   uint8_t alarm_bits = 0;      // See get_alarm_bit.

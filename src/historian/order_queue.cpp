@@ -170,7 +170,7 @@ void OrderQueue::stop_sending(uint32_t id) {
 }
 
 void OrderQueue::acknowledge(SiteIndex site, const Record& order_record, RecordStore& store) {
-  const StandingOrder order = parse_order_record(order_record);
+  const ActiveOrder order = parse_order_record(order_record);
   stop_sending(order.id);
   // The insert restores an order that was lost with the historian's disk.
   Statement(database_,

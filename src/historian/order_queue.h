@@ -37,7 +37,7 @@ class OrderQueue {
   void acknowledge(SiteIndex site, const Record& order_record, RecordStore& store);
   // For each kOrderCopy record. Restores the order as pending if it was lost with the historian's disk.
   void handle_copy_record(SiteIndex gateway, const Record& record, RecordStore& store);
-  // Makes the site's standing orders pending again, since its disk may have lost them.
+  // Makes the site's active orders pending again, since its disk may have lost them.
   void reissue_orders(int64_t now_ms, SiteIndex site);
 
  private:

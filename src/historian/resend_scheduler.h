@@ -12,7 +12,7 @@ namespace stormmesh {
 class ResendScheduler {
  public:
   // Call after each commit that changed the site. `claimed_key` is from a status that has just arrived, and
-  // zero without one. `gateway` is the one that the site was last heard through.
+  // zero without one. `gateway` is the one that the site was last received through.
   void update_site(SiteIndex site, SiteIndex gateway, RecordKey last_key, RecordKey claimed_key);
   // Sends at most one flood for each gateway.
   bool has_requests() const { return !requests_.empty(); }

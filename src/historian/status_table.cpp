@@ -12,7 +12,7 @@ constexpr size_t kMaxRowSize = 20 + kMaxItemSize;
 size_t count_sites(Database& database) { return query_integer(database, "SELECT count(*) FROM sites"); }
 
 void write_row(WireWriter& writer, const StatusRow& row) {
-  writer.write_varint(row.last_heard_ms.value_or(-1) + 1);
+  writer.write_varint(row.last_received_ms.value_or(-1) + 1);
   writer.write_varint(row.final_epoch);
   writer.write<uint8_t>(row.is_complete ? 1 : 0);
   ItemBuffer buffer;
@@ -24,7 +24,7 @@ void write_row(WireWriter& writer, const StatusRow& row) {
 StatusRow read_row(WireReader& reader) {
   StatusRow row;
   if (const auto code = static_cast<int64_t>(reader.read_varint(INT64_MAX)); code > 0) {
-    row.last_heard_ms = code - 1;
+    row.last_received_ms = code - 1;
   }
   row.final_epoch = reader.read_varint();
   row.is_complete = reader.read<uint8_t>() != 0;

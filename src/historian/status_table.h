@@ -12,7 +12,7 @@
 namespace stormmesh {
 
 struct StatusRow {
-  std::optional<int64_t> last_heard_ms;
+  std::optional<int64_t> last_received_ms;
   std::optional<Status> status;
   uint32_t final_epoch = 0;
   bool is_complete = false;

@@ -88,7 +88,7 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
     return result;
   }
   const ActuatorReading previous = make_reading(actuator);
-  const bool uses_news = command.reason == Reason::kMesh;
+  const bool uses_downstream_state = command.reason == Reason::kMesh;
   pending_rows_[actuator].push_back(
       {.time_ms = time_ms,
        .sample_time_ms = command.sample_time_ms,
@@ -99,8 +99,9 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
        .previous_value = previous.target,
        .true_depth_m = true_depth_m,
        .sampled_depth_m = command.sampled_depth_m,
-       .data_age_ms =
-           uses_news ? static_cast<int32_t>(get_true_age_ms(command.news_tag, std::max(now_ms, time_ms))) : 0,
+       .data_age_ms = uses_downstream_state ? static_cast<int32_t>(get_true_age_ms(
+                                                  command.downstream_state_tag, std::max(now_ms, time_ms)))
+                                            : 0,
        .site = site,
        .previous_starts_in_last_hour = previous.starts_in_last_hour,
        .actuator_index = command.actuator_index,

@@ -5,7 +5,7 @@
 
 namespace stormmesh {
 
-// What the plant measures of the quality of control. docs/comparison.md defines each figure.
+// What the plant measures of the quality of control. docs/comparison.md defines each metric.
 struct PlantStatistics {
   int64_t over_limit_site_s = 0;
   int64_t hardware_trip_count = 0;

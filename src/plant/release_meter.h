@@ -12,7 +12,7 @@
 
 namespace stormmesh {
 
-// Meters each actuator site's true outflow by the minute, with the authority behind it, for promise P4.
+// Meters each actuator site's true outflow by the minute, with the authority behind it, for waiver P4.
 class ReleaseMeter {
  public:
   static constexpr int64_t kPeriodMs = 60'000;

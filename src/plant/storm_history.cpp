@@ -18,7 +18,7 @@ constexpr float kHoldingDepthFraction = 0.25F;
 void StormHistory::add_snapshot(int64_t time_ms, const WaterLedger& ledger, const Hydraulics& hydraulics,
                                 const Actuators& actuators) {
   const NodeDepths depths_m = hydraulics.get_node_depths_m();
-  const int64_t holding_count =
+  const int64_t allocation_count =
       std::ranges::count_if(actuators.get_drives(), [&](const Actuators::Drive& drive) {
         return drive.is_holding_back() && !drive.is_pump &&
                depths_m[drive.node] > kHoldingDepthFraction * drive.max_depth_m;
@@ -26,7 +26,7 @@ void StormHistory::add_snapshot(int64_t time_ms, const WaterLedger& ledger, cons
   const int64_t previous_rain_ms = snapshots_.empty() ? kNeverMs : snapshots_.back().last_rain_ms;
   const int64_t last_rain_ms = hydraulics.get_mean_rain_mm_per_h() > 0 ? time_ms : previous_rain_ms;
   snapshots_.push_back(
-      {time_ms, ledger.storage_ml, ledger.treated_ml, ledger.river_spill_ml, last_rain_ms, holding_count});
+      {time_ms, ledger.storage_ml, ledger.treated_ml, ledger.river_spill_ml, last_rain_ms, allocation_count});
 }
 
 void StormHistory::add_statistics(PlantStatistics& statistics) const {

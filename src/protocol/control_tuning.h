@@ -15,14 +15,15 @@ struct ControlTuning {
   float transit_weight = 1.5F;    // The multiple of the water in transit that an offer allows for.
 
   // Release.
-  float holder_band = 0.32F;       // The difference of filling degree that changes the release by one share.
-  float regulator_band = 0.13F;    // The same at an overflow.
-  float regulator_floor = 0.3F;    // In shares: the least release that pressure leaves an overflow.
-  float holder_weight = 0.21F;     // Multiplies the odds of fill to room. Below 1, this room is used first.
-  float regulator_weight = 0.97F;  // The same at an overflow.
+  float holder_band = 0.32F;     // The difference of filling degree that changes the release by one share.
+  float regulator_band = 0.13F;  // The same at an overflow.
+  float regulator_floor = 0.3F;  // In shares: the least release that pressure leaves an overflow.
+  float holder_weight =
+      0.21F;  // Multiplies the odds of fill to free volume. Below 1, this free volume is used first.
+  float regulator_weight = 0.97F;        // The same at an overflow.
   float holder_trend_weight = 1.45F;     // Added to the weight for each filling an hour that flows in.
   float regulator_trend_weight = 0.34F;  // The same at an overflow.
-  float upstream_weight = 0.36F;         // How much the room of the next actuators upstream counts.
+  float upstream_weight = 0.36F;         // How much the free volume of the next actuators upstream counts.
   float free_target = 0.26F;             // Below this target a site also drains.
   float drain_inflow_factor = 1.15F;     // Draining passes this multiple of the inflow,
   float drain_time_s = 70;               // and the stored volume in this time,
@@ -36,11 +37,11 @@ struct ControlTuning {
   float trend_time_s = 750;   // The memory of the inflow that serves as a forecast.
 
   // The safety limit.
-  float margin_noise_factor = 3;    // Room is kept for this many standard deviations of sensor noise,
+  float margin_noise_factor = 3;    // Free volume is kept for this many standard deviations of sensor noise,
   float inflow_margin_s = 1.5F;     // for the inflow of this time,
   float pump_margin_s = 44;         // and for the largest pump upstream running this long.
   float chamber_margin_s = 26;      // That pump running this long must not lift the chamber to the float.
-  float approach_time_s = 180;      // The time constant of filling the last room.
+  float approach_time_s = 180;      // The time constant of filling the last free volume.
   float surge_time_s = 25;          // How far ahead the level is extrapolated.
   float surge_noise_factor = 2.6F;  // Standard deviations of sensor noise added to that level.
   float surge_gain = 2.5F;          // From the predicted overshoot to the increase in release.

@@ -21,7 +21,7 @@ struct ActuationRow {
   float previous_value = 0;  // The target before, or the position if the actuator was not driven.
   float true_depth_m = 0;
   float sampled_depth_m = 0;
-  int32_t data_age_ms = 0;  // Reason::kMesh: the true age of Command::news_tag. Otherwise 0.
+  int32_t data_age_ms = 0;  // Reason::kMesh: the true age of Command::downstream_state_tag. Otherwise 0.
   SiteIndex site = 0;
   uint16_t previous_starts_in_last_hour = 0;  // Pumps: true starts, the hardware's own included.
   uint8_t actuator_index = 0;
@@ -76,7 +76,7 @@ struct OfferRow {
 };
 
 // A change in what `branch` may send to `site`, by lease or by share, expiries included.
-struct HoldingRow {
+struct AllocationRow {
   static constexpr const char* kFileStem = "holdings";
   int64_t time_ms = 0;
   uint32_t flow_mlps = 0;
@@ -94,7 +94,7 @@ struct LedgerRow {
   int64_t river_spill_ml = 0;
   int64_t flood_ml = 0;
   int64_t other_outflow_ml = 0;
-  double continuity_error_percent = 0;  // EPA SWMM's own figure; 0 on the native plant.
+  double continuity_error_percent = 0;  // EPA SWMM's own field; 0 on the native plant.
 };
 
 // An injected fault that may have destroyed records which had not left `site`: a lost or
@@ -106,8 +106,8 @@ struct DiskDamageRow {
   uint16_t reserved[3] = {};
 };
 
-// The offers and holdings of `site` from `time_ms` to `end_ms` are unknown, because its machine lost
-// them. A site with neither offer nor holding rows is unknown for the whole run without this row.
+// The offers and allocations of `site` from `time_ms` to `end_ms` are unknown, because its machine lost
+// them. A site with neither offer nor allocation rows is unknown for the whole run without this row.
 struct MissingLeasesRow {
   static constexpr const char* kFileStem = "missing_leases";
   int64_t time_ms = 0;

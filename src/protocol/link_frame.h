@@ -18,7 +18,7 @@ inline constexpr uint8_t kLinkFrameTag = 0xC0;
 inline constexpr uint8_t kDownlinkFrameTag = 0xB0;
 inline constexpr uint8_t kFrameTagMask = 0xF0;
 
-// Fits a 1,500-byte MTU with room for the datagram's own header.
+// Fits a 1,500-byte MTU with space for the datagram's own header.
 inline constexpr size_t kMaxBackhaulSize = 1200;
 // Items that a sender may have unacknowledged. A round trip takes about 20 s at 3-5 s a hop.
 inline constexpr uint32_t kLinkWindowSize = 256;
@@ -46,7 +46,7 @@ struct LinkHeader {
   uint32_t epoch = 0;            // The sender's boot. Its item indices count from 0 in each.
   uint32_t committed_end = 0;    // The historian has committed the sender's items below this index.
   uint32_t spool_end = 0;        // The index of the sender's next item.
-  uint8_t credit_count = 0;      // The items that the sender has room for, up to kMaxCreditCount.
+  uint8_t credit_count = 0;      // The items that the sender has space for, up to kMaxCreditCount.
   bool is_poll = false;          // The sender asks `next_hop` for an acknowledgement.
 
   bool operator==(const LinkHeader&) const = default;
@@ -68,7 +68,7 @@ struct LinkItem {
 };
 
 // Add all acknowledgements before the first item. Each `add` returns false, and changes nothing, if the
-// frame has no room. The frame is addressed to the next hop if it is a poll, and to each acknowledged site.
+// frame has no space. The frame is addressed to the next hop if it is a poll, and to each acknowledged site.
 class LinkFrameWriter {
  public:
   LinkFrameWriter(const LinkHeader& header, std::span<uint8_t> frame);

@@ -34,7 +34,7 @@ struct Order {
 using OrderTag = std::array<uint8_t, 16>;
 
 // The newest order that a site has durably logged for one actuator.
-struct StandingOrder {
+struct ActiveOrder {
   uint32_t id = 0;  // 0 if there is none.
   OrderAction action = OrderAction::kRelease;
   float setting = 0;
@@ -53,7 +53,7 @@ constexpr Record make_order_record(int64_t time_ms, const Order& order) {
           static_cast<int64_t>(expires_at_s << 32 | order.id)};
 }
 
-constexpr StandingOrder parse_order_record(const Record& record) {
+constexpr ActiveOrder parse_order_record(const Record& record) {
   const auto expires_at_s = static_cast<int64_t>(static_cast<uint64_t>(record.amount) >> 32);
   return {static_cast<uint32_t>(record.amount), static_cast<OrderAction>(record.detail), record.value,
           expires_at_s * 1000};

@@ -8,14 +8,14 @@
 #include <span>
 
 #include "protocol/control_tuning.h"
-#include "protocol/figures.h"
+#include "protocol/fields.h"
 #include "protocol/site_hydraulics.h"
 #include "protocol/site_io.h"
 #include "protocol/units.h"
 
 namespace stormmesh {
 
-// The neighbours that a controller exchanges frames with. The radio may hear more.
+// The neighbours that a controller exchanges frames with. The radio may receive more.
 inline constexpr size_t kMaxNeighbours = 32;
 inline constexpr uint8_t kNoNeighbour = UINT8_MAX;
 
@@ -48,7 +48,7 @@ struct NeighbourConfig {
   SiteIndex site = kNoSite;
   bool is_child = false;      // It drains to this site in the control tree.
   bool takes_leases = false;  // A child's MeshConfig::takes_leases.
-  uint32_t share_mlps = 0;    // A child's standing share of this site's offer.
+  uint32_t share_mlps = 0;    // A child's default share of this site's offer.
   uint8_t gateway_hop_count = 0;
 };
 
@@ -62,10 +62,10 @@ struct ReachConfig {
   float dry_flow_m3s = 0;     // At the daily peak.
   float chamber_area_m2 = 1;  // The water surface that follows a change of flow within seconds, at the limit.
   float pump_flow_m3s = 0;    // The largest pump that discharges into the reach.
-  float upstream_volume_m3 = 0;      // The storage behind the next actuators upstream.
-  float branch_volume_m3 = 0;        // The storage behind this site's actuators and all those upstream.
-  uint32_t standing_offer_mlps = 0;  // The sum of the children's shares.
-  UniformTable volumes_m3;           // Owners: depth to the volume of a level pool.
+  float upstream_volume_m3 = 0;     // The storage behind the next actuators upstream.
+  float branch_volume_m3 = 0;       // The storage behind this site's actuators and all those upstream.
+  uint32_t default_offer_mlps = 0;  // The sum of the children's shares.
+  UniformTable volumes_m3;          // Owners: depth to the volume of a level pool.
 };
 
 // The sizes of the regions of a site's disk, and what it logs in dry weather.
@@ -77,15 +77,15 @@ struct LogConfig {
   std::bitset<kMaxTotalisers> is_river_totaliser;
 };
 
-// When a site sends news to its children; see NewsTimer.
-struct NewsIntervals {
+// When a site sends downstream state to its children; see DownstreamStateTimer.
+struct DownstreamStateIntervals {
   ShortDuration forward_gap{0};   // The least time between the first frames of two waves.
   ShortDuration first_repeat{0};  // From a wave's first frame to its second. Later intervals double,
   ShortDuration max_repeat{0};    // up to this.
 };
 
 struct SendIntervals {
-  NewsIntervals news;
+  DownstreamStateIntervals downstream_state;
   ShortDuration report{0};  // While the site has something to report.
 };
 
@@ -96,7 +96,7 @@ struct MeshConfig {
   uint8_t storm_quorum = 1;   // A root declares a storm once this many sites see one.
   Duration settling_time{0};  // The city's slowest stroke or minimum run.
   SendIntervals storm;        // At Urgency::kStorm.
-  SendIntervals calm;         // At any lower urgency.
+  SendIntervals dry_weather;  // At any lower urgency.
 };
 
 struct SiteConfig {
@@ -108,7 +108,7 @@ struct SiteConfig {
   uint8_t parent_index = kNoNeighbour;  // Into `neighbours`: the next site toward the treatment plant.
   uint8_t gateway_hop_count = 0;
   uint16_t totaliser_count = 0;
-  uint32_t share_mlps = 0;  // This branch's standing share of its parent's offer.
+  uint32_t share_mlps = 0;  // This branch's default share of its parent's offer.
   float max_depth_m = 0;
   float sensor_range_m = 0;  // No true depth at the site's node exceeds this.
   float sensor_noise_m = 0;  // Standard deviation.

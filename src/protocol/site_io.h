@@ -59,13 +59,13 @@ enum class CommandKind : uint8_t {
 
 struct Command {
   RecordKey key;  // Of the durable record of this command. An actuator applies only increasing keys.
-  int64_t sample_time_ms = 0;  // Of the sample behind the decision.
-  int64_t not_after_ms = 0;    // The actuator refuses the command after this time.
-  float value = 0;             // kSet: the setting, from 0 to 1.
-  float sampled_depth_m = 0;   // The reading behind the decision.
-  uint32_t order_id = 0;       // kLockout, kRelease: becomes ActuatorReading::latch_order_id.
-  SampleTag news_tag = 0;      // Reason::kMesh: the oldest downstream sample behind the decision.
-  uint8_t actuator_index = 0;  // Within the site.
+  int64_t sample_time_ms = 0;          // Of the sample behind the decision.
+  int64_t not_after_ms = 0;            // The actuator refuses the command after this time.
+  float value = 0;                     // kSet: the setting, from 0 to 1.
+  float sampled_depth_m = 0;           // The reading behind the decision.
+  uint32_t order_id = 0;               // kLockout, kRelease: becomes ActuatorReading::latch_order_id.
+  SampleTag downstream_state_tag = 0;  // Reason::kMesh: the oldest downstream sample behind the decision.
+  uint8_t actuator_index = 0;          // Within the site.
   CommandKind kind = CommandKind::kSet;
   Reason reason = Reason::kLocal;
 };

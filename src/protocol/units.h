@@ -25,14 +25,14 @@ inline constexpr SiteIndex kNoSite = UINT16_MAX;
 inline constexpr Duration kSamplePeriod{5'000};
 // P1: the least time between two changes of one actuator, and the lifetime of a sample.
 inline constexpr Duration kActionPeriod{10'000};
-// P1: news older than this is dropped and the site follows the local rule.
-inline constexpr Duration kMaxNewsAge{60'000};
+// P1: downstream state older than this is dropped and the site follows the local rule.
+inline constexpr Duration kMaxDownstreamStateAge{60'000};
 // P1: hardware takes an actuator back after this long without a heartbeat.
 inline constexpr Duration kHeartbeatTimeout{60'000};
 // P1: hardware takes an actuator back at this height above `max_depth_m`.
 inline constexpr float kFloatMarginM = 0.3F;
 
-// The low 16 bits of a sample's serial number. It travels with the figures that derive from the
+// The low 16 bits of a sample's serial number. It travels with the fields that derive from the
 // sample so that hosts can measure their true age. Controllers never compute an age from it.
 using SampleTag = uint16_t;
 

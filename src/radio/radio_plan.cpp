@@ -55,17 +55,17 @@ RadioConfig make_common_config(const RadioSettings& settings, uint32_t slot_coun
 }
 
 bool has_shared_slot(SiteIndex site, std::span<const SiteIndex> neighbours, std::span<const uint32_t> slots) {
-  std::vector<uint32_t> heard_slots{slots[site]};
+  std::vector<uint32_t> received_slots{slots[site]};
   for (const SiteIndex neighbour : neighbours) {
-    heard_slots.push_back(slots[neighbour]);
+    received_slots.push_back(slots[neighbour]);
   }
-  std::ranges::sort(heard_slots);
-  return std::ranges::adjacent_find(heard_slots) != heard_slots.end();
+  std::ranges::sort(received_slots);
+  return std::ranges::adjacent_find(received_slots) != received_slots.end();
 }
 
 uint8_t make_address_mask(const SiteConfig& site, uint8_t neighbour_index) {
-  const bool uses_news = neighbour_index == site.parent_index && site.mesh.takes_leases;
-  return kUplinkFrameBit | (uses_news ? kHasNewsBit : 0) |
+  const bool uses_downstream_state = neighbour_index == site.parent_index && site.mesh.takes_leases;
+  return kUplinkFrameBit | (uses_downstream_state ? kHasDownstreamStateBit : 0) |
          (site.neighbours[neighbour_index].is_child ? kHasReportBit : 0);
 }
 

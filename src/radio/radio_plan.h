@@ -29,7 +29,7 @@ struct RadioLink {
   float mean_loss = 0;
   SiteIndex neighbour = kNoSite;
   uint16_t reverse_index = 0;              // Of the opposite link, among the links of `neighbour`.
-  uint8_t neighbour_index = kNoNeighbour;  // Into SiteConfig::neighbours; kNoNeighbour if only heard.
+  uint8_t neighbour_index = kNoNeighbour;  // Into SiteConfig::neighbours; kNoNeighbour if only received.
   // The address filter: a frame is meant for this site if its first byte has one of these bits.
   uint8_t address_mask = 0;
   SiteIndex listener = kNoSite;  // An uplink frame must also be addressed to it.

@@ -7,7 +7,7 @@
 
 namespace stormmesh {
 
-// A frame that one site has heard.
+// A frame that one site has received.
 class ReceivedFrame {
  public:
   ReceivedFrame(const FrameView& frame, uint8_t neighbour_index)
@@ -30,7 +30,7 @@ class ReceivedFrame {
   uint32_t size_;
 };
 
-// The frames that a site has heard and that are still in their hop delay. They leave by arrival time,
+// The frames that a site has received and that are still in their hop delay. They leave by arrival time,
 // then by neighbour, then in the order of push(), so the interleaving of links changes nothing.
 class FrameInbox {
  public:

@@ -20,7 +20,7 @@ class FrameStore {
   explicit FrameStore(std::pmr::memory_resource* memory = std::pmr::get_default_resource())
       : blocks_(memory) {}
 
-  // Room for the next payload. It stays free until keep_payload().
+  // Space for the next payload. It stays free until keep_payload().
   std::span<uint8_t, kMaxPayloadSize> get_free_payload() {
     return std::span<uint8_t, kMaxPayloadSize>(find_free_bytes(kMaxPayloadSize), kMaxPayloadSize);
   }

@@ -14,7 +14,7 @@
 namespace stormmesh {
 
 // Trivially copyable. Calls come in order of `now_ms`. A Sink is callable with an OfferRow and with a
-// HoldingRow, and receives each kind in order of time.
+// AllocationRow, and receives each kind in order of time.
 class LeaseTracer {
  public:
   LeaseTracer() = default;
@@ -35,7 +35,7 @@ class LeaseTracer {
     }
     advance(now_ms - 1, sink);
     if (is_new_boot) {
-      inherit(now_ms, leases_.holding, leases_.inherits_holding, inherited_holding_);
+      inherit(now_ms, leases_.allocation, leases_.inherits_allocation, inherited_allocation_);
       inherit(now_ms, leases_.offer, leases_.inherits_offer, inherited_offer_);
     }
     epoch_ = epoch;
@@ -64,8 +64,9 @@ class LeaseTracer {
       return after.flow_mlps == before.flow_mlps &&
              (after.until == before.until || (after.until > before.until && before.until > now));
     };
-    return is_extended(leases_.holding, snapshot.holding) && is_extended(leases_.offer, snapshot.offer) &&
-           snapshot.inherits_holding == leases_.inherits_holding &&
+    return is_extended(leases_.allocation, snapshot.allocation) &&
+           is_extended(leases_.offer, snapshot.offer) &&
+           snapshot.inherits_allocation == leases_.inherits_allocation &&
            snapshot.inherits_offer == leases_.inherits_offer;
   }
 
@@ -106,9 +107,9 @@ class LeaseTracer {
   void emit_rows(int64_t time_ms, Sink& sink) {
     next_expiry_ms_ = INT64_MAX;
     if (parent_ != kNoSite &&
-        evaluate(time_ms, leases_.holding, leases_.inherits_holding ? &inherited_holding_ : nullptr,
-                 emitted_holding_mlps_)) {
-      sink(HoldingRow{time_ms, emitted_holding_mlps_, parent_, site_});
+        evaluate(time_ms, leases_.allocation, leases_.inherits_allocation ? &inherited_allocation_ : nullptr,
+                 emitted_allocation_mlps_)) {
+      sink(AllocationRow{time_ms, emitted_allocation_mlps_, parent_, site_});
     }
     if (has_branches_ &&
         evaluate(time_ms, leases_.offer, leases_.inherits_offer ? &inherited_offer_ : nullptr,
@@ -122,13 +123,13 @@ class LeaseTracer {
   SiteClock clock_;
   LeaseSnapshot leases_;  // On `clock_`.
   uint32_t epoch_ = 0;
-  uint32_t emitted_holding_mlps_ = UINT32_MAX;
+  uint32_t emitted_allocation_mlps_ = UINT32_MAX;
   uint32_t emitted_offer_mlps_ = UINT32_MAX;
   SiteIndex site_ = kNoSite;
   SiteIndex parent_ = kNoSite;
   bool has_branches_ = false;
   // Of earlier boots, on the I/O clock. They count only while `leases_` inherits them.
-  FlowSchedule inherited_holding_;
+  FlowSchedule inherited_allocation_;
   FlowSchedule inherited_offer_;
 };
 

@@ -38,7 +38,7 @@ class PlantRecorder {
   TimeSeriesWriter time_series_;
 };
 
-// A summary without the sites' statistics, the log's figures, the audit and the wall time.
+// A summary without the sites' statistics, the log's metrics, the audit and the wall time.
 RunSummary summarise_plant(const City& city, const RunOptions& options, const Plant& plant);
 
 }  // namespace stormmesh

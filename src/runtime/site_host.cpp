@@ -15,7 +15,7 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, ControllerMem
     : now_ms_(start_ms),
       site_(setup.config->site),
       has_fault_events_(!setup.fault_events.empty()),
-      expects_news_(expects_news(*setup.config)),
+      expects_downstream_state_(expects_downstream_state(*setup.config)),
       context_(parts.context),
       history_(parts.history),
       receiver_(parts.receiver),
@@ -170,7 +170,7 @@ void SiteHost::count_decision(const CycleResult& result) {
   if (context_.weather.is_wet_at(now_ms_)) {
     ++statistics.wet_decision_count;
     statistics.wet_fallback_decision_count += result.is_fallback ? 1 : 0;
-    if (expects_news_) {
+    if (expects_downstream_state_) {
       statistics.news_ages.add(news_age_ms);
     }
   }

@@ -1,7 +1,7 @@
 // One site apart from its I/O module: the controller, its clock, radio and disk, the site's faults and
 // what the host measures. It does no I/O and reads no clock, so both hosts run it unchanged:
 //
-//   boot() whenever needs_boot();  SiteReceiver::hear() for each frame of a neighbour;  handle_sample()
+//   boot() whenever needs_boot();  SiteReceiver::receive() for each frame of a neighbour;  handle_sample()
 //   and handle_backhaul() as they arrive;  run_until() no later than get_wake_time_ms()
 //
 // Every time is on the I/O clock. A time earlier than one already passed counts as that later time.
@@ -40,7 +40,8 @@ struct SiteSetup {
 // What a host knows of a site across its boots. Trivially copyable, so it can live in a mapped file.
 struct SiteHistory {
   LeaseTracer leases;
-  int64_t inlet_sample_ms = 0;  // Of the newest news from the plant inlet that a decision has had.
+  int64_t inlet_sample_ms =
+      0;  // Of the newest downstream state from the plant inlet that a decision has had.
 };
 
 class SiteOutput {
@@ -52,7 +53,7 @@ class SiteOutput {
   virtual void send_synced_key(SiteIndex site, RecordKey key) = 0;
   virtual void send_backhaul(SiteIndex site, std::span<const uint8_t> message) = 0;
   virtual void record(const OfferRow& row) = 0;
-  virtual void record(const HoldingRow& row) = 0;
+  virtual void record(const AllocationRow& row) = 0;
   virtual void record(const UnsyncedCommandRow& row) = 0;
   virtual void record(const DiskDamageRow& row) = 0;
 
@@ -122,12 +123,12 @@ class SiteHost final : private Platform {
   // Null while the controller is dead or paused.
   const Controller* find_running_controller() const { return is_running_ ? &*controller_ : nullptr; }
   const ControllerFaults& get_faults() const { return cold_->faults; }
-  bool is_expecting_news() const { return expects_news_; }
-  // Whether the running controller has news that is fresh enough to use.
-  bool has_news(int64_t now_ms) const {
-    return controller_->get_mesh().get_view(clock_.read_at(now_ms)).has_news;
+  bool is_expecting_downstream_state() const { return expects_downstream_state_; }
+  // Whether the running controller has downstream state that is fresh enough to use.
+  bool has_downstream_state(int64_t now_ms) const {
+    return controller_->get_mesh().get_view(clock_.read_at(now_ms)).has_downstream_state;
   }
-  // The true age of the newest news from the plant inlet; the run's age if there has been none.
+  // The true age of the newest downstream state from the plant inlet; the run's age if there has been none.
   int64_t measure_news_age_ms(int64_t now_ms) const;
 
  private:
@@ -190,7 +191,7 @@ class SiteHost final : private Platform {
   SiteIndex site_;
   bool is_running_ = false;
   bool has_fault_events_;
-  bool expects_news_;
+  bool expects_downstream_state_;
   HostContext& context_;
   SiteHistory& history_;
   SiteReceiver& receiver_;
@@ -199,8 +200,8 @@ class SiteHost final : private Platform {
   std::optional<Controller> controller_;
 };
 
-// Whether the site's decisions should rest on news from downstream.
-inline bool expects_news(const SiteConfig& config) {
+// Whether the site's decisions should rest on downstream state from downstream.
+inline bool expects_downstream_state(const SiteConfig& config) {
   return !config.actuators.empty() && config.mode != SiteMode::kLocal && config.parent_index != kNoNeighbour;
 }
 

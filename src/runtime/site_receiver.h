@@ -17,7 +17,7 @@ struct SiteReceiver {
 
   // Takes note of a neighbour's transmission, before or after its arrival time. Frames of different links
   // may come in any order. `neighbour_index` is kNoNeighbour for a frame that the link does not carry.
-  void hear(const FrameView& frame, uint8_t neighbour_index, FrameStore& store) {
+  void receive(const FrameView& frame, uint8_t neighbour_index, FrameStore& store) {
     channel.sense(frame.slot_ms, frame.payload.size());
     if (neighbour_index != kNoNeighbour) {
       inbox.push(frame, neighbour_index, store);

@@ -1,4 +1,4 @@
-// The result of a run, as summary.json and as text. docs/results.md defines each figure.
+// The result of a run, as summary.json and as text. docs/results.md defines each metric.
 #pragma once
 
 #include <cstdint>
@@ -38,7 +38,8 @@ struct RunSummary {
   int64_t record_count = 0;
   double drain_s = 0;                        // From the storm's end until the logs had reached the historian.
   std::vector<std::string> undrained_sites;  // Their logs had not all arrived when the run gave up.
-  std::vector<std::string> fallback_sites;   // Mesh sites that were down or had no news at the end.
+  std::vector<std::string>
+      fallback_sites;  // Mesh sites that were down or had no downstream state at the end.
 
   AuditReport audit;
   double simulated_s = 0;

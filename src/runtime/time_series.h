@@ -13,7 +13,7 @@ namespace stormmesh {
 
 enum class SiteActivity : uint8_t {
   kMesh,
-  kLocal,  // By commissioning, or for lack of news.
+  kLocal,  // By commissioning, or for lack of downstream state.
   kDown,   // Dead or paused.
 };
 

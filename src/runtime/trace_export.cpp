@@ -60,8 +60,8 @@ void export_trace(const std::filesystem::path& run_directory, const City& city) 
                           fmt::format_to(output, FMT_COMPILE("{},{},{}.{:03}\n"), row.time_ms,
                                          names[row.site], row.offer_mlps / 1000, row.offer_mlps % 1000);
                         });
-  export_rows<HoldingRow>(
-      run_directory, "time_ms,site,branch,flow_lps", [&](fmt::appender output, const HoldingRow& row) {
+  export_rows<AllocationRow>(
+      run_directory, "time_ms,site,branch,flow_lps", [&](fmt::appender output, const AllocationRow& row) {
         fmt::format_to(output, FMT_COMPILE("{},{},{},{}.{:03}\n"), row.time_ms, names[row.site],
                        names[row.branch], row.flow_mlps / 1000, row.flow_mlps % 1000);
       });

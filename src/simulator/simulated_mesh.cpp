@@ -14,9 +14,9 @@ constexpr OrderKey kOrderKey{};
 // Fetching a few rows from another core costs as much as fetching many.
 constexpr int64_t kEvidencePeriodMs = 120'000;
 
-void run_border_sites(std::span<District* const> districts, const WindowPair& windows) {
-  for (District* district : districts) {
-    district->run_border_sites(windows);
+void run_border_sites(std::span<SitePartition* const> partitions, const WindowPair& windows) {
+  for (SitePartition* partition : partitions) {
+    partition->run_border_sites(windows);
   }
 }
 
@@ -34,33 +34,34 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
       memory_(plan_),
       historian_(city, run_directory, schedule, kOrderKey, pool.get_thread_count() > 1),
       evidence_(run_directory, run_directory, run_directory, run_directory) {
-  for (size_t district = 0; district < plan_.get_district_count(); ++district) {
-    districts_.push_back(make_in_arena<District>(
-        memory_.get_district_arena(), DistrictSetup{plan_, plant, memory_, borders_, kOrderKey}, district));
+  for (size_t partition = 0; partition < plan_.get_partition_count(); ++partition) {
+    partitions_.push_back(
+        make_in_arena<SitePartition>(memory_.get_partition_arena(),
+                                     PartitionSetup{plan_, plant, memory_, borders_, kOrderKey}, partition));
   }
   plan_shares();
 }
 
 void SimulatedMesh::plan_shares() {
-  const size_t share_count = std::min(pool_.get_thread_count(), districts_.size());
+  const size_t share_count = std::min(pool_.get_thread_count(), partitions_.size());
   shares_.resize(pool_.get_thread_count());
   for (size_t index = 0; index < share_count; ++index) {
     Share& share = shares_[index];
-    const size_t begin = districts_.size() * index / share_count;
-    const size_t end = districts_.size() * (index + 1) / share_count;
-    for (size_t district = begin; district < end; ++district) {
-      share.turns.push_back({districts_[district].get()});
+    const size_t begin = partitions_.size() * index / share_count;
+    const size_t end = partitions_.size() * (index + 1) / share_count;
+    for (size_t partition = begin; partition < end; ++partition) {
+      share.turns.push_back({partitions_[partition].get()});
     }
-    for (size_t district = begin; district < end; ++district) {
-      const auto [first, last] = plan_.find_neighbour_range(district);
-      (first >= begin && last < end ? share.turns[last - begin].ready_districts : share.waiting_districts)
-          .push_back(districts_[district].get());
+    for (size_t partition = begin; partition < end; ++partition) {
+      const auto [first, last] = plan_.find_neighbour_range(partition);
+      (first >= begin && last < end ? share.turns[last - begin].ready_partitions : share.waiting_partitions)
+          .push_back(partitions_[partition].get());
     }
   }
 }
 
 void SimulatedMesh::visit_shares(const std::function<void(const Share&)>& visit) const {
-  if (districts_.size() == 1) {
+  if (partitions_.size() == 1) {
     visit(shares_.front());
   } else {
     pool_.run_on_each_thread([&](size_t thread_index) { visit(shares_[thread_index]); });
@@ -84,25 +85,25 @@ void SimulatedMesh::run_windows(const WindowPair& windows, bool starts_period) {
   visit_shares([&](const Share& share) {
     for (const Turn& turn : share.turns) {
       if (starts_period) {
-        turn.district->start_period();
+        turn.partition->start_period();
       }
-      turn.district->run_windows(windows);
-      run_border_sites(turn.ready_districts, windows);
+      turn.partition->run_windows(windows);
+      run_border_sites(turn.ready_partitions, windows);
     }
   });
-  visit_shares([&](const Share& share) { run_border_sites(share.waiting_districts, windows); });
+  visit_shares([&](const Share& share) { run_border_sites(share.waiting_partitions, windows); });
 }
 
 void SimulatedMesh::deliver_replies() {
   historian_.get_replies().drain([&](SiteIndex gateway, std::span<const uint8_t> message) {
     const SiteLocation location = plan_.sites[gateway].location;
-    districts_[location.district]->handle_backhaul(location.index, plant_.get_time_ms(), message);
+    partitions_[location.partition]->handle_backhaul(location.index, plant_.get_time_ms(), message);
   });
 }
 
 void SimulatedMesh::collect_outputs() {
-  for (const ArenaPointer<District>& district : districts_) {
-    historian_.receive(plant_.get_time_ms(), district->get_backhaul());
+  for (const ArenaPointer<SitePartition>& partition : partitions_) {
+    historian_.receive(plant_.get_time_ms(), partition->get_backhaul());
   }
   if (plant_.get_time_ms() % kEvidencePeriodMs == 0) {
     collect_evidence();
@@ -116,22 +117,22 @@ void SimulatedMesh::collect_evidence() {
       rows.clear();
     }
   };
-  for (const ArenaPointer<District>& district : districts_) {
-    std::apply([&](auto&... buffers) { (write_rows(buffers), ...); }, district->get_evidence());
+  for (const ArenaPointer<SitePartition>& partition : partitions_) {
+    std::apply([&](auto&... buffers) { (write_rows(buffers), ...); }, partition->get_evidence());
   }
 }
 
 MeshSnapshot SimulatedMesh::take_snapshot() const {
   visit_shares([](const Share& share) {
-    std::ranges::for_each(share.turns, &District::take_snapshot, &Turn::district);
+    std::ranges::for_each(share.turns, &SitePartition::take_snapshot, &Turn::partition);
   });
   MeshSnapshot snapshot;
   snapshot.site_activities.resize(plan_.sites.size());
   std::vector<float> news_ages_s;
-  for (size_t index = 0; index < districts_.size(); ++index) {
-    const DistrictSnapshot& part = districts_[index]->get_snapshot();
+  for (size_t index = 0; index < partitions_.size(); ++index) {
+    const PartitionSnapshot& part = partitions_[index]->get_snapshot();
     for (const SiteActivity* activity = part.activities.data();
-         const SiteIndex site : plan_.get_district_sites(index)) {
+         const SiteIndex site : plan_.get_partition_sites(index)) {
       snapshot.site_activities[site] = *activity++;
     }
     snapshot.frame_count += part.frame_count;
@@ -151,7 +152,8 @@ std::vector<std::string> SimulatedMesh::list_fallback_sites() const {
   std::vector<std::string> names;
   for (const SiteConfig& config : commissioning_.sites) {
     const SiteActivity activity = get_activity(get_host(config.site), plant_.get_time_ms());
-    if (activity == SiteActivity::kDown || (activity == SiteActivity::kLocal && expects_news(config))) {
+    if (activity == SiteActivity::kDown ||
+        (activity == SiteActivity::kLocal && expects_downstream_state(config))) {
       names.push_back(city_.sites[config.site].name);
     }
   }
@@ -183,8 +185,8 @@ void SimulatedMesh::finish(RunSummary& summary) {
   for (const SiteIndex site : list_undrained_sites(historian_.finish(plant_.get_time_ms()))) {
     summary.undrained_sites.push_back(city_.sites[site].name);
   }
-  for (const ArenaPointer<District>& district : districts_) {
-    district->add_statistics(summary.sites);
+  for (const ArenaPointer<SitePartition>& partition : partitions_) {
+    partition->add_statistics(summary.sites);
   }
   summary.record_count = HistorianReader(run_directory_ / kHistorianFileName).count_records();
 }

@@ -7,8 +7,8 @@
 
 #include "audit/evidence_file.h"
 #include "runtime/summary.h"
-#include "simulator/district.h"
 #include "simulator/simulated_historian.h"
+#include "simulator/site_partition.h"
 
 namespace stormmesh {
 
@@ -22,22 +22,22 @@ class SimulatedMesh {
   void run_period();
 
   MeshSnapshot take_snapshot() const;
-  // The mesh sites that are down or without news.
+  // The mesh sites that are down or without downstream state.
   std::vector<std::string> list_fallback_sites() const;
   // Whether the historian has committed every site's whole log.
   bool is_drained() const;
-  // Flushes the evidence and the historian, and fills in the sites' and the log's figures.
+  // Flushes the evidence and the historian, and fills in the sites' and the log's metrics.
   void finish(RunSummary& summary);
 
  private:
   struct Turn {
-    District* district = nullptr;
-    std::vector<District*> ready_districts;  // The last of their neighbours has now had its turn.
+    SitePartition* partition = nullptr;
+    std::vector<SitePartition*> ready_partitions;  // The last of their neighbours has now had its turn.
   };
-  // The districts of one thread.
+  // The partitions of one thread.
   struct Share {
     std::vector<Turn> turns;
-    std::vector<District*> waiting_districts;  // They have a neighbour on another thread.
+    std::vector<SitePartition*> waiting_partitions;  // They have a neighbour on another thread.
   };
 
   void plan_shares();
@@ -49,7 +49,7 @@ class SimulatedMesh {
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
   const SiteHost& get_host(SiteIndex site) const {
     const SiteLocation location = plan_.sites[site].location;
-    return districts_[location.district]->get_host(location.index);
+    return partitions_[location.partition]->get_host(location.index);
   }
 
   const City& city_;
@@ -60,7 +60,7 @@ class SimulatedMesh {
   SweepPlan plan_;
   SiteMemory memory_;
   Borders borders_;
-  std::vector<ArenaPointer<District>> districts_;
+  std::vector<ArenaPointer<SitePartition>> partitions_;
   std::vector<Share> shares_;  // By thread.
   SimulatedHistorian historian_;
   SiteEvidence<EvidenceWriter> evidence_;

@@ -10,10 +10,10 @@
 
 namespace stormmesh {
 
-// The memory of all simulated sites. What a sample period reads of one district is one run of addresses.
+// The memory of all simulated sites. What a sample period reads of one partition is one run of addresses.
 class SiteMemory {
  public:
-  // Room for a district's own arrays, and for the frames in flight.
+  // Space for a partition's own arrays, and for the frames in flight.
   static constexpr size_t get_table_size(size_t site_count) { return 2048 + 256 * site_count; }
 
   explicit SiteMemory(const SweepPlan& plan)
@@ -24,7 +24,7 @@ class SiteMemory {
         busy_(make_memory(0)),
         quiet_(make_memory(hot_size_ + cold_size_)) {}
 
-  Arena& get_district_arena() { return busy_.hot; }
+  Arena& get_partition_arena() { return busy_.hot; }
   ControllerMemory& get_site_memory(const SiteConfig& config) { return is_busy(config) ? busy_ : quiet_; }
 
  private:

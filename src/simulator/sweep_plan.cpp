@@ -6,11 +6,11 @@
 namespace stormmesh {
 namespace {
 
-// A district's state stays in the level 2 cache from its samples to its last window.
-constexpr size_t kMeanDistrictSize = 75;
+// A partition's state stays in the level 2 cache from its samples to its last window.
+constexpr size_t kMeanPartitionSize = 75;
 // The work of a busy site, where that of another is 1.
 constexpr size_t kBusySiteWeight = 10;
-// Shorter windows have too little work to repay the exchange between districts.
+// Shorter windows have too little work to repay the exchange between partitions.
 constexpr int64_t kMinDividedWindowMs = 250;
 
 // The least time that a frame takes to arrive. Carrier sense needs each slot finished before the next begins.
@@ -20,16 +20,16 @@ int64_t choose_window_ms(const RadioConfig& radio) {
   return std::min(lookahead_ms, kSamplePeriod.count());
 }
 
-// Returns the first positions of `district_count` ranges of about equal work, and then the end.
+// Returns the first positions of `partition_count` ranges of about equal work, and then the end.
 std::vector<uint32_t> divide_sites(std::span<const SiteIndex> order, std::span<const SiteConfig> configs,
-                                   size_t district_count) {
+                                   size_t partition_count) {
   std::vector<size_t> work_before{0};
   for (const SiteIndex site : order) {
     work_before.push_back(work_before.back() + (is_busy(configs[site]) ? kBusySiteWeight : 1));
   }
   std::vector<uint32_t> first_positions;
-  for (size_t district = 0; district <= district_count; ++district) {
-    const size_t work = work_before.back() * district / district_count;
+  for (size_t partition = 0; partition <= partition_count; ++partition) {
+    const size_t work = work_before.back() * partition / partition_count;
     first_positions.push_back(std::ranges::lower_bound(work_before, work) - work_before.begin());
   }
   return first_positions;
@@ -67,20 +67,21 @@ SweepPlan::SweepPlan(const City& city, const Commissioning& commissioning, const
   const RadioConfig& radio = sites.front().radio.config;
   window_ms = choose_window_ms(radio);
   const bool is_divided = window_ms >= kMinDividedWindowMs && radio.access == RadioAccess::kSlots;
-  const size_t district_count = is_divided ? (order.size() + kMeanDistrictSize - 1) / kMeanDistrictSize : 1;
-  first_positions = divide_sites(order, commissioning.sites, district_count);
-  for (size_t district = 0; district < district_count; ++district) {
-    for (uint16_t index = 0; const SiteIndex site : get_district_sites(district)) {
-      sites[site].location = {static_cast<uint16_t>(district), index++};
+  const size_t partition_count =
+      is_divided ? (order.size() + kMeanPartitionSize - 1) / kMeanPartitionSize : 1;
+  first_positions = divide_sites(order, commissioning.sites, partition_count);
+  for (size_t partition = 0; partition < partition_count; ++partition) {
+    for (uint16_t index = 0; const SiteIndex site : get_partition_sites(partition)) {
+      sites[site].location = {static_cast<uint16_t>(partition), index++};
     }
   }
 }
 
-std::pair<size_t, size_t> SweepPlan::find_neighbour_range(size_t district) const {
-  std::pair range(district, district);
-  for (const SiteIndex site : get_district_sites(district)) {
+std::pair<size_t, size_t> SweepPlan::find_neighbour_range(size_t partition) const {
+  std::pair range(partition, partition);
+  for (const SiteIndex site : get_partition_sites(partition)) {
     for (const RadioLink& link : sites[site].radio.links) {
-      const size_t other = sites[link.neighbour].location.district;
+      const size_t other = sites[link.neighbour].location.partition;
       range = {std::min(range.first, other), std::max(range.second, other)};
     }
   }

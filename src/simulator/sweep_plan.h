@@ -19,8 +19,8 @@ std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology)
 inline bool is_busy(const SiteConfig& config) { return config.mesh.takes_leases || config.is_owner; }
 
 struct SiteLocation {
-  uint16_t district = 0;
-  uint16_t index = 0;  // Within the district.
+  uint16_t partition = 0;
+  uint16_t index = 0;  // Within the partition.
 };
 
 struct SitePlan {
@@ -31,21 +31,21 @@ struct SitePlan {
   std::vector<LinkFault> link_faults;
 };
 
-// The districts do not depend on the number of threads, and so neither does the order of any two events.
+// The partitions do not depend on the number of threads, and so neither does the order of any two events.
 struct SweepPlan {
   // `commissioning` outlives this object.
   SweepPlan(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule);
 
-  size_t get_district_count() const { return first_positions.size() - 1; }
-  std::span<const SiteIndex> get_district_sites(size_t district) const {
-    return {order.data() + first_positions[district], order.data() + first_positions[district + 1]};
+  size_t get_partition_count() const { return first_positions.size() - 1; }
+  std::span<const SiteIndex> get_partition_sites(size_t partition) const {
+    return {order.data() + first_positions[partition], order.data() + first_positions[partition + 1]};
   }
-  // The lowest and the highest index among the district and those that it has links to.
-  std::pair<size_t, size_t> find_neighbour_range(size_t district) const;
+  // The lowest and the highest index among the partition and those that it has links to.
+  std::pair<size_t, size_t> find_neighbour_range(size_t partition) const;
 
   uint64_t seed;
   std::vector<SiteIndex> order;
-  std::vector<uint32_t> first_positions;  // Of each district, and then the number of sites.
+  std::vector<uint32_t> first_positions;  // Of each partition, and then the number of sites.
   std::vector<SitePlan> sites;            // By site.
   std::vector<TimeInterval> wet_intervals;
   // Nothing sent in a window of this length affects any site within it.

@@ -16,7 +16,9 @@ enum : SiteIndex { kOwner, kRelay, kGate, kPump };
 
 class GrantCheckerTest : public testing::Test {
  protected:
-  PromiseReport check() const { return check_grants(manifest, {offers, holdings, releases, missing_leases}); }
+  PromiseReport check() const {
+    return check_grants(manifest, {offers, allocations, releases, missing_leases});
+  }
 
   void add_release(int64_t minute, SiteIndex site, float flow_lps, Reason reason = Reason::kMesh) {
     releases.push_back({.time_ms = minute * 60'000, .flow_lps = flow_lps, .site = site, .reason = reason});
@@ -34,22 +36,22 @@ class GrantCheckerTest : public testing::Test {
                  .parent = kRelay,
                  .actuators = {{.is_pump = true, .max_starts_per_hour = 6, .capacity_lps = 200}}}}};
   std::vector<OfferRow> offers{{0, 300'000, kOwner}, {0, 200'000, kRelay}};
-  std::vector<HoldingRow> holdings{
+  std::vector<AllocationRow> allocations{
       {0, 200'000, kOwner, kRelay}, {0, 100'000, kRelay, kGate}, {0, 100'000, kRelay, kPump}};
   std::vector<ReleaseRow> releases;
   std::vector<MissingLeasesRow> missing_leases;
 };
 
 TEST_F(GrantCheckerTest, RowsWithOneTimeApplyTogether) {
-  holdings.push_back({1000, 150'000, kRelay, kGate});
-  holdings.push_back({1000, 50'000, kRelay, kPump});
+  allocations.push_back({1000, 150'000, kRelay, kGate});
+  allocations.push_back({1000, 50'000, kRelay, kPump});
   EXPECT_THAT(check().examples, IsEmpty());
-  holdings.back().time_ms = 1001;
+  allocations.back().time_ms = 1001;
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("branches of relay hold 250")));
 }
 
 TEST_F(GrantCheckerTest, RelayOffersNoMoreThanItHolds) {
-  holdings.push_back({1000, 199'999, kOwner, kRelay});
+  allocations.push_back({1000, 199'999, kOwner, kRelay});
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("relay relay offers")));
 }
 
@@ -59,7 +61,7 @@ TEST_F(GrantCheckerTest, OwnerOffersNoMoreThanItsCapacity) {
 }
 
 TEST_F(GrantCheckerTest, GateHasItsStrokeToFollowACut) {
-  holdings.push_back({60'000, 0, kRelay, kGate});
+  allocations.push_back({60'000, 0, kRelay, kGate});
   for (int minute = 1; minute <= 6; ++minute) {
     add_release(minute, kGate, 100);
   }
@@ -69,7 +71,7 @@ TEST_F(GrantCheckerTest, GateHasItsStrokeToFollowACut) {
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("gate released 100.0")));
 }
 
-TEST_F(GrantCheckerTest, PumpMayCycleButNotRunOnAboveItsHolding) {
+TEST_F(GrantCheckerTest, PumpMayCycleButNotRunOnAboveItsAllocation) {
   for (int minute = 0; minute < 60; ++minute) {
     add_release(minute, kPump, minute % 10 >= 5 ? 200 : 0);
   }
@@ -120,20 +122,20 @@ TEST(GrantChecker, ReportsTheEarliestViolationsAtAnyThreadCount) {
   AuditManifest manifest;
   manifest.sites.resize(size_t{2} * kPairCount);
   std::vector<OfferRow> offers;
-  std::vector<HoldingRow> holdings;
+  std::vector<AllocationRow> allocations;
   for (SiteIndex owner = 0; owner < kPairCount; ++owner) {
     const auto branch = static_cast<SiteIndex>(owner + kPairCount);
     manifest.sites[owner] = {.name = fmt::format("S{}", owner), .is_owner = true, .offer_capacity_lps = 1};
     manifest.sites[branch].parent = owner;
     offers.push_back({0, 1000, owner});
-    holdings.push_back({int64_t{1000} * (25 - owner % 25), 2000, owner, branch});
-    holdings.push_back({0, 1000, owner, branch});
+    allocations.push_back({int64_t{1000} * (25 - owner % 25), 2000, owner, branch});
+    allocations.push_back({0, 1000, owner, branch});
   }
-  const PromiseReport expected = check_grants(manifest, {offers, holdings});
+  const PromiseReport expected = check_grants(manifest, {offers, allocations});
   EXPECT_EQ(expected.violation_count, kPairCount);
   EXPECT_THAT(expected.examples.front(), HasSubstr("at 1.000 s, the branches of S24"));
   for (const size_t thread_count : {2, 5}) {
-    const PromiseReport report = check_grants(manifest, {offers, holdings}, thread_count);
+    const PromiseReport report = check_grants(manifest, {offers, allocations}, thread_count);
     EXPECT_EQ(report.checked_count, expected.checked_count);
     EXPECT_EQ(report.violation_count, expected.violation_count);
     EXPECT_EQ(report.examples, expected.examples);
@@ -142,7 +144,7 @@ TEST(GrantChecker, ReportsTheEarliestViolationsAtAnyThreadCount) {
 
 TEST_F(GrantCheckerTest, LostEvidenceIsReportedAndNotHeldAgainstASite) {
   missing_leases.push_back({.time_ms = 500, .end_ms = 90'000, .site = kPump});
-  holdings.push_back({1000, 150'000, kRelay, kGate});
+  allocations.push_back({1000, 150'000, kRelay, kGate});
   add_release(1, kPump, 5000);
   EXPECT_THAT(check().examples, IsEmpty());
   EXPECT_THAT(check().notes, Contains(HasSubstr("not checked: 1 ")));

@@ -68,7 +68,7 @@ TEST_F(SafetyCheckerTest, CommandAndSampleAreFresh) {
   expect_violation("sample was");
 }
 
-TEST_F(SafetyCheckerTest, MeshNewsIsAtMostSixtySecondsOld) {
+TEST_F(SafetyCheckerTest, MeshDownstreamStateIsAtMostSixtySecondsOld) {
   rows[0].reason = Reason::kMesh;
   rows[0].data_age_ms = 60'000;
   expect_clean();

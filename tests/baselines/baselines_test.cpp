@@ -75,12 +75,12 @@ TEST_P(GeneratedCityTest, EqualFillingSpillsLessAndKeepsTheEquipmentLimits) {
   EXPECT_LE(central.ledger.storage_ml - passive.ledger.storage_ml, 0.02 * central.statistics.peak_storage_ml);
 }
 
-TEST_P(GeneratedCityTest, NoPolicyPassesTheBoundOrStoresMoreThanItsRoom) {
+TEST_P(GeneratedCityTest, NoPolicyPassesTheBoundOrStoresMoreThanItsFreeVolume) {
   const ForesightBounds bounds = compute_foresight_bounds(city);
   EXPECT_LE(bounds.loose_m3, bounds.tight_m3);
   EXPECT_LE(bounds.tight_m3, central.get_spill_m3(passive));
   const double peak_storage_m3 = find_peak_hourly_storage_m3(central.evidence.ledger.rows);
-  EXPECT_LE(peak_storage_m3, bounds.room_m3);
+  EXPECT_LE(peak_storage_m3, bounds.free_volume_m3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedCityTest, testing::Range<uint64_t>(1, 7));

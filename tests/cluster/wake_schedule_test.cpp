@@ -23,7 +23,7 @@ TEST(WakeScheduleTest, KnownEventRunsWhileItsFrameCanStillArriveInTime) {
   }
 }
 
-TEST(WakeScheduleTest, IdleSiteWakesOnceBetweenSamplesOnlyIfItForwardsNews) {
+TEST(WakeScheduleTest, IdleSiteWakesOnceBetweenSamplesOnlyIfItForwardsDownstreamState) {
   const WakeSchedule forwarding = make_schedule(3000, true);
   const WakeSchedule sensing = make_schedule(3000, false);
   for (int64_t sample_ms = 0; sample_ms < 1500; sample_ms += 13) {

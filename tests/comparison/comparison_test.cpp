@@ -4,8 +4,8 @@
 
 #include <csignal>
 
-#include "analysis/comparison_figures.h"
 #include "analysis/comparison_jobs.h"
+#include "analysis/comparison_metrics.h"
 #include "audit/evidence_file.h"
 #include "common/files.h"
 #include "common/small_city.h"
@@ -48,7 +48,7 @@ nlohmann::ordered_json tabulate_two_storms(const json& second_bounds) {
   return comparison;
 }
 
-TEST(ComparisonFiguresTest, SpillCountsFloodingAndWaterLeftAbovePassive) {
+TEST(ComparisonMetricsTest, SpillCountsFloodingAndWaterLeftAbovePassive) {
   const auto storm = tabulate_two_storms(true)["storms"][0];
   EXPECT_DOUBLE_EQ(storm["policies"]["local"]["spill_m3"], 650 + 10 + 40);
   EXPECT_DOUBLE_EQ(storm["policies"]["local"]["worst_seed_spill_m3"], 750);
@@ -59,7 +59,7 @@ TEST(ComparisonFiguresTest, SpillCountsFloodingAndWaterLeftAbovePassive) {
   EXPECT_DOUBLE_EQ(storm["radio_gain_m3"], 300);
 }
 
-TEST(ComparisonFiguresTest, TheTotalSumsVolumesAndTakesTheWorstLimit) {
+TEST(ComparisonMetricsTest, TheTotalSumsVolumesAndTakesTheWorstLimit) {
   const auto total = tabulate_two_storms(true)["total"];
   EXPECT_DOUBLE_EQ(total["policies"]["mesh"]["spill_m3"], 850);
   EXPECT_DOUBLE_EQ(total["policies"]["mesh"]["outfalls_m3"]["=CSO"], 835);
@@ -69,7 +69,7 @@ TEST(ComparisonFiguresTest, TheTotalSumsVolumesAndTakesTheWorstLimit) {
   EXPECT_EQ(total["policies"]["mesh"]["worst_storm"], "second");
 }
 
-TEST(ComparisonFiguresTest, AnUnknownBoundStaysUnknownInEveryFormat) {
+TEST(ComparisonMetricsTest, AnUnknownBoundStaysUnknownInEveryFormat) {
   const auto comparison = tabulate_two_storms(nullptr);
   EXPECT_TRUE(comparison["total"]["bound_m3"].is_null());
   EXPECT_TRUE(comparison["total"]["policies"]["mesh"]["avoided_fraction"].is_null());
@@ -78,7 +78,7 @@ TEST(ComparisonFiguresTest, AnUnknownBoundStaysUnknownInEveryFormat) {
   EXPECT_THAT(format_comparison_csv(comparison), testing::EndsWith(",,,\n"));
 }
 
-TEST(ComparisonFiguresTest, NamesStayTextInTheCsv) {
+TEST(ComparisonMetricsTest, NamesStayTextInTheCsv) {
   EXPECT_THAT(format_comparison_csv(tabulate_two_storms(true)), HasSubstr("\n\"'=first,storm\",mesh,400,"));
 }
 
@@ -89,10 +89,11 @@ void write_rows(const std::filesystem::path& directory, const std::vector<Row>& 
   writer.flush();
 }
 
-TEST(ComparisonFiguresTest, StrandedFlowCountsOnlyTheLastActuatorsWhileTheCitySpills) {
+TEST(ComparisonMetricsTest, StrandedFlowCountsOnlyTheLastActuatorsWhileTheCitySpills) {
   const TemporaryDirectory directory;
   // Actuator site 3 drains to actuator site 2, and that through relay 1 to the inlet, site 0.
-  write_rows<HoldingRow>(directory.get_path(), {{0, 100'000, 0, 1}, {0, 100'000, 1, 2}, {0, 90'000, 2, 3}});
+  write_rows<AllocationRow>(directory.get_path(),
+                            {{0, 100'000, 0, 1}, {0, 100'000, 1, 2}, {0, 90'000, 2, 3}});
   write_rows<ReleaseRow>(directory.get_path(),
                          {{60'000, 10, 2}, {60'000, 0, 3}, {120'000, 60, 2}, {120'000, 0, 3}});
   write_rows<LedgerRow>(directory.get_path(),
@@ -150,10 +151,10 @@ TEST_F(ComparisonTest, RunsEveryPolicyStormAndSeedWhateverTheJobCount) {
   const auto comparison = compare_policies(options);
   EXPECT_EQ(comparison["storms"][1]["name"], "storm-2");
   EXPECT_EQ(comparison["total"]["policies"].size(), 5U);
-  for (const auto& figures : comparison["total"]["policies"]) {
-    EXPECT_GE(figures["spill_m3"], comparison["total"]["bound_m3"]);
-    EXPECT_EQ(figures["violation_count"], 0);
-    EXPECT_EQ(figures["outfalls_m3"].size(), 1U);
+  for (const auto& metrics : comparison["total"]["policies"]) {
+    EXPECT_GE(metrics["spill_m3"], comparison["total"]["bound_m3"]);
+    EXPECT_EQ(metrics["violation_count"], 0);
+    EXPECT_EQ(metrics["outfalls_m3"].size(), 1U);
   }
   const auto read_json = [&](const char* name) {
     return json::parse(read_text_file(options.output_directory / name, 1 << 20));

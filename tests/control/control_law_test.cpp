@@ -42,29 +42,29 @@ TEST_P(EquipmentTest, P4TheLocalRuleReleasesTheShare) {
 
 TEST_P(EquipmentTest, P4ALoanIsUsedAndNotExceeded) {
   tank.depth_m = 1.5F;
-  tank.set_news(0.25F, 0);
+  tank.set_downstream_state(0.25F, 0);
   const TestTank::Totals totals = tank.run(2 * kHourS, 0.22F);
   EXPECT_GT(totals.mean_outflow_m3s, 0.2);
   EXPECT_LT(totals.mean_outflow_m3s, 0.275);
   EXPECT_GT(tank.get_publication().demand_mlps, convert_to_mlps(2 * kShareM3s));
 }
 
-TEST_P(EquipmentTest, P4NothingIsReleasedWithNoHolding) {
+TEST_P(EquipmentTest, P4NothingIsReleasedWithNoAllocation) {
   tank.depth_m = 1.5F;
-  tank.view.holding_mlps = 0;
+  tank.view.allocation_mlps = 0;
   EXPECT_LT(tank.run(300, 0.05F).mean_outflow_m3s, 0.003);
 }
 
 TEST_P(EquipmentTest, HoldsWhileThePressureDownstreamIsHigher) {
   tank.depth_m = 0.5F;
-  tank.set_news(0.3F, kFullPressure);
+  tank.set_downstream_state(0.3F, kFullPressure);
   EXPECT_LT(tank.run(1200, 0.05F).mean_outflow_m3s, 0.003);
   EXPECT_NEAR(tank.get_publication().pressure, kFullPressure * tank.depth_m / kTankLimitM, 5);
-  EXPECT_NEAR(tank.get_publication().sums.room_m3, kTankAreaM2 * (kTankLimitM - tank.depth_m), 10);
+  EXPECT_NEAR(tank.get_publication().sums.free_volume_m3, kTankAreaM2 * (kTankLimitM - tank.depth_m), 10);
 }
 
 TEST_P(EquipmentTest, P1FillsToJustUnderTheLimitAndLabelsTheExcess) {
-  tank.set_news(kShareM3s, UINT8_MAX);
+  tank.set_downstream_state(kShareM3s, UINT8_MAX);
   EXPECT_LT(tank.run(kHourS, 0.25F).max_depth_m, kTankLimitM + 0.03F);
   const TestTank::Totals totals = tank.run(2 * kHourS, 0.25F);
   EXPECT_LT(totals.max_depth_m, kTankLimitM + 0.03F);
@@ -75,7 +75,7 @@ TEST_P(EquipmentTest, P1FillsToJustUnderTheLimitAndLabelsTheExcess) {
 
 TEST_P(EquipmentTest, P1PulsesFromUpstreamTripNoFloatAndKeepWearInLimits) {
   tank.depth_m = 2.5F;
-  tank.set_news(kShareM3s, UINT8_MAX);
+  tank.set_downstream_state(kShareM3s, UINT8_MAX);
   const TestTank::Totals totals =
       tank.run_with(4 * kHourS, [](int time_s) { return time_s % 400 < 130 ? 0.5F : 0.02F; });
   EXPECT_LT(totals.max_depth_m, kTankLimitM + kFloatMarginM / 2);
@@ -88,14 +88,14 @@ TEST_P(EquipmentTest, DrainsAfterAStormAndThenRests) {
   const TestTank::Totals totals = tank.run(4 * kHourS, 0.02F);
   EXPECT_LT(totals.max_depth_m, GetParam().drained_depth_m);
   EXPECT_LE(totals.command_count, 20);
-  EXPECT_EQ(tank.get_publication().urgency, Urgency::kCalm);
+  EXPECT_EQ(tank.get_publication().urgency, Urgency::kDryWeather);
 }
 
 TEST(GateControl, NoisyPressureCannotExceedTheReversalLimit) {
   TestTank tank({make_gate()});
   tank.depth_m = 1.5F;
   for (int minute = 0; minute < 240; ++minute) {
-    tank.set_news(minute % 3 == 0 ? 0.05F : 0.3F, minute % 2 == 0 ? 0 : kFullPressure);
+    tank.set_downstream_state(minute % 3 == 0 ? 0.05F : 0.3F, minute % 2 == 0 ? 0 : kFullPressure);
     ASSERT_LE(tank.run(60, 0.04F).max_wear_count, 12) << "minute " << minute;
   }
 }
@@ -106,10 +106,10 @@ TEST(GateControl, ALockedOutGateIsNotCountedOnAndItsFlowIsDeducted) {
   tank.readings[0] = {.position = 0.02F, .target = 0.02F, .is_locked_out = true};
   tank.run(60, kShareM3s);
   EXPECT_NEAR(tank.run(kHourS, kShareM3s).mean_outflow_m3s, kShareM3s, 0.1 * kShareM3s);
-  EXPECT_GT(tank.get_publication().sums.room_m3, 0);
+  EXPECT_GT(tank.get_publication().sums.free_volume_m3, 0);
   tank.readings[1].is_locked_out = true;
   tank.run(60, kShareM3s);
-  EXPECT_EQ(tank.get_publication().sums.room_m3, 0);
+  EXPECT_EQ(tank.get_publication().sums.free_volume_m3, 0);
 }
 
 TEST(GateControl, P4AGateTakenOverWideOpenClosesInOneSafetyCommand) {
@@ -129,17 +129,17 @@ TEST(PumpControl, P4APumpThatTheHardwareStartedFinishesItsRunAsSafety) {
   EXPECT_EQ(tank.readings[0].target, 0);
 }
 
-// A pump of 600 L/s may run 90 m3 ahead of its holding. Its minimum run and an outage take 190 s.
-constexpr float kCoveringHoldingM3s = 0.6F - 90.0F / 190;
+// A pump of 600 L/s may run 90 m3 ahead of its allocation. Its minimum run and an outage take 190 s.
+constexpr float kCoveringAllocationM3s = 0.6F - 90.0F / 190;
 
 TEST(PumpControl, P4ALonePumpBorrowsEnoughToCoverAnOutageBeforeItStarts) {
   TestTank tank({make_pump(0.6F)});
   tank.depth_m = 1.5F;
-  tank.set_news(kShareM3s, kFullPressure * 3 / 10);
+  tank.set_downstream_state(kShareM3s, kFullPressure * 3 / 10);
   EXPECT_EQ(tank.run(kHourS, 0).mean_outflow_m3s, 0);
   const float demand_m3s = convert_to_m3s(tank.get_publication().demand_mlps);
-  EXPECT_GE(demand_m3s, kCoveringHoldingM3s);
-  tank.set_news(demand_m3s, kFullPressure * 3 / 10);
+  EXPECT_GE(demand_m3s, kCoveringAllocationM3s);
+  tank.set_downstream_state(demand_m3s, kFullPressure * 3 / 10);
   const TestTank::Totals totals = tank.run(300, 0);
   EXPECT_EQ(totals.safety_fraction, 0);
   const double run_s = totals.mean_outflow_m3s * 300 / 0.6;
@@ -166,12 +166,12 @@ TEST(GateControl, ARegulatorAboveItsCrestOpensWithinTheUsualDeadband) {
   }
 }
 
-TEST(GateControl, ARegulatorReleasesItsFloorUnderFullPressureButNotAboveItsHolding) {
-  for (const float holding_m3s : {kShareM3s, 0.0F}) {
+TEST(GateControl, ARegulatorReleasesItsFloorUnderFullPressureButNotAboveItsAllocation) {
+  for (const float allocation_m3s : {kShareM3s, 0.0F}) {
     TestTank tank({make_gate()}, {.crest_m = 2});
     tank.depth_m = 1;
-    tank.set_news(holding_m3s, UINT8_MAX);
-    const float expected_m3s = std::min(holding_m3s, kDefaultTuning.regulator_floor * kShareM3s);
+    tank.set_downstream_state(allocation_m3s, UINT8_MAX);
+    const float expected_m3s = std::min(allocation_m3s, kDefaultTuning.regulator_floor * kShareM3s);
     EXPECT_NEAR(tank.run(600, expected_m3s).mean_outflow_m3s, expected_m3s, 0.003);
   }
 }
@@ -179,7 +179,7 @@ TEST(GateControl, ARegulatorReleasesItsFloorUnderFullPressureButNotAboveItsHoldi
 TEST(GateControl, P4AnEmptyRegulatorDoesNotStayOpenForItsFloor) {
   TestTank tank({make_gate()}, {.tuning = {.regulator_floor = 1}, .crest_m = 2});
   tank.readings[0] = {.position = 0.2F, .target = 0.2F, .is_driven = true};
-  tank.set_news(kShareM3s, UINT8_MAX);
+  tank.set_downstream_state(kShareM3s, UINT8_MAX);
   tank.run(600, 0);
   const float flow_m3s = make_gate().rating.compute_flow_m3s(tank.readings[0].position, 2, 0);
   EXPECT_LT(flow_m3s, kShareM3s) << "at a depth of 2 m";
@@ -187,7 +187,7 @@ TEST(GateControl, P4AnEmptyRegulatorDoesNotStayOpenForItsFloor) {
 
 TEST(GateControl, P1RepeatedSurgesKeepTheDriveUnderItsDutyLimit) {
   TestTank tank({make_gate()});
-  tank.set_news(3 * kShareM3s, 0);
+  tank.set_downstream_state(3 * kShareM3s, 0);
   const TestTank::Totals totals =
       tank.run_with(6 * kHourS, [](int time_s) { return time_s % 720 < 200 ? 3.5F : 0.02F; });
   EXPECT_LT(totals.max_running_s_per_hour, 0.25 * kHourS);
@@ -206,7 +206,7 @@ TEST(GateControl, ADiversionOpensOnlyForTheFloodLevel) {
 TEST(GateControl, RainIsReportedAsUrgentWithinMinutes) {
   TestTank tank({make_gate()});
   tank.run(kHourS, 0.02F);
-  EXPECT_EQ(tank.get_publication().urgency, Urgency::kCalm);
+  EXPECT_EQ(tank.get_publication().urgency, Urgency::kDryWeather);
   tank.run(180, 0.2F);
   EXPECT_EQ(tank.get_publication().urgency, Urgency::kStorm);
 }
@@ -224,7 +224,7 @@ Publication publish_at_depth(const SiteConfig& config, float depth_m, bool is_su
 
 class InletTest : public testing::Test {
  protected:
-  InletTest() { config.reach.standing_offer_mlps = config.share_mlps; }
+  InletTest() { config.reach.default_offer_mlps = config.share_mlps; }
 
   SiteConfig config = make_tank_config({}, SiteRole::kInlet);
 };
@@ -234,7 +234,7 @@ TEST_F(InletTest, PressureIsZeroUntilTheOutletNearsCapacity) {
   EXPECT_GT(publish_at_depth(config, 2.5F).pressure, publish_at_depth(config, 2).pressure);
 }
 
-TEST_F(InletTest, P4TheOfferShrinksWithRoomAndWithTravelTime) {
+TEST_F(InletTest, P4TheOfferShrinksWithFreeVolumeAndWithTravelTime) {
   const uint32_t empty_mlps = publish_at_depth(config, 0).offer_mlps;
   EXPECT_LT(empty_mlps, convert_to_mlps(kShareM3s + kTankAreaM2 * kTankLimitM / 60));
   EXPECT_LT(publish_at_depth(config, 2).offer_mlps, empty_mlps / 2);
@@ -243,7 +243,7 @@ TEST_F(InletTest, P4TheOfferShrinksWithRoomAndWithTravelTime) {
   EXPECT_LT(publish_at_depth(config, 0).offer_mlps, empty_mlps / 2);
 }
 
-TEST_F(InletTest, P1ASuspectSensorOffersNoRoomBeyondTheShares) {
+TEST_F(InletTest, P1ASuspectSensorOffersNoFreeVolumeBeyondTheShares) {
   EXPECT_GT(publish_at_depth(config, 1).offer_mlps, config.share_mlps);
   EXPECT_EQ(publish_at_depth(config, 1, true).offer_mlps, config.share_mlps);
 }

@@ -34,17 +34,17 @@ void expect_no_spill_or_wear(const RunSummary& summary) {
   EXPECT_LT(summary.ledger.storage_ml, summary.ledger.inflow_ml / 100) << "drained";
 }
 
-TEST(StaleNews, P4RoomThatWaterInTransitWillFillIsNotOfferedAgain) {
+TEST(StaleDownstreamState, P4FreeVolumeThatWaterInTransitWillFillIsNotOfferedAgain) {
   expect_no_spill_or_wear(run_example("stale-news", "scenario"));
 }
 
-TEST(StaleNews, P4NothingSpillsAtTheDefaultHopDelayEither) {
+TEST(StaleDownstreamState, P4NothingSpillsAtTheDefaultHopDelayEither) {
   City city = load_example("stale-news", "scenario");
   city.scenario.radio = {};
   expect_no_spill_or_wear(run_city(city));
 }
 
-TEST(StaleNews, WithoutPredictionTheSurgeOverflows) {
+TEST(StaleDownstreamState, WithoutPredictionTheSurgeOverflows) {
   const RunSummary naive = run_example("stale-news", "naive");
   EXPECT_GT(naive.ledger.river_spill_ml, naive.ledger.inflow_ml / 20);
 }
@@ -53,7 +53,7 @@ TEST(TwoBranches, P4ShareTheInterceptorWithoutOverflowOrOscillation) {
   expect_no_spill_or_wear(run_example("two-branches", "scenario"));
 }
 
-TEST(TwoBranches, OnOffBackpressureOverflowsWhileBothHaveRoom) {
+TEST(TwoBranches, OnOffBackpressureOverflowsWhileBothHaveFreeVolume) {
   const RunSummary naive = run_example("two-branches", "naive");
   EXPECT_GT(get_spill_m3(naive), 200);
   EXPECT_EQ(naive.plant_statistics.over_limit_site_s, 0) << "neither tank was full";

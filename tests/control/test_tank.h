@@ -79,7 +79,7 @@ class TestTank {
         guard_(config_),
         readings(actuators_.size()),
         drives_(actuators_.size()) {
-    view.holding_mlps = config_.share_mlps;
+    view.allocation_mlps = config_.share_mlps;
   }
 
   // `get_inflow_m3s` takes the seconds since this call.
@@ -102,9 +102,9 @@ class TestTank {
     return run_with(duration_s, [=](int) { return inflow_m3s; });
   }
 
-  void set_news(float holding_m3s, Pressure pressure) {
-    view.has_news = true;
-    view.holding_mlps = convert_to_mlps(holding_m3s);
+  void set_downstream_state(float allocation_m3s, Pressure pressure) {
+    view.has_downstream_state = true;
+    view.allocation_mlps = convert_to_mlps(allocation_m3s);
     view.pressures[kOverflowPressure] = pressure;
   }
 
@@ -138,7 +138,7 @@ class TestTank {
     ActuatorMask unavailable = 0;
     for (size_t index = 0; index < readings.size(); ++index) {
       unavailable |= static_cast<unsigned>(readings[index].is_locked_out) << index;
-      if (const std::optional<Command> command = guard_.vet_request(
+      if (const std::optional<Command> command = guard_.validate_request(
               index, {proposal.get_setting(index, readings[index]), proposal.reason}, sample, {}, true)) {
         readings[index].target = command->value;
         readings[index].is_driven = true;

@@ -46,7 +46,7 @@ void run_relay(std::span<const uint8_t> input) {
     require(size == 0 || ControlFrameReader::parse({bytes.data(), size}));
     // P4 rule 4 holds whatever the neighbours say.
     const LeaseSnapshot leases = relay.get_leases();
-    require(leases.offer.get_flow_at(now) <= leases.holding.get_flow_at(now));
+    require(leases.offer.get_flow_at(now) <= leases.allocation.get_flow_at(now));
   }
 }
 

@@ -21,7 +21,7 @@ class Orders : public testing::Test {
   std::vector<StoredOrder> read_orders() const {
     return HistorianReader(network.get_database_path()).read_orders();
   }
-  const StandingOrder& get_standing_order() const { return target.uplink->get_standing_order(0); }
+  const ActiveOrder& get_active_order() const { return target.uplink->get_active_order(0); }
 
   TestNetwork network{make_chain_plan(kTarget + 1)};
   TestSite& target = network.sites[kTarget];
@@ -32,9 +32,9 @@ TEST_F(Orders, AnOverrideArrivesAndIsAcknowledged) {
   const uint32_t id = submit_order(OrderAction::kOverride, 900);
   EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
   network.run_for(300);
-  EXPECT_EQ(get_standing_order().id, id);
-  EXPECT_EQ(get_standing_order().setting, 0.25F);
-  EXPECT_EQ(get_standing_order().expires_at_ms, submitted_ms + 900'000);
+  EXPECT_EQ(get_active_order().id, id);
+  EXPECT_EQ(get_active_order().setting, 0.25F);
+  EXPECT_EQ(get_active_order().expires_at_ms, submitted_ms + 900'000);
   EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
   EXPECT_GT(read_orders().at(0).acknowledged_ms, submitted_ms);
 }
@@ -46,22 +46,22 @@ TEST_F(Orders, ALockoutIsPendingThroughAPartitionAndSurvivesPowerLoss) {
   network.start_historian();
   network.run_for(900);
   EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
-  EXPECT_EQ(get_standing_order().id, 0);
+  EXPECT_EQ(get_active_order().id, 0);
   network.sites[2].is_cut_off = false;
   network.run_for(600);
   EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
   target.disk.lose_power(network.random);
   target.boot();
   network.run_for(5);
-  EXPECT_EQ(get_standing_order().id, id);
-  EXPECT_EQ(get_standing_order().action, OrderAction::kLockout);
+  EXPECT_EQ(get_active_order().id, id);
+  EXPECT_EQ(get_active_order().action, OrderAction::kLockout);
 }
 
 TEST_F(Orders, AnOrderSignedWithAnotherKeyIsRefused) {
   target.order_key[0] = 1;
   submit_order(OrderAction::kLockout);
   network.run_for(900);
-  EXPECT_EQ(get_standing_order().id, 0);
+  EXPECT_EQ(get_active_order().id, 0);
   EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
 }
 
@@ -71,7 +71,7 @@ TEST_F(Orders, AnOrderIsSentAgainAfterTheSiteLosesItsDisk) {
   target.disk = {};
   target.boot();
   network.run_for(900);
-  EXPECT_EQ(get_standing_order().id, id);
+  EXPECT_EQ(get_active_order().id, id);
   EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
 }
 
@@ -121,7 +121,7 @@ TEST_F(Orders, P2AReplicatedPendingOrderSurvivesTheLossOfTheHistoriansDisk) {
 
   target.is_cut_off = false;
   network.run_for(1800);
-  EXPECT_EQ(get_standing_order().id, id);
+  EXPECT_EQ(get_active_order().id, id);
   EXPECT_EQ(read_orders().back().state, OrderState::kAcknowledged);
 }
 
@@ -152,10 +152,10 @@ TEST_F(Orders, AnOverrideWaitsUntilTheLatchIsReleased) {
   const uint32_t release_id = submit_order(OrderAction::kRelease);
   const uint32_t override_id = submit_order(OrderAction::kOverride, 7200);
   network.run_for(600);
-  EXPECT_EQ(get_standing_order().id, release_id);
+  EXPECT_EQ(get_active_order().id, release_id);
   target.actuator.is_locked_out = false;
   network.run_for(300);
-  EXPECT_EQ(get_standing_order().id, override_id);
+  EXPECT_EQ(get_active_order().id, override_id);
 }
 
 TEST_F(Orders, InvalidRequestsAreRefusedAndNotStored) {

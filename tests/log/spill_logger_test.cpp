@@ -89,7 +89,7 @@ TEST_F(SpillLogging, P3ABootLogsWhatSpilledMeanwhile) {
   EXPECT_THAT(read_readings(kManhole), ElementsAre(Reading{30, SpillPhase::kIdle, 500}));
 }
 
-TEST_F(SpillLogging, P3ReadingsLeaveRoomForCommandsAndTheFinalOneWaitsForSpace) {
+TEST_F(SpillLogging, P3ReadingsLeaveFreeVolumeForCommandsAndTheFinalOneWaitsForSpace) {
   run_until(4 * 24 * 3600, 1);
   EXPECT_EQ(log.get_free_count(), log.get_capacity() / 8);
   run_until(now_s + 60, 0, true);

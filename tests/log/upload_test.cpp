@@ -69,7 +69,7 @@ TEST(Upload, ReportsAChangeOfLevelModeOrAlarm) {
   EXPECT_EQ(status.mode, OperatingMode::kFallback);
   EXPECT_EQ(status.alarm_bits, get_alarm_bit(AlarmCode::kHighLevel));
   EXPECT_EQ(status.positions, std::vector{0.4F});
-  EXPECT_GT(status.last_heard_ms, 300'000);
+  EXPECT_GT(status.last_received_ms, 300'000);
 }
 
 TEST(Upload, P2BackPressureLosesNothingInALongHistorianOutage) {

@@ -18,17 +18,17 @@ void randomise(Random& random, Fields&... fields) {
    ...);
 }
 
-FrameNews draw_news(Random& random, FramePressures& pressures) {
-  FrameNews news{.urgency = static_cast<Urgency>(random.draw_index(3)),
-                 .requests_acknowledgement = random.draw_bool(0.5)};
-  for (FramePressure& figure : pressures) {
+FrameDownstreamState draw_downstream_state(Random& random, FramePressures& pressures) {
+  FrameDownstreamState downstream_state{.urgency = static_cast<Urgency>(random.draw_index(3)),
+                                        .requests_acknowledgement = random.draw_bool(0.5)};
+  for (FramePressure& field : pressures) {
     FrameAge age_ms = 0;
     SampleTag tag = 0;
-    randomise(random, age_ms, tag, figure.pressure);
-    figure = {age_ms, tag, figure.pressure};
+    randomise(random, age_ms, tag, field.pressure);
+    field = {age_ms, tag, field.pressure};
   }
-  randomise(random, news.lease_age_ms, news.lease_tag);
-  return news;
+  randomise(random, downstream_state.lease_age_ms, downstream_state.lease_tag);
+  return downstream_state;
 }
 
 FrameReport draw_report(Random& random) {
@@ -38,7 +38,7 @@ FrameReport draw_report(Random& random) {
   randomise(random, report.age_ms, report.demand_mlps);
   report.sums = unpack_branch_sums(random.draw_bits());
   if (FrameAcknowledgement& fields = report.acknowledgement; report.has_acknowledgement) {
-    randomise(random, fields.ceiling_mlps, fields.promise_s, fields.sequence, fields.grantor_epoch);
+    randomise(random, fields.ceiling_mlps, fields.waiver_s, fields.sequence, fields.grantor_epoch);
   }
   return report;
 }
@@ -49,7 +49,7 @@ WholeFrame draw_frame(Random& random) {
   WholeFrame frame;
   randomise(random, frame.header.sequence, frame.header.epoch);
   if (random.draw_bool(0.7)) {
-    frame.news = draw_news(random, frame.pressures);
+    frame.downstream_state = draw_downstream_state(random, frame.pressures);
     for (const SiteIndex branch : std::span(kBranches).first(random.draw_index(kMaxFrameGrants + 1))) {
       FrameGrant& grant = frame.grants.emplace_back(FrameGrant{.branch = branch});
       randomise(random, grant.flow_mlps, grant.branch_epoch);
@@ -84,7 +84,7 @@ TEST(ControlFrame, AnyFlagsAndSizeAreRejectedOrEncodeToTheSameFlagsAndSize) {
     if (std::optional<WholeFrame> frame = decode_frame(payload)) {
       ++accepted_count;
       frame->grants.resize((payload.size() - encode_frame(*frame).size()) / control_frame::kGrantSize);
-      ASSERT_LE(frame->grants.size(), frame->news ? kMaxFrameGrants : 0);
+      ASSERT_LE(frame->grants.size(), frame->downstream_state ? kMaxFrameGrants : 0);
       const std::vector<uint8_t> encoded = encode_frame(*frame);
       ASSERT_EQ(encoded.size(), payload.size());
       ASSERT_EQ(encoded[0], payload[0]);
@@ -119,9 +119,9 @@ TEST(ControlFrame, ReportHasTheDocumentedLayout) {
           .storm_site_count = 2,
           .has_acknowledgement = true,
           .demand_mlps = 0x09080706,
-          .sums = {.room_m3 = 0x0C0B0A, .fill_rate_lps = 1},
+          .sums = {.free_volume_m3 = 0x0C0B0A, .fill_rate_lps = 1},
           .acknowledgement = {
-              .ceiling_mlps = 0x13121110, .promise_s = 0x1514, .sequence = 0x0F0E, .grantor_epoch = 0x0D}}};
+              .ceiling_mlps = 0x13121110, .waiver_s = 0x1514, .sequence = 0x0F0E, .grantor_epoch = 0x0D}}};
   EXPECT_THAT(encode_frame(frame), testing::ElementsAre(0x2A, 0x14, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 0,
                                                         0, 0x80, 13, 14, 15, 16, 17, 18, 19, 20, 21));
 }

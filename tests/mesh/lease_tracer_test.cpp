@@ -15,14 +15,14 @@ constexpr uint32_t kShareMlps = 100;
 
 class LeaseTracerP4 : public testing::Test {
  public:
-  void operator()(const HoldingRow& row) { holdings_.emplace_back(row.time_ms, row.flow_mlps); }
+  void operator()(const AllocationRow& row) { allocations_.emplace_back(row.time_ms, row.flow_mlps); }
   void operator()(const OfferRow& row) { offers_.emplace_back(row.time_ms, row.offer_mlps); }
 
  protected:
   void record(int64_t now_ms, uint32_t epoch, uint32_t flow_mlps, int64_t until_ms, bool inherits = false) {
-    const LeaseSnapshot snapshot{.holding = {Instant(Duration(until_ms)), flow_mlps, kShareMlps},
-                                 .offer = FlowSchedule::make_standing(kShareMlps),
-                                 .inherits_holding = inherits};
+    const LeaseSnapshot snapshot{.allocation = {Instant(Duration(until_ms)), flow_mlps, kShareMlps},
+                                 .offer = FlowSchedule::make_default(kShareMlps),
+                                 .inherits_allocation = inherits};
     tracer_.record(now_ms, epoch, snapshot, clock_, *this);
   }
   void expire_all() { tracer_.advance(INT64_MAX - 1, *this); }
@@ -30,7 +30,7 @@ class LeaseTracerP4 : public testing::Test {
   TestTree tree_{{{}, {.parent = 0}, {.parent = 1}}};
   SiteClock clock_;
   LeaseTracer tracer_{tree_.get_config(1)};
-  std::vector<std::pair<int64_t, uint32_t>> holdings_;
+  std::vector<std::pair<int64_t, uint32_t>> allocations_;
   std::vector<std::pair<int64_t, uint32_t>> offers_;
 };
 
@@ -40,14 +40,14 @@ TEST_F(LeaseTracerP4, RenewalWritesNoRowAndMovesTheExpiry) {
   tracer_.advance(239, *this);
   EXPECT_EQ(tracer_.get_next_expiry_ms(), 240);
   expire_all();
-  EXPECT_THAT(holdings_, ElementsAre(Pair(0, 250), Pair(240, kShareMlps)));
+  EXPECT_THAT(allocations_, ElementsAre(Pair(0, 250), Pair(240, kShareMlps)));
   EXPECT_THAT(offers_, ElementsAre(Pair(0, kShareMlps)));
 }
 
 TEST_F(LeaseTracerP4, RenewalAfterTheExpiryLeavesAGap) {
   record(0, 1, 250, 190);
   record(200, 1, 250, 390);
-  EXPECT_THAT(holdings_, ElementsAre(Pair(0, 250), Pair(190, kShareMlps), Pair(200, 250)));
+  EXPECT_THAT(allocations_, ElementsAre(Pair(0, 250), Pair(190, kShareMlps), Pair(200, 250)));
 }
 
 TEST_F(LeaseTracerP4, ExpiryFollowsAChangeOfTheClocksRate) {
@@ -55,13 +55,13 @@ TEST_F(LeaseTracerP4, ExpiryFollowsAChangeOfTheClocksRate) {
   clock_.set(100'000, clock_.read_at(100'000), -1000);
   record(100'000, 1, 250, 200'000);
   expire_all();
-  EXPECT_THAT(holdings_, ElementsAre(Pair(0, 250), Pair(200'101, kShareMlps)));
+  EXPECT_THAT(allocations_, ElementsAre(Pair(0, 250), Pair(200'101, kShareMlps)));
 }
 
 TEST_F(LeaseTracerP4, ExpiryThatPassedDuringAPauseHasItsOwnTime) {
   record(0, 1, 20, 360);
   record(500, 1, 30, 860);
-  EXPECT_THAT(holdings_, ElementsAre(Pair(0, 20), Pair(360, kShareMlps), Pair(500, 30)));
+  EXPECT_THAT(allocations_, ElementsAre(Pair(0, 20), Pair(360, kShareMlps), Pair(500, 30)));
 }
 
 TEST_F(LeaseTracerP4, LoanOutlivesSeveralRebootsUntilTheSiteSupersedesIt) {
@@ -70,7 +70,7 @@ TEST_F(LeaseTracerP4, LoanOutlivesSeveralRebootsUntilTheSiteSupersedesIt) {
   record(20, 3, 0, 380, true);
   record(200, 3, 0, 380);
   expire_all();
-  EXPECT_THAT(holdings_,
+  EXPECT_THAT(allocations_,
               ElementsAre(Pair(0, 250), Pair(190, kShareMlps), Pair(200, 0), Pair(380, kShareMlps)));
 }
 

@@ -29,7 +29,7 @@ class LoanP4 : public testing::TestWithParam<size_t> {
     borrower().publication.demand_mlps = kOfferMlps;
     network_.run_for(4 * kMinuteMs);
     ASSERT_EQ(borrower().flow_mlps, kOfferMlps);
-    ASSERT_EQ(lender().traced_holding_mlps, 0);
+    ASSERT_EQ(lender().traced_allocation_mlps, 0);
   }
   void TearDown() override { EXPECT_EQ(network_.get_violation(), ""); }
 
@@ -54,7 +54,7 @@ class LoanP4 : public testing::TestWithParam<size_t> {
 TEST_P(LoanP4, LoanIsRenewedWithoutAGap) {
   for (int sample = 0; sample < 720; ++sample) {
     network_.run_for(5'000);
-    ASSERT_EQ(borrower().view.holding_mlps, kOfferMlps) << "at " << network_.get_time_ms();
+    ASSERT_EQ(borrower().view.allocation_mlps, kOfferMlps) << "at " << network_.get_time_ms();
   }
 }
 
@@ -69,7 +69,7 @@ TEST_P(LoanP4, SilentLenderGetsItsShareBackAfterTheLoanHasEnded) {
   lender().publication.demand_mlps = kOfferMlps;
   lender().is_deaf = lender().is_mute = true;
   network_.run_for(65'000);
-  EXPECT_FALSE(lender().view.has_news);
+  EXPECT_FALSE(lender().view.has_downstream_state);
   EXPECT_LE(measure_peak_flow_mlps(4 * kMinuteMs), kOfferMlps);
   EXPECT_EQ(lender().flow_mlps, 0);
   EXPECT_LE(measure_peak_flow_mlps(2 * kMinuteMs), kOfferMlps);
@@ -79,15 +79,15 @@ TEST_P(LoanP4, SilentLenderGetsItsShareBackAfterTheLoanHasEnded) {
 TEST_P(LoanP4, BorrowerFallsBackToItsShareWhenTheOwnerDies) {
   network_.kill(0);
   network_.run_for(kMinuteMs);
-  EXPECT_EQ(borrower().view.holding_mlps, kShareMlps);
-  EXPECT_FALSE(borrower().view.has_news);
+  EXPECT_EQ(borrower().view.allocation_mlps, kShareMlps);
+  EXPECT_FALSE(borrower().view.has_downstream_state);
 }
 
 TEST_P(LoanP4, RebootedLenderHoldsNothingUntilItIsGrantedFlow) {
   lender().publication.demand_mlps = kOfferMlps;
   network_.boot(tree_.get_size() - 1);
   network_.run_for(5'000);
-  EXPECT_EQ(lender().view.holding_mlps, 0);
+  EXPECT_EQ(lender().view.allocation_mlps, 0);
   EXPECT_LE(measure_peak_flow_mlps(3 * kMinuteMs), kOfferMlps * 1.04);
   EXPECT_NEAR(lender().flow_mlps, kShareMlps, kShareMlps / 16.0);
 }
@@ -96,7 +96,7 @@ TEST_P(LoanP4, RebootedOwnerLendsAgainOnlyAfterItsOldLoansHaveEnded) {
   network_.boot(0);
   network_.run_for(kMinuteMs);
   for (int sample = 0; sample < 26; ++sample) {
-    ASSERT_EQ(borrower().view.holding_mlps, kShareMlps);
+    ASSERT_EQ(borrower().view.allocation_mlps, kShareMlps);
     network_.run_for(5'000);
   }
   network_.run_for(3 * kMinuteMs);
@@ -144,7 +144,7 @@ TEST(LeasesP4, ShareOfAShadowSiteIsNeverLent) {
   network.get_site(1).publication.demand_mlps = kOfferMlps;
   network.run_for(10 * kMinuteMs);
   EXPECT_EQ(network.get_site(1).flow_mlps, kShareMlps);
-  EXPECT_TRUE(network.get_site(2).view.has_news);
+  EXPECT_TRUE(network.get_site(2).view.has_downstream_state);
 }
 
 TEST(LeasesP4, GrantsReachMoreBranchesThanOneFrameHolds) {

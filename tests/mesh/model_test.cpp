@@ -20,7 +20,7 @@ namespace {
 
 // Makes a loan last two of the model's ticks.
 constexpr Duration kStroke{50'000};
-constexpr Duration kTick = kMaxNewsAge;
+constexpr Duration kTick = kMaxDownstreamStateAge;
 constexpr LeasePeriods kPeriods(kStroke);
 
 class ModelReplay {
@@ -115,7 +115,7 @@ class ModelReplay {
     const Site& actual = sites_[site];
     if (site > 0) {
       EXPECT_EQ(actual.holder->get_allowance_mlps(now_), expected[0]) << "allowance";
-      EXPECT_EQ(actual.holder->get_holding().get_flow_at(now_), expected[1]) << "holding";
+      EXPECT_EQ(actual.holder->get_allocation().get_flow_at(now_), expected[1]) << "holding";
       EXPECT_EQ(get_branch(site).account.get_count().get_flow_at(now_), expected[2]) << "count";
     }
     if (!actual.grantor->get_branches().empty()) {

@@ -114,7 +114,7 @@ void run_seed(uint64_t seed) {
     const TestSite& parent = sites[sites[site].parent];
     if (sites[site].role == SiteRole::kHolder && sites[site].mode != SiteMode::kLocal &&
         parent.mode != SiteMode::kLocal && tree.get_config(sites[site].parent).is_owner) {
-      ASSERT_TRUE(network.get_site(site).view.has_news) << "seed " << seed << ", site " << site;
+      ASSERT_TRUE(network.get_site(site).view.has_downstream_state) << "seed " << seed << ", site " << site;
     }
   }
 }

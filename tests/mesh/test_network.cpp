@@ -76,16 +76,17 @@ void TestNetwork::handle_sample(size_t index) {
   Site& site = sites_[index];
   const Instant now = read_clock(site);
   site.view = site.mesh->get_view(now);
-  if (site.view.has_news) {
+  if (site.view.has_downstream_state) {
     const int64_t validity_ms = site.clock_.find_time_ms(site.view.valid_until, now_ms_) - now_ms_;
-    if (get_true_age_ms(site.view.news_tag, now_ms_) + validity_ms > kMaxNewsAge.count()) {
+    if (get_true_age_ms(site.view.downstream_state_tag, now_ms_) + validity_ms >
+        kMaxDownstreamStateAge.count()) {
       report_violation(now_ms_, index, "P1: the view stays valid past 60 s of true age");
     }
   }
   Publication publication = site.publication;
   if (!tree_.get_config(index).actuators.empty()) {
     if (now_ms_ % kActionPeriod.count() == 0) {
-      site.target_mlps_ = std::min(publication.demand_mlps, site.view.holding_mlps);
+      site.target_mlps_ = std::min(publication.demand_mlps, site.view.allocation_mlps);
     }
     publication.ceiling_mlps = std::max(site.flow_mlps, site.target_mlps_);
   }
@@ -105,15 +106,17 @@ void TestNetwork::move_gate(size_t index) {
   site.flow_mlps += std::clamp(site.target_mlps_ - site.flow_mlps, -step_mlps, step_mlps);
   // A dead or paused controller cannot close its gate.
   const bool is_controlled = now_ms_ > site.last_fault_ms_ + (stroke + 2 * kActionPeriod).count();
-  // A site gives up a holding once it is within a sixteenth of the lower one, and its gate then has to
+  // A site gives up an allocation once it is within a sixteenth of the lower one, and its gate then has to
   // follow.
-  if (site.traced_holding_mlps < std::exchange(site.previous_holding_mlps_, site.traced_holding_mlps)) {
+  if (site.traced_allocation_mlps <
+      std::exchange(site.previous_allocation_mlps_, site.traced_allocation_mlps)) {
     site.last_cut_ms_ = now_ms_;
   }
   const double tolerance = now_ms_ > site.last_cut_ms_ + (kActionPeriod + stroke / 16).count() ? 0 : 1.0 / 16;
-  if (is_controlled && site.flow_mlps > site.traced_holding_mlps * (1 + tolerance)) {
-    report_violation(now_ms_, index,
-                     fmt::format("P4: releases {} and holds {}", site.flow_mlps, site.traced_holding_mlps));
+  if (is_controlled && site.flow_mlps > site.traced_allocation_mlps * (1 + tolerance)) {
+    report_violation(
+        now_ms_, index,
+        fmt::format("P4: releases {} and holds {}", site.flow_mlps, site.traced_allocation_mlps));
   }
 }
 
@@ -153,7 +156,7 @@ void TestNetwork::check_rows() {
     const int64_t time_ms = rows_.begin()->first;
     for (; !rows_.empty() && rows_.begin()->first == time_ms; rows_.erase(rows_.begin())) {
       const Row& row = rows_.begin()->second;
-      (row.is_offer ? sites_[row.site].traced_offer_mlps : sites_[row.site].traced_holding_mlps) =
+      (row.is_offer ? sites_[row.site].traced_offer_mlps : sites_[row.site].traced_allocation_mlps) =
           row.flow_mlps;
     }
     for (size_t site = 0; site < sites_.size(); ++site) {
@@ -167,16 +170,16 @@ void TestNetwork::check_leases(size_t index, int64_t time_ms) {
   const Site& site = sites_[index];
   uint64_t held_mlps = 0;
   for (const NeighbourConfig& neighbour : config.neighbours) {
-    held_mlps += neighbour.is_child ? sites_[neighbour.site].traced_holding_mlps : 0;
+    held_mlps += neighbour.is_child ? sites_[neighbour.site].traced_allocation_mlps : 0;
   }
   if (held_mlps > site.traced_offer_mlps) {
     report_violation(time_ms, index,
                      fmt::format("P4: branches hold {} of {}", held_mlps, site.traced_offer_mlps));
   }
-  if (is_lease_relay(config) && site.traced_offer_mlps > site.traced_holding_mlps) {
+  if (is_lease_relay(config) && site.traced_offer_mlps > site.traced_allocation_mlps) {
     report_violation(
         time_ms, index,
-        fmt::format("P4: offers {} and holds {}", site.traced_offer_mlps, site.traced_holding_mlps));
+        fmt::format("P4: offers {} and holds {}", site.traced_offer_mlps, site.traced_allocation_mlps));
   }
 }
 

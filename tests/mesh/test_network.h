@@ -36,7 +36,7 @@ class TestNetwork {
     std::optional<Mesh> mesh;
     MeshView view;
     double flow_mlps = 0;
-    uint32_t traced_holding_mlps = 0;
+    uint32_t traced_allocation_mlps = 0;
     uint32_t traced_offer_mlps = 0;
     uint64_t frame_count = 0;
 
@@ -48,7 +48,7 @@ class TestNetwork {
     LeaseTracer tracer_;
     uint32_t epoch_ = 0;
     uint32_t lease_version_ = 0;
-    uint32_t previous_holding_mlps_ = 0;
+    uint32_t previous_allocation_mlps_ = 0;
     int64_t last_cut_ms_ = kNeverMs;
     int64_t last_fault_ms_ = kNeverMs;
     double target_mlps_ = 0;
@@ -63,7 +63,7 @@ class TestNetwork {
   Site& get_site(size_t site) { return sites_[site]; }
   TestChannel& get_channel() { return channel_; }
   int64_t get_time_ms() const { return now_ms_; }
-  // The first breach of a promise, or empty.
+  // The first breach of a waiver, or empty.
   const std::string& get_violation() const { return violation_; }
 
  private:
@@ -90,7 +90,7 @@ class TestNetwork {
     void operator()(const OfferRow& row) {
       network.rows_.emplace(row.time_ms, Row{row.site, true, row.offer_mlps});
     }
-    void operator()(const HoldingRow& row) {
+    void operator()(const AllocationRow& row) {
       network.rows_.emplace(row.time_ms, Row{row.branch, false, row.flow_mlps});
     }
   };

@@ -12,7 +12,7 @@ namespace stormmesh {
 struct WholeFrame {
   FrameHeader header;
   std::optional<FrameReport> report;
-  std::optional<FrameNews> news;
+  std::optional<FrameDownstreamState> downstream_state;
   FramePressures pressures{};
   std::vector<FrameGrant> grants;
 
@@ -25,8 +25,8 @@ inline std::vector<uint8_t> encode_frame(const WholeFrame& frame) {
   if (frame.report) {
     writer.write_report(*frame.report);
   }
-  if (frame.news) {
-    writer.write_news(frame.pressures, *frame.news);
+  if (frame.downstream_state) {
+    writer.write_downstream_state(frame.pressures, *frame.downstream_state);
   }
   for (const FrameGrant& grant : frame.grants) {
     writer.write_grant(grant);
@@ -45,8 +45,8 @@ inline std::optional<WholeFrame> decode_frame(std::span<const uint8_t> payload,
   if (reader->has_report()) {
     frame.report = reader->read_report();
   }
-  if (reader->has_news()) {
-    frame.news = reader->read_news();
+  if (reader->has_downstream_state()) {
+    frame.downstream_state = reader->read_downstream_state();
     reader->read_pressures(frame.pressures);
     for (const SiteIndex branch : branches) {
       if (const std::optional<FrameGrant> grant = reader->find_grant(branch)) {

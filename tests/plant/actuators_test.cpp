@@ -185,7 +185,7 @@ TEST_F(ActuatorsTest, P1RecordsEachAppliedCommandWithItsTrueAge) {
   advance_until(*plant, 100);
   Command command = make_command(*plant, 0.5F);
   command.reason = Reason::kMesh;
-  command.news_tag = make_sample_tag(60'000);
+  command.downstream_state_tag = make_sample_tag(60'000);
   plant->apply_command(kTankSite, command, 101'500);
   plant->apply_command(kTankSite, command, 101'600);
   const float depth_m = get_true_depth_m(kTankSite);

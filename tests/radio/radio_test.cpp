@@ -117,11 +117,11 @@ TEST(Receiver, PeakAirtimeCountsHeaders) {
 }
 
 TEST(IncomingLink, CarriesOnlyFramesThatAreAddressedToTheListenerAndNotLost) {
-  IncomingLink link({}, {.neighbour_index = 3, .address_mask = kHasNewsBit}, 0);
-  EXPECT_EQ(link.carry(10, std::array{kHasNewsBit}), 3);
+  IncomingLink link({}, {.neighbour_index = 3, .address_mask = kHasDownstreamStateBit}, 0);
+  EXPECT_EQ(link.carry(10, std::array{kHasDownstreamStateBit}), 3);
   EXPECT_EQ(link.carry(20, std::array{kHasReportBit}), kNoNeighbour);
   link.set_mean_loss(1, 0);
-  EXPECT_EQ(link.carry(30, std::array{kHasNewsBit}), kNoNeighbour);
+  EXPECT_EQ(link.carry(30, std::array{kHasDownstreamStateBit}), kNoNeighbour);
 }
 
 struct LossMeasurement {

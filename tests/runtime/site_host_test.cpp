@@ -41,11 +41,11 @@ class HostedSite final : private SiteOutput {
     return sent_frames_.at(0);
   }
 
-  // Hears a neighbour's frame in `slot_ms`, and runs until it has arrived.
+  // Receives a neighbour's frame in `slot_ms`, and runs until it has arrived.
   void receive_frame(int64_t slot_ms) {
     const int64_t arrival_ms = slot_ms + kCsmaRadio.slot_ms + kCsmaRadio.min_hop_delay_ms;
     const std::array<uint8_t, 1> payload{};
-    receiver_.hear(context_.frames.copy_frame({slot_ms, arrival_ms, payload}), 0, context_.frames);
+    receiver_.receive(context_.frames.copy_frame({slot_ms, arrival_ms, payload}), 0, context_.frames);
     host_.run_until(arrival_ms + 1);
   }
 
@@ -61,7 +61,7 @@ class HostedSite final : private SiteOutput {
   void send_synced_key(SiteIndex /*site*/, RecordKey /*key*/) override {}
   void send_backhaul(SiteIndex /*site*/, std::span<const uint8_t> /*message*/) override {}
   void record(const OfferRow& /*row*/) override {}
-  void record(const HoldingRow& /*row*/) override {}
+  void record(const AllocationRow& /*row*/) override {}
   void record(const UnsyncedCommandRow& /*row*/) override {}
   void record(const DiskDamageRow& /*row*/) override {}
 
@@ -126,7 +126,7 @@ TEST(SiteHost, TheLargestSiteFitsInControllerStorage) {
                           .totaliser_count = kMaxTotalisers,
                           .max_depth_m = 2,
                           .sensor_range_m = 3,
-                          .reach = {.full_depth_m = 2, .standing_offer_mlps = 1000 * kMaxNeighbours},
+                          .reach = {.full_depth_m = 2, .default_offer_mlps = 1000 * kMaxNeighbours},
                           .actuators = gates,
                           .neighbours = branches};
   HostedSite site(config);

@@ -54,8 +54,8 @@ TEST(FrameInbox, OrdersByArrivalThenNeighbourThenPush) {
 TEST(SiteReceiver, FrameThatTheLinkLosesStillInterferes) {
   FrameStore store;
   SiteReceiver receiver({.can_collide = true});
-  receiver.hear({.slot_ms = 100, .arrival_ms = 300}, 0, store);
-  receiver.hear({.slot_ms = 100, .arrival_ms = 200}, kNoNeighbour, store);
+  receiver.receive({.slot_ms = 100, .arrival_ms = 300}, 0, store);
+  receiver.receive({.slot_ms = 100, .arrival_ms = 200}, kNoNeighbour, store);
   EXPECT_EQ(receiver.inbox.get_next_arrival_ms(), 300);
   EXPECT_FALSE(receiver.channel.survives(100));
 }

@@ -33,8 +33,9 @@ class GuardTest : public testing::Test {
     reading.run_state_since_ms = kNowMs - time_in_state.count();
   }
 
-  std::optional<Command> vet(const Request& request, Duration sample_age = 0s, bool is_plausible = true) {
-    return guard.vet_request(0, request, sample, sample_age, is_plausible);
+  std::optional<Command> validate(const Request& request, Duration sample_age = 0s,
+                                  bool is_plausible = true) {
+    return guard.validate_request(0, request, sample, sample_age, is_plausible);
   }
 
   ActuatorConfig actuator;
@@ -44,99 +45,101 @@ class GuardTest : public testing::Test {
   Guard guard{config};
 };
 
-TEST_F(GuardTest, CommandExpiresWithItsSampleOrItsNews) {
-  EXPECT_EQ(vet({.setting = 0.3F})->not_after_ms, kNowMs + 10'000);
-  EXPECT_EQ(vet({.setting = 0.3F, .reason = Reason::kMesh, .valid_until_ms = kNowMs + 4000})->not_after_ms,
-            kNowMs + 4000);
-  EXPECT_FALSE(vet({.setting = 0.3F, .reason = Reason::kMesh, .valid_until_ms = kNowMs + 4000}, 5s));
+TEST_F(GuardTest, CommandExpiresWithItsSampleOrItsDownstreamState) {
+  EXPECT_EQ(validate({.setting = 0.3F})->not_after_ms, kNowMs + 10'000);
+  EXPECT_EQ(
+      validate({.setting = 0.3F, .reason = Reason::kMesh, .valid_until_ms = kNowMs + 4000})->not_after_ms,
+      kNowMs + 4000);
+  EXPECT_FALSE(validate({.setting = 0.3F, .reason = Reason::kMesh, .valid_until_ms = kNowMs + 4000}, 5s));
 }
 
 TEST_F(GuardTest, RefusesStaleImplausibleAndUndefinedInput) {
-  EXPECT_FALSE(vet({.setting = 0.3F}, 10s));
-  EXPECT_FALSE(vet({.setting = 0.3F}, 0s, /*is_plausible=*/false));
-  EXPECT_FALSE(vet({.setting = NAN}));
-  EXPECT_EQ(vet({.setting = 7})->value, 1);
+  EXPECT_FALSE(validate({.setting = 0.3F}, 10s));
+  EXPECT_FALSE(validate({.setting = 0.3F}, 0s, /*is_plausible=*/false));
+  EXPECT_FALSE(validate({.setting = NAN}));
+  EXPECT_EQ(validate({.setting = 7})->value, 1);
 }
 
 TEST_F(GuardTest, AllowsOneChangeInTenSeconds) {
   reading.last_change_ms = kNowMs - 9999;
-  EXPECT_FALSE(vet({.setting = 0.3F}));
+  EXPECT_FALSE(validate({.setting = 0.3F}));
   reading.last_change_ms = kNowMs - 10'000;
-  EXPECT_TRUE(vet({.setting = 0.3F}));
+  EXPECT_TRUE(validate({.setting = 0.3F}));
 }
 
 TEST_F(GuardTest, RepeatsASettingOnlyForANewReasonOrAfterATrip) {
-  EXPECT_TRUE(vet({.setting = 0.5F, .reason = Reason::kMesh}));
-  EXPECT_FALSE(vet({.setting = 0.5F, .reason = Reason::kMesh}));
-  EXPECT_TRUE(vet({.setting = 0.5F, .reason = Reason::kLocal}));
+  EXPECT_TRUE(validate({.setting = 0.5F, .reason = Reason::kMesh}));
+  EXPECT_FALSE(validate({.setting = 0.5F, .reason = Reason::kMesh}));
+  EXPECT_TRUE(validate({.setting = 0.5F, .reason = Reason::kLocal}));
   reading.is_driven = false;
-  EXPECT_TRUE(vet({.setting = 0.5F, .reason = Reason::kLocal}));
+  EXPECT_TRUE(validate({.setting = 0.5F, .reason = Reason::kLocal}));
 }
 
 TEST_F(GuardTest, FloodLevelOutranksAnOverrideUntilTheLevelHasFallen) {
   const Request shut{.setting = 0, .reason = Reason::kOverride};
   sample.depth_m = 2.01F;
-  const Command opening = vet(shut).value();
+  const Command opening = validate(shut).value();
   EXPECT_EQ(opening.value, 1);
   EXPECT_EQ(opening.reason, Reason::kSafety);
 
   reading.target = 1;
   sample.depth_m = 1.95F;
-  EXPECT_FALSE(vet(shut));
+  EXPECT_FALSE(validate(shut));
   sample.depth_m = 1.7F;
-  EXPECT_EQ(vet(shut)->value, 0);
+  EXPECT_EQ(validate(shut)->value, 0);
 }
 
 TEST_F(GuardTest, NothingHoldsBackWhileNoiseCouldHideALevelAboveTheLimit) {
   config.sensor_noise_m = 0.01F;
   sample.depth_m = 1.95F;
-  EXPECT_EQ(vet({.setting = 0.3F})->value, 0.3F);
+  EXPECT_EQ(validate({.setting = 0.3F})->value, 0.3F);
   sample.depth_m = 1.97F;
-  EXPECT_EQ(vet({.setting = 0.3F})->value, 1);
+  EXPECT_EQ(validate({.setting = 0.3F})->value, 1);
 }
 
 TEST_F(GuardTest, LockoutOutranksTheFloodLevel) {
   reading.is_locked_out = true;
   sample.depth_m = 3;
-  EXPECT_FALSE(vet({.setting = 1}));
+  EXPECT_FALSE(validate({.setting = 1}));
 }
 
 TEST_F(GuardTest, OnlyANewerOrderMovesTheLatch) {
-  EXPECT_EQ(vet({.latch_order_id = 5, .is_lockout_ordered = true}, 0s, false)->kind, CommandKind::kLockout);
+  EXPECT_EQ(validate({.latch_order_id = 5, .is_lockout_ordered = true}, 0s, false)->kind,
+            CommandKind::kLockout);
   reading.is_locked_out = true;
   reading.latch_order_id = 5;
-  EXPECT_FALSE(vet({.latch_order_id = 4}));
-  EXPECT_EQ(vet({.latch_order_id = 6})->kind, CommandKind::kRelease);
+  EXPECT_FALSE(validate({.latch_order_id = 4}));
+  EXPECT_EQ(validate({.latch_order_id = 6})->kind, CommandKind::kRelease);
 }
 
 TEST_F(GuardTest, PumpKeepsItsMinimumRunUnlessDry) {
   use_pump(true, 119s);
-  EXPECT_FALSE(vet({.setting = 0}));
+  EXPECT_FALSE(validate({.setting = 0}));
   sample.depth_m = 0.2F;
-  const Command stop = vet({.setting = 1}).value();
+  const Command stop = validate({.setting = 1}).value();
   EXPECT_EQ(stop.value, 0);
   EXPECT_EQ(stop.reason, Reason::kSafety);
 
   use_pump(true, 120s);
   sample.depth_m = 1;
-  EXPECT_EQ(vet({.setting = 0})->value, 0);
+  EXPECT_EQ(validate({.setting = 0})->value, 0);
 }
 
 TEST_F(GuardTest, EquipmentProtectionOutranksTheFloodLevel) {
   sample.depth_m = 2.2F;
   use_pump(false, 59s);
-  EXPECT_FALSE(vet({.setting = 1}));
+  EXPECT_FALSE(validate({.setting = 1}));
   use_pump(false, 60s);
   reading.starts_in_last_hour = 6;
-  EXPECT_FALSE(vet({.setting = 1}));
+  EXPECT_FALSE(validate({.setting = 1}));
   reading.starts_in_last_hour = 5;
-  EXPECT_EQ(vet({.setting = 0})->value, 1);
+  EXPECT_EQ(validate({.setting = 0})->value, 1);
 }
 
 TEST_F(GuardTest, PumpDoesNotStartDry) {
   use_pump(false, 600s);
   sample.depth_m = 0.1F;
-  EXPECT_FALSE(vet({.setting = 1, .reason = Reason::kOverride}));
+  EXPECT_FALSE(validate({.setting = 1, .reason = Reason::kOverride}));
 }
 
 TEST_F(GuardTest, SteadyRangeIsExactlyWhereAnUnchangedRequestGivesNoCommand) {
@@ -145,13 +148,13 @@ TEST_F(GuardTest, SteadyRangeIsExactlyWhereAnUnchangedRequestGivesNoCommand) {
     guard.forget_last_command(0);
     sample.depth_m = 1;
     EXPECT_FALSE(guard.find_steady_range(sample).contains(Reason::kLocal, 1)) << "no reason is in force";
-    ASSERT_TRUE(vet({.setting = reading.target, .reason = Reason::kMesh}));
+    ASSERT_TRUE(validate({.setting = reading.target, .reason = Reason::kMesh}));
     const SteadyRange range = guard.find_steady_range(sample);
     for (const Reason reason : {Reason::kMesh, Reason::kLocal, Reason::kSafety}) {
       for (const float depth_m : {0.0F, 0.2F, 0.21F, 2.0F, 2.01F}) {
         sample.depth_m = depth_m;
         const bool has_command =
-            Guard(guard).vet_request(0, {reading.target, reason}, sample, 0s, true).has_value();
+            Guard(guard).validate_request(0, {reading.target, reason}, sample, 0s, true).has_value();
         EXPECT_NE(range.contains(reason, depth_m), has_command)
             << get_reason_name(reason) << " at " << depth_m;
       }
@@ -162,7 +165,7 @@ TEST_F(GuardTest, SteadyRangeIsExactlyWhereAnUnchangedRequestGivesNoCommand) {
 TEST_F(GuardTest, TakesOverAnUndrivenPumpAsItStands) {
   use_pump(true, 10s);
   reading.is_driven = false;
-  EXPECT_EQ(vet({.setting = 0})->value, 1);
+  EXPECT_EQ(validate({.setting = 0})->value, 1);
 }
 
 }  // namespace

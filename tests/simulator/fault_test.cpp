@@ -26,7 +26,7 @@ class FaultTest : public testing::Test {
     return *run_;
   }
 
-  static const SimulatedRun& get_calm_run() {
+  static const SimulatedRun& get_fault_free_run() {
     static const SimulatedRun kRun({});
     return kRun;
   }
@@ -35,8 +35,8 @@ class FaultTest : public testing::Test {
   std::optional<SimulatedRun> run_;
 };
 
-TEST_F(FaultTest, TheCalmRunActsAndSpillsWhileTheFaultsWouldBeInForce) {
-  const SimulatedRun& run = get_calm_run();
+TEST_F(FaultTest, TheFaultFreeRunActsAndSpillsWhileTheFaultsWouldBeInForce) {
+  const SimulatedRun& run = get_fault_free_run();
   run.expect_recovery();
   EXPECT_GT(run.count_actuations(kStartS + 70, kEndS), 0);
   EXPECT_GT(run.get_spill_ml(), 0);
@@ -88,7 +88,7 @@ TEST_F(FaultTest, ARollbackOfRecordsThatNeverLeftTheSiteLeavesAGap) {
 }
 
 TEST_F(FaultTest, AFullDiskDoesNotHinderAPreallocatedLog) {
-  EXPECT_EQ(run_fault("disk_full", kAll).summary.ledger, get_calm_run().summary.ledger);
+  EXPECT_EQ(run_fault("disk_full", kAll).summary.ledger, get_fault_free_run().summary.ledger);
 }
 
 TEST_F(FaultTest, ASiteThatCannotAllocateItsLogIssuesNoCommand) {
@@ -105,28 +105,28 @@ TEST_F(FaultTest, ACrashAtEachStepRebootsTheSitesThatReachIt) {
 }
 
 TEST_F(FaultTest, RadioFaultsCauseFallbacks) {
-  const int64_t calm_count = get_calm_run().summary.sites.fallback_decision_count;
-  EXPECT_GT(run_fault("partition", kHalf).summary.sites.fallback_decision_count, calm_count);
-  EXPECT_GT(run_fault("partition_one_way", kHalf).summary.sites.fallback_decision_count, calm_count);
-  EXPECT_GT(run_fault("radio_loss", kAll, "0.95").summary.sites.fallback_decision_count, calm_count);
+  const int64_t fault_free_count = get_fault_free_run().summary.sites.fallback_decision_count;
+  EXPECT_GT(run_fault("partition", kHalf).summary.sites.fallback_decision_count, fault_free_count);
+  EXPECT_GT(run_fault("partition_one_way", kHalf).summary.sites.fallback_decision_count, fault_free_count);
+  EXPECT_GT(run_fault("radio_loss", kAll, "0.95").summary.sites.fallback_decision_count, fault_free_count);
 }
 
 TEST_F(FaultTest, AuthenticationRejectsBadDatagramsWithNoEffectOnControl) {
   for (const char* kind : {"datagram_duplicate", "datagram_forge", "datagram_replay"}) {
     const SimulatedRun& run = run_fault(kind, kAll, "0.5");
     EXPECT_GT(run.summary.sites.rejected_datagram_count, 0) << kind;
-    EXPECT_EQ(run.summary.ledger, get_calm_run().summary.ledger) << kind;
+    EXPECT_EQ(run.summary.ledger, get_fault_free_run().summary.ledger) << kind;
   }
 }
 
-TEST_F(FaultTest, CorruptAndReorderedDatagramsOnlyDelayNews) {
+TEST_F(FaultTest, CorruptAndReorderedDatagramsOnlyDelayDownstreamState) {
   EXPECT_GT(run_fault("datagram_corrupt", kAll, "0.3").summary.sites.rejected_datagram_count, 0);
   const SimulatedRun& run = run_fault("datagram_reorder", kAll, "0.3");
   EXPECT_EQ(run.summary.sites.rejected_datagram_count, 0);
-  EXPECT_NE(run.summary.sites.news_ages, get_calm_run().summary.sites.news_ages);
+  EXPECT_NE(run.summary.sites.news_ages, get_fault_free_run().summary.sites.news_ages);
 }
 
-// The alarm's upload shifts the radio's random draws, so the calm run is no reference for the water.
+// The alarm's upload shifts the radio's random draws, so the fault-free run is no reference for the water.
 TEST_F(FaultTest, AWallClockJumpRaisesAnAlarmAndLeavesControlAlone) {
   const WaterLedger small_jump_ledger = run_fault("clock_jump", kAll, "6").summary.ledger;
   for (const char* jump_s : {"-3600", "86400"}) {
@@ -138,17 +138,17 @@ TEST_F(FaultTest, AWallClockJumpRaisesAnAlarmAndLeavesControlAlone) {
 
 TEST_F(FaultTest, ClockDriftShiftsTheTiming) {
   for (const char* drift_ppm : {"900", "-900"}) {
-    EXPECT_NE(run_fault("clock_drift", kHalf, drift_ppm).summary.sites, get_calm_run().summary.sites);
+    EXPECT_NE(run_fault("clock_drift", kHalf, drift_ppm).summary.sites, get_fault_free_run().summary.sites);
   }
 }
 
 TEST_F(FaultTest, DeviceFaultsChangeTheWater) {
-  const WaterLedger& calm_ledger = get_calm_run().summary.ledger;
-  EXPECT_NE(run_fault("sensor_stuck", kHalf).summary.ledger, calm_ledger);
-  EXPECT_NE(run_fault("sensor_zero", kHalf).summary.ledger, calm_ledger);
-  EXPECT_NE(run_fault("sensor_drift", kHalf, "0.5").summary.ledger, calm_ledger);
-  EXPECT_NE(run_fault("sensor_spike", kHalf, "2").summary.ledger, calm_ledger);
-  EXPECT_NE(run_fault("actuator_stuck", kAll).summary.ledger, calm_ledger);
+  const WaterLedger& fault_free_ledger = get_fault_free_run().summary.ledger;
+  EXPECT_NE(run_fault("sensor_stuck", kHalf).summary.ledger, fault_free_ledger);
+  EXPECT_NE(run_fault("sensor_zero", kHalf).summary.ledger, fault_free_ledger);
+  EXPECT_NE(run_fault("sensor_drift", kHalf, "0.5").summary.ledger, fault_free_ledger);
+  EXPECT_NE(run_fault("sensor_spike", kHalf, "2").summary.ledger, fault_free_ledger);
+  EXPECT_NE(run_fault("actuator_stuck", kAll).summary.ledger, fault_free_ledger);
 }
 
 TEST_F(FaultTest, AKilledPlantResumesToExactlyTheStateOfAPausedOne) {
@@ -172,7 +172,7 @@ TEST_F(FaultTest, AHistorianThatIsDownForTheWholeStormGetsEveryRecordAfterwards)
   run.expect_recovery();
   EXPECT_GT(run.summary.drain_s, 1800);
   EXPECT_LE(run.summary.sites.news_ages.compute_percentile_s(0.99),
-            1.1 * get_calm_run().summary.sites.news_ages.compute_percentile_s(0.99));
+            1.1 * get_fault_free_run().summary.sites.news_ages.compute_percentile_s(0.99));
 }
 
 TEST_F(FaultTest, ADeadRadioDegradesToTheLocalRuleWithin70Seconds) {
@@ -197,7 +197,7 @@ TEST_F(FaultTest, ARadioDeadForTheWholeStormSpillsAsLocalDoes) {
 }
 
 TEST_F(FaultTest, ASiteThatNeverReturnsIsReported) {
-  const std::string name = get_calm_run().city.sites.back().name;
+  const std::string name = get_fault_free_run().city.sites.back().name;
   const SimulatedRun run(
       {.scenario_tables = format_fault("crash", 600, 1e6, fmt::format("sites = [\"{}\"]", name)),
        .duration_h = 0.5});

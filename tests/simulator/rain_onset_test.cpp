@@ -1,5 +1,5 @@
-// Rain onset, when every site has news at once: examples/rain-onset on a smaller city. With no hop
-// delay, news from the plant inlet must be at most 22 s old at the 99th percentile.
+// Rain onset, when every site has downstream state at once: examples/rain-onset on a smaller city. With no
+// hop delay, downstream state from the plant inlet must be at most 22 s old at the 99th percentile.
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -10,7 +10,7 @@
 namespace stormmesh {
 namespace {
 
-constexpr double kNewsAgeLimitS = 22;
+constexpr double kDownstreamStateAgeLimitS = 22;
 
 SiteStatistics run_onset(RadioAccess access, RadioSending sending, const TemporaryDirectory& directory = {}) {
   City city = test::make_city({.site_count = 400, .duration_h = 1});
@@ -22,8 +22,8 @@ SiteStatistics run_onset(RadioAccess access, RadioSending sending, const Tempora
 }
 
 // A site's decision at time 0 precedes every frame, so it falls back. Each such site must join the mesh
-// within `kNewsAgeLimitS`, and never fall back again.
-void expect_no_fallback_after_first_news(const TemporaryDirectory& directory) {
+// within `kDownstreamStateAgeLimitS`, and never fall back again.
+void expect_no_fallback_after_first_downstream_state(const TemporaryDirectory& directory) {
   int64_t fallback_count = 0;
   std::set<SiteIndex> waiting_sites;
   const HistorianReader historian(directory.get_path() / kHistorianFileName);
@@ -33,7 +33,8 @@ void expect_no_fallback_after_first_news(const TemporaryDirectory& directory) {
       EXPECT_EQ(stored.record.time_ms, 0) << "site " << stored.site;
       waiting_sites.insert(stored.site);
       ++fallback_count;
-    } else if (mode == OperatingMode::kMesh && stored.record.time_ms <= std::llround(1000 * kNewsAgeLimitS)) {
+    } else if (mode == OperatingMode::kMesh &&
+               stored.record.time_ms <= std::llround(1000 * kDownstreamStateAgeLimitS)) {
       waiting_sites.erase(stored.site);
     }
   });
@@ -41,21 +42,21 @@ void expect_no_fallback_after_first_news(const TemporaryDirectory& directory) {
   EXPECT_THAT(waiting_sites, testing::IsEmpty());
 }
 
-TEST(RainOnset, ShippedScheduleKeepsNewsFreshWithoutCollisions) {
+TEST(RainOnset, ShippedScheduleKeepsDownstreamStateFreshWithoutCollisions) {
   const TemporaryDirectory directory;
   const SiteStatistics statistics = run_onset(RadioAccess::kSlots, RadioSending::kUrgency, directory);
-  EXPECT_LE(statistics.news_ages.compute_percentile_s(0.99), kNewsAgeLimitS);
+  EXPECT_LE(statistics.news_ages.compute_percentile_s(0.99), kDownstreamStateAgeLimitS);
   EXPECT_EQ(statistics.collision_count, 0);
-  expect_no_fallback_after_first_news(directory);
+  expect_no_fallback_after_first_downstream_state(directory);
   EXPECT_LE(statistics.peak_airtime_fraction, 0.25);
 }
 
 TEST(RainOnset, PeriodicSendingIsTooSlowEvenWithScheduledSlots) {
   const SiteStatistics statistics = run_onset(RadioAccess::kSlots, RadioSending::kPeriodic);
-  EXPECT_GT(statistics.news_ages.compute_percentile_s(0.99), 1.5 * kNewsAgeLimitS);
+  EXPECT_GT(statistics.news_ages.compute_percentile_s(0.99), 1.5 * kDownstreamStateAgeLimitS);
 }
 
-TEST(RainOnset, PeriodicSendingUnderCsmaCollidesAndLosesTheInletsNews) {
+TEST(RainOnset, PeriodicSendingUnderCsmaCollidesAndLosesTheInletsDownstreamState) {
   const SiteStatistics statistics = run_onset(RadioAccess::kCsma, RadioSending::kPeriodic);
   EXPECT_GT(statistics.collision_count, statistics.frame_count / 10);
   EXPECT_GT(statistics.news_ages.compute_percentile_s(0.99), 60);

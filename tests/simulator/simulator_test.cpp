@@ -62,12 +62,12 @@ TEST(Simulator, ALockoutWaitsForTheHistorianAndHoldsAcrossAPowerLoss) {
 
 // P1.
 TEST(Simulator, ACommandHeldByAPauseAppliesLateOnlyWhileItIsFresh) {
-  const std::vector<ActuationRow> calm_rows = SimulatedRun({}).read_rows<ActuationRow>();
-  const auto command = std::ranges::find_if(calm_rows, [](const ActuationRow& row) {
+  const std::vector<ActuationRow> fault_free_rows = SimulatedRun({}).read_rows<ActuationRow>();
+  const auto command = std::ranges::find_if(fault_free_rows, [](const ActuationRow& row) {
     return row.time_ms >= 3'600'000 && row.not_after_ms == row.time_ms + kActionPeriod.count();
   });
-  ASSERT_NE(command, calm_rows.end());
-  // Up to the pause the run is the calm one, so the site decides on the same command.
+  ASSERT_NE(command, fault_free_rows.end());
+  // Up to the pause the run is the fault-free one, so the site decides on the same command.
   const auto measure_delay_ms = [&](double pause_s) -> std::optional<int64_t> {
     const SimulatedRun run(
         {.scenario_tables = format_fault("pause", command->time_ms / 1000.0, pause_s, "fraction = 1.0")});

@@ -9,7 +9,7 @@
 
 namespace stormmesh {
 
-// `Timeline` in web/src/data.ts: the figures of the whole city.
+// `Timeline` in web/src/data.ts: the metrics of the whole city.
 PageJson describe_timeline(std::span<const TimeSeriesFrame> frames);
 
 // `ReplayColumns` in web/src/data.ts: the state of each node, actuator and site.

@@ -26,8 +26,8 @@ std::string_view get_status_mode(const SiteStatus& status) {
 
 PageJson describe_status(const SiteStatus& status, int64_t time_ms) {
   PageJson json{{"mode", get_status_mode(status)}};
-  if (status.last_heard_ms) {
-    json["heard_s"] = *status.last_heard_ms / 1000;
+  if (status.last_received_ms) {
+    json["heard_s"] = *status.last_received_ms / 1000;
   }
   if (status.time_ms) {
     json["sampled_s"] = *status.time_ms / 1000;
@@ -140,7 +140,7 @@ LiveState read_live_state(const HistorianReader& reader, std::optional<int64_t> 
                   .spill_totals_ml = reader.read_spill_totals(),
                   .orders = reader.read_orders()};
   for (const SiteStatus& status : state.statuses) {
-    state.time_ms = std::max(state.time_ms, status.last_heard_ms.value_or(0));
+    state.time_ms = std::max(state.time_ms, status.last_received_ms.value_or(0));
   }
   return state;
 }
@@ -152,7 +152,7 @@ std::vector<std::string_view> list_alarms(const SiteStatus& status, int64_t time
       alarms.emplace_back(get_alarm_name(AlarmCode{code}));
     }
   }
-  if (!status.is_complete && time_ms - status.last_heard_ms.value_or(0) > kSilenceTimeoutMs) {
+  if (!status.is_complete && time_ms - status.last_received_ms.value_or(0) > kSilenceTimeoutMs) {
     alarms.push_back(kSilentAlarm);
   }
   if (!status.is_complete && status.backlog_count >= kBacklogAlarmCount) {

@@ -5,7 +5,7 @@
 
 #include "apps/commands/commands.h"
 #include "apps/commands/run_arguments.h"
-#include "cluster/launcher/cluster_figures.h"
+#include "cluster/launcher/cluster_metrics.h"
 #include "cluster/launcher/launcher.h"
 
 namespace stormmesh {

@@ -64,8 +64,8 @@ void add_compare_command(CLI::App& app) {
     const nlohmann::ordered_json comparison = compare_policies(*options);
     fmt::print("{}Results are in {}\n", format_comparison_text(comparison),
                options->output_directory.string());
-    for (const auto& figures : comparison["total"]["policies"]) {
-      if (figures["violation_count"] > 0) {
+    for (const auto& metrics : comparison["total"]["policies"]) {
+      if (metrics["violation_count"] > 0) {
         throw CLI::RuntimeError(1);
       }
     }

@@ -162,14 +162,14 @@ class Commissioner {
       const bool can_hold = !config.actuators.empty();
       const uint32_t share_mlps = convert_to_mlps(shares_[city_.sites[site].node].share_m3s);
       config.share_mlps =
-          std::max(reach.standing_offer_mlps, can_hold || topology.parent == kNoSite ? share_mlps : 0);
+          std::max(reach.default_offer_mlps, can_hold || topology.parent == kNoSite ? share_mlps : 0);
       const float volume_m3 = can_hold ? reach.volumes_m3.interpolate(reach.full_depth_m) : 0;
       reach.branch_volume_m3 += volume_m3;
       if (topology.parent == kNoSite) {
         continue;
       }
       ReachConfig& parent = result_.sites[topology.parent].reach;
-      parent.standing_offer_mlps += config.share_mlps;
+      parent.default_offer_mlps += config.share_mlps;
       parent.upstream_volume_m3 += can_hold ? volume_m3 : reach.upstream_volume_m3;
       parent.branch_volume_m3 += reach.branch_volume_m3;
       float& pump_flow_m3s = result_.sites[topology.owner].reach.pump_flow_m3s;

@@ -25,8 +25,8 @@ struct IntervalRule {
 };
 constexpr IntervalRule kStormFirstRepeat{1.0, 1.4};
 constexpr IntervalRule kStormMaxRepeat{1.0, 2.4};
-constexpr IntervalRule kCalmFirstRepeat{1.6, 5.0};
-constexpr IntervalRule kCalmMaxRepeat{1.6, 3.6};
+constexpr IntervalRule kDryWeatherFirstRepeat{1.6, 5.0};
+constexpr IntervalRule kDryWeatherMaxRepeat{1.6, 3.6};
 // A storm's quorum is one site, and one more for each this many actuator sites.
 constexpr uint32_t kActuatorSitesPerVote = 100;
 // A lease must cross its hops and then have time for this many losses before it expires.
@@ -35,8 +35,8 @@ constexpr double kToleratedLossCount = 3;
 constexpr double kLeaseBudgetS = 53;
 // Two reports can then be lost before the parent's copy expires.
 constexpr double kReportIntervalS = 20;
-// A report that shares a frame with news costs no frame of its own, and spill rises if those of large
-// branches are old.
+// A report that shares a frame with downstream state costs no frame of its own, and spill rises if those of
+// large branches are old.
 constexpr double kRepeatsPerReport = 3;
 
 struct Subtree {
@@ -90,9 +90,9 @@ double compute_min_interval_s(const RadioSettings& radio, double hop_delay_s) {
   return std::max({kMinIntervalS, hop_delay_s / 8, longest_frame_s / kMaxSiteAirtimeFraction});
 }
 
-// A lost frame delays news for every actuator upstream, while a repeat costs one frame wherever it is
-// sent. The least total delay for a given number of frames has intervals that fall with the square
-// root of the number of those actuators.
+// A lost frame delays downstream state for every actuator upstream, while a repeat costs one frame wherever
+// it is sent. The least total delay for a given number of frames has intervals that fall with the square root
+// of the number of those actuators.
 void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfig& site) {
   const double hop_delay_s = (radio.hop_delay_s[0] + radio.hop_delay_s[1]) / 2;
   const uint32_t lease_hop_count =
@@ -112,12 +112,12 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
     const double max_s = std::min(max_repeat.compute_s(hop_delay_s), lease_interval_s);
     const double report_s = subtree.actuator_site_count > 0 ? kRepeatsPerReport * first_s : max_report_s;
     return SendIntervals{
-        .news = {limit(first_s / 2, max_s * 3 / 4), limit(first_s, max_s), limit(max_s, max_s)},
+        .downstream_state = {limit(first_s / 2, max_s * 3 / 4), limit(first_s, max_s), limit(max_s, max_s)},
         .report = limit(report_s, max_report_s)};
   };
   MeshConfig& mesh = site.mesh;
-  mesh.calm = make_intervals(kCalmFirstRepeat, kCalmMaxRepeat);
-  mesh.storm = radio.sending == RadioSending::kEconomy ? mesh.calm
+  mesh.dry_weather = make_intervals(kDryWeatherFirstRepeat, kDryWeatherMaxRepeat);
+  mesh.storm = radio.sending == RadioSending::kEconomy ? mesh.dry_weather
                                                        : make_intervals(kStormFirstRepeat, kStormMaxRepeat);
 }
 

@@ -124,7 +124,7 @@ class ControllerDaemon final : private SiteOutput {
     radio_port_.receive_with_faults(rates, [&](const ReceivedMessage& message) {
       read_frame_batch(message.bytes, [&](const FrameView& frame) {
         trace_.get_progress().late_frame_count += frame.arrival_ms < previous_ms ? 1 : 0;
-        hear(message.peer_index, context_.frames.copy_frame(frame));
+        receive(message.peer_index, context_.frames.copy_frame(frame));
       });
     });
     host_->run_until(now_ms_);
@@ -137,9 +137,9 @@ class ControllerDaemon final : private SiteOutput {
     publish();
   }
 
-  void hear(size_t link_index, const FrameView& frame) {
+  void receive(size_t link_index, const FrameView& frame) {
     link_faults_[link_index].apply(frame.slot_ms, links_[link_index]);
-    receiver_.hear(frame, links_[link_index].carry(frame.slot_ms, frame.payload), context_.frames);
+    receiver_.receive(frame, links_[link_index].carry(frame.slot_ms, frame.payload), context_.frames);
   }
 
   void handle_io_message(const ReceivedMessage& message) {
@@ -181,7 +181,7 @@ class ControllerDaemon final : private SiteOutput {
     count_deadlines(sample.time_ms);
     if (!sample.is_final && record_.config.mode == SiteMode::kMesh) {
       trace_.get_progress().is_in_fallback =
-          host_->find_running_controller() == nullptr || !host_->has_news(now_ms_);
+          host_->find_running_controller() == nullptr || !host_->has_downstream_state(now_ms_);
     }
   }
 
@@ -239,7 +239,7 @@ class ControllerDaemon final : private SiteOutput {
     io_port_.queue(kHistorianPeerIndex, std::as_bytes(message));
   }
   void record(const OfferRow& row) override { trace_.append(row); }
-  void record(const HoldingRow& row) override { trace_.append(row); }
+  void record(const AllocationRow& row) override { trace_.append(row); }
   void record(const UnsyncedCommandRow& row) override { trace_.append(row); }
   // The launcher applies the faults that damage a disk, and records them.
   void record(const DiskDamageRow& /*row*/) override {}

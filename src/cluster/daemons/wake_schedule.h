@@ -18,9 +18,10 @@ class WakeSchedule {
     max_lag_ms_ = hop_delay_ms * 6 / 10;
     grid_ms_ = hop_delay_ms / 15;
     // A frame that is not yet in the socket takes effect no sooner than 4/10 of a hop delay from now, so the
-    // sleep can be longer than the lag. A site that passes on no news or grant can wait for its next sample.
-    const bool forwards_news = config.is_owner || config.mesh.takes_leases;
-    max_sleep_ms_ = hop_delay_ms * (forwards_news ? 9 : 20) / 10;
+    // sleep can be longer than the lag. A site that passes on no downstream state or grant can wait for its
+    // next sample.
+    const bool forwards_downstream_state = config.is_owner || config.mesh.takes_leases;
+    max_sleep_ms_ = hop_delay_ms * (forwards_downstream_state ? 9 : 20) / 10;
   }
 
   // How long after its time an event may run. A frame sent that late has the rest of its hop delay for the
@@ -37,7 +38,7 @@ class WakeSchedule {
  private:
   // With less than this hop delay, sleeping adds up to a third of a second to each hop.
   static constexpr int64_t kMinHopDelayMs = 400;
-  // From this hop delay on, a site that forwards news wakes once between two samples when idle.
+  // From this hop delay on, a site that forwards downstream state wakes once between two samples when idle.
   static constexpr int64_t kMaxHopDelayMs = 3000;
 
   int64_t max_lag_ms_;

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "audit/evidence_file.h"
-#include "cluster/launcher/cluster_figures.h"
+#include "cluster/launcher/cluster_metrics.h"
 #include "cluster/launcher/coordination.h"
 #include "cluster/launcher/machine.h"
 #include "cluster/launcher/run_session.h"
@@ -142,7 +142,7 @@ class Launcher {
                       plan_.options.wait_s));
     }
     session_.mark_finished();
-    return {.figures = {plan_.options.speed, plan_.layout.get_host_count(), 1, result.totals}};
+    return {.metrics = {plan_.options.speed, plan_.layout.get_host_count(), 1, result.totals}};
   }
 
  private:
@@ -213,7 +213,7 @@ class Launcher {
     const std::filesystem::path& directory = plan_.paths.get_run_directory();
     RunSummary summary = load_value<PlantResult>(plan_.paths.get_plant_result()).summary;
     const PlantStatus& plant = machine_->get_plant_status();
-    ClusterFigures figures{.speed = plan_.options.speed,
+    ClusterMetrics metrics{.speed = plan_.options.speed,
                            .machine_count = plan_.layout.get_host_count(),
                            .reporting_machine_count = machines.size(),
                            .replies = plant.replies,
@@ -221,7 +221,7 @@ class Launcher {
                            .skipped_period_count = plant.skipped_period_count,
                            .max_plant_commit_us = plant.max_commit_us};
     for (const MachineResult& machine : machines) {
-      figures.totals.merge(machine.totals);
+      metrics.totals.merge(machine.totals);
       for (const SiteIndex site : machine.undrained_sites) {
         summary.undrained_sites.push_back(plan_.city.sites[site].name);
       }
@@ -229,16 +229,16 @@ class Launcher {
         summary.fallback_sites.push_back(plan_.city.sites[site].name);
       }
     }
-    if (!figures.totals.has_historian) {
+    if (!metrics.totals.has_historian) {
       std::ranges::transform(plan_.city.sites, std::back_inserter(summary.undrained_sites), &Site::name);
     }
-    summary.sites = figures.totals.sites;
-    summary.record_count = figures.totals.record_count;
+    summary.sites = metrics.totals.sites;
+    summary.record_count = metrics.totals.record_count;
     summary.drain_s = static_cast<double>(end_ms - plan_.get_duration_ms()) / 1000;
     summary.audit = audit_run(std::span(&directory, 1));
     summary.wall_s = static_cast<double>(clock_.read().time_us) / 1e6;
-    write_text_file(directory / kSummaryFileName, format_cluster_summary_json(summary, figures));
-    return {std::move(summary), figures};
+    write_text_file(directory / kSummaryFileName, format_cluster_summary_json(summary, metrics));
+    return {std::move(summary), metrics};
   }
 
   const RunPlan& plan_;

@@ -13,8 +13,8 @@
 
 namespace stormmesh::cluster {
 
-// How well the machines kept up. docs/cluster.md defines each figure.
-struct ClusterFigures {
+// How well the machines kept up. docs/cluster.md defines each metric.
+struct ClusterMetrics {
   double speed = 0;
   size_t machine_count = 0;
   size_t reporting_machine_count = 0;  // Those whose totals are included.
@@ -27,7 +27,7 @@ struct ClusterFigures {
 
 struct ClusterResult {
   std::optional<RunSummary> summary;  // On the plant's machine only.
-  ClusterFigures figures;             // There of the whole cluster, and elsewhere of this machine.
+  ClusterMetrics metrics;             // There of the whole cluster, and elsewhere of this machine.
 };
 
 // Runs this machine's part of a storm as real processes, until the logs have reached the historian. No child

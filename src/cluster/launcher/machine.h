@@ -28,7 +28,7 @@ class Machine {
   }
 
   MachineProgress read_progress() const;
-  // While the processes run, the figures may be slightly inconsistent.
+  // While the processes run, the metrics may be slightly inconsistent.
   MachineTotals read_totals() const;
   // On the plant's machine only.
   const PlantStatus& get_plant_status() const { return *plant_status_; }

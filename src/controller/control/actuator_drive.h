@@ -24,9 +24,9 @@ void visit_actuators(ActuatorMask mask, Visitor visitor) {
 // Each driver adds its own part.
 struct DriveResult {
   float flow_m3s = 0;             // Once the new settings are reached.
-  float min_holding_m3s = 0;      // The equipment cannot release under a smaller holding.
-  bool is_safety = false;         // The flood level keeps the release above the holding.
-  bool is_still_closing = false;  // The release is above the holding until the equipment has caught up.
+  float min_allocation_m3s = 0;   // The equipment cannot release under a smaller allocation.
+  bool is_safety = false;         // The flood level keeps the release above the allocation.
+  bool is_still_closing = false;  // The release is above the allocation until the equipment has caught up.
 };
 
 }  // namespace stormmesh

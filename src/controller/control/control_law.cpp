@@ -7,26 +7,27 @@
 namespace stormmesh {
 namespace {
 
-// A reading this many standard deviations from the estimate is news. The floor covers a noiseless sensor.
+// A reading this many standard deviations from the estimate is downstream state. The floor covers a noiseless
+// sensor.
 constexpr float kQuietNoiseFactor = 4;
 constexpr float kMinQuietBandM = 0.02F;
 
 }  // namespace
 
 ControlLaw::ControlLaw(const SiteConfig& config, ControllerMemory& memory)
-    : publication_{.offer_mlps = config.reach.standing_offer_mlps},
+    : publication_{.offer_mlps = config.reach.default_offer_mlps},
       quiet_band_m_(std::max(kQuietNoiseFactor * config.sensor_noise_m, kMinQuietBandM)),
       owner_(config.is_owner ? &memory.hot.create<OwnerLaw>(config, memory.hot) : nullptr),
       config_(config) {}
 
 // A relay sleeps below its onset. An actuator site sleeps between decisions while the level is steady.
 // Other owners are few, and update at every sample.
-void ControlLaw::update_figures(const Sample& sample, bool is_suspect, const MeshView& view) {
+void ControlLaw::update_fields(const Sample& sample, bool is_suspect, const MeshView& view) {
   if (is_suspect) {
     quiet_high_m_ = -INFINITY;
     report_suspect_sensor(config_, publication_);
   } else if (owner_ != nullptr) {
-    owner_->update_figures(sample, view, publication_);
+    owner_->update_fields(sample, view, publication_);
     if (!sample.actuators.empty()) {
       set_quiet_depth(owner_->get_depth_m());
     }
@@ -47,8 +48,8 @@ void ControlLaw::set_quiet_depth(float depth_m) {
 
 Proposal ControlLaw::decide(const Sample& sample, bool is_suspect, const MeshView& view) {
   publication_.tag = make_sample_tag(sample.time_ms);
-  update_figures(sample, is_suspect, view);
-  Proposal proposal{.reason = view.has_news ? Reason::kMesh : Reason::kLocal};
+  update_fields(sample, is_suspect, view);
+  Proposal proposal{.reason = view.has_downstream_state ? Reason::kMesh : Reason::kLocal};
   if (!is_suspect) {
     owner_->decide(sample, view, proposal, publication_);
   }

@@ -1,4 +1,4 @@
-// Max-pressure control of one site: from samples and the mesh's view to settings and figures.
+// Max-pressure control of one site: from samples and the mesh's view to settings and fields.
 #pragma once
 
 #include <cmath>
@@ -19,12 +19,12 @@ class ControlLaw {
   void observe(const Sample& sample, bool is_suspect, const MeshView& view) {
     publication_.tag = make_sample_tag(sample.time_ms);
     if (is_suspect || !is_quiet(sample)) {
-      update_figures(sample, is_suspect, view);
+      update_fields(sample, is_suspect, view);
     }
   }
   // Whether observe() would read its `view`.
   bool needs_view(const Sample& sample) const { return !is_quiet(sample) && owner_ != nullptr; }
-  // A reading between these two confirms the published figures.
+  // A reading between these two confirms the published fields.
   float get_quiet_low_m() const { return quiet_low_m_; }
   float get_quiet_high_m() const { return quiet_high_m_; }
 
@@ -39,7 +39,7 @@ class ControlLaw {
   bool is_quiet(const Sample& sample) const {
     return sample.depth_m < quiet_high_m_ && sample.depth_m > quiet_low_m_;
   }
-  void update_figures(const Sample& sample, bool is_suspect, const MeshView& view);
+  void update_fields(const Sample& sample, bool is_suspect, const MeshView& view);
   void set_quiet_depth(float depth_m);
 
   Publication publication_;

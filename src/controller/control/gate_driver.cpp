@@ -14,13 +14,13 @@ constexpr float kMinHeadDifferenceM = 0.04F;
 // Except for safety, one command moves a gate by at most this fraction of its stroke.
 constexpr float kMaxStep = 0.5F;
 constexpr int kBisectionCount = 14;
-// The rated flow may exceed the holding by this much, which is inside P4's metering tolerance.
-constexpr float kHoldingTolerance = 1.07F;
+// The rated flow may exceed the allocation by this much, which is inside P4's metering tolerance.
+constexpr float kAllocationTolerance = 1.07F;
 constexpr float kNegligibleFlowM3s = 0.002F;
 // Ends the decay of a peak at zero, so that a gate can shut and no arithmetic is subnormal.
 constexpr float kPeakCutoffM3s = 1e-5F;
 
-// Budgets on GateWear's fading sum. Beyond these, only the flood level opens a gate and only its holding
+// Budgets on GateWear's fading sum. Beyond these, only the flood level opens a gate and only its allocation
 // closes it.
 constexpr float kOpeningBudgetS = 250;
 constexpr float kClosingBudgetS = 380;
@@ -30,7 +30,7 @@ constexpr float kDutyLimitS = GateWear::kMaxRunningSPerHour - 2 * convert_to_sec
 // stroke, or it could never use its whole range.
 constexpr float kMaxReservedStrokeS = kDutyLimitS / 3;
 // A gate that closes must be able to open again for the flood level. One that opens must also be able
-// to close for its holding before that. Each count includes the reversal in question.
+// to close for its allocation before that. Each count includes the reversal in question.
 constexpr int kReversalsToClose = 2;
 constexpr int kReversalsToOpen = 6;
 // An overflow at its crest spills whatever its gates withhold, so they open for this part of the usual
@@ -91,8 +91,8 @@ class GateGroup {
   ActuatorMask gates_;
 };
 
-bool exceeds_holding(float flow_m3s, const ReleasePlan& plan) {
-  return flow_m3s > plan.holding_m3s * kHoldingTolerance + kNegligibleFlowM3s;
+bool exceeds_allocation(float flow_m3s, const ReleasePlan& plan) {
+  return flow_m3s > plan.allocation_m3s * kAllocationTolerance + kNegligibleFlowM3s;
 }
 
 // The flow to which changes are compared.
@@ -122,8 +122,8 @@ float choose_setting(const ReleasePlan& plan, const ActuatorReading& gate, float
     // A gate that must run at full speed until the next decision is not holding back meanwhile.
     return plan.overshoot_m > 0 && is_long_move(setting - gate.position, stroke_s) ? 1 : setting;
   }
-  // Any command may be the last to arrive, so one that the holding requires is not split into steps.
-  if (exceeds_holding(flow_m3s, plan)) {
+  // Any command may be the last to arrive, so one that the allocation requires is not split into steps.
+  if (exceeds_allocation(flow_m3s, plan)) {
     return setting;
   }
   const float remaining = gate.target - gate.position;
@@ -133,10 +133,10 @@ float choose_setting(const ReleasePlan& plan, const ActuatorReading& gate, float
 
 // A wide-open gate under water loses too little head for its rating to show the flow, so the estimated
 // outflow is believed only in a reach that is nearly dry.
-bool may_exceed_holding(const DriveInput& input) {
+bool may_exceed_allocation(const DriveInput& input) {
   constexpr float kNearlyDryFraction = 0.1F;
   return input.sample.depth_m > kNearlyDryFraction * input.reach.config.max_depth_m ||
-         exceeds_holding(input.state.outflow_m3s, input.plan);
+         exceeds_allocation(input.state.outflow_m3s, input.plan);
 }
 
 }  // namespace
@@ -155,7 +155,7 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
   const float present_m3s = group.sum_flows_m3s([](const ActuatorReading& each) { return each.position; });
   float flow_m3s = present_m3s;
   std::optional<float> goal_m3s = choose_flow(input, present_m3s);
-  if (goal_m3s && (is_safety_ || !exceeds_holding(present_m3s, plan))) {
+  if (goal_m3s && (is_safety_ || !exceeds_allocation(present_m3s, plan))) {
     goal_m3s = std::max(*goal_m3s, present_m3s - compute_max_cut_m3s(reach, plan, present_m3s));
   }
   float setting = goal_m3s ? group.find_move(gate.position, present_m3s, *goal_m3s) : gate.position;
@@ -170,16 +170,16 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
                     [&](size_t index) { proposal.set_setting(index, sample.actuators[index], setting); });
     flow_m3s = group.compute_flow_m3s(setting);
   }
-  const bool is_above_holding = exceeds_holding(std::max(flow_m3s, present_m3s), plan);
-  update_authority(input, is_above_holding, goal_m3s.has_value());
+  const bool is_above_allocation = exceeds_allocation(std::max(flow_m3s, present_m3s), plan);
+  update_authority(input, is_above_allocation, goal_m3s.has_value());
   result.flow_m3s += flow_m3s;
   result.is_safety |= is_safety_;
-  result.is_still_closing |= is_above_holding && !is_safety_;
+  result.is_still_closing |= is_above_allocation && !is_safety_;
 }
 
 // The flood level may open a gate fully at any time, so that travel is always reserved. Opening only uses the
 // reserve, and closing costs its travel twice. A discretionary opening also reserves the closing that a
-// smaller holding would force, so that closing is deferred only after the flood level has used the drive.
+// smaller allocation would force, so that closing is deferred only after the flood level has used the drive.
 // See journal/gates-and-pumps.md.
 bool GateDriver::fits_duty_limit(const ReleasePlan& plan, float flow_m3s, float position,
                                  float setting) const {
@@ -192,18 +192,18 @@ bool GateDriver::fits_duty_limit(const ReleasePlan& plan, float flow_m3s, float 
   return wear_.sum_hourly_running_time_s() + reserve_s <= kDutyLimitS;
 }
 
-// A gate that is above its holding and not moving has used up its reversals or duty on the flood level. The
-// label outlasts its cause a little, because each change of label costs a command.
-void GateDriver::update_authority(const DriveInput& input, bool is_above_holding, bool is_moving) {
+// A gate that is above its allocation and not moving has used up its reversals or duty on the flood level.
+// The label outlasts its cause a little, because each change of label costs a command.
+void GateDriver::update_authority(const DriveInput& input, bool is_above_allocation, bool is_moving) {
   const ReleasePlan& plan = input.plan;
-  is_taking_over_ &= is_above_holding;
-  if (!is_above_holding) {
-    is_safety_ &= safety_peak_m3s_ > plan.holding_m3s / 2;
+  is_taking_over_ &= is_above_allocation;
+  if (!is_above_allocation) {
+    is_safety_ &= safety_peak_m3s_ > plan.allocation_m3s / 2;
     return;
   }
-  is_safety_ |= std::max(safety_peak_m3s_, plan.safety_m3s) > plan.holding_m3s ||
+  is_safety_ |= std::max(safety_peak_m3s_, plan.safety_m3s) > plan.allocation_m3s ||
                 input.sample.depth_m > input.reach.config.get_flood_reading_m() || !is_moving ||
-                (is_taking_over_ && may_exceed_holding(input));
+                (is_taking_over_ && may_exceed_allocation(input));
 }
 
 std::optional<float> GateDriver::choose_flow(const DriveInput& input, float flow_m3s) const {
@@ -214,7 +214,7 @@ std::optional<float> GateDriver::choose_flow(const DriveInput& input, float flow
   }
   const float floor_m3s = std::min(std::max(safety_peak_m3s_, plan.safety_m3s), flow_m3s);
   const float goal_m3s = std::max(std::clamp(flow_m3s, plan.needed_m3s, plan.allowed_m3s), floor_m3s);
-  const bool must_close = exceeds_holding(flow_m3s, plan) && safety_peak_m3s_ <= plan.holding_m3s &&
+  const bool must_close = exceeds_allocation(flow_m3s, plan) && safety_peak_m3s_ <= plan.allocation_m3s &&
                           (wear_.get_direction() <= 0 ||
                            wear_.count_reversals() + kReversalsToClose <= GateWear::kMaxReversalsPerHour);
   return must_close || is_change_worthwhile(input, flow_m3s, goal_m3s) ? std::optional(goal_m3s)

@@ -21,7 +21,7 @@ class GateDriver {
   std::optional<float> choose_flow(const DriveInput& input, float flow_m3s) const;
   bool is_change_worthwhile(const DriveInput& input, float flow_m3s, float goal_m3s) const;
   bool fits_duty_limit(const ReleasePlan& plan, float flow_m3s, float position, float setting) const;
-  void update_authority(const DriveInput& input, bool is_above_holding, bool is_moving);
+  void update_authority(const DriveInput& input, bool is_above_allocation, bool is_moving);
 
   float stroke_s_;
   // The recent peak of the release that the flood level needs. Closing no further than this rides

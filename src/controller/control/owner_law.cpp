@@ -26,7 +26,7 @@ OwnerLaw::OwnerLaw(const SiteConfig& config, Arena& arena) : reach_(config, aren
   }
 }
 
-void OwnerLaw::update_figures(const Sample& sample, const MeshView& view, Publication& publication) {
+void OwnerLaw::update_fields(const Sample& sample, const MeshView& view, Publication& publication) {
   estimator_.update(reach_, sample);
   report_reach(reach_, estimator_.get_state(), view, ((gates_ | pumps_) & ~unavailable_) != 0, publication);
 }
@@ -40,10 +40,10 @@ void OwnerLaw::decide(const Sample& sample, const MeshView& view, Proposal& prop
   if (result.is_safety || is_diverting) {
     proposal.reason = Reason::kSafety;
   }
-  report_demand(reach_, estimator_.get_state(), std::max(plan.demand_m3s, result.min_holding_m3s),
+  report_demand(reach_, estimator_.get_state(), std::max(plan.demand_m3s, result.min_allocation_m3s),
                 publication);
   publication.ceiling_mlps =
-      std::max(view.holding_mlps, result.is_still_closing ? publication.ceiling_mlps : 0);
+      std::max(view.allocation_mlps, result.is_still_closing ? publication.ceiling_mlps : 0);
 }
 
 // Gravity goes first, and pumps lift what is left.

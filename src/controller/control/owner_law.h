@@ -16,10 +16,10 @@ class OwnerLaw {
  public:
   OwnerLaw(const SiteConfig& config, Arena& arena);
 
-  void update_figures(const Sample& sample, const MeshView& view, Publication& publication);
+  void update_fields(const Sample& sample, const MeshView& view, Publication& publication);
   float get_depth_m() const { return estimator_.get_state().depth_m; }
 
-  // Actuator sites only, after update_figures() of the same sample.
+  // Actuator sites only, after update_fields() of the same sample.
   void decide(const Sample& sample, const MeshView& view, Proposal& proposal, Publication& publication);
 
   void set_unavailable(ActuatorMask actuators) {

@@ -58,9 +58,9 @@ struct Station {
     dry_run_depth_m = std::max(dry_run_depth_m, limits.dry_run_depth_m);
   }
 
-  // P4: the least holding under which a minimum run at `pumped_m3s`, and `run_on_s` more, stays within the
+  // P4: the least allocation under which a minimum run at `pumped_m3s`, and `run_on_s` more, stays within the
   // tolerance.
-  float compute_min_holding_m3s(float pumped_m3s, float run_on_s) const {
+  float compute_min_allocation_m3s(float pumped_m3s, float run_on_s) const {
     return pumped_m3s - tolerance_m3 / std::max(min_run_s + run_on_s, 1.0F);
   }
 
@@ -68,7 +68,7 @@ struct Station {
   std::optional<Candidate> next_to_stop;
   float flow_m3s = 0;
   float cycle_volume_m3 = 0;
-  float tolerance_m3 = 0;  // P4: how far the pumps may run ahead of the holding.
+  float tolerance_m3 = 0;  // P4: how far the pumps may run ahead of the allocation.
   float dry_run_depth_m = 0;
   float min_run_s = 0;
   float min_rest_s = 0;
@@ -79,25 +79,25 @@ struct Station {
 bool is_limit_imminent(const Station& station, const ReleasePlan& plan, const ReachState& state) {
   const float fill_rate_m3s = plan.inflow_m3s - station.flow_m3s;
   return plan.overshoot_m > 0 ? state.rise_mps > 0 || station.flow_m3s == 0
-                              : state.hold_room_m3 < 0 && fill_rate_m3s > 0;
+                              : state.hold_free_volume_m3 < 0 && fill_rate_m3s > 0;
 }
 
 // Whether a pump will be able to start again by the time that the well has refilled.
-bool can_stop_safely(const Station& station, const ReleasePlan& plan, float room_m3) {
+bool can_stop_safely(const Station& station, const ReleasePlan& plan, float free_volume_m3) {
   const float remaining_m3s = station.flow_m3s - station.next_to_stop->flow_m3s;
   if (station.next_to_stop->spare_start_count <= 0) {
     // The others' starts are no substitute, because the inflow may grow to need every pump.
     const float standby_m3s = station.next_to_start ? station.next_to_start->flow_m3s : 0;
     const float shortfall_m3s = kInflowGrowthFactor * plan.inflow_m3s - remaining_m3s - standby_m3s;
-    if (shortfall_m3s * kSecondsPerHour / 2 > room_m3) {
+    if (shortfall_m3s * kSecondsPerHour / 2 > free_volume_m3) {
       return false;
     }
   }
   const float fill_rate_m3s = plan.inflow_m3s - remaining_m3s;
   if (fill_rate_m3s <= 0) {
-    return room_m3 > 0;
+    return free_volume_m3 > 0;
   }
-  const float refill_time_s = room_m3 / fill_rate_m3s;
+  const float refill_time_s = free_volume_m3 / fill_rate_m3s;
   const float min_cycle_s = kCycleMargin * kSecondsPerHour / station.starts_per_hour;
   return refill_time_s > (station.next_to_start ? 0 : station.min_rest_s) + 2 * kReactionTimeS &&
          station.last_start_age_s + refill_time_s > min_cycle_s;
@@ -130,7 +130,7 @@ void PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Proposal& pr
 bool PumpDriver::can_stay_idle(const DriveInput& input, ActuatorMask pumps, float credit_m3) const {
   bool is_running = false;
   visit_actuators(pumps, [&](size_t index) { is_running |= input.sample.actuators[index].target > 0; });
-  return !is_running && input.plan.overshoot_m <= 0 && input.state.hold_room_m3 >= 0 &&
+  return !is_running && input.plan.overshoot_m <= 0 && input.state.hold_free_volume_m3 >= 0 &&
          std::min(credit_m3, compute_usable_m3(input.state)) < cycle_volume_m3_ && !input.is_taking_over;
 }
 
@@ -150,7 +150,7 @@ void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Propo
   const float usable_m3 = compute_usable_m3(state);
   const bool is_emptying = usable_m3 < (station.flow_m3s - plan.inflow_m3s) * kReactionTimeS;
   const float run_on_s = plan.can_borrow ? kRunOnTimeS : reach.tuning.local_run_on_s;
-  const float excess_m3 = cycle_volume_m3_ - credit_m3_ + (station.flow_m3s - plan.holding_m3s) * run_on_s;
+  const float excess_m3 = cycle_volume_m3_ - credit_m3_ + (station.flow_m3s - plan.allocation_m3s) * run_on_s;
   const bool is_run_spent = credit_m3_ + surplus_m3s * kReactionTimeS < 0 || excess_m3 > station.tolerance_m3;
 
   float flow_m3s = station.flow_m3s;
@@ -158,7 +158,7 @@ void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Propo
     proposal.set_setting(pump.index, input.sample.actuators[pump.index], is_start ? 1 : 0);
     flow_m3s += is_start ? pump.flow_m3s : -pump.flow_m3s;
   };
-  float min_holding_m3s = is_safety_ ? 0 : station.compute_min_holding_m3s(flow_m3s, run_on_s);
+  float min_allocation_m3s = is_safety_ ? 0 : station.compute_min_allocation_m3s(flow_m3s, run_on_s);
   if (is_limit_imminent(station, plan, state) && usable_m3 > 0) {
     // The estimated rise lags, so the last start gets time to show its effect.
     if (station.next_to_start && station.last_start_age_s > kReactionTimeS) {
@@ -166,24 +166,25 @@ void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Propo
     }
     is_safety_ = true;
   } else if (station.next_to_stop && (is_emptying || is_run_spent)) {
-    if (is_emptying || can_stop_safely(station, plan, state.hold_room_m3)) {
+    if (is_emptying || can_stop_safely(station, plan, state.hold_free_volume_m3)) {
       switch_pump(*station.next_to_stop, false);
     } else {
       is_safety_ = true;
     }
   } else if (station.next_to_start && credit_m3_ == cycle_volume_m3_ && surplus_m3s > 0 &&
              is_start_worthwhile(station, plan, usable_m3, state.depth_m / reach.config.reach.full_depth_m)) {
-    min_holding_m3s = station.compute_min_holding_m3s(flow_m3s + station.next_to_start->flow_m3s, run_on_s);
-    if (plan.holding_m3s >= min_holding_m3s) {
+    min_allocation_m3s =
+        station.compute_min_allocation_m3s(flow_m3s + station.next_to_start->flow_m3s, run_on_s);
+    if (plan.allocation_m3s >= min_allocation_m3s) {
       switch_pump(*station.next_to_start, true);
     }
   }
-  const bool is_above_holding = flow_m3s > plan.holding_m3s + 1e-6F;
-  is_safety_ = is_safety_ && is_above_holding;
-  result.min_holding_m3s = min_holding_m3s > 0 ? result.flow_m3s + min_holding_m3s : 0;
+  const bool is_above_allocation = flow_m3s > plan.allocation_m3s + 1e-6F;
+  is_safety_ = is_safety_ && is_above_allocation;
+  result.min_allocation_m3s = min_allocation_m3s > 0 ? result.flow_m3s + min_allocation_m3s : 0;
   result.flow_m3s += flow_m3s;
   result.is_safety |= is_safety_;
-  result.is_still_closing |= is_above_holding && !is_safety_ && credit_m3_ == 0;
+  result.is_still_closing |= is_above_allocation && !is_safety_ && credit_m3_ == 0;
 }
 
 }  // namespace stormmesh

@@ -12,7 +12,7 @@ namespace {
 constexpr float kMinFullVolumeM3 = 1e-3F;
 // The margin under the safety limit is at most this fraction of it.
 constexpr float kMaxMarginFraction = 0.3F;
-// From a sample to a gate's response: the oldest usable news, and a typical stroke.
+// From a sample to a gate's response: the oldest usable downstream state, and a typical stroke.
 constexpr float kResponseTimeS = 180;
 // Inflow above this multiple of the peak dry-weather flow, and above the error of the estimate, is rain.
 constexpr float kStormFlowFactor = 2;
@@ -45,16 +45,16 @@ float compute_min_margin_m(const SiteConfig& config) {
   return config.tuning->chamber_margin_s * reach.pump_flow_m3s / reach.chamber_area_m2 - kFloatMarginM;
 }
 
-// Whatever is lent keeps arriving for as long as news, gates and the water take to respond. Dividing
-// the room by that time as well is the same as subtracting the water in transit from it.
+// Whatever is lent keeps arriving for as long as downstream state, gates and the water take to respond.
+// Dividing the free volume by that time as well is the same as subtracting the water in transit from it.
 float compute_offer_time_s(const SiteConfig& config) {
-  return convert_to_seconds(kMaxNewsAge) +
+  return convert_to_seconds(kMaxDownstreamStateAge) +
          config.tuning->transit_weight * (config.reach.travel_time_s + kResponseTimeS);
 }
 
 // Pumps upstream make pulses that look like rain, so only the first actuator of a branch goes by flow.
 float compute_storm_flow_m3s(const ReachConfig& reach) {
-  return reach.standing_offer_mlps == 0 ? kStormFlowFactor * reach.dry_flow_m3s + kFlowErrorM3s : INFINITY;
+  return reach.default_offer_mlps == 0 ? kStormFlowFactor * reach.dry_flow_m3s + kFlowErrorM3s : INFINITY;
 }
 
 }  // namespace
@@ -75,7 +75,7 @@ ReachConstants::ReachConstants(const SiteConfig& site_config, Arena& arena)
       min_hold_depth_m(config.get_flood_reading_m() - kMaxMarginFraction * config.max_depth_m),
       max_hold_depth_m(config.get_flood_reading_m() - compute_min_margin_m(config)),
       surge_depth_m(config.get_flood_reading_m() - tuning.surge_noise_factor * config.sensor_noise_m),
-      standing_offer_mlps(config.reach.standing_offer_mlps),
+      default_offer_mlps(config.reach.default_offer_mlps),
       offer_rate_per_s(1 / compute_offer_time_s(config)),
       storm_flow_m3s(compute_storm_flow_m3s(config.reach)),
       is_holder(config.role == SiteRole::kHolder),

@@ -34,8 +34,8 @@ struct ReachConstants {
   float max_hold_depth_m;
   float surge_depth_m;  // A predicted reading above this may be a true level over the safety limit.
 
-  uint32_t standing_offer_mlps;
-  float offer_rate_per_s;  // The part of the room that may be offered for each second.
+  uint32_t default_offer_mlps;
+  float offer_rate_per_s;  // The part of the free volume that may be offered for each second.
   float storm_flow_m3s;    // A higher mean inflow is rain.
   bool is_holder;
   bool has_actuators;

@@ -45,20 +45,20 @@ void ReachEstimator::update(const ReachConstants& reach, const Sample& sample) {
     smooth_flow(state_.mean_outflow_m3s, outflow_m3, elapsed_s, trend_rate_per_s);
   }
   state_.outflow_m3s = outflow_m3s;
-  measure_hold_room(reach);
+  measure_hold_free_volume(reach);
 }
 
 void ReachEstimator::measure_pool(const ReachConstants& reach) {
   state_.volume_m3 = pool_volume_.extrapolate(reach.config.reach.volumes_m3, std::max(0.0F, state_.depth_m));
   state_.area_m2 = std::max(pool_volume_.get_slope(), kMinPoolAreaM2);
   state_.fill = state_.volume_m3 * reach.fill_per_m3;
-  state_.room_m3 = std::max(0.0F, reach.full_volume_m3 - state_.volume_m3);
+  state_.free_volume_m3 = std::max(0.0F, reach.full_volume_m3 - state_.volume_m3);
 }
 
-void ReachEstimator::measure_hold_room(const ReachConstants& reach) {
+void ReachEstimator::measure_hold_free_volume(const ReachConstants& reach) {
   const float depth_m = reach.dry_hold_depth_m - reach.hold_drop_s_per_m2 * std::max(0.0F, state_.inflow_m3s);
   const float hold_depth_m = std::max(std::min(depth_m, reach.max_hold_depth_m), reach.min_hold_depth_m);
-  state_.hold_room_m3 =
+  state_.hold_free_volume_m3 =
       hold_volume_.extrapolate(reach.config.reach.volumes_m3, hold_depth_m) - state_.volume_m3;
 }
 

@@ -18,10 +18,10 @@ struct ReachState {
   float rise_mps = 0;
   float area_m2 = 1;
   float volume_m3 = 0;
-  float fill = 0;          // 1 at ReachConfig::full_depth_m, and not limited above.
-  float room_m3 = 0;       // Up to that depth; never negative.
-  float hold_room_m3 = 0;  // Up to the highest level that the law holds; negative above it.
-  float outflow_m3s = 0;   // Through the site's actuators.
+  float fill = 0;                 // 1 at ReachConfig::full_depth_m, and not limited above.
+  float free_volume_m3 = 0;       // Up to that depth; never negative.
+  float hold_free_volume_m3 = 0;  // Up to the highest level that the law holds; negative above it.
+  float outflow_m3s = 0;          // Through the site's actuators.
   // Inflows are net of what leaves by links that the site does not drive, so they may be negative.
   float inflow_m3s = 0;
   float mean_inflow_m3s = 0;  // These two are averaged over ControlTuning::trend_time_s.
@@ -41,7 +41,7 @@ class ReachEstimator {
 
  private:
   void measure_pool(const ReachConstants& reach);
-  void measure_hold_room(const ReachConstants& reach);
+  void measure_hold_free_volume(const ReachConstants& reach);
 
   int64_t time_ms_ = kNeverMs;
   float age_s_ = 0;  // Since the estimate started afresh, up to ControlTuning::inflow_time_s.

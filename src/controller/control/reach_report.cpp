@@ -8,7 +8,7 @@ namespace stormmesh {
 namespace {
 
 constexpr int kPressureDeadband = 2;
-constexpr float kRoomDeadbandFraction = 0.02F;
+constexpr float kFreeVolumeDeadbandFraction = 0.02F;
 constexpr float kFillRateDeadbandFraction = 0.1F;
 constexpr float kMinFillRateDeadbandLps = 2;
 constexpr float kMaxFillRateM3s = 1000;
@@ -58,19 +58,19 @@ void report_offer(const ReachConstants& reach, const ReachState& state, const Me
                   Publication& publication) {
   const float outlet_m3s =
       reach.has_actuators ? std::min(state.mean_outflow_m3s, reach.outlet_flow_m3s) : reach.outlet_flow_m3s;
-  const float capacity_m3s = outlet_m3s + state.room_m3 * reach.offer_rate_per_s;
+  const float capacity_m3s = outlet_m3s + state.free_volume_m3 * reach.offer_rate_per_s;
   const float offer_m3s = std::min(capacity_m3s, kMaxOfferFactor * convert_to_m3s(view.upstream_demand_mlps));
-  const float loan_m3s = std::max(0.0F, offer_m3s - convert_to_m3s(reach.standing_offer_mlps));
-  uint32_t loan_mlps = publication.offer_mlps - reach.standing_offer_mlps;
+  const float loan_m3s = std::max(0.0F, offer_m3s - convert_to_m3s(reach.default_offer_mlps));
+  uint32_t loan_mlps = publication.offer_mlps - reach.default_offer_mlps;
   follow_flow(loan_mlps, kMinLoanFraction * loan_m3s, loan_m3s);
-  publication.offer_mlps = reach.standing_offer_mlps + loan_mlps;
+  publication.offer_mlps = reach.default_offer_mlps + loan_mlps;
 }
 
 void report_sums(const ReachConstants& reach, const ReachState& state, BranchSums& sums) {
-  const float room_m3 = std::min(state.room_m3, static_cast<float>(kMaxRoomM3));
-  if (std::fabs(room_m3 - static_cast<float>(sums.room_m3)) >
-      kRoomDeadbandFraction * reach.full_volume_m3 + 1) {
-    sums.room_m3 = static_cast<uint32_t>(room_m3);
+  const float free_volume_m3 = std::min(state.free_volume_m3, static_cast<float>(kMaxFreeVolumeM3));
+  if (std::fabs(free_volume_m3 - static_cast<float>(sums.free_volume_m3)) >
+      kFreeVolumeDeadbandFraction * reach.full_volume_m3 + 1) {
+    sums.free_volume_m3 = static_cast<uint32_t>(free_volume_m3);
   }
   const float fill_rate_lps =
       1000 * std::clamp(state.mean_inflow_m3s - state.mean_outflow_m3s, -kMaxFillRateM3s, kMaxFillRateM3s);
@@ -86,7 +86,7 @@ Urgency detect_urgency(const ReachConstants& reach, const ReachState& state, Pre
       state.mean_inflow_m3s >= state.mean_outflow_m3s) {
     return Urgency::kStorm;
   }
-  return !reach.is_holder && pressure > kUrgentPressure ? Urgency::kDraining : Urgency::kCalm;
+  return !reach.is_holder && pressure > kUrgentPressure ? Urgency::kDraining : Urgency::kDryWeather;
 }
 
 }  // namespace
@@ -98,7 +98,7 @@ void report_relay_depth(float depth_fraction, Publication& publication) {
 void report_reach(const ReachConstants& reach, const ReachState& state, const MeshView& view, bool can_hold,
                   Publication& publication) {
   report_pressure(compute_pressure(reach, state), publication);
-  if (reach.standing_offer_mlps > 0) {
+  if (reach.default_offer_mlps > 0) {
     report_offer(reach, state, view, publication);
   }
   if (can_hold) {
@@ -119,7 +119,7 @@ void report_demand(const ReachConstants& reach, const ReachState& state, float d
 }
 
 void report_suspect_sensor(const SiteConfig& config, Publication& publication) {
-  publication.offer_mlps = config.reach.standing_offer_mlps;
+  publication.offer_mlps = config.reach.default_offer_mlps;
   publication.demand_mlps = config.actuators.empty() ? 0 : config.share_mlps;
   publication.pressure = 0;
   publication.sums = {};

@@ -1,4 +1,4 @@
-// What a site tells its neighbours. Every change costs frames, so each figure has a deadband.
+// What a site tells its neighbours. Every change costs frames, so each field has a deadband.
 #pragma once
 
 #include "controller/control/reach_estimator.h"
@@ -20,7 +20,7 @@ void report_reach(const ReachConstants& reach, const ReachState& state, const Me
 void report_demand(const ReachConstants& reach, const ReachState& state, float demand_m3s,
                    Publication& publication);
 
-// P1: a suspect sensor offers no room beyond the shares. It claims no pressure either, which would
+// P1: a suspect sensor offers no free volume beyond the shares. It claims no pressure either, which would
 // hold every site upstream on no evidence.
 void report_suspect_sensor(const SiteConfig& config, Publication& publication);
 

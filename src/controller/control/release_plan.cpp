@@ -21,12 +21,12 @@ float compute_target_fill(const ControlTuning& tuning, Pressure pressure) {
 }
 
 // The site's own side of the comparison: the filling degree of its reach and the next ones upstream,
-// raised where they fill quickly. The weight multiplies the odds of fill to room, so that empty and
+// raised where they fill quickly. The weight multiplies the odds of fill to free volume, so that empty and
 // full stay 0 and 1.
 float compute_priority(const ReachConstants& reach, const ReachState& state, const MeshView& view) {
   const ControlTuning& tuning = reach.tuning;
-  const float joint_room_m3 = state.room_m3 + static_cast<float>(view.upstream.room_m3);
-  const float joint_fill = std::max(0.0F, 1 - joint_room_m3 * reach.joint_fill_per_m3);
+  const float joint_free_volume_m3 = state.free_volume_m3 + static_cast<float>(view.upstream.free_volume_m3);
+  const float joint_fill = std::max(0.0F, 1 - joint_free_volume_m3 * reach.joint_fill_per_m3);
   const float own_fill = std::min(state.fill, 1.0F);
   const float fill = own_fill + tuning.upstream_weight * (joint_fill - own_fill);
 
@@ -67,8 +67,8 @@ float compute_pressure_flow_m3s(const ReachConstants& reach, const ReachState& s
 // chamber's own area, which is all that absorbs it in the first seconds.
 void plan_safety(const ReachConstants& reach, const ReachState& state, ReleasePlan& plan) {
   const ControlTuning& tuning = reach.tuning;
-  plan.steady_m3s =
-      std::max(0.0F, plan.inflow_m3s - std::max(0.0F, state.hold_room_m3) * (1 / tuning.approach_time_s));
+  plan.steady_m3s = std::max(
+      0.0F, plan.inflow_m3s - std::max(0.0F, state.hold_free_volume_m3) * (1 / tuning.approach_time_s));
   plan.overshoot_m = state.depth_m + state.rise_mps * tuning.surge_time_s - reach.surge_depth_m;
   plan.safety_m3s = plan.steady_m3s;
   if (plan.overshoot_m > 0) {
@@ -80,7 +80,7 @@ void plan_safety(const ReachConstants& reach, const ReachState& state, ReleasePl
 }  // namespace
 
 void ReleasePlan::subtract_flow(float flow_m3s) {
-  for (float* member : {&holding_m3s, &allowed_m3s, &needed_m3s, &steady_m3s, &safety_m3s, &inflow_m3s}) {
+  for (float* member : {&allocation_m3s, &allowed_m3s, &needed_m3s, &steady_m3s, &safety_m3s, &inflow_m3s}) {
     *member = std::max(0.0F, *member - flow_m3s);
   }
 }
@@ -88,11 +88,11 @@ void ReleasePlan::subtract_flow(float flow_m3s) {
 ReleasePlan plan_release(const ReachConstants& reach, const ReachState& state, const MeshView& view) {
   const ControlTuning& tuning = reach.tuning;
   const float share_m3s = reach.share_m3s;
-  ReleasePlan plan{.holding_m3s = convert_to_m3s(view.holding_mlps),
+  ReleasePlan plan{.allocation_m3s = convert_to_m3s(view.allocation_mlps),
                    .inflow_m3s = std::max(0.0F, state.inflow_m3s),
-                   .can_borrow = view.has_news};
+                   .can_borrow = view.has_downstream_state};
   if (is_bug_planted("release_ignores_holding")) {
-    plan.holding_m3s = reach.outlet_flow_m3s;
+    plan.allocation_m3s = reach.outlet_flow_m3s;
   }
   plan_safety(reach, state, plan);
 
@@ -102,10 +102,10 @@ ReleasePlan plan_release(const ReachConstants& reach, const ReachState& state, c
                is_storm_over(reach, state) ? reach.full_volume_m3 * (1 / kMaxDrainTimeS) : 0);
   const float drain_m3s = tuning.drain_inflow_factor * plan.inflow_m3s +
                           std::min(state.volume_m3 / tuning.drain_time_s, max_drawdown_m3s);
-  // With no news this is the local rule.
+  // With no downstream state this is the local rule.
   const float pressure_m3s =
-      view.has_news ? compute_pressure_flow_m3s(reach, state, view, drain_m3s) : share_m3s;
-  plan.allowed_m3s = std::min(plan.holding_m3s, pressure_m3s);
+      view.has_downstream_state ? compute_pressure_flow_m3s(reach, state, view, drain_m3s) : share_m3s;
+  plan.allowed_m3s = std::min(plan.allocation_m3s, pressure_m3s);
   plan.needed_m3s = std::min(plan.allowed_m3s, std::max(drain_m3s, share_m3s));
   plan.demand_m3s = std::min(
       {pressure_m3s, std::max(drain_m3s, tuning.idle_demand_factor * share_m3s), reach.outlet_flow_m3s});

@@ -7,16 +7,16 @@
 namespace stormmesh {
 
 struct ReleasePlan {
-  float demand_m3s = 0;   // What the site would release if its holding were no limit.
-  float holding_m3s = 0;  // Only the flood level justifies more.
-  float allowed_m3s = 0;  // What pressure permits within the holding.
-  float needed_m3s = 0;   // What drains the reach, within `allowed_m3s`.
-  float steady_m3s = 0;   // The least release that stops a level pool short of the safety limit.
-  float safety_m3s = 0;   // The same, and enough to stop a surge in the chamber too.
+  float demand_m3s = 0;      // What the site would release if its allocation were no limit.
+  float allocation_m3s = 0;  // Only the flood level justifies more.
+  float allowed_m3s = 0;     // What pressure permits within the allocation.
+  float needed_m3s = 0;      // What drains the reach, within `allowed_m3s`.
+  float steady_m3s = 0;      // The least release that stops a level pool short of the safety limit.
+  float safety_m3s = 0;      // The same, and enough to stop a surge in the chamber too.
   float inflow_m3s = 0;
   // How far the level is about to rise past the safety limit; negative if short of it.
   float overshoot_m = 0;
-  bool can_borrow = false;  // The site has news, so a higher demand can raise its holding.
+  bool can_borrow = false;  // The site has downstream state, so a higher demand can raise its allocation.
 
   // Leaves the plan for the remaining actuators once others release `flow_m3s`.
   void subtract_flow(float flow_m3s);

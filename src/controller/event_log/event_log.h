@@ -44,7 +44,7 @@ class EventLog {
 
   // False if a command could not be logged now. The controller then stops its heartbeat.
   bool is_healthy() const { return is_open_ && !has_failed_ && !is_full_; }
-  // The ring can be read. A full ring is recovered and uploaded before it has room for the boot record.
+  // The ring can be read. A full ring is recovered and uploaded before it has space for the boot record.
   bool is_recovered() const { return is_recovered_; }
   // The historian has acknowledged every record.
   bool is_drained() const { return is_open_ && get_backlog_count() == 0; }

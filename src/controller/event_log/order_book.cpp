@@ -15,22 +15,22 @@ using AuthorWords = std::array<int64_t, kMaxAuthorSize / sizeof(int64_t)>;
 void OrderBook::restore(const EventLog& log) {
   LogCursor cursor = log.find_cursor_after({});
   while (const std::optional<Record> record = log.read_next(cursor)) {
-    if (record->kind == RecordKind::kOrder && record->asset < standing_.size()) {
-      standing_[record->asset] = parse_order_record(*record);
+    if (record->kind == RecordKind::kOrder && record->asset < active_orders_.size()) {
+      active_orders_[record->asset] = parse_order_record(*record);
     }
   }
 }
 
 bool OrderBook::has_orders() const {
-  return std::ranges::any_of(standing_, [](const StandingOrder& order) { return order.id != 0; });
+  return std::ranges::any_of(active_orders_, [](const ActiveOrder& order) { return order.id != 0; });
 }
 
 void OrderBook::accept(const Order& order) {
   const uint8_t index = order.actuator_index;
   const unsigned bit = 1U << index;
   // A repeat of an earlier epoch's order is logged again: the historian is waiting to see it.
-  const bool is_known =
-      order.id < standing_[index].id || (order.id == standing_[index].id && (logged_bits_ & bit) != 0);
+  const bool is_known = order.id < active_orders_[index].id ||
+                        (order.id == active_orders_[index].id && (logged_bits_ & bit) != 0);
   if (!is_known && ((accepted_bits_ & bit) == 0 || order.id > accepted_[index].id)) {
     accepted_[index] = order;
     accepted_bits_ |= bit;
@@ -73,12 +73,12 @@ bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
 }
 
 bool OrderBook::log_order(const Order& order, const Sample& sample, EventLog& log) {
-  StandingOrder& standing = standing_[order.actuator_index];
+  ActiveOrder& active_order = active_orders_[order.actuator_index];
   const auto words = std::bit_cast<AuthorWords>(order.author);
   // An override must replace neither a lockout nor a release that has yet to clear the latch.
   const bool is_refused =
       order.action == OrderAction::kOverride &&
-      (standing.action == OrderAction::kLockout || sample.actuators[order.actuator_index].is_locked_out);
+      (active_order.action == OrderAction::kLockout || sample.actuators[order.actuator_index].is_locked_out);
   if (is_refused || !log.is_healthy() || log.get_free_count() <= words.size()) {
     return false;
   }
@@ -100,7 +100,7 @@ bool OrderBook::log_order(const Order& order, const Sample& sample, EventLog& lo
   }
   // If this commit fails, so does that of any command that follows the order, until both succeed.
   log.commit();
-  standing = parse_order_record(record);
+  active_order = parse_order_record(record);
   return true;
 }
 

@@ -13,7 +13,7 @@ namespace stormmesh {
 class OrderBook {
  public:
   OrderBook(const SiteConfig& config, Arena& arena)
-      : standing_(arena.create_array<StandingOrder>(config.actuators.size())),
+      : active_orders_(arena.create_array<ActiveOrder>(config.actuators.size())),
         accepted_(arena.create_array<Order>(config.actuators.size())),
         copies_(arena.create_array<Order>(config.is_gateway ? kMaxOrderCopyCount : 0)) {}
 
@@ -29,7 +29,7 @@ class OrderBook {
   bool log_orders(const Sample& sample, EventLog& log);
 
   bool has_orders() const;
-  const StandingOrder& get_standing_order(uint8_t actuator_index) const { return standing_[actuator_index]; }
+  const ActiveOrder& get_active_order(uint8_t actuator_index) const { return active_orders_[actuator_index]; }
 
  private:
   bool log_order(const Order& order, const Sample& sample, EventLog& log);
@@ -38,8 +38,8 @@ class OrderBook {
   uint8_t copy_count_ = 0;
   // A bit for each actuator.
   uint8_t accepted_bits_ = 0;
-  uint8_t logged_bits_ = 0;  // The standing order was logged in this epoch.
-  std::span<StandingOrder> standing_;
+  uint8_t logged_bits_ = 0;  // The active order was logged in this epoch.
+  std::span<ActiveOrder> active_orders_;
   std::span<Order> accepted_;
   std::span<Order> copies_;
 };

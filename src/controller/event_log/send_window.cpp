@@ -59,11 +59,11 @@ std::optional<uint32_t> SendWindow::find_due_index(uint32_t end) const {
       ++offset;
     }
   }
-  // Items that the receiver holds out of order have taken their room already.
-  const bool has_room =
+  // Items that the receiver holds out of order have taken their space already.
+  const bool has_space =
       offset < credit_count_ || (credit_count_ > 0 && offset < credit_count_ + is_received_.count());
   const uint32_t index = delivered_end_ + offset;
-  return index < end && offset < kLinkWindowSize && has_room ? std::optional(index) : std::nullopt;
+  return index < end && offset < kLinkWindowSize && has_space ? std::optional(index) : std::nullopt;
 }
 
 void SendWindow::mark_sent(uint32_t index, uint8_t cycle) {

@@ -23,7 +23,7 @@ class SendWindow {
 
   // Marks for retransmission the items that have been in flight for `timeout_cycles` or more.
   void expire_items(uint8_t cycle, uint8_t timeout_cycles);
-  // The lowest index below `end` that is due to be sent and that the receiver has room for.
+  // The lowest index below `end` that is due to be sent and that the receiver has space for.
   std::optional<uint32_t> find_due_index(uint32_t end) const;
   void mark_sent(uint32_t index, uint8_t cycle);
 

@@ -6,7 +6,7 @@ namespace {
 constexpr uint32_t kReadingMask = INT32_MAX;
 
 // A skipped reading's volume is in the next one.
-bool has_room_for_reading(const EventLog& log) {
+bool has_space_for_reading(const EventLog& log) {
   return log.get_free_count() > log.get_capacity() / LogConfig::kReserveDivisor;
 }
 
@@ -73,7 +73,7 @@ void SpillLogger::log_final_readings(const Sample& sample, EventLog& log) {
 
 bool SpillLogger::log_reading(const Sample& sample, uint16_t index, SpillPhase phase, EventLog& log) {
   const int64_t total_ml = sample.totalisers_ml[index];
-  return has_room_for_reading(log) &&
+  return has_space_for_reading(log) &&
          log.append(make_overflow_record(sample.time_ms, index, phase, total_ml));
 }
 

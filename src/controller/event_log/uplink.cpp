@@ -121,7 +121,7 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   const bool is_urgent = run_downlink_cycle(sample) || state_.has_run_ended;
   const bool has_backlog = state_.exporter.get_unexported_count() > kBacklogRecordCount;
   if (is_batch_time || is_urgent || has_backlog) {
-    // A congested spool takes only full items, so that it carries more and has room for the sites upstream.
+    // A congested spool takes only full items, so that it carries more and has space for the sites upstream.
     if (is_urgent || has_backlog || !state_.spool.is_congested()) {
       state_.exporter.export_records(state_.spool, is_urgent);
     }
@@ -293,8 +293,8 @@ size_t Uplink::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payl
   return size;
 }
 
-const StandingOrder& Uplink::get_standing_order(uint8_t actuator_index) const {
-  return state_.orders.get_standing_order(actuator_index);
+const ActiveOrder& Uplink::get_active_order(uint8_t actuator_index) const {
+  return state_.orders.get_active_order(actuator_index);
 }
 
 }  // namespace stormmesh

@@ -19,7 +19,7 @@ class Uplink {
          uint32_t epoch);
 
   // Call after EventLog::handle_sample and before deciding. The first call that finds the log recovered
-  // restores the standing orders and the spool.
+  // restores the active orders and the spool.
   void restore_orders() {
     if (!has_started_) {
       start();
@@ -50,9 +50,9 @@ class Uplink {
   Instant get_next_transmit_time() const { return transmit_time_; }
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
 
-  // False while every actuator's standing order is the default one, and cheaper to call.
-  bool has_standing_orders() const { return has_orders_; }
-  const StandingOrder& get_standing_order(uint8_t actuator_index) const;
+  // False while every actuator's active order is the default one, and cheaper to call.
+  bool has_active_orders() const { return has_orders_; }
+  const ActiveOrder& get_active_order(uint8_t actuator_index) const;
 
  private:
   // All that a cycle with nothing to send does not touch.

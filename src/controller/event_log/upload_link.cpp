@@ -17,7 +17,7 @@ constexpr uint8_t kMaxItemAttemptCount = 6;
 // Until this many attempts have failed, or this many items wait, a retry rides with the next batch.
 constexpr uint8_t kMaxBatchedAttemptCount = 3;
 constexpr uint32_t kMaxBatchedItemCount = 32;
-// How long a sender waits for news of a commit before it asks.
+// How long a sender waits for downstream state of a commit before it asks.
 constexpr int64_t kPollPeriodMs = 900'000;
 constexpr int64_t kFinalPollPeriodMs = 30'000;
 constexpr int64_t kBacklogPollPeriodMs = 10'000;
@@ -78,16 +78,16 @@ void UploadLink::run_timeouts() {
     handle_route_change(previous_next_hop_index);
     return;
   }
-  const bool is_news_overdue =
+  const bool is_downstream_state_overdue =
       unanswered_count_ == 0 && spool_.get_begin() < released_end_ && now_ms_ >= get_poll_time_ms();
-  is_poll_due_ = is_poll_due_ || is_request_overdue || is_news_overdue;
+  is_poll_due_ = is_poll_due_ || is_request_overdue || is_downstream_state_overdue;
 }
 
 int64_t UploadLink::get_poll_time_ms() const {
   if (sender_.is_receiver_full() || spool_.is_congested()) {
-    return last_heard_ms_ + kBacklogPollPeriodMs;
+    return last_received_ms_ + kBacklogPollPeriodMs;
   }
-  return last_heard_ms_ + (has_run_ended_ ? kFinalPollPeriodMs : kPollPeriodMs);
+  return last_received_ms_ + (has_run_ended_ ? kFinalPollPeriodMs : kPollPeriodMs);
 }
 
 int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
@@ -148,7 +148,7 @@ void UploadLink::handle_route_change(uint8_t previous_next_hop_index) {
 void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
   const LinkHeader& header = frame.get_header();
   uint32_t committed_end = sender_.handle_header(header, spool_.get_begin());
-  last_heard_ms_ = now_ms;
+  last_received_ms_ = now_ms;
   while (const std::optional<LinkAcknowledgement> acknowledgement = frame.read_acknowledgement()) {
     if (acknowledgement->site == router_.get_site() && acknowledgement->epoch == epoch_ &&
         acknowledgement->received_end <= spool_.get_end()) {
@@ -237,8 +237,8 @@ size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
     owed_acknowledgements_ &= owed_acknowledgements_ - 1;
   }
   due_acknowledgements_ &= owed_acknowledgements_;
-  // A neighbour that hears of a detour answers if it has a shorter route. A backlog drains only as fast as
-  // news of room and of commits comes down.
+  // A neighbour that receives of a detour answers if it has a shorter route. A backlog drains only as fast as
+  // news of space and of commits comes down.
   frame.add_addressees(router_.is_on_detour() || spool_.is_congested()
                            ? kAllAddressBits
                            : header_addressees_ | batch_addressees_);

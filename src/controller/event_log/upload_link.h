@@ -82,8 +82,8 @@ class UploadLink {
 
   Spool& spool_;
   int64_t now_ms_ = 0;
-  int64_t last_heard_ms_ = 0;  // From the receiver.
-  int64_t request_ms_ = 0;     // Of the last unanswered attempt.
+  int64_t last_received_ms_ = 0;  // From the receiver.
+  int64_t request_ms_ = 0;        // Of the last unanswered attempt.
   uint32_t epoch_;
   uint32_t released_end_ = 0;
   uint32_t urgent_end_ = 0;
@@ -95,8 +95,8 @@ class UploadLink {
   uint8_t timeout_cycles_;
   bool has_urgent_item_ = false;
   bool has_run_ended_ = false;
-  AddressBits header_addressees_;       // They should hear the header even if there is nothing else to send.
-  AddressBits batch_addressees_ = 0;    // The same, but they can wait for the next batch.
+  AddressBits header_addressees_;     // They should receive the header even if there is nothing else to send.
+  AddressBits batch_addressees_ = 0;  // The same, but they can wait for the next batch.
   AddressBits committing_senders_ = 0;  // Their records may be in the spool.
   bool is_header_due_ = false;
   bool is_poll_due_ = false;

@@ -10,7 +10,7 @@
 
 namespace stormmesh {
 
-// The count is never below the branch's holding, now or later, whatever frames are still in flight.
+// The count is never below the branch's allocation, now or later, whatever frames are still in flight.
 //
 // Grants are renewed faster than acknowledgements return, so some are always unacknowledged. Two
 // running maxima bound them in constant space: `covered_` spans every grant from the oldest number
@@ -19,7 +19,7 @@ class BranchAccount {
  public:
   BranchAccount() = default;
   explicit BranchAccount(uint32_t share_mlps)
-      : count_(FlowSchedule::make_standing(share_mlps)), granted_mlps_(share_mlps) {}
+      : count_(FlowSchedule::make_default(share_mlps)), granted_mlps_(share_mlps) {}
 
   // `sequence` numbers the first frame that may carry the grant, and is at least 1.
   void record_grant(Instant now, uint32_t sequence, uint32_t flow_mlps, Instant loan_end) {
@@ -32,18 +32,18 @@ class BranchAccount {
     }
     covered_.max_mlps = std::max(covered_.max_mlps, flow_mlps);
     if (is_bug_planted("raise_before_cut_acknowledged")) {
-      count_.lower_to(now, flow_mlps, loan_end + kMaxNewsAge);
+      count_.lower_to(now, flow_mlps, loan_end + kMaxDownstreamStateAge);
     }
   }
 
-  void record_acknowledgement(Instant now, uint32_t sequence, uint32_t ceiling_mlps, Instant promise_end) {
+  void record_acknowledgement(Instant now, uint32_t sequence, uint32_t ceiling_mlps, Instant waiver_end) {
     if (sequence < covered_.first_sequence) {
       return;
     }
     if (cut_.first_sequence > covered_.first_sequence && sequence >= cut_.first_sequence) {
       covered_ = cut_;
     }
-    count_.lower_to(now, std::max(ceiling_mlps, covered_.max_mlps), promise_end);
+    count_.lower_to(now, std::max(ceiling_mlps, covered_.max_mlps), waiver_end);
   }
 
   const FlowSchedule& get_count() const { return count_; }

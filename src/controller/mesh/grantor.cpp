@@ -9,8 +9,8 @@
 namespace stormmesh {
 namespace {
 
-// A relay's promise is of use to its parent only if it outlasts a new loan there, after the hop.
-constexpr Duration kPromiseLead{10'000};
+// A relay's waiver is of use to its parent only if it outlasts a new loan there, after the hop.
+constexpr Duration kWaiverLead{10'000};
 
 }  // namespace
 
@@ -31,14 +31,14 @@ Grantor::Grantor(const SiteConfig& config, Arena& arena, Instant now, bool has_f
     }
     share_sum_mlps += neighbour.is_child ? neighbour.share_mlps : 0;
   }
-  offer_ = FlowSchedule::make_standing(is_relay_ ? config.share_mlps : share_sum_mlps);
+  offer_ = FlowSchedule::make_default(is_relay_ ? config.share_mlps : share_sum_mlps);
   if (!has_forgotten_leases) {
     return;
   }
   // An owner always stands behind its branches' shares, so only its loans must end. A relay may have
-  // promised its parent less than its share, and any grant could break that promise, so it waits
+  // promised its parent less than its share, and any grant could break that waiver, so it waits
   // for that to end as well.
-  recovery_end_ = now + (is_relay_ ? periods_.promise : periods_.loan);
+  recovery_end_ = now + (is_relay_ ? periods_.waiver : periods_.loan);
   if (is_relay_) {
     offer_ = {recovery_end_, 0, config.share_mlps};
   }
@@ -47,11 +47,11 @@ Grantor::Grantor(const SiteConfig& config, Arena& arena, Instant now, bool has_f
 void Grantor::issue_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at) {
   if (offer_mlps != allocated_offer_mlps_ || now >= targets_end_) {
     update_targets(now, offer_mlps);
-  } else if (is_standing_) {
+  } else if (is_default_) {
     return;
   }
   grant_targets(now, sequence, offer_mlps, sampled_at);
-  is_standing_ = is_standing(now, offer_mlps);
+  is_default_ = is_default(now, offer_mlps);
 }
 
 void Grantor::update_targets(Instant now, uint32_t offer_mlps) {
@@ -64,7 +64,7 @@ void Grantor::update_targets(Instant now, uint32_t offer_mlps) {
                      .demand_mlps = branch.get_demand_mlps(now),
                      .granted_mlps = branch.account.get_granted_mlps()};
     if (branch.has_report(now)) {
-      targets_end_ = std::min(targets_end_, branch.reported_at + kUsableNewsAge);
+      targets_end_ = std::min(targets_end_, branch.reported_at + kUsableDownstreamStateAge);
     }
   }
   allocate_offer(offer_mlps - std::min(offer_mlps, reserved_mlps_), std::span(claims).first(branch_count_));
@@ -74,7 +74,7 @@ void Grantor::update_targets(Instant now, uint32_t offer_mlps) {
 }
 
 // Whether every flow is at its share. Shares do not expire, so granting them again would change nothing.
-bool Grantor::is_standing(Instant now, uint32_t offer_mlps) const {
+bool Grantor::is_default(Instant now, uint32_t offer_mlps) const {
   return offer_.get_flow_at(now) == offer_.share_mlps && offer_mlps >= offer_.share_mlps &&
          std::ranges::all_of(get_branches(), [&](const Branch& branch) {
            const uint32_t share_mlps = branch.account.get_share_mlps();
@@ -98,7 +98,7 @@ void Grantor::grant_targets(Instant now, uint32_t sequence, uint32_t offer_mlps,
 
 void Grantor::record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant loan_end) {
   // Past the horizon no loan is left, and the offer in force is back at no less than the shares.
-  const Instant horizon = offer_.is_promise_at(now) ? std::max(loan_end, offer_.until) : loan_end;
+  const Instant horizon = offer_.is_waiver_at(now) ? std::max(loan_end, offer_.until) : loan_end;
   uint64_t counted_mlps = sum_counts_mlps(now, horizon);
   awaits_acknowledgement_ = counted_mlps > offer_mlps + offer_mlps / 16;
   for (Branch& branch : std::span(branches_, branch_count_)) {
@@ -136,21 +136,21 @@ void Grantor::lower_offer(Instant now, uint32_t offer_mlps, Instant sampled_at) 
     }
     return;
   }
-  // The relay's promise ends with the first of those behind it. It also waits for a branch that is
-  // about to promise: that branch would never be counted if the deadline kept ahead of its own.
-  const Instant earliest_end = now + periods_.loan + kPromiseLead;
-  Instant promise_end = sampled_at + periods_.promise;
+  // The relay's waiver ends with the first of those behind it. It also waits for a branch that is
+  // about to waiver: that branch would never be counted if the deadline kept ahead of its own.
+  const Instant earliest_end = now + periods_.loan + kWaiverLead;
+  Instant waiver_end = sampled_at + periods_.waiver;
   for (const Branch& branch : get_branches()) {
     const BranchAccount& account = branch.account;
-    if (account.get_count().is_promise_at(earliest_end - Duration(1))) {
-      promise_end = std::min(promise_end, account.get_count().until);
+    if (account.get_count().is_waiver_at(earliest_end - Duration(1))) {
+      waiver_end = std::min(waiver_end, account.get_count().until);
     } else if (account.get_granted_mlps() < account.get_share_mlps() && branch.has_report(now)) {
-      promise_end = std::min(promise_end, earliest_end);
+      waiver_end = std::min(waiver_end, earliest_end);
     }
   }
-  const Instant horizon = offer_.is_promise_at(now) ? std::max(earliest_end, offer_.until) : earliest_end;
+  const Instant horizon = offer_.is_waiver_at(now) ? std::max(earliest_end, offer_.until) : earliest_end;
   offer_.lower_to(now, std::clamp<uint64_t>(sum_counts_mlps(now, horizon), offer_mlps, UINT32_MAX),
-                  promise_end);
+                  waiver_end);
 }
 
 uint64_t Grantor::sum_counts_mlps(Instant now, Instant horizon) const {

@@ -64,7 +64,8 @@ class Grantor {
     }
     const Instant reported_at = decode_age(report.age_ms, built_at);
     const bool is_unchanged = had_report && report.demand_mlps == branch.demand_mlps;
-    targets_end_ = is_unchanged ? std::min(targets_end_, reported_at + kUsableNewsAge) : kDistantPast;
+    targets_end_ =
+        is_unchanged ? std::min(targets_end_, reported_at + kUsableDownstreamStateAge) : kDistantPast;
     branch.reported_at = reported_at;
     branch.report_header = header;
     branch.demand_mlps = report.demand_mlps;
@@ -80,9 +81,9 @@ class Grantor {
     if (frames_since >= last_sequence) {
       return;
     }
-    const Duration promise = std::chrono::seconds(acknowledgement.promise_s);
+    const Duration waiver = std::chrono::seconds(acknowledgement.waiver_s);
     branch.account.record_acknowledgement(now, last_sequence - frames_since, acknowledgement.ceiling_mlps,
-                                          built_at + promise - get_drift_margin(promise + (now - built_at)));
+                                          built_at + waiver - get_drift_margin(waiver + (now - built_at)));
   }
 
   // Whether the last grants fell short of their targets, or the branches hold more than was offered.
@@ -101,7 +102,7 @@ class Grantor {
 
  private:
   void update_targets(Instant now, uint32_t offer_mlps);
-  bool is_standing(Instant now, uint32_t offer_mlps) const;
+  bool is_default(Instant now, uint32_t offer_mlps) const;
   uint64_t sum_counts_mlps(Instant now, Instant horizon) const;
   void record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant loan_end);
   void lower_offer(Instant now, uint32_t offer_mlps, Instant sampled_at);
@@ -112,7 +113,7 @@ class Grantor {
   uint8_t branch_count_ = 0;
   bool is_relay_;
   bool awaits_acknowledgement_ = false;
-  bool is_standing_ = false;  // As of the last grants.
+  bool is_default_ = false;  // As of the last grants.
   uint32_t reserved_mlps_ = 0;
   // The targets hold for this offer until this time, when a report expires. Any other change of the
   // allocation's inputs ends them at once.

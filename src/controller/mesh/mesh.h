@@ -25,7 +25,7 @@ class Mesh {
   // After each cycle's commands. A site without branches may leave out samples between its decisions.
   void publish(Instant now, Instant sampled_at, const Publication& publication) {
     const bool has_new_pressure = is_in_lease_tree_ && publication.pressure != pressure_;
-    if (!is_idle_ || has_new_pressure || publication.urgency != Urgency::kCalm) {
+    if (!is_idle_ || has_new_pressure || publication.urgency != Urgency::kDryWeather) {
       pressure_ = publication.pressure;
       node_.publish(now, sampled_at, publication);
       copy_node_state();
@@ -58,7 +58,7 @@ class Mesh {
   // change only together with it.
   LeaseSnapshot get_leases() const { return node_.get_leases(); }
   uint32_t get_lease_version() const { return lease_version_; }
-  // The sample behind the newest news from the plant inlet, used or not, since this boot.
+  // The sample behind the newest downstream state from the plant inlet, used or not, since this boot.
   std::optional<SampleTag> get_inlet_tag() const { return node_.get_inlet_tag(); }
 
  private:

@@ -52,32 +52,33 @@ MeshNode::MeshNode(const SiteConfig& config, Arena& arena, Instant now, uint32_t
       is_root_(config.parent_index == kNoNeighbour),
       is_relay_(is_lease_relay(config)),
       takes_leases_(config.mesh.takes_leases),
-      sends_news_(is_active_ && std::ranges::any_of(config.neighbours, &NeighbourConfig::takes_leases)),
+      sends_downstream_state_(is_active_ &&
+                              std::ranges::any_of(config.neighbours, &NeighbourConfig::takes_leases)),
       uses_leases_(config.mode == SiteMode::kMesh || (is_active_ && config.actuators.empty())),
       role_(config.role),
       parent_index_(config.parent_index),
       epoch_(epoch),
       site_(config.site),
-      report_interval_(config.mesh.calm.report),
+      report_interval_(config.mesh.dry_weather.report),
       is_idle_(!is_active_),
-      inherits_holding_(epoch > 1 && uses_leases_ && takes_leases_),
-      inherits_offer_(epoch > 1 && uses_leases_ && sends_news_),
-      news_timer_(config.mesh.calm.news),
-      holder_(config.share_mlps, LeasePeriods(config.mesh.settling_time), now, inherits_holding_),
+      inherits_allocation_(epoch > 1 && uses_leases_ && takes_leases_),
+      inherits_offer_(epoch > 1 && uses_leases_ && sends_downstream_state_),
+      downstream_state_timer_(config.mesh.dry_weather.downstream_state),
+      holder_(config.share_mlps, LeasePeriods(config.mesh.settling_time), now, inherits_allocation_),
       config_(config),
       grantor_(config, arena, now, inherits_offer_) {}
 
 MeshView MeshNode::make_view(Instant now) const {
   const BranchTotals totals = sum_branches(grantor_, now);
-  MeshView view{.holding_mlps = holder_.get_allowance_mlps(now),
+  MeshView view{.allocation_mlps = holder_.get_allowance_mlps(now),
                 .upstream = totals.sums,
                 .upstream_demand_mlps = saturate_flow(totals.demand_mlps)};
   Origin oldest = holder_.has_lease(now) ? holder_.get_origin() : Origin{Instant::max()};
-  news_.read_fresh(now, view.pressures, oldest);
+  downstream_state_.read_fresh(now, view.pressures, oldest);
   if (oldest.sampled_at != Instant::max()) {
-    view.has_news = true;
-    view.valid_until = oldest.sampled_at + kMaxNewsAge - get_drift_margin(kMaxNewsAge);
-    view.news_tag = oldest.tag;
+    view.has_downstream_state = true;
+    view.valid_until = oldest.sampled_at + kMaxDownstreamStateAge - get_drift_margin(kMaxDownstreamStateAge);
+    view.downstream_state_tag = oldest.tag;
   }
   return view;
 }
@@ -86,12 +87,12 @@ void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publi
   if (!is_active_) {
     return;
   }
-  if ((is_root_ || sampled_at_ == kDistantPast) && sends_news_ && !is_periodic_) {
-    news_timer_.start_wave(now);
+  if ((is_root_ || sampled_at_ == kDistantPast) && sends_downstream_state_ && !is_periodic_) {
+    downstream_state_timer_.start_wave(now);
   }
   sampled_at_ = sampled_at;
   publication_ = publication;
-  if (publication.urgency != Urgency::kCalm) {
+  if (publication.urgency != Urgency::kDryWeather) {
     raise_alert(now);
   }
   if (is_root_) {
@@ -101,8 +102,8 @@ void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publi
   if (inherits_offer_ && grantor_.can_grant(now)) {
     finish_recovery();
   }
-  if (takes_leases_ && uses_leases_ && !is_relay_ && (inherits_holding_ || !holder_.is_standing())) {
-    release_unused_holding(now);
+  if (takes_leases_ && uses_leases_ && !is_relay_ && (inherits_allocation_ || !holder_.is_default())) {
+    release_unused_allocation(now);
   }
   if (is_periodic_) {
     report_timer_.expedite(now, Duration(0));
@@ -115,14 +116,14 @@ void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publi
 
 void MeshNode::finish_recovery() {
   inherits_offer_ = false;
-  inherits_holding_ &= !is_relay_;
+  inherits_allocation_ &= !is_relay_;
   ++lease_version_;
 }
 
-// Lowers the holding as the site's own equipment comes down. While that sends more than the holding,
-// as at the flood level, a promise is not renewed.
-void MeshNode::release_unused_holding(Instant now) {
-  const FlowSchedule before = holder_.get_holding();
+// Lowers the allocation as the site's own equipment comes down. While that sends more than the allocation,
+// as at the flood level, a waiver is not renewed.
+void MeshNode::release_unused_allocation(Instant now) {
+  const FlowSchedule before = holder_.get_allocation();
   const uint32_t held_mlps = before.get_flow_at(now);
   const uint32_t ceiling_mlps = publication_.ceiling_mlps;
   if (!is_within_tolerance(ceiling_mlps, held_mlps)) {
@@ -132,19 +133,20 @@ void MeshNode::release_unused_holding(Instant now) {
   const bool is_far_below = ceiling_mlps < held_mlps - held_mlps / kReportDeadbandDivisor;
   const uint32_t closing_mlps = is_far_below ? ceiling_mlps : held_mlps;
   holder_.release_unused(now, is_on_target ? 0 : closing_mlps, Instant::max());
-  note_change(before, holder_.get_holding());
-  if (inherits_holding_) {
-    inherits_holding_ = false;
+  note_change(before, holder_.get_allocation());
+  if (inherits_allocation_) {
+    inherits_allocation_ = false;
     ++lease_version_;
   }
 }
 
-// A site that takes no leases gets no news that could confirm an alert, so it reports each start once.
+// A site that takes no leases gets no downstream state that could confirm an alert, so it reports each start
+// once.
 inline void MeshNode::raise_alert(Instant now) {
   if (!takes_leases_ && !is_root_ && !is_periodic_ && now >= alert_end_) {
     report_timer_.expedite(now, kReportGap);
   }
-  alert_end_ = now + (is_root_ ? kRootAlertHoldTime : kMaxNewsAge);
+  alert_end_ = now + (is_root_ ? kRootAlertHoldTime : kMaxDownstreamStateAge);
 }
 
 // A few sites mistake backwater or their own draining for rain, so a storm needs a quorum.
@@ -152,7 +154,7 @@ void MeshNode::watch_weather(Instant now) {
   if (count_storm_sites(now) >= config_.mesh.storm_quorum) {
     storm_end_ = now + kStormHoldTime;
   }
-  const Urgency alert_urgency = now < alert_end_ ? Urgency::kDraining : Urgency::kCalm;
+  const Urgency alert_urgency = now < alert_end_ ? Urgency::kDraining : Urgency::kDryWeather;
   city_urgency_ = now < storm_end_ ? Urgency::kStorm : alert_urgency;
 }
 
@@ -165,11 +167,13 @@ inline uint8_t MeshNode::count_storm_sites(Instant now) const {
 }
 
 inline void MeshNode::update_urgency(Instant now) {
-  const Urgency urgency = std::max(city_urgency_, now < alert_end_ ? Urgency::kDraining : Urgency::kCalm);
+  const Urgency urgency =
+      std::max(city_urgency_, now < alert_end_ ? Urgency::kDraining : Urgency::kDryWeather);
   if (urgency != urgency_) [[unlikely]] {
     urgency_ = urgency;
-    const SendIntervals& intervals = urgency == Urgency::kStorm ? config_.mesh.storm : config_.mesh.calm;
-    news_timer_.set_intervals(intervals.news);
+    const SendIntervals& intervals =
+        urgency == Urgency::kStorm ? config_.mesh.storm : config_.mesh.dry_weather;
+    downstream_state_timer_.set_intervals(intervals.downstream_state);
     report_interval_ = intervals.report;
   }
 }
@@ -179,15 +183,15 @@ inline uint32_t MeshNode::get_demand_mlps(Instant now) const {
                    : publication_.demand_mlps;
 }
 
-// A report goes out early when it would change the parent's decisions. In calm weather a site that is
+// A report goes out early when it would change the parent's decisions. In dry weather a site that is
 // content with its share says nothing, since that is what the parent assumes of a silent branch.
 void MeshNode::schedule_report(Instant now) {
   if (!takes_leases_ || is_periodic_ || sampled_at_ == kDistantPast) {
     return;
   }
-  const uint32_t share_mlps = holder_.get_holding().share_mlps;
+  const uint32_t share_mlps = holder_.get_allocation().share_mlps;
   const uint32_t demand_mlps = get_demand_mlps(now);
-  if (urgency_ == Urgency::kCalm && demand_mlps <= share_mlps && !is_acknowledgement_requested_) {
+  if (urgency_ == Urgency::kDryWeather && demand_mlps <= share_mlps && !is_acknowledgement_requested_) {
     return;
   }
   const bool raises_alert = urgency_ > city_urgency_;
@@ -196,7 +200,7 @@ void MeshNode::schedule_report(Instant now) {
       differs_by_more_than(demand_mlps, reported_demand_mlps_, demand_tolerance_mlps) &&
       (is_acknowledgement_requested_ || demand_mlps > holder_.get_allowance_mlps(now));
   const bool has_released =
-      is_acknowledgement_requested_ && holder_.get_holding().get_flow_at(now) < reported_ceiling_mlps_;
+      is_acknowledgement_requested_ && holder_.get_allocation().get_flow_at(now) < reported_ceiling_mlps_;
   const bool is_early = raises_alert || has_new_demand || has_released;
   report_timer_.expedite(now, is_early ? kReportGap : Duration(report_interval_));
 }
@@ -204,32 +208,34 @@ void MeshNode::schedule_report(Instant now) {
 void MeshNode::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
                             Duration waited) {
   const std::optional<ControlFrameReader> frame = ControlFrameReader::parse(payload);
-  if (!frame || !is_active_ || waited >= kMaxNewsAge || neighbour_index >= kMaxNeighbours) {
+  if (!frame || !is_active_ || waited >= kMaxDownstreamStateAge || neighbour_index >= kMaxNeighbours) {
     return;
   }
   if (neighbour_index != parent_index_) {
     if (frame->has_report()) {
       handle_report(now, now - waited, neighbour_index, *frame);
     }
-  } else if (frame->has_news() && takes_leases_) {
-    handle_news(now, now - waited, *frame);
+  } else if (frame->has_downstream_state() && takes_leases_) {
+    handle_downstream_state(now, now - waited, *frame);
   }
 }
 
-inline void MeshNode::handle_news(Instant now, Instant built_at, const ControlFrameReader& frame) {
-  const FrameNews news = frame.read_news();
+inline void MeshNode::handle_downstream_state(Instant now, Instant built_at,
+                                              const ControlFrameReader& frame) {
+  const FrameDownstreamState downstream_state = frame.read_downstream_state();
   if (const std::optional<FrameGrant> grant = frame.find_grant(site_); grant && uses_leases_) {
-    handle_grant(now, frame.read_header(), *grant, {decode_age(news.lease_age_ms, built_at), news.lease_tag});
+    handle_grant(now, frame.read_header(), *grant,
+                 {decode_age(downstream_state.lease_age_ms, built_at), downstream_state.lease_tag});
   }
-  const std::optional<SampleTag> previous_inlet_tag = news_.get_inlet_tag();
-  if (!news_.accept(now, built_at, frame)) {
+  const std::optional<SampleTag> previous_inlet_tag = downstream_state_.get_inlet_tag();
+  if (!downstream_state_.accept(now, built_at, frame)) {
     return;
   }
-  city_urgency_ = news.urgency;
-  is_acknowledgement_requested_ = news.requests_acknowledgement;
+  city_urgency_ = downstream_state.urgency;
+  is_acknowledgement_requested_ = downstream_state.requests_acknowledgement;
   update_urgency(now);
-  if (sends_news_ && !is_periodic_ && news_.get_inlet_tag() != previous_inlet_tag) {
-    news_timer_.start_wave(now);
+  if (sends_downstream_state_ && !is_periodic_ && downstream_state_.get_inlet_tag() != previous_inlet_tag) {
+    downstream_state_timer_.start_wave(now);
   }
 }
 
@@ -238,9 +244,9 @@ inline void MeshNode::handle_grant(Instant now, FrameHeader header, FrameGrant g
     report_timer_.expedite(now, kReportGap);
     return;
   }
-  const FlowSchedule before = holder_.get_holding();
+  const FlowSchedule before = holder_.get_allocation();
   holder_.accept_grant(now, header, grant.flow_mlps, origin);
-  note_change(before, holder_.get_holding());
+  note_change(before, holder_.get_allocation());
 }
 
 inline void MeshNode::handle_report(Instant now, Instant built_at, uint8_t neighbour_index,
@@ -258,18 +264,19 @@ inline void MeshNode::handle_report(Instant now, Instant built_at, uint8_t neigh
   }
   if (report.has_alert) {
     raise_alert(now);
-    if (urgency_ == Urgency::kCalm) {
+    if (urgency_ == Urgency::kDryWeather) {
       update_urgency(now);
       schedule_report(now);
     }
   }
 }
 
-// A site that sends news puts it in every frame, and a report that is nearly due shares the frame.
+// A site that sends downstream state puts it in every frame, and a report that is nearly due shares the
+// frame.
 size_t MeshNode::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
   ControlFrameWriter writer(payload, {static_cast<uint16_t>(++sequence_), epoch_});
   update_urgency(now);
-  if (sends_news_ && uses_leases_ && !inherits_offer_ && next_grant_index_ == 0) {
+  if (sends_downstream_state_ && uses_leases_ && !inherits_offer_ && next_grant_index_ == 0) {
     issue_grants(now);
   }
   if (is_relay_) {
@@ -278,8 +285,8 @@ size_t MeshNode::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> pa
   if (report_timer_.get_due() <= now + std::min(kSamplePeriod, Duration(report_interval_ / 2))) {
     write_report(now, writer);
   }
-  if (sends_news_) {
-    write_news(now, writer);
+  if (sends_downstream_state_) {
+    write_downstream_state(now, writer);
   }
   return writer.finish();
 }
@@ -299,10 +306,10 @@ inline void MeshNode::issue_grants(Instant now) {
   const FlowSchedule offer_before = grantor_.get_offer();
   grantor_.issue_grants(now, sequence_, offer_mlps, origin.sampled_at);
   note_change(offer_before, grantor_.get_offer());
-  if (is_relay_ && !holder_.is_standing()) {
-    const FlowSchedule holding_before = holder_.get_holding();
+  if (is_relay_ && !holder_.is_default()) {
+    const FlowSchedule allocation_before = holder_.get_allocation();
     holder_.release_unused(now, grantor_.get_offer());
-    note_change(holding_before, holder_.get_holding());
+    note_change(allocation_before, holder_.get_allocation());
   }
 }
 
@@ -314,7 +321,7 @@ inline void MeshNode::write_report(Instant now, ControlFrameWriter& writer) {
   FrameReport report{.age_ms = uses_leases_ ? encode_age(totals.oldest, now) : kUnknownAge,
                      .has_alert = now < alert_end_,
                      .storm_site_count = count_storm_sites(now),
-                     .has_acknowledgement = holder_.has_lease(now) && !inherits_holding_,
+                     .has_acknowledgement = holder_.has_lease(now) && !inherits_allocation_,
                      .demand_mlps = get_demand_mlps(now),
                      .sums = totals.sums};
   if (report.has_acknowledgement) {
@@ -322,17 +329,17 @@ inline void MeshNode::write_report(Instant now, ControlFrameWriter& writer) {
   }
   writer.write_report(report);
   reported_demand_mlps_ = report.demand_mlps;
-  reported_ceiling_mlps_ = holder_.get_holding().get_flow_at(now);
+  reported_ceiling_mlps_ = holder_.get_allocation().get_flow_at(now);
   report_timer_.stop(now);
-  if (takes_leases_ && !is_periodic_ && urgency_ != Urgency::kCalm) {
+  if (takes_leases_ && !is_periodic_ && urgency_ != Urgency::kDryWeather) {
     report_timer_.expedite(now, report_interval_);
   }
 }
 
-inline void MeshNode::write_news(Instant now, ControlFrameWriter& writer) {
+inline void MeshNode::write_downstream_state(Instant now, ControlFrameWriter& writer) {
   const bool has_grants = is_fresh(grant_origin_.sampled_at, now);
-  writer.write_news(
-      news_.make_outgoing(now, role_, {sampled_at_, publication_.tag}, publication_.pressure),
+  writer.write_downstream_state(
+      downstream_state_.make_outgoing(now, role_, {sampled_at_, publication_.tag}, publication_.pressure),
       {.lease_age_ms = encode_age(grant_origin_.sampled_at, now),
        .lease_tag = grant_origin_.tag,
        .urgency = city_urgency_,
@@ -344,11 +351,11 @@ inline void MeshNode::write_news(Instant now, ControlFrameWriter& writer) {
     writer.write_grant({branch.account.get_granted_mlps(), branch.site, branch.report_header.epoch});
   }
   next_grant_index_ = remaining.size() > kMaxFrameGrants ? next_grant_index_ + kMaxFrameGrants : 0;
-  news_timer_.restart(now);
+  downstream_state_timer_.restart(now);
   if (next_grant_index_ != 0) {
-    news_timer_.expedite(now);
+    downstream_state_timer_.expedite(now);
   } else if (is_periodic_) {
-    news_timer_.stop();
+    downstream_state_timer_.stop();
   }
 }
 

@@ -4,8 +4,8 @@
 // Fault model: frames may be lost, duplicated, reordered or delayed for any time; sites may pause or
 // reboot; clocks drift. Frames are authentic, and `waited` is never less than the truth.
 //
-// Nothing is queued. Each figure has one slot that newer news overwrites, and a frame is built from
-// the slots when the radio asks for it.
+// Nothing is queued. Each field has one slot that newer downstream state overwrites, and a frame is built
+// from the slots when the radio asks for it.
 #pragma once
 
 #include <algorithm>
@@ -15,7 +15,7 @@
 
 #include "controller/arena.h"
 #include "controller/exchange.h"
-#include "controller/mesh/downstream_news.h"
+#include "controller/mesh/downstream_state.h"
 #include "controller/mesh/flow_schedule.h"
 #include "controller/mesh/grantor.h"
 #include "controller/mesh/lease_holder.h"
@@ -36,34 +36,36 @@ class MeshNode {
   bool is_idle() const { return is_idle_; }
 
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);
-  Instant get_next_transmit_time() const { return std::min(news_timer_.get_due(), report_timer_.get_due()); }
+  Instant get_next_transmit_time() const {
+    return std::min(downstream_state_timer_.get_due(), report_timer_.get_due());
+  }
   // Requires `now` to have reached get_next_transmit_time.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
 
   LeaseSnapshot get_leases() const {
-    return {holder_.get_holding(), grantor_.get_offer(), inherits_holding_, inherits_offer_};
+    return {holder_.get_allocation(), grantor_.get_offer(), inherits_allocation_, inherits_offer_};
   }
   uint32_t get_lease_version() const { return lease_version_; }
   std::optional<SampleTag> get_inlet_tag() const {
     const bool is_inlet = is_root_ && role_ == SiteRole::kInlet && sampled_at_ != kDistantPast;
-    return is_inlet ? publication_.tag : news_.get_inlet_tag();
+    return is_inlet ? publication_.tag : downstream_state_.get_inlet_tag();
   }
 
  private:
   void finish_recovery();
-  void release_unused_holding(Instant now);
+  void release_unused_allocation(Instant now);
   void raise_alert(Instant now);
   void watch_weather(Instant now);
   void update_urgency(Instant now);
   uint32_t get_demand_mlps(Instant now) const;
   uint8_t count_storm_sites(Instant now) const;
   void schedule_report(Instant now);
-  void handle_news(Instant now, Instant built_at, const ControlFrameReader& frame);
+  void handle_downstream_state(Instant now, Instant built_at, const ControlFrameReader& frame);
   void handle_grant(Instant now, FrameHeader header, FrameGrant grant, Origin origin);
   void handle_report(Instant now, Instant built_at, uint8_t neighbour_index, const ControlFrameReader& frame);
   void issue_grants(Instant now);
   void write_report(Instant now, ControlFrameWriter& writer);
-  void write_news(Instant now, ControlFrameWriter& writer);
+  void write_downstream_state(Instant now, ControlFrameWriter& writer);
   void note_change(const FlowSchedule& before, const FlowSchedule& after) {
     lease_version_ += before != after;
   }
@@ -74,8 +76,8 @@ class MeshNode {
   bool is_root_;
   bool is_relay_;
   bool takes_leases_;
-  bool sends_news_;   // A branch of it takes leases.
-  bool uses_leases_;  // As holder and grantor; a shadow site with actuators only passes news on.
+  bool sends_downstream_state_;  // A branch of it takes leases.
+  bool uses_leases_;  // As holder and grantor; a shadow site with actuators only passes downstream state on.
   SiteRole role_;
   uint8_t parent_index_;
   uint8_t epoch_;
@@ -83,11 +85,11 @@ class MeshNode {
   ShortDuration report_interval_;
 
   bool is_idle_;
-  bool inherits_holding_;
+  bool inherits_allocation_;
   bool inherits_offer_;
   bool is_acknowledgement_requested_ = false;
-  Urgency city_urgency_ = Urgency::kCalm;  // As the root has declared it.
-  Urgency urgency_ = Urgency::kCalm;       // The same, but above kCalm during an alert.
+  Urgency city_urgency_ = Urgency::kDryWeather;  // As the root has declared it.
+  Urgency urgency_ = Urgency::kDryWeather;       // The same, but above kDryWeather during an alert.
   uint8_t next_grant_index_ = 0;
   uint32_t lease_version_ = 0;
   uint32_t sequence_ = 0;  // Of the last frame built.
@@ -95,10 +97,10 @@ class MeshNode {
   uint32_t reported_demand_mlps_ = 0;
   uint32_t reported_ceiling_mlps_ = 0;
 
-  NewsTimer news_timer_;
+  DownstreamStateTimer downstream_state_timer_;
   ReportTimer report_timer_;
   Instant alert_end_ = kDistantPast;  // Of the last alert from this site or upstream.
-  DownstreamNews news_;
+  DownstreamState downstream_state_;
   LeaseHolder holder_;
   Instant sampled_at_ = kDistantPast;
   Publication publication_;

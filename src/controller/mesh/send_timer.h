@@ -9,14 +9,15 @@
 
 namespace stormmesh {
 
-// Each sample of the plant inlet starts a wave of news. A site forwards a wave when it arrives, and
-// repeats it at intervals that double, since every repeat makes it likelier that the children have it.
-class NewsTimer {
+// Each sample of the plant inlet starts a wave of downstream state. A site forwards a wave when it arrives,
+// and repeats it at intervals that double, since every repeat makes it likelier that the children have it.
+class DownstreamStateTimer {
  public:
-  explicit NewsTimer(NewsIntervals intervals) : intervals_(intervals), repeat_(intervals.first_repeat) {}
+  explicit DownstreamStateTimer(DownstreamStateIntervals intervals)
+      : intervals_(intervals), repeat_(intervals.first_repeat) {}
 
   Instant get_due() const { return due_; }
-  void set_intervals(NewsIntervals intervals) { intervals_ = intervals; }
+  void set_intervals(DownstreamStateIntervals intervals) { intervals_ = intervals; }
 
   void start_wave(Instant now) {
     has_new_wave_ = true;
@@ -24,7 +25,7 @@ class NewsTimer {
   }
   void expedite(Instant due) { due_ = std::min(due_, due); }
 
-  // After each frame with news.
+  // After each frame with downstream state.
   void restart(Instant now) {
     forwarded_at_ = has_new_wave_ ? now : forwarded_at_;
     repeat_ = has_new_wave_ ? intervals_.first_repeat : std::min(2 * repeat_, intervals_.max_repeat);
@@ -36,7 +37,7 @@ class NewsTimer {
  private:
   Instant due_ = Instant::max();
   Instant forwarded_at_ = kDistantPast;
-  NewsIntervals intervals_;
+  DownstreamStateIntervals intervals_;
   ShortDuration repeat_;
   bool has_new_wave_ = false;
 };

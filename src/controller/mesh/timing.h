@@ -1,8 +1,8 @@
-// The periods of news and leases, and the conversions between a site's clock and ages on the air.
+// The periods of downstream state and leases, and the conversions between a site's clock and ages on the air.
 //
 // Clocks are not synchronised, and each may run fast or slow by up to 1,000 ppm, 25 times what a
 // crystal does. Every conversion errs to the safe side: a sample looks older than it is, a loan ends
-// sooner at its holder than at its grantor, and a promise ends sooner at the grantor.
+// sooner at its holder than at its grantor, and a waiver ends sooner at the grantor.
 #pragma once
 
 #include <algorithm>
@@ -12,17 +12,19 @@
 
 namespace stormmesh {
 
-// Stands for "never" with room for arithmetic on either side.
+// Stands for "never" with space for arithmetic on either side.
 inline constexpr Instant kDistantPast{Duration::min() / 4};
 
-// A figure is dropped 2 s before P1 requires it, so that a command based on it has time to be
+// A field is dropped 2 s before P1 requires it, so that a command based on it has time to be
 // logged and to reach its actuator.
-inline constexpr Duration kUsableNewsAge = kMaxNewsAge - Duration(2'000);
+inline constexpr Duration kUsableDownstreamStateAge = kMaxDownstreamStateAge - Duration(2'000);
 
 // The most by which two clocks disagree about `period`, rounding to milliseconds included.
 constexpr Duration get_drift_margin(Duration period) { return Duration((period.count() * 17 >> 13) + 2); }
 
-constexpr bool is_fresh(Instant sampled_at, Instant now) { return now < sampled_at + kUsableNewsAge; }
+constexpr bool is_fresh(Instant sampled_at, Instant now) {
+  return now < sampled_at + kUsableDownstreamStateAge;
+}
 
 constexpr FrameAge encode_age(Instant sampled_at, Instant now) {
   const Duration age = std::clamp(now - sampled_at, Duration(0), Duration(kSaturatedAge));
@@ -40,14 +42,14 @@ struct LeasePeriods {
   // The grant's lifetime, one decision cycle, and the time for equipment to come back to the share.
   ShortDuration loan;
   // How long a grant below the share binds its holder.
-  ShortDuration promise;
+  ShortDuration waiver;
 
   constexpr explicit LeasePeriods(Duration settling_time)
-      : loan(kMaxNewsAge + kActionPeriod + settling_time),
-        promise(std::max(Duration(360'000), Duration(240'000) + settling_time)) {}
+      : loan(kMaxDownstreamStateAge + kActionPeriod + settling_time),
+        waiver(std::max(Duration(360'000), Duration(240'000) + settling_time)) {}
 };
 
-// The sample behind a figure or a lease.
+// The sample behind a field or a lease.
 struct Origin {
   Instant sampled_at = kDistantPast;
   SampleTag tag = 0;
@@ -59,11 +61,11 @@ constexpr bool is_newer(FrameHeader header, FrameHeader other) {
 }
 
 // Rejects a frame that is older than one already taken from the same boot of its sender. Frames that
-// waited for kMaxNewsAge are discarded beforehand, so after that long any number is new.
+// waited for kMaxDownstreamStateAge are discarded beforehand, so after that long any number is new.
 class SequenceFilter {
  public:
   bool accept(Instant now, FrameHeader header) {
-    if (!is_newer(header, accepted_) && now < accepted_at_ + 2 * kMaxNewsAge) {
+    if (!is_newer(header, accepted_) && now < accepted_at_ + 2 * kMaxDownstreamStateAge) {
       return false;
     }
     accepted_at_ = now;

@@ -11,7 +11,7 @@ namespace {
 constexpr float kShadowDeadband = 0.05F;
 
 // Whether `command` only puts the present setting under the law's authority. The law plans an actuator from
-// the decision after it has become available, and until then its setting may exceed the holding (P4).
+// the decision after it has become available, and until then its setting may exceed the allocation (P4).
 bool is_adoption(const Command& command, const ActuatorReading& reading) {
   return command.kind == CommandKind::kSet && command.value == reading.target &&
          command.reason < Reason::kSafety;
@@ -79,7 +79,7 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
       continue;
     }
     const std::optional<Command> command =
-        guard_.vet_request(index, request, basis.sample, basis.sample_age, basis.is_plausible);
+        guard_.validate_request(index, request, basis.sample, basis.sample_age, basis.is_plausible);
     const bool has_returned = ((unavailable_ & ~status.unavailable) >> index & 1U) != 0;
     if (command && has_returned && is_adoption(*command, reading)) {
       guard_.forget_last_command(index);
@@ -106,13 +106,14 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
                   .reason = proposal.reason};
   if (proposal.reason == Reason::kMesh) {
     const Duration validity = std::min(basis.view.valid_until - basis.sampled_at, kActionPeriod);
-    request.valid_until_ms = basis.view.has_news ? basis.sample.time_ms + validity.count() : kNeverMs;
-    request.news_tag = basis.view.news_tag;
+    request.valid_until_ms =
+        basis.view.has_downstream_state ? basis.sample.time_ms + validity.count() : kNeverMs;
+    request.downstream_state_tag = basis.view.downstream_state_tag;
   }
-  if (!uplink_.has_standing_orders()) {
+  if (!uplink_.has_active_orders()) {
     return request;
   }
-  const StandingOrder& order = uplink_.get_standing_order(index);
+  const ActiveOrder& order = uplink_.get_active_order(index);
   if (order.action != OrderAction::kOverride) {
     request.latch_order_id = order.id;
     request.is_lockout_ordered = order.action == OrderAction::kLockout;

@@ -41,7 +41,7 @@ class CommandIssuer {
   // or an alarm is raised.
   bool observe(const Sample& sample, AlarmLog& alarms);
 
-  // Passes the proposal and the standing orders through the guard, and appends a record for each
+  // Passes the proposal and the active orders through the guard, and appends a record for each
   // resulting command.
   ActuatorStatus prepare_commands(const Proposal& proposal, const DecisionBasis& basis);
 

@@ -19,9 +19,9 @@ bool is_latch_change_due(const Request& request, const ActuatorReading& reading)
 
 }  // namespace
 
-std::optional<Command> Guard::vet_request(uint8_t actuator_index, const Request& request,
-                                          const Sample& sample, Duration sample_age,
-                                          bool is_sample_plausible) {
+std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Request& request,
+                                               const Sample& sample, Duration sample_age,
+                                               bool is_sample_plausible) {
   const ActuatorReading& reading = sample.actuators[actuator_index];
   if (sample_age >= kActionPeriod || sample.time_ms - reading.last_change_ms < kActionPeriod.count()) {
     return std::nullopt;
@@ -61,7 +61,7 @@ std::optional<Command> Guard::vet_request(uint8_t actuator_index, const Request&
   }
   command.value = decision->setting;
   command.reason = decision->reason;
-  command.news_tag = request.news_tag;
+  command.downstream_state_tag = request.downstream_state_tag;
   last_reason = decision->reason;
   return command;
 }

@@ -18,8 +18,8 @@ namespace stormmesh {
 struct Request {
   float setting = 0;
   Reason reason = Reason::kLocal;
-  SampleTag news_tag = 0;
-  // On the I/O clock: when the news, the lease or the override behind `setting` ends.
+  SampleTag downstream_state_tag = 0;
+  // On the I/O clock: when the downstream state, the lease or the override behind `setting` ends.
   int64_t valid_until_ms = INT64_MAX;
   // The newest order to lock out or to release the actuator; an id of 0 means none.
   uint32_t latch_order_id = 0;
@@ -43,13 +43,14 @@ class Guard {
 
   // Returns the command that serves `request` as far as the limits allow, without its key, or
   // nothing if the actuator must stay as it is. `sample_age` is the time since `sample` was taken.
-  std::optional<Command> vet_request(uint8_t actuator_index, const Request& request, const Sample& sample,
-                                     Duration sample_age, bool is_sample_plausible);
+  std::optional<Command> validate_request(uint8_t actuator_index, const Request& request,
+                                          const Sample& sample, Duration sample_age,
+                                          bool is_sample_plausible);
 
   // Valid while every actuator is driven, keeps the target that it has in `sample` and has no order.
   SteadyRange find_steady_range(const Sample& sample) const;
 
-  // The last command that vet_request returned was not applied, so it may have to be repeated.
+  // The last command that validate_request returned was not applied, so it may have to be repeated.
   void forget_last_command(uint8_t actuator_index) { actuators_[actuator_index].last_reason.reset(); }
 
  private:

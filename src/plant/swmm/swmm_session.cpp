@@ -87,7 +87,7 @@ struct Session::Library {
   double (*get_value)(int, int) = load<double(int, int)>("swmm_getValue");
   void (*set_value)(int, int, double) = load<void(int, int, double)>("swmm_setValue");
   // swmm5.h has no conduit volume, and no continuity error before the run has ended. These two
-  // functions of massbal.c compute the figures of SWMM's own report. The second also distorts the report's
+  // functions of massbal.c compute the metrics of SWMM's own report. The second also distorts the report's
   // continuity errors by node, which nothing reads.
   double (*get_storage_ft3)(char) = load<double(char)>("massbal_getStorage");
   double (*get_flow_error_percent)() = load<double()>("massbal_getFlowError");

@@ -1,4 +1,4 @@
-// Reduces the summaries of runs to the figures of a comparison.
+// Reduces the summaries of runs to the metrics of a comparison.
 #pragma once
 
 #include <filesystem>
@@ -21,7 +21,7 @@ struct StormResults {
   std::string name;
   std::string scenario;
   std::vector<PolicyRuns> policies;  // `passive` first; the same in every storm.
-  nlohmann::json bounds;             // bound_m3, loose_bound_m3 and room_m3, or null if unknown.
+  nlohmann::json bounds;             // bound_m3, loose_bound_m3 and free_volume_m3, or null if unknown.
 };
 
 // The members "storms" and "total" of comparison.json.

@@ -1,4 +1,4 @@
-// The radio links from the sites of one district, and those sites' receivers.
+// The radio links from the sites of one partition, and those sites' receivers.
 #pragma once
 
 #include <array>
@@ -14,7 +14,7 @@
 
 namespace stormmesh {
 
-// The frames from one district to another. In each step one queue is written while the other is read.
+// The frames from one partition to another. In each step one queue is written while the other is read.
 struct Border {
   struct Entry {
     FrameView frame;
@@ -27,21 +27,21 @@ struct Border {
   std::array<Queue, 2> queues;
 };
 
-// By the sending and the listening district.
+// By the sending and the listening partition.
 using Borders = std::map<std::pair<size_t, size_t>, Border>;
 
-class DistrictRadio {
+class PartitionRadio {
  public:
   // The references outlive this object. `wake_times_ms` is by site, and falls to each arrival.
-  DistrictRadio(const SweepPlan& plan, size_t district, Borders& borders, FrameStore& store,
-                std::span<int64_t> wake_times_ms, std::pmr::memory_resource* tables);
+  PartitionRadio(const SweepPlan& plan, size_t partition, Borders& borders, FrameStore& store,
+                 std::span<int64_t> wake_times_ms, std::pmr::memory_resource* tables);
 
   // Call once for each site, in order. Its links go into `memory`, beside the rest of its state.
   SiteReceiver& add_site(SiteIndex site, Arena& memory);
-  // Whether the site has a neighbour in another district.
+  // Whether the site has a neighbour in another partition.
   bool is_at_border(size_t index) const { return senders_[index].is_at_border; }
 
-  // All districts take steps together. This receives what the others sent in the previous step.
+  // All partitions take steps together. This receives what the others sent in the previous step.
   void start_step();
 
   void broadcast(size_t index, const FrameView& frame) {
@@ -63,7 +63,7 @@ class DistrictRadio {
 
   struct Listener {
     [[no_unique_address]] IncomingLink link;
-    uint16_t index;         // Within its district.
+    uint16_t index;         // Within its partition.
     uint16_t border_index;  // Into `outgoing_borders_`.
   };
   struct Sender {
@@ -73,7 +73,7 @@ class DistrictRadio {
     bool is_at_border = false;
   };
 
-  uint16_t find_border_index(size_t other_district);
+  uint16_t find_border_index(size_t other_partition);
   void broadcast_with_faults(size_t index, const FrameView& frame);
 
   void send(Listener& listener, const FrameView& frame) {
@@ -86,7 +86,7 @@ class DistrictRadio {
     }
   }
   void receive(size_t index, const FrameView& frame, uint8_t neighbour_index) {
-    receivers_[index].hear(frame, neighbour_index, store_);
+    receivers_[index].receive(frame, neighbour_index, store_);
     if (neighbour_index != kNoNeighbour) {
       wake_times_ms_[index] = std::min(wake_times_ms_[index], frame.arrival_ms);
     }
@@ -101,7 +101,7 @@ class DistrictRadio {
   std::vector<Border*> incoming_borders_;
   std::vector<std::vector<FaultyLink>> faulty_links_;  // By sender, and empty unless it `has_faults`.
   const SweepPlan& plan_;
-  size_t district_;
+  size_t partition_;
   Borders& borders_;
 };
 

@@ -1,4 +1,4 @@
-#include "analysis/comparison_figures.h"
+#include "analysis/comparison_metrics.h"
 
 #include <algorithm>
 #include <map>
@@ -14,41 +14,41 @@ using Json = nlohmann::ordered_json;
 constexpr double kM3PerMl = 1e-6;
 
 // A volume or count is averaged over seeds and summed over storms. A limit takes the worst of both.
-enum class FigureKind : uint8_t { kAmount, kLimit };
+enum class FieldKind : uint8_t { kAmount, kLimit };
 
-struct Figure {
+struct Metric {
   const char* name;
-  FigureKind kind;
-  const char* pointer;  // Into summary.json; null for a figure that measure_run() derives.
+  FieldKind kind;
+  const char* pointer;  // Into summary.json; null for a metric that measure_run() derives.
   double scale = 1;
 };
 
-constexpr Figure kFigures[] = {
-    {"spill_m3", FigureKind::kAmount, nullptr},
-    {"river_m3", FigureKind::kAmount, "/water/river_spill_ml", kM3PerMl},
-    {"flood_m3", FigureKind::kAmount, "/water/flood_ml", kM3PerMl},
-    {"residual_m3", FigureKind::kAmount, nullptr},
-    {"added_flood_m3", FigureKind::kAmount, nullptr},
-    {"inflow_m3", FigureKind::kAmount, "/water/inflow_ml", kM3PerMl},
-    {"treated_m3", FigureKind::kAmount, "/water/treated_ml", kM3PerMl},
-    {"dry_weather_overflow_m3", FigureKind::kAmount, "/control/dry_weather_overflow_ml", kM3PerMl},
-    {"drain_down_h", FigureKind::kLimit, "/control/drain_down_s", 1.0 / 3600},
-    {"max_pump_starts_per_hour", FigureKind::kLimit, "/control/max_pump_starts_per_hour"},
-    {"max_gate_reversals_per_hour", FigureKind::kLimit, "/control/max_gate_reversals_per_hour"},
-    {"max_gate_duty_fraction", FigureKind::kLimit, "/control/max_gate_duty_fraction"},
-    {"hardware_trip_count", FigureKind::kAmount, "/control/hardware_trip_count"},
-    {"over_limit_site_s", FigureKind::kAmount, "/control/over_limit_site_s"},
-    {"idle_treatment_while_holding_m3", FigureKind::kAmount, "/control/idle_treatment_while_holding_ml",
+constexpr Metric kMetrics[] = {
+    {"spill_m3", FieldKind::kAmount, nullptr},
+    {"river_m3", FieldKind::kAmount, "/water/river_spill_ml", kM3PerMl},
+    {"flood_m3", FieldKind::kAmount, "/water/flood_ml", kM3PerMl},
+    {"residual_m3", FieldKind::kAmount, nullptr},
+    {"added_flood_m3", FieldKind::kAmount, nullptr},
+    {"inflow_m3", FieldKind::kAmount, "/water/inflow_ml", kM3PerMl},
+    {"treated_m3", FieldKind::kAmount, "/water/treated_ml", kM3PerMl},
+    {"dry_weather_overflow_m3", FieldKind::kAmount, "/control/dry_weather_overflow_ml", kM3PerMl},
+    {"drain_down_h", FieldKind::kLimit, "/control/drain_down_s", 1.0 / 3600},
+    {"max_pump_starts_per_hour", FieldKind::kLimit, "/control/max_pump_starts_per_hour"},
+    {"max_gate_reversals_per_hour", FieldKind::kLimit, "/control/max_gate_reversals_per_hour"},
+    {"max_gate_duty_fraction", FieldKind::kLimit, "/control/max_gate_duty_fraction"},
+    {"hardware_trip_count", FieldKind::kAmount, "/control/hardware_trip_count"},
+    {"over_limit_site_s", FieldKind::kAmount, "/control/over_limit_site_s"},
+    {"idle_treatment_while_holding_m3", FieldKind::kAmount, "/control/idle_treatment_while_holding_ml",
      kM3PerMl},
-    {"idle_treatment_otherwise_m3", FigureKind::kAmount, "/control/idle_treatment_otherwise_ml", kM3PerMl},
-    {"unused_room_m3", FigureKind::kAmount, nullptr},
-    {"stranded_m3", FigureKind::kAmount, "/control/stranded_m3"},
-    {"wet_decision_count", FigureKind::kAmount, "/control/wet_decision_count"},
-    {"wet_fallback_decision_count", FigureKind::kAmount, "/control/wet_fallback_decision_count"},
-    {"news_age_p99_s", FigureKind::kLimit, "/radio/news_age_p99_s"},
-    {"peak_airtime_fraction", FigureKind::kLimit, "/radio/peak_airtime_fraction"},
-    {"continuity_error_percent", FigureKind::kLimit, nullptr},
-    {"violation_count", FigureKind::kLimit, nullptr},
+    {"idle_treatment_otherwise_m3", FieldKind::kAmount, "/control/idle_treatment_otherwise_ml", kM3PerMl},
+    {"unused_room_m3", FieldKind::kAmount, nullptr},
+    {"stranded_m3", FieldKind::kAmount, "/control/stranded_m3"},
+    {"wet_decision_count", FieldKind::kAmount, "/control/wet_decision_count"},
+    {"wet_fallback_decision_count", FieldKind::kAmount, "/control/wet_fallback_decision_count"},
+    {"news_age_p99_s", FieldKind::kLimit, "/radio/news_age_p99_s"},
+    {"peak_airtime_fraction", FieldKind::kLimit, "/radio/peak_airtime_fraction"},
+    {"continuity_error_percent", FieldKind::kLimit, nullptr},
+    {"violation_count", FieldKind::kLimit, nullptr},
 };
 
 double get_value(const nlohmann::json& summary, const char* pointer) {
@@ -60,15 +60,15 @@ Json measure_run(const nlohmann::json& summary, const nlohmann::json& passive, c
     return std::max(0.0, get_value(summary, pointer) - get_value(passive, pointer)) * kM3PerMl;
   };
   Json run;
-  for (const Figure& figure : kFigures) {
-    run[figure.name] = figure.pointer == nullptr ? 0 : get_value(summary, figure.pointer) * figure.scale;
+  for (const Metric& metric : kMetrics) {
+    run[metric.name] = metric.pointer == nullptr ? 0 : get_value(summary, metric.pointer) * metric.scale;
   }
   const double overflow_m3 = run["river_m3"].get<double>() + run["flood_m3"].get<double>();
   run["residual_m3"] = compute_excess_m3("/water/final_storage_ml");
   run["spill_m3"] = overflow_m3 + run["residual_m3"].get<double>();
   run["added_flood_m3"] = compute_excess_m3("/water/flood_ml");
   if (!bounds.is_null()) {
-    // Room beyond the volume that spilled could not have saved any more.
+    // Free volume beyond the volume that spilled could not have saved any more.
     const double peak_storage_m3 = get_value(summary, "/control/peak_storage_ml") * kM3PerMl;
     run["unused_room_m3"] = std::clamp(bounds["room_m3"].get<double>() - peak_storage_m3, 0.0, overflow_m3);
   }
@@ -88,15 +88,15 @@ Json measure_run(const nlohmann::json& summary, const nlohmann::json& passive, c
 }
 
 // `weight` multiplies the amounts of each part.
-Json combine_figures(const std::vector<Json>& parts, double weight) {
+Json combine_metrics(const std::vector<Json>& parts, double weight) {
   Json whole;
-  for (const Figure& figure : kFigures) {
+  for (const Metric& metric : kMetrics) {
     double value = 0;
     for (const Json& part : parts) {
-      const double part_value = part[figure.name];
-      value = figure.kind == FigureKind::kLimit ? std::max(value, part_value) : value + weight * part_value;
+      const double part_value = part[metric.name];
+      value = metric.kind == FieldKind::kLimit ? std::max(value, part_value) : value + weight * part_value;
     }
-    whole[figure.name] = value;
+    whole[metric.name] = value;
   }
   std::map<std::string, double> outfalls_m3;
   for (const Json& part : parts) {
@@ -117,21 +117,21 @@ Json combine_seeds(const PolicyRuns& runs, const StormResults& storm) {
         measure_run(runs.summaries[index], passive[std::min(index, passive.size() - 1)], storm.bounds));
     spills_m3.push_back(parts.back()["spill_m3"]);
   }
-  Json figures = combine_figures(parts, 1.0 / parts.size());
-  figures["best_seed_spill_m3"] = std::ranges::min(spills_m3);
-  figures["worst_seed_spill_m3"] = std::ranges::max(spills_m3);
-  return figures;
+  Json metrics = combine_metrics(parts, 1.0 / parts.size());
+  metrics["best_seed_spill_m3"] = std::ranges::min(spills_m3);
+  metrics["worst_seed_spill_m3"] = std::ranges::max(spills_m3);
+  return metrics;
 }
 
-// Adds the figures that relate one policy to another or to the bound. `row` is a storm or the total.
+// Adds the metrics that relate one policy to another or to the bound. `row` is a storm or the total.
 void relate_policies(Json& row) {
   Json& policies = row["policies"];
   const auto get_spill_m3 = [&](const char* policy) { return policies[policy]["spill_m3"].get<double>(); };
   const double passive_m3 = get_spill_m3("passive");
   const double avoidable_m3 = row["bound_m3"].is_null() ? 0 : passive_m3 - row["bound_m3"].get<double>();
-  for (Json& figures : policies) {
-    const double avoided_m3 = passive_m3 - figures["spill_m3"].get<double>();
-    figures["avoided_fraction"] = avoidable_m3 >= 1 ? Json(avoided_m3 / avoidable_m3) : Json();
+  for (Json& metrics : policies) {
+    const double avoided_m3 = passive_m3 - metrics["spill_m3"].get<double>();
+    metrics["avoided_fraction"] = avoidable_m3 >= 1 ? Json(avoided_m3 / avoidable_m3) : Json();
   }
   const bool has_radio_gain = policies.contains("local") && policies.contains("mesh");
   const Json radio_gain_m3 = has_radio_gain ? Json(get_spill_m3("local") - get_spill_m3("mesh")) : Json();
@@ -172,24 +172,24 @@ Json tabulate_total(const Json& storms) {
     for (const Json& storm : storms) {
       parts.push_back(storm[pointer]);
     }
-    Json figures = combine_figures(parts, 1);
+    Json metrics = combine_metrics(parts, 1);
     for (const char* name : {"best_seed_spill_m3", "worst_seed_spill_m3"}) {
-      figures[name] = sum_values(storms, pointer / name);
+      metrics[name] = sum_values(storms, pointer / name);
     }
     const auto worst =
         std::ranges::max_element(parts, {}, [](const Json& part) { return part["spill_m3"].get<double>(); });
-    figures["worst_storm"] = storms[worst - parts.begin()]["name"];
-    total[pointer] = figures;
+    metrics["worst_storm"] = storms[worst - parts.begin()]["name"];
+    total[pointer] = metrics;
   }
   relate_policies(total);
   return total;
 }
 
-std::set<SiteIndex> find_last_actuator_sites(const std::vector<HoldingRow>& holdings,
+std::set<SiteIndex> find_last_actuator_sites(const std::vector<AllocationRow>& allocations,
                                              const std::vector<ReleaseRow>& releases) {
   std::vector<SiteIndex> parents(kNoSite, kNoSite);
   std::vector<bool> has_actuators(kNoSite);
-  for (const HoldingRow& row : holdings) {
+  for (const AllocationRow& row : allocations) {
     parents[row.branch] = row.site;
   }
   for (const ReleaseRow& row : releases) {
@@ -223,7 +223,7 @@ Json tabulate_storms(const std::vector<StormResults>& storms) {
 
 double compute_stranded_volume_m3(const std::filesystem::path& run_directory) {
   constexpr int64_t kMinuteMs = 60'000;
-  const std::vector<HoldingRow> holdings = read_evidence<HoldingRow>(run_directory);
+  const std::vector<AllocationRow> allocations = read_evidence<AllocationRow>(run_directory);
   const std::vector<ReleaseRow> releases = read_evidence<ReleaseRow>(run_directory);
   const std::vector<LedgerRow> ledger = read_evidence<LedgerRow>(run_directory);
   std::set<int64_t> spilling_minutes_ms;
@@ -232,19 +232,20 @@ double compute_stranded_volume_m3(const std::filesystem::path& run_directory) {
       spilling_minutes_ms.insert(ledger[index].time_ms);
     }
   }
-  const std::set<SiteIndex> sites = find_last_actuator_sites(holdings, releases);
-  std::vector<uint32_t> holdings_mlps(kNoSite);
-  auto holding = holdings.begin();
+  const std::set<SiteIndex> sites = find_last_actuator_sites(allocations, releases);
+  std::vector<uint32_t> allocations_mlps(kNoSite);
+  auto allocation = allocations.begin();
   double stranded_m3 = 0;
   for (const ReleaseRow& release : releases) {
-    // The holding in the middle of the minute stands for its mean.
-    for (; holding != holdings.end() && holding->time_ms <= release.time_ms - kMinuteMs / 2; ++holding) {
-      holdings_mlps[holding->branch] = holding->flow_mlps;
+    // The allocation in the middle of the minute stands for its mean.
+    for (; allocation != allocations.end() && allocation->time_ms <= release.time_ms - kMinuteMs / 2;
+         ++allocation) {
+      allocations_mlps[allocation->branch] = allocation->flow_mlps;
     }
     if (!sites.contains(release.site) || !spilling_minutes_ms.contains(release.time_ms)) {
       continue;
     }
-    const double unused_lps = std::max(0.0, holdings_mlps[release.site] / 1000.0 - release.flow_lps);
+    const double unused_lps = std::max(0.0, allocations_mlps[release.site] / 1000.0 - release.flow_lps);
     stranded_m3 += unused_lps * kMinuteMs * kM3PerMl;
   }
   return stranded_m3;

@@ -1,32 +1,32 @@
-#include "simulator/district_radio.h"
+#include "simulator/partition_radio.h"
 
 #include <algorithm>
 
 namespace stormmesh {
 
-DistrictRadio::DistrictRadio(const SweepPlan& plan, size_t district, Borders& borders, FrameStore& store,
-                             std::span<int64_t> wake_times_ms, std::pmr::memory_resource* tables)
+PartitionRadio::PartitionRadio(const SweepPlan& plan, size_t partition, Borders& borders, FrameStore& store,
+                               std::span<int64_t> wake_times_ms, std::pmr::memory_resource* tables)
     : store_(store),
       wake_times_ms_(wake_times_ms),
       senders_(tables),
       receivers_(tables),
       plan_(plan),
-      district_(district),
+      partition_(partition),
       borders_(borders) {
   senders_.reserve(wake_times_ms.size());
   receivers_.reserve(wake_times_ms.size());
 }
 
-SiteReceiver& DistrictRadio::add_site(SiteIndex site, Arena& memory) {
+SiteReceiver& PartitionRadio::add_site(SiteIndex site, Arena& memory) {
   const SiteRadioPlan& radio = plan_.sites[site].radio;
   Sender sender{memory.reserve<Listener>(radio.links.size())};
   for (const RadioLink& link : radio.links) {
     const SitePlan& other = plan_.sites[link.neighbour];
-    const bool is_local = other.location.district == district_;
+    const bool is_local = other.location.partition == partition_;
     std::construct_at(
         sender.listeners + sender.listener_count++,
         Listener{IncomingLink(other.radio.config, other.radio.links[link.reverse_index], link.reverse_index),
-                 other.location.index, is_local ? kNoBorder : find_border_index(other.location.district)});
+                 other.location.index, is_local ? kNoBorder : find_border_index(other.location.partition)});
     sender.is_at_border |= !is_local;
     sender.has_faults |= has_radio_faults(other);
   }
@@ -41,17 +41,17 @@ SiteReceiver& DistrictRadio::add_site(SiteIndex site, Arena& memory) {
 }
 
 // Every link has an opposite one, so each outgoing border has an incoming one.
-uint16_t DistrictRadio::find_border_index(size_t other_district) {
-  Border* border = &borders_[{district_, other_district}];
+uint16_t PartitionRadio::find_border_index(size_t other_partition) {
+  Border* border = &borders_[{partition_, other_partition}];
   const size_t index = std::ranges::find(outgoing_borders_, border) - outgoing_borders_.begin();
   if (index == outgoing_borders_.size()) {
     outgoing_borders_.push_back(border);
-    incoming_borders_.push_back(&borders_[{other_district, district_}]);
+    incoming_borders_.push_back(&borders_[{other_partition, partition_}]);
   }
   return index;
 }
 
-void DistrictRadio::start_step() {
+void PartitionRadio::start_step() {
   for (Border* border : incoming_borders_) {
     std::vector<Border::Entry>& entries = border->queues[step_parity_].entries;
     if (entries.empty()) {
@@ -65,7 +65,7 @@ void DistrictRadio::start_step() {
   step_parity_ ^= 1;
 }
 
-void DistrictRadio::broadcast_with_faults(size_t index, const FrameView& frame) {
+void PartitionRadio::broadcast_with_faults(size_t index, const FrameView& frame) {
   for (Listener* listener = senders_[index].listeners; FaultyLink & link : faulty_links_[index]) {
     link.apply_loss_faults(frame.slot_ms, listener->link);
     if (const std::optional<std::vector<Frame>> accepted = link.apply_datagram_faults(frame)) {
@@ -79,7 +79,7 @@ void DistrictRadio::broadcast_with_faults(size_t index, const FrameView& frame) 
   }
 }
 
-void DistrictRadio::add_statistics(SiteStatistics& statistics) const {
+void PartitionRadio::add_statistics(SiteStatistics& statistics) const {
   for (size_t index = 0; index < receivers_.size(); ++index) {
     statistics.peak_airtime_fraction =
         std::max(statistics.peak_airtime_fraction, receivers_[index].channel.get_peak_airtime_fraction());

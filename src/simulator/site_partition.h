@@ -1,8 +1,8 @@
 // A range of sites that one thread sweeps.
 //
 // Nothing sent in a window affects any site within it. The sites can therefore run one after another, each
-// through the whole window, and districts can run at the same time. Windows come in pairs, so that nearly all
-// of a period's work is done while the district is in the cache.
+// through the whole window, and partitions can run at the same time. Windows come in pairs, so that nearly
+// all of a period's work is done while the partition is in the cache.
 #pragma once
 
 #include <cstdint>
@@ -13,7 +13,7 @@
 
 #include "runtime/time_series.h"
 #include "simulator/backhaul_queue.h"
-#include "simulator/district_radio.h"
+#include "simulator/partition_radio.h"
 #include "simulator/simulated_plant.h"
 #include "simulator/site_memory.h"
 
@@ -21,7 +21,7 @@ namespace stormmesh {
 
 // A container for each kind of evidence row that sites produce.
 template <template <typename> class Container>
-using SiteEvidence = std::tuple<Container<OfferRow>, Container<HoldingRow>, Container<UnsyncedCommandRow>,
+using SiteEvidence = std::tuple<Container<OfferRow>, Container<AllocationRow>, Container<UnsyncedCommandRow>,
                                 Container<DiskDamageRow>>;
 
 template <typename Row>
@@ -32,8 +32,8 @@ struct WindowPair {
   int64_t second_end_ms = 0;
 };
 
-// What the districts of a city share. All of it outlives them.
-struct DistrictSetup {
+// What the partitions of a city share. All of it outlives them.
+struct PartitionSetup {
   const SweepPlan& plan;
   SimulatedPlant& plant;
   SiteMemory& memory;
@@ -41,28 +41,28 @@ struct DistrictSetup {
   OrderKey order_key;
 };
 
-// A district's part of a MeshSnapshot.
-struct DistrictSnapshot {
+// A partition's part of a MeshSnapshot.
+struct PartitionSnapshot {
   std::vector<SiteActivity> activities;  // By the site's index.
-  std::vector<float> news_ages_s;        // Of the sites that expect news.
+  std::vector<float> news_ages_s;        // Of the sites that expect downstream state.
   int64_t frame_count = 0;
   int64_t collision_count = 0;
 };
 
 SiteActivity get_activity(const SiteHost& host, int64_t now_ms);
 
-class alignas(64) District final : private SiteOutput {
+class alignas(64) SitePartition final : private SiteOutput {
  public:
-  // The object must be the last one in SiteMemory::get_district_arena().
-  District(const DistrictSetup& setup, size_t district);
-  District(const District&) = delete;
-  District& operator=(const District&) = delete;
+  // The object must be the last one in SiteMemory::get_partition_arena().
+  SitePartition(const PartitionSetup& setup, size_t partition);
+  SitePartition(const SitePartition&) = delete;
+  SitePartition& operator=(const SitePartition&) = delete;
 
-  // Call when every district has reached the plant's time. Boots the sites that need it, and samples all.
+  // Call when every partition has reached the plant's time. Boots the sites that need it, and samples all.
   void start_period();
   // Runs every site through the first window, and those with no neighbour elsewhere through the second.
   void run_windows(const WindowPair& windows);
-  // Call when this district and its neighbours have finished run_windows(). Runs the other sites through the
+  // Call when this partition and its neighbours have finished run_windows(). Runs the other sites through the
   // second.
   void run_border_sites(const WindowPair& windows);
 
@@ -70,7 +70,7 @@ class alignas(64) District final : private SiteOutput {
 
   const SiteHost& get_host(size_t index) const { return *hosts_[index]; }
   void take_snapshot();
-  const DistrictSnapshot& get_snapshot() const { return snapshot_; }
+  const PartitionSnapshot& get_snapshot() const { return snapshot_; }
   void add_statistics(SiteStatistics& total) const;
 
   // The outputs since the caller last emptied them.
@@ -89,7 +89,7 @@ class alignas(64) District final : private SiteOutput {
     backhaul_.push(site, message);
   }
   void record(const OfferRow& row) override { append_row(row); }
-  void record(const HoldingRow& row) override { append_row(row); }
+  void record(const AllocationRow& row) override { append_row(row); }
   void record(const UnsyncedCommandRow& row) override { append_row(row); }
   void record(const DiskDamageRow& row) override { append_row(row); }
 
@@ -98,7 +98,7 @@ class alignas(64) District final : private SiteOutput {
     std::get<RowBuffer<Row>>(evidence_).push_back(row);
   }
 
-  void add_site(const DistrictSetup& setup, SiteIndex site);
+  void add_site(const PartitionSetup& setup, SiteIndex site);
   SiteHost& enter_site(size_t index) { return *hosts_[running_index_ = index]; }
   void take_samples();
   void take_sample(size_t index, int64_t now_ms);
@@ -120,15 +120,16 @@ class alignas(64) District final : private SiteOutput {
   std::pmr::vector<uint16_t> filtered_first_{sites_.size(), &tables_};  // They have no actuator and no fault.
   std::pmr::vector<uint16_t> inner_first_{sites_.size(), &tables_};     // They are not at the border.
   std::pmr::vector<uint16_t> selected_indices_{sites_.size(), &tables_};
-  std::vector<uint16_t> observed_indices_;  // The others have no news and never stop, which a snapshot knows.
+  std::vector<uint16_t>
+      observed_indices_;  // The others have no downstream state and never stop, which a snapshot knows.
   size_t filtered_count_ = 0;
   size_t inner_count_ = 0;
   SiteStatistics statistics_;
   HostContext context_;
-  DistrictRadio radio_;
+  PartitionRadio radio_;
   SiteEvidence<RowBuffer> evidence_;
   alignas(64) BackhaulQueue backhaul_;  // Another thread polls it.
-  DistrictSnapshot snapshot_;
+  PartitionSnapshot snapshot_;
 };
 
 }  // namespace stormmesh

@@ -1,4 +1,4 @@
-// P1: how figures age on their way through the tree, and when a site sends.
+// P1: how fields age on their way through the tree, and when a site sends.
 #include <gtest/gtest.h>
 
 #include "mesh/test_network.h"
@@ -9,7 +9,7 @@ namespace {
 constexpr int64_t kMinuteMs = 60'000;
 
 // The inlet, then a gate, a relay and a gate in a line, and a sensor above them.
-class NewsP1 : public testing::Test {
+class DownstreamStateP1 : public testing::Test {
  protected:
   static constexpr size_t kInlet = 0;
   static constexpr size_t kLowerGate = 1;
@@ -42,30 +42,30 @@ class NewsP1 : public testing::Test {
   TestNetwork network_{tree_, 1};
 };
 
-TEST_F(NewsP1, ViewCarriesThePressuresAndTheTagOfTheOldestSample) {
+TEST_F(DownstreamStateP1, ViewCarriesThePressuresAndTheTagOfTheOldestSample) {
   EXPECT_EQ(get_upper_view().pressures[kInletPressure], 150);
   EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 70);
-  EXPECT_GE(get_true_age_ms(get_upper_view().news_tag, network_.get_time_ms()), 3 * 3'000);
+  EXPECT_GE(get_true_age_ms(get_upper_view().downstream_state_tag, network_.get_time_ms()), 3 * 3'000);
 }
 
-TEST_F(NewsP1, RelayedPressureExpiresWhileTheOwnersOwnStaysFresh) {
+TEST_F(DownstreamStateP1, RelayedPressureExpiresWhileTheOwnersOwnStaysFresh) {
   network_.kill(kInlet);
   const SampleTag last_tag = make_sample_tag(network_.get_time_ms() - 1);
   network_.run_for(kMinuteMs);
-  EXPECT_TRUE(get_upper_view().has_news);
+  EXPECT_TRUE(get_upper_view().has_downstream_state);
   EXPECT_EQ(get_upper_view().pressures[kInletPressure], 0);
   EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 70);
-  EXPECT_FALSE(get_site(kLowerGate).view.has_news);
+  EXPECT_FALSE(get_site(kLowerGate).view.has_downstream_state);
   EXPECT_LE(get_site(kUpperGate).mesh->get_inlet_tag(), last_tag);
 }
 
-TEST_F(NewsP1, RelayThatKeepsSendingDoesNotKeepADeadOwnersNewsAlive) {
+TEST_F(DownstreamStateP1, RelayThatKeepsSendingDoesNotKeepADeadOwnersDownstreamStateAlive) {
   network_.kill(kLowerGate);
   EXPECT_GT(count_frames(kRelay, kMinuteMs), 3);
-  EXPECT_FALSE(get_upper_view().has_news);
+  EXPECT_FALSE(get_upper_view().has_downstream_state);
 }
 
-TEST_F(NewsP1, FramesThatWaitedThroughAPauseAreNotFresh) {
+TEST_F(DownstreamStateP1, FramesThatWaitedThroughAPauseAreNotFresh) {
   get_site(kUpperGate).is_paused = true;
   network_.run_for(30'000);
   network_.kill(kRelay);
@@ -73,29 +73,30 @@ TEST_F(NewsP1, FramesThatWaitedThroughAPauseAreNotFresh) {
   get_site(kUpperGate).is_paused = false;
   for (int sample = 0; sample < 4; ++sample) {
     network_.run_for(5'000);
-    EXPECT_FALSE(get_upper_view().has_news);
+    EXPECT_FALSE(get_upper_view().has_downstream_state);
   }
 }
 
-TEST_F(NewsP1, SumsPassThroughARelayAndExpire) {
-  get_site(kUpperGate).publication = {.demand_mlps = 700, .sums = {.room_m3 = 40, .fill_rate_lps = -3}};
+TEST_F(DownstreamStateP1, SumsPassThroughARelayAndExpire) {
+  get_site(kUpperGate).publication = {.demand_mlps = 700,
+                                      .sums = {.free_volume_m3 = 40, .fill_rate_lps = -3}};
   get_site(kInlet).publication.urgency = Urgency::kStorm;
   network_.run_for(2 * kMinuteMs);
   EXPECT_EQ(get_site(kLowerGate).view.upstream, (BranchSums{40, -3}));
   EXPECT_EQ(get_site(kLowerGate).view.upstream_demand_mlps, 700);
   network_.kill(kUpperGate);
   network_.run_for(kMinuteMs);
-  EXPECT_EQ(get_site(kLowerGate).view.upstream.room_m3, 0);
+  EXPECT_EQ(get_site(kLowerGate).view.upstream.free_volume_m3, 0);
 }
 
-TEST_F(NewsP1, SensorAndRelayNeedNoCycles) {
+TEST_F(DownstreamStateP1, SensorAndRelayNeedNoCycles) {
   EXPECT_EQ(count_frames(kSensor, 10 * kMinuteMs), 0);
   EXPECT_TRUE(get_site(kSensor).mesh->is_idle());
   EXPECT_TRUE(get_site(kRelay).mesh->is_idle());
   EXPECT_FALSE(get_site(kLowerGate).mesh->is_idle());
 }
 
-TEST_F(NewsP1, IdleRelayStillAddsAndWithdrawsItsOwnPressure) {
+TEST_F(DownstreamStateP1, IdleRelayStillAddsAndWithdrawsItsOwnPressure) {
   get_site(kRelay).publication.pressure = 90;
   network_.run_for(30'000);
   EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 90);
@@ -104,7 +105,7 @@ TEST_F(NewsP1, IdleRelayStillAddsAndWithdrawsItsOwnPressure) {
   EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 70);
 }
 
-TEST_F(NewsP1, GateIsSilentInCalmWeatherUntilItNeedsMoreThanItsShare) {
+TEST_F(DownstreamStateP1, GateIsSilentInDryWeatherWeatherUntilItNeedsMoreThanItsShare) {
   get_site(kUpperGate).publication.demand_mlps = 1000;
   EXPECT_EQ(count_frames(kUpperGate, 10 * kMinuteMs), 0);
   get_site(kUpperGate).publication.demand_mlps = 1500;
@@ -112,34 +113,34 @@ TEST_F(NewsP1, GateIsSilentInCalmWeatherUntilItNeedsMoreThanItsShare) {
   EXPECT_EQ(get_site(kLowerGate).view.upstream_demand_mlps, 1500);
 }
 
-TEST_F(NewsP1, DrainingStartsTheReportsAndLeavesTheNewsAtItsCalmRate) {
-  const uint64_t calm_count = count_frames(kInlet, 5 * kMinuteMs);
+TEST_F(DownstreamStateP1, DrainingStartsTheReportsAndLeavesTheDownstreamStateAtItsDryWeatherRate) {
+  const uint64_t dry_weather_count = count_frames(kInlet, 5 * kMinuteMs);
   get_site(kInlet).publication.urgency = Urgency::kDraining;
-  EXPECT_NEAR(count_frames(kInlet, 5 * kMinuteMs), calm_count, 1);
+  EXPECT_NEAR(count_frames(kInlet, 5 * kMinuteMs), dry_weather_count, 1);
   EXPECT_NEAR(count_frames(kUpperGate, 5 * kMinuteMs), 30, 1);
-  get_site(kInlet).publication.urgency = Urgency::kCalm;
+  get_site(kInlet).publication.urgency = Urgency::kDryWeather;
   network_.run_for(12 * kMinuteMs);
   EXPECT_EQ(count_frames(kUpperGate, 5 * kMinuteMs), 0);
 }
 
-TEST_F(NewsP1, AlertFromASensorTakesOneFrameAndStartsTheReports) {
+TEST_F(DownstreamStateP1, AlertFromASensorTakesOneFrameAndStartsTheReports) {
   get_site(kSensor).publication.urgency = Urgency::kDraining;
   EXPECT_EQ(count_frames(kSensor, 2 * kMinuteMs), 1);
   EXPECT_NEAR(count_frames(kUpperGate, 5 * kMinuteMs), 30, 1);
 }
 
-TEST_F(NewsP1, StormRaisesTheInletsRateUntilHoursAfterItHasPassed) {
-  const uint64_t calm_count = count_frames(kInlet, 5 * kMinuteMs);
+TEST_F(DownstreamStateP1, StormRaisesTheInletsRateUntilHoursAfterItHasPassed) {
+  const uint64_t dry_weather_count = count_frames(kInlet, 5 * kMinuteMs);
   get_site(kUpperGate).publication.urgency = Urgency::kStorm;
   network_.run_for(2 * kMinuteMs);
-  get_site(kUpperGate).publication.urgency = Urgency::kCalm;
+  get_site(kUpperGate).publication.urgency = Urgency::kDryWeather;
   network_.run_for(120 * kMinuteMs);
-  EXPECT_GT(count_frames(kInlet, 5 * kMinuteMs), calm_count * 3 / 2);
+  EXPECT_GT(count_frames(kInlet, 5 * kMinuteMs), dry_weather_count * 3 / 2);
   network_.run_for(70 * kMinuteMs);
-  EXPECT_NEAR(count_frames(kInlet, 5 * kMinuteMs), calm_count, 1);
+  EXPECT_NEAR(count_frames(kInlet, 5 * kMinuteMs), dry_weather_count, 1);
 }
 
-TEST(EconomySending, KeepsTheCalmRateInAStorm) {
+TEST(EconomySending, KeepsTheDryWeatherRateInAStorm) {
   const auto count_inlet_frames = [](RadioSending sending, Urgency urgency) {
     const TestTree tree({{}, {.parent = 0}}, {.sending = sending});
     TestNetwork network(tree, 1);
@@ -147,9 +148,9 @@ TEST(EconomySending, KeepsTheCalmRateInAStorm) {
     network.run_for(5 * kMinuteMs);
     return network.get_site(0).frame_count;
   };
-  const uint64_t calm_count = count_inlet_frames(RadioSending::kUrgency, Urgency::kCalm);
-  EXPECT_GT(count_inlet_frames(RadioSending::kUrgency, Urgency::kStorm), calm_count * 3 / 2);
-  EXPECT_EQ(count_inlet_frames(RadioSending::kEconomy, Urgency::kStorm), calm_count);
+  const uint64_t dry_weather_count = count_inlet_frames(RadioSending::kUrgency, Urgency::kDryWeather);
+  EXPECT_GT(count_inlet_frames(RadioSending::kUrgency, Urgency::kStorm), dry_weather_count * 3 / 2);
+  EXPECT_EQ(count_inlet_frames(RadioSending::kEconomy, Urgency::kStorm), dry_weather_count);
 }
 
 TEST(StormQuorum, OneSiteOfManyDoesNotDeclareAStormAndTwoDo) {
@@ -173,8 +174,8 @@ TEST(StormQuorum, OneSiteOfManyDoesNotDeclareAStormAndTwoDo) {
   EXPECT_GT(count_leaf_parents_frames(), draining_count * 3 / 2);
 }
 
-TEST(NewsTimer, RepeatsAtDoublingIntervalsAndForwardsANewWaveAfterTheGap) {
-  NewsTimer timer({ShortDuration(500), ShortDuration(1000), ShortDuration(5000)});
+TEST(DownstreamStateTimer, RepeatsAtDoublingIntervalsAndForwardsANewWaveAfterTheGap) {
+  DownstreamStateTimer timer({ShortDuration(500), ShortDuration(1000), ShortDuration(5000)});
   const auto send = [&] {
     const Instant due = timer.get_due();
     timer.restart(due);
@@ -205,9 +206,9 @@ TEST(Mesh, IgnoresMalformedFramesAndUnknownNeighbours) {
   gate.handle_frame(Instant(), 1, payload, Duration(0));
   gate.handle_frame(Instant(), kNoNeighbour, payload, Duration(0));
   inlet.handle_frame(Instant(), kNoNeighbour, payload, Duration(0));
-  EXPECT_FALSE(gate.get_view(Instant()).has_news);
+  EXPECT_FALSE(gate.get_view(Instant()).has_downstream_state);
   gate.handle_frame(Instant(), 0, payload, Duration(0));
-  EXPECT_TRUE(gate.get_view(Instant()).has_news);
+  EXPECT_TRUE(gate.get_view(Instant()).has_downstream_state);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "simulator/district.h"
+#include "simulator/site_partition.h"
 
 #include <algorithm>
 #include <numeric>
@@ -33,23 +33,23 @@ SiteActivity get_activity(const SiteHost& host, int64_t now_ms) {
   if (host.find_running_controller() == nullptr) {
     return SiteActivity::kDown;
   }
-  return host.has_news(now_ms) ? SiteActivity::kMesh : SiteActivity::kLocal;
+  return host.has_downstream_state(now_ms) ? SiteActivity::kMesh : SiteActivity::kLocal;
 }
 
-District::District(const DistrictSetup& setup, size_t district)
+SitePartition::SitePartition(const PartitionSetup& setup, size_t partition)
     : plant_(setup.plant),
-      first_position_(setup.plan.first_positions[district]),
-      sites_(setup.plan.get_district_sites(district)),
-      tables_(make_tables(setup.memory.get_district_arena(), sites_.size())),
+      first_position_(setup.plan.first_positions[partition]),
+      sites_(setup.plan.get_partition_sites(partition)),
+      tables_(make_tables(setup.memory.get_partition_arena(), sites_.size())),
       context_{*this, statistics_, WetWeather(setup.plan.wet_intervals), FrameStore(&tables_)},
-      radio_(setup.plan, district, setup.borders, context_.frames, wake_times_ms_, &tables_) {
+      radio_(setup.plan, partition, setup.borders, context_.frames, wake_times_ms_, &tables_) {
   filters_.reserve(sites_.size());
   hosts_.reserve(sites_.size());
   for (const SiteIndex site : sites_) {
     add_site(setup, site);
   }
   hot_bytes_ = {reinterpret_cast<std::byte*>(this),
-                setup.memory.get_district_arena().reserve_bytes(0).data()};
+                setup.memory.get_partition_arena().reserve_bytes(0).data()};
   filtered_count_ = list_group_first(filtered_first_, [&](size_t index) {
     const SitePlan& plan = setup.plan.sites[sites_[index]];
     return plan.config->actuators.empty() && plan.fault_events.empty();
@@ -57,7 +57,7 @@ District::District(const DistrictSetup& setup, size_t district)
   inner_count_ = list_group_first(inner_first_, [&](size_t index) { return !radio_.is_at_border(index); });
 }
 
-void District::add_site(const DistrictSetup& setup, SiteIndex site) {
+void SitePartition::add_site(const PartitionSetup& setup, SiteIndex site) {
   const SitePlan& plan = setup.plan.sites[site];
   ControllerMemory& memory = setup.memory.get_site_memory(*plan.config);
   const SiteParts parts{context_, *media_.emplace_back(make_in_arena<MemoryMedium>(memory.cold)),
@@ -71,7 +71,7 @@ void District::add_site(const DistrictSetup& setup, SiteIndex site) {
   hosts_.push_back(make_in_arena<SiteHost>(memory.hot, site_setup, parts, memory));
 }
 
-void District::start_period() {
+void SitePartition::start_period() {
   load_into_cache(hot_bytes_);
   context_.frames.release_before(plant_.get_time_ms());
   // The I/O module, which gives the sample and the boot count, is part of the plant's process.
@@ -80,7 +80,7 @@ void District::start_period() {
   }
 }
 
-void District::take_samples() {
+void SitePartition::take_samples() {
   plant_.sample_sites(first_position_, first_position_ + sites_.size());
   const std::span<const float> depths_m = plant_.get_depth_readings_m().subspan(first_position_);
   const std::span<const int64_t> sums_ml = plant_.get_totaliser_sums_ml().subspan(first_position_);
@@ -102,7 +102,7 @@ void District::take_samples() {
   }
 }
 
-void District::take_sample(size_t index, int64_t now_ms) {
+void SitePartition::take_sample(size_t index, int64_t now_ms) {
   SiteHost& host = enter_site(index);
   host.run_until(now_ms);
   if (host.needs_boot()) [[unlikely]] {
@@ -115,19 +115,19 @@ void District::take_sample(size_t index, int64_t now_ms) {
   wake_times_ms_[index] = host.get_wake_time_ms();
 }
 
-void District::run_windows(const WindowPair& windows) {
+void SitePartition::run_windows(const WindowPair& windows) {
   radio_.start_step();
   run_woken_sites(inner_first_, windows.first_end_ms);
   run_woken_sites(std::span(inner_first_).first(inner_count_), windows.second_end_ms);
 }
 
-void District::run_border_sites(const WindowPair& windows) {
+void SitePartition::run_border_sites(const WindowPair& windows) {
   radio_.start_step();
   run_woken_sites(std::span(inner_first_).subspan(inner_count_), windows.second_end_ms);
 }
 
 // The sites are selected first, without a branch, because whether one is woken cannot be predicted.
-void District::run_woken_sites(std::span<const uint16_t> indices, int64_t end_ms) {
+void SitePartition::run_woken_sites(std::span<const uint16_t> indices, int64_t end_ms) {
   size_t count = 0;
   for (const uint16_t index : indices) {
     selected_indices_[count] = index;
@@ -140,19 +140,19 @@ void District::run_woken_sites(std::span<const uint16_t> indices, int64_t end_ms
   }
 }
 
-void District::handle_backhaul(size_t index, int64_t now_ms, std::span<const uint8_t> message) {
+void SitePartition::handle_backhaul(size_t index, int64_t now_ms, std::span<const uint8_t> message) {
   enter_site(index).handle_backhaul(now_ms, message);
   wake_times_ms_[index] = hosts_[index]->get_wake_time_ms();
 }
 
-void District::take_snapshot() {
+void SitePartition::take_snapshot() {
   const int64_t now_ms = plant_.get_time_ms();
   snapshot_.activities.assign(sites_.size(), SiteActivity::kLocal);
   snapshot_.news_ages_s.clear();
   for (const uint16_t index : observed_indices_) {
     const SiteHost& host = *hosts_[index];
     snapshot_.activities[index] = get_activity(host, now_ms);
-    if (host.is_expecting_news()) {
+    if (host.is_expecting_downstream_state()) {
       snapshot_.news_ages_s.push_back(host.measure_news_age_ms(now_ms) / 1000.0F);
     }
   }
@@ -160,7 +160,7 @@ void District::take_snapshot() {
   snapshot_.collision_count = statistics_.collision_count;
 }
 
-void District::add_statistics(SiteStatistics& total) const {
+void SitePartition::add_statistics(SiteStatistics& total) const {
   total.merge(statistics_);
   radio_.add_statistics(total);
 }
