@@ -35,14 +35,14 @@ include(cmake/Layers.cmake)
 include(cmake/Optimisation.cmake)
 
 # Each layer depends only on layers earlier in this list.
-foreach(layer protocol controller support city radio historian plant baselines audit runtime simulator
-              cluster analysis apps)
+foreach(layer protocol controller support node drivers city historian radio plant commissioning baselines
+              audit harness simulator cluster analysis apps)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})
   endif()
 endforeach()
 
-optimise_from_profile(protocol controller radio runtime simulator)
+optimise_from_profile(protocol controller radio harness simulator)
 
 include(cmake/Packaging.cmake)
 

@@ -10,7 +10,7 @@
 #include "analysis/page/page.h"
 #include "baselines/foresight_bound.h"
 #include "baselines/foresight_search.h"
-#include "runtime/plant_recorder.h"
+#include "harness/plant_recorder.h"
 #include "simulator/simulator.h"
 #include "support/input_error.h"
 #include "support/text_file.h"

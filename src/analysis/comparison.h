@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "city/city.h"
-#include "runtime/run_options.h"
+#include "harness/run_options.h"
 
 namespace stormmesh {
 

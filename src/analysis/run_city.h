@@ -2,7 +2,7 @@
 
 #include "analysis/page/page.h"
 #include "city/city.h"
-#include "runtime/run_directory.h"
+#include "harness/run_directory.h"
 
 namespace stormmesh {
 

@@ -1,1 +1,1 @@
-add_layer(baselines stormmesh_plant stormmesh_controller)
+add_layer(baselines stormmesh_commissioning stormmesh_controller)

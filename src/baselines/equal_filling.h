@@ -9,7 +9,7 @@
 #include "baselines/equal_filling_tuning.h"
 #include "baselines/filling_station.h"
 #include "city/city.h"
-#include "city/commissioning/commissioning.h"
+#include "commissioning/commissioning.h"
 #include "plant/plant.h"
 
 namespace stormmesh {

@@ -5,8 +5,8 @@
 #include <limits>
 #include <ranges>
 
-#include "city/commissioning/drainage.h"
-#include "city/commissioning/link_ratings.h"
+#include "commissioning/drainage.h"
+#include "commissioning/link_ratings.h"
 #include "plant/native/area_profile.h"
 #include "plant/native/time_step.h"
 

@@ -1,1 +1,1 @@
-add_layer(cluster stormmesh_runtime)
+add_layer(cluster stormmesh_harness)

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "cluster/network/udp_socket.h"
+#include "drivers/udp_socket.h"
 
 namespace stormmesh::cluster {
 

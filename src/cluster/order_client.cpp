@@ -6,7 +6,7 @@
 #include "cluster/network/messages.h"
 #include "cluster/secret.h"
 #include "cluster/state_files.h"
-#include "runtime/fault_schedule.h"
+#include "harness/fault_schedule.h"
 #include "support/input_error.h"
 
 namespace stormmesh::cluster {

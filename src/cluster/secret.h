@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "runtime/datagram.h"
+#include "drivers/datagram.h"
 
 namespace stormmesh::cluster {
 

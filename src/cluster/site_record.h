@@ -5,7 +5,7 @@
 
 #include "cluster/network/message_port.h"
 #include "cluster/serialisation.h"
-#include "runtime/site_host.h"
+#include "harness/site_host.h"
 
 namespace stormmesh::cluster {
 

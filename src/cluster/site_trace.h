@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "cluster/state_files.h"
-#include "runtime/site_host.h"
+#include "harness/site_host.h"
 
 namespace stormmesh::cluster {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "runtime/run_directory.h"
+#include "harness/run_directory.h"
 
 namespace stormmesh::cluster {
 

@@ -10,10 +10,10 @@
 #include "cluster/latency_histogram.h"
 #include "cluster/network/message_port.h"
 #include "cluster/serialisation.h"
+#include "harness/run_options.h"
+#include "harness/summary.h"
 #include "historian/order_signature.h"
 #include "protocol/units.h"
-#include "runtime/run_options.h"
-#include "runtime/summary.h"
 
 namespace stormmesh::cluster {
 

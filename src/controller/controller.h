@@ -12,10 +12,10 @@
 #include "controller/control/control_law.h"
 #include "controller/event_log/event_log.h"
 #include "controller/event_log/spill_logger.h"
-#include "controller/event_log/uplink.h"
 #include "controller/mesh/mesh.h"
 #include "controller/platform.h"
 #include "controller/sample_filter.h"
+#include "controller/uplink/uplink.h"
 #include "protocol/control_frame.h"
 #include "protocol/frame_size.h"
 

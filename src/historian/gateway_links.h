@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "controller/event_log/receive_window.h"
+#include "controller/uplink/receive_window.h"
 #include "historian/historian.h"
 #include "protocol/downlink_frame.h"
 

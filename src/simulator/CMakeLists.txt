@@ -1,1 +1,1 @@
-add_layer(simulator stormmesh_runtime stormmesh_baselines)
+add_layer(simulator stormmesh_harness stormmesh_baselines)

@@ -8,9 +8,9 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/datagram.h"
-#include "runtime/datagram_faults.h"
-#include "runtime/link_loss_faults.h"
+#include "drivers/datagram.h"
+#include "harness/datagram_faults.h"
+#include "harness/link_loss_faults.h"
 #include "simulator/sweep_plan.h"
 
 namespace stormmesh {

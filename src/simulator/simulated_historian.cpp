@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "runtime/historian_faults.h"
-#include "runtime/run_directory.h"
+#include "harness/historian_faults.h"
+#include "harness/run_directory.h"
 
 namespace stormmesh {
 namespace {

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "city/city.h"
+#include "harness/fault_schedule.h"
+#include "harness/operator_orders.h"
 #include "historian/historian.h"
-#include "runtime/fault_schedule.h"
-#include "runtime/operator_orders.h"
 #include "simulator/backhaul_queue.h"
 
 namespace stormmesh {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "harness/run_directory.h"
 #include "historian/historian_reader.h"
-#include "runtime/run_directory.h"
 #include "support/worker_pool.h"
 
 namespace stormmesh {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "audit/evidence_file.h"
-#include "runtime/summary.h"
+#include "harness/summary.h"
 #include "simulator/simulated_historian.h"
 #include "simulator/site_partition.h"
 

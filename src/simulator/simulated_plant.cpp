@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/run_directory.h"
+#include "harness/run_directory.h"
 
 namespace stormmesh {
 namespace {

@@ -8,9 +8,9 @@
 #include <memory>
 #include <optional>
 
+#include "harness/fault_schedule.h"
+#include "harness/plant_recorder.h"
 #include "plant/journaled_plant.h"
-#include "runtime/fault_schedule.h"
-#include "runtime/plant_recorder.h"
 
 namespace stormmesh {
 

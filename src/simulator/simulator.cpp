@@ -6,10 +6,10 @@
 
 #include "audit/manifest.h"
 #include "baselines/equal_filling.h"
-#include "runtime/progress_bar.h"
-#include "runtime/run_directory.h"
-#include "runtime/trace_export.h"
+#include "harness/run_directory.h"
+#include "harness/trace_export.h"
 #include "simulator/simulated_mesh.h"
+#include "support/progress_bar.h"
 #include "support/text_file.h"
 #include "support/worker_pool.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "city/city.h"
-#include "runtime/run_options.h"
-#include "runtime/summary.h"
+#include "harness/run_options.h"
+#include "harness/summary.h"
 
 namespace stormmesh {
 

@@ -11,7 +11,7 @@
 #include <tuple>
 #include <vector>
 
-#include "runtime/time_series.h"
+#include "harness/time_series.h"
 #include "simulator/backhaul_queue.h"
 #include "simulator/partition_radio.h"
 #include "simulator/simulated_plant.h"

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "city/commissioning/commissioning.h"
-#include "runtime/site_host.h"
+#include "commissioning/commissioning.h"
+#include "harness/site_host.h"
 
 namespace stormmesh {
 

@@ -1,2 +1,2 @@
-add_layer_test(city stormmesh_city)
+add_layer_test(city stormmesh_commissioning)
 add_program_tests(city)

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "city/description.h"
 #include "city/input_error_matcher.h"
 #include "city/site_graph.h"
 #include "city/sites_file.h"
+#include "commissioning/description.h"
 #include "common/files.h"
 
 namespace stormmesh::test {

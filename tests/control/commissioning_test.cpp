@@ -1,4 +1,4 @@
-#include "city/commissioning/commissioning.h"
+#include "commissioning/commissioning.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

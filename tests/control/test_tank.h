@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "city/commissioning/link_ratings.h"
+#include "commissioning/link_ratings.h"
 #include "controller/control/control_law.h"
 #include "controller/safety/guard.h"
 #include "support/random.h"

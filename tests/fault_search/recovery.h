@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/summary.h"
+#include "harness/summary.h"
 
 namespace stormmesh::test {
 

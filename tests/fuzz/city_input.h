@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <string>
 
-#include "city/description.h"
 #include "city/generator.h"
+#include "commissioning/description.h"
 #include "support/input_error.h"
 
 namespace stormmesh::test {

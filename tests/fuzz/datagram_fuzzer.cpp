@@ -5,7 +5,7 @@
 #include <cstdlib>
 
 #include "cluster/network/message_port.h"
-#include "runtime/datagram.h"
+#include "drivers/datagram.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace stormmesh;

@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "controller/event_log/disk_layout.h"
-#include "controller/event_log/spool.h"
+#include "controller/uplink/spool.h"
 #include "log/test_disk.h"
 #include "log/test_records.h"
 #include "protocol/wire.h"

@@ -2,7 +2,7 @@
 #include <array>
 #include <cstdlib>
 
-#include "controller/event_log/uplink.h"
+#include "controller/uplink/uplink.h"
 #include "log/test_disk.h"
 #include "protocol/link_frame.h"
 

@@ -1,1 +1,1 @@
-add_layer_test(log stormmesh_historian)
+add_layer_test(log stormmesh_historian stormmesh_commissioning)

@@ -1,5 +1,5 @@
 // P2: a spool finds its items again after a reboot.
-#include "controller/event_log/spool.h"
+#include "controller/uplink/spool.h"
 
 #include <gmock/gmock.h>
 

@@ -10,7 +10,7 @@
 
 #include "common/files.h"
 #include "controller/event_log/spill_logger.h"
-#include "controller/event_log/uplink.h"
+#include "controller/uplink/uplink.h"
 #include "historian/historian.h"
 #include "historian/historian_reader.h"
 #include "log/test_disk.h"

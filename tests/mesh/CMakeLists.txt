@@ -1,1 +1,1 @@
-add_layer_test(mesh stormmesh_controller stormmesh_city)
+add_layer_test(mesh stormmesh_controller stormmesh_commissioning)

@@ -1,4 +1,4 @@
-#include "runtime/lease_tracer.h"
+#include "harness/lease_tracer.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

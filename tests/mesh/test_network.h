@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "controller/mesh/mesh.h"
+#include "harness/lease_tracer.h"
 #include "mesh/test_tree.h"
-#include "runtime/lease_tracer.h"
 #include "support/random.h"
 
 namespace stormmesh {

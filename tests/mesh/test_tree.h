@@ -3,7 +3,7 @@
 #include <numeric>
 #include <vector>
 
-#include "city/commissioning/mesh_plan.h"
+#include "commissioning/mesh_plan.h"
 #include "protocol/site_config.h"
 
 namespace stormmesh {

@@ -11,8 +11,8 @@
 #include "audit/evidence_file.h"
 #include "city/generator.h"
 #include "common/files.h"
+#include "harness/run_directory.h"
 #include "historian/historian_reader.h"
-#include "runtime/run_directory.h"
 #include "simulator/simulator.h"
 
 namespace stormmesh::test {

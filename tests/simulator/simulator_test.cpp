@@ -1,5 +1,5 @@
 // Runs without faults: the policies, the operators' orders and the time series.
-#include "runtime/time_series.h"
+#include "harness/time_series.h"
 #include "simulator/simulated_run.h"
 #include "support/input_error.h"
 

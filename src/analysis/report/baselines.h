@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "city/city.h"
-#include "runtime/run_directory.h"
+#include "harness/run_directory.h"
 
 namespace stormmesh {
 

@@ -5,7 +5,7 @@
 
 #include "analysis/page/page.h"
 #include "city/city.h"
-#include "runtime/time_series.h"
+#include "harness/time_series.h"
 
 namespace stormmesh {
 

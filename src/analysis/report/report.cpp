@@ -12,7 +12,7 @@
 #include "analysis/report/replay.h"
 #include "analysis/report/spills.h"
 #include "analysis/run_city.h"
-#include "runtime/fault_schedule.h"
+#include "harness/fault_schedule.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
 

@@ -12,7 +12,7 @@
 #include "analysis/watch/http_server.h"
 #include "analysis/watch/live_state.h"
 #include "city/city.h"
-#include "runtime/run_directory.h"
+#include "harness/run_directory.h"
 
 namespace stormmesh {
 

@@ -8,7 +8,7 @@
 #include <map>
 
 #include "analysis/page/site_events.h"
-#include "controller/event_log/status_reporter.h"
+#include "controller/uplink/status_reporter.h"
 
 namespace stormmesh {
 namespace {

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "apps/commands/commands.h"
-#include "city/description.h"
 #include "city/sites_file.h"
+#include "commissioning/description.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
 

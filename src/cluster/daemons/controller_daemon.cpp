@@ -14,8 +14,8 @@
 #include "cluster/secret.h"
 #include "cluster/site_record.h"
 #include "cluster/site_trace.h"
-#include "runtime/datagram_faults.h"
-#include "runtime/link_loss_faults.h"
+#include "harness/datagram_faults.h"
+#include "harness/link_loss_faults.h"
 
 namespace stormmesh::cluster {
 namespace {

@@ -6,10 +6,10 @@
 #include "cluster/layout.h"
 #include "cluster/network/messages.h"
 #include "cluster/state_files.h"
+#include "harness/historian_faults.h"
+#include "harness/operator_orders.h"
+#include "harness/run_directory.h"
 #include "historian/historian.h"
-#include "runtime/historian_faults.h"
-#include "runtime/operator_orders.h"
-#include "runtime/run_directory.h"
 #include "support/input_error.h"
 
 namespace stormmesh::cluster {

@@ -6,8 +6,8 @@
 
 #include "cluster/daemons/daemons.h"
 #include "cluster/daemons/plant_shard.h"
-#include "runtime/plant_recorder.h"
-#include "runtime/run_directory.h"
+#include "harness/plant_recorder.h"
+#include "harness/run_directory.h"
 
 namespace stormmesh::cluster {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cluster/layout.h"
 #include "cluster/network/datagram_bundle.h"
-#include "runtime/plant_recorder.h"
+#include "harness/plant_recorder.h"
 
 namespace stormmesh::cluster {
 namespace {

@@ -10,8 +10,8 @@
 #include "cluster/daemons/background_committer.h"
 #include "cluster/network/messages.h"
 #include "cluster/state_files.h"
+#include "harness/fault_schedule.h"
 #include "plant/journaled_plant.h"
-#include "runtime/fault_schedule.h"
 
 namespace stormmesh::cluster {
 

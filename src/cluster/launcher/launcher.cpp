@@ -10,10 +10,10 @@
 #include "cluster/launcher/machine.h"
 #include "cluster/launcher/run_session.h"
 #include "cluster/network/datagram_bundle.h"
-#include "runtime/plant_recorder.h"
-#include "runtime/progress_bar.h"
-#include "runtime/trace_export.h"
+#include "harness/plant_recorder.h"
+#include "harness/trace_export.h"
 #include "support/input_error.h"
+#include "support/progress_bar.h"
 #include "support/text_file.h"
 
 namespace stormmesh::cluster {

@@ -8,8 +8,8 @@
 #include "cluster/latency_histogram.h"
 #include "cluster/launcher/cluster_options.h"
 #include "cluster/launcher/machine_report.h"
-#include "runtime/run_options.h"
-#include "runtime/summary.h"
+#include "harness/run_options.h"
+#include "harness/summary.h"
 
 namespace stormmesh::cluster {
 

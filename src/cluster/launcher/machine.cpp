@@ -6,9 +6,9 @@
 #include <string>
 
 #include "cluster/secret.h"
+#include "harness/historian_faults.h"
+#include "harness/run_directory.h"
 #include "historian/historian_reader.h"
-#include "runtime/historian_faults.h"
-#include "runtime/run_directory.h"
 
 namespace stormmesh::cluster {
 namespace {

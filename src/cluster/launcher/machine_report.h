@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cluster/serialisation.h"
+#include "harness/site_statistics.h"
 #include "protocol/units.h"
-#include "runtime/site_statistics.h"
 
 namespace stormmesh::cluster {
 

@@ -7,7 +7,7 @@
 
 #include "cluster/secret.h"
 #include "cluster/site_record.h"
-#include "runtime/run_directory.h"
+#include "harness/run_directory.h"
 #include "support/input_error.h"
 
 namespace stormmesh::cluster {

@@ -4,13 +4,13 @@
 #include <vector>
 
 #include "city/city.h"
-#include "city/commissioning/commissioning.h"
 #include "cluster/launcher/cluster_options.h"
 #include "cluster/layout.h"
 #include "cluster/sample_groups.h"
 #include "cluster/state_files.h"
-#include "runtime/fault_schedule.h"
-#include "runtime/run_options.h"
+#include "commissioning/commissioning.h"
+#include "harness/fault_schedule.h"
+#include "harness/run_options.h"
 
 namespace stormmesh::cluster {
 

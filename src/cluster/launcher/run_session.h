@@ -9,7 +9,7 @@
 #include "cluster/launcher/run_plan.h"
 #include "cluster/network/time_service.h"
 #include "cluster/system/child_process.h"
-#include "runtime/run_directory.h"
+#include "harness/run_directory.h"
 
 namespace stormmesh::cluster {
 

@@ -12,7 +12,7 @@
 #include <thread>
 #include <vector>
 
-#include "cluster/network/udp_socket.h"
+#include "drivers/udp_socket.h"
 
 namespace stormmesh::cluster {
 

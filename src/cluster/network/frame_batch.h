@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "runtime/frame.h"
+#include "harness/frame.h"
 
 namespace stormmesh::cluster {
 

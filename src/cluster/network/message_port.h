@@ -8,9 +8,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "cluster/network/udp_socket.h"
 #include "cluster/run_clock.h"
-#include "runtime/datagram.h"
+#include "drivers/datagram.h"
+#include "drivers/udp_socket.h"
 
 namespace stormmesh::cluster {
 

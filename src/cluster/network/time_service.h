@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "cluster/layout.h"
-#include "cluster/network/udp_socket.h"
 #include "cluster/run_clock.h"
-#include "runtime/datagram.h"
+#include "drivers/datagram.h"
+#include "drivers/udp_socket.h"
 
 namespace stormmesh::cluster {
 

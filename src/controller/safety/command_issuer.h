@@ -8,11 +8,11 @@
 #include "controller/alarm_log.h"
 #include "controller/arena.h"
 #include "controller/event_log/event_log.h"
-#include "controller/event_log/uplink.h"
 #include "controller/exchange.h"
 #include "controller/platform.h"
 #include "controller/safety/actuator_monitor.h"
 #include "controller/safety/guard.h"
+#include "controller/uplink/uplink.h"
 
 namespace stormmesh {
 

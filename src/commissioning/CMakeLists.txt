@@ -1,0 +1,1 @@
+add_layer(commissioning stormmesh_plant)

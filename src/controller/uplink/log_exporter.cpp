@@ -1,0 +1,72 @@
+#include "controller/uplink/log_exporter.h"
+
+namespace stormmesh {
+namespace {
+
+// Bounds the work of one cycle. A link carries fewer than this many items in that time.
+constexpr unsigned kMaxBatchesPerCycle = 32;
+
+}  // namespace
+
+void LogExporter::export_records(Spool& spool, bool is_urgent) {
+  const uint64_t first_position = cursor_.position;
+  for (unsigned count = 0; count < kMaxBatchesPerCycle && has_records() && export_batch(spool, is_urgent);) {
+    ++count;
+  }
+  if (cursor_.position != first_position) {
+    markers_.add(spool.get_end(), cursor_);
+    has_markers_ = true;
+  }
+}
+
+bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
+  if (spool.get_free_count() < 2) {
+    return false;
+  }
+  LogCursor next = cursor_;
+  std::optional<Record> record = log_.read_next(next);
+  if (!record) {
+    cursor_ = next;
+    return false;
+  }
+  ItemBuffer buffer;
+  if (!is_next_record(cursor_.previous_key, *record) &&
+      !spool.append(encode_absence(site_, {cursor_.previous_key, record->key}, buffer), ItemType::kAbsence)) {
+    return false;
+  }
+  RecordBatchWriter batch(site_, buffer);
+  LogCursor batch_end = cursor_;
+  for (; record && batch.add_record(*record); record = log_.read_next(next)) {
+    batch_end = next;
+  }
+  if (!spool.append(batch.finish(is_urgent), ItemType::kRecords)) {
+    return false;
+  }
+  cursor_ = batch_end;
+  return true;
+}
+
+void LogExporter::handle_commit(uint32_t committed_end) {
+  if (!has_markers_) {
+    return;
+  }
+  if (const std::optional<LogCursor> cursor = markers_.take_committed(committed_end)) {
+    acknowledged_key_ = cursor->previous_key;
+    log_.acknowledge(*cursor);
+    has_markers_ = !markers_.is_empty();
+  }
+}
+
+void LogExporter::handle_resend_request(RecordKey key) {
+  if (key < acknowledged_key_) {
+    rewind(log_.find_cursor_after(key));
+  }
+}
+
+void LogExporter::rewind(const LogCursor& cursor) {
+  cursor_ = cursor;
+  acknowledged_key_ = cursor.previous_key;
+  markers_.clear();
+}
+
+}  // namespace stormmesh

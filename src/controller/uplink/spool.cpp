@@ -1,0 +1,108 @@
+#include "controller/uplink/spool.h"
+
+#include <algorithm>
+#include <array>
+
+#include "controller/event_log/disk_layout.h"
+#include "protocol/checksum.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr uint32_t kSlotSeed = 0x53505302;  // "SPS", version 2.
+
+// The spool has no header of its own, which would double the pages that a sync writes. The newest slot says
+// which slots were in use when it was written.
+struct [[gnu::packed]] SlotHeader {
+  uint32_t checksum = 0;
+  uint32_t serial = 0;         // Counts the appends of all boots, and may wrap.
+  uint16_t earlier_count = 0;  // The items in the spool before this one.
+  uint8_t item_size = 0;
+};
+
+struct [[gnu::packed]] Slot {
+  SlotHeader header;
+  ItemBuffer item;
+
+  // The bytes up to the end of the item.
+  std::span<uint8_t> get_block() {
+    return {reinterpret_cast<uint8_t*>(this), sizeof header + header.item_size};
+  }
+};
+static_assert(sizeof(Slot) <= kSpoolSlotSize);
+
+// Slots fill from the first, so recovery ends after this many without an item: more than a damaged 4 KiB
+// page.
+constexpr uint32_t kMaxDamagedSlotCount = 48;
+
+bool read_slot(Disk& disk, uint64_t offset, Slot& slot) {
+  return disk.read(offset, {reinterpret_cast<uint8_t*>(&slot), sizeof slot}) &&
+         slot.header.item_size <= kMaxItemSize && is_block_intact(slot.get_block(), kSlotSeed);
+}
+
+}  // namespace
+
+// Items that were committed after the last append are adopted too. Sending them again does no harm.
+void Spool::recover() {
+  for (uint32_t index = 0, intact_end = 0; index < std::min(capacity_, intact_end + kMaxDamagedSlotCount);
+       ++index) {
+    Slot slot;
+    if (!read_slot(disk_, kSpoolOffset + index * kSpoolSlotSize, slot)) {
+      continue;
+    }
+    if (intact_end == 0 || static_cast<int32_t>(slot.header.serial - next_serial_) >= 0) {
+      next_serial_ = slot.header.serial + 1;
+      end_ = std::min<uint32_t>(slot.header.earlier_count + 1, capacity_);
+      begin_slot_ = (index + 1 + capacity_ - end_) % capacity_;
+    }
+    intact_end = index + 1;
+  }
+  log_items_end_ = end_;
+}
+
+uint64_t Spool::get_slot_offset(uint32_t index) const {
+  return kSpoolOffset + (begin_slot_ + (index - begin_)) % capacity_ * kSpoolSlotSize;
+}
+
+bool Spool::append(std::span<const uint8_t> item, ItemType type) {
+  Slot slot;
+  slot.header = {0, next_serial_, static_cast<uint16_t>(get_count()), static_cast<uint8_t>(item.size())};
+  std::ranges::copy(item, slot.item.begin());
+  const std::span<uint8_t> block = slot.get_block();
+  seal_block(block, kSlotSeed);
+  if (get_free_count() == 0 || !disk_.write(get_slot_offset(end_), block)) {
+    return false;
+  }
+  ++end_;
+  ++next_serial_;
+  if (type != ItemType::kStatus) {
+    log_items_end_ = end_;
+    needs_flush_ = true;
+  }
+  return true;
+}
+
+std::span<const uint8_t> Spool::read(uint32_t index, ItemBuffer& buffer) const {
+  Slot slot;
+  if (!read_slot(disk_, get_slot_offset(index), slot)) {
+    return {};
+  }
+  buffer = slot.item;
+  return std::span(buffer).first(slot.header.item_size);
+}
+
+void Spool::release(uint32_t index) {
+  // An empty spool starts again at slot 0, so a quiet site touches few pages.
+  begin_slot_ = index == end_ ? 0 : (begin_slot_ + (index - begin_)) % capacity_;
+  begin_ = index;
+}
+
+void Spool::flush() {
+  if (needs_flush_) {
+    // After a failure the copies are only less durable: the sender of each still holds it.
+    disk_.sync();
+    needs_flush_ = false;
+  }
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,82 @@
+// P2: carries a site's records and status toward a gateway, and the historian's messages back.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "controller/arena.h"
+#include "controller/event_log/event_log.h"
+#include "controller/platform.h"
+#include "controller/uplink/status_reporter.h"
+#include "protocol/downlink_frame.h"
+#include "protocol/frame_size.h"
+
+namespace stormmesh {
+
+class Uplink {
+ public:
+  Uplink(const SiteConfig& config, ControllerMemory& memory, Platform& platform, EventLog& log,
+         uint32_t epoch);
+
+  // Call after EventLog::handle_sample and before deciding. The first call that finds the log recovered
+  // restores the active orders and the spool.
+  void restore_orders() {
+    if (!has_started_) {
+      start();
+    }
+  }
+
+  // Call last in every cycle, after EventLog::commit, and also after the run has ended. `log` is the one
+  // given to the constructor.
+  void handle_cycle(Instant now, const Sample& sample, SiteCondition condition, const EventLog& log) {
+    if (static_cast<uint16_t>(log.get_last_key().sequence) != noticed_sequence_ ||
+        !reported_.contains(sample, condition)) {
+      schedule_batch(sample, condition, log);
+    }
+    if (sample.time_ms >= wake_ms_ || sample.is_final) {
+      run_cycle(now, sample, condition);
+    }
+  }
+
+  // Until this time and between these depths, handle_cycle does nothing unless a record is logged, the
+  // condition changes, a frame or message arrives or the run ends.
+  int64_t get_next_cycle_ms() const { return wake_ms_; }
+  float get_quiet_low_m() const { return reported_.low_m; }
+  float get_quiet_high_m() const { return reported_.high_m; }
+
+  // `waited` is the time since the sender built the frame.
+  void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited);
+  void handle_backhaul(Instant now, std::span<const uint8_t> message);
+  Instant get_next_transmit_time() const { return transmit_time_; }
+  size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
+
+  // False while every actuator's active order is the default one, and cheaper to call.
+  bool has_active_orders() const { return has_orders_; }
+  const ActiveOrder& get_active_order(uint8_t actuator_index) const;
+
+ private:
+  // All that a cycle with nothing to send does not touch.
+  struct State;
+
+  void start();
+  void schedule_batch(const Sample& sample, SiteCondition condition, const EventLog& log);
+  void run_cycle(Instant now, const Sample& sample, SiteCondition condition);
+  bool run_downlink_cycle(const Sample& sample);
+  bool report_status(const Sample& sample, SiteCondition condition);
+  void schedule_cycle(int64_t now_ms);
+  void follow_link(int64_t now_ms, uint32_t previous_begin);
+  void handle_downlink(Instant now, const Downlink& downlink);
+  void send_backhaul_messages();
+  void schedule_frame(Instant time);
+
+  State& state_;
+  int64_t wake_ms_ = 0;  // On the I/O clock.
+  Instant transmit_time_ = Instant::max();
+  ReportedRange reported_;
+  uint16_t noticed_sequence_ = 0;  // The low half of that of the last record for which a batch is scheduled.
+  uint8_t hop_count_ = 0;          // The link's, which sets the time of the batch.
+  bool has_started_ : 1 = false;
+  bool has_orders_ : 1 = false;
+};
+
+}  // namespace stormmesh

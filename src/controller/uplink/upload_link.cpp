@@ -1,0 +1,276 @@
+#include "controller/uplink/upload_link.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace stormmesh {
+namespace {
+
+constexpr int64_t kCycleMs = kSamplePeriod.count();
+
+// A round trip at 5 s a hop, with the acknowledgement held for one wave step. Slower hops raise it.
+constexpr uint8_t kMinTimeoutCycles = 4;
+constexpr uint8_t kMaxTimeoutCycles = 100;
+// At 30% loss each way, a live neighbour misses this many attempts about once in 3,000 times.
+constexpr uint8_t kMaxUnansweredCount = 12;
+constexpr uint8_t kMaxItemAttemptCount = 6;
+// Until this many attempts have failed, or this many items wait, a retry rides with the next batch.
+constexpr uint8_t kMaxBatchedAttemptCount = 3;
+constexpr uint32_t kMaxBatchedItemCount = 32;
+// How long a sender waits for downstream state of a commit before it asks.
+constexpr int64_t kPollPeriodMs = 900'000;
+constexpr int64_t kFinalPollPeriodMs = 30'000;
+constexpr int64_t kBacklogPollPeriodMs = 10'000;
+// Spool slots that relayed items may not take, so that back-pressure does not starve the site's own log.
+constexpr uint32_t kOwnSlotCount = 8;
+
+}  // namespace
+
+UploadLink::UploadLink(const SiteConfig& config, Arena& arena, Spool& spool, uint32_t epoch)
+    : spool_(spool),
+      epoch_(epoch),
+      timeout_cycles_(kMinTimeoutCycles),
+      // After a reboot, the sites that send here must offer again what is not committed.
+      header_addressees_(epoch > 1 ? kAllAddressBits : 0),
+      receivers_(arena.create_array<ReceiveWindow>(config.neighbours.size())),
+      router_(config) {
+  std::ranges::transform(config.neighbours, receivers_.begin(),
+                         [](const NeighbourConfig& neighbour) { return ReceiveWindow(neighbour.site); });
+}
+
+void UploadLink::release_items(bool is_urgent) {
+  released_end_ = spool_.get_end();
+  if (is_urgent || has_urgent_item_) {
+    urgent_end_ = released_end_;
+  }
+  unreleased_size_ = 0;
+  has_urgent_item_ = false;
+}
+
+void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool has_run_ended) {
+  has_run_ended_ = has_run_ended;
+  now_ms_ = now_ms;
+  spool_.flush();
+  if (is_batch_time || has_urgent_item_ || has_full_frame() || router_.is_gateway()) {
+    release_items(false);
+  }
+  if (router_.has_route()) {
+    run_timeouts();
+  } else if (is_batch_time && spool_.get_count() > 0) {
+    // A neighbour that has a route answers a header that has none.
+    header_addressees_ = kAllAddressBits;
+  }
+  if (is_batch_time || get_next_batch_time_ms(now_ms) - now_ms > kCycleMs) {
+    due_acknowledgements_ = owed_acknowledgements_;
+    header_addressees_ |= is_batch_time ? batch_addressees_ : 0;
+    is_header_due_ = header_addressees_ != 0;
+  }
+}
+
+void UploadLink::run_timeouts() {
+  sender_.expire_items(get_cycle(), timeout_cycles_);
+  const bool is_request_overdue =
+      unanswered_count_ > 0 && spool_.get_count() > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
+  // A gateway has no other way to the historian.
+  if (is_request_overdue && unanswered_count_ >= kMaxUnansweredCount && !router_.is_gateway()) {
+    const uint8_t previous_next_hop_index = router_.get_next_hop_index();
+    router_.abandon_next_hop();
+    handle_route_change(previous_next_hop_index);
+    return;
+  }
+  const bool is_downstream_state_overdue =
+      unanswered_count_ == 0 && spool_.get_begin() < released_end_ && now_ms_ >= get_poll_time_ms();
+  is_poll_due_ = is_poll_due_ || is_request_overdue || is_downstream_state_overdue;
+}
+
+int64_t UploadLink::get_poll_time_ms() const {
+  if (sender_.is_receiver_full() || spool_.is_congested()) {
+    return last_received_ms_ + kBacklogPollPeriodMs;
+  }
+  return last_received_ms_ + (has_run_ended_ ? kFinalPollPeriodMs : kPollPeriodMs);
+}
+
+int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
+  const bool owes_frame = owed_acknowledgements_ != due_acknowledgements_ ||
+                          (header_addressees_ != 0) != is_header_due_ || has_full_frame();
+  const bool needs_batch = owes_frame || batch_addressees_ != 0;
+  if (!needs_batch && spool_.get_count() == 0) {
+    return INT64_MAX;
+  }
+  const int64_t batch_ms = get_next_batch_time_ms(now_ms);
+  if ((owes_frame && batch_ms - now_ms > kWaveStepMs) || has_urgent_item_ || needs_prompt_retry()) {
+    return now_ms + 1;
+  }
+  const bool awaits_only_commit =
+      !needs_batch && get_delivered_end() == spool_.get_end() && unanswered_count_ == 0;
+  return awaits_only_commit ? get_next_batch_time_ms(std::max(now_ms, get_poll_time_ms())) : batch_ms;
+}
+
+bool UploadLink::needs_prompt_retry() const {
+  const uint32_t delivered_end = get_delivered_end();
+  return router_.has_route() &&
+         (unanswered_count_ >= kMaxBatchedAttemptCount || delivered_end < urgent_end_ ||
+          delivered_end + kMaxBatchedItemCount < released_end_ || spool_.is_congested());
+}
+
+void UploadLink::handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index, LinkFrameReader& frame,
+                                        Duration waited) {
+  const LinkHeader& header = frame.get_header();
+  const uint8_t previous_next_hop_index = router_.get_next_hop_index();
+  if (router_.handle_header(neighbour_index, header)) {
+    handle_route_change(previous_next_hop_index);
+  }
+  if (is_next_hop(neighbour_index)) {
+    // Rises at once and falls slowly, since an early timeout sends items twice.
+    const int64_t round_trip_cycles = (2 * waited.count() + kWaveStepMs + kCycleMs / 2) / kCycleMs;
+    timeout_cycles_ = std::clamp<int64_t>(std::max<int64_t>(round_trip_cycles, timeout_cycles_ - 1),
+                                          kMinTimeoutCycles, kMaxTimeoutCycles);
+    handle_receiver_frame(now_ms, frame);
+  } else if (header.next_hop != router_.get_site()) {
+    header_addressees_ |= header.hop_count > router_.get_hop_count() + 1 ? kAllAddressBits : 0;
+  } else if (header.hop_count > router_.get_hop_count()) {
+    receive_items(neighbour_index, frame);
+  } else {
+    // The sender's route is out of date, and its items might circle.
+    header_addressees_ = kAllAddressBits;
+  }
+}
+
+void UploadLink::handle_route_change(uint8_t previous_next_hop_index) {
+  header_addressees_ = kAllAddressBits;
+  if (router_.get_next_hop_index() != previous_next_hop_index) {
+    sender_.restart(spool_.get_begin());
+    unanswered_count_ = 0;
+    is_poll_due_ = false;
+  }
+}
+
+void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
+  const LinkHeader& header = frame.get_header();
+  uint32_t committed_end = sender_.handle_header(header, spool_.get_begin());
+  last_received_ms_ = now_ms;
+  while (const std::optional<LinkAcknowledgement> acknowledgement = frame.read_acknowledgement()) {
+    if (acknowledgement->site == router_.get_site() && acknowledgement->epoch == epoch_ &&
+        acknowledgement->received_end <= spool_.get_end()) {
+      sender_.handle_acknowledgement(header, *acknowledgement);
+      committed_end = sender_.handle_header(header, committed_end);
+      unanswered_count_ = 0;
+      is_poll_due_ = false;
+    }
+  }
+  commit_items(committed_end);
+}
+
+void UploadLink::commit_items(uint32_t committed_end) {
+  if (committed_end > spool_.get_begin()) {
+    // A header carries the commit on to the sites whose records are here: at once if they may be waiting for
+    // it.
+    (spool_.is_congested() || has_run_ended_ ? header_addressees_ : batch_addressees_) |= committing_senders_;
+    spool_.release(committed_end);
+    committing_senders_ = spool_.has_log_items() ? committing_senders_ : 0;
+  }
+  if (!spool_.has_log_items() && get_delivered_end() > spool_.get_begin()) {
+    spool_.release(get_delivered_end());
+  }
+}
+
+void UploadLink::receive_items(uint8_t neighbour_index, LinkFrameReader& frame) {
+  ReceiveWindow& receiver = receivers_[neighbour_index];
+  if (!receiver.synchronise(frame.get_header())) {
+    return;
+  }
+  while (const std::optional<LinkItem> item = frame.read_item()) {
+    if (receiver.is_expected(item->index) && store_item(item->bytes, receiver.get_sender())) {
+      receiver.mark_received(item->index);
+    }
+  }
+  if (frame.get_header().is_poll) {
+    owed_acknowledgements_ |= 1U << neighbour_index;
+  }
+}
+
+// Returns false if the sender must offer the item again.
+bool UploadLink::store_item(std::span<const uint8_t> item, SiteIndex sender) {
+  WireReader reader(item);
+  const ItemHeader header = read_item_header(reader);
+  // A status would be stale by the time it left a congested spool, and would keep records out of it.
+  if (!reader.is_valid() || (header.type == ItemType::kStatus && spool_.is_congested())) {
+    return true;
+  }
+  if (get_credit_count() == 0 || !spool_.append(item, header.type)) {
+    return false;
+  }
+  unreleased_size_ += item.size();
+  has_urgent_item_ = has_urgent_item_ || header.is_urgent;
+  committing_senders_ |= header.type == ItemType::kStatus ? 0 : get_address_bit(sender);
+  return true;
+}
+
+uint8_t UploadLink::get_credit_count() const {
+  return std::clamp(spool_.get_free_count(), kOwnSlotCount, kOwnSlotCount + kMaxCreditCount) - kOwnSlotCount;
+}
+
+// A silent receiver gets polls instead of a whole window of items.
+bool UploadLink::may_send_items() const { return unanswered_count_ < kMaxItemAttemptCount; }
+
+bool UploadLink::has_output_for_receiver() const {
+  return router_.has_route() && (is_poll_due_ || (may_send_items() && sender_.find_due_index(released_end_)));
+}
+
+bool UploadLink::has_radio_frame() const {
+  return due_acknowledgements_ != 0 || is_header_due_ || (!router_.is_gateway() && has_output_for_receiver());
+}
+
+LinkHeader UploadLink::make_header(bool is_poll) const {
+  return {router_.get_hop_count(), router_.get_next_hop(), epoch_, spool_.get_begin(),
+          spool_.get_end(),        get_credit_count(),     is_poll};
+}
+
+size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
+  const bool has_output = !router_.is_gateway() && has_output_for_receiver();
+  LinkFrameWriter frame(make_header(has_output), payload);
+  while (owed_acknowledgements_ != 0) {
+    const int index = std::countr_zero(owed_acknowledgements_);
+    if (!frame.add_acknowledgement(receivers_[index].get_acknowledgement())) {
+      break;
+    }
+    owed_acknowledgements_ &= owed_acknowledgements_ - 1;
+  }
+  due_acknowledgements_ &= owed_acknowledgements_;
+  // A neighbour that receives of a detour answers if it has a shorter route. A backlog drains only as fast as
+  // news of space and of commits comes down.
+  frame.add_addressees(router_.is_on_detour() || spool_.is_congested()
+                           ? kAllAddressBits
+                           : header_addressees_ | batch_addressees_);
+  header_addressees_ = batch_addressees_ = 0;
+  is_header_due_ = false;
+  if (has_output) {
+    add_items(frame);
+  }
+  return frame.get_frame().size();
+}
+
+size_t UploadLink::build_backhaul_message(std::span<uint8_t> message) {
+  LinkFrameWriter frame(make_header(true), message);
+  add_items(frame);
+  return frame.get_frame().size();
+}
+
+void UploadLink::add_items(LinkFrameWriter& frame) {
+  std::optional<uint32_t> index;
+  while (may_send_items() && (index = sender_.find_due_index(released_end_))) {
+    ItemBuffer buffer;
+    if (!frame.add_item({*index, spool_.read(*index, buffer)})) {
+      break;
+    }
+    sender_.mark_sent(*index, get_cycle());
+  }
+  // All frames within one timeout count as one attempt.
+  if (unanswered_count_ == 0 || now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs) {
+    unanswered_count_ = std::min<int>(unanswered_count_ + 1, kMaxUnansweredCount);
+    request_ms_ = now_ms_;
+  }
+  is_poll_due_ = false;
+}
+
+}  // namespace stormmesh

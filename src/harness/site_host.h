@@ -1,0 +1,212 @@
+// One site apart from its I/O module: the controller, its clock, radio and disk, the site's faults and
+// what the host measures. It does no I/O and reads no clock, so both hosts run it unchanged:
+//
+//   boot() whenever needs_boot();  SiteReceiver::receive() for each frame of a neighbour;  handle_sample()
+//   and handle_backhaul() as they arrive;  run_until() no later than get_wake_time_ms()
+//
+// Every time is on the I/O clock. A time earlier than one already passed counts as that later time.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "controller/controller.h"
+#include "harness/arena_pointer.h"
+#include "harness/fault_schedule.h"
+#include "harness/lease_tracer.h"
+#include "harness/site_clock.h"
+#include "harness/site_disk.h"
+#include "harness/site_receiver.h"
+#include "harness/site_statistics.h"
+#include "harness/wet_weather.h"
+#include "historian/order_signature.h"
+#include "radio/transmitter.h"
+
+namespace stormmesh {
+
+// Plain data, so a controller's process needs no city. All that it refers to outlives the SiteHost.
+struct SiteSetup {
+  const SiteConfig* config = nullptr;
+  RadioConfig radio;
+  std::span<const SiteFaultEvent> fault_events;
+  OrderKey order_key{};
+  uint64_t seed = 0;  // The scenario's.
+};
+
+// What a host knows of a site across its boots. Trivially copyable, so it can live in a mapped file.
+struct SiteHistory {
+  LeaseTracer leases;
+  int64_t inlet_sample_ms =
+      0;  // Of the newest downstream state from the plant inlet that a decision has had.
+};
+
+class SiteOutput {
+ public:
+  // To every radio neighbour. The payload lasts until the frame's arrival.
+  virtual void send_frame(SiteIndex site, const FrameView& frame) = 0;
+  virtual void send_command(SiteIndex site, const Command& command, int64_t now_ms) = 0;
+  // To the I/O module, after a cycle that finds a newer durable record.
+  virtual void send_synced_key(SiteIndex site, RecordKey key) = 0;
+  virtual void send_backhaul(SiteIndex site, std::span<const uint8_t> message) = 0;
+  virtual void record(const OfferRow& row) = 0;
+  virtual void record(const AllocationRow& row) = 0;
+  virtual void record(const UnsyncedCommandRow& row) = 0;
+  virtual void record(const DiskDamageRow& row) = 0;
+
+ protected:
+  ~SiteOutput() = default;
+};
+
+// What the sites that one thread runs have in common.
+struct HostContext {
+  SiteOutput& output;
+  SiteStatistics& statistics;
+  WetWeather weather;
+  FrameStore frames;
+};
+
+// The parts of a site that its host lays out. They outlive the SiteHost.
+struct SiteParts {
+  HostContext& context;
+  DiskMedium& medium;
+  SiteHistory& history;
+  SiteReceiver& receiver;
+  SampleFilter& filter;
+};
+
+class SiteHost final : private Platform {
+ public:
+  // Takes what the controller needs from `memory`. Fault events up to `start_ms`, excluded, set the state but
+  // have no other effect: they belong to an earlier process.
+  SiteHost(const SiteSetup& setup, const SiteParts& parts, ControllerMemory& memory, int64_t start_ms = 0);
+  SiteHost(const SiteHost&) = delete;
+  SiteHost& operator=(const SiteHost&) = delete;
+
+  // A fault has killed the controller and is still in force.
+  bool is_down() const {
+    return get_faults().is_down || (cold_->has_crashed_at_step && get_faults().crash_step);
+  }
+  bool needs_boot() const { return !is_running_ && !controller_ && !is_down() && !get_faults().is_paused; }
+  // `epoch` and `synced_key` come from the I/O module.
+  void boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key);
+
+  // Returns whether the controller's heartbeat goes out.
+  bool handle_sample(int64_t now_ms, const Sample& sample) {
+    run_until(now_ms);
+    const CycleResult result =
+        has_fault_events_ || !is_running_ ? run_faulty_cycle(sample) : run_cycle(sample);
+    if (!result.was_idle && is_running_) {
+      finish_cycle(result);
+    }
+    return result.has_heartbeat;
+  }
+  void handle_backhaul(int64_t now_ms, std::span<const uint8_t> message);
+
+  // Applies the faults up to `end_ms`, included, and delivers and transmits the frames before it.
+  void run_until(int64_t end_ms) {
+    if (get_wake_time_ms() <= end_ms) {
+      run_events(end_ms);
+    }
+    now_ms_ = std::max(now_ms_, end_ms);
+  }
+  // For a host that was frozen: whatever was due before `now_ms` happens at that time or later.
+  void skip_until(int64_t now_ms);
+  // The time of the next event, or INT64_MAX. Any other call may change it.
+  int64_t get_wake_time_ms() const {
+    return std::min({receiver_.inbox.get_next_arrival_ms(), transmit_ms_, timer_ms_});
+  }
+
+  // Null while the controller is dead or paused.
+  const Controller* find_running_controller() const { return is_running_ ? &*controller_ : nullptr; }
+  const ControllerFaults& get_faults() const { return cold_->faults; }
+  bool is_expecting_downstream_state() const { return expects_downstream_state_; }
+  // Whether the running controller has downstream state that is fresh enough to use.
+  bool has_downstream_state(int64_t now_ms) const {
+    return controller_->get_mesh().get_view(clock_.read_at(now_ms)).has_downstream_state;
+  }
+  // The true age of the newest downstream state from the plant inlet; the run's age if there has been none.
+  int64_t measure_news_age_ms(int64_t now_ms) const;
+
+ private:
+  // What an ordinary cycle or frame does not touch.
+  struct ColdState {
+    SiteDisk disk;
+    SiteSetup setup;  // Its fault events are those still to come.
+    SampleFilter& filter;
+    Random random;
+    int32_t crystal_drift_ppm = 0;
+    ControllerMemory memory{Arena({}), Arena({})};  // With nothing taken.
+    ControllerFaults faults;
+    bool has_crashed_at_step = false;
+    int64_t pause_start_ms = kNeverMs;
+    std::vector<std::pair<Frame, uint8_t>> paused_frames;  // With the neighbour's index.
+    std::vector<Command> paused_commands;
+  };
+
+  Disk& get_disk() override { return cold_->disk; }
+  void send_command(const Command& command) override;
+  void send_backhaul(std::span<const uint8_t> message) override;
+  bool verify_order(const Order& order, const OrderTag& tag) override;
+
+  CycleResult run_cycle(const Sample& sample) {
+    const Instant now = clock_.read_at(now_ms_);
+    return controller_->handle_sample(now, sample.time_ms == now_ms_ ? now : clock_.read_at(sample.time_ms),
+                                      sample);
+  }
+  ControllerMemory reserve_memory(ControllerMemory& memory);
+  void finish_cycle(const CycleResult& result);
+  void run_events(int64_t end_ms);
+  void receive();
+  void deliver(const FrameView& frame, uint8_t neighbour_index);
+  void transmit();
+  void follow_controller();
+  void follow_leases();
+  void schedule_transmission(int64_t earliest_ms);
+  void count_decision(const CycleResult& result);
+  void trace_leases();
+
+  // These are in site_host_faults.cpp.
+  void run_timers();
+  void update_timer() { timer_ms_ = std::min(history_.leases.get_next_expiry_ms(), fault_event_ms_); }
+  void find_next_fault_event();
+  void apply_fault(const SiteFaultEvent& event);
+  void set_faults(const ControllerFaults& faults);
+  void kill(bool loses_power);
+  void resume();
+  CycleResult run_faulty_cycle(const Sample& sample);
+
+  int64_t now_ms_;
+  int64_t transmit_ms_ = INT64_MAX;
+  int64_t timer_ms_ = INT64_MAX;        // The next fault event or lease expiry.
+  int64_t fault_event_ms_ = INT64_MAX;  // The next one.
+  Instant transmit_request_ = Instant::max();
+  SiteClock clock_;
+  RecordKey sent_synced_key_;
+  uint32_t epoch_ = 0;
+  uint32_t lease_version_ = 0;
+  SiteIndex site_;
+  bool is_running_ = false;
+  bool has_fault_events_;
+  bool expects_downstream_state_;
+  HostContext& context_;
+  SiteHistory& history_;
+  SiteReceiver& receiver_;
+  ArenaPointer<ColdState> cold_;
+  Transmitter transmitter_;
+  std::optional<Controller> controller_;
+};
+
+// Whether the site's decisions should rest on downstream state from downstream.
+inline bool expects_downstream_state(const SiteConfig& config) {
+  return !config.actuators.empty() && config.mode != SiteMode::kLocal && config.parent_index != kNoNeighbour;
+}
+
+// Applies `event` to the durable disk of `site`, and returns whether that may have destroyed records.
+// SiteHost calls it, and so does a launcher for the events that pass while a site has no process.
+bool apply_disk_fault(DiskMedium& medium, const FaultEvent& event, SiteIndex site, uint64_t seed);
+
+}  // namespace stormmesh

@@ -1,1 +1,0 @@
-add_layer_test(runtime stormmesh_runtime)
