@@ -1,1 +1,1 @@
-add_layer(support fmt::fmt-header-only Threads::Threads)
+add_layer(support Threads::Threads)
