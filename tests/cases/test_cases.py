@@ -1,0 +1,114 @@
+"""Runs every case of cases.toml through the program, and checks it against the expectation stated there."""
+import csv
+import json
+import os
+import sqlite3
+import subprocess
+import tomllib
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+CASE_DIRECTORY = Path(__file__).parent
+CASES = tomllib.loads((CASE_DIRECTORY / "cases.toml").read_text())
+ML_PER_M3 = 1e6
+BAD_INPUT_STATUS = 2
+
+
+def run_program(*arguments):
+    command = [os.environ["STORMMESH_PROGRAM"], *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+class CaseRunner:
+    def __init__(self, name, plant, output_directory):
+        self.scenario_path = CASE_DIRECTORY / name / "scenario.toml"
+        self.plant = plant
+        self.output_directory = output_directory
+
+    def run_policy(self, policy):
+        return run_program("run", self.scenario_path, "--policy", policy, "--plant", self.plant,
+                           "--threads", 1, "--out", self.output_directory / policy)
+
+    def read_water(self, policy):
+        return json.loads((self.output_directory / policy / "summary.json").read_text())["water"]
+
+    def compute_water(self, policy):
+        result = self.run_policy(policy)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return self.read_water(policy)
+
+    def read_node_floods_m3(self, policy):
+        with (self.output_directory / policy / "nodes.csv").open(newline="") as file:
+            return {row["node"]: float(row["flood_m3"]) for row in csv.DictReader(file)}
+
+
+def check_no_harm(case, runner):
+    passive = runner.compute_water("passive")
+    passive_floods_m3 = runner.read_node_floods_m3("passive")
+    inflow_ml = passive["inflow_ml"]
+    for policy in ("local", "mesh"):
+        water = runner.compute_water(policy)
+        assert water["river_spill_ml"] - passive["river_spill_ml"] <= 0.005 * inflow_ml, policy
+        added_flood_m3 = sum(max(flood_m3 - passive_floods_m3[node], 0)
+                             for node, flood_m3 in runner.read_node_floods_m3(policy).items())
+        assert added_flood_m3 <= max(0.0001 * inflow_ml / ML_PER_M3, 1), policy
+        if policy == "mesh":
+            assert water["final_storage_ml"] - passive["final_storage_ml"] <= 0.02 * inflow_ml
+
+
+def check_value(case, runner):
+    result = runner.run_policy("passive")
+    if case.get("or_refused") and result.returncode == BAD_INPUT_STATUS:
+        assert case["cause"] in result.stderr
+        return
+    assert result.returncode == 0, result.stderr
+    warnings = [line for line in result.stderr.splitlines() if line.startswith("warning:") and "SWMM" in line]
+    if runner.plant == "native" and warnings:
+        assert case.get("or_warned") and all(case["cause"] in line for line in warnings), warnings
+        return
+    water = runner.read_water("passive")
+    tolerance_m3 = 0.03 * water["inflow_ml"] / ML_PER_M3
+    actual_m3 = water[case["key"]] / ML_PER_M3
+    assert case.get("min_m3", case["m3"]) - tolerance_m3 <= actual_m3 <= case["m3"] + tolerance_m3
+
+
+def check_same_as_passive(case, runner):
+    passive, mesh = runner.compute_water("passive"), runner.compute_water("mesh")
+    tolerance_ml = 0.005 * passive["inflow_ml"]
+    for key in passive:
+        if key.endswith("_ml"):
+            assert mesh[key] == pytest.approx(passive[key], abs=tolerance_ml), key
+
+
+def check_refused(case, runner):
+    for result in (run_program("check", runner.scenario_path), runner.run_policy("mesh")):
+        assert result.returncode == BAD_INPUT_STATUS
+        assert case["cause"] in result.stderr.replace(str(runner.scenario_path.parent), "")
+
+
+def check_outfalls_add_up(case, runner):
+    water = runner.compute_water("mesh")
+    expected_ml = water["treated_ml"] + water["river_spill_ml"] + water["other_outflow_ml"]
+    assert sum(water["outfalls_ml"].values()) == expected_ml
+    with closing(sqlite3.connect(runner.output_directory / "mesh/historian.sqlite")) as database:
+        records = database.execute("SELECT site, kind, asset FROM records").fetchall()
+    assert records
+    assert "\N{REPLACEMENT CHARACTER}" not in repr([records, water])
+
+
+CHECKS = {"no_harm": check_no_harm, "value": check_value, "same_as_passive": check_same_as_passive,
+          "refused": check_refused, "outfalls_add_up": check_outfalls_add_up}
+
+
+@pytest.mark.parametrize("name, plant", [(name, plant) for name, case in CASES.items()
+                                         for plant in ("native", "swmm")
+                                         if case.get("plant", "both") in (plant, "both")])
+def test_case(name, plant, tmp_path):
+    case = CASES[name]
+    if plant == "swmm" and "STORMMESH_SWMM_LIBRARY" not in os.environ:
+        pytest.skip("STORMMESH_SWMM_LIBRARY is not set")
+    if case.get("pending") in (True, plant) and "STORMMESH_PENDING_CASES" not in os.environ:
+        pytest.skip("the case is marked as pending")
+    CHECKS[case["expect"]](case, CaseRunner(name, plant, tmp_path))
