@@ -26,6 +26,9 @@ struct MeshView {
 struct Proposal {
   Reason reason = Reason::kLocal;  // kSafety where the level makes it release above its allocation.
   ActuatorMask changed = 0;        // The others keep their targets.
+  // The two sides of the law's comparison, for the command's record. Both are 0 under the local rule.
+  Pressure own_pressure = 0;
+  Pressure downstream_pressure = 0;
   std::array<float, kMaxActuators> settings{};
 
   void set_setting(size_t index, const ActuatorReading& reading, float setting) {

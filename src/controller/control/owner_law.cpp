@@ -13,6 +13,10 @@ constexpr float kMaxDecisionGapS = 3 * convert_to_seconds(kActionPeriod);
 // An open diversion shuts again below this fraction of the safety limit.
 constexpr float kDiversionCloseFraction = 0.9F;
 
+Pressure quantise_fill(float fill) {
+  return static_cast<Pressure>(std::clamp<float>(fill * kFullPressure, 0, UINT8_MAX));
+}
+
 }  // namespace
 
 OwnerLaw::OwnerLaw(const SiteConfig& config, Arena& arena) : reach_(config, arena) {
@@ -34,6 +38,8 @@ void OwnerLaw::update_fields(const Sample& sample, const MeshView& view, Publica
 void OwnerLaw::decide(const Sample& sample, const MeshView& view, Proposal& proposal,
                       Publication& publication) {
   ReleasePlan plan = plan_release(reach_, estimator_.get_state(), view);
+  proposal.own_pressure = quantise_fill(plan.priority);
+  proposal.downstream_pressure = quantise_fill(plan.target);
   DriveResult result;
   drive_actuators(plan, sample, proposal, result);
   const bool is_diverting = diversions_ != 0 && close_diversions(sample, proposal);

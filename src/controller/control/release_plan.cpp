@@ -42,18 +42,19 @@ float compute_priority(const ReachConstants& reach, const ReachState& state, con
 // The share where priority equals the target, and nothing one band below it. While the way to the
 // plant has spare flow, the site drains as well.
 float compute_pressure_flow_m3s(const ReachConstants& reach, const ReachState& state, const MeshView& view,
-                                float drain_m3s) {
+                                float drain_m3s, ReleasePlan& plan) {
   const ControlTuning& tuning = reach.tuning;
   const Pressure overflow_pressure =
       std::max({view.pressures[kOverflowPressure], view.pressures[kBottleneckPressure],
                 view.pressures[kInletPressure]});
   const Pressure pressure = std::max(view.pressures[kOwnerPressure], overflow_pressure);
-  const float target = compute_target_fill(tuning, pressure);
+  plan.target = compute_target_fill(tuning, pressure);
+  plan.priority = compute_priority(reach, state, view);
   // After a storm a full holder is no scarcity: it can drain too, and its offer limits what it is sent.
   const float scarcity =
       compute_target_fill(tuning, is_storm_over(reach, state) ? overflow_pressure : pressure);
   const float band = reach.is_holder ? tuning.holder_band : tuning.regulator_band;
-  const float share_count = std::max(0.0F, 1 + (compute_priority(reach, state, view) - target) * (1 / band));
+  const float share_count = std::max(0.0F, 1 + (plan.priority - plan.target) * (1 / band));
   const float flow_m3s =
       share_count * reach.share_m3s + drain_m3s * std::max(0.0F, 1 - scarcity * (1 / tuning.free_target));
   // Regulators that all shut for the same pressure empty the interceptor, and then all open together. The
@@ -104,7 +105,7 @@ ReleasePlan plan_release(const ReachConstants& reach, const ReachState& state, c
                           std::min(state.volume_m3 / tuning.drain_time_s, max_drawdown_m3s);
   // With no downstream state this is the local rule.
   const float pressure_m3s =
-      view.has_downstream_state ? compute_pressure_flow_m3s(reach, state, view, drain_m3s) : share_m3s;
+      view.has_downstream_state ? compute_pressure_flow_m3s(reach, state, view, drain_m3s, plan) : share_m3s;
   plan.allowed_m3s = std::min(plan.allocation_m3s, pressure_m3s);
   plan.needed_m3s = std::min(plan.allowed_m3s, std::max(drain_m3s, share_m3s));
   plan.demand_m3s = std::min(

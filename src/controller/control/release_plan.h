@@ -16,6 +16,8 @@ struct ReleasePlan {
   float inflow_m3s = 0;
   // How far the level is about to rise past the safety limit; negative if short of it.
   float overshoot_m = 0;
+  float priority = 0;  // These two are filling degrees, and 0 without downstream state.
+  float target = 0;
   bool can_borrow = false;  // The site has downstream state, so a higher demand can raise its allocation.
 
   // Leaves the plan for the remaining actuators once others release `flow_m3s`.
