@@ -35,7 +35,7 @@ include(cmake/Layers.cmake)
 include(cmake/Optimisation.cmake)
 
 # Each layer depends only on layers earlier in this list.
-foreach(layer protocol controller support node drivers city historian radio plant commissioning baselines
+foreach(layer protocol controller support keys node drivers city historian radio plant commissioning baselines
               audit harness simulator cluster analysis apps)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})

@@ -1,0 +1,1 @@
+add_layer(keys stormmesh_protocol ${MBEDCRYPTO_LIBRARY})
