@@ -35,7 +35,7 @@ struct SiteRecord {
     config.tuning = &tuning;
     config.actuators = actuators;
     config.neighbours = neighbours;
-    return {&config, radio, fault_events, order_key, seed};
+    return {&config, radio, fault_events, order_key, seed, duration_ms};
   }
 
   static void transfer_fields(auto& archive, auto& self) {

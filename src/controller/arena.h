@@ -58,25 +58,17 @@ class Arena {
   size_t used_size_ = 0;
 };
 
-// A simulator cycles through more controllers than its cache holds, so it packs their hot parts together.
-struct ControllerMemory {
-  Arena hot;   // What ordinary samples and control frames touch.
-  Arena cold;  // Buffers, and all that is seldom used.
-};
-
 // Enough for the largest commissioning record.
 class ControllerStorage {
  public:
-  static constexpr size_t kHotSize = size_t{5} * 1024;
-  static constexpr size_t kColdSize = size_t{13} * 1024;
+  static constexpr size_t kSize = size_t{24} * 1024;
 
   // For a new boot: it hands out the same bytes again.
-  ControllerMemory& reset() { return memory_ = {Arena(hot_), Arena(cold_)}; }
+  Arena& reset() { return arena_ = Arena(bytes_); }
 
  private:
-  alignas(kArenaAlignment) std::array<std::byte, kHotSize> hot_;
-  alignas(kArenaAlignment) std::array<std::byte, kColdSize> cold_;
-  ControllerMemory memory_{Arena(hot_), Arena(cold_)};
+  alignas(kArenaAlignment) std::array<std::byte, kSize> bytes_;
+  Arena arena_{bytes_};
 };
 
 }  // namespace stormmesh

@@ -29,8 +29,8 @@ bool can_publish_by_decision(const SiteConfig& config) {
 
 }  // namespace
 
-Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter,
-                       ControllerMemory& memory, Instant now, uint32_t epoch, RecordKey synced_key)
+Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter, Arena& arena,
+                       Instant now, uint32_t epoch, RecordKey synced_key)
     : filter_(filter = SampleFilter(config)),
       next_decision_ms_(config.actuators.empty() ? INT64_MAX : 0),
       platform_(platform),
@@ -39,42 +39,81 @@ Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilte
       mode_(commissioned_mode_),
       has_parent_(config.parent_index != kNoNeighbour),
       publishes_by_decision_(can_publish_by_decision(config)),
-      law_(config, memory),
-      mesh_(config, memory, now, epoch),
-      log_(config, memory, platform.get_disk(), epoch, synced_key),
-      uplink_(config, memory, platform, log_, epoch),
-      actuators_(config, log_, uplink_, epoch, memory),
-      spill_logger_(config, memory) {}
+      law_(config, arena),
+      mesh_(config, arena, now, epoch),
+      log_(config, arena, platform.get_disk(), epoch, synced_key),
+      uplink_(config, arena, platform, log_, epoch),
+      issuer_(config.actuators.empty() ? nullptr
+                                       : &arena.create<CommandIssuer>(config, log_, uplink_, epoch, arena)),
+      actuator_status_{.has_taken_over = epoch == 1 || config.actuators.empty()},
+      spill_logger_(config, arena) {}
 
-CycleResult Controller::run_cycle(Instant now, Instant sampled_at, const Sample& sample, bool is_plausible) {
+CycleResult Controller::handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
   log_.handle_sample(sample);
   uplink_.restore_orders();
-  spill_logger_.observe(sample, log_);
   CycleResult result;
-  if (!sample.is_final) {
-    watch_site(sample, is_plausible);
-    actuators_.observe(sample, alarms_);
-    if (sample.time_ms >= next_decision_ms_) {
-      result = decide({sample, sampled_at, now - sampled_at, is_plausible, mesh_.get_view(now)});
-    } else {
-      law_.observe(sample, !is_plausible, law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{});
+  if (is_decommissioned_) {
+    spill_logger_.log_final_readings(sample, log_);
+  } else {
+    spill_logger_.observe(sample, log_);
+    if (!has_failed_) {
+      result = run_control(now, sampled_at, sample);
     }
-    mesh_.publish(now, sampled_at, law_.get_publication());
-    // Without a heartbeat the hardware takes over, which is safer than holding back blind or unlogged.
-    // A controller that cannot command yet must not postpone that, or reboots could do so for ever.
-    result.has_heartbeat = is_plausible && actuators_.has_taken_over();
+  }
+  collect_failure();
+  if (has_failed_) {
+    alarms_.set_alarm(AlarmCode::kInternalError, true, sample.time_ms, log_,
+                      static_cast<float>(failure_.value_or(InvariantFailure{}).line));
   }
   const bool is_durable = log_.commit();
-  actuators_.finish_commands(is_durable, platform_);
-  result.has_heartbeat = result.has_heartbeat && log_.is_healthy();
+  if (result.has_decided) {
+    issuer_->finish_commands(is_durable && !has_failed_, platform_);
+  }
+  result.has_heartbeat = result.has_heartbeat && log_.is_healthy() && !has_failed_;
   uplink_.handle_cycle(now, sample, get_condition(), log_);
+  collect_failure();
   update_idle_range(sample);
   return result;
 }
 
+CycleResult Controller::run_control(Instant now, Instant sampled_at, const Sample& sample) {
+  const bool is_plausible = filter_.check_reading(sample.depth_m);
+  watch_site(sample, is_plausible);
+  if (issuer_ != nullptr) {
+    issuer_->observe(sample, alarms_);
+  }
+  CycleResult result;
+  if (sample.time_ms >= next_decision_ms_) {
+    result = decide({sample, sampled_at, now - sampled_at, is_plausible, mesh_.get_view(now)});
+  } else {
+    law_.observe(sample, !is_plausible, law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{});
+  }
+  mesh_.publish(now, sampled_at, law_.get_publication());
+  // Without a heartbeat the hardware takes over, which is safer than holding back blind or unlogged.
+  // A controller that cannot command yet must not postpone that, or reboots could do so for ever.
+  result.has_heartbeat = is_plausible && actuator_status_.has_taken_over;
+  return result;
+}
+
+void Controller::decommission() {
+  is_decommissioned_ = true;
+  uplink_.start_draining();
+  filter_.cancel_idle_range();
+}
+
+void Controller::enter_failed_state() {
+  const std::optional<InvariantFailure> failure = take_invariant_failure();
+  if (!has_failed_) {
+    has_failed_ = true;
+    failure_ = failure;
+    filter_.cancel_idle_range();
+  }
+}
+
 void Controller::update_idle_range(const Sample& sample) {
   if ((publishes_by_decision_ || mesh_.is_idle()) && log_.is_healthy() && alarms_.get_bits() == 0 &&
-      implausible_count_ == 0) {
+      implausible_count_ == 0 && !is_decommissioned_ && !has_failed_ &&
+      (issuer_ == nullptr || (are_actuators_at_rest(sample) && !issuer_->is_command_pending()))) {
     idle_total_ml_ = sum_totalisers_ml(sample);
     filter_.set_idle_range(
         std::min({next_decision_ms_, uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()}),
@@ -105,9 +144,10 @@ CycleResult Controller::decide(const DecisionBasis& basis) {
   const Sample& sample = basis.sample;
   next_decision_ms_ = sample.time_ms + kActionPeriod.count();
   const Proposal proposal = law_.decide(sample, !basis.is_plausible, basis.view);
-  law_.set_unavailable(actuators_.prepare_commands(proposal, basis, uplink_.has_active_orders()));
+  actuator_status_ = issuer_->prepare_commands(proposal, basis);
+  law_.set_unavailable(actuator_status_.unavailable);
   if (is_bug_planted("act_before_sync")) {
-    actuators_.finish_commands(true, platform_);
+    issuer_->finish_commands(true, platform_);
   }
 
   const bool is_fallback =
@@ -116,7 +156,7 @@ CycleResult Controller::decide(const DecisionBasis& basis) {
   if (alarms_.is_raised(AlarmCode::kSuspectSensor)) {
     mode = OperatingMode::kSafety;
   }
-  set_mode(actuators_.get_operator_mode().value_or(mode), sample.time_ms);
+  set_mode(actuator_status_.operator_mode.value_or(mode), sample.time_ms);
   return {.has_decided = true, .is_fallback = is_fallback};
 }
 

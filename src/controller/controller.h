@@ -4,16 +4,18 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 
-#include "controller/actuator_bank.h"
 #include "controller/alarm_log.h"
 #include "controller/arena.h"
 #include "controller/control/control_law.h"
 #include "controller/event_log/event_log.h"
 #include "controller/event_log/spill_logger.h"
+#include "controller/invariant.h"
 #include "controller/mesh/mesh.h"
 #include "controller/platform.h"
+#include "controller/safety/command_issuer.h"
 #include "controller/sample_filter.h"
 #include "controller/uplink/uplink.h"
 #include "protocol/control_frame.h"
@@ -24,48 +26,67 @@ namespace stormmesh {
 class Controller {
  public:
   // `epoch` and `synced_key` come from the I/O module; see EventLog. After each cycle the host stores
-  // get_log().get_last_key() there. The controller takes over `filter`, and what it needs of `memory`.
-  Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter, ControllerMemory& memory,
-             Instant now, uint32_t epoch, RecordKey synced_key = {});
+  // get_log().get_last_key() there. The controller takes over `filter`, and what it needs of `arena`.
+  Controller(const SiteConfig& config, Platform& platform, SampleFilter& filter, Arena& arena, Instant now,
+             uint32_t epoch, RecordKey synced_key = {});
   Controller(const Controller&) = delete;
   Controller& operator=(const Controller&) = delete;
 
-  // Samples must come in the order in which they were taken; some may be missing. At a site without
-  // actuators, a host may offer a sample that differs from the last only in time and depth to
-  // SampleFilter::absorb_reading first.
-  CycleResult handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
-    if (actuators_.is_settled(sample) && has_only_new_depth(sample) &&
+  // Samples must come in the order in which they were taken; some may be missing.
+  CycleResult handle_sample(Instant now, Instant sampled_at, const Sample& sample);
+
+  // An optional fast path between two decisions. If handle_sample would only update the sensor's monitor,
+  // this does so and returns the same result. Otherwise it changes nothing. At a site without actuators, a
+  // sample that differs from the last only in time and depth may go straight to SampleFilter::absorb_reading.
+  std::optional<CycleResult> skip_idle_sample(const Sample& sample) {
+    if (has_only_new_depth(sample) && are_actuators_at_rest(sample) &&
         filter_.absorb_reading(sample.time_ms, sample.depth_m)) {
-      return {.has_heartbeat = actuators_.has_taken_over() && log_.is_healthy(), .was_idle = true};
+      return CycleResult{.has_heartbeat = actuator_status_.has_taken_over && log_.is_healthy(),
+                         .was_idle = true};
     }
-    return run_cycle(now, sampled_at, sample, filter_.check_reading(sample.depth_m));
+    return std::nullopt;
   }
+
+  // Takes the site out of service until its next boot. It stops deciding and its heartbeat, so the actuators
+  // return to their own operation. Further samples close the log and deliver it without delay.
+  void decommission();
+
+  // The first invariant that failed since the boot. From then on the controller sends no command, heartbeat
+  // or control frame: the hardware fail-safe takes the actuators and the neighbours use the local rule. It
+  // raises AlarmCode::kInternalError and keeps logging spills and delivering logs.
+  const std::optional<InvariantFailure>& get_failure() const { return failure_; }
 
   // `waited` is the time since the sender built the frame, pauses included.
   void handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload, Duration waited) {
     if (!payload.empty() && (payload[0] & kUplinkFrameBit) != 0) {
       uplink_.handle_frame(now, neighbour_index, payload, waited);
       filter_.limit_idle_range(uplink_.get_next_cycle_ms());
-    } else {
+    } else if (!has_failed_) {
       mesh_.handle_frame(now, neighbour_index, payload, waited);
     }
+    collect_failure();
   }
 
   void handle_backhaul(Instant now, std::span<const uint8_t> message) {
     filter_.cancel_idle_range();
     uplink_.handle_backhaul(now, message);
+    collect_failure();
   }
 
   // Instant::max() if there is nothing to send. Any other call may change it.
   Instant get_next_transmit_time() const {
-    return std::min(mesh_.get_next_transmit_time(), uplink_.get_next_transmit_time());
+    return std::min(has_failed_ ? Instant::max() : mesh_.get_next_transmit_time(),
+                    uplink_.get_next_transmit_time());
   }
 
   // The radio calls this in the site's first slot from the transmit time on, and broadcasts the
   // payload unless its size is 0. Control outranks the uplink.
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
-    const size_t size = mesh_.build_frame(now, payload);
-    return size == 0 && uplink_.get_next_transmit_time() <= now ? uplink_.build_frame(now, payload) : size;
+    size_t size = has_failed_ ? 0 : mesh_.build_frame(now, payload);
+    if (size == 0 && uplink_.get_next_transmit_time() <= now) {
+      size = uplink_.build_frame(now, payload);
+    }
+    return collect_failure() ? 0 : size;
   }
 
   // For the hosts' traces and statistics.
@@ -76,10 +97,23 @@ class Controller {
   static int64_t get_wall_offset_ms(const Sample& sample) { return sample.wall_time_ms - sample.time_ms; }
 
   bool has_only_new_depth(const Sample& sample) const {
-    return !sample.is_final && get_wall_offset_ms(sample) == wall_offset_ms_ &&
-           sum_totalisers_ml(sample) == idle_total_ml_;
+    return get_wall_offset_ms(sample) == wall_offset_ms_ && sum_totalisers_ml(sample) == idle_total_ml_;
   }
-  CycleResult run_cycle(Instant now, Instant sampled_at, const Sample& sample, bool is_plausible);
+  static bool are_actuators_at_rest(const Sample& sample) {
+    return std::ranges::all_of(sample.actuators, [](const ActuatorReading& reading) {
+      return reading.is_driven && !reading.is_locked_out && reading.position == reading.target;
+    });
+  }
+  // Returns whether an invariant has failed since the last call.
+  bool collect_failure() {
+    if (has_invariant_failure()) [[unlikely]] {
+      enter_failed_state();
+      return true;
+    }
+    return false;
+  }
+  void enter_failed_state();
+  CycleResult run_control(Instant now, Instant sampled_at, const Sample& sample);
   void update_idle_range(const Sample& sample);
   void watch_site(const Sample& sample, bool is_plausible);
   CycleResult decide(const DecisionBasis& basis);
@@ -98,13 +132,17 @@ class Controller {
   bool has_parent_;
   bool publishes_by_decision_;  // The mesh needs no sample between two decisions.
   bool is_mode_logged_ = false;
+  bool is_decommissioned_ = false;
+  bool has_failed_ = false;
   AlarmLog alarms_;
   ControlLaw law_;
   Mesh mesh_;
   EventLog log_;
   Uplink uplink_;
-  ActuatorBank actuators_;
+  CommandIssuer* issuer_;           // Null without actuators.
+  ActuatorStatus actuator_status_;  // At the last decision.
   SpillLogger spill_logger_;
+  std::optional<InvariantFailure> failure_;
 };
 
 // So that it fits the RAM of a small Cortex-M4.

@@ -1,5 +1,9 @@
 #include "harness/site_host.h"
 
+#include <fmt/format.h>
+
+#include <stdexcept>
+
 namespace stormmesh {
 namespace {
 
@@ -11,8 +15,9 @@ constexpr size_t kMaxPausedFrameCount = 32;
 
 }  // namespace
 
-SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, ControllerMemory& memory, int64_t start_ms)
+SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, Arena& arena, int64_t start_ms)
     : now_ms_(start_ms),
+      end_ms_(setup.end_ms),
       site_(setup.config->site),
       has_fault_events_(!setup.fault_events.empty()),
       expects_downstream_state_(expects_downstream_state(*setup.config)),
@@ -20,12 +25,12 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, ControllerMem
       history_(parts.history),
       receiver_(parts.receiver),
       cold_(make_in_arena<ColdState>(
-          memory.cold, ColdState{SiteDisk(parts.medium, has_fault_events_), setup, parts.filter,
-                                 Random(derive_seed(derive_seed(setup.seed, kHostStream), site_))})),
+          arena, ColdState{SiteDisk(parts.medium, has_fault_events_), setup, parts.filter,
+                           Random(derive_seed(derive_seed(setup.seed, kHostStream), site_))})),
       transmitter_(setup.radio) {
   cold_->crystal_drift_ppm =
       static_cast<int32_t>(cold_->random.draw_index(2 * kMaxCrystalDriftPpm + 1)) - kMaxCrystalDriftPpm;
-  cold_->memory = reserve_memory(memory);
+  cold_->arena = reserve_memory(arena);
   for (auto& events = cold_->setup.fault_events; !events.empty() && events.front().time_ms < start_ms;
        events = events.subspan(1)) {
     set_faults(events.front().faults_after);
@@ -34,12 +39,11 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, ControllerMem
 }
 
 // A controller does no I/O before its first sample, so one that is discarded shows what each boot will take.
-ControllerMemory SiteHost::reserve_memory(ControllerMemory& memory) {
+Arena SiteHost::reserve_memory(Arena& arena) {
   ControllerStorage storage;
-  ControllerMemory& trial_memory = storage.reset();
-  const Controller trial(*cold_->setup.config, *this, cold_->filter, trial_memory, Instant(), 1);
-  return {Arena(memory.hot.reserve_bytes(trial_memory.hot.get_used_size())),
-          Arena(memory.cold.reserve_bytes(trial_memory.cold.get_used_size()))};
+  Arena& trial_arena = storage.reset();
+  const Controller trial(*cold_->setup.config, *this, cold_->filter, trial_arena, Instant(), 1);
+  return Arena(arena.reserve_bytes(trial_arena.get_used_size()));
 }
 
 void SiteHost::boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key) {
@@ -47,8 +51,8 @@ void SiteHost::boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key) {
   const Instant origin(Duration(derive_seed(cold_->random.draw_bits(), epoch) >> 32));
   clock_.set(now_ms_, origin, cold_->crystal_drift_ppm + cold_->faults.clock_drift_ppm);
   epoch_ = epoch;
-  ControllerMemory memory = cold_->memory;
-  controller_.emplace(*cold_->setup.config, static_cast<Platform&>(*this), cold_->filter, memory, origin,
+  Arena arena = cold_->arena;
+  controller_.emplace(*cold_->setup.config, static_cast<Platform&>(*this), cold_->filter, arena, origin,
                       epoch, synced_key);
   is_running_ = true;
   ++context_.statistics.boot_count;
@@ -57,6 +61,11 @@ void SiteHost::boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key) {
 }
 
 void SiteHost::finish_cycle(const CycleResult& result) {
+  if (const std::optional<InvariantFailure>& failure = controller_->get_failure()) {
+    throw std::logic_error(fmt::format("site {}: the invariant at {}:{} failed with values {} and {}", site_,
+                                       failure->file_name, failure->line, failure->values[0],
+                                       failure->values[1]));
+  }
   if (result.has_decided) {
     count_decision(result);
   }

@@ -34,7 +34,8 @@ struct SiteSetup {
   RadioConfig radio;
   std::span<const SiteFaultEvent> fault_events;
   OrderKey order_key{};
-  uint64_t seed = 0;  // The scenario's.
+  uint64_t seed = 0;           // The scenario's.
+  int64_t end_ms = INT64_MAX;  // The first sample from this time on decommissions the controller.
 };
 
 // What a host knows of a site across its boots. Trivially copyable, so it can live in a mapped file.
@@ -80,9 +81,9 @@ struct SiteParts {
 
 class SiteHost final : private Platform {
  public:
-  // Takes what the controller needs from `memory`. Fault events up to `start_ms`, excluded, set the state but
+  // Takes what the controller needs from `arena`. Fault events up to `start_ms`, excluded, set the state but
   // have no other effect: they belong to an earlier process.
-  SiteHost(const SiteSetup& setup, const SiteParts& parts, ControllerMemory& memory, int64_t start_ms = 0);
+  SiteHost(const SiteSetup& setup, const SiteParts& parts, Arena& arena, int64_t start_ms = 0);
   SiteHost(const SiteHost&) = delete;
   SiteHost& operator=(const SiteHost&) = delete;
 
@@ -139,7 +140,7 @@ class SiteHost final : private Platform {
     SampleFilter& filter;
     Random random;
     int32_t crystal_drift_ppm = 0;
-    ControllerMemory memory{Arena({}), Arena({})};  // With nothing taken.
+    Arena arena{std::span<std::byte>()};  // With nothing taken.
     ControllerFaults faults;
     bool has_crashed_at_step = false;
     int64_t pause_start_ms = kNeverMs;
@@ -153,11 +154,17 @@ class SiteHost final : private Platform {
   bool verify_order(const Order& order, const OrderTag& tag) override;
 
   CycleResult run_cycle(const Sample& sample) {
+    if (sample.time_ms >= end_ms_) {
+      controller_->decommission();
+    }
+    if (const std::optional<CycleResult> result = controller_->skip_idle_sample(sample)) {
+      return *result;
+    }
     const Instant now = clock_.read_at(now_ms_);
     return controller_->handle_sample(now, sample.time_ms == now_ms_ ? now : clock_.read_at(sample.time_ms),
                                       sample);
   }
-  ControllerMemory reserve_memory(ControllerMemory& memory);
+  Arena reserve_memory(Arena& arena);
   void finish_cycle(const CycleResult& result);
   void run_events(int64_t end_ms);
   void receive();
@@ -188,6 +195,7 @@ class SiteHost final : private Platform {
   RecordKey sent_synced_key_;
   uint32_t epoch_ = 0;
   uint32_t lease_version_ = 0;
+  int64_t end_ms_;
   SiteIndex site_;
   bool is_running_ = false;
   bool has_fault_events_;

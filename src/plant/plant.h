@@ -67,7 +67,6 @@ class Plant {
     return {.time_ms = time_ms_,
             .wall_time_ms = start_unix_ms_ + time_ms_,
             .depth_m = get_depth_readings_m()[position],
-            .is_final = is_finished(),
             .actuators = {readings + order_.get_first_reading(position),
                           readings + order_.get_first_reading(position + 1)},
             .totalisers_ml = totalisers_.get_readings_ml(position)};

@@ -23,7 +23,7 @@ enum class RecordKind : uint8_t {
   kAuthor,  // amount: the next 8 bytes of the author's name, for the order record before it.
   kShadow,  // As kCommand, but never sent.
   kLatch,   // A lockout or release command. asset: actuator. detail: CommandKind. amount: the order's id.
-  kFinal,   // The run has ended and every totaliser's final reading precedes this record.
+  kFinal,   // The site is out of service. Every totaliser's final reading precedes this record.
   kGap,     // Never on a site's disk: the historian writes one in place of lost records.
   kOrderCopy,  // At a gateway. detail: an index into OrderCopy. amount: that word.
 };
@@ -40,7 +40,8 @@ enum class AlarmCode : uint8_t {
   kClockJump,
   kLogFailure,
   kHardwareTrip,
-  kSpill,  // In statuses only; overflow records carry the details.
+  kSpill,          // In statuses only; overflow records carry the details.
+  kInternalError,  // An invariant of the controller failed. The measurement is the source line.
 };
 
 constexpr uint8_t get_alarm_bit(AlarmCode code) { return 1U << static_cast<unsigned>(code); }

@@ -37,7 +37,6 @@ struct Sample {
   int64_t time_ms = 0;       // On the I/O clock; a multiple of kSamplePeriod.
   int64_t wall_time_ms = 0;  // The site's wall clock, which may jump. No decision depends on it.
   float depth_m = 0;         // Noisy and quantised.
-  bool is_final = false;     // The run has ended, so the totalisers no longer change.
   std::span<const ActuatorReading> actuators;  // In the order of the commissioning record.
   std::span<const int64_t> totalisers_ml;      // Cumulative; in the order of the commissioning record.
 };

@@ -17,37 +17,36 @@ class SiteMemory {
   static constexpr size_t get_table_size(size_t site_count) { return 2048 + 256 * site_count; }
 
   explicit SiteMemory(const SweepPlan& plan)
-      : hot_size_(compute_max_hot_size(plan)),
-        cold_size_(plan.sites.size() * (ControllerStorage::kColdSize + 2 * sizeof(MemoryMedium)) /
-                   kArenaAlignment * kArenaAlignment),
-        bytes_(allocate_huge_pages(2 * (hot_size_ + cold_size_))),
-        busy_(make_memory(0)),
-        quiet_(make_memory(hot_size_ + cold_size_)) {}
+      : arena_size_(compute_max_size(plan)),
+        bytes_(allocate_huge_pages(3 * arena_size_)),
+        busy_hosts_(make_arena(0)),
+        quiet_hosts_(make_arena(1)),
+        controllers_(make_arena(2)) {}
 
-  Arena& get_partition_arena() { return busy_.hot; }
-  ControllerMemory& get_site_memory(const SiteConfig& config) { return is_busy(config) ? busy_ : quiet_; }
+  Arena& get_partition_arena() { return busy_hosts_; }
+  Arena& get_host_arena(const SiteConfig& config) { return is_busy(config) ? busy_hosts_ : quiet_hosts_; }
+  Arena& get_controller_arena() { return controllers_; }
 
  private:
   // Only the bytes that are used take physical memory.
-  static size_t compute_max_hot_size(const SweepPlan& plan) {
-    constexpr size_t kMaxHostSize = 4 * sizeof(SiteHost) + get_table_size(1);
+  static size_t compute_max_size(const SweepPlan& plan) {
+    constexpr size_t kMaxHostSize = 4 * sizeof(SiteHost) + sizeof(MemoryMedium) + get_table_size(1);
     size_t size = 0;
     for (const SitePlan& site : plan.sites) {
-      size += kMaxHostSize + ControllerStorage::kHotSize + site.radio.links.size() * kArenaAlignment;
+      size += kMaxHostSize + ControllerStorage::kSize + site.radio.links.size() * kArenaAlignment;
     }
     return size / kArenaAlignment * kArenaAlignment;
   }
 
-  ControllerMemory make_memory(size_t offset) const {
-    std::byte* first = static_cast<std::byte*>(bytes_.get()) + offset;
-    return {Arena({first, hot_size_}), Arena({first + hot_size_, cold_size_})};
+  Arena make_arena(size_t index) const {
+    return Arena({static_cast<std::byte*>(bytes_.get()) + index * arena_size_, arena_size_});
   }
 
-  size_t hot_size_;
-  size_t cold_size_;
+  size_t arena_size_;
   std::unique_ptr<void, FreeDeleter> bytes_;
-  ControllerMemory busy_;
-  ControllerMemory quiet_;
+  Arena busy_hosts_;
+  Arena quiet_hosts_;
+  Arena controllers_;
 };
 
 }  // namespace stormmesh

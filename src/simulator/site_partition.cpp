@@ -59,16 +59,17 @@ SitePartition::SitePartition(const PartitionSetup& setup, size_t partition)
 
 void SitePartition::add_site(const PartitionSetup& setup, SiteIndex site) {
   const SitePlan& plan = setup.plan.sites[site];
-  ControllerMemory& memory = setup.memory.get_site_memory(*plan.config);
-  const SiteParts parts{context_, *media_.emplace_back(make_in_arena<MemoryMedium>(memory.cold)),
-                        memory.hot.create<SiteHistory>(LeaseTracer(*plan.config)),
-                        radio_.add_site(site, memory.hot), filters_.emplace_back(*plan.config)};
-  const SiteSetup site_setup{plan.config, plan.radio.config, plan.fault_events, setup.order_key,
-                             setup.plan.seed};
+  Arena& host_arena = setup.memory.get_host_arena(*plan.config);
+  Arena& controller_arena = setup.memory.get_controller_arena();
+  const SiteParts parts{context_, *media_.emplace_back(make_in_arena<MemoryMedium>(controller_arena)),
+                        host_arena.create<SiteHistory>(LeaseTracer(*plan.config)),
+                        radio_.add_site(site, host_arena), filters_.emplace_back(*plan.config)};
+  const SiteSetup site_setup{plan.config,     plan.radio.config, plan.fault_events,
+                             setup.order_key, setup.plan.seed,   setup.plan.duration_ms};
   if (is_busy(*plan.config) || !plan.fault_events.empty()) {
     observed_indices_.push_back(hosts_.size());
   }
-  hosts_.push_back(make_in_arena<SiteHost>(memory.hot, site_setup, parts, memory));
+  hosts_.push_back(make_in_arena<SiteHost>(host_arena, site_setup, parts, controller_arena));
 }
 
 void SitePartition::start_period() {

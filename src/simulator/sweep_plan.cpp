@@ -1,6 +1,7 @@
 #include "simulator/sweep_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace stormmesh {
@@ -54,6 +55,7 @@ std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology)
 
 SweepPlan::SweepPlan(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule)
     : seed(city.scenario.seed),
+      duration_ms(std::llround(city.model.options.duration_s * 1000)),
       order(order_depth_first(commissioning.topology)),
       wet_intervals(find_wet_intervals(city.model)) {
   for (SiteRadioPlan& radio : plan_radios(city, commissioning.sites)) {

@@ -44,6 +44,7 @@ struct SweepPlan {
   std::pair<size_t, size_t> find_neighbour_range(size_t partition) const;
 
   uint64_t seed;
+  int64_t duration_ms;
   std::vector<SiteIndex> order;
   std::vector<uint32_t> first_positions;  // Of each partition, and then the number of sites.
   std::vector<SitePlan> sites;            // By site.

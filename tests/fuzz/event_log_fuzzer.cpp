@@ -32,14 +32,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     spool.read(index, buffer);
   }
   ControllerStorage storage;
-  ControllerMemory& memory = storage.reset();
-  EventLog log(config, memory, disk, 256);
+  Arena& arena = storage.reset();
+  EventLog log(config, arena, disk, 256);
   log.handle_sample({});
   const std::vector<Record> records = test::read_log(log);
   if (std::ranges::adjacent_find(records, std::greater_equal(), &Record::key) != records.end()) {
     std::abort();
   }
-  EventLog rebooted_log(config, memory, disk, 257);
+  EventLog rebooted_log(config, arena, disk, 257);
   rebooted_log.handle_sample({});
   if (log.commit() && rebooted_log.get_last_key() < RecordKey{256, 1}) {
     std::abort();

@@ -46,14 +46,17 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   config.neighbours = neighbours;
   FuzzPlatform platform;
   ControllerStorage storage;
-  ControllerMemory& memory = storage.reset();
-  EventLog log(config, memory, platform.get_disk(), 1);
-  Uplink uplink(config, memory, platform, log, 1);
+  Arena& arena = storage.reset();
+  EventLog log(config, arena, platform.get_disk(), 1);
+  Uplink uplink(config, arena, platform, log, 1);
   for (int64_t now_ms = 0; !reader.is_at_end();) {
     const auto control = reader.read<uint8_t>();
     now_ms += (control >> 4) * kSamplePeriod.count();
     const Instant now{Duration{now_ms}};
-    const Sample sample{.time_ms = now_ms, .is_final = (control & 8) != 0, .actuators = {&actuator, 1}};
+    const Sample sample{.time_ms = now_ms, .actuators = {&actuator, 1}};
+    if ((control & 8) != 0) {
+      uplink.start_draining();
+    }
     log.handle_sample(sample);
     log.append(make_mode_record(now_ms, OperatingMode::kMesh));
     log.commit();

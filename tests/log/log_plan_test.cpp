@@ -29,9 +29,9 @@ TEST_F(LogPlan, P2AnOverflowWithAGateLogsEveryAllowedChangeForAWeekWithNoAcknowl
   ASSERT_NE(config, commissioning.sites.end());
   TestDisk disk;
   ControllerStorage storage;
-  ControllerMemory& memory = storage.reset();
-  EventLog log(*config, memory, disk, 1);
-  SpillLogger spill_logger(*config, memory);
+  Arena& arena = storage.reset();
+  EventLog log(*config, arena, disk, 1);
+  SpillLogger spill_logger(*config, arena);
   std::vector<int64_t> totals_ml(config->totaliser_count);
   for (int64_t time_ms = 0; time_ms < int64_t{7} * 24 * 3600 * 1000; time_ms += kSamplePeriod.count()) {
     for (size_t index = 0; index < totals_ml.size(); ++index) {

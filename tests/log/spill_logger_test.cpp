@@ -25,16 +25,20 @@ class SpillLogging : public testing::Test {
   SpillLogging() {
     config.log.is_river_totaliser[kRiver] = true;
     config.totaliser_count = 2;
-    logger.emplace(config, memory);
+    logger.emplace(config, arena);
   }
 
   // The manhole floods by `flood_ml` before each sample.
   void run_until(int64_t end_s, int64_t flood_ml = 0, bool is_final = false) {
     for (; now_s < end_s; now_s += 5) {
       totals_ml[kManhole] += flood_ml;
-      const Sample sample{.time_ms = now_s * 1000, .is_final = is_final, .totalisers_ml = totals_ml};
+      const Sample sample{.time_ms = now_s * 1000, .totalisers_ml = totals_ml};
       log.handle_sample(sample);
-      logger->observe(sample, log);
+      if (is_final) {
+        logger->log_final_readings(sample, log);
+      } else {
+        logger->observe(sample, log);
+      }
       log.commit();
     }
   }
@@ -52,8 +56,8 @@ class SpillLogging : public testing::Test {
   SiteConfig config;
   TestDisk disk;
   ControllerStorage storage;
-  ControllerMemory& memory = storage.reset();
-  EventLog log{config, memory, disk, 1};
+  Arena& arena = storage.reset();
+  EventLog log{config, arena, disk, 1};
   std::optional<SpillLogger> logger;
   std::array<int64_t, 2> totals_ml{};
   int64_t now_s = 0;
@@ -84,7 +88,7 @@ TEST_F(SpillLogging, OnlyADryRiverOverflowLogsEveryQuarterOfAnHour) {
 TEST_F(SpillLogging, P3ABootLogsWhatSpilledMeanwhile) {
   run_until(30);
   totals_ml[kManhole] = 500;
-  logger.emplace(config, memory);
+  logger.emplace(config, arena);
   run_until(100);
   EXPECT_THAT(read_readings(kManhole), ElementsAre(Reading{30, SpillPhase::kIdle, 500}));
 }

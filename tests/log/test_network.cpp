@@ -62,10 +62,10 @@ void TestSite::boot() {
   config.actuators = {&actuator_config_, 1};
   config.neighbours = neighbours;
   ++epoch;
-  ControllerMemory& memory = storage.reset();
-  log.emplace(config, memory, disk, epoch);
-  spill_logger.emplace(config, memory);
-  uplink.emplace(config, memory, *this, *log, epoch);
+  Arena& arena = storage.reset();
+  log.emplace(config, arena, disk, epoch);
+  spill_logger.emplace(config, arena);
+  uplink.emplace(config, arena, *this, *log, epoch);
 }
 
 void TestSite::stop() {
@@ -79,10 +79,15 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
   if (!log) {
     return;
   }
-  const Sample sample{now_ms, now_ms, depth_m, is_final, {&actuator, 1}, {&total_ml, 1}};
+  const Sample sample{now_ms, now_ms, depth_m, {&actuator, 1}, {&total_ml, 1}};
   log->handle_sample(sample);
   uplink->restore_orders();
-  spill_logger->observe(sample, *log);
+  if (is_final) {
+    uplink->start_draining();
+    spill_logger->log_final_readings(sample, *log);
+  } else {
+    spill_logger->observe(sample, *log);
+  }
   if (!is_final && random.draw_bool(command_probability)) {
     Record command = draw_command_record(random, now_ms);
     if (const std::optional<RecordKey> key = log->append(command); key && log->commit()) {

@@ -209,10 +209,10 @@ TEST(Upload, TheLargestSiteFitsInItsStorageBesideItsHost) {
                           .actuators = actuators,
                           .neighbours = neighbours};
   ControllerStorage storage;
-  ControllerMemory& memory = storage.reset();
+  Arena& arena = storage.reset();
   SampleFilter filter(config);
-  const Controller controller(config, network.sites[0], filter, memory, Instant(), 1);
-  EXPECT_LE(memory.cold.get_used_size(), ControllerStorage::kColdSize - 512);
+  const Controller controller(config, network.sites[0], filter, arena, Instant(), 1);
+  EXPECT_LE(arena.get_used_size(), ControllerStorage::kSize - 512);
 }
 
 NetworkPlan draw_plan(uint64_t seed) {

@@ -195,9 +195,9 @@ TEST(DownstreamStateTimer, RepeatsAtDoublingIntervalsAndForwardsANewWaveAfterThe
 TEST(Mesh, IgnoresMalformedFramesAndUnknownNeighbours) {
   const TestTree tree({{}, {.parent = 0, .share_mlps = 1000}});
   ControllerStorage storage;
-  ControllerMemory& memory = storage.reset();
-  Mesh inlet(tree.get_config(0), memory, Instant(), 1);
-  Mesh gate(tree.get_config(1), memory, Instant(), 1);
+  Arena& arena = storage.reset();
+  Mesh inlet(tree.get_config(0), arena, Instant(), 1);
+  Mesh gate(tree.get_config(1), arena, Instant(), 1);
   inlet.publish(Instant(), Instant(), {});
   std::array<uint8_t, kMaxPayloadSize> bytes{};
   const std::span payload(bytes.data(), inlet.build_frame(Instant(), bytes));

@@ -80,7 +80,7 @@ class ModelReplay {
   void boot(size_t site, bool has_forgotten_leases) {
     const SiteConfig& config = tree_->get_config(site);
     sites_[site].holder.emplace(config.share_mlps, kPeriods, now_, has_forgotten_leases && site > 0);
-    sites_[site].grantor.emplace(config, sites_[site].storage->reset().hot, now_, has_forgotten_leases);
+    sites_[site].grantor.emplace(config, sites_[site].storage->reset(), now_, has_forgotten_leases);
   }
 
   // The model numbers frames from 1 in each tick.

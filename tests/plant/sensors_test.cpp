@@ -96,7 +96,7 @@ TEST_F(SensorsTest, P3TheTotalisersAddUpToTheLedgerAtEverySample) {
     for (const SiteIndex site : {kTankSite, kWellSite, kJoinSite}) {
       const Sample sample = plant->read_sample(site);
       ASSERT_EQ(sample.totalisers_ml.size(), city.sites[site].totaliser_nodes.size());
-      ASSERT_EQ(sample.is_final, plant->get_time_ms() == 10'800'000);
+      ASSERT_EQ(plant->is_finished(), plant->get_time_ms() == 10'800'000);
       total_ml = std::accumulate(sample.totalisers_ml.begin(), sample.totalisers_ml.end(), total_ml);
     }
     const WaterLedger ledger = plant->get_hydraulics().compute_ledger();

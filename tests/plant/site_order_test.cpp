@@ -18,7 +18,7 @@ std::unique_ptr<Plant> make_ordered_plant(const City& city, std::span<const Site
 std::vector<double> list_fields(const Sample& sample) {
   std::vector<double> fields{sample.depth_m};
   const auto append = [&](auto... values) { (fields.push_back(static_cast<double>(values)), ...); };
-  append(sample.time_ms, sample.wall_time_ms, sample.is_final);
+  append(sample.time_ms, sample.wall_time_ms);
   fields.insert(fields.end(), sample.totalisers_ml.begin(), sample.totalisers_ml.end());
   for (const ActuatorReading& reading : sample.actuators) {
     append(reading.downstream_depth_m, reading.position, reading.target, reading.last_key.sequence,

@@ -142,26 +142,6 @@ TEST_F(GuardTest, PumpDoesNotStartDry) {
   EXPECT_FALSE(validate({.setting = 1, .reason = Reason::kOverride}));
 }
 
-TEST_F(GuardTest, SteadyRangeIsExactlyWhereAnUnchangedRequestGivesNoCommand) {
-  for (const bool is_running : {false, true}) {
-    use_pump(is_running, 600s);
-    guard.forget_last_command(0);
-    sample.depth_m = 1;
-    EXPECT_FALSE(guard.find_steady_range(sample).contains(Reason::kLocal, 1)) << "no reason is in force";
-    ASSERT_TRUE(validate({.setting = reading.target, .reason = Reason::kMesh}));
-    const SteadyRange range = guard.find_steady_range(sample);
-    for (const Reason reason : {Reason::kMesh, Reason::kLocal, Reason::kSafety}) {
-      for (const float depth_m : {0.0F, 0.2F, 0.21F, 2.0F, 2.01F}) {
-        sample.depth_m = depth_m;
-        const bool has_command =
-            Guard(guard).validate_request(0, {reading.target, reason}, sample, 0s, true).has_value();
-        EXPECT_NE(range.contains(reason, depth_m), has_command)
-            << get_reason_name(reason) << " at " << depth_m;
-      }
-    }
-  }
-}
-
 TEST_F(GuardTest, TakesOverAnUndrivenPumpAsItStands) {
   use_pump(true, 10s);
   reading.is_driven = false;

@@ -179,7 +179,7 @@ class ControllerDaemon final : private SiteOutput {
     has_reply_ = !record_.actuators.empty() || synced_key_ > message->synced_key;
 
     count_deadlines(sample.time_ms);
-    if (!sample.is_final && record_.config.mode == SiteMode::kMesh) {
+    if (sample.time_ms < record_.duration_ms && record_.config.mode == SiteMode::kMesh) {
       trace_.get_progress().is_in_fallback =
           host_->find_running_controller() == nullptr || !host_->has_downstream_state(now_ms_);
     }

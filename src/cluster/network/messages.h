@@ -53,7 +53,7 @@ struct SampleMessage {
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.sample.time_ms, self.sample.wall_time_ms, self.sample.depth_m,
-                    self.sample.is_final, self.actuators, self.totalisers_ml, self.synced_key);
+                    self.actuators, self.totalisers_ml, self.synced_key);
   }
 };
 

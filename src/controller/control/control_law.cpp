@@ -14,10 +14,10 @@ constexpr float kMinQuietBandM = 0.02F;
 
 }  // namespace
 
-ControlLaw::ControlLaw(const SiteConfig& config, ControllerMemory& memory)
+ControlLaw::ControlLaw(const SiteConfig& config, Arena& arena)
     : publication_{.offer_mlps = config.reach.default_offer_mlps},
       quiet_band_m_(std::max(kQuietNoiseFactor * config.sensor_noise_m, kMinQuietBandM)),
-      owner_(config.is_owner ? &memory.hot.create<OwnerLaw>(config, memory.hot) : nullptr),
+      owner_(config.is_owner ? &arena.create<OwnerLaw>(config, arena) : nullptr),
       config_(config) {}
 
 // A relay sleeps below its onset. An actuator site sleeps between decisions while the level is steady.

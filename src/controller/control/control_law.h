@@ -13,7 +13,7 @@ namespace stormmesh {
 class ControlLaw {
  public:
   // `config` must outlive the law.
-  ControlLaw(const SiteConfig& config, ControllerMemory& memory);
+  ControlLaw(const SiteConfig& config, Arena& arena);
 
   // For every sample. `is_suspect` means that the depth reading cannot be trusted.
   void observe(const Sample& sample, bool is_suspect, const MeshView& view) {

@@ -31,9 +31,8 @@ EventLog::Ring::Ring(const SiteConfig& config, Disk& site_disk, uint32_t epoch, 
       offset(get_log_offset(config.log)),
       capacity(config.log.record_capacity) {}
 
-EventLog::EventLog(const SiteConfig& config, ControllerMemory& memory, Disk& disk, uint32_t epoch,
-                   RecordKey synced_key)
-    : ring_(memory.cold.create<Ring>(config, disk, epoch, synced_key)) {}
+EventLog::EventLog(const SiteConfig& config, Arena& arena, Disk& disk, uint32_t epoch, RecordKey synced_key)
+    : ring_(arena.create<Ring>(config, disk, epoch, synced_key)) {}
 
 void EventLog::open(const Sample& sample) {
   is_recovered_ = is_recovered_ || recover();

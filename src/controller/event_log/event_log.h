@@ -25,8 +25,7 @@ class EventLog {
  public:
   // `epoch` comes from the hardware boot counter and starts at 1. `synced_key` is the last value of
   // get_last_key() that an earlier boot stored in the I/O module.
-  EventLog(const SiteConfig& config, ControllerMemory& memory, Disk& disk, uint32_t epoch,
-           RecordKey synced_key = {});
+  EventLog(const SiteConfig& config, Arena& arena, Disk& disk, uint32_t epoch, RecordKey synced_key = {});
 
   // Call first in every cycle. The first call that succeeds recovers the ring and commits the boot record.
   void handle_sample(const Sample& sample) {

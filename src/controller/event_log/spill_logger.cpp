@@ -21,15 +21,11 @@ bool advance_deadline(int64_t& deadline_ms, int64_t now_ms, int64_t period_ms) {
 
 }  // namespace
 
-SpillLogger::SpillLogger(const SiteConfig& config, ControllerMemory& memory)
-    : state_(memory.cold.create<ScanState>(
-          ScanState{config.log, memory.cold.create_array<Totaliser>(config.totaliser_count)})) {}
+SpillLogger::SpillLogger(const SiteConfig& config, Arena& arena)
+    : state_(arena.create<ScanState>(
+          ScanState{config.log, arena.create_array<Totaliser>(config.totaliser_count)})) {}
 
 void SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
-  if (sample.is_final) {
-    log_final_readings(sample, log);
-    return;
-  }
   const bool is_spill_reading_due =
       advance_deadline(state_.next_spill_reading_ms, sample.time_ms, kSpillReadingPeriodMs);
   const bool is_idle_reading_due =

@@ -18,19 +18,23 @@ inline constexpr int64_t kIdleReadingPeriodMs = 900'000;
 
 class SpillLogger {
  public:
-  SpillLogger(const SiteConfig& config, ControllerMemory& memory);
+  SpillLogger(const SiteConfig& config, Arena& arena);
 
-  // Appends the readings that are due, and the kFinal record once the run has ended. The caller commits.
+  // Appends the readings that are due. The caller commits.
   void observe(const Sample& sample, EventLog& log) {
     // Totalisers never fall, so an unchanged sum means that none has moved.
     const auto sum_ml = static_cast<uint32_t>(sum_totalisers_ml(sample));
-    if (sum_ml != sum_ml_ || sample.time_ms >= next_scan_ms_ || sample.is_final) {
+    if (sum_ml != sum_ml_ || sample.time_ms >= next_scan_ms_) {
       sum_ml_ = sum_ml;
       scan_totalisers(sample, log);
     }
   }
 
-  // Until then, observe() does nothing unless a totaliser moves or the run ends.
+  // Replaces observe() at a decommissioned site. Appends each totaliser's last reading and then the kFinal
+  // record, once, over as many calls as the log's free space requires.
+  void log_final_readings(const Sample& sample, EventLog& log);
+
+  // Until then, observe() does nothing unless a totaliser moves.
   int64_t get_next_scan_ms() const { return next_scan_ms_; }
   bool is_spilling() const { return is_any_spilling_; }
 
@@ -51,7 +55,6 @@ class SpillLogger {
   };
 
   void scan_totalisers(const Sample& sample, EventLog& log);
-  void log_final_readings(const Sample& sample, EventLog& log);
   static bool log_reading(const Sample& sample, uint16_t index, SpillPhase phase, EventLog& log);
 
   ScanState& state_;

@@ -1,5 +1,5 @@
 // The controller's interface to the mesh. Most sites take no leases and are silent for days, so this
-// keeps only the answers that every site needs, and the MeshNode of such a site is in cold memory.
+// keeps only the answers that every site needs.
 #pragma once
 
 #include <cstdint>
@@ -14,8 +14,8 @@ namespace stormmesh {
 class Mesh {
  public:
   // `epoch` is 1 at a site's first boot ever.
-  Mesh(const SiteConfig& config, ControllerMemory& memory, Instant now, uint32_t epoch)
-      : node_(create_node(config, is_in_lease_tree(config) ? memory.hot : memory.cold, now, epoch)),
+  Mesh(const SiteConfig& config, Arena& arena, Instant now, uint32_t epoch)
+      : node_(arena.create<MeshNode>(config, arena, now, epoch)),
         is_in_lease_tree_(is_in_lease_tree(config)) {
     copy_node_state();
   }
@@ -64,9 +64,6 @@ class Mesh {
  private:
   static bool is_in_lease_tree(const SiteConfig& config) {
     return config.mesh.takes_leases || config.parent_index == kNoNeighbour;
-  }
-  static MeshNode& create_node(const SiteConfig& config, Arena& arena, Instant now, uint32_t epoch) {
-    return arena.create<MeshNode>(config, arena, now, epoch);
   }
 
   void copy_node_state() {

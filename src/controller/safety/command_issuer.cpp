@@ -28,8 +28,7 @@ CommandIssuer::CommandIssuer(const SiteConfig& config, EventLog& log, const Upli
       guard_(config),
       may_have_earlier_commands_(epoch > 1) {}
 
-bool CommandIssuer::observe(const Sample& sample, AlarmLog& alarms) {
-  bool is_command_pending = false;
+void CommandIssuer::observe(const Sample& sample, AlarmLog& alarms) {
   std::optional<uint8_t> stuck_index;
   std::optional<uint8_t> tripped_index;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
@@ -44,7 +43,6 @@ bool CommandIssuer::observe(const Sample& sample, AlarmLog& alarms) {
         guard_.forget_last_command(index);
       }
     }
-    is_command_pending |= monitor.is_command_pending();
     monitor.observe_position(reading);
     if (monitor.is_stuck()) {
       stuck_index = index;
@@ -58,8 +56,6 @@ bool CommandIssuer::observe(const Sample& sample, AlarmLog& alarms) {
                    stuck_index.value_or(0));
   alarms.set_alarm(AlarmCode::kHardwareTrip, tripped_index.has_value(), sample.time_ms, log_, sample.depth_m,
                    tripped_index.value_or(0));
-  return is_command_pending || alarms.is_raised(AlarmCode::kStuckActuator) ||
-         alarms.is_raised(AlarmCode::kHardwareTrip);
 }
 
 ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const DecisionBasis& basis) {
@@ -84,7 +80,7 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
     if (command && has_returned && is_adoption(*command, reading)) {
       guard_.forget_last_command(index);
     } else if (command) {
-      status.has_commands |= log_command(*command);
+      log_command(*command);
     }
   }
   unavailable_ = status.unavailable;
@@ -123,22 +119,21 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
   return request;
 }
 
-bool CommandIssuer::log_command(Command command) {
+void CommandIssuer::log_command(Command command) {
   // A lockout protects a crew, so a shadow site applies it too.
   if (config_.mode == SiteMode::kShadow && command.kind == CommandKind::kSet) {
     log_shadow_command(command);
-    return false;
+    return;
   }
   const std::optional<RecordKey> key = log_.append(make_command_record(command));
   if (!key) {
     guard_.forget_last_command(command.actuator_index);
-    return false;
+    return;
   }
   command.key = *key;
   Actuator& actuator = actuators_[command.actuator_index];
   actuator.monitor.expect_command(command);
   actuator.prepared_command = command;
-  return true;
 }
 
 void CommandIssuer::log_shadow_command(const Command& command) {

@@ -1,6 +1,7 @@
 // The way from a proposal to a site's actuators: operators' orders, the guard, the log, the send.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -28,7 +29,6 @@ struct DecisionBasis {
 // What a decision found at a site's actuators.
 struct ActuatorStatus {
   ActuatorMask unavailable = 0;  // Locked out, overridden or stuck.
-  bool has_commands = false;     // For finish_commands.
   bool has_taken_over = false;   // False after a reboot until the first decision that may send commands.
   std::optional<OperatingMode> operator_mode;  // kLockout or kOverride.
 };
@@ -37,9 +37,8 @@ class CommandIssuer {
  public:
   CommandIssuer(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch, Arena& arena);
 
-  // Logs the outcomes of earlier commands and the actuators' alarms. Returns whether a command is pending
-  // or an alarm is raised.
-  bool observe(const Sample& sample, AlarmLog& alarms);
+  // Logs the outcomes of earlier commands and the actuators' alarms.
+  void observe(const Sample& sample, AlarmLog& alarms);
 
   // Passes the proposal and the active orders through the guard, and appends a record for each
   // resulting command.
@@ -48,7 +47,11 @@ class CommandIssuer {
   // Sends the prepared commands if `are_durable`, and discards them otherwise.
   void finish_commands(bool are_durable, Platform& platform);
 
-  const Guard& get_guard() const { return guard_; }
+  // Whether the outcome of a command is still to be logged.
+  bool is_command_pending() const {
+    return std::ranges::any_of(
+        actuators_, [](const Actuator& actuator) { return actuator.monitor.is_command_pending(); });
+  }
 
  private:
   struct Actuator {
@@ -58,8 +61,7 @@ class CommandIssuer {
   };
 
   Request make_request(uint8_t index, const Proposal& proposal, const DecisionBasis& basis) const;
-  // Returns whether `command` is to be sent.
-  bool log_command(Command command);
+  void log_command(Command command);
   void log_shadow_command(const Command& command);
 
   const SiteConfig& config_;

@@ -66,21 +66,6 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   return command;
 }
 
-SteadyRange Guard::find_steady_range(const Sample& sample) const {
-  SteadyRange range{-INFINITY, config_.get_flood_reading_m(),
-                    actuators_[0].last_reason.value_or(Reason::kLocal)};
-  for (size_t index = 0; index < sample.actuators.size(); ++index) {
-    if (actuators_[index].last_reason != range.reason) {
-      return {};
-    }
-    const ActuatorLimits& limits = config_.actuators[index].limits;
-    if (limits.kind == ActuatorKind::kPump && sample.actuators[index].target > 0) {
-      range.low_m = std::max(range.low_m, limits.dry_run_depth_m);
-    }
-  }
-  return range;
-}
-
 Guard::Decision Guard::apply_flood_level(uint8_t actuator_index, const Request& request, float depth_m) {
   bool& is_override_suspended = actuators_[actuator_index].is_override_suspended;
   const float limit_m =

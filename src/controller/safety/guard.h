@@ -5,7 +5,6 @@
 #pragma once
 
 #include <array>
-#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -26,17 +25,6 @@ struct Request {
   bool is_lockout_ordered = false;
 };
 
-// The requests for every actuator's present target on which the guard would issue no command.
-struct SteadyRange {
-  float low_m = INFINITY;  // Excluded.
-  float high_m = 0;
-  Reason reason = Reason::kLocal;
-
-  bool contains(Reason request_reason, float depth_m) const {
-    return request_reason == reason && depth_m > low_m && depth_m <= high_m;
-  }
-};
-
 class Guard {
  public:
   explicit Guard(const SiteConfig& config) : config_(config) {}
@@ -46,9 +34,6 @@ class Guard {
   std::optional<Command> validate_request(uint8_t actuator_index, const Request& request,
                                           const Sample& sample, Duration sample_age,
                                           bool is_sample_plausible);
-
-  // Valid while every actuator is driven, keeps the target that it has in `sample` and has no order.
-  SteadyRange find_steady_range(const Sample& sample) const;
 
   // The last command that validate_request returned was not applied, so it may have to be repeated.
   void forget_last_command(uint8_t actuator_index) { actuators_[actuator_index].last_reason.reset(); }

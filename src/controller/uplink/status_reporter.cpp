@@ -24,8 +24,8 @@ ReportedRange make_reported_range(const SiteConfig& config, const Sample& sample
 }
 
 // All sites share the period's phase, so that their statuses share frames.
-int64_t get_next_status_ms(const Sample& sample, SiteCondition condition) {
-  const bool is_awaited = sample.is_final || condition.mode == OperatingMode::kOverride;
+int64_t get_next_status_ms(const Sample& sample, SiteCondition condition, bool is_draining) {
+  const bool is_awaited = is_draining || condition.mode == OperatingMode::kOverride;
   const int64_t period_ms = is_awaited ? kAwaitedStatusPeriodMs : kIdleStatusPeriodMs;
   return (sample.time_ms / period_ms + 1) * period_ms;
 }

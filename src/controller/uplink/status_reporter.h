@@ -39,6 +39,6 @@ struct ReportedRange {
 Status make_status(const Sample& sample, SiteCondition condition);
 ReportedRange make_reported_range(const SiteConfig& config, const Sample& sample, SiteCondition condition);
 // When the status after that of `sample` is due, if nothing changes.
-int64_t get_next_status_ms(const Sample& sample, SiteCondition condition);
+int64_t get_next_status_ms(const Sample& sample, SiteCondition condition, bool is_draining);
 
 }  // namespace stormmesh

@@ -21,17 +21,11 @@ constexpr uint32_t kBacklogRecordCount = 32;
 // Control frames follow each sample at once, so uploads start later, at a time that neighbours do not share.
 Duration get_transmit_delay(SiteIndex site) { return Duration{500 + site * 613 % 1500}; }
 
-[[gnu::always_inline]] inline void prefetch_lines(const void* first, size_t line_count) {
-  for (size_t line = 0; line < line_count; ++line) {
-    __builtin_prefetch(static_cast<const std::byte*>(first) + line * kArenaAlignment);
-  }
-}
-
 static_assert(kMaxDownlinkSize <= kMaxPayloadSize);
 
 }  // namespace
 
-struct alignas(kArenaAlignment) Uplink::State {
+struct Uplink::State {
   State(const SiteConfig& site_config, Arena& arena, Platform& site_platform, EventLog& site_log,
         uint32_t epoch)
       : config(site_config),
@@ -52,24 +46,13 @@ struct alignas(kArenaAlignment) Uplink::State {
   }
   bool has_downlink_frame() const { return has_downlink_work && downlink_relay.has_due_frame(); }
 
-  // A minute passes between two uses of this state, so it has left the cache. Asking for the lines that
-  // nearly every use reads overlaps their misses.
-  [[gnu::always_inline]] void prefetch() const {
-    constexpr size_t kStateLineCount = 7;
-    constexpr size_t kReceiverLineCount = 3;
-    prefetch_lines(this, kStateLineCount);
-    prefetch_lines(&spool.get_disk(), 1);
-    prefetch_lines(link.get_receivers().data(), kReceiverLineCount);
-  }
-
   const SiteConfig& config;
   Platform& platform;
   EventLog& log;
   Instant io_origin;
   int64_t status_due_ms = 0;
-  RecordKey unclaimed_key;  // See offer_refill.
-  uint32_t status_end = 0;  // The spool index after the last status.
-  bool has_run_ended = false;
+  RecordKey unclaimed_key;         // See offer_refill.
+  uint32_t status_end = 0;         // The spool index after the last status.
   bool has_downlink_work = false;  // Saves most cycles from touching `orders` and `downlink_relay`.
   Spool spool;
   LogExporter exporter;
@@ -78,9 +61,8 @@ struct alignas(kArenaAlignment) Uplink::State {
   DownlinkRelay downlink_relay;
 };
 
-Uplink::Uplink(const SiteConfig& config, ControllerMemory& memory, Platform& platform, EventLog& log,
-               uint32_t epoch)
-    : state_(memory.cold.create<State>(config, memory.cold, platform, log, epoch)),
+Uplink::Uplink(const SiteConfig& config, Arena& arena, Platform& platform, EventLog& log, uint32_t epoch)
+    : state_(arena.create<State>(config, arena, platform, log, epoch)),
       hop_count_(state_.link.get_hop_count()) {}
 
 void Uplink::start() {
@@ -93,6 +75,13 @@ void Uplink::start() {
   if (!state_.config.actuators.empty()) {
     state_.orders.restore(state_.log);
     has_orders_ = state_.orders.has_orders();
+  }
+}
+
+void Uplink::start_draining() {
+  if (!is_draining_) {
+    is_draining_ = true;
+    state_.status_due_ms = 0;
   }
 }
 
@@ -109,16 +98,11 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   if (!has_started_) {
     return;
   }
-  state_.prefetch();
   state_.io_origin = now - Duration(sample.time_ms);
-  if (sample.is_final && !state_.has_run_ended) {
-    state_.has_run_ended = true;
-    state_.status_due_ms = 0;
-  }
   // The sample of the batch's own time may be missing.
   const bool is_batch_time =
       get_batch_time_ms(std::min(wake_ms_, sample.time_ms), hop_count_) <= sample.time_ms;
-  const bool is_urgent = run_downlink_cycle(sample) || state_.has_run_ended;
+  const bool is_urgent = run_downlink_cycle(sample) || is_draining_;
   const bool has_backlog = state_.exporter.get_unexported_count() > kBacklogRecordCount;
   if (is_batch_time || is_urgent || has_backlog) {
     // A congested spool takes only full items, so that it carries more and has space for the sites upstream.
@@ -130,7 +114,7 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
   } else if (reported_.lacks_alarm(condition) && report_status(sample, condition)) {
     state_.link.release_items(true);
   }
-  state_.link.start_cycle(sample.time_ms, is_batch_time, state_.has_run_ended);
+  state_.link.start_cycle(sample.time_ms, is_batch_time, is_draining_);
   send_backhaul_messages();
   schedule_frame(now + get_transmit_delay(state_.link.get_site()));
   schedule_cycle(sample.time_ms);
@@ -155,14 +139,14 @@ bool Uplink::report_status(const Sample& sample, SiteCondition condition) {
   if (!is_due || state_.link.get_delivered_end() < state_.status_end || state_.spool.is_congested()) {
     return false;
   }
-  const bool is_urgent = state_.has_run_ended || reported_.lacks_alarm(condition);
+  const bool is_urgent = is_draining_ || reported_.lacks_alarm(condition);
   Status status = make_status(sample, condition);
   status.backlog_count = state_.log.get_backlog_count();
   status.acknowledged_key = state_.exporter.get_acknowledged_key();
   ItemBuffer buffer;
   state_.spool.append(encode_status(state_.config.site, status, is_urgent, buffer), ItemType::kStatus);
   state_.status_end = state_.spool.get_end();
-  state_.status_due_ms = get_next_status_ms(sample, condition);
+  state_.status_due_ms = get_next_status_ms(sample, condition, is_draining_);
   reported_ = make_reported_range(state_.config, sample, condition);
   return is_urgent;
 }
@@ -181,7 +165,6 @@ void Uplink::schedule_cycle(int64_t now_ms) {
 
 void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
                           Duration waited) {
-  state_.prefetch();
   if (!has_started_ || neighbour_index >= state_.link.get_receivers().size()) {
     return;
   }
@@ -281,7 +264,6 @@ size_t Uplink::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payl
   if (now < transmit_time_) {
     return 0;
   }
-  state_.prefetch();
   size_t size = 0;
   if (state_.has_downlink_frame()) {
     size = state_.downlink_relay.build_frame(payload);

@@ -15,8 +15,7 @@ namespace stormmesh {
 
 class Uplink {
  public:
-  Uplink(const SiteConfig& config, ControllerMemory& memory, Platform& platform, EventLog& log,
-         uint32_t epoch);
+  Uplink(const SiteConfig& config, Arena& arena, Platform& platform, EventLog& log, uint32_t epoch);
 
   // Call after EventLog::handle_sample and before deciding. The first call that finds the log recovered
   // restores the active orders and the spool.
@@ -26,20 +25,22 @@ class Uplink {
     }
   }
 
-  // Call last in every cycle, after EventLog::commit, and also after the run has ended. `log` is the one
-  // given to the constructor.
+  // From now on records leave at once instead of in batches, and their acknowledgement is polled for.
+  void start_draining();
+
+  // Call last in every cycle, after EventLog::commit. `log` is the one given to the constructor.
   void handle_cycle(Instant now, const Sample& sample, SiteCondition condition, const EventLog& log) {
     if (static_cast<uint16_t>(log.get_last_key().sequence) != noticed_sequence_ ||
         !reported_.contains(sample, condition)) {
       schedule_batch(sample, condition, log);
     }
-    if (sample.time_ms >= wake_ms_ || sample.is_final) {
+    if (sample.time_ms >= wake_ms_ || is_draining_) {
       run_cycle(now, sample, condition);
     }
   }
 
   // Until this time and between these depths, handle_cycle does nothing unless a record is logged, the
-  // condition changes, a frame or message arrives or the run ends.
+  // condition changes, a frame or message arrives or the uplink is draining.
   int64_t get_next_cycle_ms() const { return wake_ms_; }
   float get_quiet_low_m() const { return reported_.low_m; }
   float get_quiet_high_m() const { return reported_.high_m; }
@@ -77,6 +78,7 @@ class Uplink {
   uint8_t hop_count_ = 0;          // The link's, which sets the time of the batch.
   bool has_started_ : 1 = false;
   bool has_orders_ : 1 = false;
+  bool is_draining_ : 1 = false;
 };
 
 }  // namespace stormmesh

@@ -19,7 +19,7 @@ constexpr uint8_t kMaxBatchedAttemptCount = 3;
 constexpr uint32_t kMaxBatchedItemCount = 32;
 // How long a sender waits for downstream state of a commit before it asks.
 constexpr int64_t kPollPeriodMs = 900'000;
-constexpr int64_t kFinalPollPeriodMs = 30'000;
+constexpr int64_t kDrainingPollPeriodMs = 30'000;
 constexpr int64_t kBacklogPollPeriodMs = 10'000;
 // Spool slots that relayed items may not take, so that back-pressure does not starve the site's own log.
 constexpr uint32_t kOwnSlotCount = 8;
@@ -47,8 +47,8 @@ void UploadLink::release_items(bool is_urgent) {
   has_urgent_item_ = false;
 }
 
-void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool has_run_ended) {
-  has_run_ended_ = has_run_ended;
+void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_draining) {
+  is_draining_ = is_draining;
   now_ms_ = now_ms;
   spool_.flush();
   if (is_batch_time || has_urgent_item_ || has_full_frame() || router_.is_gateway()) {
@@ -87,7 +87,7 @@ int64_t UploadLink::get_poll_time_ms() const {
   if (sender_.is_receiver_full() || spool_.is_congested()) {
     return last_received_ms_ + kBacklogPollPeriodMs;
   }
-  return last_received_ms_ + (has_run_ended_ ? kFinalPollPeriodMs : kPollPeriodMs);
+  return last_received_ms_ + (is_draining_ ? kDrainingPollPeriodMs : kPollPeriodMs);
 }
 
 int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
@@ -165,7 +165,7 @@ void UploadLink::commit_items(uint32_t committed_end) {
   if (committed_end > spool_.get_begin()) {
     // A header carries the commit on to the sites whose records are here: at once if they may be waiting for
     // it.
-    (spool_.is_congested() || has_run_ended_ ? header_addressees_ : batch_addressees_) |= committing_senders_;
+    (spool_.is_congested() || is_draining_ ? header_addressees_ : batch_addressees_) |= committing_senders_;
     spool_.release(committed_end);
     committing_senders_ = spool_.has_log_items() ? committing_senders_ : 0;
   }

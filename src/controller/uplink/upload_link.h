@@ -35,8 +35,8 @@ class UploadLink {
 
   // Allows every item now in the spool to be sent. Urgent ones are retried without waiting for a batch.
   void release_items(bool is_urgent);
-  // Runs the timeouts. It asks for commits often if `has_run_ended`.
-  void start_cycle(int64_t now_ms, bool is_batch_time, bool has_run_ended);
+  // Runs the timeouts. It asks for commits often if `is_draining`.
+  void start_cycle(int64_t now_ms, bool is_batch_time, bool is_draining);
 
   void handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index, LinkFrameReader& frame,
                               Duration waited);
@@ -94,7 +94,7 @@ class UploadLink {
   uint8_t unanswered_count_ = 0;
   uint8_t timeout_cycles_;
   bool has_urgent_item_ = false;
-  bool has_run_ended_ = false;
+  bool is_draining_ = false;
   AddressBits header_addressees_;     // They should receive the header even if there is nothing else to send.
   AddressBits batch_addressees_ = 0;  // The same, but they can wait for the next batch.
   AddressBits committing_senders_ = 0;  // Their records may be in the spool.
