@@ -88,6 +88,14 @@ std::vector<SiteStatus> HistorianReader::read_statuses() const {
   return statuses;
 }
 
+std::vector<StatusSample> HistorianReader::read_status_history(SiteIndex site, int64_t from_ms) const {
+  const SiteStatus status = read_statuses().at(site);
+  if (status.time_ms < from_ms) {
+    return {};
+  }
+  return {{*status.time_ms, status.depth_m, status.positions}};
+}
+
 std::vector<StoredOrder> HistorianReader::read_orders() const { return read_stored_orders(*database_); }
 
 }  // namespace stormmesh

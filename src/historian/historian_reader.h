@@ -39,6 +39,13 @@ struct RecordConflict {
   RecordKey key;
 };
 
+enum class Reachability : uint8_t {
+  kReachable,
+  kDown,    // It does not answer a reachable neighbour's polls: its controller or its radio has failed.
+  kCutOff,  // A site on its route is down, so nothing is known of it.
+  kSilent,  // Its readings are overdue, and no neighbour has reported a cause.
+};
+
 struct SiteStatus {
   std::optional<int64_t> last_received_ms;  // When anything from the site last arrived. Empty if never.
   std::optional<int64_t> time_ms;           // When the site sampled the fields below. Empty if never.
@@ -48,6 +55,19 @@ struct SiteStatus {
   uint32_t backlog_count = 0;  // Records that the site held unacknowledged.
   std::vector<float> positions;
   bool is_complete = false;  // Its log has arrived up to the end of the run.
+  // By AlarmCode: the first sample that showed the alarm's latest occurrence. It stays after the alarm
+  // clears.
+  std::array<std::optional<int64_t>, 8> alarm_raised_ms;
+  Reachability reachability = Reachability::kReachable;
+  std::optional<int64_t> unreachable_since_ms;  // Constant during one outage.
+  std::vector<SiteIndex> witnesses;   // kDown: the neighbours that report it. The historian polls gateways.
+  SiteIndex blocking_site = kNoSite;  // kCutOff: the kDown site on its route.
+};
+
+struct StatusSample {
+  int64_t time_ms = 0;
+  float depth_m = 0;
+  std::vector<float> positions;
 };
 
 enum class OrderState : uint8_t {
@@ -97,6 +117,8 @@ class HistorianReader {
   std::vector<std::vector<int64_t>> read_spill_totals() const;
   // Indexed by SiteIndex.
   std::vector<SiteStatus> read_statuses() const;
+  // The site's readings that were sampled at or after `from_ms`, oldest first. They are kept for two days.
+  std::vector<StatusSample> read_status_history(SiteIndex site, int64_t from_ms) const;
   // In order of id.
   std::vector<StoredOrder> read_orders() const;
 

@@ -133,6 +133,7 @@ std::span<const uint8_t> encode_status(SiteIndex origin, const Status& status, b
   writer.write_varint(uint32_t{status.alarm_bits} << 3 | static_cast<uint32_t>(status.mode));
   writer.write_varint(status.backlog_count);
   write_key(writer, status.acknowledged_key);
+  write_key(writer, status.last_key);
   writer.write_bytes(std::span(status.position_percents).first(status.actuator_count));
   return writer.get_written();
 }
@@ -158,6 +159,7 @@ Status read_status(WireReader& reader) {
   status.alarm_bits = condition >> 3;
   status.backlog_count = reader.read_varint();
   status.acknowledged_key = read_key(reader);
+  status.last_key = read_key(reader);
   while (!reader.is_at_end() && status.actuator_count < kMaxActuators) {
     status.position_percents[status.actuator_count++] = reader.read<uint8_t>();
   }

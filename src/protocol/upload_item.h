@@ -44,6 +44,7 @@ struct Status {
   RecordKey acknowledged_key;  // The site believes that the historian has committed its log up to this key.
   uint8_t actuator_count = 0;
   std::array<uint8_t, kMaxActuators> position_percents{};
+  RecordKey last_key;  // Of the site's last durable record.
 
   bool operator==(const Status&) const = default;
 };

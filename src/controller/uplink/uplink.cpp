@@ -143,6 +143,7 @@ bool Uplink::report_status(const Sample& sample, SiteCondition condition) {
   Status status = make_status(sample, condition);
   status.backlog_count = state_.log.get_backlog_count();
   status.acknowledged_key = state_.exporter.get_acknowledged_key();
+  status.last_key = state_.log.get_last_key();
   ItemBuffer buffer;
   state_.spool.append(encode_status(state_.config.site, status, is_urgent, buffer), ItemType::kStatus);
   state_.status_end = state_.spool.get_end();
