@@ -109,6 +109,37 @@ void classify_discharges(City& city) {
   }
 }
 
+void resolve_outfall_weights(City& city) {
+  city.outfall_weights.assign(city.model.nodes.size(), 1);
+  const NameIndex node_names =
+      city.scenario.outfall_weights.empty() ? NameIndex() : NameIndex(city.model.nodes);
+  std::vector<bool> is_weighted(city.model.nodes.size());
+  for (const auto& [outfall, weight] : city.scenario.outfall_weights) {
+    const std::optional<uint32_t> node = node_names.find_index(outfall.name);
+    if (!node || !is_river(city.discharge_classes[*node])) {
+      throw_reference_error(city.scenario, outfall, "[outfall_weights]:",
+                            "is neither a permitted overflow nor a river outfall; the river outfalls are: " +
+                                format_outfall_names(city));
+    }
+    if (is_weighted[*node]) {
+      throw_reference_error(city.scenario, outfall, "[outfall_weights]:", "has more than one weight");
+    }
+    is_weighted[*node] = true;
+    city.outfall_weights[*node] = weight;
+  }
+}
+
+void set_depth_limits(City& city) {
+  for (const Node& node : city.model.nodes) {
+    city.depth_limits_m.push_back(node.kind == NodeKind::kOutfall
+                                      ? std::numeric_limits<double>::infinity()
+                                      : node.max_depth_m + node.surcharge_depth_m);
+  }
+  for (const Site& site : city.sites) {
+    city.depth_limits_m[site.node] = site.max_depth_m;
+  }
+}
+
 void index_sites(City& city) {
   city.site_by_node.assign(city.model.nodes.size(), kNoSiteIndex);
   city.driver_by_link.assign(city.model.links.size(), kNoSiteIndex);
@@ -232,7 +263,9 @@ City build_city(Scenario scenario, const CityOverrides& overrides, std::string m
   }
   city.adjacency = NodeAdjacency(city.model);
   classify_discharges(city);
+  resolve_outfall_weights(city);
   build_sites(sites_csv, city);
+  set_depth_limits(city);
   resolve_actuators(city);
   resolve_fault_sites(city);
   return city;

@@ -84,6 +84,11 @@ struct City {
 
   std::vector<DischargeClass> discharge_classes;  // For each node.
   std::vector<uint32_t> treatment_nodes;          // Empty if there are several outfalls and none is named.
+  // By node: how much a cubic metre spilled there counts, from 0 to 1,000. It is 1 unless the scenario sets
+  // it.
+  std::vector<double> outfall_weights;
+  // By node: its site's max_depth_m, or else the depth at which it floods, which is infinite at an outfall.
+  std::vector<double> depth_limits_m;
 
   std::vector<Site> sites;                 // Never empty.
   std::vector<uint16_t> site_by_node;      // kNoSiteIndex where no controller stands.

@@ -13,6 +13,7 @@ namespace stormmesh {
 namespace {
 
 constexpr NumberRange kUnitRange{0, 1};
+constexpr NumberRange kOutfallWeightRange{0, 1000};
 constexpr NumberRange kTimeRange{0, kMaxDurationHours * 3600};
 
 enum class FaultTarget : uint8_t { kSites, kService };
@@ -121,6 +122,13 @@ void read_control(TomlTableReader& table, std::map<std::string, double>& control
   }
 }
 
+void read_outfall_weights(TomlTableReader& table, std::vector<OutfallWeight>& weights) {
+  for (const auto& [key, node] : table.get_table()) {
+    weights.push_back({{std::string(key.str()), node.source().begin.line}});
+    table.read_number(key.str(), kOutfallWeightRange, weights.back().weight);
+  }
+}
+
 Fault read_fault(TomlTableReader& table) {
   Fault fault{.line_number = table.get_line_number()};
   std::vector<std::string_view> kind_names(kFaultKindCount);
@@ -194,6 +202,8 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   });
   reader.read_table("limits", [&](TomlTableReader& table) { read_all_limits(table, scenario); });
   reader.read_table("control", [&](TomlTableReader& table) { read_control(table, scenario.control); });
+  reader.read_table("outfall_weights",
+                    [&](TomlTableReader& table) { read_outfall_weights(table, scenario.outfall_weights); });
   reader.read_tables("fault", [&](TomlTableReader& table) { scenario.faults.push_back(read_fault(table)); });
   reader.read_tables("operator", [&](TomlTableReader& table) {
     scenario.operator_events.push_back(read_operator_event(table));

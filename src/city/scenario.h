@@ -117,6 +117,12 @@ struct OperatorEvent {
   uint8_t actuator_index = 0;  // and the asset's index in that site's actuators.
 };
 
+// How much a cubic metre spilled at one outfall counts.
+struct OutfallWeight {
+  NameReference outfall;
+  double weight = 1;
+};
+
 struct Scenario {
   std::filesystem::path path;
   uint64_t seed = 1;
@@ -127,9 +133,10 @@ struct Scenario {
   std::vector<NameReference> treatment;
   std::vector<NameReference> overflows;
   std::vector<NameReference> other_outfalls;
-  // The surface that SWMM adds at each side orifice. Without it the native plant stores only what is drawn,
-  // which is the cautious basis for a design but agrees less with SWMM (journal/plant-storage.md).
-  bool has_orifice_storage = true;
+  std::vector<OutfallWeight> outfall_weights;
+  // The surface that SWMM adds at each side orifice. It lowers controlled spill by about 6% with storage that
+  // is not drawn, so it is off. Turn it on only to match SWMM's figures; see journal/plant-storage.md.
+  bool has_orifice_storage = false;
 
   std::optional<double> duration_h;
   double warmup_h = 0;

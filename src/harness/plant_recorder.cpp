@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "harness/run_directory.h"
+#include "support/text_file.h"
+
 namespace stormmesh {
 namespace {
 
@@ -24,7 +27,9 @@ std::unique_ptr<Plant> make_plant(const City& city, const RunOptions& options,
 }
 
 PlantRecorder::PlantRecorder(const std::filesystem::path& run_directory, const City& city)
-    : actuations_(run_directory),
+    : run_directory_(run_directory),
+      city_(city),
+      actuations_(run_directory),
       holding_back_(run_directory),
       releases_(run_directory),
       ledger_(run_directory),
@@ -39,6 +44,15 @@ void PlantRecorder::record(Plant& plant, MeshSnapshot mesh) {
   if (is_frame_due(plant.get_time_ms())) {
     time_series_.append(plant.get_time_ms(), plant.get_hydraulics(), std::move(mesh));
   }
+  if (plant.is_finished()) {
+    write_tables(plant);
+  }
+}
+
+void PlantRecorder::write_tables(const Plant& plant) const {
+  write_text_file(
+      run_directory_ / kNodesFileName,
+      std::string(kNodeTableHeader) + format_node_rows(city_, collect_node_results(city_, plant)));
 }
 
 void PlantRecorder::flush() {
@@ -62,6 +76,7 @@ RunSummary summarise_plant(const City& city, const RunOptions& options, const Pl
                      .seed = city.scenario.seed,
                      .ledger = hydraulics.compute_ledger(),
                      .continuity_error = hydraulics.compute_continuity_error(),
+                     .nodes = collect_node_results(city, plant),
                      .plant_statistics = plant.compute_statistics(),
                      .simulated_s = city.model.options.duration_s};
   const std::span<const int64_t> outflows_ml = hydraulics.get_node_outflows_ml();

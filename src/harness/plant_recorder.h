@@ -1,4 +1,4 @@
-// Writes what the plant knows into a run's directory: its evidence rows, the time series and its
+// Writes what the plant knows into a run's directory: its evidence rows, the time series, the tables and its
 // part of the summary.
 #pragma once
 
@@ -31,6 +31,10 @@ class PlantRecorder {
   void sync();
 
  private:
+  void write_tables(const Plant& plant) const;
+
+  std::filesystem::path run_directory_;
+  const City& city_;
   EvidenceWriter<ActuationRow> actuations_;
   EvidenceWriter<HoldingBackRow> holding_back_;
   EvidenceWriter<ReleaseRow> releases_;

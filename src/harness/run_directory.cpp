@@ -33,7 +33,7 @@ std::vector<fs::path> list_existing_results(const fs::path& directory) {
     paths.push_back(directory / (std::string(kHistorianFileName) + suffix));
   }
   for (const char* name : {kReportFileName, kSpillsFileName, kBaselinesFileName, kTimeSeriesFileName,
-                           kSummaryFileName, kRunFileName}) {
+                           kNodesFileName, kSummaryFileName, kRunFileName}) {
     paths.push_back(directory / name);
   }
   std::erase_if(paths, [](const fs::path& path) { return !exists(symlink_status(path)); });

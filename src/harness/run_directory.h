@@ -12,6 +12,7 @@ namespace stormmesh {
 
 inline constexpr const char* kRunFileName = "run.json";
 inline constexpr const char* kSummaryFileName = "summary.json";
+inline constexpr const char* kNodesFileName = "nodes.csv";
 inline constexpr const char* kTimeSeriesFileName = "time_series.bin";
 inline constexpr const char* kHistorianFileName = "historian.sqlite";
 inline constexpr const char* kReportFileName = "report.html";

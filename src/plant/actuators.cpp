@@ -262,6 +262,10 @@ void Actuators::meter_movement(uint32_t actuator, float position, int64_t time_m
     if (direction == -drive.last_direction) {
       gate_reversals_.add_event(actuator);
     }
+    if (direction != drive.last_direction || registers.last_movement_ms != time_ms - kSamplePeriod.count()) {
+      ++registers.start_count;
+    }
+    registers.last_movement_ms = time_ms;
     drive.last_direction = direction;
     const float running_ms = std::abs(position - drive.position) * registers.stroke_s * 1000;
     gate_running_ms_.add_event(actuator, std::lround(std::min<float>(running_ms, kSamplePeriod.count())));
@@ -272,6 +276,7 @@ void Actuators::meter_movement(uint32_t actuator, float position, int64_t time_m
     registers.run_state_since_ms = was_commanded ? registers.last_change_ms : time_ms;
     if (position > 0) {
       pump_starts_.add_event(actuator);
+      ++registers.start_count;
     }
   }
   drive.position = position;
@@ -293,7 +298,11 @@ void Actuators::apply_faults(const DeviceFaults& faults) {
 
 void Actuators::add_statistics(PlantStatistics& statistics) const {
   statistics.hardware_trip_count = trip_count_;
-  for (const Registers& registers : registers_) {
+  statistics.gate_count = std::ranges::count(drives_, false, &Drive::is_pump);
+  for (size_t actuator = 0; actuator < registers_.size(); ++actuator) {
+    const Registers& registers = registers_[actuator];
+    (drives_[actuator].is_pump ? statistics.pump_start_count : statistics.gate_move_count) +=
+        registers.start_count;
     statistics.refused_command_count += registers.refused_count;
   }
   statistics.max_pump_starts_per_hour = pump_starts_.get_max_sum();

@@ -101,6 +101,8 @@ class Actuators {
     RecordKey last_key;
     int64_t last_change_ms = kNeverMs;
     int64_t run_state_since_ms = kNeverMs;
+    int64_t last_movement_ms = kNeverMs;
+    int64_t start_count = 0;  // Of the pump, or of the gate's drive.
     int64_t refused_count = 0;
     uint32_t latch_order_id = 0;
     float stroke_s = 0;  // 0 for a pump.

@@ -22,6 +22,7 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
       totalisers_(city, order_),
       actuators_(city, order_),
       release_meter_(actuators_),
+      node_history_(city, hydraulics_->get_node_depths_m()),
       boot_counts_(city.sites.size()),
       synced_keys_(city.sites.size()) {
   for (const Site& site : city.sites) {
@@ -32,6 +33,7 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
 void Plant::warm_up(WorkerPool* pool) {
   hydraulics_->warm_up(pool);
   read_all_devices();
+  node_history_.record_initial_depths();
   record_ledger();
 }
 
@@ -55,6 +57,7 @@ void Plant::advance(WorkerPool* pool) {
     totalisers_.set_outflow(node, outflows_ml[node]);
   }
   history_.add_over_limit_time(high_sites_.get_over_limit_count(), step_ms);
+  node_history_.record_period();
   const bool is_minute_end = time_ms_ % ReleaseMeter::kPeriodMs == 0;
   if (is_minute_end) {
     release_meter_.append_rows(time_ms_, actuators_, *hydraulics_, evidence_.releases.rows);
@@ -181,6 +184,7 @@ void Plant::transfer_state(Self& self, Archive& archive) {
   Actuators::transfer_state(self.actuators_, archive);
   ReleaseMeter::transfer_state(self.release_meter_, archive);
   StormHistory::transfer_state(self.history_, archive);
+  NodeHistory::transfer_state(self.node_history_, archive);
   transfer_batch(self.evidence_.actuations);
   transfer_batch(self.evidence_.holding_back);
   transfer_batch(self.evidence_.releases);

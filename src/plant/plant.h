@@ -19,6 +19,7 @@
 #include "plant/device_faults.h"
 #include "plant/high_sites.h"
 #include "plant/hydraulics.h"
+#include "plant/node_history.h"
 #include "plant/plant_evidence.h"
 #include "plant/plant_statistics.h"
 #include "plant/release_meter.h"
@@ -92,6 +93,7 @@ class Plant {
   // The rows of the sample periods that have ended since the last call.
   PlantEvidence take_evidence();
   PlantStatistics compute_statistics() const;
+  const NodeHistory& get_node_history() const { return node_history_; }
   // True depths, the ledger and each outfall's volume: for summaries and yardsticks, never controllers.
   const Hydraulics& get_hydraulics() const { return *hydraulics_; }
 
@@ -122,6 +124,7 @@ class Plant {
   Actuators actuators_;
   ReleaseMeter release_meter_;
   StormHistory history_;
+  NodeHistory node_history_;
   std::vector<uint32_t> site_nodes_;
   std::vector<uint32_t> boot_counts_;
   std::vector<RecordKey> synced_keys_;

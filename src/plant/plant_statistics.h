@@ -10,6 +10,10 @@ struct PlantStatistics {
   int64_t over_limit_site_s = 0;
   int64_t hardware_trip_count = 0;
   int64_t refused_command_count = 0;
+  // These three cover the commissioned actuators. A move is a start or a reversal of a gate's drive.
+  int64_t gate_count = 0;
+  int64_t gate_move_count = 0;
+  int64_t pump_start_count = 0;
   // These three are the worst of any commissioned actuator in any window of 3,600 s.
   int64_t max_pump_starts_per_hour = 0;
   int64_t max_gate_reversals_per_hour = 0;

@@ -142,7 +142,8 @@ TEST(AgreementTest, ThrottledGatesHoldAsMuchAsInSwmm) {
   if (!is_swmm_available()) {
     GTEST_SKIP() << "STORMMESH_SWMM_LIBRARY is not set";
   }
-  const City city = parse_city(generate_city({.site_count = 150, .seed = 77}).texts);
+  City city = parse_city(generate_city({.site_count = 150, .seed = 77}).texts);
+  city.scenario.has_orifice_storage = true;
   const double expected_m3 = measure_held_m3(TestSewer::make_on_swmm(city), true);
   EXPECT_NEAR(measure_held_m3(TestSewer(city), true), expected_m3, 0.05 * expected_m3);
   EXPECT_LT(measure_held_m3(TestSewer(city), false), 0.9 * expected_m3);

@@ -108,7 +108,7 @@ TEST(StructureTest, LevelsTwoSmallTanksThroughAWideGateWithoutChatter) {
   EXPECT_NEAR(sewer.measure_flow_m3s("L"), 0, 1e-4);
 }
 
-TEST(StructureTest, GivesAJunctionTheSurfaceOfASideOrificeUnlessTheScenarioDeclines) {
+TEST(StructureTest, GivesAJunctionTheSurfaceOfASideOrificeOnlyIfTheScenarioAsks) {
   const std::string sections = std::string(
                                    "[OUTFALLS]\nOUT 0 FREE\n[STORAGE]\nUP 0 10 3 FUNCTIONAL 0 0 1e7\n"
                                    "[JUNCTIONS]\nDOWN 0 10\n") +
@@ -118,8 +118,8 @@ TEST(StructureTest, GivesAJunctionTheSurfaceOfASideOrificeUnlessTheScenarioDecli
     sewer.run_until(1800);
     return sewer.get_volume_m3("L");
   };
-  EXPECT_NEAR(measure_volume_m3(""), 1.167 + 2 * 30.48 * 2, 0.1);
-  EXPECT_NEAR(measure_volume_m3("[network]\norifice_storage = false\n"), 3 * 1.167, 0.01);
+  EXPECT_NEAR(measure_volume_m3("[network]\norifice_storage = true\n"), 1.167 + 2 * 30.48 * 2, 0.1);
+  EXPECT_NEAR(measure_volume_m3(""), 3 * 1.167, 0.01);
 }
 
 TEST(StructureTest, PassesOnWhateverReachesAnIdealPumpOrADummyConduit) {
