@@ -1,5 +1,7 @@
 #include "city/generator.h"
 
+#include <map>
+
 #include "city/generation/layout.h"
 #include "city/input_limits.h"
 #include "support/input_error.h"
@@ -15,7 +17,7 @@ void check_count(std::string_view name, size_t count, size_t min, size_t max) {
 }
 
 std::string format_scenario(const GeneratorOptions& options, const generation::Layout& layout,
-                            std::string_view storm_name) {
+                            const generation::Storm& storm) {
   // A TOML integer has 63 bits and a sign.
   return fmt::format(R"(seed = {}
 
@@ -29,28 +31,29 @@ gate_stroke_s = {}
 
 [storm]
 rain = "rain/{}.csv"
-duration_h = 24
+duration_h = {}
 )",
-                     options.seed << 1 >> 1, layout.gate_stroke_s, storm_name);
+                     options.seed << 1 >> 1, layout.gate_stroke_s, storm.name, storm.run_duration_h);
 }
 
 }  // namespace
 
 GeneratedCity generate_city(const GeneratorOptions& options) {
-  // Rain stays under what the pipes are sized for, so that streets do not flood without control.
-  constexpr double kMaxRainToDesignRatio = 0.9;
   check_count("site", options.site_count, kMinGeneratedSiteCount, kMaxSiteCount);
   check_count("storm", options.storm_count, 1, kMaxGeneratedStormCount);
-  const generation::Layout layout = generation::design_layout(options);
-  const generation::GaugeGrid gauges(layout.extent);
-  GeneratedCity city;
+  check_count("storm kind", options.storm_kinds.size(), 1, kMaxGeneratedStormCount);
+  const generation::Family family(options.family, options.seed);
+  const generation::Layout layout = generation::design_layout(options, family);
+  GeneratedCity city{.family = family.format_name()};
+  std::map<std::string_view, uint32_t> count_by_kind;
   for (uint32_t index = 0; index < options.storm_count; ++index) {
-    const generation::Storm storm =
-        draw_storm(gauges, kMaxRainToDesignRatio * layout.design_rain_mm_per_hour, options.seed, index);
+    const std::string_view kind = options.storm_kinds[index % options.storm_kinds.size()];
+    const generation::Storm storm = draw_storm(layout, options.seed, kind, count_by_kind[kind]++);
     city.storms.push_back({storm.name, format_rain(storm), format_scenario(options, layout, storm.name)});
     if (index == 0) {
-      const std::string title = fmt::format("A synthetic combined sewer with {} sites, from seed {}",
-                                            options.site_count, options.seed);
+      const std::string title =
+          fmt::format("A synthetic combined sewer with {} sites, from seed {}{}", options.site_count,
+                      options.seed, family.is_standard() ? "" : ": " + city.family);
       city.texts = {format_model(layout, storm, title), city.storms[0].scenario_toml, format_sites(layout),
                     city.storms[0].rain_csv};
     }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "apps/commands/commands.h"
+#include "city/generation/layout.h"
 #include "city/generator.h"
 #include "support/input_error.h"
 
@@ -25,8 +26,8 @@ void run_generate(const GenerateArguments& arguments) {
   }
   const GeneratedCity city = generate_city(arguments.options);
   write_generated_city(city, directory);
-  fmt::print("Wrote a city of {} sites with {} storms; start from {}\n", arguments.options.site_count,
-             city.storms.size(), (directory / "scenario.toml").string());
+  fmt::print("Wrote a city of {} sites ({}) with {} storms; start from {}\n", arguments.options.site_count,
+             city.family, city.storms.size(), (directory / "scenario.toml").string());
 }
 
 }  // namespace
@@ -38,11 +39,21 @@ void add_generate_command(CLI::App& app) {
   command->add_option("--sites", options.site_count, "The number of controllers")->required();
   command->add_option("--seed", options.seed, "Selects the city and its storms")->capture_default_str();
   command->add_option("--out", arguments->output_directory, "The output directory")->required();
-  command->add_option("--storms", options.storm_count, "The number of storms")->capture_default_str();
+  command->add_option("--family", options.family, generation::describe_family_names())->capture_default_str();
+  command->add_option("--storm-kinds", options.storm_kinds, "Any of " + generation::format_storm_kind_names())
+      ->delimiter(',')
+      ->capture_default_str();
+  const CLI::Option* storm_count =
+      command->add_option("--storms", options.storm_count, "The number of storms; default: one of each kind");
   command->add_flag("!--plain", options.has_irregularities,
                     "Make a tree with one kind of gate and a controller at every manhole");
   command->add_flag("--force", arguments->replaces_output, "Write into a directory that is not empty");
-  command->callback([arguments] { run_generate(*arguments); });
+  command->callback([arguments, storm_count] {
+    if (storm_count->empty()) {
+      arguments->options.storm_count = arguments->options.storm_kinds.size();
+    }
+    run_generate(*arguments);
+  });
 }
 
 }  // namespace stormmesh

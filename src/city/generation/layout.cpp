@@ -12,8 +12,11 @@ namespace {
 constexpr double kGravityMps2 = 9.81;
 constexpr double kHectareM2 = 1e4;
 constexpr double kMinPipeLengthM = 60;
-constexpr double kOverflowHeadM = 0.8;  // Over a weir's crest at the design flow.
-constexpr double kGateDropM = 0.1;      // From a gate's sill to the pipe behind it.
+constexpr double kOverflowHeadM = 0.8;           // Over a weir's crest at the design flow.
+constexpr double kGateDropM = 0.1;               // From a gate's sill to the pipe behind it.
+constexpr double kSumpDepthM = 2;                // Pipes enter a wet well above the highest startup depth.
+constexpr double kWellAreaPerPumpFlowSpm = 360;  // Keeps a pump under 4 starts an hour.
+constexpr uint64_t kTraitStream = 0xFA'0000'0002;
 
 // What differs from one city to the next. The ranges span flat to hilly European combined sewers.
 struct Style {
@@ -31,6 +34,27 @@ struct Style {
         allowed_surcharge_m(random.draw_between(0.6, 1.3)),
         gate_stroke_s(30 * (2 + random.draw_index(5))) {}
 
+  void apply_traits(const Family& family, uint32_t site_count, Random& random) {
+    if (family.has_trait(Trait::kDeep)) {
+      trunk_site_count = 20 + random.draw_index(61);
+      trunk_gate_probability = 1 / random.draw_between(8, 30);
+      // Large districts keep a large city's interceptor short beside its trunks.
+      district_site_count = std::max(2.0 * trunk_site_count, 2 * std::sqrt(site_count));
+    }
+    if (family.has_trait(Trait::kShallow)) {
+      district_site_count = std::sqrt(site_count) * random.draw_between(1.5, 2.5);
+      min_branch_fraction = 0.45;
+      max_branch_fraction = 0.55;
+    }
+    sewer_slope *= family.has_trait(Trait::kSteep) ? 4 : family.has_trait(Trait::kFlat) ? 0.3 : 1;
+    gate_probability = family.has_trait(Trait::kFewGates)    ? gate_probability / 8
+                       : family.has_trait(Trait::kManyGates) ? 1
+                                                             : gate_probability;
+    if (family.has_trait(Trait::kVariablePumps) || family.has_trait(Trait::kSeriesPumps)) {
+      pump_probability = 0.15;
+    }
+  }
+
   double district_site_count;
   double catchment_ha;  // For each manhole.
   double impervious_fraction;
@@ -43,6 +67,10 @@ struct Style {
   double crown_alignment;  // 0 where joining pipes share an invert, 1 where they share a crown.
   double allowed_surcharge_m;
   double gate_stroke_s;
+  double min_branch_fraction = 0.2;  // Of the sites above a manhole, in one of its two branches.
+  double max_branch_fraction = 0.8;
+  uint32_t trunk_site_count = 0;  // In a chain above each regulator.
+  double trunk_gate_probability = 0;
 };
 
 struct Plot {
@@ -71,8 +99,14 @@ void size_pipe(Drain& drain) {
 
 class Designer {
  public:
-  explicit Designer(const GeneratorOptions& options)
-      : options_(options), random_(options.seed), style_(random_) {}
+  Designer(const GeneratorOptions& options, const Family& family)
+      : options_(options),
+        family_(family),
+        random_(options.seed),
+        trait_random_(derive_seed(options.seed, kTraitStream)),
+        style_(random_) {
+    style_.apply_traits(family, options.site_count, trait_random_);
+  }
 
   Layout design_city() && {
     layout_.design_rain_mm_per_hour = style_.design_rain_mm_per_hour;
@@ -89,12 +123,24 @@ class Designer {
     if (options_.has_irregularities) {
       add_second_drains();
     }
+    for (const uint32_t regulator : tank_regulators_) {
+      add_tank(regulator);
+    }
+    layout_.high_tide_hour = trait_random_.draw_between(0, 12);
+    for (Manhole& manhole : manholes_) {
+      add_local_traits(manhole);
+    }
+    choose_gateways();
     return std::move(layout_);
   }
 
  private:
   static double get_flow_m3s(double impervious_ha, double rain_mm_per_hour) {
     return impervious_ha * kHectareM2 * rain_mm_per_hour * kMillimetresPerHourMps;
+  }
+
+  bool draw_trait(Trait trait, double probability) {
+    return trait_random_.draw_bool(probability) && family_.has_trait(trait);
   }
 
   uint32_t add_manhole(ManholeRole role, MapPoint position, uint32_t target) {
@@ -111,19 +157,25 @@ class Designer {
         std::max<uint32_t>(2, std::lround(options_.site_count / style_.district_site_count));
     const uint32_t node_count = (district_count + 1) / 2;
     const auto row_length = 2 * static_cast<uint32_t>(std::ceil(std::sqrt(node_count / 2.0)));
-    const uint32_t sewer_count = options_.site_count - 1 - node_count - district_count;
+    const uint32_t tank_count = family_.has_trait(Trait::kOfflineTanks) ? district_count : 0;
+    const uint32_t sewer_count = options_.site_count - 1 - node_count - district_count - tank_count;
     // A small city is a skeleton of a town, so that its flows stay large enough to meter.
     style_.catchment_ha *= std::max(1.0, 40.0 * district_count / sewer_count);
     const double side_m = std::sqrt(style_.catchment_ha * kHectareM2 * sewer_count / district_count);
-    const double spine_m = side_m * std::min(row_length, node_count + 1) / 2;
-    layout_.extent = {std::min(row_length, node_count + 1) * side_m,
-                      2 * side_m * std::ceil(static_cast<double>(node_count) / row_length)};
-    add_manhole(ManholeRole::kPlantInlet, {spine_m, side_m}, kNoIndex);
+    // A long trunk stretches its district from north to south.
+    constexpr double kTrunkSpacingM = 80;
+    const double stretch =
+        std::max(1.0, kTrunkSpacingM * count_trunk_sites(sewer_count / district_count) / side_m);
+    const MapPoint size{side_m / stretch, side_m * stretch};
+    const double spine_m = size.x * std::min(row_length, node_count + 1) / 2;
+    layout_.extent = {std::min(row_length, node_count + 1) * size.x,
+                      2 * size.y * std::ceil(static_cast<double>(node_count) / row_length)};
+    add_manhole(ManholeRole::kPlantInlet, {spine_m, size.y}, kNoIndex);
     for (uint32_t node = 0; node < node_count; ++node) {
       const uint32_t row = node / row_length;
       const uint32_t rank = node % row_length / 2;
-      const MapPoint position{spine_m + (node % 2 == 0 ? -side_m : side_m) * (rank + 0.5),
-                              side_m * (2 * row + 1)};
+      const MapPoint position{spine_m + (node % 2 == 0 ? -size.x : size.x) * (rank + 0.5),
+                              size.y * (2 * row + 1)};
       add_manhole(ManholeRole::kInterceptor, position,
                   rank > 0  ? node - 1
                   : row > 0 ? node + 1 - row_length
@@ -136,17 +188,46 @@ class Designer {
       const auto site_count =
           static_cast<uint32_t>(mean_count * (later_count > 0 ? random_.draw_between(0.7, 1.3) : 1));
       remaining_count -= site_count;
-      place_district(1 + district / 2, district % 2 == 0, side_m, site_count);
+      place_district(1 + district / 2, district % 2 == 0, size, site_count);
     }
   }
 
-  void place_district(uint32_t interceptor, bool is_north, double side_m, uint32_t site_count) {
+  uint32_t count_trunk_sites(uint32_t district_site_count) const {
+    return std::min(style_.trunk_site_count, district_site_count * 3 / 4);
+  }
+
+  void place_district(uint32_t interceptor, bool is_north, MapPoint size, uint32_t site_count) {
     const MapPoint origin = manholes_[interceptor].position;
     const uint32_t regulator = add_manhole(
-        ManholeRole::kRegulator, {origin.x, origin.y + (is_north ? 0.1 : -0.1) * side_m}, interceptor);
+        ManholeRole::kRegulator, {origin.x, origin.y + (is_north ? 0.1 : -0.1) * size.x}, interceptor);
     const double impervious_fraction = style_.impervious_fraction * random_.draw_between(0.8, 1.2);
-    place_sewers({{origin.x - side_m / 2, is_north ? origin.y : origin.y - side_m}, {side_m, side_m}},
-                 regulator, site_count, impervious_fraction);
+    if (family_.has_trait(Trait::kOfflineTanks)) {
+      tank_regulators_.push_back(regulator);
+    }
+    // Each trunk manhole drains one strip of the district. With no trunk, the regulator drains all of it.
+    const uint32_t trunk_count = count_trunk_sites(site_count);
+    const uint32_t strip_count = std::max(1U, trunk_count);
+    const uint32_t branch_site_count = site_count - trunk_count;
+    const double strip_m = size.y / strip_count;
+    for (uint32_t strip = 0, target = regulator; strip < strip_count; ++strip) {
+      const Plot plot{
+          {origin.x - size.x / 2, is_north ? origin.y + strip * strip_m : origin.y - (strip + 1) * strip_m},
+          {size.x, strip_m}};
+      if (trunk_count > 0) {
+        target = add_manhole(ManholeRole::kSewer, {origin.x, plot.corner.y + strip_m / 2}, target);
+        manholes_[target].is_on_long_trunk = true;
+        draw_catchment(manholes_[target], impervious_fraction);
+      }
+      place_sewers(plot, target,
+                   branch_site_count * (strip + 1) / strip_count - branch_site_count * strip / strip_count,
+                   impervious_fraction);
+    }
+  }
+
+  void draw_catchment(Manhole& manhole, double impervious_fraction) {
+    manhole.catchment_ha = style_.catchment_ha * random_.draw_between(0.5, 1.5);
+    manhole.impervious_fraction = impervious_fraction * random_.draw_between(0.7, 1.3);
+    manhole.ground_slope = random_.draw_between(0.005, 0.025);
   }
 
   // Drains `plot` through one manhole, and divides the other sites between its two parts.
@@ -166,11 +247,9 @@ class Designer {
     Manhole& manhole = manholes_[index];
     manhole.has_site = !options_.has_irregularities || manholes_[target].role != ManholeRole::kSewer ||
                        !manholes_[target].has_site || random_.draw_bool(0.85);
-    manhole.catchment_ha = style_.catchment_ha * random_.draw_between(0.5, 1.5);
-    manhole.impervious_fraction = impervious_fraction * random_.draw_between(0.7, 1.3);
-    manhole.ground_slope = random_.draw_between(0.005, 0.025);
+    draw_catchment(manhole, impervious_fraction);
     site_count -= manhole.has_site ? 1 : 0;
-    const double fraction = random_.draw_between(0.2, 0.8);
+    const double fraction = random_.draw_between(style_.min_branch_fraction, style_.max_branch_fraction);
     const auto first_count = static_cast<uint32_t>(std::lround(fraction * site_count));
     double MapPoint::*const axis = plot.size.x > plot.size.y ? &MapPoint::x : &MapPoint::y;
     Plot first = plot;
@@ -187,6 +266,9 @@ class Designer {
     const bool is_trunk = manholes_[manhole.drain.target].role == ManholeRole::kRegulator;
     if (!manhole.has_site || manhole.upstream_count < 2) {
       return Equipment::kNone;
+    }
+    if (manhole.is_on_long_trunk) {
+      return random_.draw_bool(style_.trunk_gate_probability) ? Equipment::kGate : Equipment::kNone;
     }
     // A city of a few sites still gets every kind of equipment in some seeds.
     const double rarity = options_.site_count < 100 ? 2 : 1;
@@ -211,7 +293,6 @@ class Designer {
     size_pipe(drain);
     drain.gate_size_m = drain.diameter_m;
     if (drain.equipment == Equipment::kPumps) {
-      constexpr double kWellAreaPerPumpFlowSpm = 360;  // Keeps a pump under 4 starts an hour.
       drain.pump_count = options_.has_irregularities ? 1 + random_.draw_index(3) : 2;
       manhole.area_m2 = std::max(12.0, kWellAreaPerPumpFlowSpm * drain.flow_m3s / drain.pump_count);
     } else if (drain.equipment != Equipment::kNone) {
@@ -259,6 +340,28 @@ class Designer {
     manhole.area_m2 = is_inlet ? std::max(40.0, 100 * drain.flow_m3s) : std::max(20.0, 10 * drain.flow_m3s);
   }
 
+  // Replaces the gravity drain of a regulator, an interceptor manhole or the plant inlet.
+  void add_lift_station(Manhole& manhole) {
+    Drain& drain = manhole.drain;
+    drain.equipment = Equipment::kPumps;
+    drain.pump_count = 2 + trait_random_.draw_index(2);
+    manhole.area_m2 = std::max(manhole.area_m2, kWellAreaPerPumpFlowSpm * drain.flow_m3s / drain.pump_count);
+    manhole.crest_depth_m += manhole.crest_depth_m > 0 ? kSumpDepthM : 0;
+  }
+
+  void add_trait_equipment(Manhole& manhole) {
+    Drain& drain = manhole.drain;
+    if (manhole.role == ManholeRole::kPlantInlet
+            ? family_.has_trait(Trait::kPumpedInlet)
+            : manhole.role != ManholeRole::kSewer && draw_trait(Trait::kSeriesPumps, 0.7)) {
+      add_lift_station(manhole);
+    } else if (manhole.role == ManholeRole::kInterceptor &&
+               draw_trait(Trait::kInterceptorGates, drain.target == 0 ? 1 : 0.6)) {
+      drain.equipment = Equipment::kGate;
+      drain.gate_size_m = drain.diameter_m * std::sqrt(drain.barrel_count);
+    }
+  }
+
   // Everything upstream has been sized already.
   void size_manhole(Manhole& manhole) {
     manhole.upstream_impervious_ha += manhole.catchment_ha * manhole.impervious_fraction;
@@ -269,6 +372,7 @@ class Designer {
     } else {
       size_interceptor(manhole);
     }
+    add_trait_equipment(manhole);
     const Drain& drain = manhole.drain;
     manhole.largest_diameter_m = std::max(manhole.largest_diameter_m, drain.diameter_m);
     if (drain.target != kNoIndex) {
@@ -281,11 +385,11 @@ class Designer {
   }
 
   double get_entry_height_m(const Manhole& manhole, const Manhole& target) const {
+    if (target.drain.equipment == Equipment::kPumps) {
+      return kSumpDepthM;
+    }
     if (manhole.role == ManholeRole::kRegulator) {
       return target.largest_diameter_m;  // A drop shaft, so that a full interceptor does not drown the gate.
-    }
-    if (target.drain.equipment == Equipment::kPumps) {
-      return 2;  // Above the highest startup depth.
     }
     return style_.crown_alignment * (target.largest_diameter_m - manhole.drain.diameter_m);
   }
@@ -303,10 +407,11 @@ class Designer {
     manhole.invert_m = drain.from_invert_m + (is_pumped                             ? -kPumpLiftM
                                               : drain.equipment == Equipment::kNone ? 0
                                                                                     : kGateDropM);
+    const double sump_depth_m = is_pumped ? kSumpDepthM : 0;
     manhole.max_depth_m = manhole.crest_depth_m > 0 ? manhole.crest_depth_m + kOverflowHeadM + 0.4
                           : manhole.role == ManholeRole::kInterceptor
-                              ? manhole.largest_diameter_m + 2
-                              : manhole.largest_diameter_m + style_.allowed_surcharge_m + (is_pumped ? 2 : 0);
+                              ? manhole.largest_diameter_m + 2 + sump_depth_m
+                              : manhole.largest_diameter_m + style_.allowed_surcharge_m + sump_depth_m;
     manhole.rim_m = std::max(manhole.invert_m + manhole.max_depth_m + random_.draw_between(1.2, 2.2),
                              target == nullptr ? 0 : target->rim_m + 0.05);
   }
@@ -352,8 +457,70 @@ class Designer {
                             .to_invert_m = manholes_[target].invert_m};
   }
 
+  // A tank beside a regulator fills over a side weir, and is pumped back or drains to the interceptor through
+  // a gate. A third kind has no weir, and fills backwards through its own gate.
+  void add_tank(uint32_t regulator_index) {
+    const Manhole regulator = manholes_[regulator_index];
+    const uint32_t kind = trait_random_.draw_index(3);
+    // A pumped regulator lies below the interceptor, so its tank cannot drain there by gravity.
+    const bool is_pumped = kind == 0 || (kind == 1 && regulator.drain.equipment == Equipment::kPumps);
+    const bool has_weir = kind != 2;
+    const uint32_t target = has_weir && !is_pumped ? regulator.drain.target : regulator_index;
+    Manhole& tank =
+        manholes_[add_manhole(ManholeRole::kTank, {regulator.position.x - 50, regulator.position.y}, target)];
+    Drain& drain = tank.drain;
+    drain.equipment = is_pumped ? Equipment::kPumps : Equipment::kGate;
+    drain.pump_count = 1;
+    drain.flow_m3s = has_weir ? regulator.drain.flow_m3s / 4 : regulator.inflow_m3s / 4;
+    drain.slope = 0.002;
+    size_pipe(drain);
+    drain.gate_size_m = has_weir ? regulator.drain.gate_size_m / 2 : drain.diameter_m;
+    drain.to_invert_m = target == regulator_index ? regulator.invert_m : regulator.drain.to_invert_m;
+    drain.from_invert_m = drain.to_invert_m + drain.slope * drain.length_m;
+    tank.invert_m = drain.from_invert_m + (is_pumped ? -kPumpLiftM : kGateDropM);
+    tank.fill_source = has_weir ? regulator_index : kNoIndex;
+    tank.rim_m = regulator.rim_m;
+    tank.max_depth_m = regulator.invert_m + regulator.max_depth_m - tank.invert_m;
+    const double volume_m3 =
+        regulator.upstream_impervious_ha * kHectareM2 * trait_random_.draw_between(0.002, 0.006);
+    tank.area_m2 = volume_m3 / (regulator.invert_m + regulator.crest_depth_m - tank.invert_m);
+  }
+
+  // The traits that change no size or level.
+  void add_local_traits(Manhole& manhole) {
+    Drain& drain = manhole.drain;
+    const bool has_sluice = drain.equipment == Equipment::kGate || drain.equipment == Equipment::kTwinGates;
+    if (draw_trait(Trait::kBypassWeirs, 0.7) && has_sluice && manhole.role == ManholeRole::kSewer) {
+      drain.bypass_depth_m =
+          std::lerp(0.8 * drain.diameter_m, manhole.max_depth_m, trait_random_.draw_between(0, 0.8));
+    }
+    if (draw_trait(Trait::kVariablePumps, 0.8)) {
+      drain.pump_curve = trait_random_.draw_bool(0.7) ? PumpCurve::kVariableSpeed : PumpCurve::kFlowByDepth;
+    }
+    if (draw_trait(Trait::kTides, 0.8) && manhole.crest_depth_m > 0) {
+      manhole.high_tide_depth_m = manhole.crest_depth_m + trait_random_.draw_between(0.2, 0.9);
+    }
+    drain.is_reversed = draw_trait(Trait::kReversedPipes, 0.2);
+  }
+
+  // Every overflow has backhaul. In a city with traits, further gateways keep each site within 10 hops of
+  // one.
+  void choose_gateways() {
+    constexpr uint32_t kMaxHopCount = 10;
+    std::vector<uint32_t> hop_counts;
+    for (Manhole& manhole : manholes_) {
+      const uint32_t hop_count =
+          manhole.crest_depth_m > 0 ? 0 : hop_counts[manhole.drain.target] + (manhole.has_site ? 1 : 0);
+      manhole.is_gateway = manhole.crest_depth_m > 0 || (hop_count > kMaxHopCount && !family_.is_standard());
+      hop_counts.push_back(manhole.is_gateway ? 0 : hop_count);
+    }
+  }
+
   const GeneratorOptions& options_;
+  const Family& family_;
   Random random_;
+  Random trait_random_;  // Separate, so that a trait leaves the rest of the city unchanged.
+  std::vector<uint32_t> tank_regulators_;
   Style style_;
   Layout layout_;
   std::vector<Manhole>& manholes_ = layout_.manholes;
@@ -361,6 +528,8 @@ class Designer {
 
 }  // namespace
 
-Layout design_layout(const GeneratorOptions& options) { return Designer(options).design_city(); }
+Layout design_layout(const GeneratorOptions& options, const Family& family) {
+  return Designer(options, family).design_city();
+}
 
 }  // namespace stormmesh::generation

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "city/generation/family.h"
 #include "city/generator.h"
 #include "city/unit_conversions.h"
 
@@ -14,8 +15,10 @@ inline constexpr double kGateCoefficient = 0.65;
 inline constexpr double kWeirCoefficient = 1.84;
 inline constexpr double kPumpLiftM = 4;
 
-enum class ManholeRole : uint8_t { kPlantInlet, kInterceptor, kRegulator, kSewer };
+enum class ManholeRole : uint8_t { kPlantInlet, kInterceptor, kRegulator, kSewer, kTank };
 enum class Equipment : uint8_t { kNone, kGate, kTwinGates, kWeirGate, kPumps };
+// SWMM's pump types 3, 4 and 5.
+enum class PumpCurve : uint8_t { kFixedSpeed, kFlowByDepth, kVariableSpeed };
 
 // A pipe out of a manhole, with the equipment at its upstream end.
 struct Drain {
@@ -28,13 +31,18 @@ struct Drain {
   uint32_t barrel_count = 1;
   double gate_size_m = 0;
   uint32_t pump_count = 0;
-  double from_invert_m = 0;  // Elevations of the pipe's ends.
+  PumpCurve pump_curve = PumpCurve::kFixedSpeed;
+  double bypass_depth_m = 0;  // The crest of a fixed weir around the gate; 0 where there is none.
+  bool is_reversed = false;   // The conduit is written from its downstream end.
+  double from_invert_m = 0;   // Elevations of the pipe's ends.
   double to_invert_m = 0;
 };
 
 struct Manhole {
   ManholeRole role = ManholeRole::kSewer;
   bool has_site = true;
+  bool is_gateway = false;
+  bool is_on_long_trunk = false;
   MapPoint position;
   double catchment_ha = 0;
   double impervious_fraction = 0;
@@ -52,7 +60,9 @@ struct Manhole {
   double area_m2 = 0;        // Of the chamber; 0 for a plain manhole.
   double crest_depth_m = 0;  // 0 where there is no overflow.
   double crest_length_m = 0;
-  double max_depth_m = 0;  // The site's safety limit.
+  double max_depth_m = 0;           // The site's safety limit.
+  double high_tide_depth_m = 0;     // Of the river above the invert; 0 for a free outfall.
+  uint32_t fill_source = kNoIndex;  // The manhole whose side weir fills this tank.
 };
 
 struct Layout {
@@ -62,9 +72,10 @@ struct Layout {
   double dry_flow_m3s_per_ha = 0;  // For each impervious hectare.
   double gate_stroke_s = 0;
   bool has_daily_pattern = false;
+  double high_tide_hour = 0;
 };
 
-Layout design_layout(const GeneratorOptions& options);
+Layout design_layout(const GeneratorOptions& options, const Family& family);
 
 // Rain gauges at the centres of a grid over the city, numbered by rows.
 struct GaugeGrid {
@@ -84,10 +95,13 @@ inline constexpr int kRainStepMinutes = 5;
 
 struct Storm {
   std::string name;
+  int run_duration_h = 0;                                    // The rain and the drain-down.
   std::vector<std::vector<double>> intensities_mm_per_hour;  // For each step, and each gauge within it.
 };
 
-Storm draw_storm(const GaugeGrid& gauges, double max_mm_per_hour, uint64_t seed, uint32_t storm_index);
+// `repeat_index` selects among the storms of one kind. Throws InputError for an unknown `kind_name`.
+Storm draw_storm(const Layout& layout, uint64_t seed, std::string_view kind_name, uint32_t repeat_index);
+std::string format_storm_kind_names();
 
 std::string format_model(const Layout& layout, const Storm& storm, std::string_view title);
 std::string format_sites(const Layout& layout);

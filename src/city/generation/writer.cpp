@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "city/generation/layout.h"
 
@@ -61,7 +62,10 @@ constexpr auto kSectionNames = std::to_array<std::string_view>(
 
 std::string get_manhole_name(const Layout& layout, uint32_t index) {
   const ManholeRole role = layout.manholes[index].role;
-  const char prefix = role == ManholeRole::kInterceptor ? 'I' : role == ManholeRole::kRegulator ? 'R' : 'N';
+  const char prefix = role == ManholeRole::kInterceptor ? 'I'
+                      : role == ManholeRole::kRegulator ? 'R'
+                      : role == ManholeRole::kTank      ? 'T'
+                                                        : 'N';
   return role == ManholeRole::kPlantInlet ? "INLET" : fmt::format("{}{}", prefix, index);
 }
 
@@ -134,9 +138,27 @@ class ModelWriter {
     }
   }
 
-  void write_outfall(std::string_view name, double invert_m, MapPoint position, MapPoint offset) {
-    write_row(kOutfalls, "{} {} FREE NO", name, round_to(invert_m));
+  void write_outfall(std::string_view name, double invert_m, MapPoint position, MapPoint offset,
+                     double high_tide_depth_m = 0) {
     write_position(kCoordinates, name, position, offset);
+    if (high_tide_depth_m == 0) {
+      write_row(kOutfalls, "{} {} FREE NO", name, round_to(invert_m));
+      return;
+    }
+    // A semidiurnal tide behind a flap gate.
+    write_row(kOutfalls, "{0} {1} TIDAL TIDE_{0} YES", name, round_to(invert_m));
+    for (int hour = 0; hour <= 24; ++hour) {
+      const double fraction = (1 + std::cos((hour - layout_.high_tide_hour) * std::numbers::pi / 6)) / 2;
+      write_row(kCurves, "TIDE_{} {}{} {}", name, hour == 0 ? "Tidal " : "", hour,
+                round_to(invert_m + fraction * high_tide_depth_m));
+    }
+  }
+
+  void write_fixed_weir(std::string_view name, std::string_view from, std::string_view to,
+                        double crest_depth_m, double length_m) {
+    write_row(kWeirs, "{} {} {} TRANSVERSE {} {} NO 0 0 YES", name, from, to, round_to(crest_depth_m),
+              kWeirCoefficient);
+    write_row(kCrossSections, "{} RECT_OPEN 2 {} 0 0", name, round_to(length_m, 10));
   }
 
   void write_manhole(const Manhole& manhole, const std::string& name) {
@@ -146,10 +168,17 @@ class ModelWriter {
       write_drain(manhole, name, *drain, drain_name);
     }
     if (manhole.crest_depth_m > 0) {
-      write_outfall("CSO_" + name, manhole.invert_m, manhole.position, {70, 50});
-      write_row(kWeirs, "W_{0} {0} CSO_{0} TRANSVERSE {1} {2} NO 0 0 YES", name,
-                round_to(manhole.crest_depth_m), kWeirCoefficient);
-      write_row(kCrossSections, "W_{} RECT_OPEN 2 {} 0 0", name, round_to(manhole.crest_length_m, 10));
+      write_outfall("CSO_" + name, manhole.invert_m, manhole.position, {70, 50}, manhole.high_tide_depth_m);
+      write_fixed_weir("W_" + name, name, "CSO_" + name, manhole.crest_depth_m, manhole.crest_length_m);
+    }
+    if (manhole.drain.bypass_depth_m > 0) {
+      write_fixed_weir("B_" + name, name, name + "D", manhole.drain.bypass_depth_m,
+                       3 * manhole.drain.diameter_m);
+    }
+    if (manhole.fill_source != kNoIndex) {
+      const Manhole& source = layout_.manholes[manhole.fill_source];
+      write_fixed_weir("F_" + name, get_manhole_name(layout_, manhole.fill_source), name,
+                       0.75 * source.crest_depth_m, source.crest_length_m);
     }
     if (manhole.catchment_ha > 0) {
       write_catchment(manhole, name);
@@ -184,11 +213,16 @@ class ModelWriter {
     if (is_to_plant) {
       write_outfall("WWTP", drain.to_invert_m, manhole.position, {0, -90});
     }
-    write_row(kConduits, "C_{} {} {} {} {} {} {} 0 {}", drain_name, start,
-              is_to_plant ? "WWTP" : get_manhole_name(layout_, drain.target), drain.length_m, kRoughness,
-              has_equipment ? 0 : round_to(drain.from_invert_m - manhole.invert_m),
-              is_to_plant ? 0 : round_to(drain.to_invert_m - layout_.manholes[drain.target].invert_m),
-              is_to_plant ? round_to(drain.flow_m3s) : 0);
+    // Each end is a node's name and an offset.
+    std::pair from{start, has_equipment ? 0 : round_to(drain.from_invert_m - manhole.invert_m)};
+    std::pair to{is_to_plant ? "WWTP" : get_manhole_name(layout_, drain.target),
+                 is_to_plant ? 0 : round_to(drain.to_invert_m - layout_.manholes[drain.target].invert_m)};
+    if (drain.is_reversed && !is_to_plant) {
+      std::swap(from, to);
+    }
+    write_row(kConduits, "C_{} {} {} {} {} {} {} 0 {}", drain_name, from.first, to.first, drain.length_m,
+              kRoughness, from.second, to.second,
+              is_to_plant && !has_equipment ? round_to(drain.flow_m3s) : 0);
     write_row(kCrossSections, "C_{} CIRCULAR {} 0 0 0 {}", drain_name, round_to(drain.diameter_m),
               drain.barrel_count);
   }
@@ -213,8 +247,18 @@ class ModelWriter {
       }
     }
     if (drain.equipment == Equipment::kPumps) {
-      const double flow_m3s = drain.flow_m3s / drain.pump_count;
-      write_row(kCurves, "PC_{} Pump3 0 {} {} {} {} 0", drain_name, round_to(1.22 * flow_m3s, 1e5),
+      write_pump_curve(drain, drain_name);
+    }
+  }
+
+  void write_pump_curve(const Drain& drain, std::string_view drain_name) {
+    const double flow_m3s = drain.flow_m3s / drain.pump_count;
+    if (drain.pump_curve == PumpCurve::kFlowByDepth) {
+      write_row(kCurves, "PC_{} Pump4 0 {} 2 {}", drain_name, round_to(0.3 * flow_m3s, 1e5),
+                round_to(flow_m3s, 1e5));
+    } else {
+      write_row(kCurves, "PC_{} Pump{} 0 {} {} {} {} 0", drain_name,
+                drain.pump_curve == PumpCurve::kFixedSpeed ? 3 : 5, round_to(1.22 * flow_m3s, 1e5),
                 kPumpLiftM, round_to(flow_m3s, 1e5), 3 * kPumpLiftM);
     }
   }
@@ -257,7 +301,7 @@ std::string format_sites(const Layout& layout) {
       std::ranges::move(list_actuator_names(*drain, drain_name), std::back_inserter(actuators));
     }
     text += fmt::format("{},{},{:.2f},{}\n", name, fmt::join(actuators, " "), manhole.max_depth_m,
-                        manhole.crest_depth_m > 0);
+                        manhole.is_gateway);
   }
   return text;
 }
