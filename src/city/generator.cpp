@@ -49,7 +49,7 @@ GeneratedCity generate_city(const GeneratorOptions& options) {
   for (uint32_t index = 0; index < options.storm_count; ++index) {
     const std::string_view kind = options.storm_kinds[index % options.storm_kinds.size()];
     const generation::Storm storm = draw_storm(layout, options.seed, kind, count_by_kind[kind]++);
-    city.storms.push_back({storm.name, format_rain(storm), format_scenario(options, layout, storm.name)});
+    city.storms.push_back({storm.name, format_rain(storm), format_scenario(options, layout, storm)});
     if (index == 0) {
       const std::string title =
           fmt::format("A synthetic combined sewer with {} sites, from seed {}{}", options.site_count,

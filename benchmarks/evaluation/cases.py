@@ -1,0 +1,119 @@
+"""Runs one storm under each policy, and applies every check to the results."""
+from dataclasses import dataclass, field
+
+from .harm import Check, check_storage, find_harms, select_failures
+from .program import CityDescription, Program, ProgramError
+from .results import RunResult
+from .scenarios import Scenario
+from .variants import reverse_conduits, use_perfect_radio
+
+EXTRA_DRAIN_H = 72
+MAX_LOSS_TO_LOCAL_FRACTION = 0.005  # Of the inflow.
+MAX_DRAIN_DELAY_S = 3600
+PERFECT_RADIO = "perfect-radio"
+REVERSED = "reversed"
+REFERENCE_PREFIX = "ref-"
+
+
+@dataclass(frozen=True)
+class Case:
+    group: str  # A family, a scenario file, or a kind of variant.
+    name: str
+    scenario: Scenario
+    city: CityDescription
+    columns: list[str]  # A policy, PERFECT_RADIO, REVERSED, or REFERENCE_PREFIX and a policy.
+    is_variant: bool = False  # Derived from a storm by adding a fault or removing the rain.
+    is_dry: bool = False
+    drifting_site: str | None = None
+
+
+@dataclass(frozen=True)
+class Outcome:
+    run: RunResult
+    passive: RunResult
+    command: str
+    harms: list[Check] = field(default_factory=list)
+    other_failures: list[Check] = field(default_factory=list)
+
+    def compute_spill_m3(self) -> float:
+        return self.run.compute_spill_m3(self.passive)
+
+
+@dataclass(frozen=True)
+class CaseResult:
+    case: Case
+    outcomes: dict[str, Outcome]  # By column.
+    errors: list[str]
+
+
+def check_operation(case: Case, run: RunResult, passive: RunResult) -> list[Check]:
+    checks = [Check(name, count, 0) for name, count in run.get_violation_counts().items()]
+    checks.append(Check("undrained-logs", len(run.summary["log"]["undrained_sites"]), 0))
+    if "fault" not in case.scenario.tables:
+        checks.append(Check("float-trips", run.get_control_metric("hardware_trip_count"), 0))
+    if case.is_dry:
+        checks += [Check(name, run.get_control_metric(metric), passive.get_control_metric(metric))
+                   for name, metric in (("dry-gate-moves", "gate_move_count"),
+                                        ("dry-pump-starts", "pump_start_count"))]
+    if run.summary["run"]["policy"] == "mesh" and case.drifting_site:
+        checks.append(Check("missing-drift-alarm", case.drifting_site not in run.sensor_alarm_names, 0))
+    if "fault" not in case.scenario.tables:
+        checks.append(Check("false-sensor-alarms", len(run.sensor_alarm_names), 0,
+                            " ".join(run.sensor_alarm_names[:3])))
+    return checks
+
+
+@dataclass(frozen=True)
+class CaseEvaluator:
+    program: Program
+    reference: Program | None
+    control: dict[str, float]  # Added to [control] for the controlled runs of `program`.
+
+    def find_lasting_harms(self, case: Case, run: RunResult, passive: RunResult) -> list[Check]:
+        """Excess final storage is harm only if it remains after EXTRA_DRAIN_H more hours."""
+        harms = find_harms(run, passive, case.scenario.tables)
+        lasting_harms = [harm for harm in harms if harm.name != "storage"]
+        if lasting_harms != harms:
+            longer = case.scenario.derive_variant(storm={"duration_h": case.city.duration_h + EXTRA_DRAIN_H})
+            lasting_harms += select_failures([check_storage(self.program.run_policy(longer, "mesh"),
+                                                            self.program.run_policy(longer, "passive"))])
+        return lasting_harms
+
+    def run_column(self, case: Case, column: str) -> Outcome:
+        program, policy = self.program, column
+        scenario = passive_scenario = case.scenario
+        if column == PERFECT_RADIO:
+            policy, scenario = "mesh", use_perfect_radio(scenario)
+        elif column == REVERSED:
+            policy = "mesh"
+            scenario = passive_scenario = reverse_conduits(scenario, case.city)
+        elif self.reference and column.startswith(REFERENCE_PREFIX):
+            program, policy = self.reference, column.removeprefix(REFERENCE_PREFIX)
+            # Stated explicitly, because the default differs between releases.
+            network = {"orifice_storage": False} | scenario.tables["network"]
+            scenario = passive_scenario = scenario.derive_variant(network=network)
+        if self.control and program is self.program and policy != "passive":
+            scenario = scenario.derive_variant(control=self.control)
+        passive = program.run_policy(passive_scenario, "passive")
+        run = program.run_policy(scenario, policy)
+        command = program.format_run_command(scenario, policy)
+        if column not in ("mesh", "local", "equal-filling"):
+            return Outcome(run, passive, command)
+        return Outcome(run, passive, command, self.find_lasting_harms(case, run, passive),
+                       select_failures(check_operation(case, run, passive)))
+
+    def evaluate_case(self, case: Case) -> CaseResult:
+        result = CaseResult(case, {}, [])
+        for column in ("passive", *case.columns):
+            try:
+                result.outcomes[column] = self.run_column(case, column)
+            except ProgramError as error:
+                result.errors.append(f"{column}: {error}")
+                if column == "passive":
+                    break
+        mesh, local = result.outcomes.get("mesh"), result.outcomes.get("local")
+        if mesh and local and "fault" not in case.scenario.tables:
+            mesh.other_failures.extend(select_failures([
+                Check("loss-to-local", mesh.compute_spill_m3() - local.compute_spill_m3(),
+                      MAX_LOSS_TO_LOCAL_FRACTION * mesh.passive.get_volume_m3("inflow"))]))
+        return result
