@@ -2,6 +2,7 @@
 // in flash, and the pointer and the spans point into storage that outlives the controller.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
@@ -40,8 +41,15 @@ struct ActuatorLimits {
 struct ActuatorConfig {
   ActuatorLimits limits;
   Rating rating;
-  float rated_flow_m3s = 0;   // At setting 1, with the site at its safety limit and a free outlet.
-  bool is_diversion = false;  // It leads to the river, so only the flood level opens it.
+  float rated_flow_m3s = 0;  // At setting 1, with the site at its safety limit and a free outlet.
+  // The depths at which the model starts and stops a pump by itself. Both are 0 if it has no such depths.
+  float start_depth_m = 0;
+  float stop_depth_m = 0;
+  bool is_diversion = false;      // It leads to the river, so it passes only what the level requires.
+  bool is_left_to_model = false;  // Control cannot help here, so only an operator's order commands it.
+
+  // Whether its flow counts against the site's allocation (P4).
+  bool takes_grants() const { return !is_diversion && !is_left_to_model; }
 };
 
 struct NeighbourConfig {
@@ -122,6 +130,8 @@ struct SiteConfig {
   // P1: above this reading the true depth may exceed `max_depth_m`. Noise passes four standard
   // deviations in 3 samples of 100,000.
   float get_flood_reading_m() const { return max_depth_m - 4 * sensor_noise_m; }
+  // Whether the site can hold back what its branches send.
+  bool takes_grants() const { return std::ranges::any_of(actuators, &ActuatorConfig::takes_grants); }
 };
 
 }  // namespace stormmesh
