@@ -24,7 +24,8 @@ struct ClockPage {
   std::atomic<int64_t> error_origin_us;
   std::atomic<int64_t> start_us;  // The run clock at simulated time 0, or kNotStarted.
   std::atomic<double> speed;
-  std::atomic<bool> is_finished;  // The plant and the historian should close their files and exit.
+  std::atomic<bool> is_finished;      // The plant and the historian should close their files and exit.
+  std::atomic<int64_t> heartbeat_us;  // The monotonic time at which the launcher last polled its processes.
 };
 
 struct ClockReading {
@@ -42,6 +43,7 @@ class RunClock {
   ClockReading read() const;
   bool has_start() const { return page_->start_us != ClockPage::kNotStarted; }
   bool is_finished() const { return page_->is_finished; }
+  int64_t measure_launcher_silence_us() const { return read_monotonic_us() - page_->heartbeat_us; }
 
   // Negative before the start. A correction can move it back by up to the error bound.
   int64_t read_simulated_ms() const;

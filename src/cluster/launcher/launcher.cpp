@@ -153,6 +153,7 @@ class Launcher {
   // Returns how long the caller may wait before the next call.
   int64_t poll_machine() {
     signals_.throw_if_stopped();
+    session_.record_heartbeat();
     const int64_t now_ms = clock_.read_simulated_ms();
     const bool has_more_work = machine_->poll(now_ms);
     if (now_ms >= 0) {

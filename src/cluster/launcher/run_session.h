@@ -29,6 +29,7 @@ class RunSession {
 
   // On the plant's machine: fixes simulated time 0, far enough ahead that every process learns it in time.
   void schedule_start();
+  void record_heartbeat() { page_->heartbeat_us = read_monotonic_us(); }
   // Tells the plant and the historian on this machine to exit.
   void stop_services() { page_->is_finished = true; }
   // From now on the directory holds a finished run, which no launcher resumes.

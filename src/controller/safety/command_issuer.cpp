@@ -17,6 +17,13 @@ bool is_adoption(const Command& command, const ActuatorReading& reading) {
          command.reason < Reason::kSafety;
 }
 
+Record attach_basis(Record record, const CommandBasis& basis) {
+  if (record.kind != RecordKind::kLatch) {
+    record.amount = pack_command_basis(basis);
+  }
+  return record;
+}
+
 }  // namespace
 
 CommandIssuer::CommandIssuer(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch,
@@ -80,7 +87,8 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
     if (command && has_returned && is_adoption(*command, reading)) {
       guard_.forget_last_command(index);
     } else if (command) {
-      log_command(*command);
+      log_command(*command, {basis.sample.depth_m, proposal.own_pressure, proposal.downstream_pressure,
+                             basis.view.allocation_mlps});
     }
   }
   unavailable_ = status.unavailable;
@@ -119,13 +127,13 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
   return request;
 }
 
-void CommandIssuer::log_command(Command command) {
+void CommandIssuer::log_command(Command command, const CommandBasis& basis) {
   // A lockout protects a crew, so a shadow site applies it too.
   if (config_.mode == SiteMode::kShadow && command.kind == CommandKind::kSet) {
-    log_shadow_command(command);
+    log_shadow_command(command, basis);
     return;
   }
-  const std::optional<RecordKey> key = log_.append(make_command_record(command));
+  const std::optional<RecordKey> key = log_.append(attach_basis(make_command_record(command), basis));
   if (!key) {
     guard_.forget_last_command(command.actuator_index);
     return;
@@ -136,11 +144,12 @@ void CommandIssuer::log_command(Command command) {
   actuator.prepared_command = command;
 }
 
-void CommandIssuer::log_shadow_command(const Command& command) {
+void CommandIssuer::log_shadow_command(const Command& command, const CommandBasis& basis) {
   std::optional<float>& logged_setting = actuators_[command.actuator_index].shadow_setting;
   if ((!logged_setting || std::fabs(command.value - *logged_setting) >= kShadowDeadband) &&
-      log_.append(make_shadow_record(command.sample_time_ms, command.actuator_index, command.reason,
-                                     command.value))) {
+      log_.append(attach_basis(
+          make_shadow_record(command.sample_time_ms, command.actuator_index, command.reason, command.value),
+          basis))) {
     logged_setting = command.value;
   }
 }

@@ -14,6 +14,7 @@
 #include "controller/safety/actuator_monitor.h"
 #include "controller/safety/guard.h"
 #include "controller/uplink/uplink.h"
+#include "protocol/command_basis.h"
 
 namespace stormmesh {
 
@@ -61,8 +62,8 @@ class CommandIssuer {
   };
 
   Request make_request(uint8_t index, const Proposal& proposal, const DecisionBasis& basis) const;
-  void log_command(Command command);
-  void log_shadow_command(const Command& command);
+  void log_command(Command command, const CommandBasis& basis);
+  void log_shadow_command(const Command& command, const CommandBasis& basis);
 
   const SiteConfig& config_;
   EventLog& log_;
