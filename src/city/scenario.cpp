@@ -4,10 +4,10 @@
 
 #include "city/input_limits.h"
 #include "city/text.h"
-#include "city/toml_reader.h"
 #include "protocol/order.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
+#include "support/toml_reader.h"
 
 namespace stormmesh {
 namespace {

@@ -5,22 +5,8 @@
 #include <cmath>
 
 #include "city/input_limits.h"
-#include "support/input_error.h"
 
 namespace stormmesh {
-
-std::string_view get_text_body(std::string_view text, const std::filesystem::path& path) {
-  if (const size_t offset = text.find('\0'); offset != std::string_view::npos) {
-    throw InputError(path, 1 + std::ranges::count(text.substr(0, offset), '\n'),
-                     "the file contains a zero byte, so it is UTF-16 or not text; save it as UTF-8");
-  }
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
-}
-
-bool equals_ignoring_case(std::string_view left, std::string_view right) {
-  return std::ranges::equal(left, right, {}, convert_to_upper, convert_to_upper);
-}
 
 bool starts_with_ignoring_case(std::string_view text, std::string_view prefix) {
   return equals_ignoring_case(text.substr(0, prefix.size()), prefix);

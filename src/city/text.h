@@ -7,17 +7,11 @@
 #include <string_view>
 #include <unordered_map>
 
+#include "support/text_file.h"
+
 // Text handling that the readers of models, sites, rain and scenarios share.
 namespace stormmesh {
 
-// Returns `text` without a UTF-8 byte-order mark. Throws InputError if it contains a zero byte.
-std::string_view get_text_body(std::string_view text, const std::filesystem::path& path);
-
-constexpr char convert_to_upper(char character) {
-  return character >= 'a' && character <= 'z' ? static_cast<char>(character - 'a' + 'A') : character;
-}
-
-bool equals_ignoring_case(std::string_view left, std::string_view right);
 bool starts_with_ignoring_case(std::string_view text, std::string_view prefix);
 std::string_view trim_whitespace(std::string_view text);
 

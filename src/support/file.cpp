@@ -57,9 +57,10 @@ void sync_parent_directory(const std::filesystem::path& path) {
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
-void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes) {
+void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes,
+                          unsigned mode) {
   const std::filesystem::path temporary_path = path.native() + ".new";
-  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
   write_all(file, bytes, temporary_path);
   check_system_call(fdatasync(file.get()), temporary_path.native());
   std::filesystem::rename(temporary_path, path);

@@ -40,7 +40,8 @@ std::vector<std::byte> read_file_bytes(const std::filesystem::path& path);
 // Makes the entry of `path` in its directory durable, which fdatasync on a new file does not.
 void sync_parent_directory(const std::filesystem::path& path);
 // After a power loss, `path` holds either all of `bytes` or what it held before.
-void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes);
+void replace_file_durably(const std::filesystem::path& path, std::span<const std::byte> bytes,
+                          unsigned mode = 0644);
 // Makes `directory`, its entry in its parent and everything below it durable.
 void sync_directory_tree(const std::filesystem::path& directory);
 

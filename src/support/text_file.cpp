@@ -1,5 +1,6 @@
 #include "support/text_file.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <fstream>
 #include <system_error>
@@ -23,6 +24,19 @@ std::string read_text_file(const std::filesystem::path& path, size_t max_size_by
     throw InputError(fmt::format("{}: cannot read the file", path.string()));
   }
   return text;
+}
+
+std::string_view get_text_body(std::string_view text, const std::filesystem::path& path) {
+  if (const size_t offset = text.find('\0'); offset != std::string_view::npos) {
+    throw InputError(path, 1 + std::ranges::count(text.substr(0, offset), '\n'),
+                     "the file contains a zero byte, so it is UTF-16 or not text; save it as UTF-8");
+  }
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
+bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return std::ranges::equal(left, right, {}, convert_to_upper, convert_to_upper);
 }
 
 void write_text_file(const std::filesystem::path& path, std::string_view text) {

@@ -1,4 +1,4 @@
-#include "city/toml_reader.h"
+#include "support/toml_reader.h"
 
 namespace stormmesh {
 namespace {

@@ -21,12 +21,13 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <set>
+#include <vector>
 
-#include "city/scenario.h"
-#include "city/text.h"
 #include "support/input_error.h"
+#include "support/text_file.h"
 
 namespace stormmesh {
 
@@ -142,7 +143,9 @@ class TomlTableReader {
     }
   }
 
-  void read_names(std::string_view key, std::vector<NameReference>& names) {
+  // A `Name` is an aggregate of the text and its line number.
+  template <typename Name>
+  void read_names(std::string_view key, std::vector<Name>& names) {
     for (const toml::node& node : get_array(key, "a list of names, such as [\"A\", \"B\"]")) {
       // SWMM's names are often numbers, which people type without quotes.
       names.push_back({node.is_integer() ? std::to_string(*node.value<int64_t>()) : convert_text(node, key),
