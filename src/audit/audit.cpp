@@ -65,7 +65,8 @@ PromiseReport audit_grants(const AuditManifest& manifest, Directories directorie
   return audit::check_grants(
       manifest,
       {StoredRows<OfferRow>(directories).get_rows(), StoredRows<AllocationRow>(directories).get_rows(),
-       StoredRows<ReleaseRow>(directories).get_rows(), StoredRows<MissingLeasesRow>(directories).get_rows()},
+       StoredRows<ReleaseRow>(directories).get_rows(), StoredRows<MissingLeasesRow>(directories).get_rows(),
+       StoredRows<DepthRow>(directories).get_rows()},
       thread_count);
 }
 

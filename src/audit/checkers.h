@@ -48,6 +48,7 @@ struct GrantEvidence {
   std::span<const AllocationRow> allocations;
   std::span<const ReleaseRow> releases;
   std::span<const MissingLeasesRow> missing_leases;
+  std::span<const DepthRow> depths;
 };
 
 PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& evidence,

@@ -15,7 +15,7 @@ namespace {
 
 struct FileHeader {
   uint64_t magic = 0x434E'4544'4956'4553;  // "SEVIDENC"
-  uint32_t version = 1;
+  uint32_t version = 2;
   uint32_t row_size = 0;
 
   bool operator==(const FileHeader&) const = default;
@@ -49,7 +49,12 @@ void EvidenceFile::check_header(Access access) {
   }
   FileHeader header;
   check_system_call(pread(file_.get(), &header, sizeof header, 0), path_.native());
-  if (header != expected) {
+  // A row of an earlier version is a prefix of the present one.
+  const bool is_earlier_version = header.magic == expected.magic && header.version == 1 &&
+                                  header.row_size > 0 && header.row_size <= row_size_;
+  if (is_earlier_version && (access == Access::kRead || header.row_size == row_size_)) {
+    row_size_ = header.row_size;
+  } else if (header != expected) {
     throw InputError(fmt::format("{}: not an evidence file of format version {} with rows of {} bytes",
                                  path_.string(), expected.version, row_size_));
   }

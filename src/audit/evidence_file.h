@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstring>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -27,6 +28,8 @@ class EvidenceFile {
   EvidenceFile(std::filesystem::path path, size_t row_size, Access access);
 
   size_t get_row_count() const { return row_count_; }
+  // Less than the requested size in a file of an earlier format version.
+  size_t get_row_size() const { return row_size_; }
   // The rows as they are now, read-only. The mapping outlives this object.
   std::shared_ptr<const void> map_rows() const;
   void append_rows(std::span<const std::byte> bytes);
@@ -103,6 +106,14 @@ class StoredRows {
     for (const std::filesystem::path& path : paths) {
       const EvidenceFile file(path, sizeof(Row), EvidenceFile::Access::kRead);
       mapping_ = file.map_rows();
+      if (file.get_row_size() < sizeof(Row)) {
+        for (size_t index = 0; index < file.get_row_count(); ++index) {
+          std::memcpy(static_cast<void*>(&joined_rows_.emplace_back()),
+                      static_cast<const std::byte*>(mapping_.get()) + index * file.get_row_size(),
+                      file.get_row_size());
+        }
+        continue;
+      }
       mapped_rows_ = {static_cast<const Row*>(mapping_.get()), file.get_row_count()};
       if (paths.size() > 1) {
         joined_rows_.insert(joined_rows_.end(), mapped_rows_.begin(), mapped_rows_.end());

@@ -1,5 +1,6 @@
 // P4, in four parts: the allocations at a site sum to no more than its offer; a relay's offer is within
-// its own allocation; an owner's offer is within its capacity; and true releases stay within the allocation.
+// its own allocation; an owner's offer is within its outlet and its true free volume; and true releases stay
+// within the allocation.
 
 #include <algorithm>
 #include <array>
@@ -8,19 +9,18 @@
 
 #include "audit/checkers.h"
 #include "audit/findings.h"
+#include "audit/release_checker.h"
 
 namespace stormmesh::audit {
 namespace {
 
-constexpr int64_t kMinuteMs = 60'000;
 constexpr double kMillilitresPerLitre = 1000;
-
-// The metering tolerance; docs/promises.md gives the reasons.
-constexpr double kRelativeTolerance = 0.15;
-constexpr double kAbsoluteToleranceLps = 5;
-constexpr double kGateBurstFraction = 0.05;  // Of a gate's capacity, for one minute.
-constexpr int64_t kReactionMs = 120'000;
-constexpr int64_t kQuarterHourMs = 900'000;
+constexpr double kLeaseS = 60;
+// A raised offer comes from a fresh sample, and depths are recorded by the minute.
+constexpr int64_t kRaisedOfferLookbackMs = 180'000;
+// An offer stays in force until its reservations have ended, and those grow with the path.
+constexpr int64_t kOfferLookbackMs = 600'000;
+constexpr int64_t kOfferLookbackPerHopMs = 30'000;
 
 using Offers = SiteRows<OfferRow>;
 using Allocations = SiteRows<AllocationRow, &AllocationRow::branch>;
@@ -28,8 +28,7 @@ using UnknownPeriods = std::span<const MissingLeasesRow>;
 
 struct GrantFindings {
   Findings findings;
-  int64_t unchecked_count = 0;
-  std::array<int64_t, static_cast<size_t>(Reason::kHardware) + 1> released_ml{};  // By reason.
+  ReleaseTotals totals;
 };
 
 // Steps through the rows of one offer or allocation, in order of time.
@@ -42,15 +41,6 @@ class FlowCursor {
   int64_t get_next_time_ms() const { return next_time_ms_; }
   bool has_flow() const { return index_ > 0; }
   uint32_t get_flow_mlps() const { return flow_mlps_; }
-
-  // The largest flow from `start_ms` to the cursor's time.
-  uint32_t find_max_flow_mlps(int64_t start_ms) const {
-    uint32_t max_mlps = get_flow_mlps();
-    for (size_t index = index_; index > 1 && rows_[index - 1].time_ms >= start_ms; --index) {
-      max_mlps = std::max(max_mlps, rows_[index - 2].*kFlow);
-    }
-    return max_mlps;
-  }
 
   void advance_to(int64_t time_ms) {
     while (next_time_ms_ <= time_ms && index_ < rows_.size()) {
@@ -69,50 +59,77 @@ class FlowCursor {
 using OfferCursor = FlowCursor<OfferRow, &OfferRow::offer_mlps>;
 using AllocationCursor = FlowCursor<AllocationRow, &AllocationRow::flow_mlps>;
 
-double get_allowed_flow_lps(uint32_t allocation_mlps) {
-  return allocation_mlps / kMillilitresPerLitre * (1 + kRelativeTolerance) + kAbsoluteToleranceLps;
-}
-
 bool is_unknown(UnknownPeriods periods, int64_t start_ms, int64_t end_ms) {
   return !periods.empty() && std::ranges::any_of(periods, [&](const MissingLeasesRow& period) {
     return period.time_ms <= end_ms && start_ms <= period.end_ms;
   });
 }
 
-// How long an allocation still covers a site's releases after it has been lowered.
-int64_t get_lookback_ms(const AuditedSite& site) {
-  int64_t slowest_ms = 0;
-  for (const AuditedActuator& actuator : site.actuators) {
-    slowest_ms = std::max(slowest_ms, actuator.is_pump ? actuator.min_run_ms : actuator.stroke_ms);
+// By site, how long an offer may outlive the free volume behind it.
+std::vector<int64_t> compute_offer_lookbacks_ms(std::span<const AuditedSite> sites) {
+  int64_t settling_ms = 0;
+  for (const AuditedSite& site : sites) {
+    for (const AuditedActuator& actuator : site.actuators) {
+      settling_ms = std::max(settling_ms, actuator.is_pump ? actuator.min_run_ms : actuator.stroke_ms);
+    }
   }
-  return kMinuteMs + kReactionMs + slowest_ms;
+  std::vector<int64_t> lookbacks_ms(sites.size());
+  for (size_t first = 0; first < sites.size(); ++first) {
+    int64_t lookback_ms = kOfferLookbackMs + settling_ms;
+    for (size_t site = first; site < sites.size() && lookbacks_ms[site] < lookback_ms;
+         site = sites[site].parent) {
+      lookbacks_ms[site] = lookback_ms;
+      lookback_ms += kOfferLookbackPerHopMs;
+      if (site != first && sites[site].is_owner) {
+        break;
+      }
+    }
+  }
+  return lookbacks_ms;
 }
 
-// A fixed-speed pump can only keep to an allocation on average. With n starts an hour, a cycle of
-// 3600 s / n at the worst duty, one half, runs ahead of its mean by a quarter of the cycle.
-double get_burst_l(const AuditedSite& site) {
-  double burst_l = 0;
-  for (const AuditedActuator& actuator : site.actuators) {
-    const double burst_ms =
-        actuator.is_pump ? std::max(actuator.min_run_ms,
-                                    kQuarterHourMs / std::max<int64_t>(1, actuator.max_starts_per_hour))
-                         : kGateBurstFraction * kMinuteMs;
-    burst_l += actuator.capacity_lps * burst_ms / 1000;
+// The most that an owner may offer: what its outlets can pass, plus its true free volume over one lease.
+class OfferLimit {
+ public:
+  OfferLimit(const AuditedSite& site, int64_t lookback_ms) : site_(site), lookback_ms_(lookback_ms) {
+    set_depth({});
   }
-  return burst_l;
-}
+
+  void set_depth(const DepthRow& row) {
+    const double free_volume_l =
+        site_.compute_free_volume_l(row.depth_m - DepthRow::kStepFraction * site_.max_depth_m);
+    recent_free_volumes_l_.set_value(row.time_ms, free_volume_l);
+    free_volumes_l_.set_value(row.time_ms, free_volume_l);
+  }
+
+  double compute_limit_lps(int64_t time_ms, bool is_raised) {
+    const double recent_l = recent_free_volumes_l_.find_maximum(time_ms - kRaisedOfferLookbackMs);
+    const double earlier_l = free_volumes_l_.find_maximum(time_ms - lookback_ms_);
+    return add_metering_tolerance(site_.offer_capacity_lps) + (is_raised ? recent_l : earlier_l) / kLeaseS;
+  }
+
+ private:
+  const AuditedSite& site_;
+  int64_t lookback_ms_;
+  WindowMaximum recent_free_volumes_l_;
+  WindowMaximum free_volumes_l_;
+};
 
 // Checks a range of sites.
 class GrantChecker {
  public:
   GrantChecker(const AuditManifest& manifest, const GrantEvidence& evidence, SiteRange range)
-      : sites_(manifest.sites),
+      : manifest_(manifest),
+        sites_(manifest.sites),
+        offer_lookbacks_ms_(compute_offer_lookbacks_ms(sites_)),
+        upstream_bursts_l_(compute_upstream_bursts_l(sites_)),
         branches_(sites_.size()),
         offers_(evidence.offers, sites_.size(), range),
         allocations_(
             evidence.allocations, sites_.size(),
             [&](SiteIndex site) { return range.contains(site) || range.contains(sites_[site].parent); }),
         releases_(evidence.releases, sites_.size(), range),
+        depths_(evidence.depths, sites_.size(), range),
         missing_leases_(evidence.missing_leases, sites_.size(), SiteRange{0, sites_.size()}) {
     for (size_t site = 0; site < sites_.size(); ++site) {
       if (range.contains(sites_[site].parent)) {
@@ -124,6 +141,9 @@ class GrantChecker {
   void check_site(SiteIndex site) {
     check_grantor(site);
     check_offers(site);
+    if (sites_[site].is_owner) {
+      check_free_volume(site);
+    }
     check_releases(site);
   }
 
@@ -174,7 +194,7 @@ class GrantChecker {
       if (offer.has_flow() && !is_unknown(unknown_periods, time_ms, time_ms)) {
         check_offer(sites_[site], time_ms, offer.get_flow_mlps(), allocation.get_flow_mlps(), known_sum_mlps);
       } else if (offer.has_flow() || branch_sum_mlps > 0) {
-        ++result_.unchecked_count;
+        ++result_.totals.unchecked_count;
       }
     }
   }
@@ -192,76 +212,70 @@ class GrantChecker {
       findings.add_violation(time_ms, "relay {} offers {} L/s but holds {} L/s", site.name, offer_lps,
                              allocation_mlps / kMillilitresPerLitre);
     }
-    if (site.is_owner && offer_lps > site.offer_capacity_lps) {
-      findings.add_violation(time_ms, "owner {} offers {} L/s against a capacity of {:.1f} L/s", site.name,
-                             offer_lps, site.offer_capacity_lps);
-    }
   }
 
-  void check_releases(SiteIndex site_index) {
+  // Checks each of an owner's offers when it is raised, and again when it ends.
+  void check_free_volume(SiteIndex site_index) {
     const AuditedSite& site = sites_[site_index];
-    const int64_t lookback_ms = get_lookback_ms(site);
-    const double burst_l = get_burst_l(site);
-    const UnknownPeriods unknown_periods = missing_leases_.get_rows(site_index);
-    AllocationCursor allocation(allocations_.get_rows(site_index));
-    double excess_l = 0;       // Released above the allocation and not yet made up for.
-    double true_excess_l = 0;  // The same, with the minutes in which the sensor was falsified.
-    for (const ReleaseRow& row : releases_.get_rows(site_index)) {
-      if (row.reason > Reason::kLocal) {
-        result_.released_ml.at(static_cast<size_t>(row.reason)) +=
-            std::llround(double{row.flow_lps} * kMinuteMs);
-        continue;
+    OfferLimit limit(site, offer_lookbacks_ms_[site_index]);
+    std::span<const DepthRow> depths = depths_.get_rows(site_index);
+    OfferRow previous;
+    const auto check_change = [&](const OfferRow& row) {
+      for (; !depths.empty() && depths.front().time_ms <= row.time_ms; depths = depths.subspan(1)) {
+        limit.set_depth(depths.front());
       }
-      if (site.parent == kNoSite) {
-        continue;
+      const bool is_raised = row.offer_mlps > previous.offer_mlps;
+      const double offer_lps = std::max(row.offer_mlps, previous.offer_mlps) / kMillilitresPerLitre;
+      const double limit_lps = limit.compute_limit_lps(row.time_ms, is_raised);
+      if (offer_lps > limit_lps &&
+          (is_raised || !is_unknown(missing_leases_.get_rows(site_index), previous.time_ms, row.time_ms))) {
+        result_.findings.add_violation(row.time_ms,
+                                       "owner {} offers {} L/s against a capacity of {:.1f} L/s from its "
+                                       "outlets and its true free volume",
+                                       site.name, offer_lps, limit_lps);
       }
-      allocation.advance_to(row.time_ms);
-      if (!allocation.has_flow() || is_unknown(unknown_periods, row.time_ms - lookback_ms, row.time_ms)) {
-        ++result_.unchecked_count;
-        continue;
-      }
-      // Earlier allocations cannot change the result for a site with no excess that is within its present
-      // one.
-      const bool is_within_allocation = true_excess_l == 0 && excess_l == 0 &&
-                                        row.flow_lps <= get_allowed_flow_lps(allocation.get_flow_mlps());
-      const uint32_t allocation_mlps = is_within_allocation
-                                           ? allocation.get_flow_mlps()
-                                           : allocation.find_max_flow_mlps(row.time_ms - lookback_ms);
-      const double surplus_l = (row.flow_lps - get_allowed_flow_lps(allocation_mlps)) * 60;
-      true_excess_l = std::max(0.0, true_excess_l + surplus_l);
-      // A falsified sensor excuses an excess. A shortfall in such a minute first makes up for that.
-      if (row.has_sensor_fault) {
-        ++result_.unchecked_count;
-        excess_l = std::min(excess_l, true_excess_l);
-        continue;
-      }
-      result_.findings.count_checks();
-      excess_l = std::max(0.0, excess_l + surplus_l);
-      if (excess_l > burst_l || std::isnan(row.flow_lps)) {
-        result_.findings.add_violation(
-            row.time_ms, "{} released {:.1f} L/s under {} against a holding of {:.1f} L/s", site.name,
-            row.flow_lps, get_reason_name(row.reason), allocation_mlps / kMillilitresPerLitre);
-        excess_l = 0;
-      }
-    }
+      previous = {row.time_ms, offer_lps > limit_lps && is_raised ? 0 : row.offer_mlps};  // Report it once.
+    };
+    std::ranges::for_each(offers_.get_rows(site_index), check_change);
+    check_change({.time_ms = std::max(previous.time_ms, manifest_.duration_ms)});
   }
 
+  void check_releases(SiteIndex site) {
+    ReleaseChecker checker(manifest_, sites_[site], upstream_bursts_l_[site]);
+    const std::span<const AllocationRow> allocations = allocations_.get_rows(site);
+    size_t applied_count = 0;
+    for (const ReleaseRow& row : releases_.get_rows(site)) {
+      for (; applied_count < allocations.size() && allocations[applied_count].time_ms <= row.time_ms;
+           ++applied_count) {
+        checker.set_allocation(allocations[applied_count]);
+      }
+      checker.check_release(
+          row,
+          applied_count > 0 && !is_unknown(missing_leases_.get_rows(site),
+                                           row.time_ms - checker.get_lookback_ms(), row.time_ms),
+          result_.findings);
+    }
+    result_.totals += checker.get_totals();
+  }
+
+  const AuditManifest& manifest_;
   const std::vector<AuditedSite>& sites_;
+  std::vector<int64_t> offer_lookbacks_ms_;
+  std::vector<double> upstream_bursts_l_;
   std::vector<std::vector<SiteIndex>> branches_;
   Offers offers_;
   Allocations allocations_;  // Of the range's sites and their branches.
   SiteRows<ReleaseRow> releases_;
+  SiteRows<DepthRow> depths_;
   SiteRows<MissingLeasesRow> missing_leases_;
   GrantFindings result_;
 };
 
-std::vector<std::string> make_notes(const GrantFindings& total) {
-  const auto get_volume_m3 = [&](Reason reason) {
-    return total.released_ml[static_cast<size_t>(reason)] / 1e6;
-  };
+std::vector<std::string> make_notes(const ReleaseTotals& total) {
   std::vector notes{fmt::format(
-      "released outside grants, summed over sites: {:.0f} m3 safety, {:.0f} m3 override, {:.0f} m3 hardware",
-      get_volume_m3(Reason::kSafety), get_volume_m3(Reason::kOverride), get_volume_m3(Reason::kHardware))};
+      "released outside grants, of {:.0f} m3 summed over sites: {:.0f} m3 safety, {:.0f} m3 override, {:.0f} "
+      "m3 hardware",
+      total.total_ml / 1e6, total.safety_ml / 1e6, total.override_ml / 1e6, total.hardware_ml / 1e6)};
   if (total.unchecked_count > 0) {
     notes.push_back(
         fmt::format("not checked: {} offers and releases with missing lease evidence or a falsified sensor",
@@ -284,10 +298,9 @@ PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& e
   GrantFindings total;
   for (const GrantFindings& part : check_site_ranges(manifest.sites.size(), thread_count, check_range)) {
     total.findings.merge(part.findings);
-    total.unchecked_count += part.unchecked_count;
-    std::ranges::transform(total.released_ml, part.released_ml, total.released_ml.begin(), std::plus());
+    total.totals += part.totals;
   }
-  return total.findings.make_report(make_notes(total));
+  return total.findings.make_report(make_notes(total.totals));
 }
 
 }  // namespace stormmesh::audit

@@ -29,20 +29,36 @@ struct AuditedSite {
   bool is_owner = false;
   SiteIndex parent = kNoSite;
   double max_depth_m = 0;
-  double offer_capacity_lps = 0;
   std::vector<AuditedActuator> actuators;
+  // The rest is set for owners and actuator sites; see SiteGeometry.
+  double offer_capacity_lps =
+      0;  // Of its outlets. In format version 1, with the empty reach's volume over 60 s.
+  double full_depth_m = 0;
+  double pump_cycle_volume_l = 0;  // Between the model's lowest stop depth and its highest start depth.
+  std::vector<float> pool_volumes_l;
+
+  // From `depth_m` up to `full_depth_m`.
+  double compute_free_volume_l(double depth_m) const;
 };
 
 struct AuditManifest {
+  static constexpr int kFormatVersion = 2;
+
+  int format_version = kFormatVersion;
   uint64_t seed = 0;
   int64_t duration_ms = 0;
   bool is_plant_exact = true;  // False for EPA SWMM, which cannot keep P3.
   double sensor_noise_m = 0;
   std::vector<AuditedSite> sites;  // Empty under a policy without controllers.
+
+  // Evidence of format version 1 has no true depths for P4, and does not mark a command's falsified sensor.
+  bool has_true_state() const { return format_version > 1; }
+  // Noise stays under 5 standard deviations, and readings are whole millimetres.
+  double get_max_sensor_error_m() const { return 5 * sensor_noise_m + 0.001; }
 };
 
-// `configs` supplies only the control tree and the dry-run depths, and is empty under a policy without
-// controllers.
+// `configs` supplies only the control tree, the hold depths and the dry-run depths, and is empty under a
+// policy without controllers.
 AuditManifest make_audit_manifest(const City& city, std::span<const SiteConfig> configs, bool is_plant_exact);
 
 // Every machine of a run writes the manifest before the run starts.

@@ -1,6 +1,7 @@
 // P1: every applied command is within its site's limits, and no live controller holds water back
 // above its limit.
 
+#include <cmath>
 #include <vector>
 
 #include "audit/checkers.h"
@@ -30,8 +31,8 @@ bool is_start_blocked(const AuditedActuator& actuator, int64_t rest_ms, int64_t 
 // Checks the rows of one site.
 class SafetyChecker {
  public:
-  SafetyChecker(const AuditedSite& site, Findings& findings)
-      : site_(site), histories_(site.actuators.size()), findings_(findings) {}
+  SafetyChecker(const AuditManifest& manifest, const AuditedSite& site, Findings& findings)
+      : manifest_(manifest), site_(site), histories_(site.actuators.size()), findings_(findings) {}
 
   void check_actuation(const ActuationRow& row) {
     findings_.count_checks();
@@ -44,6 +45,11 @@ class SafetyChecker {
     if (row.kind != CommandKind::kSet) {
       return;
     }
+    if (has_true_depth(row) &&
+        !(std::abs(row.sampled_depth_m - row.true_depth_m) <= manifest_.get_max_sensor_error_m())) {
+      reject(row, fmt::format("it claims a reading of {} m at a true depth of {} m", row.sampled_depth_m,
+                              row.true_depth_m));
+    }
     if (row.was_locked_out) {
       reject(row, "the actuator was locked out");
     }
@@ -54,8 +60,8 @@ class SafetyChecker {
       reject(row, fmt::format("the previous change was {} ms earlier", row.time_ms - history.last_change_ms));
     }
     history.last_change_ms = row.time_ms;
-    if (row.value < 1 && row.sampled_depth_m > get_max_depth_m() && !is_dry(row)) {
-      reject(row, fmt::format("it holds back at a depth of {} m", row.sampled_depth_m));
+    if (row.value < 1 && !is_dry(row)) {
+      check_flood_level(row);
     }
     if (get_actuator(row).is_pump) {
       check_pump(row);
@@ -87,6 +93,21 @@ class SafetyChecker {
     }
     if (row.reason == Reason::kMesh && row.data_age_ms > kMaxDataAgeMs) {
       reject(row, fmt::format("its news was {} ms old", row.data_age_ms));
+    }
+  }
+
+  // The true depth is that of the sample only if the command arrived within the sample's period.
+  bool has_true_depth(const ActuationRow& row) const {
+    return manifest_.has_true_state() && !row.has_sensor_fault && row.time_ms <= row.sample_time_ms;
+  }
+
+  // The guard's margin is 4 standard deviations of noise, so noise can carry the true depth 1 past the limit.
+  void check_flood_level(const ActuationRow& row) {
+    const double tolerance_m = manifest_.get_max_sensor_error_m() - 4 * manifest_.sensor_noise_m;
+    if (row.sampled_depth_m > get_max_depth_m()) {
+      reject(row, fmt::format("it holds back at a depth of {} m", row.sampled_depth_m));
+    } else if (has_true_depth(row) && row.true_depth_m > site_.max_depth_m + tolerance_m) {
+      reject(row, fmt::format("it holds back at a true depth of {} m", row.true_depth_m));
     }
   }
 
@@ -124,6 +145,7 @@ class SafetyChecker {
                             row.key.sequence, get_actuator(row).name, row.value, cause);
   }
 
+  const AuditManifest& manifest_;
   const AuditedSite& site_;
   std::vector<ActuatorHistory> histories_;
   Findings& findings_;
@@ -139,7 +161,7 @@ PromiseReport check_safety(const AuditManifest& manifest, std::span<const Actuat
     const SiteRows<HoldingBackRow> site_holding_back(holding_back, site_count, range);
     Findings findings;
     for (size_t site = range.begin; site < range.end; ++site) {
-      SafetyChecker checker(manifest.sites[site], findings);
+      SafetyChecker checker(manifest, manifest.sites[site], findings);
       for (const ActuationRow& row : site_actuations.get_rows(site)) {
         checker.check_actuation(row);
       }

@@ -33,6 +33,7 @@ PlantRecorder::PlantRecorder(const std::filesystem::path& run_directory, const C
       holding_back_(run_directory),
       releases_(run_directory),
       ledger_(run_directory),
+      depths_(run_directory),
       time_series_(run_directory, city) {}
 
 void PlantRecorder::record(Plant& plant, MeshSnapshot mesh) {
@@ -41,6 +42,7 @@ void PlantRecorder::record(Plant& plant, MeshSnapshot mesh) {
   store_rows(holding_back_, evidence.holding_back);
   store_rows(releases_, evidence.releases);
   store_rows(ledger_, evidence.ledger);
+  store_rows(depths_, evidence.depths);
   if (is_frame_due(plant.get_time_ms())) {
     time_series_.append(plant.get_time_ms(), plant.get_hydraulics(), std::move(mesh));
   }
@@ -60,6 +62,7 @@ void PlantRecorder::flush() {
   holding_back_.flush();
   releases_.flush();
   ledger_.flush();
+  depths_.flush();
 }
 
 void PlantRecorder::sync() {
@@ -67,6 +70,7 @@ void PlantRecorder::sync() {
   holding_back_.sync();
   releases_.sync();
   ledger_.sync();
+  depths_.sync();
 }
 
 RunSummary summarise_plant(const City& city, const RunOptions& options, const Plant& plant) {

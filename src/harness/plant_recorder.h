@@ -39,6 +39,7 @@ class PlantRecorder {
   EvidenceWriter<HoldingBackRow> holding_back_;
   EvidenceWriter<ReleaseRow> releases_;
   EvidenceWriter<LedgerRow> ledger_;
+  EvidenceWriter<DepthRow> depths_;
   TimeSeriesWriter time_series_;
 };
 

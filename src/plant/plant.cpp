@@ -21,7 +21,7 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
       high_sites_(city, hydraulics_->get_node_depths_m()),
       totalisers_(city, order_),
       actuators_(city, order_),
-      release_meter_(actuators_),
+      release_meter_(city, hydraulics_->get_node_depths_m()),
       node_history_(city, hydraulics_->get_node_depths_m()),
       boot_counts_(city.sites.size()),
       synced_keys_(city.sites.size()) {
@@ -42,8 +42,12 @@ void Plant::advance(WorkerPool* pool) {
     throw std::logic_error("Plant::advance() was called after the end of the run");
   }
   record_holding_back();
+  const size_t first_new_row = evidence_.actuations.rows.size();
   const std::span<const uint32_t> changed_actuators =
       actuators_.drive_links(*hydraulics_, evidence_.actuations.rows);
+  for (ActuationRow& row : std::span(evidence_.actuations.rows).subspan(first_new_row)) {
+    row.has_sensor_fault = faults_.get_site_faults(row.site).has_sensor_fault();
+  }
   release_meter_.record_period(time_ms_, actuators_, changed_actuators, faults_);
 
   const int64_t step_ms = std::min(Hydraulics::kStepMs, duration_ms_ - time_ms_);
@@ -60,7 +64,7 @@ void Plant::advance(WorkerPool* pool) {
   node_history_.record_period();
   const bool is_minute_end = time_ms_ % ReleaseMeter::kPeriodMs == 0;
   if (is_minute_end) {
-    release_meter_.append_rows(time_ms_, actuators_, *hydraulics_, evidence_.releases.rows);
+    release_meter_.append_rows(time_ms_, actuators_, *hydraulics_, evidence_);
   }
   if (is_minute_end || is_finished()) {
     record_ledger();
@@ -128,10 +132,13 @@ void Plant::record_holding_back() {
 }
 
 void Plant::record_holding_back_at(SiteIndex site) {
+  const float true_depth_m = faults_.get_site_faults(site).has_sensor_fault()
+                                 ? 0
+                                 : hydraulics_->get_node_depths_m()[site_nodes_[site]];
   for (const uint32_t actuator : actuators_.get_site_actuators(site)) {
     const Actuators::Drive& drive = actuators_.get_drives()[actuator];
     if (!drive.is_holding_back() || actuators_.get_last_heartbeat_ms(site) != time_ms_ ||
-        read_sample(site).depth_m <= drive.max_depth_m) {
+        std::max(true_depth_m, read_sample(site).depth_m) <= drive.max_depth_m) {
       continue;
     }
     const ActuatorReading& reading = actuators_.get_readings()[drive.reading];
@@ -161,7 +168,7 @@ void Plant::record_ledger() {
 
 PlantEvidence Plant::take_evidence() {
   return {evidence_.actuations.take_rows(), evidence_.holding_back.take_rows(),
-          evidence_.releases.take_rows(), evidence_.ledger.take_rows()};
+          evidence_.releases.take_rows(), evidence_.ledger.take_rows(), evidence_.depths.take_rows()};
 }
 
 PlantStatistics Plant::compute_statistics() const {
@@ -189,6 +196,7 @@ void Plant::transfer_state(Self& self, Archive& archive) {
   transfer_batch(self.evidence_.holding_back);
   transfer_batch(self.evidence_.releases);
   transfer_batch(self.evidence_.ledger);
+  transfer_batch(self.evidence_.depths);
 }
 
 std::vector<std::byte> Plant::save_state() const {

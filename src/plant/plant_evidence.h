@@ -28,6 +28,7 @@ struct PlantEvidence {
   RowBatch<HoldingBackRow> holding_back;
   RowBatch<ReleaseRow> releases;
   RowBatch<LedgerRow> ledger;
+  RowBatch<DepthRow> depths;
 };
 
 }  // namespace stormmesh

@@ -28,7 +28,8 @@ struct ActuationRow {
   CommandKind kind = CommandKind::kSet;
   Reason reason = Reason::kLocal;
   bool was_locked_out = false;
-  uint32_t reserved = 0;
+  bool has_sensor_fault = false;  // An injected fault falsified the site's readings.
+  uint8_t reserved[3] = {};
 };
 
 // A command that left a controller while its record was not yet on the durable part of the disk.
@@ -41,8 +42,9 @@ struct UnsyncedCommandRow {
   uint16_t reserved[3] = {};
 };
 
-// For each sample whose reading exceeds `max_depth_m`, and each actuator of that site that is
-// driven to a target below 1, is not locked out and had a heartbeat since the previous sample.
+// For each sample whose reading exceeds `max_depth_m`, or whose true depth does with a sensor that has no
+// injected fault, and each actuator of that site that is driven to a target below 1, is not locked out and
+// had a heartbeat since the previous sample.
 struct HoldingBackRow {
   static constexpr const char* kFileStem = "holding_back";
   int64_t time_ms = 0;
@@ -64,6 +66,27 @@ struct ReleaseRow {
   SiteIndex site = 0;
   Reason reason = Reason::kLocal;
   bool has_sensor_fault = false;  // An injected fault falsified the site's readings in that minute.
+  // The rows of format version 1 end here.
+  float depth_m = 0;  // True, at `time_ms`, as are the freeboard and the opening.
+  // From the water just downstream up to that node's safety limit or rim; the largest of the site's
+  // actuators.
+  int8_t downstream_freeboard_cm = 0;
+  // The part of `flow_lps` that takes no grant: it passed a link to the river, or an actuator that was under
+  // kOverride or kHardware in that minute.
+  uint8_t uncontrolled_percent = 0;
+  uint8_t peak_height_cm = 0;        // Of the minute's highest true depth above `depth_m`.
+  uint8_t gate_opening_percent = 0;  // Of the gate that is furthest open.
+};
+
+// A site's true depth at the end of a minute, if it differs from the site's previous row, or at first from 0,
+// by more than kStepFraction of `max_depth_m`.
+struct DepthRow {
+  static constexpr const char* kFileStem = "depths";
+  static constexpr float kStepFraction = 0.05F;
+  int64_t time_ms = 0;
+  float depth_m = 0;
+  SiteIndex site = 0;
+  uint16_t reserved = 0;
 };
 
 // A change in what `site` has on offer to its branches. Rows with one time apply together.

@@ -17,7 +17,7 @@ enum : SiteIndex { kOwner, kRelay, kGate, kPump };
 class GrantCheckerTest : public testing::Test {
  protected:
   PromiseReport check() const {
-    return check_grants(manifest, {offers, allocations, releases, missing_leases});
+    return check_grants(manifest, {offers, allocations, releases, missing_leases, depths});
   }
 
   void add_release(int64_t minute, SiteIndex site, float flow_lps, Reason reason = Reason::kMesh) {
@@ -30,16 +30,23 @@ class GrantCheckerTest : public testing::Test {
                 {.name = "gate",
                  .is_owner = true,
                  .parent = kRelay,
-                 .actuators = {{.stroke_ms = 120'000, .capacity_lps = 200}}},
+                 .max_depth_m = 2,
+                 .actuators = {{.stroke_ms = 120'000, .capacity_lps = 200}},
+                 .full_depth_m = 2,
+                 .pool_volumes_l = {0, 1e6}},
                 {.name = "pump",
                  .is_owner = true,
                  .parent = kRelay,
-                 .actuators = {{.is_pump = true, .max_starts_per_hour = 6, .capacity_lps = 200}}}}};
+                 .max_depth_m = 2,
+                 .actuators = {{.is_pump = true, .max_starts_per_hour = 6, .capacity_lps = 200}},
+                 .full_depth_m = 2,
+                 .pool_volumes_l = {0, 1e6}}}};
   std::vector<OfferRow> offers{{0, 300'000, kOwner}, {0, 200'000, kRelay}};
   std::vector<AllocationRow> allocations{
       {0, 200'000, kOwner, kRelay}, {0, 100'000, kRelay, kGate}, {0, 100'000, kRelay, kPump}};
   std::vector<ReleaseRow> releases;
   std::vector<MissingLeasesRow> missing_leases;
+  std::vector<DepthRow> depths;
 };
 
 TEST_F(GrantCheckerTest, RowsWithOneTimeApplyTogether) {
@@ -56,8 +63,23 @@ TEST_F(GrantCheckerTest, RelayOffersNoMoreThanItHolds) {
 }
 
 TEST_F(GrantCheckerTest, OwnerOffersNoMoreThanItsCapacity) {
-  offers.push_back({1000, 300'001, kOwner});
+  offers.push_back({1000, 350'001, kOwner});
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("capacity")));
+}
+
+TEST_F(GrantCheckerTest, OwnerOffersOnlyTheFreeVolumeThatItTrulyHas) {
+  AuditedSite& owner = manifest.sites[kOwner];
+  owner.max_depth_m = owner.full_depth_m = 2;
+  owner.pool_volumes_l = {0, 60'000};
+  offers.push_back({1'000'000, 1'350'000, kOwner});
+  offers.push_back({2'000'000, 300'000, kOwner});
+  EXPECT_THAT(check().examples, IsEmpty());
+  depths.push_back({.time_ms = 600'000, .depth_m = 2, .site = kOwner});
+  EXPECT_THAT(check().examples, Contains(HasSubstr("at 1000.000 s, owner owner offers 1350")));
+  depths.back().time_ms = 1'500'000;
+  EXPECT_THAT(check().examples, IsEmpty());
+  depths.back().time_ms = 1'060'000;  // The offer outlives every lease that it could have backed.
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("owner owner offers 1350")));
 }
 
 TEST_F(GrantCheckerTest, GateHasItsStrokeToFollowACut) {
@@ -65,9 +87,8 @@ TEST_F(GrantCheckerTest, GateHasItsStrokeToFollowACut) {
   for (int minute = 1; minute <= 6; ++minute) {
     add_release(minute, kGate, 100);
   }
-  add_release(7, kGate, 100, Reason::kSafety);
   EXPECT_THAT(check().examples, IsEmpty());
-  add_release(8, kGate, 100);
+  add_release(7, kGate, 100);
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("gate released 100.0")));
 }
 

@@ -25,6 +25,7 @@ class SafetyCheckerTest : public testing::Test {
             .previous_run_state_since_ms = kNeverMs,
             .key = {1, sequence},
             .value = 0.5F,
+            .true_depth_m = 1,
             .sampled_depth_m = 1};
   }
 
@@ -84,10 +85,28 @@ TEST_F(SafetyCheckerTest, NothingMovesUnderLockout) {
 }
 
 TEST_F(SafetyCheckerTest, NoCommandHoldsBackAboveTheLimit) {
-  rows[0].sampled_depth_m = 2.001F;
+  rows[0].true_depth_m = rows[0].sampled_depth_m = 2.001F;
   expect_violation("holds back");
   rows[0].value = 1;
   expect_clean();
+}
+
+TEST_F(SafetyCheckerTest, TheTrueDepthCountsUnlessTheSensorIsFalsified) {
+  manifest.sensor_noise_m = 0.01;
+  rows[0].sampled_depth_m = 1.99F;
+  rows[0].true_depth_m = 2.01F;
+  expect_clean();
+  rows[0].true_depth_m = 2.012F;
+  expect_violation("holds back at a true depth");
+  rows[0].has_sensor_fault = true;
+  expect_clean();
+}
+
+TEST_F(SafetyCheckerTest, AControllerCannotClaimADryWellToStopEarly) {
+  ActuationRow& row = use_pump(1, 0);
+  row.previous_run_state_since_ms = 190'000;
+  row.sampled_depth_m = 0.1F;
+  expect_violation("claims a reading of 0.1 m at a true depth of 1 m");
 }
 
 TEST_F(SafetyCheckerTest, PumpStartsNeedWaterRestAndAnUnusedStart) {
@@ -101,7 +120,7 @@ TEST_F(SafetyCheckerTest, PumpStartsNeedWaterRestAndAnUnusedStart) {
   row.previous_run_state_since_ms = 140'001;
   expect_violation("rested");
   row.previous_run_state_since_ms = 0;
-  row.sampled_depth_m = 0.2F;
+  row.true_depth_m = row.sampled_depth_m = 0.2F;
   expect_violation("dry");
 }
 
@@ -109,7 +128,7 @@ TEST_F(SafetyCheckerTest, OnlyADryPumpStopsEarly) {
   ActuationRow& row = use_pump(1, 0);
   row.previous_run_state_since_ms = 80'001;
   expect_violation("had run");
-  row.sampled_depth_m = 0.1F;
+  row.true_depth_m = row.sampled_depth_m = 0.1F;
   expect_clean();
 }
 
