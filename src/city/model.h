@@ -371,6 +371,7 @@ struct ControlRule {
 
 enum class FlowUnits : uint8_t { kCfs, kGpm, kMgd, kCms, kLps, kMld };
 enum class FlowRouting : uint8_t { kSteady, kKinematicWave, kDynamicWave };
+enum class InertialDamping : uint8_t { kNone, kPartial, kFull };
 enum class NormalFlowLimit : uint8_t { kSlope, kFroude, kBoth, kNone };
 
 // SI values of one of the input file's units.
@@ -387,6 +388,7 @@ struct ModelOptions {
   FlowUnits flow_units = FlowUnits::kCfs;
   FlowRouting routing = FlowRouting::kDynamicWave;
   NormalFlowLimit normal_flow_limit = NormalFlowLimit::kBoth;
+  InertialDamping inertial_damping = InertialDamping::kPartial;
   int64_t start_unix_s = 0;  // The model's calendar, taken as UTC.
   double duration_s = 0;
   bool allows_ponding = false;

@@ -75,7 +75,8 @@ void expect_backwater_curve(double slope, double inertia_weight, double relative
   constexpr double kWidthM = 4;
   constexpr double kFlowM3s = 2;
   const Channel channel{.count = 40, .slope = slope, .section = "RECT_OPEN 4 4 0 0", .outfall = "FIXED 1.5"};
-  TestSewer sewer(channel.write_sections() + write_inflow(kFlowM3s));
+  TestSewer sewer(fmt::format("INERTIAL_DAMPING {}\n{}{}", inertia_weight == 0 ? "FULL" : "PARTIAL",
+                              channel.write_sections(), write_inflow(kFlowM3s)));
   sewer.run_until(12 * 3600);
 
   double depth_m = 1.5;
@@ -94,14 +95,26 @@ void expect_backwater_curve(double slope, double inertia_weight, double relative
   EXPECT_LT(depth_m, 1.0);
 }
 
-// The solver omits the convective term. Fr^2 reaches 0.15 at the greater slope, and 0.06 at the lesser.
+// Fr^2 reaches 0.15 at the greater slope, and 0.06 at the lesser.
 TEST(ConduitTest, FollowsTheBackwaterCurveOfGraduallyVariedFlow) {
-  expect_backwater_curve(0.0002, 1, 0.01);
-  expect_backwater_curve(0.0004, 1, 0.025);
+  expect_backwater_curve(0.0002, 1, 0.001);
+  expect_backwater_curve(0.0004, 1, 0.001);
 }
 
 TEST(ConduitTest, FollowsTheBackwaterCurveWithoutTheConvectiveTerm) {
   expect_backwater_curve(0.0004, 0, 0.001);
+}
+
+TEST(ConduitTest, AChuteFromStillWaterPassesItsCriticalFlow) {
+  const double expected_m3s = 2 * std::sqrt(kGravityMps2) * std::pow(2.0 / 3 * 0.6, 1.5);
+  for (const std::string source :
+       {"[OUTFALLS]\nLAKE 5 FIXED 5.6\n", "[STORAGE]\nLAKE 5 3 0.6 FUNCTIONAL 0 0 1e8\n"}) {
+    EXPECT_NEAR(measure_steady_flow_m3s(source + "[JUNCTIONS]\nJ 2 3\n[OUTFALLS]\nOUT 0 FREE\n[CONDUITS]\n"
+                                                 "A LAKE J 20 0.013 0 0\nB J OUT 20 0.013 0 0\n[XSECTIONS]\n"
+                                                 "A RECT_OPEN 2 2 0 0\nB RECT_OPEN 2 2 0 0\n"),
+                expected_m3s, 0.01 * expected_m3s)
+        << source;
+  }
 }
 
 TEST(ConduitTest, CarriesASmallWaveAtTheShallowWaterCelerity) {

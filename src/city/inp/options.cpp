@@ -58,6 +58,8 @@ void read_routing_option(const Row& row, Model& model) {
   } else if (row.has_keyword(0, "NORMAL_FLOW_LIMITED")) {
     options.normal_flow_limit =
         row.get_choice<NormalFlowLimit>(1, "value", {"SLOPE", "FROUDE", "BOTH", "NO"});
+  } else if (row.has_keyword(0, "INERTIAL_DAMPING")) {
+    options.inertial_damping = row.get_choice<InertialDamping>(1, "value", {"NONE", "PARTIAL", "FULL"});
   } else if (row.has_keyword(0, "ALLOW_PONDING")) {
     options.allows_ponding = row.get_flag(1, "value");
   } else if (row.has_keyword(0, "SURCHARGE_METHOD")) {

@@ -21,6 +21,24 @@ float compute_darcy_factor(float relative_roughness, float reynolds_number) {
   return std::max(0.25F / (logarithm * logarithm), 64 / reynolds_number);
 }
 
+double compute_fully_rough_resistance(const CrossSection& section) {
+  const double logarithm = std::log10(std::min(section.parameters[0] / (3.7 * section.full_depth_m), 0.5));
+  return 0.25 / (logarithm * logarithm) / (2 * kGravityMps2 * section.full_depth_m);
+}
+
+// Manning's n of a force main that is not full at both ends. As in SWMM, it gives the full pipe's flow on its
+// own slope by Hazen and Williams, or that of fully rough flow by Darcy and Weisbach. A smooth pipe takes its
+// friction at 1 m/s instead.
+double compute_equivalent_roughness(const CrossSection& section, bool uses_darcy_weisbach, double slope) {
+  const double radius_m = section.full_depth_m / 4;
+  if (uses_darcy_weisbach) {
+    return std::pow(radius_m, 2.0 / 3) * std::sqrt(is_smooth_force_main(section)
+                                                       ? compute_force_main_resistance(section, true, 1)
+                                                       : compute_fully_rough_resistance(section));
+  }
+  return std::pow(radius_m, 2.0 / 3 - 0.63) / (0.849 * section.parameters[0] * std::pow(slope, 0.04));
+}
+
 }  // namespace
 
 float compute_force_main_resistance(const CrossSection& section, bool uses_darcy_weisbach,
@@ -35,6 +53,12 @@ float compute_force_main_resistance(const CrossSection& section, bool uses_darcy
   // Hazen and Williams: v = 0.849 C R^0.63 S^0.54.
   const float unit_slope_speed_mps = 0.849F * roughness * compute_power(diameter_m / 4, 0.63F);
   return compute_power(speed_mps / unit_slope_speed_mps, 1 / 0.54F) / (speed_mps * speed_mps);
+}
+
+bool is_smooth_force_main(const CrossSection& section) {
+  constexpr double kMinFrictionRatio = 0.6;
+  return compute_fully_rough_resistance(section) <
+         kMinFrictionRatio * compute_force_main_resistance(section, true, 1);
 }
 
 ConduitProperties compute_conduit_properties(const Model& model, const Sections& sections,
@@ -52,13 +76,13 @@ ConduitProperties compute_conduit_properties(const Model& model, const Sections&
     std::swap(conduit.from_offset_m, conduit.to_offset_m);
   }
   const double radius_factor = std::cbrt(std::pow(geometry.get_full_hydraulic_radius_m(), 2));
-  if (link.section.shape == SectionShape::kForceMain) {
-    conduit.roughness = radius_factor * std::sqrt(compute_force_main_resistance(
-                                            link.section, model.options.uses_darcy_weisbach, 1));
-  }
   conduit.drop_m = (model.nodes[conduit.from_node].invert_m + conduit.from_offset_m) -
                    (model.nodes[conduit.to_node].invert_m + conduit.to_offset_m);
   conduit.slope = std::abs(get_conduit_slope(model, link));
+  if (link.section.shape == SectionShape::kForceMain && model.options.routing == FlowRouting::kDynamicWave) {
+    conduit.roughness =
+        compute_equivalent_roughness(link.section, model.options.uses_darcy_weisbach, conduit.slope);
+  }
   conduit.full_area_m2 = geometry.get_full_area_m2() * link.section.barrel_count;
   const double full_velocity_mps = radius_factor * std::sqrt(conduit.slope) / conduit.roughness;
   conduit.full_flow_m3s = conduit.full_area_m2 * full_velocity_mps;

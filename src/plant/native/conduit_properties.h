@@ -45,4 +45,7 @@ ConduitProperties compute_conduit_properties(const Model& model, const Sections&
 float compute_force_main_resistance(const CrossSection& section, bool uses_darcy_weisbach,
                                     float velocity_mps);
 
+// Whether fully rough flow has far less friction than the Darcy-Weisbach force main has at 1 m/s.
+bool is_smooth_force_main(const CrossSection& section);
+
 }  // namespace stormmesh::native

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plant/native/chute.h"
 #include "plant/native/conduit_properties.h"
 #include "plant/native/culvert.h"
 
@@ -90,6 +91,7 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
   block.normal_table_scale[lane] = compute_table_scale(conduit.full_flow_m3s);
   block.gravity_gain[lane] = kGravityMps2 * step_per_length * conduit.full_area_m2 * full_depth_m;
   block.friction_gain[lane] = friction_scale * resistance;
+  block.convection_gain[lane] = 2 * loss_scale;
   LossBlock& losses = losses_[slot / kLaneCount];
   losses.entry_gain[lane] = entry_loss * loss_scale;
   losses.exit_gain[lane] = exit_loss * loss_scale;
@@ -107,7 +109,9 @@ void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
         {slot, &link.section, static_cast<float>(friction_scale), static_cast<float>(resistance)});
   }
   if (link.section.culvert_code != 0) {
-    culverts_.push_back({slot, tabulate_inlet_capacity(link.section, geometry, conduit.slope), 0});
+    inlet_controls_.push_back({slot, tabulate_inlet_capacity(link.section, geometry, conduit.slope), 0});
+  } else if (is_chute(model_, link)) {
+    inlet_controls_.push_back({slot, tabulate_critical_flow(link.section, geometry), 0});
   }
 }
 
@@ -129,9 +133,9 @@ void Conduits::set_setting(uint32_t link, float setting) {
   const FlowRange range = setting > 0 ? get_flow_range(model_, model_.links[link]) : FlowRange{0, 0};
   blocks_[slot / kLaneCount].min_flow_m3s[slot % kLaneCount] = range.min_m3s;
   blocks_[slot / kLaneCount].max_flow_m3s[slot % kLaneCount] = range.max_m3s;
-  const auto culvert = std::ranges::lower_bound(culverts_, slot, {}, &Culvert::slot);
-  if (culvert != culverts_.end() && culvert->slot == slot) {
-    culvert->max_flow_m3s = range.max_m3s;
+  const auto inlet = std::ranges::lower_bound(inlet_controls_, slot, {}, &InletControl::slot);
+  if (inlet != inlet_controls_.end() && inlet->slot == slot) {
+    inlet->max_flow_m3s = range.max_m3s;
   }
 }
 
@@ -159,21 +163,29 @@ void Conduits::update_coefficients(const LinkArrays& links) {
             : main.part_full_resistance;
     block.friction_gain[lane] = main.friction_scale * resistance;
   }
-  for (const Culvert& culvert : culverts_) {
-    ConduitBlock& block = blocks_[culvert.slot / kLaneCount];
-    const size_t lane = culvert.slot % kLaneCount;
-    const float headwater_m = get_end_depths_m(culvert.slot, links)[0];
+  for (const InletControl& inlet : inlet_controls_) {
+    ConduitBlock& block = blocks_[inlet.slot / kLaneCount];
+    const size_t lane = inlet.slot % kLaneCount;
+    const float headwater_m = get_end_depths_m(inlet.slot, links)[0];
     block.max_flow_m3s[lane] =
-        is_full(culvert.slot, links)
-            ? culvert.max_flow_m3s
-            : std::min<float>(culvert.max_flow_m3s, culvert.capacity.interpolate(headwater_m));
+        is_full(inlet.slot, links)
+            ? inlet.max_flow_m3s
+            : std::min<float>(inlet.max_flow_m3s, inlet.capacity.interpolate(headwater_m));
   }
 }
 
 void Conduits::update_flows(Slice slice, const LinkArrays& links) const {
   const size_t first_block = partition_.get_begin(slice);
-  kernels_.update_conduits(blocks_.data() + first_block, partition_.get_end(slice) - first_block,
-                           {sections_.get_tables(), losses_.data()}, links, first_block * kLaneCount);
+  const ModelOptions& options = model_.options;
+  const InertialDamping damping =
+      options.routing == FlowRouting::kDynamicWave ? options.inertial_damping : InertialDamping::kFull;
+  const ConduitTables tables{.shapes = sections_.get_tables(),
+                             .losses = losses_.data(),
+                             .max_end_filling = options.uses_slot ? 2.0F : 1.0F,
+                             .min_convection_weight = damping == InertialDamping::kNone ? 1.0F : 0.0F,
+                             .max_convection_weight = damping == InertialDamping::kFull ? 0.0F : 1.0F};
+  kernels_.update_conduits(blocks_.data() + first_block, partition_.get_end(slice) - first_block, tables,
+                           links, first_block * kLaneCount);
 }
 
 }  // namespace stormmesh::native

@@ -22,7 +22,8 @@ class Conduits {
   void fill_middle_stores(const LinkArrays& links) const;
   // Control rules can shut a conduit.
   void set_setting(uint32_t link, float setting);
-  // Updates the friction of force mains and the inlet capacity of culverts. Precedes update_flows().
+  // Updates the friction of force mains and the inlet capacity of culverts and chutes. Precedes
+  // update_flows().
   void update_coefficients(const LinkArrays& links);
   void update_flows(Slice slice, const LinkArrays& links) const;
 
@@ -34,7 +35,7 @@ class Conduits {
     float part_full_resistance;
   };
 
-  struct Culvert {
+  struct InletControl {
     uint32_t slot;
     Curve capacity;  // Headwater depth in m to flow in m3/s.
     float max_flow_m3s;
@@ -52,7 +53,7 @@ class Conduits {
   std::vector<LossBlock> losses_;
   Partition partition_;
   std::vector<ForceMain> force_mains_;
-  std::vector<Culvert> culverts_;
+  std::vector<InletControl> inlet_controls_;
 };
 
 }  // namespace stormmesh::native

@@ -20,7 +20,7 @@ struct NativeOptions {
   size_t min_links_per_thread = 200;
 };
 
-// Runoff and explicit local-inertial hydraulics on whole millilitres; docs/plant.md has the method.
+// Runoff and explicit dynamic-wave hydraulics on whole millilitres; docs/plant.md has the method.
 // `city` must outlive the result. Throws InputError for a feature that only `--plant swmm` can run.
 std::unique_ptr<Hydraulics> make_native_hydraulics(const City& city, const NativeOptions& options = {});
 

@@ -38,9 +38,12 @@ SectionRows tabulate_section(const SectionGeometry& geometry) {
     const double root = static_cast<double>(index) / (kTableSize - 1);
     const double filling = std::max(root * root, 1e-6);
     const double depth_m = filling * geometry.get_full_depth_m();
-    rows[index] = {make_entry(compute_area_fraction(geometry, depth_m) / filling),
-                   make_entry(compute_radius_factor(geometry, depth_m)),
-                   make_entry(compute_celerity(geometry, depth_m))};
+    rows[index] = {.radius_factor = make_entry(compute_radius_factor(geometry, depth_m)),
+                   .celerity = make_entry(compute_celerity(geometry, depth_m)),
+                   .mean_width = make_entry(compute_area_fraction(geometry, depth_m) / filling)};
+    if (index > 0) {
+      rows[index - 1].next_mean_width = rows[index].mean_width;
+    }
   }
   return rows;
 }

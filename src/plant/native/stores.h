@@ -24,6 +24,7 @@ class Stores {
   const StoreSignal* get_signals() const { return signals_.data(); }
   std::span<const float> get_depths_m() const { return depths_m_; }
   float get_depth_m(uint32_t store) const { return depths_m_[store]; }
+  float get_previous_volume_m3(uint32_t store) const { return previous_volumes_m3_[store]; }
   // The gain of volume in the last step.
   float get_net_inflow_m3(uint32_t store) const { return volumes_m3_[store] - previous_volumes_m3_[store]; }
   // Above this volume the store floods.

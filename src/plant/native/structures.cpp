@@ -124,9 +124,11 @@ float Structures::compute_ideal_flow_m3s(const Pump& pump, const LinkArrays& lin
   if (stores_.is_outfall(inlet)) {
     return 0;
   }
-  // A wet well keeps its level. Elsewhere this asks for more than has arrived, and
-  // Transfers::cut_overdrafts() then leaves the inlet exactly empty.
-  const bool has_well = model_.nodes[model_.links[pump.link].from_node].kind == NodeKind::kStorage;
+  // A wet well keeps its level, unless it held less than a step's flow. Elsewhere this asks for more than has
+  // arrived, and Transfers::cut_overdrafts() then leaves the inlet exactly empty.
+  const bool has_well =
+      model_.nodes[model_.links[pump.link].from_node].kind == NodeKind::kStorage &&
+      stores_.get_previous_volume_m3(inlet) * float{kMlPerM3} > links.flows_m3s[pump.slot] * links.ml_per_m3s;
   return links.flows_m3s[pump.slot] + (has_well ? stores_.get_net_inflow_m3(inlet) * float{kMlPerM3} / 2
                                                 : 2.0F * stores_.get_volumes_ml()[inlet]) /
                                           links.ml_per_m3s;

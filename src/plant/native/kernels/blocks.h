@@ -12,6 +12,11 @@ inline constexpr float kGravityMps2 = 9.81F;
 inline constexpr double kMlPerM3 = 1e6;
 // Several times the Amazon's flow: it keeps every transfer within the kernels' integer range.
 inline constexpr float kMaxFlowM3s = 1e6F;
+// Faster than any flow in a sewer; it makes the flow from an end vanish as that end dries.
+inline constexpr float kMaxVelocityMps = 15;
+// The normal-flow limit rises to that velocity over this much surcharge at the entry, so it ends with no
+// jump.
+inline constexpr float kReliefFilling = 0.5F;
 
 // Links see each depth extrapolated by one step of its net inflow, which damps oscillations that are a few
 // steps long and leaves steady flow unchanged. A link whose loop gain would pass this limit, of the 2 at
@@ -58,9 +63,10 @@ inline constexpr float kMaxFlowRoot = 1.25F;
 // full depth, the first is uniform in sqrt(depth / D), in which low flows have fine steps and the functions
 // are nearly straight.
 struct alignas(16) SectionRow {
-  float mean_width;     // (area / full area) / (depth / D)
-  float radius_factor;  // (hydraulic radius / full hydraulic radius)^(2/3)
-  float celerity;       // sqrt(area / top width / D)
+  float radius_factor;    // (hydraulic radius / full hydraulic radius)^(2/3)
+  float celerity;         // sqrt(area / top width / D)
+  float mean_width;       // (area / full area) / (depth / D)
+  float next_mean_width;  // That of the next row, so that an area alone takes one load.
 };
 
 // All shapes, one after another.
@@ -84,6 +90,7 @@ struct alignas(64) ConduitBlock {
   float normal_table_scale[kLaneCount];    // the depth tables.
   float gravity_gain[kLaneCount];          // A step's gain of flow, when full, from a head of one full depth.
   float friction_gain[kLaneCount];         // A step's loss of flow, when full, over the square of the flow.
+  float convection_gain[kLaneCount];       // As friction_gain, for a section that narrows by the full area.
   float middle_volume_ml[kLaneCount];      // When full.
   float min_flow_m3s[kLaneCount];
   float max_flow_m3s[kLaneCount];
@@ -102,6 +109,9 @@ struct alignas(64) LossBlock {
 struct ConduitTables {
   ShapeTables shapes;
   const LossBlock* losses;  // For every block of conduits.
+  float max_end_filling;    // Bounds each end in the mean that gives the section of the momentum equation.
+  float min_convection_weight;  // INERTIAL_DAMPING NONE makes both 1, and FULL makes both 0.
+  float max_convection_weight;
 };
 
 inline constexpr int32_t kFromEndFalls = 1;  // The end is above its node's invert, or at an outfall.

@@ -1,4 +1,4 @@
-// One step of the conduits: local-inertial momentum, and the middle stores. docs/plant.md has the method.
+// One step of the conduits: momentum, and the middle stores. docs/plant.md has the method.
 // Depths are fractions of the full depth ("fillings"), and areas fractions of the full area.
 #pragma once
 
@@ -8,13 +8,11 @@ namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE {
 
 using ConduitLanes = Lanes<const ConduitBlock>;
 
-// Faster than any flow in a sewer; it makes the flow from an end vanish as that end dries.
-inline constexpr float kMaxVelocityMps = 15;
-// The normal-flow limit rises to that velocity over this much surcharge at the entry, so it ends with no
-// jump.
-inline constexpr float kReliefFilling = 0.5F;
-// Of the middle section. A loss at a dry exit would otherwise keep it dry.
-inline constexpr float kMinExitArea = 0.25F;
+// Of the middle section. Below this area an end's loss fades, so that a dry end does not block the flow.
+inline constexpr float kMinLossArea = 0.01F;
+// A widening section recovers head, and cancels no more than the rest of the friction. So every conduit
+// dissipates energy, whatever its Froude number.
+inline constexpr float kMinResistanceFraction = 0.1F;
 // Keeps divisions finite. An end at this filling is dry.
 inline constexpr float kMinFilling = 1e-5F;
 
@@ -29,8 +27,9 @@ struct EndLevels {
 struct ConduitEnds {
   Floats from_filling;  // Raised to the depth of a free fall.
   Floats to_filling;
-  Floats to_share;      // Of the middle store's exchange: the deeper end supplies most.
-  Floats fall_filling;  // What a free fall added.
+  Floats middle_filling;  // Of the momentum equation's section.
+  Floats to_share;        // Of the middle store's exchange: the deeper end supplies most.
+  Floats fall_filling;    // What a free fall added.
 };
 
 struct WettedSection {
@@ -67,8 +66,10 @@ struct ConduitStep {
   ConduitEnds ends;
   TablePosition entry_position;
   TablePosition middle_position;
+  TablePosition exit_position;
   WettedSection entry;
   WettedSection middle;
+  Floats exit_area;
   MomentumTerms terms;
   Floats draw_ml;
   Momentum momentum;
@@ -121,28 +122,40 @@ inline EndLevels read_levels(ConduitLanes lanes, const LinkArrays& links) {
           from_compliance * per_depth, to_compliance * per_depth};
 }
 
-inline ConduitEnds apply_free_fall(ConduitLanes lanes, const EndLevels& levels, Floats fall, Floats flow) {
+inline ConduitEnds apply_free_fall(ConduitLanes lanes, const EndLevels& levels, Floats fall, Floats flow,
+                                   float max_end_filling) {
   const Floats from_level = levels.from_filling;
   const Floats to_level = levels.to_filling;
   const Floats from_filling = max(from_level, has_flag(lanes, kFromEndFalls) ? (flow < 0 ? fall : 0) : 0);
   const Floats to_filling = max(to_level, has_flag(lanes, kToEndFalls) ? (flow > 0 ? fall : 0) : 0);
   return {.from_filling = from_filling,
           .to_filling = to_filling,
+          .middle_filling = 0.5F * (min(from_filling, max_end_filling) + min(to_filling, max_end_filling)),
           .to_share = to_level * to_level / (from_level * from_level + to_level * to_level),
           .fall_filling = (from_filling - from_level) + (to_filling - to_level)};
 }
 
-inline Floats get_middle_filling(const ConduitEnds& ends) {
-  return 0.5F * (ends.from_filling + ends.to_filling);
-}
-
 inline WettedSection evaluate_section(ConduitLanes lanes, const ShapeTables& shapes, Floats filling,
                                       const TablePosition& position) {
-  const FloatTriples low = gather_triples(&shapes.sections[0].mean_width, position.offsets);
-  const FloatTriples high = gather_triples(&shapes.sections[1].mean_width, position.offsets);
-  return {min(filling, 1) * position.interpolate(low.first, high.first),
-          position.interpolate(low.second, high.second),
-          position.interpolate(low.third, high.third) * lanes.get(&ConduitBlock::full_celerity_mps)};
+  const FloatTriples low = gather_triples(&shapes.sections[0].radius_factor, position.offsets);
+  const FloatTriples high = gather_triples(&shapes.sections[1].radius_factor, position.offsets);
+  return {min(filling, 1) * position.interpolate(low.third, high.third),
+          position.interpolate(low.first, high.first),
+          position.interpolate(low.second, high.second) * lanes.get(&ConduitBlock::full_celerity_mps)};
+}
+
+inline Floats evaluate_area(const ShapeTables& shapes, Floats filling, const TablePosition& position) {
+  const auto [low, high] = gather_pairs(&shapes.sections[0].mean_width, position.offsets);
+  return min(filling, 1) * position.interpolate(low, high);
+}
+
+// Each loss applies to the velocity at its own end, in either direction of flow.
+inline Floats compute_loss_resistance(Lanes<const LossBlock> losses, const ConduitStep& step) {
+  const Floats min_area = kMinLossArea * step.middle.area;
+  const auto invert_area = [&](Floats area) { return area / (area * area + min_area * min_area); };
+  return losses.get(&LossBlock::average_gain) / step.middle.area +
+         losses.get(&LossBlock::entry_gain) * invert_area(step.entry.area) +
+         losses.get(&LossBlock::exit_gain) * invert_area(step.exit_area);
 }
 
 inline MomentumTerms compute_momentum_terms(ConduitLanes lanes, const ConduitTables& tables,
@@ -161,15 +174,17 @@ inline MomentumTerms compute_momentum_terms(ConduitLanes lanes, const ConduitTab
   const Floats head_gain = lanes.get(&ConduitBlock::gravity_gain) * area;
   Floats resistance = lanes.get(&ConduitBlock::friction_gain) / (radius * radius * middle.area);
   if ((lanes.block.flags[0] & kBlockHasLosses) != 0) {
-    const Lanes<const LossBlock> losses{tables.losses[lanes.slot / kLaneCount], lanes.lane, lanes.slot};
-    TablePosition exit_position;
-    locate_filling(lanes, ends.to_filling, exit_position);
-    const Floats exit_area = evaluate_section(lanes, tables.shapes, ends.to_filling, exit_position).area;
-    resistance += losses.get(&LossBlock::average_gain) / middle.area +
-                  losses.get(&LossBlock::entry_gain) / (flow > 0 ? entry.area : middle.area) +
-                  losses.get(&LossBlock::exit_gain) / max(exit_area, kMinExitArea * middle.area);
+    resistance +=
+        compute_loss_resistance({tables.losses[lanes.slot / kLaneCount], lanes.lane, lanes.slot}, step);
   }
-  return {flow + head_gain * head, resistance, head_gain};
+  // The convective term, velocity^2 * d(area)/dx, has the form of friction and is implicit with it.
+  const Floats convection_weight =
+      min(max(2 - 2 * abs(froude), tables.min_convection_weight), tables.max_convection_weight);
+  const Floats narrowing = flow > 0 ? entry.area - step.exit_area : step.exit_area - entry.area;
+  const Floats convection =
+      lanes.get(&ConduitBlock::convection_gain) * convection_weight * narrowing / (middle.area * middle.area);
+  return {flow + head_gain * head, max(resistance + convection, kMinResistanceFraction * resistance),
+          head_gain};
 }
 
 inline Momentum solve_momentum(const MomentumTerms& terms) {
@@ -212,9 +227,19 @@ inline FlowDemand limit_flow(ConduitLanes lanes, const EndLevels& levels, const 
 
 // The millilitres that the middle store draws from the two ends, on its way to the volume that the middle
 // section implies. It returns at most half of what it holds.
-inline Floats compute_middle_draw_ml(ConduitLanes lanes, const EndLevels& levels, const ConduitEnds& ends,
-                                     const WettedSection& middle, const LinkArrays& links) {
+inline Floats compute_middle_draw_ml(ConduitLanes lanes, const ShapeTables& shapes, const ConduitStep& step,
+                                     const LinkArrays& links) {
+  const EndLevels& levels = step.levels;
+  const ConduitEnds& ends = step.ends;
   const Floats filling_sum = ends.from_filling + ends.to_filling;
+  // The true middle section differs from the momentum equation's only where one end alone is surcharged.
+  const Floats filling = min(0.5F * filling_sum, 1);
+  WettedSection middle = step.middle;
+  if (get_sign_bits(ends.middle_filling - filling) != 0) {
+    TablePosition position;
+    locate_filling(lanes, filling, position);
+    middle = evaluate_section(lanes, shapes, filling, position);
+  }
   const Floats volume_ml =
       filling_sum > 2 * kMinFilling ? lanes.get(&ConduitBlock::middle_volume_ml) * middle.area : 0;
   // It also holds the last quarter of the conduit above a free fall, which no node does.
@@ -249,19 +274,22 @@ inline void store_transfers(size_t slot, LongPair transfer, Floats draw_ml, Floa
         step.levels = read_levels(lanes, links);
       },
       [&](ConduitLanes lanes, ConduitStep& step) {
-        step.ends = apply_free_fall(lanes, step.levels, compute_fall_filling(shapes, step), get_flow(lanes));
+        step.ends = apply_free_fall(lanes, step.levels, compute_fall_filling(shapes, step), get_flow(lanes),
+                                    tables.max_end_filling);
       },
       [&](ConduitLanes lanes, ConduitStep& step) {
         locate_filling(lanes, step.ends.from_filling, step.entry_position);
-        locate_filling(lanes, get_middle_filling(step.ends), step.middle_position);
+        locate_filling(lanes, step.ends.middle_filling, step.middle_position);
+        locate_filling(lanes, step.ends.to_filling, step.exit_position);
       },
       [&](ConduitLanes lanes, ConduitStep& step) {
         step.entry = evaluate_section(lanes, shapes, step.ends.from_filling, step.entry_position);
-        step.middle = evaluate_section(lanes, shapes, get_middle_filling(step.ends), step.middle_position);
+        step.middle = evaluate_section(lanes, shapes, step.ends.middle_filling, step.middle_position);
+        step.exit_area = evaluate_area(shapes, step.ends.to_filling, step.exit_position);
       },
       [&](ConduitLanes lanes, ConduitStep& step) {
         step.terms = compute_momentum_terms(lanes, tables, step, get_flow(lanes));
-        step.draw_ml = compute_middle_draw_ml(lanes, step.levels, step.ends, step.middle, links);
+        step.draw_ml = compute_middle_draw_ml(lanes, shapes, step, links);
       },
       [&](ConduitLanes lanes, ConduitStep& step) {
         step.momentum = solve_momentum(step.terms);
