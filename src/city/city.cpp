@@ -4,8 +4,10 @@
 #include <cmath>
 #include <numeric>
 
+#include "city/conduit_gates.h"
 #include "city/input_limits.h"
 #include "city/model_reader.h"
+#include "city/node_limits.h"
 #include "city/rain_file.h"
 #include "city/site_defaults.h"
 #include "city/site_graph.h"
@@ -135,6 +137,8 @@ void set_depth_limits(City& city) {
                                       ? std::numeric_limits<double>::infinity()
                                       : node.max_depth_m + node.surcharge_depth_m);
   }
+  std::ranges::transform(city.depth_limits_m, city.node_limits_m, city.depth_limits_m.begin(),
+                         [](double rim_m, double limit_m) { return std::min(rim_m, limit_m); });
   for (const Site& site : city.sites) {
     city.depth_limits_m[site.node] = site.max_depth_m;
   }
@@ -251,12 +255,29 @@ void resolve_fault_sites(City& city) {
   }
 }
 
+// Reads a model, with a gate on each conduit that `sites_csv` lists as an actuator.
+Model parse_gated_model(std::string model_inp, const std::optional<std::string>& sites_csv,
+                        const Scenario& scenario, ModelRain rain) {
+  Model model = parse_model(std::move(model_inp), scenario.model_path, rain);
+  if (sites_csv) {
+    if (auto text =
+            insert_conduit_gates(model, parse_sites_csv(*sites_csv, scenario.sites_path, model).sites)) {
+      return parse_model(std::move(*text), scenario.model_path, rain);
+    }
+  }
+  return model;
+}
+
 City build_city(Scenario scenario, const CityOverrides& overrides, std::string model_inp,
-                const std::optional<std::string>& sites_csv, const std::optional<std::string>& rain_csv) {
+                const std::optional<std::string>& sites_csv, const std::optional<std::string>& rain_csv,
+                const std::optional<std::string>& node_limits_csv) {
   apply_overrides(overrides, scenario);
   City city{.scenario = std::move(scenario), .has_replacement_rain = rain_csv.has_value()};
-  city.model = parse_model(std::move(model_inp), city.scenario.model_path,
-                           rain_csv ? ModelRain::kSkip : ModelRain::kRead);
+  city.model = parse_gated_model(std::move(model_inp), sites_csv, city.scenario,
+                                 rain_csv ? ModelRain::kSkip : ModelRain::kRead);
+  city.node_limits_m =
+      node_limits_csv ? parse_node_limits_csv(*node_limits_csv, city.scenario.node_limits_path, city.model)
+                      : std::vector(city.model.nodes.size(), std::numeric_limits<double>::infinity());
   set_duration(city);
   if (rain_csv) {
     apply_rain_csv(*rain_csv, city.scenario.rain_path, city.model);
@@ -299,7 +320,8 @@ City load_city(const std::filesystem::path& path, const CityOverrides& overrides
     return file.empty() ? std::nullopt : std::optional(read_text_file(file, kMaxDataFileBytes));
   };
   return build_city(scenario, overrides, read_text_file(scenario.model_path, kMaxDataFileBytes),
-                    read_optional(scenario.sites_path), read_optional(scenario.rain_path));
+                    read_optional(scenario.sites_path), read_optional(scenario.rain_path),
+                    read_optional(scenario.node_limits_path));
 }
 
 City parse_city(const CityTexts& texts, const CityOverrides& overrides) {
@@ -307,11 +329,12 @@ City parse_city(const CityTexts& texts, const CityOverrides& overrides) {
   scenario.model_path = "model.inp";
   scenario.sites_path = texts.sites_csv.empty() ? "" : "sites.csv";
   scenario.rain_path = texts.rain_csv.empty() ? "" : "rain.csv";
+  scenario.node_limits_path = texts.node_limits_csv.empty() ? "" : "limits.csv";
   const auto get_optional = [](const std::string& text) {
     return text.empty() ? std::nullopt : std::optional(text);
   };
   return build_city(std::move(scenario), overrides, texts.model_inp, get_optional(texts.sites_csv),
-                    get_optional(texts.rain_csv));
+                    get_optional(texts.rain_csv), get_optional(texts.node_limits_csv));
 }
 
 void require_treatment(const City& city) {

@@ -87,7 +87,9 @@ struct City {
   // By node: how much a cubic metre spilled there counts, from 0 to 1,000. It is 1 unless the scenario sets
   // it.
   std::vector<double> outfall_weights;
-  // By node: its site's max_depth_m, or else the depth at which it floods, which is infinite at an outfall.
+  std::vector<double> node_limits_m;  // By node: the depth that `node_limits` gives, or else infinity.
+  // By node: its site's max_depth_m, or else the lower of its node limit and the depth at which it floods,
+  // which is infinite at an outfall.
   std::vector<double> depth_limits_m;
 
   std::vector<Site> sites;                 // Never empty.
@@ -110,6 +112,7 @@ struct CityTexts {
   std::string scenario_toml;  // May be empty, or omit `model`.
   std::string sites_csv;      // Empty for the default sites.
   std::string rain_csv;       // Empty for the model's own rain.
+  std::string node_limits_csv;
 };
 
 // Reads and validates a TOML scenario or a bare `.inp` file. Throws InputError.

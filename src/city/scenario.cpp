@@ -70,6 +70,7 @@ void read_seed(TomlTableReader& table, uint64_t& seed) {
 void read_network(TomlTableReader& table, Scenario& scenario) {
   table.read_path("model", scenario.model_path);
   table.read_path("sites", scenario.sites_path);
+  table.read_path("node_limits", scenario.node_limits_path);
   table.read_names("treatment", scenario.treatment);
   table.read_names("overflows", scenario.overflows);
   table.read_names("other_outfalls", scenario.other_outfalls);

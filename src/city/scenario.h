@@ -127,9 +127,10 @@ struct Scenario {
   std::filesystem::path path;
   uint64_t seed = 1;
 
-  std::filesystem::path model_path;  // These three include the scenario's directory.
-  std::filesystem::path sites_path;  // Empty for the default sites.
-  std::filesystem::path rain_path;   // Empty for the model's own rain.
+  std::filesystem::path model_path;        // These paths include the scenario's directory.
+  std::filesystem::path sites_path;        // Empty for the default sites.
+  std::filesystem::path rain_path;         // Empty for the model's own rain.
+  std::filesystem::path node_limits_path;  // Empty for none.
   std::vector<NameReference> treatment;
   std::vector<NameReference> overflows;
   std::vector<NameReference> other_outfalls;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "city/gravity_directions.h"
 #include "city/input_limits.h"
 #include "city/site_graph.h"
 #include "protocol/site_io.h"
@@ -37,11 +38,22 @@ std::vector<bool> find_ruled_links(const Model& model) {
 SiteDefaults::SiteDefaults(City& city)
     : city_(city),
       model_(city.model),
+      upstream_nodes_(find_gravity_upstream_nodes(model_, city.adjacency)),
       drains_to_treatment_(find_nodes_draining_to(DischargeClass::kTreatment)),
       drains_to_river_(find_nodes_draining_to(DischargeClass::kRiver)),
       drains_to_other_outfall_(find_nodes_draining_to(DischargeClass::kOther)) {}
 
-// Follows links in the direction in which they are drawn.
+std::vector<uint32_t> SiteDefaults::list_outgoing_links(uint32_t node) const {
+  std::vector<uint32_t> links;
+  std::ranges::copy_if(city_.adjacency.get_links(node), std::back_inserter(links),
+                       [&](uint32_t link) { return upstream_nodes_[link] == node; });
+  return links;
+}
+
+uint32_t SiteDefaults::get_downstream_node(uint32_t link) const {
+  return get_other_node(model_.links[link], upstream_nodes_[link]);
+}
+
 std::vector<bool> SiteDefaults::find_nodes_draining_to(DischargeClass discharge) const {
   std::vector<bool> drains(model_.nodes.size());
   std::vector<uint32_t> pending;
@@ -55,53 +67,53 @@ std::vector<bool> SiteDefaults::find_nodes_draining_to(DischargeClass discharge)
     pending.pop_back();
     if (!drains[node]) {
       drains[node] = true;
-      for (const uint32_t link : city_.adjacency.get_incoming_links(node)) {
-        pending.push_back(model_.links[link].from_node);
+      for (const uint32_t link : city_.adjacency.get_links(node)) {
+        pending.push_back(upstream_nodes_[link]);
       }
     }
   }
   return drains;
 }
 
-bool SiteDefaults::leads_only_to_river(const Link& link) const {
-  return !drains_to_treatment_[link.to_node] &&
-         (drains_to_river_[link.to_node] || drains_to_other_outfall_[link.to_node]);
+bool SiteDefaults::leads_only_to_river(uint32_t link) const {
+  const uint32_t target = get_downstream_node(link);
+  return !drains_to_treatment_[target] && (drains_to_river_[target] || drains_to_other_outfall_[target]);
 }
 
-bool SiteDefaults::is_overflow(const Link& link) const {
+bool SiteDefaults::is_overflow(uint32_t link) const {
+  const uint32_t target = get_downstream_node(link);
   if (city_.treatment_nodes.empty()) {
-    return city_.discharge_classes[link.to_node] == DischargeClass::kRiver;
+    return city_.discharge_classes[target] == DischargeClass::kRiver;
   }
-  return drains_to_treatment_[link.from_node] && !drains_to_treatment_[link.to_node] &&
-         drains_to_river_[link.to_node];
+  return drains_to_treatment_[upstream_nodes_[link]] && !drains_to_treatment_[target] &&
+         drains_to_river_[target];
 }
 
 bool SiteDefaults::has_overflow(uint32_t node) const {
   return city_.discharge_classes[node] == DischargeClass::kOverflow ||
-         std::ranges::any_of(city_.adjacency.get_outgoing_links(node),
-                             [&](uint32_t link) { return is_overflow(model_.links[link]); });
+         std::ranges::any_of(list_outgoing_links(node), [&](uint32_t link) { return is_overflow(link); });
 }
 
 bool SiteDefaults::is_plant_inlet(uint32_t node) const {
-  return std::ranges::any_of(city_.adjacency.get_outgoing_links(node), [&](uint32_t link) {
-    return city_.discharge_classes[model_.links[link].to_node] == DischargeClass::kTreatment;
+  return std::ranges::any_of(list_outgoing_links(node), [&](uint32_t link) {
+    return city_.discharge_classes[get_downstream_node(link)] == DischargeClass::kTreatment;
   });
 }
 
 bool SiteDefaults::needs_site(uint32_t node) const {
   return model_.nodes[node].kind == NodeKind::kStorage || has_overflow(node) || is_plant_inlet(node) ||
-         std::ranges::any_of(city_.adjacency.get_outgoing_links(node),
+         std::ranges::any_of(list_outgoing_links(node),
                              [&](uint32_t link) { return is_pump_or_orifice(model_.links[link]); });
 }
 
 void SiteDefaults::choose_actuators(const std::vector<bool>& is_link_ruled, Site& site) {
-  for (const uint32_t index : city_.adjacency.get_outgoing_links(site.node)) {
+  for (const uint32_t index : list_outgoing_links(site.node)) {
     const Link& link = model_.links[index];
     if (!is_pump_or_orifice(link)) {
       continue;
     }
-    const std::string_view reason = is_link_ruled[index]        ? "the model's control rules drive it"
-                                    : leads_only_to_river(link) ? "it leads only to a river"
+    const std::string_view reason = is_link_ruled[index]         ? "the model's control rules drive it"
+                                    : leads_only_to_river(index) ? "it leads only to a river"
                                     : site.actuators.size() == kMaxActuators
                                         ? "its site drives as many links as it can"
                                         : "";
@@ -142,13 +154,13 @@ SiteDefaults::LevelLimit SiteDefaults::get_own_limit(uint32_t index) const {
   const bool is_permitted = city_.discharge_classes[index] == DischargeClass::kOverflow;
   const double rim_m = node.invert_m + node.max_depth_m + node.surcharge_depth_m;
   LevelLimit limit{is_permitted ? rim_m : rim_m - kFreeboardM, index, is_permitted};
-  for (const uint32_t link_index : city_.adjacency.get_outgoing_links(index)) {
+  for (const uint32_t link_index : list_outgoing_links(index)) {
     const Link& link = model_.links[link_index];
     // A pump overflows from its startup depth. Without a treatment outfall, overflows cannot be told from
     // drains.
-    const double crest_m =
-        node.invert_m + (link.kind == LinkKind::kPump ? link.pump.startup_depth_m : link.from_offset_m);
-    if (!city_.treatment_nodes.empty() && is_overflow(link) && crest_m > node.invert_m &&
+    const double crest_m = node.invert_m + (link.kind == LinkKind::kPump ? link.pump.startup_depth_m
+                                                                         : get_end_offset_m(link, index));
+    if (!city_.treatment_nodes.empty() && is_overflow(link_index) && crest_m > node.invert_m &&
         crest_m < limit.elevation_m) {
       limit = {crest_m, index, true};
     }
@@ -156,13 +168,10 @@ SiteDefaults::LevelLimit SiteDefaults::get_own_limit(uint32_t index) const {
   return limit;
 }
 
-// Spreads each node's limit downstream as far as the next pump or driven link. An overflow does not end the
-// spread, because water held below it backs up over its crest. Lowest first, so that each node is set once.
-std::vector<SiteDefaults::LevelLimit> SiteDefaults::find_reach_limits() const {
-  std::vector<LevelLimit> own_limits;
-  for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
-    own_limits.push_back(get_own_limit(node));
-  }
+// Spreads each limit downstream as far as the next pump. Neither a gate nor an overflow ends the spread,
+// because water held below them backs up past them. Lowest first, so that each node is set once. Returns a
+// limit for each node, whose `node` is kNoIndex if none reaches it.
+std::vector<SiteDefaults::LevelLimit> SiteDefaults::spread_limits(std::vector<LevelLimit> own_limits) const {
   std::ranges::stable_sort(own_limits, {}, &LevelLimit::elevation_m);
   std::vector<LevelLimit> limits(model_.nodes.size(), {0, kNoIndex, false});
   std::vector<uint32_t> pending;
@@ -174,9 +183,9 @@ std::vector<SiteDefaults::LevelLimit> SiteDefaults::find_reach_limits() const {
         continue;
       }
       limits[node] = limit;
-      for (const uint32_t link : city_.adjacency.get_outgoing_links(node)) {
-        if (model_.links[link].kind != LinkKind::kPump && city_.driver_by_link[link] == kNoSiteIndex) {
-          pending.push_back(model_.links[link].to_node);
+      for (const uint32_t link : list_outgoing_links(node)) {
+        if (model_.links[link].kind != LinkKind::kPump) {
+          pending.push_back(get_downstream_node(link));
         }
       }
     }
@@ -184,18 +193,51 @@ std::vector<SiteDefaults::LevelLimit> SiteDefaults::find_reach_limits() const {
   return limits;
 }
 
+// Rounded down to a millimetre.
+double SiteDefaults::get_limit_depth_m(const LevelLimit& limit, uint32_t node) const {
+  return std::floor((limit.elevation_m - model_.nodes[node].invert_m) * 1000 + 1e-6) / 1000;
+}
+
 void SiteDefaults::choose_max_depths() {
+  choose_missing_max_depths();
+  apply_node_limits();
+}
+
+void SiteDefaults::apply_node_limits() {
+  std::vector<LevelLimit> own_limits;
+  for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
+    if (std::isfinite(city_.node_limits_m[node])) {
+      own_limits.push_back({model_.nodes[node].invert_m + city_.node_limits_m[node], node, false});
+    }
+  }
+  const std::vector<LevelLimit> limits = spread_limits(std::move(own_limits));
+  for (Site& site : city_.sites) {
+    const LevelLimit& limit = limits[site.node];
+    const double depth_m = std::max(get_limit_depth_m(limit, site.node), kMinSiteDepthM);
+    if (limit.node != kNoIndex && depth_m < site.max_depth_m) {
+      city_.default_notes.push_back(
+          fmt::format("'{}' has max_depth_m = {} instead of {}, to keep '{}' within node_limits.", site.name,
+                      depth_m, site.max_depth_m, model_.nodes[limit.node].name));
+      site.max_depth_m = depth_m;
+    }
+  }
+}
+
+void SiteDefaults::choose_missing_max_depths() {
   if (std::ranges::find(city_.sites, 0.0, &Site::max_depth_m) == city_.sites.end()) {
     return;
   }
-  const std::vector<LevelLimit> limits = find_reach_limits();
+  std::vector<LevelLimit> own_limits;
+  for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
+    own_limits.push_back(get_own_limit(node));
+  }
+  const std::vector<LevelLimit> limits = spread_limits(std::move(own_limits));
   for (Site& site : city_.sites) {
     if (site.max_depth_m > 0) {
       continue;
     }
     const LevelLimit& limit = limits[site.node];
-    const double depth_m =
-        std::floor((limit.elevation_m - model_.nodes[site.node].invert_m) * 1000 + 1e-6) / 1000;
+    const double depth_m = get_limit_depth_m(limit, site.node);
     site.max_depth_m = std::clamp(depth_m, kMinDefaultDepthM, kMaxSiteDepthM);
     city_.default_notes.push_back(fmt::format(
         "'{}' has max_depth_m = {}: the lowest limit in its reach is {} '{}'{}.", site.name, site.max_depth_m,

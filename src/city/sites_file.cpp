@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "city/conduit_gates.h"
 #include "city/csv_reader.h"
 #include "city/input_limits.h"
 #include "city/text.h"
@@ -92,11 +93,14 @@ class SitesReader {
     };
     const std::optional<uint32_t> link = link_names_.find_index(name);
     require(link.has_value(), "is not a link of the model");
-    require(model_.links[*link].kind != LinkKind::kConduit,
-            "is a conduit; expected an orifice, weir, outlet or pump");
-    require(model_.links[*link].from_node == site.node,
-            fmt::format("starts at node '{}'; a site drives only links that start at its own node",
-                        model_.nodes[model_.links[*link].from_node].name));
+    if (model_.links[*link].kind == LinkKind::kConduit) {
+      const std::string problem = find_conduit_gate_problem(model_, model_.links[*link], site.node);
+      require(problem.empty(), problem);
+    } else {
+      require(model_.links[*link].from_node == site.node,
+              fmt::format("starts at node '{}'; a site drives only links that start at its own node",
+                          model_.nodes[model_.links[*link].from_node].name));
+    }
     require(!is_link_driven_[*link], "is listed twice");
     require(site.actuators.size() < kMaxActuators,
             fmt::format("exceeds the limit of {} at a site", kMaxActuators));

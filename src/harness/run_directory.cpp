@@ -116,7 +116,8 @@ std::string format_description(const RunDescription& description) {
 
 uint32_t compute_input_checksum(const Scenario& scenario) {
   uint32_t checksum = 0;
-  for (const fs::path& path : {scenario.path, scenario.model_path, scenario.sites_path, scenario.rain_path}) {
+  for (const fs::path& path : {scenario.path, scenario.model_path, scenario.sites_path, scenario.rain_path,
+                               scenario.node_limits_path}) {
     // A city that was parsed from memory has no files.
     if (is_regular_file(path)) {
       const std::string text = read_text_file(path, SIZE_MAX);

@@ -283,7 +283,6 @@ TEST(SitesFile, NamesLineAndAssetOfBadInput) {
            {kSitesHeader, "no sites"},
            {kSites + "Nowhere", ":5: node 'Nowhere' is not in the model"},
            {kSites + "tank", ":5: node 'Tank' already has a site on line 3"},
-           {kSites + "Mid,C2", ":5: site 'Mid': actuator 'C2' is a conduit"},
            {kSites + "Mid,Valve", ":5: site 'Mid': actuator 'Valve' starts at node 'Ruled'"},
            {kSites + "Ruled,Valve Valve", "'Valve' is listed twice"},
            {kSites + "Ruled,Tap", "'Tap' is not a link"},

@@ -67,6 +67,7 @@ struct Style {
   double crown_alignment;  // 0 where joining pipes share an invert, 1 where they share a crown.
   double allowed_surcharge_m;
   double gate_stroke_s;
+  uint32_t max_pumped_manhole_count = 12;
   double min_branch_fraction = 0.2;  // Of the sites above a manhole, in one of its two branches.
   double max_branch_fraction = 0.8;
   uint32_t trunk_site_count = 0;  // In a chain above each regulator.
@@ -159,6 +160,11 @@ class Designer {
     const auto row_length = 2 * static_cast<uint32_t>(std::ceil(std::sqrt(node_count / 2.0)));
     const uint32_t tank_count = family_.has_trait(Trait::kOfflineTanks) ? district_count : 0;
     const uint32_t sewer_count = options_.site_count - 1 - node_count - district_count - tank_count;
+    if (!family_.is_standard()) {
+      // One cycle of a larger station would overflow the regulator in dry weather.
+      style_.max_pumped_manhole_count =
+          std::min(style_.max_pumped_manhole_count, sewer_count / district_count / 4);
+    }
     // A small city is a skeleton of a town, so that its flows stay large enough to meter.
     style_.catchment_ha *= std::max(1.0, 40.0 * district_count / sewer_count);
     const double side_m = std::sqrt(style_.catchment_ha * kHectareM2 * sewer_count / district_count);
@@ -262,7 +268,6 @@ class Designer {
   }
 
   Equipment draw_equipment(const Manhole& manhole) {
-    constexpr uint32_t kMaxPumpedManholeCount = 12;
     const bool is_trunk = manholes_[manhole.drain.target].role == ManholeRole::kRegulator;
     if (!manhole.has_site || manhole.upstream_count < 2) {
       return Equipment::kNone;
@@ -272,7 +277,7 @@ class Designer {
     }
     // A city of a few sites still gets every kind of equipment in some seeds.
     const double rarity = options_.site_count < 100 ? 2 : 1;
-    if (manhole.upstream_count <= kMaxPumpedManholeCount &&
+    if (manhole.upstream_count <= style_.max_pumped_manhole_count &&
         random_.draw_bool(rarity * style_.pump_probability)) {
       return Equipment::kPumps;
     }
