@@ -2,6 +2,7 @@
 
 #include "plant/native/native_hydraulics.h"
 #include "plant/swmm/swmm_hydraulics.h"
+#include "plant/swmm/swmm_input.h"
 
 namespace stormmesh {
 
@@ -9,15 +10,8 @@ std::unique_ptr<Hydraulics> make_hydraulics(const City& city, PlantBackend backe
   if (backend == PlantBackend::kNative) {
     return make_native_hydraulics(city);
   }
-  std::vector<uint32_t> drivable_links;
-  for (const Site& site : city.sites) {
-    for (const DrivenLink& actuator : site.actuators) {
-      if (use == PlantUse::kControlled) {
-        drivable_links.push_back(actuator.link);
-      }
-    }
-  }
-  return make_swmm_hydraulics(city, std::move(drivable_links));
+  return make_swmm_hydraulics(
+      city, use == PlantUse::kControlled ? swmm::list_controllable_links(city) : std::vector<uint32_t>());
 }
 
 }  // namespace stormmesh

@@ -10,7 +10,8 @@ namespace stormmesh {
 
 enum class PlantBackend : uint8_t { kNative, kSwmm };
 
-// kPassive promises that no link will be driven, so EPA SWMM runs the model's rules and time step as written.
+// kPassive promises that no link will be driven, so EPA SWMM applies the model's rules and pump depths
+// itself.
 enum class PlantUse : uint8_t { kControlled, kPassive };
 
 // `city` must outlive the result. Throws InputError for a model that `backend` cannot run.

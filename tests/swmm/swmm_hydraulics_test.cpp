@@ -151,6 +151,73 @@ TEST_F(SwmmTest, TheWarmUpFillsThePipesWithoutRain) {
   EXPECT_NEAR(warm.ledger.inflow_ml, cold.ledger.inflow_ml, 1e6);
 }
 
+TEST_F(SwmmTest, RulesOnElapsedTimeDoNotFireInTheWarmUp) {
+  const auto run_with_rule = [](const std::string& definitions, const std::string& premise) {
+    CityTexts texts = make_small_city_texts("[storm]\nwarmup_h = 6\n", kSmallStorm);
+    texts.model_inp +=
+        "[CONTROLS]\n" + definitions + "RULE A\nIF " + premise + "\nTHEN ORIFICE GATE SETTING = 0\n";
+    return run_passive(texts).ledger;
+  };
+  const WaterLedger expected = run_with_rule("", "NODE TANK DEPTH > 99");
+  EXPECT_EQ(run_with_rule("", "SIMULATION TIME > 4"), expected);
+  EXPECT_EQ(run_with_rule("", "SIMULATION TIME = 4:30"), expected);
+  EXPECT_EQ(run_with_rule("VARIABLE AGE = SIMULATION TIME\n", "AGE >= 4:00:00"), expected);
+  EXPECT_EQ(run_with_rule("VARIABLE AGE = SIMULATION TIME\nEXPRESSION HOURS = 24*AGE\n", "HOURS > 4"),
+            expected);
+  EXPECT_GT(run_with_rule("", "SIMULATION TIME < 1").initial_storage_ml,
+            expected.initial_storage_ml + 50'000'000);
+}
+
+TEST_F(SwmmTest, AnUndatedSeriesStartsAfterTheWarmUp) {
+  const TemporaryDirectory directory;
+  create_directory(directory.get_path() / "data");
+  directory.write_file("data/stage.dat", "0 10\n1:00 13.5\n");
+  const auto run_with_series = [&](const std::string& rows) {
+    std::string model = kSmallModel + ("[TIMESERIES]\n" + rows);
+    replace_text(model, "RIVER 10 FREE NO", "RIVER 10 TIMESERIES STAGE NO");
+    City city = load_city(directory.write_file("model.inp", model));
+    city.scenario.warmup_h = 3;
+    return run_city(city, PlantBackend::kSwmm, PlantUse::kPassive).ledger;
+  };
+  const WaterLedger expected = run_with_series("STAGE 06/01/2026 0 10\nSTAGE 1 13.5\n");
+  EXPECT_LT(expected.initial_storage_ml / 1e6, 50);
+  EXPECT_GT(expected.inflow_ml / 1e6, 1000);
+  EXPECT_EQ(run_with_series("STAGE 0 10 1:00 13.5\n"), expected);
+  EXPECT_EQ(run_with_series("STAGE FILE \"data\\stage.dat\"\n"), expected);
+}
+
+TEST_F(SwmmTest, WithdrawalsAndSeepageAreOtherOutflow) {
+  CityTexts texts = make_small_city_texts("", kSmallStorm);
+  const WaterLedger plain = run_passive(texts).ledger;
+  EXPECT_EQ(plain.other_outflow_ml, 0);
+  texts.model_inp += "[INFLOWS]\nTANK FLOW \"\" FLOW 1 1 -0.01\n";
+  const WaterLedger withdrawn = run_passive(texts).ledger;
+  EXPECT_NEAR(withdrawn.inflow_ml, plain.inflow_ml, 1e6);
+  EXPECT_NEAR(withdrawn.other_outflow_ml / 1e6, 108, 1);
+  texts.model_inp += "[LOSSES]\nMAIN 0 0 0 NO 200\n";
+  const RunResult leaking = run_passive(texts);
+  EXPECT_GT(leaking.ledger.other_outflow_ml / 1e6, 115);
+  expect_own_continuity_error(leaking);
+}
+
+TEST_F(SwmmTest, NoWaterLeavesBetweenEvents) {
+  CityTexts texts = make_small_city_texts("", kSmallStorm);
+  texts.model_inp += "[EVENTS]\n06/01/2026 00:00 06/01/2026 00:35\n";
+  expect_own_continuity_error(run_passive(texts));
+}
+
+TEST_F(SwmmTest, ACommandEndsASteadyState) {
+  CityTexts texts = make_small_city_texts();
+  texts.model_inp += "[OPTIONS]\nSKIP_STEADY_STATE YES\nSYS_FLOW_TOL 50\nLAT_FLOW_TOL 50\n";
+  run_city(parse_city(texts), PlantBackend::kSwmm, PlantUse::kControlled, [](Plant& plant) {
+    advance_until(plant, 600);
+    const float open_depth_m = plant.read_sample(kTankSite).depth_m;
+    plant.apply_command(kTankSite, make_command(plant, 0), plant.get_time_ms());
+    advance_until(plant, 1800);
+    EXPECT_GT(plant.read_sample(kTankSite).depth_m, open_depth_m + 0.2);
+  });
+}
+
 TEST_F(SwmmTest, ReadsFilesBesideTheModelAndWritesNone) {
   const TemporaryDirectory directory;
   std::string model = kSmallModel;
@@ -205,7 +272,8 @@ TEST_F(SwmmTest, AKilledPlantResumesExactlyByReplay) {
 }
 
 TEST_F(SwmmTest, EqualFillingGainsAsMuchAsOnTheNativePlant) {
-  const City city = parse_city(generate_city({.site_count = 60, .seed = 3}).texts, {.duration_h = 8});
+  City city = parse_city(generate_city({.site_count = 60, .seed = 3}).texts, {.duration_h = 8});
+  city.scenario.has_orifice_storage = true;
   const auto measure_spill_ml = [&](PlantBackend backend) {
     Plant plant(city, make_hydraulics(city, backend, PlantUse::kControlled));
     run_foresight_plan(city, {}, plant);

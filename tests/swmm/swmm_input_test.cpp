@@ -61,13 +61,31 @@ TEST(SwmmInputTest, WritesRainAtAnIntervalThatDividesEveryChange) {
                               "stormmesh_rain_0 0:08:00 12\nstormmesh_rain_0 0:10:00 0\n"));
 }
 
-TEST(SwmmInputTest, ChangesTheStepAndTheSurchargeMethodOnlyForControl) {
+TEST(SwmmInputTest, GivesEveryPolicyTheSameStepAndSurchargeMethod) {
   CityTexts texts = make_small_city_texts();
   texts.model_inp += "[OPTIONS]\nSURCHARGE_METHOD EXTRAN\nROUTING_STEP 30\n";
-  const City city = parse_city(texts);
-  EXPECT_THAT(rewrite_model(city).text, HasSubstr("ROUTING_STEP 5\nSURCHARGE_METHOD SLOT\nTHREADS 1"));
-  EXPECT_THAT(swmm::rewrite_input(city, {}, swmm::RunPhase::kStorm, "/scratch").text,
-              HasSubstr("END_TIME 03:00:00\nTHREADS 1"));
+  City city = parse_city(texts);
+  const auto rewrite_passive = [&] {
+    return swmm::rewrite_input(city, {}, swmm::RunPhase::kStorm, "/scratch").text;
+  };
+  const std::string expected = "ROUTING_STEP 5\nSURCHARGE_METHOD SLOT\nSKIP_STEADY_STATE NO\nTHREADS 1";
+  EXPECT_THAT(rewrite_model(city).text, HasSubstr(expected));
+  EXPECT_THAT(rewrite_passive(), HasSubstr(expected));
+  city.treatment_nodes.clear();  // Only `passive` can run.
+  EXPECT_THAT(rewrite_passive(), HasSubstr("END_TIME 03:00:00\nTHREADS 1"));
+}
+
+TEST(SwmmInputTest, DropsTheInterfaceFilesOfAnotherStorm) {
+  const auto rewrite_with_files = [](CityTexts texts, swmm::RunPhase phase) {
+    texts.model_inp +=
+        "[FILES]\nUSE RAINFALL old.rff\nUSE RUNOFF old.rof\nUSE RDII old.txt\nUSE INFLOWS trunk.txt\n";
+    return rewrite_model(parse_city(texts), phase).text;
+  };
+  EXPECT_THAT(rewrite_with_files(make_small_city_texts(), swmm::RunPhase::kStorm), HasSubstr("old.rof"));
+  EXPECT_THAT(rewrite_with_files(make_small_city_texts("", kSmallStorm), swmm::RunPhase::kStorm),
+              AllOf(Not(HasSubstr("old.")), HasSubstr("trunk.txt")));
+  EXPECT_THAT(rewrite_with_files(make_small_city_texts("[storm]\nwarmup_h = 1\n"), swmm::RunPhase::kWarmUp),
+              AllOf(Not(HasSubstr("old.")), Not(HasSubstr("trunk.txt"))));
 }
 
 TEST(SwmmInputTest, NeverWritesTheModelsOwnOutputFiles) {

@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <fstream>
 #include <map>
 #include <numeric>
 #include <utility>
 
+#include "city/inp/row.h"
 #include "city/unit_conversions.h"
 #include "plant/city_totals.h"
 #include "plant/swmm/swmm_input.h"
@@ -18,6 +20,9 @@
 
 namespace stormmesh::swmm {
 namespace {
+
+// SWMM's own rounded factors, in the order of FlowUnits.
+constexpr std::array<double, 6> kFlowUnitsPerCfs{1, 448.831, 0.64632, 0.02832, 28.317, 2.4466};
 
 int64_t convert_to_ml(double volume_m3) { return std::llround(volume_m3 * 1e6); }
 
@@ -48,6 +53,7 @@ class SwmmHydraulics final : public Hydraulics {
         regulators_.push_back(link);
       }
     }
+    classify_nodes();
     start_phase(has_warm_up() ? RunPhase::kWarmUp : RunPhase::kStorm);
   }
 
@@ -91,6 +97,7 @@ class SwmmHydraulics final : public Hydraulics {
 
   WaterLedger compute_ledger() const override {
     WaterLedger ledger{.inflow_ml = convert_to_ml(inflow_.volume_m3),
+                       .other_outflow_ml = convert_to_ml(withdrawal_.volume_m3),
                        .initial_storage_ml = initial_storage_ml_,
                        .storage_ml = convert_to_ml(session_->compute_storage_m3())};
     add_outflows(city_, outflows_ml_, ledger);
@@ -136,7 +143,7 @@ class SwmmHydraulics final : public Hydraulics {
     phase_duration_s_ = get_phase_duration_s(city_, phase);
     last_step_s_ = session_->get_value(Property::kRoutingStep);
     elapsed_s_ = 0;
-    inflow_ = {};
+    inflow_ = withdrawal_ = {};
     outflows_.assign(model_.nodes.size(), {});
     link_flows_.assign(model_.links.size(), {});
   }
@@ -168,42 +175,68 @@ class SwmmHydraulics final : public Hydraulics {
         elapsed_days > 0 ? std::round(elapsed_days * kSecondsPerDay * 1e6) / 1e6 : phase_duration_s_;
     last_step_s_ = elapsed_s - elapsed_s_;
     elapsed_s_ = elapsed_s;
+    integrate_flows();
+  }
+
+  void integrate_flows() {
+    const StepFlows& flows_cfs = session_->get_step_flows_cfs();
+    const double m3s_per_cfs =
+        kFlowUnitsPerCfs.at(static_cast<size_t>(model_.options.flow_units)) * units_.flow_m3s;
     double inflow_m3s = 0;
-    for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
-      const double lateral_m3s = read_node_flow_m3s(Property::kNodeLateralInflow, node);
-      const double outflow_m3s = read_outflow_m3s(node, lateral_m3s);
-      inflow_m3s += lateral_m3s + std::max(-outflow_m3s, 0.0);
-      outflows_[node].add_step(std::max(outflow_m3s, 0.0), last_step_s_);
+    double withdrawal_m3s = (flows_cfs.outflow + flows_cfs.evaporation + flows_cfs.seepage) * m3s_per_cfs;
+    for (const double flow_cfs : {flows_cfs.dry_weather, flows_cfs.wet_weather, flows_cfs.groundwater,
+                                  flows_cfs.rdii, flows_cfs.external}) {
+      (flow_cfs > 0 ? inflow_m3s : withdrawal_m3s) += std::abs(flow_cfs) * m3s_per_cfs;
+    }
+    // Between the model's [EVENTS], nodes and links keep their last flows while the system's are 0.
+    for (const uint32_t node : outlet_nodes_) {
+      const double outflow_m3s = flows_cfs.outflow == 0 ? 0 : std::max(read_net_inflow_m3s(node), 0.0);
+      outflows_[node].add_step(outflow_m3s, last_step_s_);
+      withdrawal_m3s -= outflow_m3s;
+    }
+    for (const uint32_t node : floodable_nodes_) {
+      outflows_[node].add_step(
+          flows_cfs.flooding == 0 ? 0 : read_node_flow_m3s(Property::kNodeOverflow, node), last_step_s_);
     }
     inflow_.add_step(inflow_m3s, last_step_s_);
+    withdrawal_.add_step(std::max(withdrawal_m3s, 0.0), last_step_s_);
     for (const uint32_t link : regulators_) {
       link_flows_[link].add_step(read_link_flow_m3s(link), last_step_s_);
     }
   }
 
-  // The flow that leaves the network at `node`; negative for backflow from an outfall.
-  double read_outflow_m3s(uint32_t node, double lateral_m3s) const {
-    const Node& properties = model_.nodes[node];
-    // Kinematic and steady routing let water leave at any junction that has no outlet.
-    const bool is_dead_end = model_.options.routing != FlowRouting::kDynamicWave &&
-                             properties.kind != NodeKind::kStorage &&
-                             city_.adjacency.get_outgoing_links(node).empty();
-    if (properties.kind == NodeKind::kOutfall || is_dead_end) {
-      // An outfall's own inflow property is positive during backflow too, so the links give the sign.
-      double flow_m3s = lateral_m3s;
-      for (const uint32_t link : city_.adjacency.get_incoming_links(node)) {
-        flow_m3s += read_link_flow_m3s(link);
-      }
-      for (const uint32_t link : city_.adjacency.get_outgoing_links(node)) {
-        flow_m3s -= read_link_flow_m3s(link);
-      }
-      return flow_m3s;
+  // An outfall's own inflow property is positive during backflow too, so the links give the sign.
+  double read_net_inflow_m3s(uint32_t node) const {
+    double flow_m3s = read_node_flow_m3s(Property::kNodeLateralInflow, node);
+    for (const uint32_t link : city_.adjacency.get_incoming_links(node)) {
+      flow_m3s += read_link_flow_m3s(link);
     }
-    // The overflow property includes water that ponds, which stays in storage and returns.
-    if (model_.options.allows_ponding && properties.ponded_area_m2 > 0) {
-      return 0;
+    for (const uint32_t link : city_.adjacency.get_outgoing_links(node)) {
+      flow_m3s -= read_link_flow_m3s(link);
     }
-    return read_node_flow_m3s(Property::kNodeOverflow, node);
+    return flow_m3s;
+  }
+
+  void classify_nodes() {
+    // The overflow of a node under a street inlet returns to the street.
+    NameIndex capture_names;
+    inp::Sections(model_.source_text, model_.path)
+        .visit_rows("INLET_USAGE", "inlet",
+                    [&](const inp::Row& row) { capture_names.insert_name(row.get_text(2, "node"), 0); });
+    for (uint32_t index = 0; index < model_.nodes.size(); ++index) {
+      const Node& node = model_.nodes[index];
+      // Kinematic and steady routing let water leave at any junction that has no outlet.
+      const bool is_dead_end = model_.options.routing != FlowRouting::kDynamicWave &&
+                               node.kind != NodeKind::kStorage &&
+                               city_.adjacency.get_outgoing_links(index).empty();
+      // The overflow property includes water that ponds, which stays in storage and returns.
+      const bool can_pond = model_.options.allows_ponding && node.ponded_area_m2 > 0;
+      if (node.kind == NodeKind::kOutfall || is_dead_end) {
+        outlet_nodes_.push_back(index);
+      } else if (!can_pond && !capture_names.find_index(node.name)) {
+        floodable_nodes_.push_back(index);
+      }
+    }
   }
 
   double read_node_flow_m3s(Property property, uint32_t node) const {
@@ -233,6 +266,8 @@ class SwmmHydraulics final : public Hydraulics {
   MeanRain mean_rain_{model_};
   std::vector<uint32_t> drivable_links_;
   std::vector<uint32_t> regulators_;  // Every link that is not a conduit.
+  std::vector<uint32_t> outlet_nodes_;
+  std::vector<uint32_t> floodable_nodes_;
 
   std::optional<TemporaryDirectory> work_directory_{std::in_place};
   std::optional<Session> session_;
@@ -243,6 +278,7 @@ class SwmmHydraulics final : public Hydraulics {
   double elapsed_s_ = 0;  // SWMM's own clock.
   double last_step_s_ = 0;
   FlowIntegral inflow_;
+  FlowIntegral withdrawal_;  // Negative inflows, evaporation and seepage.
   std::vector<FlowIntegral> outflows_;
   std::vector<FlowIntegral> link_flows_;
 

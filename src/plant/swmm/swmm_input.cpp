@@ -9,40 +9,12 @@
 #include <numeric>
 #include <utility>
 
-#include "city/inp/row.h"
 #include "plant/hydraulics.h"
+#include "plant/swmm/input_editor.h"
+#include "plant/swmm/warm_up_input.h"
 
 namespace stormmesh::swmm {
 namespace {
-
-// SWMM stops at any other section, such as a vendor's. It compares only these prefixes (text.h).
-constexpr std::string_view kKnownSections[] = {
-    "TITLE",   "OPTION",    "FILE",    "RAINGAGE",    "TEMPERATURE", "EVAP",        "SUBCATCHMENT",
-    "SUBAREA", "INFIL",     "AQUIFER", "GROUNDWATER", "SNOWPACK",    "JUNC",        "OUTFALL",
-    "STORAGE", "DIVIDER",   "CONDUIT", "PUMP",        "ORIFICE",     "WEIR",        "OUTLET",
-    "XSECT",   "TRANSECT",  "LOSS",    "CONTROL",     "POLLUT",      "LANDUSE",     "BUILDUP",
-    "WASHOFF", "COVERAGE",  "INFLOW",  "DWF",         "PATTERN",     "RDII",        "HYDROGRAPH",
-    "LOADING", "TREATMENT", "CURVE",   "TIMESERIES",  "REPORT",      "LID_CONTROL", "LID_USAGE",
-    "GWF",     "ADJUST",    "EVENT",   "STREET",      "INLET"};
-
-using Fields = std::vector<std::string>;
-
-Fields get_fields(const inp::Row& row) {
-  Fields fields;
-  for (size_t index = 0; index < row.get_field_count(); ++index) {
-    fields.emplace_back(row.get_text(index, "field"));
-  }
-  return fields;
-}
-
-std::string join_fields(const Fields& fields) {
-  std::string line;
-  for (const std::string& field : fields) {
-    const bool needs_quotes = field.empty() || field.find_first_of(" \t") != std::string::npos;
-    line += fmt::format("{0}{1}{2}{1}", line.empty() ? "" : " ", needs_quotes ? "\"" : "", field);
-  }
-  return line;
-}
 
 std::string format_duration(int64_t time_s) {
   return fmt::format("{}:{:02}:{:02}", time_s / 3600, time_s / 60 % 60, time_s % 60);
@@ -62,11 +34,10 @@ int64_t compute_rain_interval_s(const Model& model) {
 class InputRewriter {
  public:
   InputRewriter(const City& city, const std::vector<uint32_t>& drivable_links, RunPhase phase)
-      : city_(city), model_(city.model), phase_(phase), sections_(model_.source_text, model_.path) {
+      : city_(city), model_(city.model), phase_(phase), editor_(model_) {
     for (const uint32_t link : drivable_links) {
       drivable_names_.insert_name(model_.links[link].name, link);
     }
-    copy_known_sections();
   }
 
   // Makes the paths of input files absolute, and removes the model's own output files.
@@ -75,7 +46,7 @@ class InputRewriter {
     resolve_paths("TIMESERIES", 1, "FILE", 2);
     resolve_paths("TEMPERATURE", 0, "FILE", 1);
     resolve_paths("FILE", 0, "USE", 2);
-    edit_rows("LID_USAGE", [](const inp::Row&, Fields& fields) {
+    editor_.edit_rows("LID_USAGE", [](const inp::Row&, Fields& fields) {
       constexpr size_t kReportFileField = 8;
       if (fields.size() > kReportFileField) {
         fields[kReportFileField] = "*";
@@ -83,69 +54,69 @@ class InputRewriter {
     });
     // Without a name, SWMM creates these two scratch files in the current directory.
     std::map<std::string, bool> is_used{{"RAINFALL", false}, {"RDII", false}};
-    edit_rows("FILE", [&](const inp::Row& row, Fields& fields) {
-      if (!row.has_keyword(0, "USE")) {
+    editor_.edit_rows("FILE", [&](const inp::Row& row, Fields& fields) {
+      // An interface file replays the storm that it was saved from.
+      const bool is_other_storm =
+          (phase_ == RunPhase::kWarmUp && !row.has_keyword(1, "HOTSTART")) ||
+          (city_.has_replacement_rain && row.find_keyword(1, {"RAINFALL", "RUNOFF", "RDII"}));
+      if (!row.has_keyword(0, "USE") || is_other_storm) {
         return fields.clear();
       }
       for (auto& [type, is_type_used] : is_used) {
         is_type_used |= row.has_keyword(1, type);
       }
     });
-    append_line("[FILES]");
+    editor_.append_line("[FILES]");
     for (const auto& [type, is_type_used] : is_used) {
       if (!is_type_used) {
-        append_line("SAVE {} \"{}\"", type, (work_directory / type).string());
+        editor_.append_line("SAVE {} \"{}\"", type, (work_directory / type).string());
       }
     }
     if (get_phase_duration_s(city_, RunPhase::kWarmUp) > 0) {
-      append_line("{} HOTSTART \"{}\"", phase_ == RunPhase::kWarmUp ? "SAVE" : "USE",
-                  (work_directory / "HOTSTART").string());
+      editor_.append_line("{} HOTSTART \"{}\"", phase_ == RunPhase::kWarmUp ? "SAVE" : "USE",
+                          (work_directory / "HOTSTART").string());
     }
   }
 
   // A later option replaces an earlier one.
-  void set_options(const std::vector<uint32_t>& drivable_links) {
+  void set_options() {
     const int64_t duration_s = get_phase_duration_s(city_, phase_);
     const int64_t start_s = model_.options.start_unix_s - (phase_ == RunPhase::kWarmUp ? duration_s : 0);
-    append_line("[OPTIONS]");
+    editor_.append_line("[OPTIONS]");
     for (const auto& [prefix, time_s] :
          {std::pair{"START", start_s}, {"REPORT_START", start_s}, {"END", start_s + duration_s}}) {
-      append_line("{0}_DATE {1:%m/%d/%Y}\n{0}_TIME {1:%H:%M:%S}", prefix, fmt::gmtime(time_s));
+      editor_.append_line("{0}_DATE {1:%m/%d/%Y}\n{0}_TIME {1:%H:%M:%S}", prefix, fmt::gmtime(time_s));
     }
+    // These options depend on the city and never on the policy, so that a comparison has one physics.
+    const std::vector<uint32_t> links = list_controllable_links(city_);
     // Sensors need a new state in every sample period, and SWMM refuses a step longer than the run.
     const double max_step_s =
-        std::min<double>(drivable_links.empty() ? INT32_MAX : Hydraulics::kStepMs / 1000, duration_s);
+        std::min<double>(links.empty() ? INT32_MAX : Hydraulics::kStepMs / 1000, duration_s);
     if (model_.options.routing_step_s > max_step_s) {
-      append_line("ROUTING_STEP {}", max_step_s);
+      editor_.append_line("ROUTING_STEP {}", max_step_s);
     }
     // EXTRAN invents storage behind a shut gate at a storage node, which flatters control
     // (journal/swmm-plant.md).
-    const bool has_gated_storage = std::ranges::any_of(drivable_links, [&](uint32_t index) {
+    const bool has_gated_storage = std::ranges::any_of(links, [&](uint32_t index) {
       const Link& link = model_.links[index];
       return link.kind != LinkKind::kPump && model_.nodes[link.from_node].kind == NodeKind::kStorage;
     });
     if (has_gated_storage) {
-      append_line("SURCHARGE_METHOD SLOT");
+      editor_.append_line("SURCHARGE_METHOD SLOT");
     }
-    append_line("THREADS 1");
-  }
-
-  void remove_storm() {
-    append_line("[OPTIONS]\nIGNORE_RAINFALL YES");
-    edit_rows("INFLOW", [](const inp::Row&, Fields& fields) {
-      constexpr size_t kSeriesField = 2;
-      if (fields.size() > kSeriesField) {
-        fields[kSeriesField].clear();
-      }
-    });
+    // A setting from outside does not end a steady state, so SWMM would go on skipping the routing.
+    if (!links.empty()) {
+      editor_.append_line("SKIP_STEADY_STATE NO");
+    }
+    editor_.append_line("THREADS 1");
   }
 
   // Rain that is set through the API can fall between two of SWMM's dry-weather runoff steps.
   void replace_rain() {
     const int64_t interval_s = compute_rain_interval_s(model_);
     const NameIndex gauge_names(model_.gauges);
-    append_line("[OPTIONS]\nIGNORE_RAINFALL NO\n[TIMESERIES]");
-    edit_rows("RAINGAGE", [&](const inp::Row& row, Fields& fields) {
+    editor_.append_line("[OPTIONS]\nIGNORE_RAINFALL NO\n[TIMESERIES]");
+    editor_.edit_rows("RAINGAGE", [&](const inp::Row& row, Fields& fields) {
       const uint32_t gauge = row.get_reference(0, "gauge", gauge_names);
       const std::string series_name = fmt::format("stormmesh_rain_{}", gauge);
       const std::string snow_catch_factor(row.has_value(3) ? row.get_text(3, "snow catch factor") : "1");
@@ -156,7 +127,7 @@ class InputRewriter {
   }
 
   void remove_pump_depths() {
-    edit_rows("PUMP", [&](const inp::Row&, Fields& fields) {
+    editor_.edit_rows("PUMP", [&](const inp::Row&, Fields& fields) {
       constexpr size_t kStartupDepthField = 5;
       if (drivable_names_.find_index(fields[0]) && fields.size() > kStartupDepthField) {
         fields.resize(kStartupDepthField);
@@ -167,7 +138,7 @@ class InputRewriter {
   std::map<uint32_t, std::string> redirect_rule_actions() {
     std::map<uint32_t, std::string> stand_in_names;
     bool is_action = false;
-    edit_rows("CONTROL", [&](const inp::Row& row, Fields& fields) {
+    editor_.edit_rows("CONTROL", [&](const inp::Row& row, Fields& fields) {
       if (!row.has_keyword(0, "AND")) {
         is_action = row.find_keyword(0, {"THEN", "ELSE"}).has_value();
       }
@@ -180,56 +151,33 @@ class InputRewriter {
       fields[2] = stand_in_names[*link] = fmt::format("stormmesh_rule_{}", *link);
     });
     for (const auto& [link, name] : stand_in_names) {
-      append_line("[JUNCTIONS]\n{0}_in 0 1\n[OUTFALLS]\n{0}_out 0 FREE\n[PUMPS]\n{0} {0}_in {0}_out *", name);
-    }
-    if (!stand_in_names.empty()) {
-      // SWMM checks an action against the type of its link, which it must have read by then.
-      append_line("[CONTROLS]");
-      sections_.visit_lines("CONTROL", [&](const inp::Line& line) {
-        append_line("{}", std::exchange(lines_[line.number - 1], {}));
-      });
+      editor_.append_line(
+          "[JUNCTIONS]\n{0}_in 0 1\n[OUTFALLS]\n{0}_out 0 FREE\n[PUMPS]\n{0} {0}_in {0}_out *", name);
     }
     return stand_in_names;
   }
 
-  std::string join_lines() const { return fmt::format("{}\n{}", fmt::join(lines_, "\n"), appendix_); }
+  RewrittenInput finish() {
+    if (phase_ == RunPhase::kWarmUp) {
+      edit_for_warm_up(model_, get_phase_duration_s(city_, phase_), editor_);
+    }
+    std::map<uint32_t, std::string> stand_in_names = redirect_rule_actions();
+    if (phase_ == RunPhase::kWarmUp || !stand_in_names.empty()) {
+      // SWMM must have read the links and expressions that a rule names.
+      editor_.append_line("[CONTROLS]");
+      editor_.move_rows_to_end("CONTROL");
+    }
+    return {editor_.join_lines(), std::move(stand_in_names)};
+  }
 
  private:
-  // Also drops comments and a byte-order mark, since SWMM misreads the mark and any line over 1,024 bytes.
-  void copy_known_sections() {
-    bool is_known = false;
-    for (const inp::Line& line : inp::split_lines(model_.source_text, model_.path)) {
-      if (line.text.starts_with('[')) {
-        is_known = std::ranges::any_of(kKnownSections, [&](std::string_view prefix) {
-          return starts_with_ignoring_case(line.text.substr(1), prefix);
-        });
-      }
-      lines_.resize(line.number);
-      if (is_known) {
-        lines_.back() = line.text;
-      }
-    }
-  }
-
-  template <typename Editor>
-  void edit_rows(std::string_view section_prefix, Editor edit) {
-    sections_.visit_rows(section_prefix, "row", [&](const inp::Row& row) {
-      const Fields original = get_fields(row);
-      Fields fields = original;
-      edit(row, fields);
-      if (fields != original) {
-        lines_[row.get_line_number() - 1] = join_fields(fields);
-      }
-    });
-  }
-
   void resolve_paths(std::string_view section_prefix, size_t keyword_field, std::string_view keyword,
                      size_t path_field) {
-    edit_rows(section_prefix, [&](const inp::Row& row, Fields& fields) {
+    editor_.edit_rows(section_prefix, [&](const inp::Row& row, Fields& fields) {
       if (!row.has_keyword(keyword_field, keyword) || fields.size() <= path_field) {
         return;
       }
-      fields[path_field] = std::filesystem::absolute(model_.path.parent_path() / fields[path_field]);
+      fields[path_field] = editor_.resolve_path(fields[path_field]);
     });
   }
 
@@ -245,27 +193,32 @@ class InputRewriter {
       const int64_t end_s = std::min<int64_t>(std::llround(intensities[index + 1].x), duration_s);
       for (time_s = std::max<int64_t>(std::llround(intensities[index].x), time_s); time_s < end_s;
            time_s += interval_s) {
-        append_line("{} {} {:.9g}", name, format_duration(time_s), intensities[index].y * units_per_mps);
+        editor_.append_line("{} {} {:.9g}", name, format_duration(time_s),
+                            intensities[index].y * units_per_mps);
       }
     }
-    append_line("{} {} 0", name, format_duration(time_s));
-  }
-
-  template <typename... Arguments>
-  void append_line(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    appendix_ += fmt::format(format, std::forward<Arguments>(arguments)...) + '\n';
+    editor_.append_line("{} {} 0", name, format_duration(time_s));
   }
 
   const City& city_;
   const Model& model_;
   RunPhase phase_;
-  inp::Sections sections_;
+  InputEditor editor_;
   NameIndex drivable_names_;
-  std::vector<std::string> lines_;
-  std::string appendix_;
 };
 
 }  // namespace
+
+std::vector<uint32_t> list_controllable_links(const City& city) {
+  std::vector<uint32_t> links;
+  if (city.treatment_nodes.empty()) {
+    return links;
+  }
+  for (const Site& site : city.sites) {
+    std::ranges::transform(site.actuators, std::back_inserter(links), &DrivenLink::link);
+  }
+  return links;
+}
 
 int64_t get_phase_duration_s(const City& city, RunPhase phase) {
   if (phase == RunPhase::kWarmUp) {
@@ -278,16 +231,12 @@ RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& driv
                              const std::filesystem::path& work_directory) {
   InputRewriter rewriter(city, drivable_links, phase);
   rewriter.redirect_files(work_directory);
-  rewriter.set_options(drivable_links);
+  rewriter.set_options();
   if (city.has_replacement_rain) {
     rewriter.replace_rain();
   }
-  if (phase == RunPhase::kWarmUp) {
-    rewriter.remove_storm();
-  }
   rewriter.remove_pump_depths();
-  std::map<uint32_t, std::string> stand_in_names = rewriter.redirect_rule_actions();
-  return {rewriter.join_lines(), std::move(stand_in_names)};
+  return rewriter.finish();
 }
 
 }  // namespace stormmesh::swmm

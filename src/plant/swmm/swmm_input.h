@@ -30,6 +30,9 @@ struct RewrittenInput {
 RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& drivable_links, RunPhase phase,
                              const std::filesystem::path& work_directory);
 
+// The links that some policy can drive: none in a city without treatment, where only `passive` runs.
+std::vector<uint32_t> list_controllable_links(const City& city);
+
 // In whole seconds, as SWMM's calendar is.
 int64_t get_phase_duration_s(const City& city, RunPhase phase);
 

@@ -37,14 +37,14 @@ void* open_library() {
   return handle;
 }
 
-template <typename Function>
-Function* load_function(void* handle, const char* name) {
+template <typename Symbol>
+Symbol* load_symbol(void* handle, const char* name) {
   void* address = dlsym(handle, name);
   if (address == nullptr) {
     throw InputError(
         fmt::format("{}: the library does not export {}; EPA SWMM 5.2 is required", kLibraryVariable, name));
   }
-  return reinterpret_cast<Function*>(address);
+  return reinterpret_cast<Symbol*>(address);
 }
 
 // The API returns only a general code for bad input. The report names each error and quotes its line.
@@ -71,9 +71,9 @@ std::string read_report_errors(const std::filesystem::path& report_file) {
 struct Session::Library {
   std::unique_ptr<void, int (*)(void*)> handle{open_library(), dlclose};
 
-  template <typename Function>
-  Function* load(const char* name) {
-    return load_function<Function>(handle.get(), name);
+  template <typename Symbol>
+  Symbol* load(const char* name) {
+    return load_symbol<Symbol>(handle.get(), name);
   }
 
   using OpenFunction = int(const char*, const char*, const char*);
@@ -91,6 +91,9 @@ struct Session::Library {
   // continuity errors by node, which nothing reads.
   double (*get_storage_ft3)(char) = load<double(char)>("massbal_getStorage");
   double (*get_flow_error_percent)() = load<double()>("massbal_getFlowError");
+  // A node's lateral inflow in the API is the net of inflows, withdrawals and transfers through street
+  // inlets.
+  const StepFlows* step_flows_cfs = load<StepFlows>("StepFlowTotals");
 };
 
 Session::Session(const std::filesystem::path& input_file, const std::filesystem::path& original_file)
@@ -150,6 +153,8 @@ double Session::get_value(Property property, int index) const {
 void Session::set_value(Property property, int index, double value) {
   library_->set_value(static_cast<int>(property), index, value);
 }
+
+const StepFlows& Session::get_step_flows_cfs() const { return *library_->step_flows_cfs; }
 
 double Session::compute_storage_m3() const {
   return library_->get_storage_ft3(/*isFinalStorage=*/0) * kCubicMetresPerCubicFoot;

@@ -14,10 +14,26 @@ enum class ObjectType : int { kNode = 2, kLink = 3 };
 enum class Property : int {
   kRoutingStep = 3,
   kNodeDepth = 303,
+  kNodeVolume = 305,
   kNodeLateralInflow = 306,
   kNodeOverflow = 308,
   kLinkSetting = 407,
   kLinkFlow = 410,
+  kLinkDepth = 411,
+  kLinkVelocity = 412,
+};
+
+// The system's flows in the last routing step, in ft3/s: the leading fields of TRoutingTotals in objects.h.
+struct StepFlows {
+  double dry_weather;
+  double wet_weather;
+  double groundwater;
+  double rdii;
+  double external;  // Includes backflow from outfalls.
+  double flooding;
+  double outflow;  // Outfalls, and negative external inflows.
+  double evaporation;
+  double seepage;
 };
 
 // SWMM keeps its model in global variables, so a process has at most one session at a time.
@@ -39,6 +55,7 @@ class Session {
   double get_value(Property property, int index = 0) const;
   void set_value(Property property, int index, double value);
 
+  const StepFlows& get_step_flows_cfs() const;
   // The water in nodes and conduits.
   double compute_storage_m3() const;
   // The flow routing continuity error that SWMM's report would print now, as a fraction.
