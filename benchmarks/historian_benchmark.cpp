@@ -18,6 +18,7 @@
 #include "audit/evidence_file.h"
 #include "audit/manifest.h"
 #include "historian/historian.h"
+#include "keys/log_keys.h"
 #include "protocol/link_frame.h"
 #include "support/random.h"
 
@@ -84,7 +85,7 @@ class WorkloadBuilder {
       for (uint32_t count = 0; count < kRecordsPerItem; ++count) {
         add_record(batch, site, make_record(sequences_[site] + 1, random_));
       }
-      frame.add_item({item_count_++, batch.finish(false)});
+      add_item(frame, site, batch);
     }
     finish_frame(frame);
   }
@@ -94,7 +95,7 @@ class WorkloadBuilder {
     add_record(batch, site, make_record(sequences_[site] + 1, random_));
     add_record(batch, site, {{1, sequences_[site] + 1}, 0, RecordKind::kFinal});
     LinkFrameWriter frame = start_frame();
-    frame.add_item({item_count_++, batch.finish(false)});
+    add_item(frame, site, batch);
     finish_frame(frame);
   }
 
@@ -117,11 +118,18 @@ class WorkloadBuilder {
     }
   }
 
+  void add_item(LinkFrameWriter& frame, SiteIndex site, RecordBatchWriter& batch) {
+    const std::span<const uint8_t> item = batch.finish(false);
+    std::ranges::copy(compute_upload_tag(keys_.sites[site], item), &item_[item.size()]);
+    frame.add_item({item_count_++, std::span(item_).first(item.size() + sizeof(LogTag))});
+  }
+
   LinkFrameWriter start_frame() { return {{0, kNoSite, 1, item_count_, item_count_}, message_}; }
   void finish_frame(const LinkFrameWriter& frame) {
     workload_.commits.back().emplace_back(frame.get_frame().begin(), frame.get_frame().end());
   }
 
+  HistorianKeys keys_ = derive_historian_keys({}, kSiteCount);
   Workload workload_;
   Random random_;
   uint32_t item_count_ = 0;
@@ -141,7 +149,9 @@ void time_ingest(const std::filesystem::path& path, const Workload& workload) {
   }
   const Clock::time_point start = Clock::now();
   {
-    Historian historian(path, catalogue, {.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}});
+    Historian historian(path, catalogue,
+                        {.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
+                         .keys = derive_historian_keys({}, kSiteCount)});
     for (const std::vector<Message>& messages : workload.commits) {
       for (const Message& message : messages) {
         historian.handle_message(0, 0, message);

@@ -22,6 +22,7 @@ struct SiteRecord {
   std::vector<LinkFault> link_faults;
   std::vector<TimeInterval> wet_intervals;
   OrderKey order_key{};
+  SiteKeyRing keys;
   uint64_t seed = 0;
   int64_t duration_ms = 0;
 
@@ -35,14 +36,14 @@ struct SiteRecord {
     config.tuning = &tuning;
     config.actuators = actuators;
     config.neighbours = neighbours;
-    return {&config, radio, fault_events, order_key, seed, duration_ms};
+    return {&config, radio, fault_events, order_key, keys, seed, duration_ms};
   }
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.config, self.tuning, self.actuators, self.neighbours, self.radio,
                     self.links, self.fault_events, self.link_faults, self.wet_intervals, self.order_key,
-                    self.seed, self.duration_ms, self.io_address, self.radio_address, self.io_peers,
-                    self.radio_peers);
+                    self.keys, self.seed, self.duration_ms, self.io_address, self.radio_address,
+                    self.io_peers, self.radio_peers);
   }
 };
 

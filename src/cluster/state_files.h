@@ -13,6 +13,7 @@
 #include "harness/run_options.h"
 #include "harness/summary.h"
 #include "historian/order_signature.h"
+#include "keys/keys.h"
 #include "protocol/units.h"
 
 namespace stormmesh::cluster {
@@ -65,12 +66,13 @@ struct ServiceRecord {
   std::vector<PeerConfig> peers;
   std::vector<SampleGroupRecord> sample_groups;  // The plant's only.
   OrderKey order_key{};                          // The historian's only.
+  HistorianKeys keys;
   Policy policy = Policy::kMesh;
   PlantBackend plant = PlantBackend::kNative;
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.bind_addresses, self.peers, self.sample_groups, self.order_key, self.policy,
-                    self.plant);
+    transfer_values(archive, self.bind_addresses, self.peers, self.sample_groups, self.order_key,
+                    self.keys.copy_key, self.keys.sites, self.policy, self.plant);
   }
 };
 

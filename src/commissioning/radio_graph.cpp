@@ -43,8 +43,12 @@ std::vector<uint8_t> connect_gateways(const City& city, BoundedGraph& graph) {
   for (size_t head = 0; head < queue.size(); ++head) {
     const SiteIndex site = queue[head];
     for (const SiteIndex other : city.sites[site].neighbours) {
-      if (hop_counts[other] <= hop_counts[site] + 1 || !graph.add_edge(site, other)) {
+      if (hop_counts[other] <= hop_counts[site] + 1) {
         continue;
+      }
+      // The control tree leaves one entry of each table free, and a full next hop serves unlisted senders.
+      if (!graph.add_edge(site, other)) {
+        graph.get_neighbours(other).push_back(site);
       }
       hop_counts[other] = hop_counts[site] + 1;
       queue.push_back(other);

@@ -117,8 +117,7 @@ void Controller::update_idle_range(const Sample& sample) {
     idle_total_ml_ = sum_totalisers_ml(sample);
     filter_.set_idle_range(
         std::min({next_decision_ms_, uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()}),
-        std::max(law_.get_quiet_low_m(), uplink_.get_quiet_low_m()),
-        std::min({law_.get_quiet_high_m(), uplink_.get_quiet_high_m(), max_depth_m_}));
+        law_.get_quiet_low_m(), std::min(law_.get_quiet_high_m(), max_depth_m_));
   } else {
     filter_.cancel_idle_range();
   }
@@ -170,7 +169,8 @@ void Controller::set_mode(OperatingMode mode, int64_t time_ms) {
 SiteCondition Controller::get_condition() const {
   const unsigned log_bit = log_.is_healthy() ? 0 : get_alarm_bit(AlarmCode::kLogFailure);
   const unsigned spill_bit = spill_logger_.is_spilling() ? get_alarm_bit(AlarmCode::kSpill) : 0;
-  return {mode_, static_cast<uint8_t>(alarms_.get_bits() | log_bit | spill_bit)};
+  return {mode_, static_cast<uint8_t>(alarms_.get_bits() | log_bit | spill_bit),
+          !has_parent_ && mesh_.is_storm()};
 }
 
 }  // namespace stormmesh

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "protocol/log_tag.h"
 #include "protocol/order.h"
 #include "protocol/site_io.h"
 
@@ -24,7 +25,7 @@ class Disk {
   ~Disk() = default;
 };
 
-class Platform {
+class Platform : public LogAuthenticator {
  public:
   virtual Disk& get_disk() = 0;
   // May be lost or delayed. The outcome shows in a later sample.

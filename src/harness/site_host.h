@@ -24,6 +24,7 @@
 #include "harness/site_statistics.h"
 #include "harness/wet_weather.h"
 #include "historian/order_signature.h"
+#include "keys/log_keys.h"
 #include "radio/transmitter.h"
 
 namespace stormmesh {
@@ -34,6 +35,7 @@ struct SiteSetup {
   RadioConfig radio;
   std::span<const SiteFaultEvent> fault_events;
   OrderKey order_key{};
+  SiteKeyRing keys;
   uint64_t seed = 0;           // The scenario's.
   int64_t end_ms = INT64_MAX;  // The first sample from this time on decommissions the controller.
 };
@@ -152,6 +154,12 @@ class SiteHost final : private Platform {
   void send_command(const Command& command) override;
   void send_backhaul(std::span<const uint8_t> message) override;
   bool verify_order(const Order& order, const OrderTag& tag) override;
+  LogTag compute_upload_tag(std::span<const uint8_t> message) override {
+    return stormmesh::compute_upload_tag(cold_->setup.keys, message);
+  }
+  bool verify_receipt_tag(std::span<const uint8_t> message, const LogTag& tag) override {
+    return stormmesh::verify_receipt_tag(cold_->setup.keys, message, tag);
+  }
 
   CycleResult run_cycle(const Sample& sample) {
     if (sample.time_ms >= end_ms_) {

@@ -1,7 +1,6 @@
 #include "historian/archive.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "historian/schema.h"
@@ -15,32 +14,27 @@ Database open_database(const std::filesystem::path& path, const Catalogue& catal
   return database;
 }
 
-// Commands are far more frequent than statuses, so they keep the dashboard's positions current.
-void apply_command(std::optional<Status>& status, const Record& command) {
-  if (status && command.time_ms >= status->time_ms && command.asset < status->actuator_count &&
-      command.value >= 0 && command.value <= 1) {
-    status->position_percents[command.asset] = std::lround(command.value * 100);
-  }
-}
-
 }  // namespace
 
 Archive::Archive(const std::filesystem::path& path, const Catalogue& catalogue)
     : database_(open_database(path, catalogue)),
       store_(database_, catalogue.size()),
-      rows_(read_status_rows(database_)),
+      statuses_(database_, catalogue),
       update_total_(database_, "UPDATE totalisers SET total_ml = ? WHERE site_id = ? AND asset_id = ?"),
       orders_(database_) {
   std::vector<std::vector<int64_t>> totals_ml = read_totals_ml(database_);
-  sites_.reserve(rows_.size());
-  for (size_t site = 0; site < rows_.size(); ++site) {
-    sites_.push_back({SiteLog(site, store_, std::move(totals_ml[site]), rows_[site].final_epoch)});
+  sites_.reserve(catalogue.size());
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    sites_.push_back({SiteLog(site, store_, std::move(totals_ml[site]), statuses_.get_final_epoch(site))});
   }
 }
 
 Archive::~Archive() { seal_database(database_); }
 
-void Archive::store_items(int64_t now_ms, std::span<const ReceivedItem> items) {
+void Archive::store_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses) {
+  for (const ReceivedEntry& entry : statuses.entries) {
+    add_entry(entry);
+  }
   for (const ReceivedItem& item : items) {
     decode_item(item);
   }
@@ -49,10 +43,28 @@ void Archive::store_items(int64_t now_ms, std::span<const ReceivedItem> items) {
   for (const SiteIndex site : changed_sites_) {
     store_site(now_ms, site);
   }
-  write_status_rows(database_, rows_, changed_sites_);
+  statuses_.store_rows(database_, now_ms, statuses);
   changed_sites_.clear();
   store_.flush();
   transaction.commit();
+}
+
+Archive::SiteState& Archive::edit_site(SiteIndex index) {
+  if (!std::exchange(sites_[index].is_changed, true)) {
+    changed_sites_.push_back(index);
+  }
+  return sites_[index];
+}
+
+void Archive::add_entry(const ReceivedEntry& received) {
+  const auto* status = std::get_if<Status>(&received.entry.body);
+  if (status != nullptr && received.entry.origin >= sites_.size()) {
+    return;
+  }
+  statuses_.add_entry(received);
+  if (status != nullptr && status->progress) {
+    edit_site(received.entry.origin).progress = status->progress;
+  }
 }
 
 void Archive::decode_item(const ReceivedItem& item) {
@@ -61,33 +73,19 @@ void Archive::decode_item(const ReceivedItem& item) {
   if (!reader.is_valid() || header.origin >= sites_.size()) {
     return;
   }
-  SiteState& site = sites_[header.origin];
-  if (!std::exchange(site.is_changed, true)) {
-    changed_sites_.push_back(header.origin);
-  }
-  site.gateway = item.gateway;
-  StatusRow& row = rows_[header.origin];
-  row.last_received_ms = item.time_ms;
+  SiteState& site = edit_site(header.origin);
   if (header.type == ItemType::kRecords) {
-    decode_records(site, row, reader);
-  } else if (header.type == ItemType::kStatus) {
-    const Status status = read_status(reader);
-    if (reader.is_valid() && (!row.status || status.time_ms >= row.status->time_ms)) {
-      row.status = status;
-      site.claimed_key = status.acknowledged_key;
-    }
+    decode_records(site, reader);
   } else if (const Absence absence = read_absence(reader); reader.is_valid()) {
     site.log.add_absence(absence);
   }
 }
 
-void Archive::decode_records(SiteState& site, StatusRow& row, WireReader& reader) {
+void Archive::decode_records(SiteState& site, WireReader& reader) {
   RecordBatchReader batch(reader);
   while (const std::optional<Record> record = batch.read_record()) {
     site.log.add_record(*record);
-    if (record->kind == RecordKind::kCommand) {
-      apply_command(row.status, *record);
-    } else if (record->kind == RecordKind::kOrder && record->key > site.log.get_last_key()) {
+    if (record->kind == RecordKind::kOrder && record->key > site.log.get_last_key()) {
       orders_.stop_sending(parse_order_record(*record).id);
     }
   }
@@ -110,9 +108,8 @@ void Archive::store_site(int64_t now_ms, SiteIndex index) {
       orders_.handle_copy_record(index, record, store_);
     }
   }
-  rows_[index].final_epoch = site.log.get_final_epoch();
-  rows_[index].is_complete = site.log.is_complete();
-  resends_.update_site(index, site.gateway, site.log.get_last_key(), std::exchange(site.claimed_key, {}));
+  statuses_.update_log(now_ms, index, site.log.get_final_epoch(), site.log.is_complete());
+  receipts_.update_site(now_ms, index, site.log.get_last_key(), std::exchange(site.progress, {}));
   site.is_changed = false;
 }
 

@@ -8,15 +8,14 @@
 
 #include "historian/catalogue.h"
 #include "historian/order_queue.h"
-#include "historian/resend_scheduler.h"
+#include "historian/receipt_scheduler.h"
 #include "historian/site_log.h"
 #include "historian/status_table.h"
 
 namespace stormmesh {
 
+// Authentic, and without its tag.
 struct ReceivedItem {
-  int64_t time_ms = 0;
-  SiteIndex gateway = kNoSite;
   uint8_t size = 0;
   ItemBuffer bytes{};
 };
@@ -27,34 +26,38 @@ class Archive {
   Archive(const std::filesystem::path& path, const Catalogue& catalogue);
   ~Archive();
 
-  // Makes `items` durable in one transaction. Ignores malformed ones.
-  void store_items(int64_t now_ms, std::span<const ReceivedItem> items);
+  // Makes `items` and `statuses` durable in one transaction. Ignores malformed ones.
+  void store_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses);
 
   const SiteLog& get_log(SiteIndex site) const { return sites_.at(site).log; }
-  // That the site was last received through, or kNoSite.
-  SiteIndex get_gateway(SiteIndex site) const { return sites_.at(site).gateway; }
+  Record read_record(SiteIndex site, RecordKey key) { return sites_[site].log.read_record(key, store_); }
+  bool rotate_recent_records(SiteIndex site) { return sites_[site].log.rotate_recent_records(); }
+  // That the site routes through, or kNoSite.
+  SiteIndex get_gateway(SiteIndex site) const { return statuses_.trace_route(site).gateway; }
+  const StatusTable& get_statuses() const { return statuses_; }
   OrderQueue& get_orders() { return orders_; }
-  ResendScheduler& get_resends() { return resends_; }
+  ReceiptScheduler& get_receipts() { return receipts_; }
   Database& get_database() { return database_; }
 
  private:
   struct SiteState {
     SiteLog log;
-    SiteIndex gateway = kNoSite;
-    RecordKey claimed_key;  // From a status in the batch.
+    std::optional<UploadProgress> progress;  // From a status in the batch.
     bool is_changed = false;
   };
 
+  SiteState& edit_site(SiteIndex index);
+  void add_entry(const ReceivedEntry& received);
   void decode_item(const ReceivedItem& item);
-  void decode_records(SiteState& site, StatusRow& row, WireReader& reader);
+  void decode_records(SiteState& site, WireReader& reader);
   void store_site(int64_t now_ms, SiteIndex index);
 
   Database database_;
   RecordStore store_;
-  std::vector<StatusRow> rows_;
+  StatusTable statuses_;
   Statement update_total_;
   OrderQueue orders_;
-  ResendScheduler resends_;
+  ReceiptScheduler receipts_;
   std::vector<SiteState> sites_;
   std::vector<SiteIndex> changed_sites_;
 };

@@ -1,8 +1,8 @@
 #include "historian/gateway_links.h"
 
 #include <array>
-#include <utility>
 
+#include "keys/log_keys.h"
 #include "support/random.h"
 
 namespace stormmesh {
@@ -25,19 +25,24 @@ void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> me
     return;
   }
   Link& link = entry->second;
-  // What an earlier boot committed may have been lost with its disk.
-  if (!std::exchange(link.is_received, true) &&
-      (frame.get_header().committed_end > 0 || frame.get_header().epoch > 1)) {
-    send_downlink(gateway, ResendRequests{});
-  }
   while (const std::optional<LinkItem> item = frame.read_item()) {
     if (link.window.is_expected(item->index)) {
-      handle_item(item->bytes);
+      if (const auto bytes = open_item(item->bytes)) {
+        handle_item(*bytes);
+      }
       link.window.mark_received(item->index);
       ++link.received_count;
     }
   }
   send_acknowledgement(gateway, link);
+}
+
+std::optional<std::span<const uint8_t>> GatewayLinks::open_item(std::span<const uint8_t> item) const {
+  WireReader reader(item);
+  const SiteIndex origin = read_item_header(reader).origin;
+  const std::vector<SiteKeyRing>& keys = options_.keys.sites;
+  return reader.is_valid() && origin < keys.size() ? open_upload(keys[origin], item, sizeof(LogTag))
+                                                   : std::nullopt;
 }
 
 void GatewayLinks::begin_commit() {

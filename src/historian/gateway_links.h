@@ -19,7 +19,7 @@ class GatewayLinks {
 
   GatewayLinks(const Catalogue& catalogue, const HistorianOptions& options);
 
-  // Passes each new item to `handle_item`, and confirms its receipt.
+  // Passes each new, authentic item to `handle_item` without its tag, and confirms the receipt of all.
   void handle_message(SiteIndex gateway, std::span<const uint8_t> message, const ItemHandler& handle_item);
   // Marks the items received so far as those of the next commit.
   void begin_commit();
@@ -36,11 +36,11 @@ class GatewayLinks {
   struct Link {
     ReceiveWindow window;
     uint32_t received_count = 0;
-    bool is_received = false;
     uint32_t marked_count = 0;
     uint32_t committed_count = 0;
   };
 
+  std::optional<std::span<const uint8_t>> open_item(std::span<const uint8_t> item) const;
   void send_acknowledgement(SiteIndex gateway, const Link& link) const;
   void send_to_gateways(SiteIndex gateway, const Downlink& downlink) const;
 

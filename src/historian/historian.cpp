@@ -8,6 +8,7 @@
 
 #include "historian/archive.h"
 #include "historian/gateway_links.h"
+#include "historian/replicator.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
@@ -58,7 +59,7 @@ class Historian::Implementation {
  public:
   Implementation(const std::filesystem::path& path, Catalogue site_catalogue, HistorianOptions boot_options)
       : catalogue(std::move(site_catalogue)), options(std::move(boot_options)), archive_(path, catalogue) {
-    update_downlink_work();
+    update_downlink_work(0);
   }
 
   // The only way to the archive. It waits for the writer, so no result depends on the writer's speed.
@@ -73,10 +74,13 @@ class Historian::Implementation {
     Archive& archive = await_archive();
     stored_items_.swap(received_items);
     received_items.clear();
-    if (stored_items_.empty()) {
+    collector.take_batch(stored_statuses_);
+    if (stored_items_.empty() && stored_statuses_.entries.empty()) {
       return;
     }
-    const auto store_items = [this, &archive, now_ms] { archive.store_items(now_ms, stored_items_); };
+    const auto store_items = [this, &archive, now_ms] {
+      archive.store_items(now_ms, stored_items_, stored_statuses_);
+    };
     if (options.uses_writer_thread) {
       writer_ = std::async(std::launch::async, store_items);
     } else {
@@ -84,15 +88,31 @@ class Historian::Implementation {
     }
   }
 
-  void update_downlink_work() {
+  void update_downlink_work(int64_t now_ms) {
     Archive& archive = await_archive();
-    has_downlink_work = archive.get_orders().has_orders_to_send() || archive.get_resends().has_requests();
+    has_downlink_work = archive.get_orders().has_orders_to_send() || archive.get_receipts().has_work(now_ms);
   }
 
   // Throws if the writer has failed.
-  void finish_commit() {
-    update_downlink_work();
+  void finish_commit(int64_t now_ms) {
+    update_downlink_work(now_ms);
     links.acknowledge_commit();
+    advance_replicas(now_ms);
+  }
+
+  void advance_replicas(int64_t now_ms) {
+    if (replicator.has_work(now_ms)) {
+      replicator.advance(now_ms, await_archive(),
+                         [&](std::span<const uint8_t> item) { add_item(now_ms, item); });
+    }
+  }
+
+  void add_item(int64_t now_ms, std::span<const uint8_t> bytes) {
+    ReceivedItem& item = received_items.emplace_back(ReceivedItem{static_cast<uint8_t>(bytes.size())});
+    std::ranges::copy(bytes, item.bytes.begin());
+    if (is_from_backlog(bytes, now_ms)) {
+      backlog_end_ms = now_ms + kBacklogPauseMs;
+    }
   }
 
   // The sites' flood queues hold one order a cycle.
@@ -116,6 +136,8 @@ class Historian::Implementation {
   const Catalogue catalogue;
   const HistorianOptions options;
   GatewayLinks links{catalogue, options};
+  StatusCollector collector{catalogue, options};
+  Replicator replicator{catalogue, options};
   std::vector<ReceivedItem> received_items;
   bool has_downlink_work = false;  // As of the last finished commit or order, so that a tick need not wait.
   int64_t backlog_end_ms = 0;
@@ -125,6 +147,7 @@ class Historian::Implementation {
  private:
   Archive archive_;
   std::vector<ReceivedItem> stored_items_;
+  StatusBatch stored_statuses_;
   std::future<void> writer_;  // Last, because its destructor waits for a thread that uses the others.
 };
 
@@ -134,23 +157,25 @@ Historian::Historian(const std::filesystem::path& path, Catalogue catalogue, His
 Historian::~Historian() = default;
 
 void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> message) {
-  implementation_->links.handle_message(gateway, message, [&](std::span<const uint8_t> bytes) {
-    ReceivedItem& item = implementation_->received_items.emplace_back(
-        ReceivedItem{now_ms, gateway, static_cast<uint8_t>(bytes.size())});
-    std::ranges::copy(bytes, item.bytes.begin());
-    if (is_from_backlog(bytes, now_ms)) {
-      implementation_->backlog_end_ms = now_ms + kBacklogPauseMs;
-    }
-  });
+  Implementation& state = *implementation_;
+  const uint8_t tag = message.empty() ? 0 : message[0];
+  if (tag == kReportFrameTag) {
+    state.collector.handle_report(now_ms, gateway, message);
+  } else if (tag == kReplicaFrameTag) {
+    state.replicator.handle_reply(gateway, message);
+  } else {
+    state.links.handle_message(gateway, message,
+                               [&](std::span<const uint8_t> item) { state.add_item(now_ms, item); });
+  }
 }
 
 void Historian::commit(int64_t now_ms) {
   begin_commit(now_ms);
-  implementation_->finish_commit();
+  implementation_->finish_commit(now_ms);
 }
 
 void Historian::begin_commit(int64_t now_ms) {
-  implementation_->finish_commit();
+  implementation_->finish_commit(now_ms);
   implementation_->links.begin_commit();
   implementation_->store_received_items(now_ms);
 }
@@ -161,12 +186,15 @@ bool Historian::is_commit_awaited(int64_t now_ms) const {
 
 void Historian::handle_tick(int64_t now_ms) {
   Implementation& state = *implementation_;
+  state.collector.handle_tick(now_ms);
+  state.advance_replicas(now_ms);
   if (!state.has_downlink_work) {
     return;
   }
   state.send_due_orders(now_ms);
   if (now_ms >= state.next_resend_ms) {
-    state.await_archive().get_resends().send_requests(now_ms, state.links);
+    Archive& archive = state.await_archive();
+    archive.get_receipts().send_receipts(now_ms, archive.get_statuses(), state.options.keys, state.links);
     state.next_resend_ms = now_ms + kSamplePeriod.count();
   }
 }

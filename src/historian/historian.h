@@ -15,6 +15,7 @@
 
 #include "historian/catalogue.h"
 #include "historian/order_signature.h"
+#include "keys/keys.h"
 #include "protocol/order.h"
 
 namespace stormmesh {
@@ -23,12 +24,13 @@ struct HistorianOptions {
   // Must differ from that of every earlier boot, also with an old or empty disk.
   uint32_t boot_id = 1;
   OrderKey order_key{};
-  // Sends a message of at most 128 bytes to a gateway. Any method below that takes `now_ms` may call it.
+  // Sends a message of at most 1,200 bytes to a gateway. Any method below that takes `now_ms` may call it.
   std::function<void(SiteIndex gateway, std::span<const uint8_t> message)> send_to_gateway;
   // begin_commit returns at once and leaves the transaction to another thread. No result depends on this. It
   // shortens a simulated day on 8 threads by a fifth, and is off because a run on one thread must not start
   // another. Turn it on with begin_commit and a second core; see journal/log-speed.md.
   bool uses_writer_thread = false;
+  HistorianKeys keys;  // Nothing is accepted from a site without keys.
 };
 
 struct OrderRequest {

@@ -3,7 +3,7 @@
 #include "historian/order_queue.h"
 #include "historian/record_store.h"
 #include "historian/schema.h"
-#include "historian/status_table.h"
+#include "historian/status_rows.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
@@ -71,29 +71,13 @@ std::vector<std::vector<int64_t>> HistorianReader::read_spill_totals() const {
 std::vector<SiteStatus> HistorianReader::read_statuses() const {
   std::vector<SiteStatus> statuses;
   for (const StatusRow& row : read_status_rows(*database_)) {
-    SiteStatus& site = statuses.emplace_back(SiteStatus{row.last_received_ms});
-    site.is_complete = row.is_complete;
-    if (row.status) {
-      site.time_ms = row.status->time_ms;
-      site.depth_m = static_cast<float>(row.status->depth_mm) / 1000;
-      site.mode = row.status->mode;
-      site.alarm_bits = row.status->alarm_bits;
-      site.backlog_count = row.status->backlog_count;
-      for (const uint8_t percent :
-           std::span(row.status->position_percents).first(row.status->actuator_count)) {
-        site.positions.push_back(static_cast<float>(percent) / 100);
-      }
-    }
+    statuses.push_back(describe_status_row(row));
   }
   return statuses;
 }
 
 std::vector<StatusSample> HistorianReader::read_status_history(SiteIndex site, int64_t from_ms) const {
-  const SiteStatus status = read_statuses().at(site);
-  if (status.time_ms < from_ms) {
-    return {};
-  }
-  return {{*status.time_ms, status.depth_m, status.positions}};
+  return read_history(*database_, site, from_ms);
 }
 
 std::vector<StoredOrder> HistorianReader::read_orders() const { return read_stored_orders(*database_); }

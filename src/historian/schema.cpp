@@ -40,6 +40,8 @@ CREATE TABLE held_records(site_id INTEGER, epoch INTEGER, sequence INTEGER, slot
 CREATE TABLE conflicts(site_id INTEGER, epoch INTEGER, sequence INTEGER, slot BLOB,
                        PRIMARY KEY(site_id, epoch, sequence, slot)) WITHOUT ROWID;
 CREATE TABLE statuses(first_site_id INTEGER PRIMARY KEY, block BLOB NOT NULL);
+CREATE TABLE status_history(first_site_id INTEGER, end_ms BIGINT, block BLOB NOT NULL);
+CREATE INDEX status_history_by_time ON status_history(end_ms, first_site_id);
 CREATE TABLE orders(order_id INTEGER PRIMARY KEY, site_id INTEGER, asset_id INTEGER, action INTEGER,
                     setting REAL, expires_at_ms INTEGER, author TEXT, submitted_ms INTEGER, state INTEGER,
                     acknowledged_ms INTEGER, has_copy INTEGER, request_id INTEGER UNIQUE);

@@ -17,6 +17,11 @@ SiteLog::SiteLog(SiteIndex site, RecordStore& store, std::vector<int64_t> totals
       final_epoch_(final_epoch),
       held_(store.read_held_records(site)),
       totals_ml_(std::move(totals_ml)) {
+  for (const RecordRun& run : store.get_runs(site)) {
+    if (!run.is_gap) {
+      stored_keys_.insert({run.first_key, run.get_last_key()});
+    }
+  }
   for (const Record& record : held_) {
     if (record.kind == RecordKind::kBoot) {
       add_absence({unpack_key(record.amount), record.key});
@@ -132,6 +137,12 @@ void SiteLog::invalidate_gaps(RecordStore& store) {
 void SiteLog::store_record(const Record& record, RecordStore& store, LogChanges& changes) {
   const int64_t volume_ml = take_volume_ml(record);
   store.append({site_, record, volume_ml});
+  stored_keys_.insert({record.key, record.key});
+  if (!recent_.empty() && record.key != get_next_key(recent_.back().key)) {
+    recent_.clear();
+  }
+  recent_.push_back(record);
+  ++new_count_;
   if (volume_ml != 0 &&
       std::ranges::find(changes.moved_totalisers, record.asset) == changes.moved_totalisers.end()) {
     changes.moved_totalisers.push_back(record.asset);
@@ -140,6 +151,19 @@ void SiteLog::store_record(const Record& record, RecordStore& store, LogChanges&
   } else if (record.kind == RecordKind::kFinal) {
     final_epoch_ = std::max(final_epoch_, record.key.epoch);
   }
+}
+
+Record SiteLog::read_record(RecordKey key, RecordStore& store) const {
+  if (!recent_.empty() && key >= recent_.front().key && key <= recent_.back().key) {
+    return recent_[key.sequence - recent_.front().key.sequence];
+  }
+  return store.find_record(site_, key).value();
+}
+
+bool SiteLog::rotate_recent_records() {
+  recent_.erase(recent_.begin(),
+                recent_.end() - static_cast<ptrdiff_t>(std::min(new_count_, recent_.size())));
+  return std::exchange(new_count_, 0) > 0;
 }
 
 // Whether the site has said that it holds nothing between the last stored record and `key`.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "historian/key_set.h"
 #include "historian/record_store.h"
 #include "protocol/upload_item.h"
 
@@ -33,6 +34,13 @@ class SiteLog {
   uint32_t get_final_epoch() const { return final_epoch_; }
   bool is_complete() const { return final_epoch_ != 0 && final_epoch_ == last_key_.epoch && held_.empty(); }
 
+  // These serve the Replicator, which seldom needs a record that is not among the recent ones in memory.
+  const KeySet& get_stored_keys() const { return stored_keys_; }
+  // `key` is one of the stored keys.
+  Record read_record(RecordKey key, RecordStore& store) const;
+  // Forgets the records from before the last call, and returns whether any have been stored since.
+  bool rotate_recent_records();
+
  private:
   void remove_duplicates(RecordStore& store);
   void store_late_copies(RecordStore& store, LogChanges& changes);
@@ -52,6 +60,9 @@ class SiteLog {
   std::vector<Record> held_;  // Durable, sorted, and after a hole that may yet be filled.
   std::vector<Absence> absences_;
   std::vector<int64_t> totals_ml_;
+  KeySet stored_keys_;
+  std::vector<Record> recent_;  // With consecutive keys.
+  size_t new_count_ = 0;        // Of the records stored since the last rotation.
 };
 
 }  // namespace stormmesh

@@ -1,1 +1,1 @@
-add_layer(keys stormmesh_protocol ${MBEDCRYPTO_LIBRARY})
+add_layer(keys stormmesh_protocol ${MBEDCRYPTO_LIBRARY} ${SODIUM_LIBRARY})

@@ -25,7 +25,37 @@ Order read_order(WireReader& reader) {
   return order;
 }
 
+void write_receipts(WireWriter& writer, const Receipts& receipts) {
+  writer.write(receipts.relay_bits);
+  for (const Receipt& receipt : receipts.entries) {
+    if (receipt.site != kNoSite) {
+      writer.write(encode_receipt(receipt));
+      writer.write(receipt.tag);
+    }
+  }
+}
+
+Receipts read_receipts(WireReader& reader) {
+  Receipts receipts{reader.read<RelayBits>()};
+  for (Receipt& receipt : receipts.entries) {
+    if (!reader.is_at_end()) {
+      receipt = {reader.read<SiteIndex>(), reader.read<uint8_t>() != 0, reader.read<RecordKey>(),
+                 reader.read<LogTag>()};
+    }
+  }
+  return receipts;
+}
+
 }  // namespace
+
+std::array<uint8_t, 11> encode_receipt(const Receipt& receipt) {
+  std::array<uint8_t, 11> bytes{};
+  WireWriter writer(bytes);
+  writer.write(receipt.site);
+  writer.write(receipt.is_resend_request);
+  writer.write(receipt.last_key);
+  return bytes;
+}
 
 void write_order(WireWriter& writer, const Order& order) {
   writer.write(order.id);
@@ -62,12 +92,7 @@ size_t encode_downlink(const Downlink& downlink, std::span<uint8_t> frame) {
     write_order(writer, signed_order->order);
     writer.write(signed_order->tag);
   } else {
-    for (const ResendRequest& request : *std::get_if<ResendRequests>(&downlink.body)) {
-      if (request.site != kNoSite) {
-        writer.write(request.site);
-        write_key(writer, request.after);
-      }
-    }
+    write_receipts(writer, *std::get_if<Receipts>(&downlink.body));
   }
   return writer.get_size();
 }
@@ -79,11 +104,7 @@ std::optional<Downlink> decode_downlink(std::span<const uint8_t> frame) {
   if ((flags & kOrderBit) != 0) {
     downlink.body = SignedOrder{read_order(reader), reader.read<OrderTag>()};
   } else {
-    for (ResendRequest& request : downlink.body.emplace<ResendRequests>()) {
-      if (!reader.is_at_end()) {
-        request = {reader.read<SiteIndex>(), read_key(reader)};
-      }
-    }
+    downlink.body = read_receipts(reader);
   }
   const bool is_valid =
       (flags & kFrameTagMask) == kDownlinkFrameTag && reader.is_valid() && reader.is_at_end();

@@ -8,6 +8,7 @@
 #include <span>
 #include <variant>
 
+#include "protocol/log_tag.h"
 #include "protocol/order.h"
 #include "protocol/wire.h"
 
@@ -16,7 +17,6 @@ namespace stormmesh {
 // The requests for a copy that a gateway can take in one cycle.
 inline constexpr size_t kMaxOrderCopyCount = 4;
 
-// The longest encoding is of a full ResendRequests.
 inline constexpr size_t kMaxDownlinkSize = 104;
 
 struct SignedOrder {
@@ -26,30 +26,38 @@ struct SignedOrder {
   bool operator==(const SignedOrder&) const = default;
 };
 
-// The historian lacks records that `site` believes committed.
-struct ResendRequest {
+// The historian's word that it has committed the log of `site` up to `last_key`. Only this frees the ring.
+struct Receipt {
   SiteIndex site = kNoSite;
-  RecordKey after;
+  bool is_resend_request = false;  // It lacks the record after `last_key`, which should have arrived.
+  RecordKey last_key;
+  LogTag tag{};
 
-  bool operator==(const ResendRequest&) const = default;
+  bool operator==(const Receipt&) const = default;
 };
 
-// Unused entries name kNoSite.
-using ResendRequests = std::array<ResendRequest, 8>;
+// The bytes that a receipt's tag authenticates.
+std::array<uint8_t, 11> encode_receipt(const Receipt& receipt);
+
+// A hash filter of sites, as AddressBits is.
+using RelayBits = uint64_t;
+constexpr RelayBits get_relay_bit(SiteIndex site) { return RelayBits{1} << (site % (8 * sizeof(RelayBits))); }
+
+struct Receipts {
+  RelayBits relay_bits = 0;        // The sites on the routes to the addressees. No other relays the flood.
+  std::array<Receipt, 4> entries;  // Unused ones name kNoSite.
+
+  bool operator==(const Receipts&) const = default;
+};
 
 struct Downlink {
   uint32_t serial = 0;        // Distinguishes floods; a retry has a new one.
   uint8_t hop_limit = 0;      // The hops that it may still take.
   bool is_tree_only = false;  // Only sites that route through the gateway relay it.
-  std::variant<SignedOrder, ResendRequests> body;
+  std::variant<SignedOrder, Receipts> body;
 
   // An order that may take no hop asks the gateway to log a copy, from which a historian can restore it.
   bool is_copy_request() const { return hop_limit == 0 && std::holds_alternative<SignedOrder>(body); }
-  // Resend requests that name no site ask every site for a status, which shows what the historian lacks.
-  bool is_status_request() const {
-    const auto* requests = std::get_if<ResendRequests>(&body);
-    return requests != nullptr && requests->front().site == kNoSite;
-  }
   bool operator==(const Downlink&) const = default;
 };
 

@@ -20,6 +20,7 @@ LinkFrameWriter::LinkFrameWriter(const LinkHeader& header, std::span<uint8_t> fr
   writer_.write(header.credit_count);
   writer_.write(header.hop_count);
   writer_.write(header.next_hop);
+  writer_.write(header.sender);
   writer_.write_varint(header.epoch);
   writer_.write_varint(header.committed_end);
   writer_.write_varint(header.spool_end - header.committed_end);
@@ -80,6 +81,7 @@ LinkFrameReader::LinkFrameReader(std::span<const uint8_t> frame) : reader_(frame
   header_.credit_count = reader_.read<uint8_t>();
   header_.hop_count = reader_.read<uint8_t>();
   header_.next_hop = reader_.read<SiteIndex>();
+  header_.sender = reader_.read<SiteIndex>();
   header_.epoch = reader_.read_varint();
   header_.committed_end = reader_.read_varint();
   header_.spool_end = header_.committed_end + reader_.read_varint(UINT32_MAX - header_.committed_end);

@@ -13,9 +13,13 @@
 
 namespace stormmesh {
 
-// The high nibble of a frame's first byte: the uplink bit, the format version and the frame type.
-inline constexpr uint8_t kLinkFrameTag = 0xC0;
+// The high nibble of a frame's first byte: the uplink bit and the frame type. 0xC0 was a link frame with
+// untagged items.
+inline constexpr uint8_t kPollFrameTag = 0x90;
+inline constexpr uint8_t kReportFrameTag = 0xA0;
 inline constexpr uint8_t kDownlinkFrameTag = 0xB0;
+inline constexpr uint8_t kReplicaFrameTag = 0xD0;
+inline constexpr uint8_t kLinkFrameTag = 0xE0;
 inline constexpr uint8_t kFrameTagMask = 0xF0;
 
 // Fits a 1,500-byte MTU with space for the datagram's own header.
@@ -25,8 +29,9 @@ inline constexpr uint32_t kLinkWindowSize = 256;
 inline constexpr uint8_t kMaxCreditCount = UINT8_MAX;
 inline constexpr uint8_t kNoRoute = UINT8_MAX;
 
-// A link frame's second and third bytes have a bit for each addressee, as a multicast hash filter does. A
-// site that shares an addressee's bit receives a frame that it does not need, which does no harm.
+// Except in a flood, a frame's second and third bytes have a bit for each addressee, as a multicast hash
+// filter does. A site that shares an addressee's bit receives a frame that it does not need, which does no
+// harm.
 using AddressBits = uint16_t;
 inline constexpr AddressBits kAllAddressBits = UINT16_MAX;
 inline constexpr size_t kAddressBitsOffset = 1;
@@ -36,7 +41,7 @@ constexpr AddressBits get_address_bit(SiteIndex site) { return 1U << (site % (8 
 // The radio's address filter, for a frame with the uplink bit. Floods are for every neighbour.
 inline bool is_uplink_frame_for(std::span<const uint8_t> payload, SiteIndex listener) {
   WireReader reader(payload);
-  return (reader.read<uint8_t>() & kFrameTagMask) != kLinkFrameTag ||
+  return (reader.read<uint8_t>() & kFrameTagMask) == kDownlinkFrameTag ||
          (reader.read<AddressBits>() & get_address_bit(listener)) != 0;
 }
 
@@ -48,6 +53,7 @@ struct LinkHeader {
   uint32_t spool_end = 0;        // The index of the sender's next item.
   uint8_t credit_count = 0;      // The items that the sender has space for, up to kMaxCreditCount.
   bool is_poll = false;          // The sender asks `next_hop` for an acknowledgement.
+  SiteIndex sender = kNoSite;
 
   bool operator==(const LinkHeader&) const = default;
 };

@@ -16,8 +16,9 @@
 
 namespace stormmesh {
 
-// The neighbours that a controller exchanges frames with. The radio may receive more.
+// The size of a controller's neighbour table. Further radio neighbours can upload through it, and no more.
 inline constexpr size_t kMaxNeighbours = 32;
+inline constexpr uint8_t kUnlistedNeighbour = kMaxNeighbours;  // The index of any of those.
 inline constexpr uint8_t kNoNeighbour = UINT8_MAX;
 
 enum class SiteMode : uint8_t {
@@ -133,5 +134,10 @@ struct SiteConfig {
   // Whether the site can hold back what its branches send.
   bool takes_grants() const { return std::ranges::any_of(actuators, &ActuatorConfig::takes_grants); }
 };
+
+// The neighbours for whose uploads a site keeps state. A full table means that there may be unlisted ones.
+inline size_t count_upload_senders(const SiteConfig& config) {
+  return config.neighbours.size() < kMaxNeighbours ? config.neighbours.size() : 2 * kMaxNeighbours;
+}
 
 }  // namespace stormmesh

@@ -124,49 +124,16 @@ std::span<const uint8_t> encode_absence(SiteIndex origin, const Absence& absence
   return writer.get_written();
 }
 
-std::span<const uint8_t> encode_status(SiteIndex origin, const Status& status, bool is_urgent,
-                                       ItemBuffer& buffer) {
-  WireWriter writer(buffer);
-  write_item_header(writer, {ItemType::kStatus, is_urgent, origin});
-  writer.write_varint(status.time_ms / kPeriodMs);
-  writer.write_varint(status.depth_mm);
-  writer.write_varint(uint32_t{status.alarm_bits} << 3 | static_cast<uint32_t>(status.mode));
-  writer.write_varint(status.backlog_count);
-  write_key(writer, status.acknowledged_key);
-  write_key(writer, status.last_key);
-  writer.write_bytes(std::span(status.position_percents).first(status.actuator_count));
-  return writer.get_written();
-}
-
 ItemHeader read_item_header(WireReader& reader) {
   const auto flags = reader.read<uint8_t>();
   const ItemHeader header{static_cast<ItemType>(flags & ~kUrgentBit), (flags & kUrgentBit) != 0,
                           reader.read<SiteIndex>()};
-  if (header.type > ItemType::kStatus) {
+  if (header.type > ItemType::kAbsence) {
     reader.invalidate();
   }
   return header;
 }
 
 Absence read_absence(WireReader& reader) { return {read_key(reader), read_key(reader)}; }
-
-Status read_status(WireReader& reader) {
-  Status status;
-  status.time_ms = static_cast<int64_t>(reader.read_varint(kMaxRecordTimeMs / kPeriodMs)) * kPeriodMs;
-  status.depth_mm = reader.read_varint();
-  const uint64_t condition = reader.read_varint(0xFF << 3 | 7);
-  status.mode = static_cast<OperatingMode>(condition & 7);
-  status.alarm_bits = condition >> 3;
-  status.backlog_count = reader.read_varint();
-  status.acknowledged_key = read_key(reader);
-  status.last_key = read_key(reader);
-  while (!reader.is_at_end() && status.actuator_count < kMaxActuators) {
-    status.position_percents[status.actuator_count++] = reader.read<uint8_t>();
-  }
-  if (!reader.is_at_end() || status.mode > OperatingMode::kShadow) {
-    reader.invalidate();
-  }
-  return status;
-}
 
 }  // namespace stormmesh

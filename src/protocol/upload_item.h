@@ -1,5 +1,5 @@
-// The units of upload. A site makes them, relays store and forward them unread, and the historian decodes
-// them. Each states a fact that stays true, so delivering one twice or late does no harm.
+// The units of upload. A site makes and tags them, relays store and forward them unread, and the historian
+// verifies them. Each states a fact that stays true, so delivering one twice or late does no harm.
 #pragma once
 
 #include <array>
@@ -8,18 +8,19 @@
 #include <optional>
 #include <span>
 
+#include "protocol/log_tag.h"
 #include "protocol/record.h"
 #include "protocol/wire.h"
 
 namespace stormmesh {
 
-// What remains of a radio payload after the longest link header.
-inline constexpr size_t kMaxItemSize = 84;
+// What remains of a radio payload after the longest link header. An item ends with its origin's LogTag.
+inline constexpr size_t kMaxItemSize = 82;
 // So that a spool's length and an item's offset in it take at most two bytes of that header each.
 inline constexpr uint32_t kMaxSpoolCapacity = (1U << 14) - 1;
 using ItemBuffer = std::array<uint8_t, kMaxItemSize>;
 
-enum class ItemType : uint8_t { kRecords, kAbsence, kStatus };
+enum class ItemType : uint8_t { kRecords, kAbsence };
 
 struct ItemHeader {
   ItemType type = ItemType::kRecords;
@@ -35,24 +36,11 @@ struct Absence {
   bool operator==(const Absence&) const = default;
 };
 
-struct Status {
-  int64_t time_ms = 0;  // A multiple of kSamplePeriod.
-  uint32_t depth_mm = 0;
-  OperatingMode mode = OperatingMode::kMesh;
-  uint8_t alarm_bits = 0;
-  uint32_t backlog_count = 0;
-  RecordKey acknowledged_key;  // The site believes that the historian has committed its log up to this key.
-  uint8_t actuator_count = 0;
-  std::array<uint8_t, kMaxActuators> position_percents{};
-  RecordKey last_key;  // Of the site's last durable record.
-
-  bool operator==(const Status&) const = default;
-};
-
-// Packs records with consecutive keys into one item, leaving out fields that are zero.
+// Packs records with consecutive keys into one item, leaving out fields that are zero and space for the tag.
 class RecordBatchWriter {
  public:
-  RecordBatchWriter(SiteIndex origin, ItemBuffer& buffer) : origin_(origin), writer_(buffer) {}
+  RecordBatchWriter(SiteIndex origin, ItemBuffer& buffer)
+      : origin_(origin), writer_(std::span(buffer).first(kMaxItemSize - sizeof(LogTag))) {}
 
   // False, with the item unchanged, if `record` does not fit or does not follow the previous one.
   bool add_record(const Record& record);
@@ -79,13 +67,10 @@ class RecordBatchReader {
 };
 
 std::span<const uint8_t> encode_absence(SiteIndex origin, const Absence& absence, ItemBuffer& buffer);
-std::span<const uint8_t> encode_status(SiteIndex origin, const Status& status, bool is_urgent,
-                                       ItemBuffer& buffer);
 
 // These invalidate `reader` if the item is malformed.
 ItemHeader read_item_header(WireReader& reader);
 Absence read_absence(WireReader& reader);
-Status read_status(WireReader& reader);
 
 void write_key(WireWriter& writer, RecordKey key);
 RecordKey read_key(WireReader& reader);

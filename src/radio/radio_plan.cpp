@@ -106,11 +106,10 @@ std::vector<SiteRadioPlan> plan_radios(const City& city, std::span<const SiteCon
   for (const SiteConfig& site : sites) {
     for (RadioLink& link : plans[site.site].links) {
       const auto found = std::ranges::find(site.neighbours, link.neighbour, &NeighbourConfig::site);
-      if (found != site.neighbours.end()) {
-        link.neighbour_index = found - site.neighbours.begin();
-        link.address_mask = make_address_mask(site, link.neighbour_index);
-        link.listener = site.site;
-      }
+      const bool is_listed = found != site.neighbours.end();
+      link.neighbour_index = is_listed ? found - site.neighbours.begin() : kUnlistedNeighbour;
+      link.address_mask = is_listed ? make_address_mask(site, link.neighbour_index) : kUplinkFrameBit;
+      link.listener = site.site;
     }
   }
   return plans;

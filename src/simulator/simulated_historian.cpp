@@ -92,7 +92,8 @@ void SimulatedHistorian::boot() {
                      HistorianOptions{.boot_id = ++boot_count_,
                                       .order_key = order_key_,
                                       .send_to_gateway = send_to_gateway,
-                                      .uses_writer_thread = uses_writer_thread_});
+                                      .uses_writer_thread = uses_writer_thread_,
+                                      .keys = derive_historian_keys({}, catalogue_.size())});
 }
 
 }  // namespace stormmesh

@@ -28,7 +28,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Spool spool(config, disk);
   spool.recover();
   for (uint32_t index = 0; index < spool.get_end(); ++index) {
-    ItemBuffer buffer;
+    SpoolBuffer buffer;
     spool.read(index, buffer);
   }
   ControllerStorage storage;

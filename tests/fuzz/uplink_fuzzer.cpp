@@ -4,12 +4,23 @@
 
 #include "controller/uplink/uplink.h"
 #include "log/test_disk.h"
-#include "protocol/link_frame.h"
+#include "protocol/status_frame.h"
 
 namespace stormmesh {
 namespace {
 
 void require_decodable(std::span<const uint8_t> bytes) {
+  if (bytes[0] == kPollFrameTag || bytes[0] == kReplicaFrameTag) {
+    return;
+  }
+  if (bytes[0] == kReportFrameTag) {
+    for (bytes = bytes.subspan(sizeof(ReportHeader)); !bytes.empty();) {
+      if (take_status_entry(bytes).empty()) {
+        std::abort();
+      }
+    }
+    return;
+  }
   LinkFrameReader frame(bytes);
   while (frame.read_item()) {
   }
@@ -24,6 +35,10 @@ class FuzzPlatform final : public Platform {
   void send_command(const Command& /*command*/) override {}
   void send_backhaul(std::span<const uint8_t> message) override { require_decodable(message); }
   bool verify_order(const Order& /*order*/, const OrderTag& tag) override { return tag[0] == 0; }
+  LogTag compute_upload_tag(std::span<const uint8_t> /*message*/) override { return {}; }
+  bool verify_receipt_tag(std::span<const uint8_t> /*message*/, const LogTag& tag) override {
+    return tag[0] == 0;
+  }
 
  private:
   test::TestDisk disk_;

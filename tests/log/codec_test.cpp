@@ -10,6 +10,7 @@
 #include "protocol/downlink_frame.h"
 #include "protocol/frame_size.h"
 #include "protocol/link_frame.h"
+#include "protocol/status_entry.h"
 
 namespace stormmesh::test {
 namespace {
@@ -82,22 +83,33 @@ TEST(Codec, ARecordBatchRoundTrips) {
 TEST(Codec, StatusesAndAbsencesRoundTrip) {
   Random random(3);
   for (int round = 0; round < kRoundCount; ++round) {
-    Status status{draw_integer<uint16_t>(random) * int64_t{5000},
-                  draw_integer(random),
-                  static_cast<OperatingMode>(random.draw_index(7)),
-                  draw_integer<uint8_t>(random),
-                  draw_integer(random),
-                  draw_key(random),
+    Status status{draw_integer(random),
+                  {static_cast<OperatingMode>(random.draw_index(7)), draw_integer<uint8_t>(random),
+                   random.draw_bool(0.5)},
                   static_cast<uint8_t>(random.draw_index(kMaxActuators + 1))};
+    if (random.draw_bool(0.5)) {
+      status.progress = {draw_key(random),
+                         draw_key(random),
+                         draw_integer(random),
+                         draw_integer<SiteIndex>(random),
+                         draw_integer<uint16_t>(random),
+                         random.draw_bool(0.5)};
+    }
     std::generate_n(status.position_percents.begin(), status.actuator_count,
                     [&] { return random.draw_index(101); });
-    ItemBuffer buffer;
-    WireReader reader(encode_status(1, status, false, buffer));
-    ASSERT_EQ(read_item_header(reader).type, ItemType::kStatus);
-    ASSERT_EQ(read_status(reader), status);
+    const int64_t time_ms = draw_integer<uint16_t>(random) * int64_t{5000};
+    const LivenessReport report{draw_integer<SiteIndex>(random), draw_integer(random)};
+    for (const StatusEntry& entry : {StatusEntry{1, time_ms, status}, StatusEntry{2, time_ms, report}}) {
+      StatusEntryBuffer bytes{};
+      const size_t size = encode_status_entry(entry, random.draw_bool(0.5), bytes);
+      std::span<const uint8_t> entries = bytes;
+      ASSERT_EQ(take_status_entry(entries).size(), size + kStatusTagSize);
+      ASSERT_EQ(decode_status_entry(std::span(bytes).first(size)), entry);
+    }
 
     const Absence absence{draw_key(random), draw_key(random)};
-    reader = WireReader(encode_absence(1, absence, buffer));
+    ItemBuffer buffer;
+    WireReader reader(encode_absence(1, absence, buffer));
     ASSERT_EQ(read_item_header(reader).type, ItemType::kAbsence);
     ASSERT_EQ(read_absence(reader), absence);
   }
@@ -171,10 +183,10 @@ TEST(Codec, ALinkFrameIsAddressedToThePolledAndTheAcknowledgedSites) {
 }
 
 TEST(Codec, DownlinksRoundTripAndRefuseTruncation) {
-  ResendRequests requests;
-  requests.fill({9, {UINT32_MAX, UINT32_MAX}});
+  Receipts receipts{get_relay_bit(3)};
+  receipts.entries.fill({9, true, {UINT32_MAX, UINT32_MAX}, {1, 2}});
   const SignedOrder order{{5, 6, 7, OrderAction::kOverride, 0.5F, 9000, {'a'}}, {1, 2}};
-  for (const Downlink& downlink : {Downlink{1, 2, true, requests}, Downlink{3, 4, false, order}}) {
+  for (const Downlink& downlink : {Downlink{1, 2, true, receipts}, Downlink{3, 4, false, order}}) {
     std::array<uint8_t, kMaxDownlinkSize> frame{};
     const size_t size = encode_downlink(downlink, frame);
     EXPECT_EQ(decode_downlink(std::span(frame).first(size)), downlink);

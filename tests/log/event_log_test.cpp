@@ -67,7 +67,7 @@ TEST_F(Log, OneSyncCoversAGroupAndAnIdleCommitNeedsNone) {
   EXPECT_EQ(disk.sync_count, 1);
 }
 
-TEST_F(Log, P2AFullRingRefusesRecordsUntilSomeAreAcknowledged) {
+TEST_F(Log, P2AFullRingRefusesRecordsUntilAReceiptReleasesSome) {
   commit_records(kCapacity - 1);
   EXPECT_FALSE(log->append({}));
   EXPECT_FALSE(log->is_healthy());
@@ -75,6 +75,8 @@ TEST_F(Log, P2AFullRingRefusesRecordsUntilSomeAreAcknowledged) {
   EXPECT_FALSE(log->commit());
   EXPECT_EQ(read_log(*log).size(), kCapacity);
   log->acknowledge(log->find_cursor_after({1, 5}));
+  EXPECT_EQ(log->get_free_count(), 0);
+  log->release_records({1, 5});
   log->handle_sample({});
   commit_records(4);
   EXPECT_FALSE(log->append({}));
@@ -152,6 +154,7 @@ TEST_F(Log, P2RandomPowerLossKeepsEveryCommittedRecordAndLeavesNoHole) {
     if (!committed.empty() && random.draw_bool(0.3)) {
       acknowledged_key = committed[random.draw_index(committed.size())].key;
       log->acknowledge(log->find_cursor_after(acknowledged_key));
+      log->release_records(acknowledged_key);
       std::erase_if(committed, [&](const Record& record) { return record.key <= acknowledged_key; });
     }
     if (std::exchange(disk.is_sync_failing, false) || random.draw_bool(0.1)) {
@@ -175,6 +178,7 @@ TEST_F(Log, P2RandomPowerLossKeepsEveryCommittedRecordAndLeavesNoHole) {
     if (committed.empty() && !records.empty()) {
       acknowledged_key = records.back().key;
       log->acknowledge(log->find_cursor_after(acknowledged_key));
+      log->release_records(acknowledged_key);
     }
   }
   EXPECT_GT(epoch, 1000);

@@ -41,9 +41,12 @@ class HistorianView : public testing::Test {
                       HistorianOptions{++boot_id,
                                        {},
                                        [this](SiteIndex, std::span<const uint8_t> message) {
-                                         last_header = LinkFrameReader(message).get_header();
+                                         if (const LinkFrameReader frame(message); frame.is_valid()) {
+                                           last_header = frame.get_header();
+                                         }
                                        },
-                                       uses_writer_thread});
+                                       uses_writer_thread,
+                                       derive_historian_keys({}, catalogue.size())});
   }
 
   void commit_records(const std::vector<Record>& records) {

@@ -98,6 +98,7 @@ TEST_F(SpillLogging, P3ReadingsLeaveFreeVolumeForCommandsAndTheFinalOneWaitsForS
   EXPECT_EQ(log.get_free_count(), log.get_capacity() / 8);
   run_until(now_s + 60, 0, true);
   log.acknowledge(log.find_cursor_after(log.get_last_key()));
+  log.release_records(log.get_last_key());
   run_until(now_s + 5, 0, true);
   EXPECT_EQ(read_readings(kManhole).back(), (Reading{now_s - 5, SpillPhase::kFinal, totals_ml[kManhole]}));
 }

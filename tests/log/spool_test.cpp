@@ -26,7 +26,7 @@ class SpoolRecovery : public testing::Test {
 
   void append_items(const std::vector<uint8_t>& values) {
     for (const uint8_t& value : values) {
-      ASSERT_TRUE(spool->append({&value, 1}, ItemType::kRecords));
+      ASSERT_TRUE(spool->append({&value, 1}));
     }
   }
 
@@ -34,7 +34,7 @@ class SpoolRecovery : public testing::Test {
   std::vector<uint8_t> read_items() const {
     std::vector<uint8_t> values;
     for (uint32_t index = spool->get_begin(); index < spool->get_end(); ++index) {
-      ItemBuffer buffer;
+      SpoolBuffer buffer;
       values.push_back(spool->read(index, buffer).empty() ? 0 : buffer[0]);
     }
     return values;

@@ -22,7 +22,7 @@ class TestDisk final : public Disk {
   }
 
   bool write(uint64_t offset, std::span<const uint8_t> input) override {
-    if (is_failing || offset + input.size() > bytes.size()) {
+    if (is_failing || !reserve(offset + input.size())) {
       return false;
     }
     undo_log_.push_back({offset, {&bytes[offset], &bytes[offset] + input.size()}});

@@ -102,6 +102,7 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
 TestNetwork::TestNetwork(const NetworkPlan& plan) : random(plan.seed) {
   for (SiteIndex index = 0; index < plan.site_count; ++index) {
     SiteConfig& config = sites.emplace_back(*this).config;
+    sites.back().keys = derive_site_key_ring({}, index);
     config.site = index;
     config.is_gateway = std::ranges::count(plan.gateways, index) > 0;
     config.gateway_hop_count = config.is_gateway ? 0 : kNoRoute;
@@ -126,11 +127,14 @@ void TestNetwork::start_historian() {
     const std::string name = "S" + std::to_string(site.config.site);
     catalogue.push_back({name, {"gate_" + name}, {{"outfall_" + name, true}}, site.config.is_gateway});
   }
-  historian.emplace(
-      get_database_path(), catalogue,
-      HistorianOptions{++boot_id_, {}, [this](SiteIndex gateway, std::span<const uint8_t> message) {
-                         send_packet(kNoSite, gateway, message, 0);
-                       }});
+  historian.emplace(get_database_path(), catalogue,
+                    HistorianOptions{++boot_id_,
+                                     {},
+                                     [this](SiteIndex gateway, std::span<const uint8_t> message) {
+                                       send_packet(kNoSite, gateway, message, 0);
+                                     },
+                                     false,
+                                     derive_historian_keys({}, sites.size())});
 }
 
 void TestNetwork::run_for(int64_t duration_s) {

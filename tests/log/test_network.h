@@ -13,6 +13,7 @@
 #include "controller/uplink/uplink.h"
 #include "historian/historian.h"
 #include "historian/historian_reader.h"
+#include "keys/log_keys.h"
 #include "log/test_disk.h"
 
 namespace stormmesh::test {
@@ -42,6 +43,12 @@ class TestSite final : public Platform {
   bool verify_order(const Order& order, const OrderTag& tag) override {
     return is_order_authentic(order_key, order, tag);
   }
+  LogTag compute_upload_tag(std::span<const uint8_t> message) override {
+    return stormmesh::compute_upload_tag(keys, message);
+  }
+  bool verify_receipt_tag(std::span<const uint8_t> message, const LogTag& tag) override {
+    return stormmesh::verify_receipt_tag(keys, message, tag);
+  }
 
   void boot();
   void stop();
@@ -51,6 +58,7 @@ class TestSite final : public Platform {
   std::vector<NeighbourConfig> neighbours;
   TestDisk disk;
   OrderKey order_key{};
+  SiteKeyRing keys;
   uint32_t epoch = 0;
   bool is_cut_off = false;
   double command_probability = 0;  // For each sample.

@@ -6,6 +6,7 @@
 #include "controller/controller.h"
 #include "log/test_network.h"
 #include "log/test_records.h"
+#include "protocol/status_frame.h"
 
 namespace stormmesh::test {
 namespace {
@@ -50,10 +51,10 @@ TEST(Upload, IdleSitesSendOnlyRareStatuses) {
   }
   network.run_for(1500);
   network.frame_count = 0;
-  network.run_for(4 * kIdleStatusPeriodMs / 1000);
+  network.run_for(4 * kSlowStatusPeriodMs / 1000);
   EXPECT_LE(network.frame_count, 4 * 3 * network.sites.size());
   const SiteStatus status = HistorianReader(network.get_database_path()).read_statuses().back();
-  EXPECT_GE(status.time_ms, network.now_ms - kIdleStatusPeriodMs);
+  EXPECT_GE(status.time_ms, network.now_ms - kSlowStatusPeriodMs);
 }
 
 TEST(Upload, ReportsAChangeOfLevelModeOrAlarm) {

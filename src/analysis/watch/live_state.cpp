@@ -8,7 +8,6 @@
 #include <map>
 
 #include "analysis/page/site_events.h"
-#include "controller/uplink/status_reporter.h"
 
 namespace stormmesh {
 namespace {
@@ -152,7 +151,7 @@ std::vector<std::string_view> list_alarms(const SiteStatus& status, int64_t time
       alarms.emplace_back(get_alarm_name(AlarmCode{code}));
     }
   }
-  if (!status.is_complete && time_ms - status.last_received_ms.value_or(0) > kSilenceTimeoutMs) {
+  if (!status.is_complete && status.unreachable_since_ms.value_or(time_ms) < time_ms) {
     alarms.push_back(kSilentAlarm);
   }
   if (!status.is_complete && status.backlog_count >= kBacklogAlarmCount) {

@@ -35,7 +35,8 @@ class HistorianDaemon {
         historian_(get_database_path(), make_catalogue(city),
                    {.boot_id = static_cast<uint32_t>(clock_.read().time_us / 1000) | 1,
                     .order_key = record.order_key,
-                    .send_to_gateway = std::bind_front(&HistorianDaemon::send_to_gateway, this)}) {
+                    .send_to_gateway = std::bind_front(&HistorianDaemon::send_to_gateway, this),
+                    .keys = record.keys}) {
     if (exists(paths.get_scheduled_order_count())) {
       submitted_order_count_ = load_value<size_t>(paths.get_scheduled_order_count());
     }

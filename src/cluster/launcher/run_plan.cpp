@@ -97,6 +97,7 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
                       .link_faults = plan.schedule.collect_link_faults(site, radios[site].links),
                       .wet_intervals = wet_intervals,
                       .order_key = derive_order_key(plan, run_id),
+                      .keys = derive_site_key_ring({plan.secret, run_id}, site),
                       .seed = plan.city.scenario.seed,
                       .duration_ms = plan.get_duration_ms(),
                       .io_address = layout.get_bind_address(layout.get_io_address(site)),
@@ -136,7 +137,8 @@ ServiceRecord make_plant_record(const RunPlan& plan, uint64_t run_id) {
 ServiceRecord make_historian_record(const RunPlan& plan, uint64_t run_id) {
   ServiceRecord record{.bind_addresses = {plan.layout.get_bind_address(plan.layout.get_historian_address())},
                        .peers = {plan.make_peer(run_id, kHistorianId, kOperatorId, {})},
-                       .order_key = derive_order_key(plan, run_id)};
+                       .order_key = derive_order_key(plan, run_id),
+                       .keys = derive_historian_keys({plan.secret, run_id}, plan.commissioning.sites.size())};
   for (const SiteConfig& config : plan.commissioning.sites) {
     if (config.is_gateway) {
       record.peers.push_back(

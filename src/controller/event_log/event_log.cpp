@@ -3,24 +3,13 @@
 #include <algorithm>
 
 #include "controller/event_log/disk_layout.h"
-#include "protocol/checksum.h"
 #include "protocol/planted_bug.h"
-#include "protocol/wire.h"
 
 namespace stormmesh {
 namespace {
 
 // Scans end after this many slots without a record: a damaged 4 KiB page and one torn group.
 constexpr uint32_t kMaxDamagedSlotCount = 160;
-
-// The header holds the acknowledged key twice, written in turn, so that a torn write leaves an older one.
-constexpr uint32_t kCheckpointSeed = 0x41434B01;  // "ACK", version 1.
-constexpr uint8_t kCheckpointCount = 2;
-using Checkpoint = std::array<uint8_t, kChecksumSize + sizeof(RecordKey)>;
-
-constexpr uint64_t get_checkpoint_offset(uint8_t index) {
-  return kLogHeaderOffset + index * sizeof(Checkpoint);
-}
 
 }  // namespace
 
@@ -56,7 +45,10 @@ bool EventLog::recover() {
       !find_end()) {
     return false;
   }
-  ring_.acknowledged = find_cursor_after(std::min(read_acknowledged_key(), get_last_key()));
+  const RecordKey released_key = std::min(ring_.released_checkpoint.read_key(ring_.disk), last_key_);
+  ring_.acknowledged = find_cursor_after(
+      std::clamp(ring_.acknowledged_checkpoint.read_key(ring_.disk), released_key, last_key_));
+  ring_.released_position = std::min(find_cursor_after(released_key).position, ring_.acknowledged.position);
   return true;
 }
 
@@ -79,18 +71,6 @@ bool EventLog::find_end() {
     }
   }
   return true;
-}
-
-RecordKey EventLog::read_acknowledged_key() const {
-  RecordKey key;
-  for (uint8_t index = 0; index < kCheckpointCount; ++index) {
-    Checkpoint checkpoint;
-    if (ring_.disk.read(get_checkpoint_offset(index), checkpoint) &&
-        is_block_intact(checkpoint, kCheckpointSeed)) {
-      key = std::max(key, WireReader(std::span(checkpoint).subspan<kChecksumSize>()).read<RecordKey>());
-    }
-  }
-  return key;
 }
 
 std::optional<RecordKey> EventLog::append(const Record& record) {
@@ -140,7 +120,7 @@ std::optional<Record> EventLog::read_next(LogCursor& cursor) const {
   // A cursor that was moved back for a refill does not hold back the writer, which may have passed it.
   uint64_t position =
       std::max(cursor.position,
-               std::min(ring_.acknowledged.position, ring_.end_position + kMaxGroupCount - ring_.capacity));
+               std::min(ring_.released_position, ring_.end_position + kMaxGroupCount - ring_.capacity));
   if (is_bug_planted("overwrite_unacknowledged")) {
     position = std::max(position, ring_.acknowledged.position);
   }
@@ -185,13 +165,17 @@ void EventLog::acknowledge(const LogCursor& cursor) {
     return;
   }
   ring_.acknowledged = cursor;
-  is_full_ = false;
-  Checkpoint checkpoint;
-  WireWriter{std::span(checkpoint).subspan<kChecksumSize>()}.write(cursor.previous_key);
-  seal_block(checkpoint, kCheckpointSeed);
-  // Neither a failure nor the missing sync matters: an older checkpoint only uploads some records twice.
-  ring_.disk.write(get_checkpoint_offset(ring_.checkpoint_index), checkpoint);
-  ring_.checkpoint_index = (ring_.checkpoint_index + 1) % kCheckpointCount;
+  ring_.acknowledged_checkpoint.write_key(ring_.disk, cursor.previous_key);
+}
+
+void EventLog::release_records(RecordKey key) {
+  const LogCursor cursor =
+      key < ring_.acknowledged.previous_key ? find_cursor_after(key) : ring_.acknowledged;
+  if (cursor.position > ring_.released_position && cursor.position <= ring_.acknowledged.position) {
+    ring_.released_position = cursor.position;
+    is_full_ = false;
+    ring_.released_checkpoint.write_key(ring_.disk, cursor.previous_key);
+  }
 }
 
 }  // namespace stormmesh

@@ -4,11 +4,13 @@
 // empty or old; bits may flip; any call to the disk may fail.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
 
 #include "controller/arena.h"
+#include "controller/event_log/key_checkpoint.h"
 #include "controller/platform.h"
 #include "protocol/record.h"
 #include "protocol/site_config.h"
@@ -45,12 +47,14 @@ class EventLog {
   bool is_healthy() const { return is_open_ && !has_failed_ && !is_full_; }
   // The ring can be read. A full ring is recovered and uploaded before it has space for the boot record.
   bool is_recovered() const { return is_recovered_; }
-  // The historian has acknowledged every record.
+  // Every record is acknowledged.
   bool is_drained() const { return is_open_ && get_backlog_count() == 0; }
   uint32_t get_backlog_count() const {
     return ring_.end_position - ring_.acknowledged.position + buffered_count_;
   }
-  uint32_t get_free_count() const { return ring_.capacity - get_backlog_count(); }
+  uint32_t get_free_count() const {
+    return ring_.capacity - (ring_.end_position - ring_.released_position + buffered_count_);
+  }
   uint32_t get_capacity() const { return ring_.capacity; }
   // Of the last durable record.
   RecordKey get_last_key() const { return last_key_; }
@@ -63,12 +67,23 @@ class EventLog {
   std::optional<Record> read_next(LogCursor& cursor) const;
   // The point before the oldest record in the ring whose key exceeds `key`.
   LogCursor find_cursor_after(RecordKey key) const;
-  // Allows the records before `cursor` to be overwritten. They stay readable until the ring wraps.
+  // Notes that the next hop has reported the records before `cursor` committed, so that a reboot does not
+  // upload them again. A relay may lie, so this frees nothing.
   void acknowledge(const LogCursor& cursor);
+  // For an authentic receipt: allows the acknowledged records up to `key` to be overwritten. They stay
+  // readable until the ring wraps.
+  void release_records(RecordKey key);
+  // Enough acknowledged records wait for their release to be worth a receipt.
+  bool needs_receipt() const {
+    return ring_.acknowledged.position - ring_.released_position >=
+           std::min(kMaxUnreleasedCount, ring_.capacity / 16);
+  }
 
  private:
   // The most records in one write, and so the most that one power loss can tear.
   static constexpr uint32_t kMaxGroupCount = 32;
+  // Half of the records that commissioning adds to every ring beyond its week.
+  static constexpr uint32_t kMaxUnreleasedCount = 512;
 
   // What a cycle that logs nothing does not touch.
   struct Ring {
@@ -76,19 +91,20 @@ class EventLog {
 
     Disk& disk;
     uint64_t end_position = 0;
+    uint64_t released_position = 0;  // At most that of `acknowledged`.
     LogCursor acknowledged;
     RecordKey next_key;
     RecordKey synced_key_at_boot;
     uint32_t offset;
     uint32_t capacity;
-    uint8_t checkpoint_index = 0;
+    KeyCheckpoint released_checkpoint{0};
+    KeyCheckpoint acknowledged_checkpoint{1};
     std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer;
   };
 
   void open(const Sample& sample);
   bool recover();
   bool find_end();
-  RecordKey read_acknowledged_key() const;
   bool write_buffer();
   uint64_t get_slot_offset(uint64_t position) const {
     return ring_.offset + position % ring_.capacity * kLogSlotSize;

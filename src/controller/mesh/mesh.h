@@ -54,6 +54,9 @@ class Mesh {
     return size;
   }
 
+  // At a root: whether it has declared a storm. The status traffic is fast meanwhile.
+  bool is_storm() const { return node_.is_storm(); }
+
   // For the hosts' traces. publish, handle_frame and build_frame may change the version; the leases
   // change only together with it.
   LeaseSnapshot get_leases() const { return node_.get_leases(); }

@@ -10,14 +10,16 @@ constexpr uint8_t kBroadcastCount = 4;
 
 }  // namespace
 
-bool DownlinkRelay::accept(const Downlink& downlink) {
+bool DownlinkRelay::accept(const Downlink& downlink, SiteIndex site) {
   if (std::ranges::find(serials_, downlink.serial) != serials_.end()) {
     return false;
   }
   serials_[next_serial_index_] = downlink.serial;
   next_serial_index_ = (next_serial_index_ + 1) % kSerialCapacity;
+  const auto* receipts = std::get_if<Receipts>(&downlink.body);
+  const bool is_on_route = receipts == nullptr || (receipts->relay_bits & get_relay_bit(site)) != 0;
   // The historian retries what a full queue drops.
-  if (downlink.hop_limit > 0 && queued_count_ < kQueueCapacity) {
+  if (is_on_route && downlink.hop_limit > 0 && queued_count_ < kQueueCapacity) {
     queue_[queued_count_] = {downlink, kBroadcastCount};
     --queue_[queued_count_].downlink.hop_limit;
     std::swap(queue_[due_count_++], queue_[queued_count_++]);

@@ -11,8 +11,8 @@ namespace stormmesh {
 
 class DownlinkRelay {
  public:
-  // Queues `downlink` for broadcast. False if it has been seen before.
-  bool accept(const Downlink& downlink);
+  // Queues `downlink` for broadcast if `site` is to relay it. False if it has been seen before.
+  bool accept(const Downlink& downlink, SiteIndex site);
   // Makes each queued message due once more.
   void start_cycle();
 

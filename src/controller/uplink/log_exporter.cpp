@@ -5,6 +5,8 @@ namespace {
 
 // Bounds the work of one cycle. A link carries fewer than this many items in that time.
 constexpr unsigned kMaxBatchesPerCycle = 32;
+// The historian repeats a request until records arrive, which may take this long.
+constexpr int64_t kMinResendIntervalMs = 600'000;
 
 }  // namespace
 
@@ -31,7 +33,8 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
   }
   ItemBuffer buffer;
   if (!is_next_record(cursor_.previous_key, *record) &&
-      !spool.append(encode_absence(site_, {cursor_.previous_key, record->key}, buffer), ItemType::kAbsence)) {
+      !append_item(spool, buffer,
+                   encode_absence(site_, {cursor_.previous_key, record->key}, buffer).size())) {
     return false;
   }
   RecordBatchWriter batch(site_, buffer);
@@ -39,11 +42,15 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
   for (; record && batch.add_record(*record); record = log_.read_next(next)) {
     batch_end = next;
   }
-  if (!spool.append(batch.finish(is_urgent), ItemType::kRecords)) {
+  if (!append_item(spool, buffer, batch.finish(is_urgent).size())) {
     return false;
   }
   cursor_ = batch_end;
   return true;
+}
+
+bool LogExporter::append_item(Spool& spool, ItemBuffer& buffer, size_t size) {
+  return spool.append(authenticator_.append_upload_tag(buffer, size, sizeof(LogTag)));
 }
 
 void LogExporter::handle_commit(uint32_t committed_end) {
@@ -57,9 +64,16 @@ void LogExporter::handle_commit(uint32_t committed_end) {
   }
 }
 
-void LogExporter::handle_resend_request(RecordKey key) {
-  if (key < acknowledged_key_) {
-    rewind(log_.find_cursor_after(key));
+void LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt) {
+  if (receipt.site != site_ || !authenticator_.verify_receipt_tag(encode_receipt(receipt), receipt.tag)) {
+    return;
+  }
+  log_.release_records(receipt.last_key);
+  const bool is_repeat = receipt.last_key == resent_key_ && now_ms - resent_ms_ < kMinResendIntervalMs;
+  if (receipt.is_resend_request && receipt.last_key < cursor_.previous_key && !is_repeat) {
+    resent_key_ = receipt.last_key;
+    resent_ms_ = now_ms;
+    rewind(log_.find_cursor_after(receipt.last_key));
   }
 }
 

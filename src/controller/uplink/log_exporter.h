@@ -1,4 +1,4 @@
-// Copies a site's own durable records into its spool, and tells the log when the historian has them.
+// Copies a site's own durable records into its spool, tagged, and tells the log when the historian has them.
 #pragma once
 
 #include <cstdint>
@@ -6,13 +6,17 @@
 #include "controller/event_log/event_log.h"
 #include "controller/uplink/commit_markers.h"
 #include "controller/uplink/spool.h"
+#include "protocol/downlink_frame.h"
 
 namespace stormmesh {
 
 class LogExporter {
  public:
-  LogExporter(SiteIndex site, Arena& arena, EventLog& log)
-      : log_(log), markers_(arena.create<CommitMarkers<LogCursor>>()), site_(site) {}
+  LogExporter(SiteIndex site, Arena& arena, EventLog& log, LogAuthenticator& authenticator)
+      : log_(log),
+        authenticator_(authenticator),
+        markers_(arena.create<CommitMarkers<LogCursor>>()),
+        site_(site) {}
 
   // Resumes from the acknowledged cursor of a recovered log.
   void start() { rewind(log_.get_acknowledged_cursor()); }
@@ -21,8 +25,9 @@ class LogExporter {
   bool has_records() const { return get_unexported_count() > 0; }
   void export_records(Spool& spool, bool is_urgent);
   void handle_commit(uint32_t committed_end);
-  // Exports again every record after `key` that the ring still holds, if they were believed committed.
-  void handle_resend_request(RecordKey key);
+  // Ignores a receipt that is for another site or not authentic. A resend request exports again every later
+  // record that the ring still holds.
+  void handle_receipt(int64_t now_ms, const Receipt& receipt);
 
   // Unlike the log's own cursor, this moves backwards on a resend request.
   RecordKey get_acknowledged_key() const { return acknowledged_key_; }
@@ -30,11 +35,15 @@ class LogExporter {
  private:
   void rewind(const LogCursor& cursor);
   bool export_batch(Spool& spool, bool is_urgent);
+  bool append_item(Spool& spool, ItemBuffer& buffer, size_t size);
 
   EventLog& log_;
+  LogAuthenticator& authenticator_;
   CommitMarkers<LogCursor>& markers_;
   LogCursor cursor_;
   RecordKey acknowledged_key_;
+  RecordKey resent_key_;          // Of the last resend request that was obeyed,
+  int64_t resent_ms_ = kNeverMs;  // and its time.
   SiteIndex site_;
   bool has_markers_ = false;  // Spares a relayed commit the cache miss.
 };

@@ -28,6 +28,9 @@ bool Router::select_route() {
       best_hop_count = hop_count;
     }
   }
+  for (size_t index = 0; index < config_.neighbours.size() && best_index == kNoNeighbour; ++index) {
+    best_index = config_.neighbours[index].gateway_hop_count < config_.gateway_hop_count ? index : best_index;
+  }
   const bool has_changed = best_index != next_hop_index_ || best_hop_count != hop_count_;
   next_hop_index_ = best_index;
   next_hop_ = best_index == kNoNeighbour ? kNoSite : config_.neighbours[best_index].site;

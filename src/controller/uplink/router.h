@@ -1,5 +1,8 @@
 // Chooses the next hop toward a gateway: distance-vector routing with poisoned reverse. It starts from the
 // commissioned hop counts and learns from link headers, so a healthy network exchanges no routing frames.
+//
+// A site without a route says so, and meanwhile keeps sending to its commissioned next hop. Those hops form
+// no loop, and a link that was only in a long loss burst carries items again as soon as it recovers.
 #pragma once
 
 #include <array>
@@ -22,7 +25,9 @@ class Router {
 
   uint8_t get_hop_count() const { return hop_count_; }
   bool has_route() const { return hop_count_ != kNoRoute; }
-  // kNoNeighbour and kNoSite at a gateway, and without a route.
+  // The hop count that sets the time of the site's transmissions.
+  uint8_t get_wave_hop_count() const { return has_route() ? hop_count_ : config_.gateway_hop_count; }
+  // kNoNeighbour and kNoSite at a gateway, and at a site that is connected to none.
   uint8_t get_next_hop_index() const { return next_hop_index_; }
   SiteIndex get_next_hop() const { return next_hop_; }
   SiteIndex get_site() const { return site_; }

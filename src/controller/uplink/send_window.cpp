@@ -7,6 +7,7 @@ namespace stormmesh {
 void SendWindow::restart(uint32_t committed_end) {
   delivered_end_ = sent_end_ = committed_end;
   receiver_epoch_.reset();
+  receiver_end_ = 0;
   credit_count_ = kMaxCreditCount;
   is_received_.reset();
   is_expired_.reset();
@@ -25,19 +26,32 @@ uint32_t SendWindow::handle_header(const LinkHeader& header, uint32_t committed_
 
 void SendWindow::handle_acknowledgement(const LinkHeader& header,
                                         const LinkAcknowledgement& acknowledgement) {
+  receiver_end_ = std::max(receiver_end_, header.spool_end);
+  const uint32_t previous_end = delivered_end_;
   if (acknowledgement.received_end > delivered_end_) {
-    const uint32_t delivered_count = acknowledgement.received_end - delivered_end_;
-    is_received_ >>= delivered_count;
-    is_expired_ >>= delivered_count;
-    first_expired_offset_ = 0;
-    delivered_end_ = acknowledgement.received_end;
-    sent_end_ = std::max(sent_end_, delivered_end_);
-    markers_.add(header.spool_end, delivered_end_);
+    slide(acknowledgement.received_end - delivered_end_);
   }
   if (acknowledgement.received.any()) {
-    is_received_ |= acknowledgement.received >> (delivered_end_ - acknowledgement.received_end);
+    // Only items that were sent can have been received.
+    is_received_ |= (acknowledgement.received >> (delivered_end_ - acknowledgement.received_end)) &
+                    ~(~ItemBits() << (sent_end_ - delivered_end_));
     is_expired_ &= ~is_received_;
   }
+  // A receiver with many senders forgets its window, and then confirms each item only once.
+  while (is_received_[0]) {
+    slide(1);
+  }
+  if (delivered_end_ != previous_end) {
+    markers_.add(receiver_end_, delivered_end_);
+  }
+}
+
+void SendWindow::slide(uint32_t item_count) {
+  is_received_ >>= item_count;
+  is_expired_ >>= item_count;
+  first_expired_offset_ = 0;
+  delivered_end_ += item_count;
+  sent_end_ = std::max(sent_end_, delivered_end_);
 }
 
 void SendWindow::expire_items(uint8_t cycle, uint8_t timeout_cycles) {
@@ -45,8 +59,7 @@ void SendWindow::expire_items(uint8_t cycle, uint8_t timeout_cycles) {
   for (uint32_t index = delivered_end_; index < sent_end_; ++index) {
     const uint32_t offset = index - delivered_end_;
     const auto age_cycles = static_cast<uint8_t>(cycle - sent_cycles_[index % kLinkWindowSize]);
-    // The first item is missing whatever the bitmap says, so that a false bit cannot stall the link.
-    if (age_cycles >= timeout_cycles && (offset == 0 || !is_received_[offset])) {
+    if (age_cycles >= timeout_cycles && !is_received_[offset]) {
       is_expired_[offset] = true;
     }
   }

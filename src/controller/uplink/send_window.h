@@ -33,14 +33,19 @@ class SendWindow {
   bool is_receiver_full() const { return credit_count_ == 0; }
 
  private:
+  using ItemBits = std::bitset<kLinkWindowSize>;
+
+  void slide(uint32_t item_count);
+
   uint32_t delivered_end_ = 0;
   uint32_t sent_end_ = 0;
+  uint32_t receiver_end_ = 0;         // All that the receiver has confirmed is below this index of its spool.
   uint8_t first_expired_offset_ = 0;  // No item before it has expired.
   uint8_t credit_count_ = kMaxCreditCount;
   std::optional<uint32_t> receiver_epoch_;
   // Both count from `delivered_end_`.
-  std::bitset<kLinkWindowSize> is_received_;
-  std::bitset<kLinkWindowSize> is_expired_;
+  ItemBits is_received_;
+  ItemBits is_expired_;
   CommitMarkers<uint32_t> markers_;
   std::array<uint8_t, kLinkWindowSize> sent_cycles_;
 };

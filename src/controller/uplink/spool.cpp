@@ -22,7 +22,7 @@ struct [[gnu::packed]] SlotHeader {
 
 struct [[gnu::packed]] Slot {
   SlotHeader header;
-  ItemBuffer item;
+  SpoolBuffer item;
 
   // The bytes up to the end of the item.
   std::span<uint8_t> get_block() {
@@ -57,14 +57,13 @@ void Spool::recover() {
     }
     intact_end = index + 1;
   }
-  log_items_end_ = end_;
 }
 
 uint64_t Spool::get_slot_offset(uint32_t index) const {
   return kSpoolOffset + (begin_slot_ + (index - begin_)) % capacity_ * kSpoolSlotSize;
 }
 
-bool Spool::append(std::span<const uint8_t> item, ItemType type) {
+bool Spool::append(std::span<const uint8_t> item) {
   Slot slot;
   slot.header = {0, next_serial_, static_cast<uint16_t>(get_count()), static_cast<uint8_t>(item.size())};
   std::ranges::copy(item, slot.item.begin());
@@ -75,14 +74,11 @@ bool Spool::append(std::span<const uint8_t> item, ItemType type) {
   }
   ++end_;
   ++next_serial_;
-  if (type != ItemType::kStatus) {
-    log_items_end_ = end_;
-    needs_flush_ = true;
-  }
+  needs_flush_ = true;
   return true;
 }
 
-std::span<const uint8_t> Spool::read(uint32_t index, ItemBuffer& buffer) const {
+std::span<const uint8_t> Spool::read(uint32_t index, SpoolBuffer& buffer) const {
   Slot slot;
   if (!read_slot(disk_, get_slot_offset(index), slot)) {
     return {};

@@ -2,6 +2,7 @@
 // historian has committed it, so a record that has left its site survives the loss of that site's disk.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -10,6 +11,10 @@
 #include "protocol/upload_item.h"
 
 namespace stormmesh {
+
+// The space for an item in a slot, which the stored format fixes.
+using SpoolBuffer = std::array<uint8_t, 84>;
+static_assert(kMaxItemSize <= sizeof(SpoolBuffer));
 
 // Indices count from 0 at each boot.
 class Spool {
@@ -20,29 +25,25 @@ class Spool {
   void recover();
 
   // False if the spool is full or the disk fails.
-  bool append(std::span<const uint8_t> item, ItemType type);
+  bool append(std::span<const uint8_t> item);
   // Empty if the copy is unreadable. The historian then asks the origin for the records again.
-  std::span<const uint8_t> read(uint32_t index, ItemBuffer& buffer) const;
+  std::span<const uint8_t> read(uint32_t index, SpoolBuffer& buffer) const;
   // Frees the items below `index`.
   void release(uint32_t index);
   // One sync covers every append since the last call.
   void flush();
 
-  const Disk& get_disk() const { return disk_; }
   uint32_t get_begin() const { return begin_; }
   uint32_t get_end() const { return end_; }
   uint32_t get_count() const { return end_ - begin_; }
   uint32_t get_free_count() const { return capacity_ - get_count(); }
   bool is_congested() const { return get_count() > capacity_ / 2; }
-  // False if only statuses remain, which nobody needs to keep once they have been passed on.
-  bool has_log_items() const { return log_items_end_ > begin_; }
 
  private:
   uint64_t get_slot_offset(uint32_t index) const;
 
   uint32_t begin_ = 0;
   uint32_t end_ = 0;
-  uint32_t log_items_end_ = 0;
   uint32_t begin_slot_ = 0;
   uint32_t next_serial_ = 0;
   uint32_t capacity_;

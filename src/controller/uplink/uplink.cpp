@@ -5,8 +5,10 @@
 #include <optional>
 
 #include "controller/orders/order_book.h"
+#include "controller/status/status_reporter.h"
 #include "controller/uplink/downlink_relay.h"
 #include "controller/uplink/log_exporter.h"
+#include "controller/uplink/replica_store.h"
 #include "controller/uplink/spool.h"
 #include "controller/uplink/upload_link.h"
 
@@ -18,42 +20,39 @@ constexpr Duration kFrameSpacing{200};
 // More unexported records than a few items hold are a backlog, which is exported in every cycle.
 constexpr uint32_t kBacklogRecordCount = 32;
 
-// Control frames follow each sample at once, so uploads start later, at a time that neighbours do not share.
-Duration get_transmit_delay(SiteIndex site) { return Duration{500 + site * 613 % 1500}; }
-
 static_assert(kMaxDownlinkSize <= kMaxPayloadSize);
 
 }  // namespace
 
 struct Uplink::State {
   State(const SiteConfig& site_config, Arena& arena, Platform& site_platform, EventLog& site_log,
-        uint32_t epoch)
+        uint32_t boot_epoch)
       : config(site_config),
         platform(site_platform),
         log(site_log),
+        neighbours(config.neighbours),
+        epoch(boot_epoch),
+        reporter(config.site),
+        status_link(config, arena, platform, epoch),
         spool(config, platform.get_disk()),
-        exporter(config.site, arena, log),
+        exporter(config.site, arena, log, platform),
         link(config, arena, spool, epoch),
         orders(config, arena) {}
 
   // Frames bring no sample, so their time on the I/O clock follows from that of the last cycle.
   int64_t convert_to_io_ms(Instant time) const { return (time - io_origin).count(); }
-  // A historian that lost its disk sees what it lacks from the key that a status claims. Records that it
-  // committed before may not be known as such yet, so a second status follows when they are.
-  void offer_refill() {
-    status_due_ms = 0;
-    unclaimed_key = exporter.get_acknowledged_key() < log.get_last_key() ? log.get_last_key() : RecordKey{};
-  }
   bool has_downlink_frame() const { return has_downlink_work && downlink_relay.has_due_frame(); }
 
   const SiteConfig& config;
   Platform& platform;
   EventLog& log;
+  std::span<const NeighbourConfig> neighbours;
+  uint32_t epoch;
   Instant io_origin;
-  int64_t status_due_ms = 0;
-  RecordKey unclaimed_key;         // See offer_refill.
-  uint32_t status_end = 0;         // The spool index after the last status.
-  bool has_downlink_work = false;  // Saves most cycles from touching `orders` and `downlink_relay`.
+  Instant upload_time = Instant::max();  // Of the next link frame or flood.
+  bool has_downlink_work = false;        // Saves most cycles from touching `orders` and `downlink_relay`.
+  StatusReporter reporter;
+  StatusLink status_link;
   Spool spool;
   LogExporter exporter;
   UploadLink link;
@@ -78,27 +77,36 @@ void Uplink::start() {
   }
 }
 
-void Uplink::start_draining() {
-  if (!is_draining_) {
-    is_draining_ = true;
-    state_.status_due_ms = 0;
-  }
-}
-
-void Uplink::schedule_batch(const Sample& sample, SiteCondition condition, const EventLog& log) {
+void Uplink::schedule_batch(const Sample& sample, const EventLog& log) {
   noticed_sequence_ = static_cast<uint16_t>(log.get_last_key().sequence);
-  wake_ms_ =
-      std::min(wake_ms_, reported_.lacks_alarm(condition) ? sample.time_ms
-                                                          : get_batch_time_ms(sample.time_ms, hop_count_));
+  wake_ms_ = std::min(wake_ms_, get_batch_time_ms(sample.time_ms, hop_count_));
 }
 
 void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition condition) {
   restore_orders();
-  // A site with no usable disk stays silent, so its neighbours route around it.
+  // A site with no usable disk stays silent, so its neighbours report it and route around it.
   if (!has_started_) {
     return;
   }
   state_.io_origin = now - Duration(sample.time_ms);
+  if (!has_clock_) {
+    has_clock_ = true;
+    state_.status_link.set_route(state_.link.get_next_hop(), hop_count_);
+    state_.status_link.start(state_.config, sample.time_ms);
+  }
+  if (state_.status_link.take_next_hop_timeout(sample.time_ms)) {
+    state_.link.probe_next_hop();
+    wake_ms_ = std::min(wake_ms_, sample.time_ms);
+  }
+  if (sample.time_ms >= wake_ms_ || is_draining_) {
+    run_upload_cycle(now, sample);
+  }
+  condition_ = condition;
+  report_status(sample);
+  update_transmit_time();
+}
+
+void Uplink::run_upload_cycle(Instant now, const Sample& sample) {
   // The sample of the batch's own time may be missing.
   const bool is_batch_time =
       get_batch_time_ms(std::min(wake_ms_, sample.time_ms), hop_count_) <= sample.time_ms;
@@ -109,15 +117,13 @@ void Uplink::run_cycle(Instant now, const Sample& sample, SiteCondition conditio
     if (is_urgent || has_backlog || !state_.spool.is_congested()) {
       state_.exporter.export_records(state_.spool, is_urgent);
     }
-    const bool has_urgent_status = report_status(sample, condition);
-    state_.link.release_items(is_urgent || has_urgent_status);
-  } else if (reported_.lacks_alarm(condition) && report_status(sample, condition)) {
-    state_.link.release_items(true);
+    state_.link.release_items(is_urgent);
   }
   state_.link.start_cycle(sample.time_ms, is_batch_time, is_draining_);
   send_backhaul_messages();
-  schedule_frame(now + get_transmit_delay(state_.link.get_site()));
+  schedule_frame(now + Duration(get_transmit_delay_ms(state_.link.get_site())));
   schedule_cycle(sample.time_ms);
+  follow_route(sample.time_ms);
 }
 
 // Returns whether it logged an order.
@@ -132,24 +138,22 @@ bool Uplink::run_downlink_cycle(const Sample& sample) {
   return has_logged;
 }
 
-// Returns whether it added an urgent status to the spool.
-bool Uplink::report_status(const Sample& sample, SiteCondition condition) {
-  const bool is_due = sample.time_ms >= state_.status_due_ms || !reported_.contains(sample, condition);
-  // Statuses must not queue up behind a blocked link: only the newest is of use.
-  if (!is_due || state_.link.get_delivered_end() < state_.status_end || state_.spool.is_congested()) {
-    return false;
+void Uplink::report_status(const Sample& sample) {
+  const EventLog& log = state_.log;
+  const bool needs_receipt = log.needs_receipt();
+  state_.reporter.handle_cycle(
+      sample, condition_,
+      {log.get_last_key(), state_.exporter.get_acknowledged_key(), log.get_backlog_count(),
+       state_.status_link.get_next_hop(), state_.status_link.get_mode().historian_boot, needs_receipt},
+      needs_receipt || is_draining_, state_.status_link);
+  status_ms_ = state_.reporter.get_due_ms();
+}
+
+void Uplink::follow_route(int64_t now_ms) {
+  if (state_.link.get_next_hop() != state_.status_link.get_next_hop()) {
+    status_ms_ = now_ms;
   }
-  const bool is_urgent = is_draining_ || reported_.lacks_alarm(condition);
-  Status status = make_status(sample, condition);
-  status.backlog_count = state_.log.get_backlog_count();
-  status.acknowledged_key = state_.exporter.get_acknowledged_key();
-  status.last_key = state_.log.get_last_key();
-  ItemBuffer buffer;
-  state_.spool.append(encode_status(state_.config.site, status, is_urgent, buffer), ItemType::kStatus);
-  state_.status_end = state_.spool.get_end();
-  state_.status_due_ms = get_next_status_ms(sample, condition, is_draining_);
-  reported_ = make_reported_range(state_.config, sample, condition);
-  return is_urgent;
+  state_.status_link.set_route(state_.link.get_next_hop(), state_.link.get_hop_count());
 }
 
 void Uplink::schedule_cycle(int64_t now_ms) {
@@ -159,26 +163,28 @@ void Uplink::schedule_cycle(int64_t now_ms) {
     wake_ms_ = now_ms + 1;
     return;
   }
-  const int64_t own_item_ms = unexported_count > 0 ? 0 : state_.status_due_ms;
-  wake_ms_ = std::min(get_batch_time_ms(std::max(own_item_ms, now_ms + 1), hop_count_),
+  wake_ms_ = std::min(unexported_count > 0 ? get_batch_time_ms(now_ms + 1, hop_count_) : INT64_MAX,
                       state_.link.get_wake_time_ms(now_ms));
 }
 
 void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const uint8_t> payload,
                           Duration waited) {
-  if (!has_started_ || neighbour_index >= state_.link.get_receivers().size()) {
+  const size_t neighbour_count = state_.neighbours.size();
+  const bool is_listed = neighbour_index < neighbour_count;
+  const bool is_unlisted = neighbour_index == kUnlistedNeighbour && neighbour_count == kMaxNeighbours;
+  if (!has_clock_ || payload.empty() || !(is_listed || is_unlisted)) {
     return;
   }
-  if (LinkFrameReader frame(payload); frame.is_valid()) {
+  if (payload[0] == kReportFrameTag || payload[0] == kPollFrameTag) {
+    handle_status_frame(now,
+                        is_listed ? std::optional(state_.neighbours[neighbour_index].site) : std::nullopt,
+                        payload, waited);
+  } else if (LinkFrameReader frame(payload); frame.is_valid()) {
     const int64_t now_ms = state_.convert_to_io_ms(now);
     const uint32_t previous_begin = state_.spool.get_begin();
-    const bool had_route = state_.link.get_hop_count() != kNoRoute;
     state_.link.handle_neighbour_frame(now_ms, neighbour_index, frame, waited);
-    // It may have missed a request for its status.
-    if (!had_route && state_.link.get_hop_count() != kNoRoute) {
-      state_.offer_refill();
-    }
     follow_link(now_ms, previous_begin);
+    follow_route(now_ms);
   } else if (const std::optional<Downlink> downlink = decode_downlink(payload);
              downlink && (!downlink->is_tree_only || state_.link.is_next_hop(neighbour_index))) {
     state_.link.ask_for_lost_route();
@@ -187,10 +193,14 @@ void Uplink::handle_frame(Instant now, uint8_t neighbour_index, std::span<const 
 }
 
 void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
-  if (!has_started_ || !state_.config.is_gateway) {
+  if (!has_clock_ || message.empty() || !state_.config.is_gateway) {
     return;
   }
-  if (LinkFrameReader frame(message); frame.is_valid()) {
+  if (message[0] == kPollFrameTag) {
+    handle_status_frame(now, kNoSite, message, {});
+  } else if (message[0] == kReplicaFrameTag) {
+    serve_replica_request(state_.config.log, state_.epoch, message, state_.platform);
+  } else if (LinkFrameReader frame(message); frame.is_valid()) {
     const int64_t now_ms = state_.convert_to_io_ms(now);
     const uint32_t previous_begin = state_.spool.get_begin();
     state_.link.handle_receiver_frame(now_ms, frame);
@@ -200,14 +210,21 @@ void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
   }
 }
 
+void Uplink::handle_status_frame(Instant now, std::optional<SiteIndex> sender, std::span<const uint8_t> frame,
+                                 Duration waited) {
+  const int64_t now_ms = state_.convert_to_io_ms(now);
+  const ReportingMode previous_mode = state_.status_link.get_mode();
+  state_.status_link.handle_frame(now_ms, sender, frame, waited.count());
+  if (state_.status_link.get_mode() != previous_mode) {
+    status_ms_ = now_ms;
+  }
+  update_transmit_time();
+}
+
 void Uplink::follow_link(int64_t now_ms, uint32_t previous_begin) {
   if (state_.spool.get_begin() != previous_begin) {
     state_.exporter.handle_commit(state_.spool.get_begin());
-    if (state_.unclaimed_key != RecordKey{} &&
-        state_.unclaimed_key <= state_.exporter.get_acknowledged_key()) {
-      state_.unclaimed_key = {};
-      state_.status_due_ms = 0;
-    }
+    status_ms_ = state_.log.needs_receipt() ? now_ms : status_ms_;
   }
   // A cycle that is already due must still run. A later one may no longer be needed.
   if (wake_ms_ > now_ms + kSamplePeriod.count()) {
@@ -218,7 +235,7 @@ void Uplink::follow_link(int64_t now_ms, uint32_t previous_begin) {
 }
 
 void Uplink::handle_downlink(Instant now, const Downlink& downlink) {
-  if (!state_.downlink_relay.accept(downlink)) {
+  if (!state_.downlink_relay.accept(downlink, state_.config.site)) {
     return;
   }
   wake_ms_ = std::min(wake_ms_, state_.convert_to_io_ms(now));
@@ -238,13 +255,8 @@ void Uplink::handle_downlink(Instant now, const Downlink& downlink) {
     }
     return;
   }
-  if (downlink.is_status_request()) {
-    state_.offer_refill();
-  }
-  for (const ResendRequest& request : *std::get_if<ResendRequests>(&downlink.body)) {
-    if (request.site == config.site) {
-      state_.exporter.handle_resend_request(request.after);
-    }
+  for (const Receipt& receipt : std::get_if<Receipts>(&downlink.body)->entries) {
+    state_.exporter.handle_receipt(state_.convert_to_io_ms(now), receipt);
   }
 }
 
@@ -256,22 +268,37 @@ void Uplink::send_backhaul_messages() {
 }
 
 void Uplink::schedule_frame(Instant time) {
-  if (transmit_time_ == Instant::max() && (state_.has_downlink_frame() || state_.link.has_radio_frame())) {
-    transmit_time_ = time;
+  if (state_.upload_time == Instant::max() &&
+      (state_.has_downlink_frame() || state_.link.has_radio_frame())) {
+    state_.upload_time = time;
+    transmit_time_ = std::min(transmit_time_, time);
   }
+}
+
+void Uplink::update_transmit_time() {
+  transmit_time_ =
+      std::min(state_.upload_time, state_.io_origin + Duration(state_.status_link.get_transmit_time_ms()));
 }
 
 size_t Uplink::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
   if (now < transmit_time_) {
     return 0;
   }
+  const size_t size = now >= state_.upload_time
+                          ? build_upload_frame(now, payload)
+                          : state_.status_link.build_frame(state_.convert_to_io_ms(now), payload);
+  update_transmit_time();
+  return size;
+}
+
+size_t Uplink::build_upload_frame(Instant now, std::span<uint8_t> payload) {
   size_t size = 0;
   if (state_.has_downlink_frame()) {
     size = state_.downlink_relay.build_frame(payload);
   } else if (state_.link.has_radio_frame()) {
     size = state_.link.build_radio_frame(payload);
   }
-  transmit_time_ = Instant::max();
+  state_.upload_time = Instant::max();
   schedule_frame(now + kFrameSpacing);
   return size;
 }

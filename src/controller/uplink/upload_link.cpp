@@ -17,7 +17,7 @@ constexpr uint8_t kMaxItemAttemptCount = 6;
 // Until this many attempts have failed, or this many items wait, a retry rides with the next batch.
 constexpr uint8_t kMaxBatchedAttemptCount = 3;
 constexpr uint32_t kMaxBatchedItemCount = 32;
-// How long a sender waits for downstream state of a commit before it asks.
+// How long a sender waits for the report of a commit before it asks.
 constexpr int64_t kPollPeriodMs = 900'000;
 constexpr int64_t kDrainingPollPeriodMs = 30'000;
 constexpr int64_t kBacklogPollPeriodMs = 10'000;
@@ -32,7 +32,7 @@ UploadLink::UploadLink(const SiteConfig& config, Arena& arena, Spool& spool, uin
       timeout_cycles_(kMinTimeoutCycles),
       // After a reboot, the sites that send here must offer again what is not committed.
       header_addressees_(epoch > 1 ? kAllAddressBits : 0),
-      receivers_(arena.create_array<ReceiveWindow>(config.neighbours.size())),
+      receivers_(arena.create_array<ReceiveWindow>(count_upload_senders(config))),
       router_(config) {
   std::ranges::transform(config.neighbours, receivers_.begin(),
                          [](const NeighbourConfig& neighbour) { return ReceiveWindow(neighbour.site); });
@@ -54,9 +54,8 @@ void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_drainin
   if (is_batch_time || has_urgent_item_ || has_full_frame() || router_.is_gateway()) {
     release_items(false);
   }
-  if (router_.has_route()) {
-    run_timeouts();
-  } else if (is_batch_time && spool_.get_count() > 0) {
+  run_timeouts();
+  if (!router_.has_route() && is_batch_time) {
     // A neighbour that has a route answers a header that has none.
     header_addressees_ = kAllAddressBits;
   }
@@ -70,17 +69,18 @@ void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_drainin
 void UploadLink::run_timeouts() {
   sender_.expire_items(get_cycle(), timeout_cycles_);
   const bool is_request_overdue =
-      unanswered_count_ > 0 && spool_.get_count() > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
+      unanswered_count_ > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
   // A gateway has no other way to the historian.
-  if (is_request_overdue && unanswered_count_ >= kMaxUnansweredCount && !router_.is_gateway()) {
+  if (is_request_overdue && unanswered_count_ >= kMaxUnansweredCount && !router_.is_gateway() &&
+      router_.has_route()) {
     const uint8_t previous_next_hop_index = router_.get_next_hop_index();
     router_.abandon_next_hop();
     handle_route_change(previous_next_hop_index);
     return;
   }
-  const bool is_downstream_state_overdue =
+  const bool is_commit_overdue =
       unanswered_count_ == 0 && spool_.get_begin() < released_end_ && now_ms_ >= get_poll_time_ms();
-  is_poll_due_ = is_poll_due_ || is_request_overdue || is_downstream_state_overdue;
+  is_poll_due_ = is_poll_due_ || is_request_overdue || is_commit_overdue;
 }
 
 int64_t UploadLink::get_poll_time_ms() const {
@@ -93,7 +93,8 @@ int64_t UploadLink::get_poll_time_ms() const {
 int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
   const bool owes_frame = owed_acknowledgements_ != due_acknowledgements_ ||
                           (header_addressees_ != 0) != is_header_due_ || has_full_frame();
-  const bool needs_batch = owes_frame || batch_addressees_ != 0;
+  const bool needs_batch =
+      owes_frame || batch_addressees_ != 0 || unanswered_count_ > 0 || is_poll_due_ || !router_.has_route();
   if (!needs_batch && spool_.get_count() == 0) {
     return INT64_MAX;
   }
@@ -101,14 +102,14 @@ int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
   if ((owes_frame && batch_ms - now_ms > kWaveStepMs) || has_urgent_item_ || needs_prompt_retry()) {
     return now_ms + 1;
   }
-  const bool awaits_only_commit =
-      !needs_batch && get_delivered_end() == spool_.get_end() && unanswered_count_ == 0;
+  const bool awaits_only_commit = !needs_batch && get_delivered_end() == spool_.get_end();
   return awaits_only_commit ? get_next_batch_time_ms(std::max(now_ms, get_poll_time_ms())) : batch_ms;
 }
 
 bool UploadLink::needs_prompt_retry() const {
   const uint32_t delivered_end = get_delivered_end();
-  return router_.has_route() &&
+  // A next hop that seems dead is polled once a batch.
+  return (router_.has_route() || unanswered_count_ < kMaxUnansweredCount) &&
          (unanswered_count_ >= kMaxBatchedAttemptCount || delivered_end < urgent_end_ ||
           delivered_end + kMaxBatchedItemCount < released_end_ || spool_.is_congested());
 }
@@ -117,7 +118,7 @@ void UploadLink::handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index,
                                         Duration waited) {
   const LinkHeader& header = frame.get_header();
   const uint8_t previous_next_hop_index = router_.get_next_hop_index();
-  if (router_.handle_header(neighbour_index, header)) {
+  if (neighbour_index != kUnlistedNeighbour && router_.handle_header(neighbour_index, header)) {
     handle_route_change(previous_next_hop_index);
   }
   if (is_next_hop(neighbour_index)) {
@@ -128,7 +129,7 @@ void UploadLink::handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index,
     handle_receiver_frame(now_ms, frame);
   } else if (header.next_hop != router_.get_site()) {
     header_addressees_ |= header.hop_count > router_.get_hop_count() + 1 ? kAllAddressBits : 0;
-  } else if (header.hop_count > router_.get_hop_count()) {
+  } else if (header.hop_count > router_.get_hop_count() || header.hop_count == kNoRoute) {
     receive_items(neighbour_index, frame);
   } else {
     // The sender's route is out of date, and its items might circle.
@@ -167,25 +168,41 @@ void UploadLink::commit_items(uint32_t committed_end) {
     // it.
     (spool_.is_congested() || is_draining_ ? header_addressees_ : batch_addressees_) |= committing_senders_;
     spool_.release(committed_end);
-    committing_senders_ = spool_.has_log_items() ? committing_senders_ : 0;
-  }
-  if (!spool_.has_log_items() && get_delivered_end() > spool_.get_begin()) {
-    spool_.release(get_delivered_end());
+    committing_senders_ = spool_.get_count() > 0 ? committing_senders_ : 0;
   }
 }
 
+// A forgotten window costs duplicates at worst. One whose acknowledgement is owed is kept, so that every
+// sender that is served makes progress.
+std::optional<size_t> UploadLink::find_receiver_index(uint8_t neighbour_index, SiteIndex sender) {
+  if (neighbour_index != kUnlistedNeighbour) {
+    return neighbour_index;
+  }
+  const std::span<ReceiveWindow> cache = receivers_.subspan(kMaxNeighbours);
+  if (const auto found = std::ranges::find(cache, sender, &ReceiveWindow::get_sender); found != cache.end()) {
+    return kMaxNeighbours + (found - cache.begin());
+  }
+  const size_t index = kMaxNeighbours + eviction_count_++ % cache.size();
+  if ((owed_acknowledgements_ >> index & 1U) != 0) {
+    return std::nullopt;
+  }
+  receivers_[index] = ReceiveWindow(sender);
+  return index;
+}
+
 void UploadLink::receive_items(uint8_t neighbour_index, LinkFrameReader& frame) {
-  ReceiveWindow& receiver = receivers_[neighbour_index];
-  if (!receiver.synchronise(frame.get_header())) {
+  const std::optional<size_t> index = find_receiver_index(neighbour_index, frame.get_header().sender);
+  if (!index || !receivers_[*index].synchronise(frame.get_header())) {
     return;
   }
+  ReceiveWindow& receiver = receivers_[*index];
   while (const std::optional<LinkItem> item = frame.read_item()) {
     if (receiver.is_expected(item->index) && store_item(item->bytes, receiver.get_sender())) {
       receiver.mark_received(item->index);
     }
   }
   if (frame.get_header().is_poll) {
-    owed_acknowledgements_ |= 1U << neighbour_index;
+    owed_acknowledgements_ |= uint64_t{1} << *index;
   }
 }
 
@@ -193,16 +210,15 @@ void UploadLink::receive_items(uint8_t neighbour_index, LinkFrameReader& frame) 
 bool UploadLink::store_item(std::span<const uint8_t> item, SiteIndex sender) {
   WireReader reader(item);
   const ItemHeader header = read_item_header(reader);
-  // A status would be stale by the time it left a congested spool, and would keep records out of it.
-  if (!reader.is_valid() || (header.type == ItemType::kStatus && spool_.is_congested())) {
+  if (!reader.is_valid()) {
     return true;
   }
-  if (get_credit_count() == 0 || !spool_.append(item, header.type)) {
+  if (get_credit_count() == 0 || !spool_.append(item)) {
     return false;
   }
   unreleased_size_ += item.size();
   has_urgent_item_ = has_urgent_item_ || header.is_urgent;
-  committing_senders_ |= header.type == ItemType::kStatus ? 0 : get_address_bit(sender);
+  committing_senders_ |= get_address_bit(sender);
   return true;
 }
 
@@ -214,7 +230,7 @@ uint8_t UploadLink::get_credit_count() const {
 bool UploadLink::may_send_items() const { return unanswered_count_ < kMaxItemAttemptCount; }
 
 bool UploadLink::has_output_for_receiver() const {
-  return router_.has_route() && (is_poll_due_ || (may_send_items() && sender_.find_due_index(released_end_)));
+  return is_poll_due_ || (may_send_items() && sender_.find_due_index(released_end_));
 }
 
 bool UploadLink::has_radio_frame() const {
@@ -222,8 +238,8 @@ bool UploadLink::has_radio_frame() const {
 }
 
 LinkHeader UploadLink::make_header(bool is_poll) const {
-  return {router_.get_hop_count(), router_.get_next_hop(), epoch_, spool_.get_begin(),
-          spool_.get_end(),        get_credit_count(),     is_poll};
+  return {router_.get_hop_count(), router_.get_next_hop(), epoch_,  spool_.get_begin(),
+          spool_.get_end(),        get_credit_count(),     is_poll, router_.get_site()};
 }
 
 size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
@@ -237,8 +253,8 @@ size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
     owed_acknowledgements_ &= owed_acknowledgements_ - 1;
   }
   due_acknowledgements_ &= owed_acknowledgements_;
-  // A neighbour that receives of a detour answers if it has a shorter route. A backlog drains only as fast as
-  // news of space and of commits comes down.
+  // A neighbour that learns of a detour answers if it has a shorter route. A backlog drains only as fast as
+  // credits and commits come down.
   frame.add_addressees(router_.is_on_detour() || spool_.is_congested()
                            ? kAllAddressBits
                            : header_addressees_ | batch_addressees_);
@@ -259,8 +275,10 @@ size_t UploadLink::build_backhaul_message(std::span<uint8_t> message) {
 void UploadLink::add_items(LinkFrameWriter& frame) {
   std::optional<uint32_t> index;
   while (may_send_items() && (index = sender_.find_due_index(released_end_))) {
-    ItemBuffer buffer;
-    if (!frame.add_item({*index, spool_.read(*index, buffer)})) {
+    SpoolBuffer buffer;
+    const std::span<const uint8_t> item = spool_.read(*index, buffer);
+    // A longer item is from a release without tags, and its origin uploads its records again.
+    if (!frame.add_item({*index, item.first(item.size() <= kMaxItemSize ? item.size() : 0)})) {
       break;
     }
     sender_.mark_sent(*index, get_cycle());

@@ -45,6 +45,8 @@ class UploadLink {
 
   // For a flood, which shows that a neighbour is connected to a gateway.
   void ask_for_lost_route() { header_addressees_ |= router_.has_route() ? 0 : kAllAddressBits; }
+  // Polls the next hop, and looks for another route if it does not answer.
+  void probe_next_hop() { is_poll_due_ = true; }
 
   bool has_radio_frame() const;
   size_t build_radio_frame(std::span<uint8_t> payload);
@@ -54,13 +56,14 @@ class UploadLink {
   // A time after `now_ms`, until which start_cycle has nothing to do, unless a frame arrives or an item is
   // added.
   int64_t get_wake_time_ms(int64_t now_ms) const;
-  std::span<const ReceiveWindow> get_receivers() const { return receivers_; }
   bool is_next_hop(uint8_t neighbour_index) const { return router_.get_next_hop_index() == neighbour_index; }
   SiteIndex get_site() const { return router_.get_site(); }
-  uint8_t get_hop_count() const { return router_.get_hop_count(); }
-  uint32_t get_delivered_end() const { return sender_.get_delivered_end(); }
+  SiteIndex get_next_hop() const { return router_.get_next_hop(); }
+  uint8_t get_hop_count() const { return router_.get_wave_hop_count(); }
 
  private:
+  uint32_t get_delivered_end() const { return sender_.get_delivered_end(); }
+  std::optional<size_t> find_receiver_index(uint8_t neighbour_index, SiteIndex sender);
   void receive_items(uint8_t neighbour_index, LinkFrameReader& frame);
   bool store_item(std::span<const uint8_t> item, SiteIndex sender);
   void handle_route_change(uint8_t previous_next_hop_index);
@@ -88,10 +91,11 @@ class UploadLink {
   uint32_t released_end_ = 0;
   uint32_t urgent_end_ = 0;
   uint32_t unreleased_size_ = 0;  // Of relayed items, in bytes.
-  // A bit for each neighbour.
-  uint32_t owed_acknowledgements_ = 0;
-  uint32_t due_acknowledgements_ = 0;
+  // A bit for each of `receivers_`.
+  uint64_t owed_acknowledgements_ = 0;
+  uint64_t due_acknowledgements_ = 0;
   uint8_t unanswered_count_ = 0;
+  uint8_t eviction_count_ = 0;
   uint8_t timeout_cycles_;
   bool has_urgent_item_ = false;
   bool is_draining_ = false;
@@ -100,7 +104,7 @@ class UploadLink {
   AddressBits committing_senders_ = 0;  // Their records may be in the spool.
   bool is_header_due_ = false;
   bool is_poll_due_ = false;
-  std::span<ReceiveWindow> receivers_;  // By neighbour.
+  std::span<ReceiveWindow> receivers_;  // By neighbour, and then a cache for unlisted ones.
   Router router_;
   SendWindow sender_;
 };
