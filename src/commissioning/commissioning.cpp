@@ -164,14 +164,12 @@ class Commissioner {
       config.share_mlps =
           std::max(reach.default_offer_mlps, can_hold || topology.parent == kNoSite ? share_mlps : 0);
       const float volume_m3 = can_hold ? reach.volumes_m3.interpolate(reach.full_depth_m) : 0;
-      reach.branch_volume_m3 += volume_m3;
       if (topology.parent == kNoSite) {
         continue;
       }
       ReachConfig& parent = result_.sites[topology.parent].reach;
       parent.default_offer_mlps += config.share_mlps;
       parent.upstream_volume_m3 += can_hold ? volume_m3 : reach.upstream_volume_m3;
-      parent.branch_volume_m3 += reach.branch_volume_m3;
       float& pump_flow_m3s = result_.sites[topology.owner].reach.pump_flow_m3s;
       for (const ActuatorConfig& actuator : config.actuators) {
         if (actuator.limits.kind == ActuatorKind::kPump && !actuator.is_diversion) {

@@ -63,18 +63,26 @@ struct NeighbourConfig {
 
 // What the control law knows of a site's reach.
 struct ReachConfig {
-  float full_depth_m = 0;     // The lower of the safety limit and the overflow crest.
-  float outlet_flow_m3s = 0;  // The capacity of the links that leave the site toward the plant.
-  float saturation_fraction =
-      0;                      // The part of `full_depth_m` at which an undriven outlet nears that capacity.
+  // The lowest of the safety limit, the overflow crest and the depth whose backwater does harm upstream.
+  float full_depth_m = 0;
+  float dry_depth_m = 0;         // The highest reading in dry weather,
+  float dry_outlet_depth_m = 0;  // and that of the gauge nearest the outlet.
+  float max_outlet_depth_m = 0;  // The limit of the node just below the actuators.
+  float outlet_flow_m3s = 0;     // The capacity of the route to the next site.
+  // The part of `full_depth_m` at which the open outlet nears that capacity.
+  float saturation_fraction = 0;
   float travel_time_s = 0;    // From the branches' actuators to the site.
   float dry_flow_m3s = 0;     // At the daily peak.
+  float local_flow_m3s = 0;   // What the local rule releases, within the share.
   float chamber_area_m2 = 1;  // The water surface that follows a change of flow within seconds, at the limit.
   float pump_flow_m3s = 0;    // The largest pump that discharges into the reach.
-  float upstream_volume_m3 = 0;     // The storage behind the next actuators upstream.
-  float branch_volume_m3 = 0;       // The storage behind this site's actuators and all those upstream.
+  float pulse_volume_m3 = 0;  // What the runs of pumps upstream bring at once.
+  // From the parent's pressure to this site's. Above 1 if spilling here hurts less than downstream.
+  float pressure_factor = 1;
+  float upstream_volume_m3 = 0;     // The storage behind the actuators upstream.
   uint32_t default_offer_mlps = 0;  // The sum of the children's shares.
-  UniformTable volumes_m3;          // Owners: depth to the volume of a level pool.
+  UniformTable volumes_m3;          // Owners: depth to the volume of a level pool,
+  UniformTable outflows_m3s;        // and to the flow through the open outlet.
 };
 
 // The sizes of the regions of a site's disk, and what it logs in dry weather.
@@ -100,9 +108,14 @@ struct SendIntervals {
 
 // How a site takes part in the leases, and how often it sends.
 struct MeshConfig {
-  bool takes_leases = false;  // It has a parent, and it or a site upstream drives an actuator.
-  bool is_periodic = false;   // See RadioSending::kPeriodic.
-  uint8_t storm_quorum = 1;   // A root declares a storm once this many sites see one.
+  bool takes_leases = false;     // It has a parent, and it or a site upstream drives an actuator.
+  bool is_periodic = false;      // See RadioSending::kPeriodic.
+  uint8_t storm_quorum = 1;      // A root declares a storm once this many sites see one.
+  bool reissues_grants = false;  // A relay that starts a new age for its grants and its pressure.
+  // The most such relays between this site and an actuator upstream, and the same count at the next site
+  // downstream that is no relay.
+  uint16_t upstream_reissue_count = 0;
+  uint16_t owner_reissue_count = 0;
   Duration settling_time{0};  // The city's slowest stroke or minimum run.
   SendIntervals storm;        // At Urgency::kStorm.
   SendIntervals dry_weather;  // At any lower urgency.

@@ -11,6 +11,8 @@ using Duration = std::chrono::duration<int64_t, std::milli>;
 // Half the size, for stored periods of up to 24 days.
 using ShortDuration = std::chrono::duration<int32_t, std::milli>;
 
+constexpr float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
+
 // A controller's own clock. It counts pauses, may drift, and has an arbitrary origin at each
 // boot, so an Instant means nothing at another site. Fields named `*_ms` that hold a point in
 // time are on the I/O clock instead: simulated milliseconds from the start of the run.

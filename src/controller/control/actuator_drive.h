@@ -12,8 +12,6 @@ namespace stormmesh {
 
 inline constexpr float kSecondsPerHour = 3600;
 
-constexpr float convert_to_seconds(Duration duration) { return static_cast<float>(duration.count()) / 1000; }
-
 template <typename Visitor>
 void visit_actuators(ActuatorMask mask, Visitor visitor) {
   for (unsigned bits = mask; bits != 0; bits &= bits - 1) {
