@@ -150,8 +150,8 @@ void time_ingest(const std::filesystem::path& path, const Workload& workload) {
   const Clock::time_point start = Clock::now();
   {
     Historian historian(path, catalogue,
-                        {.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
-                         .keys = derive_historian_keys({}, kSiteCount)});
+                        {.keys = derive_historian_keys({}, kSiteCount),
+                         .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}});
     for (const std::vector<Message>& messages : workload.commits) {
       for (const Message& message : messages) {
         historian.handle_message(0, 0, message);

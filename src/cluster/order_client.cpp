@@ -72,7 +72,8 @@ OrderReceipt send_order(const std::filesystem::path& run_directory, const Operat
     if (answer && answer->is_replicated) {
       return answer->state != OrderState::kPending || elapsed_us / 1000 >= acknowledgement_timeout.count();
     }
-    return (answer && !answer->refusal.empty()) || elapsed_us >= kAnswerTimeoutUs;
+    return (answer && !answer->refusal.empty()) ||
+           (elapsed_us >= kAnswerTimeoutUs && elapsed_us / 1000 >= acknowledgement_timeout.count());
   };
   for (int64_t retry_us = 0; !is_done();) {
     if (read_monotonic_us() >= retry_us) {
@@ -96,6 +97,10 @@ OrderReceipt send_order(const std::filesystem::path& run_directory, const Operat
   }
   if (!answer->refusal.empty()) {
     throw InputError("order refused: " + answer->refusal);
+  }
+  if (answer->order_id == 0) {
+    throw std::runtime_error(
+        "the historian is catching up after its start and has not taken the order; send it again");
   }
   if (!answer->is_replicated) {
     throw std::runtime_error(

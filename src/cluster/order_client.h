@@ -26,11 +26,12 @@ struct OrderReceipt {
 
 // `run_directory` is that of any machine of the run, and this must be that machine. The secret comes from
 // STORMMESH_KEY or, if the launcher generated it, from the directory. Returns once the order is durable at
-// the historian and at a gateway, and either the site has logged it or `acknowledgement_timeout` has passed.
+// the historian and at a gateway, and either it is in force or `acknowledgement_timeout` has passed.
 // Thread-safe.
 //
 // Throws InputError for a missing or wrong secret, a directory with no running cluster, or an order that the
-// historian refuses; and std::runtime_error if the historian does not answer or no gateway confirms a copy.
+// historian refuses; and std::runtime_error if the historian does not answer, is catching up, or no gateway
+// confirms a copy.
 OrderReceipt send_order(const std::filesystem::path& run_directory, const OperatorOrder& order,
                         std::chrono::milliseconds acknowledgement_timeout = {});
 

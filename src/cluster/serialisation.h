@@ -16,7 +16,7 @@
 #include "plant/state_archive.h"
 #include "support/file.h"
 
-namespace stormmesh::cluster {
+namespace stormmesh {
 
 // Of every state file and message. It is part of the run's fingerprint.
 inline constexpr uint8_t kFormatVersion = 2;
@@ -100,4 +100,4 @@ inline std::span<const uint8_t> view_as_octets(std::span<const std::byte> bytes)
   return {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()};
 }
 
-}  // namespace stormmesh::cluster
+}  // namespace stormmesh

@@ -21,7 +21,6 @@ struct SiteRecord {
   std::vector<SiteFaultEvent> fault_events;
   std::vector<LinkFault> link_faults;
   std::vector<TimeInterval> wet_intervals;
-  OrderKey order_key{};
   SiteKeyRing keys;
   uint64_t seed = 0;
   int64_t duration_ms = 0;
@@ -36,14 +35,13 @@ struct SiteRecord {
     config.tuning = &tuning;
     config.actuators = actuators;
     config.neighbours = neighbours;
-    return {&config, radio, fault_events, order_key, keys, seed, duration_ms};
+    return {&config, radio, fault_events, keys, seed, duration_ms};
   }
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.config, self.tuning, self.actuators, self.neighbours, self.radio,
-                    self.links, self.fault_events, self.link_faults, self.wet_intervals, self.order_key,
-                    self.keys, self.seed, self.duration_ms, self.io_address, self.radio_address,
-                    self.io_peers, self.radio_peers);
+                    self.links, self.fault_events, self.link_faults, self.wet_intervals, self.keys, self.seed,
+                    self.duration_ms, self.io_address, self.radio_address, self.io_peers, self.radio_peers);
   }
 };
 

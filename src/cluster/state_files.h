@@ -12,7 +12,6 @@
 #include "cluster/serialisation.h"
 #include "harness/run_options.h"
 #include "harness/summary.h"
-#include "historian/order_signature.h"
 #include "keys/keys.h"
 #include "protocol/units.h"
 
@@ -65,14 +64,13 @@ struct ServiceRecord {
   std::vector<SocketAddress> bind_addresses;  // One for each shard.
   std::vector<PeerConfig> peers;
   std::vector<SampleGroupRecord> sample_groups;  // The plant's only.
-  OrderKey order_key{};                          // The historian's only.
-  HistorianKeys keys;
+  HistorianKeys keys;                            // The historian's only.
   Policy policy = Policy::kMesh;
   PlantBackend plant = PlantBackend::kNative;
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.bind_addresses, self.peers, self.sample_groups, self.order_key,
-                    self.keys.copy_key, self.keys.sites, self.policy, self.plant);
+    transfer_values(archive, self.bind_addresses, self.peers, self.sample_groups, self.keys.copy_key,
+                    self.keys.sites, self.policy, self.plant);
   }
 };
 

@@ -8,13 +8,25 @@
 
 namespace stormmesh {
 
-struct ScheduledOrder {
-  int64_t time_ms = 0;
-  OrderRequest request;
-};
+// Plays the operators of a scenario's [[operator]] events. Like the order commands, each repeats an order
+// from its time on, until the historian has refused it or a second machine holds it.
+class ScheduledOrders {
+ public:
+  // The first `settled_count` orders are done with.
+  explicit ScheduledOrders(const Scenario& scenario, size_t settled_count = 0);
 
-// The scenario's [[operator]] events, ascending in time. A host submits each to the historian at its
-// time, or when the historian is next up.
-std::vector<ScheduledOrder> list_scheduled_orders(const Scenario& scenario);
+  // Call in each sample period in which the historian is up. A refusal is stored, and printed as a warning.
+  void submit_due_orders(int64_t now_ms, Historian& historian);
+  size_t get_settled_count() const { return settled_count_; }
+
+ private:
+  struct ScheduledOrder {
+    int64_t time_ms = 0;
+    OrderRequest request;
+  };
+
+  std::vector<ScheduledOrder> orders_;  // Ascending in time.
+  size_t settled_count_;
+};
 
 }  // namespace stormmesh

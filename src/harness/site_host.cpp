@@ -220,7 +220,7 @@ void SiteHost::send_backhaul(std::span<const uint8_t> message) {
 }
 
 bool SiteHost::verify_order(const Order& order, const OrderTag& tag) {
-  return is_order_authentic(cold_->setup.order_key, order, tag);
+  return is_order_authentic(cold_->setup.keys, order, tag);
 }
 
 }  // namespace stormmesh

@@ -23,8 +23,8 @@
 #include "harness/site_receiver.h"
 #include "harness/site_statistics.h"
 #include "harness/wet_weather.h"
-#include "historian/order_signature.h"
 #include "keys/log_keys.h"
+#include "keys/order_signature.h"
 #include "radio/transmitter.h"
 
 namespace stormmesh {
@@ -34,7 +34,6 @@ struct SiteSetup {
   const SiteConfig* config = nullptr;
   RadioConfig radio;
   std::span<const SiteFaultEvent> fault_events;
-  OrderKey order_key{};
   SiteKeyRing keys;
   uint64_t seed = 0;           // The scenario's.
   int64_t end_ms = INT64_MAX;  // The first sample from this time on decommissions the controller.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "historian/schema.h"
+#include "protocol/planted_bug.h"
 
 namespace stormmesh {
 namespace {
@@ -16,17 +17,25 @@ Database open_database(const std::filesystem::path& path, const Catalogue& catal
 
 }  // namespace
 
-Archive::Archive(const std::filesystem::path& path, const Catalogue& catalogue)
+Archive::Archive(const std::filesystem::path& path, const Catalogue& catalogue,
+                 const HistorianOptions& options)
     : database_(open_database(path, catalogue)),
       store_(database_, catalogue.size()),
       statuses_(database_, catalogue),
       update_total_(database_, "UPDATE totalisers SET total_ml = ? WHERE site_id = ? AND asset_id = ?"),
-      orders_(database_) {
+      orders_(database_, catalogue, options.keys.copy_key),
+      catch_up_(database_, catalogue) {
   std::vector<std::vector<int64_t>> totals_ml = read_totals_ml(database_);
+  std::vector<SiteIndex> lacking_sites;
   sites_.reserve(catalogue.size());
   for (size_t site = 0; site < catalogue.size(); ++site) {
     sites_.push_back({SiteLog(site, store_, std::move(totals_ml[site]), statuses_.get_final_epoch(site))});
+    if (options.boot_ms > 0 && !catalogue[site].is_retired && !sites_[site].log.is_complete() &&
+        !is_bug_planted("answer_before_catch_up")) {
+      lacking_sites.push_back(site);
+    }
   }
+  catch_up_.start(options.boot_ms, lacking_sites);
 }
 
 Archive::~Archive() { seal_database(database_); }
@@ -35,10 +44,10 @@ void Archive::store_items(int64_t now_ms, std::span<const ReceivedItem> items, c
   for (const ReceivedEntry& entry : statuses.entries) {
     add_entry(entry);
   }
-  for (const ReceivedItem& item : items) {
-    decode_item(item);
-  }
   Transaction transaction(database_);
+  for (const ReceivedItem& item : items) {
+    decode_item(now_ms, item);
+  }
   std::ranges::sort(changed_sites_);
   for (const SiteIndex site : changed_sites_) {
     store_site(now_ms, site);
@@ -46,6 +55,7 @@ void Archive::store_items(int64_t now_ms, std::span<const ReceivedItem> items, c
   statuses_.store_rows(database_, now_ms, statuses);
   changed_sites_.clear();
   store_.flush();
+  catch_up_.write_heartbeat(now_ms);
   transaction.commit();
 }
 
@@ -67,7 +77,7 @@ void Archive::add_entry(const ReceivedEntry& received) {
   }
 }
 
-void Archive::decode_item(const ReceivedItem& item) {
+void Archive::decode_item(int64_t now_ms, const ReceivedItem& item) {
   WireReader reader(std::span(item.bytes).first(item.size));
   const ItemHeader header = read_item_header(reader);
   if (!reader.is_valid() || header.origin >= sites_.size()) {
@@ -75,19 +85,17 @@ void Archive::decode_item(const ReceivedItem& item) {
   }
   SiteState& site = edit_site(header.origin);
   if (header.type == ItemType::kRecords) {
-    decode_records(site, reader);
+    decode_records(now_ms, header.origin, reader);
   } else if (const Absence absence = read_absence(reader); reader.is_valid()) {
     site.log.add_absence(absence);
   }
 }
 
-void Archive::decode_records(SiteState& site, WireReader& reader) {
+void Archive::decode_records(int64_t now_ms, SiteIndex site, WireReader& reader) {
   RecordBatchReader batch(reader);
   while (const std::optional<Record> record = batch.read_record()) {
-    site.log.add_record(*record);
-    if (record->kind == RecordKind::kOrder && record->key > site.log.get_last_key()) {
-      orders_.stop_sending(parse_order_record(*record).id);
-    }
+    sites_[site].log.add_record(*record);
+    orders_.handle_received_record(now_ms, site, *record);
   }
 }
 
@@ -97,17 +105,11 @@ void Archive::store_site(int64_t now_ms, SiteIndex index) {
   for (const uint16_t totaliser : changes.moved_totalisers) {
     update_total_.run(site.log.get_totals_ml()[totaliser], index, totaliser);
   }
-  if (changes.has_lost_disk) {
-    orders_.reissue_orders(now_ms, index);
-  }
   for (const Record& record : changes.order_records) {
     store_.flush();
-    if (record.kind == RecordKind::kOrder) {
-      orders_.acknowledge(index, record, store_);
-    } else {
-      orders_.handle_copy_record(index, record, store_);
-    }
+    orders_.handle_stored_record(now_ms, index, record, store_);
   }
+  catch_up_.update_site(now_ms, index, site.log.get_last_key(), statuses_.get_first_reported_key(index));
   statuses_.update_log(now_ms, index, site.log.get_final_epoch(), site.log.is_complete());
   receipts_.update_site(now_ms, index, site.log.get_last_key(), std::exchange(site.progress, {}));
   site.is_changed = false;

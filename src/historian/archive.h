@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "historian/catalogue.h"
-#include "historian/order_queue.h"
+#include "historian/catch_up.h"
+#include "historian/orders/order_queue.h"
 #include "historian/receipt_scheduler.h"
 #include "historian/site_log.h"
 #include "historian/status_table.h"
@@ -23,7 +24,7 @@ struct ReceivedItem {
 class Archive {
  public:
   // Creates the database or resumes it.
-  Archive(const std::filesystem::path& path, const Catalogue& catalogue);
+  Archive(const std::filesystem::path& path, const Catalogue& catalogue, const HistorianOptions& options);
   ~Archive();
 
   // Makes `items` and `statuses` durable in one transaction. Ignores malformed ones.
@@ -36,6 +37,7 @@ class Archive {
   SiteIndex get_gateway(SiteIndex site) const { return statuses_.trace_route(site).gateway; }
   const StatusTable& get_statuses() const { return statuses_; }
   OrderQueue& get_orders() { return orders_; }
+  CatchUp& get_catch_up() { return catch_up_; }
   ReceiptScheduler& get_receipts() { return receipts_; }
   Database& get_database() { return database_; }
 
@@ -48,8 +50,8 @@ class Archive {
 
   SiteState& edit_site(SiteIndex index);
   void add_entry(const ReceivedEntry& received);
-  void decode_item(const ReceivedItem& item);
-  void decode_records(SiteState& site, WireReader& reader);
+  void decode_item(int64_t now_ms, const ReceivedItem& item);
+  void decode_records(int64_t now_ms, SiteIndex site, WireReader& reader);
   void store_site(int64_t now_ms, SiteIndex index);
 
   Database database_;
@@ -57,6 +59,7 @@ class Archive {
   StatusTable statuses_;
   Statement update_total_;
   OrderQueue orders_;
+  CatchUp catch_up_;
   ReceiptScheduler receipts_;
   std::vector<SiteState> sites_;
   std::vector<SiteIndex> changed_sites_;

@@ -20,6 +20,7 @@ struct CatalogueSite {
   std::vector<std::string> actuators;
   std::vector<CatalogueTotaliser> totalisers;
   bool is_gateway = false;
+  bool is_retired = false;  // Removed or revoked. Its history stays, and nothing waits for it.
 
   bool operator==(const CatalogueSite&) const = default;
 };

@@ -96,10 +96,14 @@ class Statement {
       return value ? bind_value(index, *value) : sqlite3_bind_null(handle, index);
     } else if constexpr (std::is_convertible_v<Value, std::string_view>) {
       const std::string_view text = value;
-      return sqlite3_bind_text(handle, index, text.data(), static_cast<int>(text.size()), SQLITE_TRANSIENT);
+      // SQLite binds a null pointer as NULL, and an empty view may hold one.
+      return sqlite3_bind_text(handle, index, text.empty() ? "" : text.data(), static_cast<int>(text.size()),
+                               SQLITE_TRANSIENT);
     } else {
       const std::span<const uint8_t> bytes = value;
-      return sqlite3_bind_blob(handle, index, bytes.data(), static_cast<int>(bytes.size()), SQLITE_TRANSIENT);
+      return bytes.empty() ? sqlite3_bind_zeroblob(handle, index, 0)
+                           : sqlite3_bind_blob(handle, index, bytes.data(), static_cast<int>(bytes.size()),
+                                               SQLITE_TRANSIENT);
     }
   }
 
@@ -138,7 +142,7 @@ class BulkInsert {
 // Rolls back on destruction unless committed.
 class Transaction {
  public:
-  explicit Transaction(Database& database) : database_(database) { database_.execute("BEGIN"); }
+  explicit Transaction(Database& database) : database_(database) { database_.execute("BEGIN IMMEDIATE"); }
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
   ~Transaction();

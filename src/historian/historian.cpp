@@ -1,6 +1,7 @@
 #include "historian/historian.h"
 
 #include <fmt/format.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <future>
@@ -9,6 +10,8 @@
 #include "historian/archive.h"
 #include "historian/gateway_links.h"
 #include "historian/replicator.h"
+#include "keys/order_signature.h"
+#include "protocol/planted_bug.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
@@ -37,9 +40,15 @@ void validate_order(const Catalogue& catalogue, const OrderRequest& request) {
     throw InputError(fmt::format("site {} has no actuator {}", request.site, request.actuator_index));
   }
   const std::string& asset = catalogue[request.site].actuators[request.actuator_index];
+  if (catalogue[request.site].is_retired) {
+    throw InputError(fmt::format("{}: its site has been removed or revoked", asset));
+  }
   if (request.author.empty() || request.author.size() > kMaxAuthorSize ||
       request.author.find('\0') != std::string::npos) {
     throw InputError(fmt::format("{}: the author must be 1 to {} bytes of text", asset, kMaxAuthorSize));
+  }
+  if (request.action > OrderAction::kRelease) {
+    throw InputError(fmt::format("{}: action {} is unknown", asset, static_cast<int>(request.action)));
   }
   if (request.action != OrderAction::kOverride) {
     return;
@@ -53,13 +62,35 @@ void validate_order(const Catalogue& catalogue, const OrderRequest& request) {
   }
 }
 
+OrderRequest resolve_submission(const Catalogue& catalogue, const OrderSubmission& submission) {
+  OrderRequest request{kNoSite,
+                       0,
+                       submission.action,
+                       submission.setting,
+                       submission.duration_ms,
+                       submission.author,
+                       static_cast<int64_t>(submission.nonce)};
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    for (size_t index = 0; index < catalogue[site].actuators.size() && !catalogue[site].is_retired; ++index) {
+      if (strcasecmp(catalogue[site].actuators[index].c_str(), submission.asset.c_str()) == 0) {
+        request.site = site;
+        request.actuator_index = index;
+        return request;
+      }
+    }
+  }
+  throw InputError(fmt::format("asset '{}' is not a link that a controller drives", submission.asset));
+}
+
 }  // namespace
 
 class Historian::Implementation {
  public:
   Implementation(const std::filesystem::path& path, Catalogue site_catalogue, HistorianOptions boot_options)
-      : catalogue(std::move(site_catalogue)), options(std::move(boot_options)), archive_(path, catalogue) {
-    update_downlink_work(0);
+      : catalogue(std::move(site_catalogue)),
+        options(std::move(boot_options)),
+        archive_(path, catalogue, options) {
+    update_downlink_work(options.boot_ms);
   }
 
   // The only way to the archive. It waits for the writer, so no result depends on the writer's speed.
@@ -70,12 +101,17 @@ class Historian::Implementation {
     return archive_;
   }
 
-  void store_received_items(int64_t now_ms) {
+  void store_received_items(int64_t now_ms, bool needs_heartbeat) {
     Archive& archive = await_archive();
     stored_items_.swap(received_items);
     received_items.clear();
     collector.take_batch(stored_statuses_);
-    if (stored_items_.empty() && stored_statuses_.entries.empty()) {
+    CatchUp& catch_up = archive.get_catch_up();
+    if (!replicator.is_reading()) {
+      catch_up.finish_replicas();
+    }
+    if (stored_items_.empty() && stored_statuses_.entries.empty() && !catch_up.has_changed(now_ms) &&
+        !(needs_heartbeat && catch_up.is_heartbeat_due(now_ms))) {
       return;
     }
     const auto store_items = [this, &archive, now_ms] {
@@ -90,7 +126,10 @@ class Historian::Implementation {
 
   void update_downlink_work(int64_t now_ms) {
     Archive& archive = await_archive();
-    has_downlink_work = archive.get_orders().has_orders_to_send() || archive.get_receipts().has_work(now_ms);
+    archive.get_orders().handle_timers(now_ms);
+    has_downlink_work = archive.get_orders().has_orders_to_send() ||
+                        archive.get_receipts().has_work(now_ms) ||
+                        archive.get_catch_up().is_catching_up(now_ms);
   }
 
   // Throws if the writer has failed.
@@ -115,26 +154,47 @@ class Historian::Implementation {
     }
   }
 
+  void begin_commit(int64_t now_ms, bool needs_heartbeat) {
+    finish_commit(now_ms);
+    links.begin_commit();
+    store_received_items(now_ms, needs_heartbeat);
+  }
+
+  // A lockout is right whatever the historian has lost, so it waits only until its id is sure to be the
+  // largest.
+  bool is_deferred(int64_t now_ms, const OrderRequest& request) {
+    const CatchUp& catch_up = await_archive().get_catch_up();
+    if (request.action == OrderAction::kLockout) {
+      return catch_up.awaits_gateways(now_ms) && now_ms < options.boot_ms + kMaxOrderIdLeadMs;
+    }
+    return (catch_up.awaits_gateways(now_ms) || catch_up.awaits_site(now_ms, request.site)) &&
+           !is_bug_planted("override_supersedes_lockout");
+  }
+
   // The sites' flood queues hold one order a cycle.
   void send_due_orders(int64_t now_ms) {
     if (now_ms < next_order_ms) {
       return;
     }
     Archive& archive = await_archive();
+    archive.get_orders().handle_timers(now_ms);
     for (const Order& order : archive.get_orders().take_due_copies(now_ms)) {
-      links.send_copy_request({order, sign_order(options.order_key, order)});
+      links.send_copy_request({order, sign_order(options.keys.copy_key, order)});
       next_order_ms = now_ms + kSamplePeriod.count();
     }
-    if (const std::optional<OrderAttempt> attempt = archive.get_orders().take_due_order(now_ms)) {
+    // A copy that has yet to arrive may supersede an order from an earlier boot.
+    if (const std::optional<OrderAttempt> attempt =
+            archive.get_orders().take_due_order(now_ms, !archive.get_catch_up().awaits_gateways(now_ms))) {
+      const SecretKey& key = options.keys.sites.at(attempt->order.site).current.order_key;
       // A retry floods the whole city, which finds any path that is left.
       links.send_downlink(attempt->is_first ? archive.get_gateway(attempt->order.site) : kNoSite,
-                          SignedOrder{attempt->order, sign_order(options.order_key, attempt->order)});
+                          SignedOrder{attempt->order, sign_order(key, attempt->order)});
       next_order_ms = now_ms + kSamplePeriod.count();
     }
   }
 
   const Catalogue catalogue;
-  const HistorianOptions options;
+  HistorianOptions options;
   GatewayLinks links{catalogue, options};
   StatusCollector collector{catalogue, options};
   Replicator replicator{catalogue, options};
@@ -170,15 +230,11 @@ void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<cons
 }
 
 void Historian::commit(int64_t now_ms) {
-  begin_commit(now_ms);
+  implementation_->begin_commit(now_ms, true);
   implementation_->finish_commit(now_ms);
 }
 
-void Historian::begin_commit(int64_t now_ms) {
-  implementation_->finish_commit(now_ms);
-  implementation_->links.begin_commit();
-  implementation_->store_received_items(now_ms);
-}
+void Historian::begin_commit(int64_t now_ms) { implementation_->begin_commit(now_ms, false); }
 
 bool Historian::is_commit_awaited(int64_t now_ms) const {
   return implementation_->has_downlink_work || now_ms < implementation_->backlog_end_ms;
@@ -199,22 +255,50 @@ void Historian::handle_tick(int64_t now_ms) {
   }
 }
 
-uint32_t Historian::submit_order(int64_t now_ms, const OrderRequest& request) {
+std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRequest& request) {
   Implementation& state = *implementation_;
   OrderQueue& orders = state.await_archive().get_orders();
-  if (const std::optional<uint32_t> id = orders.find_order_id(request)) {
-    return *id;
+  if (const StoredOrder* order = orders.find_requested_order(request.request_id)) {
+    return *order;
   }
   validate_order(state.catalogue, request);
+  if (state.is_deferred(now_ms, request)) {
+    return std::nullopt;
+  }
   if (request.action == OrderAction::kOverride &&
-      orders.is_locked_out(request.site, request.actuator_index)) {
+      orders.is_locked_out(now_ms, {request.site, request.actuator_index})) {
     throw InputError(fmt::format("{}: the actuator is locked out; release it first",
                                  state.catalogue[request.site].actuators[request.actuator_index]));
   }
-  const uint32_t id = orders.submit(now_ms, request);
+  std::optional<StoredOrder> order = orders.submit(now_ms, request);
   state.has_downlink_work = true;
   state.send_due_orders(now_ms);
-  return id;
+  return order;
+}
+
+std::optional<StoredOrder> Historian::store_refused_order(int64_t now_ms, const OrderRequest& request,
+                                                          const std::string& refusal) {
+  return implementation_->await_archive().get_orders().submit(now_ms, request, refusal);
+}
+
+OrderAnswer Historian::answer_submission(int64_t now_ms, const OrderSubmission& submission) {
+  try {
+    const OrderRequest request = resolve_submission(implementation_->catalogue, submission);
+    if (const uint32_t id = submission.replicated_order_id; id != 0) {
+      const StoredOrder* order = implementation_->await_archive().get_orders().find_order(
+          {request.site, request.actuator_index}, id);
+      return {submission.nonce, id, order != nullptr ? order->state : OrderState::kPending, true};
+    }
+    const StoredOrder order = submit_order(now_ms, request).value_or(StoredOrder{});
+    return {submission.nonce, order.id, order.state, order.is_replicated()};
+  } catch (const InputError& error) {
+    return {.nonce = submission.nonce, .refusal = error.what()};
+  }
+}
+
+void Historian::set_keys(HistorianKeys keys) {
+  implementation_->await_archive();
+  implementation_->options.keys = std::move(keys);
 }
 
 RecordKey Historian::get_last_key(SiteIndex site) const {

@@ -14,33 +14,24 @@
 #include <vector>
 
 #include "historian/catalogue.h"
-#include "historian/order_signature.h"
+#include "historian/orders/order_submission.h"
 #include "keys/keys.h"
-#include "protocol/order.h"
 
 namespace stormmesh {
 
 struct HistorianOptions {
   // Must differ from that of every earlier boot, also with an old or empty disk.
   uint32_t boot_id = 1;
-  OrderKey order_key{};
+  HistorianKeys keys;  // Nothing is accepted from a site without keys.
   // Sends a message of at most 1,200 bytes to a gateway. Any method below that takes `now_ms` may call it.
   std::function<void(SiteIndex gateway, std::span<const uint8_t> message)> send_to_gateway;
   // begin_commit returns at once and leaves the transaction to another thread. No result depends on this. It
   // shortens a simulated day on 8 threads by a fifth, and is off because a run on one thread must not start
   // another. Turn it on with begin_commit and a second core; see journal/log-speed.md.
   bool uses_writer_thread = false;
-  HistorianKeys keys;  // Nothing is accepted from a site without keys.
-};
-
-struct OrderRequest {
-  SiteIndex site = kNoSite;
-  uint8_t actuator_index = 0;
-  OrderAction action = OrderAction::kRelease;
-  float setting = 0;  // Overrides only, as is `duration_ms`.
-  int64_t duration_ms = 0;
-  std::string author;
-  std::optional<int64_t> request_id;  // Requests with the same one are repeats, and store one order.
+  // The time of this boot. The historian catches up with every site unless it is 0, before which nothing was
+  // logged.
+  int64_t boot_ms = 0;
 };
 
 // Every `now_ms` is on the I/O clock.
@@ -65,11 +56,19 @@ class Historian {
   // Sends pending orders and requests for missing records. Call it about every 5 simulated seconds.
   void handle_tick(int64_t now_ms);
 
-  // Stores the order durably and returns its id. It is sent until the site has logged it, and the gateways
-  // log a copy: see StoredOrder::is_replicated. Throws InputError for an unknown actuator, a setting outside
-  // 0 to 1, an author that is empty or over 32 bytes, or an override of an actuator whose last order is a
-  // lockout.
-  uint32_t submit_order(int64_t now_ms, const OrderRequest& request);
+  // Stores the order durably. It is sent until it is in force, and the gateways log a copy: see
+  // StoredOrder::is_replicated. Returns nullopt, and stores nothing, until the historian has caught up far
+  // enough to judge it. Throws InputError for an unknown actuator, a setting outside 0 to 1, an author that
+  // is empty or over 32 bytes, or an override of an actuator whose lockout is in force or pending.
+  std::optional<StoredOrder> submit_order(int64_t now_ms, const OrderRequest& request);
+  // Keeps a trace of a refusal that no operator is there to read. The actuator must exist.
+  std::optional<StoredOrder> store_refused_order(int64_t now_ms, const OrderRequest& request,
+                                                 const std::string& refusal);
+  // submit_order for an operator's program. A refusal is part of the answer.
+  OrderAnswer answer_submission(int64_t now_ms, const OrderSubmission& submission);
+
+  // For a rotation or a revocation; see SiteKeyRing.
+  void set_keys(HistorianKeys keys);
 
   // The last key of the site's committed log with no hole before it that a gap record does not cover.
   RecordKey get_last_key(SiteIndex site) const;

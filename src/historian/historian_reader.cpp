@@ -1,26 +1,15 @@
 #include "historian/historian_reader.h"
 
-#include "historian/order_queue.h"
+#include <algorithm>
+
+#include "historian/catch_up.h"
+#include "historian/orders/order_table.h"
 #include "historian/record_store.h"
 #include "historian/schema.h"
 #include "historian/status_rows.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
-
-const char* get_order_state_name(OrderState state) {
-  switch (state) {
-    case OrderState::kPending:
-      return "pending";
-    case OrderState::kAcknowledged:
-      return "acknowledged";
-    case OrderState::kSuperseded:
-      return "superseded";
-    case OrderState::kExpired:
-      return "expired";
-  }
-  return "unknown";
-}
 
 HistorianReader::HistorianReader(const std::filesystem::path& path) {
   try {
@@ -49,6 +38,19 @@ void HistorianReader::scan_site_records(SiteIndex first_site, SiteIndex last_sit
                                         const RecordVisitor& visit) const {
   scan_stored_records(*database_, {.first_site = first_site, .last_site = last_site}, visit);
 }
+
+std::vector<StoredRecord> HistorianReader::read_newest_records(SiteIndex site, size_t count,
+                                                               std::span<const RecordKind> kinds) const {
+  std::vector<StoredRecord> records;
+  scan_site_records(site, site, [&](const StoredRecord& stored) {
+    if (std::ranges::find(kinds, stored.record.kind) != kinds.end()) {
+      records.push_back(stored);
+    }
+  });
+  return {records.end() - static_cast<ptrdiff_t>(std::min(count, records.size())), records.end()};
+}
+
+Completeness HistorianReader::read_completeness() const { return read_stored_completeness(*database_); }
 
 uint64_t HistorianReader::count_records() const {
   return query_integer(*database_, "SELECT sum(row_count) FROM runs");
@@ -81,5 +83,24 @@ std::vector<StatusSample> HistorianReader::read_status_history(SiteIndex site, i
 }
 
 std::vector<StoredOrder> HistorianReader::read_orders() const { return read_stored_orders(*database_); }
+
+std::vector<ActiveOrderStatus> HistorianReader::read_active_orders(int64_t now_ms) const {
+  // Enough to find the last command of an actuator whose neighbours at the site keep moving.
+  constexpr size_t kCommandCount = 256;
+  const std::vector<SiteStatus> statuses = read_statuses();
+  std::vector<ActiveOrderStatus> orders;
+  for (const auto& [actuator, entry] : read_actuator_orders(*database_)) {
+    if (std::optional<ActiveOrderStatus> order = find_active_order(now_ms, actuator, entry)) {
+      if (order->action == OrderAction::kOverride) {
+        order->obstacle = find_override_obstacle(
+            *order, statuses.at(actuator.site),
+            read_newest_records(actuator.site, kCommandCount,
+                                std::array{RecordKind::kCommand, RecordKind::kShadow}));
+      }
+      orders.push_back(std::move(*order));
+    }
+  }
+  return orders;
+}
 
 }  // namespace stormmesh

@@ -12,7 +12,8 @@
 #include <vector>
 
 #include "historian/catalogue.h"
-#include "protocol/order.h"
+#include "historian/orders/active_orders.h"
+#include "historian/orders/stored_order.h"
 #include "protocol/record.h"
 
 namespace stormmesh {
@@ -70,30 +71,11 @@ struct StatusSample {
   std::vector<float> positions;
 };
 
-enum class OrderState : uint8_t {
-  kPending,
-  kAcknowledged,  // The site has logged it durably.
-  kSuperseded,    // A later order for the actuator replaced it while it was pending.
-  kExpired,       // An override that was still pending at its expiry.
-};
-
-const char* get_order_state_name(OrderState state);
-
-struct StoredOrder {
-  uint32_t id = 0;
-  SiteIndex site = 0;
-  uint8_t actuator_index = 0;
-  OrderAction action = OrderAction::kRelease;
-  float setting = 0;
-  int64_t expires_at_ms = 0;
-  std::string author;
-  int64_t submitted_ms = 0;
-  OrderState state = OrderState::kPending;
-  std::optional<int64_t> acknowledged_ms;  // When the site logged it.
-  bool has_copy = false;                   // A gateway has logged it.
-
-  // Whether the loss of the historian's disk would not lose it.
-  bool is_replicated() const { return has_copy || state == OrderState::kAcknowledged; }
+// What the historian lacks since its last boot; see CatchUp.
+struct Completeness {
+  int64_t heartbeat_ms = 0;  // Of the last commit. The fields below were true then.
+  bool is_catching_up = false;
+  std::vector<SiteIndex> lacking_sites;  // Ascending. Those that timed out stay after the catching up ends.
 };
 
 using RecordVisitor = std::function<void(const StoredRecord&)>;
@@ -111,6 +93,11 @@ class HistorianReader {
   void scan_records_of_kind(RecordKind kind, const RecordVisitor& visit) const;
   void scan_site_records(SiteIndex first_site, SiteIndex last_site, const RecordVisitor& visit) const;
 
+  // The site's last `count` records of `kinds`, in key order.
+  std::vector<StoredRecord> read_newest_records(SiteIndex site, size_t count,
+                                                std::span<const RecordKind> kinds) const;
+
+  Completeness read_completeness() const;
   uint64_t count_records() const;
   std::vector<RecordConflict> read_conflicts() const;
   // The newest cumulative reading of each totaliser in ml, by site and totaliser index.
@@ -121,6 +108,8 @@ class HistorianReader {
   std::vector<StatusSample> read_status_history(SiteIndex site, int64_t from_ms) const;
   // In order of id.
   std::vector<StoredOrder> read_orders() const;
+  // By site and actuator.
+  std::vector<ActiveOrderStatus> read_active_orders(int64_t now_ms) const;
 
  private:
   std::unique_ptr<class Database> database_;

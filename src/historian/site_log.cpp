@@ -106,7 +106,6 @@ void SiteLog::store_in_order(RecordStore& store, LogChanges& changes) {
       }
       const bool is_boot = next->kind == RecordKind::kBoot;
       const bool has_lost_records = !is_boot || shows_lost_records(*next, last_key_);
-      changes.has_lost_disk = changes.has_lost_disk || (is_boot && has_lost_records);
       if (has_lost_records || next->key != RecordKey{last_key_.epoch + 1, 1}) {
         invalidate_gaps(store);
       }
@@ -146,7 +145,8 @@ void SiteLog::store_record(const Record& record, RecordStore& store, LogChanges&
   if (volume_ml != 0 &&
       std::ranges::find(changes.moved_totalisers, record.asset) == changes.moved_totalisers.end()) {
     changes.moved_totalisers.push_back(record.asset);
-  } else if (record.kind == RecordKind::kOrder || record.kind == RecordKind::kOrderCopy) {
+  } else if (record.kind == RecordKind::kOrder || record.kind == RecordKind::kOrderCopy ||
+             record.kind == RecordKind::kOrderState) {
     changes.order_records.push_back(record);
   } else if (record.kind == RecordKind::kFinal) {
     final_epoch_ = std::max(final_epoch_, record.key.epoch);

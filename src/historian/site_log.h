@@ -12,8 +12,7 @@ namespace stormmesh {
 
 // What one commit added to a site's log, for those who act on it.
 struct LogChanges {
-  bool has_lost_disk = false;         // A boot record showed that the site lost records.
-  std::vector<Record> order_records;  // Of kOrder and kOrderCopy.
+  std::vector<Record> order_records;  // Of kOrder, kOrderCopy and kOrderState.
   std::vector<uint16_t> moved_totalisers;
 };
 

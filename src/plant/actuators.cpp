@@ -70,7 +70,7 @@ ActuatorReading Actuators::make_reading(uint32_t actuator) const {
           .last_key = registers.last_key,
           .last_change_ms = registers.last_change_ms,
           .run_state_since_ms = registers.run_state_since_ms,
-          .latch_order_id = registers.latch_order_id,
+          .orders = registers.orders,
           .starts_in_last_hour = static_cast<uint16_t>(pump_starts_.get_sum(actuator)),
           .is_driven = drive.is_driven,
           .is_locked_out = drive.is_locked_out};
@@ -108,8 +108,15 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
        .kind = command.kind,
        .reason = command.reason,
        .was_locked_out = previous.is_locked_out});
-  execute_command(actuator, command);
-  registers_[actuator].last_change_ms = time_ms;
+  registers_[actuator].last_key = command.key;
+  change_flags_[actuator] = 1;
+  if (command.kind != CommandKind::kSet) {
+    registers_[actuator].orders = command.orders;
+  }
+  if (command.kind != CommandKind::kOverride) {
+    execute_command(actuator, command);
+    registers_[actuator].last_change_ms = time_ms;
+  }
   record_heartbeat(get_first_reading(site), time_ms);
   return CommandResult::kApplied;
 }
@@ -117,7 +124,7 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
 CommandResult Actuators::check_command(uint32_t actuator, const Command& command, int64_t now_ms) const {
   const bool is_set = command.kind == CommandKind::kSet;
   const bool is_value_valid = command.value >= 0 && command.value <= 1;  // False for NaN.
-  if (command.kind > CommandKind::kRelease || command.reason >= Reason::kHardware ||
+  if (command.kind > CommandKind::kOverride || command.reason >= Reason::kHardware ||
       (is_set && !is_value_valid)) {
     return CommandResult::kInvalid;
   }
@@ -141,15 +148,12 @@ CommandResult Actuators::check_command(uint32_t actuator, const Command& command
 
 void Actuators::execute_command(uint32_t actuator, const Command& command) {
   Drive& drive = drives_[actuator];
-  registers_[actuator].last_key = command.key;
   drive.reason = command.reason;
-  change_flags_[actuator] = 1;
   if (command.kind == CommandKind::kSet) {
     drive.target = command.value;
     drive.is_driven = true;
     return;
   }
-  registers_[actuator].latch_order_id = command.order_id;
   drive.is_locked_out = command.kind == CommandKind::kLockout;
   // A lockout isolates the drive: a gate stays where it is and a pump stops. Neither resumes by
   // itself after the release while a controller drives it.

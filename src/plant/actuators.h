@@ -1,6 +1,6 @@
 // The I/O modules of gates and pumps: the hardware part of promise P1. A module applies only
-// increasing keys that have not expired, latches a lockout, and returns its link to the model's own
-// behaviour when the heartbeat stops or the float rises.
+// increasing keys that have not expired, latches a lockout, keeps operators' orders, and returns its link to
+// the model's own behaviour when the heartbeat stops or the float rises.
 #pragma once
 
 #include <cstdint>
@@ -104,8 +104,9 @@ class Actuators {
     int64_t last_movement_ms = kNeverMs;
     int64_t start_count = 0;  // Of the pump, or of the gate's drive.
     int64_t refused_count = 0;
-    uint32_t latch_order_id = 0;
-    float stroke_s = 0;  // 0 for a pump.
+    OrderRegisters orders;
+    float stroke_s = 0;     // 0 for a pump.
+    uint32_t reserved = 0;  // In place of padding, whose bytes a checkpoint would leave undefined.
   };
 
   // A copy of the fields of a Drive that are examined in every sample period.

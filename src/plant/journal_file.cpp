@@ -14,7 +14,7 @@ namespace stormmesh {
 namespace {
 
 // The last character is the format's version.
-constexpr std::array<char, 8> kSignature{'s', 'm', 'p', 'l', 'a', 'n', 't', '2'};
+constexpr std::array<char, 8> kSignature{'s', 'm', 'p', 'l', 'a', 'n', 't', '3'};
 
 struct FrameHeader {
   uint64_t size;

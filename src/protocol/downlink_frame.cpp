@@ -17,7 +17,8 @@ Order read_order(WireReader& reader) {
                     reader.read<OrderAction>(),
                     reader.read<float>(),
                     reader.read<int64_t>(),
-                    reader.read<decltype(Order::author)>()};
+                    reader.read<decltype(Order::author)>(),
+                    reader.read<uint32_t>()};
   if (order.action > OrderAction::kRelease || !(order.setting >= 0 && order.setting <= 1) ||
       order.expires_at_ms < 0 || order.expires_at_ms > kMaxRecordTimeMs) {
     reader.invalidate();
@@ -65,19 +66,21 @@ void write_order(WireWriter& writer, const Order& order) {
   writer.write(order.setting);
   writer.write(order.expires_at_ms);
   writer.write(order.author);
+  writer.write(order.replaced_id);
 }
 
-OrderCopy encode_order_copy(const Order& order) {
+OrderCopy encode_order_copy(const SignedOrder& order) {
   std::array<uint8_t, sizeof(OrderCopy)> bytes{};
   WireWriter writer(bytes);
-  write_order(writer, order);
+  write_order(writer, order.order);
+  writer.write(order.tag);
   return std::bit_cast<OrderCopy>(bytes);
 }
 
-std::optional<Order> decode_order_copy(const OrderCopy& copy) {
+std::optional<SignedOrder> decode_order_copy(const OrderCopy& copy) {
   const auto bytes = std::bit_cast<std::array<uint8_t, sizeof(OrderCopy)>>(copy);
   WireReader reader(bytes);
-  const Order order = read_order(reader);
+  const SignedOrder order{read_order(reader), reader.read<OrderTag>()};
   return reader.is_valid() ? std::optional(order) : std::nullopt;
 }
 

@@ -56,7 +56,7 @@ struct Downlink {
   bool is_tree_only = false;  // Only sites that route through the gateway relay it.
   std::variant<SignedOrder, Receipts> body;
 
-  // An order that may take no hop asks the gateway to log a copy, from which a historian can restore it.
+  // On the backhaul, an order that may take no hop asks the gateway to log a copy for the historian.
   bool is_copy_request() const { return hop_limit == 0 && std::holds_alternative<SignedOrder>(body); }
   bool operator==(const Downlink&) const = default;
 };
@@ -68,9 +68,9 @@ std::optional<Downlink> decode_downlink(std::span<const uint8_t> frame);
 // The bytes that an order's tag authenticates.
 void write_order(WireWriter& writer, const Order& order);
 
-// The same bytes as the amounts of consecutive kOrderCopy records.
-using OrderCopy = std::array<int64_t, 7>;
-OrderCopy encode_order_copy(const Order& order);
-std::optional<Order> decode_order_copy(const OrderCopy& copy);
+// Those bytes and the tag, as the amounts of consecutive kOrderCopy records.
+using OrderCopy = std::array<int64_t, 9>;
+OrderCopy encode_order_copy(const SignedOrder& order);
+std::optional<SignedOrder> decode_order_copy(const OrderCopy& copy);
 
 }  // namespace stormmesh

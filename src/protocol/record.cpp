@@ -34,8 +34,9 @@ bool Record::operator==(const Record& other) const {
 }
 
 const char* get_record_kind_name(RecordKind kind) {
-  static constexpr std::array kNames{"boot",   "command", "outcome", "overflow", "mode", "alarm",     "order",
-                                     "author", "shadow",  "latch",   "final",    "gap",  "order_copy"};
+  static constexpr std::array kNames{"boot",  "command", "outcome",    "overflow",   "mode",
+                                     "alarm", "order",   "author",     "shadow",     "latch",
+                                     "final", "gap",     "order_copy", "order_state"};
   return find_name(kNames, static_cast<size_t>(kind));
 }
 
@@ -70,7 +71,9 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
                  ? get_order_action_name(OrderAction{detail})
                  : nullptr;
     case RecordKind::kLatch:
-      return find_name(std::array{"set", "lockout", "release"}, detail);
+      return find_name(std::array{"set", "lockout", "release", "override"}, detail);
+    case RecordKind::kOrderState:
+      return find_name(std::array{"unlocked", "locked_out"}, detail);
     case RecordKind::kGap:
       return find_name(std::array{"lost", "empty_epoch"}, detail);
     case RecordKind::kAuthor:

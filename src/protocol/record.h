@@ -22,13 +22,15 @@ enum class RecordKind : uint8_t {
   kOrder,   // asset: actuator. detail: OrderAction. value: setting. amount: see make_order_record.
   kAuthor,  // amount: the next 8 bytes of the author's name, for the order record before it.
   kShadow,  // As kCommand, but never sent.
-  kLatch,   // A lockout or release command. asset: actuator. detail: CommandKind. amount: the order's id.
+  kLatch,   // A command that stores an order. asset: actuator. detail: CommandKind. amount: the order's id.
   kFinal,   // The site is out of service. Every totaliser's final reading precedes this record.
   kGap,     // Never on a site's disk: the historian writes one in place of lost records.
-  kOrderCopy,  // At a gateway. detail: an index into OrderCopy. amount: that word.
+  kOrderCopy,   // At a gateway. detail: an index into OrderCopy. amount: that word.
+  kOrderState,  // The I/O module's orders. asset: actuator. detail: 1 if locked out. See
+                // make_order_state_record.
 };
 
-inline constexpr RecordKind kLastRecordKind = RecordKind::kOrderCopy;
+inline constexpr RecordKind kLastRecordKind = RecordKind::kOrderState;
 
 enum class Outcome : uint8_t { kApplied, kNotApplied };
 enum class SpillPhase : uint8_t { kStart, kContinue, kStop, kIdle, kFinal };
@@ -93,7 +95,8 @@ constexpr Record make_command_record(const Command& command) {
           static_cast<uint8_t>(command.kind),
           command.actuator_index,
           0,
-          command.order_id};
+          command.kind == CommandKind::kOverride ? command.orders.override_order_id
+                                                 : command.orders.latch_order_id};
 }
 
 constexpr Record make_shadow_record(int64_t time_ms, uint8_t actuator_index, Reason reason, float setting) {

@@ -19,6 +19,16 @@ inline constexpr size_t kMaxTotalisers = 1024;
 // Marks a time on the I/O clock for an event that has not happened.
 inline constexpr int64_t kNeverMs = INT64_MIN / 2;
 
+// The operators' orders that are in force at one actuator. The I/O module stores them without reading them.
+struct OrderRegisters {
+  uint32_t latch_order_id = 0;     // The order that last set or cleared the lockout.
+  uint32_t override_order_id = 0;  // 0 if there is no override.
+  float override_setting = 0;
+  uint32_t override_expires_at_s = 0;  // On the I/O clock.
+
+  bool operator==(const OrderRegisters&) const = default;
+};
+
 struct ActuatorReading {
   float downstream_depth_m = 0;           // Noisy and quantised.
   float position = 0;                     // 0 shut or stopped, 1 fully open or running.
@@ -26,9 +36,9 @@ struct ActuatorReading {
   RecordKey last_key;                     // Of the last command applied.
   int64_t last_change_ms = kNeverMs;      // When that command was applied.
   int64_t run_state_since_ms = kNeverMs;  // When a pump last started or stopped, whoever caused it.
-  uint32_t latch_order_id = 0;            // The operator's order that last set or cleared the lockout.
-  uint16_t starts_in_last_hour = 0;       // A pump's starts in the 3,600 s up to this sample.
-  bool is_driven = false;                 // False before the first command and after a hardware trip.
+  OrderRegisters orders;
+  uint16_t starts_in_last_hour = 0;  // A pump's starts in the 3,600 s up to this sample.
+  bool is_driven = false;            // False before the first command and after a hardware trip.
   bool is_locked_out = false;
 };
 
@@ -52,8 +62,9 @@ constexpr int64_t sum_totalisers_ml(const Sample& sample) {
 
 enum class CommandKind : uint8_t {
   kSet,
-  kLockout,  // Freezes the actuator where it is, against commands and the hardware fail-safe.
-  kRelease,  // Ends a lockout.
+  kLockout,   // Freezes the actuator where it is, against commands and the hardware fail-safe.
+  kRelease,   // Ends a lockout.
+  kOverride,  // Only stores the order registers.
 };
 
 struct Command {
@@ -62,7 +73,7 @@ struct Command {
   int64_t not_after_ms = 0;            // The actuator refuses the command after this time.
   float value = 0;                     // kSet: the setting, from 0 to 1.
   float sampled_depth_m = 0;           // The reading behind the decision.
-  uint32_t order_id = 0;               // kLockout, kRelease: becomes ActuatorReading::latch_order_id.
+  OrderRegisters orders;               // Every kind but kSet: becomes ActuatorReading::orders.
   SampleTag downstream_state_tag = 0;  // Reason::kMesh: the oldest downstream sample behind the decision.
   uint8_t actuator_index = 0;          // Within the site.
   CommandKind kind = CommandKind::kSet;

@@ -16,16 +16,16 @@ constexpr int64_t kAwaitedCommitPeriodMs = 30'000;
 }  // namespace
 
 SimulatedHistorian::SimulatedHistorian(const City& city, std::filesystem::path run_directory,
-                                       const FaultSchedule& schedule, const OrderKey& order_key,
+                                       const FaultSchedule& schedule, const RootSecret& root,
                                        bool uses_writer_thread)
     : catalogue_(make_catalogue(city)),
       run_directory_(std::move(run_directory)),
       schedule_(schedule),
-      order_key_(order_key),
+      keys_(derive_historian_keys(root, catalogue_.size())),
       uses_writer_thread_(uses_writer_thread),
       pending_events_(schedule.get_events()),
-      orders_(list_scheduled_orders(city.scenario)) {
-  boot();
+      orders_(city.scenario) {
+  boot(0);
 }
 
 void SimulatedHistorian::receive(int64_t now_ms, BackhaulQueue& messages) {
@@ -46,10 +46,7 @@ void SimulatedHistorian::advance(int64_t now_ms, bool is_final) {
   if (!historian_) {
     return;
   }
-  for (; submitted_order_count_ < orders_.size() && orders_[submitted_order_count_].time_ms <= now_ms;
-       ++submitted_order_count_) {
-    historian_->submit_order(now_ms, orders_[submitted_order_count_].request);
-  }
+  orders_.submit_due_orders(now_ms, *historian_);
   if (now_ms %
           (is_final || historian_->is_commit_awaited(now_ms) ? kAwaitedCommitPeriodMs : kCommitPeriodMs) ==
       0) {
@@ -59,7 +56,7 @@ void SimulatedHistorian::advance(int64_t now_ms, bool is_final) {
 }
 
 const Historian& SimulatedHistorian::finish(int64_t now_ms) {
-  boot();
+  boot(now_ms);
   historian_->commit(now_ms);
   return *historian_;
 }
@@ -68,7 +65,7 @@ void SimulatedHistorian::apply_fault(const FaultEvent& event) {
   if (event.phase == FaultPhase::kSnapshot) {
     const std::filesystem::path snapshot_path = get_historian_snapshot_path(run_directory_, event);
     create_directories(snapshot_path.parent_path());
-    boot();  // A database that is down is opened just for the copy.
+    boot(event.time_ms);  // A database that is down is opened just for the copy.
     historian_->save_copy(snapshot_path);
   } else if (event.phase == FaultPhase::kStart) {
     historian_.reset();
@@ -77,11 +74,11 @@ void SimulatedHistorian::apply_fault(const FaultEvent& event) {
   if (schedule_.is_historian_down(event.time_ms)) {
     historian_.reset();
   } else {
-    boot();
+    boot(event.time_ms);
   }
 }
 
-void SimulatedHistorian::boot() {
+void SimulatedHistorian::boot(int64_t now_ms) {
   if (historian_) {
     return;
   }
@@ -90,10 +87,10 @@ void SimulatedHistorian::boot() {
   };
   historian_.emplace(run_directory_ / kHistorianFileName, catalogue_,
                      HistorianOptions{.boot_id = ++boot_count_,
-                                      .order_key = order_key_,
+                                      .keys = keys_,
                                       .send_to_gateway = send_to_gateway,
                                       .uses_writer_thread = uses_writer_thread_,
-                                      .keys = derive_historian_keys({}, catalogue_.size())});
+                                      .boot_ms = now_ms});
 }
 
 }  // namespace stormmesh

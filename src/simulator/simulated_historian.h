@@ -18,7 +18,7 @@ class SimulatedHistorian {
  public:
   // `schedule` outlives this object.
   SimulatedHistorian(const City& city, std::filesystem::path run_directory, const FaultSchedule& schedule,
-                     const OrderKey& order_key, bool uses_writer_thread);
+                     const RootSecret& root, bool uses_writer_thread);
 
   // Empties `messages`. They are lost if the historian is down.
   void receive(int64_t now_ms, BackhaulQueue& messages);
@@ -33,16 +33,15 @@ class SimulatedHistorian {
 
  private:
   void apply_fault(const FaultEvent& event);
-  void boot();
+  void boot(int64_t now_ms);
 
   Catalogue catalogue_;
   std::filesystem::path run_directory_;
   const FaultSchedule& schedule_;
-  OrderKey order_key_;
+  HistorianKeys keys_;
   bool uses_writer_thread_;
   std::span<const FaultEvent> pending_events_;
-  std::vector<ScheduledOrder> orders_;
-  size_t submitted_order_count_ = 0;
+  ScheduledOrders orders_;
   uint32_t boot_count_ = 0;
   BackhaulQueue replies_;
   std::optional<Historian> historian_;

@@ -9,8 +9,8 @@
 namespace stormmesh {
 namespace {
 
-// Simulated operators and sites are in one process, so their key need not be secret.
-constexpr OrderKey kOrderKey{};
+// Simulated operators and sites are in one process, so their keys need not be secret.
+constexpr RootSecret kRootSecret{};
 // Fetching a few rows from another core costs as much as fetching many.
 constexpr int64_t kEvidencePeriodMs = 120'000;
 
@@ -32,12 +32,12 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
       pool_(pool),
       plan_(city, commissioning, schedule),
       memory_(plan_),
-      historian_(city, run_directory, schedule, kOrderKey, pool.get_thread_count() > 1),
+      historian_(city, run_directory, schedule, kRootSecret, pool.get_thread_count() > 1),
       evidence_(run_directory, run_directory, run_directory, run_directory) {
   for (size_t partition = 0; partition < plan_.get_partition_count(); ++partition) {
-    partitions_.push_back(
-        make_in_arena<SitePartition>(memory_.get_partition_arena(),
-                                     PartitionSetup{plan_, plant, memory_, borders_, kOrderKey}, partition));
+    partitions_.push_back(make_in_arena<SitePartition>(
+        memory_.get_partition_arena(), PartitionSetup{plan_, plant, memory_, borders_, kRootSecret},
+        partition));
   }
   plan_shares();
 }

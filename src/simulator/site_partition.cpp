@@ -64,13 +64,9 @@ void SitePartition::add_site(const PartitionSetup& setup, SiteIndex site) {
   const SiteParts parts{context_, *media_.emplace_back(make_in_arena<MemoryMedium>(controller_arena)),
                         host_arena.create<SiteHistory>(LeaseTracer(*plan.config)),
                         radio_.add_site(site, host_arena), filters_.emplace_back(*plan.config)};
-  const SiteSetup site_setup{plan.config,
-                             plan.radio.config,
-                             plan.fault_events,
-                             setup.order_key,
-                             derive_site_key_ring({}, site),
-                             setup.plan.seed,
-                             setup.plan.duration_ms};
+  const SiteSetup site_setup{plan.config,       plan.radio.config,
+                             plan.fault_events, derive_site_key_ring(setup.root, site),
+                             setup.plan.seed,   setup.plan.duration_ms};
   if (is_busy(*plan.config) || !plan.fault_events.empty()) {
     observed_indices_.push_back(hosts_.size());
   }

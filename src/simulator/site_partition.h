@@ -38,7 +38,7 @@ struct PartitionSetup {
   SimulatedPlant& plant;
   SiteMemory& memory;
   Borders& borders;
-  OrderKey order_key;
+  RootSecret root;
 };
 
 // A partition's part of a MeshSnapshot.

@@ -28,8 +28,8 @@ void fuzz_decoders(std::span<const uint8_t> input) {
     }
     remove_database(directory.get_path() / "decoders.sqlite");
     historian.emplace(directory.get_path() / "decoders.sqlite", make_fuzz_catalogue(),
-                      HistorianOptions{.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
-                                       .keys = derive_historian_keys({}, 2)});
+                      HistorianOptions{.keys = derive_historian_keys({}, 2),
+                                       .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}});
   }
   gateway.send_item(*historian, input.first(std::min(input.size(), kMaxItemSize - sizeof(LogTag))));
   historian->handle_message(0, 0, input);

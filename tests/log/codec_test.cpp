@@ -4,7 +4,7 @@
 #include <bit>
 #include <string_view>
 
-#include "historian/order_signature.h"
+#include "keys/order_signature.h"
 #include "log/test_records.h"
 #include "protocol/checksum.h"
 #include "protocol/downlink_frame.h"
@@ -195,7 +195,7 @@ TEST(Codec, DownlinksRoundTripAndRefuseTruncation) {
 }
 
 TEST(Codec, ATagCoversEveryByteOfAnOrder) {
-  const OrderKey key{1};
+  const SecretKey key{1};
   const Order order{5, 6, 7, OrderAction::kOverride, 0.5F, 9000, {'a'}};
   std::array<uint8_t, kMaxDownlinkSize> frame{};
   const size_t size = encode_downlink({1, 1, false, SignedOrder{order, sign_order(key, order)}}, frame);

@@ -38,15 +38,13 @@ class HistorianView : public testing::Test {
 
   void restart() {
     historian.emplace(path, catalogue,
-                      HistorianOptions{++boot_id,
-                                       {},
+                      HistorianOptions{++boot_id, derive_historian_keys({}, catalogue.size()),
                                        [this](SiteIndex, std::span<const uint8_t> message) {
                                          if (const LinkFrameReader frame(message); frame.is_valid()) {
                                            last_header = frame.get_header();
                                          }
                                        },
-                                       uses_writer_thread,
-                                       derive_historian_keys({}, catalogue.size())});
+                                       uses_writer_thread});
   }
 
   void commit_records(const std::vector<Record>& records) {

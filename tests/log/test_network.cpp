@@ -97,6 +97,10 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
   }
   log->commit();
   uplink->handle_cycle(get_instant(now_ms), sample, condition, *log);
+  if (const Order* order = uplink->find_due_order(0); order != nullptr && applies_orders) {
+    actuator.orders = apply_order(get_active_orders(actuator), *order).value();
+    actuator.is_locked_out = order->action == OrderAction::kLockout;
+  }
 }
 
 TestNetwork::TestNetwork(const NetworkPlan& plan) : random(plan.seed) {
@@ -128,13 +132,11 @@ void TestNetwork::start_historian() {
     catalogue.push_back({name, {"gate_" + name}, {{"outfall_" + name, true}}, site.config.is_gateway});
   }
   historian.emplace(get_database_path(), catalogue,
-                    HistorianOptions{++boot_id_,
-                                     {},
+                    HistorianOptions{++boot_id_, derive_historian_keys({}, sites.size()),
                                      [this](SiteIndex gateway, std::span<const uint8_t> message) {
                                        send_packet(kNoSite, gateway, message, 0);
                                      },
-                                     false,
-                                     derive_historian_keys({}, sites.size())});
+                                     false, now_ms});
 }
 
 void TestNetwork::run_for(int64_t duration_s) {

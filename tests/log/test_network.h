@@ -14,6 +14,7 @@
 #include "historian/historian.h"
 #include "historian/historian_reader.h"
 #include "keys/log_keys.h"
+#include "keys/order_signature.h"
 #include "log/test_disk.h"
 
 namespace stormmesh::test {
@@ -41,7 +42,7 @@ class TestSite final : public Platform {
   void send_command(const Command& /*command*/) override {}
   void send_backhaul(std::span<const uint8_t> message) override;
   bool verify_order(const Order& order, const OrderTag& tag) override {
-    return is_order_authentic(order_key, order, tag);
+    return is_order_authentic(keys, order, tag);
   }
   LogTag compute_upload_tag(std::span<const uint8_t> message) override {
     return stormmesh::compute_upload_tag(keys, message);
@@ -57,10 +58,10 @@ class TestSite final : public Platform {
   SiteConfig config;
   std::vector<NeighbourConfig> neighbours;
   TestDisk disk;
-  OrderKey order_key{};
   SiteKeyRing keys;
   uint32_t epoch = 0;
   bool is_cut_off = false;
+  bool applies_orders = true;      // Its I/O module stores each due order.
   double command_probability = 0;  // For each sample.
   int64_t spill_ml = 0;            // For each sample.
   int64_t total_ml = 0;

@@ -104,12 +104,14 @@ TEST_F(GuardTest, LockoutOutranksTheFloodLevel) {
 }
 
 TEST_F(GuardTest, OnlyANewerOrderMovesTheLatch) {
-  EXPECT_EQ(validate({.latch_order_id = 5, .is_lockout_ordered = true}, 0s, false)->kind,
-            CommandKind::kLockout);
+  Order order{.id = 5, .action = OrderAction::kLockout};
+  EXPECT_EQ(validate({.due_order = &order}, 0s, false)->kind, CommandKind::kLockout);
   reading.is_locked_out = true;
-  reading.latch_order_id = 5;
-  EXPECT_FALSE(validate({.latch_order_id = 4}));
-  EXPECT_EQ(validate({.latch_order_id = 6})->kind, CommandKind::kRelease);
+  reading.orders.latch_order_id = 5;
+  order = {.id = 4, .action = OrderAction::kRelease};
+  EXPECT_FALSE(validate({.due_order = &order}));
+  order.id = 6;
+  EXPECT_EQ(validate({.due_order = &order})->kind, CommandKind::kRelease);
 }
 
 TEST_F(GuardTest, PumpKeepsItsMinimumRunUnlessDry) {

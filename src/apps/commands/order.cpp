@@ -14,12 +14,29 @@ struct OrderArguments {
   double wait_s = 3;
 };
 
+// What the asset is once an order with `action` is in force.
+const char* describe_effect(OrderAction action) {
+  if (action == OrderAction::kLockout) {
+    return "locked";
+  }
+  return action == OrderAction::kOverride ? "overridden" : "released";
+}
+
 void run_order(const OrderArguments& arguments) {
   const cluster::OrderReceipt receipt =
       cluster::send_order(arguments.run_directory, arguments.order,
                           std::chrono::milliseconds(std::llround(arguments.wait_s * 1000)));
   fmt::print("order {}: {} {} by {}: {}\n", receipt.order_id, get_order_action_name(arguments.order.action),
              arguments.order.asset, arguments.order.author, get_order_state_name(receipt.state));
+  if (receipt.state == OrderState::kPending) {
+    fmt::print(stderr,
+               "warning: {} is not {} yet. The historian keeps sending the order; follow it in `stormmesh "
+               "watch`, or raise --wait-s\n",
+               arguments.order.asset, describe_effect(arguments.order.action));
+  } else if (receipt.state != OrderState::kAcknowledged) {
+    fmt::print(stderr, "warning: {} is not {} by this order, which is no longer sent\n",
+               arguments.order.asset, describe_effect(arguments.order.action));
+  }
 }
 
 void add_order_command(CLI::App& app, OrderAction action, const char* description) {
@@ -37,7 +54,7 @@ void add_order_command(CLI::App& app, OrderAction action, const char* descriptio
     command.add_option("--for-s", arguments->order.duration_s, "Simulated seconds until it expires")
         ->required();
   }
-  command.add_option("--wait-s", arguments->wait_s, "Real seconds to wait for the site's acknowledgement")
+  command.add_option("--wait-s", arguments->wait_s, "Real seconds to wait until the order is in force")
       ->check(CLI::Range(0.0, 86'400.0))
       ->capture_default_str();
   command.callback([arguments] { run_order(*arguments); });

@@ -10,7 +10,6 @@
 #include "harness/operator_orders.h"
 #include "harness/run_directory.h"
 #include "historian/historian.h"
-#include "support/input_error.h"
 
 namespace stormmesh::cluster {
 namespace {
@@ -24,23 +23,20 @@ class HistorianDaemon {
  public:
   HistorianDaemon(const StatePaths& paths, const City& city, const ServiceRecord& record)
       : paths_(paths),
-        city_(city),
         peers_(record.peers),
         clock_(map_value<const ClockPage>(paths.get_clock())),
         status_(map_value<HistorianStatus>(paths.get_historian_status())),
         port_(kHistorianId, record.bind_addresses.front(), peers_, clock_),
         schedule_(city.scenario.faults),
-        scheduled_orders_(list_scheduled_orders(city.scenario)),
+        scheduled_orders_(city.scenario, exists(paths.get_scheduled_order_count())
+                                             ? load_value<size_t>(paths.get_scheduled_order_count())
+                                             : 0),
         // The shared clock is the one counter that neither an old nor an empty disk sets back.
         historian_(get_database_path(), make_catalogue(city),
                    {.boot_id = static_cast<uint32_t>(clock_.read().time_us / 1000) | 1,
-                    .order_key = record.order_key,
+                    .keys = record.keys,
                     .send_to_gateway = std::bind_front(&HistorianDaemon::send_to_gateway, this),
-                    .keys = record.keys}) {
-    if (exists(paths.get_scheduled_order_count())) {
-      submitted_order_count_ = load_value<size_t>(paths.get_scheduled_order_count());
-    }
-  }
+                    .boot_ms = clock_.has_start() ? std::max<int64_t>(0, clock_.read_simulated_ms()) : 0}) {}
 
   void run() {
     status_->is_ready = true;
@@ -72,7 +68,8 @@ class HistorianDaemon {
   void handle_message(const ReceivedMessage& message) {
     const EndpointId source = peers_[message.peer_index].id;
     if (source == kOperatorId) {
-      const OrderAnswer answer = answer_submission(deserialise_value<OrderSubmission>(message.bytes));
+      const OrderAnswer answer =
+          historian_.answer_submission(now_ms_, deserialise_value<OrderSubmission>(message.bytes));
       port_.queue(message.peer_index, serialise_value(answer), message.source);
     } else {
       historian_.handle_message(now_ms_, source, view_as_octets(message.bytes));
@@ -88,10 +85,10 @@ class HistorianDaemon {
   }
 
   void handle_tick() {
-    while (submitted_order_count_ < scheduled_orders_.size() &&
-           scheduled_orders_[submitted_order_count_].time_ms <= now_ms_) {
-      historian_.submit_order(now_ms_, scheduled_orders_[submitted_order_count_].request);
-      save_value(paths_.get_scheduled_order_count(), ++submitted_order_count_);
+    const size_t settled_count = scheduled_orders_.get_settled_count();
+    scheduled_orders_.submit_due_orders(now_ms_, historian_);
+    if (scheduled_orders_.get_settled_count() != settled_count) {
+      save_value(paths_.get_scheduled_order_count(), scheduled_orders_.get_settled_count());
     }
     save_due_snapshots();
     historian_.handle_tick(now_ms_);
@@ -113,53 +110,13 @@ class HistorianDaemon {
     }
   }
 
-  OrderAnswer answer_submission(const OrderSubmission& submission) {
-    OrderAnswer answer{.nonce = submission.nonce,
-                       .order_id = submission.replicated_order_id,
-                       .is_replicated = submission.replicated_order_id != 0};
-    try {
-      if (!answer.is_replicated) {
-        answer.order_id = historian_.submit_order(now_ms_, resolve_submission(submission));
-      }
-    } catch (const InputError& error) {
-      answer.refusal = error.what();
-      return answer;
-    }
-    for (const StoredOrder& order : HistorianReader(get_database_path()).read_orders()) {
-      if (order.id == answer.order_id) {
-        answer.state = order.state;
-        answer.is_replicated = answer.is_replicated || order.is_replicated();
-      }
-    }
-    return answer;
-  }
-
-  OrderRequest resolve_submission(const OrderSubmission& submission) const {
-    const std::optional<uint32_t> link = find_link(city_.model, submission.asset);
-    if (!link || city_.driver_by_link[*link] == kNoSiteIndex) {
-      throw InputError(fmt::format("asset '{}' is not a link that a controller drives", submission.asset));
-    }
-    const SiteIndex site = city_.driver_by_link[*link];
-    const std::vector<DrivenLink>& actuators = city_.sites[site].actuators;
-    return {.site = site,
-            .actuator_index = static_cast<uint8_t>(std::ranges::find(actuators, *link, &DrivenLink::link) -
-                                                   actuators.begin()),
-            .action = submission.action,
-            .setting = submission.setting,
-            .duration_ms = submission.duration_ms,
-            .author = submission.author,
-            .request_id = static_cast<int64_t>(submission.nonce)};
-  }
-
   const StatePaths& paths_;
-  const City& city_;
   std::vector<PeerConfig> peers_;
   RunClock clock_;
   std::shared_ptr<HistorianStatus> status_;
   MessagePort port_;
   FaultSchedule schedule_;
-  std::vector<ScheduledOrder> scheduled_orders_;
-  size_t submitted_order_count_ = 0;
+  ScheduledOrders scheduled_orders_;
   Historian historian_;
   int64_t now_ms_ = 0;
   int64_t next_tick_ms_ = 0;

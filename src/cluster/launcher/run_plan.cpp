@@ -53,15 +53,6 @@ void write_record(const std::filesystem::path& path, const Record& record) {
   rename(temporary_path, path);
 }
 
-OrderKey derive_order_key(const RunPlan& plan, uint64_t run_id) {
-  // No link joins an endpoint to itself, so these two keys serve nothing else.
-  OrderKey key;
-  const auto second_half =
-      std::ranges::copy(derive_link_key(plan.secret, run_id, kOperatorId, kOperatorId), key.begin()).out;
-  std::ranges::copy(derive_link_key(plan.secret, run_id, kHistorianId, kHistorianId), second_half);
-  return key;
-}
-
 // Only the launcher sees every event, so it alone changes disks. To a process such a fault is a power loss.
 std::vector<SiteFaultEvent> collect_process_events(const FaultSchedule& schedule, SiteIndex site) {
   std::vector<SiteFaultEvent> events = schedule.collect_site_events(site);
@@ -96,7 +87,6 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
                       .fault_events = collect_process_events(plan.schedule, site),
                       .link_faults = plan.schedule.collect_link_faults(site, radios[site].links),
                       .wet_intervals = wet_intervals,
-                      .order_key = derive_order_key(plan, run_id),
                       .keys = derive_site_key_ring({plan.secret, run_id}, site),
                       .seed = plan.city.scenario.seed,
                       .duration_ms = plan.get_duration_ms(),
@@ -137,8 +127,7 @@ ServiceRecord make_plant_record(const RunPlan& plan, uint64_t run_id) {
 ServiceRecord make_historian_record(const RunPlan& plan, uint64_t run_id) {
   ServiceRecord record{.bind_addresses = {plan.layout.get_bind_address(plan.layout.get_historian_address())},
                        .peers = {plan.make_peer(run_id, kHistorianId, kOperatorId, {})},
-                       .order_key = derive_order_key(plan, run_id),
-                       .keys = derive_historian_keys({plan.secret, run_id}, plan.commissioning.sites.size())};
+                       .keys = derive_historian_keys({plan.secret, run_id}, plan.city.sites.size())};
   for (const SiteConfig& config : plan.commissioning.sites) {
     if (config.is_gateway) {
       record.peers.push_back(

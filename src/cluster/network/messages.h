@@ -8,8 +8,7 @@
 #include <vector>
 
 #include "cluster/serialisation.h"
-#include "historian/historian_reader.h"
-#include "protocol/order.h"
+#include "historian/orders/order_submission.h"
 #include "protocol/site_io.h"
 
 namespace stormmesh::cluster {
@@ -72,33 +71,5 @@ struct SampleReply {
 
 using MessageToPlant = std::variant<BootRequest, SampleReply>;
 using MessageFromPlant = std::variant<BootReply, SampleMessage>;
-
-// An operator repeats it until the answer is final. The historian stores one order for each nonce.
-struct OrderSubmission {
-  uint64_t nonce = 0;
-  OrderAction action = OrderAction::kRelease;
-  float setting = 0;
-  int64_t duration_ms = 0;
-  std::string asset;
-  std::string author;
-  uint32_t replicated_order_id = 0;  // Once an answer has said so, the submission only asks for the state.
-
-  static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.nonce, self.replicated_order_id, self.action, self.setting,
-                    self.duration_ms, self.asset, self.author);
-  }
-};
-
-struct OrderAnswer {
-  uint64_t nonce = 0;
-  uint32_t order_id = 0;
-  OrderState state = OrderState::kPending;
-  bool is_replicated = false;  // See StoredOrder.
-  std::string refusal;         // Empty if the order was stored.
-
-  static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.nonce, self.order_id, self.state, self.is_replicated, self.refusal);
-  }
-};
 
 }  // namespace stormmesh::cluster

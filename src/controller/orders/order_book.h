@@ -1,4 +1,6 @@
-// The operators' orders that stand at a site. They live in its log, so they survive restarts.
+// Takes operators' orders from their arrival until the I/O module holds them, and logs what it holds.
+//
+// The orders in force are never read from the disk, which may be old or empty. The I/O module keeps them.
 #pragma once
 
 #include <cstdint>
@@ -12,36 +14,40 @@ namespace stormmesh {
 
 class OrderBook {
  public:
-  OrderBook(const SiteConfig& config, Arena& arena)
-      : active_orders_(arena.create_array<ActiveOrder>(config.actuators.size())),
-        accepted_(arena.create_array<Order>(config.actuators.size())),
-        copies_(arena.create_array<Order>(config.is_gateway ? kMaxOrderCopyCount : 0)) {}
+  OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch);
 
-  // Reads the newest order for each actuator from a recovered log.
-  void restore(const EventLog& log);
-
-  // Holds an authentic order until the next log_orders. Ignores one that a newer order has replaced.
+  // For an authentic order of this site. The historian repeats an order that is dropped here.
   void accept(const Order& order);
-  // Holds an authentic order for any site until the next log_orders, which logs a copy for the historian.
-  void accept_copy(const Order& order);
-  // Logs the accepted orders with their authors, which makes them stand, and the accepted copies. Returns
-  // whether it logged any.
+  // For an order of any site, of which the next log_orders logs a copy. Only the historian can verify it.
+  void accept_copy(const SignedOrder& order);
+  // Logs the accepted orders with their authors, the accepted copies, and each change of the I/O module's
+  // registers, which is what acknowledges an order. Returns whether it logged anything.
   bool log_orders(const Sample& sample, EventLog& log);
 
-  bool has_orders() const;
-  const ActiveOrder& get_active_order(uint8_t actuator_index) const { return active_orders_[actuator_index]; }
+  // Whether log_orders must see the next sample.
+  bool has_work() const;
+  // The logged order that the I/O module does not hold yet, or null.
+  const Order* find_due_order(uint8_t actuator_index) const;
 
  private:
-  bool log_order(const Order& order, const Sample& sample, EventLog& log);
+  enum class Stage : uint8_t { kNone, kAccepted, kLogged };
+
+  struct Actuator {
+    Order order;
+    Stage stage = Stage::kNone;
+    ActiveOrders reported;  // In the last kOrderState record of this boot.
+    int64_t reported_ms = kNeverMs;
+    int64_t report_due_ms = INT64_MAX;  // When to repeat that record if nothing changes.
+  };
+
   bool log_copies(int64_t time_ms, EventLog& log);
+  static bool advance_order(Actuator& actuator, const Sample& sample, EventLog& log);
+  static bool report_state(Actuator& actuator, uint8_t index, const Sample& sample, EventLog& log);
+  void plant_stored_overrides(const Sample& sample, const EventLog& log);
 
   uint8_t copy_count_ = 0;
-  // A bit for each actuator.
-  uint8_t accepted_bits_ = 0;
-  uint8_t logged_bits_ = 0;  // The active order was logged in this epoch.
-  std::span<ActiveOrder> active_orders_;
-  std::span<Order> accepted_;
-  std::span<Order> copies_;
+  std::span<Actuator> actuators_;
+  std::span<SignedOrder> copies_;
 };
 
 }  // namespace stormmesh

@@ -114,16 +114,17 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
         basis.view.has_downstream_state ? basis.sample.time_ms + validity.count() : kNeverMs;
     request.downstream_state_tag = basis.view.downstream_state_tag;
   }
-  if (!uplink_.has_active_orders()) {
-    return request;
+  const ActuatorReading& reading = basis.sample.actuators[index];
+  const Order* const due_order = uplink_.find_due_order(index);
+  const OrderRegisters orders =
+      due_order == nullptr ? reading.orders
+                           : apply_order(get_active_orders(reading), *due_order).value_or(reading.orders);
+  if (const int64_t expires_at_ms = int64_t{orders.override_expires_at_s} * 1000;
+      basis.sample.time_ms < expires_at_ms) {
+    request = {
+        .setting = orders.override_setting, .reason = Reason::kOverride, .valid_until_ms = expires_at_ms};
   }
-  const ActiveOrder& order = uplink_.get_active_order(index);
-  if (order.action != OrderAction::kOverride) {
-    request.latch_order_id = order.id;
-    request.is_lockout_ordered = order.action == OrderAction::kLockout;
-  } else if (basis.sample.time_ms < order.expires_at_ms) {
-    request = {.setting = order.setting, .reason = Reason::kOverride, .valid_until_ms = order.expires_at_ms};
-  }
+  request.due_order = due_order;
   return request;
 }
 

@@ -12,9 +12,20 @@ namespace {
 // Without the band, sensor noise at the limit would swing the actuator every cycle.
 constexpr float kOverrideResumeFraction = 0.9F;
 
-bool is_latch_change_due(const Request& request, const ActuatorReading& reading) {
-  return request.latch_order_id > reading.latch_order_id &&
-         (request.is_lockout_ordered || reading.is_locked_out);
+// `command` as the one that stores `order`, if the I/O module's registers admit it.
+std::optional<Command> make_order_command(Command command, const Order* order,
+                                          const ActuatorReading& reading) {
+  const std::optional<OrderRegisters> registers =
+      order != nullptr ? apply_order(get_active_orders(reading), *order) : std::nullopt;
+  if (!registers) {
+    return std::nullopt;
+  }
+  static constexpr std::array kKindsByAction{CommandKind::kOverride, CommandKind::kLockout,
+                                             CommandKind::kRelease};
+  command.kind = kKindsByAction[static_cast<size_t>(order->action)];
+  command.orders = *registers;
+  command.reason = Reason::kOverride;
+  return command;
 }
 
 }  // namespace
@@ -26,23 +37,29 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   if (sample_age >= kActionPeriod || sample.time_ms - reading.last_change_ms < kActionPeriod.count()) {
     return std::nullopt;
   }
-  Command command{.sample_time_ms = sample.time_ms,
-                  .not_after_ms = sample.time_ms + kActionPeriod.count(),
-                  .value = reading.target,
-                  .sampled_depth_m = sample.depth_m,
-                  .actuator_index = actuator_index};
+  const Command command{.sample_time_ms = sample.time_ms,
+                        .not_after_ms = sample.time_ms + kActionPeriod.count(),
+                        .value = reading.target,
+                        .sampled_depth_m = sample.depth_m,
+                        .actuator_index = actuator_index};
 
-  if (is_latch_change_due(request, reading)) {
-    command.kind = request.is_lockout_ordered ? CommandKind::kLockout : CommandKind::kRelease;
-    command.order_id = request.latch_order_id;
-    command.reason = Reason::kOverride;
+  const std::optional<Command> order_command = make_order_command(command, request.due_order, reading);
+  if (order_command && order_command->kind != CommandKind::kOverride) {
     actuators_[actuator_index] = {};
-    return command;
+    return order_command;
   }
   if (reading.is_locked_out || !is_sample_plausible || std::isnan(request.setting)) {
-    return std::nullopt;
+    return order_command;
   }
+  // An override is stored after its setting has been applied, since storing it acknowledges it.
+  const std::optional<Command> setting_command = validate_setting(command, request, sample, sample_age);
+  return setting_command ? setting_command : order_command;
+}
 
+std::optional<Command> Guard::validate_setting(Command command, const Request& request, const Sample& sample,
+                                               Duration sample_age) {
+  const uint8_t actuator_index = command.actuator_index;
+  const ActuatorReading& reading = sample.actuators[actuator_index];
   std::optional<Decision> decision = apply_flood_level(actuator_index, request, sample.depth_m);
   if (config_.actuators[actuator_index].limits.kind == ActuatorKind::kPump) {
     decision = protect_pump(actuator_index, *decision, sample);

@@ -1,6 +1,6 @@
 // P1: the only path from a decision to an actuator.
 //
-// The guard remembers almost nothing. Run times, start counts and the lockout come from the I/O
+// The guard remembers almost nothing. Run times, start counts and operators' orders come from the I/O
 // hardware with each sample, so the limits hold across restarts and lost or rolled-back disks.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/order.h"
 #include "protocol/site_config.h"
 #include "protocol/site_io.h"
 
@@ -20,9 +21,7 @@ struct Request {
   SampleTag downstream_state_tag = 0;
   // On the I/O clock: when the downstream state, the lease or the override behind `setting` ends.
   int64_t valid_until_ms = INT64_MAX;
-  // The newest order to lock out or to release the actuator; an id of 0 means none.
-  uint32_t latch_order_id = 0;
-  bool is_lockout_ordered = false;
+  const Order* due_order = nullptr;  // An order to store in the I/O module.
 };
 
 class Guard {
@@ -51,6 +50,8 @@ class Guard {
     bool is_override_suspended = false;
   };
 
+  std::optional<Command> validate_setting(Command command, const Request& request, const Sample& sample,
+                                          Duration sample_age);
   Decision apply_flood_level(uint8_t actuator_index, const Request& request, float depth_m);
   std::optional<Decision> protect_pump(uint8_t actuator_index, Decision decision, const Sample& sample) const;
 

@@ -4,7 +4,6 @@
 #include <array>
 #include <optional>
 
-#include "controller/orders/order_book.h"
 #include "controller/status/status_reporter.h"
 #include "controller/uplink/downlink_relay.h"
 #include "controller/uplink/log_exporter.h"
@@ -37,7 +36,7 @@ struct Uplink::State {
         spool(config, platform.get_disk()),
         exporter(config.site, arena, log, platform),
         link(config, arena, spool, epoch),
-        orders(config, arena) {}
+        orders(config, arena, epoch) {}
 
   // Frames bring no sample, so their time on the I/O clock follows from that of the last cycle.
   int64_t convert_to_io_ms(Instant time) const { return (time - io_origin).count(); }
@@ -71,10 +70,6 @@ void Uplink::start() {
   has_started_ = true;
   state_.spool.recover();
   state_.exporter.start();
-  if (!state_.config.actuators.empty()) {
-    state_.orders.restore(state_.log);
-    has_orders_ = state_.orders.has_orders();
-  }
 }
 
 void Uplink::schedule_batch(const Sample& sample, const EventLog& log) {
@@ -128,13 +123,13 @@ void Uplink::run_upload_cycle(Instant now, const Sample& sample) {
 
 // Returns whether it logged an order.
 bool Uplink::run_downlink_cycle(const Sample& sample) {
-  if (!state_.has_downlink_work) {
-    return false;
+  const bool has_logged =
+      (state_.has_downlink_work || !sample.actuators.empty()) && state_.orders.log_orders(sample, state_.log);
+  if (state_.has_downlink_work) {
+    has_orders_ = state_.orders.has_work();
+    state_.downlink_relay.start_cycle();
+    state_.has_downlink_work = has_orders_ || !state_.downlink_relay.is_idle();
   }
-  const bool has_logged = state_.orders.log_orders(sample, state_.log);
-  has_orders_ = state_.orders.has_orders();
-  state_.downlink_relay.start_cycle();
-  state_.has_downlink_work = !state_.downlink_relay.is_idle();
   return has_logged;
 }
 
@@ -206,6 +201,9 @@ void Uplink::handle_backhaul(Instant now, std::span<const uint8_t> message) {
     state_.link.handle_receiver_frame(now_ms, frame);
     follow_link(now_ms, previous_begin);
   } else if (const std::optional<Downlink> downlink = decode_downlink(message)) {
+    if (downlink->is_copy_request()) {
+      state_.orders.accept_copy(*std::get_if<SignedOrder>(&downlink->body));
+    }
     handle_downlink(now, *downlink);
   }
 }
@@ -244,13 +242,8 @@ void Uplink::handle_downlink(Instant now, const Downlink& downlink) {
   const SiteConfig& config = state_.config;
   if (const auto* signed_order = std::get_if<SignedOrder>(&downlink.body)) {
     const Order& order = signed_order->order;
-    const bool is_own = order.site == config.site && order.actuator_index < config.actuators.size();
-    if (!(is_own || downlink.is_copy_request()) || !state_.platform.verify_order(order, signed_order->tag)) {
-      return;
-    }
-    if (downlink.is_copy_request()) {
-      state_.orders.accept_copy(order);
-    } else {
+    if (order.site == config.site && order.actuator_index < config.actuators.size() &&
+        state_.platform.verify_order(order, signed_order->tag)) {
       state_.orders.accept(order);
     }
     return;
@@ -303,8 +296,6 @@ size_t Uplink::build_upload_frame(Instant now, std::span<uint8_t> payload) {
   return size;
 }
 
-const ActiveOrder& Uplink::get_active_order(uint8_t actuator_index) const {
-  return state_.orders.get_active_order(actuator_index);
-}
+const OrderBook& Uplink::get_orders() const { return state_.orders; }
 
 }  // namespace stormmesh

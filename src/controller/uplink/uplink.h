@@ -8,6 +8,7 @@
 
 #include "controller/arena.h"
 #include "controller/event_log/event_log.h"
+#include "controller/orders/order_book.h"
 #include "controller/platform.h"
 #include "protocol/downlink_frame.h"
 #include "protocol/frame_size.h"
@@ -20,7 +21,7 @@ class Uplink {
   Uplink(const SiteConfig& config, Arena& arena, Platform& platform, EventLog& log, uint32_t epoch);
 
   // Call after EventLog::handle_sample and before deciding. The first call that finds the log recovered
-  // restores the active orders and the spool.
+  // recovers the spool.
   void restore_orders() {
     if (!has_started_) {
       start();
@@ -50,15 +51,17 @@ class Uplink {
   Instant get_next_transmit_time() const { return transmit_time_; }
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
 
-  // False while every actuator's active order is the default one, and cheaper to call.
-  bool has_active_orders() const { return has_orders_; }
-  const ActiveOrder& get_active_order(uint8_t actuator_index) const;
+  // See OrderBook.
+  const Order* find_due_order(uint8_t actuator_index) const {
+    return has_orders_ ? get_orders().find_due_order(actuator_index) : nullptr;
+  }
 
  private:
   // All that a cycle with nothing to send does not touch.
   struct State;
 
   void start();
+  const OrderBook& get_orders() const;
   void schedule_batch(const Sample& sample, const EventLog& log);
   void run_cycle(Instant now, const Sample& sample, SiteCondition condition);
   bool run_downlink_cycle(const Sample& sample);

@@ -1,0 +1,2 @@
+add_layer_test(orders stormmesh_historian)
+target_sources(orders_test PRIVATE ../log/test_network.cpp)

@@ -1,0 +1,145 @@
+// P2: a historian that returns with an old or empty disk catches up before it answers or takes an order.
+#include "orders/order_fixture.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::ElementsAre;
+using CatchingUp = OrderFixture;
+
+TEST_F(CatchingUp, AHistorianThatStartsWithItsCityLacksNothing) {
+  EXPECT_FALSE(open_reader().read_completeness().is_catching_up);
+  EXPECT_GE(open_reader().read_completeness().heartbeat_ms, network.now_ms - 60'000);
+}
+
+TEST_F(CatchingUp, P2ItLastsUntilEverySpillIsBack) {
+  target.spill_ml = 1000;
+  network.run_for(7200);
+  target.spill_ml = 0;
+  network.run_for(900);
+  replace_historian_disk();
+  EXPECT_TRUE(open_reader().read_completeness().is_catching_up);
+  EXPECT_THAT(open_reader().read_completeness().lacking_sites, ElementsAre(0, 1, 2, 3, 4, 5));
+  catch_up();
+  EXPECT_THAT(open_reader().read_spill_totals()[kTarget], ElementsAre(target.total_ml));
+  EXPECT_TRUE(open_reader().read_completeness().lacking_sites.empty());
+}
+
+TEST_F(CatchingUp, ADeadSiteIsNamedAndNotAwaitedForEver) {
+  target.stop();
+  replace_historian_disk();
+  catch_up();
+  EXPECT_THAT(open_reader().read_completeness().lacking_sites, ElementsAre(kTarget));
+  EXPECT_TRUE(try_order(OrderAction::kOverride, 600));
+  target.boot();
+  EXPECT_TRUE(run_until([&] { return open_reader().read_completeness().lacking_sites.empty(); }));
+}
+
+TEST_F(CatchingUp, ItDoesNotTimeOutWhileNoSiteIsReceived) {
+  network.sites[0].stop();
+  network.run_for(60);
+  replace_historian_disk();
+  network.run_for(7200);
+  EXPECT_TRUE(open_reader().read_completeness().is_catching_up);
+  EXPECT_FALSE(try_order(OrderAction::kOverride, 600));
+}
+
+TEST_F(CatchingUp, P2AnOldDiskRefusesNoValidOverride) {
+  submit_order(OrderAction::kLockout);
+  network.run_for(600);
+  save_historian_disk();
+  submit_order(OrderAction::kRelease);
+  network.run_for(600);
+  replace_historian_disk();
+  EXPECT_TRUE(repeat_order(OrderAction::kOverride, 7200));
+  EXPECT_TRUE(read_active_orders().empty());
+}
+
+TEST_F(CatchingUp, P2AnOldDiskTakesNoOverrideOfALockedActuator) {
+  save_historian_disk();
+  submit_order(OrderAction::kLockout);
+  network.run_for(600);
+  replace_historian_disk();
+  EXPECT_THROW(repeat_order(OrderAction::kOverride, 7200), InputError);
+}
+
+TEST_F(CatchingUp, P2AnOldDiskSendsNoReleaseThatALockoutHasSuperseded) {
+  submit_order(OrderAction::kLockout);
+  network.run_for(600);
+  target.is_cut_off = true;
+  submit_order(OrderAction::kRelease);
+  save_historian_disk();
+  submit_order(OrderAction::kLockout);
+  network.run_for(600);
+  replace_historian_disk();
+  target.is_cut_off = false;
+  EXPECT_FALSE(run_until([&] { return !target.actuator.is_locked_out; }));
+  EXPECT_THAT(read_states(),
+              ElementsAre(OrderState::kAcknowledged, OrderState::kSuperseded, OrderState::kAcknowledged));
+}
+
+TEST_F(CatchingUp, P1AnOverrideAfterADiskLossDoesNotDropAPendingLockout) {
+  target.stop();
+  submit_order(OrderAction::kLockout);
+  network.run_for(300);
+  replace_historian_disk();
+  target.boot();
+  EXPECT_THROW(repeat_order(OrderAction::kOverride, 7200), InputError);
+  EXPECT_TRUE(run_until([&] { return target.actuator.is_locked_out; }));
+}
+
+TEST_F(CatchingUp, P2APendingOrderGetsANewCopyAfterItsGatewayLosesItsDisk) {
+  target.stop();
+  submit_order(OrderAction::kLockout);
+  network.run_for(300);
+  network.sites[0].disk = {};
+  network.sites[0].boot();
+  network.run_for(600);
+  replace_historian_disk();
+  network.run_for(300);
+  target.boot();
+  EXPECT_TRUE(run_until([&] { return target.actuator.is_locked_out; }));
+}
+
+TEST_F(CatchingUp, P1ALockoutIsKnownAfterEveryDiskIsLost) {
+  submit_order(OrderAction::kLockout);
+  network.run_for(600);
+  for (TestSite& site : network.sites) {
+    site.disk = {};
+    site.boot();
+  }
+  replace_historian_disk();
+  EXPECT_THROW(repeat_order(OrderAction::kOverride, 7200), InputError);
+  EXPECT_THAT(read_active_orders(),
+              ElementsAre(testing::Field(&ActiveOrderStatus::action, OrderAction::kLockout)));
+  submit_order(OrderAction::kRelease);
+  EXPECT_TRUE(run_until([&] { return !target.actuator.is_locked_out; }));
+}
+
+class CatchingUpWithTwoGateways : public OrderFixture {
+ protected:
+  static constexpr SiteIndex kFarGateway = kTarget + 2;
+
+  CatchingUpWithTwoGateways()
+      : OrderFixture({kFarGateway + 1, make_chain_plan(kFarGateway + 1).links, {0, kFarGateway}}) {}
+};
+
+TEST_F(CatchingUpWithTwoGateways, P1ALockoutThatIsRestoredLateEndsANewerOverride) {
+  target.stop();
+  network.sites[kFarGateway].stop();
+  submit_order(OrderAction::kLockout);
+  network.run_for(300);
+  network.sites[0].stop();
+  network.run_for(300);
+  replace_historian_disk();
+  target.boot();
+  network.sites[kFarGateway].boot();
+  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 86'400));
+  ASSERT_TRUE(run_until([&] { return registers.override_order_id != 0; }));
+  network.sites[0].boot();
+  EXPECT_TRUE(run_until([&] { return target.actuator.is_locked_out; }));
+  EXPECT_EQ(registers.override_order_id, 0);
+}
+
+}  // namespace
+}  // namespace stormmesh::test

@@ -1,0 +1,78 @@
+// A chain of sites from a gateway, and orders for the site at its far end.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <string>
+
+#include "log/test_network.h"
+#include "support/input_error.h"
+
+namespace stormmesh::test {
+
+inline constexpr SiteIndex kTarget = 5;
+
+class OrderFixture : public testing::Test {
+ protected:
+  explicit OrderFixture(const NetworkPlan& plan = make_chain_plan(kTarget + 1)) : network(plan) {
+    network.run_for(600);
+  }
+
+  std::optional<StoredOrder> try_order(OrderAction action, int64_t duration_s = 0,
+                                       const std::string& author = "crew") {
+    return network.historian->submit_order(network.now_ms,
+                                           {kTarget, 0, action, 0.25F, duration_s * 1000, author});
+  }
+  uint32_t submit_order(OrderAction action, int64_t duration_s = 0, const std::string& author = "crew") {
+    return try_order(action, duration_s, author).value().id;
+  }
+  // Repeats the order while the historian defers it, as an operator's program does.
+  bool repeat_order(OrderAction action, int64_t duration_s = 0) {
+    return run_until([&] { return try_order(action, duration_s).has_value(); });
+  }
+  // False after two hours.
+  bool run_until(const std::function<bool()>& condition) {
+    for (const int64_t end_ms = network.now_ms + 7'200'000; network.now_ms < end_ms; network.run_for(5)) {
+      if (condition()) {
+        return true;
+      }
+    }
+    return false;
+  }
+  void catch_up() {
+    EXPECT_TRUE(run_until([&] { return !open_reader().read_completeness().is_catching_up; }));
+  }
+
+  void save_historian_disk() const { network.historian->save_copy(get_backup_path()); }
+  // With the saved disk, or an empty one if none was saved.
+  void replace_historian_disk() {
+    network.historian.reset();
+    remove_database(network.get_database_path());
+    if (exists(get_backup_path())) {
+      rename(get_backup_path(), network.get_database_path());
+    }
+    network.start_historian();
+  }
+
+  std::filesystem::path get_backup_path() const { return network.directory.get_path() / "backup.sqlite"; }
+  HistorianReader open_reader() const { return HistorianReader(network.get_database_path()); }
+  std::vector<StoredOrder> read_orders() const { return open_reader().read_orders(); }
+  std::vector<OrderState> read_states() const {
+    std::vector<OrderState> states;
+    for (const StoredOrder& order : read_orders()) {
+      states.push_back(order.state);
+    }
+    return states;
+  }
+  std::vector<ActiveOrderStatus> read_active_orders() const {
+    return open_reader().read_active_orders(network.now_ms);
+  }
+
+  TestNetwork network;
+  TestSite& target = network.sites[kTarget];
+  const OrderRegisters& registers = target.actuator.orders;
+};
+
+}  // namespace stormmesh::test

@@ -1,0 +1,233 @@
+// Operators' orders, from the historian over the mesh into a site's I/O module and back.
+#include <thread>
+#include <utility>
+
+#include "historian/database.h"
+#include "orders/order_fixture.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::ElementsAre;
+using Orders = OrderFixture;
+
+TEST_F(Orders, AnOverrideArrivesAndIsAcknowledged) {
+  const int64_t submitted_ms = network.now_ms;
+  const uint32_t id = submit_order(OrderAction::kOverride, 900);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
+  network.run_for(300);
+  EXPECT_EQ(registers.override_order_id, id);
+  EXPECT_EQ(registers.override_setting, 0.25F);
+  EXPECT_EQ(registers.override_expires_at_s, submitted_ms / 1000 + 900);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
+  EXPECT_GT(read_orders().at(0).acknowledged_ms, submitted_ms);
+}
+
+TEST_F(Orders, ALockoutIsPendingThroughAPartitionAndSurvivesPowerLoss) {
+  network.sites[2].is_cut_off = true;
+  const uint32_t id = submit_order(OrderAction::kLockout);
+  network.run_for(900);
+  network.start_historian();
+  network.run_for(900);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
+  EXPECT_EQ(registers.latch_order_id, 0);
+  network.sites[2].is_cut_off = false;
+  network.run_for(600);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
+  target.disk.lose_power(network.random);
+  target.boot();
+  network.run_for(5);
+  EXPECT_EQ(registers.latch_order_id, id);
+  EXPECT_TRUE(target.actuator.is_locked_out);
+}
+
+TEST_F(Orders, AnOrderSignedWithAnotherSitesKeyIsRefused) {
+  target.keys = network.sites[kTarget - 1].keys;
+  submit_order(OrderAction::kLockout);
+  network.run_for(900);
+  EXPECT_EQ(registers.latch_order_id, 0);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
+}
+
+TEST_F(Orders, P1ALockoutIsPendingUntilTheLatchHolds) {
+  target.applies_orders = false;
+  submit_order(OrderAction::kLockout);
+  network.run_for(900);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kPending);
+  EXPECT_TRUE(read_active_orders().empty());
+  target.boot();
+  target.applies_orders = true;
+  network.run_for(900);
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kAcknowledged);
+  EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::author, "crew")));
+}
+
+TEST_F(Orders, ALockoutIsAcknowledgedIfTheSiteCrashesAsItLatches) {
+  submit_order(OrderAction::kLockout);
+  ASSERT_TRUE(run_until([&] { return target.actuator.is_locked_out; }));
+  target.disk = {};
+  target.boot();
+  network.run_for(900);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged));
+}
+
+TEST_F(Orders, AnOrderIsSentAgainAfterTheIoModuleIsReplaced) {
+  for (const OrderAction action : {OrderAction::kOverride, OrderAction::kLockout}) {
+    submit_order(action, 7200);
+    network.run_for(600);
+    const ActiveOrders expected = get_active_orders(std::exchange(target.actuator, {}));
+    ASSERT_NE(expected, ActiveOrders{});
+    target.boot();
+    network.run_for(900);
+    EXPECT_EQ(get_active_orders(target.actuator), expected);
+    EXPECT_EQ(read_orders().back().state, OrderState::kAcknowledged);
+  }
+}
+
+TEST_F(Orders, AnOverrideIsActiveUntilItsExpiryOrARelease) {
+  submit_order(OrderAction::kOverride, 900);
+  network.run_for(600);
+  EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::setting, 0.25F)));
+  network.run_for(300);
+  EXPECT_TRUE(read_active_orders().empty());
+  submit_order(OrderAction::kOverride, 9000);
+  network.run_for(600);
+  submit_order(OrderAction::kRelease);
+  EXPECT_EQ(read_active_orders().size(), 1);
+  network.run_for(600);
+  EXPECT_TRUE(read_active_orders().empty());
+}
+
+TEST_F(Orders, AnActiveOverrideNamesWhatOutranksIt) {
+  submit_order(OrderAction::kOverride, 9000);
+  network.run_for(600);
+  const auto find_obstacle = [&](Reason reason, float setting) {
+    target.log->append(
+        make_command_record({.sample_time_ms = network.now_ms, .value = setting, .reason = reason}));
+    network.run_for(900);
+    return read_active_orders().at(0).obstacle;
+  };
+  EXPECT_EQ(find_obstacle(Reason::kSafety, 1), OrderObstacle::kFloodLevel);
+  EXPECT_EQ(find_obstacle(Reason::kSafety, 0), OrderObstacle::kPumpProtection);
+  EXPECT_EQ(find_obstacle(Reason::kOverride, 0.25F), OrderObstacle::kNone);
+  target.condition.alarm_bits = get_alarm_bit(AlarmCode::kStuckActuator);
+  EXPECT_EQ(find_obstacle(Reason::kOverride, 0.25F), OrderObstacle::kStuckActuator);
+}
+
+TEST_F(Orders, ABurstOfOrdersCannotOutrankALaterLockout) {
+  uint32_t last_id = 0;
+  while (const std::optional<StoredOrder> order = try_order(OrderAction::kRelease)) {
+    last_id = order->id;
+  }
+  network.sites[0].stop();
+  replace_historian_disk();
+  ASSERT_TRUE(repeat_order(OrderAction::kLockout));
+  EXPECT_GT(read_orders().back().id, last_id);
+}
+
+TEST_F(Orders, AnOrderWaitsForAnotherWriter) {
+  Database other(network.get_database_path(), Database::Access::kReadWrite);
+  Transaction transaction(other);
+  other.execute("UPDATE heartbeat SET time_ms = time_ms + 1");
+  const std::jthread committer([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    transaction.commit();
+  });
+  EXPECT_NO_THROW(submit_order(OrderAction::kLockout));
+}
+
+TEST_F(Orders, AnEmptyHistorianRecoversOrdersWithTheirAuthors) {
+  const std::string author = "'); DROP TABLE orders; -- <b>=12";
+  const uint32_t id = submit_order(OrderAction::kLockout, 0, author);
+  network.run_for(900);
+  replace_historian_disk();
+  ASSERT_TRUE(network.drain_logs(3600));
+  EXPECT_EQ(read_orders().at(0).id, id);
+  EXPECT_EQ(read_orders().at(0).author, author);
+  EXPECT_GT(submit_order(OrderAction::kRelease), id);
+}
+
+TEST_F(Orders, ARepeatedRequestStoresOneOrderAcrossARestart) {
+  const OrderRequest request{kTarget, 0, OrderAction::kLockout, 0, 0, "crew", -7};
+  const uint32_t id = network.historian->submit_order(network.now_ms, request)->id;
+  network.run_for(5);
+  network.start_historian();
+  EXPECT_EQ(network.historian->submit_order(network.now_ms, request)->id, id);
+  EXPECT_EQ(read_orders().size(), 1);
+}
+
+TEST_F(Orders, P2AReplicatedPendingOrderSurvivesTheLossOfTheHistoriansDisk) {
+  submit_order(OrderAction::kOverride, 86'400);
+  network.run_for(600);
+  target.is_cut_off = true;
+  const uint32_t superseded_id = submit_order(OrderAction::kRelease);
+  network.run_for(10);
+  const uint32_t id = submit_order(OrderAction::kLockout, 0, "night crew");
+  EXPECT_FALSE(read_orders().back().is_replicated());
+  network.run_for(300);
+  ASSERT_TRUE(read_orders().back().is_replicated());
+
+  replace_historian_disk();
+  network.run_for(3600);
+  const std::vector<StoredOrder> orders = read_orders();
+  ASSERT_EQ(orders.size(), 3);
+  EXPECT_EQ(orders[1].id, superseded_id);
+  EXPECT_EQ(orders[1].state, OrderState::kSuperseded);
+  EXPECT_EQ(orders[2].state, OrderState::kPending);
+  EXPECT_EQ(orders[2].author, "night crew");
+
+  target.is_cut_off = false;
+  network.run_for(1800);
+  EXPECT_EQ(registers.latch_order_id, id);
+  EXPECT_EQ(read_orders().back().state, OrderState::kAcknowledged);
+}
+
+TEST_F(Orders, AnOrderIsNotReplicatedWhileNoGatewayRuns) {
+  network.sites[0].stop();
+  submit_order(OrderAction::kLockout);
+  network.run_for(600);
+  EXPECT_FALSE(read_orders().at(0).is_replicated());
+}
+
+TEST_F(Orders, PendingOrdersAreSupersededOrExpire) {
+  target.is_cut_off = true;
+  submit_order(OrderAction::kLockout);
+  submit_order(OrderAction::kRelease);
+  submit_order(OrderAction::kOverride, 60);
+  network.run_for(70);
+  EXPECT_THAT(read_orders(),
+              testing::ElementsAre(testing::Field(&StoredOrder::state, OrderState::kSuperseded),
+                                   testing::Field(&StoredOrder::state, OrderState::kPending),
+                                   testing::Field(&StoredOrder::state, OrderState::kExpired)));
+}
+
+TEST_F(Orders, AnOverrideWaitsUntilTheLatchIsReleased) {
+  submit_order(OrderAction::kLockout);
+  EXPECT_THROW(submit_order(OrderAction::kOverride, 60), InputError);
+  network.run_for(300);
+  target.applies_orders = false;
+  submit_order(OrderAction::kRelease);
+  const uint32_t override_id = submit_order(OrderAction::kOverride, 7200);
+  network.run_for(600);
+  EXPECT_THAT(read_states(),
+              ElementsAre(OrderState::kAcknowledged, OrderState::kPending, OrderState::kPending));
+  target.applies_orders = true;
+  network.run_for(300);
+  EXPECT_EQ(registers.override_order_id, override_id);
+}
+
+TEST_F(Orders, InvalidRequestsAreRefusedAndNotStored) {
+  for (const OrderRequest& request :
+       {OrderRequest{kTarget + 1, 0, OrderAction::kLockout, 0, 0, "crew"},
+        OrderRequest{kTarget, 1, OrderAction::kLockout, 0, 0, "crew"},
+        OrderRequest{kTarget, 0, OrderAction::kLockout, 0, 0, ""},
+        OrderRequest{kTarget, 0, OrderAction::kLockout, 0, 0, std::string(33, 'a')},
+        OrderRequest{kTarget, 0, OrderAction::kOverride, 1.5F, 1000, "crew"},
+        OrderRequest{kTarget, 0, OrderAction::kOverride, 0.5F, 0, "crew"}}) {
+    EXPECT_THROW(network.historian->submit_order(network.now_ms, request), InputError);
+  }
+  EXPECT_TRUE(read_orders().empty());
+}
+
+}  // namespace
+}  // namespace stormmesh::test
