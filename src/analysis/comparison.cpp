@@ -11,6 +11,7 @@
 #include "baselines/foresight_bound.h"
 #include "baselines/foresight_search.h"
 #include "harness/plant_recorder.h"
+#include "plant/warnings.h"
 #include "simulator/simulator.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
@@ -35,10 +36,15 @@ struct Storm {
 std::vector<Storm> check_storms(const ComparisonOptions& options) {
   std::vector<Storm> storms;
   std::set<std::string> names{"total"};
+  std::set<std::string> printed_warnings;
   for (const fs::path& path : options.scenario_paths) {
     const City city = load_city(path, options.overrides);
     require_treatment(city);
     make_hydraulics(city, options.plant, PlantUse::kControlled);  // Throws if the plant cannot run the model.
+    std::vector<std::string> warnings = list_input_warnings(city, options.plant);
+    std::erase_if(warnings,
+                  [&](const std::string& warning) { return !printed_warnings.insert(warning).second; });
+    print_warnings(warnings);
     std::string name = path.stem();
     for (int number = 2; !names.insert(name).second; ++number) {
       name = fmt::format("{}-{}", path.stem().string(), number);

@@ -140,6 +140,14 @@ void set_depth_limits(City& city) {
   std::ranges::transform(city.depth_limits_m, city.node_limits_m, city.depth_limits_m.begin(),
                          [](double rim_m, double limit_m) { return std::min(rim_m, limit_m); });
   for (const Site& site : city.sites) {
+    constexpr double kRoundingM = 0.01;
+    if (const double rim_m = city.depth_limits_m[site.node];
+        site.line_number != 0 && site.max_depth_m > std::max(rim_m, 0.1) + kRoundingM) {
+      throw InputError(city.scenario.sites_path, site.line_number,
+                       fmt::format("site '{}': max_depth_m is {:g}, above the rim at {:g} m where the street "
+                                   "floods; expected a depth above the invert in metres",
+                                   site.name, site.max_depth_m, rim_m));
+    }
     city.depth_limits_m[site.node] = site.max_depth_m;
   }
 }
@@ -271,6 +279,7 @@ Model parse_gated_model(std::string model_inp, const std::optional<std::string>&
 City build_city(Scenario scenario, const CityOverrides& overrides, std::string model_inp,
                 const std::optional<std::string>& sites_csv, const std::optional<std::string>& rain_csv,
                 const std::optional<std::string>& node_limits_csv) {
+  const std::optional<double> planned_duration_h = scenario.duration_h;
   apply_overrides(overrides, scenario);
   City city{.scenario = std::move(scenario), .has_replacement_rain = rain_csv.has_value()};
   city.model = parse_gated_model(std::move(model_inp), sites_csv, city.scenario,
@@ -278,9 +287,12 @@ City build_city(Scenario scenario, const CityOverrides& overrides, std::string m
   city.node_limits_m =
       node_limits_csv ? parse_node_limits_csv(*node_limits_csv, city.scenario.node_limits_path, city.model)
                       : std::vector(city.model.nodes.size(), std::numeric_limits<double>::infinity());
+  const double planned_duration_s =
+      planned_duration_h ? *planned_duration_h * 3600 : city.model.options.duration_s;
   set_duration(city);
   if (rain_csv) {
-    apply_rain_csv(*rain_csv, city.scenario.rain_path, city.model);
+    apply_rain_csv(*rain_csv, city.scenario.rain_path,
+                   std::max(planned_duration_s, city.model.options.duration_s), city.model);
   }
   city.adjacency = NodeAdjacency(city.model);
   classify_discharges(city);

@@ -13,11 +13,13 @@ bool is_formula(std::string_view text) { return text.find_first_of("=+-@") == 0;
 
 }  // namespace
 
-CsvReader::CsvReader(std::string_view text, const std::filesystem::path& path, std::string_view key_column)
-    : path_(path), remaining_text_(get_text_body(text, path)) {
-  while (!match_header(key_column)) {
+CsvReader::CsvReader(std::string_view text, const std::filesystem::path& path,
+                     std::span<const std::string_view> key_columns)
+    : path_(path), text_(convert_to_utf8(std::string(get_text_body(text, path)))), remaining_text_(text_) {
+  while (!match_header(key_columns)) {
     if (remaining_text_.empty()) {
-      throw InputError(path_, 1, fmt::format("no header row has a column named '{}'", key_column));
+      throw InputError(
+          path_, 1, fmt::format("no header row has a column named '{}'", fmt::join(key_columns, "' or '")));
     }
   }
   column_names_ = cells_;
@@ -29,7 +31,7 @@ CsvReader::CsvReader(std::string_view text, const std::filesystem::path& path, s
   }
 }
 
-bool CsvReader::match_header(std::string_view key_column) {
+bool CsvReader::match_header(std::span<const std::string_view> key_columns) {
   const std::string_view text = remaining_text_;
   const uint32_t line_number = next_line_number_;
   for (const char separator : {'\t', ';', ','}) {
@@ -37,11 +39,13 @@ bool CsvReader::match_header(std::string_view key_column) {
     remaining_text_ = text;
     next_line_number_ = line_number;
     split_row();
-    const auto key = std::ranges::find_if(
-        cells_, [&](const std::string& cell) { return equals_ignoring_case(cell, key_column); });
-    if (key != cells_.end() && (cells_.size() > 1 || separator == ',')) {
-      key_column_ = key - cells_.begin();
-      return true;
+    for (const std::string_view key_column : key_columns) {
+      const auto key = std::ranges::find_if(
+          cells_, [&](const std::string& cell) { return equals_ignoring_case(cell, key_column); });
+      if (key != cells_.end() && (cells_.size() > 1 || separator == ',')) {
+        key_column_ = key - cells_.begin();
+        return true;
+      }
     }
   }
   return false;

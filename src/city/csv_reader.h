@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,7 +15,13 @@ namespace stormmesh {
 class CsvReader {
  public:
   // The header is the first row with a cell equal to `key_column`, in any letter case.
-  CsvReader(std::string_view text, const std::filesystem::path& path, std::string_view key_column);
+  CsvReader(std::string_view text, const std::filesystem::path& path, std::string_view key_column)
+      : CsvReader(text, path, std::span(&key_column, 1)) {}
+  // The key is the first of `key_columns` that the header has.
+  CsvReader(std::string_view text, const std::filesystem::path& path,
+            std::span<const std::string_view> key_columns);
+  CsvReader(const CsvReader&) = delete;
+  CsvReader& operator=(const CsvReader&) = delete;
 
   // A column with an empty name holds only empty cells.
   const std::vector<std::string>& get_column_names() const { return column_names_; }
@@ -33,11 +40,12 @@ class CsvReader {
   [[noreturn]] void throw_unexpected(size_t column, std::string_view expected) const;
 
  private:
-  bool match_header(std::string_view key_column);
+  bool match_header(std::span<const std::string_view> key_columns);
   void split_row();
   void read_quoted_cell(std::string& cell);
 
   const std::filesystem::path& path_;
+  std::string text_;  // In UTF-8.
   std::string_view remaining_text_;
   char separator_ = ',';
   uint32_t line_number_ = 0;

@@ -40,9 +40,20 @@ UnitScales get_unit_scales(FlowUnits units) {
   return {};
 }
 
+std::vector<std::string> list_gauge_users(const Model& model) {
+  std::vector<std::string> users(model.gauges.size());
+  for (const RdiiInflow& inflow : model.rdii_inflows) {
+    users[model.hydrographs[inflow.hydrograph].gauge] = model.hydrographs[inflow.hydrograph].name;
+  }
+  for (const Subcatchment& subcatchment : model.subcatchments) {
+    users[subcatchment.gauge] = subcatchment.name;
+  }
+  return users;
+}
+
 void refuse_unsupported_features(const Model& model) {
   if (!model.unsupported_features.empty()) {
-    const UnsupportedFeature& feature = model.unsupported_features.front();
+    const ModelRemark& feature = model.unsupported_features.front();
     throw InputError(model.path, feature.line_number,
                      fmt::format("the native plant does not support {}; run the model with --plant swmm",
                                  feature.description));

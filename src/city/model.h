@@ -260,7 +260,7 @@ struct Subcatchment {
   std::string name;
   uint32_t line_number = 0;
   uint32_t gauge = kNoIndex;
-  uint32_t outlet_node = kNoIndex;  // Exactly one of the two outlets is set.
+  uint32_t outlet_node = kNoIndex;  // At most one outlet is set. With none, the runoff leaves the model.
   uint32_t outlet_subcatchment = kNoIndex;
   double area_m2 = 0;
   double impervious_fraction = 0;
@@ -293,6 +293,30 @@ struct DryWeatherInflow {
   std::array<uint32_t, 4> patterns{kNoIndex, kNoIndex, kNoIndex, kNoIndex};  // Indexed by PatternKind.
 };
 
+// The part of a rain that reaches the sewer as one triangular hydrograph.
+struct RainResponse {
+  double fraction = 0;
+  double peak_time_s = 0;
+  double base_time_s = 0;
+  double max_abstraction_m = 0;  // The rain that is lost before the response begins.
+  double abstraction_recovery_mps = 0;
+  double initial_abstraction_m = 0;  // Already used at the start.
+};
+
+// Rainfall-dependent infiltration and inflow (RDII).
+struct UnitHydrograph {
+  std::string name;
+  uint32_t line_number = 0;
+  uint32_t gauge = kNoIndex;
+  std::array<std::array<RainResponse, 12>, 3> responses;  // Short, medium and long; each by month.
+};
+
+struct RdiiInflow {
+  uint32_t node = kNoIndex;
+  uint32_t hydrograph = kNoIndex;
+  double area_m2 = 0;
+};
+
 struct Evaporation {
   std::array<double, 12> monthly_mps{};  // A constant rate fills all twelve.
   uint32_t series = kNoIndex;            // In m/s, each value holding until the next; replaces monthly_mps.
@@ -315,22 +339,23 @@ enum class RuleAttribute : uint8_t {
   kLinkVelocity,
   kLinkLength,
   kLinkSlope,
-  kLinkStatus,  // 1 for open or on, otherwise 0.
-  kLinkSetting,
+  kLinkSetting,     // Also the status, which is on or open only at a setting of 1.
   kLinkTimeOpen,    // In s; a condition on it is false while the link is closed.
   kLinkTimeClosed,  // In s; a condition on it is false while the link is open.
   kGaugeIntensity,
-  kElapsedTime,  // In s.
-  kDate,         // Days since 1970-01-01.
-  kClockTime,    // Seconds of the day.
-  kDayOfWeek,    // 1 for Sunday.
-  kMonth,        // 1 for January.
-  kDayOfYear,    // 1 for 1 January.
+  kGaugePastDepth,  // The rain of the last `hour_count` whole hours of the run.
+  kElapsedTime,     // In s.
+  kDate,            // Days since 1970-01-01.
+  kClockTime,       // Seconds of the day.
+  kDayOfWeek,       // 1 for Sunday.
+  kMonth,           // 1 for January.
+  kDayOfYear,       // 1 for 1 January.
 };
 
 struct RuleVariable {
   RuleAttribute attribute = RuleAttribute::kElapsedTime;
   uint32_t index = kNoIndex;  // Of the node, link or gauge.
+  uint32_t hour_count = 0;
 };
 
 enum class RuleRelation : uint8_t { kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
@@ -341,12 +366,14 @@ struct RuleCondition {
   RuleRelation relation = RuleRelation::kEqual;
   std::optional<RuleVariable> right;  // Otherwise `value`.
   double value = 0;
+  double curve_scale = 1;  // A control curve's x, in the file's units, is left * curve_scale + curve_offset.
+  double curve_offset = 0;
 };
 
 enum class RuleActionKind : uint8_t { kValue, kCurve, kTimeSeries, kPid };
 
-// A curve's x and a PID's measurement are the left variable of the last condition, and the PID's set
-// point is that condition's value.
+// A curve's x and a PID's measurement are the left side of the condition that was evaluated last, and the
+// PID's set point is its right side.
 struct RuleAction {
   uint32_t line_number = 0;
   uint32_t link = kNoIndex;
@@ -364,7 +391,7 @@ struct ControlRule {
   std::vector<RuleCondition> conditions;
   std::vector<RuleAction> then_actions;
   std::vector<RuleAction> else_actions;
-  double priority = 0;  // The highest wins a link; among equals, the first.
+  double priority = 0;  // The highest wins a link; among equals, the first. Within a rule, the last action.
 };
 
 // ---- The model ----
@@ -402,15 +429,14 @@ struct ModelOptions {
   double rule_step_s = 0;
 };
 
-// A feature that moves water and that Model cannot express. Only `--plant swmm` can run it.
-struct UnsupportedFeature {
+struct ModelRemark {
   std::string description;
   uint32_t line_number = 0;
 };
 
 struct Model {
   std::filesystem::path path;  // For messages, and for the files that the model names.
-  std::string source_text;     // The input file, to which line numbers refer.
+  std::string source_text;     // The input file in UTF-8, to which line numbers refer.
   std::string title;
   ModelOptions options;
   std::vector<Node> nodes;
@@ -423,10 +449,19 @@ struct Model {
   std::vector<Subcatchment> subcatchments;
   std::vector<ExternalInflow> external_inflows;
   std::vector<DryWeatherInflow> dry_weather_inflows;
+  std::vector<UnitHydrograph> hydrographs;
+  std::vector<RdiiInflow> rdii_inflows;
   Evaporation evaporation;
   std::vector<ControlRule> rules;
-  std::vector<UnsupportedFeature> unsupported_features;
+  // Features that move water and that Model cannot express. Only `--plant swmm` can run them.
+  std::vector<ModelRemark> unsupported_features;
+  std::vector<ModelRemark> swmm_differences;   // Rows that SWMM refuses or reads otherwise.
+  std::vector<ModelRemark> skipped_sections;   // Those of other programs, by their header.
+  std::vector<uint32_t> ignored_line_numbers;  // All lines of those sections, which SWMM would refuse.
 };
+
+// By gauge, the name of a subcatchment or unit hydrograph that takes its rain; empty if none does.
+std::vector<std::string> list_gauge_users(const Model& model);
 
 // Throws InputError that names the first unsupported feature's line and points to `--plant swmm`.
 void refuse_unsupported_features(const Model& model);

@@ -22,6 +22,18 @@ void Reader::add_unsupported_feature(const Row& row, std::string description) {
   model.unsupported_features.push_back({std::move(description), row.get_line_number()});
 }
 
+void Reader::add_swmm_difference(uint32_t line_number, std::string description) {
+  model.swmm_differences.push_back({std::move(description), line_number});
+}
+
+void Reader::note_early_row(const Row& row, uint32_t definition_line_number) {
+  if (row.get_line_number() < definition_line_number) {
+    add_swmm_difference(row.get_line_number(),
+                        "EPA SWMM misreads a row of [SUBAREAS] or [LOSSES] that precedes its asset's own "
+                        "row; the native plant takes sections in any order");
+  }
+}
+
 namespace {
 
 // Gives every asset its index before any row is read, because rows refer to later sections.
@@ -103,18 +115,15 @@ void list_unsupported_sections(Reader& reader) {
       }
     });
   };
-  const bool has_rain = !reader.model.options.ignores_rainfall;
   list_section("LID_USAGE", "LID controls",
                [](const Row& row) { return row.get_number(2, "unit count") > 0; });
   list_section("GROUNDWATER", "groundwater", [&](const Row&) { return !reader.options.ignores_groundwater; });
-  list_section("RDII", "rainfall-dependent infiltration and inflow",
-               [&](const Row&) { return has_rain && !reader.options.ignores_rdii; });
   list_section("INLET_USAGE", "street inlets", [](const Row&) { return true; });
   list_section("EVENT", "routing events", [](const Row&) { return true; });
   list_section("FILE", "interface and hot start files",
-               [](const Row& row) { return row.has_keyword(0, "USE"); });
+               [](const Row& row) { return row.has_keyword(0, "USE") && row.has_value(2); });
   list_section("ADJUST", "monthly adjustments", [](const Row& row) { return !is_neutral_adjustment(row); });
-  std::ranges::stable_sort(reader.model.unsupported_features, {}, &UnsupportedFeature::line_number);
+  std::ranges::stable_sort(reader.model.unsupported_features, {}, &ModelRemark::line_number);
 }
 
 void read_sections(const Sections& sections, Model& model, ModelRain rain) {
@@ -123,6 +132,7 @@ void read_sections(const Sections& sections, Model& model, ModelRain rain) {
   declare_assets(reader, kLinkSections, model.links, reader.link_names);
   declare_assets(reader, {&kGaugeSection, 1}, model.gauges, reader.gauge_names);
   declare_assets(reader, {&kSubcatchmentSection, 1}, model.subcatchments, reader.subcatchment_names);
+  check_sections(reader);
   if (model.nodes.empty()) {
     throw InputError(model.path, 1, "the file defines no nodes; expected an EPA SWMM 5 input file");
   }
@@ -130,11 +140,13 @@ void read_sections(const Sections& sections, Model& model, ModelRain rain) {
   read_links(reader);
   read_cross_sections(reader);
   finish_links(reader);
+  check_layout(reader);
   read_subcatchments(reader);
-  read_gauges(reader, rain);
   read_inflows(reader);
+  read_gauges(reader, rain);
   read_evaporation(reader);
   read_rules(reader);
+  reader.tables.check_unused_tables();
   read_map(reader);
   list_unsupported_sections(reader);
   sections.visit_lines("TITLE", [&](const Line& line) {
@@ -148,7 +160,7 @@ void read_sections(const Sections& sections, Model& model, ModelRain rain) {
 }  // namespace inp
 
 Model parse_model(std::string text, const std::filesystem::path& path, ModelRain rain) {
-  Model model{.path = path, .source_text = std::move(text)};
+  Model model{.path = path, .source_text = convert_to_utf8(std::move(text))};
   inp::read_sections(inp::Sections(model.source_text, path), model, rain);
   return model;
 }

@@ -12,6 +12,9 @@
 // Text handling that the readers of models, sites, rain and scenarios share.
 namespace stormmesh {
 
+// Keeps valid UTF-8, and reads every other byte as Windows-1252, in which SWMM's editor saves.
+std::string convert_to_utf8(std::string text);
+
 bool starts_with_ignoring_case(std::string_view text, std::string_view prefix);
 std::string_view trim_whitespace(std::string_view text);
 

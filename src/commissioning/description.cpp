@@ -121,7 +121,18 @@ size_t get_max_usable_hop_count(const RadioSettings& radio) {
                              hop_s);
 }
 
-void warn_about_control(const City& city, Lines& warnings) {
+std::string format_section(std::string_view heading, const Lines& lines) {
+  return fmt::format("{}\n  {}\n", heading,
+                     lines.empty() ? "none" : fmt::to_string(fmt::join(lines, "\n  ")));
+}
+
+}  // namespace
+
+std::vector<std::string> list_control_warnings(const City& city) {
+  if (city.treatment_nodes.empty()) {
+    return {};
+  }
+  Lines warnings;
   const Commissioning commissioning = commission_city(city);
   const size_t max_hop_count = get_max_usable_hop_count(city.scenario.radio);
   for (size_t site = 0; site < city.sites.size(); ++site) {
@@ -133,43 +144,13 @@ void warn_about_control(const City& city, Lines& warnings) {
           city.sites[site].name, topology.owner_hop_count, city.sites[topology.owner].name, max_hop_count));
     }
   }
-}
-
-Lines list_warnings(const City& city) {
-  Lines warnings;
-  for (const UnsupportedFeature& feature : city.model.unsupported_features) {
-    warnings.push_back(fmt::format("{}:{}: only --plant swmm supports {}.", city.model.path.string(),
-                                   feature.line_number, feature.description));
-  }
-  const std::vector<uint32_t> hop_counts = count_hops_to_gateways(city);
-  for (size_t site = 0; site < city.sites.size(); ++site) {
-    if (hop_counts[site] == kNoIndex) {
-      warnings.push_back(
-          fmt::format("Site '{}' has no radio path to a gateway, so its log cannot reach the historian.",
-                      city.sites[site].name));
-    }
-  }
-  if (city.treatment_nodes.empty()) {
-    warnings.emplace_back(
-        "No outfall is named as treatment, so only the passive policy can run; pass --treatment NAME.");
-  } else {
-    warn_about_control(city, warnings);
-  }
   return warnings;
 }
-
-std::string format_section(std::string_view heading, const Lines& lines) {
-  return fmt::format("{}\n  {}\n", heading,
-                     lines.empty() ? "none" : fmt::to_string(fmt::join(lines, "\n  ")));
-}
-
-}  // namespace
 
 std::string describe_city(const City& city) {
   return format_section("Network", describe_network(city)) + format_section("Storm", describe_storm(city)) +
          format_section("Controllers", describe_sites(city)) +
-         format_section("Defaults taken", city.default_notes) +
-         format_section("Warnings", list_warnings(city));
+         format_section("Defaults taken", city.default_notes);
 }
 
 }  // namespace stormmesh

@@ -66,8 +66,9 @@ def check_value(case, runner):
     assert result.returncode == 0, result.stderr
     warnings = [line for line in result.stderr.splitlines() if line.startswith("warning:") and "SWMM" in line]
     if runner.plant == "native" and warnings:
-        assert case.get("or_warned") and all(case["cause"] in line for line in warnings), warnings
-        return
+        assert "cause" in case and all(case["cause"] in line for line in warnings), warnings
+        if case.get("or_warned"):
+            return
     water = runner.read_water("passive")
     tolerance_m3 = 0.03 * water["inflow_ml"] / ML_PER_M3
     actual_m3 = water[case["key"]] / ML_PER_M3

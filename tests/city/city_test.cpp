@@ -9,6 +9,7 @@
 #include "city/sites_file.h"
 #include "commissioning/description.h"
 #include "common/files.h"
+#include "plant/warnings.h"
 
 namespace stormmesh::test {
 namespace {
@@ -122,7 +123,8 @@ TEST(City, ConnectsSitesWithNoOtherSiteBetween) {
   EXPECT_THAT(city.sites[1].neighbours, ElementsAre(3));
   EXPECT_THAT(city.sites[4].neighbours, IsEmpty());
   EXPECT_THAT(count_hops_to_gateways(city), ElementsAre(0, 2, 2, 1, kNoIndex));
-  EXPECT_THAT(describe_city(city), HasSubstr("Site 'Island' has no radio path to a gateway"));
+  EXPECT_THAT(list_input_warnings(city, PlantBackend::kNative),
+              testing::Contains(HasSubstr("Site 'Island' has no radio path to a gateway")));
 }
 
 // P3: every spill has exactly one logger.
@@ -148,7 +150,8 @@ TEST(City, GivesEachSpillToTheNearestSite) {
 TEST(City, NeedsATreatmentOutfallAmongSeveral) {
   EXPECT_THAT([] { require_treatment(parse_city({kModel})); },
               throws_input_error("--treatment", "Plant, River, Brook, Sea"));
-  EXPECT_THAT(describe_city(parse_city({kModel})), HasSubstr("only the passive policy"));
+  EXPECT_THAT(list_input_warnings(parse_city({kModel}), PlantBackend::kNative),
+              testing::Contains(HasSubstr("only the passive policy")));
   EXPECT_THAT(parse_city({make_chain_model(3)}).treatment_nodes, ElementsAre(0));
 }
 
@@ -231,11 +234,11 @@ TEST(SiteDefaults, PutEverySiteWithinTenHopsOfAGateway) {
 }
 
 TEST(Description, ListsActuatorsFarFromTheirOwner) {
-  EXPECT_THAT(describe_city(parse_city({make_chain_model(12)})),
-              HasSubstr("'N11' is 11 hops from its owner 'N0'"));
-  EXPECT_THAT(describe_city(parse_city({make_chain_model(11)})), Not(HasSubstr("hops from its owner")));
-  EXPECT_THAT(describe_city(parse_city({make_chain_model(12), "[radio]\nhop_delay_s = [0, 0]"})),
-              Not(HasSubstr("hops from its owner")));
+  EXPECT_THAT(list_control_warnings(parse_city({make_chain_model(12)})),
+              testing::Contains(HasSubstr("'N11' is 11 hops from its owner 'N0'")));
+  EXPECT_THAT(list_control_warnings(parse_city({make_chain_model(11)})), testing::IsEmpty());
+  EXPECT_THAT(list_control_warnings(parse_city({make_chain_model(12), "[radio]\nhop_delay_s = [0, 0]"})),
+              testing::IsEmpty());
 }
 
 TEST(SitesFile, AcceptsFilesAsSpreadsheetsSaveThem) {
@@ -300,14 +303,25 @@ TEST(RainFile, ReplacesTheModelsRainWithSteps) {
   };
   EXPECT_THAT(parse_rain("minute,G\n0,0\n5,36\n10,36\n15,0\n"),
               ElementsAre(is_step(300, 36), is_step(900, 0)));
-  EXPECT_THAT(parse_rain("Storm\r\nMinute;g;Remarks\r\n0,5;3,6;onset"),
-              ElementsAre(is_step(30, 3.6), is_step(7200, 0)));
+  EXPECT_THAT(parse_rain("Storm\r\nMinute;g;Remarks\r\n90,5;3,6;onset"),
+              ElementsAre(is_step(5430, 3.6), is_step(7200, 0)));
+  EXPECT_THAT(
+      parse_rain("Time,G\n2003-12-30,9\n2003-12-31 "
+                 "23:50,36\n2004-01-01T00:05:00.000Z,72\n2004-01-01T01:10+01:00,36\n20040101T001500,0\n"),
+      ElementsAre(is_step(0, 36), is_step(300, 72), is_step(600, 36), is_step(900, 0)));
 }
 
 TEST(RainFile, NamesLineAndGaugeOfBadInput) {
   for (const auto& [text, expected] : std::initializer_list<std::pair<const char*, const char*>>{
            {"minute,H\n0,1", ":1: the header has no column for rain gauge 'G'"},
            {"minute,G,H\n0,1,1", ":2: column 'H' holds a number and is not a rain gauge"},
+           {"minute,G\n0,30\n30,30", ":3: the last row's 30 mm/h at 'G'"},
+           {"minute,G\n1780272000,30\n1780275600,0", ":2: minute is '1780272000'"},
+           {"minute,G\n46174,30\n46174.04,0", ":2: by its 'minute' column the rain begins after"},
+           {"time,G\n2003-06-01,30\n2003-06-02,0", ":3: by its 'time' column the rain ends before"},
+           {"time,G\n01/02/2004 00:00,0", ":2: time is '01/02/2004 00:00'; expected an ISO 8601"},
+           {"time,G\n2004-01-01 01:00 PM,0", "expected an ISO 8601"},
+           {"time,G\n2004-02-30,0", "expected an ISO 8601"},
            {"minute,G\n", "no rows"},
            {"minute,G\n0,1\n0,2", ":3: minute is '0'; expected more than"},
            {"minute,G\n0,-1", ":2: minute '0': G is '-1'"},

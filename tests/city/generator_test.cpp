@@ -9,6 +9,7 @@
 #include "city/sites_file.h"
 #include "commissioning/description.h"
 #include "common/files.h"
+#include "plant/warnings.h"
 
 namespace stormmesh::test {
 namespace {
@@ -22,7 +23,8 @@ TEST(Generator, GivesValidCitiesOfExactlyTheRequestedSize) {
     const City city = parse_city(generate_city(options).texts);
     ASSERT_EQ(city.sites.size(), options.site_count) << "seed " << seed;
     EXPECT_LT(std::ranges::max(count_hops_to_gateways(city)), 30) << "seed " << seed;
-    EXPECT_THAT(describe_city(city), testing::EndsWith("Warnings\n  none\n")) << "seed " << seed;
+    EXPECT_THAT(list_input_warnings(city, PlantBackend::kNative), testing::IsEmpty()) << "seed " << seed;
+    EXPECT_THAT(list_control_warnings(city), testing::IsEmpty()) << "seed " << seed;
   }
 }
 

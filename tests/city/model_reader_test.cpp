@@ -150,7 +150,8 @@ TEST_F(ModelFeatures, ConvertsRules) {
   EXPECT_TRUE(rule.conditions[1].is_or);
   EXPECT_EQ(rule.conditions[2].left.attribute, RuleAttribute::kNodeDepth);
   EXPECT_THAT(rule.conditions[2].value, is_near(5 * kFootM));
-  EXPECT_THAT(model.curves[rule.then_actions.at(0).table].points.back(), is_point(10 * kFootM, 1));
+  EXPECT_THAT(model.curves[rule.then_actions.at(0).table].points.back(), is_point(10, 1));
+  EXPECT_THAT(rule.conditions.back().curve_scale, is_near(1 / kFootM));
   EXPECT_EQ(rule.then_actions.at(1).setting, 0);
   EXPECT_EQ(rule.else_actions.at(0).pid_integral_time_s, 120);
   EXPECT_EQ(rule.priority, 3);
@@ -248,9 +249,9 @@ TEST(ModelReader, SkipsRainBeforeTheStartDateOfAGauge) {
 
 TEST(ModelReader, ListsFeaturesThatOnlySwmmRuns) {
   for (const char* section :
-       {"[LID_USAGE]\nS L 1", "[GROUNDWATER]\nS Q A", "[RDII]\nA U 1", "[INLET_USAGE]\nC I A",
-        "[FILES]\nUSE HOTSTART x", "[EVAPORATION]\nTEMPERATURE", "[ADJUSTMENTS]\nRAINFALL 1 2",
-        "[CONTROLS]\nEXPRESSION E = 1", "[OPTIONS]\nIGNORE_ROUTING YES", "[EVENTS]\n1 2 3 4"}) {
+       {"[LID_USAGE]\nS L 1", "[GROUNDWATER]\nS Q A", "[INLET_USAGE]\nC I A", "[FILES]\nUSE HOTSTART x",
+        "[EVAPORATION]\nTEMPERATURE", "[ADJUSTMENTS]\nRAINFALL 1 2", "[CONTROLS]\nEXPRESSION E = 1",
+        "[OPTIONS]\nIGNORE_ROUTING YES", "[EVENTS]\n1 2 3 4"}) {
     const Model model = parse_model(kSmallModel + section);
     EXPECT_THAT([&] { refuse_unsupported_features(model); },
                 throws_input_error("model.inp:13:", "--plant swmm"))
@@ -261,7 +262,7 @@ TEST(ModelReader, ListsFeaturesThatOnlySwmmRuns) {
 TEST(ModelReader, SkipsWhatMovesNoWater) {
   for (const char* section : {"[LID_USAGE]\nS L 0", "[GROUNDWATER]\nS Q A\n[OPTIONS]\nIGNORE_GROUNDWATER YES",
                               "[FILES]\nSAVE HOTSTART x", "[ADJUSTMENTS]\nRAINFALL 1 1\nTEMPERATURE 5",
-                              "[POLLUTANTS]\nTSS MG/L", "[COORDINATES]\nGone 1 2\nA x y"}) {
+                              "[POLLUTANTS]\nTSS MG/L 0 0 0 0", "[COORDINATES]\nGone 1 2\nA x y"}) {
     EXPECT_TRUE(parse_model(kSmallModel + section).unsupported_features.empty()) << section;
   }
 }
@@ -275,7 +276,6 @@ TEST(ModelReader, NamesFileLineAndAssetOfBadInput) {
            {"[STORAGE]\na 1 2 0 FUNCTIONAL 0 0 1", "storage node 'a': line 5 already defines"},
            {"[CONDUITS]\nD A Q 1 0.01 0 0", "conduit 'D': downstream node 'Q' is not defined"},
            {"[CONDUITS]\nD A Z 0 0.01 0 0", "conduit 'D': length is '0'"},
-           {"[CONDUITS]\nD A A 1 0.01 0 0", "conduit 'D': downstream node is 'A'"},
            {"[CONDUITS]\nD A Z 1 0.01 0 0", "link 'D' has no row in [XSECTIONS]"},
            {"[XSECTIONS]\nC OVAL 1 0 0 0", "cross section of 'C': shape is 'OVAL'"},
            {"[STORAGE]\nT 1 2 0 FUNCTIONAL -5 1 1", "storage node 'T': coefficient is '-5'"},
@@ -286,7 +286,8 @@ TEST(ModelReader, NamesFileLineAndAssetOfBadInput) {
             "time series 'T': date is '31/01/2004'"},
            {"[OPTIONS]\nFLOW_UNITS M3H", "option 'FLOW_UNITS': value is 'M3H'"},
            {"[CONTROLS]\nTHEN PUMP P STATUS = ON", "control clause 'THEN': the clause is out of order"},
-           {"[CONTROLS]\nRULE R\nIF NODE A DEPTH > 1", "rule 'R' has no THEN"},
+           {"[OPTIONS]\nFLOW_UNITS=LPS", "option 'FLOW_UNITS=LPS': the option is unknown"},
+           {"[DWF]\nA FLWO 1", "inflow at 'A': constituent is 'FLWO'"},
            {"[TRANSECTS]\nX1 T 0 0 0 0 0 0 0 0", "transect 'T': expected 2 to 1500 stations"}}) {
     EXPECT_THAT([text = kSmallModel + section] { parse_model(text); },
                 throws_input_error(std::string("model.inp:13: ") + expected));

@@ -94,7 +94,7 @@ TEST(BoundaryTest, ReturnsAnOutfallsWaterThroughItsSubcatchment) {
 }
 
 TEST(BoundaryTest, RefusesWhatItCannotRouteAndPointsToSwmm) {
-  EXPECT_THAT([] { TestSewer(Channel{}.write_sections() + "[RDII]\nJ0 UH 10\n"); },
+  EXPECT_THAT([] { TestSewer(Channel{}.write_sections() + "[EVENTS]\n01/01/2000 0:00 01/01/2100 0:00\n"); },
               throws_input_error("model.inp:", "--plant swmm"));
   EXPECT_THAT(
       [] {

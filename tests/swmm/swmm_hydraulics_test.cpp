@@ -83,6 +83,7 @@ TEST_F(SwmmTest, ReplacementRainArrivesInFullAndTheLedgerMatchesSwmmsOwn) {
 TEST_F(SwmmTest, ConvertsUsUnits) {
   CityTexts texts = make_small_city_texts("", kSmallStorm);
   replace_text(texts.model_inp, "CMS", "MGD");
+  texts.sites_csv.clear();
   const RunResult result = run_passive(texts);
   constexpr double kM3PerMegagallon = 3785.41;
   EXPECT_NEAR(result.ledger.inflow_ml / 1e6, 2 * 4046.86 * 0.03 + 0.03 * kM3PerMegagallon / 8, 3);
@@ -102,6 +103,7 @@ TEST_F(SwmmTest, PondedWaterIsStorageAndNotFlooding) {
   CityTexts texts = make_small_city_texts("", kSmallStorm);
   replace_text(texts.model_inp, "MAIN CIRCULAR 0.8", "MAIN CIRCULAR 0.15");
   replace_text(texts.model_inp, "JOIN 9 6 0 0 0", "JOIN 9 1 0 0 200");
+  texts.sites_csv.clear();
   EXPECT_GT(run_passive(texts).ledger.flood_ml, 100'000'000);
   replace_text(texts.model_inp, "ROUTING_STEP", "ALLOW_PONDING YES\nROUTING_STEP");
   const RunResult result = run_passive(texts);
@@ -232,14 +234,16 @@ TEST_F(SwmmTest, ReadsFilesBesideTheModelAndWritesNone) {
 TEST_F(SwmmTest, RunsAFeatureThatTheNativePlantRefuses) {
   CityTexts texts = make_small_city_texts("", kSmallStorm);
   const int64_t plain_inflow_ml = run_passive(texts).ledger.inflow_ml;
-  texts.model_inp += "[HYDROGRAPHS]\nUH GAUGE\nUH All Short 0.5 0.2 1\n[RDII]\nJOIN UH 1\n";
+  texts.model_inp +=
+      "[HYDROGRAPHS]\nUH GAUGE\nUH All Short 0.5 0.2 1\n[RDII]\nJOIN UH 1\n[EVENTS]\n01/01/2000 0:00 "
+      "01/01/2100 0:00\n";
   EXPECT_THROW(run_city(parse_city(texts), PlantBackend::kNative, PlantUse::kPassive), InputError);
   EXPECT_NEAR((run_passive(texts).ledger.inflow_ml - plain_inflow_ml) / 1e6, 150, 10);
 }
 
 TEST_F(SwmmTest, ARejectedModelNamesTheFileAndTheLine) {
   CityTexts texts = make_small_city_texts();
-  texts.model_inp = "[POLLUTANTS]\nLEAD FURLONGS 0 0 0 0\n" + texts.model_inp;
+  texts.model_inp = "[POLLUTANTS]\nLEAD MG/L FURLONGS 0 0 0\n" + texts.model_inp;
   EXPECT_THAT([&] { run_passive(texts); },
               ThrowsMessage<InputError>(AllOf(HasSubstr(".inp"), HasSubstr("FURLONGS at line 2"))));
   EXPECT_GT(run_passive(make_small_city_texts()).ledger.treated_ml, 0);

@@ -5,6 +5,7 @@
 #include "apps/commands/commands.h"
 #include "city/sites_file.h"
 #include "commissioning/description.h"
+#include "plant/warnings.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
 
@@ -21,6 +22,9 @@ struct CheckArguments {
 void run_check(const CheckArguments& arguments) {
   const City city = load_city(arguments.scenario_path, arguments.overrides);
   fmt::print("{}", describe_city(city));
+  std::fflush(stdout);
+  print_warnings(list_input_warnings(city, PlantBackend::kNative));
+  print_warnings(list_control_warnings(city));
   if (arguments.sites_path.empty()) {
     return;
   }

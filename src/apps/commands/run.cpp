@@ -2,6 +2,7 @@
 
 #include "apps/commands/commands.h"
 #include "apps/commands/run_arguments.h"
+#include "plant/warnings.h"
 #include "simulator/simulator.h"
 #include "support/worker_pool.h"
 
@@ -21,6 +22,7 @@ void add_run_command(CLI::App& app) {
       ->capture_default_str();
   command.callback([arguments] {
     const City city = load_city(arguments->scenario_path, arguments->overrides);
+    print_warnings(list_input_warnings(city, arguments->options.plant));
     print_run_result(simulate(city, arguments->options), arguments->options);
   });
 }

@@ -13,7 +13,7 @@ void read_ellipse_or_arch(const Row& row, double length_m, CrossSection& section
   constexpr double kInchM = 0.0254;
   constexpr double kFootM = 12 * kInchM;
   const size_t code_field = row.get_non_negative(3, "width", 0) == 0 ? 2 : 4;
-  if (row.get_non_negative(code_field, "size code", 0) == 0) {
+  if (row.is_non_finite(code_field) || row.get_number(code_field, "size code", 0) <= 0) {
     section.max_width_m = row.get_positive(3, "width") * length_m;
     return;
   }
@@ -295,16 +295,25 @@ void read_cross_section(const Row& row, Reader& reader, const TransectReader& tr
   section = {};
   section.shape = row.get_choice<SectionShape>(
       1, "shape",
-      {"DUMMY",       "CIRCULAR",    "FORCE_MAIN",     "FILLED_CIRCULAR", "RECT_CLOSED",  "RECT_OPEN",
-       "TRAPEZOIDAL", "TRIANGULAR",  "HORIZ_ELLIPSE",  "VERT_ELLIPSE",    "ARCH",         "PARABOLIC",
-       "POWER",       "RECT_TRIANG", "RECT_ROUND",     "MODBASKETHANDLE", "EGG",          "HORSESHOE",
-       "GOTHIC",      "CATENARY",    "SEMIELLIPTICAL", "BASKETHANDLE",    "SEMICIRCULAR", "CUSTOM",
+      {"DUMMY",       "CIRCULAR",        "FORCE_MAIN",     "FILLED_CIRCULAR", "RECT_CLOSED",  "RECT_OPEN",
+       "TRAPEZOIDAL", "TRIANGULAR",      "HORIZ_ELLIPSE",  "VERT_ELLIPSE",    "ARCH",         "PARABOLIC",
+       "POWER",       "RECT_TRIANGULAR", "RECT_ROUND",     "MODBASKETHANDLE", "EGG",          "HORSESHOE",
+       "GOTHIC",      "CATENARY",        "SEMIELLIPTICAL", "BASKETHANDLE",    "SEMICIRCULAR", "CUSTOM",
        "IRREGULAR",   "STREET"});
   if (!is_shape_allowed(link)) {
     row.throw_unexpected(1, "shape", "one that suits this type of orifice or weir");
   }
   if (section.shape == SectionShape::kIrregular || section.shape == SectionShape::kStreet) {
     return transects.apply_transect(row, link);
+  }
+  row.require_field_count(3);
+  if (section.shape != SectionShape::kCustom) {
+    row.require_numbers(2, 4, "dimension");
+  }
+  if (row.get_field_count() < 6) {
+    reader.add_swmm_difference(
+        row.get_line_number(),
+        "EPA SWMM refuses a cross section with fewer than four dimensions; write 0 for the unused ones");
   }
   if (section.shape != SectionShape::kDummy) {
     read_dimensions(row, reader, section);
@@ -315,7 +324,11 @@ void read_cross_section(const Row& row, Reader& reader, const TransectReader& tr
       section.parameters[0] = row.get_integer(4, "number of side walls removed", 0, 2, 0);
     }
     section.barrel_count = row.get_integer(6, "barrel count", 1, kMaxBarrelCount, 1);
-    section.culvert_code = row.get_integer(7, "culvert code", 0, kMaxCulvertCode, 0);
+    // To SWMM, text or an unknown code means no culvert.
+    if (row.has_value(7) &&
+        parse_number(row.get_text(7, "culvert code")).value_or(kNoIndex) < kMaxCulvertCode + 1) {
+      section.culvert_code = row.get_integer(7, "culvert code", 0, kMaxCulvertCode);
+    }
   }
 }
 

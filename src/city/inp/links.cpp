@@ -10,7 +10,7 @@ namespace {
 // As in SWMM, an offset below the invert means the invert, and so does "*" among elevations.
 double read_offset_m(const Row& row, size_t field, const Reader& reader, uint32_t node) {
   const bool is_elevation = reader.options.has_elevation_offsets;
-  if (is_elevation && row.get_text(field, "offset") == "*") {
+  if (is_elevation && row.get_text(field, "offset").starts_with('*')) {
     return 0;
   }
   const double datum_m = is_elevation ? reader.model.nodes[node].invert_m : 0;
@@ -19,11 +19,12 @@ double read_offset_m(const Row& row, size_t field, const Reader& reader, uint32_
 
 void read_conduit(const Row& row, const Reader& reader, Link& link) {
   link.conduit.length_m = row.get_positive(3, "length") * reader.units.length_m;
-  link.conduit.roughness = row.get_non_negative(4, "roughness");
+  link.conduit.roughness = row.get_non_negative_if_used(4, "roughness", false);  // A transect has its own.
   link.from_offset_m = read_offset_m(row, 5, reader, link.from_node);
   link.to_offset_m = read_offset_m(row, 6, reader, link.to_node);
   link.conduit.initial_flow_m3s = row.get_number(7, "initial flow", 0) * reader.units.flow_m3s;
-  link.conduit.max_flow_m3s = std::max(0.0, row.get_number(8, "maximum flow", 0)) * reader.units.flow_m3s;
+  link.conduit.max_flow_m3s =
+      row.is_non_finite(8) ? 0 : std::max(0.0, row.get_number(8, "maximum flow", 0)) * reader.units.flow_m3s;
 }
 
 void read_pump(const Row& row, Reader& reader, Pump& pump) {
@@ -35,7 +36,7 @@ void read_pump(const Row& row, Reader& reader, Pump& pump) {
     const double x_scale = pump.kind == PumpKind::kVolumeSteps ? std::pow(length_m, 3) : length_m;
     pump.curve = reader.tables.load_curve(row, 3, x_scale, reader.units.flow_m3s);
   }
-  pump.is_initially_on = !row.has_value(4) || row.get_choice<bool>(4, "status", {"OFF", "ON"});
+  pump.is_initially_on = row.get_field_count() <= 4 || row.get_choice<bool>(4, "status", {"OFF", "ON"});
   pump.startup_depth_m = row.get_non_negative(5, "startup depth", 0) * length_m;
   pump.shutoff_depth_m = row.get_non_negative(6, "shutoff depth", 0) * length_m;
   if (pump.startup_depth_m > 0 && pump.startup_depth_m <= pump.shutoff_depth_m) {
@@ -59,10 +60,12 @@ void read_weir(const Row& row, Reader& reader, Link& link) {
       row.get_choice<WeirKind>(3, "type", {"TRANSVERSE", "SIDEFLOW", "V-NOTCH", "TRAPEZOIDAL", "ROADWAY"});
   link.from_offset_m = read_offset_m(row, 4, reader, link.from_node);
   weir.discharge_coefficient = row.get_non_negative(5, "discharge coefficient") * coefficient_scale;
-  link.has_flap_gate = row.get_flag(6, "flap gate");
-  weir.end_contraction_count = row.get_non_negative(7, "end contractions", 0);
-  weir.end_coefficient = row.get_non_negative(8, "end coefficient", 0) * coefficient_scale;
-  weir.can_surcharge = row.get_flag(9, "surcharge", true);
+  link.has_flap_gate = row.has_value(6) && row.get_flag(6, "flap gate");
+  weir.end_contraction_count = row.has_value(7) ? row.get_non_negative(7, "end contractions") : 0;
+  const bool has_ends = weir.kind == WeirKind::kVNotch || weir.kind == WeirKind::kTrapezoidal;
+  weir.end_coefficient =
+      row.has_value(8) ? row.get_non_negative_if_used(8, "end coefficient", has_ends) * coefficient_scale : 0;
+  weir.can_surcharge = !row.has_value(9) || row.get_flag(9, "surcharge");
   if (weir.kind == WeirKind::kRoadway && row.get_non_negative(10, "road width", 0) > 0 && row.has_value(11)) {
     reader.add_unsupported_feature(row, fmt::format("the road surface of weir '{}'", link.name));
   }
@@ -93,9 +96,6 @@ void read_outlet(const Row& row, Reader& reader, Link& link) {
 void read_link(const Row& row, Reader& reader, Link& link) {
   link.from_node = row.get_reference(1, "upstream node", reader.node_names);
   link.to_node = row.get_reference(2, "downstream node", reader.node_names);
-  if (link.from_node == link.to_node) {
-    row.throw_unexpected(2, "downstream node", "a node other than the upstream one");
-  }
   switch (link.kind) {
     case LinkKind::kConduit:
       return read_conduit(row, reader, link);
@@ -116,7 +116,11 @@ void read_losses(const Row& row, Reader& reader) {
   link.conduit.exit_loss = row.get_non_negative(2, "exit loss");
   link.conduit.average_loss = row.get_non_negative(3, "average loss");
   link.has_flap_gate = row.get_flag(4, "flap gate");
-  link.conduit.seepage_mps = row.get_non_negative(5, "seepage rate", 0) * reader.get_rain_rate_scale();
+  if (link.has_flap_gate) {
+    reader.note_early_row(row, link.line_number);
+  }
+  link.conduit.seepage_mps =
+      std::max(row.get_number(5, "seepage rate", 0), 0.0) * reader.get_rain_rate_scale();
 }
 
 // SWMM leaves the depth of an unsealed storage node as written.

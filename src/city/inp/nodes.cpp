@@ -7,11 +7,14 @@ namespace stormmesh::inp {
 namespace {
 
 // Reads the four optional fields that end the row of a junction or divider.
-void read_manhole(const Row& row, size_t field, const UnitScales& units, Node& node) {
+void read_manhole(const Row& row, size_t field, const Reader& reader, Node& node) {
+  const UnitScales& units = reader.units;
   node.max_depth_m = row.get_non_negative(field, "maximum depth", 0) * units.length_m;
   node.initial_depth_m = row.get_non_negative(field + 1, "initial depth", 0) * units.length_m;
   node.surcharge_depth_m = row.get_non_negative(field + 2, "surcharge depth", 0) * units.length_m;
-  node.ponded_area_m2 = row.get_non_negative(field + 3, "ponded area", 0) * units.length_m * units.length_m;
+  node.ponded_area_m2 =
+      row.get_non_negative_if_used(field + 3, "ponded area", reader.model.options.allows_ponding, 0) *
+      units.length_m * units.length_m;
 }
 
 void read_outfall(const Row& row, Reader& reader, Outfall& outfall) {
@@ -26,7 +29,12 @@ void read_outfall(const Row& row, Reader& reader, Outfall& outfall) {
   }
   const size_t field = outfall.kind >= OutfallKind::kFixed ? 4 : 3;
   outfall.has_flap_gate = row.get_flag(field, "flap gate");
-  if (row.has_value(field + 1)) {
+  if (outfall.has_flap_gate && row.get_field_count() > field + 1) {
+    reader.add_swmm_difference(row.get_line_number(),
+                               "EPA SWMM ignores an outfall's flap gate if another field follows it; the "
+                               "native plant keeps the gate");
+  }
+  if (row.get_field_count() == field + 2) {
     outfall.route_to_subcatchment = row.get_reference(field + 1, "subcatchment", reader.subcatchment_names);
   }
 }
@@ -36,6 +44,7 @@ void read_storage_solid(const Row& row, double length_m, StorageUnit& storage) {
   using std::numbers::pi;
   const double long_m = row.get_positive(5, "length") * length_m;
   const double wide_m = row.get_positive(6, "width") * length_m;
+  row.require_field_count(8);
   storage.shape = StorageShape::kQuadratic;
   if (row.has_keyword(4, "PARABOL")) {
     storage.a1 = pi / 4 * long_m * wide_m / (row.get_positive(7, "height") * length_m);
@@ -64,7 +73,8 @@ void read_storage(const Row& row, Reader& reader, Node& node) {
     storage.shape = StorageShape::kTabular;
     storage.curve = reader.tables.load_curve(row, 5, length_m, length_m * length_m);
   } else if (shape == 1) {
-    storage.a2 = row.get_non_negative(6, "exponent");
+    row.require_numbers(6, 1, "exponent");
+    storage.a2 = row.get_number(5, "coefficient") == 0 ? 0 : row.get_non_negative(6, "exponent");
     storage.a1 = row.get_number(5, "coefficient") * std::pow(length_m, 2 - storage.a2);
     storage.a0 = row.get_non_negative(7, "constant") * length_m * length_m;
     if (!std::isfinite(storage.a1 * std::pow(node.max_depth_m, storage.a2))) {
@@ -78,35 +88,36 @@ void read_storage(const Row& row, Reader& reader, Node& node) {
   }
   const size_t field = shape == 0 ? 6 : 8;
   node.surcharge_depth_m = row.get_non_negative(field, "surcharge depth", 0) * length_m;
-  storage.evaporation_fraction = row.get_non_negative(field + 1, "evaporation fraction", 0);
+  storage.evaporation_fraction = std::max(row.get_number(field + 1, "evaporation fraction", 0), 0.0);
   // A single seepage field is the conductivity.
   const bool has_soil = row.get_field_count() > field + 3;
   storage.seepage.conductivity_mps =
       row.get_non_negative(field + (has_soil ? 3 : 2), "conductivity", 0) * reader.get_rain_rate_scale();
   if (has_soil) {
+    const bool is_used = storage.seepage.conductivity_mps > 0;
     storage.seepage.suction_head_m =
-        row.get_non_negative(field + 2, "suction head") * reader.units.rain_depth_m;
-    storage.seepage.initial_deficit = row.get_non_negative(field + 4, "initial deficit");
+        row.get_non_negative_if_used(field + 2, "suction head", is_used) * reader.units.rain_depth_m;
+    storage.seepage.initial_deficit = row.get_non_negative_if_used(field + 4, "initial deficit", is_used);
   }
 }
 
-void read_divider(const Row& row, const UnitScales& units, Node& node) {
+void read_divider(const Row& row, Reader& reader, Node& node) {
   constexpr std::array<size_t, 4> kRuleFieldCounts = {0, 1, 1, 3};
   const size_t rule = row.get_choice(3, "type", {"OVERFLOW", "CUTOFF", "TABULAR", "WEIR"});
-  read_manhole(row, 4 + kRuleFieldCounts[rule], units, node);
+  read_manhole(row, 4 + kRuleFieldCounts[rule], reader, node);
 }
 
 void read_node(const Row& row, Reader& reader, Node& node) {
   node.invert_m = row.get_number(1, "invert elevation") * reader.units.length_m;
   switch (node.kind) {
     case NodeKind::kJunction:
-      return read_manhole(row, 2, reader.units, node);
+      return read_manhole(row, 2, reader, node);
     case NodeKind::kOutfall:
       return read_outfall(row, reader, node.outfall);
     case NodeKind::kStorage:
       return read_storage(row, reader, node);
     case NodeKind::kDivider:
-      return read_divider(row, reader.units, node);
+      return read_divider(row, reader, node);
   }
 }
 

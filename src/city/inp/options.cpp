@@ -29,13 +29,16 @@ void read_period_option(const Row& row, Period& period) {
 
 // For these two steps alone, a plain number is in seconds and not in hours.
 double get_short_step_s(const Row& row) {
-  return parse_number(row.get_text(1, "value")) ? row.get_non_negative(1, "value")
+  return parse_number(row.get_text(1, "value")) ? std::max(row.get_number(1, "value"), 0.0)
                                                 : row.get_time_s(1, "value");
 }
 
 void read_step_option(const Row& row, ModelOptions& options) {
   if (row.has_keyword(0, "ROUTING_STEP")) {
     options.routing_step_s = get_short_step_s(row);
+    if (options.routing_step_s <= 0) {
+      row.throw_unexpected(1, "value", "more than 0");
+    }
   } else if (row.has_keyword(0, "LENGTHENING_STEP")) {
     options.lengthening_step_s = get_short_step_s(row);
   } else if (row.has_keyword(0, "RULE_STEP")) {
@@ -43,7 +46,7 @@ void read_step_option(const Row& row, ModelOptions& options) {
   }
 }
 
-void read_routing_option(const Row& row, Model& model) {
+void read_routing_option(const Row& row, Model& model, ReadingOptions& reading_options) {
   ModelOptions& options = model.options;
   bool ignores_routing = false;
   if (row.has_keyword(0, "FLOW_ROUTING")) {
@@ -57,7 +60,7 @@ void read_routing_option(const Row& row, Model& model) {
     ignores_routing = row.get_flag(1, "value");
   } else if (row.has_keyword(0, "NORMAL_FLOW_LIMITED")) {
     options.normal_flow_limit =
-        row.get_choice<NormalFlowLimit>(1, "value", {"SLOPE", "FROUDE", "BOTH", "NO"});
+        row.get_choice<NormalFlowLimit>(1, "value", {"SLOPE", "FROUDE", "BOTH", "NONE"});
   } else if (row.has_keyword(0, "INERTIAL_DAMPING")) {
     options.inertial_damping = row.get_choice<InertialDamping>(1, "value", {"NONE", "PARTIAL", "FULL"});
   } else if (row.has_keyword(0, "ALLOW_PONDING")) {
@@ -70,6 +73,7 @@ void read_routing_option(const Row& row, Model& model) {
     options.min_slope = row.get_non_negative(1, "value") / 100;
   }
   if (ignores_routing) {
+    reading_options.ignores_routing = true;
     model.unsupported_features.push_back({"a model without flow routing", row.get_line_number()});
   }
 }
@@ -92,6 +96,74 @@ void read_reading_option(const Row& row, ReadingOptions& options) {
   }
 }
 
+// These have no effect on the native plant.
+void check_unused_option(const Row& row) {
+  if (row.find_keyword(0, {"WET_STEP", "DRY_STEP", "REPORT_STEP"}) && row.get_time_s(1, "value") < 0.5) {
+    row.throw_unexpected(1, "value", "1 s or more");
+  } else if (row.has_keyword(0, "REPORT_START_DATE")) {
+    row.get_day(1, "value");
+  } else if (row.has_keyword(0, "REPORT_START_TIME")) {
+    row.get_time_s(1, "value");
+  } else if (row.find_keyword(0, {"SLOPE_WEIGHTING", "SKIP_STEADY_STATE", "IGNORE_QUALITY"})) {
+    row.get_flag(1, "value");
+  } else if (row.find_keyword(
+                 0, {"VARIABLE_STEP", "MINIMUM_STEP", "HEAD_TOLERANCE", "SYS_FLOW_TOL", "LAT_FLOW_TOL"})) {
+    row.require_numbers(1, 1, "value");
+  }
+}
+
+void check_option_name(const Row& row) {
+  const bool is_known = row.find_keyword(0, {"FLOW_UNITS",
+                                             "INFILTRATION",
+                                             "FLOW_ROUTING",
+                                             "START_DATE",
+                                             "START_TIME",
+                                             "END_DATE",
+                                             "END_TIME",
+                                             "REPORT_START_DATE",
+                                             "REPORT_START_TIME",
+                                             "SWEEP_START",
+                                             "SWEEP_END",
+                                             "DRY_DAYS",
+                                             "WET_STEP",
+                                             "DRY_STEP",
+                                             "ROUTING_STEP",
+                                             "RULE_STEP",
+                                             "REPORT_STEP",
+                                             "ALLOW_PONDING",
+                                             "INERTIAL_DAMPING",
+                                             "SLOPE_WEIGHTING",
+                                             "VARIABLE_STEP",
+                                             "NORMAL_FLOW_LIMITED",
+                                             "LENGTHENING_STEP",
+                                             "MIN_SURFAREA",
+                                             "COMPATIBILITY",
+                                             "SKIP_STEADY_STATE",
+                                             "TEMPDIR",
+                                             "IGNORE_RAINFALL",
+                                             "FORCE_MAIN_EQUATION",
+                                             "LINK_OFFSETS",
+                                             "MIN_SLOPE",
+                                             "IGNORE_SNOWMELT",
+                                             "IGNORE_GROUNDWATER",
+                                             "IGNORE_ROUTING",
+                                             "IGNORE_QUALITY",
+                                             "MAX_TRIALS",
+                                             "HEAD_TOLERANCE",
+                                             "SYS_FLOW_TOL",
+                                             "LAT_FLOW_TOL",
+                                             "IGNORE_RDII",
+                                             "MINIMUM_STEP",
+                                             "THREADS",
+                                             "SURCHARGE_METHOD"})
+                            .has_value();
+  // SWMM would skip FLOW_UNITS=CMS as an option with no value.
+  if (!is_known || (row.get_field_count() == 1 &&
+                    row.get_text(0, "name").find_first_of("=:,") != std::string_view::npos)) {
+    row.throw_error("the option is unknown to EPA SWMM 5.2");
+  }
+}
+
 }  // namespace
 
 std::optional<InfiltrationKind> find_infiltration_kind(const Row& row, size_t field) {
@@ -106,6 +178,7 @@ ReadingOptions read_options(const Sections& sections, Model& model) {
   Period period;
   double min_surface_area = 0;
   sections.visit_rows("OPTION", "option", [&](const Row& row) {
+    check_option_name(row);
     if (row.get_field_count() == 1) {
       return;  // SWMM keeps the default of an option that has no value.
     }
@@ -116,9 +189,10 @@ ReadingOptions read_options(const Sections& sections, Model& model) {
     } else if (row.has_keyword(0, "IGNORE_RAINFALL")) {
       options.ignores_rainfall = row.get_flag(1, "value");
     }
+    check_unused_option(row);
     read_period_option(row, period);
     read_step_option(row, options);
-    read_routing_option(row, model);
+    read_routing_option(row, model, reading_options);
     read_reading_option(row, reading_options);
   });
   if (min_surface_area > 0) {

@@ -15,6 +15,7 @@ struct ReadingOptions {
   bool has_elevation_offsets = false;
   bool ignores_groundwater = false;
   bool ignores_rdii = false;
+  bool ignores_routing = false;
   bool ignores_snowmelt = false;
 };
 
@@ -27,6 +28,10 @@ struct Reader {
 
   double get_rain_rate_scale() const { return units.rain_depth_m / kSecondsPerHour; }
   void add_unsupported_feature(const Row& row, std::string description);
+
+  void add_swmm_difference(uint32_t line_number, std::string description);
+  // SWMM reads in one pass, so a row that precedes its asset's definition loses its effect there.
+  void note_early_row(const Row& row, uint32_t definition_line_number);
 
   const Sections& sections;
   Model& model;
@@ -57,13 +62,15 @@ inline constexpr AssetSection kGaugeSection = {"RAINGAGE", "rain gauge"};
 inline constexpr AssetSection kSubcatchmentSection = {"SUBCATCHMENT", "subcatchment"};
 
 // Each step needs every asset to have been declared, and the steps above it to have run.
+void check_sections(Reader& reader);
 void read_nodes(Reader& reader);
 void read_links(Reader& reader);
 void read_cross_sections(Reader& reader);
 void finish_links(Reader& reader);
-void read_gauges(Reader& reader, ModelRain rain);
+void check_layout(Reader& reader);
 void read_subcatchments(Reader& reader);
 void read_inflows(Reader& reader);
+void read_gauges(Reader& reader, ModelRain rain);
 void read_evaporation(Reader& reader);
 void read_rules(Reader& reader);
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <chrono>
 #include <cmath>
 
+#include "city/input_limits.h"
 #include "support/input_error.h"
 
 namespace stormmesh::inp {
@@ -78,6 +80,9 @@ std::optional<int64_t> parse_date(std::string_view text) {
 }
 
 std::optional<double> parse_time(std::string_view text) {
+  if (const std::optional<double> hours = parse_number(text)) {
+    return *hours * kSecondsPerHour;
+  }
   double time_s = 0;
   for (const double unit_s : {kSecondsPerHour, 60.0, 1.0}) {
     const std::optional<double> count = parse_number(take_part(text, ":"));
@@ -133,10 +138,11 @@ std::string_view Row::get_text(size_t index, std::string_view label) const {
 }
 
 double Row::get_number(size_t index, std::string_view label, std::optional<double> fallback) const {
-  if (fallback && !has_value(index)) {
+  if (fallback && index >= fields_.size()) {
     return *fallback;
   }
-  const std::optional<double> value = parse_number(get_text(index, label));
+  // SWMM reads "" as 0.
+  const std::optional<double> value = get_text(index, label).empty() ? 0 : parse_number(fields_[index]);
   if (!value) {
     throw_unexpected(index, label, "a number with a decimal point, of magnitude at most 1e12");
   }
@@ -160,9 +166,38 @@ double Row::get_positive(size_t index, std::string_view label, std::optional<dou
   return value;
 }
 
+double Row::get_non_negative_if_used(size_t index, std::string_view label, bool is_used,
+                                     std::optional<double> fallback) const {
+  return !is_used && is_non_finite(index) ? 0 : get_non_negative(index, label, fallback);
+}
+
+bool Row::is_non_finite(size_t index) const {
+  if (index >= fields_.size()) {
+    return false;
+  }
+  double value = 0;
+  const std::string_view text = fields_[index];
+  return std::from_chars(text.begin(), text.end(), value).ptr == text.end() &&
+         !(std::abs(value) <= kMaxNumberMagnitude);
+}
+
+void Row::require_numbers(size_t first, size_t count, std::string_view label) const {
+  for (size_t index = first; index < first + count; ++index) {
+    if (!is_non_finite(index)) {
+      get_number(index, label, 0);
+    }
+  }
+}
+
+void Row::require_field_count(size_t count) const {
+  if (fields_.size() < count) {
+    throw_error(fmt::format("the row has {} fields; expected {} or more", fields_.size(), count));
+  }
+}
+
 uint32_t Row::get_integer(size_t index, std::string_view label, uint32_t min, uint32_t max,
                           std::optional<double> fallback) const {
-  const double value = get_number(index, label, fallback);
+  const double value = std::trunc(get_number(index, label, fallback));
   if (!is_integer_between(value, min, max)) {
     throw_unexpected(index, label, fmt::format("an integer from {} to {}", min, max));
   }
@@ -170,7 +205,7 @@ uint32_t Row::get_integer(size_t index, std::string_view label, uint32_t min, ui
 }
 
 bool Row::get_flag(size_t index, std::string_view label, bool fallback) const {
-  return has_value(index) ? get_choice<bool>(index, label, {"NO", "YES"}) : fallback;
+  return index < fields_.size() ? get_choice<bool>(index, label, {"NO", "YES"}) : fallback;
 }
 
 double Row::get_time_s(size_t index, std::string_view label) const {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <initializer_list>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -27,11 +28,11 @@ std::vector<Line> split_lines(std::string_view text, const std::filesystem::path
 std::optional<int64_t> get_day_number(double year, double month, double day);
 // From M/D/YYYY or M-D-YYYY, with the month as a number or as three letters.
 std::optional<int64_t> parse_date(std::string_view text);
-// Seconds from H:MM, H:MM:SS or decimal hours.
+// Seconds from H:MM, H:MM:SS or decimal hours, which may be negative.
 std::optional<double> parse_time(std::string_view text);
 
 // The fields of one line. Each getter throws InputError with the file, line, asset and `label` if its
-// field is missing or invalid; one with a `fallback` returns that for a missing field or for "*".
+// field is missing or invalid; one with a `fallback` returns that for a missing field.
 class Row {
  public:
   Row(const std::filesystem::path& path, std::string_view asset_kind)
@@ -50,6 +51,16 @@ class Row {
   double get_number(size_t index, std::string_view label, std::optional<double> fallback = {}) const;
   double get_non_negative(size_t index, std::string_view label, std::optional<double> fallback = {}) const;
   double get_positive(size_t index, std::string_view label, std::optional<double> fallback = {}) const;
+  // Unless `is_used`, a value that is not finite, such as nan, counts as 0.
+  double get_non_negative_if_used(size_t index, std::string_view label, bool is_used,
+                                  std::optional<double> fallback = {}) const;
+  // For fields that have no effect: those of the `count` from `first` that are present must be numbers,
+  // finite or not.
+  void require_numbers(size_t first, size_t count, std::string_view label) const;
+  void require_field_count(size_t count) const;
+  // Whether the field is nan, infinite or of a magnitude beyond kMaxNumberMagnitude.
+  bool is_non_finite(size_t index) const;
+  // Drops any fraction, as SWMM does.
   uint32_t get_integer(size_t index, std::string_view label, uint32_t min, uint32_t max,
                        std::optional<double> fallback = {}) const;
   bool get_flag(size_t index, std::string_view label, bool fallback = false) const;
@@ -81,7 +92,22 @@ class Row {
 // An input file's lines, grouped by section.
 class Sections {
  public:
+  struct Section {
+    std::string_view name;  // All that follows the opening bracket.
+    size_t begin;           // Indices in lines_.
+    size_t end;
+  };
+
   Sections(std::string_view text, const std::filesystem::path& path);
+
+  // Calls visit(name, header, lines) for each section.
+  template <typename Visitor>
+  void visit_sections(Visitor visit) const {
+    for (const Section& section : sections_) {
+      visit(section.name, lines_[section.begin - 1],
+            std::span(lines_).subspan(section.begin, section.end - section.begin));
+    }
+  }
 
   // `prefix` is the start of the section's name, such as "JUNC", which is all that SWMM compares.
   size_t count_rows(std::string_view prefix) const;
@@ -108,12 +134,6 @@ class Sections {
   }
 
  private:
-  struct Section {
-    std::string_view name;
-    size_t begin;  // Indices in lines_.
-    size_t end;
-  };
-
   const std::filesystem::path& path_;
   std::vector<Line> lines_;
   std::vector<Section> sections_;

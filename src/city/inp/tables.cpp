@@ -28,6 +28,7 @@ Tables::Groups Tables::group_lines(const Sections& sections, std::string_view pr
     }
     groups.lines[group].push_back(line);
   });
+  groups.is_parsed.resize(groups.lines.size());
   return groups;
 }
 
@@ -57,8 +58,8 @@ uint32_t Tables::get_pattern_index(const Row& row, size_t field) const {
 }
 
 void Tables::append_point(const Row& row, CurvePoint point, std::vector<CurvePoint>& points) {
-  if (!points.empty() && point.x < points.back().x) {
-    row.throw_error("the point comes before the previous one; expected ascending order");
+  if (!points.empty() && point.x <= points.back().x) {
+    row.throw_error("the point comes before the previous one or repeats it; expected ascending order");
   }
   if (++point_count_ > kMaxTablePointCount) {
     row.throw_error(fmt::format("the model's tables exceed the limit of {} points", kMaxTablePointCount));
@@ -78,34 +79,81 @@ uint32_t Tables::load_curve(const Row& row, size_t field, double x_scale, double
   if (!is_new) {
     return use->second;
   }
-  Curve curve{.name = std::string(row.get_text(field, "curve"))};
-  Row curve_row(model_.path, "curve");
-  for (const Line& line : curves_.lines[group]) {
-    curve_row.split_line(line);
-    const bool has_type = &line == curves_.lines[group].data();
-    for (size_t index = has_type ? 2 : 1; index < curve_row.get_field_count(); index += 2) {
-      append_point(
-          curve_row,
-          {curve_row.get_number(index, "x") * x_scale, curve_row.get_number(index + 1, "y") * y_scale},
-          curve.points);
-    }
-  }
+  Curve curve{std::string(row.get_text(field, "curve")), parse_curve(group)};
   if (curve.points.empty()) {
-    curve_row.throw_error("the curve has no points");
+    get_curve_header(row, field).throw_error("the curve has no points");
+  }
+  for (CurvePoint& point : curve.points) {
+    point = {point.x * x_scale, point.y * y_scale};
   }
   model_.curves.push_back(std::move(curve));
   return use->second;
 }
 
-void Tables::append_series_points(const Row& row, size_t first_field, double& day_start_s,
-                                  std::vector<CurvePoint>& points) {
-  for (size_t field = first_field; field < row.get_field_count(); field += 2) {
-    const std::string_view text = row.get_text(field, "time");
-    if (text.find_first_of("/-", 1) != std::string_view::npos && !parse_number(text)) {
-      day_start_s = row.get_day(field++, "date") * kSecondsPerDay - model_.options.start_unix_s;
+std::vector<CurvePoint> Tables::parse_curve(uint32_t group) {
+  curves_.is_parsed[group] = true;
+  std::vector<CurvePoint> points;
+  Row row(model_.path, "curve");
+  for (const Line& line : curves_.lines[group]) {
+    row.split_line(line);
+    row.require_field_count(2);
+    const bool has_type = &line == curves_.lines[group].data();
+    if (has_type) {
+      row.get_choice(1, "type",
+                     {"STORAGE", "DIVERSION", "TIDAL", "RATING", "CONTROL", "SHAPE", "WEIR", "PUMP1", "PUMP2",
+                      "PUMP3", "PUMP4", "PUMP5"});
     }
-    append_point(row, {day_start_s + row.get_time_s(field, "time"), row.get_number(field + 1, "value")},
-                 points);
+    for (size_t field = has_type ? 2 : 1; field < row.get_field_count(); field += 2) {
+      append_point(row, {row.get_number(field, "x"), row.get_number(field + 1, "y")}, points);
+    }
+  }
+  return points;
+}
+
+size_t Tables::append_series_point(const Row& row, size_t field, double& day_start_s,
+                                   std::vector<CurvePoint>& points) {
+  const std::string_view text = row.get_text(field, "time");
+  if (text.find_first_of("/-", 1) != std::string_view::npos && !parse_number(text)) {
+    day_start_s = row.get_day(field++, "date") * kSecondsPerDay - model_.options.start_unix_s;
+  }
+  append_point(row, {day_start_s + row.get_time_s(field, "time"), row.get_number(field + 1, "value")},
+               points);
+  return field + 2;
+}
+
+std::vector<CurvePoint> Tables::parse_series(uint32_t group, std::optional<Line>& file_line) {
+  series_.is_parsed[group] = true;
+  std::vector<CurvePoint> points;
+  double day_start_s = 0;  // Times count from the model's start until a row gives a date.
+  Row row(model_.path, "time series");
+  for (const Line& line : series_.lines[group]) {
+    row.split_line(line);
+    row.require_field_count(3);
+    if (equals_ignoring_case(row.get_text(1, "time"), "FILE")) {
+      file_line = line;
+      continue;
+    }
+    size_t field = 1;
+    while (field + 1 < row.get_field_count()) {
+      field = append_series_point(row, field, day_start_s, points);
+    }
+    if (field < row.get_field_count()) {
+      row.get_time_s(field, "time");  // SWMM drops a last time that has no value.
+    }
+  }
+  return points;
+}
+
+void Tables::check_unused_tables() {
+  for (uint32_t group = 0; group < curves_.lines.size(); ++group) {
+    if (!curves_.is_parsed[group]) {
+      parse_curve(group);
+    }
+  }
+  for (uint32_t group = 0; group < series_.lines.size(); ++group) {
+    if (std::optional<Line> file_line; !series_.is_parsed[group]) {
+      parse_series(group, file_line);
+    }
   }
 }
 
@@ -114,27 +162,30 @@ std::pair<std::filesystem::path, std::string> Tables::read_named_file(const Row&
   std::ranges::replace(name, '\\', '/');  // Most models are saved on Windows.
   const std::filesystem::path path = model_.path.parent_path() / name;
   try {
-    return {path, read_text_file(path, kMaxDataFileBytes)};
+    return {path, convert_to_utf8(read_text_file(path, kMaxDataFileBytes))};
   } catch (const InputError& error) {
     row.throw_error(error.what());
   }
 }
 
 std::vector<CurvePoint> Tables::read_series(const Row& row, size_t field) {
-  std::vector<CurvePoint> points;
-  double day_start_s = 0;  // Times count from the model's start until a row gives a date.
+  std::optional<Line> file_line;
+  std::vector<CurvePoint> points =
+      parse_series(row.get_reference(field, "time series", series_.names), file_line);
+  if (!file_line) {
+    return points;
+  }
+  // As in SWMM, the file replaces any other rows, and what follows the value on one of its lines is ignored.
+  points.clear();
   Row series_row(model_.path, "time series");
-  for (const Line& line : series_.lines[row.get_reference(field, "time series", series_.names)]) {
-    series_row.split_line(line);
-    if (!series_row.has_keyword(1, "FILE")) {
-      append_series_points(series_row, 1, day_start_s, points);
-      continue;
-    }
-    const auto [path, text] = read_named_file(series_row, 2);
-    Row file_row(path, "time series entry");
-    for (const Line& file_line : split_lines(text, path)) {
-      file_row.split_line(file_line);
-      append_series_points(file_row, 0, day_start_s, points);
+  series_row.split_line(*file_line);
+  const auto [path, text] = read_named_file(series_row, 2);
+  Row file_row(path, "time series entry");
+  double day_start_s = 0;
+  for (const Line& line : split_lines(text, path)) {
+    file_row.split_line(line);
+    if (append_series_point(file_row, 0, day_start_s, points) == 2 && file_row.get_field_count() > 2) {
+      file_row.throw_unexpected(0, "date", "a date as MM/DD/YYYY in a row of three fields or more");
     }
   }
   if (points.empty()) {

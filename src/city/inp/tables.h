@@ -20,6 +20,10 @@ class Tables {
   uint32_t load_series(const Row& row, size_t field, double y_scale);
   uint32_t get_pattern_index(const Row& row, size_t field) const;
 
+  bool has_series(std::string_view name) const { return series_.names.find_index(name).has_value(); }
+  // Parses the tables that nothing has used, for their errors. Opens no file.
+  void check_unused_tables();
+
   // The curve's first row, whose second field is its type.
   Row get_curve_header(const Row& row, size_t field) const;
   // The points of a series in the file's units, without adding it to the model.
@@ -32,13 +36,17 @@ class Tables {
   struct Groups {
     NameIndex names;
     std::vector<std::vector<Line>> lines;
+    std::vector<bool> is_parsed;
   };
   using Use = std::tuple<uint32_t, double, double>;  // Group, x scale and y scale.
 
   Groups group_lines(const Sections& sections, std::string_view prefix) const;
   void read_patterns(const Sections& sections);
-  void append_series_points(const Row& row, size_t first_field, double& day_start_s,
-                            std::vector<CurvePoint>& points);
+  std::vector<CurvePoint> parse_curve(uint32_t group);
+  std::vector<CurvePoint> parse_series(uint32_t group, std::optional<Line>& file_line);
+  // Returns the field that follows the point.
+  size_t append_series_point(const Row& row, size_t field, double& day_start_s,
+                             std::vector<CurvePoint>& points);
   void append_point(const Row& row, CurvePoint point, std::vector<CurvePoint>& points);
 
   Model& model_;

@@ -94,7 +94,8 @@ ConduitProperties compute_conduit_properties(const Model& model, const Sections&
   conduit.model_length_m = std::max(
       conduit.length_m,
       conduit.wave_speed_mps * std::min(model.options.lengthening_step_s, model.options.routing_step_s));
-  conduit.has_middle_store = !link.has_flap_gate && model.nodes[link.from_node].kind != NodeKind::kOutfall &&
+  conduit.has_middle_store = !link.has_flap_gate && link.from_node != link.to_node &&
+                             model.nodes[link.from_node].kind != NodeKind::kOutfall &&
                              model.nodes[link.to_node].kind != NodeKind::kOutfall;
   return conduit;
 }

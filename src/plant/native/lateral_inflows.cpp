@@ -19,12 +19,15 @@ double compute_dry_weather_flow_m3s(const Model& model, const DryWeatherInflow& 
   return flow_m3s;
 }
 
+// Such an inflow is never a withdrawal, so it can be summed with the others at its node.
+bool is_steady(const ExternalInflow& inflow) { return inflow.series == kNoIndex && inflow.baseline_m3s >= 0; }
+
 }  // namespace
 
 LateralInflows::LateralInflows(const Model& model, const Kernels& kernels)
-    : model_(model), runoff_(model, kernels), patterned_flows_m3s_(model.nodes.size()) {
+    : model_(model), runoff_(model, kernels), rdii_(model), patterned_flows_m3s_(model.nodes.size()) {
   for (const ExternalInflow& inflow : model.external_inflows) {
-    if (inflow.series != kNoIndex) {
+    if (!is_steady(inflow)) {
       series_inflows_.push_back(&inflow);
     }
   }
@@ -36,6 +39,19 @@ void LateralInflows::begin_interval(int64_t start_ms, const SliceRunner& runner)
   update_patterned_flows(start_ms);
   steady_flows_m3s_ = patterned_flows_m3s_;
   runoff_.deliver(steady_flows_m3s_);
+  if (start_ms >= 0) {
+    rdii_.run_interval(weather_, steady_flows_m3s_);
+  }
+}
+
+double LateralInflows::compute_series_flow_m3s(const ExternalInflow& inflow, double time_s) const {
+  if (inflow.series == kNoIndex) {
+    return 0;
+  }
+  const Curve& series = model_.series[inflow.series];
+  return time_s >= series.points.front().x && time_s <= series.points.back().x
+             ? inflow.series_scale * series.interpolate(time_s)
+             : 0;
 }
 
 void LateralInflows::update_patterned_flows(int64_t time_ms) {
@@ -49,9 +65,15 @@ void LateralInflows::update_patterned_flows(int64_t time_ms) {
   for (const DryWeatherInflow& inflow : model_.dry_weather_inflows) {
     patterned_flows_m3s_[inflow.node] += compute_dry_weather_flow_m3s(model_, inflow, time);
   }
+  baselines_m3s_.clear();
   for (const ExternalInflow& inflow : model_.external_inflows) {
-    patterned_flows_m3s_[inflow.node] +=
+    const double baseline_m3s =
         inflow.baseline_m3s * get_pattern_factor(model_, inflow.baseline_pattern, time);
+    if (is_steady(inflow)) {
+      patterned_flows_m3s_[inflow.node] += baseline_m3s;
+    } else {
+      baselines_m3s_.push_back(baseline_m3s);
+    }
   }
 }
 

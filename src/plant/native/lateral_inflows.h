@@ -6,14 +6,15 @@
 
 #include "city/model.h"
 #include "plant/native/kernels/kernels.h"
+#include "plant/native/rdii.h"
 #include "plant/native/runoff.h"
 #include "plant/native/slice.h"
 #include "plant/native/weather.h"
 
 namespace stormmesh::native {
 
-// The water that reaches each node from the side: runoff, dry-weather flow and external inflows. It needs
-// no routing, and nodes have the model's indices.
+// The water that reaches each node from the side: runoff, RDII, dry-weather flow and external inflows. It
+// needs no routing, and nodes have the model's indices.
 class LateralInflows {
  public:
   // `model` must outlive this object.
@@ -23,17 +24,16 @@ class LateralInflows {
   void begin_interval(int64_t start_ms, const SliceRunner& runner = {});
   const Weather& get_weather() const { return weather_; }
 
-  // By node, the flow that holds through the interval: all but the time series.
+  // By node, the flow that holds through the interval: all but those of visit_series_flows().
   std::span<const float> get_steady_flows_m3s() const { return steady_flows_m3s_; }
 
-  // Calls visit(node, flow_m3s) for each inflow that follows a time series.
+  // Calls visit(node, flow_m3s) for each external inflow that has a time series or is a withdrawal. The flow
+  // includes its baseline.
   template <typename Visitor>
   void visit_series_flows(double time_s, Visitor visit) const {
-    for (const ExternalInflow* inflow : series_inflows_) {
-      const Curve& series = model_.series[inflow->series];
-      if (time_s >= series.points.front().x && time_s <= series.points.back().x) {
-        visit(inflow->node, inflow->series_scale * series.interpolate(time_s));
-      }
+    for (size_t index = 0; index < baselines_m3s_.size(); ++index) {
+      const ExternalInflow& inflow = *series_inflows_[index];
+      visit(inflow.node, baselines_m3s_[index] + compute_series_flow_m3s(inflow, time_s));
     }
   }
 
@@ -42,18 +42,23 @@ class LateralInflows {
   void transfer_state(auto& archive) {
     archive.transfer(weather_.rain_mps);
     archive.transfer(steady_flows_m3s_);
+    archive.transfer(baselines_m3s_);
     runoff_.transfer_state(archive);
+    rdii_.transfer_state(archive);
   }
 
  private:
+  double compute_series_flow_m3s(const ExternalInflow& inflow, double time_s) const;
   void update_patterned_flows(int64_t time_ms);
 
   const Model& model_;
   Weather weather_;
   Runoff runoff_;
+  Rdii rdii_;
   std::vector<const ExternalInflow*> series_inflows_;
   // Dry-weather flow and baselines change only on the hour.
   std::vector<float> patterned_flows_m3s_;
+  std::vector<double> baselines_m3s_;  // Of series_inflows_.
   int64_t patterned_hour_ = INT64_MIN;
   std::vector<float> steady_flows_m3s_;
 };

@@ -81,6 +81,9 @@ bool is_reversed(const Model& model, const Link& link) {
 }
 
 FlowRange get_flow_range(const Model& model, const Link& link) {
+  if (link.from_node == link.to_node) {
+    return {0, 0};
+  }
   const auto is_gated_outfall = [&](uint32_t node) {
     return model.nodes[node].kind == NodeKind::kOutfall && model.nodes[node].outfall.has_flap_gate;
   };

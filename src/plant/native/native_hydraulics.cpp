@@ -54,7 +54,7 @@ class Solver final : public Hydraulics {
  private:
   // Identifies the format and the network of a saved state.
   struct StateHeader {
-    uint64_t version = 2;
+    uint64_t version = 3;
     uint64_t store_count = 0;
     uint64_t slot_count = 0;
     uint64_t subcatchment_count = 0;

@@ -89,8 +89,6 @@ std::optional<double> RuleVariables::evaluate(RuleVariable variable, int64_t tim
       return model.links[index].conduit.length_m;
     case RuleAttribute::kLinkSlope:
       return is_true_conduit(model.links[index]) ? std::abs(get_conduit_slope(model, model.links[index])) : 0;
-    case RuleAttribute::kLinkStatus:
-      return settings.get_setting(index) > 0 ? 1 : 0;
     case RuleAttribute::kLinkSetting:
       return settings.get_setting(index);
     case RuleAttribute::kLinkTimeOpen:
@@ -101,6 +99,11 @@ std::optional<double> RuleVariables::evaluate(RuleVariable variable, int64_t tim
       return (time_ms - settings.get_switch_time_ms(index)) / 1000.0;
     case RuleAttribute::kGaugeIntensity:
       return lateral_inflows.get_weather().rain_mps[index];
+    case RuleAttribute::kGaugePastDepth: {
+      const double end_s = std::floor(std::max<int64_t>(time_ms, 0) / 3.6e6) * 3600;
+      return integrate_rain_m(model.gauges[index].intensities,
+                              std::max(end_s - 3600.0 * variable.hour_count, 0.0), end_s);
+    }
     case RuleAttribute::kElapsedTime:
       return time_ms / 1000.0;
     case RuleAttribute::kDate:

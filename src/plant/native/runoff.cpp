@@ -11,9 +11,8 @@ constexpr double kMaxOutflowGain = 1e6;
 
 double compute_outflow_gain(const Subcatchment& subcatchment, double area_m2, double roughness) {
   const double conveyance = subcatchment.width_m * std::sqrt(subcatchment.slope);
-  // SWMM also sheds the water at once where the width or the slope is 0.
-  return roughness * area_m2 * conveyance > 0 ? std::min(conveyance / (roughness * area_m2), kMaxOutflowGain)
-                                              : kMaxOutflowGain;
+  return roughness * area_m2 > 0 ? std::min(conveyance / (roughness * area_m2), kMaxOutflowGain)
+                                 : kMaxOutflowGain;
 }
 
 }  // namespace
@@ -128,7 +127,7 @@ void Runoff::deliver(std::span<float> inflows_m3s) {
   for (size_t index = 0; index < outlets_.size(); ++index) {
     if (const Outlet& outlet = outlets_[index]; outlet.node != kNoIndex) {
       inflows_m3s[outlet.node] += outflows_m3_[index] * (1 / kForcingIntervalS);
-    } else {
+    } else if (outlet.subcatchment != kNoIndex) {
       add_runon(outlet.subcatchment, outflows_m3_[index]);
     }
   }

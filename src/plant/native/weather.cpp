@@ -5,7 +5,6 @@
 #include "plant/native/calendar.h"
 
 namespace stormmesh::native {
-namespace {
 
 double integrate_rain_m(const std::vector<CurvePoint>& intensities, double start_s, double end_s) {
   auto point = std::ranges::upper_bound(intensities, start_s, {}, &CurvePoint::x);
@@ -19,8 +18,6 @@ double integrate_rain_m(const std::vector<CurvePoint>& intensities, double start
   return depth_m + intensity_mps * (end_s - start_s);
 }
 
-}  // namespace
-
 Weather compute_weather(const Model& model, int64_t start_ms) {
   const double start_s = start_ms / 1000.0;
   const CalendarTime time = get_calendar_time(model, start_ms);
@@ -32,7 +29,8 @@ Weather compute_weather(const Model& model, int64_t start_ms) {
                                                 : get_held_value(model.series[evaporation.series], start_s)),
       .soil_recovery_factor =
           static_cast<float>(get_pattern_factor(model, evaporation.recovery_pattern, time)),
-      .evaporates_in_rain = !evaporation.is_dry_only};
+      .evaporates_in_rain = !evaporation.is_dry_only,
+      .month_index = time.month_index};
   if (start_ms >= 0 && !model.options.ignores_rainfall) {
     for (size_t gauge = 0; gauge < model.gauges.size(); ++gauge) {
       weather.rain_mps[gauge] =

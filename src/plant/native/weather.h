@@ -17,7 +17,11 @@ struct Weather {
   float evaporation_mps = 0;
   float soil_recovery_factor = 1;
   bool evaporates_in_rain = true;
+  unsigned month_index = 0;
 };
+
+// The depth that a gauge's `intensities` give between two times.
+double integrate_rain_m(const std::vector<CurvePoint>& intensities, double start_s, double end_s);
 
 // No rain falls before time 0.
 Weather compute_weather(const Model& model, int64_t start_ms);
