@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "audit/evidence_file.h"
+#include "audit/evidence_rows.h"
 
 namespace stormmesh {
 namespace {

@@ -1,10 +1,11 @@
 #include "audit/audit.h"
 
+#include <algorithm>
 #include <iterator>
 #include <optional>
 
 #include "audit/checkers.h"
-#include "audit/evidence_file.h"
+#include "audit/evidence_seal.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
@@ -24,9 +25,9 @@ std::optional<std::filesystem::path> find_historian(Directories directories) {
 }
 
 // One scan of the historian serves P2 and sums the overflow records for P3.
-PromiseReport audit_log(const AuditManifest& manifest, Directories directories,
-                        const std::filesystem::path& historian_path, std::span<const ActuationRow> actuations,
-                        size_t thread_count, audit::LoggedSpill& total_spill) {
+audit::LogReport audit_log(const audit::AuditInput& input, const std::filesystem::path& historian_path,
+                           audit::LoggedSpill& total_spill) {
+  const AuditManifest& manifest = input.manifest;
   const HistorianReader historian(historian_path);
   const Catalogue catalogue = historian.read_catalogue();
   if (catalogue.size() != manifest.sites.size()) {
@@ -47,11 +48,7 @@ PromiseReport audit_log(const AuditManifest& manifest, Directories directories,
           }
         });
   };
-  PromiseReport report =
-      audit::check_log(manifest,
-                       {actuations, read_evidence<UnsyncedCommandRow>(directories),
-                        read_evidence<DiskDamageRow>(directories), historian.read_conflicts()},
-                       scan_records, thread_count);
+  audit::LogReport report = audit::check_log(input, historian.read_conflicts(), scan_records);
   for (const audit::LoggedSpill& spill : site_spills) {
     total_spill.river_ml += spill.river_ml;
     total_spill.flood_ml += spill.flood_ml;
@@ -61,13 +58,36 @@ PromiseReport audit_log(const AuditManifest& manifest, Directories directories,
   return report;
 }
 
-PromiseReport audit_grants(const AuditManifest& manifest, Directories directories, size_t thread_count) {
-  return audit::check_grants(
-      manifest,
-      {StoredRows<OfferRow>(directories).get_rows(), StoredRows<AllocationRow>(directories).get_rows(),
-       StoredRows<ReleaseRow>(directories).get_rows(), StoredRows<MissingLeasesRow>(directories).get_rows(),
-       StoredRows<DepthRow>(directories).get_rows()},
-      thread_count);
+void audit_controllers(const audit::AuditInput& input, AuditReport& report) {
+  auto& [safety, log, conservation, grants] = report.promises;
+  safety = audit::check_safety(input);
+  std::optional<audit::LoggedSpill> logged_spill;
+  std::optional<audit::KnownOrders> orders;
+  if (const std::optional<std::filesystem::path> path = find_historian(input.directories)) {
+    audit::LogReport log_report = audit_log(input, *path, logged_spill.emplace());
+    log = std::move(log_report.promise);
+    report.acknowledged_loss_count = log_report.acknowledged_loss_count;
+    orders = {HistorianReader(*path).read_orders(), std::move(log_report.sites_with_losses)};
+  }
+  conservation = audit::check_conservation(input, logged_spill);
+  grants = audit::check_grants(input, orders);
+  if (!logged_spill) {
+    for (PromiseReport* promise : {&log, &conservation, &grants}) {
+      promise->missing_evidence.emplace_back("no directory holds historian.sqlite");
+    }
+  }
+  if (EvidenceFile::list_paths(input.directories, LedgerRow::kFileStem).empty()) {
+    for (PromiseReport* promise : {&safety, &log, &grants}) {
+      promise->missing_evidence.emplace_back("no directory holds the plant's commands and releases");
+    }
+  }
+  if (!input.manifest.has_true_state()) {
+    log.notes.emplace_back(
+        "evidence of format version 1 does not show whether a lost record was acknowledged");
+    grants.notes.emplace_back(
+        "evidence of format version 1 has no true depths, so only its outlet limits a release labelled "
+        "safety");
+  }
 }
 
 }  // namespace
@@ -80,38 +100,52 @@ int64_t AuditReport::get_violation_count() const {
   return count;
 }
 
+bool AuditReport::has_passed() const {
+  return !is_unfinished && std::ranges::all_of(promises, [](const PromiseReport& promise) {
+    return promise.violation_count == 0 && promise.missing_evidence.empty();
+  });
+}
+
+const char* AuditReport::get_verdict(size_t promise_index) const {
+  const PromiseReport& promise = promises.at(promise_index);
+  if (promise.violation_count > 0) {
+    return "BROKEN";
+  }
+  if (is_unfinished) {
+    return "unfinished";
+  }
+  if (!promise.missing_evidence.empty()) {
+    return "incomplete";
+  }
+  return promise.checked_count > 0 ? "held" : "-";
+}
+
 AuditReport audit_run(Directories run_directories, size_t thread_count) {
   const AuditManifest manifest = read_audit_manifest(run_directories);
-  const std::vector<LedgerRow> ledger = read_evidence<LedgerRow>(run_directories);
-  AuditReport report;
+  const audit::AuditInput input{manifest, run_directories, thread_count};
+  const EvidenceCondition condition = inspect_evidence(manifest, run_directories);
+  AuditReport report{.is_unfinished = condition.is_unfinished};
   auto& [safety, log, conservation, grants] = report.promises;
-  if (manifest.sites.empty()) {
-    safety.notes = log.notes = grants.notes = {"not applicable to a policy without controllers"};
-    conservation = audit::check_conservation(manifest, ledger, std::nullopt);
+  if (condition.is_unfinished) {
+    // The plant's own rows are consistent wherever they end. The logs and the leases end at other times.
+    safety = manifest.sites.empty() ? PromiseReport() : audit::check_safety(input);
+    conservation = audit::check_conservation(input, std::nullopt);
+    log.missing_evidence = grants.missing_evidence = {"the run was interrupted, or is still running"};
     return report;
   }
-
-  const StoredRows<ActuationRow> actuations(run_directories);
-  safety = audit::check_safety(manifest, actuations.get_rows(),
-                               StoredRows<HoldingBackRow>(run_directories).get_rows(), thread_count);
-  std::optional<audit::LoggedSpill> logged_spill;
-  if (const std::optional<std::filesystem::path> path = find_historian(run_directories)) {
-    log = audit_log(manifest, run_directories, *path, actuations.get_rows(), thread_count,
-                    logged_spill.emplace());
+  if (!condition.defects.empty()) {
+    // The checks would report the rows that are missing as violations.
+    safety.missing_evidence = log.missing_evidence = conservation.missing_evidence = grants.missing_evidence =
+        condition.defects;
+  } else if (manifest.sites.empty()) {
+    safety.notes = log.notes = grants.notes = {"not applicable to a policy without controllers"};
+    conservation = audit::check_conservation(input, std::nullopt);
+  } else {
+    audit_controllers(input, report);
   }
-  conservation = audit::check_conservation(manifest, ledger, logged_spill);
-  grants = audit_grants(manifest, run_directories, thread_count);
-
-  if (!logged_spill) {
-    log.notes.emplace_back("not checked: no directory holds historian.sqlite");
-    conservation.notes.emplace_back(
-        "not checked: the logged spills, since no directory holds historian.sqlite");
-  }
-  if (ledger.empty()) {
-    for (PromiseReport* promise : {&safety, &log, &grants}) {
-      promise->notes.emplace_back(
-          "not checked: commands and releases, since the plant's directory is missing");
-    }
+  for (const std::string& directory : condition.unsealed_directories) {
+    grants.missing_evidence.push_back(
+        fmt::format("the machine of {} stopped before the end of the run", directory));
   }
   return report;
 }
@@ -120,10 +154,12 @@ std::string format_audit_report(const AuditReport& report) {
   std::string text;
   for (size_t index = 0; index < report.promises.size(); ++index) {
     const PromiseReport& promise = report.promises[index];
-    const char* verdict = promise.checked_count == 0 ? "-" : "held";
     fmt::format_to(std::back_inserter(text), "{:<20} {:<6} {:>10} checked, {} violations\n",
-                   kPromiseTitles[index], promise.violation_count > 0 ? "BROKEN" : verdict,
-                   promise.checked_count, promise.violation_count);
+                   kPromiseTitles[index], report.get_verdict(index), promise.checked_count,
+                   promise.violation_count);
+    for (const std::string& line : promise.missing_evidence) {
+      fmt::format_to(std::back_inserter(text), "    not checked: {}\n", line);
+    }
     for (const auto* lines : {&promise.examples, &promise.notes}) {
       for (const std::string& line : *lines) {
         fmt::format_to(std::back_inserter(text), "    {}\n", line);

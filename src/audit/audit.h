@@ -15,17 +15,24 @@ struct PromiseReport {
 
   int64_t checked_count = 0;
   int64_t violation_count = 0;
-  std::vector<std::string> examples;  // The earliest violations.
-  std::vector<std::string> notes;     // What could not be checked or does not apply, and labelled totals.
+  std::vector<std::string> examples;          // The earliest violations.
+  std::vector<std::string> missing_evidence;  // Unless it is empty, the promise is not known to have held.
+  std::vector<std::string> notes;  // What a fault kept from being checked or does not apply, and totals.
 };
 
 struct AuditReport {
   std::array<PromiseReport, 4> promises;  // P1 to P4.
+  bool is_unfinished = false;             // The run was interrupted, or is still running.
+  int64_t acknowledged_loss_count = 0;    // The violations of P2 that are losses of acknowledged records.
 
   int64_t get_violation_count() const;
+  // The run has finished, with no violation and no missing evidence.
+  bool has_passed() const;
+  // "held", "BROKEN", "unfinished", "incomplete", or "-" for a promise that does not apply.
+  const char* get_verdict(size_t promise_index) const;
 };
 
-// Takes one directory for each machine; those of destroyed machines may be absent. Throws
+// Takes one directory for each machine. Throws
 // InputError if none holds a run, or if they hold different runs. The report does not depend on
 // `thread_count`.
 AuditReport audit_run(std::span<const std::filesystem::path> run_directories, size_t thread_count = 1);

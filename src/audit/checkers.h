@@ -1,5 +1,5 @@
-// One checker for each promise. None calls the code that it checks. Rows may come in any order, except the
-// ledger's, and no report depends on `thread_count`.
+// One checker for each promise. None calls the code that it checks. Each streams its evidence from the run's
+// directories. Rows may be stored in any order, and no report depends on `thread_count`.
 #pragma once
 
 #include <functional>
@@ -7,6 +7,7 @@
 #include <span>
 
 #include "audit/audit.h"
+#include "audit/evidence_rows.h"
 #include "audit/manifest.h"
 #include "audit/site_rows.h"
 #include "historian/historian_reader.h"
@@ -14,22 +15,26 @@
 
 namespace stormmesh::audit {
 
-PromiseReport check_safety(const AuditManifest& manifest, std::span<const ActuationRow> actuations,
-                           std::span<const HoldingBackRow> holding_back, size_t thread_count = 1);
-
-struct LogEvidence {
-  std::span<const ActuationRow> actuations;
-  std::span<const UnsyncedCommandRow> unsynced_commands;
-  std::span<const DiskDamageRow> disk_damage;
-  std::span<const RecordConflict> conflicts;
+struct AuditInput {
+  const AuditManifest& manifest;
+  std::span<const std::filesystem::path> directories;
+  size_t thread_count = 1;
 };
 
-// Passes each of the historian's records of a range of sites to the visitor, by site and key. Each thread
-// calls it.
+PromiseReport check_safety(const AuditInput& input);
+
+// Passes each of the historian's records of a range of sites to the visitor, in any order. The closer that is
+// to the order of time, the less memory the check takes. Each thread calls it.
 using RecordScan = std::function<void(SiteRange, const RecordVisitor&)>;
 
-PromiseReport check_log(const AuditManifest& manifest, const LogEvidence& evidence,
-                        const RecordScan& scan_records, size_t thread_count = 1);
+struct LogReport {
+  PromiseReport promise;
+  int64_t acknowledged_loss_count = 0;       // The violations that are losses of acknowledged records.
+  std::vector<SiteIndex> sites_with_losses;  // Ascending.
+};
+
+LogReport check_log(const AuditInput& input, std::span<const RecordConflict> conflicts,
+                    const RecordScan& scan_records);
 
 // The sums of the historian's overflow records.
 struct LoggedSpill {
@@ -40,18 +45,15 @@ struct LoggedSpill {
 };
 
 // `logged_spill` is empty in a run without a historian.
-PromiseReport check_conservation(const AuditManifest& manifest, std::span<const LedgerRow> ledger,
-                                 const std::optional<LoggedSpill>& logged_spill);
+PromiseReport check_conservation(const AuditInput& input, const std::optional<LoggedSpill>& logged_spill);
 
-struct GrantEvidence {
-  std::span<const OfferRow> offers;
-  std::span<const AllocationRow> allocations;
-  std::span<const ReleaseRow> releases;
-  std::span<const MissingLeasesRow> missing_leases;
-  std::span<const DepthRow> depths;
+// The historian's orders, which are what entitles a controller to the label `override`.
+struct KnownOrders {
+  std::vector<StoredOrder> orders;
+  std::vector<SiteIndex> sites_with_losses;  // Ascending. An order for one of these may have been lost.
 };
 
-PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& evidence,
-                           size_t thread_count = 1);
+// `orders` is empty if the historian's database is missing.
+PromiseReport check_grants(const AuditInput& input, const std::optional<KnownOrders>& orders);
 
 }  // namespace stormmesh::audit

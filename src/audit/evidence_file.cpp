@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <string>
 #include <system_error>
 #include <utility>
@@ -28,7 +30,7 @@ std::filesystem::path get_evidence_directory(const std::filesystem::path& run_di
 }
 
 EvidenceFile::EvidenceFile(std::filesystem::path path, size_t row_size, Access access)
-    : path_(std::move(path)), row_size_(row_size) {
+    : path_(std::move(path)), row_size_(row_size), stored_row_size_(row_size) {
   if (access == Access::kAppend) {
     std::filesystem::create_directories(path_.parent_path());
   }
@@ -53,29 +55,54 @@ void EvidenceFile::check_header(Access access) {
   const bool is_earlier_version = header.magic == expected.magic && header.version == 1 &&
                                   header.row_size > 0 && header.row_size <= row_size_;
   if (is_earlier_version && (access == Access::kRead || header.row_size == row_size_)) {
-    row_size_ = header.row_size;
+    stored_row_size_ = header.row_size;
   } else if (header != expected) {
     throw InputError(fmt::format("{}: not an evidence file of format version {} with rows of {} bytes",
                                  path_.string(), expected.version, row_size_));
   }
-  row_count_ = (size - sizeof header) / row_size_;
+  row_count_ = (size - sizeof header) / stored_row_size_;
   if (access == Access::kAppend) {
     truncate_rows(row_count_);
   }
 }
 
-std::shared_ptr<const void> EvidenceFile::map_rows() const {
-  if (row_count_ == 0) {
-    return nullptr;
+size_t EvidenceFile::count_written_rows() const {
+  std::vector<std::byte> row(row_size_);
+  size_t row_count = row_count_;
+  for (; row_count > 1; --row_count) {
+    read_rows(row_count - 1, row);
+    if (std::ranges::any_of(row, [](std::byte value) { return value != std::byte{0}; })) {
+      break;
+    }
   }
-  const std::shared_ptr<void> mapping =
-      map_file(path_, sizeof(FileHeader) + row_count_ * row_size_, /*is_writable=*/false);
-  return {mapping, static_cast<const FileHeader*>(mapping.get()) + 1};
+  return row_count;
 }
 
+void EvidenceFile::read_rows(size_t first_row, std::span<std::byte> bytes) const {
+  const size_t row_count = bytes.size() / row_size_;
+  const size_t stored_size = row_count * stored_row_size_;
+  if (std::cmp_not_equal(stored_size,
+                         check_system_call(pread(file_.get(), bytes.data(), stored_size,
+                                                 sizeof(FileHeader) + first_row * stored_row_size_),
+                                           path_.native()))) {
+    throw std::runtime_error(fmt::format("{} was truncated while it was being read", path_.string()));
+  }
+  for (size_t index = row_count; stored_row_size_ < row_size_ && index-- > 0;) {
+    const std::span<std::byte> row = bytes.subspan(index * row_size_, row_size_);
+    std::memmove(row.data(), &bytes[index * stored_row_size_], stored_row_size_);
+    std::ranges::fill(row.subspan(stored_row_size_), std::byte{0});
+  }
+}
+
+// A failed call may be repeated with the same rows: it leaves no part of them in the file.
 void EvidenceFile::append_rows(std::span<const std::byte> bytes) {
+  try {
+    write_all(file_, bytes, path_);
+  } catch (const std::system_error&) {
+    truncate_rows(row_count_);
+    throw;
+  }
   row_count_ += bytes.size() / row_size_;
-  write_all(file_, bytes, path_);
 }
 
 void EvidenceFile::truncate_rows(size_t row_count) {

@@ -2,11 +2,8 @@
 // then the rows. A row torn by a crash at the end of a file is ignored.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
-#include <cstring>
 #include <filesystem>
-#include <memory>
 #include <span>
 #include <string_view>
 #include <type_traits>
@@ -28,10 +25,10 @@ class EvidenceFile {
   EvidenceFile(std::filesystem::path path, size_t row_size, Access access);
 
   size_t get_row_count() const { return row_count_; }
-  // Less than the requested size in a file of an earlier format version.
-  size_t get_row_size() const { return row_size_; }
-  // The rows as they are now, read-only. The mapping outlives this object.
-  std::shared_ptr<const void> map_rows() const;
+  // Without the zeros by which a power loss can extend a file.
+  size_t count_written_rows() const;
+  // Fills `bytes` with whole rows. The shorter rows of an earlier format version are padded with zeros.
+  void read_rows(size_t first_row, std::span<std::byte> bytes) const;
   void append_rows(std::span<const std::byte> bytes);
   void truncate_rows(size_t row_count);
   void sync();
@@ -47,6 +44,7 @@ class EvidenceFile {
 
   std::filesystem::path path_;
   size_t row_size_;
+  size_t stored_row_size_;
   size_t row_count_ = 0;
   FileDescriptor file_;
   bool is_path_durable_ = false;
@@ -95,54 +93,5 @@ class EvidenceWriter {
   EvidenceFile file_;
   std::vector<Row> buffer_;
 };
-
-// The rows of all writers in all directories, one file after another. A single file is mapped and not copied.
-template <typename Row>
-class StoredRows {
- public:
-  explicit StoredRows(std::span<const std::filesystem::path> run_directories) {
-    const std::vector<std::filesystem::path> paths =
-        EvidenceFile::list_paths(run_directories, Row::kFileStem);
-    for (const std::filesystem::path& path : paths) {
-      const EvidenceFile file(path, sizeof(Row), EvidenceFile::Access::kRead);
-      mapping_ = file.map_rows();
-      if (file.get_row_size() < sizeof(Row)) {
-        for (size_t index = 0; index < file.get_row_count(); ++index) {
-          std::memcpy(static_cast<void*>(&joined_rows_.emplace_back()),
-                      static_cast<const std::byte*>(mapping_.get()) + index * file.get_row_size(),
-                      file.get_row_size());
-        }
-        continue;
-      }
-      mapped_rows_ = {static_cast<const Row*>(mapping_.get()), file.get_row_count()};
-      if (paths.size() > 1) {
-        joined_rows_.insert(joined_rows_.end(), mapped_rows_.begin(), mapped_rows_.end());
-      }
-    }
-  }
-
-  std::span<const Row> get_rows() const { return joined_rows_.empty() ? mapped_rows_ : joined_rows_; }
-
- private:
-  std::shared_ptr<const void> mapping_;
-  std::span<const Row> mapped_rows_;
-  std::vector<Row> joined_rows_;
-};
-
-// The rows of all writers in all directories, by time. Rows of one writer with equal times keep their order.
-template <typename Row>
-std::vector<Row> read_evidence(std::span<const std::filesystem::path> run_directories) {
-  const StoredRows<Row> stored(run_directories);
-  std::vector<Row> rows(stored.get_rows().begin(), stored.get_rows().end());
-  if (!std::ranges::is_sorted(rows, {}, &Row::time_ms)) {
-    std::ranges::stable_sort(rows, {}, &Row::time_ms);
-  }
-  return rows;
-}
-
-template <typename Row>
-std::vector<Row> read_evidence(const std::filesystem::path& run_directory) {
-  return read_evidence<Row>(std::span(&run_directory, 1));
-}
 
 }  // namespace stormmesh

@@ -5,10 +5,10 @@
 
 namespace stormmesh::audit {
 
-void Findings::merge(const Findings& later_sites) {
-  checked_count_ += later_sites.checked_count_;
-  violation_count_ += later_sites.violation_count_;
-  for (const Example& example : later_sites.examples_) {
+void Findings::merge(const Findings& other) {
+  checked_count_ += other.checked_count_;
+  violation_count_ += other.violation_count_;
+  for (const Example& example : other.examples_) {
     add_example(example);
   }
 }
@@ -24,7 +24,7 @@ PromiseReport Findings::make_report(std::vector<std::string> notes) const {
 }
 
 void Findings::add_example(Example example) {
-  const auto position = std::ranges::upper_bound(examples_, example.time_ms, {}, &Example::time_ms);
+  const auto position = std::ranges::upper_bound(examples_, example);
   examples_.insert(position, std::move(example));
   if (examples_.size() > PromiseReport::kMaxExampleCount) {
     examples_.pop_back();

@@ -1,306 +1,329 @@
-// P4, in four parts: the allocations at a site sum to no more than its offer; a relay's offer is within
-// its own allocation; an owner's offer is within its outlet and its true free volume; and true releases stay
-// within the allocation.
+// P4, in four parts: the allocations at a site sum to no more than its offer; a relay's offer is within its
+// own allocation; and those of OfferChecker and ReleaseChecker.
 
 #include <algorithm>
-#include <array>
-#include <cmath>
 #include <vector>
 
 #include "audit/checkers.h"
 #include "audit/findings.h"
+#include "audit/offer_checker.h"
+#include "audit/operator_spans.h"
 #include "audit/release_checker.h"
 
 namespace stormmesh::audit {
 namespace {
 
+constexpr int64_t kMinuteMs = 60'000;
 constexpr double kMillilitresPerLitre = 1000;
-constexpr double kLeaseS = 60;
-// A raised offer comes from a fresh sample, and depths are recorded by the minute.
-constexpr int64_t kRaisedOfferLookbackMs = 180'000;
-// An offer stays in force until its reservations have ended, and those grow with the path.
-constexpr int64_t kOfferLookbackMs = 600'000;
-constexpr int64_t kOfferLookbackPerHopMs = 30'000;
 
-using Offers = SiteRows<OfferRow>;
-using Allocations = SiteRows<AllocationRow, &AllocationRow::branch>;
-using UnknownPeriods = std::span<const MissingLeasesRow>;
+// What all threads share.
+struct GrantEvidence {
+  GrantEvidence(const AuditInput& input, std::vector<std::vector<TimeSpan>> site_operator_spans)
+      : manifest(input.manifest),
+        offers(input.directories),
+        allocations(input.directories),
+        releases(input.directories),
+        depths(input.directories),
+        operator_spans(std::move(site_operator_spans)),
+        branches(manifest.sites.size()) {
+    missing_leases.group_rows(read_evidence<MissingLeasesRow>(input.directories), manifest.sites.size(),
+                              SiteRange{0, manifest.sites.size()});
+    for (size_t site = 0; site < branches.size(); ++site) {
+      if (const SiteIndex parent = manifest.sites[site].parent; parent != kNoSite) {
+        branches.at(parent).push_back(site);
+      }
+    }
+  }
+
+  // Whether the machine of `site` kept all of its lease rows of the interval.
+  bool are_leases_known(SiteIndex site, int64_t start_ms, int64_t end_ms) const {
+    return std::ranges::none_of(missing_leases.get_rows(site), [&](const MissingLeasesRow& span) {
+      return span.time_ms <= end_ms && start_ms <= span.end_ms;
+    });
+  }
+
+  const AuditManifest& manifest;
+  EvidenceRows<OfferRow> offers;
+  EvidenceRows<AllocationRow> allocations;
+  EvidenceRows<ReleaseRow> releases;
+  EvidenceRows<DepthRow> depths;
+  SiteRows<MissingLeasesRow> missing_leases;
+  // By site.
+  std::vector<std::vector<TimeSpan>> operator_spans;
+  std::vector<std::vector<SiteIndex>> branches;
+  std::vector<int64_t> offer_lookbacks_ms = compute_offer_lookbacks_ms(manifest.sites);
+  std::vector<double> upstream_bursts_l = compute_upstream_bursts_l(manifest.sites);
+};
 
 struct GrantFindings {
   Findings findings;
   ReleaseTotals totals;
+  int64_t site_count_without_leases = 0;
+  int64_t missing_release_count = 0;
 };
+
+// Removes the rows up to and including `time_ms` from the front of `rows`, and calls visit(row) for each.
+template <typename Row>
+void consume_rows(std::span<const Row>& rows, int64_t time_ms, const auto& visit) {
+  for (; !rows.empty() && rows.front().time_ms <= time_ms; rows = rows.subspan(1)) {
+    visit(rows.front());
+  }
+}
 
 // Steps through the rows of one offer or allocation, in order of time.
 template <typename Row, uint32_t Row::*kFlow>
-class FlowCursor {
- public:
-  explicit FlowCursor(std::span<const Row> rows)
-      : rows_(rows), next_time_ms_(rows.empty() ? INT64_MAX : rows.front().time_ms) {}
+struct FlowCursor {
+  std::span<const Row> rows;  // What remains of the current window.
+  uint32_t flow_mlps = 0;
+  bool has_flow = false;
 
-  int64_t get_next_time_ms() const { return next_time_ms_; }
-  bool has_flow() const { return index_ > 0; }
-  uint32_t get_flow_mlps() const { return flow_mlps_; }
-
-  void advance_to(int64_t time_ms) {
-    while (next_time_ms_ <= time_ms && index_ < rows_.size()) {
-      flow_mlps_ = rows_[index_++].*kFlow;
-      next_time_ms_ = index_ < rows_.size() ? rows_[index_].time_ms : INT64_MAX;
-    }
+  // Returns the time of the next row.
+  int64_t advance_to(int64_t time_ms) {
+    consume_rows(rows, time_ms, [&](const Row& row) {
+      flow_mlps = row.*kFlow;
+      has_flow = true;
+    });
+    return rows.empty() ? INT64_MAX : rows.front().time_ms;
   }
-
- private:
-  std::span<const Row> rows_;
-  size_t index_ = 0;
-  int64_t next_time_ms_;
-  uint32_t flow_mlps_ = 0;
 };
 
-using OfferCursor = FlowCursor<OfferRow, &OfferRow::offer_mlps>;
 using AllocationCursor = FlowCursor<AllocationRow, &AllocationRow::flow_mlps>;
 
-bool is_unknown(UnknownPeriods periods, int64_t start_ms, int64_t end_ms) {
-  return !periods.empty() && std::ranges::any_of(periods, [&](const MissingLeasesRow& period) {
-    return period.time_ms <= end_ms && start_ms <= period.end_ms;
-  });
-}
-
-// By site, how long an offer may outlive the free volume behind it.
-std::vector<int64_t> compute_offer_lookbacks_ms(std::span<const AuditedSite> sites) {
-  int64_t settling_ms = 0;
-  for (const AuditedSite& site : sites) {
-    for (const AuditedActuator& actuator : site.actuators) {
-      settling_ms = std::max(settling_ms, actuator.is_pump ? actuator.min_run_ms : actuator.stroke_ms);
-    }
-  }
-  std::vector<int64_t> lookbacks_ms(sites.size());
-  for (size_t first = 0; first < sites.size(); ++first) {
-    int64_t lookback_ms = kOfferLookbackMs + settling_ms;
-    for (size_t site = first; site < sites.size() && lookbacks_ms[site] < lookback_ms;
-         site = sites[site].parent) {
-      lookbacks_ms[site] = lookback_ms;
-      lookback_ms += kOfferLookbackPerHopMs;
-      if (site != first && sites[site].is_owner) {
-        break;
-      }
-    }
-  }
-  return lookbacks_ms;
-}
-
-// The most that an owner may offer: what its outlets can pass, plus its true free volume over one lease.
-class OfferLimit {
- public:
-  OfferLimit(const AuditedSite& site, int64_t lookback_ms) : site_(site), lookback_ms_(lookback_ms) {
-    set_depth({});
-  }
-
-  void set_depth(const DepthRow& row) {
-    const double free_volume_l =
-        site_.compute_free_volume_l(row.depth_m - DepthRow::kStepFraction * site_.max_depth_m);
-    recent_free_volumes_l_.set_value(row.time_ms, free_volume_l);
-    free_volumes_l_.set_value(row.time_ms, free_volume_l);
-  }
-
-  double compute_limit_lps(int64_t time_ms, bool is_raised) {
-    const double recent_l = recent_free_volumes_l_.find_maximum(time_ms - kRaisedOfferLookbackMs);
-    const double earlier_l = free_volumes_l_.find_maximum(time_ms - lookback_ms_);
-    return add_metering_tolerance(site_.offer_capacity_lps) + (is_raised ? recent_l : earlier_l) / kLeaseS;
-  }
-
- private:
-  const AuditedSite& site_;
-  int64_t lookback_ms_;
-  WindowMaximum recent_free_volumes_l_;
-  WindowMaximum free_volumes_l_;
+// The rows of one window of time.
+struct Window {
+  SiteRows<OfferRow> offers;
+  SiteRows<AllocationRow, &AllocationRow::branch> allocations;  // Of the range's sites and their branches.
+  SiteRows<ReleaseRow> releases;
+  SiteRows<DepthRow> depths;
 };
 
-// Checks a range of sites.
-class GrantChecker {
+class SiteChecker {
  public:
-  GrantChecker(const AuditManifest& manifest, const GrantEvidence& evidence, SiteRange range)
-      : manifest_(manifest),
-        sites_(manifest.sites),
-        offer_lookbacks_ms_(compute_offer_lookbacks_ms(sites_)),
-        upstream_bursts_l_(compute_upstream_bursts_l(sites_)),
-        branches_(sites_.size()),
-        offers_(evidence.offers, sites_.size(), range),
-        allocations_(
-            evidence.allocations, sites_.size(),
-            [&](SiteIndex site) { return range.contains(site) || range.contains(sites_[site].parent); }),
-        releases_(evidence.releases, sites_.size(), range),
-        depths_(evidence.depths, sites_.size(), range),
-        missing_leases_(evidence.missing_leases, sites_.size(), SiteRange{0, sites_.size()}) {
-    for (size_t site = 0; site < sites_.size(); ++site) {
-      if (range.contains(sites_[site].parent)) {
-        branches_[sites_[site].parent].push_back(site);
-      }
+  SiteChecker(const GrantEvidence& evidence, SiteIndex index, GrantFindings& result)
+      : evidence_(evidence),
+        site_(evidence.manifest.sites[index]),
+        index_(index),
+        result_(result),
+        branch_allocations_(evidence.branches[index].size()),
+        operator_spans_(evidence.operator_spans[index]),
+        offer_checker_(site_, evidence.offer_lookbacks_ms[index]),
+        release_checker_(evidence.manifest, site_, evidence.upstream_bursts_l[index]) {}
+
+  void check_window(const Window& window) {
+    check_allocations(window);
+    if (site_.is_owner) {
+      check_owner(window);
+    }
+    if (!site_.actuators.empty()) {
+      check_releases(window);
     }
   }
 
-  void check_site(SiteIndex site) {
-    check_grantor(site);
-    check_offers(site);
-    if (sites_[site].is_owner) {
-      check_free_volume(site);
+  void finish_checks() {
+    const int64_t duration_ms = evidence_.manifest.duration_ms;
+    if (site_.is_owner) {
+      check_owner_offer({.time_ms = std::max(offer_checker_.get_last_change_ms(), duration_ms)});
     }
-    check_releases(site);
+    result_.totals += release_checker_.get_totals();
+    const bool lacks_leases =
+        (site_.parent != kNoSite && !allocation_.has_flow) || (has_unbacked_branches_ && !offer_.has_flow);
+    // A controller that never booted has a MissingLeasesRow and no other.
+    result_.site_count_without_leases +=
+        lacks_leases && evidence_.missing_leases.get_rows(index_).empty() ? 1 : 0;
+    if (!site_.actuators.empty()) {
+      result_.missing_release_count += std::max<int64_t>(0, duration_ms / kMinuteMs - release_count_);
+    }
   }
-
-  const GrantFindings& get_findings() const { return result_; }
 
  private:
-  struct Branch {
-    AllocationCursor allocation;
-    UnknownPeriods unknown_periods;
-  };
-
-  void check_grantor(SiteIndex site) {
-    for (const AllocationRow& row : allocations_.get_rows(site)) {
-      if (row.site != sites_[site].parent) {
-        result_.findings.add_violation(row.time_ms, "{} holds flow at a site that is not its parent",
-                                       sites_[site].name);
-      }
-    }
-  }
-
   // Checks the site at each time at which its offer, its allocation or a branch's allocation changes.
-  void check_offers(SiteIndex site) {
-    OfferCursor offer(offers_.get_rows(site));
-    AllocationCursor allocation(allocations_.get_rows(site));
-    const UnknownPeriods unknown_periods = missing_leases_.get_rows(site);
-    std::vector<Branch> branches;
-    for (const SiteIndex branch : branches_[site]) {
-      branches.push_back({AllocationCursor(allocations_.get_rows(branch)), missing_leases_.get_rows(branch)});
-    }
-    if (branches.empty() && offers_.get_rows(site).empty()) {
-      return;
-    }
-    for (int64_t next_ms = INT64_MIN; next_ms != INT64_MAX;) {
-      const int64_t time_ms = next_ms;
-      offer.advance_to(time_ms);
-      allocation.advance_to(time_ms);
-      next_ms = std::min(offer.get_next_time_ms(), allocation.get_next_time_ms());
-      int64_t branch_sum_mlps = 0;
-      int64_t known_sum_mlps = 0;
-      for (Branch& branch : branches) {
-        branch.allocation.advance_to(time_ms);
-        next_ms = std::min(next_ms, branch.allocation.get_next_time_ms());
-        branch_sum_mlps += branch.allocation.get_flow_mlps();
-        // The last row of a branch whose later rows are lost says nothing about the present.
-        known_sum_mlps +=
-            is_unknown(branch.unknown_periods, time_ms, time_ms) ? 0 : branch.allocation.get_flow_mlps();
+  void check_allocations(const Window& window) {
+    const std::vector<SiteIndex>& branches = evidence_.branches[index_];
+    offer_.rows = window.offers.get_rows(index_);
+    allocation_.rows = window.allocations.get_rows(index_);
+    for (const AllocationRow& row : allocation_.rows) {
+      if (row.site != site_.parent) {
+        result_.findings.add_violation(row.time_ms, "{} holds flow at a site that is not its parent",
+                                       site_.name);
       }
-      if (offer.has_flow() && !is_unknown(unknown_periods, time_ms, time_ms)) {
-        check_offer(sites_[site], time_ms, offer.get_flow_mlps(), allocation.get_flow_mlps(), known_sum_mlps);
-      } else if (offer.has_flow() || branch_sum_mlps > 0) {
+    }
+    for (size_t index = 0; index < branches.size(); ++index) {
+      branch_allocations_[index].rows = window.allocations.get_rows(branches[index]);
+    }
+    for (int64_t next_ms = advance_to(branches.empty() && offer_.rows.empty() ? INT64_MAX : INT64_MIN);
+         next_ms != INT64_MAX;) {
+      const int64_t time_ms = std::exchange(next_ms, advance_to(next_ms));
+      int64_t sum_mlps = 0;
+      for (size_t index = 0; index < branches.size(); ++index) {
+        // The last row of a branch whose later rows are lost says nothing about the present.
+        sum_mlps += evidence_.are_leases_known(branches[index], time_ms, time_ms)
+                        ? branch_allocations_[index].flow_mlps
+                        : 0;
+      }
+      if (offer_.has_flow && evidence_.are_leases_known(index_, time_ms, time_ms)) {
+        check_offer(time_ms, sum_mlps);
+      } else if (offer_.has_flow || sum_mlps > 0) {
         ++result_.totals.unchecked_count;
+        has_unbacked_branches_ = true;
       }
     }
   }
 
-  void check_offer(const AuditedSite& site, int64_t time_ms, uint32_t offer_mlps, uint32_t allocation_mlps,
-                   int64_t branch_sum_mlps) {
+  int64_t advance_to(int64_t time_ms) {
+    int64_t next_ms = std::min(offer_.advance_to(time_ms), allocation_.advance_to(time_ms));
+    for (AllocationCursor& allocation : branch_allocations_) {
+      next_ms = std::min(next_ms, allocation.advance_to(time_ms));
+    }
+    return next_ms;
+  }
+
+  void check_offer(int64_t time_ms, int64_t branch_sum_mlps) {
     Findings& findings = result_.findings;
     findings.count_checks();
-    const double offer_lps = offer_mlps / kMillilitresPerLitre;
-    if (branch_sum_mlps > offer_mlps) {
-      findings.add_violation(time_ms, "the branches of {} hold {} L/s against its offer of {} L/s", site.name,
-                             branch_sum_mlps / kMillilitresPerLitre, offer_lps);
+    if (branch_sum_mlps > offer_.flow_mlps) {
+      findings.add_violation(time_ms, "the branches of {} hold {} L/s against its offer of {} L/s",
+                             site_.name, branch_sum_mlps / kMillilitresPerLitre,
+                             offer_.flow_mlps / kMillilitresPerLitre);
     }
-    if (!site.is_owner && offer_mlps > allocation_mlps) {
-      findings.add_violation(time_ms, "relay {} offers {} L/s but holds {} L/s", site.name, offer_lps,
-                             allocation_mlps / kMillilitresPerLitre);
+    if (!site_.is_owner && offer_.flow_mlps > allocation_.flow_mlps) {
+      findings.add_violation(time_ms, "relay {} offers {} L/s but holds {} L/s", site_.name,
+                             offer_.flow_mlps / kMillilitresPerLitre,
+                             allocation_.flow_mlps / kMillilitresPerLitre);
     }
   }
 
-  // Checks each of an owner's offers when it is raised, and again when it ends.
-  void check_free_volume(SiteIndex site_index) {
-    const AuditedSite& site = sites_[site_index];
-    OfferLimit limit(site, offer_lookbacks_ms_[site_index]);
-    std::span<const DepthRow> depths = depths_.get_rows(site_index);
-    OfferRow previous;
-    const auto check_change = [&](const OfferRow& row) {
-      for (; !depths.empty() && depths.front().time_ms <= row.time_ms; depths = depths.subspan(1)) {
-        limit.set_depth(depths.front());
-      }
-      const bool is_raised = row.offer_mlps > previous.offer_mlps;
-      const double offer_lps = std::max(row.offer_mlps, previous.offer_mlps) / kMillilitresPerLitre;
-      const double limit_lps = limit.compute_limit_lps(row.time_ms, is_raised);
-      if (offer_lps > limit_lps &&
-          (is_raised || !is_unknown(missing_leases_.get_rows(site_index), previous.time_ms, row.time_ms))) {
-        result_.findings.add_violation(row.time_ms,
-                                       "owner {} offers {} L/s against a capacity of {:.1f} L/s from its "
-                                       "outlets and its true free volume",
-                                       site.name, offer_lps, limit_lps);
-      }
-      previous = {row.time_ms, offer_lps > limit_lps && is_raised ? 0 : row.offer_mlps};  // Report it once.
+  void check_owner(const Window& window) {
+    std::span<const DepthRow> depths = window.depths.get_rows(index_);
+    const auto set_depth = [&](const DepthRow& row) { offer_checker_.set_depth(row); };
+    for (const OfferRow& row : window.offers.get_rows(index_)) {
+      consume_rows(depths, row.time_ms, set_depth);
+      check_owner_offer(row);
+    }
+    consume_rows(depths, INT64_MAX, set_depth);
+  }
+
+  void check_owner_offer(const OfferRow& row) {
+    offer_checker_.check_change(
+        row, evidence_.are_leases_known(index_, offer_checker_.get_last_change_ms(), row.time_ms),
+        result_.findings);
+  }
+
+  void check_releases(const Window& window) {
+    std::span<const AllocationRow> allocations = window.allocations.get_rows(index_);
+    const auto set_allocation = [&](const AllocationRow& row) {
+      release_checker_.set_allocation(row);
+      has_release_allocation_ = true;
     };
-    std::ranges::for_each(offers_.get_rows(site_index), check_change);
-    check_change({.time_ms = std::max(previous.time_ms, manifest_.duration_ms)});
-  }
-
-  void check_releases(SiteIndex site) {
-    ReleaseChecker checker(manifest_, sites_[site], upstream_bursts_l_[site]);
-    const std::span<const AllocationRow> allocations = allocations_.get_rows(site);
-    size_t applied_count = 0;
-    for (const ReleaseRow& row : releases_.get_rows(site)) {
-      for (; applied_count < allocations.size() && allocations[applied_count].time_ms <= row.time_ms;
-           ++applied_count) {
-        checker.set_allocation(allocations[applied_count]);
+    for (ReleaseRow row : window.releases.get_rows(index_)) {
+      consume_rows(allocations, row.time_ms, set_allocation);
+      if (!evidence_.manifest.has_true_state() && row.reason >= Reason::kOverride) {
+        row.uncontrolled_percent = 100;
       }
-      checker.check_release(
-          row,
-          applied_count > 0 && !is_unknown(missing_leases_.get_rows(site),
-                                           row.time_ms - checker.get_lookback_ms(), row.time_ms),
+      if (row.reason == Reason::kOverride && !had_operator(row.time_ms - kMinuteMs, row.time_ms)) {
+        row.uncontrolled_percent = 0;
+      }
+      const int64_t start_ms = row.time_ms - release_checker_.get_lookback_ms();
+      release_checker_.check_release(
+          row, has_release_allocation_ && evidence_.are_leases_known(index_, start_ms, row.time_ms),
           result_.findings);
+      ++release_count_;
     }
-    result_.totals += checker.get_totals();
+    consume_rows(allocations, INT64_MAX, set_allocation);
   }
 
-  const AuditManifest& manifest_;
-  const std::vector<AuditedSite>& sites_;
-  std::vector<int64_t> offer_lookbacks_ms_;
-  std::vector<double> upstream_bursts_l_;
-  std::vector<std::vector<SiteIndex>> branches_;
-  Offers offers_;
-  Allocations allocations_;  // Of the range's sites and their branches.
-  SiteRows<ReleaseRow> releases_;
-  SiteRows<DepthRow> depths_;
-  SiteRows<MissingLeasesRow> missing_leases_;
-  GrantFindings result_;
+  // `start_ms` never decreases.
+  bool had_operator(int64_t start_ms, int64_t end_ms) {
+    while (!operator_spans_.empty() && operator_spans_.front().end_ms < start_ms) {
+      operator_spans_ = operator_spans_.subspan(1);
+    }
+    return !operator_spans_.empty() && operator_spans_.front().start_ms <= end_ms;
+  }
+
+  const GrantEvidence& evidence_;
+  const AuditedSite& site_;
+  SiteIndex index_;
+  GrantFindings& result_;
+  FlowCursor<OfferRow, &OfferRow::offer_mlps> offer_;
+  AllocationCursor allocation_;
+  std::vector<AllocationCursor> branch_allocations_;
+  std::span<const TimeSpan> operator_spans_;
+  OfferChecker offer_checker_;
+  ReleaseChecker release_checker_;
+  int64_t release_count_ = 0;
+  bool has_release_allocation_ = false;
+  bool has_unbacked_branches_ = false;  // They have held flow while the site's offer was unknown.
 };
 
-std::vector<std::string> make_notes(const ReleaseTotals& total) {
-  std::vector notes{fmt::format(
+GrantFindings check_range(const GrantEvidence& evidence, SiteRange range) {
+  const std::vector<AuditedSite>& sites = evidence.manifest.sites;
+  GrantFindings result;
+  std::vector<SiteChecker> checkers;
+  checkers.reserve(range.end - range.begin);
+  std::vector<uint8_t> needs_allocations(sites.size());
+  for (size_t site = 0; site < sites.size(); ++site) {
+    needs_allocations[site] = range.contains(site) || range.contains(sites[site].parent) ? 1 : 0;
+    if (range.contains(site)) {
+      checkers.emplace_back(evidence, site, result);
+    }
+  }
+  EvidenceRows<OfferRow>::Cursor offers(evidence.offers);
+  EvidenceRows<AllocationRow>::Cursor allocations(evidence.allocations);
+  EvidenceRows<ReleaseRow>::Cursor releases(evidence.releases);
+  EvidenceRows<DepthRow>::Cursor depths(evidence.depths);
+  Window window;
+  for (int64_t end_ms = INT64_MIN; end_ms != INT64_MAX;) {
+    end_ms = std::min({offers.get_window_end_ms(), allocations.get_window_end_ms(),
+                       releases.get_window_end_ms(), depths.get_window_end_ms()});
+    window.offers.group_rows(offers.take_rows(end_ms), sites.size(), range);
+    window.allocations.group_rows(allocations.take_rows(end_ms), sites.size(),
+                                  [&](SiteIndex site) { return needs_allocations[site] != 0; });
+    window.releases.group_rows(releases.take_rows(end_ms), sites.size(), range);
+    window.depths.group_rows(depths.take_rows(end_ms), sites.size(), range);
+    for (SiteChecker& checker : checkers) {
+      checker.check_window(window);
+    }
+  }
+  std::ranges::for_each(checkers, &SiteChecker::finish_checks);
+  return result;
+}
+
+PromiseReport make_report(const GrantFindings& result) {
+  const ReleaseTotals& totals = result.totals;
+  PromiseReport report = result.findings.make_report({fmt::format(
       "released outside grants, of {:.0f} m3 summed over sites: {:.0f} m3 safety, {:.0f} m3 override, {:.0f} "
       "m3 hardware",
-      total.total_ml / 1e6, total.safety_ml / 1e6, total.override_ml / 1e6, total.hardware_ml / 1e6)};
-  if (total.unchecked_count > 0) {
-    notes.push_back(
+      totals.total_ml / 1e6, totals.safety_ml / 1e6, totals.override_ml / 1e6, totals.hardware_ml / 1e6)});
+  if (totals.unchecked_count > 0) {
+    report.notes.push_back(
         fmt::format("not checked: {} offers and releases with missing lease evidence or a falsified sensor",
-                    total.unchecked_count));
+                    totals.unchecked_count));
   }
-  return notes;
+  if (result.site_count_without_leases > 0) {
+    report.missing_evidence.push_back(
+        fmt::format("{} sites have no offers or holdings; audit the directories of all machines together",
+                    result.site_count_without_leases));
+  }
+  if (result.missing_release_count > 0) {
+    report.missing_evidence.push_back(
+        fmt::format("{} minutes of releases are missing", result.missing_release_count));
+  }
+  return report;
 }
 
 }  // namespace
 
-PromiseReport check_grants(const AuditManifest& manifest, const GrantEvidence& evidence,
-                           size_t thread_count) {
-  const auto check_range = [&](SiteRange range) {
-    GrantChecker checker(manifest, evidence, range);
-    for (size_t site = range.begin; site < range.end; ++site) {
-      checker.check_site(site);
-    }
-    return checker.get_findings();
-  };
+PromiseReport check_grants(const AuditInput& input, const std::optional<KnownOrders>& orders) {
   GrantFindings total;
-  for (const GrantFindings& part : check_site_ranges(manifest.sites.size(), thread_count, check_range)) {
+  const GrantEvidence evidence(input, find_operator_spans(input, orders, total.findings));
+  for (const GrantFindings& part :
+       check_site_ranges(input.manifest.sites.size(), input.thread_count,
+                         [&](SiteRange range) { return check_range(evidence, range); })) {
     total.findings.merge(part.findings);
     total.totals += part.totals;
+    total.site_count_without_leases += part.site_count_without_leases;
+    total.missing_release_count += part.missing_release_count;
   }
-  return total.findings.make_report(make_notes(total.totals));
+  return make_report(total);
 }
 
 }  // namespace stormmesh::audit

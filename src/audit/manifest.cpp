@@ -19,8 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditedActuator, name, is_pump, max_starts_pe
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditedSite, name, is_owner, parent, max_depth_m, actuators,
                                                 offer_capacity_lps, full_depth_m, pump_cycle_volume_l,
                                                 pool_volumes_l)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditManifest, format_version, seed, duration_ms, is_plant_exact,
-                                   sensor_noise_m, sites)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditManifest, format_version, seed, duration_ms,
+                                                is_plant_exact, has_real_disks, sensor_noise_m, sites)
 // NOLINTEND(readability-identifier-naming)
 
 namespace {
@@ -92,6 +92,23 @@ double AuditedSite::compute_free_volume_l(double depth_m) const {
   const size_t step = std::min(static_cast<size_t>(position), pool_volumes_l.size() - 2);
   return pool_volumes_l.back() - pool_volumes_l[step] -
          (position - static_cast<double>(step)) * (pool_volumes_l[step + 1] - pool_volumes_l[step]);
+}
+
+const AuditedSite& AuditManifest::get_site(size_t site) const {
+  if (site >= sites.size()) {
+    throw InputError(
+        fmt::format("the evidence has site index {}, but the run has {} sites", site, sites.size()));
+  }
+  return sites[site];
+}
+
+const AuditedActuator& AuditManifest::get_actuator(size_t site, size_t actuator_index) const {
+  const std::vector<AuditedActuator>& actuators = get_site(site).actuators;
+  if (actuator_index >= actuators.size()) {
+    throw InputError(fmt::format("the evidence has actuator index {}, but site {} has {} actuators",
+                                 actuator_index, sites[site].name, actuators.size()));
+  }
+  return actuators[actuator_index];
 }
 
 AuditManifest make_audit_manifest(const City& city, std::span<const SiteConfig> configs,

@@ -29,10 +29,10 @@ struct AuditedSite {
   bool is_owner = false;
   SiteIndex parent = kNoSite;
   double max_depth_m = 0;
+  // Of its outlets. In format version 1, with the empty reach's volume over 60 s.
+  double offer_capacity_lps = 0;
   std::vector<AuditedActuator> actuators;
   // The rest is set for owners and actuator sites; see SiteGeometry.
-  double offer_capacity_lps =
-      0;  // Of its outlets. In format version 1, with the empty reach's volume over 60 s.
   double full_depth_m = 0;
   double pump_cycle_volume_l = 0;  // Between the model's lowest stop depth and its highest start depth.
   std::vector<float> pool_volumes_l;
@@ -48,10 +48,16 @@ struct AuditManifest {
   uint64_t seed = 0;
   int64_t duration_ms = 0;
   bool is_plant_exact = true;  // False for EPA SWMM, which cannot keep P3.
+  bool has_real_disks = true;  // False in the simulator, which records every damage to a disk.
   double sensor_noise_m = 0;
   std::vector<AuditedSite> sites;  // Empty under a policy without controllers.
 
-  // Evidence of format version 1 has no true depths for P4, and does not mark a command's falsified sensor.
+  // Both throw InputError for an index that the run does not have.
+  const AuditedSite& get_site(size_t site) const;
+  const AuditedActuator& get_actuator(size_t site, size_t actuator_index) const;
+
+  // Evidence of format version 1 has no true depths for P4 and no acknowledgements, and does not mark a
+  // command's falsified sensor.
   bool has_true_state() const { return format_version > 1; }
   // Noise stays under 5 standard deviations, and readings are whole millimetres.
   double get_max_sensor_error_m() const { return 5 * sensor_noise_m + 0.001; }

@@ -34,7 +34,7 @@ class SafetyChecker {
   SafetyChecker(const AuditManifest& manifest, const AuditedSite& site, Findings& findings)
       : manifest_(manifest), site_(site), histories_(site.actuators.size()), findings_(findings) {}
 
-  void check_actuation(const ActuationRow& row) {
+  void check_row(const ActuationRow& row) {
     findings_.count_checks();
     ActuatorHistory& history = histories_.at(row.actuator_index);
     if (row.key <= history.last_key) {
@@ -68,7 +68,7 @@ class SafetyChecker {
     }
   }
 
-  void check_holding_back(const HoldingBackRow& row) {
+  void check_row(const HoldingBackRow& row) {
     findings_.count_checks();
     const AuditedActuator& actuator = get_actuator(row);
     ActuatorHistory& history = histories_[row.actuator_index];
@@ -153,26 +153,28 @@ class SafetyChecker {
 
 }  // namespace
 
-PromiseReport check_safety(const AuditManifest& manifest, std::span<const ActuationRow> actuations,
-                           std::span<const HoldingBackRow> holding_back, size_t thread_count) {
-  const size_t site_count = manifest.sites.size();
+PromiseReport check_safety(const AuditInput& input) {
+  const AuditManifest& manifest = input.manifest;
+  const EvidenceRows<ActuationRow> actuations(input.directories);
+  const EvidenceRows<HoldingBackRow> holding_back(input.directories);
   const auto check_range = [&](SiteRange range) {
-    const SiteRows<ActuationRow> site_actuations(actuations, site_count, range);
-    const SiteRows<HoldingBackRow> site_holding_back(holding_back, site_count, range);
     Findings findings;
+    std::vector<SafetyChecker> checkers;
     for (size_t site = range.begin; site < range.end; ++site) {
-      SafetyChecker checker(manifest, manifest.sites[site], findings);
-      for (const ActuationRow& row : site_actuations.get_rows(site)) {
-        checker.check_actuation(row);
-      }
-      for (const HoldingBackRow& row : site_holding_back.get_rows(site)) {
-        checker.check_holding_back(row);
-      }
+      checkers.emplace_back(manifest, manifest.sites[site], findings);
     }
+    const auto check_row = [&](const auto& row) {
+      manifest.get_actuator(row.site, row.actuator_index);  // Validates both indices.
+      if (range.contains(row.site)) {
+        checkers[row.site - range.begin].check_row(row);
+      }
+    };
+    actuations.scan_rows(check_row);
+    holding_back.scan_rows(check_row);
     return findings;
   };
   Findings total;
-  for (const Findings& findings : check_site_ranges(site_count, thread_count, check_range)) {
+  for (const Findings& findings : check_site_ranges(manifest.sites.size(), input.thread_count, check_range)) {
     total.merge(findings);
   }
   return total.make_report();

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <memory>
 #include <numeric>
 #include <span>
 #include <vector>
@@ -40,53 +39,44 @@ auto check_site_ranges(size_t site_count, size_t thread_count, const CheckRange&
 template <typename Row, SiteIndex Row::*kSite = &Row::site>
 class SiteRows {
  public:
-  // Keeps the rows of each site for which is_selected(site) is true. Throws InputError if any row's site is
-  // `site_count` or more.
-  template <typename Predicate>
-  SiteRows(std::span<const Row> rows, size_t site_count, const Predicate& is_selected)
-      : offsets_(site_count + 1) {
+  // Replaces the content with the rows of each site for which is_selected(site) is true. Throws InputError if
+  // any row's site is `site_count` or more.
+  void group_rows(std::span<const Row> rows, size_t site_count, const auto& is_selected) {
+    offsets_.assign(site_count + 1, 0);
     for (const Row& row : rows) {
       if (row.*kSite >= site_count) {
         throw InputError(fmt::format("a row of the {} evidence has site index {}, but the run has {} sites",
                                      Row::kFileStem, row.*kSite, site_count));
       }
-      if (is_selected(row.*kSite)) {
-        ++offsets_[row.*kSite];
-      }
+      offsets_[row.*kSite] += is_selected(row.*kSite) ? 1 : 0;
     }
-    std::exclusive_scan(offsets_.begin(), offsets_.end(), offsets_.begin(), size_t{0});
-    if (offsets_.back() > 0) {
-      copy_rows(rows, is_selected);
-    }
-  }
-
-  SiteRows(std::span<const Row> rows, size_t site_count, SiteRange range)
-      : SiteRows(rows, site_count, [range](SiteIndex site) { return range.contains(site); }) {}
-
-  std::span<Row> get_rows(size_t site) const {
-    return {reinterpret_cast<Row*>(memory_.get()) + offsets_[site], offsets_[site + 1] - offsets_[site]};
-  }
-
- private:
-  template <typename Predicate>
-  void copy_rows(std::span<const Row> rows, const Predicate& is_selected) {
-    memory_ = std::make_unique_for_overwrite<std::byte[]>(offsets_.back() * sizeof(Row));
-    std::vector<size_t> next_offsets = offsets_;
-    for (const Row& row : rows) {
-      if (is_selected(row.*kSite)) {
-        std::construct_at(reinterpret_cast<Row*>(memory_.get()) + next_offsets[row.*kSite]++, row);
+    std::inclusive_scan(offsets_.begin(), offsets_.end(), offsets_.begin());
+    rows_.resize(offsets_.back());
+    for (auto row = rows.rbegin(); row != rows.rend(); ++row) {
+      if (is_selected(*row.*kSite)) {
+        rows_[--offsets_[*row.*kSite]] = *row;
       }
     }
     // Hosts write each site's rows in order, so this sorts only rows that came from several files.
-    for (size_t site = 0; site + 1 < offsets_.size(); ++site) {
+    for (size_t site = 0; site < site_count; ++site) {
       if (!std::ranges::is_sorted(get_rows(site), {}, &Row::time_ms)) {
-        std::ranges::stable_sort(get_rows(site), {}, &Row::time_ms);
+        std::ranges::stable_sort(rows_.data() + offsets_[site], rows_.data() + offsets_[site + 1], {},
+                                 &Row::time_ms);
       }
     }
   }
 
+  void group_rows(std::span<const Row> rows, size_t site_count, SiteRange range) {
+    group_rows(rows, site_count, [range](SiteIndex site) { return range.contains(site); });
+  }
+
+  std::span<const Row> get_rows(size_t site) const {
+    return {rows_.data() + offsets_[site], rows_.data() + offsets_[site + 1]};
+  }
+
+ private:
   std::vector<size_t> offsets_;
-  std::unique_ptr<std::byte[]> memory_;  // Not a vector, which would write every row twice.
+  std::vector<Row> rows_;
 };
 
 }  // namespace stormmesh::audit

@@ -61,10 +61,10 @@ Json make_promises_json(const AuditReport& audit) {
   Json promises;
   for (size_t index = 0; index < audit.promises.size(); ++index) {
     const PromiseReport& promise = audit.promises[index];
-    promises[fmt::format("P{}", index + 1)] = {{"checked_count", promise.checked_count},
-                                               {"violation_count", promise.violation_count},
-                                               {"examples", promise.examples},
-                                               {"notes", promise.notes}};
+    promises[fmt::format("P{}", index + 1)] = {
+        {"verdict", audit.get_verdict(index)},    {"missing_evidence", promise.missing_evidence},
+        {"checked_count", promise.checked_count}, {"violation_count", promise.violation_count},
+        {"examples", promise.examples},           {"notes", promise.notes}};
   }
   return promises;
 }

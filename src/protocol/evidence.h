@@ -121,12 +121,23 @@ struct LedgerRow {
 };
 
 // An injected fault that may have destroyed records which had not left `site`: a lost or
-// rolled-back disk, or a flipped bit. Only such a fault excuses a `gap` record.
+// rolled-back disk, or a flipped bit.
 struct DiskDamageRow {
   static constexpr const char* kFileStem = "disk_damage";
   int64_t time_ms = 0;
   SiteIndex site = 0;
   uint16_t reserved[3] = {};
+};
+
+// Records of `site`, from `first_key` to `last_sequence` of the same epoch, that the historian has committed.
+// The first row has no site, and marks the time from which the rows are complete.
+struct AcknowledgementRow {
+  static constexpr const char* kFileStem = "acknowledgements";
+  int64_t time_ms = 0;
+  RecordKey first_key;
+  uint32_t last_sequence = 0;
+  SiteIndex site = kNoSite;
+  uint16_t reserved = 0;
 };
 
 // The offers and allocations of `site` from `time_ms` to `end_ms` are unknown, because its machine lost

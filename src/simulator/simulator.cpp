@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "audit/evidence_seal.h"
 #include "audit/manifest.h"
 #include "baselines/equal_filling.h"
 #include "harness/run_directory.h"
@@ -84,6 +85,7 @@ struct PreparedRun {
                        commissioning ? order_depth_first(commissioning->topology) : std::vector<SiteIndex>());
     manifest = make_audit_manifest(city, commissioning ? commissioning->sites : std::span<const SiteConfig>(),
                                    options.plant == PlantBackend::kNative);
+    manifest.has_real_disks = false;
   }
 };
 
@@ -108,6 +110,7 @@ RunSummary simulate(const City& city, const RunOptions& options) {
 
   RunSummary summary = run_storm(city, options, run);
 
+  seal_evidence(directory);
   if (options.writes_trace) {
     export_trace(directory, city);
   }

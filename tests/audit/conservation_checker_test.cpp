@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "audit/checkers.h"
+#include "audit/test_evidence.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -12,7 +12,9 @@ using testing::HasSubstr;
 
 class ConservationCheckerTest : public testing::Test {
  protected:
-  PromiseReport check() const { return check_conservation(manifest, ledger, logged_spill); }
+  PromiseReport check() const {
+    return check_conservation(test::TestEvidence(ledger).make_input(manifest), logged_spill);
+  }
 
   AuditManifest manifest{.duration_ms = 60'000};
   std::vector<LedgerRow> ledger{{.storage_ml = 7},
@@ -40,7 +42,7 @@ TEST_F(ConservationCheckerTest, CatchesAMillilitreLoggedTwice) {
 
 TEST_F(ConservationCheckerTest, CatchesARunThatEndedEarly) {
   manifest.duration_ms = 120'000;
-  EXPECT_THAT(check().examples, Contains(HasSubstr("does not cover")));
+  EXPECT_THAT(check().missing_evidence, Contains(HasSubstr("does not cover")));
 }
 
 TEST_F(ConservationCheckerTest, DoesNotApplyToSwmm) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "audit/evidence_rows.h"
 #include "common/files.h"
 #include "support/input_error.h"
 
@@ -40,6 +41,36 @@ TEST(EvidenceFile, DropsATornRowAndAppendsAfterTheLastWholeOne) {
   EXPECT_THAT(read_times_ms(directory.get_path()), testing::ElementsAre(1));
   append_times(directory.get_path(), "", {5});
   EXPECT_THAT(read_times_ms(directory.get_path()), testing::ElementsAre(1, 5));
+}
+
+TEST(EvidenceFile, IgnoresTheZerosThatAPowerLossAppends) {
+  const test::TemporaryDirectory directory;
+  append_times(directory.get_path(), "", {1, 2});
+  std::filesystem::resize_file(EvidenceFile::make_path(directory.get_path(), OfferRow::kFileStem, ""), 4096);
+  EXPECT_THAT(read_times_ms(directory.get_path()), testing::ElementsAre(1, 2));
+}
+
+TEST(EvidenceFile, TheWindowDoesNotGrowWithTheRun) {
+  const auto find_largest_window = [](int64_t row_count) {
+    const test::TemporaryDirectory directory;
+    EvidenceWriter<OfferRow> writer(directory.get_path());
+    for (int64_t index = 0; index < row_count; ++index) {
+      writer.append({.time_ms = index ^ 0xFF});
+    }
+    writer.flush();
+    const EvidenceRows<OfferRow> rows(std::span(&directory.get_path(), 1));
+    EvidenceRows<OfferRow>::Cursor cursor(rows);
+    size_t largest_count = 0;
+    for (int64_t end_ms = 0; end_ms != INT64_MAX;) {
+      end_ms = cursor.get_window_end_ms();
+      const size_t count = cursor.take_rows(end_ms).size();
+      largest_count = std::max(largest_count, count);
+      row_count -= static_cast<int64_t>(count);
+    }
+    EXPECT_EQ(row_count, 0);
+    return largest_count;
+  };
+  EXPECT_EQ(find_largest_window(100'000), find_largest_window(1'000'000));
 }
 
 TEST(EvidenceFile, RefusesAnotherFormat) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "audit/checkers.h"
+#include "audit/test_evidence.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -17,7 +17,9 @@ enum : SiteIndex { kOwner, kRelay, kGate, kPump };
 class GrantCheckerTest : public testing::Test {
  protected:
   PromiseReport check() const {
-    return check_grants(manifest, {offers, allocations, releases, missing_leases, depths});
+    return check_grants(test::TestEvidence(offers, allocations, releases, missing_leases, depths, actuations)
+                            .make_input(manifest),
+                        orders);
   }
 
   void add_release(int64_t minute, SiteIndex site, float flow_lps, Reason reason = Reason::kMesh) {
@@ -47,6 +49,8 @@ class GrantCheckerTest : public testing::Test {
   std::vector<ReleaseRow> releases;
   std::vector<MissingLeasesRow> missing_leases;
   std::vector<DepthRow> depths;
+  std::vector<ActuationRow> actuations;
+  KnownOrders orders;
 };
 
 TEST_F(GrantCheckerTest, RowsWithOneTimeApplyTogether) {
@@ -152,15 +156,50 @@ TEST(GrantChecker, ReportsTheEarliestViolationsAtAnyThreadCount) {
     allocations.push_back({int64_t{1000} * (25 - owner % 25), 2000, owner, branch});
     allocations.push_back({0, 1000, owner, branch});
   }
-  const PromiseReport expected = check_grants(manifest, {offers, allocations});
+  const test::TestEvidence evidence(offers, allocations);
+  const PromiseReport expected = check_grants(evidence.make_input(manifest), {});
   EXPECT_EQ(expected.violation_count, kPairCount);
   EXPECT_THAT(expected.examples.front(), HasSubstr("at 1.000 s, the branches of S24"));
   for (const size_t thread_count : {2, 5}) {
-    const PromiseReport report = check_grants(manifest, {offers, allocations}, thread_count);
+    const PromiseReport report = check_grants(evidence.make_input(manifest, thread_count), {});
     EXPECT_EQ(report.checked_count, expected.checked_count);
     EXPECT_EQ(report.violation_count, expected.violation_count);
     EXPECT_EQ(report.examples, expected.examples);
   }
+}
+
+TEST_F(GrantCheckerTest, TheOverrideLabelExemptsOnlyWhileAnOrderIsInForce) {
+  actuations.push_back({.value = 1, .site = kGate, .reason = Reason::kOverride});
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("no such order")));
+  orders.orders.push_back(
+      {.site = kGate, .action = OrderAction::kOverride, .setting = 1, .expires_at_ms = 600'000});
+  for (int minute = 1; minute <= 17; ++minute) {
+    EXPECT_THAT(check().examples, IsEmpty());
+    add_release(minute, kGate, 200, Reason::kOverride);
+    releases.back().uncontrolled_percent = 100;
+  }
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("under override")));
+}
+
+TEST_F(GrantCheckerTest, ASiteWithoutLeasesOrReleasesIsMissingEvidence) {
+  EXPECT_THAT(check().missing_evidence, IsEmpty());
+  allocations.pop_back();
+  manifest.duration_ms = 60'000;
+  EXPECT_THAT(check().missing_evidence, ElementsAre(HasSubstr("1 sites"), HasSubstr("2 minutes")));
+}
+
+// A cluster stores the rows site by site. These span many windows, and only the last pair conflicts.
+TEST_F(GrantCheckerTest, StateCarriesOverBetweenWindows) {
+  constexpr int64_t kRowCount = 100'000;
+  for (const SiteIndex site : {kGate, kPump}) {
+    for (int64_t time_ms = 1; time_ms <= kRowCount; ++time_ms) {
+      allocations.push_back({time_ms, (time_ms + site) % 2 == 0 ? 150'000U : 50'000U, kRelay, site});
+    }
+  }
+  ++allocations.back().flow_mlps;
+  const PromiseReport report = check();
+  EXPECT_EQ(report.checked_count, kRowCount + 2);
+  EXPECT_THAT(report.examples, ElementsAre(HasSubstr("at 100.000 s, the branches of relay hold 200.001")));
 }
 
 TEST_F(GrantCheckerTest, LostEvidenceIsReportedAndNotHeldAgainstASite) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "audit/checkers.h"
+#include "audit/test_evidence.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -13,14 +13,24 @@ using testing::IsEmpty;
 
 class LogCheckerTest : public testing::Test {
  protected:
-  std::vector<std::string> find_violations() const {
+  std::vector<std::string> find_violations() const { return check().examples; }
+
+  PromiseReport check() const {
     const auto scan_records = [&](SiteRange, const RecordVisitor& visit) {
       for (const Record& record : records) {
         visit({.record = record});
       }
     };
-    return check_log(manifest, {actuations, unsynced_commands, disk_damage, conflicts}, scan_records)
-        .examples;
+    return check_log(test::TestEvidence(actuations, unsynced_commands, disk_damage, acknowledgements)
+                         .make_input(manifest),
+                     conflicts, scan_records)
+        .promise;
+  }
+
+  // Replaces records 1.2 and 1.3 with an open-ended gap.
+  void lose_records() {
+    records[1] = {.key = {1, 2}, .kind = RecordKind::kGap};
+    records.erase(records.begin() + 2);
   }
 
   AuditManifest manifest{.sites = {{.name = "S"}}};
@@ -32,6 +42,7 @@ class LogCheckerTest : public testing::Test {
   std::vector<ActuationRow> actuations{{.key = {1, 2}, .value = 0.5F, .reason = Reason::kMesh}};
   std::vector<UnsyncedCommandRow> unsynced_commands;
   std::vector<DiskDamageRow> disk_damage;
+  std::vector<AcknowledgementRow> acknowledgements{{.first_key = {1, 1}, .last_sequence = 1, .site = 0}};
   std::vector<RecordConflict> conflicts;
 };
 
@@ -71,15 +82,62 @@ TEST_F(LogCheckerTest, CatchesACommandAppliedTwice) {
 TEST_F(LogCheckerTest, ReportsUnsyncedCommandsAndConflicts) {
   unsynced_commands.push_back({});
   conflicts.push_back({});
-  EXPECT_THAT(find_violations(), testing::ElementsAre(HasSubstr("durable"), HasSubstr("two different")));
+  EXPECT_THAT(find_violations(),
+              testing::UnorderedElementsAre(HasSubstr("durable"), HasSubstr("two different")));
 }
 
-TEST_F(LogCheckerTest, OnlyDiskDamageExcusesAGap) {
-  records[1] = {.key = {1, 2}, .kind = RecordKind::kGap};
-  records.erase(records.begin() + 2);
-  EXPECT_THAT(find_violations(), Contains(HasSubstr("never damaged")));
-  disk_damage.push_back({});
+TEST_F(LogCheckerTest, AcceptsRecordsInAnyOrderOfArrival) {
+  std::ranges::reverse(records);
   EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(LogCheckerTest, OnlyLaterDiskDamageExcusesAGap) {
+  lose_records();
+  records[0].time_ms = 5000;
+  EXPECT_THAT(find_violations(), Contains(HasSubstr("not damaged")));
+  disk_damage.push_back({.time_ms = 4999});
+  EXPECT_THAT(find_violations(), Contains(HasSubstr("not damaged")));
+  disk_damage.push_back({.time_ms = 5000});
+  EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_THAT(check().missing_evidence, IsEmpty());
+}
+
+TEST_F(LogCheckerTest, NothingExcusesTheLossOfAnAcknowledgedRecord) {
+  lose_records();
+  disk_damage.push_back({});
+  acknowledgements.push_back({.first_key = {1, 2}, .last_sequence = 3, .site = 0});
+  EXPECT_THAT(find_violations(),
+              testing::ElementsAre(HasSubstr("records 1.2 to 1.3 of S were acknowledged")));
+}
+
+TEST_F(LogCheckerTest, AGapThatPredatesTheAcknowledgementsIsUndecided) {
+  lose_records();
+  disk_damage.push_back({});
+  acknowledgements[0].time_ms = 1;
+  EXPECT_THAT(check().missing_evidence, testing::ElementsAre(HasSubstr("1 gaps predate")));
+}
+
+TEST_F(LogCheckerTest, TheBootRecordShowsAnUnscheduledRollbackOfARealDisk) {
+  records[3].detail = 1;
+  records[3].amount = pack_key({1, 1});
+  records.push_back({.key = {1, 4}, .kind = RecordKind::kGap});
+  acknowledgements[0].last_sequence = 3;
+  EXPECT_THAT(find_violations(), IsEmpty());
+  manifest.has_real_disks = false;
+  EXPECT_THAT(find_violations(), Contains(HasSubstr("not damaged")));
+}
+
+TEST_F(LogCheckerTest, AnEmptyEpochCoversNoCommand) {
+  records[2] = {
+      .key = {1, 1}, .kind = RecordKind::kGap, .detail = static_cast<uint8_t>(GapCause::kEmptyEpoch)};
+  records.erase(records.begin(), records.begin() + 2);
+  disk_damage.push_back({});
+  EXPECT_THAT(find_violations(), Contains(HasSubstr("no such command")));
+}
+
+TEST_F(LogCheckerTest, AnAppliedOutcomeNeedsARowOfThePlant) {
+  actuations.clear();
+  EXPECT_THAT(check().missing_evidence, testing::ElementsAre(HasSubstr("1 commands")));
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "audit/checkers.h"
+#include "audit/test_evidence.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -10,11 +10,12 @@ namespace {
 class SafetyCheckerTest : public testing::Test {
  protected:
   void expect_clean() {
-    EXPECT_THAT(check_safety(manifest, rows, holding_back).examples, testing::IsEmpty());
+    EXPECT_THAT(check_safety(test::TestEvidence(rows, holding_back).make_input(manifest)).examples,
+                testing::IsEmpty());
   }
 
   void expect_violation(const std::string& text) {
-    EXPECT_THAT(check_safety(manifest, rows, holding_back).examples,
+    EXPECT_THAT(check_safety(test::TestEvidence(rows, holding_back).make_input(manifest)).examples,
                 testing::ElementsAre(testing::HasSubstr(text)));
   }
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "audit/evidence_file.h"
+#include "audit/evidence_rows.h"
 #include "common/files.h"
 
 namespace stormmesh::cluster {

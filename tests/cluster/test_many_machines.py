@@ -5,9 +5,9 @@ import shutil
 from conftest import SITE_COUNT, assert_promises_kept, run_program, wait_until
 
 
-def audit_directories(launchers):
+def audit_directories(launchers, expected_status=0):
     result = run_program("audit", *(launcher.directory for launcher in launchers))
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == expected_status, result.stdout + result.stderr
     return result.stdout
 
 
@@ -50,7 +50,7 @@ def test_late_restarted_and_replaced_machines_join_the_storm(workspace):
     wait_for_exits(launchers)
     assert_promises_kept(launchers[0].read_summary())
     assert "not checked" in audit_directories(launchers)
-    assert "not checked" in audit_directories(launchers[:3])
+    assert "incomplete" in audit_directories(launchers[:3], expected_status=1)
 
 
 def test_machine_of_the_plant_and_historian_resumes_after_a_power_loss(workspace):

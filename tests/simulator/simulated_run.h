@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "audit/evidence_file.h"
+#include "audit/evidence_rows.h"
 #include "city/generator.h"
 #include "common/files.h"
 #include "harness/run_directory.h"

@@ -21,7 +21,7 @@ void add_audit_command(CLI::App& app) {
   command->callback([directories] {
     const AuditReport report = audit_run(*directories, std::min(get_core_count(), kMaxThreadCount));
     fmt::print("{}", format_audit_report(report));
-    if (report.get_violation_count() > 0) {
+    if (!report.has_passed()) {
       throw CLI::RuntimeError(1);
     }
   });

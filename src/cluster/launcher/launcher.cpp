@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "audit/evidence_file.h"
+#include "audit/evidence_seal.h"
 #include "cluster/launcher/cluster_metrics.h"
 #include "cluster/launcher/coordination.h"
 #include "cluster/launcher/machine.h"
@@ -205,6 +206,7 @@ class Launcher {
 
   void export_results() const {
     export_site_traces(plan_.paths, plan_.get_local_sites());
+    seal_evidence(plan_.paths.get_run_directory());
     if (plan_.run_options.writes_trace) {
       export_trace(plan_.paths.get_run_directory(), plan_.city);
     }

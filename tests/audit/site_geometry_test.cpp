@@ -1,0 +1,63 @@
+#include "audit/site_geometry.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+namespace stormmesh::audit {
+namespace {
+
+// A tank of 100 m2 behind a gate. Its backwater reaches an overflow weir, 1.5 m above its floor, through a
+// pipe.
+SiteGeometry measure_tank(bool is_drawn_backward, double hold_depth_m) {
+  const City city = parse_city({.model_inp = fmt::format(R"([OPTIONS]
+FLOW_UNITS CMS
+FLOW_ROUTING DYNWAVE
+END_TIME 01:00
+[JUNCTIONS]
+UP 10.1 4
+BELOW 9 4
+RELIEF 10 4
+[OUTFALLS]
+PLANT 8 FREE
+RIVER 9 FREE
+[STORAGE]
+TANK 10 4 0 FUNCTIONAL 0 0 100
+[CONDUITS]
+FEED {} 10 0.013 0 0
+SPILL {} 10 0.013 0 0
+TRUNK BELOW PLANT 100 0.013 0 0
+[ORIFICES]
+GATE TANK BELOW SIDE 0 0.6
+[WEIRS]
+CREST UP RELIEF TRANSVERSE 1.4 1.84
+[XSECTIONS]
+FEED CIRCULAR 0.5 0 0 0
+SPILL CIRCULAR 1 0 0 0
+TRUNK CIRCULAR 1 0 0 0
+GATE RECT_CLOSED 0.5 0.5 0 0
+CREST RECT_OPEN 1 3 0 0
+)",
+                                                         is_drawn_backward ? "TANK UP" : "UP TANK",
+                                                         is_drawn_backward ? "RIVER RELIEF" : "RELIEF RIVER"),
+                                .scenario_toml = "[network]\ntreatment = [\"PLANT\"]\n",
+                                .sites_csv = "node,actuators,max_depth_m,gateway\nTANK,GATE,3,true\n"});
+  return NetworkGeometry(city).measure_site(city.sites.front(), hold_depth_m);
+}
+
+TEST(SiteGeometry, FindsAnUpstreamCrestHoweverThePipesAreDrawn) {
+  for (const bool is_drawn_backward : {false, true}) {
+    const SiteGeometry geometry = measure_tank(is_drawn_backward, 3);
+    EXPECT_NEAR(geometry.full_depth_m, 1.5, 1e-9);
+    EXPECT_NEAR(geometry.pool_volumes_m3.back(), 150 + 1.96 + 1.63,
+                0.05);  // The tank, the pipe and a manhole.
+    EXPECT_NEAR(geometry.outlet_capacity_m3s, 0.6 * 0.25 * std::sqrt(2 * 9.81 * 3), 1e-3);
+  }
+}
+
+TEST(SiteGeometry, CommissioningLowersTheFullDepthByAtMostHalf) {
+  EXPECT_NEAR(measure_tank(false, 1.2).full_depth_m, 1.2, 1e-9);
+  EXPECT_NEAR(measure_tank(false, 0).full_depth_m, 0.75, 1e-9);
+}
+
+}  // namespace
+}  // namespace stormmesh::audit
