@@ -13,10 +13,10 @@ namespace stormmesh {
 namespace {
 
 constexpr std::string_view kPipeSuffix = "~pipe";
-// A withdrawn gate has no head loss, but an orifice always has one. With these values it is a quarter of the
-// conduit's velocity head; journal/conduit-gates.md compares others.
+// The opening has the conduit's area, so an open gate loses one velocity head. A larger one would lose less,
+// but makes SWMM unstable, as does a longer routing step (journal/conduit-gates.md).
 constexpr double kDischargeCoefficient = 1;
-constexpr double kOpeningToConduitAreaRatio = 2;
+constexpr double kMaxRoutingStepS = 1;
 // Of the junction below a gate, so that the model floods only at its own nodes.
 constexpr double kSealHeadM = 100;
 
@@ -51,12 +51,11 @@ class GateInserter {
                     convert_length(std::max(node.max_depth_m - floor_m, 0.0)),
                     convert_length(std::max(node.initial_depth_m - floor_m, 0.0)),
                     convert_length(node.surcharge_depth_m + kSealHeadM));
-    appendix_ +=
-        fmt::format("[ORIFICES]\n{0} {1} {2} SIDE {3} {4}\n[XSECTIONS]\n{0} RECT_CLOSED {5} {6} 0 0\n",
-                    quote_name(conduit.name), quote_name(node.name), junction,
-                    convert_length(sill_m + (has_elevation_offsets_ ? node.invert_m : 0)),
-                    kDischargeCoefficient, convert_length(section.full_depth_m),
-                    convert_length(kOpeningToConduitAreaRatio * area_m2 / section.full_depth_m));
+    appendix_ += fmt::format(
+        "[ORIFICES]\n{0} {1} {2} SIDE {3} {4}\n[XSECTIONS]\n{0} RECT_CLOSED {5} {6} 0 0\n",
+        quote_name(conduit.name), quote_name(node.name), junction,
+        convert_length(sill_m + (has_elevation_offsets_ ? node.invert_m : 0)), kDischargeCoefficient,
+        convert_length(section.full_depth_m), convert_length(area_m2 / section.full_depth_m));
     if (node.position) {
       appendix_ += fmt::format("[COORDINATES]\n{} {} {}\n", junction, node.position->x, node.position->y);
     }
@@ -73,6 +72,8 @@ class GateInserter {
 
   std::string format_model() && {
     edit_rows();
+    appendix_ += fmt::format("[OPTIONS]\nROUTING_STEP {}\n",
+                             std::min(model_.options.routing_step_s, kMaxRoutingStepS));
     std::string text;
     const char* position = model_.source_text.data();
     for (const auto& [start, edit] : edits_) {
