@@ -74,6 +74,8 @@ class Hydraulics {
   virtual std::span<const uint32_t> get_discharging_nodes() const = 0;
   // The net volume passed downstream. Defined for orifices, weirs, outlets and pumps.
   virtual int64_t get_link_volume_ml(uint32_t link) const = 0;
+  // Of any link, in the direction in which it is drawn.
+  virtual double get_link_flow_m3s(uint32_t link) const = 0;
 
   // O(nodes). Storage is summed from the stores, never derived from the other terms.
   virtual WaterLedger compute_ledger() const = 0;

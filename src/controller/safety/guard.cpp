@@ -60,6 +60,11 @@ std::optional<Command> Guard::validate_setting(Command command, const Request& r
                                                Duration sample_age) {
   const uint8_t actuator_index = command.actuator_index;
   const ActuatorReading& reading = sample.actuators[actuator_index];
+  if (config_.actuators[actuator_index].is_left_to_model && !reading.is_driven &&
+      request.reason != Reason::kOverride) {
+    return std::nullopt;
+  }
+
   std::optional<Decision> decision = apply_flood_level(actuator_index, request, sample.depth_m);
   if (config_.actuators[actuator_index].limits.kind == ActuatorKind::kPump) {
     decision = protect_pump(actuator_index, *decision, sample);

@@ -43,6 +43,9 @@ class Solver final : public Hydraulics {
   int64_t get_link_volume_ml(uint32_t link) const override {
     return transfers_.get_total_ml(layout_.slot_by_link[link]);
   }
+  double get_link_flow_m3s(uint32_t link) const override {
+    return transfers_.get_flow_m3s(layout_.slot_by_link[link]);
+  }
   float get_mean_rain_mm_per_h() const override { return mean_rain_.compute_mm_per_h(time_ms_ / 1000.0); }
 
   WaterLedger compute_ledger() const override;

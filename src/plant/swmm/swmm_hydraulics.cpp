@@ -91,6 +91,7 @@ class SwmmHydraulics final : public Hydraulics {
   std::span<const float> get_link_settings() const override { return settings_; }
   std::span<const int64_t> get_node_outflows_ml() const override { return outflows_ml_; }
   std::span<const uint32_t> get_discharging_nodes() const override { return discharging_nodes_; }
+  double get_link_flow_m3s(uint32_t link) const override { return read_link_flow_m3s(link); }
   int64_t get_link_volume_ml(uint32_t link) const override {
     return convert_to_ml(link_flows_[link].volume_m3);
   }
