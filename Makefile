@@ -6,8 +6,10 @@ STORMMESH_SWMM_LIBRARY ?= $(firstword $(wildcard $(SWMM_PREFIX)/lib/python3*/sit
 ifneq ($(STORMMESH_SWMM_LIBRARY),)
 export STORMMESH_SWMM_LIBRARY
 endif
+GECKODRIVER_PREFIX = $(CURDIR)/build-geckodriver
+export STORMMESH_GECKODRIVER ?= $(wildcard $(GECKODRIVER_PREFIX)/bin/geckodriver)
 
-.PHONY: packages build demo package test build-tests check-tools lint sanitize fuzz firmware bench swmm clean
+.PHONY: packages build demo package test build-tests check-tools lint sanitize fuzz firmware bench swmm geckodriver clean
 
 packages:
 	scripts/install_packages.sh scripts/packages.txt
@@ -73,6 +75,10 @@ bench: build-tests
 # EPA SWMM 5.2.4, for `--plant swmm`, its tests and the benchmarks. Needs micromamba.
 swmm:
 	micromamba create --quiet --yes --prefix $(SWMM_PREFIX) --channel conda-forge swmm-toolkit=0.17.0
+
+# The browser tests drive Firefox through it, and skip Firefox without it. Debian 12 has no package of it.
+geckodriver:
+	micromamba create --quiet --yes --prefix $(GECKODRIVER_PREFIX) --channel conda-forge geckodriver
 
 clean:
 	rm -rf build build-lint build-sanitize build-fuzz build-firmware

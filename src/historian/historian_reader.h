@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "historian/alarm_actions.h"
 #include "historian/catalogue.h"
 #include "historian/orders/active_orders.h"
 #include "historian/orders/stored_order.h"
@@ -63,6 +64,7 @@ struct SiteStatus {
   std::optional<int64_t> unreachable_since_ms;  // Constant during one outage.
   std::vector<SiteIndex> witnesses;   // kDown: the neighbours that report it. The historian polls gateways.
   SiteIndex blocking_site = kNoSite;  // kCutOff: the kDown site on its route.
+  std::optional<int64_t> backlog_since_ms;  // Set while `backlog_count` is high enough for an alarm.
 };
 
 struct StatusSample {
@@ -110,6 +112,7 @@ class HistorianReader {
   std::vector<StoredOrder> read_orders() const;
   // By site and actuator.
   std::vector<ActiveOrderStatus> read_active_orders(int64_t now_ms) const;
+  std::vector<AlarmAction> read_alarm_actions() const { return read_latest_alarm_actions(*database_); }
 
  private:
   std::unique_ptr<class Database> database_;

@@ -10,7 +10,7 @@ namespace {
 
 // Starts a block of version 2. A block of version 1 starts with a varint, which never has this form.
 constexpr std::array<uint8_t, 3> kBlockHeader{0x80, 0, 2};
-constexpr size_t kMaxRowSize = 140 + kMaxStatusEntrySize;
+constexpr size_t kMaxRowSize = 150 + kMaxStatusEntrySize;
 // A sample is stored under the time of its commit. A site's clock may be this far ahead of the historian's.
 constexpr int64_t kMaxClockLeadMs = 600'000;
 
@@ -51,6 +51,7 @@ void write_row(WireWriter& writer, const StatusRow& row) {
     }
   }
   writer.write<uint8_t>(0);
+  write_time(writer, row.backlog_since_ms);
   writer.write(row.reachability);
   if (row.reachability != Reachability::kReachable) {
     write_time(writer, row.unreachable_since_ms);
@@ -67,6 +68,7 @@ void read_row_status(WireReader& reader, StatusRow& row) {
   while (const auto number = reader.read<uint8_t>()) {
     row.alarm_raised_ms.at(number - 1) = read_time(reader);
   }
+  row.backlog_since_ms = read_time(reader);
   row.reachability = reader.read<Reachability>();
   if (row.reachability != Reachability::kReachable) {
     row.unreachable_since_ms = read_time(reader).value_or(0);
@@ -144,7 +146,8 @@ SiteStatus describe_status_row(const StatusRow& row) {
                   .positions = std::move(sample.positions),
                   .is_complete = row.is_complete,
                   .alarm_raised_ms = row.alarm_raised_ms,
-                  .reachability = row.reachability};
+                  .reachability = row.reachability,
+                  .backlog_since_ms = row.backlog_since_ms};
   if (row.reachability != Reachability::kReachable) {
     site.unreachable_since_ms = row.unreachable_since_ms;
   }

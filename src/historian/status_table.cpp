@@ -6,6 +6,8 @@
 namespace stormmesh {
 namespace {
 
+// An actuator that moves at every decision logs this many records in about 20 minutes.
+constexpr uint32_t kBacklogAlarmCount = 256;
 // A site is silent after these times without a status. They allow for a change of mode to spread.
 constexpr int64_t kFastSilenceTimeoutMs = 4 * kFastStatusPeriodMs;
 constexpr int64_t kSlowSilenceTimeoutMs = 5 * kSlowStatusPeriodMs / 2;
@@ -112,6 +114,10 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
   row.sampled_ms = sampled_ms;
   row.status = status;
   row.status.progress = status.progress ? status.progress : progress;
+  const bool has_backlog = row.status.progress.value_or(UploadProgress{}).backlog_count >= kBacklogAlarmCount;
+  if (has_backlog != row.backlog_since_ms.has_value()) {
+    row.backlog_since_ms = has_backlog ? row.sampled_ms : std::nullopt;
+  }
 }
 
 // Only a site's next hop, or the historian for a gateway, has a say. A stolen controller cannot accuse

@@ -1,18 +1,16 @@
-"""A headless browser, and a small city whose names are markup, formulas and bytes that are not UTF-8."""
+"""Headless browsers, and a small city whose names are markup, formulas and bytes that are not UTF-8."""
 
+import contextlib
 import csv
 import json
-import os
 import re
 import shutil
+import sqlite3
 from decimal import Decimal
 
 import pytest
-from cluster.conftest import run_program, wait_until
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.common.by import By
-from selenium.webdriver.common.keys import Keys
+from browser import Page, start_chromium, start_firefox
+from cluster.conftest import run_program
 
 # Each character stands for one byte of the input files, so "\xe6" is not UTF-8.
 ENCODING = "latin-1"
@@ -21,9 +19,6 @@ SITE_NAME = "</script><img/src=x/onerror=document.title='injected'>"
 GATE_NAME = "G'\"<i>\xf8</i>"
 
 DURATION_H = 6
-CHROMIUM_FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--disable-dev-shm-usage",
-                  "--disable-background-networking", "--disable-component-update", "--disable-sync",
-                  "--no-first-run", "--window-size=1400,1000"]
 
 
 def convert_to_page_text(name):
@@ -38,7 +33,7 @@ def run_successfully(*arguments):
 
 def run_storm(city_directory, output_directory, policy="mesh"):
     run_successfully("run", city_directory / "heavy.toml", "--out", output_directory, "--policy", policy,
-                     "--duration-h", DURATION_H, "--threads", 1)
+                     "--duration-h", DURATION_H, "--threads", 1, "--trace")
     return output_directory
 
 
@@ -55,6 +50,31 @@ def sum_spills_ml(run_directory):
     return sum(Decimal(row["volume_m3"]) for row in read_rows(run_directory / "spills.csv")) * 10**6
 
 
+def format_m3(volume_ml):
+    return f"{volume_ml / 1e6:,.0f}"
+
+
+def query_historian(run_directory, statement, *parameters):
+    with contextlib.closing(sqlite3.connect(run_directory / "historian.sqlite")) as database:
+        database.text_factory = lambda text: text.decode(ENCODING)
+        return database.execute(statement, parameters).fetchall()
+
+
+def find_site_index(city_directory, name):
+    return [row["node"] for row in read_rows(city_directory / "sites.csv")].index(name)
+
+
+def find_pump_station(city_directory):
+    """The name of a site with two pumps, and theirs."""
+    sites = [(row["node"], *row["actuators"].split()) for row in read_rows(city_directory / "sites.csv")]
+    return next(site for site in sites if len(site) == 3 and site[1].startswith("P_"))
+
+
+def append_table(scenario_path, name, **keys):
+    with open(scenario_path, "a") as file:
+        file.write(f"\n[[{name}]]\n" + "".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys))
+
+
 def write_rows(path, rows):
     with open(path, "w", newline="", encoding=ENCODING) as file:
         writer = csv.DictWriter(file, rows[0].keys())
@@ -62,53 +82,9 @@ def write_rows(path, rows):
         writer.writerows(rows)
 
 
-class Page:
-    """The document in the browser. Each query is one script, since a live page replaces its elements."""
-
-    def __init__(self, driver):
-        self.driver = driver
-
-    def open(self, url):
-        self.driver.get(url)
-        wait_until(lambda: self.assert_no_errors() or self.driver.execute_script(
-            "return performance.getEntriesByName('ready').length"))
-
-    def assert_no_errors(self):
-        """A request that the server refuses is no error of the page."""
-        assert [entry for entry in self.driver.get_log("browser") if entry["source"] != "network"] == []
-        assert self.driver.title != "injected" and self.list_texts("main img, main b, td i") == []
-
-    def find(self, selector):
-        return self.driver.find_element(By.CSS_SELECTOR, selector)
-
-    def list_texts(self, selector):
-        return self.driver.execute_script(
-            "return [...document.querySelectorAll(arguments[0])].map((node) => node.textContent)", selector)
-
-    def read_text(self, selector):
-        return "".join(self.list_texts(selector))
-
-    def read_table(self, selector):
-        return self.driver.execute_script(
-            "return [...document.querySelectorAll(arguments[0] + ' tbody tr')]"
-            ".map((row) => [...row.cells].map((cell) => cell.textContent))", selector)
-
-    def read_map_image(self):
-        return self.driver.execute_async_script(
-            "requestAnimationFrame(() => arguments[0](document.querySelector('#map > canvas').toDataURL()))")
-
-    def search_site(self, name):
-        self.find("#search").clear()
-        self.find("#search").send_keys(name + Keys.ENTER)
-
-
-@pytest.fixture(scope="session")
-def driver():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(flag)
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+@pytest.fixture(scope="session", params=[start_chromium, start_firefox], ids=["chromium", "firefox"])
+def driver(request):
+    with request.param() as driver:
         yield driver
 
 
@@ -118,7 +94,6 @@ def page(driver):
     yield page
     page.assert_no_errors()
     driver.get("about:blank")
-    driver.get_log("browser")
 
 
 @pytest.fixture(scope="session")
@@ -138,6 +113,13 @@ def city_directory(tmp_path_factory):
     site.update(node=SITE_NAME, actuators=GATE_NAME)
     write_rows(path / "sites.csv", sites)
     return path
+
+
+@pytest.fixture(scope="session")
+def mesh_run(city_directory, tmp_path_factory):
+    directory = run_storm(city_directory, tmp_path_factory.mktemp("mesh"))
+    assert run_successfully("report", directory, "--quiet").stderr == ""
+    return directory
 
 
 @pytest.fixture

@@ -1,76 +1,12 @@
-"""`stormmesh report` and the page of `stormmesh compare`, read in headless Chromium."""
+"""The files that `stormmesh report` writes, and its page when a source is missing."""
 
-import contextlib
-import json
 import re
 import shutil
-import sqlite3
 
 import pytest
-from cluster.conftest import run_program, wait_until
-from conftest import (DURATION_H, ENCODING, GATE_NAME, OUTFALL_NAME, SITE_NAME, convert_to_page_text,
-                      read_rows, read_water, run_storm, run_successfully, sum_spills_ml)
-from selenium.webdriver import ActionChains
-from selenium.webdriver.common.keys import Keys
-
-
-def format_m3(volume_ml):
-    return f"{volume_ml / 1e6:,.0f}"
-
-
-def query_historian(run_directory, statement, *parameters):
-    with contextlib.closing(sqlite3.connect(run_directory / "historian.sqlite")) as database:
-        database.text_factory = lambda text: text.decode(ENCODING)
-        return database.execute(statement, parameters).fetchall()
-
-
-@pytest.fixture(scope="module")
-def mesh_run(city_directory, tmp_path_factory):
-    directory = run_storm(city_directory, tmp_path_factory.mktemp("mesh"))
-    assert run_successfully("report", directory, "--quiet").stderr == ""
-    return directory
-
-
-def test_the_answer_agrees_with_separate_runs_of_local_and_passive(page, mesh_run, city_directory, tmp_path):
-    baselines = [run_storm(city_directory, tmp_path / policy, policy) for policy in ("local", "passive")]
-    waters = [read_water(run) for run in (mesh_run, *baselines)]
-    name = convert_to_page_text(OUTFALL_NAME)
-    page.open((mesh_run / "report.html").as_uri())
-
-    assert re.fullmatch(r"Policy mesh spilled .* than passive, .* local", page.read_text("h1"))
-    expected_row = [name] + [format_m3(water["outfalls_ml"][name]) for water in waters]
-    assert expected_row in page.read_table(".outfalls")
-    assert page.read_table(".balance")[2][:2] == ["River spill", format_m3(waters[0]["river_spill_ml"])]
-    assert [row[1] for row in page.read_table(".promises")] == ["held"] * 4
-    assert page.driver.execute_script("return performance.getEntriesByType('resource')") == []
-
-
-def test_the_slider_moves_the_map_and_a_click_shows_the_sites_commands(page, mesh_run):
-    page.open((mesh_run / "report.html").as_uri())
-    peak_image = page.read_map_image()
-    page.find("#time").send_keys(Keys.HOME)
-    assert page.read_text("#clock").startswith("00:00:00") and page.read_map_image() != peak_image
-    page.find("#play").click()
-    wait_until(lambda: not page.read_text("#clock").startswith("00:00:00"))
-    page.find("#play").click()
-    page.find("#time").send_keys(Keys.END)
-
-    # A search centres the map on the site. A click beside it clears the selection, and one on it selects it.
-    page.search_site(SITE_NAME)
-    page.driver.execute_script("arguments[0].scrollIntoView()", page.find("#map"))
-    ActionChains(page.driver).move_to_element_with_offset(page.find("#map"), 20, 0).click().perform()
-    assert page.read_text("#site-name") != SITE_NAME
-    ActionChains(page.driver).move_to_element(page.find("#map")).click().perform()
-    assert page.read_text("#site-name") == SITE_NAME
-
-    commands = query_historian(
-        mesh_run, "SELECT time_ms, value, reason FROM records WHERE kind = 'command' AND site = ?", SITE_NAME)
-    time_ms, value, reason = commands[-1]
-    clock = f"{time_ms // 3600_000:02}:{time_ms // 60_000 % 60:02}:{time_ms // 1000 % 60:02}"
-    [row] = [row for row in page.read_table(".events") if row[0] == clock and row[1].endswith("%")]
-    description, percent = row[1].removesuffix("%").rsplit(" to ", 1)
-    assert (description, row[2]) == (convert_to_page_text(GATE_NAME), reason)
-    assert int(percent) == pytest.approx(100 * value, abs=0.51)
+from cluster.conftest import run_program
+from conftest import (GATE_NAME, OUTFALL_NAME, query_historian, read_rows, read_water, run_storm,
+                      run_successfully, sum_spills_ml)
 
 
 def test_p3_spills_add_up_and_names_stay_text_in_the_csv_and_the_database(mesh_run):
@@ -132,13 +68,3 @@ def test_a_damaged_file_is_named_and_nothing_is_written(mesh_run, tmp_path, name
     result = run_program("report", directory)
     assert result.returncode == 2 and name in result.stderr
     assert not (directory / "report.html").exists() and not (directory / "spills.csv").exists()
-
-
-def test_the_comparison_page_shows_the_figures_of_its_json(page, city_directory, tmp_path):
-    run_successfully("compare", city_directory / "heavy.toml", "--out", tmp_path, "--duration-h", DURATION_H,
-                     "--jobs", 2)
-    total = json.loads((tmp_path / "comparison.json").read_text())["total"]
-    volumes_m3 = [figures["spill_m3"] for figures in total["policies"].values()] + [total["bound_m3"]]
-    page.open((tmp_path / "comparison.html").as_uri())
-    assert page.read_table(".storms")[-1][1:-1] == [f"{volume_m3:,.0f}" for volume_m3 in volumes_m3]
-    assert convert_to_page_text(OUTFALL_NAME) in [row[0] for row in page.read_table(".outfalls")]

@@ -12,7 +12,7 @@ import {
   Tooltip,
 } from "chart.js";
 import { createDiv, createElement } from "./dom";
-import { formatElapsed, formatNumber, SECONDS_PER_HOUR } from "./format";
+import { formatTime, listTimeTicks } from "./time";
 
 Chart.register(
   BarController,
@@ -42,6 +42,8 @@ export interface Series {
   values: ArrayLike<number>;
   isFilled?: boolean;
   isDashed?: boolean;
+  /** Marks each value, for sparse readings. */
+  hasPoints?: boolean;
 }
 
 /** Groups of bars, one group for each category. */
@@ -73,46 +75,34 @@ export function createBarChart(categories: string[], series: Series[], unit: str
   return container;
 }
 
-/** Lines over the time of the run, with a cursor that moves without redrawing them. */
+/** Lines over time, with a cursor that moves without redrawing them. */
 export class TimeChart {
   readonly element: HTMLElement;
   private readonly cursor = createDiv("cursor");
   private readonly chart: Chart<"line">;
   private cursorTimeS?: number;
 
-  constructor(timesS: number[], series: Series[], unit: string) {
-    const canvas = createElement("canvas", { role: "img", "aria-label": `Time series in ${unit}` });
+  constructor(title: string, unit: string) {
+    const canvas = createElement("canvas", { role: "img", "aria-label": `${title} over time` });
     this.element = createDiv("chart", canvas, this.cursor);
-    const datasets = series.map(({ label, colour, values, isFilled, isDashed }) => ({
-      label,
-      data: timesS.map((timeS, index) => ({ x: timeS / SECONDS_PER_HOUR, y: values[index] })),
-      borderColor: colour,
-      backgroundColor: isFilled ? `${colour}40` : colour,
-      borderWidth: 1.5,
-      borderDash: isDashed ? [4, 3] : [],
-      fill: isFilled ?? false,
-      pointRadius: 0,
-    }));
     this.chart = new Chart(canvas, {
       type: "line",
-      data: { datasets },
+      data: { datasets: [] },
       plugins: [{ id: "cursor", afterRender: (chart) => this.positionCursor(chart) }],
       options: {
         parsing: false,
-        interaction: { mode: "index", intersect: false },
+        interaction: { mode: "nearest", axis: "x", intersect: false },
         plugins: {
           legend: LEGEND,
-          tooltip: { callbacks: { title: ([item]) => formatElapsed(timesS[item.dataIndex]) } },
+          tooltip: { callbacks: { title: ([item]) => `${formatTime(item.parsed.x)} UTC` } },
         },
         scales: {
           x: {
             type: "linear",
-            min: 0,
-            max: timesS[timesS.length - 1] / SECONDS_PER_HOUR,
-            ticks: {
-              maxRotation: 0,
-              maxTicksLimit: 7,
-              callback: (hours) => `${formatNumber(Number(hours), Number.isInteger(hours) ? 0 : 1)} h`,
+            title: { display: true, text: "time, UTC", padding: 0 },
+            ticks: { maxRotation: 0 },
+            afterTickToLabelConversion: (axis) => {
+              axis.ticks = listTimeTicks(axis.min, axis.max);
             },
           },
           y: { beginAtZero: true, title: { display: true, text: unit }, ticks: { maxTicksLimit: 5 } },
@@ -121,19 +111,35 @@ export class TimeChart {
     });
   }
 
+  /** The axis runs from the first of `timesS` to `endS`. */
+  showSeries(timesS: number[], series: Series[], endS = timesS[timesS.length - 1]): this {
+    this.chart.data.datasets = series.map(
+      ({ label, colour, values, isFilled, isDashed, hasPoints }, row) => ({
+        label,
+        data: timesS.map((timeS, index) => ({ x: timeS, y: values[index] })),
+        hidden: row < this.chart.data.datasets.length && !this.chart.isDatasetVisible(row),
+        borderColor: colour,
+        backgroundColor: isFilled ? `${colour}40` : colour,
+        borderWidth: 1.5,
+        borderDash: isDashed ? [4, 3] : [],
+        fill: isFilled ?? false,
+        pointRadius: hasPoints ? 1.5 : 0,
+      }),
+    );
+    Object.assign(this.chart.options.scales!.x!, { min: timesS[0], max: endS });
+    this.chart.update();
+    return this;
+  }
+
   moveCursor(timeS: number): void {
     this.cursorTimeS = timeS;
     this.positionCursor(this.chart);
   }
 
-  destroy(): void {
-    this.chart.destroy();
-  }
-
   // A chart has no area until it is in the document.
   private positionCursor({ chartArea, scales }: Pick<Chart, "chartArea" | "scales">): void {
     if (this.cursorTimeS !== undefined && chartArea) {
-      const x = scales.x.getPixelForValue(this.cursorTimeS / SECONDS_PER_HOUR);
+      const x = scales.x.getPixelForValue(this.cursorTimeS);
       this.cursor.style.transform = `translate(${x}px, ${chartArea.top}px)`;
       this.cursor.style.height = `${chartArea.height}px`;
     }

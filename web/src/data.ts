@@ -17,6 +17,8 @@ export interface NetworkNode {
   name: string;
   position: Point;
   discharge: "flood" | "river" | "treatment" | "other";
+  /** The site that logs the node's spill. */
+  logger?: number;
 }
 
 export interface NetworkLink {
@@ -43,12 +45,19 @@ export interface Network {
 export interface EventColumns {
   types: { kind: string; detail: string }[];
   site: Column;
+  /** From `origin_s`, so that it fits in 32 bits. */
   time_s: Column;
+  origin_s: number;
   /** An index into `types`. */
   type: Column;
   actuator: Column;
   /** A setting in percent; for an alarm, 1 if raised and 0 if cleared. */
   value: Column;
+  /** The basis of a command; `depth_mm` is -1 for an event without one. The pressures are in percent. */
+  depth_mm: Column;
+  own_pressure: Column;
+  downstream_pressure: Column;
+  allocation_mlps: Column;
 }
 
 export interface Order {
@@ -60,7 +69,16 @@ export interface Order {
   expires_s: number;
   author: string;
   submitted_s: number;
-  state: "pending" | "acknowledged" | "superseded" | "expired";
+  state: string;
+  /** Absent unless it has been in force. */
+  acknowledged_s?: number;
+  /** When it ceased to be in force, and the order that ended it unless it expired. */
+  ended_s?: number;
+  ended_by?: number;
+  /** In the dashboard: why an override in force has no effect. */
+  obstacle?: string;
+  /** Why the historian did not take it. */
+  refusal?: string;
 }
 
 /** Each array has a value for each frame. Counts and volumes other than storage are cumulative. */
@@ -80,9 +98,10 @@ export interface ReplayColumns {
   depths_mm: Column;
   settings: Column;
   full_setting: number;
-  /** Empty unless the simulator ran controllers. */
-  is_down: Column;
-  outflows: { nodes: number[]; flows_lps: Column };
+  /** Indices into `mode_names`. Empty under a policy without controllers. */
+  modes: Column;
+  mode_names: string[];
+  outflows: { nodes: number[]; volumes_ml: number[]; flows_lps: Column };
 }
 
 export interface PolicyOutcome {
@@ -130,6 +149,36 @@ export interface LoggedSpills {
   is_complete: boolean;
 }
 
+export interface SingleSpill {
+  /** An index into `ReportData.logged_spills`. */
+  outfall: number;
+  start_s: number;
+  end_s: number;
+  volume_ml: number;
+  is_dry_weather: boolean | null;
+}
+
+/** A node that floods more, or an outfall that spills more, than under `passive`. */
+export interface Harm {
+  name: string;
+  volume_m3: number;
+  passive_volume_m3: number;
+}
+
+export interface Harms {
+  worse_nodes: Harm[];
+  worse_outfalls: Harm[];
+}
+
+/** A row of annual.csv. */
+export interface AnnualRow {
+  year: number;
+  outfall: string;
+  volume_m3: number;
+  duration_h: number;
+  count_12_24: number;
+}
+
 export interface ReportCity {
   network: Network;
   replay: ReplayColumns;
@@ -141,11 +190,21 @@ export interface ReportData {
   summary: Summary;
   timeline: Timeline;
   events: EventColumns;
+  /** The part of the run that `events` covers. */
+  event_window_s: [from: number, to: number];
   orders: Order[];
   baselines: PolicyOutcome[];
   /** Absent if the scenario has changed or gone. */
   city?: ReportCity;
   logged_spills: LoggedSpills[];
+  /** The largest of `spill_count` spills, in order of time. */
+  spills: SingleSpill[];
+  spill_count: number;
+  /** The sites whose log has not reached the historian up to the end of the run. */
+  incomplete_log_count: number;
+  /** Absent without a `passive` baseline. */
+  harms?: Harms;
+  annual?: AnnualRow[];
   notices: string[];
 }
 
@@ -155,7 +214,10 @@ export interface WatchData {
 }
 
 export interface SiteStatus {
+  /** As last reported, or else "down", "cut_off", "silent" or "unknown". */
   mode: string;
+  /** The neighbours that report it as down. */
+  witnesses?: number[];
   heard_s?: number;
   sampled_s?: number;
   depth_mm?: number;
@@ -164,23 +226,52 @@ export interface SiteStatus {
   alarms?: string[];
 }
 
-export interface LiveState {
-  phase: "waiting" | "running" | "ended";
-  problem: string;
-  time_s: number;
-  /** Empty in the phase "waiting". */
-  sites: SiteStatus[];
-  spills: { site: number; node: number; total_ml: number }[];
-  orders: Order[];
+export interface AlarmOccurrence {
+  alarm: string;
+  site: number;
+  raised_ms: number;
 }
 
-export type PolicyFigures = Record<string, number | null> & { outfalls_m3: Record<string, number> };
+/** The occurrences that have one cause. */
+export interface Alarm {
+  alarm: string;
+  priority: "high" | "medium" | "low";
+  state: "unacknowledged" | "acknowledged" | "returned" | "shelved";
+  /** Oldest first. */
+  occurrences: AlarmOccurrence[];
+  consequences: { alarm: string; sites: number[] }[];
+  /** The action that acknowledged or shelved it. */
+  action?: { author: string; time_s: number; until_s: number };
+}
+
+export interface LiveState {
+  phase: "waiting" | "catching_up" | "running" | "stalled" | "ended";
+  problem: string;
+  /** The sites whose records the historian may still lack. */
+  missing_sites: number[];
+  time_s: number;
+  /** This and the arrays below are empty in the phases "waiting" and "catching_up". */
+  sites: SiteStatus[];
+  spills: { site: number; node: number; total_ml: number; is_spilling: boolean }[];
+  orders: Order[];
+  /** Most urgent first. */
+  alarms: Alarm[];
+}
+
+export interface SiteHistory extends EventColumns {
+  statuses: { time_s: number[]; depth_mm: number[]; position_percents: number[][] };
+}
+
+export type PolicyMetrics = Record<string, number | null> &
+  Partial<Harms> & { outfalls_m3: Record<string, number>; annual?: AnnualRow[] };
 
 export interface ComparisonRow {
   name: string;
   bound_m3: number | null;
+  estimate_m3?: number | null;
+  deeper_estimate_m3?: number | null;
   radio_gain_m3: number | null;
-  policies: Record<string, PolicyFigures>;
+  policies: Record<string, PolicyMetrics>;
 }
 
 /** comparison.json. */

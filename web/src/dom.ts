@@ -1,7 +1,8 @@
 // Builders of elements. Strings always become text nodes, so no name is ever parsed as markup.
 import type { RunHeading } from "./data";
-import { formatDuration, formatIdentifier, formatUtc } from "./format";
+import { formatDuration, formatIdentifier } from "./format";
 import { getStateColour } from "./palette";
+import { formatTime } from "./time";
 
 export type Child = Node | string;
 
@@ -26,6 +27,11 @@ export function createNote(text: string): HTMLElement {
   return createElement("p", { class: "note" }, text);
 }
 
+/** A warning that the reader must see before the figures. */
+export function createAlert(title: string, ...children: Child[]): HTMLElement {
+  return createDiv("notice alert", createElement("strong", {}, title), " ", ...children);
+}
+
 export function createCard(title: string, ...children: Child[]): HTMLElement {
   return createDiv("card", createElement("h3", {}, title), ...children);
 }
@@ -41,7 +47,12 @@ export function createTable(className: string, header: string[], rows: Child[][]
   const head = createElement("thead", {}, createRow("th", header));
   const body = createElement("tbody");
   rows.forEach((cells) => body.append(createRow("td", cells)));
-  return createDiv("table-scroller", createElement("table", { class: className }, head, body));
+  // The tab stop lets the arrow keys scroll a long table.
+  return createElement(
+    "div",
+    { class: "table-scroller", tabindex: "0" },
+    createElement("table", { class: className }, head, body),
+  );
 }
 
 export function createTile(label: string, value: string, detail: string, colour: string): HTMLElement {
@@ -56,20 +67,25 @@ export function createTile(label: string, value: string, detail: string, colour:
 }
 
 /** `state` is a mode, a reason, an alarm or the like. */
-export function createBadge(state: string): HTMLElement {
-  const badge = createElement("span", { class: "badge" }, formatIdentifier(state));
+export function createBadge(state: string, text = formatIdentifier(state)): HTMLElement {
+  const badge = createElement("span", { class: "badge" }, text);
   badge.style.setProperty("--colour", getStateColour(state));
   return badge;
 }
 
-export function createLinkButton(text: string, handleClick: () => void): HTMLElement {
-  const button = createElement("button", { class: "link", type: "button" }, text);
-  button.addEventListener("click", handleClick);
+export function createButton(className: string, text: string, handleClick: () => void): HTMLButtonElement {
+  const button = createElement("button", { class: className, type: "button" }, text);
+  // A property and not a listener, so that `updateChildren` can copy it.
+  button.onclick = handleClick;
   return button;
 }
 
+export function joinChildren(children: Child[], separator = ", "): Child[] {
+  return children.flatMap((child, index) => (index === 0 ? [child] : [separator, child]));
+}
+
 export function describeRun(run: RunHeading): string {
-  const period = `${formatDuration(run.duration_s)} from ${formatUtc(run.start_unix_s)}`;
+  const period = `${formatDuration(run.duration_s)} from ${formatTime(0)} UTC`;
   return `${run.scenario} · policy ${run.policy} · ${run.plant} plant · seed ${run.seed} · ${period}`;
 }
 

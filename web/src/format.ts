@@ -20,12 +20,6 @@ export function formatPercent(fraction: number | null, decimalCount = 0): string
   return fraction === null ? "–" : `${formatNumber(100 * fraction, decimalCount)}%`;
 }
 
-/** Hours, minutes and seconds from the start of the run. */
-export function formatElapsed(timeS: number): string {
-  const parts = [timeS / SECONDS_PER_HOUR, (timeS / 60) % 60, timeS % 60];
-  return parts.map((part) => String(Math.floor(part)).padStart(2, "0")).join(":");
-}
-
 export function formatDuration(durationS: number): string {
   if (durationS < 120) {
     return `${formatNumber(durationS)} s`;
@@ -35,8 +29,16 @@ export function formatDuration(durationS: number): string {
     : `${formatNumber(durationS / SECONDS_PER_HOUR, 1)} h`;
 }
 
-export function formatUtc(unixS: number): string {
-  return `${new Date(1000 * unixS).toISOString().slice(0, 16).replace("T", " ")} UTC`;
+export function formatLevel(depthMm: number): string {
+  return `${formatNumber(depthMm / 1000, 2)} m`;
+}
+
+export function formatFlow(flowLps: number): string {
+  return `${formatNumber(flowLps, flowLps > 0 && flowLps < 10 ? 1 : 0)} L/s`;
+}
+
+export function formatCount(count: number, noun: string): string {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 export function formatIdentifier(identifier: string): string {

@@ -1,8 +1,11 @@
 // The entry point of every page. src/analysis/page/page.cpp writes the document that loads it.
 import "leaflet-style";
-import "./style.css";
-import { mountComparison } from "./comparison";
-import { createDiv } from "./dom";
+import "./style/base.css";
+import "./style/workspace.css";
+import "./style/watch.css";
+import "./style/print.css";
+import { mountComparison } from "./comparison/page";
+import { createAlert } from "./dom";
 import { mountReport } from "./report/page";
 import { mountWatch } from "./watch/page";
 
@@ -12,6 +15,17 @@ const MOUNT_FUNCTIONS: Record<string, (data: never) => void | Promise<void>> = {
   watch: mountWatch,
 };
 
+/** A page whose script has failed must not look like one that works. */
+function showPageError(error: unknown): void {
+  const alert = createAlert(
+    "This page has failed, and may be incomplete or out of date. Reload it.",
+    String(error),
+  );
+  alert.id = "page-error";
+  document.getElementById(alert.id)?.remove();
+  document.body.prepend(alert);
+}
+
 async function mountDocument(): Promise<void> {
   const data = JSON.parse(document.getElementById("data")!.textContent!) as never;
   await MOUNT_FUNCTIONS[document.body.dataset.kind!](data);
@@ -20,7 +34,7 @@ async function mountDocument(): Promise<void> {
   performance.mark("ready");
 }
 
-mountDocument().catch((error: unknown) => {
-  console.error(error);
-  document.body.append(createDiv("notice", `This page could not be drawn: ${String(error)}`));
-});
+// An event without an error is a notice of the browser, as when it defers a resize observer.
+addEventListener("error", ({ error }) => error instanceof Error && showPageError(error));
+addEventListener("unhandledrejection", ({ reason }) => showPageError(reason));
+void mountDocument();

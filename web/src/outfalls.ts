@@ -1,6 +1,6 @@
 // Spill by outfall and policy, for the report and the comparison.
 import { createBarChart } from "./charts";
-import { createCard, createDiv, createNote, createTable } from "./dom";
+import { type Child, createCard, createDiv, createNote, createTable } from "./dom";
 import { formatM3, formatNumber, ML_PER_M3 } from "./format";
 import { getStateColour } from "./palette";
 
@@ -12,7 +12,13 @@ export interface OutfallRow {
   volumesMl: number[];
 }
 
-export function createOutfallCards(policies: string[], outfalls: OutfallRow[]): HTMLElement {
+/** The table's title counts the outfalls that spilled under `mainPolicy`. */
+export function createOutfallCards(
+  policies: string[],
+  mainPolicy: string,
+  outfalls: OutfallRow[],
+  createName: (name: string) => Child = (name) => name,
+): HTMLElement {
   const getPeakMl = ({ volumesMl }: OutfallRow) => Math.max(...volumesMl);
   const rows = outfalls
     .filter((row) => getPeakMl(row) > 0)
@@ -30,6 +36,7 @@ export function createOutfallCards(policies: string[], outfalls: OutfallRow[]): 
     charted.length < rows.length
       ? `River spill at the ${charted.length} largest outfalls`
       : "River spill by outfall";
+  const spilledCount = rows.filter(({ volumesMl }) => volumesMl[policies.indexOf(mainPolicy)] > 0).length;
   return createDiv(
     "grid wide-narrow",
     createCard(
@@ -41,11 +48,11 @@ export function createOutfallCards(policies: string[], outfalls: OutfallRow[]): 
       ),
     ),
     createCard(
-      `${formatNumber(rows.length)} of ${formatNumber(outfalls.length)} outfalls spilled, m³`,
+      `${formatNumber(spilledCount)} of ${formatNumber(outfalls.length)} outfalls spilled under ${mainPolicy}`,
       createTable(
         "figures outfalls",
-        ["Outfall", ...policies],
-        rows.map(({ name, volumesMl }) => [name, ...volumesMl.map(formatM3)]),
+        ["Outfall", ...policies.map((policy) => `${policy}, m³`)],
+        rows.map(({ name, volumesMl }) => [createName(name), ...volumesMl.map(formatM3)]),
       ),
     ),
   );

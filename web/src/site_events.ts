@@ -1,8 +1,16 @@
 // A site's commands with their reasons, and its modes, alarms, orders and restarts.
 import { decodeColumn } from "./columns";
-import type { EventColumns, Network, Order, Site } from "./data";
-import { type Child, createBadge, createElement, createNote, createTable } from "./dom";
-import { formatElapsed, formatIdentifier, formatNumber, formatPercent } from "./format";
+import type { EventColumns, Site } from "./data";
+import { createBadge, createDiv, createElement, createNote } from "./dom";
+import { formatFlow, formatIdentifier, formatLevel } from "./format";
+import { formatTime } from "./time";
+
+interface CommandBasis {
+  depthMm: number;
+  ownPressurePercent: number;
+  downstreamPressurePercent: number;
+  allocationLps: number;
+}
 
 export interface SiteEvent {
   timeS: number;
@@ -10,30 +18,50 @@ export interface SiteEvent {
   detail: string;
   actuator: number;
   value: number;
+  basis?: CommandBasis;
 }
-
-const REASON_EXPLANATIONS = new Map(
-  Object.entries({
-    mesh: "Pressure and a grant from downstream",
-    local: "The site's own level and its standing share",
-    safety: "A safety limit: the flood level or equipment protection",
-    override: "An operator's order",
-  }),
-);
 
 /** Returns the events of each site, oldest first. */
 export async function decodeSiteEvents(columns: EventColumns, siteCount: number): Promise<SiteEvent[][]> {
-  const encoded = [columns.site, columns.time_s, columns.type, columns.actuator, columns.value];
-  const [sites, timesS, types, actuators, values] = await Promise.all(encoded.map(decodeColumn));
+  const [
+    sites,
+    timesS,
+    types,
+    actuators,
+    values,
+    depthsMm,
+    ownPressures,
+    downstreamPressures,
+    allocationsMlps,
+  ] = await Promise.all(
+    [
+      columns.site,
+      columns.time_s,
+      columns.type,
+      columns.actuator,
+      columns.value,
+      columns.depth_mm,
+      columns.own_pressure,
+      columns.downstream_pressure,
+      columns.allocation_mlps,
+    ].map(decodeColumn),
+  );
+  const getBasis = (index: number) => ({
+    depthMm: depthsMm[index],
+    ownPressurePercent: ownPressures[index],
+    downstreamPressurePercent: downstreamPressures[index],
+    allocationLps: allocationsMlps[index] / 1000,
+  });
   const events = Array.from({ length: siteCount }, (): SiteEvent[] => []);
   sites.forEach((site, index) => {
     const { kind, detail } = columns.types[types[index]];
     events[site].push({
-      timeS: timesS[index],
+      timeS: columns.origin_s + timesS[index],
       kind,
       detail,
       actuator: actuators[index],
       value: values[index],
+      basis: depthsMm[index] < 0 ? undefined : getBasis(index),
     });
   });
   return events;
@@ -43,6 +71,31 @@ function describeCommand(event: SiteEvent, site: Site): string {
   const actuator = site.actuators[event.actuator];
   const isSwitch = actuator.is_pump && event.value % 100 === 0;
   return `${actuator.name} ${isSwitch ? (event.value > 0 ? "start" : "stop") : `to ${event.value}%`}`;
+}
+
+/** The level, pressures and grant that the controller logged with the command. */
+function explainCommand({ detail: reason, actuator, value, basis }: SiteEvent, site: Site): string {
+  if (!basis) {
+    return "The record holds no level, pressure or grant.";
+  }
+  const level = `Level ${formatLevel(basis.depthMm)}, limit ${formatLevel(site.max_depth_mm)}.`;
+  const flow = formatFlow(basis.allocationLps);
+  switch (reason) {
+    case "mesh": {
+      const { ownPressurePercent: own, downstreamPressurePercent: downstream } = basis;
+      const relation = own > downstream ? "above" : own < downstream ? "below" : "equal to";
+      const effect = own < downstream ? "holding back" : "releasing";
+      return `${level} Pressure here ${own}%, ${relation} the ${downstream}% downstream, which favours ${effect}. Grant ${flow}.`;
+    }
+    case "local":
+      return `${level} The local rule uses no pressure from downstream, and allows ${flow}.`;
+    case "safety":
+      return site.actuators[actuator].is_pump && value === 0
+        ? `${level} Pump protection ranks above pressure and the grant of ${flow}.`
+        : `${level} Keeping the level and the equipment safe ranks above pressure and the grant of ${flow}.`;
+    default:
+      return `${level} An operator's order ranks above pressure and the grant.`;
+  }
 }
 
 function describeEvent(event: SiteEvent, site: Site): [description: string, state?: string] {
@@ -57,7 +110,7 @@ function describeEvent(event: SiteEvent, site: Site): [description: string, stat
     case "order":
       return [`${actuatorName}: order received`, event.detail];
     case "latch":
-      return [`${actuatorName}: order applied`, event.detail];
+      return [`${actuatorName}: order sent to the hardware`, event.detail];
     case "mode":
       return ["Mode changed", event.detail];
     case "alarm":
@@ -70,42 +123,19 @@ function describeEvent(event: SiteEvent, site: Site): [description: string, stat
 }
 
 /** Lists `events` newest first. */
-export function createEventTable(events: SiteEvent[], site: Site): HTMLElement {
-  const rows = events.map((event): Child[] => {
+export function createEventList(events: SiteEvent[], site: Site): HTMLElement {
+  const items = events.map((event) => {
     const [description, state] = describeEvent(event, site);
-    const badge = state === undefined ? createElement("span") : createBadge(state);
-    if (event.kind === "command") {
-      badge.title = REASON_EXPLANATIONS.get(event.detail) ?? "";
-    }
-    return [formatElapsed(event.timeS), description, badge];
+    return createElement(
+      "li",
+      {},
+      createElement("time", {}, `${formatTime(event.timeS)} UTC`),
+      state === undefined ? "" : createBadge(state),
+      createDiv("event", description),
+      ["command", "shadow"].includes(event.kind) ? createNote(explainCommand(event, site)) : "",
+    );
   });
-  return rows.length > 0
-    ? createTable("events", ["Time", "Event", "Reason"], rows.reverse())
-    : createNote("No records.");
-}
-
-export function createSiteHeading(network: Network, site: Site): HTMLElement[] {
-  const roles = site.actuators.map(({ name, is_pump }) => `${is_pump ? "pump" : "gate"} ${name}`);
-  const limit = `limit ${formatNumber(site.max_depth_mm / 1000, 2)} m`;
-  const facts = [roles.join(", ") || "sensor only", limit, ...(site.is_gateway ? ["gateway"] : [])];
-  return [
-    createElement("h3", { id: "site-name" }, network.nodes[site.node].name),
-    createNote(facts.join(" · ")),
-  ];
-}
-
-/** Lists `orders` newest first. */
-export function createOrderTable(orders: Order[], network: Network): HTMLElement {
-  const rows = orders.map((order) => [
-    formatElapsed(order.submitted_s),
-    network.sites[order.site].actuators[order.actuator].name,
-    order.action === "override"
-      ? `override to ${formatPercent(order.setting)} until ${formatElapsed(order.expires_s)}`
-      : order.action,
-    order.author,
-    createBadge(order.state),
-  ]);
-  return rows.length > 0
-    ? createTable("orders", ["Sent", "Asset", "Order", "By", "State"], rows.reverse())
-    : createNote("No orders.");
+  return items.length > 0
+    ? createElement("ol", { class: "events" }, ...items.reverse())
+    : createNote("No record has reached the historian.");
 }

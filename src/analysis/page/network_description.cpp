@@ -69,6 +69,9 @@ PageJson describe_network(const City& city) {
     nodes.push_back({{"name", city.model.nodes[node].name},
                      {"position", grid.project(layout.positions[node])},
                      {"discharge", kDischargeNames.at(static_cast<size_t>(city.discharge_classes[node]))}});
+    if (city.logger_by_node[node] != kNoSiteIndex) {
+      nodes.back()["logger"] = city.logger_by_node[node];
+    }
   }
   PageJson links = PageJson::array();
   for (const Link& link : city.model.links) {

@@ -11,6 +11,15 @@ namespace stormmesh {
 
 using PageJson = nlohmann::ordered_json;
 
+// An array of `describe(item)` for each of `items`.
+PageJson describe_each(const auto& items, const auto& describe) {
+  PageJson array = PageJson::array();
+  for (const auto& item : items) {
+    array.push_back(describe(item));
+  }
+  return array;
+}
+
 // Bytes that are not UTF-8, which a model's names may hold, become U+FFFD.
 std::string format_json(const PageJson& json);
 

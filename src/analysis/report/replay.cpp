@@ -50,7 +50,9 @@ PageJson describe_outflows(Frames frames) {
     nodes.push_back(node);
     matrix.insert(matrix.end(), row.begin(), row.end());
   }
-  return {{"nodes", nodes}, {"flows_lps", encode_column(matrix)}};
+  return {{"nodes", nodes},
+          {"volumes_ml", describe_each(nodes, [&](int64_t node) { return volumes_ml[node]; })},
+          {"flows_lps", encode_column(matrix)}};
 }
 
 }  // namespace
@@ -80,16 +82,9 @@ PageJson describe_timeline(Frames frames) {
 }
 
 PageJson describe_replay(Frames frames) {
-  const auto list_down_flags = [](const TimeSeriesFrame& frame) {
-    std::vector<uint8_t> flags(frame.mesh.site_activities.size());
-    std::ranges::transform(frame.mesh.site_activities, flags.begin(),
-                           [](SiteActivity activity) { return activity == SiteActivity::kDown; });
-    return flags;
-  };
   return {{"depths_mm", encode_matrix(frames, std::mem_fn(&TimeSeriesFrame::node_depths_mm))},
           {"settings", encode_matrix(frames, std::mem_fn(&TimeSeriesFrame::actuator_settings))},
           {"full_setting", TimeSeriesFrame::kFullSetting},
-          {"is_down", encode_matrix(frames, list_down_flags)},
           {"outflows", describe_outflows(frames)}};
 }
 

@@ -12,7 +12,7 @@ namespace stormmesh {
 // `Timeline` in web/src/data.ts: the metrics of the whole city.
 PageJson describe_timeline(std::span<const TimeSeriesFrame> frames);
 
-// `ReplayColumns` in web/src/data.ts: the state of each node, actuator and site.
+// `ReplayColumns` in web/src/data.ts, without the modes: the state of each node and actuator.
 PageJson describe_replay(std::span<const TimeSeriesFrame> frames);
 
 // The volume that left at each river outfall by the time of `frame`, in the model's order.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <map>
 #include <optional>
 #include <utility>
 
@@ -10,7 +9,7 @@
 #include "analysis/page/site_events.h"
 #include "analysis/report/baselines.h"
 #include "analysis/report/replay.h"
-#include "analysis/report/spills.h"
+#include "analysis/report/run_log.h"
 #include "analysis/run_city.h"
 #include "harness/fault_schedule.h"
 #include "support/input_error.h"
@@ -21,11 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct RunLog {
-  std::vector<OutfallLog> outfalls;
-  std::vector<StoredRecord> events;
-  std::vector<StoredOrder> orders;
-};
+constexpr size_t kMaxListedSpillCount = 500;
 
 PageJson read_summary(const fs::path& run_directory) {
   const fs::path path = run_directory / kSummaryFileName;
@@ -40,33 +35,21 @@ PageJson read_summary(const fs::path& run_directory) {
   return summary;
 }
 
-RunLog read_log(const fs::path& historian_path) {
-  const HistorianReader reader(historian_path);
-  RunLog log{.orders = reader.read_orders()};
-  std::map<std::pair<SiteIndex, uint16_t>, size_t> outfall_indices;
-  const Catalogue catalogue = reader.read_catalogue();
-  for (size_t site = 0; site < catalogue.size(); ++site) {
-    for (size_t asset = 0; asset < catalogue[site].totalisers.size(); ++asset) {
-      if (const CatalogueTotaliser& totaliser = catalogue[site].totalisers[asset]; totaliser.is_river) {
-        outfall_indices[{site, asset}] = log.outfalls.size();
-        log.outfalls.push_back({totaliser.node});
-      }
-    }
+// Centres the window on the interval with the most spill, as far as the run allows.
+int64_t choose_event_window_start_ms(std::span<const TimeSeriesFrame> frames) {
+  std::pair<int64_t, int64_t> worst_ml_and_ms;
+  int64_t previous_ml = 0;
+  for (const TimeSeriesFrame& frame : frames) {
+    const int64_t total_ml = frame.ledger.river_spill_ml + frame.ledger.flood_ml;
+    worst_ml_and_ms =
+        std::max(worst_ml_and_ms, {total_ml - std::exchange(previous_ml, total_ml), frame.time_ms});
   }
-  reader.scan_records([&](const StoredRecord& stored) {
-    if (is_site_event(stored.record)) {
-      log.events.push_back(stored);
-    } else if (const auto entry = outfall_indices.find({stored.site, stored.record.asset});
-               stored.record.kind == RecordKind::kOverflow && entry != outfall_indices.end()) {
-      log.outfalls[entry->second].readings.push_back(stored.record);
-    }
-  });
-  std::ranges::stable_sort(log.outfalls, {}, &OutfallLog::name);
-  return log;
+  return std::clamp<int64_t>(worst_ml_and_ms.second - kEventWindowMs / 2, 0,
+                             std::max<int64_t>(0, frames.back().time_ms - kEventWindowMs));
 }
 
 RunLog make_empty_log(const City& city) {
-  RunLog log;
+  RunLog log{.modes = {{}, 0}};
   for (size_t node = 0; node < city.model.nodes.size(); ++node) {
     if (is_river(city.discharge_classes[node])) {
       log.outfalls.push_back({city.model.nodes[node].name});
@@ -106,6 +89,30 @@ PageJson describe_logged_spills(const OutfallSpills& outfall) {
           {"is_complete", !outfall.unknown_from_ms}};
 }
 
+// The members "spills" and "spill_count" of `ReportData` in web/src/data.ts.
+PageJson describe_largest_spills(std::span<const OutfallSpills> outfalls) {
+  using Entry = std::pair<size_t, const Spill*>;
+  std::vector<Entry> entries;
+  for (size_t index = 0; index < outfalls.size(); ++index) {
+    for (const Spill& spill : outfalls[index].spills) {
+      entries.emplace_back(index, &spill);
+    }
+  }
+  std::ranges::stable_sort(entries, std::greater(),
+                           [](const Entry& entry) { return entry.second->volume_ml; });
+  const std::span largest = std::span(entries).first(std::min(entries.size(), kMaxListedSpillCount));
+  std::ranges::stable_sort(largest, {}, [](const Entry& entry) { return entry.second->start_ms; });
+  const auto describe_entry = [](const Entry& entry) -> PageJson {
+    const Spill& spill = *entry.second;
+    return {{"outfall", entry.first},
+            {"start_s", spill.start_ms / 1000},
+            {"end_s", spill.end_ms / 1000},
+            {"volume_ml", spill.volume_ml},
+            {"is_dry_weather", spill.is_dry_weather ? PageJson(*spill.is_dry_weather) : PageJson()}};
+  };
+  return {{"spills", describe_each(largest, describe_entry)}, {"spill_count", entries.size()}};
+}
+
 // Collects the parts of a report. A part whose source is missing leaves a notice.
 class ReportWriter {
  public:
@@ -122,16 +129,25 @@ class ReportWriter {
 
   std::vector<std::string> write_files() {
     const std::optional<City> city = load_city_if_unchanged();
-    const RunLog log = read_log_if_present(city);
+    const int64_t events_from_ms = options_.events_from_h ? convert_to_ms(*options_.events_from_h * 3600)
+                                                          : choose_event_window_start_ms(frames_);
+    if (events_from_ms > frames_.back().time_ms) {
+      throw InputError(fmt::format("--events-from-h is after the end of the run, at {:g} h",
+                                   frames_.back().time_ms / 3.6e6));
+    }
+    const RunLog log = read_log_if_present(city, events_from_ms);
+    data_["event_window_s"] = {events_from_ms / 1000, (events_from_ms + kEventWindowMs) / 1000};
+    data_["incomplete_log_count"] = log.incomplete_log_count;
     data_["timeline"] = describe_timeline(frames_);
     data_["events"] = describe_site_events(log.events);
-    data_["orders"] = describe_orders(log.orders);
+    data_["orders"] = describe_orders(log.orders, log.active_orders);
     data_["baselines"] =
         city && options_.runs_baselines ? obtain_baselines_if_possible(*city) : PageJson::array();
     if (city) {
       data_["city"] = {{"network", describe_network(*city)},
                        {"replay", describe_replay(frames_)},
                        {"outfalls_ml", list_river_volumes_ml(*city, frames_.back())}};
+      data_["city"]["replay"].update(log.modes.describe_columns());
     }
     write_spills(log);
     data_["notices"] = notices_;
@@ -155,10 +171,10 @@ class ReportWriter {
     }
   }
 
-  RunLog read_log_if_present(const std::optional<City>& city) {
+  RunLog read_log_if_present(const std::optional<City>& city, int64_t events_from_ms) {
     const fs::path path = options_.run_directory / kHistorianFileName;
     if (exists(path)) {
-      return read_log(path);
+      return read_run_log(HistorianReader(path), frames_, events_from_ms);
     }
     const bool had_historian =
         run_.policy == get_policy_name(Policy::kMesh) || run_.policy == get_policy_name(Policy::kLocal);
@@ -195,6 +211,7 @@ class ReportWriter {
     for (const OutfallLog& outfall : log.outfalls) {
       rows.push_back(describe_logged_spills(outfalls.emplace_back(find_spills(outfall, rain, duration_ms))));
     }
+    data_.update(describe_largest_spills(outfalls));
     write_text_file(options_.run_directory / kSpillsFileName,
                     format_spills_csv(outfalls, run_.start_unix_s, duration_ms));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,7 @@ namespace stormmesh {
 struct ReportOptions {
   std::filesystem::path run_directory;
   std::filesystem::path scenario_path;  // Empty for the path in run.json.
+  std::optional<double> events_from_h;  // Empty for the hours around the most spill.
   bool runs_baselines = true;
   bool shows_progress = false;
 };

@@ -1,26 +1,20 @@
-// `stormmesh watch`: the pages and the API of the live dashboard. docs/control-room.md lists the paths.
+// `stormmesh watch`: the page and the API of the live dashboard. docs/control-room.md lists the paths.
 #pragma once
 
 #include <chrono>
-#include <filesystem>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "analysis/watch/http_server.h"
-#include "analysis/watch/live_state.h"
-#include "city/city.h"
-#include "harness/run_directory.h"
+#include "analysis/watch/watch_source.h"
 
 namespace stormmesh {
 
-// Reads the historian's database and the cluster's clock, and never the plant's files.
 class Dashboard {
  public:
-  // Throws InputError unless `run_directory` holds a run whose scenario is unchanged.
-  explicit Dashboard(std::filesystem::path run_directory);
+  explicit Dashboard(std::unique_ptr<WatchSource> source);
 
   // Thread-safe. The caller has authenticated `request`.
   HttpResponse handle_request(const HttpRequest& request);
@@ -31,31 +25,36 @@ class Dashboard {
 
   struct Snapshot {
     Clock::time_point expiry;
+    RunPhase phase = RunPhase::kWaiting;
+    int64_t time_ms = 0;
     Text state_json;
     Text metrics;
   };
 
-  struct EventList {
+  struct SiteHistory {
     Clock::time_point expiry;
     Text json;
   };
 
+  HttpResponse handle_get(std::string_view path);
+  HttpResponse handle_post(std::string_view path, const std::string& body);
   Snapshot obtain_snapshot();
-  LiveState read_state() const;
+  LiveState read_state();
   std::unique_ptr<HistorianReader> open_historian() const;
-  std::optional<int64_t> read_clock_ms() const;
-  HttpResponse obtain_site_events(std::string_view site_text);
-  HttpResponse submit_order(const std::string& body);
+  HttpResponse obtain_site_history(std::string_view site_text);
+  PageJson submit_order(const std::string& body) const;
+  PageJson submit_alarm_actions(const std::string& body, const Snapshot& snapshot);
 
-  std::filesystem::path run_directory_;
-  RunDescription run_;
-  City city_;
+  std::unique_ptr<WatchSource> source_;
+  const City& city_;
   Catalogue catalogue_;
   Text page_;
-  std::mutex snapshot_mutex_;
+  std::mutex snapshot_mutex_;  // Guards the next two.
   Snapshot snapshot_;
-  std::mutex events_mutex_;
-  std::vector<EventList> site_events_;
+  int64_t newest_heartbeat_ms_ = 0;
+  std::mutex histories_mutex_;
+  std::vector<SiteHistory> site_histories_;
+  std::mutex alarm_actions_mutex_;
 };
 
 }  // namespace stormmesh

@@ -23,7 +23,8 @@ namespace http = boost::beast::http;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr size_t kMaxBodySize = 4096;
+// Enough to acknowledge 10,000 occurrences of alarms at once.
+constexpr size_t kMaxBodySize = 750'000;
 constexpr std::chrono::seconds kTransferTimeout{60};
 // After a failed accept, as when descriptors run out.
 constexpr std::chrono::milliseconds kAcceptRetryPeriod{100};

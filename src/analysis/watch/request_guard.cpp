@@ -25,7 +25,9 @@ std::optional<HttpResponse> RequestGuard::find_refusal(const HttpRequest& reques
     return make_text_response(403, "cross-origin requests are refused");
   }
   if (request.method != "GET" && !has_operator_key(request)) {
-    return make_text_response(403, "order refused: the operator key is missing or wrong");
+    return make_text_response(403,
+                              "refused: the operator key is missing or wrong; enter the one that stormmesh "
+                              "watch printed at its last start");
   }
   return std::nullopt;
 }

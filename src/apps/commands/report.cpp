@@ -15,6 +15,10 @@ void add_report_command(CLI::App& app) {
   options->shows_progress = true;
   command.add_option("DIR", options->run_directory, "The --out directory of the run")->required();
   command.add_option("--scenario", options->scenario_path, "The run's scenario, if it has moved");
+  command
+      .add_option("--events-from-h", options->events_from_h,
+                  "Start of the 48 hours whose commands the page lists; default: around the most spill")
+      ->check(CLI::Range(0.0, 1e6));
   command.add_flag("!--no-baselines", options->runs_baselines,
                    "Do not simulate local and passive for comparison");
   command.add_flag("!--quiet", options->shows_progress, "Do not list the baselines as they end");

@@ -25,7 +25,7 @@ struct WatchArguments {
 
 void run_watch(const WatchArguments& arguments) {
   setpriority(PRIO_PROCESS, 0, kNiceValue);
-  Dashboard dashboard(arguments.run_directory);
+  Dashboard dashboard(open_watch_source(arguments.run_directory));
   // Not the cluster's secret, which must never pass through a browser or over plain HTTP.
   const Secret random_bytes = cluster::draw_secret();
   const std::string operator_key =

@@ -1,9 +1,12 @@
 // The map of the report and the dashboard. Leaflet pans and zooms; a canvas above it shows the network.
 import * as Leaflet from "leaflet";
+import { type Asset, describeAsset } from "../assets";
 import type { Network, Point } from "../data";
-import { createDiv, createElement } from "../dom";
+import { createButton, createDiv, createElement } from "../dom";
+import { createSearchBox } from "../search";
+import type { Selection } from "../selection";
 import { createLegend } from "./legend";
-import { type MapState, Painter, type Viewport } from "./painter";
+import { getRingRadius, locateSymbol, type MapState, Painter, type Viewport } from "./painter";
 
 const HIT_RADIUS_PX = 14;
 const FOCUS_SPACING_PX = 60;
@@ -14,25 +17,33 @@ export class NetworkMap {
   private readonly canvas = createElement("canvas");
   private readonly tooltip = createDiv("map-tooltip");
   private readonly map: Leaflet.Map;
+  private readonly network: Network;
+  private readonly symbols: { asset: Asset; radius: number }[];
   /** The distance between nodes if they were spread evenly, in map units. */
   private readonly nodeSpacing: number;
   private state?: MapState;
-  private selectedSite?: number;
   private isPaintScheduled = false;
 
   /** `parent` must be in the document, since Leaflet measures it. */
   constructor(
     parent: HTMLElement,
-    private readonly network: Network,
+    private readonly selection: Selection,
     highlights: string[],
-    private readonly handleSelection: (site: number | undefined) => void,
   ) {
-    const container = createElement("div", { id: "map" }, this.canvas, this.tooltip);
+    const network = (this.network = selection.assets.network);
+    this.symbols = selection.assets.all
+      .filter(({ kind }) => kind !== "node")
+      .map((asset) => ({ asset, radius: HIT_RADIUS_PX }));
+    const label = "Map. The arrow keys pan it, and plus and minus zoom it.";
+    const container = createElement("div", { id: "map", "aria-label": label }, this.canvas, this.tooltip);
+    const bounds = Leaflet.latLngBounds(network.nodes.map((node) => toLatLng(node.position)));
+    const fitCity = () => this.map.fitBounds(bounds, { padding: [36, 48], animate: false });
+    const fitButton = createButton("secondary map-fit", "Whole city", fitCity);
     const caption = network.is_schematic
       ? [createDiv("map-caption", "Schematic: the model has no coordinates")]
       : [];
     parent.prepend(
-      createDiv("map-frame", container, this.createSearchBox(), ...caption),
+      createDiv("map-frame", createSearchBox(selection), container, fitButton, ...caption),
       createLegend(highlights),
     );
 
@@ -46,8 +57,7 @@ export class NetworkMap {
       // The wheel scrolls the page until the map has the focus.
       scrollWheelZoom: false,
     });
-    const bounds = Leaflet.latLngBounds(network.nodes.map((node) => toLatLng(node.position)));
-    this.map.fitBounds(bounds, { padding: [44, 28] });
+    fitCity();
     const [width, height] = [bounds.getEast() - bounds.getWest(), bounds.getNorth() - bounds.getSouth()];
     this.nodeSpacing = Math.max(
       Math.sqrt((width * height) / network.nodes.length),
@@ -58,10 +68,11 @@ export class NetworkMap {
     this.map.on("blur", () => this.map.scrollWheelZoom.disable());
     this.map.on("move resize", () => this.schedulePaint());
     this.map.on("click", (event: Leaflet.LeafletMouseEvent) =>
-      this.selectSite(this.findSite(event.containerPoint)),
+      selection.selectAsset(this.findAsset(event.containerPoint)),
     );
     this.map.on("mousemove", (event: Leaflet.LeafletMouseEvent) => this.moveTooltip(event.containerPoint));
     this.map.on("mouseout", () => this.tooltip.replaceChildren());
+    new ResizeObserver(() => this.map.invalidateSize()).observe(container);
   }
 
   showState(state: MapState): void {
@@ -69,45 +80,11 @@ export class NetworkMap {
     this.schedulePaint();
   }
 
-  /** Selects `site`, and zooms in on it. */
-  focusSite(site: number): void {
+  /** Centres the map on `asset`, and zooms in. */
+  revealAsset({ node }: Asset): void {
     const zoom = Math.max(this.map.getZoom(), Math.log2(FOCUS_SPACING_PX / this.nodeSpacing));
-    this.map.setView(toLatLng(this.network.nodes[this.network.sites[site].node].position), zoom, {
-      animate: false,
-    });
-    this.selectSite(site);
-  }
-
-  private selectSite(site: number | undefined): void {
-    this.selectedSite = site;
-    this.schedulePaint();
-    this.handleSelection(site);
-  }
-
-  private createSearchBox(): HTMLElement {
-    const input = createElement("input", {
-      id: "search",
-      type: "search",
-      placeholder: "Find a site, gate or pump",
-      "aria-label": "Find a site, gate or pump",
-    });
-    input.addEventListener("input", () => input.setCustomValidity(""));
-    input.addEventListener("keydown", (event) => {
-      if (event.key !== "Enter") {
-        return;
-      }
-      const isMatch = ({ name }: { name: string }) => name.toLowerCase() === input.value.trim().toLowerCase();
-      const site = this.network.sites.findIndex(
-        ({ node, actuators }) => isMatch(this.network.nodes[node]) || actuators.some(isMatch),
-      );
-      if (site >= 0) {
-        this.focusSite(site);
-      } else {
-        input.setCustomValidity("No site, gate or pump has this name");
-        input.reportValidity();
-      }
-    });
-    return input;
+    this.map.invalidateSize();
+    this.map.setView(toLatLng(this.network.nodes[node].position), zoom, { animate: false });
   }
 
   private getViewport(): Viewport {
@@ -119,24 +96,31 @@ export class NetworkMap {
     };
   }
 
-  private findSite(pointer: Leaflet.Point): number | undefined {
+  /** A spill's ring lies above the symbols. Of equally near ones, the larger spill wins. */
+  private findAsset(pointer: Leaflet.Point): Asset | undefined {
     const viewport = this.getViewport();
-    let nearest: { site?: number; distance: number } = { distance: HIT_RADIUS_PX };
-    this.network.sites.forEach(({ node }, site) => {
-      const distance = pointer.distanceTo(viewport.project(this.network.nodes[node].position));
-      if (distance < nearest.distance) {
-        nearest = { site, distance };
+    const findNearest = (targets: { asset: Asset; radius: number }[]) => {
+      let nearest: { asset?: Asset; distance: number } = { distance: Infinity };
+      for (const { asset, radius } of targets) {
+        const distance = pointer.distanceTo(locateSymbol(this.network, viewport, asset.node, asset.actuator));
+        if (distance < Math.min(radius, nearest.distance)) {
+          nearest = { asset, distance };
+        }
       }
-    });
-    return nearest.site;
+      return nearest.asset;
+    };
+    const rings = (this.state?.spills ?? []).map(({ node, size }) => ({
+      asset: this.selection.assets.getNode(node),
+      radius: getRingRadius(size) + 2,
+    }));
+    return findNearest(rings) ?? findNearest(this.symbols);
   }
 
   private moveTooltip(pointer: Leaflet.Point): void {
-    const site = this.findSite(pointer);
-    this.tooltip.textContent =
-      site === undefined ? "" : this.network.nodes[this.network.sites[site].node].name;
+    const asset = this.findAsset(pointer);
+    this.tooltip.textContent = asset ? describeAsset(asset) : "";
     this.tooltip.style.transform = `translate(${pointer.x + 12}px, ${pointer.y + 12}px)`;
-    this.map.getContainer().style.cursor = site === undefined ? "" : "pointer";
+    this.map.getContainer().style.cursor = asset ? "pointer" : "";
   }
 
   private schedulePaint(): void {
@@ -156,7 +140,7 @@ export class NetworkMap {
     if (context && this.state) {
       context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
       context.clearRect(0, 0, this.map.getSize().x, this.map.getSize().y);
-      new Painter(context, this.network, this.getViewport(), this.state).paint(this.selectedSite);
+      new Painter(context, this.network, this.getViewport(), this.state).paint(this.selection.asset);
     }
   }
 }

@@ -1,4 +1,5 @@
 // Draws the network on a canvas. Strokes are batched by style, so a frame costs a few dozen draw calls.
+import type { Asset } from "../assets";
 import type { Network, NetworkLink, Point } from "../data";
 import { COLOURS, FILL_CLASSES, getStateColour, UNKNOWN_FILL_COLOUR } from "../palette";
 
@@ -9,7 +10,9 @@ export interface MapState {
   getSetting(site: number, actuator: number): number;
   /** The mode or alarm that sets the site apart, if any. */
   getHighlight(site: number): string | undefined;
-  /** The nodes that are spilling. `size` is from 0 to 1. */
+  /** The lockouts and overrides in force. */
+  orders: { site: number; actuator: number; action: string }[];
+  /** The nodes that are spilling, largest first. `size` is from 0 to 1. */
   spills: { node: number; size: number }[];
 }
 
@@ -23,8 +26,19 @@ const MAX_LABELLED_OUTFALL_COUNT = 60;
 const LABEL_HEIGHT = 10;
 const TRUNK_DEPTH_MM = 1000;
 const MIN_SPACING_FOR_NAMES = 90;
+const MAX_LABELLED_SPILL_COUNT = 30;
 
 const clamp = (value: number, min: number, max: number) => Math.min(Math.max(value, min), max);
+
+const getSymbolRadius = ({ spacing }: Viewport) => clamp(spacing / 6, 1.5, 6);
+
+export const getRingRadius = (size: number) => 8 + 20 * Math.sqrt(size);
+
+/** The centre of a node's or an actuator's symbol. A site's actuators stand in a row. */
+export function locateSymbol(network: Network, viewport: Viewport, node: number, actuator = 0): Point {
+  const [x, y] = viewport.project(network.nodes[node].position);
+  return [x + 3.2 * getSymbolRadius(viewport) * actuator, y];
+}
 
 /** The mean fraction of the full depth at the ends whose depth is known; NaN if neither is. */
 function computeFill({ from, to, conduit_mm }: NetworkLink, state: MapState): number {
@@ -92,23 +106,21 @@ export class Painter {
     private readonly state: MapState,
   ) {
     this.points = network.nodes.map((node) => viewport.project(node.position));
-    this.symbolRadius = clamp(viewport.spacing / 6, 1.5, 6);
+    this.symbolRadius = getSymbolRadius(viewport);
   }
 
-  paint(selectedSite: number | undefined): void {
+  paint(selected: Asset | undefined): void {
     this.context.lineJoin = "bevel";
     this.paintLinks();
     this.paintSites();
     this.paintSpills();
     this.paintOutfalls();
     if (this.viewport.spacing >= MIN_SPACING_FOR_NAMES) {
-      this.network.sites.forEach(({ node }) =>
-        this.paintLabel(this.network.nodes[node].name, this.points[node], "#566575", 400),
-      );
+      this.network.sites.forEach(({ node }) => this.paintNodeName(node, "#566575", 400));
     }
-    if (selectedSite !== undefined) {
-      const point = this.points[this.network.sites[selectedSite].node];
-      this.strokePath(addCircle(new Path2D(), point, this.symbolRadius + 9), COLOURS.ink, 2);
+    if (selected) {
+      const point = locateSymbol(this.network, this.viewport, selected.node, selected.actuator);
+      this.strokePath(addCircle(new Path2D(), point, this.symbolRadius + 6), COLOURS.ink, 2);
     }
   }
 
@@ -123,7 +135,7 @@ export class Painter {
     this.context.fill(path);
   }
 
-  /** Puts `text` on the right of the point, or on its left if there is no room, or nowhere. */
+  /** Puts `text` on the left of the point, clear of a row of actuators; or else on its right, or nowhere. */
   private paintLabel(text: string, [x, y]: Point, colour: string, weight: number): void {
     const { context } = this;
     const { clientWidth, clientHeight } = context.canvas;
@@ -137,8 +149,8 @@ export class Painter {
       !this.labels.some(
         (label) => Math.abs(label.y - y) < LABEL_HEIGHT && left < label.right && label.left < left + width,
       );
-    const left = [x + offset, x - offset - width].find(
-      (start) => start + width <= clientWidth && isFree(start),
+    const left = [x - offset - width, x + offset].find(
+      (start) => start >= 0 && start + width <= clientWidth && isFree(start),
     );
     if (left !== undefined) {
       this.labels.push({ left, right: left + width, y });
@@ -177,14 +189,14 @@ export class Painter {
       }
       site.actuators.forEach(({ is_pump }, actuator) => {
         const path = symbols.obtainPath(getActuatorColour(this.state.getSetting(index, actuator), is_pump));
-        addActuatorSymbol(
-          path,
-          [point[0] + 2.6 * this.symbolRadius * actuator, point[1]],
-          this.symbolRadius,
-          is_pump,
-        );
+        const centre = locateSymbol(this.network, this.viewport, site.node, actuator);
+        addActuatorSymbol(path, centre, this.symbolRadius, is_pump);
       });
     });
+    for (const { site, actuator, action } of this.state.orders) {
+      const centre = locateSymbol(this.network, this.viewport, this.network.sites[site].node, actuator);
+      addCircle(halos.obtainPath(getStateColour(action)), centre, this.symbolRadius + 5);
+    }
     halos.forEach((path, colour) => this.fillPath(path, `${colour}b0`));
     this.fillPath(sensors, COLOURS.grey);
     symbols.forEach((path, colour) => {
@@ -195,24 +207,43 @@ export class Painter {
 
   private paintSpills(): void {
     for (const { node, size } of this.state.spills) {
-      const colour = this.network.nodes[node].discharge === "river" ? COLOURS.red : COLOURS.purple;
-      const path = addCircle(new Path2D(), this.points[node], 8 + 20 * Math.sqrt(size));
-      this.fillPath(path, `${colour}50`);
-      this.strokePath(path, colour, 1.5);
+      const path = addCircle(new Path2D(), this.points[node], getRingRadius(size));
+      this.fillPath(path, `${this.getSpillColour(node)}50`);
+      this.strokePath(path, this.getSpillColour(node), 1.5);
+    }
+    for (const { node } of this.state.spills.slice(0, MAX_LABELLED_SPILL_COUNT)) {
+      this.paintLabel(this.network.nodes[node].name, this.points[node], this.getSpillColour(node), 700);
+    }
+  }
+
+  private getSpillColour(node: number): string {
+    return this.network.nodes[node].discharge === "river" ? COLOURS.red : COLOURS.purple;
+  }
+
+  /** A name inside a ring would read as that of the spill, so it is left out. */
+  private paintNodeName(node: number, colour: string, weight: number): void {
+    const [x, y] = this.points[node];
+    const isInRing = this.state.spills.some(
+      (spill) =>
+        Math.hypot(this.points[spill.node][0] - x, this.points[spill.node][1] - y) <
+        getRingRadius(spill.size),
+    );
+    if (!isInRing) {
+      this.paintLabel(this.network.nodes[node].name, this.points[node], colour, weight);
     }
   }
 
   private paintOutfalls(): void {
     const outfalls = [...this.network.nodes.entries()].filter(([, node]) => node.discharge !== "flood");
     const hasLabels = outfalls.length <= MAX_LABELLED_OUTFALL_COUNT || this.symbolRadius >= 4;
-    for (const [index, { name, discharge }] of outfalls) {
+    for (const [index, { discharge }] of outfalls) {
       const colour =
         discharge === "treatment" ? COLOURS.green : discharge === "river" ? COLOURS.ink : COLOURS.grey;
       const path = addCircle(new Path2D(), this.points[index], discharge === "treatment" ? 6 : 4);
       this.fillPath(path, colour);
       this.strokePath(path, "#ffffff", 1.5);
       if (hasLabels || discharge === "treatment") {
-        this.paintLabel(name, this.points[index], COLOURS.ink, 600);
+        this.paintNodeName(index, COLOURS.ink, 600);
       }
     }
   }

@@ -1,8 +1,17 @@
-// The tables at the end of the report: water, equipment, radio, promises and logged spills.
-import type { LoggedSpills, PromiseResult, ReportData, Summary } from "../data";
-import { createBadge, createCard, createDiv, createNote, createSection, createTable } from "../dom";
+// The tables at the end of the report: water, equipment, radio, promises, outages and orders.
+import type { PromiseResult, ReportData, Summary } from "../data";
+import {
+  createBadge,
+  createCard,
+  createDiv,
+  createElement,
+  createNote,
+  createSection,
+  createTable,
+} from "../dom";
 import { formatDuration, formatM3, formatNumber, formatPercent } from "../format";
-import { createOrderTable } from "../site_events";
+import { createOrderTable } from "../orders";
+import { OUTAGE_LABELS, type Replay } from "./replay";
 
 const PROMISE_NAMES: Record<string, string> = {
   P1: "Safety",
@@ -66,47 +75,56 @@ function createRadioCard({ radio }: Summary): HTMLElement {
 function createPromiseCard({ promises }: Summary): HTMLElement {
   const getVerdict = (promise: PromiseResult) =>
     promise.violation_count > 0 ? "broken" : promise.checked_count > 0 ? "held" : "not_checked";
-  const rows = Object.entries(promises).map(([id, promise]) => [
-    `${id} ${PROMISE_NAMES[id]}`,
-    createBadge(getVerdict(promise)),
-    `${formatNumber(promise.checked_count)} checks, ${formatNumber(promise.violation_count)} violations`,
-    createDiv("", ...[...promise.examples, ...promise.notes].map(createNote)),
-  ]);
-  return createCard(
-    "The four promises",
-    createTable("promises", ["Promise", "Result", "Evidence", "Notes"], rows),
-  );
-}
-
-function createLoggedSpillCard(outfalls: LoggedSpills[]): HTMLElement {
-  const rows = outfalls.map((outfall) => {
-    const figures = [
-      formatM3(outfall.volume_ml),
-      formatDuration(outfall.duration_s),
-      formatNumber(outfall.count_12_24),
-      formatNumber(outfall.dry_weather_count),
-    ];
-    // Without the final reading, the logged figures are only lower bounds.
-    const qualify = (figure: string) =>
-      outfall.is_complete ? figure : outfall.volume_ml > 0 ? `at least ${figure}` : "unknown";
-    return [
-      outfall.name,
-      ...figures.map(qualify),
-      formatPercent(Math.floor(1000 * outfall.coverage_fraction) / 1000, 1),
-    ];
-  });
-  return createCard(
-    "Spills as logged",
-    createNote("From the historian's records. spills.csv lists each spill."),
-    createTable(
-      "figures logged-spills",
-      ["Outfall", "Volume, m³", "Duration", "12/24 count", "Dry-weather spills", "Coverage"],
-      rows,
+  const items = Object.entries(promises).map(([id, promise]) =>
+    createElement(
+      "li",
+      {},
+      createElement("strong", {}, `${id} ${PROMISE_NAMES[id]}`),
+      createBadge(getVerdict(promise)),
+      `${formatNumber(promise.checked_count)} checks, ${formatNumber(promise.violation_count)} violations`,
+      ...[...promise.examples, ...promise.notes].map(createNote),
     ),
   );
+  return createCard("The four promises", createElement("ul", { class: "promises" }, ...items));
 }
 
-export function createAccounts({ summary, logged_spills, orders, city }: ReportData): HTMLElement {
+/** Each frame stands for the interval before it. */
+function createOutageCard(replay: Replay): HTMLElement {
+  const { network, outageModes, selection, timesS } = replay;
+  const sites = network.sites.map(({ node }) => ({ node, durationsS: outageModes.map(() => 0), totalS: 0 }));
+  outageModes.forEach((mode, column) => {
+    for (let frame = 1; frame < timesS.length; ++frame) {
+      for (const site of replay.listSites(mode, frame)) {
+        sites[site].durationsS[column] += timesS[frame] - timesS[frame - 1];
+        sites[site].totalS += timesS[frame] - timesS[frame - 1];
+      }
+    }
+  });
+  const rows = sites
+    .filter(({ totalS }) => totalS > 0)
+    .sort((first, second) => second.totalS - first.totalS)
+    .map(({ node, durationsS }) => [
+      selection.createLink(selection.assets.getNode(node)),
+      ...durationsS.map((durationS) => (durationS > 0 ? formatDuration(durationS) : "–")),
+    ]);
+  const interval = formatDuration(timesS[timesS.length - 1] / Math.max(1, timesS.length - 1));
+  return createCard(
+    "Sites that were down or in fallback",
+    createNote(
+      `${formatNumber(rows.length)} of ${formatNumber(sites.length)} sites, sampled every ${interval}.` +
+        (outageModes.includes("down") ? "" : " A run of real processes does not record which were down."),
+    ),
+    rows.length > 0
+      ? createTable(
+          "figures site-outages",
+          ["Site", ...outageModes.map((mode) => OUTAGE_LABELS.get(mode)!)],
+          rows,
+        )
+      : "",
+  );
+}
+
+export function createAccounts({ summary, orders }: ReportData, replay: Replay | undefined): HTMLElement {
   const section = createSection(
     "accounts",
     "Accounts",
@@ -117,10 +135,12 @@ export function createAccounts({ summary, logged_spills, orders, city }: ReportD
       createRadioCard(summary),
     ),
     createPromiseCard(summary),
-    createLoggedSpillCard(logged_spills),
   );
-  if (city && orders.length > 0) {
-    section.append(createCard("Operators' orders", createOrderTable(orders, city.network)));
+  if (replay?.outageModes.length) {
+    section.append(createOutageCard(replay));
+  }
+  if (replay && orders.length > 0) {
+    section.append(createCard("Operators' orders", createOrderTable(orders, replay.selection)));
   }
   return section;
 }

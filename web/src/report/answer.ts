@@ -1,109 +1,150 @@
 // The top of the report: how much spilled, against what the simpler policies spill.
 import type { PolicyOutcome, ReportData } from "../data";
-import { createDiv, createElement, createNote, createTile } from "../dom";
-import { formatM3, formatPercent } from "../format";
+import { type Child, createAlert, createDiv, createElement, createNote, createTile } from "../dom";
+import { formatCount, formatM3, formatPercent, ML_PER_M3 } from "../format";
+import { createHarmCard, createHarmNotices } from "../harms";
 import { createOutfallCards } from "../outfalls";
 import { COLOURS, getStateColour } from "../palette";
 
-const DEFINITION =
-  "Spill is river overflow, street flooding, and water still stored at the end above what passive leaves. " +
-  "Passive is the network without controllers; local is controllers that do not coordinate.";
-const DEFINITION_WITHOUT_PASSIVE =
-  "Spill is river overflow and street flooding. Without a passive baseline, water still stored is not counted.";
-
-interface Spill extends PolicyOutcome {
+interface Outcome extends PolicyOutcome {
   /** Still stored at the end, above what `passive` leaves. */
   residualMl: number;
-  totalMl: number;
 }
 
 /** The run's own policy is first. */
-function listSpills({ run, summary, city, baselines }: ReportData): Spill[] {
+function listOutcomes({ run, summary, city, baselines }: ReportData): Outcome[] {
   const outcomes = [
     { ...summary.water, policy: run.policy, outfalls_ml: city?.outfalls_ml ?? [] },
     ...baselines,
   ];
   const passiveStorageMl = outcomes.find(({ policy }) => policy === "passive")?.final_storage_ml ?? Infinity;
-  return outcomes.map((outcome) => {
-    const residualMl = Math.max(0, outcome.final_storage_ml - passiveStorageMl);
-    return { ...outcome, residualMl, totalMl: outcome.river_spill_ml + outcome.flood_ml + residualMl };
-  });
+  return outcomes.map((outcome) => ({
+    ...outcome,
+    residualMl: Math.max(0, outcome.final_storage_ml - passiveStorageMl),
+  }));
 }
 
-function describeDifference(own: Spill, baseline: Spill): string {
-  const differenceMl = own.totalMl - baseline.totalMl;
+function describeDifference(volumeMl: number, baselineMl: number, policy: string): string {
+  const differenceMl = volumeMl - baselineMl;
   if (differenceMl === 0) {
-    return `the same as ${baseline.policy}`;
+    return `the same as ${policy}`;
   }
-  const fraction = Math.abs(differenceMl) / baseline.totalMl;
-  const amount =
-    fraction >= 0.01 && fraction < 10 ? formatPercent(fraction) : `${formatM3(Math.abs(differenceMl))} m³`;
-  return `${amount} ${differenceMl < 0 ? "less" : "more"} than ${baseline.policy}`;
+  const fraction = Math.abs(differenceMl) / baselineMl;
+  // "100% less" is kept for a volume of 0.
+  const isPercentClear =
+    fraction >= 0.01 && fraction < 10 && (volumeMl === 0 || volumeMl > 0.005 * baselineMl);
+  const amount = isPercentClear ? formatPercent(fraction) : `${formatM3(Math.abs(differenceMl))} m³`;
+  return `${amount} ${differenceMl < 0 ? "less" : "more"} than ${policy}`;
 }
 
-function createSpillTile(spill: Spill, isOwn: boolean): HTMLElement {
-  const parts = [`river ${formatM3(spill.river_spill_ml)}`, `streets ${formatM3(spill.flood_ml)}`];
-  if (spill.residualMl > 0) {
-    parts.push(`still stored ${formatM3(spill.residualMl)}`);
-  }
-  const label = isOwn ? `${spill.policy} (this run)` : spill.policy;
-  return createTile(label, `${formatM3(spill.totalMl)} m³`, parts.join(" · "), getStateColour(spill.policy));
+/** As in ": 58% less than passive, 20% less than local"; empty without baselines. */
+function describeDifferences([own, ...baselines]: Outcome[], field: "river_spill_ml" | "flood_ml"): string {
+  const differences = baselines.map((baseline) =>
+    describeDifference(own[field], baseline[field], baseline.policy),
+  );
+  return differences.length > 0 ? `: ${differences.reverse().join(", ")}` : "";
 }
 
-function createPromiseTile({ summary }: ReportData): HTMLElement {
-  const promises = Object.entries(summary.promises);
-  const broken = promises.filter(([, promise]) => promise.violation_count > 0).map(([id]) => id);
-  const checkedCount = promises.filter(([, promise]) => promise.checked_count > 0).length;
-  const detail =
-    checkedCount < promises.length
-      ? `${promises.length - checkedCount} not checked in this run`
-      : "safety, log, conservation, grants";
-  return broken.length > 0
-    ? createTile("promises", `${broken.join(", ")} broken`, "see the accounts below", COLOURS.red)
+function describeOtherWater(outcomes: Outcome[]): string {
+  const [own] = outcomes;
+  const flooding = outcomes.some(({ flood_ml }) => flood_ml > 0)
+    ? `${formatM3(own.flood_ml)} m³ flooded the streets${describeDifferences(outcomes, "flood_ml")}.`
+    : "No street flooded.";
+  const storage =
+    own.residualMl >= ML_PER_M3
+      ? `When the run ended, the sewer still stored ${formatM3(own.residualMl)} m³ more than under passive. That water has neither spilled nor been treated yet.`
+      : `When the run ended, the sewer stored ${formatM3(own.final_storage_ml)} m³.`;
+  return `${flooding} ${storage}`;
+}
+
+function createOutcomeTile(outcome: Outcome, index: number): HTMLElement {
+  const parts = [`streets ${formatM3(outcome.flood_ml)} m³`];
+  if (outcome.residualMl >= ML_PER_M3) {
+    parts.push(`still stored ${formatM3(outcome.residualMl)} m³`);
+  }
+  const label = `river spill, ${outcome.policy}${index === 0 ? " (this run)" : ""}`;
+  return createTile(
+    label,
+    `${formatM3(outcome.river_spill_ml)} m³`,
+    parts.join(" · "),
+    getStateColour(outcome.policy),
+  );
+}
+
+function listBrokenPromises({ summary }: ReportData): string[] {
+  return Object.keys(summary.promises).filter((id) => summary.promises[id].violation_count > 0);
+}
+
+function createPromiseTile(data: ReportData): HTMLElement {
+  const broken = listBrokenPromises(data);
+  if (broken.length > 0) {
+    return createTile("promises", `${broken.join(", ")} broken`, "see the accounts below", COLOURS.red);
+  }
+  const promises = Object.values(data.summary.promises);
+  const uncheckedCount = promises.filter(({ checked_count }) => checked_count === 0).length;
+  return uncheckedCount > 0
+    ? createTile("promises", "none broken", `${uncheckedCount} not checked in this run`, COLOURS.grey)
     : createTile(
         "promises",
-        checkedCount < promises.length ? "none broken" : `all ${checkedCount} held`,
-        detail,
-        checkedCount > 0 ? COLOURS.green : COLOURS.grey,
+        `all ${promises.length} held`,
+        "safety, log, conservation, grants",
+        COLOURS.green,
       );
 }
 
-export function createAnswer(data: ReportData): HTMLElement {
-  const spills = listSpills(data);
-  const [own, ...baselines] = spills;
-  const differences = baselines.map((baseline) => describeDifference(own, baseline)).reverse();
-  const headline = `Policy ${own.policy} spilled ${formatM3(own.totalMl)} m³${differences.length > 0 ? ": " : ""}${differences.join(", ")}`;
+function createTiles(data: ReportData, outcomes: Outcome[]): HTMLElement {
+  const tiles = outcomes.map(createOutcomeTile);
+  const local = outcomes.find(({ policy }) => policy === "local");
+  if (data.run.policy === "mesh" && local) {
+    const gain = `${formatM3(local.river_spill_ml - outcomes[0].river_spill_ml)} m³`;
+    tiles.push(createTile("what the radios buy", gain, "river spill of local minus mesh", COLOURS.ink));
+  }
+  return createDiv("tiles", ...tiles, createPromiseTile(data));
+}
 
-  const tiles = spills.map((spill) => createSpillTile(spill, spill === own));
-  const local = baselines.find(({ policy }) => policy === "local");
-  if (own.policy === "mesh" && local) {
-    tiles.push(
-      createTile(
-        "what the radios buy",
-        `${formatM3(local.totalMl - own.totalMl)} m³`,
-        "local minus mesh",
-        COLOURS.ink,
-      ),
+function createWarnings(data: ReportData): HTMLElement[] {
+  const warnings = data.notices.map((notice): HTMLElement => createDiv("notice", notice));
+  if (data.incomplete_log_count > 0) {
+    const title = `Log not received in full from ${formatCount(data.incomplete_log_count, "site")}.`;
+    warnings.unshift(
+      createAlert(title, "Their modes, commands and logged spills are unknown after their last records."),
     );
   }
+  const broken = listBrokenPromises(data);
+  if (broken.length > 0) {
+    const link = createElement("a", { href: "#accounts" }, "See the evidence.");
+    warnings.unshift(createAlert(`This run broke ${broken.join(", ")}.`, link));
+  }
+  return warnings;
+}
+
+export function createAnswer(data: ReportData, createName: (name: string) => Child): HTMLElement {
+  const outcomes = listOutcomes(data);
+  const { policy } = data.run;
+  const volume = `${formatM3(outcomes[0].river_spill_ml)} m³`;
+  const harms = data.harms ? [{ label: policy, harms: data.harms }] : [];
   const section = createElement(
     "section",
     { id: "answer" },
-    createElement("h1", {}, headline),
-    createNote(spills.some(({ policy }) => policy === "passive") ? DEFINITION : DEFINITION_WITHOUT_PASSIVE),
-    ...data.notices.map((notice) => createDiv("notice", notice)),
-    createDiv("tiles", ...tiles, createPromiseTile(data)),
+    ...createWarnings(data),
+    createElement(
+      "h1",
+      {},
+      `Policy ${policy} spilled ${volume} to the river${describeDifferences(outcomes, "river_spill_ml")}`,
+    ),
+    createNote(describeOtherWater(outcomes)),
+    ...createHarmNotices(harms),
+    createTiles(data, outcomes),
   );
   if (data.city) {
     const rows = data.city.network.nodes
       .filter(({ discharge }) => discharge === "river")
-      .map(({ name }, index) => ({ name, volumesMl: spills.map((spill) => spill.outfalls_ml[index]) }));
-    section.append(
-      createOutfallCards(
-        spills.map(({ policy }) => policy),
-        rows,
-      ),
-    );
+      .map(({ name }, index) => ({ name, volumesMl: outcomes.map((outcome) => outcome.outfalls_ml[index]) }));
+    const policies = outcomes.map((outcome) => outcome.policy);
+    section.append(createOutfallCards(policies, policy, rows, createName));
+  }
+  if (harms.length > 0) {
+    section.append(createHarmCard(harms, createName));
   }
   return section;
 }

@@ -1,48 +1,27 @@
 // The map with its time slider, and the charts that follow the slider.
 import { type Series, TimeChart } from "../charts";
 import type { ReportData, Timeline } from "../data";
-import {
-  createCard,
-  createDiv,
-  createElement,
-  createLinkButton,
-  createNote,
-  createSection,
-  createTable,
-} from "../dom";
-import { formatElapsed, formatNumber, formatPercent, formatUtc } from "../format";
-import { NetworkMap } from "../map/network_map";
+import { createCard, createDiv, createElement, createSection } from "../dom";
+import { updateChildren } from "../dom_update";
 import { COLOURS, getStateColour } from "../palette";
-import type { Replay } from "./replay";
-import { SitePanel } from "./site_panel";
+import { readUrlParameter, writeUrlParameter } from "../selection";
+import { formatTime } from "../time";
+import { Workspace } from "../workspace";
+import { AssetDetails } from "./asset_details";
+import { computeRates, createOverview } from "./overview";
+import { OUTAGE_LABELS, type Replay } from "./replay";
 
 const PLAYBACK_PERIOD_MS = 60;
-const FULLEST_SITE_COUNT = 8;
-
-/** The mean rate for each second since the previous frame. */
-function differentiate(timesS: number[], totals: number[]): number[] {
-  return totals.map((_, frame) => {
-    const end = Math.min(Math.max(frame, 1), totals.length - 1);
-    return end === 0 ? 0 : (totals[end] - totals[end - 1]) / (timesS[end] - timesS[end - 1]);
-  });
-}
 
 function findPeakIndex(values: number[]): number {
   return values.indexOf(Math.max(...values));
-}
-
-function countSites(replay: Replay, mode: string, frame: number): number {
-  return replay.network.sites.reduce(
-    (count, _, site) => count + Number(replay.getMode(site, frame) === mode),
-    0,
-  );
 }
 
 function listWaterCharts(timeline: Timeline): [string, string, Series[]][] {
   const createFlow = (label: string, colour: string, totals: number[]) => ({
     label,
     colour,
-    values: differentiate(timeline.time_s, totals),
+    values: computeRates(timeline.time_s, totals),
   });
   return [
     [
@@ -86,52 +65,21 @@ function listRadioCharts(
         "Radio traffic",
         "per second",
         [
-          { label: "frames", colour: COLOURS.blue, values: differentiate(time_s, radio.frame_count) },
-          { label: "collisions", colour: COLOURS.red, values: differentiate(time_s, radio.collision_count) },
+          { label: "frames", colour: COLOURS.blue, values: computeRates(time_s, radio.frame_count) },
+          { label: "collisions", colour: COLOURS.red, values: computeRates(time_s, radio.collision_count) },
         ],
       ],
     );
   }
-  if (replay?.events.some((events) => events.length > 0)) {
-    const series = (radio ? ["fallback", "down"] : ["fallback"]).map((mode) => ({
-      label: mode,
+  if (replay?.outageModes.length) {
+    const series = replay.outageModes.map((mode) => ({
+      label: OUTAGE_LABELS.get(mode)!,
       colour: getStateColour(mode),
-      values: time_s.map((_, frame) => countSites(replay, mode, frame)),
+      values: time_s.map((_, frame) => replay.listSites(mode, frame).length),
     }));
     charts.push(["Sites off the mesh", "sites", series]);
   }
   return charts;
-}
-
-/** The panel beside the map while no site is selected. */
-function createOverview(timeline: Timeline, replay: Replay, frame: number, map: NetworkMap): HTMLElement[] {
-  const { nodes, sites } = replay.network;
-  const getFlow = (totals: number[]) =>
-    `${formatNumber(differentiate(timeline.time_s, totals)[frame], 2)} m³/s`;
-  const figures = [
-    ["Rain", `${formatNumber(timeline.rain_mm_per_h[frame], 1)} mm/h`],
-    ["To treatment", getFlow(timeline.treated_m3)],
-    ["To the river", getFlow(timeline.river_spill_m3)],
-    ["Stored", `${formatNumber(timeline.storage_m3[frame])} m³`],
-    ["Sites in fallback", formatNumber(countSites(replay, "fallback", frame))],
-  ];
-  const fullest = sites
-    .map((site, index) => ({
-      index,
-      name: nodes[site.node].name,
-      fraction: replay.getDepthsMm(index)[frame] / site.max_depth_mm,
-    }))
-    .sort((first, second) => second.fraction - first.fraction)
-    .slice(0, FULLEST_SITE_COUNT)
-    .map(({ index, name, fraction }) => [
-      createLinkButton(name, () => map.focusSite(index)),
-      formatPercent(fraction),
-    ]);
-  return [
-    createTable("figures", ["The city at", formatElapsed(timeline.time_s[frame])], figures),
-    createTable("figures", ["Fullest sites", "Level of limit"], fullest),
-    createNote("Click a site for its level, its commands and their reasons."),
-  ];
 }
 
 function createPlayButton(slider: HTMLInputElement): HTMLElement {
@@ -145,60 +93,64 @@ function createPlayButton(slider: HTMLInputElement): HTMLElement {
     clearInterval(timer);
     timer = timer === undefined ? setInterval(advance, PLAYBACK_PERIOD_MS) : undefined;
     button.textContent = timer === undefined ? "Play" : "Pause";
+    slider.dispatchEvent(new Event("change"));
   });
   return button;
 }
 
-function mountMap(
-  section: HTMLElement,
-  { run, timeline }: ReportData,
-  replay: Replay,
-  charts: TimeChart[],
-): void {
-  const spillRates = differentiate(timeline.time_s, timeline.river_spill_m3);
-  const firstFrame = findPeakIndex(spillRates.some((rate) => rate > 0) ? spillRates : timeline.storage_m3);
+/** The frame in the URL, or else that of the highest river spill, or else that of the most storage. */
+function chooseFirstFrame(timeline: Timeline): number {
+  const savedFrame = timeline.time_s.findIndex((timeS) => String(timeS) === readUrlParameter("time_s"));
+  const spillRates = computeRates(timeline.time_s, timeline.river_spill_m3);
+  return savedFrame >= 0
+    ? savedFrame
+    : findPeakIndex(spillRates.some((rate) => rate > 0) ? spillRates : timeline.storage_m3);
+}
+
+function mountMap(section: HTMLElement, data: ReportData, replay: Replay, charts: TimeChart[]): void {
+  const { selection, timesS } = replay;
   const slider = createElement("input", {
     id: "time",
     type: "range",
-    max: String(timeline.time_s.length - 1),
-    value: String(firstFrame),
+    max: String(timesS.length - 1),
+    value: String(chooseFirstFrame(data.timeline)),
     "aria-label": "Time",
   });
-  const clock = createElement("output", { id: "clock" });
-  const mapCard = createDiv("card map-card", createDiv("transport", createPlayButton(slider), slider, clock));
-  const side = createDiv("card side-panel");
-  section.append(createDiv("map-row", mapCard, side));
+  const clock = createElement("output", { id: "clock", "aria-live": "off" });
+  const workspace = new Workspace(section, selection, replay.highlights);
+  const details = new AssetDetails(replay, data.event_window_s);
+  workspace.mapCard.append(createDiv("transport", createPlayButton(slider), slider, clock));
+  workspace.details.append(...details.elements);
 
-  let panel: SitePanel | undefined;
   const showFrame = () => {
     const frame = slider.valueAsNumber;
-    const timeS = timeline.time_s[frame];
-    clock.replaceChildren(
-      createElement("strong", {}, formatElapsed(timeS)),
-      ` ${formatUtc(run.start_unix_s + timeS)}`,
-    );
-    map.showState(replay.getMapState(frame));
-    charts.forEach((chart) => chart.moveCursor(timeS));
-    if (panel) {
-      panel.showFrame(frame);
-    } else {
-      side.replaceChildren(...createOverview(timeline, replay, frame, map));
+    clock.value = `${formatTime(timesS[frame])} UTC`;
+    slider.setAttribute("aria-valuetext", clock.value);
+    workspace.map.showState(replay.getMapState(frame));
+    charts.forEach((chart) => chart.moveCursor(timesS[frame]));
+    updateChildren(workspace.list, createOverview(data.timeline, replay, frame));
+    if (selection.asset) {
+      details.showFrame(selection.asset, frame);
     }
   };
-  const map = new NetworkMap(mapCard, replay.network, replay.highlights, (site) => {
-    panel?.destroy();
-    panel = site === undefined ? undefined : new SitePanel(replay, site);
-    side.replaceChildren(panel?.element ?? "");
+  const showSelection = () => {
+    if (selection.asset) {
+      details.showAsset(selection.asset);
+    }
     showFrame();
-  });
+  };
+  selection.addEventListener("change", showSelection);
   slider.addEventListener("input", showFrame);
-  showFrame();
+  slider.addEventListener("change", () => writeUrlParameter("time_s", String(timesS[slider.valueAsNumber])));
+  showSelection();
 }
 
 /** Without `replay` there is no map, and the charts stand alone. */
 export function mountStorm(main: HTMLElement, data: ReportData, replay: Replay | undefined): void {
   const definitions = [...listWaterCharts(data.timeline), ...listRadioCharts(data.timeline, replay)];
-  const charts = definitions.map(([, unit, series]) => new TimeChart(data.timeline.time_s, series, unit));
+  const charts = definitions.map(([title, unit, series]) =>
+    new TimeChart(title, unit).showSeries(data.timeline.time_s, series),
+  );
   const section = main.appendChild(createSection("storm", "The storm"));
   if (replay) {
     mountMap(section, data, replay, charts);

@@ -1,12 +1,49 @@
-const REQUEST_TIMEOUT_MS = 15_000;
+// Requests to `stormmesh watch`. Every error's message says what happened and what to do.
 
-/** Throws an Error with the server's message unless the request succeeds. */
-export async function fetchJson<Result>(path: string, options: RequestInit = {}): Promise<Result> {
-  const response = await fetch(path, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) {
-    throw new Error(await response.text());
+/** Short enough that a stopped server shows within 15 s. */
+const READ_TIMEOUT_S = 10;
+/** Longer than the server's own wait for the historian, so that its explanation arrives. */
+const WRITE_TIMEOUT_S = 30;
+
+async function sendRequest<Result>(
+  path: string,
+  options: RequestInit,
+  timeoutS: number,
+  advice: string,
+): Promise<Result> {
+  const signal = AbortSignal.timeout(1000 * timeoutS);
+  let response: Response;
+  let text: string;
+  try {
+    response = await fetch(path, { ...options, signal });
+    text = await response.text();
+  } catch {
+    const cause = signal.aborted ? `did not answer within ${timeoutS} s` : "cannot be reached";
+    throw new Error(`The dashboard's server ${cause}. ${advice}`);
   }
-  return (await response.json()) as Result;
+  if (!response.ok) {
+    throw new Error(`${text.charAt(0).toUpperCase()}${text.slice(1).trim()}.`);
+  }
+  return JSON.parse(text) as Result;
+}
+
+export function fetchJson<Result>(path: string): Promise<Result> {
+  return sendRequest(path, {}, READ_TIMEOUT_S, "Check the network, and that stormmesh watch is running.");
+}
+
+export function postJson<Result>(path: string, operatorKey: string, body: object): Promise<Result> {
+  // A header cannot hold every character that can be typed.
+  const headers = {
+    Authorization: `Bearer ${encodeURIComponent(operatorKey)}`,
+    "Content-Type": "application/json",
+  };
+  return sendRequest(
+    path,
+    { method: "POST", headers, body: JSON.stringify(body) },
+    WRITE_TIMEOUT_S,
+    "It may or may not have stored this, so do not rely on it. " +
+      "Check that stormmesh watch is running, and send it again unless the page then lists it.",
+  );
 }
 
 export function getErrorMessage(error: unknown): string {

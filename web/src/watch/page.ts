@@ -1,101 +1,158 @@
+import { AssetIndex } from "../assets";
 import type { LiveState, WatchData } from "../data";
 import {
+  type Child,
+  createAlert,
   createBadge,
   createCard,
   createDiv,
   createElement,
-  createNote,
   describeRun,
   mountPage,
 } from "../dom";
-import { formatElapsed } from "../format";
-import { NetworkMap } from "../map/network_map";
-import { createOrderTable } from "../site_events";
+import { updateChildren } from "../dom_update";
+import { formatCount } from "../format";
+import { createGlossary } from "../glossary";
+import { createOrderTable } from "../orders";
+import { Selection } from "../selection";
+import { formatTime, setTimeOrigin } from "../time";
+import { Workspace } from "../workspace";
+import { createActiveOrderList } from "./active_orders";
+import { AlarmList } from "./alarms";
 import { fetchJson, getErrorMessage } from "./api";
-import {
-  createAlarmList,
-  createLiveTiles,
-  createMapState,
-  createSpillList,
-  LIVE_HIGHLIGHTS,
-} from "./overview";
-import { LiveSitePanel } from "./site_panel";
+import { LiveAssetDetails } from "./asset_details";
+import { ConfirmationDialog } from "./confirmation";
+import { createLiveTiles, createMapState, createSpillTable, SITE_HIGHLIGHTS } from "./overview";
 
 const POLL_PERIOD_MS = 1000;
+/** An update waits this long at most for a pressed pointer, so that no row moves in the middle of a click. */
+const MAX_CLICK_DURATION_MS = 1500;
 
-/** Keeps the scroll position of the table in `container`. */
-function replaceTable(container: HTMLElement, ...children: HTMLElement[]): void {
-  const scrollTop = container.querySelector(".table-scroller")?.scrollTop ?? 0;
-  container.replaceChildren(...children);
-  container.querySelector(".table-scroller")?.scrollTo({ top: scrollTop });
-}
+class DashboardPage {
+  private readonly clock = createElement("div", { id: "clock" });
+  private readonly notices = createElement("div", { id: "notices", role: "alert" });
+  private readonly tiles = createElement("div", { id: "tiles", class: "tiles" });
+  private readonly activeOrders = createElement("div", { id: "active-orders" });
+  private readonly orders = createElement("div", { id: "orders" });
+  private readonly spills = createElement("div", { id: "spills" });
+  private readonly selection: Selection;
+  private readonly workspace: Workspace;
+  private readonly alarmList: AlarmList;
+  private readonly details: LiveAssetDetails;
+  private state: LiveState = {
+    phase: "waiting",
+    problem: "",
+    missing_sites: [],
+    time_s: 0,
+    sites: [],
+    spills: [],
+    orders: [],
+    alarms: [],
+  };
+  private connectionError = "";
+  private pressedAtMs = -Infinity;
 
-export async function mountWatch({ run, network }: WatchData): Promise<void> {
-  const [clock, notice, tiles, alarms, orders, spills] = [
-    "clock",
-    "notice",
-    "tiles",
-    "alarms",
-    "orders",
-    "spills",
-  ].map((id) => createElement("div", { id, class: id }));
-  const panel = new LiveSitePanel(network);
-  const overview = createDiv("", createElement("h3", {}, "Alarms"), alarms);
-  const hint = createNote("Click a site for its status and its records, or to send it an order.");
-  const mapCard = createDiv("card map-card");
-  mountPage(describeRun(run), clock).append(
-    createElement(
-      "section",
-      {},
-      notice,
-      tiles,
-      createDiv("map-row", mapCard, createDiv("card side-panel", hint, overview, panel.element)),
+  constructor({ run, network }: WatchData) {
+    const dialog = new ConfirmationDialog();
+    const section = createElement("section", {}, this.notices, this.tiles);
+    const glossary = createGlossary([
+      "Down",
+      "Cut off",
+      "Fallback",
+      "Hardware trip",
+      "Lockout",
+      "Override",
+      "Shelved",
+      "Limit",
+      "Pressure",
+      "Grant",
+    ]);
+    mountPage(describeRun(run), this.clock).append(section, glossary, dialog.element);
+    this.selection = new Selection(new AssetIndex(network));
+    this.workspace = new Workspace(section, this.selection, [...SITE_HIGHLIGHTS, "lockout", "override"]);
+    this.alarmList = new AlarmList(this.selection, dialog);
+    this.details = new LiveAssetDetails(this.selection, dialog, this.state);
+    this.workspace.details.append(...this.details.elements);
+    section.append(
       createDiv(
         "grid halves",
-
-        createCard("Orders", orders),
-        createCard("Logged spills", spills),
+        createCard("Lockouts and overrides now", this.activeOrders),
+        createCard("Logged spills", this.spills),
       ),
-    ),
-  );
-
-  let state: LiveState | undefined;
-  const map = new NetworkMap(mapCard, network, LIVE_HIGHLIGHTS, (site) => {
-    hint.hidden = overview.hidden = site !== undefined;
-    panel.selectSite(site);
-    if (state) {
-      void panel.showState(state);
-    }
-  });
-
-  const showState = (newState: LiveState) => {
-    clock.replaceChildren(
-      createElement("strong", {}, formatElapsed(newState.time_s)),
-      createBadge(newState.phase),
+      createCard("History of orders", this.orders),
     );
-    map.showState(createMapState(network, newState));
-    if (newState.phase === "waiting") {
-      notice.textContent = `Waiting for the historian, so nothing is known. ${newState.problem}`;
-      [tiles, alarms, orders, spills].forEach((element) => element.replaceChildren());
-      return;
-    }
-    notice.textContent = "";
-    tiles.replaceChildren(...createLiveTiles(network, newState));
-    replaceTable(alarms, ...createAlarmList(network, newState, (site) => map.focusSite(site)));
-    replaceTable(orders, createOrderTable(newState.orders, network));
-    replaceTable(spills, createSpillList(network, newState));
-  };
+    this.selection.addEventListener("change", () => this.showSelection());
+    this.showSelection();
+    document.addEventListener("pointerdown", () => (this.pressedAtMs = performance.now()));
+    document.addEventListener("click", () => (this.pressedAtMs = -Infinity));
+  }
 
-  const poll = async () => {
+  async pollState(): Promise<void> {
     try {
-      state = await fetchJson<LiveState>("api/state");
-      showState(state);
-      await panel.showState(state);
+      this.state = await fetchJson<LiveState>("api/state");
+      this.connectionError = "";
     } catch (error) {
-      clock.replaceChildren(createBadge("disconnected"));
-      notice.textContent = `The server does not answer, so this page is out of date. ${getErrorMessage(error)}`;
+      this.connectionError = getErrorMessage(error);
     }
-    setTimeout(() => void poll(), POLL_PERIOD_MS);
-  };
-  await poll();
+    setTimeout(() => void this.pollState(), POLL_PERIOD_MS);
+    if (performance.now() - this.pressedAtMs > MAX_CLICK_DURATION_MS) {
+      this.showState();
+    }
+  }
+
+  private showSelection(): void {
+    if (this.selection.asset) {
+      this.details.showAsset(this.selection.asset);
+    }
+    this.showState();
+  }
+
+  private showState(): void {
+    const { state, selection } = this;
+    const { network } = selection.assets;
+    const phase = this.connectionError ? "disconnected" : state.phase;
+    const isCurrent = phase === "running" || phase === "ended";
+    const time = state.phase === "waiting" ? "" : `${formatTime(state.time_s)} UTC`;
+    document.body.classList.toggle("out-of-date", !isCurrent);
+    updateChildren(this.clock, [createElement("strong", {}, time), createBadge(phase)]);
+    updateChildren(this.notices, this.createNotices());
+    this.workspace.map.showState(createMapState(network, state));
+    updateChildren(this.workspace.list, this.alarmList.createElements(state, isCurrent));
+    const parts: [HTMLElement, Child[]][] = [
+      [this.tiles, createLiveTiles(network, state)],
+      [this.activeOrders, [createActiveOrderList(selection, state)]],
+      [this.orders, [createOrderTable(state.orders, selection)]],
+      [this.spills, [createSpillTable(selection, state)]],
+    ];
+    // Without data a zero would read as no spill and no order.
+    parts.forEach(([element, children]) => updateChildren(element, state.sites.length > 0 ? children : []));
+    if (selection.asset) {
+      this.details.showState(selection.asset, state);
+    }
+  }
+
+  private createNotices(): HTMLElement[] {
+    const { phase, problem, time_s, sites, missing_sites } = this.state;
+    const asOf = sites.length === 0 ? "" : ` It shows the city as of ${formatTime(time_s)} UTC.`;
+    const missingSites = [
+      `Records may still be missing from ${formatCount(missing_sites.length, "site")}: `,
+      ...this.selection.createSiteLinks(missing_sites),
+    ];
+    if (this.connectionError || (problem && phase !== "waiting")) {
+      return [createAlert("Do not rely on this page.", (this.connectionError || problem) + asOf)];
+    }
+    if (phase === "waiting") {
+      return [createAlert("Nothing is known: the historian cannot be read.", problem)];
+    }
+    if (phase === "catching_up") {
+      const title = "The historian is catching up, so spills, orders and alarms are not known yet.";
+      return [createAlert(title, ...(missing_sites.length > 0 ? missingSites : []))];
+    }
+    return missing_sites.length > 0 ? [createDiv("notice", ...missingSites)] : [];
+  }
+}
+
+export async function mountWatch(data: WatchData): Promise<void> {
+  setTimeOrigin(data.run.start_unix_s);
+  await new DashboardPage(data).pollState();
 }

@@ -1,0 +1,47 @@
+#include "analysis/report/run_log.h"
+
+#include <algorithm>
+#include <map>
+
+#include "analysis/page/site_events.h"
+
+namespace stormmesh {
+
+RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFrame> frames,
+                    int64_t events_from_ms) {
+  const Catalogue catalogue = reader.read_catalogue();
+  RunLog log{.modes = {frames, catalogue.size()},
+             .orders = reader.read_orders(),
+             .active_orders = reader.read_active_orders(frames.back().time_ms)};
+  std::map<std::pair<SiteIndex, uint16_t>, size_t> outfall_indices;
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    for (size_t asset = 0; asset < catalogue[site].totalisers.size(); ++asset) {
+      if (const CatalogueTotaliser& totaliser = catalogue[site].totalisers[asset]; totaliser.is_river) {
+        outfall_indices[{site, asset}] = log.outfalls.size();
+        log.outfalls.push_back({totaliser.node});
+      }
+    }
+  }
+  reader.scan_records([&](const StoredRecord& stored) {
+    log.modes.add_record(stored);
+    const int64_t offset_ms = stored.record.time_ms - events_from_ms;
+    if (offset_ms >= 0 && offset_ms <= kEventWindowMs && is_site_event(stored.record)) {
+      log.events.push_back(stored);
+    } else if (const auto entry = outfall_indices.find({stored.site, stored.record.asset});
+               stored.record.kind == RecordKind::kOverflow && entry != outfall_indices.end()) {
+      log.outfalls[entry->second].readings.push_back(stored.record);
+    }
+  });
+  const std::vector<SiteStatus> statuses = reader.read_statuses();
+  for (size_t site = 0; site < statuses.size(); ++site) {
+    if (statuses[site].is_complete) {
+      log.modes.close_log(static_cast<SiteIndex>(site));
+    } else {
+      ++log.incomplete_log_count;
+    }
+  }
+  std::ranges::stable_sort(log.outfalls, {}, &OutfallLog::name);
+  return log;
+}
+
+}  // namespace stormmesh

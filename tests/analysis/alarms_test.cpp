@@ -1,0 +1,152 @@
+#include "analysis/watch/alarms.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "analysis/watch/metrics.h"
+#include "analysis/watch/operator_requests.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+
+// A line of sites, each the neighbour of the next.
+class AlarmsTest : public testing::Test {
+ protected:
+  static constexpr SiteIndex kSiteCount = 300;
+
+  AlarmsTest() {
+    city_.sites.resize(kSiteCount);
+    state_.statuses.resize(kSiteCount);
+    for (SiteIndex site = 1; site < kSiteCount; ++site) {
+      city_.sites[site].neighbours.push_back(site - 1);
+      city_.sites[site - 1].neighbours.push_back(site);
+    }
+  }
+
+  void set_outage(SiteIndex first, SiteIndex last, Reachability reachability,
+                  SiteIndex blocking_site = kNoSite) {
+    for (SiteIndex site = first; site <= last; ++site) {
+      state_.statuses[site].reachability = reachability;
+      state_.statuses[site].blocking_site = blocking_site;
+    }
+  }
+
+  void raise_alarm(SiteIndex site, AlarmCode code, int64_t time_ms) {
+    state_.statuses[site].alarm_bits |= get_alarm_bit(code);
+    state_.statuses[site].alarm_raised_ms[static_cast<size_t>(code)] = time_ms;
+  }
+
+  std::vector<AlarmState> list_states() const {
+    std::vector<AlarmState> states;
+    std::ranges::transform(list_alarms(state_, city_), std::back_inserter(states), &Alarm::state);
+    return states;
+  }
+
+  City city_;
+  LiveState state_{.phase = RunPhase::kRunning};
+};
+
+TEST_F(AlarmsTest, ADeadTrunkIsOneAlarmWithItsConsequences) {
+  state_.statuses[9].mode = state_.statuses[2].mode = OperatingMode::kFallback;
+  set_outage(10, 12, Reachability::kDown);
+  set_outage(13, 212, Reachability::kCutOff, 12);
+  const std::vector<Alarm> alarms = list_alarms(state_, city_);
+  ASSERT_THAT(alarms, SizeIs(1));
+  EXPECT_THAT(alarms[0].occurrences, SizeIs(3));
+  EXPECT_THAT(alarms[0].consequences,
+              ElementsAre(Pair("cut_off", SizeIs(200)), Pair("fallback", ElementsAre(9))));
+}
+
+TEST_F(AlarmsTest, ACutOffSiteBelongsToTheDownSiteOnItsRoute) {
+  set_outage(10, 10, Reachability::kDown);
+  set_outage(11, 11, Reachability::kCutOff, 10);
+  set_outage(12, 13, Reachability::kCutOff, 14);
+  set_outage(14, 14, Reachability::kDown);
+  const std::vector<Alarm> alarms = list_alarms(state_, city_);
+  ASSERT_THAT(alarms, SizeIs(2));
+  EXPECT_THAT(alarms[0].consequences.at("cut_off"), ElementsAre(11));
+  EXPECT_THAT(alarms[1].consequences.at("cut_off"), ElementsAre(13, 12));
+}
+
+TEST_F(AlarmsTest, RanksByPriorityAndThenNewestFirst) {
+  raise_alarm(1, AlarmCode::kSuspectSensor, 300);
+  raise_alarm(3, AlarmCode::kStuckActuator, 100);
+  raise_alarm(5, AlarmCode::kHighLevel, 200);
+  raise_alarm(7, AlarmCode::kSpill, 0);
+  city_.discharge_classes = {DischargeClass::kFlood, DischargeClass::kRiver};
+  state_.spills = {{7, 0, 1, false}, {7, 1, 1, true}};
+  std::vector<std::string> names;
+  for (const Alarm& alarm : list_alarms(state_, city_)) {
+    names.push_back(alarm.occurrences.front().alarm);
+  }
+  EXPECT_THAT(names, ElementsAre("spill", "high_level", "stuck_actuator", "suspect_sensor"));
+}
+
+TEST_F(AlarmsTest, AnAcknowledgementCoversNeitherALaterOccurrenceNorAnotherSite) {
+  raise_alarm(1, AlarmCode::kHighLevel, 100);
+  state_.alarm_actions = {{AlarmActionKind::kAcknowledge, {"high_level", 1, 100}}};
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kAcknowledged));
+  raise_alarm(1, AlarmCode::kHighLevel, 200);
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged));
+  raise_alarm(1, AlarmCode::kHighLevel, 100);
+  raise_alarm(2, AlarmCode::kHighLevel, 100);
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged));
+}
+
+TEST_F(AlarmsTest, AClearedAlarmStaysListedUntilItIsAcknowledged) {
+  raise_alarm(1, AlarmCode::kHighLevel, 100);
+  state_.statuses[1].alarm_bits = 0;
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kReturned));
+  state_.alarm_actions = {{AlarmActionKind::kAcknowledge, {"high_level", 1, 100}}};
+  EXPECT_THAT(list_states(), IsEmpty());
+}
+
+TEST_F(AlarmsTest, AShelvingCoversLaterOccurrencesUntilItEnds) {
+  state_.alarm_actions = parse_alarm_request(
+      R"({"action": "shelve", "author": "a", "duration_s": 60,
+          "occurrences": [{"alarm": "high_level", "site": 1, "raised_ms": 100}]})",
+      kSiteCount, 1000);
+  raise_alarm(1, AlarmCode::kHighLevel, 200);
+  state_.time_ms = 60'999;
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kShelved));
+  state_.time_ms = 61'000;
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged));
+}
+
+TEST(AlarmRequestTest, RefusesEachInvalidField) {
+  const auto valid = nlohmann::json::parse(R"({"action": "shelve", "author": "a", "duration_s": 60,
+      "occurrences": [{"alarm": "down", "site": 1, "raised_ms": 0}]})");
+  EXPECT_THAT(parse_alarm_request(valid.dump(), 2, 0), SizeIs(1));
+  const std::vector<std::pair<std::string, nlohmann::json>> changes{{"/action", "delete"},
+                                                                    {"/author", " \t"},
+                                                                    {"/author", std::string(33, 'a')},
+                                                                    {"/duration_s", 0},
+                                                                    {"/duration_s", 1e30},
+                                                                    {"/occurrences", 1},
+                                                                    {"/occurrences/0/alarm", "fire"},
+                                                                    {"/occurrences/0/site", 2},
+                                                                    {"/occurrences/0/raised_ms", 1e30}};
+  for (const auto& [pointer, value] : changes) {
+    nlohmann::json request = valid;
+    request[nlohmann::json::json_pointer(pointer)] = value;
+    EXPECT_THROW(parse_alarm_request(request.dump(), 2, 0), InputError) << pointer;
+  }
+}
+
+TEST(MetricsTest, HaveNoSpillOrAlarmSeriesUnlessTheDataIsCurrent) {
+  for (const RunPhase phase :
+       {RunPhase::kWaiting, RunPhase::kCatchingUp, RunPhase::kStalled, RunPhase::kRunning}) {
+    const std::string metrics = format_metrics({.phase = phase}, {});
+    EXPECT_EQ(metrics.find("spill") != std::string::npos, phase == RunPhase::kRunning);
+  }
+}
+
+}  // namespace
+}  // namespace stormmesh

@@ -1,0 +1,188 @@
+// The page of `stormmesh compare`. docs/comparison.md defines the metrics.
+import { createAnnualCard } from "../annual";
+import type { ComparisonData, ComparisonRow } from "../data";
+import {
+  createAlert,
+  createBadge,
+  createCard,
+  createDiv,
+  createElement,
+  createNote,
+  createSection,
+  createTable,
+  createTile,
+  mountPage,
+} from "../dom";
+import { formatCount, formatNumber, formatPercent, ML_PER_M3 } from "../format";
+import { createGlossary } from "../glossary";
+import { createHarmCard, createHarmNotices, type LabelledHarms } from "../harms";
+import { createOutfallCards } from "../outfalls";
+import { COLOURS, getStateColour } from "../palette";
+import { listBestPolicies } from "./ranking";
+import { createStormSections, formatFraction, type Metric } from "./storms";
+
+const METRIC_TABLES: Record<string, Metric[]> = {
+  "Water, m³": [
+    ["River spill", "river_m3"],
+    ["Street flooding", "flood_m3"],
+    ["Flooding above passive, node by node", "added_flood_m3"],
+    ["Still stored", "residual_m3"],
+    ["Dry-weather overflow", "dry_weather_overflow_m3"],
+    ["Total spill with the best seeds", "best_seed_spill_m3"],
+    ["Total spill with the worst seeds", "worst_seed_spill_m3"],
+    ["Idle treatment while holding back", "idle_treatment_while_holding_m3"],
+    ["Room left unused", "unused_room_m3"],
+  ],
+  "Equipment, radio and promises": [
+    ["Promise violations", "violation_count"],
+    ["Longest drain-down, h", "drain_down_h", (value) => formatNumber(value, 1)],
+    ["Highest gate duty in an hour", "max_gate_duty_fraction", formatFraction],
+    ["Hardware trips", "hardware_trip_count"],
+    ["Time above limits, site-seconds", "over_limit_site_s"],
+    ["News age p99, s", "news_age_p99_s"],
+    ["Peak airtime", "peak_airtime_fraction", formatFraction],
+  ],
+};
+
+function createPromiseAlerts({ storms }: ComparisonData): HTMLElement[] {
+  const runs = storms.flatMap(({ name, policies }) =>
+    Object.entries(policies)
+      .filter(([, metrics]) => metrics.violation_count)
+      .map(
+        ([policy, metrics]) => `${policy} in ${name} (${formatCount(metrics.violation_count!, "violation")})`,
+      ),
+  );
+  const advice =
+    "Do not rely on their figures. stormmesh audit on their directories under runs/ gives the evidence.";
+  return runs.length > 0 ? [createAlert("A promise was broken:", `${runs.join(", ")}. ${advice}`)] : [];
+}
+
+function describeResult(total: ComparisonRow): string {
+  const best = listBestPolicies(total);
+  if (best.length === 0) {
+    return "No policy kept the promises";
+  }
+  const spill = `${formatNumber(total.policies[best[0]].spill_m3)} m³ of total spill`;
+  const passive = best.includes("passive")
+    ? ""
+    : ` against ${formatNumber(total.policies.passive.spill_m3)} m³ under passive`;
+  return `${best.length > 1 ? `Policies ${best.join(", ")} tie for` : `Policy ${best[0]} is`} best, with ${spill}${passive}`;
+}
+
+function createPolicyTiles(total: ComparisonRow): HTMLElement {
+  const tiles = Object.entries(total.policies).map(([policy, metrics]) => {
+    const parts = `river ${formatNumber(metrics.river_m3)} · streets ${formatNumber(metrics.flood_m3)} · still stored ${formatNumber(metrics.residual_m3)}`;
+    const tile = createTile(policy, `${formatNumber(metrics.spill_m3)} m³`, parts, getStateColour(policy));
+    if (metrics.avoided_fraction !== null && policy !== "passive") {
+      tile.append(
+        createDiv("detail", `avoids ${formatPercent(metrics.avoided_fraction)} of the avoidable spill`),
+      );
+    }
+    if (metrics.violation_count) {
+      tile.prepend(createBadge("broken", "promise broken"));
+    } else if (listBestPolicies(total).includes(policy)) {
+      tile.prepend(createBadge("best"));
+    }
+    return tile;
+  });
+  return createDiv("tiles policies", ...tiles);
+}
+
+function createYardstickTiles({
+  radio_gain_m3,
+  estimate_m3,
+  deeper_estimate_m3,
+  bound_m3,
+}: ComparisonRow): HTMLElement {
+  const depthGainM3 = (estimate_m3 ?? NaN) - (deeper_estimate_m3 ?? NaN);
+  const entries = [
+    ["what the radios buy", radio_gain_m3, "total spill of local minus mesh"],
+    ["best-case estimate", estimate_m3, "ideal control with perfect foresight"],
+    ["what 10 cm more depth buys", depthGainM3, "the estimate's gain with every limit raised"],
+    ["foresight bound", bound_m3, "spill that no control can avoid"],
+  ] as const;
+  const tiles = entries
+    .filter(([, volumeM3]) => Number.isFinite(volumeM3))
+    .map(([label, volumeM3, detail]) =>
+      createTile(label, `${formatNumber(volumeM3)} m³`, detail, COLOURS.ink),
+    );
+  return createDiv("tiles yardsticks", ...tiles);
+}
+
+function createTotalSection(total: ComparisonRow, harms: LabelledHarms[]): HTMLElement {
+  const policies = Object.keys(total.policies);
+  const outfalls = Object.keys(total.policies.passive.outfalls_m3).map((name) => ({
+    name,
+    volumesMl: policies.map((policy) => total.policies[policy].outfalls_m3[name] * ML_PER_M3),
+  }));
+  const cards = Object.entries(METRIC_TABLES).map(([title, metrics]) => {
+    const rows = metrics.map(([label, key, format = formatNumber]) => [
+      label,
+      ...policies.map((policy) => format(total.policies[policy][key])),
+    ]);
+    return createCard(title, createTable("figures", ["", ...policies], rows));
+  });
+  return createSection(
+    "totals",
+    "All storms",
+    createOutfallCards(policies, listBestPolicies(total)[0] ?? "passive", outfalls),
+    createHarmCard(harms),
+    createDiv("grid halves", ...cards),
+  );
+}
+
+function createYearSection({ storms }: ComparisonData): HTMLElement {
+  const cards = storms.map(({ name, policies }) => {
+    const entries = Object.entries(policies);
+    const captures = entries.map(
+      ([policy, metrics]) => `${policy} ${formatFraction(metrics.captured_fraction)}`,
+    );
+    return createAnnualCard(
+      `${name} · captured: ${captures.join(", ")}`,
+      entries.map(([policy, metrics]) => [policy, metrics.annual ?? []]),
+    );
+  });
+  return createSection("years", "Spill by year", ...cards);
+}
+
+export function mountComparison(data: ComparisonData): void {
+  const { storms, total } = data;
+  const harms = Object.entries(total.policies).map(([label, metrics]) => ({ label, harms: metrics }));
+  mountPage(
+    `comparison · ${formatCount(storms.length, "storm")} · ${formatCount(data.seed_count, "seed")} · ${data.plant} plant`,
+  ).append(
+    createElement(
+      "section",
+      { id: "answer" },
+      ...createPromiseAlerts(data),
+      createElement("h1", {}, describeResult(total)),
+      createNote(
+        "Total spill is river spill, street flooding and water still stored at the end. " +
+          "Volumes are means over the seeds, summed over the storms. Limits are the worst of any run.",
+      ),
+      ...createHarmNotices(harms),
+      createPolicyTiles(total),
+      createYardstickTiles(total),
+    ),
+    ...createStormSections(data),
+    createTotalSection(total, harms),
+    createYearSection(data),
+    createGlossary([
+      "Total spill",
+      "River spill",
+      "Street flooding",
+      "Still stored",
+      "Captured",
+      "Passive",
+      "Local",
+      "Equal-filling",
+      "Mesh",
+      "Best-case estimate",
+      "Foresight bound",
+      "12/24 count",
+      "Hardware trip",
+      "News age",
+      "Promises",
+    ]),
+  );
+}

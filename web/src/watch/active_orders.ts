@@ -1,0 +1,61 @@
+// The orders that are in force or on their way, with their authors and what keeps one from acting.
+import type { LiveState, Order } from "../data";
+import { createElement, createNote } from "../dom";
+import { formatIdentifier, formatPercent } from "../format";
+import { createOrderBadge, isOrderInForce } from "../orders";
+import type { Selection } from "../selection";
+import { formatRecentTime } from "../time";
+import { isReporting } from "./overview";
+
+const OBSTACLE_EXPLANATIONS = new Map(
+  Object.entries({
+    unreachable: "Its effect is unknown, because the site does not report.",
+    hardware_trip: "The hardware has taken over from the controller, and runs it by its own rules.",
+    stuck_actuator: "An actuator at this site is stuck.",
+    suspect_sensor: "The level sensor is suspect, so the controller sends no command.",
+    shadow_mode: "The site is in shadow mode, so it sends no command.",
+    flood_level: "The level is near its limit, so the site lets all water pass until it falls.",
+    pump_protection:
+      "Pump protection ranks above it: the well is dry, or the pump must finish its minimum run or rest, or it has used its starts for this hour.",
+  }),
+);
+
+function explainObstacle(order: Order, state: LiveState): string {
+  const status = state.sites[order.site];
+  if (order.state === "pending") {
+    return isReporting(status)
+      ? ""
+      : `The site is ${formatIdentifier(status.mode)}, so the order cannot reach it yet.`;
+  }
+  return order.obstacle
+    ? (OBSTACLE_EXPLANATIONS.get(order.obstacle) ?? formatIdentifier(order.obstacle))
+    : "";
+}
+
+/** Lists those of `site`, or of every site. */
+export function createActiveOrderList(selection: Selection, state: LiveState, site?: number): HTMLElement {
+  const formatClock = (timeS: number) => `${formatRecentTime(timeS, state.time_s)} UTC`;
+  const items = state.orders
+    .filter(
+      (order) => (site ?? order.site) === order.site && (isOrderInForce(order) || order.state === "pending"),
+    )
+    .map((order) => {
+      const isOverride = order.action === "override";
+      const start =
+        order.acknowledged_s === undefined
+          ? `sent ${formatClock(order.submitted_s)}`
+          : `since ${formatClock(order.acknowledged_s)}`;
+      return createElement(
+        "li",
+        { "data-key": String(order.id) },
+        selection.createLink(selection.assets.getActuator(order)),
+        `: ${order.action}${isOverride ? ` to ${formatPercent(order.setting)}` : ""} by ${order.author} `,
+        createOrderBadge(order, state.orders),
+        createNote(start + (isOverride ? `, until ${formatClock(order.expires_s)}` : "")),
+        createElement("p", { class: "obstacle" }, explainObstacle(order, state)),
+      );
+    });
+  return items.length > 0
+    ? createElement("ul", { class: "active-orders" }, ...items)
+    : createNote("No lockout or override is in force.");
+}

@@ -1,0 +1,185 @@
+// The list of alarms, with acknowledging and shelving. src/analysis/watch/alarms.h groups and ranks them.
+import type { Alarm, LiveState } from "../data";
+import {
+  type Child,
+  createBadge,
+  createButton,
+  createDiv,
+  createElement,
+  createNote,
+  joinChildren,
+} from "../dom";
+import { formatCount, formatDuration, formatIdentifier, formatNumber, SECONDS_PER_HOUR } from "../format";
+import type { Selection } from "../selection";
+import { formatRecentTime } from "../time";
+import { postJson } from "./api";
+import { type ConfirmationDialog, createField } from "./confirmation";
+import { formatAge } from "./overview";
+
+const ALARM_TITLES = new Map(
+  Object.entries({
+    flood: "Street flooding",
+    spill: "River spill",
+    down: "Controller down",
+    cut_off: "Cut off",
+    silent: "No recent status",
+    fallback: "In fallback",
+  }),
+);
+const ACTION_VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelve" };
+const SHELVING_DURATIONS_S = [1, 4, 8, 24].map((hours) => hours * SECONDS_PER_HOUR);
+
+export function getAlarmTitle(alarm: string): string {
+  return ALARM_TITLES.get(alarm) ?? alarm[0].toUpperCase() + formatIdentifier(alarm.slice(1));
+}
+
+export class AlarmList {
+  constructor(
+    private readonly selection: Selection,
+    private readonly dialog: ConfirmationDialog,
+  ) {}
+
+  /** Unless `isCurrent`, the list may lack alarms, and says so. */
+  createElements(state: LiveState, isCurrent: boolean): HTMLElement[] {
+    const listAlarms = (...states: Alarm["state"][]) =>
+      state.alarms.filter((alarm) => states.includes(alarm.state));
+    const createList = (id: string, alarms: Alarm[]) =>
+      createElement("ul", { id, class: "alarms" }, ...alarms.map((alarm) => this.createItem(state, alarm)));
+    const createAcknowledgeAll = (alarms: Alarm[]) =>
+      alarms.length > 1 ? this.createActionButtons(state, alarms, ["acknowledge"]) : [];
+    const createFold = (name: Alarm["state"], title: string, ...children: Child[]) =>
+      createElement(
+        "details",
+        {},
+        createElement("summary", {}, `${title}: ${formatNumber(listAlarms(name).length)}`),
+        ...children,
+        createList(`${name}-alarms`, listAlarms(name)),
+      );
+    const active = listAlarms("unacknowledged", "acknowledged");
+    const emptyNote = active.length === 0 ? "No active alarms." : "";
+    return [
+      createDiv(
+        "panel-heading",
+        createElement("h3", {}, "Alarms"),
+        ...createAcknowledgeAll(listAlarms("unacknowledged")),
+      ),
+      createNote(isCurrent ? emptyNote : "The present alarms are unknown. This list is not up to date."),
+      createList("active-alarms", active),
+      createFold(
+        "returned",
+        "Returned to normal, unacknowledged",
+        ...createAcknowledgeAll(listAlarms("returned")),
+      ),
+      createFold("shelved", "Shelved"),
+    ];
+  }
+
+  private createItem(state: LiveState, alarm: Alarm): HTMLElement {
+    const [first] = alarm.occurrences;
+    const count = alarm.occurrences.length;
+    const consequences = alarm.consequences.map(({ alarm: name, sites }) =>
+      createElement(
+        "details",
+        { "data-key": name },
+        createElement(
+          "summary",
+          {},
+          `${getAlarmTitle(name)}, as a result: ${formatCount(sites.length, "site")}`,
+        ),
+        ...joinChildren(sites.map((site) => this.selection.createLink(this.selection.assets.getSite(site)))),
+      ),
+    );
+    const actions = {
+      unacknowledged: ["acknowledge", "shelve"],
+      acknowledged: ["shelve"],
+      returned: ["acknowledge"],
+      shelved: ["unshelve"],
+    } as const;
+    return createElement(
+      "li",
+      { class: `${alarm.priority} ${alarm.state}`, "data-key": `${alarm.alarm} ${first.site}` },
+      createDiv(
+        "alarm-title",
+        createBadge(alarm.priority),
+        createElement(
+          "strong",
+          {},
+          getAlarmTitle(alarm.alarm) + (count > 1 ? `: ${formatCount(count, "site")}` : ""),
+        ),
+        createElement("time", {}, formatAge(state, first.raised_ms / 1000)),
+      ),
+      createDiv("alarm-assets", ...this.createAssetLinks(state, alarm)),
+      ...consequences,
+      createDiv(
+        "alarm-actions",
+        createNote(describeAction(state, alarm)),
+        ...this.createActionButtons(state, [alarm], actions[alarm.state]),
+      ),
+    );
+  }
+
+  /** A spill is named by its outfall, and then by the site that logs it. */
+  private createAssetLinks({ spills }: LiveState, alarm: Alarm): Child[] {
+    const { assets } = this.selection;
+    const sites = alarm.occurrences.map(({ site }) => site);
+    const discharge = alarm.alarm === "spill" ? "river" : alarm.alarm;
+    const nodeLinks = spills
+      .filter(
+        ({ site, node, is_spilling }) =>
+          is_spilling &&
+          assets.network.nodes[node].discharge === discharge &&
+          sites.includes(site) &&
+          assets.getNode(node).site !== site,
+      )
+      .map(({ node }) => this.selection.createLink(assets.getNode(node)));
+    const siteLinks = this.selection.createSiteLinks(sites);
+    return nodeLinks.length > 0 ? [...joinChildren(nodeLinks), ", logged by ", ...siteLinks] : siteLinks;
+  }
+
+  private createActionButtons(
+    { phase }: LiveState,
+    alarms: Alarm[],
+    actions: readonly (keyof typeof ACTION_VERBS)[],
+  ): HTMLElement[] {
+    return (phase === "ended" ? [] : actions).map((action) =>
+      createButton(`secondary ${action}`, ACTION_VERBS[action] + (alarms.length > 1 ? " all" : ""), () =>
+        this.confirmAction(action, alarms),
+      ),
+    );
+  }
+
+  private confirmAction(action: keyof typeof ACTION_VERBS, alarms: Alarm[]): void {
+    const occurrences = alarms.flatMap((alarm) => alarm.occurrences);
+    const others = occurrences.length > 1 ? ` and ${formatCount(occurrences.length - 1, "other site")}` : "";
+    const subject =
+      alarms.length > 1
+        ? formatCount(alarms.length, "alarm")
+        : `"${getAlarmTitle(alarms[0].alarm)}" at ${this.selection.assets.getSite(occurrences[0].site).name}${others}`;
+    const duration = createElement(
+      "select",
+      { name: "duration" },
+      ...SHELVING_DURATIONS_S.map((durationS) => new Option(formatDuration(durationS), String(durationS))),
+    );
+    this.dialog.open({
+      title: `${ACTION_VERBS[action]} ${subject}?`,
+      content: action === "shelve" ? [createField("It comes back after", duration)] : [],
+      buttonText: ACTION_VERBS[action],
+      send: (author, operatorKey) =>
+        postJson("api/alarms", operatorKey, {
+          action,
+          author,
+          duration_s: Number(duration.value),
+          occurrences,
+        }),
+    });
+  }
+}
+
+function describeAction({ time_s }: LiveState, { action, state }: Alarm): string {
+  if (!action) {
+    return "";
+  }
+  return state === "shelved"
+    ? `Shelved by ${action.author} until ${formatRecentTime(action.until_s, time_s)} UTC`
+    : `Acknowledged by ${action.author} at ${formatRecentTime(action.time_s, time_s)} UTC`;
+}

@@ -1,0 +1,186 @@
+import type { Asset } from "../assets";
+import type { LiveState, SiteHistory } from "../data";
+import { type Child, createBadge, createDiv, createElement, createNote, createTable } from "../dom";
+import { updateChildren } from "../dom_update";
+import { formatLevel, formatM3, formatNumber } from "../format";
+import type { Selection } from "../selection";
+import { SiteCharts } from "../site_charts";
+import { createEventList, decodeSiteEvents, type SiteEvent } from "../site_events";
+import { createActiveOrderList } from "./active_orders";
+import { fetchJson, getErrorMessage } from "./api";
+import type { ConfirmationDialog } from "./confirmation";
+import { OrderForm } from "./order_form";
+import { formatAge, isReporting } from "./overview";
+
+const OUTAGE_EXPLANATIONS = new Map(
+  Object.entries({
+    down: "This controller is down. After 60 s its gates and pumps return to their own operation, unless they are locked out.",
+    cut_off: "This site is cut off: its path to the historian is broken. It may well be working.",
+    silent: "This site's status is overdue, and no neighbour says why.",
+  }),
+);
+
+/** The selected asset's spill, and its site's status, history, orders and records. */
+export class LiveAssetDetails {
+  private readonly status = createElement("div", { id: "asset-status" });
+  private readonly charts = new SiteCharts();
+  private readonly log = createDiv("site-log");
+  private readonly form: OrderForm;
+  readonly elements: HTMLElement[];
+  /** Of the selected site. */
+  private events: SiteEvent[] = [];
+  private readonly fetchingSites = new Set<number>();
+
+  constructor(
+    private readonly selection: Selection,
+    dialog: ConfirmationDialog,
+    private state: LiveState,
+  ) {
+    this.form = new OrderForm(selection.assets, dialog);
+    this.elements = [this.status, this.form.element, this.charts.element, this.log];
+  }
+
+  showAsset(asset: Asset): void {
+    this.events = [];
+    this.charts.element.hidden = true;
+    this.log.replaceChildren();
+    this.form.showAsset(asset);
+  }
+
+  showState(asset: Asset, state: LiveState): void {
+    this.state = state;
+    this.form.showState(state);
+    this.showStatus(asset);
+    if (asset.site !== undefined && state.sites.length > 0 && !this.fetchingSites.has(asset.site)) {
+      void this.fetchHistory(asset.site);
+    }
+  }
+
+  private showStatus(asset: Asset): void {
+    const { site } = asset;
+    if (this.state.sites.length === 0) {
+      updateChildren(this.status, []);
+      return;
+    }
+    const rows = [...(site === undefined ? [] : this.listSiteRows(site)), ...this.listSpillRows(asset)];
+    const hasActuators = site !== undefined && this.selection.assets.listActuators(site).length > 0;
+    updateChildren(this.status, [
+      createDiv("notice", ...(site === undefined ? [] : this.explainOutage(site))),
+      createTable("readings", [], rows),
+      hasActuators ? createActiveOrderList(this.selection, this.state, site) : "",
+    ]);
+  }
+
+  private explainOutage(site: number): Child[] {
+    const { mode, witnesses } = this.state.sites[site];
+    const explanation = OUTAGE_EXPLANATIONS.get(mode);
+    const evidence = witnesses ? [" Reported by ", ...this.selection.createSiteLinks(witnesses), "."] : [];
+    return explanation ? [explanation, ...evidence] : [];
+  }
+
+  private listSiteRows(site: number): Child[][] {
+    const { state } = this;
+    const status = state.sites[site];
+    const createReading = (text: string | undefined, ...notes: Child[]) => {
+      const age = formatAge(state, status.sampled_s);
+      return text && isReporting(status)
+        ? createDiv("", createElement("strong", {}, text), `, ${age}`, ...notes)
+        : createDiv("", createElement("strong", {}, "unknown"), text ? `; was ${text}, ${age}` : "");
+    };
+    const positions = this.selection.assets.listActuators(site).map(({ name }, actuator) => {
+      const percent = status.position_percents?.[actuator];
+      const command = this.events.findLast(
+        (event) => event.kind === "command" && event.actuator === actuator,
+      );
+      const note =
+        command && command.value !== percent
+          ? createNote(`last commanded to ${command.value}%, ${formatAge(state, command.timeS)}`)
+          : "";
+      return [name, createReading(percent === undefined ? undefined : `${percent}%`, note)];
+    });
+    return [
+      ["Mode", createBadge(status.mode)],
+      ["Level", createReading(status.depth_mm === undefined ? undefined : formatLevel(status.depth_mm))],
+      ...positions,
+      [
+        "Alarms",
+        createDiv(
+          "",
+          ...(status.alarms?.map((alarm) => createBadge(alarm)) ?? [
+            isReporting(status) ? "none" : "unknown",
+          ]),
+        ),
+      ],
+      [
+        "Last heard",
+        formatAge(state, status.heard_s) +
+          (status.backlog_count ? `, ${formatNumber(status.backlog_count)} records to come` : ""),
+      ],
+    ];
+  }
+
+  /** The node's own spill, and those that its controller logs. */
+  private listSpillRows({ node, site }: Asset): Child[][] {
+    const { selection, state } = this;
+    const { discharge, logger } = selection.assets.network.nodes[node];
+    const spills = state.spills.filter((spill) => spill.node === node || spill.site === site);
+    if (
+      logger !== undefined &&
+      (discharge === "river" || site === undefined) &&
+      !spills.some((spill) => spill.node === node)
+    ) {
+      spills.push({ site: logger, node, total_ml: 0, is_spilling: false });
+    }
+    return spills.map((spill) => [
+      spill.node === node
+        ? "Logged spill"
+        : createDiv("", "Spill at ", selection.createLink(selection.assets.getNode(spill.node))),
+      createDiv(
+        "",
+        createElement(
+          "strong",
+          {},
+          `${isReporting(state.sites[spill.site]) ? "" : "at least "}${formatM3(spill.total_ml)} m³ `,
+        ),
+        spill.is_spilling ? createBadge("spill", "spilling") : "",
+        createNote(`site last heard: ${formatAge(state, state.sites[spill.site].heard_s)}`),
+      ),
+    ]);
+  }
+
+  private async fetchHistory(siteIndex: number): Promise<void> {
+    const { selection } = this;
+    const { sites } = selection.assets.network;
+    this.fetchingSites.add(siteIndex);
+    try {
+      const history = await fetchJson<SiteHistory>(`api/events/${siteIndex}`);
+      const events = (await decodeSiteEvents(history, sites.length))[siteIndex];
+      if (selection.asset?.site === siteIndex) {
+        this.events = events;
+        this.showStatus(selection.asset);
+        this.showHistory(siteIndex, history);
+      }
+    } catch (error) {
+      if (selection.asset?.site === siteIndex) {
+        updateChildren(this.log, [createNote(getErrorMessage(error))]);
+      }
+    }
+    this.fetchingSites.delete(siteIndex);
+  }
+
+  private showHistory(siteIndex: number, { statuses }: SiteHistory): void {
+    const site = this.selection.assets.network.sites[siteIndex];
+    this.charts.element.hidden = statuses.time_s.length === 0;
+    this.charts.showSite(site, {
+      timesS: statuses.time_s,
+      depthsMm: statuses.depth_mm,
+      positionPercents: statuses.position_percents,
+      hasPoints: true,
+      endS: this.state.time_s,
+    });
+    updateChildren(this.log, [
+      createElement("h4", {}, "Commands and events"),
+      createEventList(this.events, site),
+    ]);
+  }
+}
