@@ -1,19 +1,22 @@
 #include "analysis/comparison.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
+#include <fstream>
 #include <set>
 
 #include "analysis/comparison_jobs.h"
 #include "analysis/comparison_metrics.h"
+#include "analysis/comparison_tables.h"
 #include "analysis/page/page.h"
 #include "baselines/foresight_bound.h"
-#include "baselines/foresight_search.h"
-#include "harness/plant_recorder.h"
+#include "harness/run_directory.h"
 #include "plant/warnings.h"
 #include "simulator/simulator.h"
 #include "support/input_error.h"
+#include "support/output_directory.h"
 #include "support/text_file.h"
 
 namespace stormmesh {
@@ -24,12 +27,16 @@ using nlohmann::json;
 
 constexpr int kComparisonFormatVersion = 1;
 constexpr const char* kRunsDirectoryName = "runs";
+constexpr const char* kRunNamePattern = "*.@(passive|local|equal-filling|mesh).+([0-9])";
+constexpr const char* kTableNames[] = {kComparisonCsvName, kComparisonPageName, kNodesFileName,
+                                       kAnnualFileName, kComparisonJsonName};
 
 struct Storm {
   std::string name;
   fs::path scenario_path;
   uint64_t first_seed = 0;
   bool has_faults = false;
+  std::vector<fs::path> input_paths;
 };
 
 // Names are unique, because they name the directories of runs.
@@ -49,28 +56,44 @@ std::vector<Storm> check_storms(const ComparisonOptions& options) {
     for (int number = 2; !names.insert(name).second; ++number) {
       name = fmt::format("{}-{}", path.stem().string(), number);
     }
-    storms.push_back({name, path, city.scenario.seed, !city.scenario.faults.empty()});
+    storms.push_back(
+        {name, path, city.scenario.seed, !city.scenario.faults.empty(), list_input_paths(city.scenario)});
   }
   return storms;
 }
 
-void prepare_output_directory(const ComparisonOptions& options) {
+// comparison.json is written first and removed last, so it marks the other tables as a comparison's.
+void remove_earlier_comparison(const ComparisonOptions& options, const std::vector<Storm>& storms) {
   const fs::path& directory = options.output_directory;
-  for (const char* name :
-       {kComparisonJsonName, kComparisonCsvName, kComparisonPageName, kRunsDirectoryName}) {
-    if (exists(directory / name) && !options.replaces_output) {
-      throw InputError(fmt::format("{} holds another comparison ({}); pass --force to replace it",
-                                   directory.string(), name));
+  const bool holds_comparison =
+      json::parse(std::ifstream(directory / kComparisonJsonName), nullptr, false).contains("storms");
+  if ((holds_comparison || exists(directory / kRunsDirectoryName)) && !options.replaces_output) {
+    throw InputError(
+        fmt::format("{} holds another comparison; pass --force to replace it", directory.string()));
+  }
+  std::vector<fs::path> input_paths;
+  for (const Storm& storm : storms) {
+    input_paths.insert(input_paths.end(), storm.input_paths.begin(), storm.input_paths.end());
+  }
+  for (const char* name : kTableNames) {
+    refuse_input_as_output(directory / name, input_paths);
+    if (exists(directory / name) && !holds_comparison) {
+      throw InputError(fmt::format(
+          "{}: a comparison writes a file of this name, but none created it; choose another --out",
+          (directory / name).string()));
     }
   }
-  std::error_code error;
-  if (create_directories(directory / kRunsDirectoryName, error); error) {
-    throw InputError(fmt::format("--out {}: {}", directory.string(), error.message()));
+  for (const char* name : kTableNames) {
+    fs::remove(directory / name);
   }
-  // Tables of an earlier comparison must not outlive the runs that they describe.
-  fs::remove(directory / kComparisonJsonName);
-  fs::remove(directory / kComparisonCsvName);
-  fs::remove(directory / kComparisonPageName);
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory / kRunsDirectoryName, ignored)) {
+    const fs::path& run_directory = entry.path();
+    if (fnmatch(kRunNamePattern, run_directory.filename().c_str(), FNM_EXTMATCH) == 0) {
+      remove_run_files(run_directory, input_paths);
+      fs::remove(run_directory, ignored);  // Fails, as intended, if other files are in it.
+    }
+  }
 }
 
 json convert_summary(const RunSummary& summary) {
@@ -90,14 +113,6 @@ json run_policy(const City& city, const RunOptions& options) {
     result["control"]["stranded_m3"] = compute_stranded_volume_m3(options.output_directory);
   }
   return result;
-}
-
-json run_foresight(const City& city, const ComparisonOptions& options) {
-  const RunOptions run_options{.policy = Policy::kEqualFilling, .plant = options.plant};
-  const ForesightPlan plan = search_foresight_plan(city, options.search_run_count);
-  const std::unique_ptr<Plant> plant = make_plant(city, run_options);
-  run_foresight_plan(city, plan, *plant);
-  return convert_summary(summarise_plant(city, run_options, *plant));
 }
 
 json compute_bounds(const City& city, PlantBackend plant) {
@@ -154,15 +169,11 @@ class JobPlan {
     result_stores_.push_back(std::move(store));
   }
 
-  static std::function<void(json)> add_column(std::string policy, StormResults& results) {
-    results.policies.push_back({std::move(policy)});
-    return [&results, index = results.policies.size() - 1](json summary) {
-      results.policies[index].summaries.push_back(std::move(summary));
-    };
-  }
-
   void add_policy(const Storm& storm, Policy policy, StormResults& results) {
-    const auto store = add_column(std::string(get_policy_name(policy)), results);
+    results.policies.push_back({std::string(get_policy_name(policy))});
+    const auto store = [&results, column = results.policies.size() - 1](json summary) {
+      results.policies[column].summaries.push_back(std::move(summary));
+    };
     // Without controllers, the seed decides only where faults strike.
     const uint32_t seed_count = has_controllers(policy) || storm.has_faults ? options_.seed_count : 1;
     for (uint32_t index = 0; index < seed_count; ++index) {
@@ -170,8 +181,8 @@ class JobPlan {
       const std::string name = fmt::format("{}.{}.{}", storm.name, get_policy_name(policy), seed);
       const RunOptions run_options{.output_directory = options_.output_directory / kRunsDirectoryName / name,
                                    .policy = policy,
-                                   .plant = options_.plant,
-                                   .replaces_output = options_.replaces_output};
+                                   .plant = options_.plant};
+      results.policies.back().directories.push_back(run_options.output_directory);
       add_job(
           name, storm, seed, [=](const City& city) { return run_policy(city, run_options); }, store);
     }
@@ -182,13 +193,6 @@ class JobPlan {
         storm.name + ".bound", storm, storm.first_seed,
         [this](const City& city) { return compute_bounds(city, options_.plant); },
         [&results](json bounds) { results.bounds = std::move(bounds); });
-    if (options_.search_run_count == 0) {
-      return;
-    }
-    add_job(
-        fmt::format("{}.{}", storm.name, kForesightPolicyName), storm, storm.first_seed,
-        [this](const City& city) { return run_foresight(city, options_); },
-        add_column(kForesightPolicyName, results));
   }
 
   const ComparisonOptions& options_;
@@ -201,15 +205,21 @@ class JobPlan {
 
 nlohmann::ordered_json compare_policies(const ComparisonOptions& options) {
   const std::vector<Storm> storms = check_storms(options);
-  prepare_output_directory(options);
+  const fs::path& directory = options.output_directory;
+  const FileDescriptor lock = lock_output_directory(directory);
+  remove_earlier_comparison(options, storms);
   nlohmann::ordered_json comparison{{"format_version", kComparisonFormatVersion},
                                     {"plant", get_plant_name(options.plant)},
                                     {"seed_count", options.seed_count}};
-  comparison.update(tabulate_storms(JobPlan(options, storms).run_jobs()));
-  write_text_file(options.output_directory / kComparisonCsvName, format_comparison_csv(comparison));
-  write_text_file(options.output_directory / kComparisonPageName, format_page("comparison", comparison));
-  write_text_file(options.output_directory / kComparisonJsonName,
+  const std::vector<StormResults> results = JobPlan(options, storms).run_jobs();
+  comparison.update(tabulate_storms(results));
+  const ComparisonTables tables = compare_assets(results, comparison);
+  write_text_file(directory / kComparisonJsonName,
                   comparison.dump(2, ' ', false, json::error_handler_t::replace) + "\n");
+  write_text_file(directory / kComparisonCsvName, format_comparison_csv(comparison));
+  write_text_file(directory / kNodesFileName, tables.nodes_csv);
+  write_text_file(directory / kAnnualFileName, tables.annual_csv);
+  write_text_file(directory / kComparisonPageName, format_page("comparison", comparison));
   return comparison;
 }
 

@@ -26,7 +26,6 @@ struct ComparisonOptions {
   std::vector<Policy> policies{Policy::kLocal, Policy::kEqualFilling, Policy::kMesh};
   PlantBackend plant = PlantBackend::kNative;
   uint32_t seed_count = 1;
-  uint32_t search_run_count = 0;  // Native runs for each storm in the search for a foresight schedule.
   size_t job_count = 1;
   bool replaces_output = false;
   bool shows_progress = false;

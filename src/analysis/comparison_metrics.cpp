@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "audit/evidence_rows.h"
+#include "plant/plant_statistics.h"
 
 namespace stormmesh {
 namespace {
@@ -19,7 +21,7 @@ enum class FieldKind : uint8_t { kAmount, kLimit };
 struct Metric {
   const char* name;
   FieldKind kind;
-  const char* pointer;  // Into summary.json; null for a metric that measure_run() derives.
+  const char* pointer;  // Into summary.json; null for a derived metric.
   double scale = 1;
 };
 
@@ -49,6 +51,11 @@ constexpr Metric kMetrics[] = {
     {"peak_airtime_fraction", FieldKind::kLimit, "/radio/peak_airtime_fraction"},
     {"continuity_error_percent", FieldKind::kLimit, nullptr},
     {"violation_count", FieldKind::kLimit, nullptr},
+    {"weighted_spill_m3", FieldKind::kAmount, nullptr},
+    {"spill_event_count", FieldKind::kAmount, "/control/spill_event_count"},
+    {"gate_move_count", FieldKind::kAmount, "/control/gate_move_count"},
+    {"pump_start_count", FieldKind::kAmount, "/control/pump_start_count"},
+    {"wet_weather_inflow_m3", FieldKind::kAmount, "/control/wet_weather_inflow_ml", kM3PerMl},
 };
 
 double get_value(const nlohmann::json& summary, const char* pointer) {
@@ -66,7 +73,8 @@ Json measure_run(const nlohmann::json& summary, const nlohmann::json& passive, c
   const double overflow_m3 = run["river_m3"].get<double>() + run["flood_m3"].get<double>();
   run["residual_m3"] = compute_excess_m3("/water/final_storage_ml");
   run["spill_m3"] = overflow_m3 + run["residual_m3"].get<double>();
-  run["added_flood_m3"] = compute_excess_m3("/water/flood_ml");
+  run["weighted_spill_m3"] = run["spill_m3"].get<double>() - run["river_m3"].get<double>() +
+                             get_value(summary, "/control/weighted_river_spill_ml") * kM3PerMl;
   if (!bounds.is_null()) {
     // Free volume beyond the volume that spilled could not have saved any more.
     const double peak_storage_m3 = get_value(summary, "/control/peak_storage_ml") * kM3PerMl;
@@ -75,7 +83,8 @@ Json measure_run(const nlohmann::json& summary, const nlohmann::json& passive, c
   run["continuity_error_percent"] = std::abs(get_value(summary, "/water/continuity_error_percent"));
   double violation_count = 0;
   for (const nlohmann::json& promise : summary.at("promises")) {
-    violation_count += get_value(promise, "/violation_count");
+    violation_count +=
+        get_value(promise, "/violation_count") + promise.value("missing_evidence", nlohmann::json()).size();
   }
   run["violation_count"] = violation_count;
   // Asset names are keys of a sorted object, because an ordered one searches linearly.
@@ -108,6 +117,21 @@ Json combine_metrics(const std::vector<Json>& parts, double weight) {
   return whole;
 }
 
+// The captured fraction of each calendar year, as a mean over the seeds.
+Json combine_years(const std::vector<nlohmann::json>& summaries) {
+  std::map<int, double> fractions;
+  for (const nlohmann::json& summary : summaries) {
+    for (const nlohmann::json& year : summary.at("years")) {
+      fractions[year.at("year")] += year.at("captured_fraction").get<double>() / summaries.size();
+    }
+  }
+  Json years = Json::array();
+  for (const auto& [year, fraction] : fractions) {
+    years.push_back({{"year", year}, {"captured_fraction", fraction}});
+  }
+  return years;
+}
+
 Json combine_seeds(const PolicyRuns& runs, const StormResults& storm) {
   const std::vector<nlohmann::json>& passive = storm.policies.front().summaries;
   std::vector<Json> parts;
@@ -120,6 +144,7 @@ Json combine_seeds(const PolicyRuns& runs, const StormResults& storm) {
   Json metrics = combine_metrics(parts, 1.0 / parts.size());
   metrics["best_seed_spill_m3"] = std::ranges::min(spills_m3);
   metrics["worst_seed_spill_m3"] = std::ranges::max(spills_m3);
+  metrics["years"] = combine_years(runs.summaries);
   return metrics;
 }
 
@@ -131,6 +156,9 @@ void relate_policies(Json& row) {
   const double avoidable_m3 = row["bound_m3"].is_null() ? 0 : passive_m3 - row["bound_m3"].get<double>();
   for (Json& metrics : policies) {
     const double avoided_m3 = passive_m3 - metrics["spill_m3"].get<double>();
+    metrics["captured_fraction"] =
+        compute_captured_fraction(metrics["river_m3"].get<double>() + metrics["flood_m3"].get<double>(),
+                                  metrics["wet_weather_inflow_m3"]);
     metrics["avoided_fraction"] = avoidable_m3 >= 1 ? Json(avoided_m3 / avoidable_m3) : Json();
   }
   const bool has_radio_gain = policies.contains("local") && policies.contains("mesh");
@@ -185,16 +213,12 @@ Json tabulate_total(const Json& storms) {
   return total;
 }
 
-std::set<SiteIndex> find_last_actuator_sites(const std::vector<AllocationRow>& allocations,
-                                             const std::vector<ReleaseRow>& releases) {
+std::set<SiteIndex> find_last_actuator_sites(const EvidenceRows<AllocationRow>& allocations,
+                                             const EvidenceRows<ReleaseRow>& releases) {
   std::vector<SiteIndex> parents(kNoSite, kNoSite);
   std::vector<bool> has_actuators(kNoSite);
-  for (const AllocationRow& row : allocations) {
-    parents[row.branch] = row.site;
-  }
-  for (const ReleaseRow& row : releases) {
-    has_actuators[row.site] = true;
-  }
+  allocations.scan_rows([&](const AllocationRow& row) { parents[row.branch] = row.site; });
+  releases.scan_rows([&](const ReleaseRow& row) { has_actuators[row.site] = true; });
   std::set<SiteIndex> sites;
   for (SiteIndex site = 0; site < kNoSite; ++site) {
     if (!has_actuators[site]) {
@@ -223,31 +247,31 @@ Json tabulate_storms(const std::vector<StormResults>& storms) {
 
 double compute_stranded_volume_m3(const std::filesystem::path& run_directory) {
   constexpr int64_t kMinuteMs = 60'000;
-  const std::vector<AllocationRow> allocations = read_evidence<AllocationRow>(run_directory);
-  const std::vector<ReleaseRow> releases = read_evidence<ReleaseRow>(run_directory);
-  const std::vector<LedgerRow> ledger = read_evidence<LedgerRow>(run_directory);
-  std::set<int64_t> spilling_minutes_ms;
-  for (size_t index = 1; index < ledger.size(); ++index) {
-    if (ledger[index].river_spill_ml > ledger[index - 1].river_spill_ml) {
-      spilling_minutes_ms.insert(ledger[index].time_ms);
-    }
-  }
+  const EvidenceRows<AllocationRow> allocations(std::span(&run_directory, 1));
+  const EvidenceRows<ReleaseRow> releases(std::span(&run_directory, 1));
   const std::set<SiteIndex> sites = find_last_actuator_sites(allocations, releases);
+  EvidenceRows<AllocationRow>::Cursor allocation_cursor(allocations);
+  EvidenceRows<ReleaseRow>::Cursor release_cursor(releases);
   std::vector<uint32_t> allocations_mlps(kNoSite);
-  auto allocation = allocations.begin();
+  int64_t river_spill_ml = 0;
   double stranded_m3 = 0;
-  for (const ReleaseRow& release : releases) {
+  scan_evidence<LedgerRow>(run_directory, [&](const LedgerRow& ledger) {
+    const bool is_spilling = ledger.river_spill_ml > std::exchange(river_spill_ml, ledger.river_spill_ml);
+    // Between spills, the cursors advance an hour at a time.
+    if (!is_spilling && ledger.time_ms % (60 * kMinuteMs) != 0) {
+      return;
+    }
     // The allocation in the middle of the minute stands for its mean.
-    for (; allocation != allocations.end() && allocation->time_ms <= release.time_ms - kMinuteMs / 2;
-         ++allocation) {
-      allocations_mlps[allocation->branch] = allocation->flow_mlps;
+    for (const AllocationRow& allocation : allocation_cursor.take_rows(ledger.time_ms - kMinuteMs / 2)) {
+      allocations_mlps[allocation.branch] = allocation.flow_mlps;
     }
-    if (!sites.contains(release.site) || !spilling_minutes_ms.contains(release.time_ms)) {
-      continue;
+    for (const ReleaseRow& release : release_cursor.take_rows(ledger.time_ms)) {
+      if (is_spilling && release.time_ms == ledger.time_ms && sites.contains(release.site)) {
+        const double unused_lps = std::max(0.0, allocations_mlps[release.site] / 1000.0 - release.flow_lps);
+        stranded_m3 += unused_lps * kMinuteMs * kM3PerMl;
+      }
     }
-    const double unused_lps = std::max(0.0, allocations_mlps[release.site] / 1000.0 - release.flow_lps);
-    stranded_m3 += unused_lps * kMinuteMs * kM3PerMl;
-  }
+  });
   return stranded_m3;
 }
 

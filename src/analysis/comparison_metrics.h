@@ -9,12 +9,10 @@
 
 namespace stormmesh {
 
-// The name under which the best schedule of the foresight search appears among the policies.
-inline constexpr const char* kForesightPolicyName = "foresight";
-
 struct PolicyRuns {
   std::string policy;
-  std::vector<nlohmann::json> summaries;  // The summary.json of each seed.
+  std::vector<nlohmann::json> summaries;           // The summary.json of each seed.
+  std::vector<std::filesystem::path> directories;  // Of each seed's run.
 };
 
 struct StormResults {

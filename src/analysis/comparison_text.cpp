@@ -15,6 +15,7 @@ using Table = std::vector<std::vector<std::string>>;
 using Formatter = std::string (*)(double);
 
 constexpr size_t kMaxListedOutfallCount = 20;
+constexpr size_t kMaxListedWorseCount = 8;  // For each policy.
 
 std::string format_whole(double value) {
   const int64_t whole = std::llround(value);
@@ -108,12 +109,17 @@ std::string format_totals(const Json& total) {
                          {"worst storm", "worst_storm"},
                          {"spill with the best seeds, m3", "best_seed_spill_m3"},
                          {"spill with the worst seeds, m3", "worst_seed_spill_m3"},
+                         {"spill with outfall weights, m3", "weighted_spill_m3"},
+                         {"spill events over 50 m3", "spill_event_count"},
+                         {"wet-weather inflow captured", "captured_fraction", format_percent},
                          {"river spill, m3", "river_m3"},
                          {"flooding, m3", "flood_m3"},
-                         {"flooding above passive, m3", "added_flood_m3"},
+                         {"flooding above passive, node by node, m3", "added_flood_m3"},
                          {"stored at the end above passive, m3", "residual_m3"},
                          {"dry-weather overflow, m3", "dry_weather_overflow_m3"},
                          {"longest drain-down, h", "drain_down_h", format_tenths},
+                         {"gate moves", "gate_move_count"},
+                         {"pump starts", "pump_start_count"},
                          {"most pump starts in an hour", "max_pump_starts_per_hour"},
                          {"most gate reversals in an hour", "max_gate_reversals_per_hour"},
                          {"highest gate duty in an hour", "max_gate_duty_fraction", format_percent},
@@ -172,6 +178,24 @@ std::string format_outfalls(const Json& total) {
                                                    : "");
 }
 
+std::string format_worse_assets(const Json& total, const char* title, const char* list_name) {
+  Table table{{title, "policy", "passive", "with policy", "added"}};
+  for (const auto& [policy, metrics] : total["policies"].items()) {
+    const Json assets = metrics.value(list_name, Json::array());
+    for (size_t index = 0; index < std::min(assets.size(), kMaxListedWorseCount); ++index) {
+      const double volume_m3 = assets[index]["volume_m3"];
+      const double passive_m3 = assets[index]["passive_volume_m3"];
+      table.push_back({assets[index]["name"], policy, format_whole(passive_m3), format_whole(volume_m3),
+                       format_whole(volume_m3 - passive_m3)});
+    }
+    if (assets.size() > kMaxListedWorseCount) {
+      table.push_back(
+          {fmt::format("{} more in {}", assets.size() - kMaxListedWorseCount, kComparisonJsonName), policy});
+    }
+  }
+  return table.size() > 1 ? format_table(table) : "";
+}
+
 std::string format_csv_value(const Json& value) {
   return value.is_null() ? "" : fmt::format("{:.10g}", value.get<double>());
 }
@@ -182,13 +206,16 @@ std::string format_comparison_text(const Json& comparison) {
   const Json& total = comparison["total"];
   return fmt::format("Plant: {}; seeds for each storm: {}\n\n", comparison["plant"].get<std::string>(),
                      comparison["seed_count"].get<int>()) +
-         format_spill(comparison) + format_totals(total) + format_losses(total) + format_outfalls(total);
+         format_spill(comparison) + format_totals(total) + format_losses(total) +
+         format_worse_assets(total, "Nodes that flood more than under passive, m3", "worse_nodes") +
+         format_worse_assets(total, "Outfalls that spill more than under passive, m3", "worse_outfalls") +
+         format_outfalls(total);
 }
 
 std::string format_comparison_csv(const Json& comparison) {
   std::vector<std::string> metric_names;
   for (const auto& [name, value] : comparison["storms"].front()["policies"].front().items()) {
-    if (!value.is_object()) {
+    if (!value.is_structured()) {
       metric_names.push_back(name);
     }
   }

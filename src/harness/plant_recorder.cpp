@@ -2,8 +2,7 @@
 
 #include <utility>
 
-#include "harness/run_directory.h"
-#include "support/text_file.h"
+#include "harness/result_tables.h"
 
 namespace stormmesh {
 namespace {
@@ -47,14 +46,8 @@ void PlantRecorder::record(Plant& plant, MeshSnapshot mesh) {
     time_series_.append(plant.get_time_ms(), plant.get_hydraulics(), std::move(mesh));
   }
   if (plant.is_finished()) {
-    write_tables(plant);
+    write_result_tables(run_directory_, city_, plant);
   }
-}
-
-void PlantRecorder::write_tables(const Plant& plant) const {
-  write_text_file(
-      run_directory_ / kNodesFileName,
-      std::string(kNodeTableHeader) + format_node_rows(city_, collect_node_results(city_, plant)));
 }
 
 void PlantRecorder::flush() {
@@ -80,7 +73,7 @@ RunSummary summarise_plant(const City& city, const RunOptions& options, const Pl
                      .seed = city.scenario.seed,
                      .ledger = hydraulics.compute_ledger(),
                      .continuity_error = hydraulics.compute_continuity_error(),
-                     .nodes = collect_node_results(city, plant),
+                     .years = plant.get_spill_meter().get_years(),
                      .plant_statistics = plant.compute_statistics(),
                      .simulated_s = city.model.options.duration_s};
   const std::span<const int64_t> outflows_ml = hydraulics.get_node_outflows_ml();

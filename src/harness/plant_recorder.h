@@ -31,8 +31,6 @@ class PlantRecorder {
   void sync();
 
  private:
-  void write_tables(const Plant& plant) const;
-
   std::filesystem::path run_directory_;
   const City& city_;
   EvidenceWriter<ActuationRow> actuations_;

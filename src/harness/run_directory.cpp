@@ -1,18 +1,15 @@
 #include "harness/run_directory.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
+#include <fnmatch.h>
 #include <unistd.h>
 
-#include <cerrno>
-#include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "audit/evidence_file.h"
 #include "protocol/checksum.h"
 #include "support/input_error.h"
+#include "support/output_directory.h"
 #include "support/text_file.h"
 
 namespace stormmesh {
@@ -22,55 +19,61 @@ namespace fs = std::filesystem;
 
 constexpr int kRunFormatVersion = 1;
 
-// run.json is last, so that an interrupted removal leaves a directory that still reads as a run.
-std::vector<fs::path> list_existing_results(const fs::path& directory) {
-  std::vector<fs::path> paths{get_evidence_directory(directory), directory / kStateDirectoryName};
-  for (const char* name :
-       {"actuations.csv", "offers.csv", "holdings.csv", "missing_leases.csv", "releases.csv"}) {
-    paths.push_back(directory / kTraceDirectoryName / name);
+struct FilePattern {
+  std::string_view subdirectory;
+  std::string_view name;       // An extended pattern of fnmatch(3).
+  std::string_view signature;  // What the file starts with, unless it is empty.
+};
+
+// Every file that a run, its report or its export writes. run.json is last, so that an interrupted removal
+// leaves a directory that still reads as a run.
+constexpr FilePattern kRunFilePatterns[] = {
+    {"evidence", "@(manifest.cbor|seal.json)"},
+    {"evidence", "*.bin", "SEVIDENC"},
+    {"state/sites", "+([0-9]).@(record|status|disk|trace)?(.snapshot-+([0-9]))"},
+    {"state", "@(run|clock|key|operator.record|plant.@(record|status|journal|result))"},
+    {"state", "historian@(.record|.status|.orders|-snapshot-+([0-9]).sqlite)"},
+    {kTraceDirectoryName, "@(actuations|offers|holdings|missing_leases|releases).csv"},
+    {kTraceDirectoryName, "@(release_states|depths|limits|acknowledgements).csv"},
+    {kExportDirectoryName, "@(@(node|link|system)_series.csv|network.geojson)"},
+    {"", "historian.sqlite?(-wal|-shm|-journal)"},
+    {"", kReportFileName},
+    {"", kSpillsFileName},
+    {"", kBaselinesFileName},
+    {"", kTimeSeriesFileName},
+    {"", kSwmmOutputFileName},
+    {"", kNodesFileName},
+    {"", kAnnualFileName},
+    {"", kRainRecordFileName},
+    {"", kSummaryFileName},
+    {"", kRunFileName}};
+
+bool has_signature(const fs::path& path, std::string_view signature) {
+  std::string start(signature);
+  std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
+  return start == signature;
+}
+
+std::vector<fs::path> list_run_files(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  for (const auto& [subdirectory, name_pattern, signature] : kRunFilePatterns) {
+    const std::string pattern = fmt::format("{}?(.partial|.new)", name_pattern);
+    std::error_code missing;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory / subdirectory, missing)) {
+      if (fnmatch(pattern.c_str(), entry.path().filename().c_str(), FNM_EXTMATCH) == 0 &&
+          has_signature(entry.path(), signature)) {
+        paths.push_back(entry.path());
+      }
+    }
   }
-  for (const char* suffix : {"", "-wal", "-shm", "-journal"}) {
-    paths.push_back(directory / (std::string(kHistorianFileName) + suffix));
-  }
-  for (const char* name : {kReportFileName, kSpillsFileName, kBaselinesFileName, kTimeSeriesFileName,
-                           kNodesFileName, kSummaryFileName, kRunFileName}) {
-    paths.push_back(directory / name);
-  }
-  std::erase_if(paths, [](const fs::path& path) { return !exists(symlink_status(path)); });
+  std::erase(paths, directory / "run.json.partial");  // All that a run killed at its start leaves.
   return paths;
 }
 
-void remove_results(const fs::path& directory, bool replaces_output) {
-  const std::vector<fs::path> paths = list_existing_results(directory);
-  for (const fs::path& path : paths) {
-    if (is_directory(path) && !exists(directory / kRunFileName)) {
-      throw InputError(fmt::format(
-          "{}: a run writes this directory, but no run created it; choose another --out", path.string()));
-    }
-  }
-  if (!paths.empty() && !replaces_output) {
-    throw InputError(fmt::format("{} holds another run ({}); pass --force to replace it", directory.string(),
-                                 paths.back().filename().string()));
-  }
-  for (const fs::path& path : paths) {
-    remove_all(path);
-  }
-  rmdir((directory / kTraceDirectoryName).c_str());  // Fails, as intended, if other files are in it.
-}
-
-FileDescriptor lock_directory(const fs::path& path) {
-  std::error_code error;
-  if (create_directories(path, error); error) {
-    throw InputError(fmt::format("--out {}: {}", path.string(), error.message()));
-  }
-  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.get() < 0) {
-    throw InputError(fmt::format("--out {}: {}", path.string(), std::strerror(errno)));
-  }
-  if (flock(directory.get(), LOCK_EX | LOCK_NB) < 0 && errno == EWOULDBLOCK) {
-    throw InputError(fmt::format("--out {}: another run is still writing to it", path.string()));
-  }
-  return directory;
+// True for a run of any format version.
+bool holds_run(const fs::path& directory) {
+  const auto json = nlohmann::json::parse(std::ifstream(directory / kRunFileName), nullptr, false);
+  return json.contains("format_version") && json.contains("input_checksum");
 }
 
 // A JSON string must be UTF-8, which a path or a name from a model need not be. Such a name is an array of
@@ -114,10 +117,14 @@ std::string format_description(const RunDescription& description) {
 
 }  // namespace
 
+std::vector<fs::path> list_input_paths(const Scenario& scenario) {
+  return {scenario.path, scenario.model_path, scenario.sites_path, scenario.rain_path,
+          scenario.node_limits_path};
+}
+
 uint32_t compute_input_checksum(const Scenario& scenario) {
   uint32_t checksum = 0;
-  for (const fs::path& path : {scenario.path, scenario.model_path, scenario.sites_path, scenario.rain_path,
-                               scenario.node_limits_path}) {
+  for (const fs::path& path : list_input_paths(scenario)) {
     // A city that was parsed from memory has no files.
     if (is_regular_file(path)) {
       const std::string text = read_text_file(path, SIZE_MAX);
@@ -137,7 +144,8 @@ RunDescription describe_run(std::string command, const City& city, const RunOpti
       .plant = std::string(get_plant_name(options.plant)),
       .input_checksum = compute_input_checksum(city.scenario),
       .start_unix_s = city.model.options.start_unix_s,
-      .has_rain_gauges = !city.model.gauges.empty()};
+      .has_rain_gauges = !city.model.gauges.empty(),
+      .input_paths = list_input_paths(city.scenario)};
   for (const uint32_t node : city.treatment_nodes) {
     description.overrides.treatment.push_back(city.model.nodes[node].name);
   }
@@ -175,12 +183,35 @@ RunDescription read_run_description(const fs::path& directory) {
   }
 }
 
+void remove_run_files(const fs::path& directory, std::span<const fs::path> input_paths) {
+  const std::vector<fs::path> paths = list_run_files(directory);
+  for (const fs::path& path : paths) {
+    refuse_input_as_output(path, input_paths);
+  }
+  if (!paths.empty() && !holds_run(directory)) {
+    throw InputError(
+        fmt::format("{}: a run writes a file of this name, but no run created it; choose another --out",
+                    paths.back().string()));
+  }
+  for (const fs::path& path : paths) {
+    fs::remove(path);
+  }
+  for (const FilePattern& pattern : kRunFilePatterns) {
+    if (!pattern.subdirectory.empty()) {
+      rmdir((directory / pattern.subdirectory).c_str());  // Fails, as intended, if other files are in it.
+    }
+  }
+}
+
 RunDirectory::RunDirectory(const fs::path& path, const RunDescription& description, bool replaces_output)
-    : lock_(lock_directory(path)) {
-  remove_results(path, replaces_output);
+    : lock_(lock_output_directory(path)) {
+  if (!replaces_output && holds_run(path)) {
+    throw InputError(fmt::format("{} holds another run; pass --force to replace it", path.string()));
+  }
+  remove_run_files(path, description.input_paths);
   write_text_file(path / kRunFileName, format_description(description));
 }
 
-RunDirectory::RunDirectory(const fs::path& path) : lock_(lock_directory(path)) {}
+RunDirectory::RunDirectory(const fs::path& path) : lock_(lock_output_directory(path)) {}
 
 }  // namespace stormmesh

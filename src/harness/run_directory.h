@@ -13,11 +13,15 @@ namespace stormmesh {
 inline constexpr const char* kRunFileName = "run.json";
 inline constexpr const char* kSummaryFileName = "summary.json";
 inline constexpr const char* kNodesFileName = "nodes.csv";
+inline constexpr const char* kAnnualFileName = "annual.csv";
+inline constexpr const char* kRainRecordFileName = "rain_record.csv";
+inline constexpr const char* kSwmmOutputFileName = "results.out";
 inline constexpr const char* kTimeSeriesFileName = "time_series.bin";
 inline constexpr const char* kHistorianFileName = "historian.sqlite";
 inline constexpr const char* kReportFileName = "report.html";
 inline constexpr const char* kSpillsFileName = "spills.csv";
 inline constexpr const char* kBaselinesFileName = "baselines.json";
+inline constexpr const char* kExportDirectoryName = "export";
 inline constexpr const char* kTraceDirectoryName = "trace";
 // The working files of real processes: disks, checkpoints, commissioning records and logs.
 inline constexpr const char* kStateDirectoryName = "state";
@@ -32,15 +36,25 @@ struct RunDescription {
   uint32_t input_checksum = 0;  // See compute_input_checksum.
   int64_t start_unix_s = 0;     // With the next field, what spills.csv needs from the model.
   bool has_rain_gauges = false;
+  std::vector<std::filesystem::path> input_paths;  // Not in run.json.
 };
 
-// Covers the contents of the scenario, model, sites and rain files, and not their paths.
+// The scenario and the files that it names.
+std::vector<std::filesystem::path> list_input_paths(const Scenario& scenario);
+
+// Covers the contents of those files, and not their paths.
 uint32_t compute_input_checksum(const Scenario& scenario);
 
 RunDescription describe_run(std::string command, const City& city, const RunOptions& options);
 
 // Throws InputError if `directory` holds no run, or one of another format version.
 RunDescription read_run_description(const std::filesystem::path& directory);
+
+// Removes the files of the run in `directory`, and the subdirectories that this leaves empty. Throws
+// InputError, and removes nothing, if one of them is in `input_paths` or if the directory has such files but
+// holds no run.
+void remove_run_files(const std::filesystem::path& directory,
+                      std::span<const std::filesystem::path> input_paths);
 
 // Claims a directory for one run, until destruction.
 class RunDirectory {

@@ -36,6 +36,18 @@ Json make_water_json(const RunSummary& summary) {
   return water;
 }
 
+Json make_years_json(const RunSummary& summary) {
+  Json years = Json::array();
+  for (const SpillMeter::CityYear& year : summary.years) {
+    years.push_back(
+        {{"year", year.year},
+         {"wet_weather_inflow_ml", year.wet_weather_inflow_ml},
+         {"spill_ml", year.spill_ml},
+         {"captured_fraction", compute_captured_fraction(year.spill_ml, year.wet_weather_inflow_ml)}});
+  }
+  return years;
+}
+
 Json make_control_json(const RunSummary& summary) {
   Json control{{"decision_count", summary.sites.decision_count},
                {"fallback_decision_count", summary.sites.fallback_decision_count},
@@ -83,7 +95,8 @@ std::string format_spills(const RunSummary& summary) {
     return "No spill to the river\n";
   }
   std::ranges::stable_sort(spills, std::greater(), &OutfallVolume::volume_ml);
-  std::string text = "Spill to the river, by outfall\n";
+  std::string text = fmt::format("Spill to the river, by outfall (events over 50 m3: {})\n",
+                                 summary.plant_statistics.spill_event_count);
   int64_t unlisted_ml = 0;
   for (size_t index = 0; index < spills.size(); ++index) {
     if (index < kMaxListedCount) {
@@ -125,6 +138,9 @@ std::string format_control(const RunSummary& summary) {
       fmt::format("Equipment  at most {} pump starts and {} gate reversals in an hour; {} hardware trips\n",
                   equipment.max_pump_starts_per_hour, equipment.max_gate_reversals_per_hour,
                   equipment.hardware_trip_count);
+  text += fmt::format("           {} gate moves and {} pump starts in all\n",
+                      fmt::group_digits(equipment.gate_move_count),
+                      fmt::group_digits(equipment.pump_start_count));
   if (!has_controllers(summary.policy)) {
     return text;
   }
@@ -155,6 +171,7 @@ std::string format_control(const RunSummary& summary) {
 std::string format_summary_json(const RunSummary& summary) {
   const Json json{{"format_version", kSummaryFormatVersion},
                   {"water", make_water_json(summary)},
+                  {"years", make_years_json(summary)},
                   {"control", make_control_json(summary)},
                   {"radio", make_radio_json(summary.sites)},
                   {"log",

@@ -9,11 +9,11 @@
 
 #include "audit/audit.h"
 #include "city/city.h"
-#include "harness/node_table.h"
 #include "harness/run_options.h"
 #include "harness/site_statistics.h"
 #include "plant/hydraulics.h"
 #include "plant/plant_statistics.h"
+#include "plant/spill_meter.h"
 
 namespace stormmesh {
 
@@ -33,7 +33,7 @@ struct RunSummary {
   WaterLedger ledger;
   std::optional<double> continuity_error;  // As a fraction of inflow, on a plant that cannot keep P3.
   std::vector<OutfallVolume> outfalls;     // Every outfall and permitted overflow, in the model's order.
-  std::vector<NodeResult> nodes;
+  std::vector<SpillMeter::CityYear> years;
   PlantStatistics plant_statistics;
 
   SiteStatistics sites;  // Merged over all sites.

@@ -22,7 +22,9 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
       totalisers_(city, order_),
       actuators_(city, order_),
       release_meter_(city, hydraulics_->get_node_depths_m()),
+      history_(city.model),
       node_history_(city, hydraulics_->get_node_depths_m()),
+      spill_meter_(city),
       boot_counts_(city.sites.size()),
       synced_keys_(city.sites.size()) {
   for (const Site& site : city.sites) {
@@ -62,6 +64,7 @@ void Plant::advance(WorkerPool* pool) {
   }
   history_.add_over_limit_time(high_sites_.get_over_limit_count(), step_ms);
   node_history_.record_period();
+  spill_meter_.record_period(time_ms_ - Hydraulics::kStepMs, std::min(time_ms_, duration_ms_), *hydraulics_);
   const bool is_minute_end = time_ms_ % ReleaseMeter::kPeriodMs == 0;
   if (is_minute_end) {
     release_meter_.append_rows(time_ms_, actuators_, *hydraulics_, evidence_);
@@ -154,7 +157,7 @@ void Plant::record_holding_back_at(SiteIndex site) {
 
 void Plant::record_ledger() {
   const WaterLedger ledger = hydraulics_->compute_ledger();
-  history_.add_snapshot(time_ms_, ledger, *hydraulics_, actuators_);
+  spill_meter_.add_wet_weather_inflow(history_.add_snapshot(time_ms_, ledger, *hydraulics_, actuators_));
   evidence_.ledger.rows.push_back(
       {.time_ms = time_ms_,
        .inflow_ml = ledger.inflow_ml,
@@ -175,6 +178,7 @@ PlantStatistics Plant::compute_statistics() const {
   PlantStatistics statistics;
   actuators_.add_statistics(statistics);
   history_.add_statistics(statistics);
+  spill_meter_.add_statistics(statistics);
   return statistics;
 }
 
@@ -191,6 +195,7 @@ void Plant::transfer_state(Self& self, Archive& archive) {
   Actuators::transfer_state(self.actuators_, archive);
   ReleaseMeter::transfer_state(self.release_meter_, archive);
   StormHistory::transfer_state(self.history_, archive);
+  SpillMeter::transfer_state(self.spill_meter_, archive);
   NodeHistory::transfer_state(self.node_history_, archive);
   transfer_batch(self.evidence_.actuations);
   transfer_batch(self.evidence_.holding_back);

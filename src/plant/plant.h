@@ -25,6 +25,7 @@
 #include "plant/release_meter.h"
 #include "plant/sensors.h"
 #include "plant/site_order.h"
+#include "plant/spill_meter.h"
 #include "plant/storm_history.h"
 #include "plant/totalisers.h"
 #include "protocol/site_io.h"
@@ -94,6 +95,7 @@ class Plant {
   PlantEvidence take_evidence();
   PlantStatistics compute_statistics() const;
   const NodeHistory& get_node_history() const { return node_history_; }
+  const SpillMeter& get_spill_meter() const { return spill_meter_; }
   // True depths, the ledger and each outfall's volume: for summaries and yardsticks, never controllers.
   const Hydraulics& get_hydraulics() const { return *hydraulics_; }
 
@@ -125,6 +127,7 @@ class Plant {
   ReleaseMeter release_meter_;
   StormHistory history_;
   NodeHistory node_history_;
+  SpillMeter spill_meter_;
   std::vector<uint32_t> site_nodes_;
   std::vector<uint32_t> boot_counts_;
   std::vector<RecordKey> synced_keys_;

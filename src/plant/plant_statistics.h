@@ -19,6 +19,9 @@ struct PlantStatistics {
   int64_t max_gate_reversals_per_hour = 0;
   double max_gate_duty_fraction = 0;
 
+  int64_t spill_event_count = 0;
+  double weighted_river_spill_ml = 0;
+  int64_t wet_weather_inflow_ml = 0;
   int64_t drain_down_s = 0;
   int64_t dry_weather_overflow_ml = 0;
   int64_t peak_storage_ml = 0;
@@ -27,6 +30,9 @@ struct PlantStatistics {
 
   bool operator==(const PlantStatistics&) const = default;
 };
+
+// The fraction of the wet-weather inflow that did not spill, as permits count it.
+double compute_captured_fraction(double spill_volume, double wet_weather_inflow_volume);
 
 // The keys are the field names, and belong under "control" in summary.json.
 void to_json(nlohmann::ordered_json& json, const PlantStatistics& statistics);

@@ -6,9 +6,11 @@
 
 #include "analysis/comparison_jobs.h"
 #include "analysis/comparison_metrics.h"
+#include "analysis/comparison_tables.h"
 #include "audit/evidence_file.h"
 #include "common/files.h"
 #include "common/small_city.h"
+#include "harness/result_tables.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
 
@@ -26,6 +28,7 @@ json make_summary(double river_m3, double flood_m3, double storage_m3, int rever
             {"final_storage_ml", storage_m3 * 1e6},
             {"spill_outfalls_ml", {{"=CSO", river_m3 * 1e6}}}}},
           {"control", {{"max_gate_reversals_per_hour", reversal_count}, {"peak_storage_ml", 470e6}}},
+          {"years", json::array()},
           {"promises", {{"P1", {{"violation_count", 0}}}}}};
 }
 
@@ -53,7 +56,6 @@ TEST(ComparisonMetricsTest, SpillCountsFloodingAndWaterLeftAbovePassive) {
   EXPECT_DOUBLE_EQ(storm["policies"]["local"]["spill_m3"], 650 + 10 + 40);
   EXPECT_DOUBLE_EQ(storm["policies"]["local"]["worst_seed_spill_m3"], 750);
   EXPECT_DOUBLE_EQ(storm["policies"]["mesh"]["spill_m3"], 400);  // Less storage than passive earns nothing.
-  EXPECT_DOUBLE_EQ(storm["policies"]["mesh"]["added_flood_m3"], 5);
   EXPECT_DOUBLE_EQ(storm["policies"]["mesh"]["avoided_fraction"], 0.75);
   EXPECT_DOUBLE_EQ(storm["policies"]["mesh"]["unused_room_m3"], 30);
   EXPECT_DOUBLE_EQ(storm["radio_gain_m3"], 300);
@@ -80,6 +82,36 @@ TEST(ComparisonMetricsTest, AnUnknownBoundStaysUnknownInEveryFormat) {
 
 TEST(ComparisonMetricsTest, NamesStayTextInTheCsv) {
   EXPECT_THAT(format_comparison_csv(tabulate_two_storms(true)), HasSubstr("\n\"'=first,storm\",mesh,400,"));
+}
+
+TEST(ComparisonTablesTest, AGainAtOneAssetOrInOneStormHidesNoLossAtAnother) {
+  const TemporaryDirectory directory;
+  int run_count = 0;
+  // Nodes A and =B flood, and outfalls A and =B spill, these volumes.
+  const auto write_run = [&](double first_m3, double second_m3) {
+    const std::filesystem::path path = directory.get_path() / std::to_string(++run_count);
+    create_directory(path);
+    write_text_file(path / "nodes.csv", fmt::format("{}A,2,,0,{}\n\"'=B\",{},3,0,{}\n", NodeResult::kHeader,
+                                                    first_m3, run_count, second_m3));
+    write_text_file(path / "annual.csv", fmt::format("{}2026,A,{},1,1\n2026,\"'=B\",{},1,{}\n",
+                                                     AnnualSpill::kHeader, first_m3, second_m3, run_count));
+    return path;
+  };
+  const std::vector<StormResults> storms{
+      {"first",
+       "",
+       {{"passive", {}, {write_run(100, 10)}}, {"mesh", {}, {write_run(0, 50), write_run(0, 0)}}}},
+      {"second", "", {{"passive", {}, {write_run(0, 500)}}, {"mesh", {}, {write_run(0.25, 0)}}}}};
+  nlohmann::ordered_json comparison;
+  const ComparisonTables tables = compare_assets(storms, comparison);
+  const json total = comparison["total"]["policies"]["mesh"];
+  EXPECT_DOUBLE_EQ(total["added_flood_m3"], 20.25);
+  EXPECT_EQ(total["worse_nodes"],
+            json::parse(R"([{"name": "=B", "volume_m3": 25, "passive_volume_m3": 5}])"));
+  EXPECT_EQ(total["worse_outfalls"],
+            json::parse(R"([{"name": "=B", "volume_m3": 25, "passive_volume_m3": 5}])"));
+  EXPECT_THAT(tables.nodes_csv, HasSubstr("\nfirst,mesh,\"'=B\",3.000,3.000,0,25.000000\n"));
+  EXPECT_THAT(tables.annual_csv, HasSubstr("\nfirst,mesh,2026,\"'=B\",25.000000,1.0000,2.5\n"));
 }
 
 template <typename Row>
@@ -139,7 +171,6 @@ class ComparisonTest : public testing::Test {
     options = {.scenario_paths = {path, path},
                .output_directory = directory.get_path() / "out",
                .seed_count = 2,
-               .search_run_count = 3,
                .job_count = 2};
   }
 
@@ -150,7 +181,7 @@ class ComparisonTest : public testing::Test {
 TEST_F(ComparisonTest, RunsEveryPolicyStormAndSeedWhateverTheJobCount) {
   const auto comparison = compare_policies(options);
   EXPECT_EQ(comparison["storms"][1]["name"], "storm-2");
-  EXPECT_EQ(comparison["total"]["policies"].size(), 5U);
+  EXPECT_EQ(comparison["total"]["policies"].size(), 4U);
   for (const auto& metrics : comparison["total"]["policies"]) {
     EXPECT_GE(metrics["spill_m3"], comparison["total"]["bound_m3"]);
     EXPECT_EQ(metrics["violation_count"], 0);
@@ -180,10 +211,7 @@ TEST_F(ComparisonTest, OnSwmmAModelThatOnlySwmmCanRunHasNoBound) {
   if (std::getenv("STORMMESH_SWMM_LIBRARY") == nullptr) {
     GTEST_SKIP() << "STORMMESH_SWMM_LIBRARY is not set";
   }
-  directory.write_file(
-      "city.inp",
-      std::string(kSmallModel) + "[HYDROGRAPHS]\nUH GAUGE\nUH All Short 0.5 0.2 1\n[RDII]\nJOIN UH 1\n");
-  options.search_run_count = 0;
+  directory.write_file("city.inp", std::string(kSmallModel) + "[EVENTS]\n01/01/2000 0:00 01/01/2100 0:00\n");
   options.policies = {Policy::kMesh};
   EXPECT_THAT([&] { compare_policies(options); }, ThrowsMessage<InputError>(HasSubstr("--plant swmm")));
   options.plant = PlantBackend::kSwmm;

@@ -62,7 +62,7 @@ TEST_F(RunDirectoryTest, ForceRemovesOnlyTheRunsOwnFiles) {
   create_directories(path / "evidence");
   for (const char* name :
        {"trace/offers.csv", "trace/plot.py", "evidence/offers.bin", "historian.sqlite-wal"}) {
-    directory.write_file(name, "x");
+    directory.write_file(name, "SEVIDENC");
   }
   claim(true);
   EXPECT_TRUE(exists(path / "notes.txt") && exists(path / "trace/plot.py"));
@@ -73,7 +73,11 @@ TEST_F(RunDirectoryTest, ForceRemovesOnlyTheRunsOwnFiles) {
 TEST_F(RunDirectoryTest, ForceKeepsADirectoryThatNoRunCreated) {
   create_directories(path / "state");
   directory.write_file("state/thesis.txt", "kept");
+  directory.write_file("state/key", "kept");
   EXPECT_THROW(claim(true), InputError);
+  EXPECT_TRUE(std::filesystem::remove(path / "state/key"));
+  claim(true);
+  claim(true);
   EXPECT_TRUE(exists(path / "state/thesis.txt"));
 }
 

@@ -3,10 +3,13 @@
 #include <memory>
 
 #include "apps/commands/commands.h"
+#include "city/input_limits.h"
 #include "city/sites_file.h"
 #include "commissioning/description.h"
+#include "harness/run_directory.h"
 #include "plant/warnings.h"
 #include "support/input_error.h"
+#include "support/output_directory.h"
 #include "support/text_file.h"
 
 namespace stormmesh {
@@ -27,6 +30,13 @@ void run_check(const CheckArguments& arguments) {
   print_warnings(list_control_warnings(city));
   if (arguments.sites_path.empty()) {
     return;
+  }
+  refuse_input_as_output(arguments.sites_path, list_input_paths(city.scenario));
+  if (exists(arguments.sites_path) &&
+      !read_text_file(arguments.sites_path, kMaxDataFileBytes).starts_with("node,actuators,")) {
+    throw InputError(
+        fmt::format("{} exists and is not a table of sites; choose another path for --write-sites",
+                    arguments.sites_path.string()));
   }
   if (exists(arguments.sites_path) && !arguments.replaces_output) {
     throw InputError(fmt::format("{} exists; pass --force to replace it", arguments.sites_path.string()));

@@ -50,11 +50,6 @@ void add_compare_command(CLI::App& app) {
   command.add_option("--seeds", options->seed_count, "Consecutive seeds to run for each storm")
       ->check(CLI::Range(1, 1000).description(""))
       ->capture_default_str();
-  command
-      .add_option("--search", options->search_run_count,
-                  "Runs for each storm in a search for the best schedule with foresight")
-      ->check(CLI::Range(0, 1'000'000).description(""))
-      ->capture_default_str();
   command.add_option("--jobs", options->job_count, "Runs at a time; results do not depend on it")
       ->check(CLI::Range(1, 512).description(""))
       ->capture_default_str();

@@ -6,6 +6,8 @@
 #include "city/generation/layout.h"
 #include "city/generator.h"
 #include "support/input_error.h"
+#include "support/output_directory.h"
+#include "support/text_file.h"
 
 namespace stormmesh {
 namespace {
@@ -16,6 +18,26 @@ struct GenerateArguments {
   bool replaces_output = false;
 };
 
+// --force replaces a generated city, and never a user's own files of the same names.
+void refuse_foreign_files(const GeneratedCity& city, const std::filesystem::path& directory) {
+  const std::filesystem::path model_path = directory / "city.inp";
+  if (exists(model_path) &&
+      read_text_file(model_path, SIZE_MAX).starts_with("[TITLE]\nA synthetic combined sewer")) {
+    return;
+  }
+  std::vector<std::filesystem::path> paths{model_path, directory / "sites.csv", directory / "scenario.toml"};
+  for (const GeneratedStorm& storm : city.storms) {
+    paths.push_back(directory / "rain" / (storm.name + ".csv"));
+    paths.push_back(directory / (storm.name + ".toml"));
+  }
+  for (const std::filesystem::path& path : paths) {
+    if (exists(path)) {
+      throw InputError(
+          fmt::format("{} exists and is not part of a generated city; choose another --out", path.string()));
+    }
+  }
+}
+
 void run_generate(const GenerateArguments& arguments) {
   const std::filesystem::path& directory = arguments.output_directory;
   if (exists(directory) && !is_directory(directory)) {
@@ -25,6 +47,8 @@ void run_generate(const GenerateArguments& arguments) {
     throw InputError(fmt::format("{} is not empty; pass --force to replace its city", directory.string()));
   }
   const GeneratedCity city = generate_city(arguments.options);
+  const FileDescriptor lock = lock_output_directory(directory);
+  refuse_foreign_files(city, directory);
   write_generated_city(city, directory);
   fmt::print("Wrote a city of {} sites ({}) with {} storms; start from {}\n", arguments.options.site_count,
              city.family, city.storms.size(), (directory / "scenario.toml").string());

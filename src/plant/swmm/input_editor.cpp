@@ -5,16 +5,6 @@
 namespace stormmesh::swmm {
 namespace {
 
-// SWMM stops at any other section, such as a vendor's. It compares only these prefixes (text.h).
-constexpr std::string_view kKnownSections[] = {
-    "TITLE",   "OPTION",    "FILE",    "RAINGAGE",    "TEMPERATURE", "EVAP",        "SUBCATCHMENT",
-    "SUBAREA", "INFIL",     "AQUIFER", "GROUNDWATER", "SNOWPACK",    "JUNC",        "OUTFALL",
-    "STORAGE", "DIVIDER",   "CONDUIT", "PUMP",        "ORIFICE",     "WEIR",        "OUTLET",
-    "XSECT",   "TRANSECT",  "LOSS",    "CONTROL",     "POLLUT",      "LANDUSE",     "BUILDUP",
-    "WASHOFF", "COVERAGE",  "INFLOW",  "DWF",         "PATTERN",     "RDII",        "HYDROGRAPH",
-    "LOADING", "TREATMENT", "CURVE",   "TIMESERIES",  "REPORT",      "LID_CONTROL", "LID_USAGE",
-    "GWF",     "ADJUST",    "EVENT",   "STREET",      "INLET"};
-
 Fields get_fields(const inp::Row& row) {
   Fields fields;
   for (size_t index = 0; index < row.get_field_count(); ++index) {
@@ -36,17 +26,12 @@ std::string join_fields(const Fields& fields) {
 
 // Also drops comments and a byte-order mark, since SWMM misreads the mark and any line over 1,024 bytes.
 InputEditor::InputEditor(const Model& model) : model_(model), sections_(model.source_text, model.path) {
-  bool is_known = false;
   for (const inp::Line& line : inp::split_lines(model_.source_text, model_.path)) {
-    if (line.text.starts_with('[')) {
-      is_known = std::ranges::any_of(kKnownSections, [&](std::string_view prefix) {
-        return starts_with_ignoring_case(line.text.substr(1), prefix);
-      });
-    }
     lines_.resize(line.number);
-    if (is_known) {
-      lines_.back() = line.text;
-    }
+    lines_.back() = line.text;
+  }
+  for (const uint32_t line_number : model.ignored_line_numbers) {
+    lines_.at(line_number - 1).clear();
   }
 }
 
