@@ -35,8 +35,9 @@ include(cmake/Layers.cmake)
 include(cmake/Optimisation.cmake)
 
 # Each layer depends only on layers earlier in this list.
-foreach(layer protocol controller support keys node drivers city historian radio plant commissioning baselines
-              audit harness simulator cluster analysis apps)
+foreach(layer protocol controller support keys node drivers configuration site_service historian
+              historian_service city radio plant commissioning deployment baselines audit
+              harness simulator cluster analysis apps)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})
   endif()

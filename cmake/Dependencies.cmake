@@ -7,3 +7,5 @@ find_library(SQLITE_LIBRARY libsqlite3.a REQUIRED)
 find_library(MBEDCRYPTO_LIBRARY libmbedcrypto.a REQUIRED)
 find_library(SODIUM_LIBRARY libsodium.a REQUIRED)
 find_library(ZLIB_LIBRARY libz.a REQUIRED)
+# Under the LGPL, and so the one that is shared.
+find_library(MODBUS_LIBRARY modbus REQUIRED)

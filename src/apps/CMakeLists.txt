@@ -6,14 +6,20 @@ foreach(layer support city baselines audit simulator cluster analysis)
   target_link_libraries(stormmesh PRIVATE $<TARGET_NAME_IF_EXISTS:stormmesh_${layer}>)
 endforeach()
 
-# The processes that `stormmesh cluster` starts, from the directory of its own program.
-foreach(role controller plant historian)
-  add_executable(stormmesh-${role} ${role}_main.cpp)
-  target_link_libraries(stormmesh-${role} PRIVATE stormmesh_cluster)
-  add_dependencies(stormmesh stormmesh-${role})
+# The field programs. tests/deployment/test_linked_layers.py reads the linker's lists of their inputs.
+add_executable(stormmesh-controller controller_main.cpp)
+add_executable(stormmesh-historian historian_main.cpp)
+# The driver loads libmodbus on first use. Naming it here makes the package depend on it.
+target_link_libraries(stormmesh-controller PRIVATE stormmesh_site_service CLI11::CLI11
+                      -Wl,--push-state,--no-as-needed ${MODBUS_LIBRARY} -Wl,--pop-state)
+target_link_libraries(stormmesh-historian PRIVATE stormmesh_historian_service CLI11::CLI11)
+foreach(program stormmesh-controller stormmesh-historian)
+  target_link_options(${program} PRIVATE -Wl,--dependency-file=${CMAKE_CURRENT_BINARY_DIR}/${program}.inputs)
 endforeach()
-# A controller wakes with cold caches and TLB. Without shared libraries it touches fewer pages, at the same
-# addresses in every process, which saves a sixth of its CPU time (journal/cluster-wakeups.md).
-if(NOT STORMMESH_SANITIZE)
-  target_link_options(stormmesh-controller PRIVATE -static)
-endif()
+
+# Every process of `stormmesh cluster`, which starts it from the directory of its own program.
+add_executable(stormmesh-plant plant_main.cpp)
+target_link_libraries(stormmesh-plant PRIVATE stormmesh_cluster)
+# Without relocations, thousands of controllers share more of their pages (journal/cluster-wakeups.md).
+target_link_options(stormmesh-plant PRIVATE -no-pie)
+add_dependencies(stormmesh stormmesh-controller stormmesh-historian stormmesh-plant)

@@ -1,8 +1,12 @@
-// stormmesh-historian DIR
-#include "apps/daemon_main.h"
-#include "cluster/daemons/daemons.h"
+#include "apps/program_main.h"
+#include "historian_service/historian_service.h"
 
 int main(int argc, char** argv) {
-  return stormmesh::run_daemon(
-      argc, argv, 1, [](std::span<char*> arguments) { stormmesh::cluster::run_historian(arguments[0]); });
+  using namespace stormmesh;
+  CLI::App app("The historian of a deployment", "stormmesh-historian");
+  app.set_version_flag("--version", get_software_version());
+  std::filesystem::path config_path;
+  app.add_option("--config", config_path, "The historian's file from `stormmesh commission`")->required();
+  app.callback([&] { run_historian_service(config_path, ProcessControl(argv)); });
+  return run_program(app, argc, argv);
 }

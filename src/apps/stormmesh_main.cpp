@@ -1,9 +1,5 @@
-#include <fmt/format.h>
-
-#include <exception>
-
 #include "apps/commands/commands.h"
-#include "support/input_error.h"
+#include "apps/program_main.h"
 
 int main(int argc, char** argv) {
   using namespace stormmesh;
@@ -19,19 +15,7 @@ int main(int argc, char** argv) {
   add_compare_command(app);
   add_report_command(app);
   add_watch_command(app);
-
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : 2;
-  } catch (const InputError& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
-    return 2;
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
-    return 1;
-  }
-  return 0;
+  add_deployment_commands(app);
+  add_rehearse_command(app);
+  return run_program(app, argc, argv);
 }

@@ -1,1 +1,1 @@
-add_layer(cluster stormmesh_harness)
+add_layer(cluster stormmesh_harness stormmesh_deployment)

@@ -13,8 +13,6 @@
 namespace stormmesh::cluster {
 
 inline constexpr EndpointId kPlantId = 0x10000;
-inline constexpr EndpointId kHistorianId = 0x10001;
-inline constexpr EndpointId kOperatorId = 0x10002;
 constexpr EndpointId get_launcher_id(size_t host_index) { return 0x20000 + host_index; }
 
 enum class Placement : uint8_t {

@@ -6,6 +6,8 @@
 #include "cluster/network/messages.h"
 #include "cluster/secret.h"
 #include "cluster/state_files.h"
+#include "deployment/deployment.h"
+#include "deployment/order_link.h"
 #include "harness/fault_schedule.h"
 #include "support/input_error.h"
 
@@ -15,7 +17,7 @@ namespace {
 constexpr int64_t kRetryPeriodUs = 100'000;
 // Covers a restart of the historian, and two cycles of a gateway in real time.
 constexpr int64_t kAnswerTimeoutUs = 15'000'000;
-constexpr size_t kMaxNameBytes = 1000;
+constexpr size_t kMaxNameBytes = 500;
 constexpr double kMaxOverrideS = 365 * 86'400;
 
 Secret find_secret(const StatePaths& paths) {
@@ -42,6 +44,27 @@ MessagePort connect_to_historian(const StatePaths& paths) {
           RunClock(map_value<const ClockPage>(paths.get_clock()))};
 }
 
+class ClusterOrderLink final : public OrderLink {
+ public:
+  explicit ClusterOrderLink(const std::filesystem::path& run_directory)
+      : port_(connect_to_historian(StatePaths(run_directory))) {}
+
+  void send_submission(const OrderSubmission& submission) override {
+    port_.queue(0, serialise_value(submission));
+    port_.flush();
+  }
+
+  void receive_answers(int64_t timeout_us, const std::function<void(OrderAnswer)>& handle_answer) override {
+    port_.get_socket().wait_readable(timeout_us);
+    port_.receive([&](const ReceivedMessage& message) {
+      handle_answer(deserialise_value<OrderAnswer>(message.bytes));
+    });
+  }
+
+ private:
+  MessagePort port_;
+};
+
 OrderSubmission make_submission(const OperatorOrder& order) {
   if (order.asset.size() > kMaxNameBytes || order.author.size() > kMaxNameBytes) {
     throw InputError(fmt::format("order refused: the asset or the author has over {} bytes", kMaxNameBytes));
@@ -64,7 +87,9 @@ OrderSubmission make_submission(const OperatorOrder& order) {
 OrderReceipt send_order(const std::filesystem::path& run_directory, const OperatorOrder& order,
                         std::chrono::milliseconds acknowledgement_timeout) {
   OrderSubmission submission = make_submission(order);
-  MessagePort port = connect_to_historian(StatePaths(run_directory));
+  const std::unique_ptr<OrderLink> link = Deployment::is_deployment(run_directory)
+                                              ? open_deployment_order_link(run_directory)
+                                              : std::make_unique<ClusterOrderLink>(run_directory);
   const int64_t start_us = read_monotonic_us();
   std::optional<OrderAnswer> answer;
   const auto is_done = [&] {
@@ -78,12 +103,10 @@ OrderReceipt send_order(const std::filesystem::path& run_directory, const Operat
   for (int64_t retry_us = 0; !is_done();) {
     if (read_monotonic_us() >= retry_us) {
       retry_us = read_monotonic_us() + kRetryPeriodUs;
-      port.queue(0, serialise_value(submission));
-      port.flush();
+      link->send_submission(submission);
     }
-    port.get_socket().wait_readable(retry_us - read_monotonic_us());
-    port.receive([&](const ReceivedMessage& message) {
-      if (auto received = deserialise_value<OrderAnswer>(message.bytes); received.nonce == submission.nonce) {
+    link->receive_answers(retry_us - read_monotonic_us(), [&](OrderAnswer received) {
+      if (received.nonce == submission.nonce) {
         submission.replicated_order_id =
             received.is_replicated ? received.order_id : submission.replicated_order_id;
         answer = std::move(received);

@@ -1,4 +1,4 @@
-// Sends an operator's order to the historian of a running cluster, which passes it over the mesh.
+// Sends an operator's order to the historian of a cluster or a deployment, which passes it over the mesh.
 #pragma once
 
 #include <chrono>
@@ -24,10 +24,10 @@ struct OrderReceipt {
   OrderState state = OrderState::kPending;  // The historian keeps sending a pending order.
 };
 
-// `run_directory` is that of any machine of the run, and this must be that machine. The secret comes from
-// STORMMESH_KEY or, if the launcher generated it, from the directory. Returns once the order is durable at
-// the historian and at a gateway, and either it is in force or `acknowledgement_timeout` has passed.
-// Thread-safe.
+// `run_directory` is a deployment, or that of any machine of the run, and this must be that machine. The
+// secret comes from STORMMESH_KEY or, if the launcher generated it, from the directory. Returns once the
+// order is durable at the historian and at a gateway, and either it is in force or `acknowledgement_timeout`
+// has passed. Thread-safe.
 //
 // Throws InputError for a missing or wrong secret, a directory with no running cluster, or an order that the
 // historian refuses; and std::runtime_error if the historian does not answer, is catching up, or no gateway

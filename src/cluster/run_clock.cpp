@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ctime>
 
 namespace stormmesh::cluster {
 namespace {
@@ -16,12 +15,6 @@ ClockReading read_page(const ClockPage& page, int64_t monotonic_us) {
 }
 
 }  // namespace
-
-int64_t read_monotonic_us() {
-  timespec now{};
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return now.tv_sec * 1'000'000 + now.tv_nsec / 1000;
-}
 
 ClockReading RunClock::read() const { return read_page(*page_, read_monotonic_us()); }
 

@@ -6,11 +6,9 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include "drivers/monotonic_time.h"
 
 namespace stormmesh::cluster {
-
-// Microseconds on this machine's monotonic clock, which counts pauses and suspension.
-int64_t read_monotonic_us();
 
 // A launcher writes this page, and the processes of its machine map it read-only.
 struct ClockPage {
@@ -24,7 +22,8 @@ struct ClockPage {
   std::atomic<int64_t> error_origin_us;
   std::atomic<int64_t> start_us;  // The run clock at simulated time 0, or kNotStarted.
   std::atomic<double> speed;
-  std::atomic<bool> is_finished;      // The plant and the historian should close their files and exit.
+  std::atomic<uint16_t> first_sample_tag;  // As the controllers of a rehearsal number it.
+  std::atomic<bool> is_finished;           // The plant and the historian should close their files and exit.
   std::atomic<int64_t> heartbeat_us;  // The monotonic time at which the launcher last polled its processes.
 };
 
@@ -42,6 +41,7 @@ class RunClock {
 
   ClockReading read() const;
   bool has_start() const { return page_->start_us != ClockPage::kNotStarted; }
+  uint16_t get_first_sample_tag() const { return page_->first_sample_tag; }
   bool is_finished() const { return page_->is_finished; }
   int64_t measure_launcher_silence_us() const { return read_monotonic_us() - page_->heartbeat_us; }
 

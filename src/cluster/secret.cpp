@@ -1,7 +1,6 @@
 #include "cluster/secret.h"
 
 #include <fmt/format.h>
-#include <mbedtls/sha256.h>
 #include <unistd.h>
 
 #include <bit>
@@ -13,10 +12,6 @@
 
 namespace stormmesh::cluster {
 namespace {
-
-uint64_t get_first_word(const std::array<uint8_t, 32>& bytes) {
-  return std::bit_cast<std::array<uint64_t, 4>>(bytes)[0];
-}
 
 Secret parse_secret(std::string_view text) {
   Secret secret;
@@ -39,16 +34,8 @@ std::optional<Secret> read_environment_secret() {
 
 Secret draw_secret() {
   Secret secret;
-  check_system_call(getentropy(secret.data(), secret.size()), "getentropy");
+  draw_random_bytes(secret);
   return secret;
-}
-
-uint64_t draw_nonce() { return get_first_word(draw_secret()) | 1; }
-
-uint64_t compute_fingerprint(std::span<const uint8_t> bytes) {
-  std::array<uint8_t, 32> digest;
-  mbedtls_sha256_ret(bytes.data(), bytes.size(), digest.data(), 0);
-  return get_first_word(digest);
 }
 
 }  // namespace stormmesh::cluster

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -70,8 +71,7 @@ std::vector<std::byte> serialise_value(const Value& value) {
   return writer.take_bytes();
 }
 
-// Throws std::runtime_error if `bytes` end early or have another version. Messages are authenticated
-// first, so either means a defect or a damaged state file.
+// Throws std::runtime_error if `bytes` end early or have another version.
 template <typename Value>
 Value deserialise_value(std::span<const std::byte> bytes, std::string_view origin = "a message") {
   StateReader reader(bytes);
@@ -84,6 +84,16 @@ Value deserialise_value(std::span<const std::byte> bytes, std::string_view origi
   Value value;
   transfer_value(reader, value);
   return value;
+}
+
+// For a message from a site, whose keys may have been stolen. Empty if it is malformed.
+template <typename Value>
+std::optional<Value> try_deserialise_value(std::span<const std::byte> bytes) {
+  try {
+    return deserialise_value<Value>(bytes);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 template <typename Value>

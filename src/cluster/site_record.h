@@ -25,6 +25,7 @@ struct SiteRecord {
   uint64_t seed = 0;
   int64_t duration_ms = 0;
 
+  std::optional<SocketAddress> plc_address;  // Under --io modbus.
   SocketAddress io_address;
   SocketAddress radio_address;
   std::vector<PeerConfig> io_peers;     // The plant and, at a gateway, the historian.
@@ -41,7 +42,8 @@ struct SiteRecord {
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.config, self.tuning, self.actuators, self.neighbours, self.radio,
                     self.links, self.fault_events, self.link_faults, self.wet_intervals, self.keys, self.seed,
-                    self.duration_ms, self.io_address, self.radio_address, self.io_peers, self.radio_peers);
+                    self.duration_ms, self.plc_address, self.io_address, self.radio_address, self.io_peers,
+                    self.radio_peers);
   }
 };
 

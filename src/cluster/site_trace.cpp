@@ -1,6 +1,5 @@
 #include "cluster/site_trace.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -100,13 +99,14 @@ class EvidenceExporter {
 SiteTraceWriter::SiteTraceWriter(const StatePaths& paths, const SiteConfig& config)
     : config_(config),
       path_(paths.get_site_trace(config.site)),
-      file_(open_file(path_, O_WRONLY | O_CREAT | O_APPEND)),
+      file_(path_),
       page_(map_value<SiteStatusPage>(paths.get_site_status(config.site))),
       progress_(page_->get_progress()) {
   if (!progress_.has_tracer) {
     progress_.row_count = read_trace(path_).size();
   }
-  check_system_call(ftruncate(file_.get(), progress_.row_count * sizeof(TraceRow)), path_.native());
+  check_system_call(ftruncate(file_.get_file().get(), progress_.row_count * sizeof(TraceRow)),
+                    path_.native());
 }
 
 void SiteTraceWriter::begin_boot(int64_t now_ms, uint32_t epoch) {
@@ -144,12 +144,21 @@ void SiteTraceWriter::commit(int64_t now_ms) {
     complete_ms_ = now_ms;
     pending_rows_.push_back({.time_ms = now_ms, .kind = Kind::kComplete});
   }
-  write_all(file_, std::as_bytes(std::span(pending_rows_)), path_);
-  progress_.row_count += pending_rows_.size();
-  pending_rows_.clear();
+  write_pending_rows();
   const uint32_t next_index = (page_->current_index + 1) % 2;
   page_->copies[next_index] = progress_;
+  // Should the process die now, the tracer would be ahead of the file.
+  page_->copies[next_index].has_tracer = pending_rows_.empty();
   page_->current_index = next_index;
+}
+
+// On a full disk the rows wait in memory, and the next attempt overwrites any part of them that was written.
+void SiteTraceWriter::write_pending_rows() {
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(pending_rows_));
+  if (!bytes.empty() && file_.write(progress_.row_count * sizeof(TraceRow), view_as_octets(bytes))) {
+    progress_.row_count += pending_rows_.size();
+    pending_rows_.clear();
+  }
 }
 
 void reset_site_status(SiteStatusPage& page) {

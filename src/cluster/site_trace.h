@@ -63,13 +63,15 @@ class SiteTraceWriter {
   void append(const OfferRow& row);
   void append(const AllocationRow& row);
   void append(const UnsyncedCommandRow& row);
-  // Every row before `now_ms` has been appended.
+  // Every row before `now_ms` has been appended. It cannot fail, so a full disk stops no controller.
   void commit(int64_t now_ms);
 
  private:
+  void write_pending_rows();
+
   const SiteConfig& config_;
   std::filesystem::path path_;
-  FileDescriptor file_;
+  FileDisk file_;
   std::shared_ptr<SiteStatusPage> page_;
   SiteProgress progress_;
   std::vector<TraceRow> pending_rows_;

@@ -63,14 +63,15 @@ struct SampleGroupRecord {
 struct ServiceRecord {
   std::vector<SocketAddress> bind_addresses;  // One for each shard.
   std::vector<PeerConfig> peers;
-  std::vector<SampleGroupRecord> sample_groups;  // The plant's only.
-  HistorianKeys keys;                            // The historian's only.
+  std::vector<SampleGroupRecord> sample_groups;    // The plant's only.
+  HistorianKeys keys;                              // The historian's only.
+  std::optional<SocketAddress> first_plc_address;  // The plant's, under --io modbus.
   Policy policy = Policy::kMesh;
   PlantBackend plant = PlantBackend::kNative;
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.bind_addresses, self.peers, self.sample_groups, self.keys.copy_key,
-                    self.keys.sites, self.policy, self.plant);
+                    self.keys.sites, self.first_plc_address, self.policy, self.plant);
   }
 };
 

@@ -41,8 +41,7 @@ class Controller {
   std::optional<CycleResult> skip_idle_sample(const Sample& sample) {
     if (has_only_new_depth(sample) && are_actuators_at_rest(sample) &&
         filter_.absorb_reading(sample.time_ms, sample.depth_m)) {
-      return CycleResult{.has_heartbeat = actuator_status_.has_taken_over && log_.is_healthy(),
-                         .was_idle = true};
+      return CycleResult{.has_heartbeat = actuator_status_.has_taken_over && log_.is_healthy()};
     }
     return std::nullopt;
   }

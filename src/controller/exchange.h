@@ -56,7 +56,6 @@ struct CycleResult {
   bool has_heartbeat = false;
   bool has_decided = false;  // An actuator site took a decision, whether or not it moved anything.
   bool is_fallback = false;  // A mesh site took that decision by the local rule.
-  bool was_idle = false;     // Nothing changed: not the leases, nor the time of the next frame.
 };
 
 }  // namespace stormmesh

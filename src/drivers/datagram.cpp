@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <mbedtls/cmac.h>
 #include <mbedtls/hkdf.h>
+#include <mbedtls/sha256.h>
 
 // In mbedTLS 2.28 this header declares no C linkage.
 extern "C" {
@@ -51,6 +52,12 @@ LinkKey derive_link_key(const Secret& secret, uint64_t run_id, EndpointId first,
                    reinterpret_cast<const uint8_t*>(label.data()), label.size(), key.data(), key.size()),
       "mbedtls_hkdf");
   return key;
+}
+
+uint64_t compute_fingerprint(std::span<const uint8_t> bytes) {
+  std::array<uint8_t, 32> digest;
+  mbedtls_sha256_ret(bytes.data(), bytes.size(), digest.data(), 0);
+  return load_field<uint64_t>(digest, 0);
 }
 
 std::optional<EndpointId> peek_datagram_source(std::span<const uint8_t> datagram) {

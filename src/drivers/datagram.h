@@ -25,11 +25,17 @@ inline constexpr size_t kMaxDatagramPayloadBytes = kMaxDatagramBytes - kDatagram
 
 // A site's id is its index. Other processes have ids above every site index.
 using EndpointId = uint32_t;
+inline constexpr EndpointId kHistorianId = 0x10001;
+inline constexpr EndpointId kOperatorId = 0x10002;
+
 using Secret = std::array<uint8_t, 32>;
 using LinkKey = std::array<uint8_t, 16>;
 
 // The same key for both orders of the two ends, and an unrelated one for any other link or run.
 LinkKey derive_link_key(const Secret& secret, uint64_t run_id, EndpointId first, EndpointId second);
+
+// The first 64 bits of the SHA-256 of `bytes`.
+uint64_t compute_fingerprint(std::span<const uint8_t> bytes);
 
 // The claimed, still unauthenticated source, which selects the link that opens the datagram.
 std::optional<EndpointId> peek_datagram_source(std::span<const uint8_t> datagram);

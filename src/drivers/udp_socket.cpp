@@ -5,16 +5,12 @@
 
 #include <algorithm>
 
-namespace stormmesh::cluster {
+namespace stormmesh {
 namespace {
 
 // Holds the replies of a whole city. The kernel caps it at net.core.rmem_max and charges only what is queued.
 constexpr int kSocketBufferBytes = 4 << 20;
 constexpr size_t kMaxBatchesPerReceive = 256;
-
-sockaddr_in make_native_address(const SocketAddress& address) {
-  return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ipv4)}};
-}
 
 SocketAddress make_address(const sockaddr_in& native) {
   return {ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
@@ -22,10 +18,16 @@ SocketAddress make_address(const sockaddr_in& native) {
 
 }  // namespace
 
+std::string format_ipv4(uint32_t ipv4) {
+  return fmt::format("{}.{}.{}.{}", ipv4 >> 24, ipv4 >> 16 & 255, ipv4 >> 8 & 255, ipv4 & 255);
+}
+
 std::string format_address(const SocketAddress& address) {
-  const uint32_t ipv4 = address.ipv4;
-  return fmt::format("{}.{}.{}.{}:{}", ipv4 >> 24, ipv4 >> 16 & 255, ipv4 >> 8 & 255, ipv4 & 255,
-                     address.port);
+  return fmt::format("{}:{}", format_ipv4(address.ipv4), address.port);
+}
+
+sockaddr_in make_native_address(const SocketAddress& address) {
+  return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ipv4)}};
 }
 
 UdpSocket::Batch::Batch() {
@@ -90,10 +92,10 @@ void UdpSocket::receive(const Handler& handler) {
   }
 }
 
-bool UdpSocket::wait_readable(int64_t timeout_us) const {
+bool wait_readable(const FileDescriptor& descriptor, int64_t timeout_us) {
   timeout_us = std::max<int64_t>(timeout_us, 0);
   const timespec timeout{timeout_us / 1'000'000, timeout_us % 1'000'000 * 1000};
-  pollfd request{.fd = descriptor_.get(), .events = POLLIN};
+  pollfd request{.fd = descriptor.get(), .events = POLLIN};
   return ppoll(&request, 1, &timeout, nullptr) > 0;
 }
 
@@ -107,4 +109,4 @@ std::jthread start_receiving_thread(UdpSocket& socket, UdpSocket::Handler handle
   });
 }
 
-}  // namespace stormmesh::cluster
+}  // namespace stormmesh

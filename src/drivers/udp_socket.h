@@ -14,7 +14,7 @@
 #include "drivers/datagram.h"
 #include "support/file.h"
 
-namespace stormmesh::cluster {
+namespace stormmesh {
 
 // Both fields are in host byte order.
 struct SocketAddress {
@@ -25,7 +25,12 @@ struct SocketAddress {
   bool operator==(const SocketAddress&) const = default;
 };
 
+std::string format_ipv4(uint32_t ipv4);
 std::string format_address(const SocketAddress& address);
+sockaddr_in make_native_address(const SocketAddress& address);
+
+// Returns true as soon as `descriptor` has input, or false after `timeout_us` or a signal.
+bool wait_readable(const FileDescriptor& descriptor, int64_t timeout_us);
 
 // A non-blocking socket that moves a batch of datagrams with each system call.
 class UdpSocket {
@@ -46,8 +51,7 @@ class UdpSocket {
 
   // Passes on the datagrams that have arrived, up to a bound that keeps a flood from starving the caller.
   void receive(const Handler& handler);
-  // Returns true as soon as a datagram has arrived, or false after `timeout_us`.
-  bool wait_readable(int64_t timeout_us) const;
+  bool wait_readable(int64_t timeout_us) const { return stormmesh::wait_readable(descriptor_, timeout_us); }
 
  private:
   static constexpr size_t kBatchSize = 32;
@@ -74,4 +78,4 @@ inline constexpr int64_t kStopCheckPeriodUs = 20'000;
 // Passes what arrives at `socket` to `handler`, until the thread is destroyed. No other thread may use it.
 std::jthread start_receiving_thread(UdpSocket& socket, UdpSocket::Handler handler);
 
-}  // namespace stormmesh::cluster
+}  // namespace stormmesh

@@ -88,42 +88,13 @@ void MemoryMedium::restore_snapshot(uint32_t snapshot_id) {
   content_ = std::exchange(snapshots_[snapshot_id], {});
 }
 
-FileMedium::FileMedium(std::filesystem::path path)
-    : path_(std::move(path)), file_(open_file(path_, O_RDWR | O_CREAT)) {
-  if (FileMedium::get_size() == 0) {
-    sync_parent_directory(path_);
-  }
-}
-
-bool FileMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
-  // A regular file gives a short read only at its end.
-  const ssize_t count = pread(file_.get(), bytes.data(), bytes.size(), offset);
-  if (count < 0) {
-    return false;
-  }
-  std::ranges::fill(bytes.subspan(count), 0);
-  return true;
-}
-
-bool FileMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
-  return std::cmp_equal(pwrite(file_.get(), bytes.data(), bytes.size(), offset), bytes.size());
-}
-
-bool FileMedium::sync() { return fdatasync(file_.get()) == 0; }
-
-// Blocks from fallocate would need a metadata update in the sync after the first write to each.
-bool FileMedium::reserve(uint64_t size) {
-  const uint64_t old_size = get_size();
-  return size <= old_size || write(old_size, std::vector<uint8_t>(size - old_size));
-}
-
 uint64_t FileMedium::get_size() const {
   struct stat status {};
-  check_system_call(fstat(file_.get(), &status), path_.native());
+  check_system_call(fstat(disk_.get_file().get(), &status), path_.native());
   return status.st_size;
 }
 
-void FileMedium::erase() { check_system_call(ftruncate(file_.get(), 0), path_.native()); }
+void FileMedium::erase() { check_system_call(ftruncate(disk_.get_file().get(), 0), path_.native()); }
 
 void FileMedium::save_snapshot(uint32_t snapshot_id) {
   copy_file(path_, get_snapshot_path(snapshot_id), std::filesystem::copy_options::overwrite_existing);

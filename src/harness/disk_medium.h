@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "controller/platform.h"
-#include "support/file.h"
+#include "drivers/file_disk.h"
 
 namespace stormmesh {
 
@@ -67,13 +67,12 @@ class MemoryMedium final : public DiskMedium {
 // std::system_error on failure, as does the constructor.
 class FileMedium final : public DiskMedium {
  public:
-  // Opens `path`, or creates it and syncs its directory.
-  explicit FileMedium(std::filesystem::path path);
+  explicit FileMedium(std::filesystem::path path) : path_(std::move(path)), disk_(path_) {}
 
-  bool read(uint64_t offset, std::span<uint8_t> bytes) override;
-  bool write(uint64_t offset, std::span<const uint8_t> bytes) override;
-  bool sync() override;
-  bool reserve(uint64_t size) override;
+  bool read(uint64_t offset, std::span<uint8_t> bytes) override { return disk_.read(offset, bytes); }
+  bool write(uint64_t offset, std::span<const uint8_t> bytes) override { return disk_.write(offset, bytes); }
+  bool sync() override { return disk_.sync(); }
+  bool reserve(uint64_t size) override { return disk_.reserve(size); }
   uint64_t get_size() const override;
   void erase() override;
   void save_snapshot(uint32_t snapshot_id) override;
@@ -83,7 +82,7 @@ class FileMedium final : public DiskMedium {
   std::filesystem::path get_snapshot_path(uint32_t snapshot_id) const;
 
   std::filesystem::path path_;
-  FileDescriptor file_;
+  FileDisk disk_;
 };
 
 }  // namespace stormmesh

@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "drivers/diagnostics.h"
+
 namespace stormmesh {
 namespace {
 
@@ -26,7 +28,8 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, Arena& arena,
       receiver_(parts.receiver),
       cold_(make_in_arena<ColdState>(
           arena, ColdState{SiteDisk(parts.medium, has_fault_events_), setup, parts.filter,
-                           Random(derive_seed(derive_seed(setup.seed, kHostStream), site_))})),
+                           Random(derive_seed(derive_seed(setup.seed, kHostStream), site_)),
+                           RingKeyStore(setup.keys)})),
       transmitter_(setup.radio) {
   cold_->crystal_drift_ppm =
       static_cast<int32_t>(cold_->random.draw_index(2 * kMaxCrystalDriftPpm + 1)) - kMaxCrystalDriftPpm;
@@ -42,7 +45,7 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, Arena& arena,
 Arena SiteHost::reserve_memory(Arena& arena) {
   ControllerStorage storage;
   Arena& trial_arena = storage.reset();
-  const Controller trial(*cold_->setup.config, *this, cold_->filter, trial_arena, Instant(), 1);
+  const SiteLoop<SiteHost> trial(*cold_->setup.config, *this, cold_->filter, trial_arena, {.epoch = 1});
   return Arena(arena.reserve_bytes(trial_arena.get_used_size()));
 }
 
@@ -52,35 +55,45 @@ void SiteHost::boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key) {
   clock_.set(now_ms_, origin, cold_->crystal_drift_ppm + cold_->faults.clock_drift_ppm);
   epoch_ = epoch;
   Arena arena = cold_->arena;
-  controller_.emplace(*cold_->setup.config, static_cast<Platform&>(*this), cold_->filter, arena, origin,
-                      epoch, synced_key);
+  node_.emplace(*cold_->setup.config, *this, cold_->filter, arena, BootState{epoch, synced_key});
   is_running_ = true;
   ++context_.statistics.boot_count;
   trace_leases();
   schedule_transmission(now_ms_);
 }
 
-void SiteHost::finish_cycle(const CycleResult& result) {
-  if (const std::optional<InvariantFailure>& failure = controller_->get_failure()) {
-    throw std::logic_error(fmt::format("site {}: the invariant at {}:{} failed with values {} and {}", site_,
-                                       failure->file_name, failure->line, failure->values[0],
-                                       failure->values[1]));
+void SiteHost::run_full_cycle(const Sample& sample) {
+  node_->handle_sample(sample, clock_.read_at(sample.time_ms));
+  // In the field the controller would make itself safe. Here a defect must not pass for a result.
+  if (const std::optional<InvariantFailure>& failure = get_controller().get_failure()) {
+    throw std::logic_error(fmt::format("site {}: {}", site_, describe_failure(*failure)));
   }
-  if (result.has_decided) {
+  if (is_running_) {
+    follow_transmit_time();
+  }
+}
+
+void SiteHost::observe_cycle(const Controller& controller, const CycleResult& result) {
+  if (has_fault_events_ && cold_->disk.has_crashed()) {
+    return;
+  }
+  if (result.has_decided && is_running_) {
     count_decision(result);
   }
-  if (const RecordKey key = controller_->get_log().get_last_key(); key != sent_synced_key_) {
-    sent_synced_key_ = key;
+  observe_traffic(controller);
+}
+
+void SiteHost::store_synced_key(RecordKey key) {
+  if (!cold_->disk.has_crashed()) {
     context_.output.send_synced_key(site_, key);
   }
-  follow_controller();
 }
 
 void SiteHost::handle_backhaul(int64_t now_ms, std::span<const uint8_t> message) {
   run_until(now_ms);
   if (is_running_) {
-    controller_->handle_backhaul(clock_.read_at(now_ms_), message);
-    follow_controller();
+    node_->handle_backhaul(message);
+    follow_transmit_time();
   }
 }
 
@@ -124,45 +137,37 @@ void SiteHost::receive() {
 
 void SiteHost::deliver(const FrameView& frame, uint8_t neighbour_index) {
   if (is_running_) [[likely]] {
-    controller_->handle_frame(clock_.read_at(now_ms_), neighbour_index, frame.payload,
-                              Duration(now_ms_ - frame.slot_ms));
-    follow_controller();
-  } else if (controller_ && cold_->paused_frames.size() < kMaxPausedFrameCount) {
+    node_->handle_frame({neighbour_index, frame.payload, Duration(now_ms_ - frame.slot_ms)});
+    follow_transmit_time();
+  } else if (node_ && cold_->paused_frames.size() < kMaxPausedFrameCount) {
     cold_->paused_frames.emplace_back(Frame::copy_from(frame), neighbour_index);
   }
 }
 
 void SiteHost::transmit() {
   if (receiver_.channel.is_channel_clear(now_ms_)) {
-    const std::span<uint8_t, kMaxPayloadSize> payload = context_.frames.get_free_payload();
-    if (const size_t size = controller_->build_frame(clock_.read_at(now_ms_), payload); size > 0) {
-      const FrameView frame{now_ms_, transmitter_.transmit(now_ms_), payload.first(size)};
-      context_.frames.keep_payload(frame);
-      receiver_.channel.sense(now_ms_, size);
-      ++context_.statistics.frame_count;
-      context_.output.send_frame(site_, frame);
-    }
-    follow_leases();
+    node_->transmit_frame();
   }
   schedule_transmission(now_ms_ + 1);
 }
 
-// Any call into the controller may change its leases and the time at which it wants to transmit.
-void SiteHost::follow_controller() {
-  follow_leases();
-  if (controller_->get_next_transmit_time() != transmit_request_) {
+void SiteHost::transmit_frame(Instant /*built_at*/, std::span<const uint8_t> payload) {
+  const FrameView frame{now_ms_, transmitter_.transmit(now_ms_), payload};
+  context_.frames.keep_payload(frame);
+  receiver_.channel.sense(now_ms_, payload.size());
+  ++context_.statistics.frame_count;
+  context_.output.send_frame(site_, frame);
+}
+
+// Any call into the node may change the time at which it wants to transmit.
+void SiteHost::follow_transmit_time() {
+  if (get_controller().get_next_transmit_time() != transmit_request_) {
     schedule_transmission(now_ms_);
   }
 }
 
-void SiteHost::follow_leases() {
-  if (controller_->get_mesh().get_lease_version() != lease_version_) {
-    trace_leases();
-  }
-}
-
 void SiteHost::schedule_transmission(int64_t earliest_ms) {
-  transmit_request_ = controller_->get_next_transmit_time();
+  transmit_request_ = get_controller().get_next_transmit_time();
   if (transmit_request_ == Instant::max()) {
     transmit_ms_ = INT64_MAX;
   } else {
@@ -186,12 +191,13 @@ void SiteHost::count_decision(const CycleResult& result) {
 }
 
 int64_t SiteHost::measure_news_age_ms(int64_t now_ms) const {
-  const std::optional<SampleTag> tag = is_running_ ? controller_->get_mesh().get_inlet_tag() : std::nullopt;
+  const std::optional<SampleTag> tag =
+      is_running_ ? get_controller().get_mesh().get_inlet_tag() : std::nullopt;
   return tag ? get_true_age_ms(*tag, now_ms) : now_ms - history_.inlet_sample_ms;
 }
 
 void SiteHost::trace_leases() {
-  const Mesh& mesh = controller_->get_mesh();
+  const Mesh& mesh = get_controller().get_mesh();
   lease_version_ = mesh.get_lease_version();
   history_.leases.record(now_ms_, epoch_, mesh.get_leases(), clock_,
                          [&](const auto& row) { context_.output.record(row); });
@@ -213,14 +219,10 @@ void SiteHost::send_command(const Command& command) {
   cold_->disk.reach_step(CrashStep::kAfterSend);
 }
 
-void SiteHost::send_backhaul(std::span<const uint8_t> message) {
+void SiteHost::send_message(std::span<const uint8_t> message) {
   if (!cold_->disk.has_crashed() && !cold_->faults.is_paused) {
     context_.output.send_backhaul(site_, message);
   }
-}
-
-bool SiteHost::verify_order(const Order& order, const OrderTag& tag) {
-  return is_order_authentic(cold_->setup.keys, order, tag);
 }
 
 }  // namespace stormmesh

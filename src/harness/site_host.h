@@ -1,5 +1,6 @@
-// One site apart from its I/O module: the controller, its clock, radio and disk, the site's faults and
-// what the host measures. It does no I/O and reads no clock, so both hosts run it unchanged:
+// The adapters around a SiteLoop in a test: a drifting clock, the modelled radio, a disk that can tear, the
+// site's faults, the end of the run, idle skipping and what the host measures. It does no I/O and reads no
+// clock, so the simulator and the cluster run it unchanged:
 //
 //   boot() whenever needs_boot();  SiteReceiver::receive() for each frame of a neighbour;  handle_sample()
 //   and handle_backhaul() as they arrive;  run_until() no later than get_wake_time_ms()
@@ -14,7 +15,7 @@
 #include <span>
 #include <vector>
 
-#include "controller/controller.h"
+#include "drivers/ring_key_store.h"
 #include "harness/arena_pointer.h"
 #include "harness/fault_schedule.h"
 #include "harness/lease_tracer.h"
@@ -23,8 +24,7 @@
 #include "harness/site_receiver.h"
 #include "harness/site_statistics.h"
 #include "harness/wet_weather.h"
-#include "keys/log_keys.h"
-#include "keys/order_signature.h"
+#include "node/site_loop.h"
 #include "radio/transmitter.h"
 
 namespace stormmesh {
@@ -69,6 +69,7 @@ struct HostContext {
   SiteStatistics& statistics;
   WetWeather weather;
   FrameStore frames;
+  bool skips_idle_samples = true;  // No result depends on it, which a test proves by turning it off.
 };
 
 // The parts of a site that its host lays out. They outlive the SiteHost.
@@ -80,7 +81,7 @@ struct SiteParts {
   SampleFilter& filter;
 };
 
-class SiteHost final : private Platform {
+class SiteHost {
  public:
   // Takes what the controller needs from `arena`. Fault events up to `start_ms`, excluded, set the state but
   // have no other effect: they belong to an earlier process.
@@ -92,19 +93,20 @@ class SiteHost final : private Platform {
   bool is_down() const {
     return get_faults().is_down || (cold_->has_crashed_at_step && get_faults().crash_step);
   }
-  bool needs_boot() const { return !is_running_ && !controller_ && !is_down() && !get_faults().is_paused; }
+  bool needs_boot() const { return !is_running_ && !node_ && !is_down() && !get_faults().is_paused; }
   // `epoch` and `synced_key` come from the I/O module.
   void boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key);
 
   // Returns whether the controller's heartbeat goes out.
   bool handle_sample(int64_t now_ms, const Sample& sample) {
     run_until(now_ms);
-    const CycleResult result =
-        has_fault_events_ || !is_running_ ? run_faulty_cycle(sample) : run_cycle(sample);
-    if (!result.was_idle && is_running_) {
-      finish_cycle(result);
+    has_heartbeat_ = false;
+    if (has_fault_events_ || !is_running_) {
+      run_faulty_cycle(sample);
+    } else {
+      run_cycle(sample);
     }
-    return result.has_heartbeat;
+    return has_heartbeat_ && is_running_;
   }
   void handle_backhaul(int64_t now_ms, std::span<const uint8_t> message);
 
@@ -123,12 +125,12 @@ class SiteHost final : private Platform {
   }
 
   // Null while the controller is dead or paused.
-  const Controller* find_running_controller() const { return is_running_ ? &*controller_ : nullptr; }
+  const Controller* find_running_controller() const { return is_running_ ? &get_controller() : nullptr; }
   const ControllerFaults& get_faults() const { return cold_->faults; }
   bool is_expecting_downstream_state() const { return expects_downstream_state_; }
   // Whether the running controller has downstream state that is fresh enough to use.
   bool has_downstream_state(int64_t now_ms) const {
-    return controller_->get_mesh().get_view(clock_.read_at(now_ms)).has_downstream_state;
+    return get_controller().get_mesh().get_view(clock_.read_at(now_ms)).has_downstream_state;
   }
   // The true age of the newest downstream state from the plant inlet; the run's age if there has been none.
   int64_t measure_news_age_ms(int64_t now_ms) const;
@@ -140,6 +142,7 @@ class SiteHost final : private Platform {
     SiteSetup setup;  // Its fault events are those still to come.
     SampleFilter& filter;
     Random random;
+    RingKeyStore keys;
     int32_t crystal_drift_ppm = 0;
     Arena arena{std::span<std::byte>()};  // With nothing taken.
     ControllerFaults faults;
@@ -149,36 +152,48 @@ class SiteHost final : private Platform {
     std::vector<Command> paused_commands;
   };
 
-  Disk& get_disk() override { return cold_->disk; }
-  void send_command(const Command& command) override;
-  void send_backhaul(std::span<const uint8_t> message) override;
-  bool verify_order(const Order& order, const OrderTag& tag) override;
-  LogTag compute_upload_tag(std::span<const uint8_t> message) override {
-    return stormmesh::compute_upload_tag(cold_->setup.keys, message);
-  }
-  bool verify_receipt_tag(std::span<const uint8_t> message, const LogTag& tag) override {
-    return stormmesh::verify_receipt_tag(cold_->setup.keys, message, tag);
+  // This class is every device of its node; see node/devices.h.
+  friend class SiteLoop<SiteHost>;
+  SiteHost& get_clock() { return *this; }
+  SiteHost& get_field_io() { return *this; }
+  SiteHost& get_radio() { return *this; }
+  SiteHost& get_backhaul() { return *this; }
+  SiteHost& get_observer() { return *this; }
+  Disk& get_disk() { return cold_->disk; }
+  RingKeyStore& get_keys() { return cold_->keys; }
+  Instant read_time() const { return clock_.read_at(now_ms_); }
+  void send_command(const Command& command);
+  void store_synced_key(RecordKey key);
+  void send_heartbeat() { has_heartbeat_ = true; }
+  std::span<uint8_t, kMaxPayloadSize> get_transmit_buffer() { return context_.frames.get_free_payload(); }
+  void transmit_frame(Instant built_at, std::span<const uint8_t> payload);
+  void send_message(std::span<const uint8_t> message);
+  void observe_cycle(const Controller& controller, const CycleResult& result);
+  void observe_traffic(const Controller& controller) {
+    if (controller.get_mesh().get_lease_version() != lease_version_) {
+      trace_leases();
+    }
   }
 
-  CycleResult run_cycle(const Sample& sample) {
+  const Controller& get_controller() const { return node_->get_controller(); }
+  void run_cycle(const Sample& sample) {
     if (sample.time_ms >= end_ms_) {
-      controller_->decommission();
+      node_->decommission();
     }
-    if (const std::optional<CycleResult> result = controller_->skip_idle_sample(sample)) {
-      return *result;
+    if (const std::optional<CycleResult> result =
+            context_.skips_idle_samples ? node_->skip_idle_sample(sample) : std::nullopt) {
+      has_heartbeat_ = result->has_heartbeat;
+    } else {
+      run_full_cycle(sample);
     }
-    const Instant now = clock_.read_at(now_ms_);
-    return controller_->handle_sample(now, sample.time_ms == now_ms_ ? now : clock_.read_at(sample.time_ms),
-                                      sample);
   }
+  void run_full_cycle(const Sample& sample);
   Arena reserve_memory(Arena& arena);
-  void finish_cycle(const CycleResult& result);
   void run_events(int64_t end_ms);
   void receive();
   void deliver(const FrameView& frame, uint8_t neighbour_index);
   void transmit();
-  void follow_controller();
-  void follow_leases();
+  void follow_transmit_time();
   void schedule_transmission(int64_t earliest_ms);
   void count_decision(const CycleResult& result);
   void trace_leases();
@@ -191,7 +206,7 @@ class SiteHost final : private Platform {
   void set_faults(const ControllerFaults& faults);
   void kill(bool loses_power);
   void resume();
-  CycleResult run_faulty_cycle(const Sample& sample);
+  void run_faulty_cycle(const Sample& sample);
 
   int64_t now_ms_;
   int64_t transmit_ms_ = INT64_MAX;
@@ -199,12 +214,12 @@ class SiteHost final : private Platform {
   int64_t fault_event_ms_ = INT64_MAX;  // The next one.
   Instant transmit_request_ = Instant::max();
   SiteClock clock_;
-  RecordKey sent_synced_key_;
   uint32_t epoch_ = 0;
   uint32_t lease_version_ = 0;
   int64_t end_ms_;
   SiteIndex site_;
   bool is_running_ = false;
+  bool has_heartbeat_ = false;  // In this cycle.
   bool has_fault_events_;
   bool expects_downstream_state_;
   HostContext& context_;
@@ -212,7 +227,7 @@ class SiteHost final : private Platform {
   SiteReceiver& receiver_;
   ArenaPointer<ColdState> cold_;
   Transmitter transmitter_;
-  std::optional<Controller> controller_;
+  std::optional<SiteLoop<SiteHost>> node_;
 };
 
 // Whether the site's decisions should rest on downstream state from downstream.

@@ -52,7 +52,7 @@ void SiteHost::apply_fault(const SiteFaultEvent& event) {
   }
   const ControllerFaults previous = cold_->faults;
   set_faults(event.faults_after);
-  if (!controller_) {
+  if (!node_) {
     return;
   }
   if (cold_->faults.clock_drift_ppm != previous.clock_drift_ppm) {
@@ -75,7 +75,7 @@ void SiteHost::set_faults(const ControllerFaults& faults) {
 }
 
 void SiteHost::kill(bool loses_power) {
-  controller_.reset();
+  node_.reset();
   is_running_ = false;
   transmit_ms_ = INT64_MAX;
   cold_->paused_frames.clear();
@@ -99,23 +99,20 @@ void SiteHost::resume() {
   schedule_transmission(now_ms_);
 }
 
-CycleResult SiteHost::run_faulty_cycle(const Sample& sample) {
+void SiteHost::run_faulty_cycle(const Sample& sample) {
   // A pause that starts with a sample falls at the worst point: between deciding and acting.
-  if (!is_running_ && !(controller_ && cold_->pause_start_ms == now_ms_)) {
-    return {};
+  if (!is_running_ && !(node_ && cold_->pause_start_ms == now_ms_)) {
+    return;
   }
   Sample shifted = sample;
   shifted.wall_time_ms += cold_->faults.wall_clock_offset_ms;
   cold_->disk.set_crash_step(cold_->faults.crash_step);
-  const CycleResult result = run_cycle(shifted);
+  run_cycle(shifted);
   cold_->disk.set_crash_step(std::nullopt);
   if (cold_->disk.has_crashed()) {
     cold_->has_crashed_at_step = true;
     kill(true);
-  } else if (!is_running_) {
-    trace_leases();
   }
-  return is_running_ ? result : CycleResult{};
 }
 
 }  // namespace stormmesh

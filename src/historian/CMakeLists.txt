@@ -1,2 +1,2 @@
-add_layer(historian stormmesh_controller stormmesh_city stormmesh_keys stormmesh_support ${SQLITE_LIBRARY}
+add_layer(historian stormmesh_controller stormmesh_keys stormmesh_support ${SQLITE_LIBRARY}
           ${CMAKE_DL_LIBS})

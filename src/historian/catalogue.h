@@ -6,8 +6,6 @@
 
 namespace stormmesh {
 
-struct City;
-
 struct CatalogueTotaliser {
   std::string node;
   bool is_river = false;  // Otherwise it meters street flooding.
@@ -27,7 +25,5 @@ struct CatalogueSite {
 
 // Indexed by SiteIndex.
 using Catalogue = std::vector<CatalogueSite>;
-
-Catalogue make_catalogue(const City& city);
 
 }  // namespace stormmesh

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "harness/city_catalogue.h"
 #include "harness/historian_faults.h"
 #include "harness/run_directory.h"
 

@@ -39,6 +39,11 @@ struct NumberRange {
   double max;
 };
 
+// Empty if `node` is a number within `range`. Otherwise the rest of a sentence that starts with its key.
+std::string find_number_error(const toml::node& node, NumberRange range, bool is_integer);
+// In any letter case. The size of `names` if `text` is none of them.
+size_t find_choice_index(const std::vector<std::string_view>& names, std::string_view text);
+
 // Reads the keys of one table, and remembers them so that it can refuse the others.
 class TomlTableReader {
  public:
@@ -134,12 +139,11 @@ class TomlTableReader {
   void read_choice(std::string_view key, const std::vector<std::string_view>& names, Choice& value) {
     if (const toml::node* node = find_node(key)) {
       const std::string text = convert_text(*node, key);
-      const auto name = std::ranges::find_if(
-          names, [&](std::string_view candidate) { return equals_ignoring_case(candidate, text); });
-      if (name == names.end()) {
+      const size_t index = find_choice_index(names, text);
+      if (index == names.size()) {
         throw_error(*node, fmt::format("{} is '{}'; expected one of {}", key, text, fmt::join(names, ", ")));
       }
-      value = static_cast<Choice>(name - names.begin());
+      value = static_cast<Choice>(index);
     }
   }
 
@@ -178,14 +182,10 @@ class TomlTableReader {
 
   double convert_number(const toml::node& node, std::string_view key, NumberRange range,
                         bool is_integer) const {
-    const std::optional<double> value = node.value<double>();
-    if (!value || !(*value >= range.min && *value <= range.max) ||
-        (is_integer && *value != std::floor(*value))) {
-      throw_error(node, fmt::format("{} is {}; expected {} from {} to {}", key,
-                                    value ? fmt::to_string(*value) : "not a number",
-                                    is_integer ? "an integer" : "a number", range.min, range.max));
+    if (const std::string error = find_number_error(node, range, is_integer); !error.empty()) {
+      throw_error(node, fmt::format("{} {}", key, error));
     }
-    return *value;
+    return node.value_or(0.0);
   }
 
   std::string convert_text(const toml::node& node, std::string_view key) const {

@@ -43,8 +43,7 @@ TEST(FrameBatchTest, RefusesATruncatedMessage) {
   writer.add({0, 3000, std::vector<uint8_t>(20)});
   const Message message = take_messages(writer).front();
   for (size_t size = 1; size < message.size(); ++size) {
-    EXPECT_THROW(read_frame_batch(std::span(message).first(size), [](const FrameView&) {}),
-                 std::runtime_error);
+    EXPECT_FALSE(read_frame_batch(std::span(message).first(size), [](const FrameView&) { FAIL(); }));
   }
 }
 

@@ -19,8 +19,8 @@ void poll_until(Supervisor& supervisor, const std::function<bool()>& condition) 
 
 TEST(SupervisorTest, CountsTheFailuresOfAProgramThatExitsOrCannotRun) {
   Supervisor supervisor({});
-  const Supervisor::ProgramId failing = supervisor.add_program({"/bin/false"});
-  const Supervisor::ProgramId missing = supervisor.add_program({"/no/such/program"});
+  const Supervisor::ProgramId failing = supervisor.add_program("/bin/false", {"child"});
+  const Supervisor::ProgramId missing = supervisor.add_program("/no/such/program", {"child"});
   poll_until(supervisor, [&] { return supervisor.get_failure_count(failing) >= 3; });
   poll_until(supervisor, [&] { return supervisor.get_failure_count(missing) >= 3; });
   EXPECT_LE(supervisor.get_failure_count(failing), 4) << "restarts must back off";
@@ -31,7 +31,7 @@ TEST(SupervisorTest, RestartsAKilledProgramOnlyWhenItIsNoLongerDown) {
   const std::filesystem::path starts = directory.write_file("starts", "");
   Supervisor supervisor({"STARTS=" + starts.string()});
   const Supervisor::ProgramId id =
-      supervisor.add_program({"/bin/sh", "-c", "echo >> \"$STARTS\"; exec sleep 600"});
+      supervisor.add_program("/bin/sh", {"child", "-c", "echo >> \"$STARTS\"; exec sleep 600"});
   poll_until(supervisor, [&] { return file_size(starts) == 1; });
   EXPECT_FALSE(supervisor.wait_for_exit(id, 0));
 

@@ -8,7 +8,7 @@
 namespace stormmesh::test {
 
 // On an address that belongs to this process alone, so that tests can run in parallel.
-inline cluster::SocketAddress get_loopback_address(uint32_t port) {
+inline SocketAddress get_loopback_address(uint32_t port) {
   return {cluster::make_loopback_host().address.ipv4, port};
 }
 

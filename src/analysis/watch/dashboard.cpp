@@ -6,6 +6,7 @@
 #include "analysis/watch/metrics.h"
 #include "analysis/watch/operator_requests.h"
 #include "analysis/watch/state_description.h"
+#include "harness/city_catalogue.h"
 #include "historian/database.h"
 #include "support/input_error.h"
 

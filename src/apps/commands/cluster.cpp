@@ -51,6 +51,11 @@ void add_cluster_command(CLI::App& app) {
           [&options, placements](const std::string& name) { options.layout.placement = placements.at(name); },
           "Whether radio neighbours share a machine (default: together)")
       ->check(CLI::IsMember(placements));
+  command
+      .add_option_function<std::string>(
+          "--io", [&options](const std::string& name) { options.uses_modbus = name == "modbus"; },
+          "How controllers reach the plant; with modbus it plays each site's PLC (default: datagram)")
+      ->check(CLI::IsMember({"datagram", "modbus"}));
   command.add_option("--plant-host", options.layout.plant_host, "The index of the plant's machine")
       ->capture_default_str();
   command

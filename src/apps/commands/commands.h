@@ -6,6 +6,8 @@
 // CLI::RuntimeError(1) after reporting a broken promise.
 namespace stormmesh {
 void add_cluster_command(CLI::App& app);
+void add_deployment_commands(CLI::App& app);
+void add_rehearse_command(CLI::App& app);
 void add_order_commands(CLI::App& app);
 
 void add_check_command(CLI::App& app);

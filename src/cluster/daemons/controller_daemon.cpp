@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cluster/daemons/daemons.h"
+#include "cluster/daemons/datagram_io.h"
 #include "cluster/daemons/wake_schedule.h"
 #include "cluster/layout.h"
 #include "cluster/network/frame_batch.h"
@@ -14,6 +15,7 @@
 #include "cluster/secret.h"
 #include "cluster/site_record.h"
 #include "cluster/site_trace.h"
+#include "drivers/modbus/modbus_io.h"
 #include "harness/datagram_faults.h"
 #include "harness/link_loss_faults.h"
 
@@ -25,6 +27,8 @@ constexpr size_t kHistorianPeerIndex = 1;
 constexpr int64_t kPeriodMs = kSamplePeriod.count();
 constexpr int64_t kFirstBootRetryUs = 20'000;
 constexpr int64_t kMaxBootRetryUs = 500'000;
+// Far above both the error of the shared clock and the age at which a controller ignores a frame.
+constexpr int64_t kMaxFrameSkewMs = 600'000;
 
 // A port whose incoming datagrams pass through the scenario's datagram faults.
 class FaultyPort : public MessagePort {
@@ -50,6 +54,18 @@ class FaultyPort : public MessagePort {
   DatagramFaultInjector injector_;
 };
 
+// The run's clock, which stands at 0 until the start.
+class SharedIoClock final : public IoClock {
+ public:
+  explicit SharedIoClock(const RunClock& clock) : clock_(clock) {}
+
+  Instant read_time() override { return Instant(Duration(read_wall_ms())); }
+  int64_t read_wall_ms() override { return std::max<int64_t>(0, clock_.read_simulated_ms()); }
+
+ private:
+  const RunClock& clock_;
+};
+
 class ControllerDaemon final : private SiteOutput {
  public:
   ControllerDaemon(const StatePaths& paths, SiteIndex site)
@@ -68,6 +84,12 @@ class ControllerDaemon final : private SiteOutput {
       links_.emplace_back(record_.radio, record_.links[index], index);
       link_faults_.emplace_back(record_.radio, record_.links[index], index, record_.link_faults);
     }
+    if (record_.plc_address) {
+      field_io_ =
+          &modbus_io_.emplace(ModbusConnection{.tcp = record_.plc_address, .unit = get_plc_unit(site)},
+                              make_standard_map(record_.actuators.size(), record_.config.totaliser_count),
+                              io_clock_, /*logs_faults=*/false);
+    }
   }
 
   [[noreturn]] void run() {
@@ -76,27 +98,44 @@ class ControllerDaemon final : private SiteOutput {
     }
     boot(request_boot());
     trace_.get_page().is_ready = true;
+    // No sample arrives to tell a site that polls of the start.
+    while (modbus_io_ && !clock_.has_start()) {
+      std::this_thread::sleep_for(std::chrono::microseconds(kFirstBootRetryUs));
+    }
     while (!host_->is_down() && !host_->needs_boot()) {
-      const int64_t wake_ms = wake_schedule_.plan_wake_ms(now_ms_, host_->get_wake_time_ms());
+      const int64_t wake_ms =
+          std::min(wake_schedule_.plan_wake_ms(now_ms_, host_->get_wake_time_ms()), get_poll_time_ms());
       serve(wake_ms, io_port_.get_socket().wait_readable(clock_.read_wait_us(wake_ms)));
     }
     die();
   }
 
  private:
-  BootReply request_boot() {
+  BootState request_boot() {
     const BootRequest request{boot_nonce_, medium_.get_size() == 0};
-    for (int64_t retry_us = kFirstBootRetryUs; !boot_reply_;
-         retry_us = std::min(2 * retry_us, kMaxBootRetryUs)) {
-      io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(request)));
-      io_port_.flush();
+    for (int64_t retry_us = kFirstBootRetryUs;; retry_us = std::min(2 * retry_us, kMaxBootRetryUs)) {
+      if (modbus_io_) {
+        boot_state_ = modbus_io_->start_boot(0);
+      } else if (!boot_state_) {
+        io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(request)));
+        io_port_.flush();
+      }
+      if (boot_state_) {
+        return *boot_state_;
+      }
       io_port_.get_socket().wait_readable(retry_us);
       io_port_.receive([this](const ReceivedMessage& message) { handle_io_message(message); });
     }
-    return *boot_reply_;
   }
 
-  void boot(const BootReply& reply) {
+  // The sites of one port read their PLCs in turn, over the first second of each period.
+  int64_t get_poll_time_ms() const {
+    return modbus_io_ ? modbus_io_->get_next_sample_ms() +
+                            get_plc_unit(record_.config.site) * 1000 / int64_t{kPlcsPerPort}
+                      : INT64_MAX;
+  }
+
+  void boot(const BootState& reply) {
     read_clock();
     boot_ms_ = now_ms_;
     next_due_ms_ = (now_ms_ + kPeriodMs - 1) / kPeriodMs * kPeriodMs;
@@ -122,10 +161,15 @@ class ControllerDaemon final : private SiteOutput {
     }
     const DatagramFaultRates rates = host_->get_faults().datagram_rates;
     radio_port_.receive_with_faults(rates, [&](const ReceivedMessage& message) {
-      read_frame_batch(message.bytes, [&](const FrameView& frame) {
+      const bool is_intact = read_frame_batch(message.bytes, [&](const FrameView& frame) {
+        if (!is_timely(frame)) {
+          ++malformed_count_;
+          return;
+        }
         trace_.get_progress().late_frame_count += frame.arrival_ms < previous_ms ? 1 : 0;
         receive(message.peer_index, context_.frames.copy_frame(frame));
       });
+      malformed_count_ += is_intact ? 0 : 1;
     });
     host_->run_until(now_ms_);
     context_.frames.release_before(now_ms_);
@@ -133,8 +177,17 @@ class ControllerDaemon final : private SiteOutput {
       io_port_.receive_with_faults(rates,
                                    [this](const ReceivedMessage& message) { handle_io_message(message); });
     }
-    handle_pending_sample();
+    if (!modbus_io_ || now_ms_ >= get_poll_time_ms()) {
+      handle_pending_sample();
+    }
     publish();
+  }
+
+  // A sender's claims must not make the channel model run, or keep a frame, for an unbounded time.
+  bool is_timely(const FrameView& frame) const {
+    return std::abs(frame.slot_ms - now_ms_) <= kMaxFrameSkewMs &&
+           frame.arrival_ms - frame.slot_ms <=
+               int64_t{record_.radio.slot_ms} + record_.radio.max_hop_delay_ms;
   }
 
   void receive(size_t link_index, const FrameView& frame) {
@@ -144,8 +197,10 @@ class ControllerDaemon final : private SiteOutput {
 
   void handle_io_message(const ReceivedMessage& message) {
     if (message.peer_index == kPlantPeerIndex) {
-      std::visit([this](auto&& content) { accept_message(std::forward<decltype(content)>(content)); },
-                 deserialise_value<MessageFromPlant>(message.bytes));
+      if (std::optional<MessageFromPlant> decoded = try_deserialise_value<MessageFromPlant>(message.bytes)) {
+        std::visit([this](auto&& content) { accept_message(std::forward<decltype(content)>(content)); },
+                   std::move(*decoded));
+      }
     } else if (host_) {
       host_->handle_backhaul(now_ms_, view_as_octets(message.bytes));
     }
@@ -153,30 +208,26 @@ class ControllerDaemon final : private SiteOutput {
 
   void accept_message(const BootReply& reply) {
     if (reply.nonce == boot_nonce_) {
-      boot_reply_ = reply;
+      boot_state_ = {reply.epoch, reply.synced_key};
     }
   }
 
-  void accept_message(SampleMessage&& message) {
-    if (message.sample.time_ms > newest_sample_ms_) {
-      newest_sample_ms_ = message.sample.time_ms;
-      pending_sample_ = std::move(message);
-    }
-  }
+  void accept_message(SampleMessage&& message) { datagram_io_.accept_sample(std::move(message)); }
 
-  // Of several samples that have queued up, only the newest counts.
   void handle_pending_sample() {
-    const std::optional<SampleMessage> message = std::exchange(pending_sample_, std::nullopt);
-    if (!message || message->sample.time_ms < boot_ms_) {
+    const TimedSample* timed = field_io_->read_sample();
+    if (timed == nullptr || timed->sample.time_ms < boot_ms_) {
       return;
     }
-    const Sample sample = message->get_sample();
+    const Sample& sample = timed->sample;
+    if (modbus_io_) {
+      read_clock();  // Reading the PLC takes time, which counts in the sample's age.
+    }
     // The sample proves that its time has come, whatever the error of this machine's clock.
     now_ms_ = std::max(now_ms_, sample.time_ms);
-    reply_ = {.sample_time_ms = sample.time_ms};
-    reply_.has_heartbeat = host_->handle_sample(now_ms_, sample);
-    reply_.synced_key = synced_key_;
-    has_reply_ = !record_.actuators.empty() || synced_key_ > message->synced_key;
+    if (host_->handle_sample(now_ms_, sample) && !sample.actuators.empty()) {
+      field_io_->send_heartbeat();
+    }
 
     count_deadlines(sample.time_ms);
     if (sample.time_ms < record_.duration_ms && record_.config.mode == SiteMode::kMesh) {
@@ -200,12 +251,13 @@ class ControllerDaemon final : private SiteOutput {
   void publish() {
     double& peak_airtime_fraction = context_.statistics.peak_airtime_fraction;
     peak_airtime_fraction = std::max(peak_airtime_fraction, receiver_.channel.get_peak_airtime_fraction());
-    const int64_t rejected_count = io_port_.get_rejected_count() + radio_port_.get_rejected_count();
+    const int64_t rejected_count =
+        io_port_.get_rejected_count() + radio_port_.get_rejected_count() + malformed_count_;
     trace_.get_progress().statistics.rejected_datagram_count +=
         rejected_count - std::exchange(counted_rejection_count_, rejected_count);
     trace_.commit(now_ms_);
-    if (std::exchange(has_reply_, false)) {
-      io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(std::move(reply_))));
+    if (std::optional<SampleReply> reply = datagram_io_.take_reply()) {
+      io_port_.queue(kPlantPeerIndex, serialise_value(MessageToPlant(std::move(*reply))));
     }
     io_port_.flush();
     frames_.flush([this](std::span<const std::byte> message) {
@@ -232,9 +284,9 @@ class ControllerDaemon final : private SiteOutput {
 
   void send_frame(SiteIndex /*site*/, const FrameView& frame) override { frames_.add(frame); }
   void send_command(SiteIndex /*site*/, const Command& command, int64_t /*now_ms*/) override {
-    reply_.commands.push_back(command);
+    field_io_->send_command(command);
   }
-  void send_synced_key(SiteIndex /*site*/, RecordKey key) override { synced_key_ = key; }
+  void send_synced_key(SiteIndex /*site*/, RecordKey key) override { field_io_->store_synced_key(key); }
   void send_backhaul(SiteIndex /*site*/, std::span<const uint8_t> message) override {
     io_port_.queue(kHistorianPeerIndex, std::as_bytes(message));
   }
@@ -261,14 +313,14 @@ class ControllerDaemon final : private SiteOutput {
   std::optional<SiteHost> host_;
   int64_t now_ms_ = 0;
   uint64_t boot_nonce_ = draw_nonce();
-  std::optional<BootReply> boot_reply_;
-  RecordKey synced_key_;
+  std::optional<BootState> boot_state_;
   int64_t boot_ms_ = 0;
-  int64_t newest_sample_ms_ = -1;
   int64_t next_due_ms_ = 0;
-  std::optional<SampleMessage> pending_sample_;
-  SampleReply reply_;
-  bool has_reply_ = false;
+  SharedIoClock io_clock_{clock_};
+  DatagramIo datagram_io_;
+  std::optional<ModbusIo> modbus_io_;
+  FieldIo* field_io_ = &datagram_io_;
+  int64_t malformed_count_ = 0;
   FrameBatchWriter frames_;
   int64_t counted_rejection_count_ = 0;
 };

@@ -4,7 +4,8 @@
 
 #include <filesystem>
 
-#include "protocol/units.h"
+#include "cluster/plc/modelled_plc.h"
+#include "cluster/state_files.h"
 
 namespace stormmesh::cluster {
 
@@ -14,5 +15,9 @@ void run_controller(const std::filesystem::path& run_directory, SiteIndex site);
 // These two return once the launcher has declared the run finished.
 void run_plant(const std::filesystem::path& run_directory);
 void run_historian(const std::filesystem::path& run_directory);
+
+// The plant of a rehearsal, which returns as they do.
+void run_plant_as_plcs(const StatePaths& paths, const City& city, const RunOptions& options,
+                       std::span<const ModelledPlc> plcs);
 
 }  // namespace stormmesh::cluster

@@ -6,6 +6,7 @@
 #include "cluster/layout.h"
 #include "cluster/network/messages.h"
 #include "cluster/state_files.h"
+#include "harness/city_catalogue.h"
 #include "harness/historian_faults.h"
 #include "harness/operator_orders.h"
 #include "harness/run_directory.h"

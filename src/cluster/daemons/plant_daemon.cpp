@@ -2,10 +2,10 @@
 // controller.
 #include <algorithm>
 #include <future>
-#include <list>
 
 #include "cluster/daemons/daemons.h"
 #include "cluster/daemons/plant_shard.h"
+#include "cluster/plc/plc_shard.h"
 #include "harness/plant_recorder.h"
 #include "harness/run_directory.h"
 
@@ -16,17 +16,17 @@ constexpr int64_t kPeriodMs = kSamplePeriod.count();
 
 class PlantDaemon {
  public:
-  PlantDaemon(const StatePaths& paths, const City& city, const RunOptions& options,
-              const ServiceRecord& record)
+  PlantDaemon(const StatePaths& paths, const City& city, const RunOptions& options)
       : paths_(paths),
         city_(city),
         options_(options),
         context_(paths, city, options),
         committer_([this] { commit_journal(); }),
-        recorder_(paths.get_run_directory(), city) {
-    for (size_t shard_index = 0; shard_index < record.bind_addresses.size(); ++shard_index) {
-      shards_.emplace_back(context_, committer_, record, shard_index);
-    }
+        recorder_(paths.get_run_directory(), city) {}
+
+  template <typename Shard>
+  void add_shard(const auto&... arguments) {
+    shards_.push_back(std::make_unique<Shard>(context_, committer_, arguments...));
   }
 
   void run() {
@@ -34,14 +34,14 @@ class PlantDaemon {
     checkpoint_ms_ = time_ms;
     record_period();
     context_.status->is_ready = true;
-    run_shards([&](PlantShard& shard) { shard.receive_until(time_ms); });
+    run_shards([&](IoShard& shard) { shard.receive_until(time_ms); });
     while (!context_.clock.is_finished()) {
       const int64_t now_ms = context_.clock.read_simulated_ms();
       if (context_.plant->is_finished()) {
         time_ms = std::max(time_ms, now_ms - now_ms % kPeriodMs);
       }
       if (now_ms < time_ms + kPeriodMs) {
-        run_shards([&](PlantShard& shard) { shard.serve_period(time_ms); });
+        run_shards([&](IoShard& shard) { shard.serve_period(time_ms); });
       } else {
         ++context_.status->skipped_period_count;
       }
@@ -54,12 +54,12 @@ class PlantDaemon {
 
  private:
   // Starting the threads takes a thousandth of a period, and spares the plant a lock.
-  void run_shards(const std::function<void(PlantShard&)>& task) {
+  void run_shards(const std::function<void(IoShard&)>& task) {
     std::vector<std::future<void>> results;
     for (auto shard = std::next(shards_.begin()); shard != shards_.end(); ++shard) {
-      results.push_back(std::async(std::launch::async, task, std::ref(*shard)));
+      results.push_back(std::async(std::launch::async, task, std::ref(**shard)));
     }
-    task(shards_.front());
+    task(*shards_.front());
     for (std::future<void>& result : results) {
       result.get();
     }
@@ -106,9 +106,22 @@ class PlantDaemon {
   PlantContext context_;
   BackgroundCommitter committer_;
   PlantRecorder recorder_;
-  std::list<PlantShard> shards_;
+  std::vector<std::unique_ptr<IoShard>> shards_;
   int64_t checkpoint_ms_ = 0;
 };
+
+std::vector<ModelledPlc> make_standard_plcs(const City& city, const SocketAddress& first_address) {
+  std::vector<ModelledPlc> plcs;
+  for (const Site& site : city.sites) {
+    const auto index = static_cast<SiteIndex>(plcs.size());
+    plcs.push_back({index, get_plc_address(first_address, index), get_plc_unit(index),
+                    make_standard_map(site.actuators.size(), site.totaliser_nodes.size())});
+    for (size_t totaliser = 0; totaliser < site.totaliser_nodes.size(); ++totaliser) {
+      plcs.back().totalisers.push_back({index, static_cast<uint16_t>(totaliser)});
+    }
+  }
+  return plcs;
+}
 
 }  // namespace
 
@@ -118,7 +131,25 @@ void run_plant(const std::filesystem::path& run_directory) {
   const City city = load_city(description.scenario_path, description.overrides);
   const auto record = load_value<ServiceRecord>(paths.get_plant_record());
   const RunOptions options{.policy = record.policy, .plant = record.plant};
-  PlantDaemon(paths, city, options, record).run();
+  PlantDaemon daemon(paths, city, options);
+  if (record.first_plc_address) {
+    const std::vector<ModelledPlc> plcs = make_standard_plcs(city, *record.first_plc_address);
+    for (size_t first = 0; first < plcs.size(); first += kPlcsPerPort) {
+      daemon.add_shard<PlcShard>(std::span(plcs).subspan(first, std::min(kPlcsPerPort, plcs.size() - first)));
+    }
+  } else {
+    for (size_t shard_index = 0; shard_index < record.bind_addresses.size(); ++shard_index) {
+      daemon.add_shard<PlantShard>(record, shard_index);
+    }
+  }
+  daemon.run();
+}
+
+void run_plant_as_plcs(const StatePaths& paths, const City& city, const RunOptions& options,
+                       std::span<const ModelledPlc> plcs) {
+  PlantDaemon daemon(paths, city, options);
+  daemon.add_shard<PlcShard>(plcs);
+  daemon.run();
 }
 
 }  // namespace stormmesh::cluster

@@ -4,19 +4,12 @@
 
 #include "cluster/layout.h"
 #include "cluster/network/datagram_bundle.h"
-#include "harness/plant_recorder.h"
 
 namespace stormmesh::cluster {
 namespace {
 
 // A city's samples in one burst would overflow the queues of a network card or a tunnel.
 constexpr int64_t kSendSpreadMs = 1500;
-// Bounds how long a change of the clock page goes unnoticed.
-constexpr int64_t kMaxWaitUs = 20'000;
-// About half of what a commit takes on an idle SSD.
-constexpr int64_t kCommitPollPeriodUs = 500;
-// After a fault's end, its sites boot and upload their backlog.
-constexpr int64_t kFaultRecoveryMs = 60'000;
 
 std::vector<PeerConfig> select_peers(const ServiceRecord& record, size_t shard_index) {
   std::vector<PeerConfig> peers;
@@ -31,16 +24,6 @@ std::vector<PeerConfig> select_peers(const ServiceRecord& record, size_t shard_i
 }
 
 }  // namespace
-
-PlantContext::PlantContext(const StatePaths& paths, const City& city, const RunOptions& options)
-    : clock(map_value<const ClockPage>(paths.get_clock())),
-      schedule(city.scenario.faults),
-      status(map_value<PlantStatus>(paths.get_plant_status())),
-      plant(make_plant(city, options)),
-      journal(*plant, paths.get_plant_journal()),
-      disk_damage(paths.get_run_directory(), "plant") {
-  disk_damage.sync();
-}
 
 PlantShard::PlantShard(PlantContext& context, BackgroundCommitter& committer, const ServiceRecord& record,
                        size_t shard_index)
@@ -69,11 +52,12 @@ void PlantShard::serve_period(int64_t time_ms) {
 void PlantShard::receive_until(int64_t time_ms) {
   do {
     const bool awaits_commit = !peers_awaiting_sample_.empty() || !peers_awaiting_boot_.empty();
-    const int64_t max_wait_us = awaits_commit ? kCommitPollPeriodUs : kMaxWaitUs;
-    if (port_.get_socket().wait_readable(std::min(context_.clock.read_wait_us(time_ms), max_wait_us))) {
+    if (port_.get_socket().wait_readable(context_.get_wait_us(time_ms, awaits_commit))) {
       port_.receive([this](const ReceivedMessage& message) {
-        std::visit([&](const auto& content) { handle_message(message.peer_index, content); },
-                   deserialise_value<MessageToPlant>(message.bytes));
+        if (const std::optional<MessageToPlant> decoded =
+                try_deserialise_value<MessageToPlant>(message.bytes)) {
+          std::visit([&](const auto& content) { handle_message(message.peer_index, content); }, *decoded);
+        }
       });
     }
     send_waiting_messages();
@@ -146,7 +130,7 @@ void PlantShard::send_waiting_messages() {
 
 void PlantShard::handle_message(size_t peer_index, const SampleReply& reply) {
   // P1: an earlier process may have shown a state that was never committed, so answers to it count as lost.
-  if (reply.sample_time_ms <= process_start_ms_) {
+  if (reply.sample_time_ms <= process_start_ms_ || reply.sample_time_ms > period_start_ms_) {
     return;
   }
   const SiteIndex site = peers_[peer_index].id;
@@ -161,8 +145,8 @@ void PlantShard::handle_message(size_t peer_index, const SampleReply& reply) {
     context_.journal.record_heartbeat(site);
   }
   context_.journal.record_synced_key(site, reply.synced_key);
-  if (context_.plant->has_actuators(site) && !context_.plant->is_finished()) {
-    record_latency(reply.sample_time_ms, now_ms);
+  if (context_.plant->has_actuators(site)) {
+    context_.record_latency(reply.sample_time_ms, now_ms);
   }
 }
 
@@ -182,16 +166,6 @@ void PlantShard::handle_message(size_t peer_index, const BootRequest& request) {
   }
   if (std::ranges::find(peers_awaiting_boot_, peer_index) == peers_awaiting_boot_.end()) {
     peers_awaiting_boot_.push_back(peer_index);
-  }
-}
-
-void PlantShard::record_latency(int64_t sample_time_ms, int64_t now_ms) {
-  const int64_t fault_end_ms = context_.schedule.find_last_end_ms(now_ms);
-  const bool is_under_fault = fault_end_ms > 0 && sample_time_ms < fault_end_ms + kFaultRecoveryMs;
-  const std::lock_guard lock(context_.mutex);
-  context_.status->replies.add(now_ms - sample_time_ms);
-  if (is_under_fault) {
-    context_.status->fault_replies.add(now_ms - sample_time_ms);
   }
 }
 

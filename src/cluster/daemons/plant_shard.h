@@ -2,44 +2,21 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
-#include <mutex>
 #include <vector>
 
-#include "audit/evidence_file.h"
-#include "cluster/daemons/background_committer.h"
+#include "cluster/daemons/io_shard.h"
 #include "cluster/network/messages.h"
-#include "cluster/state_files.h"
-#include "harness/fault_schedule.h"
-#include "plant/journaled_plant.h"
 
 namespace stormmesh::cluster {
 
-// What the shards share. During a period they call only the plant's functions that take a site.
-struct PlantContext {
-  PlantContext(const StatePaths& paths, const City& city, const RunOptions& options);
-
-  RunClock clock;
-  FaultSchedule schedule;
-  std::shared_ptr<PlantStatus> status;
-  std::unique_ptr<Plant> plant;
-  JournaledPlant journal;
-  uint64_t advance_commit_id = 0;  // Makes the water's present state durable.
-  std::mutex mutex;                // Guards the histograms in `status`, and `disk_damage`.
-  EvidenceWriter<DiskDamageRow> disk_damage;
-};
-
-// No message shows a total, a command or an epoch that a resumed plant could lack (P2, P3). Such a message
-// waits for the journal's commit, and all others leave without it.
-class PlantShard {
+class PlantShard final : public IoShard {
  public:
   // `committer` commits `context.journal`.
   PlantShard(PlantContext& context, BackgroundCommitter& committer, const ServiceRecord& record,
              size_t shard_index);
 
-  // Sends the samples of `time_ms`, and serves the sites until the period ends.
-  void serve_period(int64_t time_ms);
-  void receive_until(int64_t time_ms);
+  void serve_period(int64_t time_ms) override;
+  void receive_until(int64_t time_ms) override;
 
  private:
   struct PeerState {
@@ -56,7 +33,6 @@ class PlantShard {
   void send_waiting_messages();
   void handle_message(size_t peer_index, const SampleReply& reply);
   void handle_message(size_t peer_index, const BootRequest& request);
-  void record_latency(int64_t sample_time_ms, int64_t now_ms);
 
   PlantContext& context_;
   BackgroundCommitter& committer_;

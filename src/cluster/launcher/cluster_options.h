@@ -16,9 +16,10 @@ struct ClusterOptions {
   std::filesystem::path hosts_path;  // Empty for one machine, on loopback.
   size_t host_index = 0;
   LayoutOptions layout;
+  bool uses_modbus = false;  // Between each controller and the plant, in place of datagrams.
   // How many real seconds to wait for absent machines: at the start, and for their logs at the end.
   double wait_s = 60;
-  std::filesystem::path program_directory;  // Holds stormmesh-controller, -plant and -historian.
+  std::filesystem::path program_directory;  // Holds stormmesh-plant, which plays every part.
 };
 
 }  // namespace stormmesh::cluster

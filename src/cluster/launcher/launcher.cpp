@@ -26,18 +26,11 @@ constexpr int64_t kResultTimeoutUs = 10'000'000;
 constexpr int64_t kOverloadCheckPeriodUs = 10'000'000;
 
 void check_programs(const RunPlan& plan) {
-  const auto check_program = [&](std::string_view role) {
-    const std::filesystem::path path = plan.options.program_directory / get_program_name(role);
-    if (access(path.c_str(), X_OK) != 0) {
-      throw InputError(fmt::format("{} is missing; it belongs beside the stormmesh program", path.string()));
-    }
-  };
-  check_program("controller");
-  if (plan.has_historian()) {
-    check_program("historian");
+  if (const auto path = plan.options.program_directory / get_program_name("plant");
+      access(path.c_str(), X_OK) != 0) {
+    throw InputError(fmt::format("{} is missing; it belongs beside the stormmesh program", path.string()));
   }
   if (plan.has_plant()) {
-    check_program("plant");
     make_plant(plan.city, plan.run_options);  // Refuses a model that the back end cannot run.
   }
 }

@@ -64,9 +64,9 @@ Machine::Machine(const RunPlan& plan, int64_t now_ms)
 }
 
 Supervisor::ProgramId Machine::add_program(std::string_view role, std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), {plan_.options.program_directory / get_program_name(role),
-                                       plan_.paths.get_run_directory()});
-  return supervisor_.add_program(std::move(arguments));
+  arguments.insert(arguments.begin(), {get_program_name(role), plan_.paths.get_run_directory()});
+  return supervisor_.add_program(plan_.options.program_directory / get_program_name("plant"),
+                                 std::move(arguments));
 }
 
 bool Machine::poll(int64_t now_ms) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cluster/plc/modelled_plc.h"
 #include "cluster/secret.h"
 #include "cluster/site_record.h"
 #include "harness/run_directory.h"
@@ -40,7 +41,8 @@ uint64_t compute_plan_fingerprint(const RunPlan& plan) {
   StateWriter writer;
   transfer_values(writer, scenario.seed, plan.city.model.options.duration_s, plan.city.treatment_nodes,
                   plan.run_options.policy, plan.run_options.plant, plan.options.speed, layout.placement,
-                  layout.plant_host, layout.historian_host, layout.is_dedicated, host_count, config_size);
+                  layout.plant_host, layout.historian_host, layout.is_dedicated, plan.options.uses_modbus,
+                  host_count, config_size);
   writer.transfer(compute_input_checksum(scenario));
   return compute_fingerprint(view_as_octets(writer.take_bytes()));
 }
@@ -96,6 +98,9 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
     record.tuning = *std::exchange(record.config.tuning, nullptr);
     record.config.actuators = {};
     record.config.neighbours = {};
+    if (plan.options.uses_modbus) {
+      record.plc_address = get_plc_address(layout.get_shard_address(0), site);
+    }
     if (config.is_gateway) {
       record.io_peers.push_back(plan.make_peer(run_id, site, kHistorianId, layout.get_historian_address()));
     }
@@ -109,6 +114,9 @@ void write_site_records(const RunPlan& plan, uint64_t run_id) {
 
 ServiceRecord make_plant_record(const RunPlan& plan, uint64_t run_id) {
   ServiceRecord record{.policy = plan.run_options.policy, .plant = plan.run_options.plant};
+  if (plan.options.uses_modbus) {
+    record.first_plc_address = plan.layout.get_bind_address(plan.layout.get_shard_address(0));
+  }
   for (size_t shard = 0; shard < plan.layout.get_shard_count(); ++shard) {
     record.bind_addresses.push_back(plan.layout.get_bind_address(plan.layout.get_shard_address(shard)));
   }

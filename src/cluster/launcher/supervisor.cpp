@@ -27,8 +27,8 @@ Supervisor::~Supervisor() {
   }
 }
 
-Supervisor::ProgramId Supervisor::add_program(std::vector<std::string> arguments) {
-  programs_.push_back({.arguments = std::move(arguments)});
+Supervisor::ProgramId Supervisor::add_program(std::string path, std::vector<std::string> arguments) {
+  programs_.push_back({.path = std::move(path), .arguments = std::move(arguments)});
   return programs_.size() - 1;
 }
 
@@ -65,7 +65,7 @@ bool Supervisor::poll() {
   for (ProgramId id = 0; id < programs_.size() && start_count < kMaxStartsPerPoll; ++id) {
     Program& program = programs_[id];
     if (!program.process && program.state == State::kRunning && program.start_us <= now_us) {
-      program.process = std::make_unique<ChildProcess>(program.arguments, environment_);
+      program.process = std::make_unique<ChildProcess>(program.path, program.arguments, environment_);
       program.start_us = now_us;
       id_by_pid_[program.process->get_pid()] = id;
       ++start_count;

@@ -23,8 +23,8 @@ class Supervisor {
   Supervisor& operator=(const Supervisor&) = delete;
   ~Supervisor();
 
-  // The program starts in a later poll().
-  ProgramId add_program(std::vector<std::string> arguments);
+  // The program starts in a later poll(), under the name `arguments[0]`.
+  ProgramId add_program(std::string path, std::vector<std::string> arguments);
   // Sends SIGSTOP, SIGCONT or SIGKILL at once, as needed.
   void set_state(ProgramId id, State state);
   // Returns false if the program's process is still there after `timeout_us`. Nothing restarts meanwhile.
@@ -40,6 +40,7 @@ class Supervisor {
 
  private:
   struct Program {
+    std::string path;
     std::vector<std::string> arguments;
     State state = State::kRunning;
     std::unique_ptr<ChildProcess> process;

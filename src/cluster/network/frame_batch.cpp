@@ -2,6 +2,7 @@
 
 #include "cluster/network/message_port.h"
 #include "cluster/serialisation.h"
+#include "protocol/record.h"
 
 namespace stormmesh::cluster {
 namespace {
@@ -36,19 +37,20 @@ void FrameBatchWriter::flush(const std::function<void(std::span<const std::byte>
   message_starts_.clear();
 }
 
-void read_frame_batch(std::span<const std::byte> message,
+bool read_frame_batch(std::span<const std::byte> message,
                       const std::function<void(const FrameView&)>& visit) {
-  while (!message.empty()) {
+  while (message.size() >= sizeof(FrameHeader)) {
     FrameHeader header;
     StateReader(message).transfer(header);
     message = message.subspan(sizeof(header));
-    if (header.size > std::min(message.size(), kMaxPayloadSize)) {
-      throw std::runtime_error(
-          fmt::format("a frame claims {} bytes, and its message has {} left", header.size, message.size()));
+    if (header.size == 0 || header.size > std::min(message.size(), kMaxPayloadSize) || header.slot_ms < 0 ||
+        header.slot_ms > kMaxRecordTimeMs) {
+      return false;
     }
     visit({header.slot_ms, header.slot_ms + header.delay_ms, view_as_octets(message.first(header.size))});
     message = message.subspan(header.size);
   }
+  return message.empty();
 }
 
 }  // namespace stormmesh::cluster

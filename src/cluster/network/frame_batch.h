@@ -24,7 +24,7 @@ class FrameBatchWriter {
   std::vector<size_t> message_starts_;  // Offsets in `bytes_`.
 };
 
-// Throws std::runtime_error if `message` ends within a frame. It is authenticated, so that is a defect.
-void read_frame_batch(std::span<const std::byte> message, const std::function<void(const FrameView&)>& visit);
+// Stops and returns false at a frame that is cut short, is empty or has an impossible time.
+bool read_frame_batch(std::span<const std::byte> message, const std::function<void(const FrameView&)>& visit);
 
 }  // namespace stormmesh::cluster

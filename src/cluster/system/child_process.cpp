@@ -40,14 +40,14 @@ sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
 
 // posix_spawn cannot set the parent-death signal, and fork would copy the page tables of a whole city
 // for each of thousands of children.
-[[gnu::noinline]] pid_t spawn_program(char* const* arguments, char* const* environment) {
+[[gnu::noinline]] pid_t spawn_program(const char* path, char* const* arguments, char* const* environment) {
   const sigset_t blocked_signals = make_signal_set({SIGINT});
   const pid_t parent_pid = getpid();
   const pid_t pid = vfork();
   if (pid == 0) {
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid &&
         sigprocmask(SIG_SETMASK, &blocked_signals, nullptr) == 0) {
-      execve(arguments[0], arguments, environment);
+      execve(path, arguments, environment);
     }
     _exit(kExecFailureStatus);
   }
@@ -56,10 +56,11 @@ sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
 
 }  // namespace
 
-ChildProcess::ChildProcess(std::span<const std::string> arguments, std::span<const std::string> environment)
-    : pid_(check_system_call(
-          spawn_program(make_pointer_list(arguments).data(), make_pointer_list(environment).data()),
-          arguments[0])) {}
+ChildProcess::ChildProcess(const std::string& path, std::span<const std::string> arguments,
+                           std::span<const std::string> environment)
+    : pid_(check_system_call(spawn_program(path.c_str(), make_pointer_list(arguments).data(),
+                                           make_pointer_list(environment).data()),
+                             path)) {}
 
 ChildProcess::~ChildProcess() {
   if (!exit_) {

@@ -19,9 +19,10 @@ struct ProcessExit {
 // A child that cannot outlive this object or, even after SIGKILL, the thread that created it.
 class ChildProcess {
  public:
-  // `arguments[0]` is the program's path, and `environment` holds NAME=VALUE entries. The child blocks
+  // `arguments[0]` is the process's name, and `environment` holds NAME=VALUE entries. The child blocks
   // SIGINT, so that Ctrl-C in the terminal leaves the order of stopping to its parent.
-  ChildProcess(std::span<const std::string> arguments, std::span<const std::string> environment);
+  ChildProcess(const std::string& path, std::span<const std::string> arguments,
+               std::span<const std::string> environment);
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   ~ChildProcess();

@@ -1,6 +1,4 @@
-#include "historian/catalogue.h"
-
-#include "city/city.h"
+#include "harness/city_catalogue.h"
 
 namespace stormmesh {
 

@@ -1,0 +1,2 @@
+add_layer(configuration stormmesh_drivers)
+target_compile_definitions(stormmesh_configuration PRIVATE STORMMESH_VERSION="${PROJECT_VERSION}")

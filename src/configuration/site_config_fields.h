@@ -1,0 +1,42 @@
+// The fields of a commissioning record, as its file names them. Edit these lists with the structs.
+#pragma once
+
+#include "configuration/toml_fields.h"
+#include "protocol/site_config.h"
+
+namespace stormmesh {
+
+STORMMESH_NAMES(SiteMode, "shadow", "local", "mesh")
+STORMMESH_NAMES(SiteRole, "relay", "holder", "overflow", "inlet")
+STORMMESH_NAMES(ActuatorKind, "gate", "pump")
+STORMMESH_NAMES(RatingKind, "side_orifice", "bottom_orifice", "weir", "depth_curve", "head_curve")
+
+STORMMESH_FIELDS(UniformTable, start_m, intervals_per_m, values)
+STORMMESH_FIELDS(ReachConfig, full_depth_m, dry_depth_m, dry_outlet_depth_m, max_outlet_depth_m,
+                 outlet_flow_m3s, saturation_fraction, travel_time_s, dry_flow_m3s, local_flow_m3s,
+                 chamber_area_m2, pump_flow_m3s, pulse_volume_m3, pressure_factor, upstream_volume_m3,
+                 default_offer_mlps, volumes_m3, outflows_m3s)
+STORMMESH_FIELDS(ControlTuning, pressure_gain, overflow_onset, overflow_full, regulator_onset,
+                 prediction_time_s, transit_weight, holder_band, regulator_band, regulator_floor,
+                 holder_weight, regulator_weight, holder_trend_weight, regulator_trend_weight,
+                 upstream_weight, free_target, drain_inflow_factor, drain_time_s, drain_share_factor,
+                 idle_demand_factor, min_demand_factor, level_time_s, inflow_time_s, trend_time_s,
+                 margin_noise_factor, inflow_margin_s, pump_margin_s, chamber_margin_s, approach_time_s,
+                 surge_time_s, surge_noise_factor, surge_gain, peak_time_s, peak_surge_weight, gate_deadband,
+                 deadband_floor, reversal_deadband, reversal_penalty, reversal_rest_s, cycle_rest_s,
+                 closing_step, closing_time_s, local_run_on_s)
+STORMMESH_FIELDS(LogConfig, record_capacity, spool_capacity, is_river_totaliser)
+STORMMESH_FIELDS(DownstreamStateIntervals, forward_gap, first_repeat, max_repeat)
+STORMMESH_FIELDS(SendIntervals, downstream_state, report)
+STORMMESH_FIELDS(MeshConfig, takes_leases, is_periodic, storm_quorum, reissues_grants, upstream_reissue_count,
+                 owner_reissue_count, settling_time, storm, dry_weather)
+STORMMESH_FIELDS(ActuatorLimits, kind, max_starts_per_hour, dry_run_depth_m, min_run, min_rest, stroke)
+STORMMESH_FIELDS(Rating, kind, crest_m, height_m, downstream_invert_m, table)
+STORMMESH_FIELDS(ActuatorConfig, limits, rating, rated_flow_m3s, start_depth_m, stop_depth_m, is_diversion,
+                 is_left_to_model)
+STORMMESH_FIELDS(NeighbourConfig, site, is_child, takes_leases, share_mlps, gateway_hop_count)
+STORMMESH_FIELDS(SiteConfig, site, mode, role, is_owner, is_gateway, parent_index, gateway_hop_count,
+                 totaliser_count, share_mlps, max_depth_m, sensor_range_m, sensor_noise_m, reach, tuning, log,
+                 mesh, actuators, neighbours)
+
+}  // namespace stormmesh

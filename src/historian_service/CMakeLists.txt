@@ -1,0 +1,1 @@
+add_layer(historian_service stormmesh_configuration stormmesh_historian)

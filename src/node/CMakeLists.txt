@@ -1,0 +1,1 @@
+add_embedded_layer(node stormmesh_controller)

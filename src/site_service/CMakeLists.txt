@@ -1,0 +1,1 @@
+add_layer(site_service stormmesh_configuration)
