@@ -116,6 +116,9 @@ export interface PolicyOutcome {
 export interface PromiseResult {
   checked_count: number;
   violation_count: number;
+  /** This and the next are absent from the summaries of earlier releases. */
+  verdict?: string;
+  missing_evidence?: string[];
   examples: string[];
   notes: string[];
 }

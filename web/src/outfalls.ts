@@ -20,9 +20,10 @@ export function createOutfallCards(
   createName: (name: string) => Child = (name) => name,
 ): HTMLElement {
   const getPeakMl = ({ volumesMl }: OutfallRow) => Math.max(...volumesMl);
+  const getMainMl = ({ volumesMl }: OutfallRow) => volumesMl[policies.indexOf(mainPolicy)];
   const rows = outfalls
     .filter((row) => getPeakMl(row) > 0)
-    .sort((first, second) => getPeakMl(second) - getPeakMl(first));
+    .sort((first, second) => getMainMl(second) - getMainMl(first) || getPeakMl(second) - getPeakMl(first));
   if (rows.length === 0) {
     return createCard("River spill by outfall", createNote("No outfall spilled."));
   }
@@ -36,7 +37,7 @@ export function createOutfallCards(
     charted.length < rows.length
       ? `River spill at the ${charted.length} largest outfalls`
       : "River spill by outfall";
-  const spilledCount = rows.filter(({ volumesMl }) => volumesMl[policies.indexOf(mainPolicy)] > 0).length;
+  const spilledCount = rows.filter((row) => getMainMl(row) > 0).length;
   return createDiv(
     "grid wide-narrow",
     createCard(

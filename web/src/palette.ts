@@ -46,6 +46,7 @@ const STATE_COLOURS = new Map(
     medium: COLOURS.amber,
     best: COLOURS.green,
     held: COLOURS.green,
+    unproven: COLOURS.amber,
     broken: COLOURS.red,
     running: COLOURS.green,
     waiting: COLOURS.amber,

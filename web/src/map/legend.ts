@@ -4,7 +4,7 @@ import { COLOURS, FILL_CLASSES, getStateColour } from "../palette";
 import { getActuatorColour } from "./painter";
 
 function createKey(
-  shape: "line" | "square" | "triangle" | "dot" | "ring",
+  shape: "line" | "square" | "triangle" | "dot" | "ring" | "cross",
   colours: string[],
   label: string,
 ): HTMLElement {
@@ -29,6 +29,14 @@ export function createLegend(highlights: string[]): HTMLElement {
     createKey("dot", [COLOURS.ink], "outfall"),
     createKey("ring", [COLOURS.red], "river spill"),
     createKey("ring", [COLOURS.purple], "street flooding"),
-    ...highlights.map((state) => createKey("dot", [getStateColour(state)], formatIdentifier(state))),
+    ...highlights.map((state) =>
+      state === "down"
+        ? createKey("cross", [COLOURS.ink], state)
+        : createKey(
+            "dot",
+            [getStateColour(state)],
+            state === "safety" ? "suspect sensor" : formatIdentifier(state),
+          ),
+    ),
   );
 }

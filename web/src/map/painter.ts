@@ -61,6 +61,13 @@ function addPolyline(path: Path2D, points: Point[]): void {
   points.forEach((point, index) => (index === 0 ? path.moveTo(...point) : path.lineTo(...point)));
 }
 
+function addCross(path: Path2D, [x, y]: Point, radius: number): void {
+  for (const rise of [radius, -radius]) {
+    path.moveTo(x - radius, y - rise);
+    path.lineTo(x + radius, y + rise);
+  }
+}
+
 function addActuatorSymbol(path: Path2D, [x, y]: Point, radius: number, isPump: boolean): void {
   if (isPump) {
     addPolyline(path, [
@@ -97,7 +104,8 @@ class PathBatch extends Map<string, Path2D> {
 export class Painter {
   private readonly points: Point[];
   private readonly symbolRadius: number;
-  private readonly labels: { left: number; right: number; y: number }[] = [];
+  /** What a new label must not overlap. */
+  private readonly labels: { left: number; right: number; y: number; height: number }[] = [];
 
   constructor(
     private readonly context: CanvasRenderingContext2D,
@@ -116,7 +124,7 @@ export class Painter {
     this.paintSpills();
     this.paintOutfalls();
     if (this.viewport.spacing >= MIN_SPACING_FOR_NAMES) {
-      this.network.sites.forEach(({ node }) => this.paintNodeName(node, "#566575", 400));
+      this.network.sites.forEach(({ node }) => this.paintLabel(node, "#566575", 400));
     }
     if (selected) {
       const point = locateSymbol(this.network, this.viewport, selected.node, selected.actuator);
@@ -135,8 +143,10 @@ export class Painter {
     this.context.fill(path);
   }
 
-  /** Puts `text` on the left of the point, clear of a row of actuators; or else on its right, or nowhere. */
-  private paintLabel(text: string, [x, y]: Point, colour: string, weight: number): void {
+  /** Puts the name on the left of its node, clear of a row of actuators; or else on its right, or nowhere. */
+  private paintLabel(node: number, colour: string, weight: number): void {
+    const text = this.network.nodes[node].name;
+    const [x, y] = this.points[node];
     const { context } = this;
     const { clientWidth, clientHeight } = context.canvas;
     if (x < 0 || y < 0 || x > clientWidth || y > clientHeight) {
@@ -147,13 +157,16 @@ export class Painter {
     const offset = this.symbolRadius + 7;
     const isFree = (left: number) =>
       !this.labels.some(
-        (label) => Math.abs(label.y - y) < LABEL_HEIGHT && left < label.right && label.left < left + width,
+        (label) =>
+          2 * Math.abs(label.y - y) < LABEL_HEIGHT + label.height &&
+          left < label.right &&
+          label.left < left + width,
       );
     const left = [x - offset - width, x + offset].find(
       (start) => start >= 0 && start + width <= clientWidth && isFree(start),
     );
     if (left !== undefined) {
-      this.labels.push({ left, right: left + width, y });
+      this.labels.push({ left, right: left + width, y, height: LABEL_HEIGHT });
       Object.assign(context, { lineWidth: 3, strokeStyle: "#ffffff", fillStyle: colour });
       context.strokeText(text, left, y + 4);
       context.fillText(text, left, y + 4);
@@ -177,11 +190,13 @@ export class Painter {
 
   private paintSites(): void {
     const [symbols, halos] = [new PathBatch(), new PathBatch()];
-    const sensors = new Path2D();
+    const [sensors, crosses] = [new Path2D(), new Path2D()];
     this.network.sites.forEach((site, index) => {
       const point = this.points[site.node];
       const highlight = this.state.getHighlight(index);
-      if (highlight !== undefined) {
+      if (highlight === "down") {
+        addCross(crosses, point, this.symbolRadius + 3);
+      } else if (highlight !== undefined) {
         addCircle(halos.obtainPath(getStateColour(highlight)), point, this.symbolRadius + 3.5);
       }
       if (site.actuators.length === 0 && this.symbolRadius >= 4) {
@@ -203,6 +218,7 @@ export class Painter {
       this.fillPath(path, colour);
       this.strokePath(path, "#566575", this.symbolRadius / 4);
     });
+    this.strokePath(crosses, COLOURS.ink, 2.5);
   }
 
   private paintSpills(): void {
@@ -212,25 +228,17 @@ export class Painter {
       this.strokePath(path, this.getSpillColour(node), 1.5);
     }
     for (const { node } of this.state.spills.slice(0, MAX_LABELLED_SPILL_COUNT)) {
-      this.paintLabel(this.network.nodes[node].name, this.points[node], this.getSpillColour(node), 700);
+      this.paintLabel(node, this.getSpillColour(node), 700);
+    }
+    // Any other name on a ring would read as that of the spill.
+    for (const { node, size } of this.state.spills) {
+      const [[x, y], radius] = [this.points[node], getRingRadius(size) + 6];
+      this.labels.push({ left: x - radius, right: x + radius, y, height: 2 * getRingRadius(size) });
     }
   }
 
   private getSpillColour(node: number): string {
     return this.network.nodes[node].discharge === "river" ? COLOURS.red : COLOURS.purple;
-  }
-
-  /** A name inside a ring would read as that of the spill, so it is left out. */
-  private paintNodeName(node: number, colour: string, weight: number): void {
-    const [x, y] = this.points[node];
-    const isInRing = this.state.spills.some(
-      (spill) =>
-        Math.hypot(this.points[spill.node][0] - x, this.points[spill.node][1] - y) <
-        getRingRadius(spill.size),
-    );
-    if (!isInRing) {
-      this.paintLabel(this.network.nodes[node].name, this.points[node], colour, weight);
-    }
   }
 
   private paintOutfalls(): void {
@@ -243,7 +251,7 @@ export class Painter {
       this.fillPath(path, colour);
       this.strokePath(path, "#ffffff", 1.5);
       if (hasLabels || discharge === "treatment") {
-        this.paintNodeName(index, COLOURS.ink, 600);
+        this.paintLabel(index, COLOURS.ink, 600);
       }
     }
   }

@@ -1,24 +1,10 @@
 // The tables at the end of the report: water, equipment, radio, promises, outages and orders.
-import type { PromiseResult, ReportData, Summary } from "../data";
-import {
-  createBadge,
-  createCard,
-  createDiv,
-  createElement,
-  createNote,
-  createSection,
-  createTable,
-} from "../dom";
+import type { ReportData, Summary } from "../data";
+import { createCard, createDiv, createNote, createSection, createTable } from "../dom";
 import { formatDuration, formatM3, formatNumber, formatPercent } from "../format";
 import { createOrderTable } from "../orders";
+import { createPromiseCard } from "./promises";
 import { OUTAGE_LABELS, type Replay } from "./replay";
-
-const PROMISE_NAMES: Record<string, string> = {
-  P1: "Safety",
-  P2: "Log",
-  P3: "Conservation",
-  P4: "Exclusive grants",
-};
 
 function createBalanceCard({ water }: Summary): HTMLElement {
   const volumes: [string, number][] = [
@@ -49,6 +35,8 @@ function createControlCard({ control, run }: Summary): HTMLElement {
     ["Missed deadlines", formatNumber(run.missed_deadline_count)],
     ["Hardware trips", formatNumber(control.hardware_trip_count)],
     ["Time above limits, summed over sites", formatDuration(control.over_limit_site_s)],
+    ["Gate moves", formatNumber(control.gate_move_count)],
+    ["Pump starts", formatNumber(control.pump_start_count)],
     ["Most pump starts in an hour", formatNumber(control.max_pump_starts_per_hour)],
     ["Most gate reversals in an hour", formatNumber(control.max_gate_reversals_per_hour)],
   ];
@@ -70,22 +58,6 @@ function createRadioCard({ radio }: Summary): HTMLElement {
       ? createTable("figures", ["", "Whole run"], rows)
       : createNote("This run has no radio."),
   );
-}
-
-function createPromiseCard({ promises }: Summary): HTMLElement {
-  const getVerdict = (promise: PromiseResult) =>
-    promise.violation_count > 0 ? "broken" : promise.checked_count > 0 ? "held" : "not_checked";
-  const items = Object.entries(promises).map(([id, promise]) =>
-    createElement(
-      "li",
-      {},
-      createElement("strong", {}, `${id} ${PROMISE_NAMES[id]}`),
-      createBadge(getVerdict(promise)),
-      `${formatNumber(promise.checked_count)} checks, ${formatNumber(promise.violation_count)} violations`,
-      ...[...promise.examples, ...promise.notes].map(createNote),
-    ),
-  );
-  return createCard("The four promises", createElement("ul", { class: "promises" }, ...items));
 }
 
 /** Each frame stands for the interval before it. */

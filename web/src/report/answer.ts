@@ -5,6 +5,7 @@ import { formatCount, formatM3, formatPercent, ML_PER_M3 } from "../format";
 import { createHarmCard, createHarmNotices } from "../harms";
 import { createOutfallCards } from "../outfalls";
 import { COLOURS, getStateColour } from "../palette";
+import { createPromiseAlerts, createPromiseTile } from "./promises";
 
 interface Outcome extends PolicyOutcome {
   /** Still stored at the end, above what `passive` leaves. */
@@ -58,38 +59,17 @@ function describeOtherWater(outcomes: Outcome[]): string {
 }
 
 function createOutcomeTile(outcome: Outcome, index: number): HTMLElement {
-  const parts = [`streets ${formatM3(outcome.flood_ml)} m³`];
+  const parts = ["to the river", `streets ${formatM3(outcome.flood_ml)} m³`];
   if (outcome.residualMl >= ML_PER_M3) {
     parts.push(`still stored ${formatM3(outcome.residualMl)} m³`);
   }
-  const label = `river spill, ${outcome.policy}${index === 0 ? " (this run)" : ""}`;
+  const label = `${outcome.policy}${index === 0 ? " (this run)" : ""}`;
   return createTile(
     label,
     `${formatM3(outcome.river_spill_ml)} m³`,
     parts.join(" · "),
     getStateColour(outcome.policy),
   );
-}
-
-function listBrokenPromises({ summary }: ReportData): string[] {
-  return Object.keys(summary.promises).filter((id) => summary.promises[id].violation_count > 0);
-}
-
-function createPromiseTile(data: ReportData): HTMLElement {
-  const broken = listBrokenPromises(data);
-  if (broken.length > 0) {
-    return createTile("promises", `${broken.join(", ")} broken`, "see the accounts below", COLOURS.red);
-  }
-  const promises = Object.values(data.summary.promises);
-  const uncheckedCount = promises.filter(({ checked_count }) => checked_count === 0).length;
-  return uncheckedCount > 0
-    ? createTile("promises", "none broken", `${uncheckedCount} not checked in this run`, COLOURS.grey)
-    : createTile(
-        "promises",
-        `all ${promises.length} held`,
-        "safety, log, conservation, grants",
-        COLOURS.green,
-      );
 }
 
 function createTiles(data: ReportData, outcomes: Outcome[]): HTMLElement {
@@ -99,7 +79,7 @@ function createTiles(data: ReportData, outcomes: Outcome[]): HTMLElement {
     const gain = `${formatM3(local.river_spill_ml - outcomes[0].river_spill_ml)} m³`;
     tiles.push(createTile("what the radios buy", gain, "river spill of local minus mesh", COLOURS.ink));
   }
-  return createDiv("tiles", ...tiles, createPromiseTile(data));
+  return createDiv("tiles", ...tiles, createPromiseTile(data.summary));
 }
 
 function createWarnings(data: ReportData): HTMLElement[] {
@@ -110,12 +90,7 @@ function createWarnings(data: ReportData): HTMLElement[] {
       createAlert(title, "Their modes, commands and logged spills are unknown after their last records."),
     );
   }
-  const broken = listBrokenPromises(data);
-  if (broken.length > 0) {
-    const link = createElement("a", { href: "#accounts" }, "See the evidence.");
-    warnings.unshift(createAlert(`This run broke ${broken.join(", ")}.`, link));
-  }
-  return warnings;
+  return [...createPromiseAlerts(data.summary), ...warnings];
 }
 
 export function createAnswer(data: ReportData, createName: (name: string) => Child): HTMLElement {

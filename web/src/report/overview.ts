@@ -1,7 +1,7 @@
 // The list beside the map: the whole city at the slider's time.
 import type { Timeline } from "../data";
 import { createDiv, createElement, createNote, createTable } from "../dom";
-import { formatFlow, formatNumber, formatPercent } from "../format";
+import { formatDuration, formatFlow, formatNumber, formatPercent } from "../format";
 import { formatTime } from "../time";
 import { OUTAGE_LABELS, type Replay } from "./replay";
 
@@ -74,6 +74,8 @@ export function createOverview(timeline: Timeline, replay: Replay, frame: number
     createSpillTable(replay, frame),
     createOutageList(replay, frame),
     createFullestSiteTable(replay, frame),
-    createNote("Select a site for its level, its commands and their reasons."),
+    createNote(
+      `Flows are means over ${formatDuration(timeline.time_s[1] ?? 0)}. Select a site for its level, its commands and their reasons.`,
+    ),
   ];
 }

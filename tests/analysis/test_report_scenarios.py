@@ -1,0 +1,130 @@
+"""The report's page for runs with faults, orders, unusual models and long durations."""
+
+import json
+import re
+import shutil
+
+import pytest
+from conftest import (append_table, find_pump_station, format_m3, read_rows, read_water, run_storm,
+                      run_successfully, write_rows)
+from selenium.webdriver.common.keys import Keys
+
+
+def open_report(page, run_directory, *arguments):
+    run_successfully("report", run_directory, *arguments)
+    page.open((run_directory / "report.html").as_uri())
+
+
+def edit_model(city_directory, pattern, replacement):
+    path = city_directory / "city.inp"
+    text, count = re.subn(pattern, replacement, path.read_bytes())
+    assert count > 0
+    path.write_bytes(text)
+
+
+def edit_json(path, edit):
+    document = json.loads(path.read_text())
+    edit(document)
+    path.write_text(json.dumps(document))
+
+
+def test_a_model_that_starts_at_0400_has_only_labelled_clock_times(page, city_copy, tmp_path):
+    edit_model(city_copy, rb"START_TIME 00", b"START_TIME 04")
+    open_report(page, run_storm(city_copy, tmp_path / "run"), "--no-baselines")
+    page.search_asset(find_pump_station(city_copy)[0])
+    page.find("#time").send_keys(Keys.HOME, Keys.RIGHT)
+    assert page.read_text("#clock") == "2026-06-01 04:02:00 UTC"
+    assert page.list_texts(".events time")[-1] == "2026-06-01 04:00:00 UTC"
+    assert re.findall(r"(?<!2026-06-01 )\d\d:\d\d:\d\d", page.read_text("main")) == []
+
+
+def test_a_ring_belongs_to_its_outfall_when_another_has_the_same_coordinates(page, city_copy, tmp_path):
+    edit_model(city_copy, rb"\[COORDINATES\][^[]*",
+               lambda section: re.sub(rb"(?m)^((?:WWTP|CSO|=)\S*) .*", rb"\1 0 0", section[0]))
+    directory = run_storm(city_copy, tmp_path / "run", "passive")
+    open_report(page, directory, "--no-baselines")
+    spilling = [row[0] for row in page.read_table(".spilling") if row[1] == "river"]
+    page.run_script("window.labels = [];"
+                    "document.querySelector('#map > canvas').getContext('2d').fillText ="
+                    "  (text) => window.labels.push(text)")
+    page.search_asset("WWTP")
+    page.click_map()
+    labels = page.run_script("return window.labels")
+    assert spilling[0] in labels and "WWTP" not in labels
+    assert page.read_text("#asset-name") == spilling[0]
+    volume = format_m3(read_water(directory)["outfalls_ml"][spilling[0]])
+    assert ["Spill in the whole run", f"{volume} m³"] in page.read_table("#asset-status")
+    assert page.read_text("#asset-facts").startswith("River outfall, logged by site")
+
+
+def test_only_the_runs_own_outfalls_count_as_spilled(page, city_directory, mesh_run, tmp_path):
+    run_successfully("run", city_directory / "heavy.toml", "--out", tmp_path, "--duration-h", 0.1)
+    shutil.copy(mesh_run / "baselines.json", tmp_path)
+    open_report(page, tmp_path)
+    assert page.read_table(".outfalls") != []
+    assert re.search(r"\b0 of \d+ outfalls spilled under mesh", " ".join(page.list_texts("h3")))
+
+
+def test_a_broken_promise_is_the_first_thing_on_the_page(page, mesh_run, tmp_path):
+    directory = shutil.copytree(mesh_run, tmp_path / "copy")
+    edit_json(directory / "summary.json", lambda summary: summary["promises"]["P4"].update(violation_count=3))
+    open_report(page, directory)
+    assert page.read_text("#answer > :first-child").startswith("This run broke P4.")
+
+
+def test_a_site_whose_log_never_arrived_is_unknown(page, city_copy, tmp_path):
+    append_table(city_copy / "heavy.toml", "fault", kind="radio_loss", start_s=1800, duration_s=10**7,
+                 fraction=1, value=1)
+    open_report(page, run_storm(city_copy, tmp_path / "run"), "--no-baselines")
+    page.search_asset(find_pump_station(city_copy)[0])
+    assert page.read_table("#asset-status")[0] == ["Mode", "unknown: log not received"]
+    assert re.search("Sites in fallback: (unknown|at least)", page.read_text(".outages"))
+    assert page.read_text(".alert").startswith("Log not received")
+
+
+def test_the_map_marks_the_pump_that_is_locked_out_and_only_until_its_release(page, city_copy, tmp_path):
+    site, _, second_pump = find_pump_station(city_copy)
+    for action, time_s, author in (("lockout", 60, "crew"), ("release", 20_700, "foreman")):
+        append_table(city_copy / "heavy.toml", "operator", action=action, time_s=time_s, asset=second_pump,
+                     by=author)
+    open_report(page, run_storm(city_copy, tmp_path / "run"), "--no-baselines")
+    page.search_asset(site)
+
+    def list_red_marks():
+        colours = [page.read_map_colour(x_px, -4) for x_px in (-7, 26)]
+        return [red > 1.5 * green for red, green, _, _ in colours]
+    assert list_red_marks() == [False, True]
+    page.find("#time").send_keys(Keys.END)
+    assert list_red_marks() == [False, False]
+    assert [row[-1] for row in page.read_table(".orders")] == ["done", "released by foreman"]
+    page.click_map(19, 0)
+    assert page.read_text("#asset-facts strong") == f"pump {second_pump}"
+
+
+@pytest.fixture(scope="module")
+def long_runs(city_directory, tmp_path_factory):
+    """Runs of 2 and 24 days with a storm on each day."""
+    city = shutil.copytree(city_directory, tmp_path_factory.mktemp("long") / "city")
+    storm = [row for row in read_rows(city / "rain/heavy.csv") if int(row["minute"]) < 1440]
+    write_rows(city / "rain/heavy.csv",
+               [row | {"minute": int(row["minute"]) + 1440 * day} for day in range(24) for row in storm])
+    directories = [city.parent / str(day_count) for day_count in (2, 24)]
+    for directory in directories:
+        run_successfully("run", city / "heavy.toml", "--out", directory, "--threads", 1,
+                         "--duration-h", 24 * int(directory.name))
+        run_successfully("report", directory, "--no-baselines")
+    return directories
+
+
+def test_a_run_12_times_as_long_has_a_page_of_under_one_and_a_half_times_the_size(long_runs):
+    short_size, long_size = ((directory / "report.html").stat().st_size for directory in long_runs)
+    assert long_size < 1.5 * short_size
+
+
+def test_a_long_runs_page_says_which_commands_it_holds(page, long_runs, city_directory):
+    open_report(page, long_runs[1], "--no-baselines", "--events-from-h", 540)
+    page.search_asset(find_pump_station(city_directory)[0])
+    page.find("#time").send_keys(Keys.END)
+    assert page.list_texts(".events time")[0].startswith("2026-06-24")
+    page.find("#time").send_keys(Keys.HOME)
+    assert "from 2026-06-23 12:00:00" in page.read_text(".site-log") and page.list_texts(".events") == []

@@ -1,0 +1,58 @@
+"""What the dashboard's page shows when controllers, the historian or the launcher stop."""
+
+import re
+import signal
+
+import pytest
+from conftest import SITE_NAME, append_table, find_site_index
+from dashboard import confirm_dialog, start_control_room, start_watcher
+
+
+def test_a_crashed_site_is_named_and_its_alarm_is_acknowledged_and_shelved_in_the_historian(page, city_copy):
+    append_table(city_copy / "scenario.toml", "fault", kind="crash", start_s=600, duration_s=80_000,
+                 sites=[SITE_NAME])
+    alarm = f"[data-key='down {find_site_index(city_copy, SITE_NAME)}']"
+    with start_control_room(city_copy, "--speed", 100) as (launcher, watcher):
+        page.open(watcher.url)
+        page.search_asset(SITE_NAME)
+        page.wait_for_text(f"#active-alarms {alarm}", "Controller down")
+        mode, level, position = page.read_table("#asset-status")[:3]
+        assert mode[1] == "down" and "Reported by" in page.read_text("#asset-status .notice")
+        assert re.fullmatch(r"unknown; was [\d.]+ m, .* ago", level[1])
+        assert re.fullmatch(r"unknown; was \d+%, .* ago", position[1])
+        assert "24 of 24" not in page.read_text("#tiles")
+        page.wait_until(page.find(".site-charts").is_displayed)
+
+        page.find(f"{alarm} .acknowledge").click()
+        assert confirm_dialog(page, "day shift", watcher.key) == ""
+        page.wait_for_text(f"#active-alarms {alarm}", "Acknowledged by day shift")
+        page.find(f"{alarm} .shelve").click()
+        assert confirm_dialog(page, "<b>planner</b>", watcher.key) == ""
+        assert launcher.query("SELECT alarm, action, author FROM alarm_actions ORDER BY action_id") == [
+            ("down", "acknowledge", "day shift"), ("down", "shelve", "<b>planner</b>")]
+
+        with start_watcher(launcher.directory) as second_watcher:
+            page.open(second_watcher.url)
+            assert "Shelved by <b>planner</b>" in page.read_text(f"#shelved-alarms {alarm}")
+            page.find(".list-panel > details:last-child > summary").click()
+            page.find(f"{alarm} .unshelve").click()
+            assert confirm_dialog(page, "planner", second_watcher.key) == ""
+            page.wait_for_text(f"#active-alarms {alarm}", "Acknowledged by day shift")
+
+
+@pytest.mark.parametrize("role", ["historian", "launcher"])
+def test_a_stopped_process_raises_a_warning_until_it_resumes(page, city_copy, role):
+    with start_control_room(city_copy, "--speed", 60) as (launcher, watcher):
+        def send_signal(number):
+            if role == "launcher":
+                launcher.process.send_signal(number)
+            else:
+                launcher.signal_children(number, role)
+        page.open(watcher.url)
+        send_signal(signal.SIGSTOP)
+        page.wait_for_text("#notices", f"The {role} has stopped")
+        assert page.read_text("#clock .badge") == "stalled"
+        assert "alarms are unknown" in page.read_text(".list-panel")
+        assert not any("spill" in name for name in watcher.read_metrics())
+        send_signal(signal.SIGCONT)
+        page.wait_for_text("#clock .badge", "running")
