@@ -1,4 +1,4 @@
-"""Headless browsers, and a small city whose names are markup, formulas and bytes that are not UTF-8."""
+"""Headless browsers, and a small city whose names are markup, formulas and Windows-1252 letters."""
 
 import contextlib
 import csv
@@ -12,17 +12,11 @@ import pytest
 from browser import Page, start_chromium, start_firefox
 from cluster.conftest import run_program
 
-# Each character stands for one byte of the input files, so "\xe6" is not UTF-8.
-ENCODING = "latin-1"
 OUTFALL_NAME = "=1+2,\"x\"\\<b>\xe6</b>"
 SITE_NAME = "</script><img/src=x/onerror=document.title='injected'>"
 GATE_NAME = "G'\"<i>\xf8</i>"
 
 DURATION_H = 6
-
-
-def convert_to_page_text(name):
-    return name.encode(ENCODING).decode(errors="replace")
 
 
 def run_successfully(*arguments):
@@ -42,7 +36,7 @@ def read_water(run_directory):
 
 
 def read_rows(path):
-    with open(path, newline="", encoding=ENCODING) as file:
+    with open(path, newline="", encoding="utf-8") as file:
         return list(csv.DictReader(file))
 
 
@@ -56,7 +50,6 @@ def format_m3(volume_ml):
 
 def query_historian(run_directory, statement, *parameters):
     with contextlib.closing(sqlite3.connect(run_directory / "historian.sqlite")) as database:
-        database.text_factory = lambda text: text.decode(ENCODING)
         return database.execute(statement, parameters).fetchall()
 
 
@@ -76,7 +69,7 @@ def append_table(scenario_path, name, **keys):
 
 
 def write_rows(path, rows):
-    with open(path, "w", newline="", encoding=ENCODING) as file:
+    with open(path, "w", newline="", encoding="utf-8") as file:
         writer = csv.DictWriter(file, rows[0].keys())
         writer.writeheader()
         writer.writerows(rows)
@@ -109,7 +102,7 @@ def city_directory(tmp_path_factory):
     names = {overflow: OUTFALL_NAME, site["node"]: SITE_NAME,
              site["actuators"]: GATE_NAME}
     model = re.sub(r"\S+", lambda token: names.get(token[0], token[0]), model)
-    (path / "city.inp").write_text(model, encoding=ENCODING)
+    (path / "city.inp").write_text(model, encoding="cp1252")
     site.update(node=SITE_NAME, actuators=GATE_NAME)
     write_rows(path / "sites.csv", sites)
     return path

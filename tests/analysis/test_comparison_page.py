@@ -5,7 +5,7 @@ import re
 
 import pytest
 from browser import PHONE_SIZE
-from conftest import DURATION_H, OUTFALL_NAME, convert_to_page_text, read_rows, run_successfully
+from conftest import DURATION_H, OUTFALL_NAME, read_rows, run_successfully
 
 
 @pytest.fixture(scope="module")
@@ -39,7 +39,7 @@ def test_the_page_shows_the_figures_of_its_json_and_marks_the_best_policy(page, 
     assert page.read_table(".storms")[-1][1:-1] == [f"{volume_m3:,.0f}" for volume_m3 in volumes_m3]
     assert page.list_texts(".storms tr:last-child mark")[0] == f"{policies[best]['spill_m3']:,.0f}"
     assert page.list_texts(".policies .badge + .label")[0] == best and best in page.read_text("h1")
-    assert convert_to_page_text(OUTFALL_NAME) in [row[0] for row in page.read_table(".outfalls")]
+    assert OUTFALL_NAME in [row[0] for row in page.read_table(".outfalls")]
     assert page.list_texts(".alert") == [] and not page.has_horizontal_overflow()
 
 

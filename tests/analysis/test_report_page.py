@@ -8,7 +8,7 @@ import re
 
 import pytest
 from browser import PHONE_SIZE, TABLET_SIZE
-from conftest import (GATE_NAME, OUTFALL_NAME, SITE_NAME, convert_to_page_text, find_pump_station, format_m3,
+from conftest import (GATE_NAME, OUTFALL_NAME, SITE_NAME, find_pump_station, format_m3,
                       query_historian, read_rows, read_water, run_storm)
 from selenium.webdriver.common.keys import Keys
 
@@ -27,7 +27,7 @@ def waters(mesh_run, city_directory, tmp_path_factory):
 
 
 def test_the_answer_agrees_with_separate_runs_of_local_and_passive(report, waters):
-    name = convert_to_page_text(OUTFALL_NAME)
+    name = OUTFALL_NAME
     spill = format_m3(waters[0]["river_spill_ml"])
     assert re.fullmatch(f"Policy mesh spilled {spill} m³ to the river: .* less than passive, .* local",
                         report.read_text("h1"))
@@ -69,7 +69,7 @@ def test_a_command_is_explained_by_its_level_pressures_and_grant(report, mesh_ru
     report.open(f"{(mesh_run / 'report.html').as_uri()}?time_s={math.ceil(time_ms / 120_000) * 120}")
     report.search_asset(SITE_NAME)
     time = str(datetime.timedelta(seconds=time_ms // 1000))
-    pattern = (rf"{time} UTCmesh{re.escape(convert_to_page_text(GATE_NAME))} to (\d+)%Level ([\d.]+) m.* "
+    pattern = (rf"{time} UTCmesh{re.escape(GATE_NAME)} to (\d+)%Level ([\d.]+) m.* "
                r"Pressure here (\d+)%, .* the (\d+)% downstream.* Grant ([\d.,]+) L/s")
     match = next(filter(None, (re.search(pattern, text) for text in report.list_texts(".events li"))))
     percent, depth_m, own, downstream, grant_lps = (float(text.replace(",", "")) for text in match.groups())

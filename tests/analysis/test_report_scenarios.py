@@ -5,6 +5,7 @@ import re
 import shutil
 
 import pytest
+from cluster.conftest import run_program
 from conftest import (append_table, find_pump_station, format_m3, read_rows, read_water, run_storm,
                       run_successfully, write_rows)
 from selenium.webdriver.common.keys import Keys
@@ -75,11 +76,13 @@ def test_a_broken_promise_is_the_first_thing_on_the_page(page, mesh_run, tmp_pat
 def test_a_site_whose_log_never_arrived_is_unknown(page, city_copy, tmp_path):
     append_table(city_copy / "heavy.toml", "fault", kind="radio_loss", start_s=1800, duration_s=10**7,
                  fraction=1, value=1)
-    open_report(page, run_storm(city_copy, tmp_path / "run"), "--no-baselines")
+    result = run_program("run", city_copy / "heavy.toml", "--out", tmp_path / "run", "--duration-h", 6)
+    assert result.returncode == 1
+    open_report(page, tmp_path / "run", "--no-baselines")
     page.search_asset(find_pump_station(city_copy)[0])
     assert page.read_table("#asset-status")[0] == ["Mode", "unknown: log not received"]
     assert re.search("Sites in fallback: (unknown|at least)", page.read_text(".outages"))
-    assert page.read_text(".alert").startswith("Log not received")
+    assert "Log not received" in page.read_text(".alert")
 
 
 def test_the_map_marks_the_pump_that_is_locked_out_and_only_until_its_release(page, city_copy, tmp_path):

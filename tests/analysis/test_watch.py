@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster.conftest import TIMEOUT_S, run_program, wait_until
-from conftest import (OUTFALL_NAME, SITE_NAME, convert_to_page_text, find_site_index, read_rows, read_water,
+from conftest import (OUTFALL_NAME, SITE_NAME, find_site_index, read_rows, read_water,
                       run_storm, run_successfully, write_rows)
 from dashboard import start_control_room, start_watcher
 
@@ -41,17 +41,17 @@ def test_modes_and_spills_come_from_the_historian_alone(page, city_copy, tmp_pat
     modes = {SITE_NAME: "shadow", local_site["node"]: "local"}
     write_rows(city_copy / "sites.csv", [site | {"mode": modes.get(site["node"], "mesh")} for site in sites])
     directory = run_storm(city_copy, tmp_path / "run")
-    spill_ml = read_water(directory)["outfalls_ml"][convert_to_page_text(OUTFALL_NAME)]
+    spill_ml = read_water(directory)["outfalls_ml"][OUTFALL_NAME]
     for name in ("summary.json", "time_series.bin"):
         (directory / name).unlink()
 
     with start_watcher(directory) as watcher:
         metrics = watcher.read_metrics()
         assert metrics['stormmesh_sites{mode="shadow"}'] == metrics['stormmesh_sites{mode="local"}'] == 1
-        label = json.dumps(convert_to_page_text(OUTFALL_NAME), ensure_ascii=False)
+        label = json.dumps(OUTFALL_NAME, ensure_ascii=False)
         assert [value for name, value in metrics.items() if f"outfall={label}," in name] == [spill_ml / 1e6]
         page.open(watcher.url)
-        assert convert_to_page_text(OUTFALL_NAME) in page.read_text("#spills")
+        assert OUTFALL_NAME in page.read_text("#spills")
         page.search_asset(SITE_NAME)
         assert page.read_table("#asset-status")[0] == ["Mode", "shadow"]
         wait_until(lambda: "(shadow, not sent)" in page.read_text(".events"))

@@ -1,7 +1,7 @@
 """Orders from the dashboard's page to a running cluster."""
 
 from cluster.conftest import assert_promises_kept
-from conftest import GATE_NAME, SITE_NAME, append_table, convert_to_page_text, find_pump_station
+from conftest import GATE_NAME, SITE_NAME, append_table, find_pump_station
 from dashboard import confirm_dialog, review_order, start_control_room
 
 
@@ -53,7 +53,7 @@ def test_a_lockout_is_pending_in_a_partition_and_holds_across_a_power_loss(page,
         assert confirm_dialog(page, "<b>=crew</b>", watcher.key) == ""
 
         [order] = page.wait_until(lambda: page.read_table("table.orders"))
-        assert order[1:] == [convert_to_page_text(GATE_NAME), "lockout", "<b>=crew</b>",
+        assert order[1:] == [GATE_NAME, "lockout", "<b>=crew</b>",
                              "pending: NOT locked yet"]
         page.wait_for_text("#active-alarms", SITE_NAME)
         page.wait_until(lambda: page.read_table("table.orders")[0][-1] == "in force")

@@ -69,10 +69,6 @@ export class AssetIndex {
   }
 
   private addAsset(asset: Asset): Asset {
-    // Names that differ only in bytes that are not UTF-8 reach the page as equal strings.
-    if (this.assetsById.has(asset.id)) {
-      asset.id += `:${this.all.length}`;
-    }
     this.assetsById.set(asset.id, asset);
     this.all.push(asset);
     return asset;
