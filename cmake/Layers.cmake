@@ -30,11 +30,18 @@ function(add_layer_test name)
 endfunction()
 
 # Adds each test_*.py of the current directory as one test of the suite `name`. They run the programs.
+# FILES replaces that pattern. KEYWORDS is a pytest -k expression, and SUFFIX ends the tests' names.
 function(add_program_tests name)
-  file(GLOB files CONFIGURE_DEPENDS test_*.py)
+  cmake_parse_arguments(PARSE_ARGV 1 option "" "KEYWORDS;SUFFIX" FILES)
+  if(NOT option_FILES)
+    set(option_FILES test_*.py)
+  endif()
+  file(GLOB files CONFIGURE_DEPENDS ${option_FILES})
   foreach(file ${files})
     cmake_path(GET file STEM stem)
-    add_test(NAME ${name}.${stem} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${file})
+    string(APPEND stem ${option_SUFFIX})
+    add_test(NAME ${name}.${stem}
+             COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -k "${option_KEYWORDS}" ${file})
     set_tests_properties(${name}.${stem} PROPERTIES LABELS ${name} TIMEOUT 3000
                          ENVIRONMENT STORMMESH_PROGRAM=$<TARGET_FILE:stormmesh>)
   endforeach()

@@ -4,6 +4,8 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
+from browser import start_chromium
 from cluster.conftest import PROGRAM, TIMEOUT_S
 from conftest import read_water, sum_spills_ml
 
@@ -17,6 +19,7 @@ def run_command(*arguments, directory):
     return result.stdout
 
 
+@pytest.mark.parametrize("driver", [start_chromium], indirect=True)
 def test_p3_an_installed_copy_reports_lindmeres_spill_under_faults(page, tmp_path):
     run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path / "installed", directory=tmp_path)
     (tmp_path / "installed").rename(tmp_path / "moved")

@@ -20,7 +20,8 @@ def test_orders_go_to_the_pump_that_was_searched_and_show_until_they_end(page, c
         assert confirm_dialog(page, "crew", watcher.key) == ""
         assert page.read_text("#order-result").startswith(f"Lockout of pump {second_pump} by crew")
         page.wait_for_text("#active-orders", f"{second_pump}: lockout by crew in force")
-        assert launcher.query("SELECT DISTINCT asset FROM records WHERE kind = 'order'") == [(second_pump,)]
+        statement = "SELECT DISTINCT asset FROM records WHERE kind = 'order'"
+        assert page.wait_until(lambda: launcher.query(statement)) == [(second_pump,)]
 
         review_order(page, "override", 100)
         assert "locked out" in confirm_dialog(page, "night shift", watcher.key)
