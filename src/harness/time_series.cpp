@@ -36,9 +36,7 @@ void transfer_frame(Archive& archive, Frame& frame) {
 
 TimeSeriesFrame capture_frame(int64_t time_ms, std::span<const uint32_t> actuator_links,
                               const Hydraulics& hydraulics) {
-  TimeSeriesFrame frame{.time_ms = time_ms,
-                        .rain_mm_per_h = hydraulics.get_mean_rain_mm_per_h(),
-                        .ledger = hydraulics.compute_ledger()};
+  TimeSeriesFrame frame{.time_ms = time_ms, .ledger = hydraulics.compute_ledger()};
   const NodeDepths depths_m = hydraulics.get_node_depths_m();
   const std::span<const int64_t> outflows_ml = hydraulics.get_node_outflows_ml();
   frame.node_depths_mm.resize(outflows_ml.size());
@@ -91,7 +89,8 @@ void truncate_to_whole_blocks(const std::filesystem::path& path) {
 }  // namespace
 
 TimeSeriesWriter::TimeSeriesWriter(const std::filesystem::path& run_directory, const City& city)
-    : duration_ms_(convert_to_ms(city.model.options.duration_s)),
+    : mean_rain_(city.model),
+      duration_ms_(convert_to_ms(city.model.options.duration_s)),
       interval_ms_(kIntervalPerDayMs * std::max<int64_t>(1, (duration_ms_ + kDayMs - 1) / kDayMs)),
       path_(run_directory / kTimeSeriesFileName),
       file_(path_, std::ios::binary | std::ios::app) {
@@ -108,6 +107,8 @@ TimeSeriesWriter::TimeSeriesWriter(const std::filesystem::path& run_directory, c
 
 void TimeSeriesWriter::append(int64_t time_ms, const Hydraulics& hydraulics, MeshSnapshot mesh) {
   TimeSeriesFrame frame = capture_frame(time_ms, actuator_links_, hydraulics);
+  const int64_t previous_ms = (time_ms - 1) / interval_ms_ * interval_ms_;
+  frame.rain_mm_per_h = mean_rain_.compute_mm_per_h(previous_ms / 1e3, time_ms / 1e3);
   frame.mesh = std::move(mesh);
   StateWriter writer;
   transfer_frame(writer, frame);

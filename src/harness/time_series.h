@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "city/city.h"
+#include "plant/city_totals.h"
 #include "plant/hydraulics.h"
 
 namespace stormmesh {
@@ -35,7 +36,7 @@ struct TimeSeriesFrame {
   static constexpr float kFullSetting = 255;
 
   int64_t time_ms = 0;
-  float rain_mm_per_h = 0;
+  float rain_mm_per_h = 0;  // The mean since the previous frame.
   WaterLedger ledger;
   std::vector<uint16_t> node_depths_mm;
   std::vector<uint8_t> actuator_settings;  // By site and then actuator, from 0 to kFullSetting.
@@ -56,6 +57,7 @@ class TimeSeriesWriter {
   void write_block(const std::vector<std::byte>& bytes);
 
   std::vector<uint32_t> actuator_links_;  // By site and then actuator.
+  MeanRain mean_rain_;
   int64_t duration_ms_;
   int64_t interval_ms_;
   std::filesystem::path path_;

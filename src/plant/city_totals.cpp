@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plant/native/weather.h"
+
 namespace stormmesh {
 
 void add_outflows(const City& city, std::span<const int64_t> node_outflows_ml, WaterLedger& ledger) {
@@ -53,6 +55,15 @@ float MeanRain::compute_mm_per_h(double time_s) const {
     }
   }
   return static_cast<float>(intensity_mps * 1000 * 3600);
+}
+
+float MeanRain::compute_mm_per_h(double start_s, double end_s) const {
+  double depth_m = 0;
+  for (size_t gauge = 0; gauge < gauge_weights_.size(); ++gauge) {
+    depth_m +=
+        gauge_weights_[gauge] * native::integrate_rain_m(model_.gauges[gauge].intensities, start_s, end_s);
+  }
+  return end_s > start_s ? static_cast<float>(depth_m / (end_s - start_s) * 1000 * 3600) : 0;
 }
 
 }  // namespace stormmesh

@@ -24,6 +24,19 @@ struct Interval {
   int64_t end;
 };
 
+struct OutfallLog {
+  std::string name;
+  std::vector<Record> readings;
+};
+
+OutfallSpills find_spills(const OutfallLog& log, const std::optional<RainRecord>& rain, int64_t duration_ms) {
+  SpillFinder finder(log.name, duration_ms);
+  for (const Record& reading : log.readings) {
+    finder.add_reading(reading);
+  }
+  return finder.finish(rain);
+}
+
 // The readings of a healthy logger at an outfall that spills 1 ml in each millisecond of `intervals_ms`.
 OutfallLog make_log(const std::vector<Interval>& intervals_ms, int64_t duration_ms) {
   OutfallLog log{"CSO"};
@@ -118,7 +131,7 @@ TEST(SpillsTest, FlagsSpillsWithoutRainDuringThemOrInThe24HoursBefore) {
                                    {28 * kHourMs, 29 * kHourMs},
                                    {30 * kHourMs, 31 * kHourMs}},
                                   32 * kHourMs);
-  const std::array<RainSample, 2> rain{{{kHourMs, 0.2}, {5 * kHourMs, 3}}};
+  const RainRecord rain{{{0, kHourMs, 0.2}, {4 * kHourMs, 5 * kHourMs, 3}}};
   EXPECT_THAT(find_spills(log, rain, 32 * kHourMs).spills,
               ElementsAre(FieldsAre(_, _, _, _, true), FieldsAre(_, _, _, _, false),
                           FieldsAre(_, _, _, _, false), FieldsAre(_, _, _, _, true)));

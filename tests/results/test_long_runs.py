@@ -20,3 +20,13 @@ def test_compare_has_each_policys_years_and_nodes(scenario, tmp_path):
         tank, = (row for row in read_rows(tmp_path / "nodes.csv") if (row["policy"], row["node"]) == (policy, "TANK"))
         assert float(tank["peak_depth_m"]) > 3 and tank["limit_depth_m"] == "2.900"
         assert int(tank["over_limit_s"]) == summary["control"]["over_limit_site_s"] > 0
+
+
+def test_the_logged_spills_of_four_months_are_wet_and_equal_the_plants(scenario, tmp_path):
+    run_program("run", scenario, "--out", tmp_path, "--duration-h", 120 * 24, "--threads", 1)
+    run_program("report", tmp_path, "--no-baselines")
+    spills, years = read_rows(tmp_path / "spills.csv"), read_rows(tmp_path / "annual.csv")
+    assert {row["dry_weather"] for row in spills} == {"false"}
+    assert sum_column(spills, "count_12_24") == sum_column(years, "count_12_24") == 40
+    assert sum_column(spills, "volume_m3") == pytest.approx(sum_column(years, "volume_m3"))
+    assert sum_column(spills, "duration_s") / 3600 == pytest.approx(sum_column(years, "duration_h"), rel=0.01)

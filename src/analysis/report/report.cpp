@@ -12,6 +12,7 @@
 #include "analysis/report/run_log.h"
 #include "analysis/run_city.h"
 #include "harness/fault_schedule.h"
+#include "harness/result_tables.h"
 #include "support/input_error.h"
 #include "support/text_file.h"
 
@@ -52,21 +53,10 @@ RunLog make_empty_log(const City& city) {
   RunLog log{.modes = {{}, 0}};
   for (size_t node = 0; node < city.model.nodes.size(); ++node) {
     if (is_river(city.discharge_classes[node])) {
-      log.outfalls.push_back({city.model.nodes[node].name});
+      log.outfalls.emplace_back(city.model.nodes[node].name, convert_to_ms(city.model.options.duration_s));
     }
   }
   return log;
-}
-
-std::vector<RainSample> list_rain_samples(std::span<const TimeSeriesFrame> frames) {
-  std::vector<RainSample> samples;
-  int64_t previous_ms = 0;
-  for (const TimeSeriesFrame& frame : frames) {
-    const double interval_h =
-        static_cast<double>(frame.time_ms - std::exchange(previous_ms, frame.time_ms)) / 3.6e6;
-    samples.push_back({frame.time_ms, frame.rain_mm_per_h * interval_h});
-  }
-  return samples;
 }
 
 PageJson describe_logged_spills(const OutfallSpills& outfall) {
@@ -149,13 +139,15 @@ class ReportWriter {
                        {"outfalls_ml", list_river_volumes_ml(*city, frames_.back())}};
       data_["city"]["replay"].update(log.modes.describe_columns());
     }
-    write_spills(log);
+    write_spills(log, city);
     data_["notices"] = notices_;
     write_text_file(options_.run_directory / kReportFileName, format_page("report", data_));
     return notices_;
   }
 
  private:
+  int64_t get_duration_ms() const { return convert_to_ms(run_.overrides.duration_h.value() * 3600); }
+
   std::optional<City> load_city_if_unchanged() {
     if (!options_.scenario_path.empty()) {
       run_.scenario_path = options_.scenario_path;
@@ -174,7 +166,7 @@ class ReportWriter {
   RunLog read_log_if_present(const std::optional<City>& city, int64_t events_from_ms) {
     const fs::path path = options_.run_directory / kHistorianFileName;
     if (exists(path)) {
-      return read_run_log(HistorianReader(path), frames_, events_from_ms);
+      return read_run_log(HistorianReader(path), frames_, get_duration_ms(), events_from_ms);
     }
     const bool had_historian =
         run_.policy == get_policy_name(Policy::kMesh) || run_.policy == get_policy_name(Policy::kLocal);
@@ -202,18 +194,17 @@ class ReportWriter {
     }
   }
 
-  void write_spills(const RunLog& log) {
-    const int64_t duration_ms = convert_to_ms(run_.overrides.duration_h.value() * 3600);
-    const std::vector<RainSample> rain =
-        run_.has_rain_gauges ? list_rain_samples(frames_) : std::vector<RainSample>();
+  void write_spills(const RunLog& log, const std::optional<City>& city) {
+    const std::optional<RainRecord> rain =
+        city ? make_rain_record(city->model) : read_rain_record(options_.run_directory);
     std::vector<OutfallSpills> outfalls;
     PageJson& rows = data_["logged_spills"] = PageJson::array();
-    for (const OutfallLog& outfall : log.outfalls) {
-      rows.push_back(describe_logged_spills(outfalls.emplace_back(find_spills(outfall, rain, duration_ms))));
+    for (const SpillFinder& outfall : log.outfalls) {
+      rows.push_back(describe_logged_spills(outfalls.emplace_back(outfall.finish(rain))));
     }
     data_.update(describe_largest_spills(outfalls));
     write_text_file(options_.run_directory / kSpillsFileName,
-                    format_spills_csv(outfalls, run_.start_unix_s, duration_ms));
+                    format_spills_csv(outfalls, run_.start_unix_s, get_duration_ms()));
   }
 
   const ReportOptions& options_;
@@ -226,7 +217,9 @@ class ReportWriter {
 }  // namespace
 
 std::vector<std::string> write_report(const ReportOptions& options) {
-  return ReportWriter(options).write_files();
+  ReportWriter writer(options);
+  const RunDirectory lock(options.run_directory);
+  return writer.write_files();
 }
 
 }  // namespace stormmesh

@@ -8,7 +8,7 @@
 namespace stormmesh {
 
 RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFrame> frames,
-                    int64_t events_from_ms) {
+                    int64_t duration_ms, int64_t events_from_ms) {
   const Catalogue catalogue = reader.read_catalogue();
   RunLog log{.modes = {frames, catalogue.size()},
              .orders = reader.read_orders(),
@@ -18,7 +18,7 @@ RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFra
     for (size_t asset = 0; asset < catalogue[site].totalisers.size(); ++asset) {
       if (const CatalogueTotaliser& totaliser = catalogue[site].totalisers[asset]; totaliser.is_river) {
         outfall_indices[{site, asset}] = log.outfalls.size();
-        log.outfalls.push_back({totaliser.node});
+        log.outfalls.emplace_back(totaliser.node, duration_ms);
       }
     }
   }
@@ -29,7 +29,7 @@ RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFra
       log.events.push_back(stored);
     } else if (const auto entry = outfall_indices.find({stored.site, stored.record.asset});
                stored.record.kind == RecordKind::kOverflow && entry != outfall_indices.end()) {
-      log.outfalls[entry->second].readings.push_back(stored.record);
+      log.outfalls[entry->second].add_reading(stored.record);
     }
   });
   const std::vector<SiteStatus> statuses = reader.read_statuses();
@@ -40,7 +40,7 @@ RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFra
       ++log.incomplete_log_count;
     }
   }
-  std::ranges::stable_sort(log.outfalls, {}, &OutfallLog::name);
+  std::ranges::stable_sort(log.outfalls, {}, &SpillFinder::get_name);
   return log;
 }
 

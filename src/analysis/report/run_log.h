@@ -15,7 +15,7 @@ inline constexpr int64_t kEventWindowMs = 48 * int64_t{3'600'000};
 
 struct RunLog {
   ModeHistory modes;
-  std::vector<OutfallLog> outfalls;  // By name.
+  std::vector<SpillFinder> outfalls;  // By name.
   std::vector<StoredRecord> events;
   std::vector<StoredOrder> orders;
   std::vector<ActiveOrderStatus> active_orders;  // At the last frame.
@@ -24,6 +24,6 @@ struct RunLog {
 
 // `frames` is not empty, and must outlive the result. The events begin at `events_from_ms`.
 RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFrame> frames,
-                    int64_t events_from_ms);
+                    int64_t duration_ms, int64_t events_from_ms);
 
 }  // namespace stormmesh

@@ -6,15 +6,13 @@
 #include <cmath>
 
 #include "controller/event_log/spill_logger.h"
+#include "plant/spill_counter.h"
 #include "support/csv_field.h"
 
 namespace stormmesh {
 namespace {
 
 constexpr int64_t kHourMs = 3'600'000;
-// The blocks of England's 12/24 counting rule.
-constexpr int64_t kFirstBlockMs = 12 * kHourMs;
-constexpr int64_t kLaterBlockMs = 24 * kHourMs;
 // A spill is in dry weather if no more rain than this fell during it and in the 24 hours before.
 constexpr double kMaxDryRainMm = 0.25;
 constexpr int64_t kRainLookbackMs = 24 * kHourMs;
@@ -56,31 +54,6 @@ void append_discharge(const Spill& discharge, std::vector<Spill>& spills) {
   spills.back().volume_ml += discharge.volume_ml;
 }
 
-// The first discharge opens a block of 12 hours, and blocks of 24 hours follow. Each block with a discharge
-// counts once, and the first block without one ends the sequence.
-void count_spills(std::vector<Spill>& spills) {
-  std::optional<int64_t> counted_until_ms;
-  for (Spill& spill : spills) {
-    if (!counted_until_ms || spill.start_ms >= *counted_until_ms + kLaterBlockMs) {
-      counted_until_ms = spill.start_ms + kFirstBlockMs;
-      ++spill.count_12_24;
-    }
-    for (; spill.end_ms > *counted_until_ms; *counted_until_ms += kLaterBlockMs) {
-      ++spill.count_12_24;
-    }
-  }
-}
-
-bool is_dry_weather(const Spill& spill, std::span<const RainSample> rain) {
-  double depth_mm = 0;
-  for (auto sample =
-           std::ranges::upper_bound(rain, spill.start_ms - kRainLookbackMs, {}, &RainSample::time_ms);
-       sample != rain.end() && sample->time_ms <= spill.end_ms; ++sample) {
-    depth_mm += sample->depth_mm;
-  }
-  return depth_mm <= kMaxDryRainMm;
-}
-
 std::string format_interval(int64_t start_unix_s, int64_t start_ms, int64_t end_ms) {
   return fmt::format("{:%FT%TZ},{:%FT%TZ}", fmt::gmtime(start_unix_s + start_ms / 1000),
                      fmt::gmtime(start_unix_s + end_ms / 1000));
@@ -88,29 +61,30 @@ std::string format_interval(int64_t start_unix_s, int64_t start_ms, int64_t end_
 
 }  // namespace
 
-OutfallSpills find_spills(const OutfallLog& log, std::span<const RainSample> rain, int64_t duration_ms) {
-  OutfallSpills outfall{log.name};
-  int64_t monitored_ms = 0;
-  bool has_final_reading = false;
-  // Totalisers start at 0, and no site has epoch 0.
-  Record previous = make_overflow_record(0, 0, SpillPhase::kIdle, 0);
-  for (Record reading : log.readings) {
-    // The water stands still after the storm, while the final readings are taken.
-    reading.time_ms = std::clamp(reading.time_ms, previous.time_ms, duration_ms);
-    monitored_ms += is_monitored(previous, reading) ? reading.time_ms - previous.time_ms : 0;
-    if (reading.amount != previous.amount) {
-      append_discharge(locate_discharge(previous, reading), outfall.spills);
-    }
-    has_final_reading |= SpillPhase{reading.detail} == SpillPhase::kFinal;
-    previous = reading;
+void SpillFinder::add_reading(Record reading) {
+  // The water stands still after the storm, while the final readings are taken.
+  reading.time_ms = std::clamp(reading.time_ms, previous_.time_ms, duration_ms_);
+  monitored_ms_ += is_monitored(previous_, reading) ? reading.time_ms - previous_.time_ms : 0;
+  if (reading.amount != previous_.amount) {
+    append_discharge(locate_discharge(previous_, reading), outfall_.spills);
   }
-  count_spills(outfall.spills);
+  has_final_reading_ |= SpillPhase{reading.detail} == SpillPhase::kFinal;
+  previous_ = reading;
+}
+
+OutfallSpills SpillFinder::finish(const std::optional<RainRecord>& rain) const {
+  OutfallSpills outfall = outfall_;
+  SpillCounter counter;
   for (Spill& spill : outfall.spills) {
-    spill.is_dry_weather = rain.empty() ? std::nullopt : std::optional(is_dry_weather(spill, rain));
+    spill.count_12_24 = counter.count_discharge(spill.start_ms, spill.end_ms);
+    if (rain) {
+      spill.is_dry_weather =
+          rain->compute_depth_mm(spill.start_ms - kRainLookbackMs, spill.end_ms) <= kMaxDryRainMm;
+    }
   }
-  outfall.coverage_fraction = static_cast<double>(monitored_ms) / static_cast<double>(duration_ms);
-  if (!has_final_reading) {
-    outfall.unknown_from_ms = previous.time_ms;
+  outfall.coverage_fraction = static_cast<double>(monitored_ms_) / static_cast<double>(duration_ms_);
+  if (!has_final_reading_) {
+    outfall.unknown_from_ms = previous_.time_ms;
   }
   return outfall;
 }

@@ -6,23 +6,13 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "plant/rain_record.h"
 #include "protocol/record.h"
 
 namespace stormmesh {
-
-// The readings of one river totaliser, in the order of its site's log.
-struct OutfallLog {
-  std::string name;
-  std::vector<Record> readings;
-};
-
-// The rain that fell since the previous sample.
-struct RainSample {
-  int64_t time_ms = 0;
-  double depth_mm = 0;
-};
 
 struct Spill {
   int64_t start_ms = 0;
@@ -40,8 +30,24 @@ struct OutfallSpills {
   std::optional<int64_t> unknown_from_ms;
 };
 
-// `rain` ascends in time, and is empty if no gauge measured it.
-OutfallSpills find_spills(const OutfallLog& log, std::span<const RainSample> rain, int64_t duration_ms);
+// Turns the readings of one totaliser into spills, without keeping them.
+class SpillFinder {
+ public:
+  SpillFinder(std::string name, int64_t duration_ms) : outfall_{std::move(name)}, duration_ms_(duration_ms) {}
+
+  const std::string& get_name() const { return outfall_.name; }
+  // In the order of the site's log.
+  void add_reading(Record reading);
+  OutfallSpills finish(const std::optional<RainRecord>& rain) const;
+
+ private:
+  OutfallSpills outfall_;
+  int64_t duration_ms_;
+  int64_t monitored_ms_ = 0;
+  bool has_final_reading_ = false;
+  Record previous_ =
+      make_overflow_record(0, 0, SpillPhase::kIdle, 0);  // Totalisers start at 0, and epochs at 1.
+};
 
 std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t start_unix_s,
                               int64_t duration_ms);
