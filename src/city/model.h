@@ -9,39 +9,17 @@
 #include <string>
 #include <vector>
 
+#include "city/model_hydrology.h"
+#include "city/model_rules.h"
+#include "city/model_tables.h"
+
 // An EPA SWMM 5 model after reading. Every quantity is in SI units, every name is resolved to an
 // index, every offset is a height above the node's invert, and `line_number` is the asset's row in
 // the input file. Times are seconds from the model's start.
 namespace stormmesh {
 
-inline constexpr uint32_t kNoIndex = std::numeric_limits<uint32_t>::max();
-
-struct CurvePoint {
-  double x = 0;
-  double y = 0;
-};
-
-// A curve or a time series with non-decreasing x. The field that refers to it states the units; a
-// table that the file uses with two different units appears twice.
-struct Curve {
-  std::string name;
-  std::vector<CurvePoint> points;  // Never empty.
-
-  // Linear between points, and the nearest point's y outside them.
-  double interpolate(double x) const;
-};
-
-enum class PatternKind : uint8_t { kMonthly, kDaily, kHourly, kWeekend };
-
-struct Pattern {
-  std::string name;
-  PatternKind kind = PatternKind::kHourly;
-  std::array<double, 24> factors{};  // From January, Sunday or midnight; missing factors are 1.
-};
-
 // ---- Nodes ----
 
-// Under dynamic wave routing SWMM treats a divider as a junction, so its diversion rule is not kept.
 enum class NodeKind : uint8_t { kJunction, kOutfall, kStorage, kDivider };
 enum class OutfallKind : uint8_t { kFree, kNormal, kFixed, kTidal, kTimeSeries };
 
@@ -49,12 +27,6 @@ enum class StorageShape : uint8_t {
   kFunctional,  // area = a0 + a1 * depth^a2
   kQuadratic,   // area = a0 + a1 * depth + a2 * depth^2: cylinders, cones, paraboloids and pyramids
   kTabular,
-};
-
-struct GreenAmptSoil {
-  double suction_head_m = 0;
-  double conductivity_mps = 0;
-  double initial_deficit = 0;
 };
 
 struct StorageUnit {
@@ -77,9 +49,11 @@ struct Outfall {
   uint32_t route_to_subcatchment = kNoIndex;
 };
 
-struct MapPoint {
-  double x = 0;  // In the map's own units.
-  double y = 0;
+// Applies only under kinematic or steady routing; otherwise a divider is a junction, as in SWMM.
+struct Divider {
+  uint32_t link = kNoIndex;
+  uint32_t curve =
+      kNoIndex;  // Inflow to the flow in `link`, in m3/s. Without one, `link` takes what the other cannot.
 };
 
 struct Node {
@@ -91,8 +65,9 @@ struct Node {
   double initial_depth_m = 0;
   double surcharge_depth_m = 0;  // Head above the rim that the node holds before it floods.
   double ponded_area_m2 = 0;     // Applies only with ModelOptions::allows_ponding.
-  StorageUnit storage;           // Each of these two is set only for its kind.
+  StorageUnit storage;           // Each of these three is set only for its kind.
   Outfall outfall;
+  Divider divider;
   std::optional<MapPoint> position;
 };
 
@@ -188,6 +163,8 @@ struct Orifice {
 
 enum class WeirKind : uint8_t { kTransverse, kSideFlow, kVNotch, kTrapezoidal, kRoadway };
 
+enum class RoadSurface : uint8_t { kPaved, kGravel };
+
 // Coefficients give m3/s from metres: 1.84 is a sharp crest.
 struct Weir {
   WeirKind kind = WeirKind::kTransverse;
@@ -196,6 +173,8 @@ struct Weir {
   double end_coefficient = 0;  // For the triangular ends of a trapezoidal weir.
   bool can_surcharge = true;
   uint32_t coefficient_curve = kNoIndex;  // Head in m to discharge coefficient.
+  double road_width_m = 0;
+  std::optional<RoadSurface> road_surface;  // With a width, it replaces the discharge coefficient.
 };
 
 // Flow in m3/s is coefficient * x^exponent, or `curve` at x, with x in m.
@@ -222,176 +201,6 @@ struct Link {
   Weir weir;
   Outlet outlet;
   std::vector<MapPoint> vertices;
-};
-
-// ---- Rain, runoff and inflows ----
-
-struct RainGauge {
-  std::string name;
-  uint32_t line_number = 0;
-  // Time in s to intensity in m/s. Each value holds until the next point; there is no rain before the
-  // first, and the last value is 0. Empty for no rain.
-  std::vector<CurvePoint> intensities;
-  std::optional<MapPoint> position;
-};
-
-enum class InfiltrationKind : uint8_t {
-  kHorton,
-  kModifiedHorton,
-  kGreenAmpt,
-  kModifiedGreenAmpt,
-  kCurveNumber
-};
-
-struct Infiltration {
-  InfiltrationKind kind = InfiltrationKind::kHorton;
-  double max_rate_mps = 0;  // Horton.
-  double min_rate_mps = 0;
-  double decay_per_s = 0;
-  double max_volume_m = 0;   // Horton; 0 for no limit.
-  double drying_time_s = 0;  // Horton and curve number.
-  GreenAmptSoil soil;
-  double curve_number = 0;
-};
-
-enum class SubareaRouting : uint8_t { kToOutlet, kPerviousToImpervious, kImperviousToPervious };
-
-struct Subcatchment {
-  std::string name;
-  uint32_t line_number = 0;
-  uint32_t gauge = kNoIndex;
-  uint32_t outlet_node = kNoIndex;  // At most one outlet is set. With none, the runoff leaves the model.
-  uint32_t outlet_subcatchment = kNoIndex;
-  double area_m2 = 0;
-  double impervious_fraction = 0;
-  double width_m = 0;
-  double slope = 0;
-  double impervious_roughness = 0;
-  double pervious_roughness = 0;
-  double impervious_storage_m = 0;
-  double pervious_storage_m = 0;
-  double zero_storage_fraction = 0;  // Of the impervious area.
-  SubareaRouting routing = SubareaRouting::kToOutlet;
-  double routed_fraction = 1;
-  Infiltration infiltration;
-};
-
-// Flow = series * series_scale + baseline * pattern. The series is linear between its points and 0 outside
-// them.
-struct ExternalInflow {
-  uint32_t node = kNoIndex;
-  uint32_t series = kNoIndex;  // In m3/s.
-  double series_scale = 1;
-  double baseline_m3s = 0;
-  uint32_t baseline_pattern = kNoIndex;
-};
-
-// Flow = average * the patterns' factors. At weekends a weekend pattern replaces the hourly one.
-struct DryWeatherInflow {
-  uint32_t node = kNoIndex;
-  double average_m3s = 0;
-  std::array<uint32_t, 4> patterns{kNoIndex, kNoIndex, kNoIndex, kNoIndex};  // Indexed by PatternKind.
-};
-
-// The part of a rain that reaches the sewer as one triangular hydrograph.
-struct RainResponse {
-  double fraction = 0;
-  double peak_time_s = 0;
-  double base_time_s = 0;
-  double max_abstraction_m = 0;  // The rain that is lost before the response begins.
-  double abstraction_recovery_mps = 0;
-  double initial_abstraction_m = 0;  // Already used at the start.
-};
-
-// Rainfall-dependent infiltration and inflow (RDII).
-struct UnitHydrograph {
-  std::string name;
-  uint32_t line_number = 0;
-  uint32_t gauge = kNoIndex;
-  std::array<std::array<RainResponse, 12>, 3> responses;  // Short, medium and long; each by month.
-};
-
-struct RdiiInflow {
-  uint32_t node = kNoIndex;
-  uint32_t hydrograph = kNoIndex;
-  double area_m2 = 0;
-};
-
-struct Evaporation {
-  std::array<double, 12> monthly_mps{};  // A constant rate fills all twelve.
-  uint32_t series = kNoIndex;            // In m/s, each value holding until the next; replaces monthly_mps.
-  uint32_t recovery_pattern = kNoIndex;  // Monthly factors on the soil's recovery rate.
-  bool is_dry_only = false;
-};
-
-// ---- Control rules ----
-
-enum class RuleAttribute : uint8_t {
-  kNodeDepth,
-  kNodeMaxDepth,
-  kNodeHead,
-  kNodeVolume,
-  kNodeInflow,  // Lateral inflow, as in SWMM.
-  kLinkFlow,
-  kLinkFullFlow,
-  kLinkDepth,
-  kLinkFullDepth,
-  kLinkVelocity,
-  kLinkLength,
-  kLinkSlope,
-  kLinkSetting,     // Also the status, which is on or open only at a setting of 1.
-  kLinkTimeOpen,    // In s; a condition on it is false while the link is closed.
-  kLinkTimeClosed,  // In s; a condition on it is false while the link is open.
-  kGaugeIntensity,
-  kGaugePastDepth,  // The rain of the last `hour_count` whole hours of the run.
-  kElapsedTime,     // In s.
-  kDate,            // Days since 1970-01-01.
-  kClockTime,       // Seconds of the day.
-  kDayOfWeek,       // 1 for Sunday.
-  kMonth,           // 1 for January.
-  kDayOfYear,       // 1 for 1 January.
-};
-
-struct RuleVariable {
-  RuleAttribute attribute = RuleAttribute::kElapsedTime;
-  uint32_t index = kNoIndex;  // Of the node, link or gauge.
-  uint32_t hour_count = 0;
-};
-
-enum class RuleRelation : uint8_t { kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
-
-struct RuleCondition {
-  bool is_or = false;  // OR binds more tightly than AND.
-  RuleVariable left;
-  RuleRelation relation = RuleRelation::kEqual;
-  std::optional<RuleVariable> right;  // Otherwise `value`.
-  double value = 0;
-  double curve_scale = 1;  // A control curve's x, in the file's units, is left * curve_scale + curve_offset.
-  double curve_offset = 0;
-};
-
-enum class RuleActionKind : uint8_t { kValue, kCurve, kTimeSeries, kPid };
-
-// A curve's x and a PID's measurement are the left side of the condition that was evaluated last, and the
-// PID's set point is its right side.
-struct RuleAction {
-  uint32_t line_number = 0;
-  uint32_t link = kNoIndex;
-  RuleActionKind kind = RuleActionKind::kValue;
-  double setting = 0;
-  uint32_t table = kNoIndex;  // In Model::curves or Model::series.
-  double pid_gain = 0;
-  double pid_integral_time_s = 0;
-  double pid_derivative_time_s = 0;
-};
-
-struct ControlRule {
-  std::string name;
-  uint32_t line_number = 0;
-  std::vector<RuleCondition> conditions;
-  std::vector<RuleAction> then_actions;
-  std::vector<RuleAction> else_actions;
-  double priority = 0;  // The highest wins a link; among equals, the first. Within a rule, the last action.
 };
 
 // ---- The model ----
@@ -452,7 +261,14 @@ struct Model {
   std::vector<UnitHydrograph> hydrographs;
   std::vector<RdiiInflow> rdii_inflows;
   Evaporation evaporation;
+  Climate climate;
+  std::vector<SnowPack> snow_packs;
+  std::vector<LidDesign> lid_designs;
+  std::vector<LidUnit> lid_units;
+  std::vector<Aquifer> aquifers;
   std::vector<ControlRule> rules;
+  std::vector<NamedVariable> rule_variables;
+  std::vector<Expression> rule_expressions;  // Of rule_variables.
   // Features that move water and that Model cannot express. Only `--plant swmm` can run them.
   std::vector<ModelRemark> unsupported_features;
   std::vector<ModelRemark> swmm_differences;   // Rows that SWMM refuses or reads otherwise.

@@ -90,19 +90,6 @@ void read_map(Reader& reader) {
                    [&](uint32_t gauge, MapPoint point) { model.gauges[gauge].position = point; });
 }
 
-bool is_neutral_adjustment(const Row& row) {
-  if (!row.find_keyword(0, {"EVAP", "RAINFALL", "CONDUCT"})) {
-    return row.has_keyword(0, "TEMP");
-  }
-  const double neutral = row.has_keyword(0, "EVAP") ? 0 : 1;
-  for (size_t field = 1; field < row.get_field_count(); ++field) {
-    if (row.get_number(field, "adjustment") != neutral) {
-      return false;
-    }
-  }
-  return true;
-}
-
 void list_unsupported_sections(Reader& reader) {
   // One entry for each section, at its first row that moves water.
   const auto list_section = [&](std::string_view prefix, std::string_view description, auto moves_water) {
@@ -115,14 +102,10 @@ void list_unsupported_sections(Reader& reader) {
       }
     });
   };
-  list_section("LID_USAGE", "LID controls",
-               [](const Row& row) { return row.get_number(2, "unit count") > 0; });
-  list_section("GROUNDWATER", "groundwater", [&](const Row&) { return !reader.options.ignores_groundwater; });
   list_section("INLET_USAGE", "street inlets", [](const Row&) { return true; });
   list_section("EVENT", "routing events", [](const Row&) { return true; });
   list_section("FILE", "interface and hot start files",
                [](const Row& row) { return row.has_keyword(0, "USE") && row.has_value(2); });
-  list_section("ADJUST", "monthly adjustments", [](const Row& row) { return !is_neutral_adjustment(row); });
   std::ranges::stable_sort(reader.model.unsupported_features, {}, &ModelRemark::line_number);
 }
 
@@ -144,7 +127,9 @@ void read_sections(const Sections& sections, Model& model, ModelRain rain) {
   read_subcatchments(reader);
   read_inflows(reader);
   read_gauges(reader, rain);
-  read_evaporation(reader);
+  read_climate(reader);
+  read_lids(reader);
+  read_aquifers(reader);
   read_rules(reader);
   reader.tables.check_unused_tables();
   read_map(reader);

@@ -248,10 +248,8 @@ TEST(ModelReader, SkipsRainBeforeTheStartDateOfAGauge) {
 }
 
 TEST(ModelReader, ListsFeaturesThatOnlySwmmRuns) {
-  for (const char* section :
-       {"[LID_USAGE]\nS L 1", "[GROUNDWATER]\nS Q A", "[INLET_USAGE]\nC I A", "[FILES]\nUSE HOTSTART x",
-        "[EVAPORATION]\nTEMPERATURE", "[ADJUSTMENTS]\nRAINFALL 1 2", "[CONTROLS]\nEXPRESSION E = 1",
-        "[OPTIONS]\nIGNORE_ROUTING YES", "[EVENTS]\n1 2 3 4"}) {
+  for (const char* section : {"[INLET_USAGE]\nC I A", "[FILES]\nUSE HOTSTART x", "[EVAPORATION]\nTEMPERATURE",
+                              "[OPTIONS]\nIGNORE_ROUTING YES", "[EVENTS]\n1 2 3 4"}) {
     const Model model = parse_model(kSmallModel + section);
     EXPECT_THAT([&] { refuse_unsupported_features(model); },
                 throws_input_error("model.inp:13:", "--plant swmm"))
@@ -260,9 +258,9 @@ TEST(ModelReader, ListsFeaturesThatOnlySwmmRuns) {
 }
 
 TEST(ModelReader, SkipsWhatMovesNoWater) {
-  for (const char* section : {"[LID_USAGE]\nS L 0", "[GROUNDWATER]\nS Q A\n[OPTIONS]\nIGNORE_GROUNDWATER YES",
-                              "[FILES]\nSAVE HOTSTART x", "[ADJUSTMENTS]\nRAINFALL 1 1\nTEMPERATURE 5",
-                              "[POLLUTANTS]\nTSS MG/L 0 0 0 0", "[COORDINATES]\nGone 1 2\nA x y"}) {
+  for (const char* section :
+       {"[FILES]\nSAVE HOTSTART x", "[TEMPERATURE]\nFILE absent.dat", "[VENDOR_NOTES]\nA surveyed 2019",
+        "[OBSERVED]\nA FLOW meter.csv", "[POLLUTANTS]\nTSS MG/L 0 0 0 0", "[COORDINATES]\nGone 1 2\nA x y"}) {
     EXPECT_TRUE(parse_model(kSmallModel + section).unsupported_features.empty()) << section;
   }
 }

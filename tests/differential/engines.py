@@ -43,8 +43,9 @@ def compute_swmm_volumes(model_path):
     library.swmm_end()
     errors_percent = [ctypes.c_float() for _ in range(3)]
     library.swmm_getMassBalErr(*map(ctypes.byref, errors_percent))
+    continuity_error = max(abs(error.value) for error in errors_percent[:2]) / 100  # Runoff and routing.
     scale = 1 if is_metric.value else M3_PER_CUBIC_FOOT
-    return {name: volume * scale for name, volume in volumes.items()}, errors_percent[1].value / 100
+    return {name: volume * scale for name, volume in volumes.items()}, continuity_error
 
 
 def run_swmm(model_path):

@@ -99,8 +99,8 @@ TEST(BoundaryTest, RefusesWhatItCannotRouteAndPointsToSwmm) {
   EXPECT_THAT(
       [] {
         TestSewer(
-            "FLOW_ROUTING KINWAVE\n[DIVIDERS]\nSPLIT 1 C CUTOFF 0.1\n[OUTFALLS]\nOUT 0 FREE\n"
-            "[CONDUITS]\nC SPLIT OUT 100 0.013 0 0\n[XSECTIONS]\nC CIRCULAR 1 0 0 0\n");
+            "FLOW_ROUTING KINWAVE\n[JUNCTIONS]\nEND 0\nSTART 1\n"
+            "[CONDUITS]\nC START END 100 0.013 0 0\n[XSECTIONS]\nC CIRCULAR 1 0 0 0\n");
       },
       throws_input_error("model.inp:9", "SPLIT", "--plant swmm"));
   EXPECT_THAT([] { TestSewer(Channel{}.write_sections() + "[DWF]\nJ3 FLOW 1e9\n"); },

@@ -95,7 +95,7 @@ void read_gauge(const Row& row, Reader& reader, bool is_used, RainGauge& gauge) 
   if (interval_s <= 0) {
     row.throw_unexpected(2, "interval", "1 s or more");
   }
-  row.require_numbers(3, 1, "snow catch factor");
+  gauge.snow_factor = row.is_non_finite(3) ? 1 : std::max(row.get_number(3, "snow catch factor"), 0.0);
   const bool has_file = row.get_choice<bool>(4, "source", {"TIMESERIES", "FILE"});
   row.require_field_count(has_file ? 8 : 6);
   if (!is_used) {

@@ -71,6 +71,11 @@ void check_layout(Reader& reader) {
           fmt::format("node '{}': the initial depth exceeds the maximum depth plus the surcharge depth",
                       node.name));
     }
+    if (node.kind == NodeKind::kDivider && model.links[node.divider.link].from_node != index &&
+        model.links[node.divider.link].to_node != index) {
+      throw InputError(model.path, node.line_number,
+                       fmt::format("divider '{}': the diverted link is not one of its links", node.name));
+    }
     if (node.kind == NodeKind::kOutfall && model.options.routing == FlowRouting::kDynamicWave &&
         exit_counts[index] + entry_counts[index] > 1) {
       reader.add_swmm_difference(node.line_number, "EPA SWMM refuses an outfall with more than one link");

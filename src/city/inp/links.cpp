@@ -66,8 +66,11 @@ void read_weir(const Row& row, Reader& reader, Link& link) {
   weir.end_coefficient =
       row.has_value(8) ? row.get_non_negative_if_used(8, "end coefficient", has_ends) * coefficient_scale : 0;
   weir.can_surcharge = !row.has_value(9) || row.get_flag(9, "surcharge");
-  if (weir.kind == WeirKind::kRoadway && row.get_non_negative(10, "road width", 0) > 0 && row.has_value(11)) {
-    reader.add_unsupported_feature(row, fmt::format("the road surface of weir '{}'", link.name));
+  if (weir.kind == WeirKind::kRoadway) {
+    weir.road_width_m = row.get_non_negative(10, "road width", 0) * reader.units.length_m;
+    if (const auto surface = row.find_keyword(11, {"PAVED", "GRAVEL"}); surface && weir.road_width_m > 0) {
+      weir.road_surface = static_cast<RoadSurface>(*surface);
+    }
   }
   if (row.has_value(12)) {
     weir.coefficient_curve = reader.tables.load_curve(row, 12, reader.units.length_m, coefficient_scale);

@@ -2,6 +2,7 @@
 #include <numbers>
 
 #include "city/inp/reader.h"
+#include "city/input_limits.h"
 
 namespace stormmesh::inp {
 namespace {
@@ -101,9 +102,40 @@ void read_storage(const Row& row, Reader& reader, Node& node) {
   }
 }
 
+// The diverted flow rises as the excess inflow to the power 3/2 until the weir is full, and then as its root.
+std::vector<CurvePoint> tabulate_weir_divider(const Row& row, double unit_m3s) {
+  constexpr int kStepsToFull = 16;
+  const double min_m3s = row.get_number(4, "minimum flow") * unit_m3s;
+  const double full_m3s =
+      row.get_positive(6, "coefficient") * std::pow(row.get_positive(5, "height"), 1.5) * unit_m3s;
+  if (min_m3s >= full_m3s) {
+    row.throw_unexpected(4, "minimum flow", "less than the flow of the full weir");
+  }
+  std::vector<CurvePoint> points;
+  for (int index = 0; index <= 10 * kStepsToFull; ++index) {
+    const double root = static_cast<double>(index) / kStepsToFull;
+    points.push_back(
+        {min_m3s + root * root * (full_m3s - min_m3s), full_m3s * root * std::min(root * root, 1.0)});
+  }
+  return points;
+}
+
 void read_divider(const Row& row, Reader& reader, Node& node) {
   constexpr std::array<size_t, 4> kRuleFieldCounts = {0, 1, 1, 3};
   const size_t rule = row.get_choice(3, "type", {"OVERFLOW", "CUTOFF", "TABULAR", "WEIR"});
+  const double unit_m3s = reader.units.flow_m3s;
+  std::vector<Curve>& curves = reader.model.curves;
+  node.divider.link = row.get_reference(2, "diverted link", reader.link_names);
+  if (row.has_keyword(3, "TABULAR")) {
+    node.divider.curve = reader.tables.load_curve(row, 4, unit_m3s, unit_m3s);
+  } else if (row.has_keyword(3, "WEIR")) {
+    node.divider.curve = curves.size();
+    curves.push_back({node.name, tabulate_weir_divider(row, unit_m3s)});
+  } else if (row.has_keyword(3, "CUTOFF")) {
+    const double cutoff_m3s = row.get_number(4, "cutoff flow") * unit_m3s;
+    node.divider.curve = curves.size();
+    curves.push_back({node.name, {{cutoff_m3s, 0}, {cutoff_m3s + kMaxNumberMagnitude, kMaxNumberMagnitude}}});
+  }
   read_manhole(row, 4 + kRuleFieldCounts[rule], reader, node);
 }
 

@@ -44,6 +44,13 @@ struct Reader {
   NameIndex subcatchment_names;
 };
 
+// The item that the row's first field names, in a section that has several rows for each.
+template <typename Item>
+Item& find_or_add_item(const Row& row, NameIndex& names, std::vector<Item>& items) {
+  const uint32_t index = names.insert_name(row.get_text(0, "name"), items.size());
+  return index < items.size() ? items[index] : items.emplace_back();
+}
+
 // A section whose rows each define an asset.
 struct AssetSection {
   std::string_view prefix;
@@ -71,7 +78,9 @@ void check_layout(Reader& reader);
 void read_subcatchments(Reader& reader);
 void read_inflows(Reader& reader);
 void read_gauges(Reader& reader, ModelRain rain);
-void read_evaporation(Reader& reader);
+void read_climate(Reader& reader);
+void read_lids(Reader& reader);
+void read_aquifers(Reader& reader);
 void read_rules(Reader& reader);
 
 }  // namespace stormmesh::inp

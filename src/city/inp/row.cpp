@@ -137,6 +137,15 @@ std::string_view Row::get_text(size_t index, std::string_view label) const {
   return fields_[index];
 }
 
+Expression Row::get_expression(size_t index, const Expression::VariableFinder& find_variable) const {
+  const std::string_view text(get_text(index, "expression").begin(), fields_.back().end());
+  const std::optional<Expression> expression = Expression::parse(text, find_variable);
+  if (!expression) {
+    throw_error(fmt::format("the expression '{:.255}' has a syntax error or an unknown name", text));
+  }
+  return *expression;
+}
+
 double Row::get_number(size_t index, std::string_view label, std::optional<double> fallback) const {
   if (fallback && index >= fields_.size()) {
     return *fallback;
@@ -162,6 +171,14 @@ double Row::get_positive(size_t index, std::string_view label, std::optional<dou
   const double value = get_number(index, label, fallback);
   if (value < kMinPositive) {
     throw_unexpected(index, label, "more than 0");
+  }
+  return value;
+}
+
+double Row::get_fraction(size_t index, std::string_view label, std::optional<double> fallback) const {
+  const double value = get_number(index, label, fallback);
+  if (value < 0 || value > 1) {
+    throw_unexpected(index, label, "0 to 1");
   }
   return value;
 }

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "city/expression.h"
 #include "city/text.h"
 #include "city/unit_conversions.h"
 
@@ -48,9 +49,12 @@ class Row {
   std::optional<size_t> find_keyword(size_t index, std::initializer_list<std::string_view> keywords) const;
 
   std::string_view get_text(size_t index, std::string_view label) const;
+  // The rest of the row, from `index` on.
+  Expression get_expression(size_t index, const Expression::VariableFinder& find_variable) const;
   double get_number(size_t index, std::string_view label, std::optional<double> fallback = {}) const;
   double get_non_negative(size_t index, std::string_view label, std::optional<double> fallback = {}) const;
   double get_positive(size_t index, std::string_view label, std::optional<double> fallback = {}) const;
+  double get_fraction(size_t index, std::string_view label, std::optional<double> fallback = {}) const;
   // Unless `is_used`, a value that is not finite, such as nan, counts as 0.
   double get_non_negative_if_used(size_t index, std::string_view label, bool is_used,
                                   std::optional<double> fallback = {}) const;

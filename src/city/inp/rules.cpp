@@ -88,8 +88,7 @@ class RuleReader {
       case Keyword::kVariable:
         return read_named_variable(row);
       case Keyword::kExpression:
-        reader_.add_unsupported_feature(row, "expressions in control rules");
-        return declare_variable(row, {});
+        return read_expression(row);
       case Keyword::kRule:
         return begin_rule(row);
       case Keyword::kIf:
@@ -108,7 +107,9 @@ class RuleReader {
         return read_action(row);
       case Keyword::kPriority:
         advance_part(row, part_ == Part::kElse ? Part::kElse : Part::kThen, Part::kNone);
-        require_clause_end(row, 2);
+        if (row.get_field_count() > 2) {
+          row.throw_unexpected(2, "the next field", "the end of the line");
+        }
         reader_.model.rules.back().priority = row.get_number(1, "priority");
     }
   }
@@ -135,8 +136,21 @@ class RuleReader {
   }
 
   void declare_variable(const Row& row, RuleVariable variable) {
-    variable_names_.insert_name(row.get_text(1, "name"), variables_.size());
-    variables_.push_back(variable);
+    variable_names_.insert_name(row.get_text(1, "name"), reader_.model.rule_variables.size());
+    reader_.model.rule_variables.push_back({variable, get_scale(variable.attribute)});
+  }
+
+  // As in SWMM, an expression names variables and no other expression.
+  void read_expression(const Row& row) {
+    Model& model = reader_.model;
+    model.rule_expressions.push_back(row.get_expression(3, [&](std::string_view name) {
+      const std::optional<uint32_t> index = variable_names_.find_index(name);
+      return index && model.rule_variables[*index].variable.attribute != RuleAttribute::kExpression
+                 ? index
+                 : std::nullopt;
+    }));
+    declare_variable(row,
+                     {RuleAttribute::kExpression, static_cast<uint32_t>(model.rule_expressions.size() - 1)});
   }
 
   void read_named_variable(const Row& row) {
@@ -149,7 +163,7 @@ class RuleReader {
   RuleVariable read_variable(const Row& row, size_t& field) {
     if (const std::optional<uint32_t> named = variable_names_.find_index(row.get_text(field, "object"))) {
       ++field;
-      return variables_[*named];
+      return reader_.model.rule_variables[*named].variable;
     }
     const std::optional<RuleObject> object = find_object(row, field++);
     if (!object) {
@@ -321,7 +335,6 @@ class RuleReader {
   Part part_ = Part::kNone;
   NameIndex rule_names_;
   NameIndex variable_names_;
-  std::vector<RuleVariable> variables_;
 };
 
 }  // namespace

@@ -25,7 +25,13 @@ bool is_steady(const ExternalInflow& inflow) { return inflow.series == kNoIndex 
 }  // namespace
 
 LateralInflows::LateralInflows(const Model& model, const Kernels& kernels)
-    : model_(model), runoff_(model, kernels), rdii_(model), patterned_flows_m3s_(model.nodes.size()) {
+    : model_(model),
+      runoff_(model, kernels),
+      snow_packs_(model),
+      lid_units_(model),
+      aquifers_(model, runoff_.get_exchanges()),
+      rdii_(model),
+      patterned_flows_m3s_(model.nodes.size()) {
   for (const ExternalInflow& inflow : model.external_inflows) {
     if (!is_steady(inflow)) {
       series_inflows_.push_back(&inflow);
@@ -33,15 +39,18 @@ LateralInflows::LateralInflows(const Model& model, const Kernels& kernels)
   }
 }
 
-void LateralInflows::begin_interval(int64_t start_ms, const SliceRunner& runner) {
+void LateralInflows::begin_interval(int64_t start_ms, const SliceRunner& runner,
+                                    const NodeDepthGetter& get_depth_m) {
   weather_ = compute_weather(model_, start_ms);
+  runoff_.select_month(weather_.time);
+  snow_packs_.run_interval(weather_, runoff_.get_exchanges());
   runner.run([&](Slice slice) { runoff_.drain_surfaces(slice, weather_); });
   update_patterned_flows(start_ms);
   steady_flows_m3s_ = patterned_flows_m3s_;
+  lid_units_.run_interval(weather_, runoff_, steady_flows_m3s_);
   runoff_.deliver(steady_flows_m3s_);
-  if (start_ms >= 0) {
-    rdii_.run_interval(weather_, steady_flows_m3s_);
-  }
+  aquifers_.run_interval(weather_, get_depth_m, runoff_.get_exchanges(), steady_flows_m3s_);
+  rdii_.run_interval(weather_, steady_flows_m3s_);
 }
 
 double LateralInflows::compute_series_flow_m3s(const ExternalInflow& inflow, double time_s) const {

@@ -5,23 +5,27 @@
 #include <vector>
 
 #include "city/model.h"
+#include "plant/native/aquifers.h"
 #include "plant/native/kernels/kernels.h"
+#include "plant/native/lid_units.h"
 #include "plant/native/rdii.h"
 #include "plant/native/runoff.h"
 #include "plant/native/slice.h"
+#include "plant/native/snow_packs.h"
 #include "plant/native/weather.h"
 
 namespace stormmesh::native {
 
-// The water that reaches each node from the side: runoff, RDII, dry-weather flow and external inflows. It
-// needs no routing, and nodes have the model's indices.
+// The water that reaches each node from the side: runoff, groundwater, RDII, dry-weather flow and external
+// inflows. It needs no routing, and nodes have the model's indices.
 class LateralInflows {
  public:
   // `model` must outlive this object.
   explicit LateralInflows(const Model& model, const Kernels& kernels = get_kernels(detect_instruction_set()));
 
-  // Call once for each forcing interval, in order.
-  void begin_interval(int64_t start_ms, const SliceRunner& runner = {});
+  // Call once for each forcing interval, in order. Without `get_depth_m`, the aquifers see empty nodes.
+  void begin_interval(int64_t start_ms, const SliceRunner& runner = {},
+                      const NodeDepthGetter& get_depth_m = {});
   const Weather& get_weather() const { return weather_; }
 
   // By node, the flow that holds through the interval: all but those of visit_series_flows().
@@ -44,6 +48,9 @@ class LateralInflows {
     archive.transfer(steady_flows_m3s_);
     archive.transfer(baselines_m3s_);
     runoff_.transfer_state(archive);
+    snow_packs_.transfer_state(archive);
+    lid_units_.transfer_state(archive);
+    aquifers_.transfer_state(archive);
     rdii_.transfer_state(archive);
   }
 
@@ -54,6 +61,9 @@ class LateralInflows {
   const Model& model_;
   Weather weather_;
   Runoff runoff_;
+  SnowPacks snow_packs_;
+  LidUnits lid_units_;
+  Aquifers aquifers_;
   Rdii rdii_;
   std::vector<const ExternalInflow*> series_inflows_;
   // Dry-weather flow and baselines change only on the hour.

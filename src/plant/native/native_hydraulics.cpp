@@ -9,6 +9,7 @@
 #include "plant/native/conduits.h"
 #include "plant/native/control_rules.h"
 #include "plant/native/discharges.h"
+#include "plant/native/dividers.h"
 #include "plant/native/initial_state.h"
 #include "plant/native/intakes.h"
 #include "plant/native/losses.h"
@@ -95,6 +96,7 @@ class Solver final : public Hydraulics {
   Conduits conduits_;
   Orifices orifices_;
   Structures structures_;
+  Dividers dividers_;
   MeanRain mean_rain_;
   LateralInflows lateral_inflows_;
   Intakes intakes_;
@@ -124,6 +126,7 @@ Solver::Solver(const City& city, const NativeOptions& options)
       conduits_(city.model, sections_, layout_, kernels_, step_ms_ / 1000.0),
       orifices_(city.model, sections_, layout_, kernels_),
       structures_(city.model, layout_, stores_, settings_),
+      dividers_(city, layout_, stores_),
       mean_rain_(city.model),
       lateral_inflows_(city.model, kernels_),
       intakes_(lateral_inflows_, layout_, stores_),
@@ -175,7 +178,9 @@ void Solver::run_step(int64_t step_ms) {
 }
 
 void Solver::begin_interval() {
-  lateral_inflows_.begin_interval(next_interval_ms_, runner_);
+  lateral_inflows_.begin_interval(next_interval_ms_, runner_, [this](uint32_t node) {
+    return stores_.get_depth_m(layout_.store_by_node[node]);
+  });
   intakes_.begin_interval();
   losses_.begin_interval(lateral_inflows_.get_weather(), intakes_);
   next_interval_ms_ += kForcingIntervalMs;
@@ -183,11 +188,13 @@ void Solver::begin_interval() {
 
 void Solver::update_flows(const LinkArrays& links) {
   conduits_.update_coefficients(links);
+  dividers_.compute_caps(links);
   runner_.run([this, links, time_ms = time_ms_](Slice slice) {
     conduits_.update_flows(slice, links);
     orifices_.update_flows(slice, links);
     structures_.update_flows(slice, links, time_ms);
   });
+  dividers_.apply_caps(links);
   transfers_.plant_bugs();
 }
 

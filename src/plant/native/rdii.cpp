@@ -44,7 +44,8 @@ void Rdii::run_interval(const Weather& weather, std::span<float> inflows_m3s) {
     const double rain_m = weather.rain_mps[hydrograph.gauge] * kForcingIntervalS;
     rates_mps_[index] = 0;
     for (const auto& responses : hydrograph.responses) {
-      rates_mps_[index] += advance_term(*term++, responses[weather.month_index], rain_m) / kForcingIntervalS;
+      rates_mps_[index] +=
+          advance_term(*term++, responses[weather.time.month_index], rain_m) / kForcingIntervalS;
     }
   }
   for (const RdiiInflow& inflow : model_.rdii_inflows) {

@@ -51,8 +51,8 @@ double get_peak_factor(const Model& model, uint32_t pattern) {
                                                          [](double factor) { return std::abs(factor); }));
 }
 
-// Without the dynamic wave, SWMM splits the flow at a divider by its rule, and lets water leave at any node
-// that has no outgoing link. Here the heads would decide, and the water would stay.
+// Without the dynamic wave, SWMM lets water leave at any junction that has no outgoing link. Here it would
+// stay.
 void check_kinematic_nodes(const Model& model) {
   std::vector<bool> has_exit(model.nodes.size());
   for (const Link& link : model.links) {
@@ -60,9 +60,9 @@ void check_kinematic_nodes(const Model& model) {
   }
   for (size_t index = 0; index < model.nodes.size(); ++index) {
     const Node& node = model.nodes[index];
-    if (node.kind == NodeKind::kDivider || (node.kind == NodeKind::kJunction && !has_exit[index])) {
+    if ((node.kind == NodeKind::kDivider || node.kind == NodeKind::kJunction) && !has_exit[index]) {
       throw InputError(model.path, node.line_number,
-                       fmt::format("'{}': a divider, or a junction with no outgoing link, needs FLOW_ROUTING "
+                       fmt::format("'{}': a junction with no outgoing link needs FLOW_ROUTING "
                                    "DYNWAVE on the native plant; use --plant swmm",
                                    node.name));
     }

@@ -104,6 +104,11 @@ std::optional<double> RuleVariables::evaluate(RuleVariable variable, int64_t tim
       return integrate_rain_m(model.gauges[index].intensities,
                               std::max(end_s - 3600.0 * variable.hour_count, 0.0), end_s);
     }
+    case RuleAttribute::kExpression:
+      return model.rule_expressions[index].evaluate([&](uint32_t named) {
+        return evaluate(model.rule_variables[named].variable, time_ms).value_or(0) /
+               model.rule_variables[named].unit;
+      });
     case RuleAttribute::kElapsedTime:
       return time_ms / 1000.0;
     case RuleAttribute::kDate:

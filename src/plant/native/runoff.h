@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -13,22 +15,50 @@
 
 namespace stormmesh::native {
 
+// What one subcatchment's surfaces exchange with its snow, LID units and aquifer in one forcing interval.
+struct LandExchange {
+  // Inputs of Runoff::drain_surfaces().
+  float impervious_gain_m = 0;  // These two are added to the rain: melt, less the snow that stays.
+  float pervious_gain_m = 0;
+  float pervious_runon_m = 0;
+  float max_infiltration_m = std::numeric_limits<float>::infinity();
+  // Its outputs.
+  float runon_m = 0;
+  float infiltration_m = 0;  // Over the pervious area, as is evaporation_m.
+  float evaporation_m = 0;
+  float impervious_outflow_m3 = 0;
+  float pervious_outflow_m3 = 0;
+  // From the LID units to the aquifer.
+  float lid_infiltration_m3 = 0;
+  float lid_evaporation_m3 = 0;
+};
+
 // Rain on the subcatchments, less evaporation and infiltration, drains through nonlinear reservoirs.
 // Water that one surface passes to another arrives in the next forcing interval.
 class Runoff {
  public:
   Runoff(const Model& model, const Kernels& kernels);
 
+  // Applies the monthly factors of roughness, depression storage and conductivity.
+  void select_month(const CalendarTime& time);
   // Runs the slice's subcatchments through one forcing interval.
   void drain_surfaces(Slice slice, const Weather& weather);
   // After every slice has drained, adds the interval's mean runoff to `inflows_m3s`, by node.
   void deliver(std::span<float> inflows_m3s);
+  // By subcatchment; empty if the model has no snow, LID units or aquifers.
+  std::span<LandExchange> get_exchanges() { return exchanges_; }
+  // Precedes deliver().
+  void add_outflow(uint32_t subcatchment, float volume_m3) {
+    outflows_m3_[subcatchment] = std::max(outflows_m3_[subcatchment] + volume_m3, 0.0F);
+  }
   void add_runon(uint32_t subcatchment, float volume_m3) { runons_m3_[subcatchment] += volume_m3; }
 
   void transfer_state(auto& archive) {
     archive.transfer(subareas_);
     archive.transfer(soils_);
     archive.transfer(runons_m3_);
+    archive.transfer(exchanges_);
+    archive.transfer(month_index_);
   }
 
  private:
@@ -55,7 +85,10 @@ class Runoff {
   void supply_water(size_t group_index, const Weather& weather);
   void sum_outflows(size_t group_index);
 
+  const Model& model_;
   const Kernels& kernels_;
+  unsigned month_index_ = kNoIndex;
+  std::vector<LandExchange> exchanges_;
   std::vector<Group> groups_;
   std::vector<SubareaBlock> subareas_;  // kSubareaCount for each group.
   std::vector<Outlet> outlets_;

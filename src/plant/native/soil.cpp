@@ -68,6 +68,21 @@ Soil make_soil(const Infiltration& infiltration) {
   }
 }
 
+void scale_conductivity(Soil& soil, Infiltration infiltration, double factor) {
+  infiltration.max_rate_mps *= factor;
+  infiltration.min_rate_mps *= factor;
+  infiltration.soil.conductivity_mps *= factor;
+  if (auto* horton = std::get_if<HortonSoil>(&soil)) {
+    const HortonSoil scaled = make_horton_soil(infiltration);
+    horton->min_m = scaled.min_m;
+    horton->excess_m = scaled.excess_m;
+  } else if (auto* front = std::get_if<GreenAmptFront>(&soil)) {
+    const GreenAmptFront scaled = make_green_ampt_front(infiltration);
+    front->conductivity_m = scaled.conductivity_m;
+    front->upper_zone_m = scaled.upper_zone_m;
+  }
+}
+
 float HortonSoil::infiltrate(SurfaceWater water, float recovery_factor) {
   const float available_m = water.rain_m + water.ponded_m;
   if (available_m < kMinWaterM) {

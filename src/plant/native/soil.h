@@ -59,6 +59,8 @@ struct CurveNumberSoil {
 using Soil = std::variant<HortonSoil, GreenAmptFront, CurveNumberSoil>;
 
 Soil make_soil(const Infiltration& infiltration);
+// Sets the soil's conductivity to `factor` times that of `infiltration`, and keeps its moisture.
+void scale_conductivity(Soil& soil, Infiltration infiltration, double factor);
 
 inline float infiltrate(Soil& soil, SurfaceWater water, float recovery_factor) {
   return std::visit([&](auto& method) { return method.infiltrate(water, recovery_factor); }, soil);

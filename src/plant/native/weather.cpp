@@ -22,20 +22,24 @@ Weather compute_weather(const Model& model, int64_t start_ms) {
   const double start_s = start_ms / 1000.0;
   const CalendarTime time = get_calendar_time(model, start_ms);
   const Evaporation& evaporation = model.evaporation;
-  Weather weather{
-      .rain_mps = std::vector<float>(model.gauges.size()),
-      .evaporation_mps = static_cast<float>(evaporation.series == kNoIndex
-                                                ? evaporation.monthly_mps[time.month_index]
-                                                : get_held_value(model.series[evaporation.series], start_s)),
-      .soil_recovery_factor =
-          static_cast<float>(get_pattern_factor(model, evaporation.recovery_pattern, time)),
-      .evaporates_in_rain = !evaporation.is_dry_only,
-      .month_index = time.month_index};
+  const Climate& climate = model.climate;
+  const double evaporation_mps = evaporation.series == kNoIndex
+                                     ? evaporation.monthly_mps[time.month_index]
+                                     : get_held_value(model.series[evaporation.series], start_s);
+  Weather weather{.rain_mps = std::vector<float>(model.gauges.size()),
+                  .evaporation_mps = static_cast<float>(
+                      std::max(evaporation_mps + climate.added_evaporation_mps[time.month_index], 0.0)),
+                  .soil_recovery_factor =
+                      static_cast<float>(get_pattern_factor(model, evaporation.recovery_pattern, time)),
+                  .evaporates_in_rain = !evaporation.is_dry_only,
+                  .time = time,
+                  .temperature_c = climate.temperature_c.interpolate(start_s) +
+                                   climate.added_temperature_k[time.month_index]};
   if (start_ms >= 0 && !model.options.ignores_rainfall) {
     for (size_t gauge = 0; gauge < model.gauges.size(); ++gauge) {
       weather.rain_mps[gauge] =
           integrate_rain_m(model.gauges[gauge].intensities, start_s, start_s + kForcingIntervalS) /
-          kForcingIntervalS;
+          kForcingIntervalS * climate.rain_factors[time.month_index];
     }
   }
   return weather;

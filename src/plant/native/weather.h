@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "city/model.h"
+#include "plant/native/calendar.h"
 
 namespace stormmesh::native {
 
@@ -17,7 +18,8 @@ struct Weather {
   float evaporation_mps = 0;
   float soil_recovery_factor = 1;
   bool evaporates_in_rain = true;
-  unsigned month_index = 0;
+  CalendarTime time{};
+  double temperature_c = 0;
 };
 
 // The depth that a gauge's `intensities` give between two times.

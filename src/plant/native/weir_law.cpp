@@ -64,10 +64,41 @@ float compute_crest_flow_m3s(const Crest& crest, float head_m, float submergence
   return flow_m3s;
 }
 
+// The US Federal Highway Administration's charts for overtopped roads (HDS-5), in US units.
+struct RoadCharts {
+  Curve coefficient_by_head_ft;
+  Curve coefficient_by_relative_head;  // The head over the road's width.
+  Curve factor_by_submergence;
+};
+
+float compute_road_flow_m3s(const Link& link, RoadSurface surface, float head_m, float submergence) {
+  constexpr double kFootM = 0.3048;
+  static const RoadCharts kPaved{
+      {"", {{0, 2.85}, {0.2, 2.95}, {0.7, 3.03}, {4, 3.05}}},
+      {"", {{0.15, 3.05}, {0.25, 3.1}}},
+      {"", {{0.8, 1}, {0.85, 0.98}, {0.9, 0.92}, {0.95, 0.8}, {0.97, 0.7}, {1, 0.4}}}};
+  static const RoadCharts kGravel{
+      {"", {{0, 2.5}, {0.5, 2.7}, {1.5, 2.9}, {2.5, 3.02}, {4, 3.05}}},
+      {"", {{0.15, 2.95}, {0.3, 3.1}}},
+      {"", {{0.75, 1}, {0.83, 0.97}, {0.89, 0.9}, {0.92, 0.8}, {0.98, 0.5}, {1, 0.24}}}};
+  const RoadCharts& charts = surface == RoadSurface::kPaved ? kPaved : kGravel;
+  const double relative_head = head_m / link.weir.road_width_m;
+  const double coefficient = relative_head > 0.15
+                                 ? charts.coefficient_by_relative_head.interpolate(relative_head)
+                                 : charts.coefficient_by_head_ft.interpolate(head_m / kFootM);
+  // The charts end above 0, which would make the flow jump where it reverses.
+  const double fade = std::min(200.0 * (1 - submergence), 1.0);
+  return coefficient * fade * charts.factor_by_submergence.interpolate(submergence) *
+         link.section.max_width_m * head_m * std::sqrt(kFootM * head_m);
+}
+
 }  // namespace
 
 float compute_weir_flow_m3s(const Model& model, const Link& link, float setting, float headwater_m,
                             float tailwater_m, bool is_forward) {
+  if (link.weir.road_surface) {
+    return compute_road_flow_m3s(link, *link.weir.road_surface, headwater_m, tailwater_m / headwater_m);
+  }
   if (link.weir.kind == WeirKind::kRoadway) {
     // A road is broad: tailwater slows it only above four fifths of the headwater.
     const float submergence = std::max(5 * tailwater_m / headwater_m - 4, 0.0F);

@@ -37,9 +37,6 @@ void read_subcatchment(const Row& row, Reader& reader, Subcatchment& subcatchmen
   subcatchment.width_m = row.get_non_negative_if_used(5, "width", has_area) * reader.units.length_m;
   subcatchment.slope = row.get_non_negative_if_used(6, "slope", has_area) / 100;
   row.get_non_negative_if_used(7, "curb length", false);
-  if (row.has_value(8) && !reader.options.ignores_snowmelt) {
-    reader.add_unsupported_feature(row, fmt::format("the snow pack of subcatchment '{}'", subcatchment.name));
-  }
 }
 
 void read_subareas(const Row& row, const UnitScales& units, Subcatchment& subcatchment) {
@@ -78,10 +75,7 @@ Infiltration read_infiltration(const Row& row, const Reader& reader) {
   } else {
     infiltration.soil.suction_head_m = row.get_non_negative(1, "suction head") * reader.units.rain_depth_m;
     infiltration.soil.conductivity_mps = row.get_positive(2, "conductivity") * rate_mps;
-    infiltration.soil.initial_deficit = row.get_non_negative(3, "initial deficit");
-    if (infiltration.soil.initial_deficit > 1) {
-      row.throw_unexpected(3, "initial deficit", "0 to 1");
-    }
+    infiltration.soil.initial_deficit = row.get_fraction(3, "initial deficit");
   }
   return infiltration;
 }
@@ -118,30 +112,6 @@ void read_subcatchments(Reader& reader) {
                                  "native plant it sheds its rain at once");
     }
   }
-}
-
-void read_evaporation(Reader& reader) {
-  Evaporation& evaporation = reader.model.evaporation;
-  const double rate_mps = reader.units.rain_depth_m / kSecondsPerDay;
-  reader.sections.visit_rows("EVAP", "evaporation", [&](const Row& row) {
-    if (row.has_keyword(0, "CONSTANT")) {
-      evaporation.monthly_mps.fill(row.get_non_negative(1, "rate") * rate_mps);
-    } else if (row.has_keyword(0, "MONTHLY")) {
-      for (size_t month = 0; month < evaporation.monthly_mps.size(); ++month) {
-        evaporation.monthly_mps[month] = row.get_non_negative(month + 1, "rate") * rate_mps;
-      }
-    } else if (row.has_keyword(0, "TIMESERIES")) {
-      evaporation.series = reader.tables.load_series(row, 1, rate_mps);
-    } else if (row.has_keyword(0, "RECOVERY")) {
-      evaporation.recovery_pattern = reader.tables.get_pattern_index(row, 1);
-    } else if (row.has_keyword(0, "DRY_ONLY")) {
-      evaporation.is_dry_only = row.get_flag(1, "value");
-    } else if (row.find_keyword(0, {"TEMPERATURE", "FILE"})) {
-      reader.add_unsupported_feature(row, "evaporation from a climate file");
-    } else {
-      row.throw_error("the keyword is unknown");
-    }
-  });
 }
 
 }  // namespace stormmesh::inp
