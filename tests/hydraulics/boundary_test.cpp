@@ -102,7 +102,7 @@ TEST(BoundaryTest, RefusesWhatItCannotRouteAndPointsToSwmm) {
             "FLOW_ROUTING KINWAVE\n[JUNCTIONS]\nEND 0\nSTART 1\n"
             "[CONDUITS]\nC START END 100 0.013 0 0\n[XSECTIONS]\nC CIRCULAR 1 0 0 0\n");
       },
-      throws_input_error("model.inp:9", "SPLIT", "--plant swmm"));
+      throws_input_error("model.inp:9", "END", "--plant swmm"));
   EXPECT_THAT([] { TestSewer(Channel{}.write_sections() + "[DWF]\nJ3 FLOW 1e9\n"); },
               throws_input_error("model.inp:11", "J3", "1e+09"));
 }
