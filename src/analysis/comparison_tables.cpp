@@ -40,18 +40,6 @@ void describe_harm(const HarmTally& tally, Json& metrics) {
   metrics["worse_outfalls"] = tally.list_worse_outfalls();
 }
 
-Json describe_annual_spills(const std::vector<AnnualSpill>& spills) {
-  Json rows = Json::array();
-  for (const AnnualSpill& spill : spills) {
-    rows.push_back({{"year", spill.year},
-                    {"outfall", spill.outfall},
-                    {"volume_m3", spill.volume_m3},
-                    {"duration_h", spill.duration_h},
-                    {"count_12_24", spill.count_12_24}});
-  }
-  return rows;
-}
-
 // Adds each seed's harm to both tallies, and returns the mean over the seeds.
 RunTables combine_seeds(const PolicyRuns& runs, const PolicyRuns& passive_runs, HarmTally& storm_tally,
                         HarmTally& total_tally) {
@@ -69,6 +57,18 @@ RunTables combine_seeds(const PolicyRuns& runs, const PolicyRuns& passive_runs, 
 }
 
 }  // namespace
+
+Json describe_annual_spills(const std::vector<AnnualSpill>& spills) {
+  Json rows = Json::array();
+  for (const AnnualSpill& spill : spills) {
+    rows.push_back({{"year", spill.year},
+                    {"outfall", spill.outfall},
+                    {"volume_m3", spill.volume_m3},
+                    {"duration_h", spill.duration_h},
+                    {"count_12_24", spill.count_12_24}});
+  }
+  return rows;
+}
 
 ComparisonTables compare_assets(const std::vector<StormResults>& storms, Json& comparison) {
   const std::string header_prefix = "storm,policy,";

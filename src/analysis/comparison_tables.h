@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "analysis/comparison_metrics.h"
+#include "harness/result_tables.h"
 
 namespace stormmesh {
 
@@ -14,6 +15,8 @@ struct ComparisonTables {
   std::string nodes_csv;
   std::string annual_csv;
 };
+
+nlohmann::ordered_json describe_annual_spills(const std::vector<AnnualSpill>& spills);
 
 // Also sets added_flood_m3, worse_nodes, worse_outfalls and annual for each policy in `comparison`, which
 // holds the result of tabulate_storms(storms).

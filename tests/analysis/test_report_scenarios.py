@@ -131,3 +131,18 @@ def test_a_long_runs_page_says_which_commands_it_holds(page, long_runs, city_dir
     assert page.list_texts(".events time")[0].startswith("2026-06-24")
     page.find("#time").send_keys(Keys.HOME)
     assert "from 2026-06-23 12:00:00" in page.read_text(".site-log") and page.list_texts(".events") == []
+
+
+def test_the_report_and_the_comparison_name_the_node_that_floods_more_than_under_passive(page, city_copy):
+    _, *pumps = find_pump_station(city_copy)
+    for pump in pumps:
+        append_table(city_copy / "heavy.toml", "operator", action="lockout", time_s=0, asset=pump, by="crew")
+    directory = run_storm(city_copy, city_copy / "run")
+    worst = max(read_rows(directory / "nodes.csv"), key=lambda row: float(row["flood_m3"]))
+    run_successfully("report", directory)
+    run_successfully("compare", city_copy / "heavy.toml", "--out", city_copy / "all", "--duration-h", 6)
+    for path in (directory / "report.html", city_copy / "all/comparison.html"):
+        page.open(path.as_uri())
+        assert re.search(f"mesh causes more flooding at .*, most at {worst['node']} ", page.read_text(".harm"))
+        assert [worst["node"], "mesh", "street flooding"] in [row[:3] for row in page.read_table(".harms")]
+        assert page.read_table(".annual")[0][:2] == ["Captured", "2026"]

@@ -111,6 +111,8 @@ export interface PolicyOutcome {
   final_storage_ml: number;
   /** For each node that discharges to the river, in the model's order. */
   outfalls_ml: number[];
+  /** In the `passive` baseline: where the reported run is worse. */
+  harms?: Harms;
 }
 
 export interface PromiseResult {
@@ -136,6 +138,7 @@ export interface Summary {
     imbalance_ml: number;
     continuity_error_percent?: number;
   };
+  years?: YearCapture[];
   control: Record<string, number>;
   radio: Record<string, number>;
   promises: Record<string, PromiseResult>;
@@ -173,6 +176,11 @@ export interface Harms {
   worse_outfalls: Harm[];
 }
 
+export interface YearCapture {
+  year: number;
+  captured_fraction: number;
+}
+
 /** A row of annual.csv. */
 export interface AnnualRow {
   year: number;
@@ -205,8 +213,7 @@ export interface ReportData {
   spill_count: number;
   /** The sites whose log has not reached the historian up to the end of the run. */
   incomplete_log_count: number;
-  /** Absent without a `passive` baseline. */
-  harms?: Harms;
+  /** Absent from the runs of earlier releases. */
   annual?: AnnualRow[];
   notices: string[];
 }
@@ -266,7 +273,7 @@ export interface SiteHistory extends EventColumns {
 }
 
 export type PolicyMetrics = Record<string, number | null> &
-  Partial<Harms> & { outfalls_m3: Record<string, number>; annual?: AnnualRow[] };
+  Partial<Harms> & { outfalls_m3: Record<string, number>; annual?: AnnualRow[]; years?: YearCapture[] };
 
 export interface ComparisonRow {
   name: string;

@@ -8,7 +8,8 @@ const DEFINITIONS = {
     "Water in the sewer when the run ends, above what passive leaves. It has not spilled. A longer run shows whether it drains to treatment.",
   "Total spill":
     "River spill, street flooding and water still stored, so that no policy gains by ending full.",
-  Captured: "The part of the inflow that neither spilled to the river nor flooded.",
+  Captured: "The part of the wet-weather inflow that neither spilled to the river nor flooded.",
+  "Spill event": "Over 50 m³ at one outfall. It ends when the outfall has been dry for 12 hours.",
   Passive: "The sewer as the model draws it, with its own rules and no controllers.",
   Local: "Controllers that act on their own level alone, with no radio.",
   Mesh: "Controllers that coordinate with their neighbours by radio.",

@@ -4,7 +4,9 @@
 #include <fstream>
 
 #include "analysis/comparison_jobs.h"
+#include "analysis/harm.h"
 #include "simulator/simulator.h"
+#include "support/input_error.h"
 #include "support/temporary_directory.h"
 #include "support/text_file.h"
 #include "support/worker_pool.h"
@@ -32,7 +34,30 @@ json describe_outcome(const RunSummary& summary) {
           {"outfalls_ml", outfalls_ml}};
 }
 
-json simulate_baselines(const RunDescription& run, const City& city, bool shows_progress) {
+json describe_harms(const std::filesystem::path& run_directory,
+                    const std::filesystem::path& passive_directory) {
+  HarmTally tally;
+  tally.add_nodes(read_node_results(run_directory), read_node_results(passive_directory));
+  tally.add_outfalls(read_annual_spills(run_directory), read_annual_spills(passive_directory));
+  return {{"worse_nodes", tally.list_worse_nodes()}, {"worse_outfalls", tally.list_worse_outfalls()}};
+}
+
+json simulate_baseline(const std::filesystem::path& run_directory, const City& city,
+                       const RunOptions& options) {
+  json outcome = describe_outcome(simulate(city, options));
+  if (options.policy == Policy::kPassive) {
+    outcome["harms"] = describe_harms(run_directory, options.output_directory);
+  }
+  return outcome;
+}
+
+json simulate_baselines(const std::filesystem::path& run_directory, const RunDescription& run,
+                        const City& city, bool shows_progress) {
+  if (!exists(run_directory / kNodesFileName)) {
+    throw InputError(
+        fmt::format("{} is missing, as in runs of earlier releases, whose hydraulics differ; repeat the run",
+                    (run_directory / kNodesFileName).string()));
+  }
   const TemporaryDirectory directory;
   std::vector<ComparisonJob> jobs;
   for (const Policy policy : {Policy::kLocal, Policy::kPassive}) {
@@ -47,7 +72,7 @@ json simulate_baselines(const RunDescription& run, const City& city, bool shows_
                                           : PlantBackend::kNative,
                              .thread_count = std::clamp<size_t>(get_core_count() / 2, 1, kMaxThreadCount)};
     jobs.push_back(
-        {"baseline " + name, [&city, options] { return describe_outcome(simulate(city, options)); }});
+        {"baseline " + name, [&, options] { return simulate_baseline(run_directory, city, options); }});
   }
   return run_comparison_jobs(jobs, jobs.size(), shows_progress);
 }
@@ -62,7 +87,7 @@ json obtain_baselines(const std::filesystem::path& run_directory, const RunDescr
   if (!cache.is_object() || cache["format_version"] != kBaselinesFormatVersion ||
       !cache["outcomes"].is_array()) {
     cache = {{"format_version", kBaselinesFormatVersion},
-             {"outcomes", simulate_baselines(run, city, shows_progress)}};
+             {"outcomes", simulate_baselines(run_directory, run, city, shows_progress)}};
     write_text_file(path, cache.dump() + "\n");
   }
   return cache["outcomes"];

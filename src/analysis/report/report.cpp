@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "analysis/comparison_tables.h"
 #include "analysis/page/network_description.h"
 #include "analysis/page/site_events.h"
 #include "analysis/report/baselines.h"
@@ -138,6 +139,9 @@ class ReportWriter {
                        {"replay", describe_replay(frames_)},
                        {"outfalls_ml", list_river_volumes_ml(*city, frames_.back())}};
       data_["city"]["replay"].update(log.modes.describe_columns());
+    }
+    if (exists(options_.run_directory / kAnnualFileName)) {
+      data_["annual"] = describe_annual_spills(read_annual_spills(options_.run_directory));
     }
     write_spills(log, city);
     data_["notices"] = notices_;

@@ -27,6 +27,7 @@ const METRIC_TABLES: Record<string, Metric[]> = {
     ["Street flooding", "flood_m3"],
     ["Flooding above passive, node by node", "added_flood_m3"],
     ["Still stored", "residual_m3"],
+    ["Total spill with the outfalls' weights", "weighted_spill_m3"],
     ["Dry-weather overflow", "dry_weather_overflow_m3"],
     ["Total spill with the best seeds", "best_seed_spill_m3"],
     ["Total spill with the worst seeds", "worst_seed_spill_m3"],
@@ -54,7 +55,9 @@ function createPromiseAlerts({ storms }: ComparisonData): HTMLElement[] {
   );
   const advice =
     "Do not rely on their figures. stormmesh audit on their directories under runs/ gives the evidence.";
-  return runs.length > 0 ? [createAlert("A promise was broken:", `${runs.join(", ")}. ${advice}`)] : [];
+  return runs.length > 0
+    ? [createAlert("A promise was broken or unproven:", `${runs.join(", ")}. ${advice}`)]
+    : [];
 }
 
 function describeResult(total: ComparisonRow): string {
@@ -131,20 +134,6 @@ function createTotalSection(total: ComparisonRow, harms: LabelledHarms[]): HTMLE
   );
 }
 
-function createYearSection({ storms }: ComparisonData): HTMLElement {
-  const cards = storms.map(({ name, policies }) => {
-    const entries = Object.entries(policies);
-    const captures = entries.map(
-      ([policy, metrics]) => `${policy} ${formatFraction(metrics.captured_fraction)}`,
-    );
-    return createAnnualCard(
-      `${name} · captured: ${captures.join(", ")}`,
-      entries.map(([policy, metrics]) => [policy, metrics.annual ?? []]),
-    );
-  });
-  return createSection("years", "Spill by year", ...cards);
-}
-
 export function mountComparison(data: ComparisonData): void {
   const { storms, total } = data;
   const harms = Object.entries(total.policies).map(([label, metrics]) => ({ label, harms: metrics }));
@@ -166,13 +155,18 @@ export function mountComparison(data: ComparisonData): void {
     ),
     ...createStormSections(data),
     createTotalSection(total, harms),
-    createYearSection(data),
+    createSection(
+      "years",
+      "Spill by year",
+      ...storms.map(({ name, policies }) => createAnnualCard(name, policies)),
+    ),
     createGlossary([
       "Total spill",
       "River spill",
       "Street flooding",
       "Still stored",
       "Captured",
+      "Spill event",
       "Passive",
       "Local",
       "Equal-filling",

@@ -97,7 +97,7 @@ export function createAnswer(data: ReportData, createName: (name: string) => Chi
   const outcomes = listOutcomes(data);
   const { policy } = data.run;
   const volume = `${formatM3(outcomes[0].river_spill_ml)} m³`;
-  const harms = data.harms ? [{ label: policy, harms: data.harms }] : [];
+  const harms = data.baselines.flatMap(({ harms }) => (harms ? [{ label: policy, harms }] : []));
   const section = createElement(
     "section",
     { id: "answer" },

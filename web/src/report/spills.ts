@@ -75,6 +75,8 @@ export function createSpillSection(data: ReportData, createName: NameFactory): H
       createLoggedSpillCard(data, createName),
       createSingleSpillCard(data, createName),
     ),
-    data.annual ? createAnnualCard("By year", [[data.run.policy, data.annual]]) : "",
+    data.annual
+      ? createAnnualCard("By year", { [data.run.policy]: { annual: data.annual, years: data.summary.years } })
+      : "",
   );
 }
