@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string_view>
 
 #include "plant/hydraulics_factory.h"
@@ -27,6 +28,8 @@ struct RunOptions {
   size_t thread_count = 1;  // Never changes results.
   bool writes_trace = false;
   bool replaces_output = false;  // --force
+  // Under controllers in the simulator, it is called between sample periods, for a test that plays a client.
+  std::function<void(int64_t time_ms)> observe_period;
   bool shows_progress = false;
 };
 

@@ -45,6 +45,9 @@ RunSummary run_closed_loop(const City& city, const RunOptions& options, std::uni
   const auto run_period = [&] {
     mesh.run_period();
     plant.advance(pool);
+    if (options.observe_period) {
+      options.observe_period(plant.get_time_ms());
+    }
     progress.update(plant.get_time_ms());
   };
 
