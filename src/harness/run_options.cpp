@@ -5,7 +5,7 @@
 namespace stormmesh {
 
 std::string_view get_policy_name(Policy policy) {
-  constexpr std::array<std::string_view, 4> kNames{"mesh", "local", "passive", "equal-filling"};
+  constexpr std::array<std::string_view, 5> kNames{"mesh", "local", "passive", "equal-filling", "external"};
   return kNames.at(static_cast<size_t>(policy));
 }
 

@@ -13,7 +13,8 @@ namespace stormmesh {
 // How long the logs may take to reach the historian after the storm, or after a fault that outlasts it.
 inline constexpr int64_t kDrainTimeoutMs = 2 * 3'600'000;
 
-enum class Policy : uint8_t { kMesh, kLocal, kPassive, kEqualFilling };
+// kExternal is a user's own rule, through the Python module.
+enum class Policy : uint8_t { kMesh, kLocal, kPassive, kEqualFilling, kExternal };
 
 // The names on the command line and in result files.
 std::string_view get_policy_name(Policy policy);
@@ -25,10 +26,11 @@ struct RunOptions {
   std::filesystem::path output_directory;
   Policy policy = Policy::kMesh;
   PlantBackend plant = PlantBackend::kNative;
-  size_t thread_count = 1;  // Never changes results.
+  size_t thread_count = 1;    // Never changes results.
+  int32_t series_step_s = 0;  // Of results.out; 0 for none.
   bool writes_trace = false;
   bool replaces_output = false;  // --force
-  // Under controllers in the simulator, it is called between sample periods, for a test that plays a client.
+  // In the simulator, it is called between sample periods, for a test that plays a client.
   std::function<void(int64_t time_ms)> observe_period;
   bool shows_progress = false;
 };

@@ -45,18 +45,6 @@ MeanRain::MeanRain(const Model& model) : model_(model), gauge_weights_(model.gau
   }
 }
 
-float MeanRain::compute_mm_per_h(double time_s) const {
-  double intensity_mps = 0;
-  for (size_t gauge = 0; gauge < gauge_weights_.size(); ++gauge) {
-    const std::vector<CurvePoint>& points = model_.gauges[gauge].intensities;
-    const auto next = std::ranges::upper_bound(points, time_s, {}, &CurvePoint::x);
-    if (next != points.begin()) {
-      intensity_mps += gauge_weights_[gauge] * next[-1].y;
-    }
-  }
-  return static_cast<float>(intensity_mps * 1000 * 3600);
-}
-
 float MeanRain::compute_mm_per_h(double start_s, double end_s) const {
   double depth_m = 0;
   for (size_t gauge = 0; gauge < gauge_weights_.size(); ++gauge) {

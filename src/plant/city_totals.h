@@ -19,7 +19,6 @@ class MeanRain {
   // `model` must outlive this object.
   explicit MeanRain(const Model& model);
 
-  float compute_mm_per_h(double time_s) const;
   // The mean over an interval; 0 if it is empty.
   float compute_mm_per_h(double start_s, double end_s) const;
 

@@ -41,6 +41,23 @@ struct NodeDepths {
   float operator[](size_t node) const { return values_m[indices[node]]; }
 };
 
+struct NodeState {
+  double volume_m3 = 0;  // Of a storage node.
+  double lateral_inflow_m3s = 0;
+};
+
+// The flow and the velocity are positive in the direction drawn.
+struct LinkState {
+  double flow_m3s = 0;
+  double depth_m = 0;
+  double velocity_mps = 0;
+};
+
+struct NetworkState {
+  std::vector<NodeState> nodes;
+  std::vector<LinkState> links;
+};
+
 class Hydraulics {
  public:
   // The longest advance(), and the period of the sensors.
@@ -81,8 +98,8 @@ class Hydraulics {
   virtual WaterLedger compute_ledger() const = 0;
   // The imbalance as a fraction of inflow, for a back end that cannot keep P3. Otherwise empty.
   virtual std::optional<double> compute_continuity_error() const = 0;
-  // The area-weighted mean over the subcatchments.
-  virtual float get_mean_rain_mm_per_h() const = 0;
+  // O(nodes + links).
+  virtual NetworkState compute_network_state() const = 0;
 
   // All dynamic state, driven links included, or no bytes if the back end cannot save it. The
   // plant then resumes by replaying from time 0.

@@ -21,6 +21,8 @@ class SimulatedPlant {
                  const FaultSchedule& schedule, WorkerPool& pool);
 
   const Plant& get_plant() const { return *plant_; }
+  // Bypasses the faults of the plant's process, which apply only to controllers.
+  Plant& get_plant() { return *plant_; }
   // Continues after the storm's end, when the water stands still and the logs drain.
   int64_t get_time_ms() const { return time_ms_; }
   bool is_finished() const { return plant_->is_finished(); }

@@ -16,6 +16,7 @@ void add_run_command(CLI::App& app);
 void add_audit_command(CLI::App& app);
 void add_compare_command(CLI::App& app);
 void add_report_command(CLI::App& app);
+void add_export_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 
 }  // namespace stormmesh

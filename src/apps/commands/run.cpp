@@ -20,6 +20,10 @@ void add_run_command(CLI::App& app) {
       .add_option("--threads", arguments->options.thread_count, "Threads to use; results do not depend on it")
       ->check(CLI::Range(1, 4096).description(""))
       ->capture_default_str();
+  command
+      .add_option("--series-step-s", arguments->options.series_step_s,
+                  "Write DIR/results.out, in EPA SWMM's format, at this step")
+      ->check(CLI::PositiveNumber.description(""));
   command.callback([arguments] {
     const City city = load_city(arguments->scenario_path, arguments->overrides);
     print_warnings(list_input_warnings(city, arguments->options.plant));

@@ -47,7 +47,7 @@ class Solver final : public Hydraulics {
   double get_link_flow_m3s(uint32_t link) const override {
     return transfers_.get_flow_m3s(layout_.slot_by_link[link]);
   }
-  float get_mean_rain_mm_per_h() const override { return mean_rain_.compute_mm_per_h(time_ms_ / 1000.0); }
+  NetworkState compute_network_state() const override;
 
   WaterLedger compute_ledger() const override;
   std::optional<double> compute_continuity_error() const override { return std::nullopt; }
@@ -97,7 +97,6 @@ class Solver final : public Hydraulics {
   Orifices orifices_;
   Structures structures_;
   Dividers dividers_;
-  MeanRain mean_rain_;
   LateralInflows lateral_inflows_;
   Intakes intakes_;
   Losses losses_;
@@ -127,7 +126,6 @@ Solver::Solver(const City& city, const NativeOptions& options)
       orifices_(city.model, sections_, layout_, kernels_),
       structures_(city.model, layout_, stores_, settings_),
       dividers_(city, layout_, stores_),
-      mean_rain_(city.model),
       lateral_inflows_(city.model, kernels_),
       intakes_(lateral_inflows_, layout_, stores_),
       losses_(city.model, sections_, layout_, stores_),
@@ -257,6 +255,28 @@ WaterLedger Solver::compute_ledger() const {
                      .storage_ml = sum_storage_ml()};
   add_outflows(city_, discharges_.get_outflows_ml(), ledger);
   return ledger;
+}
+
+NetworkState Solver::compute_network_state() const {
+  const Model& model = city_.model;
+  const RuleVariables variables{model, sections_, layout_, stores_, transfers_, settings_, lateral_inflows_};
+  const auto evaluate = [&](RuleAttribute attribute, uint32_t index) {
+    return variables.evaluate({attribute, index}, time_ms_).value_or(0);
+  };
+  NetworkState state;
+  for (uint32_t node = 0; node < model.nodes.size(); ++node) {
+    state.nodes.push_back(
+        {evaluate(RuleAttribute::kNodeVolume, node), lateral_inflows_.get_steady_flows_m3s()[node]});
+  }
+  lateral_inflows_.visit_series_flows(time_ms_ / 1000.0, [&](uint32_t node, double flow_m3s) {
+    state.nodes[node].lateral_inflow_m3s += flow_m3s;
+  });
+  for (uint32_t link = 0; link < model.links.size(); ++link) {
+    const double flow_m3s = evaluate(RuleAttribute::kLinkFlow, link);
+    state.links.push_back({flow_m3s, evaluate(RuleAttribute::kLinkDepth, link),
+                           std::copysign(evaluate(RuleAttribute::kLinkVelocity, link), flow_m3s)});
+  }
+  return state;
 }
 
 Solver::StateHeader Solver::make_state_header() const {

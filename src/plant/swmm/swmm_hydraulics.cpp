@@ -109,7 +109,20 @@ class SwmmHydraulics final : public Hydraulics {
     return session_->compute_continuity_error();
   }
 
-  float get_mean_rain_mm_per_h() const override { return mean_rain_.compute_mm_per_h(time_ms_ / 1000.0); }
+  NetworkState compute_network_state() const override {
+    NetworkState state;
+    for (const int index : node_indices_) {
+      state.nodes.push_back({session_->get_value(Property::kNodeVolume, index) * std::pow(units_.length_m, 3),
+                             session_->get_value(Property::kNodeLateralInflow, index) * units_.flow_m3s});
+    }
+    for (const int index : link_indices_) {
+      const double flow_m3s = session_->get_value(Property::kLinkFlow, index) * units_.flow_m3s;
+      state.links.push_back(
+          {flow_m3s, session_->get_value(Property::kLinkDepth, index) * units_.length_m,
+           std::copysign(session_->get_value(Property::kLinkVelocity, index) * units_.length_m, flow_m3s)});
+    }
+    return state;
+  }
 
   // A hot start file holds single-precision values and omits the solver's history, so it is not exact.
   std::vector<std::byte> save_state() const override { return {}; }
@@ -264,7 +277,6 @@ class SwmmHydraulics final : public Hydraulics {
   const City& city_;
   const Model& model_;
   UnitScales units_;
-  MeanRain mean_rain_{model_};
   std::vector<uint32_t> drivable_links_;
   std::vector<uint32_t> regulators_;  // Every link that is not a conduit.
   std::vector<uint32_t> outlet_nodes_;

@@ -1,0 +1,21 @@
+// `stormmesh export`: a finished run in the formats of other tools. docs/results.md describes the files.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "city/city.h"
+
+namespace stormmesh {
+
+// Both write into the run's export directory and return the paths written. `city` is the run's.
+
+// The series in SI units: from results.out, or else the depths and settings of time_series.bin.
+std::vector<std::filesystem::path> export_csv(const std::filesystem::path& run_directory, const City& city);
+
+// The network with its results. `crs` names the model's coordinate system, such as "EPSG:25832", or is empty.
+std::vector<std::filesystem::path> export_geojson(const std::filesystem::path& run_directory,
+                                                  const City& city, const std::string& crs);
+
+}  // namespace stormmesh

@@ -1,0 +1,58 @@
+#include "analysis/export/export.h"
+
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "analysis/run_city.h"
+#include "apps/commands/commands.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+struct ExportArguments {
+  std::filesystem::path run_directory;
+  std::filesystem::path scenario_path;
+  std::string format = "csv";
+  std::string crs;
+};
+
+void run_export(const ExportArguments& arguments) {
+  const std::filesystem::path& directory = arguments.run_directory;
+  RunDescription run = read_run_description(directory);
+  const RunDirectory lock(directory);
+  if (!exists(directory / kSummaryFileName)) {
+    throw InputError(
+        fmt::format("{}: the run has not finished, or its plant was on another machine", directory.string()));
+  }
+  if (!arguments.scenario_path.empty()) {
+    run.scenario_path = arguments.scenario_path;
+  }
+  const City city = load_run_city(run);
+  if (!exists(directory / kSwmmOutputFileName)) {
+    fmt::print(stderr, "warning: the run kept no flows; run it with --series-step-s N to export them\n");
+  }
+  for (const std::filesystem::path& path : arguments.format == "csv"
+                                               ? export_csv(directory, city)
+                                               : export_geojson(directory, city, arguments.crs)) {
+    fmt::print("Wrote {}\n", path.string());
+  }
+}
+
+}  // namespace
+
+void add_export_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("export", "Write a run's series as CSV, or its network as GeoJSON");
+  const auto arguments = std::make_shared<ExportArguments>();
+  command.add_option("DIR", arguments->run_directory, "The --out directory of the run")->required();
+  command.add_option("--format", arguments->format, "What to write into DIR/export")
+      ->transform(CLI::IsMember({"csv", "geojson"}, CLI::ignore_case))
+      ->capture_default_str();
+  command.add_option("--crs", arguments->crs,
+                     "The model's coordinate system, such as EPSG:25832, for GeoJSON");
+  command.add_option("--scenario", arguments->scenario_path, "The run's scenario, if it has moved");
+  command.callback([arguments] { run_export(*arguments); });
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,127 @@
+#include "simulator/simulation.h"
+
+#include <utility>
+
+#include "audit/evidence_seal.h"
+#include "audit/manifest.h"
+#include "baselines/equal_filling.h"
+#include "harness/trace_export.h"
+#include "simulator/simulated_mesh.h"
+#include "support/input_error.h"
+#include "support/text_file.h"
+
+namespace stormmesh {
+namespace {
+
+void check_series_step(int32_t step_s, double duration_s) {
+  constexpr int32_t kSamplePeriodS = kSamplePeriod.count() / 1000;
+  if (step_s < 0 || step_s % kSamplePeriodS != 0 || step_s > duration_s) {
+    throw InputError(fmt::format("--series-step-s is {}; expected a multiple of {} up to the run's {} s",
+                                 step_s, kSamplePeriodS, duration_s));
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<const Commissioning> commission_for_policy(const City& city, Policy policy) {
+  if (!has_controllers(policy)) {
+    return nullptr;
+  }
+  return std::make_shared<Commissioning>(
+      commission_city(city, policy == Policy::kMesh ? SiteMode::kMesh : SiteMode::kLocal));
+}
+
+Simulation::Simulation(const City& city, RunOptions options,
+                       std::shared_ptr<const Commissioning> commissioning)
+    : city_(city),
+      options_(std::move(options)),
+      commissioning_(commissioning ? std::move(commissioning) : commission_for_policy(city, options_.policy)),
+      // Without controllers, only the faults of devices apply, and the plant applies those itself.
+      schedule_(commissioning_ ? std::span(city.scenario.faults) : std::span<const Fault>()),
+      pool_(options_.thread_count) {
+  check_series_step(options_.series_step_s, city.model.options.duration_s);
+  if (options_.policy == Policy::kEqualFilling) {
+    equal_filling_ = std::make_unique<EqualFilling>(city);
+  } else if (options_.policy == Policy::kExternal) {
+    external_rule_.emplace(city);
+  }
+  std::unique_ptr<Plant> plant =
+      make_plant(city, options_,
+                 commissioning_ ? order_depth_first(commissioning_->topology) : std::vector<SiteIndex>());
+  AuditManifest manifest =
+      make_audit_manifest(city, commissioning_ ? commissioning_->sites : std::span<const SiteConfig>(),
+                          options_.plant == PlantBackend::kNative);
+  manifest.has_real_disks = false;
+
+  const std::filesystem::path& path = options_.output_directory;
+  directory_.emplace(path, describe_run("run", city, options_), options_.replaces_output);
+  write_audit_manifest(path, manifest);
+  plant_.emplace(std::move(plant), city, options_, schedule_, pool_);
+  if (commissioning_) {
+    mesh_ = std::make_unique<SimulatedMesh>(city, *commissioning_, schedule_, path, *plant_, pool_);
+  }
+  if (options_.series_step_s > 0) {
+    swmm_output_.emplace(path / kSwmmOutputFileName, city, options_.series_step_s, get_plant());
+  }
+  plant_->record({.site_activities = std::vector(mesh_ ? city.sites.size() : 0, SiteActivity::kLocal)});
+}
+
+Simulation::~Simulation() = default;
+
+void Simulation::step() {
+  run_period();
+  plant_->record(mesh_ && plant_->is_frame_due() ? mesh_->take_snapshot() : MeshSnapshot{});
+  if (swmm_output_) {
+    swmm_output_->record_period(get_plant());
+  }
+}
+
+void Simulation::run_period() {
+  if (mesh_) {
+    mesh_->run_period();
+  } else if (equal_filling_) {
+    equal_filling_->issue_commands(plant_->get_plant());
+  } else if (external_rule_) {
+    external_rule_->issue_commands(plant_->get_plant());
+  }
+  plant_->advance(pool_);
+  if (options_.observe_period) {
+    options_.observe_period(plant_->get_time_ms());
+  }
+}
+
+void Simulation::drain_logs(RunSummary& summary) {
+  summary.fallback_sites = mesh_->list_fallback_sites();
+  const int64_t storm_end_ms = plant_->get_time_ms();
+  while (!mesh_->is_drained() &&
+         plant_->get_time_ms() <
+             schedule_.find_recovery_ms(storm_end_ms, plant_->get_time_ms()) + kDrainTimeoutMs) {
+    run_period();
+  }
+  summary.drain_s = static_cast<double>(plant_->get_time_ms() - storm_end_ms) / 1000;
+  mesh_->finish(summary);
+  mesh_.reset();  // Closes the historian.
+}
+
+RunSummary Simulation::finish() {
+  RunSummary summary = summarise_plant(city_, options_, get_plant());
+  if (mesh_) {
+    drain_logs(summary);
+  } else if (equal_filling_) {
+    summary.sites.decision_count = equal_filling_->get_decision_count();
+  } else if (external_rule_) {
+    summary.sites.decision_count = external_rule_->get_decision_count();
+  }
+  const std::filesystem::path& path = options_.output_directory;
+  seal_evidence(path);
+  if (options_.writes_trace) {
+    export_trace(path, city_);
+  }
+  summary.audit = audit_run(std::span(&path, 1), options_.thread_count);
+  summary.wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time_).count();
+  write_text_file(path / kSummaryFileName, format_summary_json(summary));
+  directory_.reset();
+  return summary;
+}
+
+}  // namespace stormmesh
