@@ -16,6 +16,11 @@ constexpr int64_t kMarginMs = 700;
 constexpr uint8_t kSlowPollCount = 2;
 constexpr uint8_t kPollCount = 14;
 constexpr int64_t kPollSpacingMs = 1800;
+// A link that was reported down and came back by itself has long loss bursts. Its series then lasts twice
+// that outage, and shrinks again by half in about an hour of reports.
+constexpr int64_t kMaxBurstMs = 600'000;
+constexpr int64_t kMaxExtraSpacingMs = 40'000;
+constexpr int kSpacingDecayDivisor = 256;
 
 // The reports that a monitor asks of a sender that it did not know.
 constexpr unsigned kInitialReportCount = 2;
@@ -24,6 +29,12 @@ constexpr unsigned kInitialReportCount = 2;
 
 bool ReportMonitor::handle_report(const MonitorContext& context, const ReportHeader& header,
                                   int64_t sent_ms) {
+  if (is_reported_down_ && epoch_ == header.epoch && sent_ms - sent_ms_ < kMaxBurstMs) {
+    const int64_t outage_ms = sent_ms - sent_ms_ - next_report_s_ * int64_t{1000};
+    extra_spacing_ms_ =
+        std::clamp<int64_t>(2 * outage_ms / kPollCount, extra_spacing_ms_, kMaxExtraSpacingMs);
+  }
+  extra_spacing_ms_ -= (extra_spacing_ms_ + kSpacingDecayDivisor - 1) / kSpacingDecayDivisor;
   if (sent_ms >= sent_ms_ || !epoch_) {
     const uint8_t report_count = header.newest_sequence - header.sequence + 1;
     missing_bits_ =
@@ -50,7 +61,7 @@ bool ReportMonitor::handle_report(const MonitorContext& context, const ReportHea
 Poll ReportMonitor::take_poll(const MonitorContext& context) {
   const Poll poll{site_, newest_sequence_, missing_bits_, attempt_count_};
   attempt_count_ = std::min(attempt_count_ + 1, kPollCount + 1);
-  int64_t wait_ms = kPollSpacingMs;
+  int64_t wait_ms = kPollSpacingMs + extra_spacing_ms_;
   if (attempt_count_ > kPollCount) {
     wait_ms = context.mode.is_fast != 0 ? kFastReportPeriodMs : kSlowStatusPeriodMs / 6;
   } else if (attempt_count_ <= kSlowPollCount || attempt_count_ == kPollCount) {

@@ -41,7 +41,8 @@ class ReportMonitor {
   int64_t poll_ms_ = INT64_MAX;
   int64_t sent_ms_ = 0;  // Of the newest report.
   ReportBits missing_bits_ = 0;
-  uint16_t next_report_s_ = 0;  // After `sent_ms_`.
+  uint16_t next_report_s_ = 0;     // After `sent_ms_`.
+  uint16_t extra_spacing_ms_ = 0;  // Between polls.
   SiteIndex site_ = kNoSite;
   std::optional<uint8_t> epoch_;
   uint8_t newest_sequence_ = 0;

@@ -7,20 +7,22 @@ namespace {
 
 // A site reports this long before its next hop does, so that entries share frames on their way. In dry
 // weather the step leaves time for the polls.
-constexpr int64_t kFastWaveStepMs = 10'000;
+constexpr int64_t kFastWaveStepMs = 6'000;
 constexpr int64_t kSlowWaveStepMs = 60'000;
 // An entry waits for the periodic report if that is no further off than this, and otherwise for kHoldMs.
-constexpr int64_t kMaxFastWaitMs = 30'000;
+constexpr int64_t kMaxFastWaitMs = 10'000;
 constexpr int64_t kMaxSlowWaitMs = 3 * kSlowWaveStepMs;
 constexpr int64_t kHoldMs = 5'000;
 constexpr unsigned kMaxHeldCount = kReportWindowSize / 4;
+// The status of a site further out needs more than 140 s too often, so it joins every report.
+constexpr uint8_t kMaxNearHopCount = 8;
 constexpr int64_t kFrameSpacingMs = 100;
 
 // The next hop does not expect a report outside the period, and would find it missing only at the next one.
 // So it is repeated, at intervals longer than a usual loss burst.
 constexpr int64_t kRepeatSpacingMs = 2'500;
 constexpr uint8_t kUrgentRepeatCount = 5;
-constexpr uint8_t kFastRepeatCount = 1;
+constexpr uint8_t kFastRepeatCount = 2;
 constexpr uint8_t kSlowRepeatCount = 3;
 // The answer to a poll is repeated too once this many polls have failed, because a failure report is near.
 constexpr uint8_t kCriticalAttemptCount = 7;
@@ -48,7 +50,7 @@ void StatusLink::start(const SiteConfig& config, int64_t now_ms) {
   auto monitor = monitors_.begin();
   for (const NeighbourConfig& neighbour : config.neighbours) {
     if (neighbour.gateway_hop_count > config.gateway_hop_count) {
-      *monitor++ = ReportMonitor(neighbour.site, now_ms, now_ms + kMaxFastWaitMs);
+      *monitor++ = ReportMonitor(neighbour.site, now_ms, now_ms + kFastReportPeriodMs / 2);
     }
   }
   schedule_report();
@@ -60,14 +62,23 @@ void StatusLink::set_route(SiteIndex next_hop, uint8_t hop_count) {
   hop_count_ = hop_count;
 }
 
-int64_t StatusLink::get_wave_time_ms(int64_t now_ms, int64_t period_ms) const {
+int64_t StatusLink::get_wave_time_ms(int64_t after_ms, int64_t period_ms) const {
   const int64_t lead_ms = hop_count_ * (period_ms == kSlowStatusPeriodMs ? kSlowWaveStepMs : kFastWaveStepMs);
-  return now_ms + period_ms - (now_ms + lead_ms) % period_ms;
+  return after_ms + period_ms - (after_ms + lead_ms) % period_ms;
 }
 
+int64_t StatusLink::get_status_time_ms(int64_t sample_ms, bool is_fast) const {
+  const int64_t fast_period_ms = hop_count_ <= kMaxNearHopCount ? kFastStatusPeriodMs : kFastReportPeriodMs;
+  const int64_t sample_period_ms = kSamplePeriod.count();
+  const int64_t wave_ms =
+      get_wave_time_ms(sample_ms + sample_period_ms - 1, is_fast ? fast_period_ms : kSlowStatusPeriodMs);
+  return wave_ms / sample_period_ms * sample_period_ms;
+}
+
+// Neighbours that share slots must not all transmit at the same time.
 void StatusLink::schedule_report() {
   const int64_t period_ms = context_.mode.is_fast != 0 ? kFastReportPeriodMs : kSlowStatusPeriodMs;
-  report_ms_ = get_wave_time_ms(context_.now_ms, period_ms) + get_transmit_delay_ms(site_);
+  report_ms_ = get_wave_time_ms(context_.now_ms, period_ms) + get_transmit_delay_ms(site_) / 2;
 }
 
 void StatusLink::schedule_poll() {

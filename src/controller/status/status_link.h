@@ -39,9 +39,8 @@ class StatusLink {
 
   SiteIndex get_next_hop() const { return next_hop_; }
   ReportingMode get_mode() const { return context_.mode; }
-  // The first sample after `now_ms` whose status joins the wave of those from further out. `period_ms` is one
-  // of the periods of status_frame.h.
-  int64_t get_wave_time_ms(int64_t now_ms, int64_t period_ms) const;
+  // The first sample after that of `sample_ms` whose status joins the wave of those from further out.
+  int64_t get_status_time_ms(int64_t sample_ms, bool is_fast) const;
   // True once if nothing has come from the next hop for several periods.
   bool take_next_hop_timeout(int64_t now_ms);
 
@@ -51,6 +50,7 @@ class StatusLink {
   void follow_next_hop(ReportingMode mode);
   void add_entry(std::span<const uint8_t> entry);
   void report_liveness(ReportMonitor& monitor);
+  int64_t get_wave_time_ms(int64_t after_ms, int64_t period_ms) const;
   void schedule_report();
   void schedule_poll();
   void write_polls(WireWriter& writer);

@@ -44,7 +44,7 @@ void StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
     if (progress_count_ > 0 || is_progress_due || is_awaited) {
       status.progress = progress;
       progress_count_ -= progress_count_ > 0 ? 1 : 0;
-      progress_due_ms_ = link.get_wave_time_ms(now_ms, kSlowStatusPeriodMs);
+      progress_due_ms_ = link.get_status_time_ms(now_ms, false);
     }
     // A restarted historian takes no order before it has the gateways' progress.
     link.add_own_entry({site_, now_ms, status},
@@ -55,7 +55,7 @@ void StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
   }
   const bool needs_fast_period =
       is_fast || condition != condition_ || progress.next_hop != next_hop_ || progress_count_ > 0;
-  due_ms_ = needs_fast_period ? link.get_wave_time_ms(now_ms, kFastStatusPeriodMs) : progress_due_ms_;
+  due_ms_ = needs_fast_period ? link.get_status_time_ms(now_ms, true) : progress_due_ms_;
 }
 
 }  // namespace stormmesh

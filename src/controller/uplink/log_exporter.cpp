@@ -16,13 +16,17 @@ void LogExporter::export_records(Spool& spool, bool is_urgent) {
     ++count;
   }
   if (cursor_.position != first_position) {
-    markers_.add(spool.get_end(), cursor_);
+    markers_.add(spool.get_end(), {cursor_, item_count_});
     has_markers_ = true;
   }
 }
 
 bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
-  if (spool.get_free_count() < 2) {
+  // A site with a backlog of its own would otherwise take every slot that is freed, and starve those behind
+  // it.
+  const bool has_used_share =
+      spool.is_congested() && item_count_ - committed_item_count_ >= spool.get_count() / 2;
+  if (spool.get_free_count() < 2 || has_used_share) {
     return false;
   }
   LogCursor next = cursor_;
@@ -50,16 +54,19 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
 }
 
 bool LogExporter::append_item(Spool& spool, ItemBuffer& buffer, size_t size) {
-  return spool.append(authenticator_.append_upload_tag(buffer, size, sizeof(LogTag)));
+  const bool is_appended = spool.append(authenticator_.append_upload_tag(buffer, size, sizeof(LogTag)));
+  item_count_ += is_appended ? 1 : 0;
+  return is_appended;
 }
 
 void LogExporter::handle_commit(uint32_t committed_end) {
   if (!has_markers_) {
     return;
   }
-  if (const std::optional<LogCursor> cursor = markers_.take_committed(committed_end)) {
-    acknowledged_key_ = cursor->previous_key;
-    log_.acknowledge(*cursor);
+  if (const std::optional<Progress> progress = markers_.take_committed(committed_end)) {
+    acknowledged_key_ = progress->cursor.previous_key;
+    committed_item_count_ = progress->item_count;
+    log_.acknowledge(progress->cursor);
     has_markers_ = !markers_.is_empty();
   }
 }
@@ -80,6 +87,7 @@ void LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt) {
 void LogExporter::rewind(const LogCursor& cursor) {
   cursor_ = cursor;
   acknowledged_key_ = cursor.previous_key;
+  committed_item_count_ = item_count_;
   markers_.clear();
 }
 

@@ -15,7 +15,7 @@ class LogExporter {
   LogExporter(SiteIndex site, Arena& arena, EventLog& log, LogAuthenticator& authenticator)
       : log_(log),
         authenticator_(authenticator),
-        markers_(arena.create<CommitMarkers<LogCursor>>()),
+        markers_(arena.create<CommitMarkers<Progress>>()),
         site_(site) {}
 
   // Resumes from the acknowledged cursor of a recovered log.
@@ -33,17 +33,24 @@ class LogExporter {
   RecordKey get_acknowledged_key() const { return acknowledged_key_; }
 
  private:
+  struct Progress {
+    LogCursor cursor;
+    uint32_t item_count = 0;
+  };
+
   void rewind(const LogCursor& cursor);
   bool export_batch(Spool& spool, bool is_urgent);
   bool append_item(Spool& spool, ItemBuffer& buffer, size_t size);
 
   EventLog& log_;
   LogAuthenticator& authenticator_;
-  CommitMarkers<LogCursor>& markers_;
+  CommitMarkers<Progress>& markers_;
   LogCursor cursor_;
   RecordKey acknowledged_key_;
   RecordKey resent_key_;          // Of the last resend request that was obeyed,
   int64_t resent_ms_ = kNeverMs;  // and its time.
+  uint32_t item_count_ = 0;       // Since the boot.
+  uint32_t committed_item_count_ = 0;
   SiteIndex site_;
   bool has_markers_ = false;  // Spares a relayed commit the cache miss.
 };

@@ -11,8 +11,13 @@ constexpr int64_t kCycleMs = kSamplePeriod.count();
 // A round trip at 5 s a hop, with the acknowledgement held for one wave step. Slower hops raise it.
 constexpr uint8_t kMinTimeoutCycles = 4;
 constexpr uint8_t kMaxTimeoutCycles = 100;
-// At 30% loss each way, a live neighbour misses this many attempts about once in 3,000 times.
-constexpr uint8_t kMaxUnansweredCount = 12;
+// A next hop is abandoned after a number of unanswered attempts: three times the longest recent run that it
+// did answer in the end, within these bounds. A route change sends a spool again, and long loss bursts would
+// otherwise cause them faster than logs get through.
+constexpr uint8_t kMinAttemptLimit = 12;
+constexpr uint8_t kMaxAttemptLimit = 90;
+constexpr uint8_t kAttemptLimitFactor = 3;
+constexpr uint8_t kAnswersPerLimitDecrement = 4;
 constexpr uint8_t kMaxItemAttemptCount = 6;
 // Until this many attempts have failed, or this many items wait, a retry rides with the next batch.
 constexpr uint8_t kMaxBatchedAttemptCount = 3;
@@ -29,6 +34,7 @@ constexpr uint32_t kOwnSlotCount = 8;
 UploadLink::UploadLink(const SiteConfig& config, Arena& arena, Spool& spool, uint32_t epoch)
     : spool_(spool),
       epoch_(epoch),
+      attempt_limit_(kMinAttemptLimit),
       timeout_cycles_(kMinTimeoutCycles),
       // After a reboot, the sites that send here must offer again what is not committed.
       header_addressees_(epoch > 1 ? kAllAddressBits : 0),
@@ -71,7 +77,7 @@ void UploadLink::run_timeouts() {
   const bool is_request_overdue =
       unanswered_count_ > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
   // A gateway has no other way to the historian.
-  if (is_request_overdue && unanswered_count_ >= kMaxUnansweredCount && !router_.is_gateway() &&
+  if (is_request_overdue && unanswered_count_ >= attempt_limit_ && !router_.is_gateway() &&
       router_.has_route()) {
     const uint8_t previous_next_hop_index = router_.get_next_hop_index();
     router_.abandon_next_hop();
@@ -109,7 +115,7 @@ int64_t UploadLink::get_wake_time_ms(int64_t now_ms) const {
 bool UploadLink::needs_prompt_retry() const {
   const uint32_t delivered_end = get_delivered_end();
   // A next hop that seems dead is polled once a batch.
-  return (router_.has_route() || unanswered_count_ < kMaxUnansweredCount) &&
+  return (router_.has_route() || unanswered_count_ < attempt_limit_) &&
          (unanswered_count_ >= kMaxBatchedAttemptCount || delivered_end < urgent_end_ ||
           delivered_end + kMaxBatchedItemCount < released_end_ || spool_.is_congested());
 }
@@ -155,11 +161,20 @@ void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
         acknowledgement->received_end <= spool_.get_end()) {
       sender_.handle_acknowledgement(header, *acknowledgement);
       committed_end = sender_.handle_header(header, committed_end);
+      adapt_attempt_limit();
       unanswered_count_ = 0;
       is_poll_due_ = false;
     }
   }
   commit_items(committed_end);
+}
+
+void UploadLink::adapt_attempt_limit() {
+  if (unanswered_count_ > 0) {
+    const int decayed_limit = attempt_limit_ - (++answer_count_ % kAnswersPerLimitDecrement == 0 ? 1 : 0);
+    attempt_limit_ = std::clamp<int>(std::max(decayed_limit, kAttemptLimitFactor * unanswered_count_),
+                                     kMinAttemptLimit, kMaxAttemptLimit);
+  }
 }
 
 void UploadLink::commit_items(uint32_t committed_end) {
@@ -285,7 +300,7 @@ void UploadLink::add_items(LinkFrameWriter& frame) {
   }
   // All frames within one timeout count as one attempt.
   if (unanswered_count_ == 0 || now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs) {
-    unanswered_count_ = std::min<int>(unanswered_count_ + 1, kMaxUnansweredCount);
+    unanswered_count_ = std::min<int>(unanswered_count_ + 1, attempt_limit_);
     request_ms_ = now_ms_;
   }
   is_poll_due_ = false;

@@ -67,6 +67,7 @@ class UploadLink {
   void receive_items(uint8_t neighbour_index, LinkFrameReader& frame);
   bool store_item(std::span<const uint8_t> item, SiteIndex sender);
   void handle_route_change(uint8_t previous_next_hop_index);
+  void adapt_attempt_limit();
   void commit_items(uint32_t committed_end);
   void run_timeouts();
 
@@ -96,6 +97,8 @@ class UploadLink {
   uint64_t due_acknowledgements_ = 0;
   uint8_t unanswered_count_ = 0;
   uint8_t eviction_count_ = 0;
+  uint8_t answer_count_ = 0;
+  uint8_t attempt_limit_;
   uint8_t timeout_cycles_;
   bool has_urgent_item_ = false;
   bool is_draining_ = false;
