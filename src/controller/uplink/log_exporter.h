@@ -27,7 +27,7 @@ class LogExporter {
   void handle_commit(uint32_t committed_end);
   // Ignores a receipt that is for another site or not authentic. A resend request exports again every later
   // record that the ring still holds.
-  void handle_receipt(int64_t now_ms, const Receipt& receipt);
+  void handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool);
 
   // Unlike the log's own cursor, this moves backwards on a resend request.
   RecordKey get_acknowledged_key() const { return acknowledged_key_; }

@@ -249,7 +249,7 @@ void Uplink::handle_downlink(Instant now, const Downlink& downlink) {
     return;
   }
   for (const Receipt& receipt : std::get_if<Receipts>(&downlink.body)->entries) {
-    state_.exporter.handle_receipt(state_.convert_to_io_ms(now), receipt);
+    state_.exporter.handle_receipt(state_.convert_to_io_ms(now), receipt, state_.spool);
   }
 }
 

@@ -73,7 +73,7 @@ void UploadLink::start_cycle(int64_t now_ms, bool is_batch_time, bool is_drainin
 }
 
 void UploadLink::run_timeouts() {
-  sender_.expire_items(get_cycle(), timeout_cycles_);
+  sender_.expire_items(get_cycle(now_ms_), timeout_cycles_);
   const bool is_request_overdue =
       unanswered_count_ > 0 && now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs;
   // A gateway has no other way to the historian.
@@ -161,6 +161,8 @@ void UploadLink::handle_receiver_frame(int64_t now_ms, LinkFrameReader& frame) {
         acknowledgement->received_end <= spool_.get_end()) {
       sender_.handle_acknowledgement(header, *acknowledgement);
       committed_end = sender_.handle_header(header, committed_end);
+      // What is missing although it left a round trip ago need not wait for its timeout.
+      sender_.expire_items(get_cycle(now_ms), timeout_cycles_ - kWaveStepMs / kCycleMs);
       adapt_attempt_limit();
       unanswered_count_ = 0;
       is_poll_due_ = false;
@@ -296,7 +298,7 @@ void UploadLink::add_items(LinkFrameWriter& frame) {
     if (!frame.add_item({*index, item.first(item.size() <= kMaxItemSize ? item.size() : 0)})) {
       break;
     }
-    sender_.mark_sent(*index, get_cycle());
+    sender_.mark_sent(*index, get_cycle(now_ms_));
   }
   // All frames within one timeout count as one attempt.
   if (unanswered_count_ == 0 || now_ms_ - request_ms_ >= timeout_cycles_ * kCycleMs) {

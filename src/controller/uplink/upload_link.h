@@ -82,7 +82,7 @@ class UploadLink {
   bool has_output_for_receiver() const;
   LinkHeader make_header(bool is_poll) const;
   void add_items(LinkFrameWriter& frame);
-  uint8_t get_cycle() const { return static_cast<uint8_t>(now_ms_ / kSamplePeriod.count()); }
+  static uint8_t get_cycle(int64_t now_ms) { return static_cast<uint8_t>(now_ms / kSamplePeriod.count()); }
 
   Spool& spool_;
   int64_t now_ms_ = 0;
