@@ -120,6 +120,8 @@ json compute_bounds(const City& city, PlantBackend plant) {
     const ForesightBounds bounds = compute_foresight_bounds(city);
     return {{"bound_m3", bounds.tight_m3},
             {"loose_bound_m3", bounds.loose_m3},
+            {"estimate_m3", bounds.estimate_m3},
+            {"deeper_estimate_m3", bounds.deeper_estimate_m3},
             {"room_m3", bounds.free_volume_m3}};
   } catch (const InputError&) {
     // The bound needs the native plant, and EPA SWMM runs models that the native plant refuses.

@@ -153,6 +153,13 @@ void relate_policies(Json& row) {
   Json& policies = row["policies"];
   const auto get_spill_m3 = [&](const char* policy) { return policies[policy]["spill_m3"].get<double>(); };
   const double passive_m3 = get_spill_m3("passive");
+  const Json estimate_m3 = row["estimate_m3"];
+  const Json possible_gain_m3 = estimate_m3.is_null() || !policies.contains("mesh")
+                                    ? Json()
+                                    : Json(std::max(0.0, get_spill_m3("mesh") - estimate_m3.get<double>()));
+  const Json depth_gain_m3 = estimate_m3.is_null()
+                                 ? Json()
+                                 : Json(estimate_m3.get<double>() - row["deeper_estimate_m3"].get<double>());
   const double avoidable_m3 = row["bound_m3"].is_null() ? 0 : passive_m3 - row["bound_m3"].get<double>();
   for (Json& metrics : policies) {
     const double avoided_m3 = passive_m3 - metrics["spill_m3"].get<double>();
@@ -164,12 +171,14 @@ void relate_policies(Json& row) {
   const bool has_radio_gain = policies.contains("local") && policies.contains("mesh");
   const Json radio_gain_m3 = has_radio_gain ? Json(get_spill_m3("local") - get_spill_m3("mesh")) : Json();
   row["radio_gain_m3"] = radio_gain_m3;
+  row["possible_gain_m3"] = possible_gain_m3;
+  row["depth_gain_m3"] = depth_gain_m3;
 }
 
 Json tabulate_storm(const StormResults& storm) {
   Json row{{"name", storm.name}, {"scenario", storm.scenario}};
-  for (const char* name : {"bound_m3", "loose_bound_m3"}) {
-    row[name] = storm.bounds.is_null() ? Json() : Json(storm.bounds[name]);
+  for (const char* name : {"bound_m3", "loose_bound_m3", "estimate_m3", "deeper_estimate_m3"}) {
+    row[name] = storm.bounds.contains(name) ? Json(storm.bounds[name]) : Json();
   }
   for (const PolicyRuns& runs : storm.policies) {
     row["policies"][runs.policy] = combine_seeds(runs, storm);
@@ -191,7 +200,7 @@ Json sum_values(const Json& rows, const Json::json_pointer& pointer) {
 
 Json tabulate_total(const Json& storms) {
   Json total{{"name", "total"}};
-  for (const char* name : {"bound_m3", "loose_bound_m3"}) {
+  for (const char* name : {"bound_m3", "loose_bound_m3", "estimate_m3", "deeper_estimate_m3"}) {
     total[name] = sum_values(storms, Json::json_pointer() / name);
   }
   for (const auto& [policy, unused] : storms.front()["policies"].items()) {

@@ -76,11 +76,13 @@ std::vector<Json> list_storms_and_total(const Json& comparison) {
 
 std::string format_spill(const Json& comparison) {
   Table table = make_header("Spill, m3", comparison["total"]);
-  table.front().insert(table.front().end(), {"bound", "loose bound", "radios buy"});
+  table.front().insert(table.front().end(),
+                       {"estimate", "bound", "loose bound", "radios buy", "left to gain", "10 cm buys"});
   for (const Json& storm : list_storms_and_total(comparison)) {
     table.push_back(make_row(storm["name"], storm,
                              [](const Json& metrics) { return format_value(metrics["spill_m3"]); }));
-    for (const char* name : {"bound_m3", "loose_bound_m3", "radio_gain_m3"}) {
+    for (const char* name : {"estimate_m3", "bound_m3", "loose_bound_m3", "radio_gain_m3", "possible_gain_m3",
+                             "depth_gain_m3"}) {
       table.back().push_back(format_value(storm[name]));
     }
   }
@@ -219,15 +221,18 @@ std::string format_comparison_csv(const Json& comparison) {
       metric_names.push_back(name);
     }
   }
-  std::string text = fmt::format("storm,policy,{},bound_m3,loose_bound_m3\n", fmt::join(metric_names, ","));
+  std::string text = fmt::format("storm,policy,{},bound_m3,loose_bound_m3,estimate_m3,deeper_estimate_m3\n",
+                                 fmt::join(metric_names, ","));
   for (const Json& storm : list_storms_and_total(comparison)) {
     for (const auto& [policy, metrics] : storm["policies"].items()) {
       text += escape_csv_field(storm["name"].get<std::string>()) + ',' + policy;
       for (const std::string& name : metric_names) {
         text += ',' + format_csv_value(metrics[name]);
       }
-      text += fmt::format(",{},{}\n", format_csv_value(storm["bound_m3"]),
-                          format_csv_value(storm["loose_bound_m3"]));
+      for (const char* name : {"bound_m3", "loose_bound_m3", "estimate_m3", "deeper_estimate_m3"}) {
+        text += ',' + format_csv_value(storm[name]);
+      }
+      text += '\n';
     }
   }
   return text;

@@ -15,10 +15,8 @@ constexpr float kMaxTarget = 1.5F;
 
 }  // namespace
 
-EqualFilling::EqualFilling(const City& city, const EqualFillingTuning& tuning, TargetSchedule schedule)
+EqualFilling::EqualFilling(const City& city)
     : city_(city),
-      tuning_(tuning),
-      schedule_(std::move(schedule)),
       commissioning_(commission_city(city)),
       stored_m3_(city.sites.size()),
       pressures_(city.sites.size()) {
@@ -40,11 +38,11 @@ void EqualFilling::issue_commands(Plant& plant) {
   }
   const NodeDepths depths_m = plant.get_hydraulics().get_node_depths_m();
   sum_stored_volumes(depths_m);
-  pass_pressures_upstream(depths_m, time_ms);
+  pass_pressures_upstream(depths_m);
   for (FillingStation& station : stations_) {
     const SiteIndex site = station.get_site();
     const float factor = can_spill(commissioning_.sites[site]) ? 1 : tuning_.upstream_factor;
-    const float target = factor * get_downstream_pressure(site) + schedule_.get_offsets(site, time_ms).own;
+    const float target = factor * get_downstream_pressure(site);
     plant.record_heartbeat(site);
     station.issue_commands(plant, std::min(target, kMaxTarget));
   }
@@ -65,12 +63,11 @@ void EqualFilling::sum_stored_volumes(const NodeDepths& depths_m) {
   }
 }
 
-void EqualFilling::pass_pressures_upstream(const NodeDepths& depths_m, int64_t time_ms) {
+void EqualFilling::pass_pressures_upstream(const NodeDepths& depths_m) {
   for (const SiteIndex site : commissioning_.root_first_order) {
     const float own_pressure =
         compute_own_pressure(commissioning_.sites[site], depths_m[city_.sites[site].node]);
-    pressures_[site] =
-        std::max(get_downstream_pressure(site), own_pressure) + schedule_.get_offsets(site, time_ms).upstream;
+    pressures_[site] = std::max(get_downstream_pressure(site), own_pressure);
   }
 }
 

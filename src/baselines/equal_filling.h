@@ -17,8 +17,7 @@ namespace stormmesh {
 class EqualFilling {
  public:
   // `city` must outlive the policy. Throws InputError if it has no treatment outfall.
-  explicit EqualFilling(const City& city, const EqualFillingTuning& tuning = {},
-                        TargetSchedule schedule = {});
+  explicit EqualFilling(const City& city);
   EqualFilling(const EqualFilling&) = delete;
   EqualFilling& operator=(const EqualFilling&) = delete;
 
@@ -29,13 +28,12 @@ class EqualFilling {
 
  private:
   void sum_stored_volumes(const NodeDepths& depths_m);
-  void pass_pressures_upstream(const NodeDepths& depths_m, int64_t time_ms);
+  void pass_pressures_upstream(const NodeDepths& depths_m);
   float compute_own_pressure(const SiteConfig& config, float depth_m) const;
   float get_downstream_pressure(SiteIndex site) const;
 
   const City& city_;
   EqualFillingTuning tuning_;
-  TargetSchedule schedule_;
   Commissioning commissioning_;
   std::vector<FillingStation> stations_;
   // By site: the water and the free volume behind its own actuators and all those upstream of it.

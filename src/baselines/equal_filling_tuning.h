@@ -1,9 +1,5 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-#include <vector>
-
 namespace stormmesh {
 
 // The defaults were tuned on generated cities; see journal/equal-filling.md.
@@ -40,26 +36,6 @@ struct EqualFillingTuning {
   float pump_band = 0.076F;
   // The filling degree that a pump draws down after a start at the latest level.
   float pump_drawdown = 0.12F;
-};
-
-// Offsets that shift the targets around each overflow over time. Only perfect foresight can choose them.
-struct TargetSchedule {
-  struct Offsets {
-    float own = 0;       // Added to the target of the overflow's own actuators.
-    float upstream = 0;  // Added to the target that it hands to the sites upstream.
-  };
-
-  int64_t segment_ms = 1;
-  // By site, then by segment of time; no offset applies beyond either length.
-  std::vector<std::vector<Offsets>> offsets;
-
-  Offsets get_offsets(size_t site, int64_t time_ms) const {
-    if (site >= offsets.size() || offsets[site].empty()) {
-      return {};
-    }
-    const size_t segment = time_ms / segment_ms;
-    return segment < offsets[site].size() ? offsets[site][segment] : Offsets{};
-  }
 };
 
 }  // namespace stormmesh

@@ -1,20 +1,15 @@
-// A sewer network reduced to reservoirs and the capacities between them. Every simplification adds
-// free volume or capacity, so whatever the real network can do, the graph can.
+// A sewer network reduced to reservoirs and the capacities between them.
 #pragma once
 
 #include <cstdint>
-#include <span>
+#include <functional>
 #include <vector>
 
 #include "city/city.h"
+#include "commissioning/drainage.h"
+#include "plant/native/sections.h"
 
 namespace stormmesh {
-
-// Limits on the mean flows over any window of time.
-struct FlowWindow {
-  double duration_s = 0;
-  std::vector<double> peak_inflows_m3s;  // By node: the highest mean lateral inflow.
-};
 
 struct StorageGraph {
   static constexpr uint32_t kSink = kNoIndex;  // Any outfall whose discharge is not spill.
@@ -30,18 +25,42 @@ struct StorageGraph {
   std::vector<Edge> edges;
 };
 
-// Both graphs hold for any control under which no node stands higher than both its entry in
-// `passive_depths_m` and its limit. That is 0.1 m over the crest at an overflow, the safety limit at any
-// other site, the rim of any other tank, and elsewhere the higher of the outlet's crown and the next limit.
+// The geometry and drainage routes of a city, which must outlive this object.
+struct SewerGeometry {
+  explicit SewerGeometry(const City& source);
 
-// One reservoir for each overflow, in which any water can fill every pipe.
-StorageGraph build_loose_graph(const City& city, std::span<const float> passive_depths_m);
+  bool is_outfall(uint32_t node) const { return model.nodes[node].kind == NodeKind::kOutfall; }
+  uint32_t get_upstream_node(uint32_t link) const;
+  bool can_flow_backward(const Link& link, const std::vector<double>& levels_m) const;
+  // Includes the storage that both plants add to the drawn geometry.
+  double compute_node_volume_m3(uint32_t index, double level_m) const;
+  // `flow_m3s` over the full flow of the conduit `link`; infinite unless it falls freely along the drainage
+  // tree.
+  double compute_full_flow_fraction(uint32_t link, double flow_m3s) const;
+  // By link: the normal depth of a conduit that carries the entry of its upstream node in `flows_m3s`.
+  std::vector<double> compute_flow_depths_m(const std::vector<double>& flows_m3s) const;
 
-// Also one reservoir behind each actuator, which water from downstream fills only as far as backwater
-// reaches. A pipe above the level pools holds only flowing water. A gate can fill it for a moment, so
-// these free volumes limit only the mean storage over `window`, in which a pipe passes at most the inflow and
-// the storage upstream of it.
-StorageGraph build_tight_graph(const City& city, std::span<const float> passive_depths_m,
-                               const FlowWindow& window);
+  const City& city;
+  const Model& model;
+  DrainageTree tree;
+  native::Sections sections;
+  double step_s;
+};
+
+// The state of a network at its fullest.
+struct FullState {
+  std::vector<double> levels_m;  // By node: the elevation of standing water.
+  // By node: the elevation to which water that enters there or downstream can back up.
+  std::vector<double> backwater_levels_m;
+  // By node. A bottleneck starts a reservoir, and its outlet's capacity always applies.
+  std::vector<bool> is_bottleneck;
+  bool has_reservoirs_at_structures = true;
+  std::vector<double> flow_depths_m;  // By link.
+  bool counts_flowing_water = true;   // As free volume.
+  // The capacity of `link` for flow that enters it from `node`.
+  std::function<double(uint32_t link, uint32_t node)> compute_capacity_m3s;
+};
+
+StorageGraph build_storage_graph(const SewerGeometry& sewer, const FullState& state);
 
 }  // namespace stormmesh

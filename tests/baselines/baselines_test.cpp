@@ -2,7 +2,6 @@
 
 #include "baselines/equal_filling.h"
 #include "baselines/foresight_bound.h"
-#include "baselines/foresight_search.h"
 #include "city/generator.h"
 #include "common/files.h"
 #include "common/small_city.h"
@@ -23,13 +22,14 @@ struct RunResult {
   }
 };
 
-// Passive without a `plan`; the default plan is plain equal-filling.
-RunResult run_city(const City& city, const std::optional<ForesightPlan>& plan) {
+enum class Rule : uint8_t { kPassive, kEqualFilling };
+
+RunResult run_city(const City& city, Rule rule) {
   Plant plant(city, make_hydraulics(city, PlantBackend::kNative, PlantUse::kControlled));
   plant.warm_up();
   std::optional<EqualFilling> policy;
-  if (plan) {
-    policy.emplace(city, plan->tuning, plan->schedule);
+  if (rule == Rule::kEqualFilling) {
+    policy.emplace(city);
   }
   while (!plant.is_finished()) {
     if (policy) {
@@ -61,8 +61,8 @@ double find_peak_hourly_storage_m3(const std::vector<LedgerRow>& rows) {
 class GeneratedCityTest : public testing::TestWithParam<uint64_t> {
  protected:
   City city = generate_storm(GetParam(), GetParam() % 4);
-  RunResult passive = run_city(city, std::nullopt);
-  RunResult central = run_city(city, ForesightPlan{});
+  RunResult passive = run_city(city, Rule::kPassive);
+  RunResult central = run_city(city, Rule::kEqualFilling);
 };
 
 TEST_P(GeneratedCityTest, EqualFillingSpillsLessAndKeepsTheEquipmentLimits) {
@@ -79,6 +79,8 @@ TEST_P(GeneratedCityTest, NoPolicyPassesTheBoundOrStoresMoreThanItsFreeVolume) {
   const ForesightBounds bounds = compute_foresight_bounds(city);
   EXPECT_LE(bounds.loose_m3, bounds.tight_m3);
   EXPECT_LE(bounds.tight_m3, central.get_spill_m3(passive));
+  EXPECT_LE(bounds.tight_m3, bounds.estimate_m3);
+  EXPECT_LE(bounds.estimate_m3, central.get_spill_m3(passive));
   const double peak_storage_m3 = find_peak_hourly_storage_m3(central.evidence.ledger.rows);
   EXPECT_LE(peak_storage_m3, bounds.free_volume_m3);
 }
@@ -87,9 +89,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedCityTest, testing::Range<uint64_t>(1, 7
 
 TEST(EqualFillingTest, LeavesEveryGateOpenInDryWeather) {
   const City city = parse_city(make_small_city_texts());
-  const RunResult result = run_city(city, ForesightPlan{});
+  const RunResult result = run_city(city, Rule::kEqualFilling);
   EXPECT_EQ(result.statistics.max_gate_duty_fraction, 0);
-  EXPECT_NEAR(result.ledger.treated_ml, run_city(city, std::nullopt).ledger.treated_ml, 2e6);
+  EXPECT_NEAR(result.ledger.treated_ml, run_city(city, Rule::kPassive).ledger.treated_ml, 2e6);
 }
 
 TEST(EqualFillingTest, NeedsATreatmentOutfall) {
@@ -103,7 +105,7 @@ TEST(ForesightBoundTest, MatchesTheHandCalculationForOneTank) {
   const double instant_runoff_m3 = 1800 * (0.3533 - gate_m3s) - 63;
   const City city = parse_city(make_small_city_texts("", kSmallStorm));
   const ForesightBounds bounds = compute_foresight_bounds(city);
-  EXPECT_LE(bounds.tight_m3, run_city(city, std::nullopt).get_overflow_m3());
+  EXPECT_LE(bounds.tight_m3, run_city(city, Rule::kPassive).get_overflow_m3());
   EXPECT_LT(bounds.loose_m3, instant_runoff_m3);
   // The roofs hold 6 mm, or 120 m3, when the rain ends, and the gate passes most of that later.
   EXPECT_NEAR(bounds.loose_m3, instant_runoff_m3 - 120, 25);
@@ -122,12 +124,45 @@ TEST(ForesightBoundTest, TheTightBoundIsTighterInUnevenRain) {
   EXPECT_GT(bounds.tight_m3, 1.02 * bounds.loose_m3);
 }
 
-TEST(ForesightSearchTest, ImprovesOnEqualFillingWithoutPassingTheBound) {
-  const City city = generate_storm(1, 0, 18);
-  const ForesightPlan plan = search_foresight_plan(city, 40);
-  const RunResult searched = run_city(city, plan);
-  EXPECT_LT(searched.get_overflow_m3(), run_city(city, ForesightPlan{}).get_overflow_m3());
-  EXPECT_GE(searched.get_spill_m3(run_city(city, std::nullopt)), compute_foresight_bounds(city).tight_m3);
+TEST(ForesightBoundTest, GrowsInProportionToTheNumberOfSeparateStorms) {
+  constexpr int kStormCount = 12;
+  constexpr int kIntervalMinutes = 3 * 1440;
+  std::string rain_csv = "minute,GAUGE\n0,0\n";
+  for (int minute = 0; minute < kStormCount * kIntervalMinutes; minute += kIntervalMinutes) {
+    rain_csv += fmt::format("{},60\n{},0\n", minute + 10, minute + 40);
+  }
+  const auto compute_bounds = [&](int storm_count) {
+    return compute_foresight_bounds(
+        parse_city(make_small_city_texts("", rain_csv), {.duration_h = storm_count * kIntervalMinutes / 60}));
+  };
+  const ForesightBounds one = compute_bounds(1);
+  const ForesightBounds all = compute_bounds(kStormCount);
+  EXPECT_GT(one.tight_m3, 100);
+  EXPECT_NEAR(all.tight_m3 / one.tight_m3, kStormCount, 0.1);
+  EXPECT_NEAR(all.estimate_m3 / one.estimate_m3, kStormCount, 0.1);
+}
+
+// Long beside the linear program's step.
+constexpr const char* kLongStorm = "minute,GAUGE\n0,0\n10,60\n130,0\n";
+
+TEST(ForesightEstimateTest, IsNearPassiveWhereControlCannotHelp) {
+  const City city = parse_city(make_small_city_texts("", kLongStorm));
+  const double passive_m3 = run_city(city, Rule::kPassive).get_overflow_m3();
+  const ForesightBounds bounds = compute_foresight_bounds(city);
+  EXPECT_NEAR(bounds.estimate_m3, passive_m3, 0.1 * passive_m3);
+  EXPECT_EQ(bounds.deeper_estimate_m3, bounds.estimate_m3) << "the crest limits the tank, not max_depth_m";
+}
+
+TEST(ForesightEstimateTest, ExtraDepthSavesTheVolumeThatItAdds) {
+  // The roofs drain through a basin of 100 m2, limited to 1 m, whose open gate passes all their runoff.
+  CityTexts texts = make_small_city_texts("", kLongStorm);
+  texts.model_inp.replace(texts.model_inp.find("GAUGE TANK"), 10, "GAUGE BASIN");
+  texts.model_inp +=
+      "[STORAGE]\nBASIN 20 3 0 FUNCTIONAL 0 0 100\n[ORIFICES]\nSLUICE BASIN TANK SIDE 0 "
+      "0.65\n[XSECTIONS]\nSLUICE RECT_CLOSED 1 2 0 0\n";
+  texts.sites_csv += "BASIN,SLUICE,1.0,false\n";
+  const ForesightBounds bounds = compute_foresight_bounds(parse_city(texts));
+  EXPECT_NEAR(bounds.estimate_m3 - bounds.deeper_estimate_m3, 100 * kDeeperEstimateExtraDepthM, 0.1);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <functional>
 
-#include "baselines/foresight_search.h"
+#include "baselines/equal_filling.h"
 #include "city/generator.h"
 #include "common/files.h"
 #include "common/plant_workload.h"
@@ -280,7 +280,10 @@ TEST_F(SwmmTest, EqualFillingGainsAsMuchAsOnTheNativePlant) {
   city.scenario.has_orifice_storage = true;
   const auto measure_spill_ml = [&](PlantBackend backend) {
     Plant plant(city, make_hydraulics(city, backend, PlantUse::kControlled));
-    run_foresight_plan(city, {}, plant);
+    EqualFilling policy(city);
+    for (plant.warm_up(); !plant.is_finished(); plant.advance()) {
+      policy.issue_commands(plant);
+    }
     return plant.get_hydraulics().compute_ledger().river_spill_ml;
   };
   const int64_t passive_ml = run_city(city, PlantBackend::kSwmm, PlantUse::kPassive).ledger.river_spill_ml;
