@@ -1,9 +1,13 @@
 add_executable(historian_benchmark historian_benchmark.cpp)
 set_target_properties(historian_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-target_link_libraries(historian_benchmark PRIVATE stormmesh_audit stormmesh_historian)
+target_link_libraries(historian_benchmark PRIVATE stormmesh_audit stormmesh_historian stormmesh_test_support)
 target_compile_definitions(historian_benchmark PRIVATE STORMMESH_PROGRAM_PATH="$<TARGET_FILE:stormmesh>")
 add_dependencies(historian_benchmark stormmesh)
 
 add_executable(hydraulics_benchmark hydraulics_benchmark.cpp)
 set_target_properties(hydraulics_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 target_link_libraries(hydraulics_benchmark PRIVATE stormmesh_plant)
+
+add_executable(dashboard_benchmark dashboard_benchmark.cpp)
+set_target_properties(dashboard_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+target_link_libraries(dashboard_benchmark PRIVATE stormmesh_analysis stormmesh_test_support)

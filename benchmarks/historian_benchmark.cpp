@@ -1,6 +1,8 @@
 // Times the historian from encoded backhaul messages to synced commits, and then `stormmesh audit` on a run
-// directory with those records and matching evidence for P1 to P4. Usage: historian_benchmark DIRECTORY
-// [RECORD_COUNT [RECORDS_PER_COMMIT]]
+// directory with those records and matching evidence for P1 to P4. With `postgresql` for DIRECTORY it times
+// only the historian, on a server of its own with a synchronous standby.
+//
+// Usage: historian_benchmark DIRECTORY [RECORD_COUNT [RECORDS_PER_COMMIT]]
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/wait.h>
@@ -16,7 +18,9 @@
 #include <vector>
 
 #include "audit/evidence_file.h"
+#include "audit/evidence_seal.h"
 #include "audit/manifest.h"
+#include "common/postgres_server.h"
 #include "historian/historian.h"
 #include "keys/log_keys.h"
 #include "protocol/link_frame.h"
@@ -139,7 +143,7 @@ class WorkloadBuilder {
 };
 
 // Creating and closing the database are timed too.
-void time_ingest(const std::filesystem::path& path, const Workload& workload) {
+void time_ingest(const StoreLocation& location, const Workload& workload) {
   Catalogue catalogue;
   for (SiteIndex site = 0; site < kSiteCount; ++site) {
     catalogue.push_back({fmt::format("J{}", site),
@@ -149,9 +153,10 @@ void time_ingest(const std::filesystem::path& path, const Workload& workload) {
   }
   const Clock::time_point start = Clock::now();
   {
-    Historian historian(path, catalogue,
+    Historian historian(location, catalogue,
                         {.keys = derive_historian_keys({}, kSiteCount),
-                         .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}});
+                         .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
+                         .has_readers = false});
     for (const std::vector<Message>& messages : workload.commits) {
       for (const Message& message : messages) {
         historian.handle_message(0, 0, message);
@@ -160,10 +165,8 @@ void time_ingest(const std::filesystem::path& path, const Workload& workload) {
     }
   }
   const double elapsed_s = measure_seconds(start);
-  fmt::print("ingest: {} records in {} commits, {:.2f} s, {:.0f} MB, {:.0f} records/s\n",
-             workload.record_count, workload.commits.size(), elapsed_s,
-             static_cast<double>(file_size(path)) / 1e6,
-             static_cast<double>(workload.record_count) / elapsed_s);
+  fmt::print("ingest: {} records in {} commits, {:.2f} s, {:.0f} records/s\n", workload.record_count,
+             workload.commits.size(), elapsed_s, static_cast<double>(workload.record_count) / elapsed_s);
 }
 
 // The sites form a binary tree of owners.
@@ -249,12 +252,20 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "usage: historian_benchmark DIRECTORY [RECORD_COUNT [RECORDS_PER_COMMIT]]\n");
     return 2;
   }
+  const stormmesh::Workload workload = stormmesh::WorkloadBuilder().build(record_count, records_per_commit);
+  if (std::string_view(arguments[1]) == "postgresql") {
+    const stormmesh::test::PostgresServer primary;
+    const stormmesh::test::PostgresServer standby(&primary);
+    stormmesh::time_ingest(primary.get_uri(), workload);
+    return 0;
+  }
   const std::filesystem::path directory = std::filesystem::path(arguments[1]) / "historian_benchmark_run";
   remove_all(directory);
   create_directories(directory);
-  const stormmesh::Workload workload = stormmesh::WorkloadBuilder().build(record_count, records_per_commit);
   stormmesh::time_ingest(directory / "historian.sqlite", workload);
+  fmt::print("database: {} MB\n", file_size(directory / "historian.sqlite") / 1'000'000);
   stormmesh::write_evidence(directory, workload);
+  stormmesh::seal_evidence(directory);
   const bool is_clean = stormmesh::time_audit(directory);
   remove_all(directory);
   return is_clean ? 0 : 1;

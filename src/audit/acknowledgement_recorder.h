@@ -2,14 +2,16 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
+#include <system_error>
 
 #include "audit/evidence_file.h"
-#include "protocol/record.h"
+#include "historian/historian.h"
 
 namespace stormmesh {
 
 // Records what the historian commits, outside its database, so that the audit can tell whether a lost record
-// had been acknowledged. A host passes it HistorianOptions::handle_commit.
+// had been acknowledged. A host passes it as HistorianOptions::handle_commit.
 class AcknowledgementRecorder {
  public:
   AcknowledgementRecorder(const std::filesystem::path& run_directory, int64_t now_ms)
@@ -19,10 +21,21 @@ class AcknowledgementRecorder {
     }
   }
 
-  void record_commit(int64_t now_ms, SiteIndex site, KeyRange keys) {
-    writer_.append({now_ms, keys.first, keys.last.sequence, site});
+  void operator()(int64_t now_ms, std::span<const SiteKeyRange> ranges) {
+    std::vector<AcknowledgementRow> rows;
+    for (const auto& [site, keys] : ranges) {
+      rows.push_back({now_ms, keys.first, keys.last.sequence, site});
+    }
+    try {
+      writer_.append(rows);
+      writer_.flush();
+    } catch (const std::system_error& error) {
+      // The rows stay buffered for the next call, so a full disk need not stop the historian.
+      if (error.code() != std::errc::no_space_on_device) {
+        throw;
+      }
+    }
   }
-  void flush() { writer_.flush(); }
 
  private:
   EvidenceWriter<AcknowledgementRow> writer_;

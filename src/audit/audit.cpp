@@ -37,7 +37,7 @@ audit::LogReport audit_log(const audit::AuditInput& input, const std::filesystem
   std::vector<audit::LoggedSpill> site_spills(catalogue.size());
   const auto scan_records = [&](audit::SiteRange range, const RecordVisitor& check_record) {
     HistorianReader(historian_path)
-        .scan_site_records(range.begin, range.end - 1, [&](const StoredRecord& stored) {
+        .scan_records_by_arrival(range.begin, range.end - 1, [&](const StoredRecord& stored) {
           check_record(stored);
           if (stored.record.kind == RecordKind::kOverflow) {
             audit::LoggedSpill& spill = site_spills[stored.site];

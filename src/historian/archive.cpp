@@ -3,23 +3,22 @@
 #include <algorithm>
 #include <utility>
 
-#include "historian/schema.h"
+#include "historian/catalogue_table.h"
 #include "protocol/planted_bug.h"
 
 namespace stormmesh {
 namespace {
 
-Database open_database(const std::filesystem::path& path, const Catalogue& catalogue) {
-  Database database(path, Database::Access::kReadWrite);
+Database open_database(const StoreLocation& location, const Catalogue& catalogue, bool has_readers) {
+  Database database(location, has_readers ? StoreAccess::kHistorian : StoreAccess::kSimulation);
   prepare_database(database, catalogue);
   return database;
 }
 
 }  // namespace
 
-Archive::Archive(const std::filesystem::path& path, const Catalogue& catalogue,
-                 const HistorianOptions& options)
-    : database_(open_database(path, catalogue)),
+Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, const HistorianOptions& options)
+    : database_(open_database(location, catalogue, options.has_readers)),
       store_(database_, catalogue.size()),
       statuses_(database_, catalogue),
       update_total_(database_, "UPDATE totalisers SET total_ml = ? WHERE site_id = ? AND asset_id = ?"),
@@ -37,8 +36,6 @@ Archive::Archive(const std::filesystem::path& path, const Catalogue& catalogue,
   }
   catch_up_.start(options.boot_ms, lacking_sites);
 }
-
-Archive::~Archive() { seal_database(database_); }
 
 void Archive::store_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses) {
   for (const ReceivedEntry& entry : statuses.entries) {
@@ -102,12 +99,17 @@ void Archive::decode_records(int64_t now_ms, SiteIndex site, WireReader& reader)
 void Archive::store_site(int64_t now_ms, SiteIndex index) {
   SiteState& site = sites_[index];
   const LogChanges changes = site.log.store_records(store_);
+  for (const KeyRange& keys : changes.stored_ranges) {
+    stored_ranges_.push_back({index, keys});
+  }
   for (const uint16_t totaliser : changes.moved_totalisers) {
     update_total_.run(site.log.get_totals_ml()[totaliser], index, totaliser);
   }
   for (const Record& record : changes.order_records) {
-    store_.flush();
     orders_.handle_stored_record(now_ms, index, record, store_);
+  }
+  if (changes.has_changed_gaps) {
+    catch_up_.handle_gap();
   }
   catch_up_.update_site(now_ms, index, site.log.get_last_key(), statuses_.get_first_reported_key(index));
   statuses_.update_log(now_ms, index, site.log.get_final_epoch(), site.log.is_complete());

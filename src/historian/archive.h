@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <span>
 #include <vector>
 
@@ -24,13 +23,15 @@ struct ReceivedItem {
 class Archive {
  public:
   // Creates the database or resumes it.
-  Archive(const std::filesystem::path& path, const Catalogue& catalogue, const HistorianOptions& options);
-  ~Archive();
+  Archive(const StoreLocation& location, const Catalogue& catalogue, const HistorianOptions& options);
 
   // Makes `items` and `statuses` durable in one transaction. Ignores malformed ones.
   void store_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses);
 
+  // What store_items has stored since the last call.
+  std::vector<SiteKeyRange> take_stored_ranges() { return std::exchange(stored_ranges_, {}); }
   const SiteLog& get_log(SiteIndex site) const { return sites_.at(site).log; }
+  const KeySet& get_stored_keys(SiteIndex site) const { return store_.get_keys(site); }
   Record read_record(SiteIndex site, RecordKey key) { return sites_[site].log.read_record(key, store_); }
   bool rotate_recent_records(SiteIndex site) { return sites_[site].log.rotate_recent_records(); }
   // That the site routes through, or kNoSite.
@@ -63,6 +64,7 @@ class Archive {
   ReceiptScheduler receipts_;
   std::vector<SiteState> sites_;
   std::vector<SiteIndex> changed_sites_;
+  std::vector<SiteKeyRange> stored_ranges_;
 };
 
 }  // namespace stormmesh

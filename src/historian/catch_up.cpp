@@ -71,7 +71,7 @@ bool CatchUp::is_awaited(int64_t now_ms, int64_t progress_ms, int64_t timeout_ms
 
 bool CatchUp::is_catching_up(int64_t now_ms) const {
   return (!sites_.empty() && is_awaited(now_ms, site_progress_ms_, kSiteTimeoutMs)) ||
-         (lacks_replicas_ && is_awaited(now_ms, now_ms, kMaxDurationMs));
+         (lacks_replicas_ && has_gap_ && is_awaited(now_ms, now_ms, kMaxDurationMs));
 }
 
 bool CatchUp::awaits_gateways(int64_t now_ms) const {

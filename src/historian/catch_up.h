@@ -20,6 +20,8 @@ class CatchUp {
 
   // Stores `lacking_sites` in a transaction of its own.
   void start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites);
+  // A site has lost records, which a replica may still hold.
+  void handle_gap() { has_gap_ = true; }
   // The gateways' replicas have been read, and the next transaction stores the last of their records.
   void finish_replicas() { lacks_replicas_ = false; }
   // These two belong in the transaction that stores the site's records up to `last_key`. `target_key` is the
@@ -54,6 +56,7 @@ class CatchUp {
   std::map<SiteIndex, LackingSite> sites_;
   size_t lacking_gateway_count_ = 0;
   bool lacks_replicas_ = false;
+  bool has_gap_ = false;
   int64_t heartbeat_ms_ = 0;
   bool was_catching_up_ = false;
   std::optional<int64_t> first_progress_ms_;

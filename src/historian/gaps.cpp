@@ -40,14 +40,12 @@ bool shows_lost_records(const Record& boot, RecordKey previous_key) {
 
 void insert_gaps(RecordStore& store, SiteIndex site) {
   RecordKey previous_key;
-  // A copy, because an append may flush.
-  for (const RecordRun& run : std::vector(store.get_runs(site))) {
-    if (run.first_key != get_next_key(previous_key)) {
-      append_gaps(store, site, previous_key, store.find_record(site, run.first_key).value());
+  for (const KeyRange& range : store.get_keys(site).get_ranges()) {
+    if (range.first != get_next_key(previous_key)) {
+      append_gaps(store, site, previous_key, store.find_record(site, range.first).value());
     }
-    previous_key = run.get_last_key();
+    previous_key = range.last;
   }
-  store.flush();
 }
 
 }  // namespace stormmesh

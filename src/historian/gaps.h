@@ -8,7 +8,7 @@ namespace stormmesh {
 // Whether a boot record shows that the site's disk lost records, given the last key stored before it.
 bool shows_lost_records(const Record& boot, RecordKey previous_key);
 
-// Inserts the gap records of a site that has none, and flushes `store`.
+// Inserts the gap records of a site that has none.
 void insert_gaps(RecordStore& store, SiteIndex site);
 
 }  // namespace stormmesh

@@ -86,10 +86,10 @@ OrderRequest resolve_submission(const Catalogue& catalogue, const OrderSubmissio
 
 class Historian::Implementation {
  public:
-  Implementation(const std::filesystem::path& path, Catalogue site_catalogue, HistorianOptions boot_options)
+  Implementation(const StoreLocation& location, Catalogue site_catalogue, HistorianOptions boot_options)
       : catalogue(std::move(site_catalogue)),
         options(std::move(boot_options)),
-        archive_(path, catalogue, options) {
+        archive_(location, catalogue, options) {
     update_downlink_work(options.boot_ms);
   }
 
@@ -135,6 +135,9 @@ class Historian::Implementation {
   // Throws if the writer has failed.
   void finish_commit(int64_t now_ms) {
     update_downlink_work(now_ms);
+    if (const std::vector ranges = await_archive().take_stored_ranges(); options.handle_commit) {
+      options.handle_commit(now_ms, ranges);
+    }
     links.acknowledge_commit();
     advance_replicas(now_ms);
   }
@@ -211,8 +214,8 @@ class Historian::Implementation {
   std::future<void> writer_;  // Last, because its destructor waits for a thread that uses the others.
 };
 
-Historian::Historian(const std::filesystem::path& path, Catalogue catalogue, HistorianOptions options)
-    : implementation_(std::make_unique<Implementation>(path, std::move(catalogue), std::move(options))) {}
+Historian::Historian(const StoreLocation& location, Catalogue catalogue, HistorianOptions options)
+    : implementation_(std::make_unique<Implementation>(location, std::move(catalogue), std::move(options))) {}
 
 Historian::~Historian() = default;
 

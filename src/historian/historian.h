@@ -1,4 +1,4 @@
-// P2: receives every site's log through the gateways and stores each record once, in SQLite.
+// P2: receives every site's log through the gateways and stores each record once.
 //
 // One object is one boot. Destroying it without a commit is a crash: what it has not committed, it has not
 // acknowledged. It is not thread-safe, and throws std::runtime_error when the database fails.
@@ -15,9 +15,15 @@
 
 #include "historian/catalogue.h"
 #include "historian/orders/order_submission.h"
+#include "historian/store_location.h"
 #include "keys/keys.h"
 
 namespace stormmesh {
+
+struct SiteKeyRange {
+  SiteIndex site = 0;
+  KeyRange keys;
+};
 
 struct HistorianOptions {
   // Must differ from that of every earlier boot, also with an old or empty disk.
@@ -32,13 +38,16 @@ struct HistorianOptions {
   // The time of this boot. The historian catches up with every site unless it is 0, before which nothing was
   // logged.
   int64_t boot_ms = 0;
+  // If set, receives the keys of all stored records once they are durable, and before they are acknowledged.
+  std::function<void(int64_t now_ms, std::span<const SiteKeyRange>)> handle_commit;
+  bool has_readers = true;  // While it runs; see StoreAccess::kSimulation.
 };
 
 // Every `now_ms` is on the I/O clock.
 class Historian {
  public:
   // Creates the database or resumes it. Throws InputError if it belongs to another city or version.
-  Historian(const std::filesystem::path& path, Catalogue catalogue, HistorianOptions options);
+  Historian(const StoreLocation& location, Catalogue catalogue, HistorianOptions options);
   ~Historian();
 
   // Buffers a gateway's message, of at most 1,200 bytes, and confirms its receipt. Ignores a malformed one.
@@ -76,7 +85,7 @@ class Historian {
   std::vector<SiteIndex> list_incomplete_sites() const;
   bool is_complete() const;
 
-  // Writes the committed state to a new database, as a backup would.
+  // SQLite only: writes the committed state to a new database, as a backup would.
   void save_copy(const std::filesystem::path& path) const;
 
  private:

@@ -2,24 +2,20 @@
 
 #include <algorithm>
 
+#include "historian/catalogue_table.h"
 #include "historian/catch_up.h"
 #include "historian/orders/order_table.h"
-#include "historian/record_store.h"
-#include "historian/schema.h"
 #include "historian/status_rows.h"
 #include "support/input_error.h"
 
 namespace stormmesh {
 
-HistorianReader::HistorianReader(const std::filesystem::path& path) {
+HistorianReader::HistorianReader(const StoreLocation& location) {
   try {
-    database_ = std::make_unique<Database>(path, Database::Access::kReadOnly);
-    check_schema_version(*database_);
+    database_ = std::make_unique<Database>(location, Database::Access::kReadOnly);
   } catch (const std::runtime_error& error) {
     throw InputError(error.what());
   }
-  // Mapped pages are not copied, and the readers of all threads share them.
-  database_->execute("PRAGMA mmap_size = 2147418112");
 }
 
 HistorianReader::~HistorianReader() = default;
@@ -27,34 +23,38 @@ HistorianReader::~HistorianReader() = default;
 Catalogue HistorianReader::read_catalogue() const { return read_stored_catalogue(*database_); }
 
 void HistorianReader::scan_records(const RecordVisitor& visit) const {
-  scan_stored_records(*database_, {}, visit);
+  database_->get_records().scan_records({}, visit);
 }
 
 void HistorianReader::scan_records_of_kind(RecordKind kind, const RecordVisitor& visit) const {
-  scan_stored_records(*database_, {.kind = kind}, visit);
+  database_->get_records().scan_records({.kind = kind}, visit);
 }
 
 void HistorianReader::scan_site_records(SiteIndex first_site, SiteIndex last_site,
                                         const RecordVisitor& visit) const {
-  scan_stored_records(*database_, {.first_site = first_site, .last_site = last_site}, visit);
+  database_->get_records().scan_records({.first_site = first_site, .last_site = last_site}, visit);
+}
+
+void HistorianReader::scan_records_by_arrival(SiteIndex first_site, SiteIndex last_site,
+                                              const RecordVisitor& visit) const {
+  database_->get_records().scan_records(
+      {.first_site = first_site, .last_site = last_site, .is_by_arrival = true}, visit);
 }
 
 std::vector<StoredRecord> HistorianReader::read_newest_records(SiteIndex site, size_t count,
                                                                std::span<const RecordKind> kinds) const {
-  std::vector<StoredRecord> records;
-  scan_site_records(site, site, [&](const StoredRecord& stored) {
-    if (std::ranges::find(kinds, stored.record.kind) != kinds.end()) {
-      records.push_back(stored);
-    }
-  });
-  return {records.end() - static_cast<ptrdiff_t>(std::min(count, records.size())), records.end()};
+  uint32_t kind_bits = 0;
+  for (const RecordKind kind : kinds) {
+    kind_bits |= 1U << static_cast<int>(kind);
+  }
+  std::vector<StoredRecord> records = database_->get_records().read_newest_records(site, count, kind_bits);
+  std::ranges::reverse(records);
+  return records;
 }
 
 Completeness HistorianReader::read_completeness() const { return read_stored_completeness(*database_); }
 
-uint64_t HistorianReader::count_records() const {
-  return query_integer(*database_, "SELECT sum(row_count) FROM runs");
-}
+uint64_t HistorianReader::count_records() const { return database_->get_records().count_records(); }
 
 std::vector<RecordConflict> HistorianReader::read_conflicts() const {
   std::vector<RecordConflict> conflicts;

@@ -15,7 +15,8 @@
 #include "historian/catalogue.h"
 #include "historian/orders/active_orders.h"
 #include "historian/orders/stored_order.h"
-#include "protocol/record.h"
+#include "historian/record_table.h"
+#include "historian/store_location.h"
 
 namespace stormmesh {
 
@@ -26,13 +27,6 @@ enum class GapCause : uint8_t {
   // A whole epoch is missing and nothing shows that it held a record. A controller that is killed before
   // its first sync leaves one with no damage to its disk.
   kEmptyEpoch,
-};
-
-// A row of the `records` view.
-struct StoredRecord {
-  SiteIndex site = 0;
-  Record record;
-  int64_t volume_ml = 0;  // kOverflow: since the totaliser's previous record.
 };
 
 // Two records with one key and different content: a violation of P2.
@@ -80,12 +74,10 @@ struct Completeness {
   std::vector<SiteIndex> lacking_sites;  // Ascending. Those that timed out stay after the catching up ends.
 };
 
-using RecordVisitor = std::function<void(const StoredRecord&)>;
-
 class HistorianReader {
  public:
-  // Throws InputError if `path` is not a historian's database of this version.
-  explicit HistorianReader(const std::filesystem::path& path);
+  // Throws InputError if `location` cannot be opened, or is not a historian's store of a known version.
+  explicit HistorianReader(const StoreLocation& location);
   ~HistorianReader();
 
   Catalogue read_catalogue() const;
@@ -94,6 +86,8 @@ class HistorianReader {
   void scan_records(const RecordVisitor& visit) const;
   void scan_records_of_kind(RecordKind kind, const RecordVisitor& visit) const;
   void scan_site_records(SiteIndex first_site, SiteIndex last_site, const RecordVisitor& visit) const;
+  // In about the order of time: on SQLite, in the order in which they were stored.
+  void scan_records_by_arrival(SiteIndex first_site, SiteIndex last_site, const RecordVisitor& visit) const;
 
   // The site's last `count` records of `kinds`, in key order.
   std::vector<StoredRecord> read_newest_records(SiteIndex site, size_t count,

@@ -50,6 +50,8 @@ class KeySet {
     return std::nullopt;
   }
 
+  const std::vector<KeyRange>& get_ranges() const { return ranges_; }
+
  private:
   std::vector<KeyRange> ranges_;  // Ascending, and neither overlapping nor adjacent.
 };

@@ -143,7 +143,7 @@ void Replicator::read_blocks(Replica& replica, Archive& archive,
       const SiteIndex site = read_item_header(reader).origin;
       const KeyRange keys = read_key_range(reader);
       replica.keys[site].insert(keys);
-      if (site < site_count_ && archive.get_log(site).get_stored_keys().find_missing_keys(keys)) {
+      if (site < site_count_ && archive.get_stored_keys(site).find_missing_keys(keys)) {
         restore_item(item);
       }
     }
@@ -157,7 +157,7 @@ void Replicator::write_blocks(Replica& replica, Archive& archive) {
     while (!replica.pending_sites.empty()) {
       const SiteIndex site = *replica.pending_sites.begin();
       KeySet& keys = replica.keys[site];
-      const std::optional<KeyRange> missing = keys.find_missing_keys(archive.get_log(site).get_stored_keys());
+      const std::optional<KeyRange> missing = keys.find_missing_keys(archive.get_stored_keys(site));
       if (!missing) {
         replica.pending_sites.erase(replica.pending_sites.begin());
       } else if (const std::optional<KeyRange> written = write_item(block, site, *missing, archive)) {

@@ -17,11 +17,6 @@ SiteLog::SiteLog(SiteIndex site, RecordStore& store, std::vector<int64_t> totals
       final_epoch_(final_epoch),
       held_(store.read_held_records(site)),
       totals_ml_(std::move(totals_ml)) {
-  for (const RecordRun& run : store.get_runs(site)) {
-    if (!run.is_gap) {
-      stored_keys_.insert({run.first_key, run.get_last_key()});
-    }
-  }
   for (const Record& record : held_) {
     if (record.kind == RecordKind::kBoot) {
       add_absence({unpack_key(record.amount), record.key});
@@ -50,7 +45,7 @@ LogChanges SiteLog::store_records(RecordStore& store) {
   store_late_copies(store, changes);
   store_in_order(store, changes);
   if (has_stale_gaps_) {
-    store.flush();
+    changes.has_changed_gaps = true;
     insert_gaps(store, site_);
   }
   if (has_stale_volumes_) {
@@ -136,7 +131,10 @@ void SiteLog::invalidate_gaps(RecordStore& store) {
 void SiteLog::store_record(const Record& record, RecordStore& store, LogChanges& changes) {
   const int64_t volume_ml = take_volume_ml(record);
   store.append({site_, record, volume_ml});
-  stored_keys_.insert({record.key, record.key});
+  if (changes.stored_ranges.empty() || record.key != get_next_key(changes.stored_ranges.back().last)) {
+    changes.stored_ranges.push_back({record.key});
+  }
+  changes.stored_ranges.back().last = record.key;
   if (!recent_.empty() && record.key != get_next_key(recent_.back().key)) {
     recent_.clear();
   }
@@ -186,12 +184,11 @@ int64_t SiteLog::take_volume_ml(const Record& record) {
 void SiteLog::derive_volumes(RecordStore& store, LogChanges& changes) {
   std::ranges::fill(totals_ml_, 0);
   std::vector<StoredRecord> corrected;
-  scan_stored_records(
-      store.get_database(), {.first_site = site_, .last_site = site_}, [&](const StoredRecord& stored) {
-        if (const int64_t volume_ml = take_volume_ml(stored.record); volume_ml != stored.volume_ml) {
-          corrected.push_back({site_, stored.record, volume_ml});
-        }
-      });
+  store.scan_records(site_, [&](const StoredRecord& stored) {
+    if (const int64_t volume_ml = take_volume_ml(stored.record); volume_ml != stored.volume_ml) {
+      corrected.push_back({site_, stored.record, volume_ml});
+    }
+  });
   for (const StoredRecord& stored : corrected) {
     store.update_volume(site_, stored.record.key, stored.volume_ml);
   }

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "historian/key_set.h"
 #include "historian/record_store.h"
 #include "protocol/upload_item.h"
 
@@ -14,6 +13,8 @@ namespace stormmesh {
 struct LogChanges {
   std::vector<Record> order_records;  // Of kOrder, kOrderCopy and kOrderState.
   std::vector<uint16_t> moved_totalisers;
+  std::vector<KeyRange> stored_ranges;
+  bool has_changed_gaps = false;
 };
 
 class SiteLog {
@@ -34,7 +35,6 @@ class SiteLog {
   bool is_complete() const { return final_epoch_ != 0 && final_epoch_ == last_key_.epoch && held_.empty(); }
 
   // These serve the Replicator, which seldom needs a record that is not among the recent ones in memory.
-  const KeySet& get_stored_keys() const { return stored_keys_; }
   // `key` is one of the stored keys.
   Record read_record(RecordKey key, RecordStore& store) const;
   // Forgets the records from before the last call, and returns whether any have been stored since.
@@ -59,7 +59,6 @@ class SiteLog {
   std::vector<Record> held_;  // Durable, sorted, and after a hole that may yet be filled.
   std::vector<Absence> absences_;
   std::vector<int64_t> totals_ml_;
-  KeySet stored_keys_;
   std::vector<Record> recent_;  // With consecutive keys.
   size_t new_count_ = 0;        // Of the records stored since the last rotation.
 };

@@ -53,7 +53,7 @@ class HistorianService {
 
   void open_store() {
     historian_ = std::make_unique<Historian>(
-        program_.get_directory() / get_config().store, get_config().make_catalogue(),
+        parse_store_location(get_config().store, program_.get_directory()), get_config().make_catalogue(),
         HistorianOptions{.boot_id = static_cast<uint32_t>(draw_nonce()),
                          .keys = get_config().make_keys(),
                          .send_to_gateway =

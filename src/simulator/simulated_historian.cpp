@@ -91,7 +91,8 @@ void SimulatedHistorian::boot(int64_t now_ms) {
                                       .keys = keys_,
                                       .send_to_gateway = send_to_gateway,
                                       .uses_writer_thread = uses_writer_thread_,
-                                      .boot_ms = now_ms});
+                                      .boot_ms = now_ms,
+                                      .has_readers = false});
 }
 
 }  // namespace stormmesh

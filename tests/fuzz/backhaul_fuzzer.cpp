@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "common/files.h"
-#include "historian/schema.h"
+#include "historian/catalogue_table.h"
 #include "historian/site_log.h"
 #include "log/test_gateway.h"
 
@@ -37,7 +37,7 @@ void fuzz_decoders(std::span<const uint8_t> input) {
 
 void require_no_hole(Database& database) {
   RecordKey next_key;
-  scan_stored_records(database, {}, [&](const StoredRecord& stored) {
+  database.get_records().scan_records({}, [&](const StoredRecord& stored) {
     const Record& record = stored.record;
     if (record.key != next_key && record.key != RecordKey{next_key.epoch + 1, 1}) {
       std::abort();
@@ -51,7 +51,7 @@ void require_no_hole(Database& database) {
 void fuzz_store(std::span<const uint8_t> input) {
   static const test::TemporaryDirectory directory;
   static Database database = [] {
-    Database created(directory.get_path() / "store.sqlite", Database::Access::kReadWrite);
+    Database created(directory.get_path() / "store.sqlite", StoreAccess::kHistorian);
     prepare_database(created, make_fuzz_catalogue());
     return created;
   }();

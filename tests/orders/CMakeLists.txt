@@ -1,2 +1,3 @@
 add_layer_test(orders stormmesh_historian)
 target_sources(orders_test PRIVATE ../log/test_network.cpp)
+add_program_tests(orders)

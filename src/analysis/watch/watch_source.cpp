@@ -18,7 +18,7 @@ class RunSource final : public WatchSource {
 
   const City& get_city() const override { return city_; }
   PageJson describe_heading() const override { return describe_run_heading(run_); }
-  std::filesystem::path get_store_location() const override { return directory_ / kHistorianFileName; }
+  StoreLocation get_store_location() const override { return directory_ / kHistorianFileName; }
 
   std::optional<LiveClock> read_clock() const override {
     const std::filesystem::path path = cluster::StatePaths(directory_).get_clock();

@@ -19,7 +19,7 @@ class WatchSource {
   virtual const City& get_city() const = 0;
   // `RunHeading` in web/src/data.ts.
   virtual PageJson describe_heading() const = 0;
-  virtual std::filesystem::path get_store_location() const = 0;
+  virtual StoreLocation get_store_location() const = 0;
   // nullopt once the run has ended.
   virtual std::optional<LiveClock> read_clock() const = 0;
   // Throws as cluster::send_order does.

@@ -1,0 +1,117 @@
+// The historian's file and the sites' logs of each release open whole.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "city/city.h"
+#include "commissioning/commissioning.h"
+#include "common/files.h"
+#include "controller/event_log/event_log.h"
+#include "historian/database.h"
+#include "log/test_disk.h"
+#include "store/test_historian.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Field;
+
+constexpr size_t kRecordCount = 380;
+constexpr int64_t kEndMs = 18'600'000;
+
+std::vector<uint8_t> read_file_bytes(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  return {std::istreambuf_iterator(file), {}};
+}
+
+class Release723307f : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string command =
+        fmt::format("tar -xf '{}/tests/released/723307f.tar.xz' --strip-components 1 -C '{}'",
+                    get_source_directory().string(), directory.get_path().string());
+    ASSERT_EQ(std::system(command.c_str()), 0);
+    catalogue = HistorianReader(path).read_catalogue();
+    records = read_all_records(path);
+    ASSERT_EQ(records.size(), kRecordCount);
+  }
+
+  Historian start_historian() const {
+    return {path,
+            catalogue,
+            {.keys = derive_historian_keys({}, catalogue.size()),
+             .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
+             .boot_ms = kEndMs}};
+  }
+
+  void expect_whole_database() const {
+    const HistorianReader reader(path);
+    EXPECT_EQ(read_all_records(path), records);
+    EXPECT_EQ(reader.read_catalogue(), catalogue);
+    EXPECT_FALSE(reader.read_completeness().is_catching_up);
+    EXPECT_THAT(reader.read_statuses(),
+                testing::Each(AllOf(Field(&SiteStatus::is_complete, true),
+                                    Field(&SiteStatus::time_ms, testing::Ge(18'000'000)))));
+    EXPECT_THAT(
+        reader.read_orders(),
+        AllOf(testing::SizeIs(2), testing::Each(Field(&StoredOrder::state, OrderState::kAcknowledged))));
+    EXPECT_THAT(reader.read_active_orders(kEndMs),
+                ElementsAre(AllOf(Field(&ActiveOrderStatus::author, "crew"),
+                                  Field(&ActiveOrderStatus::action, OrderAction::kLockout))));
+    Database database(path, StoreAccess::kReadOnly);
+    EXPECT_EQ(query_integer(database, "SELECT count(*) FROM records"), kRecordCount);
+    EXPECT_EQ(query_integer(database, "SELECT count(author) FROM records"), 3);
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path path = directory.get_path() / "run/historian.sqlite";
+  Catalogue catalogue;
+  std::vector<StoredRecord> records;
+};
+
+TEST_F(Release723307f, AReaderSeesEverythingAndChangesNothing) {
+  const std::vector<uint8_t> bytes = read_file_bytes(path);
+  expect_whole_database();
+  EXPECT_EQ(read_file_bytes(path), bytes);
+}
+
+TEST_F(Release723307f, AHistorianMigratesItAndKeepsItsLockout) {
+  EXPECT_THAT(
+      [&] {
+        start_historian().submit_order(kEndMs, {1, 0, OrderAction::kOverride, 1, 60'000, "shift"});
+      },
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("G_DRY: the actuator is locked out")));
+  expect_whole_database();
+  Database database(path, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(database, "PRAGMA user_version"), kSchemaVersion);
+}
+
+TEST_F(Release723307f, TheSitesLogsRefillAnEmptyHistorian) {
+  const City city = load_city(directory.get_path() / "city/scenario.toml", {.duration_h = 5});
+  const Commissioning commissioning = commission_city(city, SiteMode::kMesh);
+  remove_database(path);
+  Historian historian = start_historian();
+  TestGateway gateway;
+  for (const SiteConfig& config : commissioning.sites) {
+    TestDisk disk;
+    disk.bytes = read_file_bytes(directory.get_path() / fmt::format("run/state/sites/{}.disk", config.site));
+    ControllerStorage storage;
+    constexpr uint32_t kNewEpoch = 9;
+    EventLog log(config, storage.reset(), disk, kNewEpoch);
+    log.handle_sample({kEndMs});
+    LogCursor cursor = log.find_cursor_after({});
+    for (auto record = log.read_next(cursor); record && record->key.epoch < kNewEpoch;
+         record = log.read_next(cursor)) {
+      gateway.send_records(historian, config.site, {&*record, 1});
+    }
+  }
+  historian.commit(kEndMs);
+  EXPECT_EQ(read_all_records(path), records);
+  EXPECT_THAT(HistorianReader(path).read_orders(),
+              ElementsAre(Field(&StoredOrder::author, "shift"), Field(&StoredOrder::author, "crew")));
+}
+
+}  // namespace
+}  // namespace stormmesh::test

@@ -1,0 +1,34 @@
+"""The commands read the run directory of each release."""
+
+import contextlib
+import csv
+import os
+import sqlite3
+import subprocess
+import tarfile
+from pathlib import Path
+
+import pytest
+
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_audit_and_report_read_a_released_run(archive, tmp_path):
+    with tarfile.open(archive) as contents:
+        contents.extractall(tmp_path)
+    [directory] = tmp_path.iterdir()
+
+    def run_command(name):
+        return subprocess.check_output([os.environ["STORMMESH_PROGRAM"], name, "run"], cwd=directory, text=True)
+
+    assert run_command("audit").count(" held ") == 4
+    run_command("report")
+    with contextlib.closing(sqlite3.connect(directory / "run/historian.sqlite")) as database:
+        [(spill_ml,)] = database.execute("SELECT sum(total_ml) FROM totalisers WHERE is_river")
+        authors = [author for (author,) in database.execute("SELECT author FROM orders")]
+    with open(directory / "run/spills.csv", newline="") as file:
+        volumes_m3 = [float(row["volume_m3"]) for row in csv.DictReader(file)]
+    assert spill_ml > 0 and sum(volumes_m3) == pytest.approx(spill_ml / 1e6, abs=0.01)
+    report = (directory / "run/report.html").read_text()
+    assert authors and all(f'"{author}"' in report for author in authors)

@@ -1,0 +1,1 @@
+add_layer_test(store stormmesh_historian)

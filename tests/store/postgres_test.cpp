@@ -1,0 +1,93 @@
+// P2 on PostgreSQL: nothing is acknowledged before a synchronous standby has it.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "common/postgres_server.h"
+#include "store/test_historian.h"
+#include "support/input_error.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class Failover : public testing::Test {
+ protected:
+  // The historian must overrule this default.
+  PostgresUri make_uri() const {
+    primary.run_sql("ALTER ROLE historian SET synchronous_commit = off");
+    return PostgresServer::make_uri(standby.get_host() + "," + primary.get_host());
+  }
+
+  PostgresServer primary;
+  PostgresServer standby{&primary};
+  TestHistorian store{make_uri()};
+};
+
+TEST_F(Failover, P2NothingAcknowledgedIsLostWhenThePrimaryDiesUnderLoad) {
+  const uint32_t order_id = store.historian->submit_order(0, {1, 0, OrderAction::kLockout, 0, 0, "crew"})->id;
+  const std::jthread killer([&] {
+    primary.wait_for_row("SELECT FROM record_rows WHERE sequence = 100");
+    primary.crash();
+  });
+  const auto commit_for_ever = [&] {
+    for (uint32_t sequence = 1;; ++sequence) {
+      store.commit_reading(sequence);
+    }
+  };
+  EXPECT_THROW(commit_for_ever(), std::runtime_error);
+  const uint32_t acknowledged_count = store.acknowledged_item_count;
+  ASSERT_GE(acknowledged_count, 99);
+
+  EXPECT_THROW(store.restart(), std::runtime_error);
+  standby.run_sql("SELECT pg_promote()");
+  store.restart();
+  const RecordKey last_key = store.historian->get_last_key(0);
+  EXPECT_GE(last_key.sequence, acknowledged_count);
+  store.commit_reading(last_key.sequence + 1);
+  EXPECT_EQ(read_all_records(store.location).size(), last_key.sequence + 1);
+  EXPECT_EQ(HistorianReader(store.location).read_spill_totals()[0][0], last_key.sequence);
+  EXPECT_EQ(HistorianReader(store.location).read_orders().at(0).id, order_id);
+}
+
+TEST_F(Failover, P2ACancelledWaitForTheStandbyAcknowledgesNothing) {
+  const std::string cancel_wait =
+      "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+  store.commit_reading(1);
+  standby.crash();
+  auto canceller = std::async(std::launch::async, [&] { primary.wait_for_row(cancel_wait); });
+  EXPECT_THAT([&] { store.commit_reading(2); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("committed locally")));
+  canceller.get();
+  EXPECT_EQ(store.acknowledged_item_count, 1);
+  // The primary shows the record, so a new boot would take its copy for a duplicate and acknowledge it.
+  ASSERT_EQ(read_all_records(store.location).size(), 2);
+  canceller = std::async(std::launch::async, [&] { primary.wait_for_row(cancel_wait); });
+  EXPECT_THAT([&] { store.restart(); }, ThrowsMessage<std::runtime_error>(HasSubstr("committed locally")));
+  canceller.get();
+
+  standby.start();
+  store.restart();
+  primary.crash();
+  standby.run_sql("SELECT pg_promote()");
+  EXPECT_EQ(read_all_records(store.location).size(), 2);
+}
+
+TEST(Postgres, ErrorsNameTheCauseAndNotThePassword) {
+  const PostgresServer server;
+  const PostgresUri uri{server.get_uri().text + "&password=hidden"};
+  const auto matches = [](const char* cause) {
+    return testing::AllOf(HasSubstr(cause), Not(HasSubstr("hidden")));
+  };
+  EXPECT_THAT([&] { HistorianReader{uri}; }, ThrowsMessage<InputError>(matches("no historian has written")));
+  const TestHistorian first(uri);
+  EXPECT_THAT([&] { TestHistorian{uri}; }, ThrowsMessage<std::runtime_error>(matches("another historian")));
+  server.run_sql("UPDATE stormmesh_schema SET version = 99");
+  EXPECT_THAT([&] { HistorianReader{uri}; }, ThrowsMessage<InputError>(matches("schema version is 99")));
+}
+
+}  // namespace
+}  // namespace stormmesh::test
