@@ -92,6 +92,7 @@ void SimulatedHistorian::boot(int64_t now_ms) {
                                       .send_to_gateway = send_to_gateway,
                                       .uses_writer_thread = uses_writer_thread_,
                                       .boot_ms = now_ms,
+                                      .handle_commit = std::ref(acknowledgements_),
                                       .has_readers = false});
 }
 

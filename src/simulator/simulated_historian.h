@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "audit/acknowledgement_recorder.h"
 #include "city/city.h"
 #include "harness/fault_schedule.h"
 #include "harness/operator_orders.h"
@@ -44,6 +45,7 @@ class SimulatedHistorian {
   ScheduledOrders orders_;
   uint32_t boot_count_ = 0;
   BackhaulQueue replies_;
+  AcknowledgementRecorder acknowledgements_{run_directory_, 0};
   std::optional<Historian> historian_;
 };
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <string>
 
+#include "audit/acknowledgement_recorder.h"
 #include "cluster/daemons/daemons.h"
 #include "cluster/layout.h"
 #include "cluster/network/messages.h"
@@ -37,7 +38,8 @@ class HistorianDaemon {
                    {.boot_id = static_cast<uint32_t>(clock_.read().time_us / 1000) | 1,
                     .keys = record.keys,
                     .send_to_gateway = std::bind_front(&HistorianDaemon::send_to_gateway, this),
-                    .boot_ms = clock_.has_start() ? std::max<int64_t>(0, clock_.read_simulated_ms()) : 0}) {}
+                    .boot_ms = read_boot_ms(),
+                    .handle_commit = std::ref(acknowledgements_)}) {}
 
   void run() {
     status_->is_ready = true;
@@ -59,6 +61,8 @@ class HistorianDaemon {
 
  private:
   std::filesystem::path get_database_path() const { return paths_.get_run_directory() / kHistorianFileName; }
+
+  int64_t read_boot_ms() { return clock_.has_start() ? std::max<int64_t>(0, clock_.read_simulated_ms()) : 0; }
 
   void send_to_gateway(SiteIndex gateway, std::span<const uint8_t> message) {
     if (const auto peer = std::ranges::find(peers_, gateway, &PeerConfig::id); peer != peers_.end()) {
@@ -118,6 +122,7 @@ class HistorianDaemon {
   MessagePort port_;
   FaultSchedule schedule_;
   ScheduledOrders scheduled_orders_;
+  AcknowledgementRecorder acknowledgements_{paths_.get_run_directory(), read_boot_ms()};
   Historian historian_;
   int64_t now_ms_ = 0;
   int64_t next_tick_ms_ = 0;
