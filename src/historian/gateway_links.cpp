@@ -21,10 +21,11 @@ void GatewayLinks::handle_message(SiteIndex gateway, std::span<const uint8_t> me
                                   const ItemHandler& handle_item) {
   const auto entry = links_.find(gateway);
   LinkFrameReader frame(message);
-  if (entry == links_.end() || !frame.is_valid() || !entry->second.window.synchronise(frame.get_header())) {
+  if (entry == links_.end() || !frame.is_valid()) {
     return;
   }
   Link& link = entry->second;
+  link.window.synchronise(frame.get_header());
   while (const std::optional<LinkItem> item = frame.read_item()) {
     if (link.window.is_expected(item->index)) {
       if (const auto bytes = open_item(item->bytes)) {

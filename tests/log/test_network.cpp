@@ -60,7 +60,7 @@ void TestSite::send_backhaul(std::span<const uint8_t> message) {
 void TestSite::boot() {
   stop();
   config.actuators = {&actuator_config_, 1};
-  config.neighbours = neighbours;
+  config.neighbours = std::span(neighbours).first(std::min(neighbours.size(), kMaxNeighbours));
   ++epoch;
   Arena& arena = storage.reset();
   log.emplace(config, arena, disk, epoch);
@@ -203,7 +203,10 @@ void TestNetwork::send_to_historian(SiteIndex gateway, std::span<const uint8_t> 
 // Any packet may also be lost, or duplicated with a long delay.
 void TestNetwork::send_packet(SiteIndex sender, SiteIndex receiver, std::span<const uint8_t> bytes,
                               int64_t delay_ms) {
-  const Packet packet{sender, receiver, now_ms, {bytes.begin(), bytes.end()}};
+  Packet packet{sender, receiver, now_ms, {bytes.begin(), bytes.end()}};
+  if (alter_packet && sender != kNoSite) {
+    alter_packet(sender, packet.bytes);
+  }
   if (!random.draw_bool(loss / 10)) {
     packets_.emplace(now_ms + delay_ms, packet);
   }
@@ -225,7 +228,8 @@ void TestNetwork::deliver_packet(const Packet& packet) {
   } else if (site.uplink) {
     const auto index =
         std::ranges::find(site.neighbours, packet.sender, &NeighbourConfig::site) - site.neighbours.begin();
-    site.uplink->handle_frame(get_instant(now_ms), index, packet.bytes, Duration{now_ms - packet.sent_ms});
+    site.uplink->handle_frame(get_instant(now_ms), std::min<size_t>(index, kUnlistedNeighbour), packet.bytes,
+                              Duration{now_ms - packet.sent_ms});
   }
 }
 
@@ -235,6 +239,13 @@ std::vector<StoredRecord> TestNetwork::read_records(SiteIndex site) const {
     records.push_back(record);
   });
   return records;
+}
+
+void start_storm(TestNetwork& network, double command_probability) {
+  for (TestSite& site : network.sites) {
+    site.command_probability = command_probability;
+    site.spill_ml = site.config.site % 2 == 0 ? 0 : 1234;
+  }
 }
 
 size_t expect_consistent_logs(const TestNetwork& network) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -98,6 +99,8 @@ class TestNetwork {
   int64_t min_delay_ms = 3000;
   int64_t max_delay_ms = 5000;
   uint64_t frame_count = 0;
+  // Sees each radio frame and backhaul message that a site sends, and may change it or empty it.
+  std::function<void(SiteIndex sender, std::vector<uint8_t>& bytes)> alter_packet;
   std::deque<TestSite> sites;
   std::optional<Historian> historian;
 
@@ -119,6 +122,9 @@ class TestNetwork {
   uint32_t boot_id_ = 0;
   std::multimap<int64_t, Packet> packets_;  // By time of arrival.
 };
+
+// Makes every site log commands, and every second one a spill.
+void start_storm(TestNetwork& network, double command_probability = 0.1);
 
 // P2, P3: every sent command is stored once or lies in a gap, keys have no holes, and volumes add up.
 // Returns the number of gaps with GapCause::kLost.

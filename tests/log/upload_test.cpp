@@ -11,13 +11,6 @@
 namespace stormmesh::test {
 namespace {
 
-void start_storm(TestNetwork& network, double command_probability = 0.1) {
-  for (TestSite& site : network.sites) {
-    site.command_probability = command_probability;
-    site.spill_ml = site.config.site % 2 == 0 ? 0 : 1234;
-  }
-}
-
 RecordKey get_stored_key(const TestNetwork& network, SiteIndex site) {
   return network.historian->get_last_key(site);
 }
@@ -83,6 +76,18 @@ TEST(Upload, P2BackPressureLosesNothingInALongHistorianOutage) {
   EXPECT_GT(network.sites[7].log->get_backlog_count(), 1400);
   network.start_historian();
   network.run_for(3 * 3600);
+  expect_complete_logs(network);
+}
+
+TEST(Upload, P2ARelayServesFarMoreSendersThanItsTableHolds) {
+  NetworkPlan plan = make_chain_plan(2);
+  while (plan.site_count < 5 * kMaxNeighbours) {
+    plan.links.emplace_back(1, plan.site_count++);
+  }
+  plan.spool_capacity = 1024;
+  TestNetwork network(plan);
+  start_storm(network, 0.02);
+  network.run_for(600);
   expect_complete_logs(network);
 }
 

@@ -15,7 +15,7 @@ constexpr int64_t kMaxSlowWaitMs = 3 * kSlowWaveStepMs;
 constexpr int64_t kHoldMs = 5'000;
 constexpr unsigned kMaxHeldCount = kReportWindowSize / 4;
 // The status of a site further out needs more than 140 s too often, so it joins every report.
-constexpr uint8_t kMaxNearHopCount = 8;
+constexpr uint8_t kMaxNearHopCount = 5;
 constexpr int64_t kFrameSpacingMs = 100;
 
 // The next hop does not expect a report outside the period, and would find it missing only at the next one.

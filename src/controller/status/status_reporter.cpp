@@ -14,6 +14,10 @@ uint32_t round_into(float value, float max_value) {
   return value > 0 ? static_cast<uint32_t>(std::lround(std::min(value, max_value))) : 0;
 }
 
+bool is_ordered(OperatingMode mode) {
+  return mode == OperatingMode::kOverride || mode == OperatingMode::kLockout;
+}
+
 Status make_status(const Sample& sample, SiteCondition condition) {
   Status status{round_into(sample.depth_m * 1000, 1e6F), condition};
   for (const ActuatorReading& actuator : sample.actuators) {
@@ -31,13 +35,15 @@ void StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
   const bool is_new_historian = mode.historian_boot != mode_.historian_boot;
   const bool has_new_alarm =
       (condition.alarm_bits & ~condition_.alarm_bits) != 0 || (condition.is_storm && !condition_.is_storm);
+  const bool has_new_order =
+      condition.mode != condition_.mode && (is_ordered(condition.mode) || is_ordered(condition_.mode));
   // An operator watches an overridden gate reach its setting.
   const bool is_fast = mode.is_fast != 0 || is_awaited || condition.mode == OperatingMode::kOverride;
   // A change that is undone within a period, as most fallbacks are, costs no status.
   const bool has_changed = condition != condition_ || progress.next_hop != next_hop_;
   const bool is_progress_due = now_ms >= progress_due_ms_;
   const bool is_due = now_ms >= due_ms_ && (is_fast || has_changed || is_progress_due || progress_count_ > 0);
-  if (is_due || is_new_historian || has_new_alarm) {
+  if (is_due || is_new_historian || has_new_alarm || has_new_order) {
     progress_count_ =
         is_new_historian || progress.next_hop != next_hop_ ? kProgressRepeatCount : progress_count_;
     Status status = make_status(sample, condition);

@@ -11,12 +11,10 @@ class ReceiveWindow {
  public:
   explicit ReceiveWindow(SiteIndex sender = kNoSite) : state_{.site = sender} {}
 
-  // Call for each frame before its items. False if the frame is from an earlier boot of the sender.
-  bool synchronise(const LinkHeader& header) {
-    if (header.epoch < state_.epoch) {
-      return false;
-    }
-    if (header.epoch > state_.epoch) {
+  // Call for each frame before its items. A late frame of an earlier boot also restarts the window, which
+  // costs some duplicates. Refusing lower epochs would let one false epoch shut the sender's successor out.
+  void synchronise(const LinkHeader& header) {
+    if (header.epoch != state_.epoch) {
       state_ = {.site = state_.site, .epoch = header.epoch};
     }
     // The sender no longer holds what it knows to be committed, whichever way that went.
@@ -25,7 +23,6 @@ class ReceiveWindow {
       state_.received_end = header.committed_end;
       slide();
     }
-    return true;
   }
 
   // False for a duplicate, and for an index beyond the window.

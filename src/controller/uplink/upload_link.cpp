@@ -209,10 +209,11 @@ std::optional<size_t> UploadLink::find_receiver_index(uint8_t neighbour_index, S
 
 void UploadLink::receive_items(uint8_t neighbour_index, LinkFrameReader& frame) {
   const std::optional<size_t> index = find_receiver_index(neighbour_index, frame.get_header().sender);
-  if (!index || !receivers_[*index].synchronise(frame.get_header())) {
+  if (!index) {
     return;
   }
   ReceiveWindow& receiver = receivers_[*index];
+  receiver.synchronise(frame.get_header());
   while (const std::optional<LinkItem> item = frame.read_item()) {
     if (receiver.is_expected(item->index) && store_item(item->bytes, receiver.get_sender())) {
       receiver.mark_received(item->index);
