@@ -9,7 +9,7 @@ namespace {
 // An actuator that moves at every decision logs this many records in about 20 minutes.
 constexpr uint32_t kBacklogAlarmCount = 256;
 // A site is silent after these times without a status. They allow for a change of mode to spread.
-constexpr int64_t kFastSilenceTimeoutMs = 4 * kFastStatusPeriodMs;
+constexpr int64_t kFastSilenceTimeoutMs = 8 * kFastStatusPeriodMs;
 constexpr int64_t kSlowSilenceTimeoutMs = 5 * kSlowStatusPeriodMs / 2;
 
 constexpr int64_t kHistoryLengthMs = int64_t{48} * 3'600'000;

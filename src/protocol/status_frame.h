@@ -18,11 +18,10 @@ struct [[gnu::packed]] ReportingMode {
   bool operator==(const ReportingMode&) const = default;
 };
 
-// In fast mode. A crash then shows within this period, the polls and the hops to the gateway: 3 minutes.
-inline constexpr int64_t kFastReportPeriodMs = 80'000;
-// Every second report has a new status, which leaves 140 s of its 5 minutes for the way to the historian.
-inline constexpr int64_t kFastStatusPeriodMs = 2 * kFastReportPeriodMs;
-// In dry weather, for reports and statuses alike.
+// In fast mode. A crash then shows within this period, the polls and the hops to the gateway: 3 minutes. A
+// status can miss two periods on its way and still be replaced within 5 minutes.
+inline constexpr int64_t kFastStatusPeriodMs = 80'000;
+// In dry weather.
 inline constexpr int64_t kSlowStatusPeriodMs = 1'800'000;
 
 // The reports that a sender keeps for retransmission.

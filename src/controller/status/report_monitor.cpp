@@ -63,7 +63,7 @@ Poll ReportMonitor::take_poll(const MonitorContext& context) {
   attempt_count_ = std::min(attempt_count_ + 1, kPollCount + 1);
   int64_t wait_ms = kPollSpacingMs + extra_spacing_ms_;
   if (attempt_count_ > kPollCount) {
-    wait_ms = context.mode.is_fast != 0 ? kFastReportPeriodMs : kSlowStatusPeriodMs / 6;
+    wait_ms = context.mode.is_fast != 0 ? kFastStatusPeriodMs : kSlowStatusPeriodMs / 6;
   } else if (attempt_count_ <= kSlowPollCount || attempt_count_ == kPollCount) {
     wait_ms = std::max(2 * int64_t{context.hop_delay_ms} + kMarginMs, 3 * kPollSpacingMs);
   }

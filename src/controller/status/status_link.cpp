@@ -14,8 +14,6 @@ constexpr int64_t kMaxFastWaitMs = 10'000;
 constexpr int64_t kMaxSlowWaitMs = 3 * kSlowWaveStepMs;
 constexpr int64_t kHoldMs = 5'000;
 constexpr unsigned kMaxHeldCount = kReportWindowSize / 4;
-// The status of a site further out needs more than 140 s too often, so it joins every report.
-constexpr uint8_t kMaxNearHopCount = 5;
 constexpr int64_t kFrameSpacingMs = 100;
 
 // The next hop does not expect a report outside the period, and would find it missing only at the next one.
@@ -28,7 +26,7 @@ constexpr uint8_t kSlowRepeatCount = 3;
 constexpr uint8_t kCriticalAttemptCount = 7;
 
 // A site's reports go to the sites behind it this often, as evidence that their next hop is alive.
-constexpr int64_t kBroadcastPeriodMs = 3 * kFastReportPeriodMs;
+constexpr int64_t kBroadcastPeriodMs = 3 * kFastStatusPeriodMs;
 constexpr int64_t kMaxMissedBroadcastCount = 3;
 
 // A frame that waited longer was held in a paused site, and says nothing of the link.
@@ -50,7 +48,7 @@ void StatusLink::start(const SiteConfig& config, int64_t now_ms) {
   auto monitor = monitors_.begin();
   for (const NeighbourConfig& neighbour : config.neighbours) {
     if (neighbour.gateway_hop_count > config.gateway_hop_count) {
-      *monitor++ = ReportMonitor(neighbour.site, now_ms, now_ms + kFastReportPeriodMs / 2);
+      *monitor++ = ReportMonitor(neighbour.site, now_ms, now_ms + kFastStatusPeriodMs / 2);
     }
   }
   schedule_report();
@@ -68,16 +66,15 @@ int64_t StatusLink::get_wave_time_ms(int64_t after_ms, int64_t period_ms) const 
 }
 
 int64_t StatusLink::get_status_time_ms(int64_t sample_ms, bool is_fast) const {
-  const int64_t fast_period_ms = hop_count_ <= kMaxNearHopCount ? kFastStatusPeriodMs : kFastReportPeriodMs;
   const int64_t sample_period_ms = kSamplePeriod.count();
   const int64_t wave_ms =
-      get_wave_time_ms(sample_ms + sample_period_ms - 1, is_fast ? fast_period_ms : kSlowStatusPeriodMs);
+      get_wave_time_ms(sample_ms + sample_period_ms - 1, is_fast ? kFastStatusPeriodMs : kSlowStatusPeriodMs);
   return wave_ms / sample_period_ms * sample_period_ms;
 }
 
 // Neighbours that share slots must not all transmit at the same time.
 void StatusLink::schedule_report() {
-  const int64_t period_ms = context_.mode.is_fast != 0 ? kFastReportPeriodMs : kSlowStatusPeriodMs;
+  const int64_t period_ms = context_.mode.is_fast != 0 ? kFastStatusPeriodMs : kSlowStatusPeriodMs;
   report_ms_ = get_wave_time_ms(context_.now_ms, period_ms) + get_transmit_delay_ms(site_) / 2;
 }
 
