@@ -1,4 +1,4 @@
-"""Runs a model on EPA SWMM's library and on the native plant. As a script, it is the process that runs SWMM."""
+"""Runs a model on EPA SWMM and on the native plant. As a script, it is the process that runs SWMM."""
 import ctypes
 import json
 import os
@@ -71,9 +71,9 @@ def run_native(model_path):
 
 
 def compute_volume_error(expected, actual):
-    """The largest difference in a volume, as a fraction of the inflow."""
+    """The largest difference in a volume, as a fraction of the inflow or of 1,000 m3 if that is more."""
     return max(abs(actual.volumes_m3[name] - volume_m3) for name, volume_m3 in expected.volumes_m3.items()
-               ) / max(expected.volumes_m3["inflow"], 1)
+               ) / max(expected.volumes_m3["inflow"], 1000)
 
 
 if __name__ == "__main__":

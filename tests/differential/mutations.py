@@ -28,8 +28,8 @@ LINE_MUTATIONS = {
 
 
 def is_mutable(line):
-    """A changed date could make a valid run of centuries."""
-    return line.split(";")[0].strip() and not line.startswith(("START_DATE", "END_DATE"))
+    """A changed date could make a valid run of centuries, and SWMM's runoff depends on its own step."""
+    return line.split(";")[0].strip() and not line.startswith(("START_DATE", "END_DATE", "WET_STEP"))
 
 
 def mutate_model(model, seed):

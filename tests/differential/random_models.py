@@ -12,7 +12,8 @@ def generate_conduit_model(seed):
     length_m = choose([20, 70, 200, 800])
     invert_m = 10 + choose([-2, -0.3, 0, 0.2, 1, 3])
     # The conduit ends at a manhole, a tank or an outfall.
-    sewer = "[OUTFALLS]\nOUT 9.7 FREE\n[CONDUITS]\nC2 END OUT 100 0.013 0 0\n[XSECTIONS]\nC2 CIRCULAR 1.2 0 0 0"
+    sewer = ("[OUTFALLS]\nOUT 9.7 FREE\n[CONDUITS]\nC2 END OUT 100 0.013 0 0\n"
+             "[XSECTIONS]\nC2 CIRCULAR 1.2 0 0 0")
     end = choose([f"[JUNCTIONS]\nEND 10 4\n{sewer}", f"[STORAGE]\nEND 10 4 0 FUNCTIONAL 0 0 50\n{sewer}",
                   "[OUTFALLS]\nEND 10 FREE", "[OUTFALLS]\nEND 10 NORMAL",
                   "[OUTFALLS]\nEND 10 FIXED 10.8 YES"])
@@ -130,7 +131,8 @@ A 0.5 0.15 0.3 {choose([2, 20])} 10 {choose([0, 15])} 0.35 {choose([0, 4])} {cho
 S A J {choose([11.2, 14])} 0.01 {choose([1, 2])} {choose([0, 0.01])} 1 {choose([0, 0.0001])} \
 {choose([0, 0.2])} {choose(["*", 9.5])} * {choose(["*", 11])} {choose(["*", 0.45])}
 [GWF]
-{choose(["", "S LATERAL 0.003 * (Hgw - 4.5)^2 * STEP(HGW - 4.5)", "S DEEP -0.1 + SQRT(theta / phi) * 2 ^ 0.5"])}
+{choose(["", "S LATERAL 0.003 * (Hgw - 4.5)^2 * STEP(HGW - 4.5)",
+         "S DEEP -0.1 + SQRT(theta / phi) * 2 ^ 0.5"])}
 """)
 
 

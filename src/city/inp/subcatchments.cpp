@@ -54,7 +54,7 @@ void read_subareas(const Row& row, const UnitScales& units, Subcatchment& subcat
       read_fraction(row, 7, "routed percentage", subcatchment.routing != SubareaRouting::kToOutlet, 100);
 }
 
-Infiltration read_infiltration(const Row& row, const Reader& reader) {
+Infiltration read_infiltration(const Row& row, Reader& reader) {
   const std::optional<InfiltrationKind> own_kind = find_infiltration_kind(row, row.get_field_count() - 1);
   Infiltration infiltration{.kind = own_kind.value_or(reader.options.infiltration)};
   const double rate_mps = reader.get_rain_rate_scale();
@@ -65,6 +65,11 @@ Infiltration read_infiltration(const Row& row, const Reader& reader) {
     infiltration.drying_time_s = row.get_non_negative(4, "drying time") * kSecondsPerDay;
     if (row.get_field_count() > (own_kind ? 6 : 5)) {
       infiltration.max_volume_m = row.get_non_negative(5, "maximum volume") * reader.units.rain_depth_m;
+    }
+    if (infiltration.kind == InfiltrationKind::kModifiedHorton && infiltration.max_volume_m > 0) {
+      reader.add_swmm_difference(row.get_line_number(),
+                                 "under MODIFIED_HORTON with a maximum volume, EPA SWMM ends infiltration "
+                                 "after one step; the native plant ends it at that volume");
     }
     if (infiltration.max_rate_mps < infiltration.min_rate_mps) {
       row.throw_unexpected(1, "maximum rate", "the minimum rate or more");

@@ -52,21 +52,32 @@ AreaProfile::AreaProfile(const City& city, const Sections& sections, uint32_t no
       chambers_.push_back({crest_m, kChamberLengthM * link.section.max_width_m});
     }
   }
+  if (node_.kind == NodeKind::kDivider && model_.options.routing != FlowRouting::kDynamicWave &&
+      !conduit_ends_.empty()) {
+    // What a branch cannot take floods here, as in SWMM. Backwater would throttle the other branch too.
+    top_depth_m_ = find_highest_crown_m();
+  }
   sealed_depth_m_ = find_sealed_depth_m();
+}
+
+double AreaProfile::find_highest_crown_m() const {
+  double crown_m = kMinSegmentM;
+  for (const ConduitEnd& end : conduit_ends_) {
+    crown_m = std::max(crown_m, end.offset_m + end.section->full_depth_m);
+  }
+  return crown_m;
 }
 
 double AreaProfile::find_sealed_depth_m() const {
   if (model_.options.uses_slot || conduit_ends_.empty() || !chambers_.empty()) {
     return top_depth_m_;
   }
-  double crown_m = 0;
   for (const ConduitEnd& end : conduit_ends_) {
     if (end.section->shape != SectionShape::kForceMain || node_.kind == NodeKind::kStorage) {
       return node_.max_depth_m;
     }
-    crown_m = std::max(crown_m, end.offset_m + end.section->full_depth_m);
   }
-  return crown_m;
+  return find_highest_crown_m();
 }
 
 void AreaProfile::add_conduit(const Sections& sections, uint32_t link_index, uint32_t node, double step_s) {

@@ -40,6 +40,7 @@ class AreaProfile {
   // Counts a conduit's end only above `min_filling` times its full depth.
   double sum_areas_m2(double depth_m, double min_filling) const;
   double compute_end_area_m2(const ConduitEnd& end, double depth_m) const;
+  double find_highest_crown_m() const;
   double find_sealed_depth_m() const;
   std::vector<double> list_breakpoints() const;
   bool can_pond() const { return model_.options.allows_ponding && node_.ponded_area_m2 > 0; }

@@ -74,6 +74,10 @@ void scale_conductivity(Soil& soil, Infiltration infiltration, double factor) {
   infiltration.soil.conductivity_mps *= factor;
   if (auto* horton = std::get_if<HortonSoil>(&soil)) {
     const HortonSoil scaled = make_horton_soil(infiltration);
+    if (horton->is_modified && scaled.excess_m > 0) {
+      // The modified method's loss of capacity follows the infiltrated depth, whatever the factor.
+      horton->dryness = std::max(1 - (1 - horton->dryness) * horton->excess_m / scaled.excess_m, 0.0F);
+    }
     horton->min_m = scaled.min_m;
     horton->excess_m = scaled.excess_m;
   } else if (auto* front = std::get_if<GreenAmptFront>(&soil)) {

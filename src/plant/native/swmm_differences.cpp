@@ -1,5 +1,10 @@
 #include "plant/native/swmm_differences.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
 #include "plant/native/chute.h"
 #include "plant/native/conduit_properties.h"
 
@@ -12,6 +17,50 @@ bool feels_backwater(const Model& model, const Link& link) {
   return end.kind == NodeKind::kStorage ||
          (end.kind == NodeKind::kOutfall && end.outfall.kind >= OutfallKind::kFixed) ||
          link.conduit.entry_loss + link.conduit.exit_loss + link.conduit.average_loss > 0;
+}
+
+// Under SURCHARGE_METHOD EXTRAN, SWMM gives a storage node the surface of each conduit at 96% of its depth,
+// however far above the crown the water stands. That matters where manholes are storage nodes, and it is a
+// large part of the network's volume.
+void note_undrawn_storage(const Model& model, std::vector<ModelRemark>& differences) {
+  constexpr double kMaxUndrawnFraction = 0.25;
+  constexpr int kMinManholeCount = 10;
+  if (model.options.routing != FlowRouting::kDynamicWave || model.options.uses_slot) {
+    return;
+  }
+  const Sections sections(model);
+  double drawn_m3 = 0;
+  std::vector<double> undrawn_m3(model.nodes.size());
+  for (uint32_t index = 0; index < model.links.size(); ++index) {
+    const Link& link = model.links[index];
+    if (!is_true_conduit(link) || !sections.get_geometry(index).is_closed()) {
+      continue;
+    }
+    const SectionGeometry& geometry = sections.get_geometry(index);
+    const double length_m = link.conduit.length_m * link.section.barrel_count;
+    drawn_m3 += length_m * geometry.get_full_area_m2();
+    for (const auto& [node, offset_m] :
+         {std::pair(link.from_node, link.from_offset_m), std::pair(link.to_node, link.to_offset_m)}) {
+      if (model.nodes[node].kind == NodeKind::kStorage) {
+        undrawn_m3[node] +=
+            length_m / 2 * geometry.get_top_width_m(0.96 * geometry.get_full_depth_m()) *
+            std::max(model.nodes[node].max_depth_m - offset_m - geometry.get_full_depth_m(), 0.0);
+      }
+    }
+  }
+  for (const Node& node : model.nodes) {
+    drawn_m3 += node.kind == NodeKind::kStorage ? get_storage_volume_m3(model, node, node.max_depth_m) : 0;
+  }
+  if (const double sum_m3 = std::accumulate(undrawn_m3.begin(), undrawn_m3.end(), 0.0);
+      sum_m3 > kMaxUndrawnFraction * drawn_m3 &&
+      std::ranges::count_if(undrawn_m3, [](double volume_m3) { return volume_m3 > 0; }) >= kMinManholeCount) {
+    differences.push_back(
+        {fmt::format(
+             "without SURCHARGE_METHOD SLOT, EPA SWMM stores up to {:.0f} m3 above the crowns of conduits at "
+             "storage nodes, beside {:.0f} m3 in pipes and tanks; the native plant does not",
+             sum_m3, drawn_m3),
+         model.nodes[std::ranges::max_element(undrawn_m3) - undrawn_m3.begin()].line_number});
+  }
 }
 
 }  // namespace
@@ -45,6 +94,7 @@ std::vector<ModelRemark> list_swmm_differences(const Model& model) {
            link.line_number});
     }
   }
+  note_undrawn_storage(model, differences);
   return differences;
 }
 
