@@ -115,6 +115,14 @@ struct CrossSection {
   uint32_t culvert_code = 0;  // FHWA inlet geometry; 0 for none.
 };
 
+struct Gutter {
+  double cross_slope = 0.01;
+  double depression_m = 0;
+  double width_m = 0;
+  double crown_distance_m = 0;
+  uint32_t side_count = 1;
+};
+
 struct Transect {
   std::string name;
   std::vector<CurvePoint> stations;  // Distance across the channel to height above its lowest point, in m.
@@ -123,6 +131,7 @@ struct Transect {
   double left_roughness = 0;
   double right_roughness = 0;
   double channel_roughness = 0;
+  Gutter gutter;  // Streets only.
 };
 
 enum class LinkKind : uint8_t { kConduit, kPump, kOrifice, kWeir, kOutlet };
@@ -203,6 +212,35 @@ struct Link {
   std::vector<MapPoint> vertices;
 };
 
+// A storm drain inlet, by the US Federal Highway Administration's HEC-22. It has a grate, a curb opening,
+// both, a slot or a curve; an absent part has no length.
+struct InletDesign {
+  bool is_drop = false;  // In the bed of a channel, and not in a street's gutter.
+  double grate_length_m = 0;
+  double grate_width_m = 0;
+  double open_fraction = 0;
+  double splash_velocity_mps = 0;
+  double curb_length_m = 0;
+  double curb_height_m = 0;
+  double throat_centre_m = 0;  // Above the gutter.
+  double slot_length_m = 0;
+  double slot_width_m = 0;
+  uint32_t curve = kNoIndex;       // To the captured flow in m3/s.
+  bool is_rated_by_depth = false;  // Otherwise the curve's x is the approaching flow.
+};
+
+// Inlets that move water from the lower end of `link` to `node`.
+struct StreetInlet {
+  InletDesign design;
+  uint32_t link = kNoIndex;
+  uint32_t node = kNoIndex;
+  uint32_t count = 1;  // On each side of the street.
+  double unclogged_fraction = 1;
+  double max_flow_m3s = 0;        // Of each; 0 for no limit.
+  Gutter gutter;                  // With the inlet's own depression.
+  std::optional<bool> is_in_sag;  // By default, where no link leaves the street's node.
+};
+
 // ---- The model ----
 
 enum class FlowUnits : uint8_t { kCfs, kGpm, kMgd, kCms, kLps, kMld };
@@ -251,6 +289,7 @@ struct Model {
   std::vector<Node> nodes;
   std::vector<Link> links;
   std::vector<Transect> transects;
+  std::vector<StreetInlet> inlets;
   std::vector<Curve> curves;
   std::vector<Curve> series;  // x is the time in s.
   std::vector<Pattern> patterns;

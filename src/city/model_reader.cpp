@@ -102,10 +102,10 @@ void list_unsupported_sections(Reader& reader) {
       }
     });
   };
-  list_section("INLET_USAGE", "street inlets", [](const Row&) { return true; });
   list_section("EVENT", "routing events", [](const Row&) { return true; });
-  list_section("FILE", "interface and hot start files",
-               [](const Row& row) { return row.has_keyword(0, "USE") && row.has_value(2); });
+  list_section("FILE", "interface and hot start files", [](const Row& row) {
+    return row.has_keyword(0, "USE") && !row.has_keyword(1, "INFLOWS") && row.has_value(2);
+  });
   std::ranges::stable_sort(reader.model.unsupported_features, {}, &ModelRemark::line_number);
 }
 
@@ -124,6 +124,7 @@ void read_sections(const Sections& sections, Model& model, ModelRain rain) {
   read_cross_sections(reader);
   finish_links(reader);
   check_layout(reader);
+  read_inlets(reader);
   read_subcatchments(reader);
   read_inflows(reader);
   read_gauges(reader, rain);

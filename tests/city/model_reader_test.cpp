@@ -248,7 +248,7 @@ TEST(ModelReader, SkipsRainBeforeTheStartDateOfAGauge) {
 }
 
 TEST(ModelReader, ListsFeaturesThatOnlySwmmRuns) {
-  for (const char* section : {"[INLET_USAGE]\nC I A", "[FILES]\nUSE HOTSTART x", "[EVAPORATION]\nTEMPERATURE",
+  for (const char* section : {"[FILES]\nUSE HOTSTART x", "[EVAPORATION]\nTEMPERATURE",
                               "[OPTIONS]\nIGNORE_ROUTING YES", "[EVENTS]\n1 2 3 4"}) {
     const Model model = parse_model(kSmallModel + section);
     EXPECT_THAT([&] { refuse_unsupported_features(model); },
@@ -289,6 +289,39 @@ TEST(ModelReader, NamesFileLineAndAssetOfBadInput) {
            {"[TRANSECTS]\nX1 T 0 0 0 0 0 0 0 0", "transect 'T': expected 2 to 1500 stations"}}) {
     EXPECT_THAT([text = kSmallModel + section] { parse_model(text); },
                 throws_input_error(std::string("model.inp:13: ") + expected));
+  }
+}
+
+TEST(ModelReader, RefusesASectionThatWouldLoseWater) {
+  for (const char* section :
+       {"[INFLWS]", "[DFW]", "[wier]", "[ LOSSES ]", "[CONTORLS]", "[SANITARY]\nA FLOW 0.1", "PUMPS]"}) {
+    EXPECT_THAT([&] { parse_model(kSmallModel + section); }, throws_input_error("model.inp:12: the section"))
+        << section;
+  }
+  EXPECT_THAT(parse_model(kSmallModel + "[VENDOR]\nA 1").ignored_line_numbers, ElementsAre(12, 13));
+}
+
+TEST(ModelReader, ReadsNamesInUtf8AndInWindows1252) {
+  const Model model = parse_model(kSmallModel + "[JUNCTIONS]\nJ\xE4 1\nJ\xC3\xB6 1\nJ\x80 1\nJ\x81 1\n");
+  EXPECT_EQ(model.nodes[1].name, "J\u00E4");
+  EXPECT_EQ(model.nodes[2].name, "J\u00F6");
+  EXPECT_EQ(model.nodes[3].name, "J\u20AC");
+  EXPECT_EQ(model.nodes[4].name, "J\xC2\x81");
+}
+
+TEST(ModelReader, EvaluatesExpressionsByPrecedence) {
+  const auto find_variable = [](std::string_view name) {
+    return name == "x" ? std::optional(0U) : std::nullopt;
+  };
+  for (const auto& [text, expected] : {std::pair("1 - 2 - x", -4),
+                                       {"-x^2 + 2 * (1 + x)", -1},
+                                       {"2^x^2 / 4 / 2", 64},
+                                       {"sqrt(x*3) * STEP(x - 1e0)", 3}}) {
+    EXPECT_EQ(Expression::parse(text, find_variable).value().evaluate([](uint32_t) { return 3.0; }), expected)
+        << text;
+  }
+  for (const char* text : {"", "1 +", "(x", "x)", "y", "2 x", "abs x"}) {
+    EXPECT_FALSE(Expression::parse(text, find_variable)) << text;
   }
 }
 

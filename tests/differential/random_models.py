@@ -195,6 +195,49 @@ STORM 0 0 2 {choose([0.4, 1.2])} 6 0
 """
 
 
+def generate_inlet_model(seed):
+    choose = random.Random(seed).choice
+    grate = f"{choose([0.6, 1.5])} 0.6 {choose(['P_BAR-50', 'CURVED_VANE', 'RETICULINE', 'GENERIC 0.5 0.8'])}"
+    curb = f"{choose([1, 4])} 0.1 {choose(['VERTICAL', 'HORIZONTAL', 'INCLINED'])}"
+    design = choose([f"GRATE {grate}", f"CURB {curb}", f"GRATE {grate}\nI CURB {curb}", "SLOTTED 3 0.05",
+                     f"DROP_GRATE {grate}", f"DROP_CURB {curb}", "CUSTOM BY_FLOW", "CUSTOM BY_DEPTH"])
+    section = "TRAPEZOIDAL 0.5 1 3 3" if design.startswith("DROP") else "STREET ROAD"
+    return f"""[OPTIONS]
+FLOW_UNITS CMS
+END_TIME 4:00
+ROUTING_STEP 1
+[JUNCTIONS]
+S1 {choose([12.5, 15])}
+S2 12
+M 10 2
+[OUTFALLS]
+WWTP 9 FREE
+RIVER 11 FREE
+[CONDUITS]
+R1 S1 S2 100 0.016 0 0
+R2 S2 RIVER 100 0.016 0 0
+C M WWTP 100 0.013 0 0
+[STREETS]
+ROAD 8 0.3 3 0.016 {choose(["0 0", "0.05 0.6"])} {choose([1, 2])}
+[XSECTIONS]
+R1 {section}
+R2 {section}
+C CIRCULAR {choose([0.2, 0.8])} 0 0 0
+[INLETS]
+I {design}
+[INLET_USAGE]
+R1 I M {choose([1, 2])} {choose([0, 40])} {choose([0, 0, 0.05])} {choose(["0 0", "0.04 0.6"])} \
+{choose(["AUTOMATIC", "ON_GRADE", "ON_SAG"])}
+[CURVES]
+BY_FLOW DIVERSION 0.02 0.02 0.1 0.05
+BY_DEPTH RATING 0 0 0.05 0.03
+[INFLOWS]
+S1 FLOW STORM
+[TIMESERIES]
+STORM 0 0 1 {choose([0.2, 0.7])} 3 0
+"""
+
+
 def generate_tank(links, rules=""):
     return f"""[OPTIONS]
 FLOW_UNITS LPS
@@ -273,4 +316,4 @@ def generate_rule_model(seed):
 
 GENERATORS = [generate_conduit_model, generate_adjusted_model, generate_rdii_model, generate_lid_model,
               generate_groundwater_model, generate_snow_model, generate_divider_model, generate_weir_model,
-              generate_rule_model]
+              generate_rule_model, generate_inlet_model]

@@ -93,16 +93,30 @@ TEST(BoundaryTest, ReturnsAnOutfallsWaterThroughItsSubcatchment) {
   EXPECT_NEAR(sewer.measure_outflow_m3s("SEA"), 0.1, 1e-3);
 }
 
+TEST(BoundaryTest, AKinematicDividerSplitsByItsRuleAndWaterLeavesAtADeadEnd) {
+  TestSewer sewer(
+      "FLOW_ROUTING KINWAVE\n[DIVIDERS]\nD 1 SIDE CUTOFF 0.1\n[JUNCTIONS]\nEND 0\n[OUTFALLS]\nOUT 0 FREE\n"
+      "[CONDUITS]\nMAIN D OUT 100 0.013 0 0\nSIDE D END 100 0.013 0 0\n"
+      "[XSECTIONS]\nMAIN CIRCULAR 1 0 0 0\nSIDE CIRCULAR 1 0 0 0\n[DWF]\nD FLOW 0.4\n");
+  sewer.run_until(3600);
+  EXPECT_NEAR(sewer.measure_outflow_m3s("OUT"), 0.1, 0.003);
+  EXPECT_NEAR(sewer.measure_outflow_m3s("END"), 0.3, 0.003);
+}
+
+TEST(BoundaryTest, ASewerFloodsThroughItsInletIntoTheStreet) {
+  TestSewer sewer(
+      "[JUNCTIONS]\nS1 13\nS2 12\nM 10 2\n[OUTFALLS]\nOUT 11 FREE\n"
+      "[CONDUITS]\nR1 S1 S2 100 0.016 0 0\nR2 S2 OUT 100 0.016 0 0\n[STREETS]\nROAD 8 0.3 3 0.016\n"
+      "[XSECTIONS]\nR1 STREET ROAD\nR2 STREET ROAD\n[INLETS]\nI GRATE 0.6 0.6 P_BAR-50\n"
+      "[INLET_USAGE]\nR1 I M\n[DWF]\nM FLOW 0.2\nS1 FLOW 0.1\n");
+  sewer.run_until(3600);
+  EXPECT_NEAR(sewer.measure_outflow_m3s("OUT"), 0.3, 0.001);
+  EXPECT_EQ(sewer.get_outflow_m3("M"), 0);
+}
+
 TEST(BoundaryTest, RefusesWhatItCannotRouteAndPointsToSwmm) {
   EXPECT_THAT([] { TestSewer(Channel{}.write_sections() + "[EVENTS]\n01/01/2000 0:00 01/01/2100 0:00\n"); },
               throws_input_error("model.inp:", "--plant swmm"));
-  EXPECT_THAT(
-      [] {
-        TestSewer(
-            "FLOW_ROUTING KINWAVE\n[JUNCTIONS]\nEND 0\nSTART 1\n"
-            "[CONDUITS]\nC START END 100 0.013 0 0\n[XSECTIONS]\nC CIRCULAR 1 0 0 0\n");
-      },
-      throws_input_error("model.inp:9", "END", "--plant swmm"));
   EXPECT_THAT([] { TestSewer(Channel{}.write_sections() + "[DWF]\nJ3 FLOW 1e9\n"); },
               throws_input_error("model.inp:11", "J3", "1e+09"));
 }

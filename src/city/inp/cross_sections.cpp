@@ -241,7 +241,9 @@ class TransectReader {
         {gutter_width_m, depression_m + cross_slope * gutter_width_m},
         {crown_width_m, depression_m + cross_slope * crown_width_m}};
     street.right_bank_m = crown_width_m;
-    if (row.get_integer(7, "side count", 1, 2, 2) == 2) {
+    street.gutter = {cross_slope, depression_m, gutter_width_m, crown_width_m,
+                     row.get_integer(7, "side count", 1, 2, 2)};
+    if (street.gutter.side_count == 2) {
       street.right_bank_m *= 2;
       for (const size_t index : {3, 2, 1, 0}) {
         street.stations.push_back({street.right_bank_m - street.stations[index].x, street.stations[index].y});

@@ -68,16 +68,11 @@ std::optional<std::vector<CurvePoint>> read_rain_file(const Row& gauge_row, cons
     if (!equals_ignoring_case(row.get_text(0, "station"), station)) {
       continue;
     }
-    const std::optional<int64_t> day =
-        get_day_number(row.get_number(1, "year"), row.get_number(2, "month"), row.get_number(3, "day"));
-    if (!day) {
-      row.throw_error("the date does not exist");
-    }
-    if (*day < first_day) {
+    const double unix_s = row.get_unix_time_s(1);
+    if (unix_s < first_day * kSecondsPerDay) {
       continue;
     }
-    const double time_s = *day * kSecondsPerDay + row.get_integer(4, "hour", 0, 24) * kSecondsPerHour +
-                          row.get_integer(5, "minute", 0, 60) * 60.0 - reader.model.options.start_unix_s;
+    const double time_s = unix_s - reader.model.options.start_unix_s;
     if (!readings->empty() && time_s <= readings->back().x) {
       row.throw_error("the time is not after the previous row's");
     }

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "city/inp/reader.h"
 #include "support/input_error.h"
@@ -67,6 +68,40 @@ bool read_dry_weather_inflow(const Row& row, const Reader& reader, DryWeatherInf
     }
   }
   return true;
+}
+
+// A routing interface file: a header that states the flow unit, and then a row for each node and time.
+void read_interface_file(const Row& file_row, Reader& reader) {
+  Model& model = reader.model;
+  const auto [path, text] = reader.tables.read_named_file(file_row, 2);
+  std::optional<FlowUnits> units;
+  bool is_in_header = true;
+  std::map<uint32_t, Curve> series_by_node;
+  Row row(path, "interface row");
+  for (const Line& line : split_lines(text, path)) {
+    row.split_line(line);
+    if (is_in_header) {
+      if (!units && line.number > 2 && row.has_keyword(0, "FLOW")) {
+        units = row.get_choice<FlowUnits>(1, "unit", {"CFS", "GPM", "MGD", "CMS", "LPS", "MLD"});
+      }
+      is_in_header = !units || !row.has_keyword(1, "YEAR");  // The columns' titles end it.
+    } else if (const std::optional<uint32_t> node = reader.node_names.find_index(row.get_text(0, "node"))) {
+      std::vector<CurvePoint>& points = series_by_node[*node].points;
+      const double time_s =
+          row.get_unix_time_s(1) + row.get_integer(6, "second", 0, 60) - model.options.start_unix_s;
+      if (!points.empty() && time_s <= points.back().x) {
+        row.throw_error("the time is not after the previous row's");
+      }
+      points.push_back({time_s, row.get_number(7, "flow") * get_unit_scales(*units).flow_m3s});
+    }
+  }
+  if (series_by_node.empty()) {
+    file_row.throw_unexpected(2, "file", "a routing interface file with flows for a node of the model");
+  }
+  for (auto& [node, series] : series_by_node) {
+    model.external_inflows.push_back({node, static_cast<uint32_t>(model.series.size())});
+    model.series.push_back(std::move(series));
+  }
 }
 
 RainResponse read_response(const Row& row, size_t field, size_t abstraction_field, const UnitScales& units) {
@@ -156,6 +191,11 @@ void read_inflows(Reader& reader) {
     return is_flow_row(row, pollutant_names) && read_dry_weather_inflow(row, reader, inflow);
   });
   read_rdii(reader);
+  reader.sections.visit_rows("FILE", "file row", [&](const Row& row) {
+    if (row.has_keyword(0, "USE") && row.has_keyword(1, "INFLOWS") && row.has_value(2)) {
+      read_interface_file(row, reader);
+    }
+  });
 }
 
 }  // namespace stormmesh::inp

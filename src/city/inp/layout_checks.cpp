@@ -40,7 +40,7 @@ std::string_view find_kinematic_error(const Model& model, const Link& link, uint
 }  // namespace
 
 void check_layout(Reader& reader) {
-  const Model& model = reader.model;
+  Model& model = reader.model;
   std::vector<uint32_t> exit_counts(model.nodes.size());
   std::vector<uint32_t> entry_counts(model.nodes.size());
   for (const Link& link : model.links) {
@@ -64,7 +64,7 @@ void check_layout(Reader& reader) {
     }
   }
   for (size_t index = 0; index < model.nodes.size(); ++index) {
-    const Node& node = model.nodes[index];
+    Node& node = model.nodes[index];
     if (node.initial_depth_m > node.max_depth_m + node.surcharge_depth_m + 1e-9) {
       throw InputError(
           model.path, node.line_number,
@@ -75,6 +75,10 @@ void check_layout(Reader& reader) {
         model.links[node.divider.link].to_node != index) {
       throw InputError(model.path, node.line_number,
                        fmt::format("divider '{}': the diverted link is not one of its links", node.name));
+    }
+    if (model.options.routing != FlowRouting::kDynamicWave && node.kind != NodeKind::kStorage &&
+        exit_counts[index] == 0) {
+      node.kind = NodeKind::kOutfall;  // Without the dynamic wave, SWMM lets water leave at a dead end.
     }
     if (node.kind == NodeKind::kOutfall && model.options.routing == FlowRouting::kDynamicWave &&
         exit_counts[index] + entry_counts[index] > 1) {

@@ -90,6 +90,9 @@ void read_design_row(const Row& row, Reader& reader, LidDesign& design) {
 
 // Editors write rows for layers that a kind does not have.
 void drop_unused_layers(LidDesign& design) {
+  if (design.kind == LidKind::kPavement || design.kind == LidKind::kRoof) {
+    design.surface_porosity = 1;
+  }
   if (design.kind != LidKind::kPavement) {
     design.pavement = {};
   }

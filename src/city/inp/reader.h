@@ -75,6 +75,7 @@ void read_links(Reader& reader);
 void read_cross_sections(Reader& reader);
 void finish_links(Reader& reader);
 void check_layout(Reader& reader);
+void read_inlets(Reader& reader);
 void read_subcatchments(Reader& reader);
 void read_inflows(Reader& reader);
 void read_gauges(Reader& reader, ModelRain rain);

@@ -241,6 +241,16 @@ int64_t Row::get_day(size_t index, std::string_view label) const {
   return *day;
 }
 
+double Row::get_unix_time_s(size_t index) const {
+  const std::optional<int64_t> day =
+      get_day_number(get_number(index, "year"), get_number(index + 1, "month"), get_number(index + 2, "day"));
+  if (!day) {
+    throw_error("the date does not exist");
+  }
+  return *day * kSecondsPerDay + get_integer(index + 3, "hour", 0, 24) * kSecondsPerHour +
+         get_integer(index + 4, "minute", 0, 60) * 60.0;
+}
+
 uint32_t Row::get_reference(size_t index, std::string_view label, const NameIndex& names) const {
   const std::optional<uint32_t> asset = names.find_index(get_text(index, label));
   if (!asset) {

@@ -70,6 +70,8 @@ class Row {
   bool get_flag(size_t index, std::string_view label, bool fallback = false) const;
   double get_time_s(size_t index, std::string_view label) const;
   int64_t get_day(size_t index, std::string_view label) const;
+  // From five fields: year, month, day, hour and minute.
+  double get_unix_time_s(size_t index) const;
   // The index of the asset that the field names.
   uint32_t get_reference(size_t index, std::string_view label, const NameIndex& names) const;
 

@@ -11,6 +11,7 @@
 #include "plant/native/discharges.h"
 #include "plant/native/dividers.h"
 #include "plant/native/initial_state.h"
+#include "plant/native/inlets.h"
 #include "plant/native/intakes.h"
 #include "plant/native/losses.h"
 #include "plant/native/orifices.h"
@@ -97,6 +98,7 @@ class Solver final : public Hydraulics {
   Orifices orifices_;
   Structures structures_;
   Dividers dividers_;
+  Inlets inlets_;
   LateralInflows lateral_inflows_;
   Intakes intakes_;
   Losses losses_;
@@ -126,6 +128,7 @@ Solver::Solver(const City& city, const NativeOptions& options)
       orifices_(city.model, sections_, layout_, kernels_),
       structures_(city.model, layout_, stores_, settings_),
       dividers_(city, layout_, stores_),
+      inlets_(city, sections_, layout_, stores_),
       lateral_inflows_(city.model, kernels_),
       intakes_(lateral_inflows_, layout_, stores_),
       losses_(city.model, sections_, layout_, stores_),
@@ -169,6 +172,7 @@ void Solver::run_step(int64_t step_ms) {
   discharges_.update_stages(time_ms_ + step_ms);
   const LinkArrays links = transfers_.get_arrays(step_ms);
   update_flows(links);
+  inlets_.capture_flows(links);
   move_water(links, intakes_.begin_step(time_ms_, step_ms, runner_));
   bring_stores_into_range();
   discharges_.collect_outfalls(lateral_inflows_);
@@ -222,6 +226,7 @@ void Solver::bring_stores_into_range() {
     }
   }
   transfers_.cut_overdrafts(out_of_range_stores_);
+  inlets_.return_floods(out_of_range_stores_);
   for (const uint32_t store : out_of_range_stores_) {
     discharges_.collect_flood(store);
     stores_.refresh_depth(store);

@@ -51,24 +51,6 @@ double get_peak_factor(const Model& model, uint32_t pattern) {
                                                          [](double factor) { return std::abs(factor); }));
 }
 
-// Without the dynamic wave, SWMM lets water leave at any junction that has no outgoing link. Here it would
-// stay.
-void check_kinematic_nodes(const Model& model) {
-  std::vector<bool> has_exit(model.nodes.size());
-  for (const Link& link : model.links) {
-    has_exit[link.from_node] = true;
-  }
-  for (size_t index = 0; index < model.nodes.size(); ++index) {
-    const Node& node = model.nodes[index];
-    if ((node.kind == NodeKind::kDivider || node.kind == NodeKind::kJunction) && !has_exit[index]) {
-      throw InputError(model.path, node.line_number,
-                       fmt::format("'{}': a junction with no outgoing link needs FLOW_ROUTING "
-                                   "DYNWAVE on the native plant; use --plant swmm",
-                                   node.name));
-    }
-  }
-}
-
 void check_node(const Model& model, const Node& node) {
   const Asset asset{model, node.name, node.line_number};
   asset.require_range("the invert in m", node.invert_m, -kMaxHeightM, kMaxHeightM);
@@ -86,7 +68,7 @@ void check_link(const Model& model, const Link& link) {
   asset.require_range("the offset in m", std::max(link.from_offset_m, link.to_offset_m), 0, kMaxHeightM);
   if (section.shape != SectionShape::kDummy) {
     asset.require_range("the section's depth in m", section.full_depth_m, kMinSectionM, kMaxSectionM);
-    asset.require_range("the section's width in m", section.max_width_m, kMinSectionM, kMaxSectionM);
+    asset.require_range("the section's width in m", section.max_width_m, kMinSectionM, kMaxLengthM);
   }
   if (is_true_conduit(link)) {
     asset.require_range("the length in m", link.conduit.length_m, 1e-3, kMaxLengthM);
@@ -131,9 +113,6 @@ void check_inflows(const Model& model) {
 
 void refuse_unroutable_model(const Model& model) {
   refuse_unsupported_features(model);
-  if (model.options.routing != FlowRouting::kDynamicWave) {
-    check_kinematic_nodes(model);
-  }
   for (const Node& node : model.nodes) {
     check_node(model, node);
   }

@@ -19,6 +19,18 @@ bool feels_backwater(const Model& model, const Link& link) {
          link.conduit.entry_loss + link.conduit.exit_loss + link.conduit.average_loss > 0;
 }
 
+// Whether the slot, at the greatest head that both nodes hold, has more area than the conduit itself.
+bool has_large_slot(const Model& model, const Link& link) {
+  constexpr double kMaxHeadRatio = 80;
+  const auto get_max_head_m = [&](uint32_t node) {
+    return model.nodes[node].max_depth_m + model.nodes[node].surcharge_depth_m;
+  };
+  return model.options.uses_slot && model.options.routing == FlowRouting::kDynamicWave &&
+         is_true_conduit(link) &&
+         std::min(get_max_head_m(link.from_node), get_max_head_m(link.to_node)) >
+             kMaxHeadRatio * link.section.full_depth_m;
+}
+
 // Under SURCHARGE_METHOD EXTRAN, SWMM gives a storage node the surface of each conduit at 96% of its depth,
 // however far above the crown the water stands. That matters where manholes are storage nodes, and it is a
 // large part of the network's volume.
@@ -78,6 +90,12 @@ std::vector<ModelRemark> list_swmm_differences(const Model& model) {
       differences.push_back(
           {"under FLOW_ROUTING KINWAVE, EPA SWMM ignores a conduit's losses and the backwater from a storage "
            "node or an outfall; the native plant does not",
+           link.line_number});
+    }
+    if (has_large_slot(model, link)) {
+      differences.push_back(
+          {"under SURCHARGE_METHOD SLOT and a high head, EPA SWMM lets the slot carry flow; on the native "
+           "plant it only stores water",
            link.line_number});
     }
     if (is_chute(model, link)) {
