@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <map>
 
 #include "city/inp/reader.h"
@@ -62,6 +63,14 @@ void read_groundwater(const Row& row, const Reader& reader, Aquifer& aquifer) {
   }
 }
 
+// A name matches by its prefix, as in SWMM.
+std::optional<uint32_t> find_variable(std::string_view name) {
+  constexpr std::array kNames = {"HGW", "HSW", "HCB", "HGS", "KS", "K", "THETA", "PHI", "FI", "FU", "A"};
+  const auto* match = std::ranges::find_if(
+      kNames, [&](const char* prefix) { return starts_with_ignoring_case(name, prefix); });
+  return match == kNames.end() ? std::nullopt : std::optional<uint32_t>(match - kNames.begin());
+}
+
 }  // namespace
 
 void read_aquifers(Reader& reader) {
@@ -79,15 +88,10 @@ void read_aquifers(Reader& reader) {
     read_groundwater(row, reader, aquifer);
     aquifers[aquifer.subcatchment] = aquifer;
   });
-  NameIndex variable_names;
-  uint32_t index = 0;
-  for (const char* name : {"HGW", "HSW", "HCB", "HGS", "KS", "K", "THETA", "PHI", "FI", "FU", "A"}) {
-    variable_names.insert_name(name, index++);
-  }
   reader.sections.visit_rows("GWF", "groundwater flow of", [&](const Row& row) {
     Aquifer& aquifer = aquifers[row.get_reference(0, "subcatchment", reader.subcatchment_names)];
     (row.get_choice<bool>(1, "type", {"LAT", "DEEP"}) ? aquifer.deep_loss : aquifer.added_flow) =
-        row.get_expression(2, [&](std::string_view name) { return variable_names.find_index(name); });
+        row.get_expression(2, find_variable);
   });
   for (const auto& [subcatchment, aquifer] : aquifers) {
     if (!reader.options.ignores_groundwater && aquifer.surface_height_m > 0) {

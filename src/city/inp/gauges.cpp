@@ -84,6 +84,24 @@ std::optional<std::vector<CurvePoint>> read_rain_file(const Row& gauge_row, cons
   return readings;
 }
 
+void check_interval(const Row& row, const std::vector<CurvePoint>& series, double interval_s,
+                    Reader& reader) {
+  double spacing_s = std::numeric_limits<double>::infinity();
+  for (size_t index = 1; index < series.size(); ++index) {
+    spacing_s = std::min(spacing_s, std::round(series[index].x - series[index - 1].x));
+  }
+  if (spacing_s < interval_s) {
+    row.throw_unexpected(2, "interval", "no more than the time between the readings of its time series");
+  }
+  if (series.size() > 2 && spacing_s > interval_s && interval_s > 60 &&
+      interval_s <= reader.options.wet_step_s) {
+    reader.add_swmm_difference(
+        row.get_line_number(),
+        "the gauge's interval is shorter than its readings' spacing, so the rain falls in pulses of one "
+        "WET_STEP, from which EPA SWMM creates runoff; the native plant does not");
+  }
+}
+
 void read_gauge(const Row& row, Reader& reader, bool is_used, RainGauge& gauge) {
   const auto format = row.get_choice<RainFormat>(1, "format", {"INTENSITY", "VOLUME", "CUMULATIVE"});
   const double interval_s = std::round(row.get_time_s(2, "interval"));
@@ -98,11 +116,7 @@ void read_gauge(const Row& row, Reader& reader, bool is_used, RainGauge& gauge) 
   }
   if (!has_file) {
     const std::vector<CurvePoint> series = reader.tables.read_series(row, 5);
-    if (std::ranges::adjacent_find(series, [&](CurvePoint first, CurvePoint second) {
-          return second.x - first.x + 0.5 < interval_s;
-        }) != series.end()) {
-      row.throw_unexpected(2, "interval", "no more than the time between the readings of its time series");
-    }
+    check_interval(row, series, interval_s, reader);
     gauge.intensities = convert_to_intensities(series, format, interval_s, reader.units.rain_depth_m);
   } else if (const auto readings = read_rain_file(row, reader)) {
     const FlowUnits units =

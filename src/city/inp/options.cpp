@@ -85,6 +85,8 @@ void read_reading_option(const Row& row, ReadingOptions& options) {
       row.throw_unexpected(1, "value", "an infiltration method, such as HORTON");
     }
     options.infiltration = *kind;
+  } else if (row.has_keyword(0, "WET_STEP")) {
+    options.wet_step_s = row.get_time_s(1, "value");
   } else if (row.has_keyword(0, "LINK_OFFSETS")) {
     options.has_elevation_offsets = row.get_choice<bool>(1, "value", {"DEPTH", "ELEVATION"});
   } else if (row.has_keyword(0, "IGNORE_GROUNDWATER")) {

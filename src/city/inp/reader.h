@@ -12,6 +12,7 @@ namespace stormmesh::inp {
 // The options that only change how the file is read.
 struct ReadingOptions {
   InfiltrationKind infiltration = InfiltrationKind::kHorton;
+  double wet_step_s = 300;
   bool has_elevation_offsets = false;
   bool ignores_groundwater = false;
   bool ignores_rdii = false;

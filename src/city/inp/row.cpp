@@ -281,7 +281,7 @@ Sections::Sections(std::string_view text, const std::filesystem::path& path)
     : path_(path), lines_(split_lines(text, path)) {
   for (size_t index = 0; index < lines_.size(); ++index) {
     if (lines_[index].text.starts_with('[')) {
-      sections_.push_back({trim_whitespace(lines_[index].text.substr(1)), index + 1, index + 1});
+      sections_.push_back({lines_[index].text.substr(1), index + 1, index + 1});
     } else if (!sections_.empty()) {
       ++sections_.back().end;
     }
