@@ -11,6 +11,9 @@ endif()
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
+# The layers also go into the Python module. Hidden symbols keep their code as fast as a program's.
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
@@ -36,7 +39,7 @@ include(cmake/Optimisation.cmake)
 
 # Each layer depends only on layers earlier in this list.
 foreach(layer protocol controller support keys node drivers configuration site_service historian
-              historian_service city radio plant commissioning deployment baselines audit
+              historian_service city radio plant commissioning deployment baselines siting audit
               harness simulator cluster analysis apps)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})
@@ -44,6 +47,11 @@ foreach(layer protocol controller support keys node drivers configuration site_s
 endforeach()
 
 optimise_from_profile(protocol controller radio harness simulator)
+
+# The interpreter cannot load a module that needs a sanitizer's run-time library.
+if(NOT STORMMESH_SANITIZE)
+  add_subdirectory(python)
+endif()
 
 include(cmake/Packaging.cmake)
 

@@ -1,11 +1,19 @@
 # Libraries are header-only or linked statically, so that copying the programs installs them.
+
+# Debian's archives are not position-independent, so the Python module links the shared library instead.
+function(find_static_library variable name)
+  find_library(${variable}_ARCHIVE lib${name}.a REQUIRED)
+  set(${variable} "$<IF:$<STREQUAL:$<TARGET_PROPERTY:TYPE>,MODULE_LIBRARY>,${name},${${variable}_ARCHIVE}>"
+      PARENT_SCOPE)
+endfunction()
+
 find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
-find_library(SQLITE_LIBRARY libsqlite3.a REQUIRED)
-find_library(MBEDCRYPTO_LIBRARY libmbedcrypto.a REQUIRED)
-find_library(SODIUM_LIBRARY libsodium.a REQUIRED)
-find_library(ZLIB_LIBRARY libz.a REQUIRED)
+find_static_library(SQLITE_LIBRARY sqlite3)
+find_static_library(MBEDCRYPTO_LIBRARY mbedcrypto)
+find_static_library(SODIUM_LIBRARY sodium)
+find_static_library(ZLIB_LIBRARY z)
 # Under the LGPL, and so the one that is shared.
 find_library(MODBUS_LIBRARY modbus REQUIRED)

@@ -332,8 +332,8 @@ City load_city(const std::filesystem::path& path, const CityOverrides& overrides
     return file.empty() ? std::nullopt : std::optional(read_text_file(file, kMaxDataFileBytes));
   };
   return build_city(scenario, overrides, read_text_file(scenario.model_path, kMaxDataFileBytes),
-                    read_optional(scenario.sites_path), read_optional(scenario.rain_path),
-                    read_optional(scenario.node_limits_path));
+                    overrides.sites_csv ? overrides.sites_csv : read_optional(scenario.sites_path),
+                    read_optional(scenario.rain_path), read_optional(scenario.node_limits_path));
 }
 
 City parse_city(const CityTexts& texts, const CityOverrides& overrides) {

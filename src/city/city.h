@@ -104,6 +104,7 @@ struct CityOverrides {
   std::optional<uint64_t> seed;
   std::optional<double> duration_h;
   std::vector<std::string> treatment;
+  std::optional<std::string> sites_csv;  // For load_city(): the sites that the siting search tries.
 };
 
 // The contents of a city's files. The paths in `scenario_toml` are not opened.

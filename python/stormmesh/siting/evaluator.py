@@ -1,0 +1,67 @@
+"""Runs trials in parallel and keeps their outcomes on disk, so that a stopped search resumes."""
+import functools
+import json
+import sqlite3
+import sys
+import time
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from pathlib import Path
+
+from ..batch import iterate_results, time_call
+from .trials import GateSet, Outcome, Storm, Study, simulate_storms
+
+# A set of gates is commissioned once for each task, so its storms are split up only to reach this many tasks.
+MIN_TASK_COUNT = 16
+
+
+class Evaluator:
+    def __init__(self, study: Study, database_path: Path, executor: Executor | None,
+                 process_count: int | None) -> None:
+        self.study = study
+        self.executor = executor
+        self.process_count = process_count
+        self.run_count = 0  # These two cover only what this process had simulated.
+        self.worker_time_s = 0.0
+        self.database = sqlite3.connect(database_path)
+        self.database.execute("CREATE TABLE IF NOT EXISTS outcomes "
+                              "(gates TEXT, start_s INTEGER, outcome TEXT, PRIMARY KEY (gates, start_s))")
+
+    def evaluate_sets(self, purpose: str, gate_sets: Sequence[GateSet],
+                      storms: Sequence[Storm]) -> list[dict[Storm, Outcome]]:
+        """Returns the outcomes of each set, and simulates those that are not stored yet."""
+        tasks = []
+        part_count = len(storms) if len(gate_sets) < MIN_TASK_COUNT else 1
+        longest_first = sorted(storms, key=lambda storm: -storm.duration_s)
+        for part in range(part_count):
+            for gates in dict.fromkeys(gate_sets):
+                missing = [storm for storm in longest_first[part::part_count]
+                           if self.find_outcome(gates, storm) is None]
+                if missing:
+                    tasks.append((gates, missing))
+        if tasks:
+            self.run_tasks(purpose, tasks)
+        return [{storm: outcome for storm in storms if (outcome := self.find_outcome(gates, storm))}
+                for gates in gate_sets]
+
+    def find_outcome(self, gates: GateSet, storm: Storm) -> Outcome | None:
+        row = self.database.execute("SELECT outcome FROM outcomes WHERE gates = ? AND start_s = ?",
+                                    (json.dumps(gates), storm.start_s)).fetchone()
+        return Outcome(*json.loads(row[0])) if row else None
+
+    def run_tasks(self, purpose: str, tasks: list[tuple[GateSet, list[Storm]]]) -> None:
+        start_s = time.monotonic()
+        run_count = sum(len(storms) for _, storms in tasks)
+        print(f"{purpose}: {run_count} runs", end="", file=sys.stderr, flush=True)
+        calls = [functools.partial(time_call, functools.partial(simulate_storms, self.study, gates, storms))
+                 for gates, storms in tasks]
+        for index, (outcomes, duration_s) in iterate_results(
+                calls, self.executor, process_count=self.process_count, retries_stalled_calls=True):
+            gates, storms = tasks[index]
+            with self.database:
+                self.database.executemany("INSERT INTO outcomes VALUES (?, ?, ?)", [
+                    (json.dumps(gates), storm.start_s, json.dumps(outcome))
+                    for storm, outcome in zip(storms, outcomes)])
+            self.worker_time_s += duration_s
+        self.run_count += run_count
+        print(f" in {time.monotonic() - start_s:.0f} s", file=sys.stderr)

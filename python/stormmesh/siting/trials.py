@@ -1,0 +1,110 @@
+"""What a worker does: simulate one set of gates on some storms."""
+import csv
+import functools
+import io
+import json
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from .. import _core
+
+HOUR_S = 3600
+DRAIN_S = 12 * HOUR_S  # A storm's run continues this long after its rain. Any rain until then belongs to it.
+LEAD_S = HOUR_S // 2  # The controllers start this long before the rain.
+WARMUP_H = 4.0
+MIN_STORM_DEPTH_MM = 2.0
+
+
+class Gate(NamedTuple):
+    pipe: str
+    node: str
+
+
+class Storm(NamedTuple):
+    start_s: int
+    duration_s: int
+    depth_mm: float
+
+
+class Outcome(NamedTuple):
+    """The result of one storm."""
+    inflow_m3: float
+    river_m3: float
+    weighted_river_m3: float
+    dry_weather_overflow_m3: float
+    final_storage_m3: float
+    event_count: int
+    violation_count: int
+    floods_m3: dict[str, float]  # By node, where there is any.
+    peak_depths_m: list[float]  # By node; only for the city without control.
+
+
+# Sorted. None stands for today's city under `passive`, and no gates for today's city under `mesh`.
+GateSet = tuple[Gate, ...] | None
+
+
+@dataclass(frozen=True)
+class Study:
+    """Identifies the city, for any machine that has its files at the same path."""
+    scenario: str
+    seed: int | None
+    duration_h: float | None
+    treatment: tuple[str, ...]
+    input_checksum: int = 0
+
+    def load_city(self, sites_csv: str | None = None) -> _core.City:
+        return _core.City(self.scenario, self.seed, self.duration_h, self.treatment, sites_csv)
+
+
+def split_storms(city: _core.City) -> list[Storm]:
+    """Returns the storms of the run, or the whole run as one if its gauges show none."""
+    storms: list[Storm] = []
+    for start_s, end_s, intensity_mm_per_h in city.list_rain():
+        is_same_storm = bool(storms) and start_s - LEAD_S < storms[-1].start_s + storms[-1].duration_s
+        storm = storms.pop() if is_same_storm else Storm(max(0, int(start_s) // 60 * 60 - LEAD_S), 0, 0)
+        storms.append(Storm(storm.start_s, int(min(end_s + DRAIN_S, city.duration_s)) - storm.start_s,
+                            storm.depth_mm + intensity_mm_per_h * (end_s - start_s) / HOUR_S))
+    return [storm for storm in storms if storm.depth_mm >= MIN_STORM_DEPTH_MM] or [
+        Storm(0, int(city.duration_s), 0)]
+
+
+def add_gates(sites_csv: str, gates: tuple[Gate, ...]) -> str:
+    """Returns `sites_csv` with a site that drives each of `gates`, at the default safety limit if it is new."""
+    rows = {row[0]: row for row in csv.reader(io.StringIO(sites_csv))}
+    for pipe, node in gates:
+        row = rows.setdefault(node, [node, ""])
+        row[1] = " ".join([row[1], f'"{pipe}"' if " " in pipe else pipe]).strip()
+    text = io.StringIO()
+    csv.writer(text, lineterminator="\n").writerows(rows.values())
+    return text.getvalue()
+
+
+@functools.lru_cache(maxsize=3)
+def prepare_city(study: Study, gates: GateSet) -> _core.City:
+    if gates is None:
+        city = study.load_city()
+        if city.compute_input_checksum() != study.input_checksum:
+            raise _core.InputError(f"{study.scenario}: a worker's copy of this file, or of one that it names, "
+                                   "differs from the one that the search started with")
+        return city
+    city = study.load_city(add_gates(prepare_city(study, None).format_sites_csv(), gates))
+    city.commission()
+    return city
+
+
+def simulate_storms(study: Study, gates: GateSet, storms: list[Storm]) -> list[Outcome]:
+    outcomes = []
+    for storm in storms:
+        city = prepare_city(study, gates).cut_time_window(storm.start_s, storm.duration_s,
+                                                          min(WARMUP_H, storm.start_s / HOUR_S))
+        simulation = _core.Simulation(city, "passive" if gates is None else "mesh")
+        summary = json.loads(simulation.finish())
+        water, control, nodes = summary["water"], summary["control"], simulation.list_node_results()
+        outcomes.append(Outcome(
+            water["inflow_ml"] / 1e6, water["river_spill_ml"] / 1e6, control["weighted_river_spill_ml"] / 1e6,
+            control["dry_weather_overflow_ml"] / 1e6, water["final_storage_ml"] / 1e6,
+            control["spill_event_count"],
+            sum(promise["violation_count"] for promise in summary["promises"].values()),
+            {name: flood_m3 for name, _, flood_m3 in nodes if flood_m3 > 0},
+            [round(depth_m, 3) for _, depth_m, _ in nodes] if gates is None else []))
+    return outcomes

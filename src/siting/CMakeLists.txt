@@ -1,0 +1,1 @@
+add_layer(siting stormmesh_city)

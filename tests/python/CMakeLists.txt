@@ -1,0 +1,3 @@
+if(TARGET stormmesh_python)
+  add_program_tests(python)
+endif()
