@@ -34,7 +34,12 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     add = parser.add_argument
     add("scenarios", nargs="*", type=Path, help="scenario or .inp files, instead of generated cities")
     add("--families", nargs="+", default=FAMILIES, metavar="NAME", help="default: " + " ".join(FAMILIES))
-    add("--seeds", nargs="+", type=parse_seed_range, default=[range(1, 2)], metavar="N[-M]", help="default: 1")
+    add("--seeds",
+        nargs="+",
+        type=parse_seed_range,
+        default=[range(1, 2)],
+        metavar="N[-M]",
+        help="default: 1")
     add("--sites", nargs="+", type=int, default=[60], metavar="N", help="city sizes; default: 60")
     add("--storms", nargs="+", choices=STORM_KINDS, default=STORM_KINDS, help="default: all")
     add("--storms-per-city", type=int, metavar="N", help="each city takes the next N of --storms in turn")
@@ -48,6 +53,7 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     add("--reversed", action="store_true", help="also run mesh with a fifth of the conduits reversed")
     add("--faults", type=int, default=0, metavar="N",
         help="also run each storm with one dead controller, drifting sensor or seized gate, N times each")
+    add("--drain", action="store_true", help="check that mesh drains as fast as the bottlenecks allow")
     add("--dry", action="store_true", help="also run each city for three dry days")
     add("--gates", type=int, default=0, metavar="N", help="put N gates on the largest pipes of each file")
     add("--jobs", type=int, default=os.cpu_count(), help="runs at a time; default: the core count")
@@ -74,10 +80,17 @@ class CaseBuilder:
         policies = [policy for policy in self.arguments.policies if policy in report.JUDGED_POLICIES]
         cases = [Case(group, name, scenario, city, self.columns) for name, scenario in storms.items()]
         if self.arguments.faults:
-            cases += [Case(f"({fault.kind})", f"{name}/{fault.kind}@{fault.site}", fault.scenario, city, policies,
-                           is_variant=True, drifting_site=fault.site if fault.kind == "sensor_drift" else None)
-                      for name, scenario in storms.items()
-                      for fault in variants.draw_faults(scenario, city, self.arguments.faults, name)]
+            cases += [
+                Case(f"({fault.kind})",
+                     f"{name}/{fault.kind}@{fault.site}",
+                     fault.scenario,
+                     city,
+                     policies,
+                     is_variant=True,
+                     drifting_site=fault.site if fault.kind == "sensor_drift" else None)
+                for name, scenario in storms.items()
+                for fault in variants.draw_faults(scenario, city, self.arguments.faults, name)
+            ]
         if self.arguments.dry:
             cases.append(Case("(dry)", f"{city_name}/dry", variants.remove_rain(first_storm), city, policies,
                               is_variant=True, is_dry=True))
@@ -89,12 +102,16 @@ class CaseBuilder:
         kinds = [kinds[(city_index * count + index) % len(kinds)] for index in range(count)]
         name = f"{family}/{site_count}/{seed}"
         scenarios = self.program.generate_city(family, site_count, seed, kinds)
-        return self.build_city_cases(family, name, {f"{name}/{kind}": storm for kind, storm in zip(kinds, scenarios)})
+        return self.build_city_cases(family, name,
+                                     {f"{name}/{kind}": storm
+                                      for kind, storm in zip(kinds, scenarios)})
 
     def build_file_cases(self, path: Path) -> list[Case]:
-        scenario = variants.choose_treatment(self.program, read_scenario(path, self.program.work_directory / "inputs"))
+        scenario = variants.choose_treatment(self.program,
+                                             read_scenario(path, self.program.work_directory / "inputs"))
         if self.arguments.gates:
-            scenario = variants.add_gates(scenario, self.program.describe_city(scenario), self.arguments.gates)
+            scenario = variants.add_gates(scenario, self.program.describe_city(scenario),
+                                          self.arguments.gates)
         name = path.resolve().parent.name + ("" if path.stem == "scenario" else f"/{path.stem}")
         return self.build_city_cases(name, name, {name: scenario})
 
@@ -127,7 +144,8 @@ def run_sweep(command_line: list[str]) -> int:
         executor = ThreadPoolExecutor(arguments.jobs)
         stack.callback(executor.shutdown, cancel_futures=True)
         cases, errors = CaseBuilder(arguments, program).build_cases(executor)
-        results = list(executor.map(CaseEvaluator(program, reference, control).evaluate_case, cases))
+        evaluator = CaseEvaluator(program, reference, arguments.drain, control)
+        results = list(executor.map(evaluator.evaluate_case, cases))
     print(*errors, report.format_report(results, arguments.each_storm, arguments.worst), sep="\n")
     if arguments.csv:
         report.write_csv(results, arguments.csv)

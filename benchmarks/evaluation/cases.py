@@ -51,6 +51,8 @@ def check_operation(case: Case, run: RunResult, passive: RunResult) -> list[Chec
     checks.append(Check("undrained-logs", len(run.summary["log"]["undrained_sites"]), 0))
     if "fault" not in case.scenario.tables:
         checks.append(Check("float-trips", run.get_control_metric("hardware_trip_count"), 0))
+    if run.drain_delay_s is not None:
+        checks.append(Check("drain-delay", run.drain_delay_s, MAX_DRAIN_DELAY_S))
     if case.is_dry:
         checks += [Check(name, run.get_control_metric(metric), passive.get_control_metric(metric))
                    for name, metric in (("dry-gate-moves", "gate_move_count"),
@@ -67,6 +69,7 @@ def check_operation(case: Case, run: RunResult, passive: RunResult) -> list[Chec
 class CaseEvaluator:
     program: Program
     reference: Program | None
+    measures_drainage: bool
     control: dict[str, float]  # Added to [control] for the controlled runs of `program`.
 
     def find_lasting_harms(self, case: Case, run: RunResult, passive: RunResult) -> list[Check]:
@@ -95,7 +98,8 @@ class CaseEvaluator:
         if self.control and program is self.program and policy != "passive":
             scenario = scenario.derive_variant(control=self.control)
         passive = program.run_policy(passive_scenario, "passive")
-        run = program.run_policy(scenario, policy)
+        measures_drainage = self.measures_drainage and column == "mesh" and not case.is_variant
+        run = program.run_policy(scenario, policy, measures_drainage)
         command = program.format_run_command(scenario, policy)
         if column not in ("mesh", "local", "equal-filling"):
             return Outcome(run, passive, command)

@@ -34,7 +34,8 @@ def check_flooding(run: RunResult, passive: RunResult) -> Check:
                      "net total: no nodes.csv")
     added_m3 = {node: max(0, flood_m3 - passive.node_floods_m3.get(node, 0))
                 for node, flood_m3 in run.node_floods_m3.items()}
-    return Check("flooding", sum(added_m3.values()), limit_m3, max(added_m3, key=added_m3.__getitem__, default=""))
+    return Check("flooding", sum(added_m3.values()), limit_m3,
+                 max(added_m3, key=added_m3.__getitem__, default=""))
 
 
 def check_storage(run: RunResult, passive: RunResult) -> Check:
@@ -46,7 +47,9 @@ def check_wear(run: RunResult, passive: RunResult, scenario: dict[str, Any]) -> 
     """Where the model's own operation exceeds a limit, that level of wear is the limit."""
     limits = scenario.get("limits", {})
     start_limits = [limits.get("pump_starts_per_hour", DEFAULT_PUMP_STARTS_PER_HOUR)]
-    start_limits += [asset.get("pump_starts_per_hour", 0) for asset in limits.values() if isinstance(asset, dict)]
+    start_limits += [
+        asset.get("pump_starts_per_hour", 0) for asset in limits.values() if isinstance(asset, dict)
+    ]
     return [Check(name, run.get_control_metric(metric), max(limit, passive.get_control_metric(metric)))
             for name, metric, limit in (
                 ("pump-starts", "max_pump_starts_per_hour", max(start_limits)),

@@ -65,7 +65,7 @@ class ModelText:
 
     def choose_gate_conduits(self, gate_count: int, actuator_nodes: set[str],
                              treatment: list[str]) -> dict[str, str]:
-        """Returns up to `gate_count` conduits by upstream node: the tallest that are drawn towards `treatment`,
+        """Returns up to `gate_count` conduits by upstream node: the tallest that lead to `treatment`,
         each at least MIN_GATE_SPACING_LINKS from the others, and none at one of `actuator_nodes`."""
         upstream_nodes: dict[str, set[str]] = defaultdict(set)
         adjacent_nodes: dict[str, set[str]] = defaultdict(set)

@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from .drainage import compute_drain_delay_s, read_drainage_series
 from .results import RunResult, read_csv_rows, read_run_result
 from .scenarios import Scenario, hash_bytes, hash_file, read_scenario, write_atomically
 
@@ -53,14 +54,18 @@ class Program:
 
     def run_command(self, arguments: list[str], result_path: Path) -> str:
         """Returns the standard output. Exit status 1 with `result_path` written is a broken promise."""
-        process = subprocess.run([self.copy_path, *arguments], capture_output=True, text=True, errors="replace")
+        process = subprocess.run([self.copy_path, *arguments],
+                                 capture_output=True,
+                                 text=True,
+                                 errors="replace")
         if process.returncode not in (0, 1) or not result_path.exists():
             message = process.stderr.strip().rpartition("\n")[2]
             raise ProgramError(f"exit status {process.returncode}: {message[:300]}\n"
                                f"      {shlex.join([str(self.path), *arguments])}")
         return process.stdout
 
-    def generate_city(self, family: str, site_count: int, seed: int, storm_kinds: list[str]) -> list[Scenario]:
+    def generate_city(self, family: str, site_count: int, seed: int,
+                      storm_kinds: list[str]) -> list[Scenario]:
         """Returns a scenario for each of `storm_kinds`."""
         scenarios = []
         with tempfile.TemporaryDirectory(dir=self.work_directory) as directory:
@@ -69,7 +74,9 @@ class Program:
                              Path(directory, "scenario.toml"))
             for kind in storm_kinds:
                 scenario = read_scenario(Path(directory, f"{kind}.toml"), self.work_directory / "inputs")
-                model, sites, rain = (scenario.store_input(Path(name).suffix, Path(directory, name).read_bytes())
+                model, sites, rain = (scenario.store_input(
+                    Path(name).suffix,
+                    Path(directory, name).read_bytes())
                                       for name in ("city.inp", "sites.csv", f"rain/{kind}.csv"))
                 scenarios.append(scenario.derive_variant(network={"model": model, "sites": sites},
                                                          storm={"rain": rain}))
@@ -78,7 +85,8 @@ class Program:
     def describe_city(self, scenario: Scenario) -> CityDescription:
         with tempfile.TemporaryDirectory(dir=self.work_directory) as directory:
             sites_path = Path(directory, "sites.csv")
-            text = self.run_command(["check", str(scenario.path), "--write-sites", str(sites_path)], sites_path)
+            text = self.run_command(["check", str(scenario.path), "--write-sites",
+                                     str(sites_path)], sites_path)
             treatment = re.findall(r"^  treatment: (.*)", text, re.MULTILINE)[0]
             return CityDescription(read_csv_rows(sites_path),
                                    [] if treatment.startswith("none") else treatment.split(", "),
@@ -92,15 +100,20 @@ class Program:
         return shlex.join([str(self.path), *self.list_run_arguments(scenario, policy), "--force", "--out",
                            str(self.work_directory / "repeat")])
 
-    def run_policy(self, scenario: Scenario, policy: str) -> RunResult:
+    def run_policy(self, scenario: Scenario, policy: str, measures_drainage: bool = False) -> RunResult:
+        options = ["--trace"] if measures_drainage else []
         version = self.passive_version if policy == "passive" else hash_file(self.copy_path)
-        key = hash_bytes(repr([version, scenario.hash_inputs(), policy, self.plant]).encode())
+        key = hash_bytes(repr([version, scenario.hash_inputs(), policy, self.plant, *options]).encode())
         cache_path = self.work_directory / "results" / f"{key}.json"
         if not cache_path.exists():
             with tempfile.TemporaryDirectory(dir=self.work_directory) as directory:
-                self.run_command([*self.list_run_arguments(scenario, policy), "--out", directory],
+                self.run_command([*self.list_run_arguments(scenario, policy), *options, "--out", directory],
                                  Path(directory, "summary.json"))
                 result = read_run_result(Path(directory))
+                if measures_drainage:
+                    self.run_command(["export", directory, "--format", "csv"], Path(directory, "export"))
+                    delay_s = compute_drain_delay_s(read_drainage_series(Path(directory)))
+                    result = dataclasses.replace(result, drain_delay_s=delay_s)
             write_atomically(cache_path, json.dumps(dataclasses.asdict(result)).encode())
         return RunResult(**json.loads(cache_path.read_text()))
 

@@ -20,8 +20,9 @@ def format_number(value: float) -> str:
 def format_table(rows: list[list[str]]) -> str:
     """Aligns the first and last columns left, and the others right."""
     widths = [max(map(len, column)) for column in zip(*rows)]
-    return "\n".join("  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:-1], widths[1:]), row[-1]]).rstrip()
-                     for row in rows)
+    return "\n".join(
+        "  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:-1], widths[1:]), row[-1]]).rstrip()
+        for row in rows)
 
 
 def list_columns(results: list[CaseResult]) -> list[str]:
@@ -48,10 +49,14 @@ def find_group_failures(results: list[CaseResult]) -> list[Check]:
     inflow_m3 = sum(result.outcomes["passive"].run.get_volume_m3("inflow") for result in results)
     checks = [Check(f"loss-to-{column}", mesh_m3 - sum_spill_m3(results, column), 0)
               for column in ("equal-filling", REFERENCE_PREFIX + "equal-filling")]
-    checks.append(Check(f"loss-to-{PERFECT_RADIO}", mesh_m3 - perfect_m3,
-                        max(PERFECT_RADIO_SPILL_FRACTION * perfect_m3, PERFECT_RADIO_INFLOW_FRACTION * inflow_m3)))
-    reversed_passives = [result.outcomes[REVERSED].passive for result in results if REVERSED in result.outcomes]
-    passive_change_m3 = sum(run.compute_spill_m3(run) for run in reversed_passives) - sum_spill_m3(results, "passive")
+    checks.append(
+        Check(f"loss-to-{PERFECT_RADIO}", mesh_m3 - perfect_m3,
+              max(PERFECT_RADIO_SPILL_FRACTION * perfect_m3, PERFECT_RADIO_INFLOW_FRACTION * inflow_m3)))
+    reversed_passives = [
+        result.outcomes[REVERSED].passive for result in results if REVERSED in result.outcomes
+    ]
+    passive_change_m3 = sum(run.compute_spill_m3(run)
+                            for run in reversed_passives) - sum_spill_m3(results, "passive")
     checks.append(Check("change-when-reversed", abs(sum_spill_m3(results, REVERSED) - mesh_m3),
                         abs(passive_change_m3) + REVERSED_SPILL_FRACTION * mesh_m3))
     return select_failures([check for check in checks if not math.isnan(check.value)])
@@ -93,7 +98,8 @@ def select_storms(results: list[CaseResult]) -> list[CaseResult]:
 
 def compute_metrics(result: CaseResult, outcome: Outcome) -> dict[str, float]:
     get_metric = outcome.run.get_control_metric
-    clean_outfalls = result.case.city.treatment + result.case.scenario.tables["network"].get("other_outfalls", [])
+    clean_outfalls = result.case.city.treatment + result.case.scenario.tables["network"].get(
+        "other_outfalls", [])
     return {
         "spill_m3": outcome.compute_spill_m3(),
         "flood_m3": outcome.run.get_volume_m3("flood"),
@@ -106,6 +112,7 @@ def compute_metrics(result: CaseResult, outcome: Outcome) -> dict[str, float]:
         "gate_moves": get_metric("gate_move_count"),
         "gate_days": get_metric("gate_count") * outcome.run.summary["run"]["simulated_s"] / 86400,
         "drain_h": get_metric("drain_down_s") / 3600,
+        "drain_delay_h": math.nan if outcome.run.drain_delay_s is None else outcome.run.drain_delay_s / 3600,
         "wall_s": outcome.run.summary["run"]["wall_s"],
     }
 
@@ -141,14 +148,20 @@ def format_worst_cases(results: list[CaseResult], count_per_check: int) -> str:
 def format_report(results: list[CaseResult], has_storm_rows: bool, count_per_check: int) -> str:
     storms = select_storms(results)
     cities = {id(result.case.city): result.case.city for result in storms}.values()
-    harm_counts = Counter(policy for result in results for policy, outcome in result.outcomes.items() if outcome.harms)
+    harm_counts = Counter(policy for result in results for policy, outcome in result.outcomes.items()
+                          if outcome.harms)
     harms = ", ".join(f"{harm_counts[policy]} under {policy}" for policy in JUDGED_POLICIES
                       if policy in list_columns(results))
-    verdict = (f"{'FAIL' if has_failures(results) else 'PASS'}: {len(results)} cases; harmed: {harms or 'not judged'}; "
+    status = "FAIL" if has_failures(results) else "PASS"
+    verdict = (f"{status}: {len(results)} cases; harmed: {harms or 'not judged'}; "
                f"{sum(city.undriven_actuator_count for city in cities)} of "
                f"{sum(len(city.list_actuators()) for city in cities)} actuators left to the model")
-    return "\n\n".join(filter(None, [format_worst_cases(results, count_per_check),
-                                     format_spill_table(results, has_storm_rows), format_metric_table(storms), verdict]))
+    return "\n\n".join(
+        filter(None, [
+            format_worst_cases(results, count_per_check),
+            format_spill_table(results, has_storm_rows),
+            format_metric_table(storms), verdict
+        ]))
 
 
 def write_csv(results: list[CaseResult], path: Path) -> None:

@@ -49,7 +49,8 @@ def read_sensor_alarm_names(historian_path: Path) -> list[str]:
     if not historian_path.exists():
         return []
     with closing(sqlite3.connect(historian_path)) as database:
-        rows = database.execute("SELECT site, asset FROM records WHERE kind = 'alarm' AND reason LIKE '%sensor%'")
+        rows = database.execute(
+            "SELECT site, asset FROM records WHERE kind = 'alarm' AND reason LIKE '%sensor%'")
         return sorted({name for row in rows for name in row if name})
 
 

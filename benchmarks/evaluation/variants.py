@@ -51,11 +51,12 @@ def reverse_conduits(scenario: Scenario, city: CityDescription) -> Scenario:
 
 
 def choose_treatment(program: Program, scenario: Scenario) -> Scenario:
-    """Where `scenario` has no treatment, names the outfall with the most dry-weather flow, or else the most flow."""
+    """Defaults treatment to the outfall with the most dry-weather flow, or else the most flow."""
     city = program.describe_city(scenario)
     if city.treatment:
         return scenario
-    volumes_ml = program.run_policy(remove_rain(scenario, city.duration_h), "passive").summary["water"]["outfalls_ml"]
+    volumes_ml = program.run_policy(remove_rain(scenario, city.duration_h),
+                                    "passive").summary["water"]["outfalls_ml"]
     if max(volumes_ml.values()) <= 0:
         volumes_ml = program.run_policy(scenario, "passive").summary["water"]["outfalls_ml"]
     return scenario.derive_variant(network={"treatment": [max(volumes_ml, key=volumes_ml.get)]})
@@ -66,11 +67,12 @@ def add_gates(scenario: Scenario, city: CityDescription, gate_count: int) -> Sce
     actuators = {site["node"].upper(): site["actuators"] for site in city.sites}
     actuators |= ModelText(scenario.get_model_path()).choose_gate_conduits(
         gate_count, {node for node, names in actuators.items() if names}, city.treatment)
-    return scenario.derive_variant(network={"sites": store_csv(scenario, [("node", "actuators"), *actuators.items()])})
+    sites = store_csv(scenario, [("node", "actuators"), *actuators.items()])
+    return scenario.derive_variant(network={"sites": sites})
 
 
 def delay_rain(scenario: Scenario, duration_h: float) -> tuple[Scenario, int]:
-    """Returns the scenario and its added dry hours: DRY_LEAD_H if it has a rain file by `minute`, or else 0."""
+    """Returns the scenario and its added dry hours: DRY_LEAD_H for a rain file by `minute`, or else 0."""
     rain_path = scenario.get_file_path("storm", "rain")
     rows = read_csv_rows(rain_path) if rain_path else []
     if not rows or "minute" not in rows[0]:
@@ -80,9 +82,10 @@ def delay_rain(scenario: Scenario, duration_h: float) -> tuple[Scenario, int]:
     return scenario.derive_variant(storm={"rain": rain, "duration_h": duration_h + DRY_LEAD_H}), DRY_LEAD_H
 
 
-def draw_faults(scenario: Scenario, city: CityDescription, count_per_kind: int, seed: str) -> list[FaultVariant]:
-    """Each fault lasts to the end: a sensor drifts from the start, a gate seizes just before the rain, and a
-    controller dies in the first three hours of the rain.
+def draw_faults(scenario: Scenario, city: CityDescription, count_per_kind: int,
+                seed: str) -> list[FaultVariant]:
+    """Each fault lasts to the end: a sensor drifts from the start, a gate seizes just before the rain,
+    and a controller dies in the first three hours of the rain.
     Sites are drawn equally often from all sites, from actuator sites and from gateways."""
     scenario, lead_h = delay_rain(scenario, city.duration_h)
     pumps = ModelText(scenario.get_model_path()).index_section("PUMPS")

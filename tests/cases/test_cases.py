@@ -1,5 +1,4 @@
 """Runs every case of cases.toml through the program, and checks it against the expectation stated there."""
-import csv
 import json
 import os
 import sqlite3
@@ -9,6 +8,9 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+
+from evaluation.harm import find_harms
+from evaluation.results import read_run_result
 
 CASE_DIRECTORY = Path(__file__).parent
 CASES = tomllib.loads((CASE_DIRECTORY / "cases.toml").read_text())
@@ -39,23 +41,15 @@ class CaseRunner:
         assert result.returncode == 0, result.stdout + result.stderr
         return self.read_water(policy)
 
-    def read_node_floods_m3(self, policy):
-        with (self.output_directory / policy / "nodes.csv").open(newline="") as file:
-            return {row["node"]: float(row["flood_m3"]) for row in csv.DictReader(file)}
-
 
 def check_no_harm(case, runner):
-    passive = runner.compute_water("passive")
-    passive_floods_m3 = runner.read_node_floods_m3("passive")
-    inflow_ml = passive["inflow_ml"]
+    results = {}
+    for policy in ("passive", "local", "mesh"):
+        runner.compute_water(policy)
+        results[policy] = read_run_result(runner.output_directory / policy)
+    scenario = tomllib.loads(runner.scenario_path.read_text())
     for policy in ("local", "mesh"):
-        water = runner.compute_water(policy)
-        assert water["river_spill_ml"] - passive["river_spill_ml"] <= 0.005 * inflow_ml, policy
-        added_flood_m3 = sum(max(flood_m3 - passive_floods_m3[node], 0)
-                             for node, flood_m3 in runner.read_node_floods_m3(policy).items())
-        assert added_flood_m3 <= max(0.0001 * inflow_ml / ML_PER_M3, 1), policy
-        if policy == "mesh":
-            assert water["final_storage_ml"] - passive["final_storage_ml"] <= 0.02 * inflow_ml
+        assert find_harms(results[policy], results["passive"], scenario) == [], policy
 
 
 def check_value(case, runner):

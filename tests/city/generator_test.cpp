@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "city/input_error_matcher.h"
 #include "city/site_graph.h"
@@ -26,6 +27,47 @@ TEST(Generator, GivesValidCitiesOfExactlyTheRequestedSize) {
     EXPECT_THAT(list_input_warnings(city, PlantBackend::kNative), testing::IsEmpty()) << "seed " << seed;
     EXPECT_THAT(list_control_warnings(city), testing::IsEmpty()) << "seed " << seed;
   }
+}
+
+TEST(Generator, GivesValidMixedCitiesWithEverySiteWithinTenHopsOfAGateway) {
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    const GeneratorOptions options{
+        .site_count = 10 + seed * seed / 20, .seed = seed, .storm_count = 1, .family = "mixed"};
+    const City city = parse_city(generate_city(options).texts);
+    ASSERT_EQ(city.sites.size(), options.site_count) << "seed " << seed;
+    EXPECT_LE(std::ranges::max(count_hops_to_gateways(city)), 10) << "seed " << seed;
+  }
+}
+
+TEST(Generator, DeepCitiesAreTwentyToNinetyHopsDeep) {
+  const auto count_hops_to_plant = [](const char* family, uint64_t seed) {
+    const City city = parse_city(
+        generate_city({.site_count = 400, .seed = seed, .storm_count = 1, .family = family}).texts);
+    std::vector<uint32_t> hop_counts(city.sites.size(), kNoIndex);
+    hop_counts[0] = 0;
+    spread_hop_counts(city, {0}, hop_counts);
+    return std::ranges::max(hop_counts);
+  };
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    EXPECT_THAT(count_hops_to_plant("deep", seed), testing::AllOf(testing::Ge(20), testing::Le(90)));
+    EXPECT_LE(count_hops_to_plant("shallow", seed), 10);
+  }
+}
+
+TEST(Generator, EachTraitChangesTheCity) {
+  std::set<std::string> networks;
+  for (const char* family : {"standard", "deep", "shallow", "steep", "flat", "few-gates", "many-gates",
+                             "bypass-weirs", "interceptor-gates", "pumped-inlet", "variable-pumps",
+                             "series-pumps", "offline-tanks", "tides", "reversed-pipes", "deep+tides"}) {
+    const std::string model = generate_city({.storm_count = 1, .family = family}).texts.model_inp;
+    EXPECT_TRUE(networks.insert(model.substr(model.find("[OPTIONS]"))).second) << family;
+  }
+}
+
+TEST(Generator, RefusesUnknownNamesAndExclusiveTraits) {
+  EXPECT_THAT([] { generate_city({.family = "deep+hilly"}); }, throws_input_error("unknown trait 'hilly'"));
+  EXPECT_THAT([] { generate_city({.family = "flat+steep"}); }, throws_input_error("'flat' and 'steep'"));
+  EXPECT_THAT([] { generate_city({.storm_kinds = {"hail"}}); }, throws_input_error("storm kind is 'hail'"));
 }
 
 TEST(Generator, KeepsEachLimitUnderTheRimsOfItsNode) {

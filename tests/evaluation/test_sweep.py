@@ -1,0 +1,49 @@
+"""Runs the sweep on small cities of every family."""
+import csv
+import os
+
+import pytest
+
+from sweep import FAMILIES, run_sweep
+
+
+def run_small_sweep(tmp_path, options):
+    """Returns the exit status and the CSV rows."""
+    status = run_sweep([*options.split(), "--program", os.environ["STORMMESH_PROGRAM"], "--jobs", "2",
+                        "--work-directory", str(tmp_path), "--csv", str(tmp_path / "runs.csv")])
+    with (tmp_path / "runs.csv").open(newline="") as file:
+        return status, list(csv.DictReader(file))
+
+
+def test_no_family_floods_without_control_or_spills_in_dry_weather(tmp_path):
+    status, rows = run_small_sweep(tmp_path, "--policies --dry --storms heavy --sites 10 40 --seeds 1-2")
+    assert status == 0
+    assert len(rows) == 8 * len(FAMILIES)
+    for row in rows:
+        assert float(row["flood_m3"]) == 0, row["case"]
+        assert (float(row["spill_m3"]) == 0) == (row["group"] == "(dry)"), row["case"]
+
+
+def test_every_variant_runs_and_a_repeated_sweep_reads_the_cache(tmp_path, capsys):
+    options = (
+        f"--families steep --sites 14 --storms cells --policies mesh --perfect-radio --reversed --faults 1 "
+        f"--drain --reference {os.environ['STORMMESH_PROGRAM']} --reference-policies mesh")
+    _, rows = run_small_sweep(tmp_path, options)
+    assert "error:" not in capsys.readouterr().out
+    assert {row["group"] for row in rows} == {"steep", "(crash)", "(sensor_drift)", "(actuator_stuck)"}
+    spills_m3 = {row["column"]: float(row["spill_m3"]) for row in rows if row["group"] == "steep"}
+    assert spills_m3.keys() == {"passive", "mesh", "perfect-radio", "reversed", "ref-mesh"}
+    assert spills_m3["ref-mesh"] == spills_m3["mesh"] < spills_m3["passive"]
+    assert run_small_sweep(tmp_path, options)[1] == rows  # The rows include wall times.
+
+
+def test_an_unreadable_scenario_fails_the_sweep(tmp_path, capsys):
+    assert run_small_sweep(tmp_path, str(tmp_path / "missing.inp")) == (1, [])
+    assert "missing.inp" in capsys.readouterr().out
+
+
+@pytest.mark.skipif("STORMMESH_PENDING_CASES" not in os.environ, reason="the case is marked as pending")
+def test_control_does_no_harm_in_any_family(tmp_path):
+    _, rows = run_small_sweep(tmp_path, "--sites 30 --seeds 7 --storms-per-city 1")
+    assert len(rows) == 3 * len(FAMILIES)
+    assert [(row["case"], row["column"], row["failed_checks"]) for row in rows if row["failed_checks"]] == []
