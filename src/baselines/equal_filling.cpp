@@ -19,6 +19,7 @@ EqualFilling::EqualFilling(const City& city)
     : city_(city),
       commissioning_(commission_city(city)),
       stored_m3_(city.sites.size()),
+      own_pressures_(city.sites.size()),
       pressures_(city.sites.size()) {
   for (SiteConfig& config : commissioning_.sites) {
     config.sensor_noise_m = 0;  // The rule reads true depths, so its guard needs no margin.
@@ -67,7 +68,9 @@ void EqualFilling::pass_pressures_upstream(const NodeDepths& depths_m) {
   for (const SiteIndex site : commissioning_.root_first_order) {
     const float own_pressure =
         compute_own_pressure(commissioning_.sites[site], depths_m[city_.sites[site].node]);
-    pressures_[site] = std::max(get_downstream_pressure(site), own_pressure);
+    own_pressures_[site] = std::lerp(own_pressures_[site], own_pressure,
+                                     kActionPeriod.count() / 1000.0F / tuning_.pressure_time_s);
+    pressures_[site] = std::max(get_downstream_pressure(site), own_pressures_[site]);
   }
 }
 

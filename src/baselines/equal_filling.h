@@ -39,7 +39,8 @@ class EqualFilling {
   // By site: the water and the free volume behind its own actuators and all those upstream of it.
   std::vector<float> stored_m3_;
   std::vector<float> free_volumes_m3_;
-  std::vector<float> pressures_;  // By site: what it hands to the sites upstream.
+  std::vector<float> own_pressures_;  // By site, after the low-pass filter.
+  std::vector<float> pressures_;      // By site: what it hands to the sites upstream.
   uint64_t decision_count_ = 0;
 };
 

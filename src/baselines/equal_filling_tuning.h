@@ -6,13 +6,18 @@ namespace stormmesh {
 struct EqualFillingTuning {
   // At an overflow with no actuator, the target is the mean filling degree upstream when the depth is
   // this fraction of the crest's, and rises by 1 for each `level_band` of the crest's depth above it.
-  float level_setpoint = 0.92F;
-  float level_band = 2.4F;
+  float level_setpoint = 0.87F;
+  float level_band = 1.8F;
+  // The time constant of the low-pass filter on each pressure, so that gates do not follow their own surges.
+  float pressure_time_s = 400;
   // Multiplies the target of a reach that has no overflow, so that it fills before those that spill.
   float upstream_factor = 1.04F;
   // A gate releases its share when its reach is filled to the target, and nothing this far below it.
   float holder_band = 0.043F;
   float regulator_band = 0.066F;  // The same at an overflow.
+  // The least time constant with which a reach without an overflow follows its target. It limits the gain
+  // where the pool is small, as in a steep sewer.
+  float min_filling_time_s = 600;
   // A gate that stands fully open starts to throttle at this target.
   float onset_target = 0.17F;
 
@@ -27,8 +32,8 @@ struct EqualFillingTuning {
   float closing_reserve = 0.023F;
   // The least change of flow, as a fraction of the flow and share together, that continues a movement
   // and that reverses it.
-  float step_deadband = 0.017F;
-  float reversal_deadband = 0.04F;
+  float step_deadband = 0.03F;
+  float reversal_deadband = 0.06F;
 
   // A pump starts this far below the safety limit at the latest.
   float pump_margin_m = 0.045F;

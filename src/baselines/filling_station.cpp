@@ -15,6 +15,7 @@ constexpr float kDefaultPumpRangeM = 0.2F;
 constexpr float kMaxMarginFraction = 0.25F;
 // A gate opens fully only when its reach is within this of the target, so that it sends no surge.
 constexpr float kDrainedFillingDegree = 0.05F;
+constexpr float kNegligibleShareFraction = 0.01F;
 constexpr float kMinDepthFraction = 0.2F;
 // The least time between two changes from opening to closing: 5 in an hour, so at most 11 reversals.
 constexpr int64_t kClosingIntervalMs = 730'000;
@@ -56,7 +57,7 @@ FillingStation::FillingStation(const City& city, const SiteConfig& config, const
     actuator.startup_depth_m = link.pump.startup_depth_m > actuator.shutoff_depth_m
                                    ? static_cast<float>(link.pump.startup_depth_m)
                                    : actuator.shutoff_depth_m + kDefaultPumpRangeM;
-    if (equipment.limits.kind == ActuatorKind::kGate && !equipment.is_diversion) {
+    if (equipment.limits.kind == ActuatorKind::kGate && equipment.takes_grants()) {
       gate_rated_flow_m3s_ += equipment.rated_flow_m3s;
     }
   }
@@ -76,6 +77,9 @@ void FillingStation::issue_commands(Plant& plant, float target) {
   estimate_inflow(sample.depth_m, plant.get_hydraulics());
   const Conditions conditions{sample, depths_m, target, compute_filling_degree(config_, sample.depth_m)};
   for (size_t index = 0; index < actuators_.size(); ++index) {
+    if (config_.actuators[index].is_left_to_model) {
+      continue;
+    }
     const bool is_pump = config_.actuators[index].limits.kind == ActuatorKind::kPump;
     const Request request{.setting = is_pump ? choose_pump_setting(index, conditions)
                                              : choose_gate_setting(index, conditions)};
@@ -123,9 +127,12 @@ float FillingStation::compute_gate_flow_m3s(const ActuatorConfig& gate, const Co
   if (gate.is_diversion) {
     return std::max(safety_flow_m3s - gate_rated_flow_m3s_, 0.0F);
   }
-  const float band = can_spill(config_) ? tuning_.regulator_band : tuning_.holder_band;
-  const float equalising_flow_m3s =
-      convert_to_m3s(config_.share_mlps) * (1 + (conditions.filling_degree - conditions.target) / band);
+  const float share_m3s = convert_to_m3s(config_.share_mlps);
+  const float full_volume_m3 = config_.reach.volumes_m3.interpolate(config_.reach.full_depth_m);
+  const float gain_m3s = can_spill(config_) ? share_m3s / tuning_.regulator_band
+                                            : std::min(share_m3s / tuning_.holder_band,
+                                                       full_volume_m3 / tuning_.min_filling_time_s);
+  const float equalising_flow_m3s = share_m3s + gain_m3s * (conditions.filling_degree - conditions.target);
   return std::max({equalising_flow_m3s, safety_flow_m3s, 0.0F}) * gate.rated_flow_m3s / gate_rated_flow_m3s_;
 }
 
@@ -139,12 +146,18 @@ float FillingStation::choose_gate_setting(uint8_t index, const Conditions& condi
       conditions.filling_degree < open_target + kDrainedFillingDegree) {
     return 1;
   }
+  const float downstream_depth_m = conditions.depths_m[state.downstream_node];
+  const bool can_fill_backward =
+      downstream_depth_m + gate.rating.downstream_invert_m > conditions.sample.depth_m &&
+      inflow_m3s_ < kNegligibleShareFraction * convert_to_m3s(config_.share_mlps);
+  if (can_fill_backward && !gate.is_diversion && !can_spill(config_)) {
+    return 1;
+  }
 
   // An opening that suited a nearly empty reach would be far too large once the level had risen.
   const float depth_m =
       std::max(conditions.sample.depth_m,
                std::lerp(gate.rating.crest_m, config_.reach.full_depth_m, kMinDepthFraction));
-  const float downstream_depth_m = conditions.depths_m[state.downstream_node];
   const float flow_m3s = gate.rating.compute_flow_m3s(setting, depth_m, downstream_depth_m);
   const auto compute_deadband_m3s = [&](bool is_reversal) {
     return (is_reversal ? tuning_.reversal_deadband : tuning_.step_deadband) *
