@@ -53,17 +53,17 @@ ScheduledOrders::ScheduledOrders(const Scenario& scenario, size_t settled_count)
 }
 
 void ScheduledOrders::submit_due_orders(int64_t now_ms, Historian& historian) {
-  // An order that the historian defers keeps its turn among those of its actuator.
-  std::set<std::pair<SiteIndex, uint8_t>> blocked_actuators;
+  // An order waits until the earlier ones of its actuator are settled, so that no repeat overtakes it.
+  std::set<std::pair<SiteIndex, uint8_t>> busy_actuators;
   for (size_t index = settled_count_; index < orders_.size() && orders_[index].time_ms <= now_ms; ++index) {
-    const OrderRequest& request = orders_[index].request;
-    if (blocked_actuators.contains({request.site, request.actuator_index})) {
-      continue;
+    auto& [time_ms, request, is_settled] = orders_[index];
+    if (!is_settled && !busy_actuators.contains({request.site, request.actuator_index})) {
+      const std::optional<StoredOrder> order = submit_or_refuse(now_ms, request, historian);
+      is_settled = order && (order->is_replicated() || order->state == OrderState::kRefused);
     }
-    const std::optional<StoredOrder> order = submit_or_refuse(now_ms, request, historian);
-    if (!order) {
-      blocked_actuators.emplace(request.site, request.actuator_index);
-    } else if (index == settled_count_ && (order->is_replicated() || order->state == OrderState::kRefused)) {
+    if (!is_settled) {
+      busy_actuators.emplace(request.site, request.actuator_index);
+    } else if (index == settled_count_) {
       ++settled_count_;
     }
   }

@@ -23,6 +23,7 @@ class ScheduledOrders {
   struct ScheduledOrder {
     int64_t time_ms = 0;
     OrderRequest request;
+    bool is_settled = false;
   };
 
   std::vector<ScheduledOrder> orders_;  // Ascending in time.

@@ -261,10 +261,10 @@ void Historian::handle_tick(int64_t now_ms) {
 std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRequest& request) {
   Implementation& state = *implementation_;
   OrderQueue& orders = state.await_archive().get_orders();
-  if (const StoredOrder* order = orders.find_requested_order(request.request_id)) {
+  validate_order(state.catalogue, request);
+  if (const StoredOrder* order = orders.match_request(now_ms, request)) {
     return *order;
   }
-  validate_order(state.catalogue, request);
   if (state.is_deferred(now_ms, request)) {
     return std::nullopt;
   }

@@ -18,7 +18,8 @@ Order read_order(WireReader& reader) {
                     reader.read<float>(),
                     reader.read<int64_t>(),
                     reader.read<decltype(Order::author)>(),
-                    reader.read<uint32_t>()};
+                    reader.read<uint32_t>(),
+                    reader.read<int64_t>()};
   if (order.action > OrderAction::kRelease || !(order.setting >= 0 && order.setting <= 1) ||
       order.expires_at_ms < 0 || order.expires_at_ms > kMaxRecordTimeMs) {
     reader.invalidate();
@@ -67,6 +68,7 @@ void write_order(WireWriter& writer, const Order& order) {
   writer.write(order.expires_at_ms);
   writer.write(order.author);
   writer.write(order.replaced_id);
+  writer.write(order.request_id);
 }
 
 OrderCopy encode_order_copy(const SignedOrder& order) {

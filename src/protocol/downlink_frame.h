@@ -69,7 +69,7 @@ std::optional<Downlink> decode_downlink(std::span<const uint8_t> frame);
 void write_order(WireWriter& writer, const Order& order);
 
 // Those bytes and the tag, as the amounts of consecutive kOrderCopy records.
-using OrderCopy = std::array<int64_t, 9>;
+using OrderCopy = std::array<int64_t, 10>;
 OrderCopy encode_order_copy(const SignedOrder& order);
 std::optional<SignedOrder> decode_order_copy(const OrderCopy& copy);
 

@@ -18,6 +18,9 @@ enum class OrderAction : uint8_t {
 };
 
 inline constexpr size_t kMaxAuthorSize = 32;
+inline constexpr int64_t kNoRequestId = INT64_MIN;
+// The `detail` of the kAuthor record that holds the request id. It precedes those of the name.
+inline constexpr uint8_t kRequestIdDetail = kMaxAuthorSize / sizeof(int64_t);
 
 struct Order {
   uint32_t id = 0;  // Increases across all orders; 0 means none.
@@ -30,6 +33,8 @@ struct Order {
   // An id above `id` that the I/O module held when this order was given, or 0. It counts as older than `id`,
   // so no value in the registers can make a lockout permanent.
   uint32_t replaced_id = 0;
+  // So that a historian that restores the order recognises a repeat of its request.
+  int64_t request_id = kNoRequestId;
 
   bool operator==(const Order&) const = default;
 };

@@ -116,6 +116,24 @@ TEST_F(CatchingUp, P1ALockoutIsKnownAfterEveryDiskIsLost) {
   EXPECT_TRUE(run_until([&] { return !target.actuator.is_locked_out; }));
 }
 
+TEST_F(CatchingUp, P2ARepeatedRequestIsRecognisedFromACopyOrFromTheSitesLog) {
+  const OrderRequest request{kTarget, 0, OrderAction::kRelease, 0, 0, "first crew", 41};
+  const auto repeat_request = [&] { return network.historian->submit_order(network.now_ms, request); };
+  const uint32_t id = repeat_request()->id;
+  network.run_for(600);
+  submit_order(OrderAction::kLockout);
+  for (const SiteIndex emptied_site : {SiteIndex{0}, kTarget}) {
+    network.run_for(900);
+    network.sites[emptied_site].disk = {};
+    network.sites[emptied_site].boot();
+    replace_historian_disk();
+    ASSERT_TRUE(run_until([&] { return repeat_request().has_value(); }));
+    EXPECT_EQ(repeat_request()->id, id);
+  }
+  network.run_for(900);
+  EXPECT_TRUE(target.actuator.is_locked_out);
+}
+
 class CatchingUpWithTwoGateways : public OrderFixture {
  protected:
   static constexpr SiteIndex kFarGateway = kTarget + 2;

@@ -111,14 +111,14 @@ TEST_P(Stores, P2RandomItemsGiveTheSameRecordsAsInASimulation) {
 
 TEST_P(Stores, AnOrderKeepsEveryByteOfItsAuthorAcrossARestart) {
   const std::string author = "J\xF6rg'); DROP TABLE orders; --";
-  const uint32_t id =
-      store.historian->submit_order(5000, {1, 0, OrderAction::kOverride, 0.1F, 9000, author, INT64_MIN})->id;
+  const OrderRequest request{1, 0, OrderAction::kOverride, 0.1F, 9000, author, -INT64_MAX};
+  const uint32_t id = store.historian->submit_order(5000, request)->id;
   Record report = make_order_state_record(10'000, 0, {{0, id}});
   report.key = {1, 7};
   store.send_record(1, report);
   store.historian->commit(10'000);
   store.restart();
-  EXPECT_EQ(store.historian->submit_order(0, {.request_id = INT64_MIN})->state, OrderState::kAcknowledged);
+  EXPECT_EQ(store.historian->submit_order(10'000, request)->state, OrderState::kAcknowledged);
   const std::vector<ActiveOrderStatus> orders = HistorianReader(store.location).read_active_orders(10'000);
   ASSERT_EQ(orders.size(), 1);
   EXPECT_EQ(orders[0].author, author);

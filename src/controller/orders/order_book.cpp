@@ -24,18 +24,16 @@ std::pair<bool, uint32_t> get_precedence(const Order& order) {
 
 bool append_order(const Order& order, int64_t time_ms, EventLog& log) {
   const auto words = std::bit_cast<AuthorWords>(order.author);
-  if (!log.is_healthy() || log.get_free_count() <= words.size()) {
+  const auto append_word = [&](uint8_t detail, int64_t word) {
+    return log.append({{}, time_ms, RecordKind::kAuthor, detail, order.actuator_index, 0, word}).has_value();
+  };
+  // The order's own record goes last, so that a torn write never leaves an order without its author.
+  if (!log.is_healthy() || log.get_free_count() <= words.size() + 1 ||
+      !append_word(kRequestIdDetail, order.request_id)) {
     return false;
   }
-  // The author goes first, so that a torn write never leaves an order without one.
   for (size_t index = 0; index < words.size() && words[index] != 0; ++index) {
-    if (!log.append({{},
-                     time_ms,
-                     RecordKind::kAuthor,
-                     static_cast<uint8_t>(index),
-                     order.actuator_index,
-                     0,
-                     words[index]})) {
+    if (!append_word(index, words[index])) {
       return false;
     }
   }

@@ -1,6 +1,7 @@
 #include "historian/orders/order_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "historian/orders/order_records.h"
 #include "historian/orders/order_table.h"
@@ -21,6 +22,17 @@ constexpr int64_t get_clock_id(int64_t now_ms) {
 }
 static_assert(get_clock_id(kMaxRecordTimeMs + kMaxOrderIdLeadMs) < UINT32_MAX);
 
+int64_t compute_expiry_ms(int64_t now_ms, const OrderRequest& request) {
+  return (now_ms + request.duration_ms + 999) / 1000 * 1000;
+}
+
+bool is_repeat(int64_t now_ms, const OrderRequest& request, const StoredOrder& order) {
+  return request.request_id && order.request_id == request.request_id && order.action == request.action &&
+         order.author == request.author &&
+         (order.action != OrderAction::kOverride ||
+          (order.setting == request.setting && order.expires_at_ms <= compute_expiry_ms(now_ms, request)));
+}
+
 }  // namespace
 
 OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const SecretKey& copy_key)
@@ -30,9 +42,6 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const Sec
       actuators_(read_actuator_orders(database)) {
   for (const auto& [actuator, entry] : actuators_) {
     for (const auto& [id, order] : entry.orders) {
-      if (order.request_id) {
-        requests_[*order.request_id] = {id, actuator};
-      }
       last_id_ = std::max(last_id_, order.is_authentic ? id : 0);
       if (order.is_authentic && !order.has_copy && order.state != OrderState::kRefused) {
         copy_due_ms_[{id, actuator}] = 0;
@@ -66,9 +75,21 @@ const StoredOrder* OrderQueue::find_order(ActuatorId actuator, uint32_t id) cons
                                                                         : nullptr;
 }
 
-const StoredOrder* OrderQueue::find_requested_order(std::optional<int64_t> request_id) const {
-  const auto entry = request_id ? requests_.find(*request_id) : requests_.end();
-  return entry == requests_.end() ? nullptr : find_order(entry->second.second, entry->second.first);
+const StoredOrder* OrderQueue::match_request(int64_t now_ms, const OrderRequest& request) {
+  const ActuatorId actuator{request.site, request.actuator_index};
+  for (auto& [id, order] : std::views::reverse(actuators_[actuator].orders)) {
+    if (!is_repeat(now_ms, request, order)) {
+      continue;
+    }
+    if (!std::exchange(order.is_authentic, true)) {
+      Transaction transaction(database_);
+      insert_order(now_ms, order);
+      transaction.commit();
+      copy_due_ms_[{id, actuator}] = 0;
+    }
+    return &order;
+  }
+  return nullptr;
 }
 
 std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest& request,
@@ -85,7 +106,7 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
                         .actuator_index = request.actuator_index,
                         .action = request.action,
                         .setting = is_override ? request.setting : 0,
-                        .expires_at_ms = is_override ? (now_ms + request.duration_ms + 999) / 1000 * 1000 : 0,
+                        .expires_at_ms = is_override ? compute_expiry_ms(now_ms, request) : 0,
                         .author = request.author,
                         .submitted_ms = now_ms,
                         .state = refusal.empty() ? OrderState::kPending : OrderState::kRefused,
@@ -94,9 +115,6 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
                         .refusal = refusal});
   transaction.commit();
   first_submitted_id_ = std::min(first_submitted_id_, id);
-  if (request.request_id) {
-    requests_[*request.request_id] = {id, actuator};
-  }
   if (refusal.empty()) {
     copy_due_ms_[{id, actuator}] = 0;
   }
@@ -233,7 +251,6 @@ void OrderQueue::handle_copy(int64_t now_ms, StoredOrder copy) {
     copy.submitted_ms = std::min(copy.submitted_ms, known->submitted_ms);
     copy.state = known->state;
     copy.acknowledged_ms = known->acknowledged_ms;
-    copy.request_id = known->request_id;
   }
   insert_order(now_ms, std::move(copy));
   if (const std::optional<OrderReport> report = actuators_.at(actuator).report) {

@@ -31,9 +31,10 @@ class OrderQueue {
 
   // Whether the actuator needs a release before it can take an override.
   bool is_locked_out(int64_t now_ms, ActuatorId actuator) const;
-  // Both return null for an unknown order.
+  // Null for an unknown order.
   const StoredOrder* find_order(ActuatorId actuator, uint32_t id) const;
-  const StoredOrder* find_requested_order(std::optional<int64_t> request_id) const;
+  // The stored order that `request` repeats, or null. If only its site's log had it, it is now authentic.
+  const StoredOrder* match_request(int64_t now_ms, const OrderRequest& request);
   bool has_orders_to_send() const { return !deliveries_.empty() || !copy_due_ms_.empty(); }
 
   // Stores a valid `request` in a transaction of its own, as kRefused if there is a `refusal`. Returns
@@ -76,7 +77,6 @@ class OrderQueue {
   const Catalogue& catalogue_;
   SecretKey copy_key_;
   std::map<ActuatorId, ActuatorOrders> actuators_;
-  std::map<int64_t, OrderReference> requests_;     // By request id.
   std::map<ActuatorId, Delivery> deliveries_;      // Of each actuator's oldest pending order.
   std::map<OrderReference, int64_t> copy_due_ms_;  // Until a gateway has logged the order.
   uint32_t last_id_ = 0;                           // Of an authentic order.

@@ -9,23 +9,22 @@
 namespace stormmesh {
 namespace {
 
-using Author = decltype(Order::author);
-
-// The author records directly precede the order's, and the last one has the highest index.
-Author read_author(SiteIndex site, RecordKey order_key, RecordStore& store) {
-  std::array<int64_t, kMaxAuthorSize / sizeof(int64_t)> words{};
-  for (uint32_t distance = 1; distance <= words.size() && distance < order_key.sequence; ++distance) {
+// The kAuthor records directly precede the order's, and the first of them has the request id.
+void read_author(RecordKey order_key, RecordStore& store, Order& order) {
+  std::array<int64_t, kRequestIdDetail> words{};
+  for (uint32_t distance = 1; distance <= words.size() + 1 && distance < order_key.sequence; ++distance) {
     const std::optional<Record> record =
-        store.find_record(site, {order_key.epoch, order_key.sequence - distance});
-    if (!record || record->kind != RecordKind::kAuthor || record->detail >= words.size()) {
+        store.find_record(order.site, {order_key.epoch, order_key.sequence - distance});
+    if (!record || record->kind != RecordKind::kAuthor) {
+      break;
+    }
+    if (record->detail >= kRequestIdDetail) {
+      order.request_id = record->amount;
       break;
     }
     words[record->detail] = record->amount;
-    if (record->detail == 0) {
-      break;
-    }
   }
-  return std::bit_cast<Author>(words);
+  order.author = std::bit_cast<decltype(Order::author)>(words);
 }
 
 StoredOrder make_stored_order(const Order& order, int64_t submitted_ms) {
@@ -37,6 +36,7 @@ StoredOrder make_stored_order(const Order& order, int64_t submitted_ms) {
           .expires_at_ms = order.expires_at_ms,
           .author = {order.author.begin(), std::ranges::find(order.author, '\0')},
           .submitted_ms = submitted_ms,
+          .request_id = order.request_id == kNoRequestId ? std::nullopt : std::optional(order.request_id),
           .replaced_id = order.replaced_id};
 }
 
@@ -47,6 +47,7 @@ Order make_wire_order(const StoredOrder& order) {
                    order.action, order.setting, order.expires_at_ms};
   order.author.copy(wire_order.author.data(), wire_order.author.size());
   wire_order.replaced_id = order.replaced_id;
+  wire_order.request_id = order.request_id.value_or(kNoRequestId);
   return wire_order;
 }
 
@@ -55,7 +56,7 @@ std::optional<StoredOrder> read_logged_order(SiteIndex site, const Record& recor
   if (order.id == 0 || order.action > OrderAction::kRelease || !(order.setting >= 0 && order.setting <= 1)) {
     return std::nullopt;
   }
-  order.author = read_author(site, record.key, store);
+  read_author(record.key, store, order);
   StoredOrder stored = make_stored_order(order, record.time_ms);
   stored.is_authentic = false;
   return stored;

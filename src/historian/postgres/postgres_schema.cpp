@@ -42,7 +42,7 @@ CREATE TABLE status_history(first_site_id INTEGER, end_ms BIGINT, block BYTEA NO
 CREATE INDEX status_history_by_time ON status_history(end_ms);
 CREATE TABLE orders(order_id BIGINT, site_id INTEGER, asset_id INTEGER, action INTEGER, setting REAL,
                     expires_at_ms BIGINT, author BYTEA NOT NULL, submitted_ms BIGINT, state INTEGER,
-                    acknowledged_ms BIGINT, has_copy INTEGER, request_id BIGINT UNIQUE, replaced_id BIGINT,
+                    acknowledged_ms BIGINT, has_copy INTEGER, request_id BIGINT, replaced_id BIGINT,
                     is_authentic INTEGER, refusal BYTEA NOT NULL, PRIMARY KEY(order_id, site_id));
 CREATE TABLE order_reports(site_id INTEGER, asset_id INTEGER, epoch BIGINT, sequence BIGINT, time_ms BIGINT,
                            latch_order_id BIGINT, override_order_id BIGINT, is_locked_out INTEGER,

@@ -74,7 +74,7 @@ CREATE TABLE {0}.sites(site_id INTEGER PRIMARY KEY, name TEXT NOT NULL, is_gatew
 CREATE INDEX {0}.sites_by_name ON sites(name);
 CREATE TABLE {0}.orders(order_id INTEGER, site_id INTEGER, asset_id INTEGER, action INTEGER, setting REAL,
                         expires_at_ms INTEGER, author TEXT, submitted_ms INTEGER, state INTEGER,
-                        acknowledged_ms INTEGER, has_copy INTEGER, request_id INTEGER UNIQUE,
+                        acknowledged_ms INTEGER, has_copy INTEGER, request_id INTEGER,
                         replaced_id INTEGER, is_authentic INTEGER, refusal TEXT NOT NULL,
                         PRIMARY KEY(order_id, site_id)) WITHOUT ROWID;
 CREATE TABLE {0}.order_reports(site_id INTEGER, asset_id INTEGER, epoch INTEGER, sequence INTEGER,
