@@ -47,7 +47,8 @@ def run_batch(jobs: Iterable[Callable[[], Summary] | str | PathLike[str]],
 
     Without `executor`, the jobs run in processes on the local cores, and those of a killed process run again.
     """
-    calls = [job if callable(job) else Job(job) for job in jobs]
+    calls: list[Callable[[], Summary]] = [
+        Job(job) if isinstance(job, (str, PathLike)) else job for job in jobs]
     summaries = dict(iterate_results(calls, executor))
     return [summaries[index] for index in range(len(calls))]
 
@@ -67,7 +68,8 @@ def iterate_results(calls: Sequence[Callable[[], Result]], executor: Executor | 
         local_count = min(process_count or len(os.sched_getaffinity(0)), len(unfinished))
         indices: dict[Future[tuple[Result, float]], int] = {}
         try:
-            with open_process_pool(local_count) if executor is None else contextlib.nullcontext(executor) as pool:
+            with open_process_pool(local_count) if executor is None else contextlib.nullcontext(
+                    executor) as pool:
                 indices = {pool.submit(time_call, call): index for index, call in unfinished.items()}
                 while indices:
                     timeout_s = timeout_scale * (max(MIN_STALL_TIMEOUT_S, STALL_FACTOR * longest_s)

@@ -25,7 +25,8 @@ class Simulation:
                  duration_h: float | None = None, treatment: str | Sequence[str] = (),
                  output_directory: str | PathLike[str] | None = None, series_step_s: int = 0,
                  force: bool = False) -> None:
-        city = _core.City(scenario, seed, duration_h, [treatment] if isinstance(treatment, str) else treatment)
+        city = _core.City(scenario, seed, duration_h,
+                          [treatment] if isinstance(treatment, str) else treatment)
         self.sites = city.sites
         self.actuators = city.actuators
         self._core = _core.Simulation(city, policy, plant, step_s, output_directory, series_step_s, force)

@@ -53,7 +53,8 @@ def test_a_gate_takes_its_stroke_and_the_guard_opens_it_at_the_limit(scenario, t
     while not simulation.step([0]):
         flows_m3s.append(simulation.get_true_flows_m3s()["THROTTLE"])
         true_depth_m = simulation.get_true_depths_m()["REGULATOR"]
-        assert simulation.state()[simulation.sites.index("REGULATOR")] == pytest.approx(true_depth_m, abs=0.06)
+        assert simulation.state()[simulation.sites.index("REGULATOR")] == pytest.approx(
+            true_depth_m, abs=0.06)
     assert flows_m3s[5] > 0 and flows_m3s[12] == 0
 
     simulation = stormmesh.Simulation(scenario)
@@ -90,7 +91,8 @@ def test_a_batch_gives_the_same_summaries_on_any_executor(scenario):
     assert [summary["run"]["policy"] for summary in summaries] == ["mesh", "external", "passive"]
     assert summaries[1]["control"]["gate_move_count"] > summaries[2]["control"]["gate_move_count"] == 0
     with ThreadPoolExecutor(2) as executor:
-        assert list(map(drop_wall_time, stormmesh.run_batch(jobs, executor))) == list(map(drop_wall_time, summaries))
+        assert list(map(drop_wall_time,
+                        stormmesh.run_batch(jobs, executor))) == list(map(drop_wall_time, summaries))
     with pytest.raises(stormmesh.InputError, match="missing.toml"):
         stormmesh.run_batch(["missing.toml"])
 
@@ -98,7 +100,10 @@ def test_a_batch_gives_the_same_summaries_on_any_executor(scenario):
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_killed_or_frozen_worker_costs_only_time(tmp_path, monkeypatch, signal_number):
     monkeypatch.setattr(batch, "MIN_STALL_TIMEOUT_S", 0.2)
-    calls = [functools.partial(str, "done"), functools.partial(signal_once, tmp_path / "marker", signal_number)]
+    calls = [
+        functools.partial(str, "done"),
+        functools.partial(signal_once, tmp_path / "marker", signal_number)
+    ]
     results = batch.iterate_results(calls, process_count=2, retries_stalled_calls=True)
     assert sorted(results) == [(0, "done"), (1, "done")]
 

@@ -42,16 +42,19 @@ def searched(scenario, tmp_path_factory):
     return directory
 
 
-def test_the_wide_branches_get_the_gates_and_a_continuous_run_confirms_the_saving(scenario, searched, tmp_path):
+def test_the_wide_branches_get_the_gates_and_a_continuous_run_confirms_the_saving(
+        scenario, searched, tmp_path):
     _, first, second = read_result(searched)["plans"]
     assert {gate["pipe"] for gate in second["gates"]} == {"A-lower", "B-lower"}
     assert second["all_storms"]["saved_river_m3"] > first["all_storms"]["saved_river_m3"] > 100
     assert second["unseen_storms"]["storm_count"] == 2 and second["unseen_storms"]["saved_river_m3"] > 100
     spills_m3 = []
     for path, policy in ((scenario, "passive"), (searched / "gates-2.toml", "mesh")):
-        subprocess.run([PROGRAM, "run", path, "--out", tmp_path / policy, "--policy", policy, "--duration-h", "96"],
-                       check=True)
-        spills_m3.append(json.loads((tmp_path / policy / "summary.json").read_text())["water"]["river_spill_ml"] / 1e6)
+        subprocess.run(
+            [PROGRAM, "run", path, "--out", tmp_path / policy, "--policy", policy, "--duration-h", "96"],
+            check=True)
+        spills_m3.append(
+            json.loads((tmp_path / policy / "summary.json").read_text())["water"]["river_spill_ml"] / 1e6)
     assert spills_m3[0] - spills_m3[1] == pytest.approx(second["all_storms"]["saved_river_m3"], rel=0.05)
     assert (searched / "siting.html").read_text().count("<circle") == 2
 
@@ -77,15 +80,19 @@ def test_dask_with_a_frozen_and_a_killed_worker_gives_the_same_answer(scenario, 
     processes = []
 
     def start_dask(program, *options):
-        processes.append(subprocess.Popen(
-            [sys.executable, "-B", "-m", f"distributed.cli.dask_{program}", "--host", "127.0.0.1", "--no-dashboard",
-             "--dashboard-address", "127.0.0.1:0", *options], stderr=subprocess.PIPE, text=True, cwd=tmp_path))
+        processes.append(
+            subprocess.Popen([
+                sys.executable, "-B", "-m", f"distributed.cli.dask_{program}", "--host", "127.0.0.1",
+                "--no-dashboard", "--dashboard-address", "127.0.0.1:0", *options
+            ], stderr=subprocess.PIPE, text=True, cwd=tmp_path))
         return processes[-1]
 
     try:
         address = wait_for_line(start_dask("scheduler", "--port", "0"), r"tcp://\S+")
-        workers = [start_dask("worker", address, "--no-nanny", "--nthreads", "1", "--local-directory", tmp_path)
-                   for _ in range(3)]
+        workers = [
+            start_dask("worker", address, "--no-nanny", "--nthreads", "1", "--local-directory", tmp_path)
+            for _ in range(3)
+        ]
         for worker in workers:
             wait_for_line(worker, "Registered to")
         search = subprocess.Popen(make_command(scenario, tmp_path / "out", "--scheduler", address),
@@ -122,8 +129,9 @@ def test_a_gate_that_harms_only_in_an_unseen_storm_is_replaced(scenario):
                     for gates in gate_sets]
 
         def predict(self, pipes, storm):
-            return make_outcome(100 * storm.depth_mm - 500 * ("A-lower" in pipes) - 200 * ("B-lower" in pipes),
-                                {"A1": 50} if "A-lower" in pipes and storm.start_s < 3600 else {})
+            return make_outcome(
+                100 * storm.depth_mm - 500 * ("A-lower" in pipes) - 200 * ("B-lower" in pipes),
+                {"A1": 50} if "A-lower" in pipes and storm.start_s < 3600 else {})
 
     _, plan = Search(_core.City(scenario, None, 96, []), FakeEvaluator(), 10, 1).find_plans([2])
     assert [gate.pipe for gate in plan.gates] == ["B-lower"] and len(plan.search_storms) == 2

@@ -7,7 +7,8 @@ import subprocess
 import pytest
 
 PROGRAM = os.environ["STORMMESH_PROGRAM"]
-needs_swmm = pytest.mark.skipif("STORMMESH_SWMM_LIBRARY" not in os.environ, reason="EPA SWMM is not installed")
+needs_swmm = pytest.mark.skipif("STORMMESH_SWMM_LIBRARY" not in os.environ,
+                                reason="EPA SWMM is not installed")
 
 # TANK takes the runoff of 2 ha through SEWER, drains through GATE, and overflows at 3 m.
 MODEL = """[OPTIONS]
@@ -78,13 +79,16 @@ def read_summary(directory):
 
 @pytest.fixture
 def scenario(tmp_path):
-    """A scenario of 3 hours, whose rain file has a shower of 20 minutes every 3 days and 7 minutes for a year."""
+    """A scenario of 3 hours, whose rain file has a year of showers, 3 days and 7 minutes apart."""
     directory = tmp_path / "city"
     directory.mkdir()
     (directory / "city.inp").write_text(MODEL)
-    (directory / "sites.csv").write_text("node,actuators,max_depth_m,gateway\nTANK,GATE,2.9,true\nJOIN,,4,true\n")
+    (directory /
+     "sites.csv").write_text("node,actuators,max_depth_m,gateway\nTANK,GATE,2.9,true\nJOIN,,4,true\n")
     showers = "".join(f"{minute},60\n{minute + 20},0\n" for minute in range(10, 525600, 3 * 1440 + 7))
     (directory / "rain.csv").write_text("minute,GAUGE\n0,0\n" + showers)
     (directory / "storm.toml").write_text(
-        '[network]\nmodel = "city.inp"\nsites = "sites.csv"\ntreatment = ["PLANT"]\n[storm]\nrain = "rain.csv"\n')
+        '[network]\nmodel = "city.inp"\nsites = "sites.csv"\ntreatment = ["PLANT"]\n'
+        '[storm]\nrain = "rain.csv"\n'
+    )
     return directory / "storm.toml"

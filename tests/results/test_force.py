@@ -15,7 +15,9 @@ def test_run_removes_all_of_a_cluster_run_but_the_users_files(scenario, tmp_path
     output = tmp_path / "out"
     run_program("cluster", scenario, "--out", output, "--duration-h", 0.05, "--speed", 100, "--trace")
     run_program("report", output, "--no-baselines")
-    own_names = {"notes.txt", "evidence/photo.bin", "evidence/letter.pdf", "state/budget.xlsx", "state/sites/1.jpg"}
+    own_names = {
+        "notes.txt", "evidence/photo.bin", "evidence/letter.pdf", "state/budget.xlsx", "state/sites/1.jpg"
+    }
     for name in own_names:
         (output / name).parent.mkdir(exist_ok=True)
         (output / name).write_text("kept")
@@ -40,7 +42,8 @@ def test_an_input_among_earlier_results_is_refused(scenario, command):
     (scenario.parent / "sites.csv").rename(scenario.parent / "nodes.csv")
     scenario.write_text(scenario.read_text().replace("sites.csv", "nodes.csv"))
     expected = read_tree(scenario.parent)
-    assert "is an input" in run_program(command, scenario, "--out", scenario.parent, "--force", status=2).stderr
+    assert "is an input" in run_program(command, scenario, "--out", scenario.parent, "--force",
+                                        status=2).stderr
     assert read_tree(scenario.parent) == expected
 
 

@@ -21,7 +21,8 @@ from .search import Search
 from .trials import Study, add_gates
 
 STUDY_NAME = "study.json"
-OUTPUT_NAMES = re.compile(r"siting\.(json|html)|candidates\.csv|outcomes\.sqlite(-journal)?|gates-\d+\.(csv|toml)")
+OUTPUT_NAMES = re.compile(
+    r"siting\.(json|html)|candidates\.csv|outcomes\.sqlite(-journal)?|gates-\d+\.(csv|toml)")
 
 
 def parse_count(text: str) -> int:
@@ -37,7 +38,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="the directory for the results; a stopped search resumes from it")
     parser.add_argument("--gates", type=parse_count, nargs="+", default=[5, 10, 20], metavar="N",
                         help="the numbers of gates to plan for (default: 5 10 20)")
-    parser.add_argument("--scheduler", metavar="ADDRESS", help="a Dask scheduler to use instead of the local cores")
+    parser.add_argument("--scheduler", metavar="ADDRESS",
+                        help="a Dask scheduler to use instead of the local cores")
     parser.add_argument("--jobs", type=parse_count, metavar="N", help="local processes (default: the cores)")
     parser.add_argument("--candidates", type=parse_count, default=96, metavar="N",
                         help="the most pipes to try (default: 96)")
@@ -98,7 +100,8 @@ def run_search(arguments: argparse.Namespace) -> None:
         print(f"warning: {message}", file=sys.stderr)
     study = dataclasses.replace(study, input_checksum=city.compute_input_checksum())
     claim_directory(directory, study, city, arguments.force)
-    with DaskExecutor(arguments.scheduler) if arguments.scheduler else contextlib.nullcontext() as executor:
+    with contextlib.ExitStack() as stack:
+        executor = stack.enter_context(DaskExecutor(arguments.scheduler)) if arguments.scheduler else None
         evaluator = Evaluator(study, directory / "outcomes.sqlite", executor, arguments.jobs)
         search = Search(city, evaluator, arguments.candidates, arguments.storms)
         plans = search.find_plans(arguments.gates)

@@ -4,9 +4,10 @@ import json
 import sqlite3
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from pathlib import Path
+from typing import Any
 
 from ..batch import iterate_results, time_call
 from .trials import GateSet, Outcome, Storm, Study, simulate_storms
@@ -53,8 +54,10 @@ class Evaluator:
         start_s = time.monotonic()
         run_count = sum(len(storms) for _, storms in tasks)
         print(f"{purpose}: {run_count} runs", end="", file=sys.stderr, flush=True)
-        calls = [functools.partial(time_call, functools.partial(simulate_storms, self.study, gates, storms))
-                 for gates, storms in tasks]
+        calls: list[Callable[[], Any]] = [
+            functools.partial(time_call, functools.partial(simulate_storms, self.study, gates, storms))
+            for gates, storms in tasks
+        ]
         for index, (outcomes, duration_s) in iterate_results(
                 calls, self.executor, process_count=self.process_count, retries_stalled_calls=True):
             gates, storms = tasks[index]

@@ -7,8 +7,9 @@ from .results import Row, tabulate_plans
 MAP_SIZE = 900
 MARGIN = 20
 PLAN_COLOURS = ["#b3261e", "#1a5fb4", "#26734d", "#7b3fa0", "#8a5a00"]
+GATE_HEADER = ["Gate", "Pipe", "Manhole", "First in plan", "Saves by itself in the search storms, m3"]
 STYLE = """
-body { font: 15px/1.45 system-ui, sans-serif; margin: 2em auto; max-width: 62em; padding: 0 1em; color: #1c2430 }
+body { font: 15px/1.45 system-ui, sans-serif; margin: 2em auto; max-width: 62em; padding: 0 1em }
 table { border-collapse: collapse; margin: 1em 0 }
 th, td { border-bottom: 1px solid #d5dae1; padding: .3em .9em .3em 0; text-align: left }
 svg { max-height: 90vh; width: 100%; background: #f6f8fa }
@@ -30,9 +31,11 @@ def draw_map(city: _core.City, gates: list[Row], colours: dict[int, str]) -> str
     points = [f"{MARGIN + (x - left) * scale:.1f} {MARGIN + (top - y) * scale:.1f}" for x, y in positions]
     points_by_node = dict(zip(city.nodes, points))
     pipes = "".join(f"M{points[start]}L{points[end]}" for start, end in link_ends)
-    markers = [f'<g transform="translate({points_by_node[gate["node"]]})"><title>{escape(gate["pipe"])}</title>'
-               f'<circle r="10" fill="{colours[gate["first_plan"]]}" stroke="white"/><text>{number}</text></g>\n'
-               for number, gate in enumerate(gates, 1)]
+    markers = [
+        f'<g transform="translate({points_by_node[gate["node"]]})"><title>{escape(gate["pipe"])}</title>'
+        f'<circle r="10" fill="{colours[gate["first_plan"]]}" stroke="white"/><text>{number}</text></g>\n'
+        for number, gate in enumerate(gates, 1)
+    ]
     return (f'<svg role="img" aria-label="Map of the gates" '
             f'viewBox="0 0 {width * scale + 2 * MARGIN:.0f} {height * scale + 2 * MARGIN:.0f}">'
             f'<path d="{pipes}" fill="none" stroke="#8793a3"/>\n{"".join(reversed(markers))}</svg>')
@@ -44,8 +47,10 @@ def format_page(title: str, city: _core.City, result: Row) -> str:
                for index, plan in enumerate(result["plans"][1:])}
     legend = " ".join(f'<b style="color: {colour}">&#9679; added for {count} gates</b>'
                       for count, colour in colours.items())
-    gate_rows = [[str(number), gate["pipe"], gate["node"], str(gate["first_plan"]), f"{gate['saved_m3']:,.0f}"]
-                 for number, gate in enumerate(gates, 1)]
+    gate_rows = [[
+        str(number), gate["pipe"], gate["node"],
+        str(gate["first_plan"]), f"{gate['saved_m3']:,.0f}"
+    ] for number, gate in enumerate(gates, 1)]
     harm_rows = [[row["pipe"], row["harm"]] for row in result["candidates"] if row["harm"]]
     return f"""<!doctype html>
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
@@ -56,7 +61,7 @@ The first row controls only the existing equipment. Unseen storms took no part i
 {format_table(tabulate_plans(result))}
 <h2>Map</h2><p>{legend}</p>
 {draw_map(city, gates, colours)}
-{format_table([["Gate", "Pipe", "Manhole", "First in plan", "Saves by itself in the search storms, m3"], *gate_rows])}
+{format_table([GATE_HEADER, *gate_rows])}
 <h2>Rejected for harm</h2>
 {format_table([["Pipe", "In its worst storm"], *harm_rows]) if harm_rows else "<p>None.</p>"}
 </html>

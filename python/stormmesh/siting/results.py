@@ -25,7 +25,8 @@ def describe_savings(outcomes: Outcomes, passive: Outcomes, storms: Collection[S
                 sum(source[storm].event_count for storm in storms))
 
     row: Row = {"storm_count": len(storms)}
-    for name, before, after in zip(("spill_m3", "river_m3", "event_count"), add_up(passive), add_up(outcomes)):
+    for name, before, after in zip(("spill_m3", "river_m3", "event_count"), add_up(passive),
+                                   add_up(outcomes)):
         row |= {f"passive_{name}": round(before, 1), f"saved_{name}": round(before - after, 1)}
     return row
 
@@ -35,20 +36,32 @@ def describe_search(city: _core.City, search: Search, plans: list[Plan]) -> Row:
     def describe_plan(plan: Plan) -> Row:
         harm = find_worst_harm(plan.outcomes, search.passive)
         unseen = [storm for storm in search.storms if storm not in plan.search_storms]
-        return {"requested_gate_count": plan.requested_count, "gates": [gate._asdict() for gate in plan.gates],
-                "harm": harm.cause if harm else None,
-                "all_storms": describe_savings(plan.outcomes, search.passive, search.storms),
-                "unseen_storms": describe_savings(plan.outcomes, search.passive, unseen)}
+        return {
+            "requested_gate_count": plan.requested_count,
+            "gates": [gate._asdict() for gate in plan.gates],
+            "harm": harm.cause if harm else None,
+            "all_storms": describe_savings(plan.outcomes, search.passive, search.storms),
+            "unseen_storms": describe_savings(plan.outcomes, search.passive, unseen)
+        }
 
-    candidates = [
-        {**gate._asdict(), "first_plan": next((plan.requested_count for plan in plans if gate in plan.gates), None),
-         "free_volume_m3": round(search.free_volumes_m3[gate], 1), "saved_m3": round(verdict.saved_m3, 1),
-         "harm": verdict.harm.cause if verdict.harm else None} for gate, verdict in search.verdicts.items()]
+    candidates: list[Row] = [{
+        **gate._asdict(), "first_plan":
+        next((plan.requested_count for plan in plans if gate in plan.gates), None),
+        "free_volume_m3":
+        round(search.free_volumes_m3[gate], 1),
+        "saved_m3":
+        round(verdict.saved_m3, 1),
+        "harm":
+        verdict.harm.cause if verdict.harm else None
+    } for gate, verdict in search.verdicts.items()]
     candidates.sort(key=lambda row: (row["first_plan"] or float("inf"), -row["saved_m3"]))
-    storms = [{"start_utc": f"{datetime.fromtimestamp(city.start_unix_s + storm.start_s, timezone.utc):%FT%TZ}",
-               "duration_h": round(storm.duration_s / 3600, 2), "rain_mm": round(storm.depth_mm, 1),
-               "passive_river_m3": round(search.passive[storm].river_m3, 1),
-               "is_searched": storm in search.search_storms} for storm in search.storms]
+    storms = [{
+        "start_utc": f"{datetime.fromtimestamp(city.start_unix_s + storm.start_s, timezone.utc):%FT%TZ}",
+        "duration_h": round(storm.duration_s / 3600, 2),
+        "rain_mm": round(storm.depth_mm, 1),
+        "passive_river_m3": round(search.passive[storm].river_m3, 1),
+        "is_searched": storm in search.search_storms
+    } for storm in search.storms]
     return {"format_version": FORMAT_VERSION, "plans": [describe_plan(plan) for plan in plans],
             "candidates": candidates, "storms": storms}
 
@@ -59,11 +72,14 @@ def tabulate_plans(result: Row) -> list[list[str]]:
         saved, passive = savings[f"saved_{name}"], savings[f"passive_{name}"]
         return f"{saved:,.0f} ({saved / passive:.1%})" if passive else "-"
 
-    return [["New gates", "Spill saved, m3", "River spill saved, m3", "Events saved", "In unseen storms, m3", "Harm"],
-            *([f"{len(plan['gates'])} of {plan['requested_gate_count']}",
-               *(format_saving(plan["all_storms"], name) for name in ("spill_m3", "river_m3", "event_count")),
-               format_saving(plan["unseen_storms"], "spill_m3"), plan["harm"] or "none"]
-              for plan in result["plans"])]
+    return [[
+        "New gates", "Spill saved, m3", "River spill saved, m3", "Events saved", "In unseen storms, m3",
+        "Harm"
+    ], *([
+        f"{len(plan['gates'])} of {plan['requested_gate_count']}",
+        *(format_saving(plan["all_storms"], name) for name in ("spill_m3", "river_m3", "event_count")),
+        format_saving(plan["unseen_storms"], "spill_m3"), plan["harm"] or "none"
+    ] for plan in result["plans"])]
 
 
 def format_candidates_csv(result: Row) -> str:
@@ -72,7 +88,8 @@ def format_candidates_csv(result: Row) -> str:
     writer.writerow(["pipe", "node", "first_plan", "free_volume_m3", "saved_m3", "harm"])
     for row in result["candidates"]:
         # The apostrophe keeps a spreadsheet from evaluating a name.
-        writer.writerow(f"'{cell}" if isinstance(cell, str) and cell[0] in "=+-@" else cell for cell in row.values())
+        writer.writerow(f"'{cell}" if isinstance(cell, str) and cell[0] in "=+-@" else cell
+                        for cell in row.values())
     return text.getvalue()
 
 
@@ -86,7 +103,8 @@ def format_scenario(study: Study, sites_name: str, output_directory: Path) -> st
         if key in table:
             table[key] = os.path.relpath((path.parent / table[key].replace("\\", "/")).resolve(),
                                          output_directory.resolve())
-    for table, key, value in ((network, "sites", sites_name), (network, "treatment", list(study.treatment) or None),
+    for table, key, value in ((network, "sites", sites_name), (network, "treatment", list(study.treatment)
+                                                               or None),
                               (storm, "duration_h", study.duration_h), (scenario, "seed", study.seed)):
         if value is not None:
             table[key] = value

@@ -38,23 +38,27 @@ class Verdict(NamedTuple):
 def choose_search_storms(passive: Outcomes, count: int) -> list[Storm]:
     """Returns up to half of the storms that spill, spread evenly over their sizes, smallest first."""
     spills_m3 = {storm: compute_spill_m3({storm: outcome}, passive) for storm, outcome in passive.items()}
-    storms = sorted((storm for storm in passive if spills_m3[storm] > NEGLIGIBLE_M3), key=spills_m3.__getitem__)
+    storms = sorted((storm for storm in passive if spills_m3[storm] > NEGLIGIBLE_M3),
+                    key=spills_m3.__getitem__)
     count = min(count, (len(storms) + 1) // 2)
     return [storms[(2 * index + 1) * len(storms) // (2 * count)] for index in range(count)]
 
 
 def list_combinations(ranked: list[Gate], size: int) -> list[tuple[Gate, ...]]:
-    """The best few gates together, and random choices among twice as many, since neighbours may share a gain."""
+    """The best few gates, and random choices among twice as many, since neighbours may share a gain."""
     draws = random.Random(0)
     indices = range(min(2 * size, len(ranked)))
     size = min(size, len(ranked))
     choices = itertools.chain((range(length) for length in range(size, 1, -1)),
                               (sorted(draws.sample(indices, size)) for _ in range(4 * COMBINATION_COUNT)))
-    return list(dict.fromkeys(tuple(ranked[index] for index in choice) for choice in choices))[:COMBINATION_COUNT]
+    return list(dict.fromkeys(tuple(ranked[index] for index in choice)
+                              for choice in choices))[:COMBINATION_COUNT]
 
 
 class Search:
-    def __init__(self, city: _core.City, evaluator: Evaluator, candidate_count: int, storm_count: int) -> None:
+
+    def __init__(self, city: _core.City, evaluator: Evaluator, candidate_count: int,
+                 storm_count: int) -> None:
         self.evaluator = evaluator
         self.storms = split_storms(city)
         self.passive, self.ungated = evaluator.evaluate_sets("Today's city", [None, ()], self.storms)
@@ -65,7 +69,7 @@ class Search:
         self.verdicts: dict[Gate, Verdict] = {}
 
     def find_plans(self, gate_counts: list[int]) -> list[Plan]:
-        """Each plan extends the one before. It has fewer gates than requested if no more help without harm."""
+        """Each plan extends the one before. It falls short of its count if no more gates help without harm."""
         plans = [Plan(0, (), self.ungated, ())]
         for count in sorted(set(gate_counts)):
             plans.append(self.extend_plan(plans[-1], count))
@@ -103,9 +107,12 @@ class Search:
         verdict = self.verdicts.get(gate)
         return verdict is not None and (verdict.harm is not None or verdict.saved_m3 < NEGLIGIBLE_M3)
 
-    def try_additions(self, kind: str, chosen: tuple[Gate, ...], additions: list[tuple[Gate, ...]]) -> list[Trial]:
+    def try_additions(self, kind: str, chosen: tuple[Gate, ...], additions: list[tuple[Gate,
+                                                                                       ...]]) -> list[Trial]:
         results = self.evaluator.evaluate_sets(f"Adding {kind} to {len(chosen)} gates",
                                                [tuple(sorted(chosen + added)) for added in additions],
                                                self.search_storms)
-        return [Trial(compute_spill_m3(outcomes, self.passive), added, find_worst_harm(outcomes, self.passive))
-                for added, outcomes in zip(additions, results)]
+        return [
+            Trial(compute_spill_m3(outcomes, self.passive), added, find_worst_harm(outcomes, self.passive))
+            for added, outcomes in zip(additions, results)
+        ]

@@ -69,7 +69,7 @@ def split_storms(city: _core.City) -> list[Storm]:
 
 
 def add_gates(sites_csv: str, gates: tuple[Gate, ...]) -> str:
-    """Returns `sites_csv` with a site that drives each of `gates`, at the default safety limit if it is new."""
+    """Returns `sites_csv` with a site for each of `gates`. A new site has the default safety limit."""
     rows = {row[0]: row for row in csv.reader(io.StringIO(sites_csv))}
     for pipe, node in gates:
         row = rows.setdefault(node, [node, ""])
@@ -84,8 +84,9 @@ def prepare_city(study: Study, gates: GateSet) -> _core.City:
     if gates is None:
         city = study.load_city()
         if city.compute_input_checksum() != study.input_checksum:
-            raise _core.InputError(f"{study.scenario}: a worker's copy of this file, or of one that it names, "
-                                   "differs from the one that the search started with")
+            raise _core.InputError(
+                f"{study.scenario}: a worker's copy of this file, or of one that it names, "
+                "differs from the one that the search started with")
         return city
     city = study.load_city(add_gates(prepare_city(study, None).format_sites_csv(), gates))
     city.commission()
