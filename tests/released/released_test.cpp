@@ -7,6 +7,7 @@
 #include "commissioning/commissioning.h"
 #include "common/files.h"
 #include "controller/event_log/event_log.h"
+#include "controller/uplink/spool.h"
 #include "historian/database.h"
 #include "log/test_disk.h"
 #include "store/test_historian.h"
@@ -111,6 +112,22 @@ TEST_F(Release723307f, TheSitesLogsRefillAnEmptyHistorian) {
   EXPECT_EQ(read_all_records(path), records);
   EXPECT_THAT(HistorianReader(path).read_orders(),
               ElementsAre(Field(&StoredOrder::author, "shift"), Field(&StoredOrder::author, "crew")));
+}
+
+TEST_F(Release723307f, EverySpoolOpensWithItsItemsIntact) {
+  const City city = load_city(directory.get_path() / "city/scenario.toml", {.duration_h = 5});
+  const Commissioning commissioning = commission_city(city, SiteMode::kMesh);
+  for (const SiteConfig& config : commissioning.sites) {
+    TestDisk disk;
+    disk.bytes = read_file_bytes(directory.get_path() / fmt::format("run/state/sites/{}.disk", config.site));
+    Spool spool(config, disk);
+    spool.recover();
+    EXPECT_GT(spool.get_count(), 0);
+    for (uint32_t index = 0; index < spool.get_end(); ++index) {
+      SpoolBuffer buffer;
+      EXPECT_FALSE(spool.read(index, buffer).empty());
+    }
+  }
 }
 
 }  // namespace
