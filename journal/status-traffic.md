@@ -46,7 +46,12 @@ its polls after each report that proves false.
 
 ## Control is unchanged
 
-SEEDS
+Any added frame changes the channel's draws, so one run proves nothing. Lindmere, `cells`, seeds 1 to 5:
+
+| fast mode | river spill, m3 | mean | p99 news age, s |
+| --- | --- | ---: | --- |
+| disabled | 93,025; 94,882; 93,797; 93,570; 94,352 | 93,925 | 65, 65, 65, 65, 60 |
+| shipped | 94,393; 93,180; 94,598; 94,135; 93,855 | 94,032 | 65, 65, 65, 65, 60 |
 
 ## The cost in CPU time: a miss
 

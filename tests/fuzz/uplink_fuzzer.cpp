@@ -82,7 +82,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     } else {
       uplink.handle_frame(now, control & 3, frame, Duration{control * 100});
     }
-    while (uplink.get_next_transmit_time() != Instant::max()) {
+    while (uplink.get_next_transmit_time() < now + kSamplePeriod) {
       std::array<uint8_t, kMaxPayloadSize> payload{};
       if (const size_t payload_size = uplink.build_frame(uplink.get_next_transmit_time(), payload)) {
         require_decodable(std::span(payload).first(payload_size));

@@ -1,0 +1,4 @@
+add_executable(stolen_site stolen_site_main.cpp)
+set_target_properties(stolen_site PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+target_link_libraries(stolen_site PRIVATE stormmesh_deployment)
+add_program_tests(stolen_site)
