@@ -43,7 +43,8 @@ Predicting two steps with four times the compliance calmed Hoboken further (599 
 
 - That a shorter step would cure it. Hoboken still flooded 4.6% too much at 0.1 s; the switches were the cause.
 - That the convective term explained the 2% on the EXTRAN examples. Adding it gained 0.03% there and 0.1% on Bellinge,
-  and doubled Hoboken's reversals. Without it a backwater curve is 2% too deep at a Froude number of 0.35. It stays out.
+  and doubled Hoboken's reversals. Without it a backwater curve is 2% too deep at a Froude number of 0.35. It stayed out
+  until it was made implicit; see `conduit-momentum.md`.
 
 ## What remains
 

@@ -238,6 +238,15 @@ TEST(ModelReader, ReadsARainRowWithTextAfterItsValue) {
               is_point(0, 0.1 * kInchM / 900));
 }
 
+TEST(ModelReader, LeavesAWeatherServiceRainFileToSwmm) {
+  const TemporaryDirectory directory;
+  directory.write_file("rain.dat",
+                       "HPD01234500HPCPHI20040100010040100 00002 0200 00001 0300 00001 2500 00004\n");
+  const std::string text =
+      kSmallModel + "[SUBCATCHMENTS]\nS G A 1 50 10 1 0\n[RAINGAGES]\nG VOLUME 1 1 FILE rain.dat 012345 IN";
+  EXPECT_EQ(read_model(directory.write_file("a.inp", text)).unsupported_features.size(), 1);
+}
+
 TEST(ModelReader, SkipsRainBeforeTheStartDateOfAGauge) {
   const TemporaryDirectory directory;
   directory.write_file("rain.dat", "Y 2004 1 1 0 0 9\nY 2004 1 2 0 0 0.1\n");

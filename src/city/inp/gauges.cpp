@@ -46,7 +46,8 @@ bool is_standard_rain_row(const Row& row) {
       return false;
     }
   }
-  return true;
+  return get_day_number(row.get_number(1, "year"), row.get_number(2, "month"), row.get_number(3, "day")) &&
+         row.get_number(4, "hour") <= 24 && row.get_number(5, "minute") <= 60;
 }
 
 // Reads SWMM's standard rain format: station, year, month, day, hour, minute and value. Returns nothing

@@ -74,9 +74,12 @@ void Runoff::select_month(const CalendarTime& time) {
   for (size_t index = 0; index < soils_.size(); ++index) {
     const Subcatchment& land = model_.subcatchments[index];
     SubareaBlock& block = subareas_[index / kLaneCount * kSubareaCount + kPervious];
+    // As in SWMM, a factor of 0 stops the runoff.
+    const double roughness_factor = get_factor(land.pervious_roughness_pattern);
     block.outflow_gain[index % kLaneCount] =
-        compute_outflow_gain(land, land.get_pervious_area_m2(),
-                             land.pervious_roughness * get_factor(land.pervious_roughness_pattern));
+        roughness_factor == 0 ? 0
+                              : compute_outflow_gain(land, land.get_pervious_area_m2(),
+                                                     land.pervious_roughness * roughness_factor);
     block.depression_m[index % kLaneCount] =
         land.pervious_storage_m * get_factor(land.pervious_storage_pattern);
     scale_conductivity(soils_[index], land.infiltration,
