@@ -60,6 +60,7 @@ TEST_F(AlarmsTest, ADeadTrunkIsOneAlarmWithItsConsequences) {
   const std::vector<Alarm> alarms = list_alarms(state_, city_);
   ASSERT_THAT(alarms, SizeIs(1));
   EXPECT_THAT(alarms[0].occurrences, SizeIs(3));
+  EXPECT_EQ(alarms[0].priority, AlarmPriority::kHigh);
   EXPECT_THAT(alarms[0].consequences,
               ElementsAre(Pair("cut_off", SizeIs(200)), Pair("fallback", ElementsAre(9))));
 }
@@ -72,6 +73,7 @@ TEST_F(AlarmsTest, ACutOffSiteBelongsToTheDownSiteOnItsRoute) {
   const std::vector<Alarm> alarms = list_alarms(state_, city_);
   ASSERT_THAT(alarms, SizeIs(2));
   EXPECT_THAT(alarms[0].consequences.at("cut_off"), ElementsAre(11));
+  EXPECT_EQ(alarms[0].priority, AlarmPriority::kMedium);
   EXPECT_THAT(alarms[1].consequences.at("cut_off"), ElementsAre(13, 12));
 }
 

@@ -53,7 +53,7 @@ def test_modes_and_spills_come_from_the_historian_alone(page, city_copy, tmp_pat
         page.open(watcher.url)
         assert OUTFALL_NAME in page.read_text("#spills")
         page.search_asset(SITE_NAME)
-        assert page.read_table("#asset-status")[0] == ["Mode", "shadow"]
+        assert page.read_table("#asset-status")[0][1].startswith("shadow ")
         wait_until(lambda: "(shadow, not sent)" in page.read_text(".events"))
         assert not page.find("#order-form").is_displayed()
         assert watcher.send_order("{}") == (400, "refused: the run has ended\n")

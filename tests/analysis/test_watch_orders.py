@@ -63,7 +63,7 @@ def test_a_lockout_is_pending_in_a_partition_and_holds_across_a_power_loss(page,
         launcher.wait_for_exit()
         assert_promises_kept(launcher.read_summary())
         page.wait_for_text("#clock .badge", "ended")
-        assert page.read_table("#asset-status")[0] == ["Mode", "lockout"]
+        assert page.read_table("#asset-status")[0][1].startswith("lockout ")
         assert not page.find("#order-form").is_displayed()
         page.wait_until(lambda: page.list_texts(".events .event").count("Controller started") == 2)
     page.wait_for_text("#clock .badge", "disconnected")

@@ -87,6 +87,13 @@ def test_a_ring_and_a_search_select_the_outfall_and_a_reload_keeps_it(page, serv
     assert f"{format_m3(spill['total_ml'])} m³" in page.read_text("#asset-status")
 
 
+def test_the_spill_of_an_outfall_whose_logger_is_down_is_a_lower_bound(page, server):
+    server.state["sites"][server.state["spills"][0]["site"]]["mode"] = "down"
+    page.open(server.url)
+    tile = page.list_texts(".tile")[0]
+    assert "≥" in tile and "1 outfall unknown" in tile
+
+
 def test_a_lost_connection_is_explained_and_leaves_no_receipt(page, server):
     page.open(server.url)
     page.search_asset(SITE_NAME)

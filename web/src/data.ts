@@ -278,8 +278,9 @@ export type PolicyMetrics = Record<string, number | null> &
 export interface ComparisonRow {
   name: string;
   bound_m3: number | null;
-  estimate_m3?: number | null;
-  deeper_estimate_m3?: number | null;
+  estimate_m3: number | null;
+  possible_gain_m3: number | null;
+  depth_gain_m3: number | null;
   radio_gain_m3: number | null;
   policies: Record<string, PolicyMetrics>;
 }

@@ -35,7 +35,7 @@ const DEFINITIONS = {
   Promises:
     "P1: no unsafe command. P2: every command and spill is logged. P3: all water is accounted for. P4: no capacity is granted twice.",
   Lockout:
-    "Holds a gate or pump still in hardware until it is released. It protects a crew only once it is in force.",
+    "Freezes a gate or stops a pump, in hardware, until it is released. It protects a crew only once it is in force.",
   Override: "Sets a gate or pump for a time. The flood level and pump protection rank above it.",
   Shelved: "An alarm that an operator has set aside for a time. It comes back by itself.",
 };

@@ -10,6 +10,8 @@ namespace {
 
 // An alarm that has cleared waits this long after its raising for an acknowledgement.
 constexpr int64_t kReturnedAlarmLifetimeMs = 24 * int64_t{3'600'000};
+// An alarm that covers this many occurrences ranks one priority higher than its rule.
+constexpr size_t kWidespreadOccurrenceCount = 20;
 
 struct AlarmRule {
   std::string_view name;
@@ -131,6 +133,9 @@ Alarm take_group(const AlarmRule& rule, const AlarmOccurrence& first, const Live
   take_connected_occurrences(city, is_consequence, pool, members);
   for (const AlarmOccurrence& consequence : std::span(members).subspan(alarm.occurrences.size())) {
     alarm.consequences[consequence.alarm].push_back(consequence.site);
+  }
+  if (members.size() >= kWidespreadOccurrenceCount) {
+    alarm.priority = rule.priority == AlarmPriority::kLow ? AlarmPriority::kMedium : AlarmPriority::kHigh;
   }
   std::ranges::sort(alarm.occurrences, {}, [](const AlarmOccurrence& occurrence) {
     return std::pair(occurrence.raised_ms, occurrence.site);

@@ -94,14 +94,15 @@ function createPolicyTiles(total: ComparisonRow): HTMLElement {
 function createYardstickTiles({
   radio_gain_m3,
   estimate_m3,
-  deeper_estimate_m3,
+  possible_gain_m3,
+  depth_gain_m3,
   bound_m3,
 }: ComparisonRow): HTMLElement {
-  const depthGainM3 = (estimate_m3 ?? NaN) - (deeper_estimate_m3 ?? NaN);
   const entries = [
     ["what the radios buy", radio_gain_m3, "total spill of local minus mesh"],
     ["best-case estimate", estimate_m3, "ideal control with perfect foresight"],
-    ["what 10 cm more depth buys", depthGainM3, "the estimate's gain with every limit raised"],
+    ["left to gain", possible_gain_m3, "mesh minus the estimate"],
+    ["10 cm more depth buys", depth_gain_m3, "the estimate's gain with every limit raised"],
     ["foresight bound", bound_m3, "spill that no control can avoid"],
   ] as const;
   const tiles = entries
@@ -130,6 +131,7 @@ function createTotalSection(total: ComparisonRow, harms: LabelledHarms[]): HTMLE
     "All storms",
     createOutfallCards(policies, listBestPolicies(total)[0] ?? "passive", outfalls),
     createHarmCard(harms),
+    createNote("That list sums only the runs in which a node is worse, so a better storm hides nothing."),
     createDiv("grid halves", ...cards),
   );
 }

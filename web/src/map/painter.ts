@@ -212,7 +212,7 @@ export class Painter {
       const centre = locateSymbol(this.network, this.viewport, this.network.sites[site].node, actuator);
       addCircle(halos.obtainPath(getStateColour(action)), centre, this.symbolRadius + 5);
     }
-    halos.forEach((path, colour) => this.fillPath(path, `${colour}b0`));
+    halos.forEach((path, colour) => this.fillPath(path, `${colour}90`));
     this.fillPath(sensors, COLOURS.grey);
     symbols.forEach((path, colour) => {
       this.fillPath(path, colour);

@@ -3,6 +3,7 @@ import type { LiveState, SiteHistory } from "../data";
 import { type Child, createBadge, createDiv, createElement, createNote, createTable } from "../dom";
 import { updateChildren } from "../dom_update";
 import { formatLevel, formatM3, formatNumber } from "../format";
+import { isOrderInForce } from "../orders";
 import type { Selection } from "../selection";
 import { SiteCharts } from "../site_charts";
 import { createEventList, decodeSiteEvents, type SiteEvent } from "../site_events";
@@ -89,17 +90,18 @@ export class LiveAssetDetails {
     };
     const positions = this.selection.assets.listActuators(site).map(({ name }, actuator) => {
       const percent = status.position_percents?.[actuator];
-      const command = this.events.findLast(
-        (event) => event.kind === "command" && event.actuator === actuator,
-      );
-      const note =
-        command && command.value !== percent
-          ? createNote(`last commanded to ${command.value}%, ${formatAge(state, command.timeS)}`)
-          : "";
+      const note = createNote(this.explainPosition(site, actuator, percent));
       return [name, createReading(percent === undefined ? undefined : `${percent}%`, note)];
     });
     return [
-      ["Mode", createBadge(status.mode)],
+      [
+        "Mode",
+        createDiv(
+          "",
+          createBadge(status.mode),
+          isReporting(status) ? ` ${formatAge(state, status.sampled_s)}` : "",
+        ),
+      ],
       ["Level", createReading(status.depth_mm === undefined ? undefined : formatLevel(status.depth_mm))],
       ...positions,
       [
@@ -117,6 +119,25 @@ export class LiveAssetDetails {
           (status.backlog_count ? `, ${formatNumber(status.backlog_count)} records to come` : ""),
       ],
     ];
+  }
+
+  /** What the orders and the log know that the measured position does not show. */
+  private explainPosition(site: number, actuator: number, percent: number | undefined): string {
+    const { state } = this;
+    const lockout = state.orders.find(
+      (order) =>
+        order.site === site &&
+        order.actuator === actuator &&
+        order.action === "lockout" &&
+        isOrderInForce(order),
+    );
+    if (lockout) {
+      return `locked out ${formatAge(state, lockout.acknowledged_s)}`;
+    }
+    const command = this.events.findLast((event) => event.kind === "command" && event.actuator === actuator);
+    return command && command.value !== percent
+      ? `last commanded to ${command.value}%, ${formatAge(state, command.timeS)}`
+      : "";
   }
 
   /** The node's own spill, and those that its controller logs. */

@@ -11,9 +11,10 @@ type OrderRequest = Pick<Order, "site" | "actuator" | "action" | "setting"> & { 
 
 const ACTION_VERBS = { override: "Override", lockout: "Lock out", release: "Release" };
 
-function describeEffect(request: OrderRequest, orders: Order[]): string {
+function describeEffect(request: OrderRequest, asset: Asset, orders: Order[]): string {
   if (request.action === "lockout") {
-    return "It will stay still until it is released. Let nobody work on it until this page shows the lockout as in force.";
+    const effect = asset.kind === "pump" ? "stop, and stay stopped" : "stay where it is";
+    return `It will ${effect} until it is released, at any water level. Let nobody work on it until this page shows the lockout as in force.`;
   }
   if (request.action === "override") {
     return `It will go to ${formatPercent(request.setting)} for ${formatDuration(request.duration_s)}, unless the flood level or pump protection prevents it.`;
@@ -131,7 +132,7 @@ export class OrderForm {
     this.clearReceipt();
     this.dialog.open({
       title: `${verb} ${describeAsset(asset)} at site ${this.assets.getSite(request.site).name}?`,
-      content: [describeEffect(request, this.orders)],
+      content: [describeEffect(request, asset, this.orders)],
       buttonText: `${verb} ${asset.name}`,
       isHazardous: true,
       send: async (author, operatorKey) => {

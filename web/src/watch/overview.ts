@@ -1,7 +1,7 @@
 // The whole city in the dashboard: the map's state, the tiles and the list of spills.
 import type { LiveState, Network, SiteStatus } from "../data";
 import { createBadge, createNote, createTable, createTile } from "../dom";
-import { formatDuration, formatIdentifier, formatM3, formatNumber } from "../format";
+import { formatCount, formatDuration, formatIdentifier, formatM3, formatNumber } from "../format";
 import type { MapState } from "../map/painter";
 import { isOrderInForce } from "../orders";
 import { COLOURS } from "../palette";
@@ -49,6 +49,12 @@ export function createLiveTiles(
       0,
     );
   const spillingCount = spills.filter(({ is_spilling }) => is_spilling).length;
+  const unknownOutfallCount = network.nodes.filter(
+    ({ discharge, logger }) =>
+      discharge === "river" && logger !== undefined && sites[logger] && !isReporting(sites[logger]),
+  ).length;
+  const unknownOutfalls =
+    unknownOutfallCount > 0 ? ` · ${formatCount(unknownOutfallCount, "outfall")} unknown` : "";
   const countAlarms = (state: string) => alarms.filter((alarm) => alarm.state === state).length;
   const reportingCount = sites.filter(isReporting).length;
   const modeCounts = [...new Set(sites.map(({ mode }) => mode))]
@@ -62,8 +68,8 @@ export function createLiveTiles(
   return [
     createTile(
       "logged river spill",
-      `${formatM3(sumSpillsMl("river"))} m³`,
-      `${spillingCount} spilling now · streets ${formatM3(sumSpillsMl("flood"))} m³`,
+      `${unknownOutfalls ? "≥ " : ""}${formatM3(sumSpillsMl("river"))} m³`,
+      `${spillingCount} spilling now${unknownOutfalls} · streets ${formatM3(sumSpillsMl("flood"))} m³`,
       getColour(spillingCount, COLOURS.red),
     ),
     createTile(

@@ -1,0 +1,64 @@
+"""The page of `stormmesh compare`."""
+
+import json
+import re
+
+import pytest
+from browser import PHONE_SIZE
+from conftest import DURATION_H, OUTFALL_NAME, read_rows, run_successfully
+
+
+@pytest.fixture(scope="module")
+def directory(city_directory, tmp_path_factory):
+    path = tmp_path_factory.mktemp("comparison")
+    run_successfully("compare", city_directory / "heavy.toml", city_directory / "cloudburst.toml",
+                     "--out", path, "--duration-h", 4 * DURATION_H, "--jobs", 2)
+    return path
+
+
+@pytest.fixture
+def comparison(directory):
+    return json.loads((directory / "comparison.json").read_text())
+
+
+def open_edited_page(page, directory, comparison):
+    """Opens the page with `comparison` in place of its own data."""
+    data = json.dumps(comparison).replace("<", "\\u003c")
+    html = (directory / "comparison.html").read_text()
+    path = directory / "edited.html"
+    path.write_text(re.sub(r'(?<=type="application/json">)[^<]*', lambda _: data, html, count=1))
+    page.open(path.as_uri())
+
+
+def test_the_page_shows_the_figures_of_its_json_and_marks_the_best_policy(page, directory, comparison):
+    policies = comparison["total"]["policies"]
+    best = min(policies, key=lambda policy: policies[policy]["spill_m3"])
+    page.open((directory / "comparison.html").as_uri(), PHONE_SIZE)
+    volumes_m3 = [metrics["spill_m3"] for metrics in policies.values()]
+    volumes_m3 += [comparison["total"][key] for key in ("estimate_m3", "bound_m3")]
+    assert page.read_table(".storms")[-1][1:-1] == [f"{volume_m3:,.0f}" for volume_m3 in volumes_m3]
+    assert page.list_texts(".storms tr:last-child mark")[0] == f"{policies[best]['spill_m3']:,.0f}"
+    assert page.list_texts(".policies .badge + .label")[0] == best and best in page.read_text("h1")
+    assert OUTFALL_NAME in [row[0] for row in page.read_table(".outfalls")]
+    assert page.list_texts(".alert") == [] and not page.has_horizontal_overflow()
+
+
+def test_wear_events_and_capture_are_shown_by_storm_and_spill_by_year(page, directory, comparison):
+    page.open((directory / "comparison.html").as_uri())
+    for key, spec in (("gate_move_count", ",.0f"), ("pump_start_count", ",.0f"), ("spill_event_count", ",.0f"),
+                      ("captured_fraction", ".1%")):
+        assert page.read_table(f".{key}")[:-1] == [
+            [storm["name"], *(format(metrics[key], spec) for metrics in storm["policies"].values())]
+            for storm in comparison["storms"]]
+    largest = max(read_rows(directory / "annual.csv"), key=lambda row: float(row["volume_m3"]))
+    assert any(row[1] == largest["year"] and f"{float(largest['volume_m3']):,.0f}" in row
+               for row in page.read_table(".annual"))
+
+
+def test_a_policy_that_broke_a_promise_is_flagged_at_the_top_and_is_not_best(page, directory, comparison):
+    for row in (comparison["storms"][1], comparison["total"]):
+        row["policies"]["mesh"].update(violation_count=2, spill_m3=0)
+    open_edited_page(page, directory, comparison)
+    assert page.read_text("#answer > :first-child").startswith(
+        "A promise was broken or unproven: mesh in cloudburst (2 violations).")
+    assert "mesh" not in page.read_text("h1") and "promise broken" in page.list_texts(".policies .badge")
