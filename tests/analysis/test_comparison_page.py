@@ -45,8 +45,8 @@ def test_the_page_shows_the_figures_of_its_json_and_marks_the_best_policy(page, 
 
 def test_wear_events_and_capture_are_shown_by_storm_and_spill_by_year(page, directory, comparison):
     page.open((directory / "comparison.html").as_uri())
-    for key, spec in (("gate_move_count", ",.0f"), ("pump_start_count", ",.0f"), ("spill_event_count", ",.0f"),
-                      ("captured_fraction", ".1%")):
+    for key, spec in (("gate_move_count", ",.0f"), ("pump_start_count", ",.0f"),
+                      ("spill_event_count", ",.0f"), ("captured_fraction", ".1%")):
         assert page.read_table(f".{key}")[:-1] == [
             [storm["name"], *(format(metrics[key], spec) for metrics in storm["policies"].values())]
             for storm in comparison["storms"]]

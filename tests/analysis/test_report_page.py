@@ -64,7 +64,8 @@ def test_the_slider_moves_the_map_and_a_click_selects_a_site(report):
 
 def test_a_command_is_explained_by_its_level_pressures_and_grant(report, mesh_run):
     time_ms, value = query_historian(
-        mesh_run, "SELECT time_ms, value FROM records WHERE kind = 'command' AND reason = 'mesh' AND site = ?",
+        mesh_run,
+        "SELECT time_ms, value FROM records WHERE kind = 'command' AND reason = 'mesh' AND site = ?",
         SITE_NAME)[-1]
     report.open(f"{(mesh_run / 'report.html').as_uri()}?time_s={math.ceil(time_ms / 120_000) * 120}")
     report.search_asset(SITE_NAME)

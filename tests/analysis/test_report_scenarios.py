@@ -143,6 +143,7 @@ def test_the_report_and_the_comparison_name_the_node_that_floods_more_than_under
     run_successfully("compare", city_copy / "heavy.toml", "--out", city_copy / "all", "--duration-h", 6)
     for path in (directory / "report.html", city_copy / "all/comparison.html"):
         page.open(path.as_uri())
-        assert re.search(f"mesh causes more flooding at .*, most at {worst['node']} ", page.read_text(".harm"))
+        assert re.search(f"mesh causes more flooding at .*, most at {worst['node']} ",
+                         page.read_text(".harm"))
         assert [worst["node"], "mesh", "street flooding"] in [row[:3] for row in page.read_table(".harms")]
         assert page.read_table(".annual")[0][:2] == ["Captured", "2026"]

@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include "analysis/page/site_events.h"
+
+namespace stormmesh {
+namespace {
+
+StoredOrder make_acknowledged_order(uint32_t id, OrderAction action, int64_t acknowledged_ms) {
+  return {.id = id,
+          .action = action,
+          .expires_at_ms = 60'000,
+          .state = OrderState::kAcknowledged,
+          .acknowledged_ms = acknowledged_ms};
+}
+
+TEST(OrderDescriptionTest, AnOverrideEndsAtItsExpiryOrAtAnEarlierRelease) {
+  std::vector orders{make_acknowledged_order(1, OrderAction::kOverride, 10'000),
+                     make_acknowledged_order(2, OrderAction::kRelease, 90'000)};
+  const PageJson expired = describe_orders(orders, {})[0];
+  EXPECT_EQ(expired["ended_s"], 60);
+  EXPECT_FALSE(expired.contains("ended_by"));
+  orders[1].acknowledged_ms = 30'000;
+  const PageJson released = describe_orders(orders, {})[0];
+  EXPECT_EQ(released["ended_s"], 30);
+  EXPECT_EQ(released["ended_by"], 2);
+}
+
+TEST(OrderDescriptionTest, TheHardwaresLatchDecidesWhichLockoutsAreInForce) {
+  const std::vector orders{make_acknowledged_order(1, OrderAction::kLockout, 10'000)};
+  const std::vector<ActiveOrderStatus> active_orders{{.actuator_index = 1, .id = 7, .since_ms = 20'000}};
+  const PageJson rows = describe_orders(orders, active_orders);
+  ASSERT_EQ(rows.size(), 2U);
+  EXPECT_TRUE(rows[0].contains("ended_s"));
+  EXPECT_EQ(rows[1]["acknowledged_s"], 20);
+  EXPECT_FALSE(rows[1].contains("ended_s"));
+}
+
+}  // namespace
+}  // namespace stormmesh
