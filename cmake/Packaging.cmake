@@ -1,10 +1,10 @@
 # `cmake --install` and the Debian package. docs/install.md lists what they contain.
 include(GNUInstallDirs)
 
-# `stormmesh cluster` looks for the three daemons beside its own program.
+# `stormmesh cluster` looks for stormmesh-plant beside its own program.
 install(TARGETS stormmesh stormmesh-controller stormmesh-plant stormmesh-historian)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/stormmesh)
-install(FILES packaging/stormmesh-cluster.service DESTINATION lib/systemd/system)
+install(DIRECTORY packaging/ DESTINATION lib/systemd/system)
 install(DIRECTORY docs TYPE DOC)
 install(FILES README.md TYPE DOC OPTIONAL)
 install(FILES LICENSE TYPE DOC RENAME copyright)
@@ -23,5 +23,6 @@ set(CPACK_PACKAGE_DESCRIPTION "Controllers, a simulator, a historian, reports an
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS libpq5)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 include(CPack)

@@ -5,9 +5,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "audit/manifest.h"
 #include "cluster/daemons/daemons.h"
 #include "cluster/state_files.h"
-#include "cluster/system/child_process.h"
+#include "commissioning/commissioning.h"
 #include "deployment/planner.h"
 #include "harness/fault_schedule.h"
 #include "harness/run_directory.h"
@@ -22,8 +23,8 @@ constexpr int64_t kPeriodMs = kSamplePeriod.count();
 // Controllers read at the start of each period of their own clocks. The plant's periods start this much
 // earlier, which allows for its step and for the difference between the machines' wall clocks.
 constexpr int64_t kPlantLeadMs = 1500;
-// After the storm the water stands still for this long, so that the sites log the end of each spill.
-constexpr int64_t kEpilogueMs = 120'000;
+// After the storm the water stands still for this long, so that the sites can deliver their last records.
+constexpr int64_t kEpilogueMs = 600'000;
 constexpr std::chrono::milliseconds kPollPeriod{10};
 
 std::vector<ModelledPlc> describe_plcs(Deployment& deployment, const City& city) {
@@ -78,6 +79,8 @@ RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, con
   const StatePaths paths(options.output_directory);
   const RunDirectory directory(options.output_directory, describe_run("rehearse", city, options),
                                options.replaces_output);
+  write_audit_manifest(options.output_directory,
+                       make_audit_manifest(city, commission_city(city).sites, true));
   create_directories(paths.get_clock().parent_path());
   const auto page = map_value<ClockPage>(paths.get_clock());
   page->error_origin_us = ClockPage::kExact;

@@ -195,7 +195,7 @@ std::string format_toml_value(const Type& value) {
 // Where a value stands in a file.
 struct TomlLocation {
   std::string table;  // Dotted, as in a header.
-  std::string path;   // The same, with the index in each array of tables.
+  std::string path;   // The same, with the element of each array of tables.
   bool is_array_element = false;
 
   TomlLocation enter_table(std::string_view key) const {
@@ -205,6 +205,17 @@ struct TomlLocation {
 
 template <typename Type>
 std::vector<ConfigEntry> list_toml_entries(const Type& value, const TomlLocation& location = {});
+
+// A neighbour or a link is known by its peer, so that adding one shows as one change.
+std::string label_element(const auto& element, size_t index) {
+  if constexpr (requires { element.site; }) {
+    return fmt::format("site {}", element.site);
+  } else if constexpr (requires { element.id; }) {
+    return fmt::format("id {}", element.id);
+  } else {
+    return fmt::to_string(index);
+  }
+}
 
 // Adds `value` to the `own` entries of its table or, if it makes tables of its own, to the `nested` ones.
 template <typename Type>
@@ -218,7 +229,9 @@ void add_toml_entries(const Type& value, const TomlLocation& location, const std
   } else if constexpr (TableArray<Type>) {
     for (size_t index = 0; index < value.size(); ++index) {
       std::ranges::move(
-          list_toml_entries(value[index], {inner.table, fmt::format("{}[{}]", inner.path, index), true}),
+          list_toml_entries(
+              value[index],
+              {inner.table, fmt::format("{}[{}]", inner.path, label_element(value[index], index)), true}),
           std::back_inserter(nested));
     }
   } else if constexpr (kIsInstance<Type, std::map> || (HasFields<Type> && kRequiredKey<Type>.empty())) {

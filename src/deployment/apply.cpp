@@ -61,7 +61,7 @@ class ScenarioChange {
       }
     }
     ++record_.version;
-    record_.scenario = absolute(city_.scenario.path).lexically_normal();
+    record_.set_scenario(city_);
     targets_ =
         plan_sites(city_, settings_, editor_.deployment.get_field_settings_path(), installed_, record_);
     installed_.resize(targets_.size(), {.state = ServiceState::kRetired});

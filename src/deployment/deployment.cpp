@@ -14,8 +14,8 @@ struct RootFile {
 
 STORMMESH_FIELDS(RootFile, root_secret)
 STORMMESH_FIELDS(DeployedSite, name, revocation_count, is_revoked)
-STORMMESH_FIELDS(DeploymentRecord, format_version, version, deployment_id, scenario, key_generation,
-                 alternate_key_generation, calendar, sites)
+STORMMESH_FIELDS(DeploymentRecord, format_version, version, deployment_id, scenario, treatment,
+                 key_generation, alternate_key_generation, calendar, sites)
 
 namespace {
 
@@ -47,6 +47,14 @@ Type load_fields(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+void DeploymentRecord::set_scenario(const City& city) {
+  scenario = absolute(city.scenario.path).lexically_normal();
+  treatment.clear();
+  for (const uint32_t node : city.treatment_nodes) {
+    treatment.push_back(city.model.nodes[node].name);
+  }
+}
 
 bool Deployment::is_deployment(const std::filesystem::path& directory) {
   std::error_code ignored;
@@ -93,6 +101,10 @@ std::vector<ControllerConfig> Deployment::load_sites() const {
     }
   }
   return sites;
+}
+
+StoreLocation Deployment::load_store_location() const {
+  return parse_store_location(load_historian().store, directory_);
 }
 
 void Deployment::create_root_secret() const {

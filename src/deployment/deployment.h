@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "city/city.h"
 #include "configuration/controller_config.h"
+#include "historian/store_location.h"
 #include "historian_service/historian_config.h"
 #include "support/file.h"
 
@@ -23,12 +25,15 @@ struct DeploymentRecord {
   uint32_t format_version = kConfigFormatVersion;
   uint32_t version = 1;
   uint32_t deployment_id = 0;
-  std::string scenario;  // The absolute path of the last one applied.
+  std::string scenario;                // The absolute path of the last one applied.
+  std::vector<std::string> treatment;  // Its treatment outfalls, which the command line may have given.
   // See SiteKeyRing.
   uint16_t key_generation = kFirstKeyGeneration;
   uint16_t alternate_key_generation = kFirstKeyGeneration;
   Calendar calendar;
   std::vector<DeployedSite> sites;  // Indexed by SiteIndex. A site keeps its entry for ever.
+
+  void set_scenario(const City& city);
 };
 
 class Deployment {
@@ -54,6 +59,8 @@ class Deployment {
   // What each program has confirmed that it runs.
   HistorianConfig load_historian() const;
   std::vector<ControllerConfig> load_sites() const;
+
+  StoreLocation load_store_location() const;
 
   void create_root_secret() const;
   RootSecret load_root_secret() const;

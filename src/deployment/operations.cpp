@@ -44,8 +44,8 @@ void commission_deployment(const City& city, const std::filesystem::path& direct
                                      : "is not an empty directory"));
   }
   Deployment deployment(directory, {.deployment_id = static_cast<uint32_t>(draw_nonce()),
-                                    .scenario = absolute(city.scenario.path).lexically_normal(),
                                     .calendar = make_calendar(clock_speed)});
+  deployment.get_record().set_scenario(city);
   const std::string settings_text =
       settings_path.empty() ? "" : read_text_file(settings_path, kMaxConfigBytes);
   const FieldSettings settings = FieldSettings::parse_text(settings_text, settings_path);

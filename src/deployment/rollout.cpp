@@ -115,7 +115,10 @@ class Rollout {
         remove(get_pending_path(task.path));
       }
     } else if (const RolloutTask* blocker = find_blocker(task)) {
-      client_.send_request(blocker->link.id);
+      // An unconfirmed one has requests of its own, which these would crowd out.
+      if (blocker->is_confirmed) {
+        client_.send_request(blocker->link.id);
+      }
       if (awaits_settling(task) && announced_waits_.insert(blocker->link.id).second) {
         options_.report_progress(fmt::format("{} waits for {} to settle", task.name, blocker->name));
       }

@@ -11,65 +11,94 @@ std::span<const NeighbourConfig> get_neighbours(const ControllerConfig& config) 
   return is_active(config) ? config.neighbours : std::span<const NeighbourConfig>();
 }
 
-const NeighbourConfig* find_neighbour(const ControllerConfig& config, SiteIndex site) {
+const NeighbourConfig* find_child(const ControllerConfig& config, SiteIndex site) {
   const std::span<const NeighbourConfig> neighbours = get_neighbours(config);
   const auto entry = std::ranges::find(neighbours, site, &NeighbourConfig::site);
-  return entry == neighbours.end() ? nullptr : &*entry;
+  return entry == neighbours.end() || !entry->is_child ? nullptr : &*entry;
 }
 
 uint32_t get_share_mlps(const ControllerConfig& config) {
   return is_active(config) ? config.site.share_mlps : 0;
 }
 
-uint32_t get_counted_mlps(const ControllerConfig& parent, SiteIndex child) {
-  const NeighbourConfig* entry = find_neighbour(parent, child);
-  return entry != nullptr && entry->is_child ? entry->share_mlps : 0;
+SiteIndex get_parent(const ControllerConfig& config) {
+  return config.site.parent_index != kNoNeighbour ? config.neighbours[config.site.parent_index].site
+                                                  : kNoSite;
 }
 
-SiteIndex get_parent(const ControllerConfig& config) {
-  return is_active(config) && config.site.parent_index != kNoNeighbour
-             ? config.neighbours[config.site.parent_index].site
-             : kNoSite;
-}
+class PrerequisiteFinder {
+ public:
+  PrerequisiteFinder(std::span<const ControllerConfig> installed, std::span<const ControllerConfig> targets)
+      : installed_(installed), targets_(targets), prerequisites_(targets.size()) {
+    for (size_t site = 0; site < targets.size(); ++site) {
+      if (is_active(targets[site])) {
+        order_against_new_parent(site);
+        wait_for_old_neighbours(site);
+        wait_for_new_neighbours(site);
+      } else if (is_active(installed[site]) && get_parent(installed[site]) != kNoSite) {
+        // Sites retire from upstream down, so none is still releasing when its share is given away.
+        prerequisites_[get_parent(installed[site])].push_back(
+            {static_cast<EndpointId>(site), Milestone::kSettled});
+      }
+    }
+  }
+
+  std::vector<std::vector<Prerequisite>> take_result() { return std::move(prerequisites_); }
+
+ private:
+  bool is_rising(SiteIndex site) const {
+    return get_share_mlps(targets_[site]) > get_share_mlps(installed_[site]);
+  }
+
+  void order_against_new_parent(SiteIndex site) {
+    const SiteIndex parent = get_parent(targets_[site]);
+    if (parent == kNoSite) {
+      return;
+    }
+    if (is_rising(site)) {
+      prerequisites_[site].push_back({parent, Milestone::kInstalled});
+    } else if (find_child(installed_[parent], site) == nullptr) {
+      // It may have held more under its old parent. The first site downstream that is in service accounts for
+      // it, and so does every new one on the way there.
+      for (SiteIndex next = parent; next != kNoSite;
+           next = is_active(installed_[next]) ? kNoSite : get_parent(targets_[next])) {
+        prerequisites_[next].push_back({site, Milestone::kSettled});
+      }
+    }
+  }
+
+  // A retiring site delivers its log through its neighbours. A rising branch that leaves for a new parent is
+  // covered by that parent's share.
+  void wait_for_old_neighbours(SiteIndex site) {
+    for (const NeighbourConfig& neighbour : get_neighbours(installed_[site])) {
+      const NeighbourConfig* new_entry = find_child(targets_[site], neighbour.site);
+      const bool is_counted_lower =
+          neighbour.is_child && (new_entry == nullptr || new_entry->share_mlps < neighbour.share_mlps);
+      if ((is_counted_lower && !is_rising(neighbour.site)) || !is_active(targets_[neighbour.site])) {
+        prerequisites_[site].push_back({neighbour.site, Milestone::kSettled});
+      }
+    }
+  }
+
+  // No site comes to depend on a controller that has not been installed.
+  void wait_for_new_neighbours(SiteIndex site) {
+    for (const NeighbourConfig& neighbour : targets_[site].neighbours) {
+      if (!is_active(installed_[neighbour.site])) {
+        prerequisites_[site].push_back({neighbour.site, Milestone::kAnswering});
+      }
+    }
+  }
+
+  std::span<const ControllerConfig> installed_;
+  std::span<const ControllerConfig> targets_;
+  std::vector<std::vector<Prerequisite>> prerequisites_;
+};
 
 }  // namespace
 
 std::vector<std::vector<Prerequisite>> list_prerequisites(std::span<const ControllerConfig> installed,
                                                           std::span<const ControllerConfig> targets) {
-  std::vector<std::vector<Prerequisite>> prerequisites(targets.size());
-  for (size_t site = 0; site < targets.size(); ++site) {
-    const uint32_t old_mlps = get_share_mlps(installed[site]);
-    const uint32_t new_mlps = get_share_mlps(targets[site]);
-    const SiteIndex new_parent = get_parent(targets[site]);
-    if (new_parent != kNoSite) {
-      const uint32_t counted_mlps = get_counted_mlps(installed[new_parent], site);
-      if (new_mlps > std::max(old_mlps, counted_mlps)) {
-        prerequisites[site].push_back({new_parent, Milestone::kInstalled});
-      } else if (new_mlps > counted_mlps) {
-        // The site comes from another parent, under which it may have held more.
-        prerequisites[new_parent].push_back({static_cast<EndpointId>(site), Milestone::kSettled});
-      }
-    }
-    for (const NeighbourConfig& neighbour : get_neighbours(installed[site])) {
-      const SiteIndex other = neighbour.site;
-      // A branch that moves to a larger share under a new parent is covered by that parent's share.
-      const bool waits_for_new_parent = get_parent(targets[other]) != site &&
-                                        get_share_mlps(targets[other]) > get_share_mlps(installed[other]);
-      const bool is_counted_lower =
-          get_counted_mlps(targets[site], other) < get_counted_mlps(installed[site], other);
-      // A retiring site delivers its log through its neighbours, and needs none of them to change first.
-      if (is_active(targets[site]) &&
-          ((is_counted_lower && !waits_for_new_parent) || !is_active(targets[other]))) {
-        prerequisites[site].push_back({other, Milestone::kSettled});
-      }
-    }
-    for (const NeighbourConfig& neighbour : get_neighbours(targets[site])) {
-      if (!is_active(installed[neighbour.site])) {
-        prerequisites[site].push_back({neighbour.site, Milestone::kAnswering});
-      }
-    }
-  }
-  return prerequisites;
+  return PrerequisiteFinder(installed, targets).take_result();
 }
 
 }  // namespace stormmesh

@@ -33,6 +33,7 @@ struct RunOptions {
   // In the simulator, it is called between sample periods, for a test that plays a client.
   std::function<void(int64_t time_ms)> observe_period;
   bool shows_progress = false;
+  bool skips_idle_samples = true;  // In the simulator. It never changes results, which a test proves.
 };
 
 }  // namespace stormmesh

@@ -69,7 +69,7 @@ struct HostContext {
   SiteStatistics& statistics;
   WetWeather weather;
   FrameStore frames;
-  bool skips_idle_samples = true;  // No result depends on it, which a test proves by turning it off.
+  bool skips_idle_samples = true;  // See RunOptions.
 };
 
 // The parts of a site that its host lays out. They outlive the SiteHost.

@@ -23,21 +23,21 @@ void run_border_sites(std::span<SitePartition* const> partitions, const WindowPa
 }  // namespace
 
 SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissioning,
-                             const FaultSchedule& schedule, const std::filesystem::path& run_directory,
-                             SimulatedPlant& plant, WorkerPool& pool)
+                             const FaultSchedule& schedule, const RunOptions& options, SimulatedPlant& plant,
+                             WorkerPool& pool)
     : city_(city),
       commissioning_(commissioning),
-      run_directory_(run_directory),
+      run_directory_(options.output_directory),
       plant_(plant),
       pool_(pool),
       plan_(city, commissioning, schedule),
       memory_(plan_),
-      historian_(city, run_directory, schedule, kRootSecret, pool.get_thread_count() > 1),
-      evidence_(run_directory, run_directory, run_directory, run_directory) {
+      historian_(city, run_directory_, schedule, kRootSecret, pool.get_thread_count() > 1),
+      evidence_(run_directory_, run_directory_, run_directory_, run_directory_) {
   for (size_t partition = 0; partition < plan_.get_partition_count(); ++partition) {
     partitions_.push_back(make_in_arena<SitePartition>(
-        memory_.get_partition_arena(), PartitionSetup{plan_, plant, memory_, borders_, kRootSecret},
-        partition));
+        memory_.get_partition_arena(),
+        PartitionSetup{plan_, plant, memory_, borders_, kRootSecret, options.skips_idle_samples}, partition));
   }
   plan_shares();
 }

@@ -16,7 +16,7 @@ class SimulatedMesh {
  public:
   // The references outlive this object. The plant's sites are in the order of order_depth_first().
   SimulatedMesh(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule,
-                const std::filesystem::path& run_directory, SimulatedPlant& plant, WorkerPool& pool);
+                const RunOptions& options, SimulatedPlant& plant, WorkerPool& pool);
 
   // Runs the sample period that starts at the plant's time.
   void run_period();

@@ -58,7 +58,7 @@ Simulation::Simulation(const City& city, RunOptions options,
   write_audit_manifest(path, manifest);
   plant_.emplace(std::move(plant), city, options_, schedule_, pool_);
   if (commissioning_) {
-    mesh_ = std::make_unique<SimulatedMesh>(city, *commissioning_, schedule_, path, *plant_, pool_);
+    mesh_ = std::make_unique<SimulatedMesh>(city, *commissioning_, schedule_, options_, *plant_, pool_);
   }
   if (options_.series_step_s > 0) {
     swmm_output_.emplace(path / kSwmmOutputFileName, city, options_.series_step_s, get_plant());

@@ -41,7 +41,8 @@ SitePartition::SitePartition(const PartitionSetup& setup, size_t partition)
       first_position_(setup.plan.first_positions[partition]),
       sites_(setup.plan.get_partition_sites(partition)),
       tables_(make_tables(setup.memory.get_partition_arena(), sites_.size())),
-      context_{*this, statistics_, WetWeather(setup.plan.wet_intervals), FrameStore(&tables_)},
+      context_{*this, statistics_, WetWeather(setup.plan.wet_intervals), FrameStore(&tables_),
+               setup.skips_idle_samples},
       radio_(setup.plan, partition, setup.borders, context_.frames, wake_times_ms_, &tables_) {
   filters_.reserve(sites_.size());
   hosts_.reserve(sites_.size());
@@ -87,7 +88,7 @@ void SitePartition::take_samples() {
   const std::span<const float> depths_m = plant_.get_depth_readings_m().subspan(first_position_);
   const std::span<const int64_t> sums_ml = plant_.get_totaliser_sums_ml().subspan(first_position_);
   const int64_t now_ms = plant_.get_time_ms();
-  const size_t filtered_count = plant_.is_finished() ? 0 : filtered_count_;
+  const size_t filtered_count = plant_.is_finished() || !context_.skips_idle_samples ? 0 : filtered_count_;
   size_t count = 0;
   for (const uint16_t index : std::span(filtered_first_).first(filtered_count)) {
     if (sums_ml[index] != totaliser_sums_ml_[index] ||

@@ -39,6 +39,7 @@ struct PartitionSetup {
   SiteMemory& memory;
   Borders& borders;
   RootSecret root;
+  bool skips_idle_samples;
 };
 
 // A partition's part of a MeshSnapshot.

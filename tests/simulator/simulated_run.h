@@ -24,6 +24,7 @@ struct RunSpecification {
   double duration_h = 4;
   uint64_t seed = 1;
   size_t thread_count = 1;
+  bool skips_idle_samples = true;
 };
 
 // `sites` is the TOML that selects them, such as "fraction = 0.5".
@@ -45,7 +46,8 @@ class SimulatedRun {
       : city(make_city(specification)),
         summary(simulate(city, {.output_directory = directory.get_path(),
                                 .policy = specification.policy,
-                                .thread_count = specification.thread_count})) {}
+                                .thread_count = specification.thread_count,
+                                .skips_idle_samples = specification.skips_idle_samples})) {}
 
   template <typename Row>
   std::vector<Row> read_rows() const {

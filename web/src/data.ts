@@ -13,6 +13,11 @@ export interface RunHeading {
   duration_s: number;
 }
 
+export interface DeploymentHeading {
+  deployment: string;
+  start_unix_s: number;
+}
+
 export interface NetworkNode {
   name: string;
   position: Point;
@@ -196,7 +201,31 @@ export interface ReportCity {
   outfalls_ml: number[];
 }
 
-export interface ReportData {
+export interface SpillData {
+  logged_spills: LoggedSpills[];
+  /** The largest of `spill_count` spills, in order of time. */
+  spills: SingleSpill[];
+  spill_count: number;
+}
+
+export interface DeployedSite {
+  name: string;
+  mode: string;
+  last_record_s: number | null;
+  boot_count: number;
+  shadow_count: number;
+  command_count: number;
+  order_count: number;
+  gap_count: number;
+}
+
+export interface DeploymentReportData extends SpillData {
+  start_unix_s: number;
+  duration_s: number;
+  sites: DeployedSite[];
+}
+
+export interface ReportData extends SpillData {
   run: RunHeading;
   summary: Summary;
   timeline: Timeline;
@@ -207,10 +236,6 @@ export interface ReportData {
   baselines: PolicyOutcome[];
   /** Absent if the scenario has changed or gone. */
   city?: ReportCity;
-  logged_spills: LoggedSpills[];
-  /** The largest of `spill_count` spills, in order of time. */
-  spills: SingleSpill[];
-  spill_count: number;
   /** The sites whose log has not reached the historian up to the end of the run. */
   incomplete_log_count: number;
   /** Absent from the runs of earlier releases. */
@@ -219,7 +244,7 @@ export interface ReportData {
 }
 
 export interface WatchData {
-  run: RunHeading;
+  run: RunHeading | DeploymentHeading;
   network: Network;
 }
 

@@ -1,5 +1,5 @@
 // Builders of elements. Strings always become text nodes, so no name is ever parsed as markup.
-import type { RunHeading } from "./data";
+import type { DeploymentHeading, RunHeading } from "./data";
 import { formatDuration, formatIdentifier } from "./format";
 import { getStateColour } from "./palette";
 import { formatTime } from "./time";
@@ -84,7 +84,10 @@ export function joinChildren(children: Child[], separator = ", "): Child[] {
   return children.flatMap((child, index) => (index === 0 ? [child] : [separator, child]));
 }
 
-export function describeRun(run: RunHeading): string {
+export function describeRun(run: RunHeading | DeploymentHeading): string {
+  if ("deployment" in run) {
+    return `deployment ${run.deployment}`;
+  }
   const period = `${formatDuration(run.duration_s)} from ${formatTime(0)} UTC`;
   return `${run.scenario} · policy ${run.policy} · ${run.plant} plant · seed ${run.seed} · ${period}`;
 }

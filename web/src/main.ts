@@ -6,11 +6,13 @@ import "./style/watch.css";
 import "./style/print.css";
 import { mountComparison } from "./comparison/page";
 import { createAlert } from "./dom";
+import { mountDeploymentReport } from "./report/deployment_page";
 import { mountReport } from "./report/page";
 import { mountWatch } from "./watch/page";
 
 const MOUNT_FUNCTIONS: Record<string, (data: never) => void | Promise<void>> = {
   report: mountReport,
+  deployment: mountDeploymentReport,
   comparison: mountComparison,
   watch: mountWatch,
 };

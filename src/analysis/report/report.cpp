@@ -9,9 +9,12 @@
 #include "analysis/page/network_description.h"
 #include "analysis/page/site_events.h"
 #include "analysis/report/baselines.h"
+#include "analysis/report/deployment_report.h"
 #include "analysis/report/replay.h"
 #include "analysis/report/run_log.h"
+#include "analysis/report/spill_description.h"
 #include "analysis/run_city.h"
+#include "deployment/deployment.h"
 #include "harness/fault_schedule.h"
 #include "harness/result_tables.h"
 #include "support/input_error.h"
@@ -21,8 +24,6 @@ namespace stormmesh {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr size_t kMaxListedSpillCount = 500;
 
 PageJson read_summary(const fs::path& run_directory) {
   const fs::path path = run_directory / kSummaryFileName;
@@ -58,50 +59,6 @@ RunLog make_empty_log(const City& city) {
     }
   }
   return log;
-}
-
-PageJson describe_logged_spills(const OutfallSpills& outfall) {
-  int64_t volume_ml = 0;
-  int64_t duration_ms = 0;
-  int count_12_24 = 0;
-  int dry_weather_count = 0;
-  for (const Spill& spill : outfall.spills) {
-    volume_ml += spill.volume_ml;
-    duration_ms += spill.end_ms - spill.start_ms;
-    count_12_24 += spill.count_12_24;
-    dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
-  }
-  return {{"name", outfall.name},
-          {"volume_ml", volume_ml},
-          {"duration_s", duration_ms / 1000},
-          {"count_12_24", count_12_24},
-          {"dry_weather_count", dry_weather_count},
-          {"coverage_fraction", outfall.coverage_fraction},
-          {"is_complete", !outfall.unknown_from_ms}};
-}
-
-// The members "spills" and "spill_count" of `ReportData` in web/src/data.ts.
-PageJson describe_largest_spills(std::span<const OutfallSpills> outfalls) {
-  using Entry = std::pair<size_t, const Spill*>;
-  std::vector<Entry> entries;
-  for (size_t index = 0; index < outfalls.size(); ++index) {
-    for (const Spill& spill : outfalls[index].spills) {
-      entries.emplace_back(index, &spill);
-    }
-  }
-  std::ranges::stable_sort(entries, std::greater(),
-                           [](const Entry& entry) { return entry.second->volume_ml; });
-  const std::span largest = std::span(entries).first(std::min(entries.size(), kMaxListedSpillCount));
-  std::ranges::stable_sort(largest, {}, [](const Entry& entry) { return entry.second->start_ms; });
-  const auto describe_entry = [](const Entry& entry) -> PageJson {
-    const Spill& spill = *entry.second;
-    return {{"outfall", entry.first},
-            {"start_s", spill.start_ms / 1000},
-            {"end_s", spill.end_ms / 1000},
-            {"volume_ml", spill.volume_ml},
-            {"is_dry_weather", spill.is_dry_weather ? PageJson(*spill.is_dry_weather) : PageJson()}};
-  };
-  return {{"spills", describe_each(largest, describe_entry)}, {"spill_count", entries.size()}};
 }
 
 // Collects the parts of a report. A part whose source is missing leaves a notice.
@@ -202,11 +159,10 @@ class ReportWriter {
     const std::optional<RainRecord> rain =
         city ? make_rain_record(city->model) : read_rain_record(options_.run_directory);
     std::vector<OutfallSpills> outfalls;
-    PageJson& rows = data_["logged_spills"] = PageJson::array();
     for (const SpillFinder& outfall : log.outfalls) {
-      rows.push_back(describe_logged_spills(outfalls.emplace_back(outfall.finish(rain))));
+      outfalls.push_back(outfall.finish(rain));
     }
-    data_.update(describe_largest_spills(outfalls));
+    data_.update(describe_spills(outfalls));
     write_text_file(options_.run_directory / kSpillsFileName,
                     format_spills_csv(outfalls, run_.start_unix_s, get_duration_ms()));
   }
@@ -221,6 +177,10 @@ class ReportWriter {
 }  // namespace
 
 std::vector<std::string> write_report(const ReportOptions& options) {
+  if (Deployment::is_deployment(options.run_directory)) {
+    write_deployment_report(options.run_directory);
+    return {};
+  }
   ReportWriter writer(options);
   const RunDirectory lock(options.run_directory);
   return writer.write_files();

@@ -103,8 +103,12 @@ LiveState Dashboard::read_state() {
 // Opened for each read, because a historian may come back with another file.
 std::unique_ptr<HistorianReader> Dashboard::open_historian() const {
   auto reader = std::make_unique<HistorianReader>(source_->get_store_location());
-  if (reader->read_catalogue() != catalogue_) {
-    throw InputError("the historian now holds another city; restart `stormmesh watch`");
+  Catalogue catalogue = reader->read_catalogue();
+  for (CatalogueSite& site : catalogue) {
+    site.is_retired = false;  // The map does not show it.
+  }
+  if (catalogue != catalogue_) {
+    throw InputError("the historian now holds another city or other sites; restart `stormmesh watch`");
   }
   return reader;
 }

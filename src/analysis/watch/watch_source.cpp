@@ -3,6 +3,7 @@
 #include "analysis/run_city.h"
 #include "cluster/run_clock.h"
 #include "cluster/state_files.h"
+#include "deployment/deployed_city.h"
 #include "support/file.h"
 
 namespace stormmesh {
@@ -45,9 +46,40 @@ class RunSource final : public WatchSource {
   City city_;
 };
 
+class DeploymentSource final : public WatchSource {
+ public:
+  explicit DeploymentSource(const std::filesystem::path& directory)
+      : deployment_(directory),
+        city_(load_deployed_city(deployment_)),
+        store_(deployment_.load_store_location()) {}
+
+  const City& get_city() const override { return city_; }
+  PageJson describe_heading() const override {
+    return {{"deployment", canonical(deployment_.get_directory()).filename().string()},
+            {"start_unix_s", get_calendar().start_unix_s}};
+  }
+  StoreLocation get_store_location() const override { return store_; }
+  std::optional<LiveClock> read_clock() const override {
+    return LiveClock{std::max<int64_t>(0, get_calendar().read_wall_ms()), get_calendar().clock_speed};
+  }
+  cluster::OrderReceipt send_order(const cluster::OperatorOrder& order) const override {
+    return cluster::send_order(deployment_.get_directory(), order);
+  }
+
+ private:
+  const Calendar& get_calendar() const { return deployment_.get_record().calendar; }
+
+  Deployment deployment_;
+  City city_;
+  StoreLocation store_;
+};
+
 }  // namespace
 
 std::unique_ptr<WatchSource> open_watch_source(const std::filesystem::path& directory) {
+  if (Deployment::is_deployment(directory)) {
+    return std::make_unique<DeploymentSource>(directory);
+  }
   return std::make_unique<RunSource>(directory);
 }
 

@@ -17,7 +17,7 @@ class WatchSource {
   virtual ~WatchSource() = default;
 
   virtual const City& get_city() const = 0;
-  // `RunHeading` in web/src/data.ts.
+  // `RunHeading` or `DeploymentHeading` in web/src/data.ts.
   virtual PageJson describe_heading() const = 0;
   virtual StoreLocation get_store_location() const = 0;
   // nullopt once the run has ended.
@@ -26,7 +26,7 @@ class WatchSource {
   virtual cluster::OrderReceipt send_order(const cluster::OperatorOrder& order) const = 0;
 };
 
-// Throws InputError unless `directory` holds a run whose scenario is unchanged.
+// Throws InputError unless `directory` holds a deployment, or a run whose scenario is unchanged.
 std::unique_ptr<WatchSource> open_watch_source(const std::filesystem::path& directory);
 
 }  // namespace stormmesh

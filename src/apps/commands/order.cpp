@@ -43,7 +43,9 @@ void add_order_command(CLI::App& app, OrderAction action, const char* descriptio
   const auto arguments = std::make_shared<OrderArguments>();
   arguments->order.action = action;
   CLI::App& command = *app.add_subcommand(get_order_action_name(action), description);
-  command.add_option("DIR", arguments->run_directory, "The --out directory of a running cluster")->required();
+  command
+      .add_option("DIR", arguments->run_directory, "The --out directory of a running cluster or a deployment")
+      ->required();
   command.add_option("ASSET", arguments->order.asset, "The gate or pump")->required();
   command.add_option("--by", arguments->order.author, "The operator's name, for the log")->required();
   if (action == OrderAction::kOverride) {
@@ -51,7 +53,9 @@ void add_order_command(CLI::App& app, OrderAction action, const char* descriptio
         .add_option("--setting", arguments->order.setting, "From 0 (shut or stopped) to 1 (open or running)")
         ->required()
         ->check(CLI::Range(0.0, 1.0));
-    command.add_option("--for-s", arguments->order.duration_s, "Simulated seconds until it expires")
+    command
+        .add_option("--for-s", arguments->order.duration_s,
+                    "Seconds until it expires; simulated ones in a cluster")
         ->required();
   }
   command.add_option("--wait-s", arguments->wait_s, "Real seconds to wait until the order is in force")

@@ -10,10 +10,12 @@
 namespace stormmesh {
 
 void add_report_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("report", "Write report.html and spills.csv for a finished run");
+  CLI::App& command =
+      *app.add_subcommand("report", "Write report.html and spills.csv for a finished run or a deployment");
   const auto options = std::make_shared<ReportOptions>();
   options->shows_progress = true;
-  command.add_option("DIR", options->run_directory, "The --out directory of the run")->required();
+  command.add_option("DIR", options->run_directory, "The --out directory of the run or the deployment")
+      ->required();
   command.add_option("--scenario", options->scenario_path, "The run's scenario, if it has moved");
   command
       .add_option("--events-from-h", options->events_from_h,

@@ -46,9 +46,11 @@ void run_watch(const WatchArguments& arguments) {
 }  // namespace
 
 void add_watch_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("watch", "Serve the live dashboard of a running cluster");
+  CLI::App& command = *app.add_subcommand("watch", "Serve the live dashboard of a cluster or a deployment");
   const auto arguments = std::make_shared<WatchArguments>();
-  command.add_option("DIR", arguments->run_directory, "The --out directory on the historian's machine")
+  command
+      .add_option("DIR", arguments->run_directory,
+                  "A deployment, or a cluster's directory on the historian's machine")
       ->required();
   command.add_option("--bind", arguments->address, "The IP address to listen on")->capture_default_str();
   command.add_option("--port", arguments->port, "The TCP port; 0 takes a free one")->capture_default_str();

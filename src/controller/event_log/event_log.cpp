@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/event_log/disk_layout.h"
+#include "controller/invariant.h"
 #include "protocol/planted_bug.h"
 
 namespace stormmesh {
@@ -96,6 +97,10 @@ std::optional<RecordKey> EventLog::append(const Record& record) {
 
 // A failed sync may have dropped the written pages, so each attempt writes the whole group again.
 bool EventLog::write_buffer() {
+  // P2: no unacknowledged record is overwritten.
+  if (!check_invariant(get_backlog_count() <= ring_.capacity, get_backlog_count(), ring_.capacity)) {
+    return false;
+  }
   has_failed_ = !ring_.disk.write(get_slot_offset(ring_.end_position),
                                   std::span(ring_.buffer).first(buffered_count_ * kLogSlotSize)) ||
                 !(is_bug_planted("skip_sync") || ring_.disk.sync());
@@ -161,7 +166,8 @@ LogCursor EventLog::find_cursor_after(RecordKey key) const {
 }
 
 void EventLog::acknowledge(const LogCursor& cursor) {
-  if (cursor.position <= ring_.acknowledged.position) {
+  if (cursor.position <= ring_.acknowledged.position ||
+      !check_invariant(cursor.position <= ring_.end_position, cursor.position, ring_.end_position)) {
     return;
   }
   ring_.acknowledged = cursor;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "controller/invariant.h"
 
 namespace stormmesh {
 namespace {
@@ -140,6 +141,10 @@ void CommandIssuer::log_command(Command command, const CommandBasis& basis) {
     return;
   }
   command.key = *key;
+  check_invariant(command.kind != CommandKind::kSet || (command.value >= 0 && command.value <= 1),
+                  command.actuator_index, command.value);
+  check_invariant(command.not_after_ms <= command.sample_time_ms + kActionPeriod.count(),
+                  command.sample_time_ms, command.not_after_ms);
   Actuator& actuator = actuators_[command.actuator_index];
   actuator.monitor.expect_command(command);
   actuator.prepared_command = command;

@@ -1,13 +1,12 @@
 #include "drivers/modbus/modbus_client.h"
 
-#include <dlfcn.h>
 #include <modbus/modbus.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
 
-#include "support/input_error.h"
+#include "support/shared_library.h"
 
 namespace stormmesh {
 namespace {
@@ -16,19 +15,7 @@ static_assert(ModbusClient::kMaxReadCount == MODBUS_MAX_READ_REGISTERS);
 
 // libmodbus is under the LGPL, so it is not linked statically. Loading it on first use keeps it off the
 // machines of a cluster that speaks no Modbus.
-void* find_function(const char* name) {
-  static void* const kLibrary = dlopen("libmodbus.so.5", RTLD_NOW);
-  if (kLibrary == nullptr) {
-    throw InputError("Modbus needs libmodbus.so.5; install the package libmodbus5");
-  }
-  return dlsym(kLibrary, name);
-}
-
-#define LIBMODBUS(function)                                                                          \
-  [] {                                                                                               \
-    static const auto kFunction = reinterpret_cast<decltype(&(function))>(find_function(#function)); \
-    return kFunction;                                                                                \
-  }()
+#define LIBMODBUS(function) STORMMESH_LOAD_FUNCTION("libmodbus.so.5", "libmodbus5", function)
 
 modbus_t* create_context(const ModbusConnection& connection) {
   constexpr int kDataBitCount = 8;

@@ -1,3 +1,4 @@
+import { createAnnualCard } from "../annual";
 import { AssetIndex } from "../assets";
 import type { ReportData } from "../data";
 import { createElement, describeRun, mountPage } from "../dom";
@@ -30,7 +31,13 @@ export async function mountReport(data: ReportData): Promise<void> {
   main.append(createAnswer(data, createName));
   mountStorm(main, data, replay);
   main.append(
-    createSpillSection(data, createName),
+    createSpillSection(
+      data,
+      createName,
+    data.annual
+      ? createAnnualCard("By year", { [data.run.policy]: { annual: data.annual, years: data.summary.years } })
+      : "",
+    ),
     createAccounts(data, replay),
     createGlossary([
       "River spill",

@@ -1,13 +1,12 @@
 // The regulator's tables: spill by outfall, each single spill, and the years.
-import { createAnnualCard } from "../annual";
-import type { ReportData } from "../data";
+import type { SpillData } from "../data";
 import { type Child, createCard, createDiv, createNote, createSection, createTable } from "../dom";
 import { formatDuration, formatM3, formatNumber, formatPercent } from "../format";
 import { formatTime } from "../time";
 
 type NameFactory = (name: string) => Child;
 
-function createLoggedSpillCard({ logged_spills }: ReportData, createName: NameFactory): HTMLElement {
+function createLoggedSpillCard({ logged_spills }: SpillData, createName: NameFactory): HTMLElement {
   const rows = logged_spills.map((outfall) => {
     const values = [
       formatM3(outfall.volume_ml),
@@ -35,7 +34,7 @@ function createLoggedSpillCard({ logged_spills }: ReportData, createName: NameFa
 }
 
 function createSingleSpillCard(
-  { logged_spills, spills, spill_count }: ReportData,
+  { logged_spills, spills, spill_count }: SpillData,
   createName: NameFactory,
 ): HTMLElement {
   const rows = spills.map((spill) => [
@@ -66,7 +65,7 @@ function createSingleSpillCard(
   );
 }
 
-export function createSpillSection(data: ReportData, createName: NameFactory): HTMLElement {
+export function createSpillSection(data: SpillData, createName: NameFactory, ...cards: Child[]): HTMLElement {
   return createSection(
     "spills",
     "Spills",
@@ -75,8 +74,6 @@ export function createSpillSection(data: ReportData, createName: NameFactory): H
       createLoggedSpillCard(data, createName),
       createSingleSpillCard(data, createName),
     ),
-    data.annual
-      ? createAnnualCard("By year", { [data.run.policy]: { annual: data.annual, years: data.summary.years } })
-      : "",
+    ...cards,
   );
 }

@@ -1,0 +1,106 @@
+#include "analysis/report/deployment_report.h"
+
+#include <algorithm>
+#include <map>
+
+#include "analysis/report/spill_description.h"
+#include "controller/event_log/spill_logger.h"
+#include "deployment/deployment.h"
+#include "harness/run_directory.h"
+#include "historian/historian_reader.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+// A dry overflow's newest reading may be a period old, and as long again on its way.
+constexpr int64_t kMaxReadingAgeMs = 2 * kIdleReadingPeriodMs;
+
+struct SiteCounts {
+  std::map<RecordKind, int64_t> by_kind;
+  std::optional<int64_t> last_record_ms;
+};
+
+struct Period {
+  int64_t start_ms = 0;  // A multiple of the readings' periods, so that SpillFinder can count from it.
+  int64_t end_ms = 0;
+};
+
+Period find_period(const HistorianReader& reader, const Deployment& deployment) {
+  int64_t first_ms = INT64_MAX;
+  reader.scan_records_of_kind(RecordKind::kBoot, [&](const StoredRecord& stored) {
+    first_ms = std::min(first_ms, stored.record.time_ms);
+  });
+  if (first_ms == INT64_MAX) {
+    throw InputError(
+        fmt::format("{}: the historian has no records yet", deployment.get_directory().string()));
+  }
+  return {first_ms - first_ms % kIdleReadingPeriodMs,
+          std::max(first_ms + 1, deployment.get_record().calendar.read_wall_ms())};
+}
+
+// `DeployedSite` in web/src/data.ts.
+PageJson describe_site(const CatalogueSite& site, const SiteStatus& status, SiteCounts counts,
+                       const Period& period) {
+  return {{"name", site.name},
+          {"mode", site.is_retired  ? "retired"
+                   : status.time_ms ? get_mode_name(status.mode)
+                                    : "silent"},
+          {"last_record_s",
+           counts.last_record_ms ? PageJson((*counts.last_record_ms - period.start_ms) / 1000) : PageJson()},
+          {"boot_count", counts.by_kind[RecordKind::kBoot]},
+          {"shadow_count", counts.by_kind[RecordKind::kShadow]},
+          {"command_count", counts.by_kind[RecordKind::kCommand]},
+          {"order_count", counts.by_kind[RecordKind::kOrder]},
+          {"gap_count", counts.by_kind[RecordKind::kGap]}};
+}
+
+}  // namespace
+
+void write_deployment_report(const std::filesystem::path& directory) {
+  const Deployment deployment(directory);
+  const HistorianReader reader(deployment.load_store_location());
+  const Catalogue catalogue = reader.read_catalogue();
+  const Period period = find_period(reader, deployment);
+  const int64_t duration_ms = period.end_ms - period.start_ms;
+  const int64_t start_unix_s = deployment.get_record().calendar.start_unix_s + period.start_ms / 1000;
+
+  std::map<std::pair<size_t, size_t>, SpillFinder> finders;
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    for (size_t index = 0; index < catalogue[site].totalisers.size(); ++index) {
+      if (catalogue[site].totalisers[index].is_river) {
+        finders.try_emplace({site, index}, catalogue[site].totalisers[index].node, duration_ms);
+      }
+    }
+  }
+  std::map<size_t, SiteCounts> counts;
+  reader.scan_records([&](StoredRecord stored) {
+    ++counts[stored.site].by_kind[stored.record.kind];
+    counts[stored.site].last_record_ms = stored.record.time_ms;
+    if (const auto finder = finders.find({stored.site, stored.record.asset});
+        stored.record.kind == RecordKind::kOverflow && finder != finders.end()) {
+      stored.record.time_ms -= period.start_ms;
+      finder->second.add_reading(stored.record);
+    }
+  });
+  std::vector<OutfallSpills> outfalls;
+  for (const auto& [key, finder] : finders) {
+    OutfallSpills& outfall = outfalls.emplace_back(finder.finish(std::nullopt));
+    if (outfall.unknown_from_ms > std::max<int64_t>(0, duration_ms - kMaxReadingAgeMs)) {
+      outfall.unknown_from_ms.reset();
+    }
+  }
+  std::ranges::stable_sort(outfalls, {}, &OutfallSpills::name);
+
+  PageJson data = describe_spills(outfalls);
+  data["start_unix_s"] = start_unix_s;
+  data["duration_s"] = duration_ms / 1000;
+  const std::vector<SiteStatus> statuses = reader.read_statuses();
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    data["sites"].push_back(describe_site(catalogue[site], statuses.at(site), counts[site], period));
+  }
+  write_text_file(directory / kSpillsFileName, format_spills_csv(outfalls, start_unix_s, duration_ms));
+  write_text_file(directory / kReportFileName, format_page("deployment", data));
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,61 @@
+#include "analysis/report/spill_description.h"
+
+#include <algorithm>
+
+namespace stormmesh {
+namespace {
+
+constexpr size_t kMaxListedSpillCount = 500;
+
+PageJson describe_logged_spills(const OutfallSpills& outfall) {
+  int64_t volume_ml = 0;
+  int64_t duration_ms = 0;
+  int count_12_24 = 0;
+  int dry_weather_count = 0;
+  for (const Spill& spill : outfall.spills) {
+    volume_ml += spill.volume_ml;
+    duration_ms += spill.end_ms - spill.start_ms;
+    count_12_24 += spill.count_12_24;
+    dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
+  }
+  return {{"name", outfall.name},
+          {"volume_ml", volume_ml},
+          {"duration_s", duration_ms / 1000},
+          {"count_12_24", count_12_24},
+          {"dry_weather_count", dry_weather_count},
+          {"coverage_fraction", outfall.coverage_fraction},
+          {"is_complete", !outfall.unknown_from_ms}};
+}
+
+PageJson describe_largest_spills(std::span<const OutfallSpills> outfalls) {
+  using Entry = std::pair<size_t, const Spill*>;
+  std::vector<Entry> entries;
+  for (size_t index = 0; index < outfalls.size(); ++index) {
+    for (const Spill& spill : outfalls[index].spills) {
+      entries.emplace_back(index, &spill);
+    }
+  }
+  std::ranges::stable_sort(entries, std::greater(),
+                           [](const Entry& entry) { return entry.second->volume_ml; });
+  const std::span largest = std::span(entries).first(std::min(entries.size(), kMaxListedSpillCount));
+  std::ranges::stable_sort(largest, {}, [](const Entry& entry) { return entry.second->start_ms; });
+  const auto describe_entry = [](const Entry& entry) -> PageJson {
+    const Spill& spill = *entry.second;
+    return {{"outfall", entry.first},
+            {"start_s", spill.start_ms / 1000},
+            {"end_s", spill.end_ms / 1000},
+            {"volume_ml", spill.volume_ml},
+            {"is_dry_weather", spill.is_dry_weather ? PageJson(*spill.is_dry_weather) : PageJson()}};
+  };
+  return {{"spills", describe_each(largest, describe_entry)}, {"spill_count", entries.size()}};
+}
+
+}  // namespace
+
+PageJson describe_spills(std::span<const OutfallSpills> outfalls) {
+  PageJson data = describe_largest_spills(outfalls);
+  data["logged_spills"] = describe_each(outfalls, describe_logged_spills);
+  return data;
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,2 @@
+add_layer_test(deployment stormmesh_cluster)
+add_program_tests(deployment)

@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "configuration/management.h"
+#include "deployment/planner.h"
+#include "drivers/modbus/control_block.h"
+#include "drivers/modbus/register_image.h"
+#include "support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::string format_site_text() {
+  DeploymentRecord record;
+  return std::regex_replace(
+      format_entries(plan_sites(load_city(STORMMESH_SOURCE_DIRECTORY "/examples/pilot/scenario.toml"), {}, {},
+                                {}, record)
+                         .at(2)
+                         .list_entries()),
+      std::regex("shadow"), "mesh");
+}
+
+TEST(ConfigurationTest, ReadsBackExactlyWhatWasWrittenWithAnyLineEnds) {
+  const std::string text = format_site_text();
+  const std::string windows_text = "\xEF\xBB\xBF" + std::regex_replace(text, std::regex("\n"), "\r\n");
+  EXPECT_EQ(format_entries(ControllerConfig::parse_text(windows_text, "site.toml").list_entries()), text);
+}
+
+TEST(ConfigurationTest, ABadValueNamesTheFileAndTheKey) {
+  const std::string text = format_site_text();
+  const std::vector<std::array<const char*, 3>> cases{
+      {"format_version = 1", "format_version = 2\nnew_key = 1", "format_version is 2"},
+      {"\nmax_depth_m = .*", "", "site.max_depth_m is missing"},
+      {"\nmax_depth_m = .*", "\nmax_depth_m = nan", "site.max_depth_m is nan"},
+      {"\nmax_depth_m", "\nmax_dept_m", "site.max_dept_m is unknown"},
+      {"mode = .*", "mode = \"auto\"", "site.mode is 'auto'; expected one of shadow, local, mesh"},
+      {"parent_index = .*", "parent_index = 30", "site.parent_index is 30"},
+      {"totaliser_count = .*", "totaliser_count = 900", "site.totaliser_count is 900"},
+      {"stroke_ms = .*", "stroke_ms = -1", "actuators[0].limits.stroke_ms is -1"},
+      {"tcp = .*", "tcp = \"127.0.0.1\"", "modbus.tcp is '127.0.0.1'"},
+      {"tcp = .*", "serial = { device = \"tty\", baud = 9601 }", "modbus.serial.baud is 9601"},
+      {"unit = .*", "unit = 250", "modbus.unit is 250"},
+      {"\nlevel = .*", "\nlevel = { scale = 2 }", "modbus.level.address is missing"},
+      {"\nlevel = .*", "\nlevel = { address = 5001 }",
+       "modbus.level has address 5001, within the control block"},
+      {"\nlevel = .*", "\nlevel = { address = 65535, type = \"float32\" }", "modbus.level.address is 65535"},
+      {"control_block = .*", "", "modbus.control_block is missing"},
+      {", offset = 0", "", "offset is missing"},
+      {"order_key = \".", "order_key = \"", "keys.current.order_key must be 64 hex digits"},
+  };
+  for (const auto& [pattern, replacement, message] : cases) {
+    const std::string bad_text = std::regex_replace(text, std::regex(pattern), replacement);
+    EXPECT_THAT(
+        [&] { ControllerConfig::parse_text(bad_text, "site.toml"); },
+        ThrowsMessage<InputError>(testing::AllOf(testing::StartsWith("site.toml:"), HasSubstr(message))));
+  }
+}
+
+TEST(ConfigurationTest, AMessageThatEndsEarlyIsRefused) {
+  const std::vector<uint8_t> bytes = encode_message(ManagementRequest{.offset = 7, .chunk = "text"});
+  EXPECT_EQ(decode_message<ManagementRequest>(bytes).value_or(ManagementRequest{}).chunk, "text");
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_FALSE(decode_message<ManagementRequest>(std::span(bytes).first(size)));
+  }
+}
+
+TEST(RegisterMapTest, TheControlBlockHasItsDocumentedSizes) {
+  EXPECT_EQ(encode_registers(PlcHeader{}, WordOrder::kHighFirst).size(), kFirstStatusOffset);
+  EXPECT_EQ(encode_registers(PlcActuatorStatus{}, WordOrder::kHighFirst).size(), kStatusRegisterCount);
+  EXPECT_EQ(encode_registers(PlcCommand{}, WordOrder::kHighFirst).size(), kCommandRegisterCount);
+}
+
+TEST(RegisterMapTest, TheLargestSiteIsReadInLegalRequestsThatSplitNoValueAndSpanNoGap) {
+  const RegisterMap map = make_standard_map(kMaxActuators, kMaxTotalisers);
+  RegisterImage image(map);
+  size_t register_count = 0;
+  for (const RegisterImage::Range& range : image.get_ranges()) {
+    EXPECT_LE(range.registers.size(), 125);
+    register_count += range.registers.size();
+  }
+  EXPECT_EQ(register_count, 2 + 12 + (4 + 20) * kMaxActuators + 4 * kMaxTotalisers);
+  EXPECT_EQ(image.get_ranges().front().address, map.control_block);
+  for (const std::optional<RegisterPoint>& point : map.totalisers) {
+    EXPECT_EQ(image.find_registers(point.value_or(RegisterPoint{})).size(), 4);
+  }
+}
+
+}  // namespace
+}  // namespace stormmesh

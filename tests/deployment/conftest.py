@@ -1,0 +1,209 @@
+"""Runs the installed programs of the pilot example against pymodbus, on this test process's own loopback."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import re
+import shutil
+import sqlite3
+import subprocess
+import sys
+import threading
+import tomllib
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path += [str(ROOT / "tests"), str(ROOT / "examples/pilot")]
+from cluster.conftest import PROGRAM, TIMEOUT_S, run_program, wait_until  # noqa: E402
+from plcs import Plc, create_server  # noqa: E402
+
+logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
+
+SPEED = 50
+# Process ids have 22 bits.
+HOST = ".".join(map(str, (0x7F800000 + os.getpid()).to_bytes(4, "big")))
+GATE_SITES = ["R2", "N3", "R6", "N7"]
+
+
+def replace_text(path, pattern, replacement):
+    text, count = re.subn(pattern, replacement, path.read_text(), flags=re.MULTILINE)
+    assert count > 0, pattern
+    path.write_text(text)
+
+
+class ObservedPlc(Plc):
+    """Counts requests, and misbehaves on demand."""
+
+    def __init__(self, gate_count):
+        self.frozen_clock_ms = None
+        super().__init__(gate_count, SPEED)
+        self.read_count = 0
+        self.written_addresses = []
+        self.refuses_requests = False
+
+    def read_clock_ms(self):
+        return self.frozen_clock_ms or super().read_clock_ms()
+
+    def validate(self, *arguments):
+        return not self.refuses_requests and super().validate(*arguments)
+
+    def getValues(self, *arguments):
+        self.read_count += 1
+        return super().getValues(*arguments)
+
+    def setValues(self, function_code, address, values):
+        self.written_addresses.append(address)
+        super().setValues(function_code, address, values)
+
+    def wait_for_reads(self, count=20):
+        expected_count = self.read_count + count
+        wait_until(lambda: self.read_count >= expected_count)
+
+
+class Pilot:
+    """A copy of the example, its deployment, and the processes and servers of one test."""
+
+    def __init__(self, path):
+        shutil.copytree(ROOT / "examples/pilot", path, dirs_exist_ok=True)
+        replace_text(path / "field.toml", r"127\.0\.0\.1", HOST)
+        self.path = path
+        self.scenario = path / "scenario.toml"
+        self.deployment = path / "deployment"
+        self.processes = {}
+        self.plcs = {}
+        self.servers = {}
+        self.loop = asyncio.new_event_loop()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+
+    def run_in_loop(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(TIMEOUT_S)
+
+    def edit_sites(self, pattern, replacement):
+        replace_text(self.path / "sites.csv", pattern, replacement)
+
+    def commission(self, mode="mesh", speed=SPEED):
+        self.edit_sites(",(shadow|mesh)$", "," + mode)
+        result = run_program("commission", self.scenario, "--field", self.path / "field.toml",
+                             "--out", self.deployment, "--speed", speed)
+        assert result.returncode == 0, result.stderr
+
+    def run_command(self, command, *arguments, expected_status=0):
+        result = run_program(command, self.deployment, *arguments)
+        assert result.returncode == expected_status, result.stdout + result.stderr
+        return result.stdout + result.stderr
+
+    def apply_scenario(self, *arguments, expected_status=0):
+        return self.run_command("apply", self.scenario, *arguments, expected_status=expected_status)
+
+    def send_order(self, action, asset, *arguments):
+        output = self.run_command(action, asset, "--by", "alice", "--wait-s", TIMEOUT_S / 2, *arguments)
+        assert "acknowledged" in output
+
+    def list_sites(self):
+        return sorted(path.name for path in (self.deployment / "sites").iterdir())
+
+    def get_config_path(self, name):
+        return self.deployment / ("historian.toml" if name == "historian" else f"sites/{name}/controller.toml")
+
+    def get_machine_path(self, name):
+        """A site runs from its own copy, as on its own machine."""
+        return self.get_config_path(name) if name == "historian" else self.path / name / "controller.toml"
+
+    def read_config(self, name):
+        return tomllib.loads(self.get_config_path(name).read_text())
+
+    def read_running_config(self, name):
+        return tomllib.loads(self.get_machine_path(name).read_text())
+
+    def start_plc(self, site):
+        config = self.read_config(site)
+        if site not in self.plcs:
+            self.plcs[site] = ObservedPlc(len(config["actuator_names"]))
+
+        async def start_server():
+            server = create_server(self.plcs[site], config["modbus"]["tcp"])
+            self.servers[site] = server, asyncio.create_task(server.serve_forever())
+            await server.serving
+        self.run_in_loop(start_server())
+        return self.plcs[site]
+
+    def stop_plc(self, site):
+        async def stop_server():
+            server, _ = self.servers.pop(site)
+            for connection in list(server.active_connections.values()):
+                connection.transport.abort()
+            server.server.close()
+            await server.server.wait_closed()
+        self.run_in_loop(stop_server())
+
+    def start_program(self, name, program=None):
+        path = self.get_machine_path(name)
+        if not path.exists():
+            path.parent.mkdir(exist_ok=True)
+            shutil.copy(self.get_config_path(name), path)
+        program = program or f"{PROGRAM}-{'historian' if name == 'historian' else 'controller'}"
+        options = [] if name == "historian" else ["--lease-trace", path.with_name("leases")]
+        with open(self.path / f"{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen([program, "--config", path, *options], stderr=log)
+
+    def kill_program(self, name):
+        process = self.processes.pop(name)
+        process.kill()
+        process.wait()
+
+    def start_everything(self):
+        for site in self.list_sites():
+            self.start_plc(site)
+            self.start_program(site)
+        self.start_program("historian")
+        wait_until(lambda: self.list_sites_with("boot") == self.list_sites())
+
+    def read_log(self, name):
+        return (self.path / f"{name}.log").read_text()
+
+    def wait_for_log(self, name, text):
+        wait_until(lambda: text in self.read_log(name) or self.processes[name].poll() is not None)
+        assert text in self.read_log(name)
+
+    def query(self, statement, *values):
+        uri = f"file:{self.deployment}/historian.sqlite?mode=ro"
+        with contextlib.closing(sqlite3.connect(uri, uri=True, timeout=TIMEOUT_S)) as database:
+            return database.execute(statement, values).fetchall()
+
+    def list_sites_with(self, kind):
+        """Empty until the historian has created its database."""
+        with contextlib.suppress(sqlite3.DatabaseError):
+            return sorted(site for site, in self.query("SELECT DISTINCT site FROM records WHERE kind = ?", kind))
+        return []
+
+    def add_spill(self, site, litres):
+        """Moves the site's meter, and waits until the historian has the volume."""
+        def sum_spill_ml():
+            return self.query("SELECT total(volume_ml) FROM records WHERE site = ?", site)[0][0]
+        expected_ml = sum_spill_ml() + 1000 * litres
+        self.plcs[site].total_litres += litres
+        wait_until(lambda: sum_spill_ml() >= expected_ml)
+        assert sum_spill_ml() == expected_ml
+
+    def close(self):
+        for name in list(self.processes):
+            self.kill_program(name)
+        for site in list(self.servers):
+            self.stop_plc(site)
+        self.loop.call_soon_threadsafe(self.loop.stop)
+
+
+@pytest.fixture
+def pilot(tmp_path):
+    with contextlib.closing(Pilot(tmp_path)) as pilot:
+        yield pilot
+
+
+@pytest.fixture
+def running_pilot(pilot):
+    pilot.commission()
+    pilot.start_everything()
+    return pilot

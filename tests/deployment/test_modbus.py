@@ -1,0 +1,174 @@
+"""One controller against pymodbus."""
+
+import contextlib
+import re
+import subprocess
+import threading
+
+import pytest
+from pymodbus.constants import Endian
+from pymodbus.datastore import ModbusServerContext
+from pymodbus.payload import BinaryPayloadBuilder
+from pymodbus.server.async_io import ModbusSerialServer
+
+from conftest import PROGRAM, TIMEOUT_S, ObservedPlc, replace_text, wait_until
+from plcs import HEARTBEAT, READ_HOLDING
+
+READ_COILS, READ_DISCRETE_INPUTS = 1, 2
+
+
+def check_site(pilot, expected_status=0):
+    result = subprocess.run([f"{PROGRAM}-controller", "--config", pilot.get_config_path("R2"), "--check"],
+                            text=True, capture_output=True, timeout=TIMEOUT_S)
+    assert result.returncode == expected_status, result.stderr
+    return result.stdout + result.stderr
+
+
+def wait_for_heartbeats(plc):
+    expected_count = plc.written_addresses.count(HEARTBEAT) + 3
+    wait_until(lambda: plc.written_addresses.count(HEARTBEAT) >= expected_count)
+
+
+@pytest.fixture
+def plc(pilot):
+    """That of the site R2, with its gate under control."""
+    pilot.commission()
+    pilot.start_program("R2")
+    plc = pilot.start_plc("R2")
+    wait_until(lambda: plc.gates[0].is_driven)
+    return plc
+
+
+def test_every_type_and_word_order_reads_as_pymodbus_encodes_it(pilot):
+    pilot.commission("shadow")
+    plc = pilot.start_plc("R2")
+    replace_text(pilot.get_config_path("R2"), "^timeout_ms = .*", "timeout_ms = 5000")
+    for type_name, method_name, raw, scale in [
+            ("uint16", "add_16bit_uint", 50_000, 1e-5), ("int16", "add_16bit_int", -500, -1e-3),
+            ("uint32", "add_32bit_uint", 2_500_000_000, 2e-10), ("int32", "add_32bit_int", -500_000, -1e-6),
+            ("uint64", "add_64bit_uint", 5 * 10**14, 1e-15), ("float32", "add_32bit_float", 0.1, 5),
+            ("float64", "add_64bit_float", 0.1, 5)]:
+        for order_name, word_order in [("high_first", Endian.Big), ("low_first", Endian.Little)]:
+            builder = BinaryPayloadBuilder(byteorder=Endian.Big, wordorder=word_order)
+            getattr(builder, method_name)(raw)
+            plc.setValues(READ_HOLDING, 40, builder.to_registers())
+            replace_text(pilot.get_config_path("R2"), "^level = .*",
+                         f'level = {{ address = 40, type = "{type_name}", word_order = "{order_name}", '
+                         f"scale = {scale}, offset = 0.25 }}")
+            assert "level 0.750 m" in check_site(pilot), (type_name, order_name)
+
+
+def test_a_position_can_be_a_coil_a_discrete_input_or_one_bit(pilot):
+    pilot.commission("shadow")
+    plc = pilot.start_plc("R2")
+    replace_text(pilot.get_config_path("R2"), "^timeout_ms = .*", "timeout_ms = 5000")
+    for point, function_code, values in [('table = "coil"', READ_COILS, (0, 1)),
+                                         ('table = "discrete_input"', READ_DISCRETE_INPUTS, (0, 1)),
+                                         ("bit = 3", READ_HOLDING, (0xFFF7, 0x0008))]:
+        replace_text(pilot.get_config_path("R2"), "^position = .*", f"position = {{ address = 50, {point} }}")
+        for position, value in enumerate(values):
+            plc.setValues(function_code, 50, [value])
+            assert f"position {position}.000" in check_site(pilot), point
+
+
+def test_shadow_mode_never_writes_and_refuses_orders(pilot):
+    pilot.commission("shadow")
+    plc = pilot.start_plc("R2")
+    plc.level_m = 3.5  # Above the safety limit.
+    pilot.start_program("R2")
+    pilot.start_program("historian")
+    wait_until(lambda: pilot.list_sites_with("shadow"))
+    assert "shadow mode" in pilot.run_command("lockout", "G_R2", "--by", "alice", expected_status=2)
+    pilot.add_spill("R2", 700)
+    assert plc.written_addresses == []
+
+
+def test_nothing_is_written_to_registers_that_are_no_control_block(pilot):
+    replace_text(pilot.path / "field.toml", "control_block = 1000", "control_block = 2000")
+    pilot.commission()
+    plc = pilot.start_plc("R2")
+    pilot.start_program("R2")
+    pilot.wait_for_log("R2", "control_block has version 0")
+    plc.wait_for_reads(5)
+    assert plc.written_addresses == []
+
+
+@contextlib.contextmanager
+def answer_with_exceptions(pilot, plc):
+    plc.refuses_requests = True
+    yield "Illegal data address"
+    plc.refuses_requests = False
+
+
+@contextlib.contextmanager
+def answer_late(pilot, plc):
+    is_released = threading.Event()
+    pilot.loop.call_soon_threadsafe(is_released.wait, TIMEOUT_S)
+    yield "timed out"
+    is_released.set()
+
+
+@contextlib.contextmanager
+def close_the_server(pilot, plc):
+    pilot.stop_plc("R2")
+    yield "Connection refused"
+    pilot.start_plc("R2")
+
+
+@contextlib.contextmanager
+def stop_the_program(pilot, plc):
+    plc.frozen_clock_ms = plc.read_clock_ms()
+    yield "stands still"
+    plc.frozen_clock_ms = None
+
+
+@pytest.mark.parametrize("fault", [answer_with_exceptions, answer_late, close_the_server, stop_the_program])
+def test_control_resumes_after_a_fault_of_the_plc(pilot, plc, fault):
+    with fault(pilot, plc) as message:
+        pilot.wait_for_log("R2", message)
+    wait_for_heartbeats(plc)
+    wait_until(lambda: plc.gates[0].is_driven)
+    assert "recovered" in pilot.read_log("R2")
+    assert re.findall(r"booted into epoch \d+", pilot.read_log("R2")) == ["booted into epoch 1"]
+
+
+def test_p2_the_plcs_boot_counter_outlasts_the_controllers_disk(pilot, plc):
+    pilot.kill_program("R2")
+    for path in (pilot.path / "R2/state").iterdir():
+        path.unlink()
+    pilot.start_program("R2")
+    wait_until(lambda: plc.gates[0].last_key[0] == 2)
+
+
+def test_p3_a_meter_that_is_reset_or_briefly_reads_zero_loses_and_doubles_nothing(pilot, plc):
+    pilot.start_program("historian")
+    wait_until(lambda: pilot.list_sites_with("boot"))
+    pilot.add_spill("R2", 5000)
+    for litres in (0, 5000):
+        plc.total_litres = litres
+        plc.wait_for_reads()
+    pilot.kill_program("R2")
+    plc.total_litres = 0
+    pilot.start_program("R2")
+    pilot.add_spill("R2", 300)
+    assert pilot.query("SELECT total(volume_ml), min(volume_ml) FROM records WHERE kind = 'overflow'") == [
+        (5_300_000, 0)]
+
+
+def test_rtu_controls_a_gate_over_a_serial_line(pilot):
+    ends = [pilot.path / "controller_tty", pilot.path / "plc_tty"]
+    # A pseudo-terminal ignores parity.
+    replace_text(pilot.path / "field.toml", '^tcp = ".*:5023"',
+                 f'serial = {{ device = "{ends[0]}", parity = "none" }}\nunit = 7')
+    pilot.commission()
+    plc = ObservedPlc(1)
+    pilot.processes["socat"] = subprocess.Popen(["socat", *(f"pty,raw,echo=0,link={end}" for end in ends)])
+    wait_until(lambda: all(end.exists() for end in ends))
+    server = ModbusSerialServer(ModbusServerContext({7: plc}, single=False), port=str(ends[1]))
+    pilot.run_in_loop(server.start())
+    pilot.start_program("R2")
+    pilot.start_program("historian")
+    wait_until(lambda: plc.gates[0].is_driven)
+    pilot.send_order("lockout", "G_R2")
+    assert plc.gates[0].is_locked_out
+    pilot.run_in_loop(server.shutdown())

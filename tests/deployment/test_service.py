@@ -1,0 +1,127 @@
+"""The field programs by themselves."""
+
+import csv
+import datetime
+import json
+import re
+import resource
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+
+from conftest import PROGRAM, TIMEOUT_S, replace_text, run_program, wait_until
+
+
+def list_keys(path):
+    return set(re.findall(r"\b[0-9a-f]{64}\b", path.read_text()))
+
+
+def test_a_site_shares_one_key_with_each_neighbour_and_none_with_any_other_site(pilot):
+    pilot.commission()
+    root_key = list_keys(pilot.deployment / "root.key")
+    assert len(root_key) == 1 and not root_key & list_keys(pilot.get_config_path("historian"))
+    for site in pilot.list_sites():
+        keys = list_keys(pilot.get_config_path(site))
+        assert pilot.get_config_path(site).stat().st_mode & 0o077 == 0 and not keys & root_key
+        linked_ids = {link["id"] for link in pilot.read_config(site)["links"]}
+        for other in set(pilot.list_sites()) - {site}:
+            is_neighbour = pilot.read_config(other)["program"]["id"] in linked_ids
+            assert len(keys & list_keys(pilot.get_config_path(other))) == int(is_neighbour)
+
+
+def test_commission_refuses_to_replace_a_deployment_and_writes_nothing_for_bad_settings(pilot):
+    pilot.commission()
+    root_key = list_keys(pilot.deployment / "root.key")
+    assert run_program("commission", pilot.scenario, "--out", pilot.deployment).returncode == 2
+    assert list_keys(pilot.deployment / "root.key") == root_key
+
+    replace_text(pilot.path / "field.toml", "^actuators.G_N3.downstream_level.*", "")
+    result = run_program("commission", pilot.scenario, "--field", pilot.path / "field.toml",
+                         "--out", pilot.path / "other")
+    assert result.returncode == 2 and not (pilot.path / "other").exists()
+    assert "field.toml: sites.N3.modbus.actuators.G_N3.downstream_level is missing" in result.stderr
+
+
+def test_a_spill_is_reported_under_its_real_date(pilot):
+    pilot.commission("shadow", speed=1)
+    pilot.start_program("historian")
+    pilot.start_plc("R2")
+    pilot.start_program("R2")
+    pilot.plcs["R2"].wait_for_reads(2)
+    spill_time = time.time()
+    pilot.add_spill("R2", 1500)
+    pilot.run_command("report")
+    with open(pilot.deployment / "spills.csv", newline="") as file:
+        rows = {row["outfall"]: row for row in csv.DictReader(file)}
+    assert float(rows["CSO_R2"]["volume_m3"]) == 1.5
+    assert spill_time - 10 <= datetime.datetime.fromisoformat(rows["CSO_R2"]["end_utc"]).timestamp() <= time.time()
+    assert rows["CSO_R6"]["volume_m3"] == "", "a silent site's spills are unknown"
+
+
+def test_the_dashboard_shows_a_deployments_spills_and_orders(running_pilot):
+    pilot = running_pilot
+    pilot.send_order("override", "G_N3", "--setting", 0.4, "--for-s", 86_400)
+    wait_until(lambda: abs(pilot.plcs["N3"].gates[0].position - 0.4) < 0.001)
+    pilot.add_spill("R6", 2000)
+    watch = pilot.processes["watch"] = subprocess.Popen([PROGRAM, "watch", pilot.deployment, "--port", "0"],
+                                                        stdout=subprocess.PIPE, text=True)
+    url = watch.stdout.readline().split()[-1]
+
+    def read_page(path):
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url + path) as response:
+            return response.read().decode()
+    wait_until(lambda: json.loads(read_page("api/state"))["phase"] == "running")
+    assert [order["author"] for order in json.loads(read_page("api/state"))["orders"]] == ["alice"]
+    assert re.search(r'"CSO_R6".* 2$', read_page("metrics"), re.MULTILINE)
+
+
+def test_p2_a_shadow_site_with_a_new_disk_reuses_no_epoch(pilot):
+    pilot.commission("shadow")
+    pilot.start_plc("R2")
+    pilot.start_program("R2")
+    pilot.start_program("historian")
+    wait_until(lambda: pilot.list_sites_with("boot"))
+    pilot.add_spill("R2", 100)
+    pilot.kill_program("R2")
+    shutil.rmtree(pilot.path / "R2")
+    pilot.start_program("R2")
+    pilot.add_spill("R2", 200)
+    assert pilot.query("SELECT epoch FROM records WHERE kind = 'boot'") == [(1,), (2,)]
+
+
+def test_a_bad_configuration_names_its_file_and_key_and_the_running_one_stays(pilot):
+    pilot.commission()
+    plc = pilot.start_plc("R2")
+    pilot.start_program("R2")
+    wait_until(lambda: plc.gates[0].is_driven)
+    path = pilot.get_machine_path("R2")
+    replace_text(path, "^max_depth_m = .*", "max_depth_m = -1")
+    pilot.processes["R2"].send_signal(signal.SIGHUP)
+    pilot.wait_for_log("R2", "version 1 stays in force")
+    assert re.search(r"controller\.toml:\d+: site\.max_depth_m is -1", pilot.read_log("R2"))
+    plc.wait_for_reads(100)
+    assert plc.gates[0].last_key[0] == 1
+    result = subprocess.run([f"{PROGRAM}-controller", "--config", path], text=True, capture_output=True)
+    assert result.returncode == 2 and "site.max_depth_m" in result.stderr
+
+    replace_text(path, "^max_depth_m = .*", "max_depth_m = 3.1")
+    pilot.processes["R2"].send_signal(signal.SIGHUP)
+    wait_until(lambda: plc.gates[0].last_key[0] == 2)
+    pilot.processes["R2"].terminate()
+    assert pilot.processes["R2"].wait(TIMEOUT_S) == 0
+
+
+def test_p1_a_controller_that_cannot_write_its_disk_hands_over_to_the_plc_and_recovers(pilot):
+    pilot.commission()
+    plc = pilot.start_plc("R2")
+    pilot.start_program("R2")
+    wait_until(lambda: plc.gates[0].is_driven)
+    limits = resource.prlimit(pilot.processes["R2"].pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pilot.processes["R2"].pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    plc.total_litres = 100
+    wait_until(lambda: not plc.gates[0].is_driven)
+    resource.prlimit(pilot.processes["R2"].pid, resource.RLIMIT_FSIZE, limits)
+    wait_until(lambda: plc.gates[0].is_driven)
+    assert plc.gates[0].last_key[0] == 1

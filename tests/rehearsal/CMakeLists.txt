@@ -1,0 +1,4 @@
+add_executable(export_lease_traces export_lease_traces.cpp)
+set_target_properties(export_lease_traces PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+target_link_libraries(export_lease_traces PRIVATE stormmesh_harness)
+add_program_tests(rehearsal)
