@@ -162,5 +162,20 @@ TEST_P(Stores, AFailedTransactionStoresNothing) {
   EXPECT_TRUE(HistorianReader(store.location).read_completeness().lacking_sites.empty());
 }
 
+TEST_P(Stores, AlarmActionsOfASecondConnectionSurviveARestart) {
+  const AlarmOccurrence occurrence{"down", 1, int64_t{1} << 40};
+  const std::vector<AlarmAction> actions{{AlarmActionKind::kAcknowledge, occurrence, "first"},
+                                         {AlarmActionKind::kShelve, occurrence, "second"},
+                                         {AlarmActionKind::kAcknowledge, occurrence, "O'Brück?"},
+                                         {AlarmActionKind::kUnshelve, occurrence, "last"}};
+  Database database(store.location, StoreAccess::kReadWrite);
+  store_alarm_actions(database, actions);
+  store.restart();
+  const std::vector<AlarmAction> latest = HistorianReader(store.location).read_alarm_actions();
+  ASSERT_THAT(latest, ElementsAre(testing::Field(&AlarmAction::author, "O'Brück?"),
+                                  testing::Field(&AlarmAction::kind, AlarmActionKind::kUnshelve)));
+  EXPECT_EQ(latest[0].occurrence.raised_ms, occurrence.raised_ms);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

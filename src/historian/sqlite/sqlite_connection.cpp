@@ -16,7 +16,9 @@ namespace {
 constexpr int kBusyTimeoutMs = 10'000;
 
 // In WAL mode only `synchronous = FULL` syncs at each commit; NORMAL may lose commits on power loss.
-constexpr const char* kSettings = "PRAGMA synchronous = FULL; PRAGMA cache_size = -16384";
+constexpr const char* kWriterSettings = "PRAGMA synchronous = FULL; PRAGMA cache_size = -16384";
+// A scan fills the cache, which is then most of the memory of a report. See journal/report-truth.md.
+constexpr const char* kReaderSettings = "PRAGMA cache_size = -4096";
 constexpr const char* kHistorianSettings =
     "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 2048";
 // With `row_count`, a scan in key order need not read the table of runs.
@@ -54,7 +56,7 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
     open_file(absolute(path_), SQLITE_OPEN_READWRITE | (is_historian ? SQLITE_OPEN_CREATE : 0));
   }
   const int64_t version = read_schema_version(*this);
-  execute(kSettings);
+  execute(access == StoreAccess::kReadOnly ? kReaderSettings : kWriterSettings);
   if (is_historian) {
     execute(kHistorianSettings);
   } else if (version == 0) {
