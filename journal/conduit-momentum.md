@@ -42,7 +42,8 @@ because SWMM alternates between its two friction laws there. The real friction f
 ## Cost
 
 Lindmere's passive spill rose by 0.1%, and `mesh` on `cells` by 0.5%. The kernel has one more table look-up for the exit's area,
-which a spare float in each row reduces to a single load.
+which a spare float in each row reduces to a single load. The hydraulics of `cells` take 1.18 s (1.13 to 1.35) where they took
+1.04 s (1.03 to 1.10): medians of three alternating runs of `hydraulics_benchmark` on one idle EPYC core with AVX2.
 
 ## Left
 
