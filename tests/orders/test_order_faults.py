@@ -18,7 +18,7 @@ class Control:
     def __init__(self, workspace, is_gateway=False, **options):
         self.index, site = next((index, site) for index, site in enumerate(read_sites(workspace))
                                 if has_gate(site) and (site["gateway"] == "true") == is_gateway)
-        self.asset = site["actuators"]
+        self.site, self.asset = site["node"], site["actuators"]
         self.launcher = workspace.launch("--trace", **{"speed": 100, "duration_h": 0.75} | options)
         self.directory = self.launcher.directory
         self.disk = self.directory / f"state/sites/{self.index}.disk"
@@ -84,8 +84,9 @@ def test_an_acknowledged_lockout_holds_when_the_controller_freezes_at_once(works
         [(time_ms,)] = control.launcher.query("SELECT max(acknowledged_ms) FROM orders")
         control.launcher.wait_for_time(time_ms / 1000 + 70)
     control.finish()
-    assert not control.launcher.query(
-        f"SELECT 1 FROM records WHERE reason = 'hardware_trip' AND asset = '{control.asset}'")
+    reasons = {row["reason"] for row in read_csv(control.directory / "trace/releases.csv")
+               if row["site"] == control.site and int(row["time_ms"]) > time_ms + 60_000}
+    assert reasons == {"override"}
 
 
 def test_a_pending_lockout_survives_an_empty_historian_and_an_override(workspace):
