@@ -49,7 +49,8 @@ Record make_record(uint32_t sequence, Random& random) {
   } else if (sequence % 2 == 0) {
     record = make_command_record({.sample_time_ms = time_ms, .value = value});
   } else if (sequence > 1) {
-    record = make_outcome_record(time_ms, 0, {1, sequence - 1}, Outcome::kApplied, value);
+    const Outcome outcome = sequence % 10 == 1 ? Outcome::kNotApplied : Outcome::kApplied;
+    record = make_outcome_record(time_ms, 0, {1, sequence - 1}, outcome, value);
   }
   record.key = {1, sequence};
   return record;
