@@ -70,7 +70,7 @@ firmware: check-tools
 bench: build-tests
 	python3 benchmarks/run.py
 	build/tests/bin/historian_benchmark build
-	python3 benchmarks/cluster.py
+	python3 benchmarks/cluster_speed.py
 
 # EPA SWMM 5.2.4, for `--plant swmm`, its tests and the benchmarks. Needs micromamba.
 swmm:
