@@ -59,3 +59,24 @@ which the mesh is not allowed.
 The rule read the room upstream of each site from the commissioning record. That field later came to mean the room behind
 the next actuators only. The mean filling degree then exceeded 1, every gate shut, and cities overflowed in dry weather.
 The rule now sums the room with the same function that sums the water, and six generated cities must drain in a test.
+
+## On the families of cities
+
+The rule moved each gate 741 times a day on eight families. Its gain, a share for each 4.3% of filling, has no upper limit where a pool is
+small, and it shut the gate of an empty tank that fills backwards. Spill plus final storage over 72 storms:
+
+| change, each by itself | m3 | moves a gate | kept |
+| --- | ---: | ---: | --- |
+| none | 537,530 | 741 | |
+| Gain limited to a time constant of 200 s; of 600 s | 536,247; 532,808 | 724; 524 | 600 s, where there is no overflow |
+| Open when the level downstream is higher and nothing flows in | 530,368 | 757 | yes |
+| Regulators' pressure filtered over 120 s; over 400 s | 536,460; 533,467 | 790; 698 | 400 s, for every pressure |
+| Deadbands of 8% and 12% | 536,769 | 268 | 3% and 6% |
+| The inlet's set point at 0.8 | 533,660 | 741 | 0.87 |
+| The inlet's band at 1.2 | 539,213 | 732 | 1.8, which gains once filtered |
+| Every reach passes its filling upstream | 543,456 | 736 | no |
+| Those kept, together | 523,974 | 300 | |
+
+On 204 storms of unseen seeds, spill falls from 1,613,347 to 1,556,495 and moves from 661 to 239. Off-line tanks gain 30%, mixed cities 11% and steep ones 1%.
+It is not better everywhere: `deep` loses 0.9%, three other families up to 0.2%, and Lindmere 0.8% (623,418 to 628,213). Five further settings moved three Lindmere storms
+by -1.5% to +4.7%, and none was better on the families as a whole. The sweep therefore compares `mesh` with both versions.

@@ -1,0 +1,35 @@
+# Families of cities, and the sweep
+
+The first control law was judged on Lindmere and on a generator modelled on it, and did harm elsewhere. The second needed cities
+that differ in kind, and a check that cannot hide harm in a total.
+
+## Traits, not generators
+
+A generator for each family would have been 14 copies that cannot be combined, and the worst results were in combinations such as
+deep and steep. Each trait instead changes one step of one designer, and draws from its own random stream. The standard city is
+byte-identical to the released one at 10, 100, 700 and 2,400 sites. A 24,000-site city with six traits is written in 0.3 s, and
+does not flood under `passive`.
+
+Wrong guesses:
+
+- Pipes sized for the design rain do not make a city sensible. 18 of 180 mixed cities overflowed in three dry days, by up to
+  3,744 m3, all at 25 sites or fewer. A storm pump that serves most of a district empties its well faster than the regulator drains.
+  A station's part of its district is now limited. The standard family keeps the fault, so that its cities stay the same.
+- For that reason, stations in series are pumped regulators and interceptor lifts, and not larger stations in the sewers.
+- A single rain cell is centred on a gauge that has a catchment, because half of a small city's map is empty.
+
+## What the sweep found in the first law
+
+On 17 families of 60 sites, with two storms each, `mesh` did harm in 1 of 34 storms without a fault, and in 12 of 34 with one
+seized gate. 16 of 34 drifting sensors raised no alarm. Flooding was then still counted as a total.
+
+## The cache
+
+Keying `passive` by the program's hash would discard it at every rebuild of the control law, and keying it by the inputs alone
+would keep it across a change of the hydraulics. The key is therefore the result of one probe city with most kinds of asset.
+
+## Drain time
+
+Treatment capacity alone understates the time that a city needs when one regulator is the bottleneck. The check takes the busiest of
+treatment and the actuator sites, each at its highest hourly flow in the run. Its blind spot is a site that a law throttles
+for the whole run, which then looks saturated; the comparisons of spill must catch that.
