@@ -14,7 +14,7 @@ namespace stormmesh {
 // Stored, so never renumbered. The comments give the meaning of Record's general fields.
 enum class RecordKind : uint8_t {
   kBoot,      // detail: 1 if the I/O module holds a key that the disk lacks. amount: the disk's last key.
-  kCommand,   // asset: actuator. detail: Reason. value: setting.
+  kCommand,   // asset: actuator. detail: Reason. value: setting. amount: see command_basis.h.
   kOutcome,   // asset: actuator. detail: Outcome. value: position. amount: the command's sequence.
   kOverflow,  // asset: totaliser. detail: SpillPhase. amount: the cumulative reading in ml.
   kMode,      // detail: OperatingMode.
