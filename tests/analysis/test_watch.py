@@ -32,7 +32,7 @@ def test_orders_need_both_keys_and_a_valid_body_while_50_viewers_poll(city_copy)
             assert watcher.send_order(json.dumps(order))[0] == 200
         assert {status for status, _ in statuses} == {200}
         wait_until(lambda: watcher.read_state()["sites"][site]["mode"] == "override")
-        assert watcher.read_metrics()['stormmesh_orders{state="acknowledged"}'] == 1
+        wait_until(lambda: watcher.read_metrics()['stormmesh_orders{state="acknowledged"}'] == 1)
 
 
 def test_modes_and_spills_come_from_the_historian_alone(page, city_copy, tmp_path):

@@ -56,3 +56,14 @@ def test_a_stopped_process_raises_a_warning_until_it_resumes(page, city_copy, ro
         assert not any("spill" in name for name in watcher.read_metrics())
         send_signal(signal.SIGCONT)
         page.wait_for_text("#clock .badge", "running")
+
+
+def test_a_restarted_historian_names_the_site_that_it_lacks(page, city_copy):
+    append_table(city_copy / "scenario.toml", "fault", kind="crash", start_s=60, duration_s=80_000,
+                 sites=[SITE_NAME])
+    with start_control_room(city_copy, "--speed", 30) as (launcher, watcher):
+        page.open(watcher.url)
+        page.wait_until(lambda: watcher.read_state()["time_s"] > 70)
+        launcher.signal_children(signal.SIGKILL, "historian")
+        page.wait_until(lambda: SITE_NAME in page.list_texts("#notices .link"))
+        assert SITE_NAME in watcher.read_state()["missing_site_names"]

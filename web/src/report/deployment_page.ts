@@ -15,7 +15,16 @@ function createSiteSection(sites: DeployedSite[]): HTMLElement {
       (count) => formatNumber(count),
     ),
   ]);
-  const header = ["Site", "Last mode", "Last record, UTC", "Boots", "Proposals", "Commands", "Orders", "Gaps"];
+  const header = [
+    "Site",
+    "Last mode",
+    "Last record, UTC",
+    "Boots",
+    "Proposals",
+    "Commands",
+    "Orders",
+    "Gaps",
+  ];
   return createSection(
     "sites",
     "Sites",

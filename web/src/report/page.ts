@@ -34,9 +34,11 @@ export async function mountReport(data: ReportData): Promise<void> {
     createSpillSection(
       data,
       createName,
-    data.annual
-      ? createAnnualCard("By year", { [data.run.policy]: { annual: data.annual, years: data.summary.years } })
-      : "",
+      data.annual
+        ? createAnnualCard("By year", {
+            [data.run.policy]: { annual: data.annual, years: data.summary.years },
+          })
+        : "",
     ),
     createAccounts(data, replay),
     createGlossary([

@@ -21,6 +21,7 @@ function describeEffect(request: OrderRequest, asset: Asset, orders: Order[]): s
   }
   const released = orders.findLast(
     (order) =>
+      order.action !== "release" &&
       order.site === request.site &&
       order.actuator === request.actuator &&
       (isOrderInForce(order) || order.state === "pending"),
