@@ -58,3 +58,30 @@ own method.
 
 A hot start file holds single-precision values and no solver history, so a resumed run would show other totals than the
 killed one had. The plant replays its journal from time 0 instead, which is exact and slow.
+
+## One physics
+
+The decision above, that only controlled runs take `SLOT`, was wrong. The cost of 0.9% was measured on one generated city. On a
+sealed tank, a gate that never moves changed the flooding from 1,206 to 2,119 m3, and over Astlingen's year control read +1.6% where it is
+-18%. The same held for the 5 s cap on the routing step.
+
+| option | verdict |
+| --- | --- |
+| The model's own method under every policy | `passive` stays the calibrated run, but `EXTRAN` flatters control by 11 to 16% |
+| `SLOT` for `passive` only inside `compare` | two runs made by hand would still differ |
+| Options that depend on the city and never on the policy | chosen |
+
+A model without actuators or without a treatment outfall can run only `passive`, and keeps its options.
+
+## The ledger
+
+Summing the API's lateral inflows netted withdrawals against inflow, and counted the backflow of a street inlet as flooding and again
+as inflow. Between `[EVENTS]`, links keep their last flow although nothing is routed. The system's flows now come from
+`StepFlowTotals`, which SWMM's report sums, and nodes only split the outflow and the flooding. That also removes two calls for each node
+and step while nothing floods.
+
+## The warm-up
+
+The warm-up moves `START_DATE` back, and with it everything that counts from the start. Adding the warm-up's length to the constant
+in a premise would mend `SIMULATION TIME > 4` but not a curve or an expression of that time. The premises instead use an expression
+that is negative until the true start, as the native plant's clock is. Undated series, in files too, get explicit dates.

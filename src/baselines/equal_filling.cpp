@@ -47,7 +47,6 @@ void EqualFilling::issue_commands(Plant& plant) {
     plant.record_heartbeat(site);
     station.issue_commands(plant, std::min(target, kMaxTarget));
   }
-  decision_count_ += stations_.size();
 }
 
 void EqualFilling::sum_stored_volumes(const NodeDepths& depths_m) {

@@ -24,8 +24,6 @@ class EqualFilling {
   // Call once before each Plant::advance(). Sends the heartbeats and the commands of that period.
   void issue_commands(Plant& plant);
 
-  uint64_t get_decision_count() const { return decision_count_; }
-
  private:
   void sum_stored_volumes(const NodeDepths& depths_m);
   void pass_pressures_upstream(const NodeDepths& depths_m);
@@ -41,7 +39,6 @@ class EqualFilling {
   std::vector<float> free_volumes_m3_;
   std::vector<float> own_pressures_;  // By site, after the low-pass filter.
   std::vector<float> pressures_;      // By site: what it hands to the sites upstream.
-  uint64_t decision_count_ = 0;
 };
 
 }  // namespace stormmesh

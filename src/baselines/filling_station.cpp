@@ -87,7 +87,8 @@ void FillingStation::issue_commands(Plant& plant, float target) {
     if (!command) {
       continue;
     }
-    command->key = {.epoch = 1, .sequence = ++command_count_};
+    command->key = {.epoch = 1,
+                    .sequence = static_cast<uint32_t>(plant.get_time_ms() / kSamplePeriod.count() + 1)};
     plant.apply_command(config_.site, *command, sample.time_ms);
     const float position = sample.actuators[index].position;
     Actuator& state = actuators_[index];

@@ -63,7 +63,6 @@ class FillingStation {
   std::optional<float> volume_m3_;
   float inflow_m3s_ = 0;
   Guard guard_;
-  uint32_t command_count_ = 0;
   std::vector<Actuator> actuators_;
 };
 

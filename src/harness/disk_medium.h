@@ -41,6 +41,18 @@ class MemoryMedium final : public DiskMedium {
   void save_snapshot(uint32_t snapshot_id) override { snapshots_[snapshot_id] = content_; }
   void restore_snapshot(uint32_t snapshot_id) override;
 
+  // The content, without the snapshots; see plant/state_archive.h.
+  void transfer_state(auto& archive) {
+    size_t extent_count = content_.extents.size();
+    archive.transfer(content_.size);
+    archive.transfer(extent_count);
+    content_.extents.resize(extent_count);
+    for (Extent& extent : content_.extents) {
+      archive.transfer(extent.offset);
+      archive.transfer(extent.bytes);
+    }
+  }
+
  private:
   struct Extent {
     uint64_t offset = 0;

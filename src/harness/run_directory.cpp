@@ -33,6 +33,7 @@ constexpr FilePattern kRunFilePatterns[] = {
     {"state/sites", "+([0-9]).@(record|status|disk|trace)?(.snapshot-+([0-9]))"},
     {"state", "@(run|clock|key|operator.record|plant.@(record|status|journal|result))"},
     {"state", "historian@(.record|.status|.orders|-snapshot-+([0-9]).sqlite)"},
+    {"state", "checkpoint?(-+([0-9]).sqlite?(-journal))"},
     {kTraceDirectoryName, "@(actuations|offers|holdings|missing_leases|releases).csv"},
     {kTraceDirectoryName, "@(release_states|depths|limits|acknowledgements).csv"},
     {kExportDirectoryName, "@(@(node|link|system)_series.csv|network.geojson)"},
@@ -54,20 +55,15 @@ bool has_signature(const fs::path& path, std::string_view signature) {
   return start == signature;
 }
 
-std::vector<fs::path> list_run_files(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  for (const auto& [subdirectory, name_pattern, signature] : kRunFilePatterns) {
-    const std::string pattern = fmt::format("{}?(.partial|.new)", name_pattern);
-    std::error_code missing;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory / subdirectory, missing)) {
-      if (fnmatch(pattern.c_str(), entry.path().filename().c_str(), FNM_EXTMATCH) == 0 &&
-          has_signature(entry.path(), signature)) {
-        paths.push_back(entry.path());
-      }
-    }
-  }
-  std::erase(paths, directory / "run.json.partial");  // All that a run killed at its start leaves.
-  return paths;
+uint32_t compute_forcing_checksum(const Model& model) {
+  uint32_t checksum = 0;
+  const auto add_points = [&](std::span<const CurvePoint> points) {
+    checksum =
+        compute_crc32c({reinterpret_cast<const uint8_t*>(points.data()), points.size_bytes()}, checksum);
+  };
+  std::ranges::for_each(model.gauges, add_points, &RainGauge::intensities);
+  std::ranges::for_each(model.series, add_points, &Curve::points);
+  return checksum;
 }
 
 // True for a run of any format version.
@@ -111,7 +107,9 @@ std::string format_description(const RunDescription& description) {
                                     {"treatment", treatment},
                                     {"input_checksum", description.input_checksum},
                                     {"start_unix_s", description.start_unix_s},
-                                    {"has_rain_gauges", description.has_rain_gauges}};
+                                    {"has_rain_gauges", description.has_rain_gauges},
+                                    {"series_step_s", description.series_step_s},
+                                    {"forcing_checksum", description.forcing_checksum}};
   return json.dump(2) + "\n";
 }
 
@@ -145,6 +143,8 @@ RunDescription describe_run(std::string command, const City& city, const RunOpti
       .input_checksum = compute_input_checksum(city.scenario),
       .start_unix_s = city.model.options.start_unix_s,
       .has_rain_gauges = !city.model.gauges.empty(),
+      .series_step_s = options.series_step_s,
+      .forcing_checksum = compute_forcing_checksum(city.model),
       .input_paths = list_input_paths(city.scenario)};
   for (const uint32_t node : city.treatment_nodes) {
     description.overrides.treatment.push_back(city.model.nodes[node].name);
@@ -183,6 +183,22 @@ RunDescription read_run_description(const fs::path& directory) {
   }
 }
 
+std::vector<fs::path> list_run_files(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  for (const auto& [subdirectory, name_pattern, signature] : kRunFilePatterns) {
+    const std::string pattern = fmt::format("{}?(.partial|.new)", name_pattern);
+    std::error_code missing;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory / subdirectory, missing)) {
+      if (fnmatch(pattern.c_str(), entry.path().filename().c_str(), FNM_EXTMATCH) == 0 &&
+          has_signature(entry.path(), signature)) {
+        paths.push_back(entry.path());
+      }
+    }
+  }
+  std::erase(paths, directory / "run.json.partial");  // All that a run killed at its start leaves.
+  return paths;
+}
+
 void remove_run_files(const fs::path& directory, std::span<const fs::path> input_paths) {
   const std::vector<fs::path> paths = list_run_files(directory);
   for (const fs::path& path : paths) {
@@ -201,6 +217,11 @@ void remove_run_files(const fs::path& directory, std::span<const fs::path> input
       rmdir((directory / pattern.subdirectory).c_str());  // Fails, as intended, if other files are in it.
     }
   }
+}
+
+bool holds_interrupted_run(const fs::path& directory, const RunDescription& description) {
+  return holds_run(directory) && !exists(directory / kSummaryFileName) &&
+         read_text_file(directory / kRunFileName, SIZE_MAX) == format_description(description);
 }
 
 RunDirectory::RunDirectory(const fs::path& path, const RunDescription& description, bool replaces_output)

@@ -36,6 +36,10 @@ struct RunDescription {
   uint32_t input_checksum = 0;  // See compute_input_checksum.
   int64_t start_unix_s = 0;     // With the next field, what spills.csv needs from the model.
   bool has_rain_gauges = false;
+  // These two only identify a run that may resume, and are not read back. The second covers the rain and the
+  // time series, which a model may keep in files of its own.
+  int32_t series_step_s = 0;
+  uint32_t forcing_checksum = 0;
   std::vector<std::filesystem::path> input_paths;  // Not in run.json.
 };
 
@@ -49,6 +53,12 @@ RunDescription describe_run(std::string command, const City& city, const RunOpti
 
 // Throws InputError if `directory` holds no run, or one of another format version.
 RunDescription read_run_description(const std::filesystem::path& directory);
+
+// Whether a run with exactly this description was started in `directory`, and has not finished.
+bool holds_interrupted_run(const std::filesystem::path& directory, const RunDescription& description);
+
+// The files in `directory` that have the name of one that a run writes.
+std::vector<std::filesystem::path> list_run_files(const std::filesystem::path& directory);
 
 // Removes the files of the run in `directory`, and the subdirectories that this leaves empty. Throws
 // InputError, and removes nothing, if one of them is in `input_paths` or if the directory has such files but

@@ -28,6 +28,7 @@ struct RunOptions {
   PlantBackend plant = PlantBackend::kNative;
   size_t thread_count = 1;    // Never changes results.
   int32_t series_step_s = 0;  // Of results.out; 0 for none.
+  bool is_resumable = false;  // Writes checkpoints, and continues the same run if it was interrupted.
   bool writes_trace = false;
   bool replaces_output = false;  // --force
   // In the simulator, it is called between sample periods, for a test that plays a client.

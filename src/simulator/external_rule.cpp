@@ -51,7 +51,6 @@ void ExternalRule::issue_commands(Plant& plant) {
 }
 
 void ExternalRule::decide(Station& station, const Sample& sample, bool is_sample_plausible, Plant& plant) {
-  ++decision_count_;
   for (size_t index = 0; index < station.actuators.size(); ++index) {
     const std::optional<float>& setting = settings_[station.first_actuator + index];
     std::optional<Command> command =

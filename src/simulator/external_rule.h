@@ -26,8 +26,6 @@ class ExternalRule {
   // Call once before each Plant::advance().
   void issue_commands(Plant& plant);
 
-  uint64_t get_decision_count() const { return decision_count_; }
-
  private:
   // Never moves, because `config` and `guard` refer to its other members.
   struct Station {
@@ -45,7 +43,6 @@ class ExternalRule {
 
   std::deque<Station> stations_;
   std::vector<std::optional<float>> settings_;
-  uint64_t decision_count_ = 0;
 };
 
 }  // namespace stormmesh

@@ -18,15 +18,22 @@ constexpr int64_t kAwaitedCommitPeriodMs = 30'000;
 
 SimulatedHistorian::SimulatedHistorian(const City& city, std::filesystem::path run_directory,
                                        const FaultSchedule& schedule, const RootSecret& root,
-                                       bool uses_writer_thread)
+                                       bool uses_writer_thread, const Progress& progress)
     : catalogue_(make_catalogue(city)),
       run_directory_(std::move(run_directory)),
       schedule_(schedule),
       keys_(derive_historian_keys(root, catalogue_.size())),
       uses_writer_thread_(uses_writer_thread),
       pending_events_(schedule.get_events()),
-      orders_(city.scenario) {
-  boot(0);
+      orders_(city.scenario, progress.settled_order_count),
+      boot_count_(progress.boot_count) {
+  boot(progress.time_ms);
+}
+
+SimulatedHistorian::Progress SimulatedHistorian::save_progress(
+    int64_t now_ms, const std::filesystem::path& database_path) const {
+  historian_.value().save_copy(database_path);
+  return {now_ms, orders_.get_settled_count(), boot_count_};
 }
 
 void SimulatedHistorian::receive(int64_t now_ms, BackhaulQueue& messages) {

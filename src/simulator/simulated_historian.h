@@ -17,15 +17,25 @@ namespace stormmesh {
 
 class SimulatedHistorian {
  public:
+  // What a resumed run continues from, beside the database.
+  struct Progress {
+    int64_t time_ms = 0;
+    size_t settled_order_count = 0;
+    uint32_t boot_count = 0;
+  };
+
   // `schedule` outlives this object.
   SimulatedHistorian(const City& city, std::filesystem::path run_directory, const FaultSchedule& schedule,
-                     const RootSecret& root, bool uses_writer_thread);
+                     const RootSecret& root, bool uses_writer_thread, const Progress& progress);
 
   // Empties `messages`. They are lost if the historian is down.
   void receive(int64_t now_ms, BackhaulQueue& messages);
   // Call once in each sample period. `is_final` shortens the commit period.
   void advance(int64_t now_ms, bool is_final);
   BackhaulQueue& get_replies() { return replies_; }
+
+  // Copies what is committed to `database_path`. The historian must be up.
+  Progress save_progress(int64_t now_ms, const std::filesystem::path& database_path) const;
 
   // Null while it is down.
   const Historian* find_historian() const { return historian_ ? &*historian_ : nullptr; }

@@ -20,11 +20,19 @@ void run_border_sites(std::span<SitePartition* const> partitions, const WindowPa
   }
 }
 
+SimulatedHistorian::Progress read_progress(StateReader* saved_state) {
+  SimulatedHistorian::Progress progress;
+  if (saved_state != nullptr) {
+    saved_state->transfer(progress);
+  }
+  return progress;
+}
+
 }  // namespace
 
 SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissioning,
                              const FaultSchedule& schedule, const RunOptions& options, SimulatedPlant& plant,
-                             WorkerPool& pool)
+                             WorkerPool& pool, StateReader* saved_state)
     : city_(city),
       commissioning_(commissioning),
       run_directory_(options.output_directory),
@@ -32,12 +40,16 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
       pool_(pool),
       plan_(city, commissioning, schedule),
       memory_(plan_),
-      historian_(city, run_directory_, schedule, kRootSecret, pool.get_thread_count() > 1),
+      historian_(city, run_directory_, schedule, kRootSecret, pool.get_thread_count() > 1,
+                 read_progress(saved_state)),
       evidence_(run_directory_, run_directory_, run_directory_, run_directory_) {
   for (size_t partition = 0; partition < plan_.get_partition_count(); ++partition) {
     partitions_.push_back(make_in_arena<SitePartition>(
         memory_.get_partition_arena(),
         PartitionSetup{plan_, plant, memory_, borders_, kRootSecret, options.skips_idle_samples}, partition));
+    if (saved_state != nullptr) {
+      partitions_.back()->transfer_state(*saved_state);
+    }
   }
   plan_shares();
 }
@@ -179,9 +191,21 @@ bool SimulatedMesh::is_drained() const {
   return historian != nullptr && historian->is_complete() && list_undrained_sites(*historian).empty();
 }
 
-void SimulatedMesh::finish(RunSummary& summary) {
+void SimulatedMesh::flush_evidence() {
   collect_evidence();
   std::apply([](auto&... writers) { (writers.flush(), ...); }, evidence_);
+}
+
+void SimulatedMesh::save_state(StateWriter& writer, const std::filesystem::path& database_path) {
+  flush_evidence();
+  writer.transfer(historian_.save_progress(plant_.get_time_ms(), database_path));
+  for (const ArenaPointer<SitePartition>& partition : partitions_) {
+    partition->transfer_state(writer);
+  }
+}
+
+void SimulatedMesh::finish(RunSummary& summary) {
+  flush_evidence();
   for (const SiteIndex site : list_undrained_sites(historian_.finish(plant_.get_time_ms()))) {
     summary.undrained_sites.push_back(city_.sites[site].name);
   }

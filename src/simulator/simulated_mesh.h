@@ -14,12 +14,17 @@ namespace stormmesh {
 
 class SimulatedMesh {
  public:
-  // The references outlive this object. The plant's sites are in the order of order_depth_first().
+  // The references outlive this object. The plant's sites are in the order of order_depth_first(). With
+  // `saved_state`, every controller and the historian boot from their disks at the plant's time.
   SimulatedMesh(const City& city, const Commissioning& commissioning, const FaultSchedule& schedule,
-                const RunOptions& options, SimulatedPlant& plant, WorkerPool& pool);
+                const RunOptions& options, SimulatedPlant& plant, WorkerPool& pool,
+                StateReader* saved_state = nullptr);
 
   // Runs the sample period that starts at the plant's time.
   void run_period();
+
+  // Flushes the evidence, and saves the disks. The scenario must have no faults.
+  void save_state(StateWriter& writer, const std::filesystem::path& database_path);
 
   MeshSnapshot take_snapshot() const;
   // The mesh sites that are down or without downstream state.
@@ -46,6 +51,7 @@ class SimulatedMesh {
   void run_windows(const WindowPair& windows, bool starts_period);
   void collect_outputs();
   void collect_evidence();
+  void flush_evidence();
   std::vector<SiteIndex> list_undrained_sites(const Historian& historian) const;
   const SiteHost& get_host(SiteIndex site) const {
     const SiteLocation location = plan_.sites[site].location;

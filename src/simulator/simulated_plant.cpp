@@ -25,7 +25,7 @@ SimulatedPlant::SimulatedPlant(std::unique_ptr<Plant> plant, const City& city, c
   if (std::ranges::count(pending_events_, FaultKind::kPlantCrash, &FaultEvent::kind) > 0) {
     create_directories(get_journal_path(options).parent_path());
     journal_.emplace(*plant_, get_journal_path(options));
-  } else {
+  } else if (time_ms_ == 0) {
     plant_->warm_up(&pool);
   }
   apply_faults();

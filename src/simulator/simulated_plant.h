@@ -16,7 +16,8 @@ namespace stormmesh {
 
 class SimulatedPlant {
  public:
-  // Warms up `plant`, which comes from make_plant(). The references outlive this object.
+  // `plant` comes from make_plant(), and is warmed up unless its state has been restored. The references
+  // outlive this object.
   SimulatedPlant(std::unique_ptr<Plant> plant, const City& city, const RunOptions& options,
                  const FaultSchedule& schedule, WorkerPool& pool);
 
@@ -52,6 +53,7 @@ class SimulatedPlant {
   // Moves the water to the end of the period, after its last command, and starts the next.
   void advance(WorkerPool& pool);
 
+  void flush() { recorder_.flush(); }
   bool is_frame_due() const { return recorder_.is_frame_due(time_ms_); }
   // Call before the first period and after each, up to the one that ends the storm.
   void record(MeshSnapshot mesh);
@@ -66,7 +68,7 @@ class SimulatedPlant {
   std::optional<JournaledPlant> journal_;  // Only in scenarios with a plant_crash.
   PlantRecorder recorder_;
   std::span<const FaultEvent> pending_events_;
-  int64_t time_ms_ = 0;
+  int64_t time_ms_ = plant_->get_time_ms();
   bool is_reachable_ = true;
 };
 

@@ -26,9 +26,9 @@ std::shared_ptr<const Commissioning> commission_for_policy(const City& city, Pol
 // Simulations with different output directories may run concurrently on the native plant.
 class Simulation {
  public:
-  // Claims options.output_directory and warms the plant up. Throws InputError, before touching that
-  // directory, if the city cannot run under `options`. `city` must outlive this object. Runs of one network
-  // may share the result of commission_for_policy().
+  // Claims options.output_directory and warms the plant up, or resumes. Throws InputError, before touching
+  // that directory, if the city cannot run under `options`. `city` must outlive this object. Runs of one
+  // network may share the result of commission_for_policy().
   Simulation(const City& city, RunOptions options,
              std::shared_ptr<const Commissioning> commissioning = nullptr);
   Simulation(const Simulation&) = delete;
@@ -48,12 +48,17 @@ class Simulation {
   RunSummary finish();
 
  private:
+  std::vector<std::byte> claim_directory();
+  bool is_checkpoint_due() const;
+  void save_checkpoint();
   void run_period();
   void drain_logs(RunSummary& summary);
 
   const City& city_;
   RunOptions options_;
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point next_checkpoint_time_;
+  std::optional<RainRecord> rain_;  // Only in a resumable run.
   std::shared_ptr<const Commissioning> commissioning_;
   FaultSchedule schedule_;
   WorkerPool pool_;

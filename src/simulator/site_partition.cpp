@@ -71,7 +71,9 @@ void SitePartition::add_site(const PartitionSetup& setup, SiteIndex site) {
   if (is_busy(*plan.config) || !plan.fault_events.empty()) {
     observed_indices_.push_back(hosts_.size());
   }
-  hosts_.push_back(make_in_arena<SiteHost>(host_arena, site_setup, parts, controller_arena));
+  histories_.push_back(&parts.history);
+  hosts_.push_back(
+      make_in_arena<SiteHost>(host_arena, site_setup, parts, controller_arena, plant_.get_time_ms()));
 }
 
 void SitePartition::start_period() {

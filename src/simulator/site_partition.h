@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "harness/time_series.h"
+#include "plant/state_archive.h"
 #include "simulator/backhaul_queue.h"
 #include "simulator/partition_radio.h"
 #include "simulator/simulated_plant.h"
@@ -74,6 +75,20 @@ class alignas(64) SitePartition final : private SiteOutput {
   const PartitionSnapshot& get_snapshot() const { return snapshot_; }
   void add_statistics(SiteStatistics& total) const;
 
+  // What outlasts a power cut: the sites' disks, and what their hosts have measured.
+  void transfer_state(auto& archive) {
+    SiteStatistics statistics;
+    add_statistics(statistics);
+    archive.transfer(statistics);
+    if constexpr (std::is_same_v<decltype(archive), StateReader&>) {
+      statistics_ = statistics;
+    }
+    for (size_t index = 0; index < hosts_.size(); ++index) {
+      media_[index]->transfer_state(archive);
+      archive.transfer(*histories_[index]);
+    }
+  }
+
   // The outputs since the caller last emptied them.
   BackhaulQueue& get_backhaul() { return backhaul_; }
   SiteEvidence<RowBuffer>& get_evidence() { return evidence_; }
@@ -116,6 +131,7 @@ class alignas(64) SitePartition final : private SiteOutput {
   std::pmr::vector<int64_t> totaliser_sums_ml_{sites_.size(), &tables_};  // At the site's last cycle.
   std::pmr::vector<SampleFilter> filters_{&tables_};
   std::vector<ArenaPointer<MemoryMedium>> media_;
+  std::vector<SiteHistory*> histories_;
   std::pmr::vector<ArenaPointer<SiteHost>> hosts_{&tables_};
   // The indices of the sites in two orders, each with a group first, and those that a sweep has selected.
   std::pmr::vector<uint16_t> filtered_first_{sites_.size(), &tables_};  // They have no actuator and no fault.

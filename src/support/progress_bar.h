@@ -9,7 +9,7 @@ namespace stormmesh {
 // A run that ends within the first interval prints nothing.
 class ProgressBar {
  public:
-  ProgressBar(int64_t duration_ms, bool is_enabled);
+  ProgressBar(int64_t duration_ms, bool is_enabled, int64_t start_ms = 0);
   ProgressBar(const ProgressBar&) = delete;
   ProgressBar& operator=(const ProgressBar&) = delete;
   ~ProgressBar();
@@ -21,6 +21,7 @@ class ProgressBar {
   using Clock = std::chrono::steady_clock;
 
   int64_t duration_ms_;
+  int64_t start_ms_;
   bool is_enabled_;
   bool is_terminal_;
   Clock::time_point start_time_ = Clock::now();

@@ -69,7 +69,7 @@ class Search:
         self.verdicts: dict[Gate, Verdict] = {}
 
     def find_plans(self, gate_counts: list[int]) -> list[Plan]:
-        """Each plan extends the one before. It falls short of its count if no more gates help without harm."""
+        """Each plan extends the one before. It is smaller than its count if no more gates help."""
         plans = [Plan(0, (), self.ungated, ())]
         for count in sorted(set(gate_counts)):
             plans.append(self.extend_plan(plans[-1], count))

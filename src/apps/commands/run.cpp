@@ -15,6 +15,7 @@ void add_run_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("run", "Run a storm on virtual time");
   const auto arguments = std::make_shared<RunArguments>();
   add_run_arguments(command, *arguments);
+  arguments->options.is_resumable = true;
   arguments->options.thread_count = std::min(get_core_count(), kMaxDefaultThreadCount);
   command
       .add_option("--threads", arguments->options.thread_count, "Threads to use; results do not depend on it")

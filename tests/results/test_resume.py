@@ -1,0 +1,54 @@
+"""A killed run continues from its checkpoint when the same command is given again."""
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from conftest import PROGRAM, read_rows, read_summary, run_program
+
+OPTIONS = ["--duration-h", "480", "--threads", "1", "--series-step-s", "900"]
+
+
+def kill_after_checkpoint(scenario, directory, *options):
+    """Kills a run that has written evidence beyond a checkpoint."""
+    ledger_sizes = set()
+    with subprocess.Popen([PROGRAM, "run", scenario, "--out", directory, *OPTIONS, *options]) as process:
+        while len(ledger_sizes) < 3:
+            assert process.poll() is None
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.001)
+            process.send_signal(signal.SIGSTOP)
+            if (directory / "state" / "checkpoint").exists():
+                ledger_sizes.add((directory / "evidence" / "ledger.bin").stat().st_size)
+        process.kill()
+
+
+@pytest.mark.parametrize("policy", ["passive", "equal-filling", "mesh"])
+def test_a_resumed_run_has_the_results_of_an_uninterrupted_one(scenario, tmp_path, policy):
+    resumed, whole = tmp_path / "resumed", tmp_path / "whole"
+    kill_after_checkpoint(scenario, resumed, "--policy", policy)
+    assert "Resuming" in run_program("run", scenario, "--out", resumed, *OPTIONS, "--policy", policy).stderr
+    run_program("run", scenario, "--out", whole, *OPTIONS, "--policy", policy)
+    run_program("audit", resumed)
+    assert sorted(os.listdir(resumed)) == sorted(os.listdir(whole))
+    (year,), (expected_year,) = read_rows(resumed / "annual.csv"), read_rows(whole / "annual.csv")
+    assert year["count_12_24"] == expected_year["count_12_24"]
+    assert float(year["volume_m3"]) == pytest.approx(float(expected_year["volume_m3"]), rel=0.005)
+    control, expected_control = read_summary(resumed)["control"], read_summary(whole)["control"]
+    assert control["decision_count"] == pytest.approx(expected_control["decision_count"], abs=2)
+    assert control["refused_command_count"] == control["hardware_trip_count"] == 0
+    series, expected_series = (resumed / "results.out").read_bytes(), (whole / "results.out").read_bytes()
+    assert series == expected_series if policy == "passive" else len(series) == len(expected_series)
+
+
+def test_only_the_same_intact_run_resumes(scenario, tmp_path):
+    directory = tmp_path / "run"
+    kill_after_checkpoint(scenario, directory)
+    assert "another run" in run_program("run", scenario, "--out", directory, *OPTIONS, "--seed", 2,
+                                        status=2).stderr
+    for name in ("evidence/ledger.bin", "state/checkpoint"):
+        os.truncate(directory / name, 100)
+        assert name in run_program("run", scenario, "--out", directory, *OPTIONS, status=2).stderr
+    run_program("run", scenario, "--out", directory, "--force")
+    assert not (directory / "state").exists()
