@@ -14,7 +14,7 @@ Wrong guesses:
 
 - Pipes sized for the design rain do not make a city sensible. 18 of 180 mixed cities overflowed in three dry days, by up to
   3,744 m3, all at 25 sites or fewer. A storm pump that serves most of a district empties its well faster than the regulator drains.
-  A station's part of its district is now limited. The standard family keeps the fault, so that its cities stay the same.
+  A station's part of its district is now limited, which left one city with 39 m3 at an interceptor station, whose wells were then doubled. The standard family keeps the fault, so that its cities stay the same.
 - For that reason, stations in series are pumped regulators and interceptor lifts, and not larger stations in the sewers.
 - A single rain cell is centred on a gauge that has a catchment, because half of a small city's map is empty.
 

@@ -351,6 +351,8 @@ class Designer {
     drain.equipment = Equipment::kPumps;
     drain.pump_count = 2 + trait_random_.draw_index(2);
     manhole.area_m2 = std::max(manhole.area_m2, kWellAreaPerPumpFlowSpm * drain.flow_m3s / drain.pump_count);
+    // An interceptor station's well also absorbs the cycles of all the stations upstream.
+    manhole.area_m2 *= manhole.role == ManholeRole::kInterceptor ? 2 : 1;
     manhole.crest_depth_m += manhole.crest_depth_m > 0 ? kSumpDepthM : 0;
   }
 
