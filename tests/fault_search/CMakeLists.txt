@@ -1,32 +1,47 @@
-add_executable(fault_search fault_search_main.cpp fault_scenario.cpp recovery.cpp)
+add_executable(fault_search fault_search_main.cpp fault_scenario.cpp historian_observer.cpp order_checker.cpp
+               recovery.cpp)
 set_target_properties(fault_search PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 target_link_libraries(fault_search PRIVATE stormmesh_test_support stormmesh_simulator CLI11::CLI11)
 
+function(add_search_test name)
+  add_test(NAME ${name} COMMAND fault_search ${ARGN})
+endfunction()
+
 foreach(first_seed RANGE 1 200 20)
-  add_test(NAME FaultSearch.BroadFrom${first_seed} COMMAND fault_search --first-seed ${first_seed} --count 20)
-  add_test(NAME FaultSearch.RacesFrom${first_seed}
-           COMMAND fault_search --first-seed ${first_seed} --count 20 --races)
+  add_search_test(FaultSearch.BroadFrom${first_seed} --family standard --first-seed ${first_seed} --count 20)
+  add_search_test(FaultSearch.RacesFrom${first_seed} --family standard --first-seed ${first_seed} --count 20 --races)
 endforeach()
+foreach(first_seed RANGE 1 60 20)
+  add_search_test(FaultSearch.MixedBroadFrom${first_seed} --first-seed ${first_seed} --count 20)
+  add_search_test(FaultSearch.MixedOrdersFrom${first_seed} --first-seed ${first_seed} --count 20 --orders)
+endforeach()
+add_search_test(FaultSearch.MixedRaces --count 20 --races)
 
 # Seeds that once failed. journal/fault-search.md has the causes.
 foreach(seed 243 253 393 610 1267 1294 3557 8742 9674)
-  add_test(NAME FaultSearch.BroadRegression${seed} COMMAND fault_search --first-seed ${seed})
+  add_search_test(FaultSearch.BroadRegression${seed} --family standard --first-seed ${seed})
 endforeach()
-add_test(NAME FaultSearch.RacesRegression20363 COMMAND fault_search --first-seed 20363 --races)
+add_search_test(FaultSearch.RacesRegression20363 --family standard --first-seed 20363 --races)
 
-# With each planted bug, the checker of its promise must fail on one of the seeds that pass above.
-function(add_planted_bug_tests promise)
+# With each planted bug, a seed of `mix` must fail with a report that contains `expected_text`.
+function(add_planted_bug_tests mix expected_text)
   foreach(bug ${ARGN})
-    add_test(NAME PlantedBug.P${promise}.${bug}
-             COMMAND fault_search --count 200 --races --expect-broken ${promise})
-    set_tests_properties(PlantedBug.P${promise}.${bug} PROPERTIES ENVIRONMENT STORMMESH_PLANTED_BUG=${bug})
+    add_search_test(PlantedBug.${bug} --family standard --count 200 --${mix} --expect-failure "${expected_text}")
+    set_tests_properties(PlantedBug.${bug} PROPERTIES ENVIRONMENT STORMMESH_PLANTED_BUG=${bug})
   endforeach()
 endfunction()
 
 if(STORMMESH_PLANTED_BUGS)
-  add_planted_bug_tests(1 apply_expired_command ignore_flood_level ignore_min_run reset_age_at_relay)
-  add_planted_bug_tests(2 act_before_sync skip_sync overwrite_unacknowledged)
-  add_planted_bug_tests(3 drop_millilitre round_transfer_twice totaliser_skips_volume log_spill_increments)
-  add_planted_bug_tests(4 raise_before_cut_acknowledged free_flow_at_lease_end reboot_into_share
-                        release_ignores_holding)
+  add_planted_bug_tests(races "P1 is broken" apply_expired_command ignore_flood_level ignore_min_run
+                        reset_age_at_relay)
+  add_planted_bug_tests(races "P2 is broken" act_before_sync skip_sync overwrite_unacknowledged)
+  add_planted_bug_tests(races "P3 is broken" drop_millilitre round_transfer_twice totaliser_skips_volume
+                        log_spill_increments)
+  add_planted_bug_tests(races "P4 is broken" raise_before_cut_acknowledged free_flow_at_lease_end
+                        reboot_into_share release_ignores_holding)
+  add_planted_bug_tests(orders "not latched under an acknowledged lockout" acknowledge_before_latch)
+  add_planted_bug_tests(orders "wrongly taken" override_supersedes_lockout)
+  add_planted_bug_tests(orders "stale answers" answer_before_catch_up)
+  add_planted_bug_tests(orders "that was not in force" obey_stored_orders)
+  add_planted_bug_tests(orders "were acknowledged, but" no_replica)
 endif()

@@ -60,11 +60,12 @@ std::string draw_sites(const City& city, Random& random) {
   return fmt::format("sites = [\"{}\"]\n", fmt::join(names, "\", \""));
 }
 
-std::string draw_fault(const City& city, FaultKind kind, double start_s, double duration_s, Random& random) {
+std::string draw_fault(const City& city, FaultKind kind, double start_s, double duration_s, Random& random,
+                       const std::string& sites_key = {}) {
   std::string text = fmt::format("\n[[fault]]\nkind = \"{}\"\nstart_s = {:.1f}\nduration_s = {}\n",
                                  get_fault_kind_name(kind), start_s, duration_s);
   if (takes_sites(kind)) {
-    text += draw_sites(city, random);
+    text += sites_key.empty() ? draw_sites(city, random) : sites_key;
   }
   if (const std::optional<double> value = draw_value(kind, random)) {
     text += fmt::format("value = {:.2f}\n", *value);
@@ -72,16 +73,16 @@ std::string draw_fault(const City& city, FaultKind kind, double start_s, double 
   return text;
 }
 
-std::string format_order(const City& city, const Site& site, std::string_view action, double time_s) {
-  return fmt::format(
-      "\n[[operator]]\naction = \"{}\"\ntime_s = {:.0f}\nasset = \"{}\"\nby = \"fault search\"\n", action,
-      time_s, city.model.links[site.actuators.front().link].name);
+// Each order has an author of its own, which identifies it in the historian.
+void append_order(std::string& text, const Link& link, std::string_view action, double time_s) {
+  text +=
+      fmt::format("\n[[operator]]\naction = \"{}\"\ntime_s = {:.0f}\nasset = \"{}\"\nby = \"order {:06}\"\n",
+                  action, time_s, link.name, text.size());
 }
 
-std::string format_override(const City& city, const Site& site, double time_s, uint32_t setting,
-                            double duration_s) {
-  return format_order(city, site, "override", time_s) +
-         fmt::format("setting = {}\nfor_s = {}\n", setting, duration_s);
+void append_override(std::string& text, const Link& link, double time_s, double setting, double duration_s) {
+  append_order(text, link, "override", time_s);
+  text += fmt::format("setting = {}\nfor_s = {}\n", setting, duration_s);
 }
 
 // Half of the faults start within two minutes of the previous one, since bugs hide in overlaps.
@@ -108,11 +109,12 @@ std::string draw_orders(const City& city, Random& random) {
     }
     const double duration_s = draw_duration_s(random);
     const double time_s = std::floor(random.draw_between(0, kLastFaultEndS - duration_s));
+    const Link& link = city.model.links[site.actuators.front().link];
     if (random.draw_bool(0.5)) {
-      text += format_override(city, site, time_s, random.draw_index(2), duration_s);
+      append_override(text, link, time_s, random.draw_index(2), duration_s);
     } else {
-      text += format_order(city, site, "lockout", time_s) +
-              format_order(city, site, "release", time_s + duration_s);
+      append_order(text, link, "lockout", time_s);
+      append_order(text, link, "release", time_s + duration_s);
     }
   }
   return text;
@@ -135,9 +137,71 @@ std::string draw_races(const City& city, Random& random) {
   for (const Site& site : city.sites) {
     if (!site.actuators.empty() && random.draw_bool(0.3)) {
       const double time_s = draw_start_s();
-      text += format_override(city, site, time_s, 1, 2 * kLongestS);
-      text += format_override(city, site, time_s + 1 + random.draw_index(kLongestS), 0, 2 * kLongestS);
+      const Link& link = city.model.links[site.actuators.front().link];
+      append_override(text, link, time_s, 1, 2 * kLongestS);
+      append_override(text, link, time_s + 1 + random.draw_index(kLongestS), 0, 2 * kLongestS);
     }
+  }
+  return text;
+}
+
+void append_random_order(std::string& text, const City& city, const Site& site, double time_s,
+                         Random& random) {
+  const Link& link = city.model.links[site.actuators[random.draw_index(site.actuators.size())].link];
+  if (random.draw_bool(0.4)) {
+    const double setting = link.kind == LinkKind::kPump ? random.draw_index(2) : random.draw_index(17) / 16.0;
+    append_override(text, link, time_s, setting, 60 + random.draw_index(3600));
+  } else {
+    append_order(text, link, random.draw_bool(0.45) ? "lockout" : "release", time_s);
+  }
+}
+
+// A disk is lost while orders are on their way to a site that has faults of its own. Returns when all have
+// ended.
+double append_disk_loss(std::string& text, const City& city, const Site& site, double start_s,
+                        Random& random) {
+  constexpr std::array kSiteKinds{FaultKind::kPause,       FaultKind::kCrash,
+                                  FaultKind::kCrashAtStep, FaultKind::kCrashAtStep,
+                                  FaultKind::kPartition,   FaultKind::kHistorianOutage};
+  constexpr std::array kLossKinds{FaultKind::kDiskLoss, FaultKind::kDiskRollback,
+                                  FaultKind::kHistorianDiskLoss, FaultKind::kHistorianDiskRollback};
+  constexpr uint32_t kLongestS = 300;
+  const std::string site_key = fmt::format("sites = [\"{}\"]\n", site.name);
+  double end_s = start_s;
+  const auto append_fault = [&](FaultKind kind, const std::string& sites_key) {
+    const double time_s = start_s + random.draw_index(kLongestS);
+    const double duration_s = 1 + random.draw_index(kLongestS);
+    text += draw_fault(city, kind, time_s, duration_s, random, sites_key);
+    append_random_order(text, city, site, time_s + 10 - random.draw_index(40), random);
+    append_random_order(text, city, site, time_s + duration_s, random);
+    end_s = std::max(end_s, time_s + duration_s);
+  };
+  const FaultKind loss_kind = kLossKinds[random.draw_index(kLossKinds.size())];
+  append_fault(loss_kind, random.draw_bool(0.5) ? site_key : "");
+  for (uint32_t count = random.draw_index(4); count > 0; --count) {
+    append_fault(kSiteKinds[random.draw_index(kSiteKinds.size())], site_key);
+  }
+  return end_s;
+}
+
+std::string draw_orders_and_disk_losses(const City& city, Random& random) {
+  std::vector<Site> sites;
+  std::ranges::copy_if(city.sites, std::back_inserter(sites),
+                       [](const Site& site) { return !site.actuators.empty(); });
+  // Orders conflict only if they share an actuator.
+  while (sites.size() > 4) {
+    sites.erase(sites.begin() + random.draw_index(sites.size()));
+  }
+  std::string text;
+  if (sites.empty()) {
+    return draw_faults(city, random);
+  }
+  for (double time_s = 60 + random.draw_index(1800); time_s + 600 <= kLastFaultEndS;) {
+    time_s = append_disk_loss(text, city, sites[random.draw_index(sites.size())], time_s, random) + 1800;
+  }
+  for (int count = 0; count < 60; ++count) {
+    const double time_s = random.draw_index(kLastFaultEndS);
+    append_random_order(text, city, sites[random.draw_index(sites.size())], time_s, random);
   }
   return text;
 }
@@ -148,13 +212,17 @@ City load_fault_scenario(const CityTexts& texts) {
   return parse_city(texts, {.duration_h = kFaultRunDurationH});
 }
 
-CityTexts make_fault_scenario(uint64_t seed, FaultMix mix) {
+CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& family) {
   Random random(derive_seed(seed, 0));
   CityTexts texts =
-      generate_city({.site_count = 10 + random.draw_index(50), .seed = seed, .storm_count = 1}).texts;
+      generate_city(
+          {.site_count = 10 + random.draw_index(50), .seed = seed, .storm_count = 1, .family = family})
+          .texts;
   const City city = load_fault_scenario(texts);
   if (mix == FaultMix::kRaces) {
     texts.scenario_toml += draw_races(city, random);
+  } else if (mix == FaultMix::kOrders) {
+    texts.scenario_toml += draw_orders_and_disk_losses(city, random);
   } else {
     texts.scenario_toml += draw_faults(city, random);
     texts.scenario_toml += draw_orders(city, random);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "city/city.h"
 
@@ -10,12 +11,13 @@ namespace stormmesh::test {
 inline constexpr double kFaultRunDurationH = 4;
 
 enum class FaultMix : uint8_t {
-  kBroad,  // Every kind of fault, of any length.
-  kRaces,  // Many brief crashes and pauses, and orders that contradict each other within a minute.
+  kBroad,   // Every kind of fault, of any length.
+  kRaces,   // Many brief crashes and pauses, and orders that contradict each other within a minute.
+  kOrders,  // A stream of orders, under a sequence of disk losses with 30 minutes of recovery between them.
 };
 
 // Every fault has ended 20 minutes before the run does, which leaves time for recovery.
-CityTexts make_fault_scenario(uint64_t seed, FaultMix mix);
+CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& family);
 
 // Parses `texts` as a run of kFaultRunDurationH.
 City load_fault_scenario(const CityTexts& texts);

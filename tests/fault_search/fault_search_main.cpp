@@ -1,5 +1,5 @@
-// Runs fault scenarios by seed. Each must keep P1 to P4 and recover: every log drained, and every
-// site back on the mesh. docs/promises.md describes its use.
+// Runs fault scenarios by seed. Each must keep P1 to P4, obey its operators and recover: every log drained,
+// and every site back on the mesh. docs/promises.md describes its use.
 
 #include <fmt/format.h>
 
@@ -11,7 +11,9 @@
 
 #include "common/files.h"
 #include "fault_search/fault_scenario.h"
+#include "fault_search/order_checker.h"
 #include "fault_search/recovery.h"
+#include "harness/run_directory.h"
 #include "simulator/simulator.h"
 #include "support/text_file.h"
 #include "support/worker_pool.h"
@@ -23,14 +25,16 @@ struct SearchOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   size_t job_count = 1;
-  bool uses_races = false;
+  FaultMix mix = FaultMix::kBroad;
+  std::string family = "mixed";
   std::filesystem::path output_directory;
-  size_t expected_promise = 0;  // 1 to 4 when looking for a planted bug.
+  std::string expected_failure;  // A part of the report, when looking for a planted bug.
 };
 
 struct SeedResult {
   AuditReport audit;
   std::string failure;  // Empty if the seed passed.
+  bool has_lost_all_copies = false;
 };
 
 void write_scenario(const CityTexts& texts, const std::filesystem::path& directory) {
@@ -43,6 +47,45 @@ void write_scenario(const CityTexts& texts, const std::filesystem::path& directo
   write_text_file(scenario.rain_path, texts.rain_csv);
 }
 
+SeedResult run_scenario(const City& city, const std::filesystem::path& directory, bool writes_trace) {
+  constexpr int64_t kObservationPeriodMs = 60'000;
+  HistorianObserver observer(directory / kHistorianFileName);
+  RunOptions options{.output_directory = directory, .writes_trace = writes_trace, .replaces_output = true};
+  options.observe_period = [&](int64_t time_ms) {
+    if (time_ms % kObservationPeriodMs == 0) {
+      observer.read_historian(time_ms);
+    }
+  };
+  const RunSummary summary = simulate(city, options);
+  observer.read_historian(INT64_MAX);
+
+  SeedResult result{summary.audit};
+  const auto add_failures = [&](std::string_view title, std::span<const std::string> lines) {
+    if (!lines.empty()) {
+      result.failure +=
+          fmt::format("{}: {}\n", title, fmt::join(lines.first(std::min<size_t>(lines.size(), 5)), "; "));
+    }
+  };
+  if (can_destroy_all_copies(city.scenario)) {
+    result.audit.promises[1].violation_count -= result.audit.acknowledged_loss_count;
+    result.has_lost_all_copies = result.audit.acknowledged_loss_count > 0;
+  } else {
+    add_failures("stale answers", observer.get_stale_answers());
+  }
+  for (size_t index = 0; index < result.audit.promises.size(); ++index) {
+    if (result.audit.promises[index].violation_count > 0) {
+      result.failure += fmt::format("P{} is broken\n", index + 1);
+    }
+  }
+  if (!result.audit.has_passed()) {
+    result.failure += format_audit_report(result.audit);
+  }
+  add_failures("orders not obeyed", list_order_violations(city, observer, directory));
+  add_failures("logs not drained", summary.undrained_sites);
+  add_failures("not back on the mesh", list_unrecovered_sites(summary, directory));
+  return result;
+}
+
 SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
   const std::filesystem::path& output_directory = options.output_directory;
   const TemporaryDirectory scratch;
@@ -51,24 +94,11 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
       (keeps_output ? output_directory : scratch.get_path()) / std::to_string(seed);
   SeedResult result;
   try {
-    const CityTexts texts =
-        make_fault_scenario(seed, options.uses_races ? FaultMix::kRaces : FaultMix::kBroad);
+    const CityTexts texts = make_fault_scenario(seed, options.mix, options.family);
     if (keeps_output) {
       write_scenario(texts, directory);
     }
-    const RunSummary summary = simulate(
-        load_fault_scenario(texts),
-        {.output_directory = directory / "run", .writes_trace = keeps_output, .replaces_output = true});
-    result.audit = summary.audit;
-    if (summary.audit.get_violation_count() > 0) {
-      result.failure = format_audit_report(summary.audit);
-    }
-    if (!summary.undrained_sites.empty()) {
-      result.failure += fmt::format("logs not drained: {}\n", fmt::join(summary.undrained_sites, " "));
-    }
-    if (const auto names = list_unrecovered_sites(summary, directory / "run"); !names.empty()) {
-      result.failure += fmt::format("not back on the mesh: {}\n", fmt::join(names, " "));
-    }
+    result = run_scenario(load_fault_scenario(texts), directory / "run", keeps_output);
   } catch (const std::exception& error) {
     result.failure = fmt::format("exception: {}\n", error.what());
   }
@@ -79,8 +109,9 @@ int search_seeds(const SearchOptions& options) {
   std::atomic<uint64_t> next_index = 0;
   std::atomic<uint64_t> run_count = 0;
   std::atomic<uint64_t> failure_count = 0;
+  std::atomic<uint64_t> total_loss_count = 0;
   std::atomic<int64_t> checked_count = 0;
-  const bool seeks_bug = options.expected_promise != 0;
+  const bool seeks_bug = !options.expected_failure.empty();
   WorkerPool(options.job_count).run_on_each_thread([&](size_t) {
     for (uint64_t index = next_index++; index < options.seed_count && !(seeks_bug && failure_count > 0);
          index = next_index++) {
@@ -90,15 +121,15 @@ int search_seeds(const SearchOptions& options) {
       for (const PromiseReport& promise : result.audit.promises) {
         checked_count += promise.checked_count;
       }
-      if (seeks_bug ? result.audit.promises.at(options.expected_promise - 1).violation_count > 0
-                    : !result.failure.empty()) {
+      total_loss_count += result.has_lost_all_copies ? 1 : 0;
+      if (!result.failure.empty() && result.failure.find(options.expected_failure) != std::string::npos) {
         ++failure_count;
         fmt::print("seed {}:\n{}", seed, result.failure);
       }
     }
   });
-  fmt::print("{} of {} seeds failed, after {} checks\n", failure_count.load(), run_count.load(),
-             checked_count.load());
+  fmt::print("{} of {} seeds failed, after {} checks; {} destroyed all copies of an acknowledged record\n",
+             failure_count.load(), run_count.load(), checked_count.load(), total_loss_count.load());
   return (failure_count > 0) == seeks_bug ? 0 : 1;
 }
 
@@ -110,12 +141,17 @@ int main(int argc, char** argv) {
   CLI::App app("Searches small cities under random faults for a broken promise");
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--count", options.seed_count, "The number of seeds");
-  app.add_flag("--races", options.uses_races, "Many brief faults in place of a few of any kind");
+  app.add_option("--family", options.family, "The generator's family of cities")->capture_default_str();
+  app.add_flag_callback(
+      "--orders", [&] { options.mix = stormmesh::test::FaultMix::kOrders; },
+      "A stream of orders under a sequence of disk losses");
+  app.add_flag_callback(
+      "--races", [&] { options.mix = stormmesh::test::FaultMix::kRaces; },
+      "Many brief faults in place of a few of any kind");
   app.add_option("--jobs", options.job_count);
   app.add_option("--out", options.output_directory, "Keep each seed's scenario, results and traces here");
-  app.add_option("--expect-broken", options.expected_promise,
-                 "Succeed only once this promise is found broken")
-      ->check(CLI::Range(1, 4));
+  app.add_option("--expect-failure", options.expected_failure,
+                 "Succeed only once a seed fails with a report that contains this text");
   CLI11_PARSE(app, argc, argv);
   return stormmesh::test::search_seeds(options);
 }

@@ -20,7 +20,36 @@ struct FallbackHistory {
   bool is_last_decision_on_mesh = false;
 };
 
+bool can_hinder_log(FaultKind kind) {
+  return kind != FaultKind::kSensorStuck && kind != FaultKind::kSensorZero &&
+         kind != FaultKind::kSensorDrift && kind != FaultKind::kSensorSpike &&
+         kind != FaultKind::kActuatorStuck && kind != FaultKind::kClockJump && kind != FaultKind::kClockDrift;
+}
+
+bool has_recovery_time(const Scenario& scenario, double start_s, double end_s) {
+  constexpr double kRecoveryS = 1800;
+  return std::ranges::any_of(scenario.faults, [&](const Fault& previous) {
+    const double healed_s = previous.start_s + previous.duration_s;
+    return healed_s >= start_s && healed_s + kRecoveryS <= end_s &&
+           std::ranges::none_of(scenario.faults, [&](const Fault& fault) {
+             return can_hinder_log(fault.kind) && fault.start_s < healed_s + kRecoveryS &&
+                    fault.start_s + fault.duration_s > healed_s;
+           });
+  });
+}
+
 }  // namespace
+
+bool can_destroy_all_copies(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.faults, [&](const Fault& first) {
+    return (first.kind == FaultKind::kHistorianDiskLoss || first.kind == FaultKind::kHistorianDiskRollback) &&
+           std::ranges::any_of(scenario.faults, [&](const Fault& second) {
+             return (second.kind == FaultKind::kDiskLoss || second.kind == FaultKind::kDiskRollback) &&
+                    !has_recovery_time(scenario, std::min(first.start_s, second.start_s),
+                                       std::max(first.start_s, second.start_s));
+           });
+  });
+}
 
 std::vector<std::string> list_unrecovered_sites(const RunSummary& summary,
                                                 const std::filesystem::path& run_directory) {

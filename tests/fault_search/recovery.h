@@ -1,13 +1,18 @@
-// Whether every site returned to the mesh after the faults healed.
+// Whether the system had time to recover between faults, and whether it did after the last.
 #pragma once
 
 #include <filesystem>
 #include <string>
 #include <vector>
 
+#include "city/scenario.h"
 #include "harness/summary.h"
 
 namespace stormmesh::test {
+
+// Whether a site's disk and the historian's are both damaged with under 30 minutes between them in which no
+// fault hinders the log. P2 does not promise that an acknowledged record survives this.
+bool can_destroy_all_copies(const Scenario& scenario);
 
 // A healthy radio loses 15 to 30% of frames, so a recovered site still falls back now and then. A site
 // has not recovered if it spent over a tenth of the last 15 minutes in fallback, or if it is off the

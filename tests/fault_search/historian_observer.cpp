@@ -1,0 +1,62 @@
+#include "fault_search/historian_observer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace stormmesh::test {
+
+void HistorianObserver::read_historian(int64_t now_ms) {
+  if (!exists(path_)) {
+    return;
+  }
+  const HistorianReader historian(path_);
+  for (auto& [author, history] : orders_) {
+    history.is_stored = false;
+  }
+  std::map<uint32_t, OrderState> states;
+  for (const StoredOrder& order : historian.read_orders()) {
+    states[order.id] = order.state;
+    OrderHistory& history = orders_[order.author];
+    history.is_stored = true;
+    history.state = order.state;
+    history.was_refused |= order.state == OrderState::kRefused;
+    history.was_confirmed |= order.is_replicated();
+    history.earliest_expiry_ms = std::min(history.earliest_expiry_ms, order.expires_at_ms);
+    history.latest_expiry_ms = std::max(history.latest_expiry_ms, order.expires_at_ms);
+    if (order.state == OrderState::kAcknowledged) {
+      history.acknowledged_ms =
+          std::min({history.acknowledged_ms, order.acknowledged_ms.value_or(now_ms), now_ms});
+      acknowledged_order_sites_[order.id] = order.site;
+    }
+  }
+
+  const Completeness completeness = historian.read_completeness();
+  // A heartbeat that has not advanced tells a client that the historian is down.
+  const bool is_live = completeness.heartbeat_ms > heartbeat_ms_;
+  heartbeat_ms_ = std::max(heartbeat_ms_, completeness.heartbeat_ms);
+  const auto claims_complete = [&](size_t site) {
+    return is_live && !completeness.is_catching_up &&
+           !std::ranges::binary_search(completeness.lacking_sites, site);
+  };
+  for (const auto& [id, site] : acknowledged_order_sites_) {
+    if (claims_complete(site) && !(states.contains(id) && states[id] == OrderState::kAcknowledged)) {
+      stale_answers_.push_back(
+          fmt::format("at {} s, order {} had been acknowledged, but was {}", now_ms / 1000, id,
+                      states.contains(id) ? get_order_state_name(states[id]) : "missing"));
+    }
+  }
+  const std::vector<std::vector<int64_t>> totals_ml = historian.read_spill_totals();
+  spills_ml_.resize(totals_ml.size());
+  for (size_t site = 0; site < totals_ml.size(); ++site) {
+    const int64_t spill_ml = std::reduce(totals_ml[site].begin(), totals_ml[site].end());
+    if (claims_complete(site) && spill_ml < spills_ml_[site]) {
+      stale_answers_.push_back(fmt::format("at {} s, the spill of site {} had fallen from {} ml to {} ml",
+                                           now_ms / 1000, site, spills_ml_[site], spill_ml));
+    }
+    spills_ml_[site] = std::max(spills_ml_[site], spill_ml);
+  }
+}
+
+}  // namespace stormmesh::test

@@ -1,0 +1,46 @@
+// Plays a client that reads the historian throughout a run, and keeps what it was told.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "historian/historian_reader.h"
+
+namespace stormmesh::test {
+
+// All that the historian has said of one order, whatever it has lost since.
+struct OrderHistory {
+  int64_t acknowledged_ms = INT64_MAX;  // The earliest.
+  // An order that only a lost disk held is submitted again, and then expires later.
+  int64_t earliest_expiry_ms = INT64_MAX;
+  int64_t latest_expiry_ms = 0;
+  bool was_refused = false;
+  bool was_confirmed = false;  // A second machine held it.
+  bool is_stored = false;      // In the last answer, as is `state`.
+  OrderState state = OrderState::kPending;
+};
+
+class HistorianObserver {
+ public:
+  explicit HistorianObserver(std::filesystem::path database_path) : path_(std::move(database_path)) {}
+
+  void read_historian(int64_t now_ms);
+
+  // By author; each order has its own.
+  const std::map<std::string, OrderHistory>& get_orders() const { return orders_; }
+  // The answers that claimed to be complete, but lacked something that an earlier one had.
+  const std::vector<std::string>& get_stale_answers() const { return stale_answers_; }
+
+ private:
+  std::filesystem::path path_;
+  int64_t heartbeat_ms_ = 0;
+  std::map<std::string, OrderHistory> orders_;
+  std::map<uint32_t, SiteIndex> acknowledged_order_sites_;  // By order id.
+  std::vector<int64_t> spills_ml_;                          // By site: the largest total so far.
+  std::vector<std::string> stale_answers_;
+};
+
+}  // namespace stormmesh::test

@@ -1,0 +1,20 @@
+// Checks what operators were told against what the actuators truly did.
+//
+// An actuator's orders form a sequence. At any time, the actuator must be in the state that some prefix of it
+// leads to, and that prefix has every acknowledged order and none that is still to be sent.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "city/city.h"
+#include "fault_search/historian_observer.h"
+
+namespace stormmesh::test {
+
+// The first violation of each actuator.
+std::vector<std::string> list_order_violations(const City& city, const HistorianObserver& observer,
+                                               const std::filesystem::path& run_directory);
+
+}  // namespace stormmesh::test
