@@ -65,9 +65,11 @@ def check_gate(gate: str, states: list[OrderedState], actuations: list[dict[str,
                    for state in candidates)
 
     commands = [(int(row["time_ms"]) / 1000, float(row["value"])) for row in actuations]
-    for time_s, value in commands:
-        if (has_setting(states, value, SETTING_TOLERANCE)
-                and not has_setting(list_allowed_states(time_s, time_s), value, SETTING_TOLERANCE)):
+    for row, ((_, previous_value), (time_s, value)) in zip(actuations, pairwise([(0.0, 1.0), *commands])):
+        # A command whose record was lost with a disk shows its authority only by its setting.
+        is_override = (row["reason"] == "override" if row["reason"]
+                       else value != previous_value and has_setting(states, value, SETTING_TOLERANCE))
+        if is_override and not has_setting(list_allowed_states(time_s, time_s), value, SETTING_TOLERANCE):
             yield f"at {time_s} s, {gate} obeyed an override to {value} that was not in force"
     for previous, minute in pairwise(minutes):
         end_s, opening = int(minute["time_ms"]) / 1000, float(minute["gate_opening"])
@@ -87,6 +89,9 @@ def check_orders(cluster: Cluster, answers: list[Event], speed: float) -> Iterat
         with open(cluster.run_directories["plant"] / "trace" / f"{name}.csv", newline="") as file:
             return [row for row in csv.DictReader(file) if row["site"] == site]
 
+    with open_database(cluster.database_path) as database:
+        reasons = {row[:3]: row[3] for row in database.execute(
+            "SELECT site, epoch, sequence, reason FROM records WHERE kind = 'command'")}
     all_orders = cluster.history.read_events("order")
     for site in cluster.sites:
         name, gate = site["node"], site["actuators"]
@@ -94,8 +99,9 @@ def check_orders(cluster: Cluster, answers: list[Event], speed: float) -> Iterat
             yield from check_answers(orders)
             minutes = [release | state for release, state
                        in zip(read_trace("releases", name), read_trace("release_states", name), strict=True)]
-            yield from check_gate(gate, list_states(orders, answers, speed), read_trace("actuations", name),
-                                  minutes)
+            actuations = [row | {"reason": reasons.get((name, int(row["epoch"]), int(row["sequence"])), "")}
+                          for row in read_trace("actuations", name)]
+            yield from check_gate(gate, list_states(orders, answers, speed), actuations, minutes)
 
 
 def check_history(cluster: Cluster, speed: float) -> Iterator[str]:

@@ -65,6 +65,8 @@ def check_outcomes_logged(records: list[Record], findings: Findings) -> None:
 
 def check_log(scenario: Scenario, run: Run, findings: Findings) -> None:
     check_database(run, findings)
+    lost_keys = run.acknowledged_keys - {record[:3] for record in run.records if record.kind != "gap"}
+    findings.check("P2.acknowledged", bool(run.acknowledged_keys) and not lost_keys, sorted(lost_keys)[:3])
     for site in scenario.sites:
         check_site_log(scenario, site, run.site_records[site], findings)
         check_outcomes_logged(run.site_records[site], findings)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from findings import Findings
 from run_files import Record, Run
-from scenario import HISTORIAN_DISK_FAULTS, Scenario, Site
+from scenario import Scenario, Site
 
 # A latch takes effect between its sample and the expiry of its command.
 LATCH_DELAY_MS = 10_000
@@ -78,15 +78,11 @@ def check_overrides(run: Run, site: Site, orders: dict[str, dict[str, str]], fin
                            record, order)
 
 
-def check_answer(run: Run, order: dict[str, str], logged: list[Record], may_be_lost: bool,
-                 findings: Findings) -> None:
+def check_answer(run: Run, order: dict[str, str], logged: list[Record], findings: Findings) -> None:
     """A confirmed order stays stored, and its site logs it unless it expires or a later order replaces it."""
     is_stored = order["author"] in run.order_authors
     findings.check("P2.order_stored", is_stored, order)
     actions = {record.reason for record in logged if record.author == order["author"]}
-    if may_be_lost and not actions and order["answer"] == "acknowledged":
-        findings.add_note("orders whose record was lost with both the site's disk and the historian's")
-        return
     if is_stored and not actions and order["answer"] == "pending":
         later_authors = run.order_authors[run.order_authors.index(order["author"]) + 1:]
         if order["action"] == "override" or any(record.author in later_authors for record in logged):
@@ -110,13 +106,11 @@ def check_orders(scenario: Scenario, run: Run, orders_path: Path | None, finding
         return
     with open(orders_path, newline="") as file:
         orders = {order["author"]: order for order in csv.DictReader(file)}
-    has_historian_lost_disk = any(fault.kind in HISTORIAN_DISK_FAULTS for fault in scenario.faults)
     for site in scenario.sites.values():
         check_overrides(run, site, orders, findings)
-        may_be_lost = has_historian_lost_disk and run.has_lost_records(site.name)
         for link in site.actuators:
             logged = [record for record in run.find_records(site.name, "order") if record.asset == link.name]
             check_final_latch(run, site, link.name, logged, findings)
             for order in orders.values():
                 if order["asset"].upper() == link.name and order["answer"] in CONFIRMED_ANSWERS:
-                    check_answer(run, order, logged, may_be_lost, findings)
+                    check_answer(run, order, logged, findings)

@@ -18,6 +18,10 @@ TRACE_HEADERS = {
     "offers": "time_ms,site,offer_lps",
     "holdings": "time_ms,site,branch,flow_lps",
     "releases": "time_ms,site,flow_lps,reason",
+    "release_states": "time_ms,site,depth_m,peak_depth_m,downstream_freeboard_m,gate_opening,"
+                      "uncontrolled_fraction",
+    "depths": "time_ms,site,depth_m",
+    "acknowledgements": "time_ms,site,epoch,first_sequence,last_sequence",
     "missing_leases": "time_ms,end_ms,site",
 }
 RECORD_QUERY = """SELECT upper(site), epoch, sequence, time_ms, kind, upper(asset), value, volume_ml, reason,
@@ -56,6 +60,14 @@ class Release(NamedTuple):
     site: str
     flow_lps: float
     reason: str
+    depth_m: float
+    peak_depth_m: float
+    downstream_freeboard_m: float
+    gate_opening: float
+    uncontrolled_fraction: float
+
+    def get_controlled_flow_lps(self) -> float:
+        return self.flow_lps * (1 - self.uncontrolled_fraction)
 
 
 class Record(NamedTuple):
@@ -131,9 +143,24 @@ class Run:
                          for time_ms, site, branch, flow_lps in read_trace(directories, "holdings", findings)]
         self.own_holdings = group_by(self.holdings, lambda holding: holding.branch)
         self.releases = group_by(
-            (Release(int(time_ms), parse_name(site), float(flow_lps), reason)
-             for time_ms, site, flow_lps, reason in read_trace(directories, "releases", findings)),
+            (Release(int(time_ms), parse_name(site), float(flow_lps), reason, *map(float, state[2:]))
+             for (time_ms, site, flow_lps, reason), state
+             in zip(read_trace(directories, "releases", findings),
+                    read_trace(directories, "release_states", findings))),
             lambda release: release.site)
+        self.branches: dict[str, set[str]] = defaultdict(set)
+        for holding in self.holdings:
+            self.branches[holding.site].add(holding.branch)
+        self.depths_m: dict[str, list[tuple[int, float]]] = defaultdict(lambda: [(0, 0.0)])
+        for time_ms, site, depth_m in read_trace(directories, "depths", findings):
+            self.depths_m[parse_name(site)].append((int(time_ms), float(depth_m)))
+        with open(directories[0] / "trace/limits.csv", newline="", errors="replace") as file:
+            self.full_depths_m = {parse_name(row["site"]): float(row["full_depth_m"])
+                                  for row in csv.DictReader(file)}
+        self.acknowledged_keys = {
+            (parse_name(site), int(epoch), sequence)
+            for _, site, epoch, first, last in read_trace(directories, "acknowledgements", findings)
+            for sequence in range(int(first), int(last) + 1)}
         self.missing_spans: dict[str, list[tuple[int, int]]] = defaultdict(list)
         for start_ms, end_ms, site in read_trace(directories, "missing_leases", findings):
             self.missing_spans[parse_name(site)].append((int(start_ms), int(end_ms)))

@@ -14,7 +14,6 @@ DEFAULT_NOISE_M = 0.01
 SENSOR_FAULTS = {"sensor_stuck", "sensor_zero", "sensor_drift", "sensor_spike"}
 DISK_FAULTS = {"disk_loss", "disk_rollback", "log_bit_flip"}
 STOP_FAULTS = {"crash", "power_loss", "pause", "disk_loss", "disk_rollback"}
-HISTORIAN_DISK_FAULTS = {"historian_disk_loss", "historian_disk_rollback"}
 PLANT_FAULTS = {"plant_pause", "plant_crash"}
 
 

@@ -1,9 +1,13 @@
 """Reads a SWMM input file and bounds flows and volumes from its geometry, in SI units."""
 
+import heapq
 import math
 import re
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+from itertools import pairwise
 from pathlib import Path
 
 GRAVITY_M_S2 = 9.81
@@ -11,6 +15,9 @@ FOOT_M = 0.3048
 # Metres per length unit and L/s per flow unit, by the value of FLOW_UNITS.
 UNIT_FACTORS = {"CMS": (1.0, 1000.0), "LPS": (1.0, 1.0), "MLD": (1.0, 11.574),
                 "CFS": (FOOT_M, 28.317), "GPM": (FOOT_M, 0.06309), "MGD": (FOOT_M, 43.813)}
+POOL_STEP_COUNT = 12
+CONDUIT_SLICE_COUNT = 10
+MANHOLE_AREA_M2 = 1.167
 LINK_SECTIONS = ("CONDUITS", "PUMPS", "ORIFICES", "WEIRS", "OUTLETS")
 
 
@@ -25,6 +32,19 @@ class Link:
     def get_number(self, index: int) -> float:
         """Returns column `index` of the link's row, or 0 if the row omits it."""
         return float(self.fields[index]) if index < len(self.fields) and self.fields[index] != "*" else 0.0
+
+
+@dataclass(frozen=True)
+class Pool:
+    full_depth_m: float
+    volumes_l: list[float]  # At equal steps of depth from 0 to `full_depth_m`.
+
+    def compute_free_volume_l(self, depth_m: float) -> float:
+        if max(depth_m, 0) >= self.full_depth_m:
+            return 0
+        step, fraction = divmod(max(depth_m, 0) / self.full_depth_m * POOL_STEP_COUNT, 1)
+        lower_l, upper_l = self.volumes_l[int(step):int(step) + 2]
+        return self.volumes_l[-1] - lower_l - fraction * (upper_l - lower_l)
 
 
 def read_sections(path: Path) -> dict[str, list[list[str]]]:
@@ -97,30 +117,57 @@ class Model:
             return min(1000 * self.compute_area_m2(link) * speed_m_s, flow_limit_lps)
         raise ValueError(f"link {link.name}: no capacity formula for section {link.section}")
 
-    def compute_storage_m3(self, node: str) -> float:
-        """Returns the volume of a full storage node, and 0 for other nodes."""
+    def compute_node_volume_m3(self, node: str, elevation_m: float) -> float:
+        depth_m = max(0, elevation_m - self.get_invert_m(node))
         if node not in self.storages:
-            return 0.0
-        _, _, depth, _, shape, *parameters = self.storages[node]
+            return MANHOLE_AREA_M2 * depth_m
+        depth = depth_m / self.length_unit_m
+        shape, *parameters = self.storages[node][4:]
         if shape == "TABULAR":
-            volume = max(self.curves[parameters[0]][1::2]) * float(depth)
+            points = list(zip(self.curves[parameters[0]][::2], self.curves[parameters[0]][1::2]))
+            volume = sum(max(0, min(depth, upper) - lower) * (lower_area + upper_area) / 2
+                         for (lower, lower_area), (upper, upper_area) in pairwise(points))
         elif shape == "FUNCTIONAL":
             factor, exponent, constant = map(float, parameters[:3])
-            volume = factor * math.pow(float(depth), exponent + 1) / (exponent + 1) + constant * float(depth)
+            volume = factor * math.pow(depth, exponent + 1) / (exponent + 1) + constant * depth
         else:
             raise ValueError(f"storage node {node}: no volume formula for shape {shape}")
         return volume * self.length_unit_m ** 3
 
-    def compute_reach_volume_m3(self, node: str) -> float:
-        """Returns the volume that drains to `node` through conduits alone."""
-        volume_m3, pending, visited = 0.0, [node], {node}
-        while pending:
-            current = pending.pop()
-            volume_m3 += self.compute_storage_m3(current)
-            for link in self.inlets[current]:
-                if link.section == "CONDUITS":
-                    volume_m3 += self.compute_area_m2(link) * link.get_number(3) * self.length_unit_m
-                    if link.source not in visited:
-                        visited.add(link.source)
-                        pending.append(link.source)
-        return volume_m3
+    def get_end_elevations_m(self, conduit: Link) -> dict[str, float]:
+        return {node: self.get_invert_m(node) + conduit.get_number(index) * self.length_unit_m
+                for node, index in ((conduit.source, 5), (conduit.target, 6))}
+
+    def compute_conduit_volume_m3(self, conduit: Link, elevation_m: float) -> float:
+        source_m, target_m = self.get_end_elevations_m(conduit).values()
+        filled_fraction = 0.0
+        for index in range(CONDUIT_SLICE_COUNT):
+            depth_m = elevation_m - source_m - (target_m - source_m) * (index + 0.5) / CONDUIT_SLICE_COUNT
+            fraction = min(max(depth_m / self.get_opening_m(conduit)[0], 0), 1)
+            if self.cross_sections[conduit.name][1] == "CIRCULAR":
+                angle = 2 * math.acos(1 - 2 * fraction)
+                fraction = (angle - math.sin(angle)) / math.tau
+            filled_fraction += fraction / CONDUIT_SLICE_COUNT
+        return filled_fraction * self.compute_area_m2(conduit) * conduit.get_number(3) * self.length_unit_m
+
+    def find_pool(self, node: str, full_depth_m: float) -> Pool:
+        """Returns the level pool that drains to `node` through conduits alone."""
+        invert_m = self.get_invert_m(node)
+        parts: list[tuple[float, Callable[[float], float]]] = []  # A sill, and a volume by elevation.
+        pending, visited = [(invert_m, node)], set()
+        while pending and pending[0][0] < invert_m + full_depth_m:
+            sill_m, current = heapq.heappop(pending)
+            if current in visited:
+                continue
+            visited.add(current)
+            parts.append((sill_m, partial(self.compute_node_volume_m3, current)))
+            for link in self.inlets[current] + self.outlets[current]:
+                other = link.source if link.target == current else link.target
+                if link.section != "CONDUITS" or other in visited or self.get_invert_m(other) < invert_m:
+                    continue
+                ends_m = self.get_end_elevations_m(link)
+                parts.append((max(sill_m, ends_m[current]), partial(self.compute_conduit_volume_m3, link)))
+                heapq.heappush(pending, (max(sill_m, *ends_m.values()), other))
+        levels_m = [invert_m + full_depth_m * step / POOL_STEP_COUNT for step in range(POOL_STEP_COUNT + 1)]
+        return Pool(full_depth_m, [1000 * sum(compute_m3(max(level_m, sill_m)) - compute_m3(sill_m)
+                                              for sill_m, compute_m3 in parts) for level_m in levels_m])

@@ -143,7 +143,8 @@ ALTERATIONS = {
     "P1.key_order": set_columns("actuations", sequence=1),
     "P1.latch": add_order("lockout", "UPDATE records SET kind = 'order', reason = 'lockout' "
                                      "WHERE kind = 'command' AND time_ms < 7200000"),
-    "P1.local_rule": edit_records("UPDATE records SET reason = 'mesh' WHERE kind = 'mode'"),
+    "P1.local_rule": edit_records("UPDATE records SET reason = 'mesh', time_ms = 7500000 "
+                                  "WHERE kind = 'mode'"),
     "P1.lockout": edit_records("UPDATE records SET kind = 'latch', reason = 'lockout' "
                                "WHERE kind = 'command'"),
     "P1.override_order": edit_records("UPDATE records SET reason = 'override' WHERE kind = 'command'"),
@@ -157,6 +158,8 @@ ALTERATIONS = {
     "P1.stuck_sensor": edit_records("UPDATE records SET time_ms = time_ms + 60000 "
                                     "WHERE reason = 'suspect_sensor'"),
     "P1.suspect_sensor": set_alarms("suspect_sensor", "kind = 'mode'"),
+    "P2.acknowledged": edit_records("UPDATE records SET kind = 'gap', reason = 'lost', gap_last_sequence = 2 "
+                                    "WHERE site = 'N3' AND epoch = 1 AND sequence = 2"),
     "P2.boot_record": edit_records("UPDATE records SET kind = 'mode' WHERE kind = 'boot' AND site = 'INLET'"),
     "P2.command_logged": edit_records("UPDATE records SET value = value / 2 WHERE kind = 'command'"),
     "P2.database": edit_records("INSERT INTO conflicts VALUES(0, 1, 1, x'00')"),
@@ -181,7 +184,7 @@ ALTERATIONS = {
         "holdings", lambda rows: [row | {"flow_lps": float(row["flow_lps"]) + 0.001} for row in rows]),
     "P4.2.relay_offer": set_columns("holdings", flow_lps=0),
     "P4.3.owner_offer": set_columns("offers", offer_lps=1e6),
-    "P4.4.release": set_columns("releases", flow_lps=3000, reason="mesh"),
+    "P4.4.release": set_columns("releases", flow_lps=100_000, reason="safety"),
     "P4.loan_expiry": edit_trace("holdings", lambda rows: [
         row | {"flow_lps": 1e4} if int(row["time_ms"]) else row for row in rows]),
     "recovery.control": set_columns("releases", reason="hardware"),
