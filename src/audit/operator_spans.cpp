@@ -12,7 +12,8 @@ constexpr int64_t kExpiryToleranceMs = 20'000;
 
 using ActuatorId = std::pair<SiteIndex, uint8_t>;
 
-// Until when `orders` back the command, or nothing if none does.
+// Until when `orders` back the command, or nothing if none does. A second override with the same setting
+// prolongs the first without a command.
 std::optional<int64_t> find_expiry_ms(std::span<const StoredOrder> orders, const ActuationRow& row) {
   std::optional<int64_t> expiry_ms;
   for (const StoredOrder& order : orders) {
@@ -20,7 +21,7 @@ std::optional<int64_t> find_expiry_ms(std::span<const StoredOrder> orders, const
       return INT64_MAX;
     }
     if (row.kind == CommandKind::kSet && order.action == OrderAction::kOverride &&
-        order.setting == row.value && order.submitted_ms <= row.not_after_ms &&
+        order.setting == row.value && order.submitted_ms <= expiry_ms.value_or(row.not_after_ms) &&
         row.time_ms <= order.expires_at_ms + kExpiryToleranceMs) {
       expiry_ms = std::max(expiry_ms.value_or(0), order.expires_at_ms + kExpiryToleranceMs);
     }
