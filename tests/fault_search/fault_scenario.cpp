@@ -177,6 +177,12 @@ double append_disk_loss(std::string& text, const City& city, const Site& site, d
     end_s = std::max(end_s, time_s + duration_s);
   };
   const FaultKind loss_kind = kLossKinds[random.draw_index(kLossKinds.size())];
+  if (loss_kind == FaultKind::kDiskRollback) {
+    // The old disk may then hold an override that has been released since.
+    const Link& link = city.model.links[site.actuators.front().link];
+    append_override(text, link, std::max(0.0, start_s - 200), 1, 3600);
+    append_order(text, link, "release", start_s - 60);
+  }
   append_fault(loss_kind, random.draw_bool(0.5) ? site_key : "");
   for (uint32_t count = random.draw_index(4); count > 0; --count) {
     append_fault(kSiteKinds[random.draw_index(kSiteKinds.size())], site_key);
