@@ -121,7 +121,7 @@ void ReleaseChecker::check_release(const ReleaseRow& row, bool is_allocation_kno
 }
 
 double ReleaseChecker::compute_exempt_flow_lps(const ReleaseRow& row) const {
-  if (!manifest_.has_true_state() || row.reason == Reason::kSafety) {
+  if (!manifest_.has_true_state()) {
     return row.reason == Reason::kSafety ? row.flow_lps : 0;
   }
   const double peak_depth_m = row.depth_m + row.peak_height_cm / 100.0;

@@ -1,10 +1,13 @@
 #include "commissioning/commissioning.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <ranges>
 
-#include "commissioning/drainage.h"
+#include "commissioning/actuator_selection.h"
+#include "commissioning/level_limits.h"
 #include "commissioning/link_ratings.h"
 #include "commissioning/log_plan.h"
 #include "commissioning/mesh_plan.h"
@@ -20,26 +23,42 @@ namespace {
 constexpr size_t kMaxChildCount = kMaxNeighbours - 2;
 // A sensor must also read a flooded street or a ponded manhole.
 constexpr double kSensorHeadroomM = 2;
-// A lower crest is a permanent flow split, and no level that control could stay under.
-constexpr double kMinFullDepthM = 0.05;
-
-// Holding water before a bottleneck passes this much of its capacity would only idle it. The depth at
-// which it does is kept within a range that leaves pressure a span to act over.
-constexpr double kSaturatedFlowFraction = 0.9;
-constexpr double kMinSaturationFraction = 0.3;
-constexpr double kMaxSaturationFraction = 0.75;
+// A limit or a crest that dry weather already reaches is no level that control could stay under.
+constexpr double kMinWetDepthM = 0.15;
+// What noise and the estimate's lag may add to a dry-weather depth.
+constexpr float kDryNoiseFactor = 3;
+// A weight of 0 would stop all release toward the other outfalls.
+constexpr double kMinOutfallWeight = 0.01;
+// Pressure stands for a filling degree, and the chance that water spills grows faster than that.
+constexpr double kWeightExponent = 0.5;
 
 class Commissioner {
  public:
-  Commissioner(const City& city, SiteMode highest_mode) : city_(city), tree_(city) {
+  Commissioner(const City& city, SiteMode highest_mode, const ControlTuning& tuning)
+      : city_(city),
+        loads_(compute_design_loads(city.model)),
+        trial_(run_trial(city, loads_)),
+        tree_(city, trial_.usual_flows_m3s),
+        capacities_(city, tree_, trial_),
+        limits_(compute_level_limits(city, tree_, trial_)) {
+    result_.tuning = std::make_unique<ControlTuning>(tuning);
     describe_sites(highest_mode);
     build_control_tree();
     find_overflows();
     assign_roles();
     measure_reaches(city_, tree_, result_);
-    shares_ = compute_node_shares(city_, tree_, result_.sites);
-    describe_outlets();
-    sum_branches();
+    for (SiteConfig& config : result_.sites) {
+      capacities_.describe_outlet(city_.sites[config.site].node, config.reach);
+    }
+    select_actuators([&](const SiteConfig& config, size_t index) {
+      return find_hydraulic_objection(city_, tree_, limits_[city_.sites[config.site].node], config, index);
+    });
+    do {
+      sum_branches();
+      assign_shares(city_, tree_, capacities_, loads_, result_);
+    } while (select_actuators([](const SiteConfig& config, size_t index) {
+      return config.actuators[index].is_diversion ? std::nullopt : find_share_objection(config);
+    }));
     connect_neighbours(city_, result_);
     commission_mesh(city_.scenario.radio, result_.root_first_order, result_.sites, result_.neighbours);
     plan_logs(city_, result_);
@@ -49,7 +68,6 @@ class Commissioner {
 
  private:
   void describe_sites(SiteMode highest_mode) {
-    result_.tuning = std::make_unique<ControlTuning>(read_control_tuning(city_.scenario));
     for (const Site& site : city_.sites) {
       for (const DrivenLink& driven : site.actuators) {
         result_.actuators.push_back(commission_actuator(city_.model, site, driven));
@@ -58,21 +76,33 @@ class Commissioner {
     }
     std::span<const ActuatorConfig> actuators = result_.actuators;
     for (const Site& site : city_.sites) {
-      const Node& node = city_.model.nodes[site.node];
       SiteConfig& config = result_.sites.emplace_back();
       config.site = result_.sites.size() - 1;
       config.mode = std::min(site.mode, highest_mode);
       config.is_gateway = site.is_gateway;
       config.totaliser_count = site.totaliser_nodes.size();
-      config.max_depth_m = site.max_depth_m;
-      config.sensor_range_m =
-          std::max(node.max_depth_m + node.surcharge_depth_m, site.max_depth_m) + kSensorHeadroomM;
-      config.sensor_noise_m = city_.scenario.sensors.noise_m;
-      config.reach.full_depth_m = std::max(site.max_depth_m, kMinFullDepthM);
       config.tuning = result_.tuning.get();
       config.actuators = actuators.first(site.actuators.size());
       actuators = actuators.subspan(site.actuators.size());
+      describe_depths(site, config);
     }
+  }
+
+  void describe_depths(const Site& site, SiteConfig& config) const {
+    const Node& node = city_.model.nodes[site.node];
+    config.max_depth_m = site.max_depth_m;
+    config.sensor_range_m =
+        std::max(node.max_depth_m + node.surcharge_depth_m, site.max_depth_m) + kSensorHeadroomM;
+    config.sensor_noise_m = city_.scenario.sensors.noise_m;
+    ReachConfig& reach = config.reach;
+    const uint32_t outlet_node =
+        site.actuators.empty() ? site.node : city_.model.links[site.actuators[0].link].to_node;
+    reach.dry_depth_m = trial_.dry_depths_m[site.node] + kDryNoiseFactor * config.sensor_noise_m;
+    reach.full_depth_m = std::max(std::min(site.max_depth_m, limits_[site.node].elevation_m - node.invert_m),
+                                  trial_.dry_depths_m[site.node] + kMinWetDepthM);
+    reach.dry_outlet_depth_m = trial_.dry_depths_m[outlet_node] + kDryNoiseFactor * config.sensor_noise_m;
+    reach.max_outlet_depth_m =
+        std::min<double>(city_.depth_limits_m[outlet_node], config.sensor_range_m + 1e3);
   }
 
   // A site whose parent has no table entry left becomes a root that keeps to its share.
@@ -101,20 +131,21 @@ class Commissioner {
 
   // An overflow at a manhole with no controller belongs to the next site if backwater from there reaches it.
   void find_overflows() {
+    weights_.assign(city_.sites.size(), 0);
     for (const uint32_t node : tree_.get_root_first_order()) {
-      const std::optional<double> overflow_depth_m = tree_.find_overflow_depth_m(node);
-      if (!overflow_depth_m || site_by_route_[node] == kNoSite) {
+      const std::optional<Overflow> overflow = tree_.find_overflow(node);
+      const SiteIndex index = site_by_route_[node];
+      if (!overflow || index == kNoSite) {
         continue;
       }
-      const Site& site = city_.sites[site_by_route_[node]];
+      const Site& site = city_.sites[index];
       const double depth_m =
-          *overflow_depth_m + city_.model.nodes[node].invert_m - city_.model.nodes[site.node].invert_m;
-      if (depth_m < kMinFullDepthM || (node != site.node && depth_m > site.max_depth_m + kFloatMarginM)) {
-        continue;
+          overflow->depth_m + city_.model.nodes[node].invert_m - city_.model.nodes[site.node].invert_m;
+      if (node == site.node || depth_m <= site.max_depth_m + kFloatMarginM) {
+        result_.sites[index].role = SiteRole::kOverflow;
+        weights_[index] =
+            std::max({weights_[index], city_.outfall_weights[overflow->outfall], kMinOutfallWeight});
       }
-      SiteConfig& config = result_.sites[site_by_route_[node]];
-      config.role = SiteRole::kOverflow;
-      config.reach.full_depth_m = std::min<float>(config.reach.full_depth_m, depth_m);
     }
   }
 
@@ -131,9 +162,12 @@ class Commissioner {
       }
       config.is_owner = config.role != SiteRole::kRelay;
       topology.root = site;
+      const double downstream_weight = topology.parent == kNoSite ? 1 : weights_[topology.parent];
+      weights_[site] = weights_[site] > 0 ? weights_[site] : downstream_weight;
       if (topology.parent == kNoSite) {
         continue;
       }
+      config.reach.pressure_factor = std::pow(downstream_weight / weights_[site], kWeightExponent);
       const SiteTopology& parent = result_.topology[topology.parent];
       const bool is_parent_owner = result_.sites[topology.parent].is_owner;
       topology.owner = is_parent_owner ? topology.parent : parent.owner;
@@ -142,63 +176,65 @@ class Commissioner {
     }
   }
 
-  void describe_outlets() {
-    for (SiteConfig& config : result_.sites) {
-      const uint32_t node = city_.sites[config.site].node;
-      config.reach.outlet_flow_m3s = shares_[node].capacity_m3s;
-      config.reach.dry_flow_m3s = shares_[node].dry_flow_m3s;
-      if (config.is_owner && config.actuators.empty()) {
-        config.reach.saturation_fraction = find_saturation_fraction(node, config.reach.full_depth_m);
-      }
-    }
-  }
-
-  // A site with no actuator holds only what it passes on to its children.
-  void sum_branches() {
-    for (const SiteIndex site : result_.root_first_order | std::views::reverse) {
-      SiteConfig& config = result_.sites[site];
-      ReachConfig& reach = config.reach;
-      const SiteTopology& topology = result_.topology[site];
-      const bool can_hold = !config.actuators.empty();
-      const uint32_t share_mlps = convert_to_mlps(shares_[city_.sites[site].node].share_m3s);
-      config.share_mlps =
-          std::max(reach.default_offer_mlps, can_hold || topology.parent == kNoSite ? share_mlps : 0);
-      const float volume_m3 = can_hold ? reach.volumes_m3.interpolate(reach.full_depth_m) : 0;
-      if (topology.parent == kNoSite) {
-        continue;
-      }
-      ReachConfig& parent = result_.sites[topology.parent].reach;
-      parent.default_offer_mlps += config.share_mlps;
-      parent.upstream_volume_m3 += can_hold ? volume_m3 : reach.upstream_volume_m3;
-      float& pump_flow_m3s = result_.sites[topology.owner].reach.pump_flow_m3s;
-      for (const ActuatorConfig& actuator : config.actuators) {
-        if (actuator.limits.kind == ActuatorKind::kPump && !actuator.is_diversion) {
-          pump_flow_m3s = std::max(pump_flow_m3s, actuator.rated_flow_m3s);
+  // Returns whether `find_objection` left another actuator to the model.
+  template <typename Function>
+  bool select_actuators(Function find_objection) {
+    const size_t previous_count = result_.notes.size();
+    auto actuator = result_.actuators.begin();
+    for (const SiteConfig& config : result_.sites) {
+      for (size_t index = 0; index < config.actuators.size(); ++index, ++actuator) {
+        const auto objection = actuator->is_left_to_model ? std::nullopt : find_objection(config, index);
+        if (objection) {
+          actuator->is_left_to_model = true;
+          const Link& link = city_.model.links[city_.sites[config.site].actuators[index].link];
+          result_.notes.push_back(fmt::format("'{}' is left to the model: {}.", link.name, *objection));
         }
       }
     }
+    return result_.notes.size() > previous_count;
   }
 
-  double find_saturation_fraction(uint32_t node, double full_depth_m) const {
-    const uint32_t link = tree_.get_outlet_link(node);
-    if (link == kNoIndex) {
-      return kMaxSaturationFraction;
+  // The runs of a pump pass open gates, as far as the next wet well.
+  void sum_branches() {
+    for (SiteConfig& config : result_.sites) {
+      config.reach.upstream_volume_m3 = config.reach.pump_flow_m3s = config.reach.pulse_volume_m3 = 0;
     }
-    const auto estimate_flow_m3s = [&](double fraction) {
-      return estimate_link_capacity_m3s(city_.model, city_.model.links[link], node, fraction * full_depth_m);
-    };
-    const double saturated_m3s = kSaturatedFlowFraction * estimate_flow_m3s(1);
-    double fraction = kMaxSaturationFraction;
-    while (fraction > kMinSaturationFraction && estimate_flow_m3s(fraction) > saturated_m3s) {
-      fraction -= 0.01;
+    for (const SiteIndex site : result_.root_first_order | std::views::reverse) {
+      const SiteConfig& config = result_.sites[site];
+      if (result_.topology[site].parent == kNoSite) {
+        continue;
+      }
+      const ReachConfig& reach = config.reach;
+      ReachConfig& parent = result_.sites[result_.topology[site].parent].reach;
+      parent.upstream_volume_m3 +=
+          reach.upstream_volume_m3 +
+          (config.takes_grants() ? reach.volumes_m3.interpolate(reach.full_depth_m) : 0);
+      float flow_m3s = config.takes_grants() ? 0 : reach.pump_flow_m3s;
+      float volume_m3 = 0;
+      for (const ActuatorConfig& pump : config.actuators) {
+        if (pump.limits.kind == ActuatorKind::kPump && !pump.is_diversion &&
+            pump.rated_flow_m3s < kUnlimitedFlowM3s) {
+          flow_m3s = std::max(flow_m3s, pump.rated_flow_m3s);
+          volume_m3 =
+              std::max<float>({volume_m3, pump.rated_flow_m3s * convert_to_seconds(pump.limits.min_run),
+                               static_cast<float>(compute_cycle_volume_m3(config, pump))});
+        }
+      }
+      parent.pump_flow_m3s = std::max(parent.pump_flow_m3s, flow_m3s);
+      // Stations run independently, so their pulses add as squares.
+      parent.pulse_volume_m3 =
+          std::hypot(parent.pulse_volume_m3, volume_m3 > 0 ? volume_m3 : reach.pulse_volume_m3);
     }
-    return fraction;
   }
 
   const City& city_;
+  std::vector<DesignLoad> loads_;
+  TrialRun trial_;
   DrainageTree tree_;
-  std::vector<NodeShare> shares_;
+  Capacities capacities_;
+  std::vector<LevelLimit> limits_;
   std::vector<SiteIndex> site_by_route_;  // For each node, the first site at or downstream of it.
+  std::vector<double> weights_;           // By site, of its own overflow or else of the next one downstream.
   Commissioning result_;
 };
 
@@ -206,7 +242,7 @@ class Commissioner {
 
 Commissioning commission_city(const City& city, SiteMode highest_mode) {
   require_treatment(city);
-  return Commissioner(city, highest_mode).take_result();
+  return Commissioner(city, highest_mode, read_control_tuning(city.scenario)).take_result();
 }
 
 }  // namespace stormmesh

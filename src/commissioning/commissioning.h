@@ -1,8 +1,9 @@
-// Derives every controller's commissioning record from a city.
+// Derives every controller's commissioning record from a city's model and a trial run of its hydraulics.
 #pragma once
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "city/city.h"
@@ -26,6 +27,7 @@ struct Commissioning {
   std::unique_ptr<const ControlTuning> tuning;
   std::vector<ActuatorConfig> actuators;
   std::vector<NeighbourConfig> neighbours;
+  std::vector<std::string> notes;  // A sentence for each actuator that is left to the model.
 
   Commissioning() = default;
   Commissioning(Commissioning&&) = default;

@@ -113,14 +113,6 @@ Lines describe_sites(const City& city) {
           fmt::format("radio: at most {} neighbours at a site", max_neighbour_count)};
 }
 
-// The most hops over which a metric is still under the age limit when the next one replaces it.
-size_t get_max_usable_hop_count(const RadioSettings& radio) {
-  constexpr double kRepeatWaitS = 1;  // What lost frames add to a hop; see docs/input.md.
-  const double hop_s = (radio.hop_delay_s[0] + radio.hop_delay_s[1]) / 2 + kRepeatWaitS;
-  return static_cast<size_t>(std::chrono::duration<double>(kMaxDownstreamStateAge - kActionPeriod).count() /
-                             hop_s);
-}
-
 std::string format_section(std::string_view heading, const Lines& lines) {
   return fmt::format("{}\n  {}\n", heading,
                      lines.empty() ? "none" : fmt::to_string(fmt::join(lines, "\n  ")));
@@ -129,28 +121,23 @@ std::string format_section(std::string_view heading, const Lines& lines) {
 }  // namespace
 
 std::vector<std::string> list_control_warnings(const City& city) {
-  if (city.treatment_nodes.empty()) {
+  const double max_delay_s = convert_to_seconds(kMaxDownstreamStateAge - kActionPeriod);
+  const double delay_s = city.scenario.radio.hop_delay_s[1];
+  if (delay_s <= max_delay_s) {
     return {};
   }
-  Lines warnings;
-  const Commissioning commissioning = commission_city(city);
-  const size_t max_hop_count = get_max_usable_hop_count(city.scenario.radio);
-  for (size_t site = 0; site < city.sites.size(); ++site) {
-    const SiteTopology& topology = commissioning.topology[site];
-    if (!city.sites[site].actuators.empty() && topology.owner != kNoSite &&
-        topology.owner_hop_count > max_hop_count) {
-      warnings.push_back(fmt::format(
-          "Actuator site '{}' is {} hops from its owner '{}'; beyond {} its grants are often too old to use.",
-          city.sites[site].name, topology.owner_hop_count, city.sites[topology.owner].name, max_hop_count));
-    }
-  }
-  return warnings;
+  return {
+      fmt::format("hop_delay_s reaches {} s; beyond {} s even a neighbour's grants are often too old to use.",
+                  delay_s, max_delay_s)};
 }
 
 std::string describe_city(const City& city) {
   return format_section("Network", describe_network(city)) + format_section("Storm", describe_storm(city)) +
          format_section("Controllers", describe_sites(city)) +
-         format_section("Defaults taken", city.default_notes);
+         format_section("Defaults taken", city.default_notes) +
+         (city.treatment_nodes.empty()
+              ? ""
+              : format_section("Actuators without control", commission_city(city).notes));
 }
 
 }  // namespace stormmesh

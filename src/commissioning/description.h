@@ -7,11 +7,11 @@
 
 namespace stormmesh {
 
-// What will limit the controllers. Commissions the city if it has a treatment outfall, so it throws
-// InputError for what commissioning refuses.
+// What will limit the controllers.
 std::vector<std::string> list_control_warnings(const City& city);
 
-// What `stormmesh check` prints: the city and the defaults taken.
+// What `stormmesh check` prints: the city, the defaults taken and the actuators that are left to the model.
+// Throws InputError for what commissioning refuses.
 std::string describe_city(const City& city);
 
 }  // namespace stormmesh

@@ -4,14 +4,23 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "city/city.h"
 
 namespace stormmesh {
 
+struct Overflow {
+  double depth_m;    // Above this, the node spills.
+  uint32_t outfall;  // The node at which that water reaches the river.
+};
+
 class DrainageTree {
  public:
+  // `usual_flows_m3s` are by link; see TrialRun.
+  DrainageTree(const City& city, std::span<const double> usual_flows_m3s);
+  // Runs the trial for them.
   explicit DrainageTree(const City& city);
 
   // kNoIndex at an outfall, and at one node of each part of the network that has none.
@@ -23,8 +32,12 @@ class DrainageTree {
 
   // Whether water that enters `link` from `node` leaves the route to treatment for good.
   bool is_diversion(uint32_t node, uint32_t link) const;
-  // The depth above which `node` spills to the river with no controller acting, if it ever does.
-  std::optional<double> find_overflow_depth_m(uint32_t node) const;
+  // How `node` spills to the river with no controller acting, if it ever does.
+  std::optional<Overflow> find_overflow(uint32_t node) const;
+  std::optional<double> find_overflow_depth_m(uint32_t node) const {
+    const std::optional<Overflow> overflow = find_overflow(node);
+    return overflow ? std::optional(overflow->depth_m) : std::nullopt;
+  }
 
  private:
   const City& city_;

@@ -141,6 +141,13 @@ ActuatorConfig commission_actuator(const Model& model, const Site& site, const D
       .dry_run_depth_m = static_cast<float>(std::max(0.0, actuator.rating.crest_m + dry_run_depth_m)),
       .min_run = convert_seconds(driven.limits.pump_min_run_s),
       .min_rest = convert_seconds(driven.limits.pump_min_rest_s)};
+  actuator.start_depth_m = std::max(link.pump.startup_depth_m, link.pump.shutoff_depth_m);
+  actuator.stop_depth_m = link.pump.shutoff_depth_m;
+  // A pump that never stops, and whose flow falls to nothing with the depth, protects itself.
+  if (actuator.start_depth_m == 0 && actuator.rating.kind == RatingKind::kDepthCurve &&
+      actuator.rating.table.values.front() == 0) {
+    actuator.limits.dry_run_depth_m = -1;
+  }
   return actuator;
 }
 

@@ -31,6 +31,9 @@ constexpr IntervalRule kDryWeatherMaxRepeat{1.6, 3.6};
 constexpr uint32_t kActuatorSitesPerVote = 100;
 // A lease must cross its hops and then have time for this many losses before it expires.
 constexpr double kToleratedLossCount = 3;
+// A grant is issued anew once its hops have taken this long. See journal/reissued-grants.md.
+constexpr double kMaxForwardingS = 16;
+constexpr double kMinHopS = 1.5;
 // 60 s less the margin at the receiver and one sample period.
 constexpr double kLeaseBudgetS = 53;
 // Two reports can then be lost before the parent's copy expires.
@@ -41,11 +44,15 @@ constexpr double kRepeatsPerReport = 3;
 
 struct Subtree {
   uint32_t actuator_site_count = 0;  // Upstream of the site.
-  uint32_t hops_to_holder = 0;       // The longest way of a lease from this site to an actuator.
-  uint32_t hops_from_owner = 0;      // The way of a lease from the site that backs it to this site.
+  uint32_t hops_to_holder = 0;   // The longest way of a grant from this site to an actuator or a re-issue.
+  uint32_t hops_from_owner = 0;  // The way of a grant to this site from the one whose sample backs it.
 };
 
 ShortDuration convert_to_duration(double seconds) { return ShortDuration(std::lround(seconds * 1000)); }
+
+double get_mean_hop_delay_s(const RadioSettings& radio) {
+  return (radio.hop_delay_s[0] + radio.hop_delay_s[1]) / 2;
+}
 
 SiteIndex get_parent(const SiteConfig& site) {
   return site.parent_index == kNoNeighbour ? kNoSite : site.neighbours[site.parent_index].site;
@@ -63,22 +70,40 @@ Duration find_settling_time(std::span<const SiteConfig> sites) {
   return settling_time;
 }
 
-std::vector<Subtree> measure_subtrees(std::span<const SiteIndex> root_first_order,
-                                      std::span<const SiteConfig> sites) {
+bool starts_grant_age(const SiteConfig& site) { return site.takes_grants() || site.mesh.reissues_grants; }
+
+// Chooses the relays that re-issue grants, counting from the actuators.
+std::vector<Subtree> plan_reissues(const RadioSettings& radio, std::span<const SiteIndex> root_first_order,
+                                   std::span<SiteConfig> sites) {
+  const double hop_s = std::max(get_mean_hop_delay_s(radio), kMinHopS);
   std::vector<Subtree> subtrees(sites.size());
-  for (const SiteIndex site : root_first_order | std::views::reverse) {
-    const bool has_actuators = !sites[site].actuators.empty();
-    const uint32_t count = subtrees[site].actuator_site_count + has_actuators;
-    if (const SiteIndex parent = get_parent(sites[site]); parent != kNoSite && count > 0) {
-      subtrees[parent].actuator_site_count += count;
-      const uint32_t hop_count = 1 + (has_actuators ? 0 : subtrees[site].hops_to_holder);
-      subtrees[parent].hops_to_holder = std::max(subtrees[parent].hops_to_holder, hop_count);
+  for (const SiteIndex index : root_first_order | std::views::reverse) {
+    SiteConfig& site = sites[index];
+    const SiteIndex parent = get_parent(site);
+    const uint32_t count = subtrees[index].actuator_site_count + !site.actuators.empty();
+    site.mesh.takes_leases = parent != kNoSite && count > 0;
+    if (!site.mesh.takes_leases) {
+      continue;
     }
+    site.mesh.reissues_grants =
+        !site.takes_grants() && (subtrees[index].hops_to_holder + 1) * hop_s > kMaxForwardingS;
+    subtrees[parent].actuator_site_count += count;
+    const uint32_t hop_count = 1 + (starts_grant_age(site) ? 0 : subtrees[index].hops_to_holder);
+    subtrees[parent].hops_to_holder = std::max(subtrees[parent].hops_to_holder, hop_count);
+    uint16_t& reissue_count = sites[parent].mesh.upstream_reissue_count;
+    reissue_count = std::max<uint16_t>(
+        reissue_count,
+        site.takes_grants() ? 0 : site.mesh.upstream_reissue_count + site.mesh.reissues_grants);
   }
-  for (const SiteIndex site : root_first_order) {
-    if (const SiteIndex parent = get_parent(sites[site]); parent != kNoSite) {
-      subtrees[site].hops_from_owner =
-          1 + (sites[parent].actuators.empty() ? subtrees[parent].hops_from_owner : 0);
+  for (const SiteIndex index : root_first_order) {
+    if (const SiteIndex parent = get_parent(sites[index]); parent != kNoSite) {
+      const MeshConfig& grantor = sites[parent].mesh;
+      subtrees[index].hops_from_owner =
+          1 + (starts_grant_age(sites[parent]) ? 0 : subtrees[parent].hops_from_owner);
+      sites[index].mesh.owner_reissue_count =
+          sites[parent].takes_grants() || get_parent(sites[parent]) == kNoSite
+              ? grantor.upstream_reissue_count
+              : grantor.owner_reissue_count;
     }
   }
   return subtrees;
@@ -94,14 +119,11 @@ double compute_min_interval_s(const RadioSettings& radio, double hop_delay_s) {
 // it is sent. The least total delay for a given number of frames has intervals that fall with the square root
 // of the number of those actuators.
 void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfig& site) {
-  const double hop_delay_s = (radio.hop_delay_s[0] + radio.hop_delay_s[1]) / 2;
+  const double hop_delay_s = get_mean_hop_delay_s(radio);
   const uint32_t lease_hop_count =
-      subtree.hops_to_holder + (site.actuators.empty() ? subtree.hops_from_owner : 0);
+      subtree.hops_to_holder + (starts_grant_age(site) ? 0 : subtree.hops_from_owner);
   const double lease_interval_s =
       (kLeaseBudgetS - lease_hop_count * hop_delay_s) / (lease_hop_count + kToleratedLossCount);
-  // A report that passes through relays has the same 60 s for all its hops.
-  const uint32_t report_hop_count = site.actuators.empty() ? lease_hop_count : subtree.hops_from_owner;
-  const double max_report_s = kReportIntervalS / std::clamp<uint32_t>(report_hop_count, 1, 4);
   const auto limit = [&](double interval_s, double max_s) {
     return convert_to_duration(
         std::max(compute_min_interval_s(radio, hop_delay_s), std::min(interval_s, max_s)));
@@ -110,10 +132,10 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
     const double first_s =
         first_repeat.compute_s(hop_delay_s) / std::sqrt(std::max<uint32_t>(1, subtree.actuator_site_count));
     const double max_s = std::min(max_repeat.compute_s(hop_delay_s), lease_interval_s);
-    const double report_s = subtree.actuator_site_count > 0 ? kRepeatsPerReport * first_s : max_report_s;
+    const double report_s = subtree.actuator_site_count > 0 ? kRepeatsPerReport * first_s : kReportIntervalS;
     return SendIntervals{
         .downstream_state = {limit(first_s / 2, max_s * 3 / 4), limit(first_s, max_s), limit(max_s, max_s)},
-        .report = limit(report_s, max_report_s)};
+        .report = limit(report_s, kReportIntervalS)};
   };
   MeshConfig& mesh = site.mesh;
   mesh.dry_weather = make_intervals(kDryWeatherFirstRepeat, kDryWeatherMaxRepeat);
@@ -126,11 +148,9 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
 void commission_mesh(const RadioSettings& radio, std::span<const SiteIndex> root_first_order,
                      std::span<SiteConfig> sites, std::span<NeighbourConfig> neighbours) {
   const Duration settling_time = find_settling_time(sites);
-  const std::vector<Subtree> subtrees = measure_subtrees(root_first_order, sites);
+  const std::vector<Subtree> subtrees = plan_reissues(radio, root_first_order, sites);
   for (SiteConfig& site : sites) {
     const Subtree& subtree = subtrees[site.site];
-    site.mesh.takes_leases =
-        site.parent_index != kNoNeighbour && (!site.actuators.empty() || subtree.actuator_site_count > 0);
     site.mesh.is_periodic = radio.sending == RadioSending::kPeriodic;
     site.mesh.storm_quorum =
         std::min<uint32_t>(1 + subtree.actuator_site_count / kActuatorSitesPerVote, kMaxStormSiteCount);

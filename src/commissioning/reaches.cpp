@@ -10,7 +10,6 @@
 namespace stormmesh {
 namespace {
 
-constexpr int kSliceCount = 12;
 // A typical celerity of a change of flow in a part-full sewer.
 constexpr double kWaveSpeedMps = 2;
 // How far such a change travels in the three decisions that it takes to stop a surge.
@@ -35,15 +34,16 @@ double compute_node_volume_m3(const Model& model, const Node& node, double level
                                          : model.options.min_surface_area_m2 * depth_m;
 }
 
+// As the model stores it: a quarter of the length at each end's depth, and half at their mean.
 double compute_conduit_volume_m3(const Model& model, const Link& link, const SectionGeometry& geometry,
                                  double level_m) {
   const double from_m = get_link_elevation_m(model, link, link.from_node);
   const double to_m = get_link_elevation_m(model, link, link.to_node);
-  double area_sum_m2 = 0;
-  for (int slice = 0; slice < kSliceCount; ++slice) {
-    area_sum_m2 += geometry.get_area_m2(level_m - std::lerp(from_m, to_m, (slice + 0.5) / kSliceCount));
-  }
-  return area_sum_m2 / kSliceCount * link.conduit.length_m * link.section.barrel_count;
+  const double from_depth_m = std::max(0.0, level_m - from_m);
+  const double to_depth_m = std::max(0.0, level_m - to_m);
+  const double area_sum_m2 = geometry.get_area_m2(from_depth_m) + geometry.get_area_m2(to_depth_m) +
+                             2 * geometry.get_area_m2((from_depth_m + to_depth_m) / 2);
+  return area_sum_m2 / 4 * link.conduit.length_m * link.section.barrel_count;
 }
 
 double compute_chamber_area_m2(const City& city, const Site& site) {
@@ -108,8 +108,9 @@ void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& 
       owners[node] = site;
       sills_m[node] = model.nodes[node].invert_m;
       commissioning.sites[site].reach.chamber_area_m2 = compute_chamber_area_m2(city, city.sites[site]);
-      commissioning.sites[site].reach.volumes_m3 =
-          tabulate_function(0, city.sites[site].max_depth_m, [](double) { return 0; });
+      commissioning.sites[site].reach.volumes_m3 = tabulate_function(
+          0, std::max<double>(city.sites[site].max_depth_m, commissioning.sites[site].reach.full_depth_m),
+          [](double) { return 0; });
     } else if (next != kNoIndex && owners[next] != kNoSite) {
       const Link& link = model.links[tree.get_outlet_link(node)];
       owners[node] = owners[next];

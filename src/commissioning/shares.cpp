@@ -4,138 +4,139 @@
 #include <cmath>
 #include <ranges>
 
-#include "commissioning/link_ratings.h"
+#include "protocol/pump_cycle.h"
 
 namespace stormmesh {
 namespace {
 
-// 10 mm/h. It only weighs runoff against the inflows that a model gives as flows.
-constexpr double kReferenceRainMps = 10e-3 / 3600;
-constexpr double kReferenceStormS = 2 * 3600;
-constexpr double kPerviousRunoffFraction = 0.05;
-// The head over a pipe's crown that counts toward its capacity where no overflow sets the level.
-constexpr double kAllowedSurchargeM = 0.3;
-
+// Of all that drains through a node, in the order in which it is served.
 struct Load {
   double dry_m3s = 0;
+  double pulse_m3s = 0;  // What the runs of pumps need beyond the dry-weather flow.
   double wet_m3s = 0;
 };
 
-double find_peak_factor(const Model& model, uint32_t pattern) {
-  return pattern == kNoIndex ? 1 : std::ranges::max(model.patterns[pattern].factors);
-}
+class ShareDivider {
+ public:
+  ShareDivider(const City& city, const DrainageTree& tree, const Capacities& capacities,
+               std::span<const DesignLoad> loads, std::span<SiteConfig> sites)
+      : city_(city), tree_(tree), capacities_(capacities), sites_(sites), loads_(loads.size()) {
+    for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
+      Load& load = loads_[node];
+      load.dry_m3s += loads[node].dry_m3s;
+      load.wet_m3s += loads[node].dry_m3s + loads[node].runoff_m3s;
+      if (city.site_by_node[node] != kNoSiteIndex) {
+        sites[city.site_by_node[node]].reach.dry_flow_m3s = load.dry_m3s;
+      }
+      if (const uint32_t next = tree.get_next_node(node); next != kNoIndex) {
+        const Load passed = get_passed_load(node);
+        loads_[next] = {loads_[next].dry_m3s + passed.dry_m3s, loads_[next].pulse_m3s + passed.pulse_m3s,
+                        loads_[next].wet_m3s + passed.wet_m3s};
+      }
+    }
+  }
 
-uint32_t find_outlet_node(const Model& model, const Subcatchment& origin) {
-  const Subcatchment* catchment = &origin;
-  // Bounded, because subcatchments may drain to each other in a cycle.
-  for (size_t step = 0; step < model.subcatchments.size() && catchment->outlet_node == kNoIndex; ++step) {
-    catchment = &model.subcatchments[catchment->outlet_subcatchment];
+  // By node. A reach buffers the pulses that enter it, so they need to fit only its outlet.
+  std::vector<double> divide_capacities(bool covers_pulses) const {
+    std::vector<double> shares_m3s(loads_.size());
+    for (const uint32_t node : tree_.get_root_first_order()) {
+      const uint32_t next = tree_.get_next_node(node);
+      shares_m3s[node] = capacities_.get_capacity_m3s(node);
+      if (next == kNoIndex || tree_.get_next_node(next) == kNoIndex) {
+        continue;
+      }
+      const Load part = get_passed_load(node);
+      const Load& whole = loads_[next];
+      const double pulse_m3s = covers_pulses ? whole.pulse_m3s : 0;
+      double rest_m3s = shares_m3s[next];
+      if (covers_pulses && find_granted_site(next) != nullptr) {
+        rest_m3s = std::min(find_granted_site(next)->reach.local_flow_m3s + pulse_m3s,
+                            capacities_.get_capacity_m3s(next));
+      }
+      const auto take_flow = [&](double part_m3s, double whole_m3s, double limit_m3s) {
+        const double taken_m3s = std::min(rest_m3s, limit_m3s);
+        rest_m3s -= taken_m3s;
+        return part_m3s > 0 ? taken_m3s * part_m3s / whole_m3s : 0;
+      };
+      double share_m3s = take_flow(part.dry_m3s, whole.dry_m3s, whole.dry_m3s);
+      share_m3s += take_flow(part.pulse_m3s, whole.pulse_m3s, pulse_m3s);
+      share_m3s += take_flow(part.wet_m3s, whole.wet_m3s, INFINITY);
+      shares_m3s[node] = std::min(shares_m3s[node], share_m3s);
+    }
+    return shares_m3s;
   }
-  return catchment->outlet_node;
-}
 
-// For each node, over all that drains through it.
-std::vector<Load> sum_loads(const City& city, const DrainageTree& tree, std::span<const SiteConfig> sites) {
-  const Model& model = city.model;
-  std::vector<Load> loads(model.nodes.size());
-  for (const Subcatchment& catchment : model.subcatchments) {
-    const uint32_t node = find_outlet_node(model, catchment);
-    if (node == kNoIndex) {
-      continue;
-    }
-    const double fraction = std::lerp(kPerviousRunoffFraction, 1.0, catchment.impervious_fraction);
-    loads[node].wet_m3s += fraction * catchment.area_m2 * kReferenceRainMps;
+ private:
+  const SiteConfig* find_granted_site(uint32_t node) const {
+    const SiteIndex site = city_.site_by_node[node];
+    return site != kNoSite && sites_[site].takes_grants() ? &sites_[site] : nullptr;
   }
-  for (const DryWeatherInflow& inflow : model.dry_weather_inflows) {
-    const uint32_t pattern = inflow.patterns[static_cast<size_t>(PatternKind::kHourly)];
-    loads[inflow.node].dry_m3s += std::max(0.0, inflow.average_m3s) * find_peak_factor(model, pattern);
-  }
-  for (const ExternalInflow& inflow : model.external_inflows) {
-    Load& load = loads[inflow.node];
-    load.dry_m3s += std::max(0.0, inflow.baseline_m3s) * find_peak_factor(model, inflow.baseline_pattern);
-    if (inflow.series == kNoIndex) {
-      continue;
-    }
-    load.wet_m3s += std::max(0.0, std::ranges::max(model.series[inflow.series].points, {}, &CurvePoint::y).y);
-  }
-  for (Load& load : loads) {
-    load.wet_m3s += load.dry_m3s;
-  }
-  for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
-    // An off-line tank has no catchment on its route, and still needs a share to empty.
-    const SiteIndex site = city.site_by_node[node];
-    if (site != kNoSite && !sites[site].actuators.empty()) {
-      const ReachConfig& reach = sites[site].reach;
-      const double volume_m3 = reach.volumes_m3.interpolate(reach.full_depth_m);
-      loads[node].wet_m3s = std::max(loads[node].wet_m3s, volume_m3 / kReferenceStormS);
-    }
-    const uint32_t next = tree.get_next_node(node);
-    if (next == kNoIndex) {
-      continue;
-    }
-    loads[next].dry_m3s += loads[node].dry_m3s;
-    loads[next].wet_m3s += loads[node].wet_m3s;
-  }
-  return loads;
-}
 
-double estimate_node_capacity_m3s(const City& city, const DrainageTree& tree, uint32_t node) {
-  const uint32_t outlet = tree.get_outlet_link(node);
-  if (outlet == kNoIndex) {
-    return kUnlimitedFlowM3s;
-  }
-  const Model& model = city.model;
-  const Link& outlet_link = model.links[outlet];
-  const uint16_t site = city.site_by_node[node];
-  double depth_m = site == kNoSiteIndex ? model.nodes[node].max_depth_m : city.sites[site].max_depth_m;
-  if (const std::optional<double> overflow_depth_m = tree.find_overflow_depth_m(node)) {
-    depth_m = std::min(depth_m, *overflow_depth_m);
-  } else if (outlet_link.kind == LinkKind::kConduit) {
-    depth_m = std::min(depth_m, get_link_elevation_m(model, outlet_link, node) - model.nodes[node].invert_m +
-                                    outlet_link.section.full_depth_m + kAllowedSurchargeM);
-  }
-  // Where the limit lies below the outlet's crown, the level will exceed it rather than stop the flow.
-  const double crown_m = get_link_elevation_m(model, outlet_link, node) + outlet_link.section.full_depth_m;
-  double capacity_m3s = estimate_link_capacity_m3s(
-      model, outlet_link, node,
-      std::max(depth_m, std::min(crown_m - model.nodes[node].invert_m, model.nodes[node].max_depth_m)));
-  for (const uint32_t link : city.adjacency.get_outgoing_links(node)) {
-    if (link == outlet || tree.is_diversion(node, link)) {
-      continue;
+  Load get_passed_load(uint32_t node) const {
+    Load load = loads_[node];
+    if (const SiteConfig* site = find_granted_site(node)) {
+      const ReachConfig& reach = site->reach;
+      // An off-line tank has no catchment on its route, and counts as one that would fill it in a storm.
+      load.wet_m3s =
+          std::max<double>(load.wet_m3s, reach.volumes_m3.interpolate(reach.full_depth_m) / kReferenceStormS);
+      load.pulse_m3s = std::max<double>(compute_pump_share_m3s(*site, true) - load.dry_m3s,
+                                        reach.pulse_volume_m3 / kPumpMeteringTimeS);
     }
-    capacity_m3s += estimate_link_capacity_m3s(model, model.links[link], node, depth_m);
+    return load;
   }
-  return capacity_m3s;
-}
 
-double divide_share_m3s(double share_m3s, const Load& whole, const Load& part) {
-  if (part.wet_m3s <= 0) {
-    return 0;
-  }
-  if (share_m3s < whole.dry_m3s) {
-    return share_m3s * part.dry_m3s / whole.dry_m3s;
-  }
-  return part.dry_m3s + (share_m3s - whole.dry_m3s) * part.wet_m3s / whole.wet_m3s;
-}
+  const City& city_;
+  const DrainageTree& tree_;
+  const Capacities& capacities_;
+  std::span<const SiteConfig> sites_;
+  std::vector<Load> loads_;  // What enters each node.
+};
 
 }  // namespace
 
-std::vector<NodeShare> compute_node_shares(const City& city, const DrainageTree& tree,
-                                           std::span<const SiteConfig> sites) {
-  const std::vector<Load> loads = sum_loads(city, tree, sites);
-  std::vector<NodeShare> shares(loads.size());
-  for (const uint32_t node : tree.get_root_first_order()) {
-    const uint32_t next = tree.get_next_node(node);
-    NodeShare& share = shares[node];
-    share.dry_flow_m3s = loads[node].dry_m3s;
-    share.capacity_m3s = estimate_node_capacity_m3s(city, tree, node);
-    share.share_m3s = share.capacity_m3s;
-    if (next != kNoIndex && tree.get_next_node(next) != kNoIndex) {
-      share.share_m3s =
-          std::min(share.share_m3s, divide_share_m3s(shares[next].share_m3s, loads[next], loads[node]));
+double compute_cycle_volume_m3(const SiteConfig& site, const ActuatorConfig& pump) {
+  return site.reach.volumes_m3.interpolate(pump.start_depth_m) -
+         site.reach.volumes_m3.interpolate(pump.stop_depth_m);
+}
+
+double compute_pump_share_m3s(const SiteConfig& site, bool is_usual_cycle) {
+  const ActuatorConfig* lead = nullptr;
+  float tolerance_m3 = 0;
+  for (const ActuatorConfig& pump : site.actuators) {
+    if (pump.limits.kind == ActuatorKind::kPump && pump.takes_grants()) {
+      tolerance_m3 += pump.rated_flow_m3s * get_tolerated_run_s(pump.limits);
+      lead = lead == nullptr || pump.start_depth_m < lead->start_depth_m ? &pump : lead;
     }
   }
-  return shares;
+  if (lead == nullptr) {
+    return 0;
+  }
+  const float drawdown_m3s = std::max(lead->rated_flow_m3s - site.reach.dry_flow_m3s, 1e-6F);
+  const float usual_run_s = is_usual_cycle ? compute_cycle_volume_m3(site, *lead) / drawdown_m3s : 0;
+  return compute_run_allocation_m3s(
+      lead->rated_flow_m3s, std::max(usual_run_s, convert_to_seconds(lead->limits.min_run)), tolerance_m3);
+}
+
+void assign_shares(const City& city, const DrainageTree& tree, const Capacities& capacities,
+                   std::span<const DesignLoad> loads, Commissioning& commissioning) {
+  const ShareDivider divider(city, tree, capacities, loads, commissioning.sites);
+  const std::vector<double> flows_m3s = divider.divide_capacities(false);
+  for (SiteConfig& config : commissioning.sites) {
+    config.reach.local_flow_m3s = flows_m3s[city.sites[config.site].node];
+    config.reach.default_offer_mlps = 0;
+  }
+  const std::vector<double> shares_m3s = divider.divide_capacities(true);
+  for (const SiteIndex site : commissioning.root_first_order | std::views::reverse) {
+    SiteConfig& config = commissioning.sites[site];
+    const SiteIndex parent = commissioning.topology[site].parent;
+    // A relay holds only what it passes on to its children.
+    const bool is_relay = !config.takes_grants() && parent != kNoSite;
+    config.share_mlps =
+        is_relay ? config.reach.default_offer_mlps : convert_to_mlps(shares_m3s[city.sites[site].node]);
+    if (parent != kNoSite) {
+      commissioning.sites[parent].reach.default_offer_mlps += config.share_mlps;
+    }
+  }
 }
 
 }  // namespace stormmesh

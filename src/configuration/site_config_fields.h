@@ -16,15 +16,8 @@ STORMMESH_FIELDS(ReachConfig, full_depth_m, dry_depth_m, dry_outlet_depth_m, max
                  outlet_flow_m3s, saturation_fraction, travel_time_s, dry_flow_m3s, local_flow_m3s,
                  chamber_area_m2, pump_flow_m3s, pulse_volume_m3, pressure_factor, upstream_volume_m3,
                  default_offer_mlps, volumes_m3, outflows_m3s)
-STORMMESH_FIELDS(ControlTuning, pressure_gain, overflow_onset, overflow_full, regulator_onset,
-                 prediction_time_s, transit_weight, holder_band, regulator_band, regulator_floor,
-                 holder_weight, regulator_weight, holder_trend_weight, regulator_trend_weight,
-                 upstream_weight, free_target, drain_inflow_factor, drain_time_s, drain_share_factor,
-                 idle_demand_factor, min_demand_factor, level_time_s, inflow_time_s, trend_time_s,
-                 margin_noise_factor, inflow_margin_s, pump_margin_s, chamber_margin_s, approach_time_s,
-                 surge_time_s, surge_noise_factor, surge_gain, peak_time_s, peak_surge_weight, gate_deadband,
-                 deadband_floor, reversal_deadband, reversal_penalty, reversal_rest_s, cycle_rest_s,
-                 closing_step, closing_time_s, local_run_on_s)
+STORMMESH_FIELDS(ControlTuning, horizon_s, transit_weight, inflow_time_s, approach_time_s, reserve_time_s,
+                 surge_time_s, gate_deadband)
 STORMMESH_FIELDS(LogConfig, record_capacity, spool_capacity, is_river_totaliser)
 STORMMESH_FIELDS(DownstreamStateIntervals, forward_gap, first_repeat, max_repeat)
 STORMMESH_FIELDS(SendIntervals, downstream_state, report)

@@ -39,6 +39,7 @@ Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilte
       mode_(commissioned_mode_),
       has_parent_(config.parent_index != kNoNeighbour),
       publishes_by_decision_(can_publish_by_decision(config)),
+      config_(config),
       law_(config, arena),
       mesh_(config, arena, now, epoch),
       log_(config, arena, platform.get_disk(), epoch, synced_key),
@@ -77,7 +78,7 @@ CycleResult Controller::handle_sample(Instant now, Instant sampled_at, const Sam
 }
 
 CycleResult Controller::run_control(Instant now, Instant sampled_at, const Sample& sample) {
-  const bool is_plausible = filter_.check_reading(sample.depth_m);
+  const bool is_plausible = check_sensor(now, sample);
   watch_site(sample, is_plausible);
   if (issuer_ != nullptr) {
     issuer_->observe(sample, alarms_);
@@ -115,12 +116,23 @@ void Controller::update_idle_range(const Sample& sample) {
       implausible_count_ == 0 && !is_decommissioned_ && !has_failed_ &&
       (issuer_ == nullptr || (are_actuators_at_rest(sample) && !issuer_->is_command_pending()))) {
     idle_total_ml_ = sum_totalisers_ml(sample);
-    filter_.set_idle_range(
-        std::min({next_decision_ms_, uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()}),
-        law_.get_quiet_low_m(), std::min(law_.get_quiet_high_m(), max_depth_m_));
+    filter_.set_idle_range(std::min({next_decision_ms_, drift_monitor_.get_next_check_ms(),
+                                     uplink_.get_next_cycle_ms(), spill_logger_.get_next_scan_ms()}),
+                           law_.get_quiet_low_m(), std::min(law_.get_quiet_high_m(), max_depth_m_));
   } else {
     filter_.cancel_idle_range();
   }
+}
+
+// Returns whether the reading is plausible, by itself and beside the neighbours' readings.
+bool Controller::check_sensor(Instant now, const Sample& sample) {
+  const bool is_plausible = filter_.check_reading(sample.depth_m);
+  if (sample.time_ms >= drift_monitor_.get_next_check_ms()) [[unlikely]] {
+    mesh_.update_sensor_check(
+        now, drift_monitor_.check_sample(config_, sample, is_plausible && law_.has_dry_inflow(),
+                                         mesh_.are_all_peers_dry()));
+  }
+  return is_plausible && !drift_monitor_.has_drifted();
 }
 
 void Controller::watch_site(const Sample& sample, bool is_plausible) {

@@ -16,6 +16,7 @@
 #include "controller/mesh/mesh.h"
 #include "controller/platform.h"
 #include "controller/safety/command_issuer.h"
+#include "controller/safety/drift_monitor.h"
 #include "controller/sample_filter.h"
 #include "controller/uplink/uplink.h"
 #include "protocol/control_frame.h"
@@ -114,6 +115,7 @@ class Controller {
   void enter_failed_state();
   CycleResult run_control(Instant now, Instant sampled_at, const Sample& sample);
   void update_idle_range(const Sample& sample);
+  bool check_sensor(Instant now, const Sample& sample);
   void watch_site(const Sample& sample, bool is_plausible);
   CycleResult decide(const DecisionBasis& basis);
   void set_mode(OperatingMode mode, int64_t time_ms);
@@ -133,6 +135,8 @@ class Controller {
   bool is_mode_logged_ = false;
   bool is_decommissioned_ = false;
   bool has_failed_ = false;
+  const SiteConfig& config_;
+  DriftMonitor drift_monitor_;
   AlarmLog alarms_;
   ControlLaw law_;
   Mesh mesh_;

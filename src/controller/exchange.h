@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "protocol/demand_curve.h"
 #include "protocol/fields.h"
 #include "protocol/site_io.h"
 #include "protocol/units.h"
@@ -12,14 +13,12 @@ namespace stormmesh {
 
 // Mesh to control law. It holds no field older than kMaxDownstreamStateAge.
 struct MeshView {
-  bool has_downstream_state = false;  // If false, the local rule applies.
-  Instant valid_until;  // The earliest of the oldest downstream field's expiry and the lease's end.
+  bool has_downstream_state = false;   // If false, the local rule applies.
+  Instant valid_until;                 // The earlier of the pressure's expiry and the lease's end.
   SampleTag downstream_state_tag = 0;  // The oldest downstream sample in this view.
   uint32_t allocation_mlps = 0;        // What this branch may send now, by lease or by share.
-  // As received from the parent; 0 where unknown or expired.
-  std::array<Pressure, kPressureSlotCount> pressures{};
-  BranchSums upstream;                // Over the children, without this site.
-  uint32_t upstream_demand_mlps = 0;  // Over the children. A silent one counts at its share.
+  Pressure pressure = 0;               // From the parent; 0 without downstream state.
+  BranchFlows upstream;                // Summed over the children.
 };
 
 // Control law to safety guard.
@@ -43,12 +42,11 @@ struct Proposal {
 // Control law to mesh.
 struct Publication {
   SampleTag tag = 0;
-  uint32_t offer_mlps = 0;    // Owners: what their outlet and free volume can take from their branches.
-  uint32_t ceiling_mlps = 0;  // The most that own actuators release, closing gates included.
-  uint32_t demand_mlps = 0;   // What own actuators would like to release.
-  Pressure pressure = 0;      // This site's own, for add_own_pressure.
-  BranchSums sums;            // This site's own, to be added to those of its children.
+  Pressure pressure = 0;  // This site's own. Its branches receive the higher of this and the parent's.
   Urgency urgency = Urgency::kDryWeather;
+  uint32_t offer_mlps = 0;    // What the site's outlet and free volume can take from its branches.
+  uint32_t ceiling_mlps = 0;  // The most that own actuators release, closing gates included.
+  BranchFlows flows;          // Owners only. A relay reports the sum of its branches, within its offer.
 };
 
 // What a host reads after a sample, for its statistics and for the heartbeat.

@@ -1,5 +1,5 @@
 // The payload of a control frame; docs/mesh.md has the layout. One broadcast carries downstream state for the
-// sender's children, a report for its parent, or both.
+// sender's children, a report for its parent, both or neither.
 //
 // Fields go straight between the payload and their users, with no decoded copy of the whole frame.
 #pragma once
@@ -12,6 +12,7 @@
 #include <optional>
 #include <span>
 
+#include "protocol/demand_curve.h"
 #include "protocol/fields.h"
 #include "protocol/frame_size.h"
 #include "protocol/units.h"
@@ -33,6 +34,7 @@ inline constexpr uint8_t kMaxStormSiteCount = 31;
 inline constexpr uint8_t kUplinkFrameBit = 0x80;  // Never set in a control frame.
 inline constexpr uint8_t kHasDownstreamStateBit = 0x01;
 inline constexpr uint8_t kHasReportBit = 0x02;
+inline constexpr uint8_t kHasSensorCheckBit = 0x04;  // For the parent and for every child.
 
 // The frame's sequence number is also the number of its grants.
 struct FrameHeader {
@@ -42,15 +44,12 @@ struct FrameHeader {
   bool operator==(const FrameHeader&) const = default;
 };
 
-// As on the air, so that a receiver stores all four with one copy.
-struct [[gnu::packed]] FramePressure {
-  FrameAge age_ms = kUnknownAge;
-  SampleTag tag = 0;
-  Pressure pressure = 0;
+struct FrameSensorCheck {
+  Dryness dryness;          // The sender's.
+  bool is_request = false;  // The sender asks for that of its parent and its children.
 
-  bool operator==(const FramePressure&) const = default;
+  bool operator==(const FrameSensorCheck&) const = default;
 };
-using FramePressures = std::array<FramePressure, kPressureSlotCount>;
 
 struct FrameGrant {
   uint32_t flow_mlps = 0;
@@ -60,10 +59,13 @@ struct FrameGrant {
   bool operator==(const FrameGrant&) const = default;
 };
 
-// What downstream state carries between its pressures and its grants.
 struct FrameDownstreamState {
-  FrameAge lease_age_ms = kUnknownAge;  // Of the owner's sample behind the grants.
-  SampleTag lease_tag = 0;
+  // Of the sample behind the pressure and the grants. An age past the limit ends both at the receiver.
+  FrameAge age_ms = kUnknownAge;
+  SampleTag tag = 0;
+  std::optional<SampleTag> inlet_tag;  // The plant inlet's newest sample that has gone into the pressure.
+  uint16_t loan_s = 0;                 // For how long the sender reserves each grant.
+  Pressure pressure = 0;
   Urgency urgency = Urgency::kDryWeather;
   bool requests_acknowledgement = false;  // A raise is waiting for a cut to be acknowledged.
 
@@ -82,12 +84,10 @@ struct FrameAcknowledgement {
 };
 
 struct FrameReport {
-  FrameAge age_ms = kUnknownAge;  // Of the oldest sample behind the demand and the sums.
-  bool has_alert = false;         // The sender or a site upstream is above Urgency::kDryWeather.
-  uint8_t storm_site_count = 0;   // Of those at Urgency::kStorm, up to kMaxStormSiteCount.
+  bool has_alert = false;        // The sender or a site upstream is above Urgency::kDryWeather.
+  uint8_t storm_site_count = 0;  // Of those at Urgency::kStorm, up to kMaxStormSiteCount.
   bool has_acknowledgement = false;
-  uint32_t demand_mlps = 0;
-  BranchSums sums;
+  BranchFlows flows;
   FrameAcknowledgement acknowledgement;
 
   bool operator==(const FrameReport&) const = default;
@@ -98,47 +98,50 @@ namespace control_frame {
 static_assert(std::endian::native == std::endian::little, "fields are copied in host byte order");
 
 // The rest of the first byte.
-inline constexpr uint8_t kRequestBit = 0x04;          // Only with downstream state.
 inline constexpr uint8_t kAcknowledgementBit = 0x08;  // Only with a report.
 inline constexpr uint8_t kPartBits =
-    kHasDownstreamStateBit | kHasReportBit | kRequestBit | kAcknowledgementBit;
-inline constexpr uint8_t kVersionBits = 2 << 4;
+    kHasDownstreamStateBit | kHasReportBit | kHasSensorCheckBit | kAcknowledgementBit;
+inline constexpr uint8_t kVersionBits = 3 << 4;
 
-// The second byte: the urgency of the downstream state, and above it two fields of the report.
+// The first byte of a sensor check, of a report, and of downstream state.
+inline constexpr uint8_t kInletDryBit = 0x01;
+inline constexpr uint8_t kOutletDryBit = 0x02;
+inline constexpr uint8_t kRequestBit = 0x04;
+inline constexpr uint8_t kAlertBit = 0x80;
 inline constexpr uint8_t kUrgencyBits = 0x03;
-inline constexpr uint8_t kAlertBit = 0x04;
-inline constexpr unsigned kStormCountShift = 3;
+inline constexpr uint8_t kInletTagBit = 0x08;
 
-inline constexpr size_t kHeaderSize = 5;
-inline constexpr size_t kReportSize = 6 + kBranchSumsSize;
+inline constexpr size_t kHeaderSize = 4;
+inline constexpr size_t kSensorCheckSize = 1;
+inline constexpr size_t kReportSize = 1 + (DemandCurve::kPointCount + 2) * sizeof(FlowCode);
 inline constexpr size_t kAcknowledgementSize = 9;
-inline constexpr size_t kDownstreamStateSize = sizeof(FramePressures) + 4;
+inline constexpr size_t kDownstreamStateSize = 10;
 inline constexpr size_t kGrantSize = 7;
-static_assert(kHeaderSize + kReportSize + kAcknowledgementSize + kDownstreamStateSize +
+static_assert(kHeaderSize + kSensorCheckSize + kReportSize + kAcknowledgementSize + kDownstreamStateSize +
                   kMaxFrameGrants * kGrantSize <=
               kMaxPayloadSize);
 
+using DemandCodes = std::array<FlowCode, DemandCurve::kPointCount>;
+
 // What a combination of the part flags implies.
 struct Layout {
+  uint8_t report_offset = 0;
   uint8_t downstream_state_offset = 0;
   uint8_t fixed_size = UINT8_MAX;  // Without grants. No payload has the default, which marks invalid flags.
   uint8_t max_grants_size = 0;
-  uint8_t weather_bits = 0;  // Those that the second byte may have.
 };
 
 constexpr Layout make_layout(unsigned flags) {
-  const bool has_downstream_state = (flags & kHasDownstreamStateBit) != 0;
-  const bool has_report = (flags & kHasReportBit) != 0;
-  const bool has_acknowledgement = (flags & kAcknowledgementBit) != 0;
-  if ((has_acknowledgement && !has_report) || ((flags & kRequestBit) != 0 && !has_downstream_state)) {
+  const auto get_size = [=](uint8_t bit, size_t size) { return (flags & bit) != 0 ? size : 0; };
+  if ((flags & (kAcknowledgementBit | kHasReportBit)) == kAcknowledgementBit) {
     return {};
   }
   Layout layout;
-  layout.downstream_state_offset =
-      kHeaderSize + (has_report ? kReportSize : 0) + (has_acknowledgement ? kAcknowledgementSize : 0);
-  layout.fixed_size = layout.downstream_state_offset + (has_downstream_state ? kDownstreamStateSize : 0);
-  layout.max_grants_size = has_downstream_state ? kMaxFrameGrants * kGrantSize : 0;
-  layout.weather_bits = (has_downstream_state ? kUrgencyBits : 0) | (has_report ? ~kUrgencyBits : 0);
+  layout.report_offset = kHeaderSize + get_size(kHasSensorCheckBit, kSensorCheckSize);
+  layout.downstream_state_offset = layout.report_offset + get_size(kHasReportBit, kReportSize) +
+                                   get_size(kAcknowledgementBit, kAcknowledgementSize);
+  layout.fixed_size = layout.downstream_state_offset + get_size(kHasDownstreamStateBit, kDownstreamStateSize);
+  layout.max_grants_size = get_size(kHasDownstreamStateBit, kMaxFrameGrants * kGrantSize);
   return layout;
 }
 
@@ -166,32 +169,38 @@ Field read_field(const uint8_t*& position) {
 class ControlFrameWriter {
  public:
   ControlFrameWriter(std::span<uint8_t, kMaxPayloadSize> payload, FrameHeader header)
-      : start_(payload.data()), position_(start_ + 2) {
+      : start_(payload.data()), position_(start_ + 1) {
     write_fields(header.epoch, header.sequence);
   }
 
+  void write_sensor_check(const FrameSensorCheck& check) {
+    using namespace control_frame;
+    flags_ |= kHasSensorCheckBit;
+    write_fields<uint8_t>((check.dryness.is_inlet_dry ? kInletDryBit : 0) |
+                          (check.dryness.is_outlet_dry ? kOutletDryBit : 0) |
+                          (check.is_request ? kRequestBit : 0));
+  }
+
   void write_report(const FrameReport& report) {
+    using namespace control_frame;
     flags_ |= kHasReportBit;
-    weather_ |= (report.has_alert ? control_frame::kAlertBit : 0) | report.storm_site_count
-                                                                        << control_frame::kStormCountShift;
-    const uint64_t sums = pack_branch_sums(report.sums);
-    write_fields(report.age_ms, report.demand_mlps, static_cast<uint32_t>(sums),
-                 static_cast<uint16_t>(sums >> 32));
+    write_fields<uint8_t>((report.has_alert ? kAlertBit : 0) | report.storm_site_count);
+    DemandCodes codes;
+    std::ranges::transform(report.flows.demand.flows_m3s, codes.begin(), encode_flow);
+    write_fields(codes, encode_flow(report.flows.release_m3s), encode_flow(report.flows.mean_release_m3s));
     if (report.has_acknowledgement) {
-      flags_ |= control_frame::kAcknowledgementBit;
+      flags_ |= kAcknowledgementBit;
       const FrameAcknowledgement& fields = report.acknowledgement;
       write_fields(fields.grantor_epoch, fields.sequence, fields.ceiling_mlps, fields.waiver_s);
     }
   }
 
-  void write_downstream_state(const FramePressures& pressures, const FrameDownstreamState& downstream_state) {
-    flags_ |=
-        kHasDownstreamStateBit | (downstream_state.requests_acknowledgement ? control_frame::kRequestBit : 0);
-    weather_ |= static_cast<unsigned>(downstream_state.urgency);
-    for (const FramePressure& field : pressures) {
-      write_fields(field.age_ms, field.tag, field.pressure);
-    }
-    write_fields(downstream_state.lease_age_ms, downstream_state.lease_tag);
+  void write_downstream_state(const FrameDownstreamState& state) {
+    using namespace control_frame;
+    flags_ |= kHasDownstreamStateBit;
+    write_fields<uint8_t>(static_cast<uint8_t>(state.urgency) | (state.inlet_tag ? kInletTagBit : 0) |
+                          (state.requests_acknowledgement ? kRequestBit : 0));
+    write_fields(state.pressure, state.loan_s, state.age_ms, state.tag, state.inlet_tag.value_or(0));
   }
 
   void write_grant(const FrameGrant& grant) {
@@ -201,7 +210,6 @@ class ControlFrameWriter {
   // Returns the payload's size.
   size_t finish() {
     start_[0] = flags_;
-    start_[1] = weather_;
     return position_ - start_;
   }
 
@@ -214,13 +222,12 @@ class ControlFrameWriter {
   uint8_t* start_;
   uint8_t* position_;
   uint8_t flags_ = control_frame::kVersionBits;
-  uint8_t weather_ = 0;
 };
 
 // A view of a payload whose size has been checked, so that no field needs a check of its own.
 class ControlFrameReader {
  public:
-  // Empty for another version, a wrong size, an unknown urgency or a flag of an absent part.
+  // Empty for another version, a wrong size or an acknowledgement without a report.
   static std::optional<ControlFrameReader> parse(std::span<const uint8_t> payload) {
     using namespace control_frame;
     if (payload.size() < kHeaderSize || payload.size() > kMaxPayloadSize ||
@@ -230,33 +237,40 @@ class ControlFrameReader {
     const Layout& layout = kLayouts[payload[0] & kPartBits];
     // A payload that is too short gives a huge difference.
     const uint32_t grants_size = payload.size() - layout.fixed_size;
-    if (grants_size > layout.max_grants_size || grants_size % kGrantSize != 0 ||
-        (payload[1] & ~layout.weather_bits) != 0 ||
-        (payload[1] & kUrgencyBits) > static_cast<uint8_t>(Urgency::kStorm)) {
+    if (grants_size > layout.max_grants_size || grants_size % kGrantSize != 0) {
       return std::nullopt;
     }
-    return ControlFrameReader(payload, layout.downstream_state_offset);
+    return ControlFrameReader(payload, layout);
   }
 
-  bool has_downstream_state() const { return (payload_[0] & kHasDownstreamStateBit) != 0; }
+  bool has_sensor_check() const { return (payload_[0] & kHasSensorCheckBit) != 0; }
   bool has_report() const { return (payload_[0] & kHasReportBit) != 0; }
+  bool has_downstream_state() const { return (payload_[0] & kHasDownstreamStateBit) != 0; }
 
   FrameHeader read_header() const {
-    const uint8_t* position = payload_.data() + 3;
-    return {control_frame::read_field<uint16_t>(position), payload_[2]};
+    const uint8_t* position = payload_.data() + 2;
+    return {control_frame::read_field<uint16_t>(position), payload_[1]};
+  }
+
+  // Requires has_sensor_check().
+  FrameSensorCheck read_sensor_check() const {
+    using namespace control_frame;
+    const uint8_t bits = payload_[kHeaderSize];
+    return {{(bits & kInletDryBit) != 0, (bits & kOutletDryBit) != 0}, (bits & kRequestBit) != 0};
   }
 
   // Requires has_report().
   FrameReport read_report() const {
     using namespace control_frame;
-    const uint8_t* position = payload_.data() + kHeaderSize;
-    FrameReport report{.age_ms = read_field<FrameAge>(position),
-                       .has_alert = (payload_[1] & kAlertBit) != 0,
-                       .storm_site_count = static_cast<uint8_t>(payload_[1] >> kStormCountShift),
-                       .has_acknowledgement = (payload_[0] & kAcknowledgementBit) != 0,
-                       .demand_mlps = read_field<uint32_t>(position)};
-    const uint64_t low_bits = read_field<uint32_t>(position);
-    report.sums = unpack_branch_sums(uint64_t{read_field<uint16_t>(position)} << 32 | low_bits);
+    const uint8_t* position = payload_.data() + layout_.report_offset;
+    const auto bits = read_field<uint8_t>(position);
+    FrameReport report{.has_alert = (bits & kAlertBit) != 0,
+                       .storm_site_count = static_cast<uint8_t>(bits & kMaxStormSiteCount),
+                       .has_acknowledgement = (payload_[0] & kAcknowledgementBit) != 0};
+    std::ranges::transform(read_field<DemandCodes>(position), report.flows.demand.flows_m3s.begin(),
+                           decode_flow);
+    report.flows.release_m3s = decode_flow(read_field<FlowCode>(position));
+    report.flows.mean_release_m3s = decode_flow(read_field<FlowCode>(position));
     if (report.has_acknowledgement) {
       report.acknowledgement.grantor_epoch = read_field<uint8_t>(position);
       report.acknowledgement.sequence = read_field<uint16_t>(position);
@@ -266,24 +280,27 @@ class ControlFrameReader {
     return report;
   }
 
-  // This and the functions below require has_downstream_state().
-  void read_pressures(FramePressures& pressures) const {
-    std::memcpy(pressures.data(), payload_.data() + downstream_state_offset_, sizeof pressures);
-  }
-
+  // This and find_grant require has_downstream_state().
   FrameDownstreamState read_downstream_state() const {
     using namespace control_frame;
-    const uint8_t* position = payload_.data() + downstream_state_offset_ + sizeof(FramePressures);
-    return {.lease_age_ms = read_field<FrameAge>(position),
-            .lease_tag = read_field<SampleTag>(position),
-            .urgency = static_cast<Urgency>(payload_[1] & kUrgencyBits),
-            .requests_acknowledgement = (payload_[0] & kRequestBit) != 0};
+    const uint8_t* position = payload_.data() + layout_.downstream_state_offset;
+    const auto bits = read_field<uint8_t>(position);
+    const auto pressure = read_field<Pressure>(position);
+    const auto loan_s = read_field<uint16_t>(position);
+    return {.age_ms = read_field<FrameAge>(position),
+            .tag = read_field<SampleTag>(position),
+            .inlet_tag =
+                (bits & kInletTagBit) != 0 ? std::optional(read_field<SampleTag>(position)) : std::nullopt,
+            .loan_s = loan_s,
+            .pressure = pressure,
+            .urgency = std::min(static_cast<Urgency>(bits & kUrgencyBits), Urgency::kStorm),
+            .requests_acknowledgement = (bits & kRequestBit) != 0};
   }
 
   std::optional<FrameGrant> find_grant(SiteIndex branch) const {
     using namespace control_frame;
     const uint8_t* const end = payload_.data() + payload_.size();
-    for (const uint8_t* position = payload_.data() + downstream_state_offset_ + kDownstreamStateSize;
+    for (const uint8_t* position = payload_.data() + layout_.downstream_state_offset + kDownstreamStateSize;
          position < end;) {
       const FrameGrant grant{read_field<uint32_t>(position), read_field<SiteIndex>(position),
                              read_field<uint8_t>(position)};
@@ -295,11 +312,11 @@ class ControlFrameReader {
   }
 
  private:
-  ControlFrameReader(std::span<const uint8_t> payload, size_t downstream_state_offset)
-      : payload_(payload), downstream_state_offset_(downstream_state_offset) {}
+  ControlFrameReader(std::span<const uint8_t> payload, control_frame::Layout layout)
+      : payload_(payload), layout_(layout) {}
 
   std::span<const uint8_t> payload_;
-  size_t downstream_state_offset_;
+  control_frame::Layout layout_;
 };
 
 }  // namespace stormmesh

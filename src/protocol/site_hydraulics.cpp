@@ -36,12 +36,16 @@ float Rating::compute_other_flow_m3s(float setting, float head_m, float downstre
   if (kind == RatingKind::kBottomOrifice) {
     return compute_orifice_flow_m3s(setting * height_m, head_m - std::max(0.0F, downstream_head_m));
   }
-  const float rise_m = (1 - setting) * height_m;
+  const float rise_m = kind == RatingKind::kWeir ? (1 - setting) * height_m : 0;
   if (head_m <= std::max(rise_m, downstream_head_m)) {
     return 0;
   }
-  return table.interpolate(head_m - rise_m) *
-         compute_submergence_factor(head_m - rise_m, downstream_head_m - rise_m);
+  // A side orifice whose top is above the water is a weir.
+  const float opening_m = setting * height_m;
+  const float free_m3s = kind == RatingKind::kWeir
+                             ? table.interpolate(head_m - rise_m)
+                             : compute_orifice_flow_m3s(opening_m, head_m / 2) * head_m / opening_m;
+  return free_m3s * compute_submergence_factor(head_m - rise_m, downstream_head_m - rise_m);
 }
 
 }  // namespace stormmesh

@@ -84,11 +84,11 @@ struct Rating {
   float compute_flow_m3s(float setting, float depth_m, float downstream_depth_m) const {
     const float head_m = depth_m - crest_m;
     const float downstream_head_m = downstream_depth_m + downstream_invert_m - crest_m;
-    if (kind != RatingKind::kSideOrifice) {
+    const float opening_m = setting * height_m;
+    if (kind != RatingKind::kSideOrifice || head_m < opening_m) {
       return compute_other_flow_m3s(setting, head_m, downstream_head_m);
     }
-    const float wetted_m = std::min(setting * height_m, head_m);
-    return compute_orifice_flow_m3s(wetted_m, head_m - std::max(downstream_head_m, wetted_m / 2));
+    return compute_orifice_flow_m3s(opening_m, head_m - std::max(downstream_head_m, opening_m / 2));
   }
 
  private:
@@ -96,7 +96,7 @@ struct Rating {
     constexpr float kTwiceGravityMps2 = 19.62F;
     return table.interpolate(opening_m) * std::sqrt(kTwiceGravityMps2 * std::max(0.0F, head_loss_m));
   }
-  // Out of line, because most gates are side orifices.
+  // Out of line, because most gates in use are side orifices under water.
   float compute_other_flow_m3s(float setting, float head_m, float downstream_head_m) const;
 };
 

@@ -55,6 +55,11 @@ TEST_F(ReleaseCheckerTest, OnlyAFullSitePassesItsInflow) {
   EXPECT_TRUE(is_accepted(1.69F, 120));
 }
 
+TEST_F(ReleaseCheckerTest, TheSafetyLabelExemptsNothing) {
+  state.reason = Reason::kSafety;
+  EXPECT_FALSE(is_accepted(1.69F, 500));
+}
+
 TEST_F(ReleaseCheckerTest, StoredWaterIsNotInflow) {
   EXPECT_TRUE(is_accepted(2, 500, -0.003F));  // 50 L/s is within the metering tolerance.
   EXPECT_FALSE(is_accepted(2, 2000, -0.03F));

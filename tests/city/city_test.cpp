@@ -233,12 +233,10 @@ TEST(SiteDefaults, PutEverySiteWithinTenHopsOfAGateway) {
   EXPECT_EQ(std::ranges::count(city.sites, true, &Site::is_gateway), 4);
 }
 
-TEST(Description, ListsActuatorsFarFromTheirOwner) {
-  EXPECT_THAT(list_control_warnings(parse_city({make_chain_model(12)})),
-              testing::Contains(HasSubstr("'N11' is 11 hops from its owner 'N0'")));
-  EXPECT_THAT(list_control_warnings(parse_city({make_chain_model(11)})), testing::IsEmpty());
-  EXPECT_THAT(list_control_warnings(parse_city({make_chain_model(12), "[radio]\nhop_delay_s = [0, 0]"})),
-              testing::IsEmpty());
+TEST(Description, WarnsOfARadioTooSlowForOneHopButNotOfDistance) {
+  EXPECT_THAT(list_control_warnings(parse_city({make_chain_model(40)})), testing::IsEmpty());
+  EXPECT_THAT(list_control_warnings(parse_city({make_chain_model(3), "[radio]\nhop_delay_s = [50, 55]"})),
+              testing::ElementsAre(HasSubstr("hop_delay_s reaches 55 s")));
 }
 
 TEST(SitesFile, AcceptsFilesAsSpreadsheetsSaveThem) {

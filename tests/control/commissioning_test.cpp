@@ -36,7 +36,7 @@ Inlet 10 5
 Island 5 2
 [STORAGE]
 Tank 12 4 0 FUNCTIONAL 0 0 50
-Well 8 3 0 FUNCTIONAL 0 0 20
+Well 8 3 0 FUNCTIONAL 0 0 40
 [OUTFALLS]
 Plant 9 FREE
 River 9 FREE
@@ -112,7 +112,7 @@ TEST(Commissioning, AtAFlowSplitTheRouteFollowsTheTrunkAndNotAShorterReliefPipe)
   const Commissioning commissioning =
       commission_city(parse_city({.model_inp = model, .scenario_toml = kScenario, .sites_csv = kSites}));
   EXPECT_EQ(commissioning.topology[kWell].parent, kRelay);
-  EXPECT_NEAR(commissioning.sites[kWell].share_mlps, 100'000, 10);
+  EXPECT_NEAR(commissioning.sites[kWell].reach.local_flow_m3s, 0.1, 1e-5);
 }
 
 TEST_F(CommissioningTest, RolesFollowWhatASiteControls) {
@@ -131,8 +131,10 @@ TEST_F(CommissioningTest, ASiteCutOffFromTreatmentIsARootButNoInlet) {
 }
 
 TEST_F(CommissioningTest, P4SharesDivideTheBottleneckByRunoff) {
-  EXPECT_NEAR(sites[kTank].share_mlps, 300'000, 10);
-  EXPECT_NEAR(sites[kWell].share_mlps, 100'000, 10);
+  EXPECT_NEAR(sites[kTank].reach.local_flow_m3s, 0.3, 1e-5);
+  EXPECT_NEAR(sites[kWell].reach.local_flow_m3s, 0.1, 1e-5);
+  EXPECT_GT(sites[kWell].share_mlps, 120'000) << "with the pump's run";
+  EXPECT_NEAR(sites[kRelay].share_mlps, 400'000, 10);
   EXPECT_EQ(sites[kRelay].share_mlps, sites[kTank].share_mlps + sites[kWell].share_mlps);
   EXPECT_EQ(sites[kBackward].share_mlps, 0) << "nothing there can use a share";
 }
@@ -161,12 +163,12 @@ TEST_F(CommissioningTest, ASiteRunsInTheLowerOfItsModeAndThePolicy) {
 }
 
 TEST(ControlTable, SetsKnownKeysAndRefusesOthers) {
-  EXPECT_FLOAT_EQ(commission_city(make_city("[control]\nholder_band = 0.25")).sites[0].tuning->holder_band,
-                  0.25F);
+  EXPECT_FLOAT_EQ(
+      commission_city(make_city("[control]\ngate_deadband = 0.25")).sites[0].tuning->gate_deadband, 0.25F);
   EXPECT_THAT([] { commission_city(make_city("[control]\nband = 1")); },
-              throws_input_error("'band'", "holder_band"));
-  EXPECT_THAT([] { commission_city(make_city("[control]\nholder_band = 0")); },
-              throws_input_error("holder_band", "range"));
+              throws_input_error("'band'", "gate_deadband"));
+  EXPECT_THAT([] { commission_city(make_city("[control]\ngate_deadband = 2")); },
+              throws_input_error("gate_deadband", "range"));
 }
 
 void expect_consistent_neighbours(const Commissioning& commissioning) {
@@ -177,12 +179,13 @@ void expect_consistent_neighbours(const Commissioning& commissioning) {
     EXPECT_EQ(parent, commissioning.topology[config.site].parent);
     uint64_t share_sum_mlps = 0;
     for (const NeighbourConfig& neighbour : config.neighbours) {
-      EXPECT_EQ(std::ranges::count(commissioning.sites[neighbour.site].neighbours, config.site,
-                                   &NeighbourConfig::site),
-                1);
+      EXPECT_EQ(neighbour.is_child, commissioning.topology[neighbour.site].parent == config.site);
       share_sum_mlps += neighbour.share_mlps;
     }
-    EXPECT_LE(share_sum_mlps, config.share_mlps);
+    // A reach buffers the runs of pumps, so there the shares need to fit only the outlet.
+    EXPECT_LE(share_sum_mlps,
+              std::max(config.share_mlps,
+                       config.takes_grants() ? convert_to_mlps(config.reach.outlet_flow_m3s) : 0));
     EXPECT_LT(config.gateway_hop_count, UINT8_MAX);
   }
 }

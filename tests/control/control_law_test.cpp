@@ -27,7 +27,7 @@ INSTANTIATE_TEST_SUITE_P(ControlLaw, EquipmentTest,
                          testing::Values(Equipment{"Gate", {make_gate()}, 12, 0.2F},
                                          Equipment{"TwinGates", {make_gate(), make_gate()}, 12, 0.2F},
                                          Equipment{"Weir", {make_gate(RatingKind::kWeir)}, 12, 0.3F},
-                                         Equipment{"Pump", {make_pump(0.6F)}, 6, 1.3F},
+                                         Equipment{"Pump", {make_pump(0.45F)}, 6, 1.3F},
                                          Equipment{"TwinPumps", {make_pump(0.3F), make_pump(0.3F)}, 6, 0.8F},
                                          Equipment{"GateAndPump", {make_gate(), make_pump(0.3F)}, 12, 0.2F}),
                          testing::PrintToStringParamName());
@@ -46,7 +46,7 @@ TEST_P(EquipmentTest, P4ALoanIsUsedAndNotExceeded) {
   const TestTank::Totals totals = tank.run(2 * kHourS, 0.22F);
   EXPECT_GT(totals.mean_outflow_m3s, 0.2);
   EXPECT_LT(totals.mean_outflow_m3s, 0.275);
-  EXPECT_GT(tank.get_publication().demand_mlps, convert_to_mlps(2 * kShareM3s));
+  EXPECT_GT(tank.get_publication().flows.demand.get_max_flow_m3s(), 2 * kShareM3s);
 }
 
 TEST_P(EquipmentTest, P4NothingIsReleasedWithNoAllocation) {
@@ -59,8 +59,8 @@ TEST_P(EquipmentTest, HoldsWhileThePressureDownstreamIsHigher) {
   tank.depth_m = 0.5F;
   tank.set_downstream_state(0.3F, kFullPressure);
   EXPECT_LT(tank.run(1200, 0.05F).mean_outflow_m3s, 0.003);
-  EXPECT_NEAR(tank.get_publication().pressure, kFullPressure * tank.depth_m / kTankLimitM, 5);
-  EXPECT_NEAR(tank.get_publication().sums.free_volume_m3, kTankAreaM2 * (kTankLimitM - tank.depth_m), 10);
+  EXPECT_EQ(tank.get_publication().flows.demand.get_min_flow_m3s(), 0);
+  EXPECT_GT(tank.get_publication().flows.demand.get_max_flow_m3s(), 0.05F);
 }
 
 TEST_P(EquipmentTest, P1FillsToJustUnderTheLimitAndLabelsTheExcess) {
@@ -106,10 +106,12 @@ TEST(GateControl, ALockedOutGateIsNotCountedOnAndItsFlowIsDeducted) {
   tank.readings[0] = {.position = 0.02F, .target = 0.02F, .is_locked_out = true};
   tank.run(60, kShareM3s);
   EXPECT_NEAR(tank.run(kHourS, kShareM3s).mean_outflow_m3s, kShareM3s, 0.1 * kShareM3s);
-  EXPECT_GT(tank.get_publication().sums.free_volume_m3, 0);
+  const DemandCurve& demand = tank.get_publication().flows.demand;
+  EXPECT_GT(demand.get_max_flow_m3s(), 2 * kShareM3s);
   tank.readings[1].is_locked_out = true;
   tank.run(60, kShareM3s);
-  EXPECT_EQ(tank.get_publication().sums.free_volume_m3, 0);
+  EXPECT_LT(demand.get_max_flow_m3s(), 1.6F * kShareM3s);
+  EXPECT_GT(demand.get_min_flow_m3s(), 0.8F * kShareM3s);
 }
 
 TEST(GateControl, P4AGateTakenOverWideOpenClosesInOneSafetyCommand) {
@@ -135,11 +137,11 @@ constexpr float kCoveringAllocationM3s = 0.6F - 90.0F / 190;
 TEST(PumpControl, P4ALonePumpBorrowsEnoughToCoverAnOutageBeforeItStarts) {
   TestTank tank({make_pump(0.6F)});
   tank.depth_m = 1.5F;
-  tank.set_downstream_state(kShareM3s, kFullPressure * 3 / 10);
+  tank.set_downstream_state(kShareM3s, kFullPressure / 5);
   EXPECT_EQ(tank.run(kHourS, 0).mean_outflow_m3s, 0);
-  const float demand_m3s = convert_to_m3s(tank.get_publication().demand_mlps);
+  const float demand_m3s = tank.get_publication().flows.demand.get_min_flow_m3s();
   EXPECT_GE(demand_m3s, kCoveringAllocationM3s);
-  tank.set_downstream_state(demand_m3s, kFullPressure * 3 / 10);
+  tank.set_downstream_state(demand_m3s, kFullPressure / 5);
   const TestTank::Totals totals = tank.run(300, 0);
   EXPECT_EQ(totals.safety_fraction, 0);
   const double run_s = totals.mean_outflow_m3s * 300 / 0.6;
@@ -147,42 +149,44 @@ TEST(PumpControl, P4ALonePumpBorrowsEnoughToCoverAnOutageBeforeItStarts) {
   EXPECT_LE((run_s + 70) * (0.6 - demand_m3s), 90);
 }
 
-TEST(PumpControl, P4TheLocalRuleCoversAnOutageOnlyIfTunedTo) {
-  for (const float run_on_s : {0.0F, 70.0F}) {
-    TestTank tank({make_pump(0.6F)}, {.tuning = {.local_run_on_s = run_on_s}});
-    tank.depth_m = 1.5F;
-    EXPECT_EQ(tank.run(kHourS, 0).mean_outflow_m3s > 0, run_on_s == 0);
-  }
+TEST(PumpControl, P4TheLocalRuleStartsNoRunThatAnOutageWouldTakePastTheTolerance) {
+  TestTank tank({make_pump(0.6F)});
+  tank.depth_m = 1.5F;
+  EXPECT_EQ(tank.run(kHourS, 0).mean_outflow_m3s, 0);
 }
 
-TEST(GateControl, ARegulatorAboveItsCrestOpensWithinTheUsualDeadband) {
-  for (const float depth_m : {1.5F, 2.2F}) {
+TEST(PumpControl, CyclesBetweenTheUsualDepthsInDryWeather) {
+  TestTank tank({make_pump(0.15F), make_pump(0.15F)});
+  const TestTank::Totals totals = tank.run(6 * kHourS, 0.02F);
+  EXPECT_NEAR(totals.max_depth_m, 0.7F, 0.03F);
+  // A cycle lifts 30 m3 and lasts 1,730 s, and the two pumps take turns.
+  EXPECT_LE(totals.max_wear_count, 2);
+}
+
+TEST(GateControl, RestsOpenInDryWeatherAndReturnsThereAfterAStorm) {
+  TestTank tank({make_gate()});
+  tank.readings[0] = {.position = 1, .target = 1};
+  EXPECT_EQ(tank.run(6 * kHourS, 0.02F).max_running_s_per_hour, 0);
+  tank.run(kHourS / 4, 0.3F);
+  EXPECT_LT(tank.readings[0].position, 0.1F);
+  tank.run(3 * kHourS, 0.02F);
+  EXPECT_EQ(tank.readings[0].position, 1);
+}
+
+TEST(GateControl, ARegulatorPassesItsInflowUnderItsCrestUnlessTheSewerBelowIsOverItsLimit) {
+  for (const float downstream_depth_m : {0.0F, 1.5F}) {
     TestTank tank({make_gate()}, {.crest_m = 2});
-    const float flow_m3s = 0.88F * kShareM3s;
-    const float position = flow_m3s / (0.65F * std::sqrt(19.62F * depth_m));
-    tank.depth_m = depth_m;
-    tank.readings[0] = {.position = position, .target = position, .is_driven = true};
-    EXPECT_NEAR(tank.run(300, flow_m3s).mean_outflow_m3s, depth_m > 2 ? kShareM3s : flow_m3s, 0.003);
+    tank.readings[0].downstream_depth_m = downstream_depth_m;
+    EXPECT_NEAR(tank.run(kHourS, 0.3F).max_depth_m, downstream_depth_m > 1 ? 2.93F : 1.97F, 0.05F);
   }
 }
 
-TEST(GateControl, ARegulatorReleasesItsFloorUnderFullPressureButNotAboveItsAllocation) {
-  for (const float allocation_m3s : {kShareM3s, 0.0F}) {
-    TestTank tank({make_gate()}, {.crest_m = 2});
-    tank.depth_m = 1;
-    tank.set_downstream_state(allocation_m3s, UINT8_MAX);
-    const float expected_m3s = std::min(allocation_m3s, kDefaultTuning.regulator_floor * kShareM3s);
-    EXPECT_NEAR(tank.run(600, expected_m3s).mean_outflow_m3s, expected_m3s, 0.003);
-  }
-}
-
-TEST(GateControl, P4AnEmptyRegulatorDoesNotStayOpenForItsFloor) {
-  TestTank tank({make_gate()}, {.tuning = {.regulator_floor = 1}, .crest_m = 2});
-  tank.readings[0] = {.position = 0.2F, .target = 0.2F, .is_driven = true};
-  tank.set_downstream_state(kShareM3s, UINT8_MAX);
-  tank.run(600, 0);
-  const float flow_m3s = make_gate().rating.compute_flow_m3s(tank.readings[0].position, 2, 0);
-  EXPECT_LT(flow_m3s, kShareM3s) << "at a depth of 2 m";
+TEST(GateControl, AnEmptyTankOpensToAFullerSewerBelow) {
+  TestTank tank({make_gate()});
+  tank.readings[0] = {.downstream_depth_m = 3, .is_driven = true};
+  tank.set_downstream_state(0, kFullPressure);
+  tank.run(300, 0);
+  EXPECT_EQ(tank.readings[0].position, 1);
 }
 
 TEST(GateControl, P1RepeatedSurgesKeepTheDriveUnderItsDutyLimit) {
@@ -212,10 +216,11 @@ TEST(GateControl, RainIsReportedAsUrgentWithinMinutes) {
 }
 
 // Feeds a site with no actuator one depth until its estimate has settled.
-Publication publish_at_depth(const SiteConfig& config, float depth_m, bool is_suspect = false) {
+Publication publish_at_depth(const SiteConfig& config, float depth_m, bool is_suspect = false,
+                             float demand_m3s = kShareM3s) {
   ControllerStorage storage;
   ControlLaw law(config, storage.reset());
-  const MeshView view{.upstream_demand_mlps = convert_to_mlps(5)};
+  const MeshView view{.upstream = {{{demand_m3s, demand_m3s}}, kShareM3s, kShareM3s}};
   for (int64_t time_ms = 0; time_ms <= 60'000; time_ms += kSamplePeriod.count()) {
     law.observe({.time_ms = time_ms, .depth_m = depth_m}, is_suspect && time_ms == 60'000, view);
   }
@@ -224,7 +229,11 @@ Publication publish_at_depth(const SiteConfig& config, float depth_m, bool is_su
 
 class InletTest : public testing::Test {
  protected:
-  InletTest() { config.reach.default_offer_mlps = config.share_mlps; }
+  InletTest() {
+    config.reach.default_offer_mlps = config.share_mlps;
+    config.reach.upstream_volume_m3 = 1000;
+    config.reach.outflows_m3s.values.fill(kShareM3s);
+  }
 
   SiteConfig config = make_tank_config({}, SiteRole::kInlet);
 };
@@ -232,6 +241,10 @@ class InletTest : public testing::Test {
 TEST_F(InletTest, PressureIsZeroUntilTheOutletNearsCapacity) {
   EXPECT_EQ(publish_at_depth(config, 0.5F).pressure, 0);
   EXPECT_GT(publish_at_depth(config, 2.5F).pressure, publish_at_depth(config, 2).pressure);
+}
+
+TEST_F(InletTest, PressureRisesWithTheDemandBeforeTheWaterArrives) {
+  EXPECT_GT(publish_at_depth(config, 0.5F, false, 5).pressure, 0);
 }
 
 TEST_F(InletTest, P4TheOfferShrinksWithFreeVolumeAndWithTravelTime) {

@@ -28,6 +28,7 @@ inline ActuatorConfig make_gate(RatingKind kind = RatingKind::kSideOrifice) {
     gate.rating.table =
         tabulate_function(0, kTankLimitM, [](double head_m) { return 1.84 * std::pow(head_m, 1.5); });
   }
+  gate.rated_flow_m3s = gate.rating.compute_flow_m3s(1, kTankLimitM, 0);
   return gate;
 }
 
@@ -35,6 +36,9 @@ inline ActuatorConfig make_pump(float flow_m3s) {
   ActuatorConfig pump{.limits = {ActuatorKind::kPump, 6, 0.2F, Duration(120'000), Duration(60'000)},
                       .rating = {.kind = RatingKind::kDepthCurve}};
   pump.rating.table.values.fill(flow_m3s);
+  pump.rated_flow_m3s = flow_m3s;
+  pump.start_depth_m = 0.7F;
+  pump.stop_depth_m = 0.4F;
   return pump;
 }
 
@@ -49,6 +53,9 @@ inline SiteConfig make_tank_config(std::span<const ActuatorConfig> actuators,
   config.reach.chamber_area_m2 = kTankAreaM2;
   config.reach.saturation_fraction = 0.5F;
   config.reach.dry_flow_m3s = 0.02F;
+  config.reach.dry_depth_m = 0.1F;
+  config.reach.local_flow_m3s = kShareM3s;
+  config.reach.max_outlet_depth_m = 1;
   config.reach.volumes_m3 =
       tabulate_function(0, kTankLimitM, [](double depth_m) { return kTankAreaM2 * depth_m; });
   config.actuators = actuators;
@@ -105,7 +112,7 @@ class TestTank {
   void set_downstream_state(float allocation_m3s, Pressure pressure) {
     view.has_downstream_state = true;
     view.allocation_mlps = convert_to_mlps(allocation_m3s);
-    view.pressures[kOverflowPressure] = pressure;
+    view.pressure = pressure;
   }
 
   const Publication& get_publication() const { return law_.get_publication(); }

@@ -18,25 +18,26 @@ void randomise(Random& random, Fields&... fields) {
    ...);
 }
 
-FrameDownstreamState draw_downstream_state(Random& random, FramePressures& pressures) {
-  FrameDownstreamState downstream_state{.urgency = static_cast<Urgency>(random.draw_index(3)),
-                                        .requests_acknowledgement = random.draw_bool(0.5)};
-  for (FramePressure& field : pressures) {
-    FrameAge age_ms = 0;
-    SampleTag tag = 0;
-    randomise(random, age_ms, tag, field.pressure);
-    field = {age_ms, tag, field.pressure};
+FrameDownstreamState draw_downstream_state(Random& random) {
+  FrameDownstreamState state{.urgency = static_cast<Urgency>(random.draw_index(3)),
+                             .requests_acknowledgement = random.draw_bool(0.5)};
+  randomise(random, state.age_ms, state.tag, state.loan_s, state.pressure);
+  if (random.draw_bool(0.5)) {
+    randomise(random, state.inlet_tag.emplace());
   }
-  randomise(random, downstream_state.lease_age_ms, downstream_state.lease_tag);
-  return downstream_state;
+  return state;
 }
 
 FrameReport draw_report(Random& random) {
   FrameReport report{.has_alert = random.draw_bool(0.5),
                      .storm_site_count = static_cast<uint8_t>(random.draw_index(kMaxStormSiteCount + 1)),
                      .has_acknowledgement = random.draw_bool(0.5)};
-  randomise(random, report.age_ms, report.demand_mlps);
-  report.sums = unpack_branch_sums(random.draw_bits());
+  const auto draw_flow = [&] {
+    return decode_flow(static_cast<FlowCode>(random.draw_index(encode_flow(kMaxCodedFlowM3s))));
+  };
+  std::ranges::generate(report.flows.demand.flows_m3s, draw_flow);
+  report.flows.release_m3s = draw_flow();
+  report.flows.mean_release_m3s = draw_flow();
   if (FrameAcknowledgement& fields = report.acknowledgement; report.has_acknowledgement) {
     randomise(random, fields.ceiling_mlps, fields.waiver_s, fields.sequence, fields.grantor_epoch);
   }
@@ -49,11 +50,14 @@ WholeFrame draw_frame(Random& random) {
   WholeFrame frame;
   randomise(random, frame.header.sequence, frame.header.epoch);
   if (random.draw_bool(0.7)) {
-    frame.downstream_state = draw_downstream_state(random, frame.pressures);
+    frame.downstream_state = draw_downstream_state(random);
     for (const SiteIndex branch : std::span(kBranches).first(random.draw_index(kMaxFrameGrants + 1))) {
       FrameGrant& grant = frame.grants.emplace_back(FrameGrant{.branch = branch});
       randomise(random, grant.flow_mlps, grant.branch_epoch);
     }
+  }
+  if (random.draw_bool(0.5)) {
+    frame.sensor_check = {{random.draw_bool(0.5), random.draw_bool(0.5)}, random.draw_bool(0.5)};
   }
   if (random.draw_bool(0.7)) {
     frame.report = draw_report(random);
@@ -71,7 +75,7 @@ TEST(ControlFrame, EveryFrameSurvivesARoundTrip) {
     ASSERT_EQ(payload[0] & kUplinkFrameBit, 0);
     max_size = std::max(max_size, payload.size());
   }
-  EXPECT_EQ(max_size + kMacOverheadSize, kMaxFrameSize);
+  EXPECT_LE(max_size + kMacOverheadSize, kMaxFrameSize);
 }
 
 TEST(ControlFrame, AnyFlagsAndSizeAreRejectedOrEncodeToTheSameFlagsAndSize) {
@@ -94,7 +98,7 @@ TEST(ControlFrame, AnyFlagsAndSizeAreRejectedOrEncodeToTheSameFlagsAndSize) {
   EXPECT_GT(accepted_count, 100);
 }
 
-TEST(ControlFrame, RejectsAMissingByteAnExtraByteAnUnknownUrgencyAndAnotherVersion) {
+TEST(ControlFrame, RejectsAMissingByteAnExtraByteAndAnotherVersion) {
   Random random(3);
   for (int trial = 0; trial < 1'000; ++trial) {
     std::vector<uint8_t> payload = encode_frame(draw_frame(random));
@@ -102,9 +106,6 @@ TEST(ControlFrame, RejectsAMissingByteAnExtraByteAnUnknownUrgencyAndAnotherVersi
     payload.push_back(0);
     ASSERT_FALSE(decode_frame(payload));
     payload.pop_back();
-    std::vector<uint8_t> with_unknown_urgency = payload;
-    with_unknown_urgency[1] |= 0x03;
-    ASSERT_FALSE(decode_frame(with_unknown_urgency));
     payload[0] ^= 0x10U << random.draw_index(3);
     ASSERT_FALSE(decode_frame(payload));
   }
@@ -114,16 +115,16 @@ TEST(ControlFrame, ReportHasTheDocumentedLayout) {
   const WholeFrame frame{
       .header = {.sequence = 0x0302, .epoch = 0x01},
       .report = FrameReport{
-          .age_ms = 0x0504,
+
           .has_alert = true,
           .storm_site_count = 2,
           .has_acknowledgement = true,
-          .demand_mlps = 0x09080706,
-          .sums = {.free_volume_m3 = 0x0C0B0A, .fill_rate_lps = 1},
+          .flows = {{{decode_flow(0x0504)}}, decode_flow(0x0706), decode_flow(0x0908)},
           .acknowledgement = {
               .ceiling_mlps = 0x13121110, .waiver_s = 0x1514, .sequence = 0x0F0E, .grantor_epoch = 0x0D}}};
-  EXPECT_THAT(encode_frame(frame), testing::ElementsAre(0x2A, 0x14, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 0,
-                                                        0, 0x80, 13, 14, 15, 16, 17, 18, 19, 20, 21));
+  EXPECT_THAT(encode_frame(frame),
+              testing::ElementsAreArray({0x3A, 1, 2, 3, 0x82, 4, 5, 0, 0,  0,  0,  0,  0,  0,  0,  0,  0,
+                                         0,    0, 0, 0, 6,    7, 8, 9, 13, 14, 15, 16, 17, 18, 19, 20, 21}));
 }
 
 }  // namespace

@@ -42,20 +42,20 @@ class DownstreamStateP1 : public testing::Test {
   TestNetwork network_{tree_, 1};
 };
 
-TEST_F(DownstreamStateP1, ViewCarriesThePressuresAndTheTagOfTheOldestSample) {
-  EXPECT_EQ(get_upper_view().pressures[kInletPressure], 150);
-  EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 70);
-  EXPECT_GE(get_true_age_ms(get_upper_view().downstream_state_tag, network_.get_time_ms()), 3 * 3'000);
+TEST_F(DownstreamStateP1, ViewCarriesTheHighestPressureAndTheTagOfTheOwnersSample) {
+  EXPECT_EQ(get_upper_view().pressure, 150);
+  EXPECT_GE(get_true_age_ms(get_upper_view().downstream_state_tag, network_.get_time_ms()), 2 * 3'000);
+  EXPECT_GE(get_true_age_ms(*get_site(kUpperGate).mesh->get_inlet_tag(), network_.get_time_ms()), 3 * 3'000);
 }
 
-TEST_F(DownstreamStateP1, RelayedPressureExpiresWhileTheOwnersOwnStaysFresh) {
+TEST_F(DownstreamStateP1, OwnerDropsAnExpiredPressureAndKeepsPublishingItsOwn) {
   network_.kill(kInlet);
   const SampleTag last_tag = make_sample_tag(network_.get_time_ms() - 1);
   network_.run_for(kMinuteMs);
-  EXPECT_TRUE(get_upper_view().has_downstream_state);
-  EXPECT_EQ(get_upper_view().pressures[kInletPressure], 0);
-  EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 70);
   EXPECT_FALSE(get_site(kLowerGate).view.has_downstream_state);
+  network_.run_for(kMinuteMs / 2);
+  EXPECT_TRUE(get_upper_view().has_downstream_state);
+  EXPECT_EQ(get_upper_view().pressure, 70);
   EXPECT_LE(get_site(kUpperGate).mesh->get_inlet_tag(), last_tag);
 }
 
@@ -77,16 +77,16 @@ TEST_F(DownstreamStateP1, FramesThatWaitedThroughAPauseAreNotFresh) {
   }
 }
 
-TEST_F(DownstreamStateP1, SumsPassThroughARelayAndExpire) {
-  get_site(kUpperGate).publication = {.demand_mlps = 700,
-                                      .sums = {.free_volume_m3 = 40, .fill_rate_lps = -3}};
+TEST_F(DownstreamStateP1, DemandPassesThroughARelayAndExpiresToTheLastRelease) {
+  get_site(kUpperGate).demand_mlps = 3000;
   get_site(kInlet).publication.urgency = Urgency::kStorm;
   network_.run_for(2 * kMinuteMs);
-  EXPECT_EQ(get_site(kLowerGate).view.upstream, (BranchSums{40, -3}));
-  EXPECT_EQ(get_site(kLowerGate).view.upstream_demand_mlps, 700);
+  const BranchFlows& flows = get_site(kLowerGate).view.upstream;
+  EXPECT_NEAR(flows.demand.get_max_flow_m3s(), 0.003, 2e-5);
+  EXPECT_NEAR(flows.release_m3s, 0.001, 2e-5);
   network_.kill(kUpperGate);
-  network_.run_for(kMinuteMs);
-  EXPECT_EQ(get_site(kLowerGate).view.upstream.free_volume_m3, 0);
+  network_.run_for(2 * kMinuteMs);
+  EXPECT_NEAR(flows.demand.get_max_flow_m3s(), 0.001, 2e-5);
 }
 
 TEST_F(DownstreamStateP1, SensorAndRelayNeedNoCycles) {
@@ -97,27 +97,27 @@ TEST_F(DownstreamStateP1, SensorAndRelayNeedNoCycles) {
 }
 
 TEST_F(DownstreamStateP1, IdleRelayStillAddsAndWithdrawsItsOwnPressure) {
-  get_site(kRelay).publication.pressure = 90;
+  get_site(kRelay).publication.pressure = 190;
   network_.run_for(30'000);
-  EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 90);
+  EXPECT_EQ(get_upper_view().pressure, 190);
   get_site(kRelay).publication.pressure = 0;
   network_.run_for(30'000);
-  EXPECT_EQ(get_upper_view().pressures[kOwnerPressure], 70);
+  EXPECT_EQ(get_upper_view().pressure, 150);
 }
 
-TEST_F(DownstreamStateP1, GateIsSilentInDryWeatherWeatherUntilItNeedsMoreThanItsShare) {
-  get_site(kUpperGate).publication.demand_mlps = 1000;
+TEST_F(DownstreamStateP1, GateIsSilentInDryWeatherUntilItNeedsMoreThanItsShare) {
+  get_site(kUpperGate).demand_mlps = 990;
   EXPECT_EQ(count_frames(kUpperGate, 10 * kMinuteMs), 0);
-  get_site(kUpperGate).publication.demand_mlps = 1500;
+  get_site(kUpperGate).demand_mlps = 1500;
   network_.run_for(kMinuteMs);
-  EXPECT_EQ(get_site(kLowerGate).view.upstream_demand_mlps, 1500);
+  EXPECT_NEAR(get_site(kLowerGate).view.upstream.demand.get_max_flow_m3s(), 0.0015, 2e-5);
 }
 
 TEST_F(DownstreamStateP1, DrainingStartsTheReportsAndLeavesTheDownstreamStateAtItsDryWeatherRate) {
   const uint64_t dry_weather_count = count_frames(kInlet, 5 * kMinuteMs);
   get_site(kInlet).publication.urgency = Urgency::kDraining;
   EXPECT_NEAR(count_frames(kInlet, 5 * kMinuteMs), dry_weather_count, 1);
-  EXPECT_NEAR(count_frames(kUpperGate, 5 * kMinuteMs), 30, 1);
+  EXPECT_NEAR(count_frames(kUpperGate, 5 * kMinuteMs), 15, 1);
   get_site(kInlet).publication.urgency = Urgency::kDryWeather;
   network_.run_for(12 * kMinuteMs);
   EXPECT_EQ(count_frames(kUpperGate, 5 * kMinuteMs), 0);
@@ -126,7 +126,7 @@ TEST_F(DownstreamStateP1, DrainingStartsTheReportsAndLeavesTheDownstreamStateAtI
 TEST_F(DownstreamStateP1, AlertFromASensorTakesOneFrameAndStartsTheReports) {
   get_site(kSensor).publication.urgency = Urgency::kDraining;
   EXPECT_EQ(count_frames(kSensor, 2 * kMinuteMs), 1);
-  EXPECT_NEAR(count_frames(kUpperGate, 5 * kMinuteMs), 30, 1);
+  EXPECT_NEAR(count_frames(kUpperGate, 5 * kMinuteMs), 15, 1);
 }
 
 TEST_F(DownstreamStateP1, StormRaisesTheInletsRateUntilHoursAfterItHasPassed) {

@@ -25,8 +25,8 @@ std::vector<TestSite> make_two_branches(size_t relay_count) {
 class LoanP4 : public testing::TestWithParam<size_t> {
  protected:
   void SetUp() override {
-    owner().publication = {.offer_mlps = kOfferMlps, .urgency = Urgency::kStorm};
-    borrower().publication.demand_mlps = kOfferMlps;
+    owner().publication = {.urgency = Urgency::kStorm, .offer_mlps = kOfferMlps};
+    borrower().demand_mlps = kOfferMlps;
     network_.run_for(4 * kMinuteMs);
     ASSERT_EQ(borrower().flow_mlps, kOfferMlps);
     ASSERT_EQ(lender().traced_allocation_mlps, 0);
@@ -59,14 +59,14 @@ TEST_P(LoanP4, LoanIsRenewedWithoutAGap) {
 }
 
 TEST_P(LoanP4, LenderGetsItsShareBackOnlyAsTheBorrowersGateCloses) {
-  lender().publication.demand_mlps = kOfferMlps;
+  lender().demand_mlps = kOfferMlps;
   EXPECT_LE(measure_peak_flow_mlps(3 * kMinuteMs), kOfferMlps * 1.04);
   EXPECT_NEAR(lender().flow_mlps, kShareMlps, kShareMlps / 16.0);
   EXPECT_NEAR(borrower().flow_mlps, kShareMlps, kShareMlps / 16.0);
 }
 
 TEST_P(LoanP4, SilentLenderGetsItsShareBackAfterTheLoanHasEnded) {
-  lender().publication.demand_mlps = kOfferMlps;
+  lender().demand_mlps = kOfferMlps;
   lender().is_deaf = lender().is_mute = true;
   network_.run_for(65'000);
   EXPECT_FALSE(lender().view.has_downstream_state);
@@ -84,7 +84,7 @@ TEST_P(LoanP4, BorrowerFallsBackToItsShareWhenTheOwnerDies) {
 }
 
 TEST_P(LoanP4, RebootedLenderHoldsNothingUntilItIsGrantedFlow) {
-  lender().publication.demand_mlps = kOfferMlps;
+  lender().demand_mlps = kOfferMlps;
   network_.boot(tree_.get_size() - 1);
   network_.run_for(5'000);
   EXPECT_EQ(lender().view.allocation_mlps, 0);
@@ -126,7 +126,8 @@ TEST(LeasesP4, LocalSitesSendNothingAndHoldTheirSharesAfterAReboot) {
   }
   const TestTree tree(sites);
   TestNetwork network(tree, 1);
-  network.get_site(3).publication = {.demand_mlps = kOfferMlps, .urgency = Urgency::kStorm};
+  network.get_site(3).publication.urgency = Urgency::kStorm;
+  network.get_site(3).demand_mlps = kOfferMlps;
   network.boot(3);
   network.run_for(kMinuteMs);
   EXPECT_EQ(network.get_site(3).flow_mlps, kShareMlps);
@@ -141,7 +142,7 @@ TEST(LeasesP4, ShareOfAShadowSiteIsNeverLent) {
   const TestTree tree(sites);
   TestNetwork network(tree, 1);
   network.get_site(0).publication.offer_mlps = kOfferMlps;
-  network.get_site(1).publication.demand_mlps = kOfferMlps;
+  network.get_site(1).demand_mlps = kOfferMlps;
   network.run_for(10 * kMinuteMs);
   EXPECT_EQ(network.get_site(1).flow_mlps, kShareMlps);
   EXPECT_TRUE(network.get_site(2).view.has_downstream_state);
@@ -154,7 +155,7 @@ TEST(LeasesP4, GrantsReachMoreBranchesThanOneFrameHolds) {
   TestNetwork network(tree, 1);
   network.get_site(0).publication.offer_mlps = 20'000 * (kMaxNeighbours - 1);
   for (size_t site = 1; site < tree.get_size(); ++site) {
-    network.get_site(site).publication.demand_mlps = 20'000;
+    network.get_site(site).demand_mlps = 20'000;
   }
   network.run_for(2 * kMinuteMs);
   for (size_t site = 1; site < tree.get_size(); ++site) {

@@ -21,7 +21,7 @@ namespace {
 // Makes a loan last two of the model's ticks.
 constexpr Duration kStroke{50'000};
 constexpr Duration kTick = kMaxDownstreamStateAge;
-constexpr LeasePeriods kPeriods(kStroke);
+constexpr LeasePeriods kPeriods = LeasePeriods::make_for_grantor({.settling_time = kStroke});
 
 class ModelReplay {
  public:

@@ -35,13 +35,14 @@ std::vector<TestSite> draw_tree(Random& random) {
   return sites;
 }
 
-void change_load(Random& random, const SiteConfig& config, Publication& publication) {
+void change_load(Random& random, const SiteConfig& config, TestNetwork::Site& site) {
+  Publication& publication = site.publication;
   const auto draw_flow = [&](double scale) {
     const double flow_mlps = random.draw_bool(0.3) ? 0 : random.draw_between(0, scale * config.share_mlps);
     return std::min<uint32_t>(flow_mlps, kRootOfferMlps);
   };
   publication.offer_mlps = random.draw_bool(0.5) ? config.share_mlps : draw_flow(3);
-  publication.demand_mlps = config.actuators.empty() ? 0 : draw_flow(4);
+  site.demand_mlps = config.actuators.empty() ? 0 : draw_flow(4);
   publication.pressure = random.draw_index(kFullPressure);
   publication.urgency = random.draw_bool(0.7) ? Urgency::kStorm : static_cast<Urgency>(random.draw_index(2));
 }
@@ -96,7 +97,7 @@ void run_seed(uint64_t seed) {
   for (int round = 0; round < 360; ++round) {
     for (size_t site = 0; site < sites.size(); ++site) {
       if (round == 0 || random.draw_bool(load_rate)) {
-        change_load(random, tree.get_config(site), network.get_site(site).publication);
+        change_load(random, tree.get_config(site), network.get_site(site));
       }
       if (random.draw_bool(fault_rate)) {
         toggle_fault(random, network, site);

@@ -84,10 +84,16 @@ void TestNetwork::handle_sample(size_t index) {
     }
   }
   Publication publication = site.publication;
+  publication.flows = site.view.upstream;
+  publication.offer_mlps = tree_.get_config(index).is_owner ? publication.offer_mlps : UINT32_MAX;
   if (!tree_.get_config(index).actuators.empty()) {
     if (now_ms_ % kActionPeriod.count() == 0) {
-      site.target_mlps_ = std::min(publication.demand_mlps, site.view.allocation_mlps);
+      site.target_mlps_ = std::min(site.demand_mlps, site.view.allocation_mlps);
     }
+    // The margin covers the rounding of flows on the air.
+    const float flow_m3s = convert_to_m3s(site.flow_mlps);
+    publication.flows = {DemandCurve::make_constant(1.002F * convert_to_m3s(site.demand_mlps)), flow_m3s,
+                         flow_m3s};
     publication.ceiling_mlps = std::max(site.flow_mlps, site.target_mlps_);
   }
   publication.tag = make_sample_tag(now_ms_);

@@ -27,8 +27,9 @@ class TestNetwork {
  public:
   struct Site {
     // Inputs.
-    Publication publication;  // Its tag and ceiling are filled in.
-    int32_t drift_ppm = 0;    // From the next boot.
+    Publication publication;   // Its tag, ceiling and flows are filled in, and so is a relay's offer.
+    uint32_t demand_mlps = 0;  // Of a gate, at any pressure.
+    int32_t drift_ppm = 0;     // From the next boot.
     bool is_paused = false;
     bool is_deaf = false;
     bool is_mute = false;
@@ -63,7 +64,7 @@ class TestNetwork {
   Site& get_site(size_t site) { return sites_[site]; }
   TestChannel& get_channel() { return channel_; }
   int64_t get_time_ms() const { return now_ms_; }
-  // The first breach of a waiver, or empty.
+  // The first breach of a promise, or empty.
   const std::string& get_violation() const { return violation_; }
 
  private:

@@ -11,9 +11,10 @@ namespace stormmesh {
 
 struct WholeFrame {
   FrameHeader header;
+  std::optional<FrameSensorCheck> sensor_check;
   std::optional<FrameReport> report;
   std::optional<FrameDownstreamState> downstream_state;
-  FramePressures pressures{};
+
   std::vector<FrameGrant> grants;
 
   bool operator==(const WholeFrame&) const = default;
@@ -22,11 +23,14 @@ struct WholeFrame {
 inline std::vector<uint8_t> encode_frame(const WholeFrame& frame) {
   std::array<uint8_t, kMaxPayloadSize> payload{};
   ControlFrameWriter writer(payload, frame.header);
+  if (frame.sensor_check) {
+    writer.write_sensor_check(*frame.sensor_check);
+  }
   if (frame.report) {
     writer.write_report(*frame.report);
   }
   if (frame.downstream_state) {
-    writer.write_downstream_state(frame.pressures, *frame.downstream_state);
+    writer.write_downstream_state(*frame.downstream_state);
   }
   for (const FrameGrant& grant : frame.grants) {
     writer.write_grant(grant);
@@ -42,12 +46,15 @@ inline std::optional<WholeFrame> decode_frame(std::span<const uint8_t> payload,
     return std::nullopt;
   }
   WholeFrame frame{.header = reader->read_header()};
+  if (reader->has_sensor_check()) {
+    frame.sensor_check = reader->read_sensor_check();
+  }
   if (reader->has_report()) {
     frame.report = reader->read_report();
   }
   if (reader->has_downstream_state()) {
     frame.downstream_state = reader->read_downstream_state();
-    reader->read_pressures(frame.pressures);
+
     for (const SiteIndex branch : branches) {
       if (const std::optional<FrameGrant> grant = reader->find_grant(branch)) {
         frame.grants.push_back(*grant);

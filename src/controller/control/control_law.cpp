@@ -2,42 +2,53 @@
 
 #include <algorithm>
 
-#include "controller/control/reach_report.h"
-
 namespace stormmesh {
 namespace {
 
-// A reading this many standard deviations from the estimate is downstream state. The floor covers a noiseless
-// sensor.
+// A reading this many standard deviations from the estimate is a change. The floor covers a noiseless sensor.
 constexpr float kQuietNoiseFactor = 4;
 constexpr float kMinQuietBandM = 0.02F;
+// A relay has no pressure below this fraction of its safety limit.
+constexpr float kRelayOnsetFraction = 0.85F;
+
+// With no reach to measure, a site passes on what its pipe takes. P1: a suspect sensor offers no free volume
+// beyond the shares. It claims no pressure either, which would hold every site upstream on no evidence.
+Publication make_blind_publication(const SiteConfig& config) {
+  return {.offer_mlps = std::max(config.reach.default_offer_mlps,
+                                 config.is_owner ? 0 : convert_to_mlps(config.reach.outlet_flow_m3s)),
+          .flows = {.demand = DemandCurve::make_constant(convert_to_m3s(config.share_mlps))}};
+}
 
 }  // namespace
 
 ControlLaw::ControlLaw(const SiteConfig& config, Arena& arena)
-    : publication_{.offer_mlps = config.reach.default_offer_mlps},
+    : publication_(make_blind_publication(config)),
       quiet_band_m_(std::max(kQuietNoiseFactor * config.sensor_noise_m, kMinQuietBandM)),
       owner_(config.is_owner ? &arena.create<OwnerLaw>(config, arena) : nullptr),
       config_(config) {}
 
 // A relay sleeps below its onset. An actuator site sleeps between decisions while the level is steady.
-// Other owners are few, and update at every sample.
+// Other owners are few, and take every sample.
 void ControlLaw::update_fields(const Sample& sample, bool is_suspect, const MeshView& view) {
   if (is_suspect) {
     quiet_high_m_ = -INFINITY;
-    report_suspect_sensor(config_, publication_);
-  } else if (owner_ != nullptr) {
-    owner_->update_fields(sample, view, publication_);
-    if (!sample.actuators.empty()) {
-      set_quiet_depth(owner_->get_depth_m());
-    }
-  } else {
-    report_relay_depth(sample.depth_m / config_.max_depth_m, publication_);
+    publication_ = make_blind_publication(config_);
+    publication_.tag = make_sample_tag(sample.time_ms);
+  } else if (owner_ == nullptr) {
+    const float limit_m = std::max(config_.max_depth_m, config_.reach.full_depth_m);
+    const float onset_m = std::max(kRelayOnsetFraction * limit_m, (config_.reach.dry_depth_m + limit_m) / 2);
+    publication_.pressure =
+        convert_to_pressure((sample.depth_m - onset_m) / std::max(limit_m - onset_m, kMinQuietBandM));
     set_quiet_depth(sample.depth_m);
-    if (const float onset_m = kRelayOnsetFraction * config_.max_depth_m; sample.depth_m <= onset_m) {
+    if (sample.depth_m <= onset_m) {
       quiet_low_m_ = -INFINITY;
       quiet_high_m_ = onset_m;
     }
+  } else if (sample.actuators.empty() && sample.time_ms >= owner_->get_next_decision_ms()) {
+    Proposal unused;
+    owner_->decide(sample, view, unused, publication_);
+  } else {
+    owner_->observe(sample, view);
   }
 }
 
@@ -47,12 +58,14 @@ void ControlLaw::set_quiet_depth(float depth_m) {
 }
 
 Proposal ControlLaw::decide(const Sample& sample, bool is_suspect, const MeshView& view) {
-  publication_.tag = make_sample_tag(sample.time_ms);
-  update_fields(sample, is_suspect, view);
   Proposal proposal{.reason = view.has_downstream_state ? Reason::kMesh : Reason::kLocal};
-  if (!is_suspect) {
-    owner_->decide(sample, view, proposal, publication_);
+  if (is_suspect) {
+    update_fields(sample, is_suspect, view);
+    return proposal;
   }
+  publication_.tag = make_sample_tag(sample.time_ms);
+  owner_->decide(sample, view, proposal, publication_);
+  set_quiet_depth(owner_->get_state().depth_m);
   return proposal;
 }
 

@@ -33,6 +33,7 @@ class ControlLaw {
   // After each decide(): the actuators that are locked out, overridden or stuck.
   void set_unavailable(ActuatorMask actuators) { owner_->set_unavailable(actuators); }
 
+  bool has_dry_inflow() const { return owner_ == nullptr || owner_->has_dry_inflow(); }
   const Publication& get_publication() const { return publication_; }
 
  private:

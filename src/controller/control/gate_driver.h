@@ -1,9 +1,12 @@
-// Turns a release plan into one common setting for a site's gates, within the limits on wear.
+// Turns a release plan into one common setting for a site's gates, within the limits on wear. The gates rest
+// fully open, and leave that position only for a reason.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
+#include "controller/control/excess_account.h"
+#include "controller/control/gate_group.h"
 #include "controller/control/gate_wear.h"
 #include "controller/control/release_plan.h"
 
@@ -17,18 +20,33 @@ class GateDriver {
   void drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal, DriveResult& result);
 
  private:
-  // Both take the present flow. No result means that the gates stay where they are.
-  std::optional<float> choose_flow(const DriveInput& input, float flow_m3s) const;
-  bool is_change_worthwhile(const DriveInput& input, float flow_m3s, float goal_m3s) const;
-  bool fits_duty_limit(const ReleasePlan& plan, float flow_m3s, float position, float setting) const;
-  void update_authority(const DriveInput& input, bool is_above_allocation, bool is_moving);
+  enum class Urge : uint8_t { kDiscretion, kAllocation, kLevel };
+  struct Move {
+    float flow_m3s;
+    Urge urge;
+  };
+  // The releases that keep the level at the hold.
+  struct HoldRange {
+    float min_m3s;
+    float aim_m3s;
+    float max_m3s;
+  };
+
+  HoldRange compute_hold_range(const DriveInput& input, bool is_full);
+  bool stays_at_rest(const DriveInput& input, const GateGroup& group, const HoldRange& hold);
+  bool returns_to_rest(const DriveInput& input, const GateGroup& group);
+  // Both take the flow at the gates' target. No result means that the target stays.
+  std::optional<Move> choose_move(const DriveInput& input, const HoldRange& hold, float flow_m3s) const;
+  bool can_afford_move(Urge urge, float position, float setting) const;
 
   float stroke_s_;
-  // The recent peak of the release that the flood level needs. Closing no further than this rides
-  // out the pulses from pumps upstream.
-  float safety_peak_m3s_ = 0;
+  float excess_m3_ = 0;        // At rest: what the gates have passed beyond the plan and not made up for.
+  float dwell_time_s_ = 0;     // Since the last command.
+  float idle_time_s_ = 0;      // How long the gates have held nothing back.
+  float peak_m3s_ = 0;         // The recent peak of the release that the level required.
+  float backflow_time_s_ = 0;  // How long the level below the gates has been the higher one.
+  ExcessAccount account_;
   bool is_safety_ = false;
-  bool is_taking_over_ = false;  // Still closing from an opening that no grant backed.
   GateWear wear_;
 };
 

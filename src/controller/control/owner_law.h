@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "controller/arena.h"
+#include "controller/control/demand.h"
 #include "controller/control/gate_driver.h"
 #include "controller/control/pump_driver.h"
 #include "controller/control/reach_estimator.h"
@@ -16,11 +17,16 @@ class OwnerLaw {
  public:
   OwnerLaw(const SiteConfig& config, Arena& arena);
 
-  void update_fields(const Sample& sample, const MeshView& view, Publication& publication);
-  float get_depth_m() const { return estimator_.get_state().depth_m; }
-
-  // Actuator sites only, after update_fields() of the same sample.
+  // For a sample between two decisions.
+  void observe(const Sample& sample, const MeshView& view) {
+    estimator_.update(reach_, sample, view.upstream);
+  }
+  // Once in each kActionPeriod, whether or not the site has actuators.
   void decide(const Sample& sample, const MeshView& view, Proposal& proposal, Publication& publication);
+
+  const ReachState& get_state() const { return estimator_.get_state(); }
+  bool has_dry_inflow() const;
+  int64_t get_next_decision_ms() const { return decided_at_ms_ + kActionPeriod.count(); }
 
   void set_unavailable(ActuatorMask actuators) {
     returned_ = unavailable_ & ~actuators;
@@ -28,18 +34,29 @@ class OwnerLaw {
   }
 
  private:
-  void drive_actuators(ReleasePlan& plan, const Sample& sample, Proposal& proposal, DriveResult& result);
-  // Returns whether one stays open.
-  bool close_diversions(const Sample& sample, Proposal& proposal) const;
+  // The actuators that release toward one destination.
+  struct Outlet {
+    GateDriver* gate_driver = nullptr;  // Null without gates.
+    PumpDriver pump_driver;
+    ActuatorMask gates = 0;
+    ActuatorMask pumps = 0;
+  };
+
+  DriveResult drive_actuators(const Sample& sample, ReleasePlan plan, float elapsed_s, Proposal& proposal);
+  DriveResult drive_outlet(Outlet& outlet, const Sample& sample, ReleasePlan plan, float elapsed_s,
+                           Proposal& proposal);
+  void imitate_model(const Sample& sample, Proposal& proposal) const;
+  OutletRange measure_outlet(const Sample& sample, const MeshView& view, const DriveResult& result) const;
+  Urgency detect_urgency(Pressure pressure) const;
 
   ReachConstants reach_;
   ReachEstimator estimator_;
+  Market market_;
   int64_t decided_at_ms_ = kNeverMs;
-  GateDriver* gate_driver_ = nullptr;  // Null without gates.
-  PumpDriver pump_driver_;
-  ActuatorMask gates_ = 0;
-  ActuatorMask pumps_ = 0;
-  ActuatorMask diversions_ = 0;
+
+  Outlet sewer_;
+  Outlet river_;
+  ActuatorMask left_to_model_ = 0;
   ActuatorMask unavailable_ = 0;
   ActuatorMask returned_ = 0;  // Available again since the last decision.
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "protocol/pump_cycle.h"
+
 namespace stormmesh {
 namespace {
 
@@ -15,8 +17,13 @@ constexpr float kCycleMargin = 1.3F;
 // A pump with no start left stops only if the well could take this multiple of the inflow for half an hour.
 constexpr float kInflowGrowthFactor = 2;
 constexpr float kDryRunNoiseFactor = 4;
-// P4: if an outage comes just before the decision to stop a pump, it runs on for up to this long.
-constexpr float kRunOnTimeS = convert_to_seconds(kHeartbeatTimeout + kActionPeriod);
+
+// A full well keeps free volume for its inflow, and for the largest pump upstream, over this time.
+constexpr float kWellReserveS = 10;
+constexpr float kMaxWellReserveFraction = 0.1F;
+// A run lifts at most this multiple of the volume between the usual depths, as water flows in meanwhile.
+constexpr float kFreeRunFactor = 1.25F;
+constexpr float kHoldingRunFactor = 1;
 
 struct Candidate {
   size_t index = 0;
@@ -27,9 +34,30 @@ struct Candidate {
 // One decision's view of the pumps.
 struct Station {
   Station(const SiteConfig& config, ActuatorMask pumps, const Sample& sample, float depth_m) {
-    visit_actuators(pumps, [&](size_t index) { add_pump(config.actuators[index], index, sample, depth_m); });
+    std::array<const ActuatorConfig*, kMaxActuators> stages{};
+    size_t count = 0;
+    visit_actuators(pumps, [&](size_t index) {
+      size_t position = count++;
+      for (; position > 0 && stages[position - 1]->start_depth_m > config.actuators[index].start_depth_m;
+           --position) {
+        stages[position] = stages[position - 1];
+      }
+      stages[position] = &config.actuators[index];
+    });
+    for (const ActuatorConfig* pump : std::span(stages).first(count)) {
+      add_pump(*pump, pump - config.actuators.data(), sample, depth_m);
+    }
+    // The margins keep sensor noise from shortening a cycle.
+    const float noise_m = config.sensor_noise_m;
+    dry_depth_m += kDryRunNoiseFactor * noise_m;
+    start_depth_m = stages[std::min(running_count, count - 1)]->start_depth_m + noise_m;
+    stop_depth_m = stages[std::max<size_t>(running_count, 1) - 1]->stop_depth_m - noise_m;
+    first_start_depth_m = stages[0]->start_depth_m;
+    usual_volume_m3 = config.reach.volumes_m3.interpolate(first_start_depth_m) -
+                      config.reach.volumes_m3.interpolate(stages[0]->stop_depth_m);
   }
 
+  // In the order of their start depths. Only pumps of about the same flow take turns.
   void add_pump(const ActuatorConfig& pump, size_t index, const Sample& sample, float depth_m) {
     const ActuatorLimits& limits = pump.limits;
     const ActuatorReading& reading = sample.actuators[index];
@@ -40,46 +68,49 @@ struct Station {
     std::optional<Candidate>& best = is_running ? next_to_stop : next_to_start;
     const bool is_ready = is_running ? time_in_state >= limits.min_run
                                      : time_in_state >= limits.min_rest && candidate.spare_start_count > 0;
-    if (is_ready && (!best || candidate.spare_start_count > best->spare_start_count)) {
+    const bool is_twin = best && std::fabs(candidate.flow_m3s - best->flow_m3s) <= best->flow_m3s / 5;
+    if (is_ready &&
+        (!best || (is_twin ? candidate.spare_start_count > best->spare_start_count : is_running))) {
       best = candidate;
     }
     if (is_running) {
+      ++running_count;
       flow_m3s += candidate.flow_m3s;
       last_start_age_s = std::min(last_start_age_s, convert_to_seconds(time_in_state));
     }
-    // At half duty, the worst case, a cycle lasts four times as long as the pump takes to lift this.
-    const float min_cycle_s = kSecondsPerHour / std::max<float>(1, limits.max_starts_per_hour);
     min_run_s = std::max(min_run_s, convert_to_seconds(limits.min_run));
     min_rest_s = std::max(min_rest_s, convert_to_seconds(limits.min_rest));
-    tolerance_m3 += candidate.flow_m3s * std::max(convert_to_seconds(limits.min_run), min_cycle_s / 4);
-    const float burst_s = std::max(min_run_s, min_cycle_s / 4 - convert_to_seconds(kHeartbeatTimeout));
-    cycle_volume_m3 = std::max(cycle_volume_m3, candidate.flow_m3s * burst_s);
+    tolerance_m3 += candidate.flow_m3s * get_tolerated_run_s(limits);
     starts_per_hour += limits.max_starts_per_hour;
-    dry_run_depth_m = std::max(dry_run_depth_m, limits.dry_run_depth_m);
+    dry_depth_m = std::max(dry_depth_m, limits.dry_run_depth_m);
   }
 
-  // P4: the least allocation under which a minimum run at `pumped_m3s`, and `run_on_s` more, stays within the
-  // tolerance.
-  float compute_min_allocation_m3s(float pumped_m3s, float run_on_s) const {
-    return pumped_m3s - tolerance_m3 / std::max(min_run_s + run_on_s, 1.0F);
+  float compute_min_allocation_m3s(float pumped_m3s) const {
+    return compute_run_allocation_m3s(pumped_m3s, min_run_s, tolerance_m3);
   }
 
   std::optional<Candidate> next_to_start;
   std::optional<Candidate> next_to_stop;
+  size_t running_count = 0;
   float flow_m3s = 0;
-  float cycle_volume_m3 = 0;
   float tolerance_m3 = 0;  // P4: how far the pumps may run ahead of the allocation.
-  float dry_run_depth_m = 0;
+  // Where the model would start one more pump and stop one, and the volume of its cycle with one pump.
+  float start_depth_m = 0;
+  float stop_depth_m = 0;
+  float usual_volume_m3 = 0;
+  float first_start_depth_m = 0;
+  float dry_depth_m = -INFINITY;
   float min_run_s = 0;
   float min_rest_s = 0;
   float last_start_age_s = kSecondsPerHour;
   float starts_per_hour = 0;
 };
 
-bool is_limit_imminent(const Station& station, const ReleasePlan& plan, const ReachState& state) {
+bool is_limit_imminent(const Station& station, const ReleasePlan& plan, const ReachState& state,
+                       float free_m3) {
   const float fill_rate_m3s = plan.inflow_m3s - station.flow_m3s;
   return plan.overshoot_m > 0 ? state.rise_mps > 0 || station.flow_m3s == 0
-                              : state.hold_free_volume_m3 < 0 && fill_rate_m3s > 0;
+                              : free_m3 < 0 && (fill_rate_m3s > 0 || station.flow_m3s == 0);
 }
 
 // Whether a pump will be able to start again by the time that the well has refilled.
@@ -103,88 +134,109 @@ bool can_stop_safely(const Station& station, const ReleasePlan& plan, float free
          station.last_start_age_s + refill_time_s > min_cycle_s;
 }
 
-// Whether the well holds enough for one more pump's minimum run, and for a cycle of full length. The
-// last starts of the hour are kept for ever higher levels.
+// Whether the well holds enough for one more pump's minimum run. The last starts of the hour are kept for
+// ever higher levels.
 bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float usable_m3,
                          float depth_fraction) {
   const Candidate& pump = *station.next_to_start;
   const float drawdown_m3s = station.flow_m3s + pump.flow_m3s - plan.inflow_m3s;
   return static_cast<float>(pump.spare_start_count) > (1 - depth_fraction) * (kReservedStartCount + 1) &&
-         usable_m3 > station.cycle_volume_m3 && usable_m3 > drawdown_m3s * station.min_run_s &&
-         (station.flow_m3s == 0 || plan.needed_m3s > station.flow_m3s);
+         usable_m3 > std::max(0.0F, drawdown_m3s) * station.min_run_s &&
+         (station.running_count == 0 || plan.goal_m3s > station.flow_m3s);
 }
 
 }  // namespace
 
 void PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, Proposal& proposal, DriveResult& result) {
-  const float credit_m3 = credit_m3_ + input.plan.allowed_m3s * input.elapsed_s;
-  if (can_stay_idle(input, pumps, credit_m3)) {
-    credit_m3_ = std::min(credit_m3, cycle_volume_m3_);
+  const ReleasePlan& plan = input.plan;
+  goal_excess_m3_ -= (plan.is_holding || !plan.can_borrow
+                          ? plan.goal_m3s
+                          : std::max(plan.goal_m3s, input.reach.config.reach.local_flow_m3s)) *
+                     input.elapsed_s;
+  allocation_excess_m3_ -= plan.allocation_m3s * input.elapsed_s;
+  if (can_stay_idle(input, pumps)) {
     is_safety_ = false;
   } else {
     switch_pumps(input, pumps, proposal, result);
   }
+  goal_excess_m3_ = std::max(0.0F, goal_excess_m3_);
+  allocation_excess_m3_ = std::max(0.0F, allocation_excess_m3_);
+  const bool is_stored = input.state.depth_m > start_depth_m_ + 0.1F;
+  result.is_holding |= is_stored;
+  const float steady_m3s =
+      plan.inflow_m3s - std::max(0.0F, plan.free_volume_m3) / input.reach.tuning.horizon_s;
+  result.mean_flow_m3s +=
+      std::min(std::max(is_stored ? plan.goal_m3s : std::min(plan.goal_m3s, plan.inflow_m3s), steady_m3s),
+               input.reach.config.reach.outlet_flow_m3s);
 }
 
 // Most of the time no pump runs and none is due, which needs neither ratings nor limits.
-bool PumpDriver::can_stay_idle(const DriveInput& input, ActuatorMask pumps, float credit_m3) const {
+bool PumpDriver::can_stay_idle(const DriveInput& input, ActuatorMask pumps) const {
   bool is_running = false;
   visit_actuators(pumps, [&](size_t index) { is_running |= input.sample.actuators[index].target > 0; });
-  return !is_running && input.plan.overshoot_m <= 0 && input.state.hold_free_volume_m3 >= 0 &&
-         std::min(credit_m3, compute_usable_m3(input.state)) < cycle_volume_m3_ && !input.is_taking_over;
+  return !is_running && input.plan.overshoot_m <= 0 && input.state.depth_m < start_depth_m_ &&
+         input.plan.free_volume_m3 > 0;
 }
 
 void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal,
                               DriveResult& result) {
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
   const Station station(reach.config, pumps, sample, state.depth_m);
-  cycle_volume_m3_ = station.cycle_volume_m3;
-  stop_depth_m_ = station.dry_run_depth_m + kDryRunNoiseFactor * reach.config.sensor_noise_m;
+  start_depth_m_ = station.first_start_depth_m;
   // No grant backs the minimum run of a pump that the law did not start.
-  if (is_taking_over && station.flow_m3s > 0) {
-    credit_m3_ = 0;
-    is_safety_ = true;
-  }
-  const float surplus_m3s = plan.allowed_m3s - station.flow_m3s;
-  credit_m3_ = std::clamp(credit_m3_ + surplus_m3s * elapsed_s, 0.0F, cycle_volume_m3_);
-  const float usable_m3 = compute_usable_m3(state);
+  is_safety_ |= is_taking_over && station.running_count > 0;
+  const float run_m3 =
+      std::max(station.flow_m3s * station.min_run_s,
+               (plan.is_holding ? kHoldingRunFactor : kFreeRunFactor) * station.usual_volume_m3);
+  goal_excess_m3_ = std::min(goal_excess_m3_ + station.flow_m3s * elapsed_s, run_m3);
+  allocation_excess_m3_ =
+      std::min(allocation_excess_m3_ + station.flow_m3s * elapsed_s, station.tolerance_m3);
+
+  const float free_m3 = plan.free_volume_m3 - std::min(kWellReserveS * plan.inflow_m3s +
+                                                           kWellReserveS * reach.config.reach.pump_flow_m3s,
+                                                       kMaxWellReserveFraction * reach.full.volume_m3);
+  const float usable_m3 = state.volume_m3 - reach.config.reach.volumes_m3.interpolate(station.dry_depth_m) +
+                          (station.dry_depth_m < 0 ? INFINITY : 0);
   const bool is_emptying = usable_m3 < (station.flow_m3s - plan.inflow_m3s) * kReactionTimeS;
-  const float run_on_s = plan.can_borrow ? kRunOnTimeS : reach.tuning.local_run_on_s;
-  const float excess_m3 = cycle_volume_m3_ - credit_m3_ + (station.flow_m3s - plan.allocation_m3s) * run_on_s;
-  const bool is_run_spent = credit_m3_ + surplus_m3s * kReactionTimeS < 0 || excess_m3 > station.tolerance_m3;
+  const bool is_run_spent =
+      is_safety_ || goal_excess_m3_ == run_m3 || state.depth_m < station.stop_depth_m ||
+      allocation_excess_m3_ + (station.flow_m3s - plan.allocation_m3s) * (kRunOnTimeS + elapsed_s) >
+          station.tolerance_m3;
 
   float flow_m3s = station.flow_m3s;
   const auto switch_pump = [&](const Candidate& pump, bool is_start) {
     proposal.set_setting(pump.index, input.sample.actuators[pump.index], is_start ? 1 : 0);
     flow_m3s += is_start ? pump.flow_m3s : -pump.flow_m3s;
   };
-  float min_allocation_m3s = is_safety_ ? 0 : station.compute_min_allocation_m3s(flow_m3s, run_on_s);
-  if (is_limit_imminent(station, plan, state) && usable_m3 > 0) {
+  float min_allocation_m3s = is_safety_ ? 0 : station.compute_min_allocation_m3s(flow_m3s);
+  if (is_limit_imminent(station, plan, state, free_m3) && usable_m3 > 0) {
     // The estimated rise lags, so the last start gets time to show its effect.
     if (station.next_to_start && station.last_start_age_s > kReactionTimeS) {
       switch_pump(*station.next_to_start, true);
     }
     is_safety_ = true;
   } else if (station.next_to_stop && (is_emptying || is_run_spent)) {
-    if (is_emptying || can_stop_safely(station, plan, state.hold_free_volume_m3)) {
+    if (is_emptying || can_stop_safely(station, plan, free_m3)) {
       switch_pump(*station.next_to_stop, false);
     } else {
       is_safety_ = true;
     }
-  } else if (station.next_to_start && credit_m3_ == cycle_volume_m3_ && surplus_m3s > 0 &&
+  } else if (station.next_to_start && state.depth_m > station.start_depth_m && goal_excess_m3_ <= 0 &&
+             allocation_excess_m3_ <= 0 &&
+             (!plan.is_holding || plan.goal_m3s * reach.tuning.horizon_s > station.usual_volume_m3) &&
              is_start_worthwhile(station, plan, usable_m3, state.depth_m / reach.config.reach.full_depth_m)) {
-    min_allocation_m3s =
-        station.compute_min_allocation_m3s(flow_m3s + station.next_to_start->flow_m3s, run_on_s);
+    min_allocation_m3s = station.compute_min_allocation_m3s(flow_m3s + station.next_to_start->flow_m3s);
     if (plan.allocation_m3s >= min_allocation_m3s) {
       switch_pump(*station.next_to_start, true);
     }
   }
+
   const bool is_above_allocation = flow_m3s > plan.allocation_m3s + 1e-6F;
   is_safety_ = is_safety_ && is_above_allocation;
   result.min_allocation_m3s = min_allocation_m3s > 0 ? result.flow_m3s + min_allocation_m3s : 0;
   result.flow_m3s += flow_m3s;
   result.is_safety |= is_safety_;
-  result.is_still_closing |= is_above_allocation && !is_safety_ && credit_m3_ == 0;
+  result.is_still_closing |= is_above_allocation && !is_safety_ && plan.allocation_m3s < min_allocation_m3s;
 }
 
 }  // namespace stormmesh

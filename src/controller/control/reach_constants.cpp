@@ -1,8 +1,6 @@
 #include "controller/control/reach_constants.h"
 
 #include <algorithm>
-#include <cmath>
-#include <span>
 
 #include "controller/control/actuator_drive.h"
 
@@ -10,40 +8,14 @@ namespace stormmesh {
 namespace {
 
 constexpr float kMinFullVolumeM3 = 1e-3F;
-// The margin under the safety limit is at most this fraction of it.
-constexpr float kMaxMarginFraction = 0.3F;
 // From a sample to a gate's response: the oldest usable downstream state, and a typical stroke.
 constexpr float kResponseTimeS = 180;
-// Inflow above this multiple of the peak dry-weather flow, and above the error of the estimate, is rain.
-constexpr float kStormFlowFactor = 2;
-constexpr float kFlowErrorM3s = 0.005F;
 
-// A pump's rating is read only around its runs, so it stays in the record.
-const Rating* const* index_ratings(std::span<const ActuatorConfig> actuators, Arena& arena) {
-  const std::span<const Rating*> ratings = arena.create_array<const Rating*>(actuators.size());
-  std::ranges::transform(actuators, ratings.begin(), [&](const ActuatorConfig& actuator) {
-    return actuator.limits.kind == ActuatorKind::kPump ? &actuator.rating
-                                                       : &arena.create<Rating>(actuator.rating);
-  });
-  return ratings.data();
-}
-
-float compute_top_area_m2(const SiteConfig& config) {
-  TableCursor cursor;
-  cursor.extrapolate(config.reach.volumes_m3, config.max_depth_m);
-  return std::max(cursor.get_slope(), kMinPoolAreaM2);
-}
-
-float compute_dry_margin_m(const SiteConfig& config) {
-  return config.tuning->margin_noise_factor * config.sensor_noise_m +
-         config.tuning->pump_margin_s * config.reach.pump_flow_m3s / compute_top_area_m2(config);
-}
-
-// Pumps that start just after a decision must not lift the chamber to the float before the next.
-float compute_min_margin_m(const SiteConfig& config) {
-  const ReachConfig& reach = config.reach;
-  return config.tuning->chamber_margin_s * reach.pump_flow_m3s / reach.chamber_area_m2 - kFloatMarginM;
-}
+// In standard deviations of sensor noise, under the depth that a site must not pass.
+constexpr float kThresholdNoiseFactor = 2;
+constexpr float kHoldNoiseFactor = 3;
+// Only its own catchment can fill free volume upstream, so a site with much of that aims this much lower.
+constexpr float kUpstreamPreference = 0.2F;
 
 // Whatever is lent keeps arriving for as long as downstream state, gates and the water take to respond.
 // Dividing the free volume by that time as well is the same as subtracting the water in transit from it.
@@ -52,33 +24,30 @@ float compute_offer_time_s(const SiteConfig& config) {
          config.tuning->transit_weight * (config.reach.travel_time_s + kResponseTimeS);
 }
 
-// Pumps upstream make pulses that look like rain, so only the first actuator of a branch goes by flow.
-float compute_storm_flow_m3s(const ReachConfig& reach) {
-  return reach.default_offer_mlps == 0 ? kStormFlowFactor * reach.dry_flow_m3s + kFlowErrorM3s : INFINITY;
+HoldLevel make_hold_level(const SiteConfig& config, float max_depth_m) {
+  const float depth_m = max_depth_m - kHoldNoiseFactor * config.sensor_noise_m;
+  return {max_depth_m - kThresholdNoiseFactor * config.sensor_noise_m, depth_m,
+          std::max(config.reach.volumes_m3.interpolate(depth_m), kMinFullVolumeM3)};
 }
 
 }  // namespace
 
-ReachConstants::ReachConstants(const SiteConfig& site_config, Arena& arena)
+ReachConstants::ReachConstants(const SiteConfig& site_config)
     : config(site_config),
       tuning(*config.tuning),
-      ratings(index_ratings(config.actuators, arena)),
-      share_m3s(convert_to_m3s(config.share_mlps)),
-      outlet_flow_m3s(config.reach.outlet_flow_m3s),
-      chamber_area_m2(config.reach.chamber_area_m2),
-      full_volume_m3(std::max(TableCursor().extrapolate(config.reach.volumes_m3, config.reach.full_depth_m),
-                              kMinFullVolumeM3)),
-      fill_per_m3(1 / full_volume_m3),
-      joint_fill_per_m3(1 / (full_volume_m3 + config.reach.upstream_volume_m3)),
-      dry_hold_depth_m(config.get_flood_reading_m() - compute_dry_margin_m(config)),
-      hold_drop_s_per_m2(tuning.inflow_margin_s / compute_top_area_m2(config)),
-      min_hold_depth_m(config.get_flood_reading_m() - kMaxMarginFraction * config.max_depth_m),
-      max_hold_depth_m(config.get_flood_reading_m() - compute_min_margin_m(config)),
-      surge_depth_m(config.get_flood_reading_m() - tuning.surge_noise_factor * config.sensor_noise_m),
-      default_offer_mlps(config.reach.default_offer_mlps),
+      limit(make_hold_level(config, config.get_flood_reading_m())),
+      full(make_hold_level(config,
+                           std::min(config.reach.full_depth_m,
+                                    config.takes_grants() || config.reach.full_depth_m <= config.max_depth_m
+                                        ? config.get_flood_reading_m()
+                                        : INFINITY))),
+      brim_volume_m3(config.reach.volumes_m3.interpolate(config.reach.full_depth_m)),
+      saturation_volume_m3(std::min(
+          full.volume_m3,
+          config.reach.volumes_m3.interpolate(config.reach.saturation_fraction * config.reach.full_depth_m))),
       offer_rate_per_s(1 / compute_offer_time_s(config)),
-      storm_flow_m3s(compute_storm_flow_m3s(config.reach)),
-      is_holder(config.role == SiteRole::kHolder),
-      has_actuators(!config.actuators.empty()) {}
+      target_factor(1 - kUpstreamPreference * config.reach.upstream_volume_m3 /
+                            (config.reach.upstream_volume_m3 + full.volume_m3)),
+      takes_grants(config.takes_grants()) {}
 
 }  // namespace stormmesh

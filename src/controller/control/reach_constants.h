@@ -1,10 +1,8 @@
-// What an owner's law reads in every cycle, derived from the commissioning record at boot. The record
-// spreads the same facts over several cache lines.
+// What an owner's law reads in every cycle, derived from the commissioning record at boot.
 #pragma once
 
 #include <cstdint>
 
-#include "controller/arena.h"
 #include "protocol/site_config.h"
 
 namespace stormmesh {
@@ -12,33 +10,27 @@ namespace stormmesh {
 // The area of a pool is never taken to be smaller.
 inline constexpr float kMinPoolAreaM2 = 0.5F;
 
+// How a site keeps under one depth.
+struct HoldLevel {
+  float threshold_m;  // An estimate above this may be a true level over that depth.
+  float depth_m;      // The highest level that sensor noise does not take to the threshold.
+  float volume_m3;    // At `depth_m`.
+};
+
 struct ReachConstants {
-  // `site_config` must outlive the result. Gates' ratings are copied to `arena`.
-  ReachConstants(const SiteConfig& site_config, Arena& arena);
+  // `site_config` must outlive the result.
+  explicit ReachConstants(const SiteConfig& site_config);
 
-  const SiteConfig& config;  // For what an ordinary cycle does not read.
+  const SiteConfig& config;
   const ControlTuning& tuning;
-  const Rating* const* ratings;  // One for each actuator.
 
-  float share_m3s;
-  float outlet_flow_m3s;
-  float chamber_area_m2;
-  float full_volume_m3;
-  float fill_per_m3;
-  float joint_fill_per_m3;  // Of this reach and the next ones upstream together.
-
-  // The highest level that the law holds falls from `dry_hold_depth_m` as the inflow grows, within limits.
-  float dry_hold_depth_m;
-  float hold_drop_s_per_m2;
-  float min_hold_depth_m;
-  float max_hold_depth_m;
-  float surge_depth_m;  // A predicted reading above this may be a true level over the safety limit.
-
-  uint32_t default_offer_mlps;
-  float offer_rate_per_s;  // The part of the free volume that may be offered for each second.
-  float storm_flow_m3s;    // A higher mean inflow is rain.
-  bool is_holder;
-  bool has_actuators;
+  HoldLevel limit;             // Under the guard's flood reading.
+  HoldLevel full;              // Under that and ReachConfig::full_depth_m.
+  float brim_volume_m3;        // At ReachConfig::full_depth_m.
+  float saturation_volume_m3;  // Where the outlet nears its capacity.
+  float offer_rate_per_s;      // The part of the free volume that may be offered for each second.
+  float target_factor;         // Below 1 where there is storage upstream, which is filled first.
+  bool takes_grants;
 };
 
 }  // namespace stormmesh

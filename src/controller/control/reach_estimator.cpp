@@ -5,61 +5,99 @@
 namespace stormmesh {
 namespace {
 
-// One step of a first-order low-pass filter of a flow, from the volume that passed in `elapsed_s`.
-// `rate_per_s` is 1 / (time constant + `elapsed_s`).
-void smooth_flow(float& flow_m3s, float volume_m3, float elapsed_s, float rate_per_s) {
-  flow_m3s += (volume_m3 - flow_m3s * elapsed_s) * rate_per_s;
+// The memories of the filters for the depth, and for the difference of depths across the actuators.
+constexpr float kDepthTimeS = 5;
+constexpr float kDifferenceTimeS = 20;
+constexpr float kSwingTimeS = 60;
+// A larger change of the downstream level is no swing.
+constexpr float kMaxSwingM = 0.3F;
+// The memory of the forecast at a site that moves actuators by it, as a multiple of that of the inflow.
+constexpr float kTrendFactor = 3;
+// Each metre of head over a crest is taken to spill this multiple of the outlet's capacity.
+constexpr float kSpillFactorPerM = 3;
+
+void smooth_value(float& value, float input, float elapsed_s, float time_constant_s) {
+  value += (input - value) * elapsed_s / (time_constant_s + elapsed_s);
+}
+
+float measure_depth_difference_m(const Sample& sample) {
+  return sample.actuators.empty() ? 0 : sample.depth_m - sample.actuators[0].downstream_depth_m;
 }
 
 }  // namespace
 
-void ReachEstimator::update(const ReachConstants& reach, const Sample& sample) {
+void ReachEstimator::update(const ReachConstants& reach, const Sample& sample, const BranchFlows& upstream) {
   if (sample.time_ms <= time_ms_) {
     return;
   }
   const float elapsed_s = convert_to_seconds(Duration(sample.time_ms - time_ms_));
   time_ms_ = sample.time_ms;
-  const float outflow_m3s = compute_outflow_m3s(reach, sample, (1U << sample.actuators.size()) - 1);
   if (elapsed_s > kMaxSampleGapS) [[unlikely]] {
-    state_ = {.depth_m = sample.depth_m, .inflow_m3s = outflow_m3s};
+    state_ = {.depth_m = sample.depth_m};
+    measure_pool(reach, sample);
     age_s_ = 0;
-    measure_pool(reach);
+    depth_difference_m_ = mean_depth_difference_m_ = measure_depth_difference_m(sample);
+    model_volume_m3_ = state_.volume_m3;
+    arrival_m3s_ = mean_arrival_m3s_ = upstream.mean_release_m3s;
+    state_.local_inflow_m3s = state_.outflow_m3s - arrival_m3s_;
   } else {
-    // An alpha-beta filter whose two poles lie at the same fading factor.
-    const ControlTuning& tuning = reach.tuning;
-    const float level_rate_per_s = 1 / (tuning.level_time_s + elapsed_s);
-    const float fading = tuning.level_time_s * level_rate_per_s;
-    const float error_m = sample.depth_m - (state_.depth_m + state_.rise_mps * elapsed_s);
-    state_.depth_m = sample.depth_m - fading * fading * error_m;
-    state_.rise_mps += (1 - fading) * level_rate_per_s * error_m;
-
-    const float previous_volume_m3 = state_.volume_m3;
-    measure_pool(reach);
-    const float outflow_m3 = outflow_m3s * elapsed_s;
-    const float inflow_m3 = state_.volume_m3 - previous_volume_m3 + outflow_m3;
-    // Until the memory has filled, this is the mean since the start.
-    age_s_ = std::min(age_s_ + elapsed_s, tuning.inflow_time_s);
-    smooth_flow(state_.inflow_m3s, inflow_m3, elapsed_s, 1 / (age_s_ + elapsed_s));
-    const float trend_rate_per_s = 1 / (tuning.trend_time_s + elapsed_s);
-    smooth_flow(state_.mean_inflow_m3s, inflow_m3, elapsed_s, trend_rate_per_s);
-    smooth_flow(state_.mean_outflow_m3s, outflow_m3, elapsed_s, trend_rate_per_s);
+    filter_depths(sample, elapsed_s);
+    measure_pool(reach, sample);
+    balance_volume(reach, upstream, elapsed_s);
   }
-  state_.outflow_m3s = outflow_m3s;
-  measure_hold_free_volume(reach);
+  state_.inflow_m3s = std::max(0.0F, state_.local_inflow_m3s + mean_arrival_m3s_);
+  smooth_value(state_.trend_local_inflow_m3s, state_.local_inflow_m3s, elapsed_s,
+               (reach.takes_grants ? kTrendFactor : 1) * reach.tuning.inflow_time_s);
+  state_.trend_inflow_m3s = std::max(0.0F, state_.trend_local_inflow_m3s + mean_arrival_m3s_);
 }
 
-void ReachEstimator::measure_pool(const ReachConstants& reach) {
-  state_.volume_m3 = pool_volume_.extrapolate(reach.config.reach.volumes_m3, std::max(0.0F, state_.depth_m));
+// An alpha-beta filter whose two poles lie at the same fading factor.
+void ReachEstimator::filter_depths(const Sample& sample, float elapsed_s) {
+  const float rate_per_s = 1 / (kDepthTimeS + elapsed_s);
+  const float fading = kDepthTimeS * rate_per_s;
+  const float error_m = sample.depth_m - (state_.depth_m + state_.rise_mps * elapsed_s);
+  state_.depth_m = sample.depth_m - fading * fading * error_m;
+  state_.rise_mps += (1 - fading) * rate_per_s * error_m;
+
+  const float difference_m = measure_depth_difference_m(sample);
+  smooth_value(depth_difference_m_, difference_m, elapsed_s, kDifferenceTimeS);
+  smooth_value(mean_depth_difference_m_, difference_m, elapsed_s, kSwingTimeS);
+  const float raw_difference_m = difference_m - sample.depth_m + state_.depth_m;
+  state_.outlet_noise_m = depth_difference_m_ - raw_difference_m;
+  state_.outlet_swing_m = std::clamp(mean_depth_difference_m_ - raw_difference_m, -kMaxSwingM, kMaxSwingM);
+}
+
+void ReachEstimator::measure_pool(const ReachConstants& reach, const Sample& sample) {
+  const ReachConfig& config = reach.config.reach;
+  state_.volume_m3 = pool_volume_.extrapolate(config.volumes_m3, std::max(0.0F, state_.depth_m));
   state_.area_m2 = std::max(pool_volume_.get_slope(), kMinPoolAreaM2);
-  state_.fill = state_.volume_m3 * reach.fill_per_m3;
-  state_.free_volume_m3 = std::max(0.0F, reach.full_volume_m3 - state_.volume_m3);
+  if (reach.takes_grants) {
+    const float max_noise_m = 4 * reach.config.sensor_noise_m;
+    state_.outlet_noise_m = std::clamp(state_.outlet_noise_m, -max_noise_m, max_noise_m);
+    state_.outflow_m3s = compute_outflow_m3s(reach, sample, state_, (1U << sample.actuators.size()) - 1);
+  } else {
+    const float head_m = std::max(0.0F, state_.depth_m - reach.full.depth_m);
+    state_.outflow_m3s =
+        config.outflows_m3s.interpolate(state_.depth_m) + kSpillFactorPerM * head_m * config.outlet_flow_m3s;
+  }
 }
 
-void ReachEstimator::measure_hold_free_volume(const ReachConstants& reach) {
-  const float depth_m = reach.dry_hold_depth_m - reach.hold_drop_s_per_m2 * std::max(0.0F, state_.inflow_m3s);
-  const float hold_depth_m = std::max(std::min(depth_m, reach.max_hold_depth_m), reach.min_hold_depth_m);
-  state_.hold_free_volume_m3 =
-      hold_volume_.extrapolate(reach.config.reach.volumes_m3, hold_depth_m) - state_.volume_m3;
+// The same filter on the volume, with the known flows as inputs. Its memory grows from the start.
+void ReachEstimator::balance_volume(const ReachConstants& reach, const BranchFlows& upstream,
+                                    float elapsed_s) {
+  const float travel_time_s = reach.config.reach.travel_time_s / 2;
+  // The offset ends the decay before the arithmetic becomes subnormal.
+  smooth_value(arrival_m3s_, upstream.release_m3s + kMinCodedFlowM3s, elapsed_s, travel_time_s);
+  smooth_value(mean_arrival_m3s_, upstream.mean_release_m3s + kMinCodedFlowM3s, elapsed_s,
+               travel_time_s + convert_to_seconds(kActionPeriod));
+  model_volume_m3_ += (state_.local_inflow_m3s + arrival_m3s_ - state_.outflow_m3s) * elapsed_s;
+
+  age_s_ = std::min(age_s_ + elapsed_s, reach.tuning.inflow_time_s + travel_time_s);
+  const float rate_per_s = 1 / (age_s_ + elapsed_s);
+  const float fading = age_s_ * rate_per_s;
+  const float error_m3 = state_.volume_m3 - model_volume_m3_;
+  model_volume_m3_ = state_.volume_m3 - fading * fading * error_m3;
+  state_.local_inflow_m3s += (1 - fading) * rate_per_s * error_m3;
 }
 
 }  // namespace stormmesh

@@ -1,30 +1,26 @@
-// The law itself: how much a site may, should and must release. docs/control.md explains it.
+// How much a site may, should and must release at one decision. docs/control.md explains it.
 #pragma once
 
-#include "controller/control/reach_estimator.h"
-#include "controller/exchange.h"
+#include "controller/control/demand.h"
 
 namespace stormmesh {
 
 struct ReleasePlan {
-  float demand_m3s = 0;      // What the site would release if its allocation were no limit.
-  float allocation_m3s = 0;  // Only the flood level justifies more.
-  float allowed_m3s = 0;     // What pressure permits within the allocation.
-  float needed_m3s = 0;      // What drains the reach, within `allowed_m3s`.
-  float steady_m3s = 0;      // The least release that stops a level pool short of the safety limit.
-  float safety_m3s = 0;      // The same, and enough to stop a surge in the chamber too.
+  float allocation_m3s = 0;  // Only a full reach justifies more.
+  float goal_m3s = 0;        // What the pressure or the local rule asks for, within the allocation.
   float inflow_m3s = 0;
-  // How far the level is about to rise past the safety limit; negative if short of it.
+  float free_volume_m3 = 0;  // Up to the level that the site holds; negative above it.
+  // How far the level is about to rise past HoldLevel::threshold_m; negative if short of it.
   float overshoot_m = 0;
-  float priority = 0;  // These two are filling degrees, and 0 without downstream state.
-  float target = 0;
+  bool is_holding = false;  // The pressure downstream asks the site to store water.
   bool can_borrow = false;  // The site has downstream state, so a higher demand can raise its allocation.
 
   // Leaves the plan for the remaining actuators once others release `flow_m3s`.
   void subtract_flow(float flow_m3s);
 };
 
-ReleasePlan plan_release(const ReachConstants& reach, const ReachState& state, const MeshView& view);
+ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, const ReachState& state,
+                         const DemandCurve& drawdown, const MeshView& view);
 
 // All that a driver needs for one decision.
 struct DriveInput {

@@ -1,91 +1,105 @@
 #include "controller/mesh/allocation.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "protocol/site_config.h"
 
 namespace stormmesh {
 namespace {
 
-// Spare flow lets a borrower's demand grow by half before it needs a larger loan.
-constexpr uint64_t add_headroom(const Claim& claim) {
-  return claim.demand_mlps > claim.share_mlps ? uint64_t{claim.demand_mlps} + claim.demand_mlps / 2 : 0;
-}
+// Spare flow lets a demand grow by this factor before it needs a larger loan.
+constexpr float kHeadroomFactor = 2;
+// A grant within this fraction of its target is not worth a gate movement or an acknowledgement.
+constexpr float kDeadbandFraction = 1.0F / 16;
 
-// A grant within a sixteenth of its target is not worth a gate movement or an acknowledgement.
-constexpr uint32_t kDeadbandDivisor = 16;
+// Covers the rounding of single precision, so that the targets use all of a scarce offer.
+constexpr float kRoundingFactor = 1.00001F;
 
-// Never zero, so that a branch with no share can still borrow.
-constexpr uint64_t get_weight(const Claim& claim) { return uint64_t{claim.share_mlps} + 1; }
+struct Award {
+  float demand_m3s;    // The part of the demand that is met.
+  float headroom_m3s;  // Above that.
+};
 
-// Weighted max-min fairness: raises the targets toward `get_limit` at rates proportional to the
-// shares, until `spare_mlps` is used up. Returns what is left.
-template <typename Limit>
-uint64_t fill_targets(uint64_t spare_mlps, std::span<Claim> claims, Limit get_limit) {
-  // Each pass but the last brings at least one claim to its limit.
-  for (bool has_saturated = true; has_saturated && spare_mlps > 0;) {
-    uint64_t missing_mlps = 0;
-    uint64_t weight_sum = 0;
-    for (const Claim& claim : claims) {
-      if (claim.target_mlps < get_limit(claim)) {
-        missing_mlps += get_limit(claim) - claim.target_mlps;
-        weight_sum += get_weight(claim);
-      }
-    }
-    const bool fits = missing_mlps <= spare_mlps;
-    const uint64_t pass_mlps = spare_mlps;
-    has_saturated = false;
-    for (Claim& claim : claims) {
-      if (claim.target_mlps < get_limit(claim)) {
-        const uint64_t gap_mlps = get_limit(claim) - claim.target_mlps;
-        const uint64_t raise_mlps =
-            fits ? gap_mlps : std::min(gap_mlps, pass_mlps * get_weight(claim) / weight_sum);
-        claim.target_mlps += raise_mlps;
-        spare_mlps -= raise_mlps;
-        has_saturated |= !fits && raise_mlps == gap_mlps;
-      }
-    }
-  }
-  return spare_mlps;
-}
-
-void share_out_offer(uint32_t offer_mlps, std::span<Claim> claims) {
-  for (Claim& claim : claims) {
-    claim.target_mlps = 0;
-  }
-  uint64_t spare_mlps =
-      fill_targets(offer_mlps, claims, [](const Claim& claim) { return claim.demand_mlps; });
-  spare_mlps = fill_targets(spare_mlps, claims, [](const Claim& claim) { return claim.share_mlps; });
-  fill_targets(spare_mlps, claims, [](const Claim& claim) { return add_headroom(claim); });
-}
-
-bool are_grants_close_enough(uint32_t offer_mlps, std::span<const Claim> claims) {
-  uint64_t granted_sum_mlps = 0;
+// Returns the flow that is left.
+float meet_demands(float offer_m3s, Pressure pressure, std::span<const Claim> claims,
+                   std::span<Award> awards) {
+  DemandCurve total;
+  float silent_m3s = 0;
   for (const Claim& claim : claims) {
-    const auto [low_mlps, high_mlps] = std::minmax(claim.granted_mlps, claim.target_mlps);
-    if (high_mlps - low_mlps > high_mlps / kDeadbandDivisor) {
-      return false;
+    if (claim.demand != nullptr) {
+      total += *claim.demand;
+    } else {
+      silent_m3s += convert_to_m3s(claim.share_mlps);
     }
-    granted_sum_mlps += claim.granted_mlps;
   }
-  return granted_sum_mlps <= offer_mlps;
+  const float available_m3s = std::max(0.0F, offer_m3s - silent_m3s);
+  const float clearing_pressure = std::max(convert_to_fraction(pressure), total.find_pressure(available_m3s));
+  const float demand_m3s = total.interpolate(clearing_pressure);
+  const float fraction = demand_m3s > available_m3s ? available_m3s / demand_m3s : 1;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    const Claim& claim = claims[index];
+    awards[index].demand_m3s = claim.demand != nullptr
+                                   ? fraction * claim.demand->interpolate(clearing_pressure)
+                                   : convert_to_m3s(claim.share_mlps);
+  }
+  return std::max(0.0F, available_m3s - demand_m3s);
+}
+
+void add_headroom(float spare_m3s, std::span<const Claim> claims, std::span<Award> awards) {
+  float total_m3s = 0;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    Award& award = awards[index];
+    award.headroom_m3s =
+        std::max(convert_to_m3s(claims[index].share_mlps), kHeadroomFactor * award.demand_m3s) -
+        award.demand_m3s;
+    total_m3s += award.headroom_m3s;
+  }
+  if (total_m3s > spare_m3s) {
+    for (Award& award : awards) {
+      award.headroom_m3s *= spare_m3s / total_m3s;
+    }
+  }
+}
+
+// The default share needs no renewal, so a target that rounds to it is made exact.
+bool is_share(const Award& award, const Claim& claim) {
+  const float share_m3s = convert_to_m3s(claim.share_mlps);
+  return std::fabs(award.demand_m3s + award.headroom_m3s - share_m3s) <= 1e-4F * share_m3s;
+}
+
+bool is_close_enough(const Award& award, const Claim& claim) {
+  const float target_m3s = award.demand_m3s + award.headroom_m3s;
+  return !is_share(award, claim) && std::fabs(convert_to_m3s(claim.target_mlps) - target_m3s) <=
+                                        std::max(kDeadbandFraction * target_m3s, award.headroom_m3s / 2);
 }
 
 }  // namespace
 
-void allocate_offer(uint32_t offer_mlps, std::span<Claim> claims) {
-  // Most offers have one claim or cover all, and then need no sharing out.
-  uint64_t limit_sum_mlps = 0;
-  for (Claim& claim : claims) {
-    const uint64_t limit_mlps = std::max<uint64_t>(claim.share_mlps, add_headroom(claim));
-    claim.target_mlps = std::min<uint64_t>(limit_mlps, offer_mlps);
-    limit_sum_mlps += claim.target_mlps;
-  }
-  if (limit_sum_mlps > offer_mlps) {
-    share_out_offer(offer_mlps, claims);
-  }
-  if (are_grants_close_enough(offer_mlps, claims)) {
-    for (Claim& claim : claims) {
-      claim.target_mlps = claim.granted_mlps;
+void allocate_offer(uint32_t offer_mlps, Pressure pressure, std::span<Claim> claims) {
+  std::array<Award, kMaxNeighbours> storage;
+  const std::span awards = std::span(storage).first(claims.size());
+  add_headroom(meet_demands(convert_to_m3s(offer_mlps), pressure, claims, awards), claims, awards);
+
+  const auto get_target_mlps = [&](size_t index, bool may_keep) {
+    const Award& award = awards[index];
+    const Claim& claim = claims[index];
+    if (may_keep && is_close_enough(award, claim)) {
+      return claim.target_mlps;
     }
+    return is_share(award, claim)
+               ? claim.share_mlps
+               : convert_to_mlps(kRoundingFactor * (award.demand_m3s + award.headroom_m3s));
+  };
+  uint64_t kept_sum_mlps = 0;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    kept_sum_mlps += get_target_mlps(index, true);
+  }
+  const bool may_keep = kept_sum_mlps <= offer_mlps;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    claims[index].target_mlps = std::min(offer_mlps, get_target_mlps(index, may_keep));
+    offer_mlps -= claims[index].target_mlps;
   }
 }
 

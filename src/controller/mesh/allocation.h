@@ -5,18 +5,21 @@
 #include <cstdint>
 #include <span>
 
+#include "protocol/demand_curve.h"
+#include "protocol/fields.h"
+
 namespace stormmesh {
 
 struct Claim {
+  const DemandCurve* demand;  // Null for a branch that cannot be reached, and so keeps its share.
   uint32_t share_mlps;
-  uint32_t demand_mlps;   // The share, for a branch with no fresh report.
-  uint32_t granted_mlps;  // The grant in force.
-  uint32_t target_mlps;   // The result.
+  uint32_t target_mlps;  // From the last allocation, and then the result.
 };
 
-// The targets sum to no more than `offer_mlps`. Demands are met first, in proportion to the shares
-// where they do not fit. What is left gives each branch its share, or headroom above a larger demand.
-// If the grants in force fit the offer and are close to those targets, they stay as they are.
-void allocate_offer(uint32_t offer_mlps, std::span<Claim> claims);
+// The targets sum to no more than `offer_mlps`. Each branch gets its demand at one common pressure: the
+// lowest, from `pressure` up, at which the demands fit. So the branches with the highest pressure are served
+// first. What is left gives each branch its share, or headroom above a larger demand. Earlier targets that
+// fit the offer and are close enough stay as they are.
+void allocate_offer(uint32_t offer_mlps, Pressure pressure, std::span<Claim> claims);
 
 }  // namespace stormmesh

@@ -19,7 +19,7 @@ Grantor::Grantor(const SiteConfig& config, Arena& arena, Instant now, bool has_f
           arena.create_array<Branch>(std::ranges::count_if(config.neighbours, &NeighbourConfig::takes_leases))
               .data()),
       is_relay_(is_lease_relay(config)),
-      periods_(config.mesh.settling_time) {
+      periods_(LeasePeriods::make_for_grantor(config.mesh)) {
   uint32_t share_sum_mlps = 0;
   for (size_t index = 0; index < config.neighbours.size(); ++index) {
     const NeighbourConfig& neighbour = config.neighbours[index];
@@ -44,30 +44,59 @@ Grantor::Grantor(const SiteConfig& config, Arena& arena, Instant now, bool has_f
   }
 }
 
-void Grantor::issue_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at) {
-  if (offer_mlps != allocated_offer_mlps_ || now >= targets_end_) {
-    update_targets(now, offer_mlps);
+bool Grantor::accept_report(Instant now, Instant built_at, Branch& branch, FrameHeader header,
+                            const FrameReport& report) {
+  if (branch.has_report(now) && !is_newer(header, branch.report_header)) {
+    return false;
+  }
+  branch.reported_at = built_at;
+  branch.report_header = header;
+  branch.flows = report.flows;
+  branch.storm_site_count = report.storm_site_count;
+  sum_reports(now);
+  return true;
+}
+
+void Grantor::sum_reports(Instant now) {
+  are_targets_current_ = false;
+  next_expiry_ = Instant::max();
+  total_flows_ = {};
+  storm_site_count_ = 0;
+  for (Branch& branch : std::span(branches_, branch_count_)) {
+    if (branch.has_report(now)) {
+      next_expiry_ = std::min(next_expiry_, branch.reported_at + kUsableDownstreamStateAge);
+      storm_site_count_ += branch.storm_site_count;
+    } else {
+      const float flow_m3s = branch.flows.mean_release_m3s;
+      branch.flows = {DemandCurve::make_constant(flow_m3s), flow_m3s, flow_m3s};
+    }
+    total_flows_ += branch.flows;
+  }
+}
+
+void Grantor::issue_grants(Instant now, uint32_t sequence, Offer offer, Instant sampled_at) {
+  if (offer != allocated_offer_ || !are_targets_current_) {
+    update_targets(now, offer);
   } else if (is_default_) {
     return;
   }
-  grant_targets(now, sequence, offer_mlps, sampled_at);
-  is_default_ = is_default(now, offer_mlps);
+  grant_targets(now, sequence, offer.flow_mlps, sampled_at);
+  is_default_ = is_default(now, offer.flow_mlps);
 }
 
-void Grantor::update_targets(Instant now, uint32_t offer_mlps) {
-  allocated_offer_mlps_ = offer_mlps;
-  targets_end_ = Instant::max();
+void Grantor::update_targets(Instant now, Offer offer) {
+  allocated_offer_ = offer;
+  are_targets_current_ = true;
   std::array<Claim, kMaxNeighbours> claims;
   for (size_t index = 0; index < branch_count_; ++index) {
     const Branch& branch = branches_[index];
-    claims[index] = {.share_mlps = branch.account.get_share_mlps(),
-                     .demand_mlps = branch.get_demand_mlps(now),
-                     .granted_mlps = branch.account.get_granted_mlps()};
-    if (branch.has_report(now)) {
-      targets_end_ = std::min(targets_end_, branch.reported_at + kUsableDownstreamStateAge);
-    }
+    claims[index] = {
+        .demand = branch.has_report(now) || !offer.are_reports_due ? &branch.flows.demand : nullptr,
+        .share_mlps = branch.account.get_share_mlps(),
+        .target_mlps = branch.target_mlps};
   }
-  allocate_offer(offer_mlps - std::min(offer_mlps, reserved_mlps_), std::span(claims).first(branch_count_));
+  allocate_offer(offer.flow_mlps - std::min(offer.flow_mlps, reserved_mlps_), offer.pressure,
+                 std::span(claims).first(branch_count_));
   for (size_t index = 0; index < branch_count_; ++index) {
     branches_[index].target_mlps = claims[index].target_mlps;
   }
@@ -113,9 +142,6 @@ void Grantor::record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps,
     }
     const uint32_t flow_mlps = std::min(branch.target_mlps, limit_mlps);
     awaits_acknowledgement_ |= flow_mlps < branch.target_mlps;
-    if (flow_mlps != account.get_granted_mlps() && flow_mlps != branch.target_mlps) {
-      targets_end_ = kDistantPast;  // The allocation's deadband may now accept this grant.
-    }
     account.record_grant(now, sequence, flow_mlps, loan_end);
     counted_mlps += std::max(flow_mlps, own_mlps) - own_mlps;
   }
@@ -137,7 +163,7 @@ void Grantor::lower_offer(Instant now, uint32_t offer_mlps, Instant sampled_at) 
     return;
   }
   // The relay's waiver ends with the first of those behind it. It also waits for a branch that is
-  // about to waiver: that branch would never be counted if the deadline kept ahead of its own.
+  // about to waive: that branch would never be counted if the deadline kept ahead of its own.
   const Instant earliest_end = now + periods_.loan + kWaiverLead;
   Instant waiver_end = sampled_at + periods_.waiver;
   for (const Branch& branch : get_branches()) {

@@ -18,28 +18,32 @@
 
 namespace stormmesh {
 
-// A site with no actuator cannot hold back what its branches send, so it has only its own lease to
-// pass on, even if it owns an overflow.
-constexpr bool is_lease_relay(const SiteConfig& config) {
-  return config.actuators.empty() && config.parent_index != kNoNeighbour;
+// A site that cannot hold back what its branches send has only its own lease to pass on, even if it owns an
+// overflow.
+inline bool is_lease_relay(const SiteConfig& config) {
+  return !config.takes_grants() && config.parent_index != kNoNeighbour;
 }
 
 // A child that takes leases, with its newest report.
 struct Branch {
-  Instant reported_at = kDistantPast;  // The oldest sample behind the report.
+  Instant reported_at = kDistantPast;
   BranchAccount account;
-  BranchSums sums;
-  uint32_t demand_mlps = 0;
+  BranchFlows flows;                      // Without a report: steady at the last mean release.
   uint32_t target_mlps = 0;               // From the last allocation.
   FrameHeader report_header{.epoch = 1};  // Grants echo its epoch.
   SiteIndex site = kNoSite;
   uint8_t storm_site_count = 0;
 
   bool has_report(Instant now) const { return is_fresh(reported_at, now); }
-  // A silent branch follows the local rule.
-  uint32_t get_demand_mlps(Instant now) const {
-    return has_report(now) ? demand_mlps : account.get_share_mlps();
-  }
+};
+
+// What a grantor shares out.
+struct Offer {
+  uint32_t flow_mlps = 0;
+  Pressure pressure = 0;
+  bool are_reports_due = false;  // In dry weather a branch is silent until it is asked.
+
+  bool operator==(const Offer&) const = default;
 };
 
 class Grantor {
@@ -49,30 +53,23 @@ class Grantor {
 
   bool can_grant(Instant now) const { return now >= recovery_end_; }
 
-  // Grants from `offer_mlps`, backed by a sample or a lease from `sampled_at`, which never decreases.
+  // Grants from `offer`, backed by a sample or a lease from `sampled_at`, which never decreases.
   // `sequence` numbers the next frame. Requires can_grant(now).
-  void issue_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at);
+  void issue_grants(Instant now, uint32_t sequence, Offer offer, Instant sampled_at);
   // The second half of issue_grants: grants each branch as much of its `target_mlps` as is safe.
   void grant_targets(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant sampled_at);
 
   // Returns false if a newer report has been taken already.
   bool accept_report(Instant now, Instant built_at, Branch& branch, FrameHeader header,
-                     const FrameReport& report) {
-    const bool had_report = branch.has_report(now);
-    if (had_report && !is_newer(header, branch.report_header)) {
-      return false;
+                     const FrameReport& report);
+  // P1: brings the branches' flows and the totals below up to date.
+  void expire_reports(Instant now) {
+    if (now >= next_expiry_) {
+      sum_reports(now);
     }
-    const Instant reported_at = decode_age(report.age_ms, built_at);
-    const bool is_unchanged = had_report && report.demand_mlps == branch.demand_mlps;
-    targets_end_ =
-        is_unchanged ? std::min(targets_end_, reported_at + kUsableDownstreamStateAge) : kDistantPast;
-    branch.reported_at = reported_at;
-    branch.report_header = header;
-    branch.demand_mlps = report.demand_mlps;
-    branch.sums = report.sums;
-    branch.storm_site_count = report.storm_site_count;
-    return true;
   }
+  const BranchFlows& get_total_flows() const { return total_flows_; }
+  unsigned get_storm_site_count() const { return storm_site_count_; }
 
   // `last_sequence` numbers the last frame that this boot has built.
   static void handle_acknowledgement(Instant now, Instant built_at, Branch& branch,
@@ -88,10 +85,8 @@ class Grantor {
 
   // Whether the last grants fell short of their targets, or the branches hold more than was offered.
   bool awaits_acknowledgement() const { return awaits_acknowledgement_; }
+  LeasePeriods get_periods() const { return periods_; }
   const FlowSchedule& get_offer() const { return offer_; }
-
-  // The shares of the children that take no leases.
-  uint32_t get_reserved_mlps() const { return reserved_mlps_; }
 
   // Null unless that neighbour is a child that takes leases.
   Branch* find_branch(uint8_t neighbour_index) {
@@ -101,7 +96,8 @@ class Grantor {
   std::span<const Branch> get_branches() const { return {branches_, branch_count_}; }
 
  private:
-  void update_targets(Instant now, uint32_t offer_mlps);
+  void sum_reports(Instant now);
+  void update_targets(Instant now, Offer offer);
   bool is_default(Instant now, uint32_t offer_mlps) const;
   uint64_t sum_counts_mlps(Instant now, Instant horizon) const;
   void record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant loan_end);
@@ -113,12 +109,13 @@ class Grantor {
   uint8_t branch_count_ = 0;
   bool is_relay_;
   bool awaits_acknowledgement_ = false;
-  bool is_default_ = false;  // As of the last grants.
-  uint32_t reserved_mlps_ = 0;
-  // The targets hold for this offer until this time, when a report expires. Any other change of the
-  // allocation's inputs ends them at once.
-  uint32_t allocated_offer_mlps_ = 0;
-  Instant targets_end_ = kDistantPast;
+  bool is_default_ = false;           // As of the last grants.
+  bool are_targets_current_ = false;  // For `allocated_offer_`.
+  uint16_t storm_site_count_ = 0;
+  uint32_t reserved_mlps_ = 0;  // The shares of the children that take no leases.
+  Offer allocated_offer_;
+  Instant next_expiry_ = Instant::max();  // Of a report.
+  BranchFlows total_flows_;
   FlowSchedule offer_;
   LeasePeriods periods_;
   Instant recovery_end_ = kDistantPast;

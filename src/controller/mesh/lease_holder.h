@@ -32,7 +32,7 @@ class LeaseHolder {
       return;
     }
     // A grantor's samples only get newer, so an earlier estimate is a lower bound on this one too.
-    origin_ = {std::max(origin_.sampled_at, sampled_at), origin.tag};
+    origin_ = sampled_at < origin_.sampled_at ? origin_ : Origin{sampled_at, origin.tag};
     granted_mlps_ = flow_mlps;
     waiver_end_ = std::max(waiver_end_, origin_.sampled_at + periods_.waiver);
     allocation_.cover_grant(now, flow_mlps, origin_.sampled_at + periods_.loan);
@@ -73,6 +73,7 @@ class LeaseHolder {
   }
 
   const FlowSchedule& get_allocation() const { return allocation_; }
+  LeasePeriods get_periods() const { return periods_; }
   const Origin& get_origin() const { return origin_; }
 
  private:

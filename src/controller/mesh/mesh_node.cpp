@@ -1,5 +1,9 @@
 #include "controller/mesh/mesh_node.h"
 
+#include <cmath>
+
+#include "protocol/planted_bug.h"
+
 namespace stormmesh {
 namespace {
 
@@ -12,36 +16,15 @@ constexpr Duration kStormHoldTime = std::chrono::hours(3);
 constexpr Duration kReportGap{2'500};
 // A gate's deadband leaves its flow this fraction above its target; that counts as on target.
 constexpr uint32_t kCeilingToleranceDivisor = 16;
-// A demand or a ceiling is worth an early report once it has changed by this fraction.
+// A flow is worth an early report once it has changed by this fraction.
 constexpr uint32_t kReportDeadbandDivisor = 5;
 
-constexpr bool differs_by_more_than(uint32_t first, uint32_t second, uint32_t tolerance) {
-  return std::max(first, second) - std::min(first, second) > tolerance;
+bool has_changed(float flow_m3s, float reported_m3s, float scale_m3s) {
+  return std::fabs(flow_m3s - reported_m3s) * kReportDeadbandDivisor > std::max(scale_m3s, reported_m3s);
 }
 
 constexpr bool is_within_tolerance(uint32_t ceiling_mlps, uint32_t flow_mlps) {
   return ceiling_mlps <= uint64_t{flow_mlps} + flow_mlps / kCeilingToleranceDivisor;
-}
-
-constexpr uint32_t saturate_flow(uint64_t flow_mlps) { return std::min<uint64_t>(flow_mlps, UINT32_MAX); }
-
-// What the branches have reported, together.
-struct BranchTotals {
-  BranchSums sums;
-  uint64_t demand_mlps = 0;
-  Instant oldest;  // The oldest sample behind the two.
-};
-
-inline BranchTotals sum_branches(const Grantor& grantor, Instant now) {
-  BranchTotals totals{.oldest = now};
-  for (const Branch& branch : grantor.get_branches()) {
-    totals.demand_mlps += branch.get_demand_mlps(now);
-    if (branch.has_report(now)) {
-      totals.sums = add_branch_sums(totals.sums, branch.sums);
-      totals.oldest = std::min(totals.oldest, branch.reported_at);
-    }
-  }
-  return totals;
 }
 
 }  // namespace
@@ -52,35 +35,55 @@ MeshNode::MeshNode(const SiteConfig& config, Arena& arena, Instant now, uint32_t
       is_root_(config.parent_index == kNoNeighbour),
       is_relay_(is_lease_relay(config)),
       takes_leases_(config.mesh.takes_leases),
+      forwards_origin_(is_relay_ && !config.mesh.reissues_grants),
       sends_downstream_state_(is_active_ &&
                               std::ranges::any_of(config.neighbours, &NeighbourConfig::takes_leases)),
-      uses_leases_(config.mode == SiteMode::kMesh || (is_active_ && config.actuators.empty())),
+      uses_leases_(config.mode == SiteMode::kMesh || (is_active_ && !config.takes_grants())),
       role_(config.role),
       parent_index_(config.parent_index),
       epoch_(epoch),
       site_(config.site),
       report_interval_(config.mesh.dry_weather.report),
+      pressure_factor_(config.reach.pressure_factor),
       is_idle_(!is_active_),
       inherits_allocation_(epoch > 1 && uses_leases_ && takes_leases_),
       inherits_offer_(epoch > 1 && uses_leases_ && sends_downstream_state_),
       downstream_state_timer_(config.mesh.dry_weather.downstream_state),
-      holder_(config.share_mlps, LeasePeriods(config.mesh.settling_time), now, inherits_allocation_),
+      holder_(config.share_mlps, LeasePeriods::make_for_holder(config.mesh, is_relay_), now,
+              inherits_allocation_),
       config_(config),
-      grantor_(config, arena, now, inherits_offer_) {}
+      grantor_(config, arena, now, inherits_offer_),
+      sensor_check_(config) {}
+
+// Of the pressure and the lease. They differ after a frame that had no grant for this site.
+inline Origin MeshNode::find_oldest_origin(Instant now) const {
+  const Origin& origin = downstream_state_.get_origin();
+  return holder_.has_lease(now) && holder_.get_origin().sampled_at < origin.sampled_at ? holder_.get_origin()
+                                                                                       : origin;
+}
+
+// A parent that has stopped ends a loan before its time.
+inline uint32_t MeshNode::get_allowance_mlps(Instant now) const {
+  return std::min(holder_.get_allowance_mlps(now),
+                  downstream_state_.is_usable(now) ? UINT32_MAX : holder_.get_allocation().share_mlps);
+}
 
 MeshView MeshNode::make_view(Instant now) const {
-  const BranchTotals totals = sum_branches(grantor_, now);
-  MeshView view{.allocation_mlps = holder_.get_allowance_mlps(now),
-                .upstream = totals.sums,
-                .upstream_demand_mlps = saturate_flow(totals.demand_mlps)};
-  Origin oldest = holder_.has_lease(now) ? holder_.get_origin() : Origin{Instant::max()};
-  downstream_state_.read_fresh(now, view.pressures, oldest);
-  if (oldest.sampled_at != Instant::max()) {
-    view.has_downstream_state = true;
-    view.valid_until = oldest.sampled_at + kMaxDownstreamStateAge - get_drift_margin(kMaxDownstreamStateAge);
-    view.downstream_state_tag = oldest.tag;
+  const Origin oldest = find_oldest_origin(now);
+  return {
+      .has_downstream_state = downstream_state_.is_usable(now),
+      .valid_until = oldest.sampled_at + kMaxDownstreamStateAge - get_drift_margin(kMaxDownstreamStateAge),
+      .downstream_state_tag = oldest.tag,
+      .allocation_mlps = get_allowance_mlps(now),
+      .pressure = downstream_state_.get_pressure(now),
+      .upstream = grantor_.get_total_flows()};
+}
+
+void MeshNode::update_sensor_check(Instant now, FrameSensorCheck check) {
+  sensor_check_.update(check);
+  if (is_active_ && sensor_check_.is_due()) {
+    sensor_check_due_ = now;
   }
-  return view;
 }
 
 void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publication) {
@@ -92,6 +95,7 @@ void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publi
   }
   sampled_at_ = sampled_at;
   publication_ = publication;
+  grantor_.expire_reports(now);
   if (publication.urgency != Urgency::kDryWeather) {
     raise_alert(now);
   }
@@ -111,7 +115,8 @@ void MeshNode::publish(Instant now, Instant sampled_at, const Publication& publi
   }
   schedule_report(now);
   // No frame of these sites carries the age of their own sample, so frames alone drive them.
-  is_idle_ = !is_root_ && !inherits_offer_ && (!takes_leases_ || role_ == SiteRole::kRelay);
+  is_idle_ =
+      !is_root_ && !inherits_offer_ && (!takes_leases_ || (role_ == SiteRole::kRelay && forwards_origin_));
 }
 
 void MeshNode::finish_recovery() {
@@ -151,18 +156,15 @@ inline void MeshNode::raise_alert(Instant now) {
 
 // A few sites mistake backwater or their own draining for rain, so a storm needs a quorum.
 void MeshNode::watch_weather(Instant now) {
-  if (count_storm_sites(now) >= config_.mesh.storm_quorum) {
+  if (count_storm_sites() >= config_.mesh.storm_quorum) {
     storm_end_ = now + kStormHoldTime;
   }
   const Urgency alert_urgency = now < alert_end_ ? Urgency::kDraining : Urgency::kDryWeather;
   city_urgency_ = now < storm_end_ ? Urgency::kStorm : alert_urgency;
 }
 
-inline uint8_t MeshNode::count_storm_sites(Instant now) const {
-  unsigned count = publication_.urgency == Urgency::kStorm ? 1 : 0;
-  for (const Branch& branch : grantor_.get_branches()) {
-    count += branch.has_report(now) ? branch.storm_site_count : 0;
-  }
+inline uint8_t MeshNode::count_storm_sites() const {
+  const unsigned count = grantor_.get_storm_site_count() + (publication_.urgency == Urgency::kStorm ? 1 : 0);
   return std::min<unsigned>(count, kMaxStormSiteCount);
 }
 
@@ -178,9 +180,13 @@ inline void MeshNode::update_urgency(Instant now) {
   }
 }
 
-inline uint32_t MeshNode::get_demand_mlps(Instant now) const {
-  return is_relay_ ? saturate_flow(sum_branches(grantor_, now).demand_mlps + grantor_.get_reserved_mlps())
-                   : publication_.demand_mlps;
+inline BranchFlows MeshNode::collect_flows() const {
+  if (role_ != SiteRole::kRelay) {
+    return publication_.flows;
+  }
+  BranchFlows flows = grantor_.get_total_flows();
+  flows.demand.clamp_flows(flows.demand.get_min_flow_m3s(), convert_to_m3s(publication_.offer_mlps));
+  return flows;
 }
 
 // A report goes out early when it would change the parent's decisions. In dry weather a site that is
@@ -189,19 +195,21 @@ void MeshNode::schedule_report(Instant now) {
   if (!takes_leases_ || is_periodic_ || sampled_at_ == kDistantPast) {
     return;
   }
-  const uint32_t share_mlps = holder_.get_allocation().share_mlps;
-  const uint32_t demand_mlps = get_demand_mlps(now);
-  if (urgency_ == Urgency::kDryWeather && demand_mlps <= share_mlps && !is_acknowledgement_requested_) {
+  const float share_m3s = convert_to_m3s(holder_.get_allocation().share_mlps);
+  const BranchFlows& flows = role_ == SiteRole::kRelay ? grantor_.get_total_flows() : publication_.flows;
+  const float demand_m3s = flows.demand.get_max_flow_m3s();
+  if (urgency_ == Urgency::kDryWeather && demand_m3s <= share_m3s && !is_acknowledgement_requested_) {
     return;
   }
   const bool raises_alert = urgency_ > city_urgency_;
-  const uint32_t demand_tolerance_mlps = std::max(share_mlps, reported_demand_mlps_) / kReportDeadbandDivisor;
-  const bool has_new_demand =
-      differs_by_more_than(demand_mlps, reported_demand_mlps_, demand_tolerance_mlps) &&
-      (is_acknowledgement_requested_ || demand_mlps > holder_.get_allowance_mlps(now));
+  const bool has_new_flows =
+      has_changed(flows.release_m3s, reported_release_m3s_, share_m3s) ||
+      (has_changed(demand_m3s, reported_demand_m3s_, share_m3s) &&
+       flows.demand.interpolate(convert_to_fraction(downstream_state_.get_pressure(now))) >
+           convert_to_m3s(get_allowance_mlps(now)));
   const bool has_released =
       is_acknowledgement_requested_ && holder_.get_allocation().get_flow_at(now) < reported_ceiling_mlps_;
-  const bool is_early = raises_alert || has_new_demand || has_released;
+  const bool is_early = raises_alert || has_new_flows || has_released;
   report_timer_.expedite(now, is_early ? kReportGap : Duration(report_interval_));
 }
 
@@ -210,6 +218,10 @@ void MeshNode::handle_frame(Instant now, uint8_t neighbour_index, std::span<cons
   const std::optional<ControlFrameReader> frame = ControlFrameReader::parse(payload);
   if (!frame || !is_active_ || waited >= kMaxDownstreamStateAge || neighbour_index >= kMaxNeighbours) {
     return;
+  }
+  if (frame->has_sensor_check()) [[unlikely]] {
+    sensor_check_.handle_frame(neighbour_index, frame->read_sensor_check());
+    sensor_check_due_ = sensor_check_.is_due() ? now : Instant::max();
   }
   if (neighbour_index != parent_index_) {
     if (frame->has_report()) {
@@ -223,18 +235,24 @@ void MeshNode::handle_frame(Instant now, uint8_t neighbour_index, std::span<cons
 inline void MeshNode::handle_downstream_state(Instant now, Instant built_at,
                                               const ControlFrameReader& frame) {
   const FrameDownstreamState downstream_state = frame.read_downstream_state();
-  if (const std::optional<FrameGrant> grant = frame.find_grant(site_); grant && uses_leases_) {
+  // A parent with another version of the configuration may reserve a grant for less time than this site
+  // needs.
+  const bool is_usable = uses_leases_ && downstream_state.loan_s >= holder_.get_periods().get_loan_s();
+  if (const std::optional<FrameGrant> grant = frame.find_grant(site_); grant && is_usable) {
     handle_grant(now, frame.read_header(), *grant,
-                 {decode_age(downstream_state.lease_age_ms, built_at), downstream_state.lease_tag});
+                 {decode_age(downstream_state.age_ms, built_at), downstream_state.tag});
   }
   const std::optional<SampleTag> previous_inlet_tag = downstream_state_.get_inlet_tag();
-  if (!downstream_state_.accept(now, built_at, frame)) {
+  const bool was_usable = downstream_state_.is_usable(now);
+  if (!downstream_state_.accept(now, built_at, frame.read_header(), downstream_state)) {
     return;
   }
   city_urgency_ = downstream_state.urgency;
   is_acknowledgement_requested_ = downstream_state.requests_acknowledgement;
   update_urgency(now);
-  if (sends_downstream_state_ && !is_periodic_ && downstream_state_.get_inlet_tag() != previous_inlet_tag) {
+  const bool is_new_wave = downstream_state_.get_inlet_tag() != previous_inlet_tag ||
+                           downstream_state_.is_usable(now) != was_usable;
+  if (sends_downstream_state_ && !is_periodic_ && is_new_wave) {
     downstream_state_timer_.start_wave(now);
   }
 }
@@ -264,10 +282,10 @@ inline void MeshNode::handle_report(Instant now, Instant built_at, uint8_t neigh
   }
   if (report.has_alert) {
     raise_alert(now);
-    if (urgency_ == Urgency::kDryWeather) {
-      update_urgency(now);
-      schedule_report(now);
-    }
+    update_urgency(now);
+  }
+  if (is_relay_ || urgency_ > city_urgency_) {
+    schedule_report(now);
   }
 }
 
@@ -276,8 +294,13 @@ inline void MeshNode::handle_report(Instant now, Instant built_at, uint8_t neigh
 size_t MeshNode::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload) {
   ControlFrameWriter writer(payload, {static_cast<uint16_t>(++sequence_), epoch_});
   update_urgency(now);
-  if (sends_downstream_state_ && uses_leases_ && !inherits_offer_ && next_grant_index_ == 0) {
-    issue_grants(now);
+  grantor_.expire_reports(now);
+  if (now >= sensor_check_due_) [[unlikely]] {
+    writer.write_sensor_check(sensor_check_.take_frame_part());
+    sensor_check_due_ = Instant::max();
+  }
+  if (sends_downstream_state_ && next_grant_index_ == 0) {
+    prepare_downstream_state(now);
   }
   if (is_relay_) {
     schedule_report(now);
@@ -291,20 +314,30 @@ size_t MeshNode::build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> pa
   return writer.finish();
 }
 
+// P1: a site starts a new age only with its own sample, and a relay only while its parent's data is fresh.
+inline void MeshNode::prepare_downstream_state(Instant now) {
+  const bool forwards_origin =
+      downstream_state_.is_usable(now) ? forwards_origin_ : role_ == SiteRole::kRelay;
+  outgoing_origin_ = forwards_origin ? find_oldest_origin(now) : Origin{sampled_at_, publication_.tag};
+  const float received = pressure_factor_ * convert_to_fraction(downstream_state_.get_pressure(now));
+  outgoing_pressure_ = std::max(publication_.pressure, convert_to_pressure(received));
+  has_outgoing_grants_ = uses_leases_ && !inherits_offer_ && is_fresh(outgoing_origin_.sampled_at, now) &&
+                         (!is_relay_ || (holder_.has_lease(now) && downstream_state_.is_usable(now)));
+  if (has_outgoing_grants_) {
+    issue_grants(now);
+  }
+  if (forwards_origin_ && is_bug_planted("reset_age_at_relay")) {
+    outgoing_origin_.sampled_at = now;
+  }
+}
+
 inline void MeshNode::issue_grants(Instant now) {
-  Origin origin{sampled_at_, publication_.tag};
-  uint32_t offer_mlps = publication_.offer_mlps;
-  if (is_relay_) {
-    origin = holder_.get_origin();
-    const bool has_own_limit = role_ != SiteRole::kRelay && is_fresh(sampled_at_, now);
-    offer_mlps = std::min(holder_.get_allowance_mlps(now), has_own_limit ? offer_mlps : UINT32_MAX);
-  }
-  if (!is_fresh(origin.sampled_at, now)) {
-    return;
-  }
-  grant_origin_ = origin;
+  const Offer offer{
+      std::min(publication_.offer_mlps, is_relay_ ? holder_.get_allowance_mlps(now) : UINT32_MAX),
+      outgoing_pressure_, city_urgency_ != Urgency::kDryWeather};
   const FlowSchedule offer_before = grantor_.get_offer();
-  grantor_.issue_grants(now, sequence_, offer_mlps, origin.sampled_at);
+  grantor_.issue_grants(now, sequence_, offer,
+                        forwards_origin_ ? holder_.get_origin().sampled_at : sampled_at_);
   note_change(offer_before, grantor_.get_offer());
   if (is_relay_ && !holder_.is_default()) {
     const FlowSchedule allocation_before = holder_.get_allocation();
@@ -313,22 +346,18 @@ inline void MeshNode::issue_grants(Instant now) {
   }
 }
 
-// A site with actuators reports for itself. A relay sums its branches, and the sum is as old as the
-// oldest of them.
 inline void MeshNode::write_report(Instant now, ControlFrameWriter& writer) {
-  const BranchTotals totals = is_relay_ ? sum_branches(grantor_, now)
-                                        : BranchTotals{.sums = publication_.sums, .oldest = sampled_at_};
-  FrameReport report{.age_ms = uses_leases_ ? encode_age(totals.oldest, now) : kUnknownAge,
-                     .has_alert = now < alert_end_,
-                     .storm_site_count = count_storm_sites(now),
+  FrameReport report{.has_alert = now < alert_end_,
+                     .storm_site_count = count_storm_sites(),
                      .has_acknowledgement = holder_.has_lease(now) && !inherits_allocation_,
-                     .demand_mlps = get_demand_mlps(now),
-                     .sums = totals.sums};
+                     .flows = collect_flows()};
   if (report.has_acknowledgement) {
     report.acknowledgement = holder_.make_acknowledgement(now);
   }
   writer.write_report(report);
-  reported_demand_mlps_ = report.demand_mlps;
+  reported_demand_m3s_ =
+      (role_ == SiteRole::kRelay ? grantor_.get_total_flows() : report.flows).demand.get_max_flow_m3s();
+  reported_release_m3s_ = report.flows.release_m3s;
   reported_ceiling_mlps_ = holder_.get_allocation().get_flow_at(now);
   report_timer_.stop(now);
   if (takes_leases_ && !is_periodic_ && urgency_ != Urgency::kDryWeather) {
@@ -337,11 +366,13 @@ inline void MeshNode::write_report(Instant now, ControlFrameWriter& writer) {
 }
 
 inline void MeshNode::write_downstream_state(Instant now, ControlFrameWriter& writer) {
-  const bool has_grants = is_fresh(grant_origin_.sampled_at, now);
+  const bool has_grants = has_outgoing_grants_;
   writer.write_downstream_state(
-      downstream_state_.make_outgoing(now, role_, {sampled_at_, publication_.tag}, publication_.pressure),
-      {.lease_age_ms = encode_age(grant_origin_.sampled_at, now),
-       .lease_tag = grant_origin_.tag,
+      {.age_ms = encode_age(outgoing_origin_.sampled_at, now),
+       .tag = outgoing_origin_.tag,
+       .inlet_tag = get_inlet_tag(),
+       .loan_s = grantor_.get_periods().get_loan_s(),
+       .pressure = outgoing_pressure_,
        .urgency = city_urgency_,
        .requests_acknowledgement = has_grants && (grantor_.awaits_acknowledgement() ||
                                                   (is_relay_ && is_acknowledgement_requested_))});
@@ -356,6 +387,9 @@ inline void MeshNode::write_downstream_state(Instant now, ControlFrameWriter& wr
     downstream_state_timer_.expedite(now);
   } else if (is_periodic_) {
     downstream_state_timer_.stop();
+  } else if (is_relay_ && !forwards_origin_ && downstream_state_.is_usable(now)) {
+    // The branches cannot tell when the parent's data expires, so a frame says so at once.
+    downstream_state_timer_.expedite(downstream_state_.get_origin().sampled_at + kUsableDownstreamStateAge);
   }
 }
 

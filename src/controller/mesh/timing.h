@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "protocol/control_frame.h"
+#include "protocol/site_config.h"
 #include "protocol/units.h"
 
 namespace stormmesh {
@@ -37,16 +38,31 @@ constexpr Instant decode_age(FrameAge age_ms, Instant built_at) {
   return age_ms == kUnknownAge ? kDistantPast : built_at - Duration(age_ms);
 }
 
-// P4 rule 1, counted from the sample behind a grant. `settling_time` is the slowest stroke or minimum run.
+// P4 rule 1, counted from the sample behind a grant.
 struct LeasePeriods {
-  // The grant's lifetime, one decision cycle, and the time for equipment to come back to the share.
+  // The grant's lifetime, one decision cycle, and the time for equipment to come back to the share. Each
+  // re-issue on the way upstream may start one more lifetime, so the reservation grows by that much.
   ShortDuration loan;
-  // How long a grant below the share binds its holder.
+  // How long a grant below the share binds its holder. It must outlast the owner's longest loan by the time
+  // that its acknowledgement takes to reach the owner.
   ShortDuration waiver;
 
-  constexpr explicit LeasePeriods(Duration settling_time)
-      : loan(kMaxDownstreamStateAge + kActionPeriod + settling_time),
-        waiver(std::max(Duration(360'000), Duration(240'000) + settling_time)) {}
+  constexpr uint16_t get_loan_s() const { return std::min<int>(loan.count() / 1000, UINT16_MAX); }
+
+  // Of the grants that a site issues, and of those that it takes.
+  static constexpr LeasePeriods make_for_grantor(const MeshConfig& config) {
+    return make(config, config.upstream_reissue_count);
+  }
+  static constexpr LeasePeriods make_for_holder(const MeshConfig& config, bool is_relay) {
+    return make(config, is_relay ? config.upstream_reissue_count + (config.reissues_grants ? 1 : 0) : 0);
+  }
+
+ private:
+  static constexpr LeasePeriods make(const MeshConfig& config, int reissue_count) {
+    return {(1 + reissue_count) * kMaxDownstreamStateAge + kActionPeriod + config.settling_time,
+            std::max(Duration(360'000), Duration(240'000) + config.settling_time) +
+                2 * config.owner_reissue_count * kMaxDownstreamStateAge};
+  }
 };
 
 // The sample behind a field or a lease.

@@ -1,0 +1,84 @@
+#include "commissioning/actuator_selection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "commissioning/shares.h"
+
+namespace stormmesh {
+namespace {
+
+// A gate must be able to hold this much over its sill and over the dry-weather level.
+constexpr float kMinHeldDepthM = 0.2F;
+
+std::optional<std::string> find_pump_objection(const Link& link, const SiteConfig& config,
+                                               const ActuatorConfig& pump) {
+  if (link.pump.kind == PumpKind::kIdeal) {
+    return "an ideal pump passes only its inflow, so it could not empty its well";
+  }
+  const float hold_depth_m = std::min(config.reach.full_depth_m, config.get_flood_reading_m());
+  if (hold_depth_m <= std::max(pump.start_depth_m, pump.limits.dry_run_depth_m + kMinHeldDepthM)) {
+    return fmt::format("its well is full at {:.2f} m, which leaves nothing to hold above its usual depths",
+                       hold_depth_m);
+  }
+  float starts_per_hour = 0;
+  for (const ActuatorConfig& other : config.actuators) {
+    starts_per_hour += other.is_diversion == pump.is_diversion ? other.limits.max_starts_per_hour : 0;
+  }
+  // At half duty a cycle lasts four times as long as the pump takes to lift the volume between its depths.
+  const UniformTable& volumes_m3 = config.reach.volumes_m3;
+  const float volume_m3 =
+      volumes_m3.interpolate(hold_depth_m) - volumes_m3.interpolate(pump.limits.dry_run_depth_m);
+  const float needed_per_hour = 900 * pump.rated_flow_m3s / volume_m3;
+  if (needed_per_hour > starts_per_hour) {
+    return fmt::format(
+        "its well is so small that it needs {:.0f} starts an hour, and the station may make {:.0f}",
+        needed_per_hour, starts_per_hour);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> find_hydraulic_objection(const City& city, const DrainageTree& tree,
+                                                    const LevelLimit& limit, const SiteConfig& config,
+                                                    size_t actuator_index) {
+  const Site& site = city.sites[config.site];
+  const ActuatorConfig& actuator = config.actuators[actuator_index];
+  const Link& link = city.model.links[site.actuators[actuator_index].link];
+  if (!tree.is_treated(site.node)) {
+    return "its water never reaches a treatment outfall";
+  }
+  const uint32_t outlet = tree.get_outlet_link(site.node);
+  if (!actuator.is_diversion && city.driver_by_link[outlet] != config.site) {
+    return fmt::format("its site drains through '{}', which no controller drives",
+                       city.model.links[outlet].name);
+  }
+  const float own_limit_m =
+      std::min(site.max_depth_m, tree.find_overflow_depth_m(site.node).value_or(INFINITY));
+  const float full_depth_m = config.reach.full_depth_m;
+  const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
+  const float dry_depth_m = actuator.is_diversion ? 0 : config.reach.dry_depth_m;
+  if (2 * full_depth_m < own_limit_m ||
+      (is_gate && full_depth_m < std::max(actuator.rating.crest_m, dry_depth_m) + kMinHeldDepthM)) {
+    return full_depth_m < own_limit_m
+               ? fmt::format("a depth over {:.2f} m would back up to the {} of '{}'", full_depth_m,
+                             limit.is_crest ? "overflow" : "limit", city.model.nodes[limit.node].name)
+               : fmt::format("its site is full at {:.2f} m, which leaves nothing to hold", full_depth_m);
+  }
+  return is_gate ? std::nullopt : find_pump_objection(link, config, actuator);
+}
+
+std::optional<std::string> find_share_objection(const SiteConfig& config) {
+  const double needed_m3s =
+      std::max<double>(compute_pump_share_m3s(config, false), config.reach.dry_flow_m3s);
+  if (convert_to_m3s(config.share_mlps) * 1.001 + 1e-5 >=
+      std::min<double>(needed_m3s, config.reach.outlet_flow_m3s)) {
+    return std::nullopt;
+  }
+  return fmt::format("its share of {:.0f} L/s is less than the {:.0f} L/s that it needs in dry weather",
+                     config.share_mlps / 1e3, needed_m3s * 1e3);
+}
+
+}  // namespace stormmesh

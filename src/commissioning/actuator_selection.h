@@ -1,0 +1,20 @@
+// Finds the actuators that control cannot help with. They are left to the model's own operation.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "commissioning/drainage.h"
+#include "commissioning/level_limits.h"
+#include "protocol/site_config.h"
+
+namespace stormmesh {
+
+// Each returns the reason to leave the site's actuator, as the end of a sentence, or nothing.
+// The first needs the site's depths and volumes, and the second its share.
+std::optional<std::string> find_hydraulic_objection(const City& city, const DrainageTree& tree,
+                                                    const LevelLimit& limit, const SiteConfig& config,
+                                                    size_t actuator_index);
+std::optional<std::string> find_share_objection(const SiteConfig& config);
+
+}  // namespace stormmesh

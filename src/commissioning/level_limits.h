@@ -1,0 +1,23 @@
+// How high each site may hold water before its backwater makes a node upstream spill or flood.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "commissioning/drainage.h"
+#include "commissioning/trial_run.h"
+
+namespace stormmesh {
+
+struct LevelLimit {
+  double elevation_m = 0;
+  uint32_t node = kNoIndex;  // The node whose crest or rim sets the limit.
+  size_t sample_index = 0;   // The sample of the trial in which that node came nearest to it.
+  bool is_crest = false;
+};
+
+// By node. Backwater passes open gates, and ends at a pump.
+std::vector<LevelLimit> compute_level_limits(const City& city, const DrainageTree& tree,
+                                             const TrialRun& trial);
+
+}  // namespace stormmesh

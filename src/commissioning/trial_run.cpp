@@ -1,0 +1,175 @@
+#include "commissioning/trial_run.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <utility>
+
+#include "plant/native/native_hydraulics.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr double kIntervalS = 240;
+constexpr int kFlowReadingCount = 8;  // In each interval.
+// Dry weather lasts whole periods, until this much of the inflow leaves again.
+constexpr int kDryPeriodIntervalCount = 10;
+constexpr int kMaxDryPeriodCount = 18;
+constexpr double kSteadyOutflowFraction = 0.8;
+// The rain grows by a constant factor, so that a weak and a strong network each saturate gradually.
+constexpr double kRainS = 3 * 3600;
+constexpr double kFirstRainMmPerH = 0.5;
+constexpr double kLastRainMmPerH = 30;
+
+// `time_s` counts from the start of the rain.
+double get_rain_mm_per_h(double time_s) {
+  return time_s > 0 ? kFirstRainMmPerH * std::pow(kLastRainMmPerH / kFirstRainMmPerH, time_s / kRainS) : 0;
+}
+
+Curve make_rain_series(double start_s) {
+  Curve rain;
+  for (int index = 0; index * kIntervalS <= kRainS; ++index) {
+    rain.points.push_back(
+        {start_s + index * kIntervalS, get_rain_mm_per_h(index * kIntervalS) / kReferenceRainMmPerH});
+  }
+  return rain;
+}
+
+void fix_stage_at_mean(const Model& model, Outfall& outfall) {
+  if (outfall.stage_table == kNoIndex) {
+    return;
+  }
+  const Curve& stages =
+      (outfall.kind == OutfallKind::kTidal ? model.curves : model.series)[outfall.stage_table];
+  double sum_m = 0;
+  for (const CurvePoint& point : stages.points) {
+    sum_m += point.y;
+  }
+  outfall = {.kind = OutfallKind::kFixed,
+             .fixed_stage_m = sum_m / static_cast<double>(stages.points.size()),
+             .has_flap_gate = outfall.has_flap_gate};
+}
+
+// Wells start spread over their cycles, so that dry weather is steady from the beginning.
+void fill_wells(Model& model) {
+  for (const Link& link : model.links) {
+    if (link.kind == LinkKind::kPump) {
+      model.nodes[link.from_node].initial_depth_m = INFINITY;
+    }
+  }
+  for (const Link& link : model.links) {
+    if (link.kind == LinkKind::kPump) {
+      const double phase = std::fmod(link.from_node * std::numbers::phi, 1.0);
+      Node& well = model.nodes[link.from_node];
+      well.initial_depth_m =
+          std::min({well.initial_depth_m, well.max_depth_m,
+                    std::lerp(link.pump.shutoff_depth_m, link.pump.startup_depth_m, phase)});
+    }
+  }
+}
+
+// The network alone. Direct inflows replace its hydrology, whatever features that has.
+City make_trial_city(const City& city, std::span<const DesignLoad> loads) {
+  City trial = city;
+  Model& model = trial.model;
+  trial.scenario.warmup_h = 0;
+  constexpr double kMaxDryWeatherS = kMaxDryPeriodCount * kDryPeriodIntervalCount * kIntervalS;
+  model.options.duration_s = kMaxDryWeatherS + kRainS;
+  model.options.routing = FlowRouting::kDynamicWave;
+  model.unsupported_features.clear();
+  model.subcatchments.clear();
+  model.rdii_inflows.clear();
+  model.lid_units.clear();
+  model.external_inflows.clear();
+  model.dry_weather_inflows.clear();
+  model.evaporation = {};
+  for (RainGauge& gauge : model.gauges) {
+    gauge.intensities.clear();
+  }
+  for (uint32_t node = 0; node < loads.size(); ++node) {
+    fix_stage_at_mean(model, model.nodes[node].outfall);
+    model.nodes[node].outfall.route_to_subcatchment = kNoIndex;
+    if (loads[node].dry_m3s + loads[node].runoff_m3s > 0) {
+      model.external_inflows.push_back({.node = node,
+                                        .series = static_cast<uint32_t>(model.series.size()),
+                                        .series_scale = loads[node].runoff_m3s,
+                                        .baseline_m3s = loads[node].dry_m3s});
+    }
+  }
+  model.series.push_back(make_rain_series(kMaxDryWeatherS));
+  fill_wells(model);
+  return trial;
+}
+
+TrialSample run_interval(const Model& model, Hydraulics& hydraulics) {
+  TrialSample sample{std::vector<float>(model.nodes.size()), std::vector<float>(model.links.size())};
+  for (int reading = 0; reading < kFlowReadingCount; ++reading) {
+    for (int step = 0; step < kIntervalS * 1000 / Hydraulics::kStepMs / kFlowReadingCount; ++step) {
+      hydraulics.advance(Hydraulics::kStepMs, nullptr);
+    }
+    for (uint32_t link = 0; link < model.links.size(); ++link) {
+      sample.flows_m3s[link] += hydraulics.get_link_flow_m3s(link) / kFlowReadingCount;
+    }
+  }
+  const NodeDepths depths_m = hydraulics.get_node_depths_m();
+  for (uint32_t node = 0; node < model.nodes.size(); ++node) {
+    sample.depths_m[node] = depths_m[node];
+  }
+  return sample;
+}
+
+void add_usual_flows(const TrialSample& sample, double rain_mm_per_h, TrialRun& run) {
+  const double weight = std::pow(1 + rain_mm_per_h, -3) / kDryPeriodIntervalCount;
+  for (size_t link = 0; link < sample.flows_m3s.size(); ++link) {
+    run.usual_flows_m3s[link] += weight * sample.flows_m3s[link];
+  }
+}
+
+// Replaces `run` by one period. Returns whether the flow was steady.
+bool run_dry_period(const Model& model, Hydraulics& hydraulics, TrialRun& run) {
+  run = {.samples = {{}},
+         .dry_depths_m = std::vector<float>(model.nodes.size()),
+         .usual_flows_m3s = std::vector<double>(model.links.size())};
+  const WaterLedger before = hydraulics.compute_ledger();
+  for (int index = 0; index < kDryPeriodIntervalCount; ++index) {
+    const TrialSample& sample = run.samples.front() = run_interval(model, hydraulics);
+    add_usual_flows(sample, 0, run);
+    std::ranges::transform(run.dry_depths_m, sample.depths_m, run.dry_depths_m.begin(), std::ranges::max);
+  }
+  const WaterLedger after = hydraulics.compute_ledger();
+  const auto inflow_ml = static_cast<double>(after.inflow_ml - before.inflow_ml);
+  return static_cast<double>(after.storage_ml - before.storage_ml) <=
+         (1 - kSteadyOutflowFraction) * inflow_ml;
+}
+
+}  // namespace
+
+size_t TrialRun::find_onset(uint32_t node, double depth_m) const {
+  const auto get_capped_depth_m = [&](const TrialSample& sample) {
+    return std::min<double>(sample.depths_m[node], depth_m);
+  };
+  return std::ranges::max_element(samples, {}, get_capped_depth_m) - samples.begin();
+}
+
+TrialRun run_trial(const City& city, std::span<const DesignLoad> loads) {
+  City trial = make_trial_city(city, loads);
+  std::unique_ptr<Hydraulics> hydraulics = make_native_hydraulics(trial);
+  hydraulics->warm_up(nullptr);
+  TrialRun run;
+  int period_count = 1;
+  while (!run_dry_period(trial.model, *hydraulics, run) && period_count < kMaxDryPeriodCount) {
+    ++period_count;
+  }
+
+  const std::vector<std::byte> dry_state = std::exchange(hydraulics, nullptr)->save_state();
+  trial.model.series.back() = make_rain_series(period_count * kDryPeriodIntervalCount * kIntervalS);
+  hydraulics = make_native_hydraulics(trial);
+  hydraulics->restore_state(dry_state);
+  for (int index = 1; index * kIntervalS <= kRainS; ++index) {
+    run.samples.push_back(run_interval(trial.model, *hydraulics));
+    add_usual_flows(run.samples.back(), get_rain_mm_per_h(index * kIntervalS), run);
+  }
+  return run;
+}
+
+}  // namespace stormmesh
