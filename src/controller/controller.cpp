@@ -89,7 +89,9 @@ CycleResult Controller::run_control(Instant now, Instant sampled_at, const Sampl
   } else {
     law_.observe(sample, !is_plausible, law_.needs_view(sample) ? mesh_.get_view(now) : MeshView{});
   }
-  mesh_.publish(now, sampled_at, law_.get_publication());
+  if (result.has_decided || !publishes_by_decision_) {
+    mesh_.publish(now, sampled_at, law_.get_publication());
+  }
   // Without a heartbeat the hardware takes over, which is safer than holding back blind or unlogged.
   // A controller that cannot command yet must not postpone that, or reboots could do so for ever.
   result.has_heartbeat = is_plausible && actuator_status_.has_taken_over;

@@ -64,6 +64,22 @@ TEST(Determinism, ShortHopDelaysDoNotDependOnTheThreadCountEither) {
   }
 }
 
+TEST(Determinism, P1SkippingIdleSamplesChangesNoResult) {
+  const std::string faults = format_mixed_faults() +
+                             format_fault("sensor_stuck", 7000, 900, "fraction = 0.2") +
+                             format_fault("actuator_stuck", 8000, 900, "fraction = 0.2") +
+                             format_fault("clock_jump", 9000, 60, "fraction = 0.2", "30");
+  for (const Policy policy : {Policy::kMesh, Policy::kLocal}) {
+    for (const std::string& tables : {std::string(), faults}) {
+      RunSpecification specification{
+          .scenario_tables = tables, .policy = policy, .site_count = 100, .duration_h = 12};
+      const auto expected = hash_results(specification);
+      specification.skips_idle_samples = false;
+      EXPECT_EQ(hash_results(specification), expected) << get_policy_name(policy) << tables;
+    }
+  }
+}
+
 TEST(Determinism, AnotherSeedGivesAnotherRun) {
   EXPECT_NE(hash_results({.duration_h = 1, .seed = 1}).at("holdings.bin"),
             hash_results({.duration_h = 1, .seed = 2}).at("holdings.bin"));
