@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from deployment.conftest import PROGRAM, TIMEOUT_S, pilot, wait_until  # noqa: E402, F401
+from deployment.conftest import PROGRAM, TIMEOUT_S, pilot, replace_text, wait_until  # noqa: E402, F401
 
 SPEED = 200
 
@@ -29,6 +29,8 @@ def test_the_promises_hold_while_a_limit_changes_a_site_joins_and_all_restart(pi
     pilot.edit_sites(",shadow$", ",mesh")
     shutil.copytree(pilot.path, pilot.path / "storm", ignore=shutil.ignore_patterns("storm"))
     pilot.edit_sites("^R6,.*\n", "")
+    # P3 is exact only with meters that count millilitres.
+    replace_text(pilot.path / "field.toml", '"uint32", scale = 0.001', '"uint64", scale = 1e-6')
     pilot.commission(speed=SPEED)
     pilot.start_program("historian")
     for site in pilot.list_sites():

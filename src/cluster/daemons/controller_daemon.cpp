@@ -130,9 +130,12 @@ class ControllerDaemon final : private SiteOutput {
 
   // The sites of one port read their PLCs in turn, over the first second of each period.
   int64_t get_poll_time_ms() const {
-    return modbus_io_ ? modbus_io_->get_next_sample_ms() +
-                            get_plc_unit(record_.config.site) * 1000 / int64_t{kPlcsPerPort}
-                      : INT64_MAX;
+    if (!modbus_io_) {
+      return INT64_MAX;
+    }
+    const int64_t due_ms = modbus_io_->get_next_sample_ms();
+    return std::max(due_ms, due_ms - due_ms % kPeriodMs +
+                                get_plc_unit(record_.config.site) * 1000 / int64_t{kPlcsPerPort});
   }
 
   void boot(const BootState& reply) {

@@ -29,7 +29,22 @@ ModbusIo::ModbusIo(const ModbusConnection& connection, RegisterMap map, IoClock&
       read_faults_(connection.format_name(), logs_faults),
       write_faults_(connection.format_name(), logs_faults),
       actuators_(map_.actuators.size()),
-      totalisers_ml_(map_.totalisers.size()) {}
+      totalisers_ml_(map_.totalisers.size()),
+      latest_changes_ms_(map_.actuators.size(), kNeverMs) {}
+
+// P1: the guard counts the 10 s between two changes in whole sample periods. A change that came late in its
+// period therefore delays the sample two periods on by as much.
+int64_t ModbusIo::get_next_sample_ms() const {
+  const int64_t period_ms = std::max(next_period_ms_, round_down_to_period(clock_.read_ms()));
+  int64_t due_ms = period_ms;
+  for (const int64_t change_ms : latest_changes_ms_) {
+    if (const int64_t free_ms = change_ms + kActionPeriod.count();
+        round_down_to_period(free_ms) == period_ms) {
+      due_ms = std::max(due_ms, free_ms);
+    }
+  }
+  return due_ms;
+}
 
 void ModbusIo::write_control_registers(size_t offset, const auto& value) {
   if (!map_.control_block || has_failed_write_) {
@@ -86,7 +101,7 @@ std::optional<BootState> ModbusIo::start_boot(uint32_t last_epoch) {
 }
 
 const TimedSample* ModbusIo::read_sample() {
-  if (clock_.read_ms() < next_sample_ms_) {
+  if (clock_.read_ms() < get_next_sample_ms()) {
     return nullptr;
   }
   try {
@@ -105,7 +120,7 @@ const TimedSample& ModbusIo::poll_sample() {
   const int64_t start_ms = clock_.read_ms();
   const int64_t time_ms = round_down_to_period(start_ms);
   const int64_t wall_time_ms = clock_.read_wall_ms() - (start_ms - time_ms);
-  next_sample_ms_ = time_ms + kPeriodMs;
+  next_period_ms_ = time_ms + kPeriodMs;
   for (RegisterImage::Range& range : image_.get_ranges()) {
     client_.read_registers(range.table, range.address, range.registers);
   }
@@ -172,10 +187,8 @@ void ModbusIo::decode_actuator(size_t index) {
   }
   reading.target = reading.is_driven ? status.target : reading.position;
   reading.last_key = status.last_key;
-  // A change belongs to the sample period in which it was applied, as the decision behind it does.
-  reading.last_change_ms = status.change_age_ms >= kMaxPlcAgeMs
-                               ? kNeverMs
-                               : round_down_to_period(convert_age(status.change_age_ms));
+  latest_changes_ms_[index] = std::max(latest_changes_ms_[index], convert_age(status.change_age_ms));
+  reading.last_change_ms = std::max(kNeverMs, round_down_to_period(latest_changes_ms_[index]));
   reading.run_state_since_ms = convert_age(status.run_state_age_ms);
   reading.orders = status.orders;
   reading.starts_in_last_hour = status.starts_in_last_hour;
@@ -197,6 +210,9 @@ void ModbusIo::send_command(const Command& command) {
                                      .sampled_depth_m = command.sampled_depth_m,
                                      .downstream_state_tag = command.downstream_state_tag,
                                      .key = command.key});
+  if (command.kind != CommandKind::kOverride) {
+    latest_changes_ms_[command.actuator_index] = clock_.read_ms() + 1;
+  }
 }
 
 void ModbusIo::store_synced_key(RecordKey key) {

@@ -27,7 +27,7 @@ class ModbusIo final : public FieldIo {
 
   bool has_control_block() const { return map_.control_block.has_value(); }
   // When the next sample is due, on the I/O clock.
-  int64_t get_next_sample_ms() const { return next_sample_ms_; }
+  int64_t get_next_sample_ms() const;
   // Reads a sample whether or not one is due. Throws ModbusError.
   const TimedSample& poll_sample();
 
@@ -57,7 +57,8 @@ class ModbusIo final : public FieldIo {
   TimedSample sample_;
   std::optional<PlcHeader> header_;  // Of the last sample.
   int64_t received_ms_ = 0;          // When the last sample had been read.
-  int64_t next_sample_ms_ = 0;
+  int64_t next_period_ms_ = 0;
+  std::vector<int64_t> latest_changes_ms_;  // No actuator's last change was later than its entry.
   RecordKey synced_key_;
   bool has_failed_write_ = false;  // Since the last sample.
 };
