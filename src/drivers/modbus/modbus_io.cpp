@@ -13,6 +13,8 @@ constexpr double kMinLevelM = -0.1;
 constexpr double kMaxLevelM = 1000;
 // Out of every sensor's range, so the controller treats the sensor as suspect.
 constexpr float kFaultyLevelM = -10;
+// A running PLC updates its clock at least this often.
+constexpr int64_t kMaxScanPeriodMs = 1000;
 constexpr double kMaxTotalM3 = 1e9;
 
 int64_t round_down_to_period(int64_t time_ms) {
@@ -129,7 +131,9 @@ const TimedSample& ModbusIo::poll_sample() {
   if (map_.control_block) {
     const auto header = decode_control_registers<PlcHeader>(0, kFirstStatusOffset);
     check_header(header);
-    if (header_ && header_->clock_ms == header.clock_ms) {
+    if (!header_ || header_->clock_ms != header.clock_ms) {
+      clock_change_ms_ = received_ms_;
+    } else if (start_ms > clock_change_ms_ + kMaxScanPeriodMs) {
       throw ModbusError("the clock of the control block stands still, so the PLC's program is not running");
     }
     header_ = header;

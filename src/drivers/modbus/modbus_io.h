@@ -57,6 +57,7 @@ class ModbusIo final : public FieldIo {
   TimedSample sample_;
   std::optional<PlcHeader> header_;  // Of the last sample.
   int64_t received_ms_ = 0;          // When the last sample had been read.
+  int64_t clock_change_ms_ = 0;      // When the PLC's clock was last seen to have moved.
   int64_t next_period_ms_ = 0;
   std::vector<int64_t> latest_changes_ms_;  // No actuator's last change was later than its entry.
   RecordKey synced_key_;
