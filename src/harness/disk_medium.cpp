@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "support/file.h"
+
 namespace stormmesh {
 
 namespace {
@@ -43,6 +45,10 @@ bool MemoryMedium::read(uint64_t offset, std::span<uint8_t> bytes) {
     return true;
   }
   std::ranges::fill(bytes, 0);
+  if (!page_path_.empty()) {
+    check_system_call(pread(open_file(page_path_, O_RDONLY).get(), bytes.data(), bytes.size(), offset),
+                      page_path_.native());
+  }
   for (const Extent& extent : content_.extents) {
     copy_overlap(extent.offset, extent.bytes, offset, bytes);
   }
@@ -54,14 +60,34 @@ bool MemoryMedium::write(uint64_t offset, std::span<const uint8_t> bytes) {
   content_.size = std::max(content_.size, end);
   uint8_t* stored = find_bytes(offset, bytes.size());
   if (stored == nullptr) {
-    allocate_range(offset / kGrowthSize * kGrowthSize, (end / kGrowthSize + 1) * kGrowthSize);
-    stored = find_bytes(offset, bytes.size());
+    const uint64_t begin = offset / kGrowthSize * kGrowthSize;
+    stored = page_in(begin, (end / kGrowthSize + 1) * kGrowthSize - begin) + (offset - begin);
   }
   // Spools and rings are written in sequence, and have left the cache between two bursts.
   __builtin_prefetch(stored + bytes.size() + kLineSize, 1);
   __builtin_prefetch(stored + bytes.size() + 2 * kLineSize, 1);
   std::ranges::copy(bytes, stored);
   return true;
+}
+
+uint8_t* MemoryMedium::page_in(uint64_t offset, size_t size) {
+  std::vector<uint8_t> bytes(page_path_.empty() ? 0 : size);
+  read(offset, bytes);
+  allocate_range(offset, offset + size);
+  uint8_t* stored = find_bytes(offset, size);
+  std::ranges::copy(bytes, stored);
+  return stored;
+}
+
+void MemoryMedium::page_out(const std::filesystem::path& path) {
+  page_path_ = path;
+  const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
+  for (const Extent& extent : content_.extents) {
+    check_system_call(lseek(file.get(), extent.offset, SEEK_SET), path.native());
+    write_all(file, std::as_bytes(std::span(extent.bytes)), path);
+  }
+  content_.extents.clear();
+  content_.size = std::max<uint64_t>(content_.size, file_size(path));
 }
 
 // Merges the range and the extents that touch it into one extent.
@@ -84,7 +110,22 @@ bool MemoryMedium::reserve(uint64_t size) {
   return true;
 }
 
+void MemoryMedium::erase() {
+  content_ = {};
+  if (!page_path_.empty()) {
+    std::filesystem::remove(std::exchange(page_path_, {}));
+  }
+}
+
+void MemoryMedium::save_snapshot(uint32_t snapshot_id) {
+  if (!page_path_.empty()) {
+    page_in(0, file_size(page_path_) + 1);
+  }
+  snapshots_[snapshot_id] = content_;
+}
+
 void MemoryMedium::restore_snapshot(uint32_t snapshot_id) {
+  erase();
   content_ = std::exchange(snapshots_[snapshot_id], {});
 }
 

@@ -37,21 +37,13 @@ class MemoryMedium final : public DiskMedium {
   bool sync() override { return true; }
   bool reserve(uint64_t size) override;
   uint64_t get_size() const override { return content_.size; }
-  void erase() override { content_ = {}; }
-  void save_snapshot(uint32_t snapshot_id) override { snapshots_[snapshot_id] = content_; }
+  void erase() override;
+  void save_snapshot(uint32_t snapshot_id) override;
   void restore_snapshot(uint32_t snapshot_id) override;
 
-  // The content, without the snapshots; see plant/state_archive.h.
-  void transfer_state(auto& archive) {
-    size_t extent_count = content_.extents.size();
-    archive.transfer(content_.size);
-    archive.transfer(extent_count);
-    content_.extents.resize(extent_count);
-    for (Extent& extent : content_.extents) {
-      archive.transfer(extent.offset);
-      archive.transfer(extent.bytes);
-    }
-  }
+  // Moves the bytes to the file `path`, which then backs this medium, so that a long run's memory holds only
+  // recent writes. Bytes that the file already has become the medium's. Throws std::system_error.
+  void page_out(const std::filesystem::path& path);
 
  private:
   struct Extent {
@@ -64,14 +56,19 @@ class MemoryMedium final : public DiskMedium {
   // A controller fills its spool and its ring from their starts, so two extents are the rule.
   struct Content {
     uint64_t size = 0;
-    boost::container::small_vector<Extent, 2> extents;  // Ascending and disjoint. All other bytes are zero.
+    boost::container::small_vector<Extent, 2>
+        extents;  // Ascending and disjoint. Other bytes are zero or paged out.
   };
 
   // The `size` bytes from `offset`, or null unless one extent holds them all.
   uint8_t* find_bytes(uint64_t offset, size_t size);
   void allocate_range(uint64_t begin, uint64_t end);
 
+  // Makes `size` bytes from `offset` resident in one extent.
+  uint8_t* page_in(uint64_t offset, size_t size);
+
   Content content_;
+  std::filesystem::path page_path_;  // Empty until page_out().
   std::map<uint32_t, Content> snapshots_;
 };
 

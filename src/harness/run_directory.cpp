@@ -33,7 +33,7 @@ constexpr FilePattern kRunFilePatterns[] = {
     {"state/sites", "+([0-9]).@(record|status|disk|trace)?(.snapshot-+([0-9]))"},
     {"state", "@(run|clock|key|operator.record|plant.@(record|status|journal|result))"},
     {"state", "historian@(.record|.status|.orders|-snapshot-+([0-9]).sqlite)"},
-    {"state", "checkpoint?(-+([0-9]).sqlite?(-journal))"},
+    {"state", "checkpoint?(-+([0-9]).@(sqlite?(-journal)|+([0-9]).disk))"},
     {kTraceDirectoryName, "@(actuations|offers|holdings|missing_leases|releases).csv"},
     {kTraceDirectoryName, "@(release_states|depths|limits|acknowledgements).csv"},
     {kExportDirectoryName, "@(@(node|link|system)_series.csv|network.geojson)"},

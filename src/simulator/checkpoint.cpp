@@ -21,26 +21,25 @@ fs::path get_checkpoint_path(const fs::path& run_directory) {
   return run_directory / kStateDirectoryName / kFileName;
 }
 
-fs::path get_database_path(const fs::path& run_directory, int64_t time_ms) {
-  return fmt::format("{}-{}.sqlite", get_checkpoint_path(run_directory).string(), time_ms);
+// What the paths of a checkpoint's copies start with.
+std::string get_copy_prefix(const fs::path& run_directory, int64_t time_ms) {
+  return fmt::format("{}-{}.", get_checkpoint_path(run_directory).string(), time_ms);
 }
 
-void remove_databases(const fs::path& run_directory, const fs::path& kept_path = {}) {
-  std::error_code missing;
-  for (const fs::directory_entry& entry :
-       fs::directory_iterator(run_directory / kStateDirectoryName, missing)) {
-    const std::string name = entry.path().filename();
-    if (name.starts_with(kFileName) && name.find(".sqlite") != std::string::npos &&
-        entry.path() != kept_path) {
-      fs::remove(entry.path());
-    }
-  }
+fs::path get_database_path(const fs::path& run_directory, int64_t time_ms) {
+  return get_copy_prefix(run_directory, time_ms) + "sqlite";
+}
+
+std::vector<fs::path> list_files(const fs::path& run_directory, const fs::path& prefix) {
+  std::vector<fs::path> paths = list_run_files(run_directory);
+  std::erase_if(paths, [&](const fs::path& path) { return !path.native().starts_with(prefix.native()); });
+  return paths;
 }
 
 std::vector<fs::path> list_growing_files(const fs::path& run_directory) {
   std::vector<fs::path> paths{run_directory / kTimeSeriesFileName, run_directory / kSwmmOutputFileName};
-  for (const fs::path& path : list_run_files(run_directory)) {
-    if (path.parent_path() == get_evidence_directory(run_directory) && path.extension() == ".bin") {
+  for (const fs::path& path : list_files(run_directory, get_evidence_directory(run_directory))) {
+    if (path.extension() == ".bin") {
       paths.push_back(path);
     }
   }
@@ -54,6 +53,10 @@ std::vector<fs::path> list_growing_files(const fs::path& run_directory) {
 }
 
 }  // namespace
+
+fs::path get_site_disks_directory(const fs::path& run_directory) {
+  return run_directory / kStateDirectoryName / "sites";
+}
 
 fs::path prepare_checkpoint_database_path(const fs::path& run_directory, int64_t time_ms) {
   create_directories(run_directory / kStateDirectoryName);
@@ -69,11 +72,20 @@ void write_checkpoint(const fs::path& run_directory, int64_t time_ms, const std:
   for (const fs::path& path : list_growing_files(run_directory)) {
     checkpoint["file_sizes"][path.lexically_relative(run_directory).string()] = file_size(path);
   }
-  const fs::path database_path = prepare_checkpoint_database_path(run_directory, time_ms);
+  create_directories(run_directory / kStateDirectoryName);
+  const std::string prefix = get_copy_prefix(run_directory, time_ms);
+  for (const fs::path& path : list_files(run_directory, get_site_disks_directory(run_directory))) {
+    copy_file(path, prefix + path.filename().string(), fs::copy_options::overwrite_existing);
+    checkpoint["disks"].push_back(path.filename().string());
+  }
   sync_directory_tree(run_directory);
   const std::vector<uint8_t> bytes = json::to_cbor(checkpoint);
   replace_file_durably(get_checkpoint_path(run_directory), std::as_bytes(std::span(bytes)));
-  remove_databases(run_directory, database_path);
+  for (const fs::path& path : list_files(run_directory, get_checkpoint_path(run_directory) += "-")) {
+    if (!path.native().starts_with(prefix)) {
+      fs::remove(path);
+    }
+  }
 }
 
 bool has_checkpoint(const fs::path& run_directory) { return exists(get_checkpoint_path(run_directory)); }
@@ -100,16 +112,25 @@ std::vector<std::byte> restore_checkpoint(const fs::path& run_directory) {
   } else if (exists(run_directory / kHistorianFileName)) {
     throw_unusable(database_path, "is missing");
   }
+  for (const json& name : checkpoint["disks"]) {
+    fs::copy_file(get_copy_prefix(run_directory, checkpoint.at("time_ms")) + name.get<std::string>(),
+                  get_site_disks_directory(run_directory) / name.get<std::string>(),
+                  fs::copy_options::overwrite_existing);
+  }
   const std::span<const std::byte> state = std::as_bytes(std::span(checkpoint["state"].get_binary()));
   return {state.begin(), state.end()};
 }
 
-void remove_checkpoint(const fs::path& run_directory) {
-  if (fs::remove(get_checkpoint_path(run_directory))) {
-    remove_databases(run_directory);
-    std::error_code not_empty;
-    fs::remove(run_directory / kStateDirectoryName, not_empty);
+void remove_working_files(const fs::path& run_directory) {
+  for (const fs::path& prefix :
+       {get_checkpoint_path(run_directory), get_site_disks_directory(run_directory)}) {
+    for (const fs::path& path : list_files(run_directory, prefix)) {
+      fs::remove(path);
+    }
   }
+  std::error_code not_empty;
+  fs::remove(get_site_disks_directory(run_directory), not_empty);
+  fs::remove(run_directory / kStateDirectoryName, not_empty);
 }
 
 }  // namespace stormmesh

@@ -8,6 +8,9 @@
 
 namespace stormmesh {
 
+// Holds a file N.disk for each site once a run has lasted a day. A checkpoint has copies of them.
+std::filesystem::path get_site_disks_directory(const std::filesystem::path& run_directory);
+
 // Where the caller puts a copy of the historian's database before write_checkpoint(), if the run has one.
 std::filesystem::path prepare_checkpoint_database_path(const std::filesystem::path& run_directory,
                                                        int64_t time_ms);
@@ -21,6 +24,7 @@ bool has_checkpoint(const std::filesystem::path& run_directory);
 // checkpoint or one of those files is damaged.
 std::vector<std::byte> restore_checkpoint(const std::filesystem::path& run_directory);
 
-void remove_checkpoint(const std::filesystem::path& run_directory);
+// Removes the checkpoint and the sites' disks of a finished run.
+void remove_working_files(const std::filesystem::path& run_directory);
 
 }  // namespace stormmesh

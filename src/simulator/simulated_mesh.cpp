@@ -4,6 +4,7 @@
 
 #include "harness/run_directory.h"
 #include "historian/historian_reader.h"
+#include "simulator/checkpoint.h"
 #include "support/worker_pool.h"
 
 namespace stormmesh {
@@ -50,6 +51,9 @@ SimulatedMesh::SimulatedMesh(const City& city, const Commissioning& commissionin
     if (saved_state != nullptr) {
       partitions_.back()->transfer_state(*saved_state);
     }
+  }
+  if (saved_state != nullptr) {
+    page_out_disks();
   }
   plan_shares();
 }
@@ -194,6 +198,13 @@ bool SimulatedMesh::is_drained() const {
 void SimulatedMesh::flush_evidence() {
   collect_evidence();
   std::apply([](auto&... writers) { (writers.flush(), ...); }, evidence_);
+}
+
+void SimulatedMesh::page_out_disks() {
+  create_directories(get_site_disks_directory(run_directory_));
+  for (const ArenaPointer<SitePartition>& partition : partitions_) {
+    partition->page_out_disks(get_site_disks_directory(run_directory_));
+  }
 }
 
 void SimulatedMesh::save_state(StateWriter& writer, const std::filesystem::path& database_path) {

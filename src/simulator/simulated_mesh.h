@@ -23,7 +23,9 @@ class SimulatedMesh {
   // Runs the sample period that starts at the plant's time.
   void run_period();
 
-  // Flushes the evidence, and saves the disks. The scenario must have no faults.
+  // Moves the sites' disks from memory to files in the run's directory.
+  void page_out_disks();
+  // Flushes the evidence, and copies the historian. The scenario must have no faults.
   void save_state(StateWriter& writer, const std::filesystem::path& database_path);
 
   MeshSnapshot take_snapshot() const;

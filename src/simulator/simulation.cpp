@@ -14,10 +14,10 @@
 namespace stormmesh {
 namespace {
 
+constexpr int64_t kDayMs = 24 * 3'600'000;
 // A resumed run reboots its controllers, so checkpoints are taken only this far from any rain.
 constexpr int64_t kCheckpointDryMs = 6 * 3'600'000;
-constexpr int64_t kCheckpointGridMs = 24 * 3'600'000;
-// A checkpoint copies the historian, so they get rarer as it grows.
+// A checkpoint copies the historian and the sites' disks, so checkpoints get rarer as those grow.
 constexpr int kRunToCheckpointTimeRatio = 40;
 
 void check_series_step(int32_t step_s, double duration_s) {
@@ -101,8 +101,7 @@ std::vector<std::byte> Simulation::claim_directory() {
 
 bool Simulation::is_checkpoint_due() const {
   const int64_t time_ms = plant_->get_time_ms();
-  if (time_ms % kCheckpointGridMs != 0 || !options_.is_resumable || is_finished() ||
-      options_.plant != PlantBackend::kNative || !schedule_.get_events().empty()) {
+  if (!options_.is_resumable || options_.plant != PlantBackend::kNative || !schedule_.get_events().empty()) {
     return false;
   }
   const bool is_dry =
@@ -129,6 +128,12 @@ void Simulation::step() {
   plant_->record(mesh_ && plant_->is_frame_due() ? mesh_->take_snapshot() : MeshSnapshot{});
   if (swmm_output_) {
     swmm_output_->record_period(get_plant());
+  }
+  if (plant_->get_time_ms() % kDayMs != 0 || is_finished()) {
+    return;
+  }
+  if (mesh_) {
+    mesh_->page_out_disks();
   }
   if (is_checkpoint_due()) {
     save_checkpoint();
@@ -179,7 +184,7 @@ RunSummary Simulation::finish() {
   summary.audit = audit_run(std::span(&path, 1), options_.thread_count);
   summary.wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time_).count();
   write_text_file(path / kSummaryFileName, format_summary_json(summary));
-  remove_checkpoint(path);
+  remove_working_files(path);
   directory_.reset();
   return summary;
 }

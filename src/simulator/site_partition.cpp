@@ -150,6 +150,12 @@ void SitePartition::handle_backhaul(size_t index, int64_t now_ms, std::span<cons
   wake_times_ms_[index] = hosts_[index]->get_wake_time_ms();
 }
 
+void SitePartition::page_out_disks(const std::filesystem::path& directory) {
+  for (size_t index = 0; index < media_.size(); ++index) {
+    media_[index]->page_out(directory / (std::to_string(sites_[index]) + ".disk"));
+  }
+}
+
 void SitePartition::take_snapshot() {
   const int64_t now_ms = plant_.get_time_ms();
   snapshot_.activities.assign(sites_.size(), SiteActivity::kLocal);

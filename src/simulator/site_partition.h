@@ -75,7 +75,8 @@ class alignas(64) SitePartition final : private SiteOutput {
   const PartitionSnapshot& get_snapshot() const { return snapshot_; }
   void add_statistics(SiteStatistics& total) const;
 
-  // What outlasts a power cut: the sites' disks, and what their hosts have measured.
+  void page_out_disks(const std::filesystem::path& directory);
+  // What the sites' hosts have measured.
   void transfer_state(auto& archive) {
     SiteStatistics statistics;
     add_statistics(statistics);
@@ -83,9 +84,8 @@ class alignas(64) SitePartition final : private SiteOutput {
     if constexpr (std::is_same_v<decltype(archive), StateReader&>) {
       statistics_ = statistics;
     }
-    for (size_t index = 0; index < hosts_.size(); ++index) {
-      media_[index]->transfer_state(archive);
-      archive.transfer(*histories_[index]);
+    for (SiteHistory* history : histories_) {
+      archive.transfer(*history);
     }
   }
 

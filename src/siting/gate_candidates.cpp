@@ -86,9 +86,10 @@ class PoolFinder {
     return volume_m3;
   }
 
-  void fill_pool(const Pool& pool) {
+  // Only half, so that the other gates of this pool stay candidates in case its own proves useless.
+  void fill_pool_halfway(const Pool& pool) {
     for (const uint32_t node : pool.nodes) {
-      levels_m_[node] = std::max(levels_m_[node], pool.level_m);
+      levels_m_[node] = std::max(levels_m_[node], (levels_m_[node] + pool.level_m) / 2);
     }
   }
 
@@ -148,7 +149,7 @@ std::vector<GateCandidate> rank_gate_candidates(const City& city, std::span<cons
       continue;
     }
     candidates.push_back({link, pool.nodes.front(), volume_m3});
-    finder.fill_pool(pool);
+    finder.fill_pool_halfway(pool);
   }
   return candidates;
 }

@@ -14,7 +14,7 @@ namespace stormmesh {
 struct GateCandidate {
   uint32_t link = kNoIndex;
   uint32_t node = kNoIndex;  // The conduit's upstream end.
-  // What a level pool behind the gate holds above the given depths and the pools of all better candidates.
+  // What a level pool behind the gate holds above the given depths and half of each better candidate's pool.
   double free_volume_m3 = 0;
 };
 

@@ -36,6 +36,32 @@ class DiskTest : public testing::TestWithParam<bool> {
   Random random{1};
 };
 
+TEST(MemoryMediumTest, PagingOutChangesNoByteOfTheDiskOrItsSnapshots) {
+  const test::TemporaryDirectory directory;
+  std::array<MemoryMedium, 2> media;
+  Random random(1);
+  for (int step = 1; step <= 2000; ++step) {
+    const std::vector<uint8_t> bytes(1 + random.draw_index(300), static_cast<uint8_t>(step));
+    const uint64_t offset = random.draw_index(30'000);
+    std::array<std::array<uint8_t, 32'000>, 2> contents{};
+    for (size_t index = 0; MemoryMedium & medium : media) {
+      medium.write(offset, bytes);
+      if (step % 500 == 100) {
+        medium.save_snapshot(1);
+      } else if (step % 500 == 200) {
+        medium.restore_snapshot(1);
+      } else if (step % 500 == 400) {
+        medium.erase();
+      }
+      medium.read(0, contents[index++]);
+    }
+    ASSERT_TRUE(contents[0] == contents[1]) << step;
+    if (step % 7 == 0) {
+      media[1].page_out(directory.get_path() / "disk");
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Media, DiskTest, testing::Bool(),
                          [](const auto& instance) { return instance.param ? "File" : "Memory"; });
 

@@ -1,6 +1,12 @@
 """The tables of a run that lasts months."""
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
 import pytest
-from conftest import read_rows, read_summary, run_program
+from conftest import PROGRAM, read_rows, read_summary, run_program
 
 
 def sum_column(rows, name):
@@ -32,3 +38,19 @@ def test_the_logged_spills_of_four_months_are_wet_and_equal_the_plants(scenario,
     assert sum_column(spills, "count_12_24") == sum_column(years, "count_12_24") == 40
     assert sum_column(spills, "volume_m3") == pytest.approx(sum_column(years, "volume_m3"))
     assert sum_column(spills, "duration_s") / 3600 == pytest.approx(sum_column(years, "duration_h"), rel=0.01)
+
+
+def test_memory_does_not_grow_with_the_duration(scenario, tmp_path):
+    def measure_peak_kib(day_count):
+        process = subprocess.Popen(
+            [PROGRAM, "run", scenario, "--out", tmp_path, "--force", "--duration-h", str(24 * day_count)],
+            env={**os.environ, "ASAN_OPTIONS": "quarantine_size_mb=1"})
+        peak_kib = 0
+        # The rusage of a child starts from the peak of the process that forked it.
+        while match := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
+            peak_kib = int(match[1])
+            time.sleep(0.005)
+        assert process.wait() == 0
+        return peak_kib
+
+    assert measure_peak_kib(100) < 1.5 * measure_peak_kib(10)

@@ -25,6 +25,15 @@ def compute_spill_m3(outcomes: Outcomes, passive: Outcomes) -> float:
                for storm, outcome in outcomes.items())
 
 
+def combine_worst(first: Outcome, second: Outcome) -> Outcome:
+    """Returns `first` with the larger of the two volumes for each kind of harm."""
+    return first._replace(
+        river_m3=max(first.river_m3, second.river_m3),
+        dry_weather_overflow_m3=max(first.dry_weather_overflow_m3, second.dry_weather_overflow_m3),
+        floods_m3={node: max(first.floods_m3.get(node, 0.0), second.floods_m3.get(node, 0.0))
+                   for node in first.floods_m3 | second.floods_m3})
+
+
 def find_worst_harm(outcomes: Outcomes, passive: Outcomes) -> Harm | None:
     return max((harm for storm, outcome in outcomes.items()
                 for harm in list_harms(storm, outcome, passive[storm])), default=None)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from .. import _core
 from .evaluator import Evaluator
-from .scoring import NEGLIGIBLE_M3, Harm, Outcomes, compute_spill_m3, find_worst_harm
+from .scoring import NEGLIGIBLE_M3, Harm, Outcomes, combine_worst, compute_spill_m3, find_worst_harm
 from .trials import Gate, Storm, split_storms
 
 POOL_SIZE = 32  # The pipes that are tried singly in one round.
@@ -62,6 +62,9 @@ class Search:
         self.evaluator = evaluator
         self.storms = split_storms(city)
         self.passive, self.ungated = evaluator.evaluate_sets("Today's city", [None, ()], self.storms)
+        # A gate is not charged with harm that control of the existing equipment does without it.
+        self.harm_baseline = {storm: combine_worst(self.passive[storm], self.ungated[storm])
+                              for storm in self.storms}
         self.search_storms = choose_search_storms(self.passive, storm_count)
         self.free_volumes_m3 = {
             Gate(pipe, node): volume_m3 for storm in self.search_storms[:1] for pipe, node, volume_m3
@@ -80,7 +83,7 @@ class Search:
             gates = self.grow_set(previous.gates, count)
             outcomes, = self.evaluator.evaluate_sets(f"Checking {len(gates)} gates on every storm",
                                                      [tuple(sorted(gates))], self.storms)
-            harm = find_worst_harm(outcomes, self.passive)
+            harm = find_worst_harm(outcomes, self.harm_baseline)
             if harm is None or gates == previous.gates:
                 return Plan(count, gates, outcomes, tuple(self.search_storms))
             self.search_storms.append(harm.storm)
@@ -113,6 +116,7 @@ class Search:
                                                [tuple(sorted(chosen + added)) for added in additions],
                                                self.search_storms)
         return [
-            Trial(compute_spill_m3(outcomes, self.passive), added, find_worst_harm(outcomes, self.passive))
+            Trial(compute_spill_m3(outcomes, self.passive), added,
+                  find_worst_harm(outcomes, self.harm_baseline))
             for added, outcomes in zip(additions, results)
         ]
