@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstring>
+#include <iterator>
 #include <optional>
 #include <span>
 #include <string>
@@ -22,8 +22,7 @@ struct MessageWriter {
       transfer(static_cast<uint16_t>(field.size()));
       bytes.insert(bytes.end(), field.begin(), field.end());
     } else if constexpr (std::is_scalar_v<Field>) {
-      bytes.resize(bytes.size() + sizeof(field));
-      std::memcpy(&bytes[bytes.size() - sizeof(field)], &field, sizeof(field));
+      std::copy_n(reinterpret_cast<const uint8_t*>(&field), sizeof(field), std::back_inserter(bytes));
     } else {
       Field::transfer_fields(*this, field);
     }
