@@ -111,10 +111,12 @@ def test_a_historian_with_an_old_disk_catches_up_before_it_answers(workspace):
     with start_watcher(control.directory) as watcher:
         with restart_afterwards(control.find_controller()):
             control.replace_historian_disk(backup)
-            wait_until(lambda: (state := watcher.read_state()).get("missing_sites") or state["phase"] == "ended")
+            wait_until(lambda: (state := watcher.read_state()).get("missing_sites")
+                       or state["phase"] == "ended")
             state = watcher.read_state()
             assert state["phase"] == "catching_up" and control.index in state["missing_sites"]
-            assert state["orders"] == [] and not any("cubic_meters" in name for name in watcher.read_metrics())
+            assert state["orders"] == []
+            assert not any("cubic_meters" in name for name in watcher.read_metrics())
         assert is_acknowledged(control.send_override(0.37))
         wait_until(lambda: watcher.read_state()["phase"] != "catching_up")
         assert watcher.read_state()["missing_sites"] == []

@@ -20,7 +20,8 @@ def test_audit_and_report_read_a_released_run(archive, tmp_path):
     [directory] = tmp_path.iterdir()
 
     def run_command(name):
-        return subprocess.check_output([os.environ["STORMMESH_PROGRAM"], name, "run"], cwd=directory, text=True)
+        return subprocess.check_output([os.environ["STORMMESH_PROGRAM"], name, "run"], cwd=directory,
+                                       text=True)
 
     assert run_command("audit").count(" held ") == 4
     run_command("report")

@@ -1,0 +1,78 @@
+"""A deployment on PostgreSQL, set up and failed over as in docs/historian.md."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import tempfile
+
+from analysis.dashboard import start_watcher
+from cluster.conftest import read_csv, wait_until
+from conftest import replace_text
+
+
+class PostgresServer:
+    """Listens only on a Unix socket in its own directory, and ends with `stack` or with this process."""
+
+    def __init__(self, stack, *creation_command):
+        self.host = stack.enter_context(tempfile.TemporaryDirectory())
+        os.chmod(self.host, 0o777)
+        self.run_program(*creation_command, "-D", "data", "--no-sync")
+        self.process = stack.enter_context(
+            self.start_program("postgres", "-D", "data", "-k", self.host, "-c", "listen_addresses="))
+        stack.callback(self.crash)
+        wait_until(lambda: self.start_program("pg_isready").wait() == 0)
+
+    def start_program(self, name, *arguments, stdout=None):
+        user = ["--reuid", "postgres", "--regid", "postgres", "--clear-groups"] if os.geteuid() == 0 else []
+        command = ["setpriv", *user, "--pdeathsig", "QUIT", f"/usr/lib/postgresql/15/bin/{name}", *arguments]
+        return subprocess.Popen(command, cwd=self.host, env={"PGHOST": self.host, "PGUSER": "postgres"},
+                                stdout=stdout, text=True)
+
+    def run_program(self, *command):
+        process = self.start_program(*command, stdout=subprocess.PIPE)
+        output = process.communicate()[0]
+        assert process.returncode == 0, command
+        return output
+
+    def crash(self):
+        self.process.send_signal(signal.SIGQUIT)
+        self.process.wait()
+
+
+def test_p2_a_lockout_and_a_spill_survive_the_loss_of_the_primary(pilot):
+    with contextlib.ExitStack() as stack:
+        primary = PostgresServer(stack, "initdb", "-U", "postgres", "--encoding", "UTF8")
+        primary.run_program("createuser", "stormmesh")
+        primary.run_program("createdb", "--owner", "stormmesh", "stormmesh")
+        standby = PostgresServer(stack, "pg_basebackup", "-h", primary.host, "-R", "-c", "fast")
+        primary.run_program("psql", "-c", "ALTER SYSTEM SET synchronous_standby_names = '*'",
+                            "-c", "SELECT pg_reload_conf()")
+        state_query = "SELECT sync_state FROM pg_stat_replication"
+        wait_until(lambda: primary.run_program("psql", "-Atc", state_query) == "sync\n")
+        replace_text(pilot.path / "field.toml", "historian.sqlite",
+                     f"postgresql:///stormmesh?user=stormmesh&host={primary.host},{standby.host}")
+        pilot.commission()
+        for site in pilot.list_sites():
+            pilot.start_plc(site)
+            pilot.start_program(site)
+        pilot.start_program("historian")
+        watcher = stack.enter_context(start_watcher(pilot.deployment))
+
+        def read_spill_ml():
+            return sum(spill["total_ml"] for spill in watcher.read_state()["spills"])
+
+        watcher.wait_for_phase("running")
+        pilot.send_order("lockout", "G_R6")
+        pilot.plcs["R6"].total_litres += 2000
+        wait_until(lambda: read_spill_ml() == 2_000_000)
+
+        primary.crash()
+        pilot.plcs["R6"].total_litres += 3000
+        standby.run_program("pg_ctl", "promote", "-D", "data")
+        wait_until(lambda: read_spill_ml() == 5_000_000)
+        assert "locked out" in pilot.run_command("override", "G_R6", "--by", "bob", "--setting", 1,
+                                                 "--for-s", 60, expected_status=2)
+        pilot.send_order("release", "G_R6")
+        pilot.run_command("report")
+        assert sum(float(row["volume_m3"]) for row in read_csv(pilot.deployment / "spills.csv")) == 5
