@@ -7,29 +7,28 @@ namespace stormmesh {
 
 class ExcessAccount {
  public:
-  // `backed_m3s` is the flow that the allocation or a full reach justifies now, and `capacity_m3s` that of
-  // the open gates.
-  void record_flow(float flow_m3s, float backed_m3s, float capacity_m3s, float elapsed_s) {
+  // A backed flow stays backed for `grace_s`, and the account holds `max_excess_m3`.
+  ExcessAccount(float grace_s, float max_excess_m3) : grace_s_(grace_s), max_excess_m3_(max_excess_m3) {}
+
+  // `backed_m3s` is the flow that the allocation or a full reach justifies now.
+  void record_flow(float flow_m3s, float backed_m3s, float elapsed_s) {
     backed_age_s_ += elapsed_s;
-    if (backed_m3s >= backed_m3s_ || backed_age_s_ > kGraceTimeS) {
+    if (backed_m3s >= std::min(backed_m3s_, flow_m3s) || backed_age_s_ > grace_s_) {
       backed_m3s_ = backed_m3s;
-      backed_age_s_ = 0;
+      backed_age_s_ = backed_m3s >= flow_m3s ? 0 : backed_age_s_;
     }
-    excess_s_ =
-        std::clamp(excess_s_ + (flow_m3s - backed_m3s_) * elapsed_s / capacity_m3s, 0.0F, kMaxExcessS);
+    excess_m3_ = std::clamp(excess_m3_ + (flow_m3s - backed_m3s_) * elapsed_s, 0.0F, max_excess_m3_);
   }
 
   // The gates must close now, whatever their deadband and their wear.
-  bool is_exhausted() const { return excess_s_ == kMaxExcessS; }
+  bool is_exhausted() const { return excess_m3_ == max_excess_m3_; }
 
  private:
-  // These two leave most of the metering tolerance for the closing itself.
-  static constexpr float kGraceTimeS = 110;
-  static constexpr float kMaxExcessS = 1;
-
+  float grace_s_;
+  float max_excess_m3_;
   float backed_m3s_ = 0;
   float backed_age_s_ = 0;
-  float excess_s_ = 0;  // In seconds of the capacity.
+  float excess_m3_ = 0;
 };
 
 }  // namespace stormmesh

@@ -20,10 +20,11 @@ constexpr float kMaxReservedStrokeS = kDutyLimitS / 3;
 
 // A gate that closes must be able to open again for the level. One that opens must also be able to close for
 // its allocation before that. Each count includes the reversal in question.
-constexpr int kReversalsToClose = 2;
-constexpr int kReversalsToOpen = 4;
+constexpr int kReversalsToClose = 6;
+constexpr int kReversalsToOpen = 8;
 // For each reversal of the last hour: the least time from the latest one to a discretionary one.
 constexpr float kRestPerReversalS = 70;
+constexpr float kAllocationRestPerReversalS = 30;
 // After this many, a gate that has opened asks for a grant that does not force it back.
 constexpr int kWornReversalCount = 5;
 // The water gets this long to answer a move.
@@ -32,6 +33,10 @@ constexpr float kDwellTimeS = 30;
 // The deadband of the level hold, of that hold at a crest, and of a regulator's goal, as multiples of
 // ControlTuning::gate_deadband. What a regulator withholds in error is spilled or idles the plant.
 constexpr float kHoldBandFactor = 1;
+constexpr float kClosingBandFactor = 1;
+constexpr float kOpeningExcess = 0.02F;
+constexpr float kOpeningExcessPerReversal = 0.005F;
+constexpr float kCutTimeFactor = 1;
 constexpr float kCrestBandFactor = 0.15F;
 constexpr float kRegulatorDeadbandFactor = 0.33F;
 // No move corrects less than this part of the reach's volume within the horizon, or this many standard
@@ -47,6 +52,9 @@ constexpr float kMaxReserveFraction = 0.15F;
 // required.
 constexpr float kSurgeGain = 0.6F;
 constexpr float kPeakTimeS = 100;
+constexpr float kOpeningLeadS = 15;
+// P4: a release that nothing backs is cut so that the reach is full again in this time.
+constexpr float kRefillTimeS = 70;
 // A reach that is not yet full opens only for a larger overshoot.
 constexpr float kUrgentOvershootM = 0.05F;
 // One move cuts the flow by this part, and by what the chamber's headroom absorbs.
@@ -61,68 +69,51 @@ constexpr float kRestDelayS = 600;
 constexpr float kPulseTimeS = 30;
 // A shorter backflow may be a surge in the chamber below.
 constexpr float kBackflowDelayS = 90;
-// A reach counts as full within this height of its limit, or this fraction of it.
-constexpr float kFullBandM = 0.28F;
-constexpr float kFullBandFraction = 0.14F;
+// P4: these leave enough of the metering tolerance for the closing itself. The second is in seconds of the
+// gates' capacity.
+constexpr float kGraceTimeS = 70;
+constexpr float kMaxExcessS = 1;
+// No gate closes with the level this many standard deviations of sensor noise under its threshold.
+constexpr float kClosingNoiseFactor = 1;
 
-// Or about to be, in the time that gates need to open.
-bool is_reach_full(const DriveInput& input, float stroke_s) {
-  const ReachConstants& reach = input.reach;
-  const float full_m = reach.config.reach.full_depth_m;
-  const bool stops_there = input.plan.free_volume_m3 <= reach.full.volume_m3 - input.state.volume_m3;
-  const float limit_m = stops_there ? full_m : reach.config.max_depth_m;
-  return input.state.depth_m > limit_m - std::clamp(kFullBandM, kFullBandFraction * limit_m, limit_m / 2) ||
-         (stops_there ? reach.brim_volume_m3 - input.state.volume_m3 : INFINITY) <
-             (input.plan.inflow_m3s - input.plan.allocation_m3s) * stroke_s / 2;
-}
+bool is_reach_full(const DriveInput& input) { return input.state.depth_m > input.plan.hold->band_depth_m; }
 
 float add_tolerance(float flow_m3s) { return flow_m3s * kAllocationTolerance + kNegligibleFlowM3s; }
 
 }  // namespace
+
+GateDriver::GateDriver(const ActuatorConfig& gate)
+    : stroke_s_(convert_to_seconds(gate.limits.stroke)),
+      account_(kGraceTimeS + stroke_s_ / 2, kMaxExcessS * gate.rated_flow_m3s) {}
 
 void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal, DriveResult& result) {
   const ReleasePlan& plan = input.plan;
   const GateGroup group(input, gates);
   const ActuatorReading& gate = group.get_reading();
   wear_.record_position(input.sample.time_ms, input.elapsed_s, gate.position, stroke_s_);
-  const bool is_full = is_reach_full(input, stroke_s_);
-  const HoldRange hold = compute_hold_range(input, is_full);
-
   dwell_time_s_ += input.elapsed_s;
+
+  const HoldRange hold = compute_hold_range(input, group);
+
   float setting = gate.target;
   float flow_m3s = input.state.outflow_m3s;
   bool is_above_allocation = false;
   if (gate.position < 1 || gate.target < 1 || !stays_at_rest(input, group, hold)) {
     flow_m3s = group.compute_flow_m3s(gate.target);
-    if (returns_to_rest(input, group)) {
-      setting = 1;
-    } else if (const std::optional<Move> move = choose_move(input, hold, flow_m3s)) {
-      const float goal = group.find_setting(move->flow_m3s);
-      const bool is_due = dwell_time_s_ >= kDwellTimeS ||
-                          (plan.overshoot_m > 0 && move->urge == Urge::kLevel) || gate.target == 1;
-      if (is_due && (goal > gate.target) == (move->flow_m3s > flow_m3s) &&
-          can_afford_move(move->urge, gate.position, goal)) {
-        setting = goal;
-        dwell_time_s_ = -std::fabs(setting - gate.position) * stroke_s_ / 2;
-        flow_m3s = group.compute_flow_m3s(setting);
-      }
-    }
-    const float peak_m3s = gate.position > setting ? group.compute_flow_m3s(gate.position) : flow_m3s;
-    is_above_allocation = peak_m3s > add_tolerance(plan.allocation_m3s);
+    const float present_m3s = gate.position == gate.target ? flow_m3s : group.compute_flow_m3s(gate.position);
+    record_release(input, present_m3s);
+    setting = returns_to_rest(input, group) ? 1 : choose_setting(input, group, hold, flow_m3s);
+    flow_m3s = setting == gate.target ? flow_m3s : group.compute_flow_m3s(setting);
+    is_above_allocation = std::max(flow_m3s, present_m3s) > add_tolerance(plan.allocation_m3s);
     result.is_holding |= setting < 1;
+    // Gates that the guard is opening pass no more than this before the next decision.
+    flow_m3s = setting == 1 ? std::min(flow_m3s, std::max(present_m3s, plan.inflow_m3s)) : flow_m3s;
   }
-
   visit_actuators(gates,
                   [&](size_t index) { proposal.set_setting(index, input.sample.actuators[index], setting); });
 
-  const float backed_m3s =
-      setting == 1 && !is_above_allocation
-          ? flow_m3s
-          : add_tolerance(std::max(plan.allocation_m3s, is_full ? std::min(flow_m3s, plan.inflow_m3s) : 0));
-  account_.record_flow(flow_m3s, backed_m3s,
-                       input.reach.config.actuators[std::countr_zero(gates)].rated_flow_m3s, input.elapsed_s);
-  // Gates that cannot close now ask for the flow that they pass, at any pressure.
-  if (setting < 1 && wear_.get_direction() > 0 && wear_.count_reversals() >= kWornReversalCount) {
+  // Worn gates ask for the flow that they pass, at any pressure.
+  if (setting < 1 && wear_.count_reversals() >= kWornReversalCount) {
     result.min_allocation_m3s = result.flow_m3s + flow_m3s;
   }
   // The label outlasts its cause a little, because each change of label costs a command.
@@ -136,7 +127,7 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
 
 // The level approaches its hold exponentially. A surge that outruns this is met from the chamber's own area,
 // which is all that absorbs it in the first seconds.
-GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, bool is_full) {
+GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, const GateGroup& group) {
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
   const ReachConfig& config = reach.config.reach;
   const bool has_crest = reach.full.volume_m3 < reach.limit.volume_m3;
@@ -151,18 +142,24 @@ GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, bo
       (kLevelDeadbandNoiseFactor * reach.config.sensor_noise_m * state.area_m2 +
        kPumpDeadbandS * config.pump_flow_m3s) *
           rate_per_s;
-  HoldRange hold{steady_m3s - band_m3s, steady_m3s, steady_m3s + band_m3s};
+  HoldRange hold{steady_m3s - band_m3s, steady_m3s, steady_m3s + kClosingBandFactor * band_m3s};
   if (plan.overshoot_m > 0) {
     hold.min_m3s =
         std::max(hold.min_m3s, state.outflow_m3s + kSurgeGain * config.chamber_area_m2 * plan.overshoot_m /
                                                        reach.tuning.surge_time_s);
     hold.aim_m3s = std::max(hold.aim_m3s, hold.min_m3s);
   }
-  if (!is_full) {
-    hold.min_m3s = std::min(hold.min_m3s, plan.overshoot_m > kUrgentOvershootM
-                                              ? INFINITY
-                                              : (1 - reach.tuning.gate_deadband) * plan.allocation_m3s);
-    hold.aim_m3s = std::min(hold.aim_m3s, std::max(hold.min_m3s, plan.allocation_m3s));
+  // P4: before the reach is full, the gates exceed the allocation only as early as their travel requires, and
+  // only so far that the level goes on rising.
+  if (!is_reach_full(input) && hold.aim_m3s > plan.allocation_m3s) {
+    const float travel_s = stroke_s_ * (group.find_setting(plan.inflow_m3s) - group.get_reading().position);
+    const float lead_s = kOpeningLeadS + std::max(0.0F, travel_s) / 2;
+    const bool is_imminent = plan.overshoot_m > kUrgentOvershootM ||
+                             plan.free_volume_m3 < (plan.inflow_m3s - state.outflow_m3s) * lead_s;
+    const float limit_m3s = std::max(
+        plan.allocation_m3s, is_imminent ? group.scale_flow_m3s(plan.inflow_m3s, plan.hold->depth_m) : 0);
+    hold.min_m3s = std::min(hold.min_m3s, (1 - reach.tuning.gate_deadband) * limit_m3s);
+    hold.aim_m3s = std::min(hold.aim_m3s, limit_m3s);
   }
   const float fading = kPeakTimeS / (kPeakTimeS + elapsed_s);
   const float required_m3s = std::max(steady_m3s, hold.aim_m3s);
@@ -211,8 +208,44 @@ bool GateDriver::returns_to_rest(const DriveInput& input, const GateGroup& group
   return gate.target == 1 || can_afford_move(Urge::kDiscretion, gate.position, 1);
 }
 
-std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input, const HoldRange& hold,
-                                                        float flow_m3s) const {
+// A full reach passes its inflow, which only the estimate of the outflow can be compared with. Near the flood
+// level, P1 backs any flow.
+void GateDriver::record_release(const DriveInput& input, float flow_m3s) {
+  const ReachState& state = input.state;
+  float backed_m3s = input.plan.allocation_m3s;
+  if (state.depth_m > input.reach.limit.depth_m) {
+    backed_m3s = std::max(backed_m3s, flow_m3s);
+  } else if (is_reach_full(input)) {
+    backed_m3s = std::max(backed_m3s, flow_m3s - std::max(0.0F, state.outflow_m3s - state.inflow_m3s));
+  }
+  account_.record_flow(flow_m3s, add_tolerance(add_tolerance(backed_m3s)), input.elapsed_s);
+}
+
+float GateDriver::choose_setting(const DriveInput& input, const GateGroup& group, const HoldRange& hold,
+                                 float flow_m3s) {
+  const ActuatorReading& gate = group.get_reading();
+  const std::optional<Move> move = choose_move(input, group, hold, flow_m3s);
+  const bool is_surging = input.plan.overshoot_m > 0;
+  if (!move || (dwell_time_s_ < kDwellTimeS && !is_surging && gate.target < 1)) {
+    return gate.target;
+  }
+  float setting = group.find_setting(move->flow_m3s);
+  if ((setting > gate.target) != (move->flow_m3s > flow_m3s)) {
+    return gate.target;
+  }
+  const bool is_near_threshold =
+      input.plan.overshoot_m > -kClosingNoiseFactor * input.reach.config.sensor_noise_m;
+  if ((is_near_threshold && setting < gate.position) ||
+      !can_afford_move(move->urge, gate.position, setting)) {
+    // Stopping an opening that is no longer needed costs the drive nothing.
+    return setting < gate.position ? std::min(gate.target, gate.position) : gate.target;
+  }
+  dwell_time_s_ = -std::fabs(setting - gate.position) * stroke_s_ / 2;
+  return setting;
+}
+
+std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input, const GateGroup& group,
+                                                        const HoldRange& hold, float flow_m3s) const {
   const ReleasePlan& plan = input.plan;
   const ReachConstants& reach = input.reach;
   // The flow through a gate grows as its reach fills, so a gate that is set to its allocation would soon move
@@ -223,7 +256,11 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
       std::min(plan.goal_m3s,
                (is_filling ? std::lerp(kEmptyAllocationFraction, 1.0F, fill) : 1) * plan.allocation_m3s);
   if (flow_m3s < hold.min_m3s) {
-    return Move{std::max(hold.aim_m3s, goal_m3s), Urge::kLevel};
+    return Move{
+        std::max(hold.aim_m3s * (1 + kOpeningExcess +
+                                 kOpeningExcessPerReversal * static_cast<float>(wear_.count_reversals())),
+                 goal_m3s),
+        Urge::kLevel};
   }
   const bool is_regulator = reach.config.role == SiteRole::kOverflow;
   const float deadband_m3s =
@@ -235,12 +272,18 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
     return Move{goal_m3s, Urge::kDiscretion};
   }
   const bool exceeds_allocation = flow_m3s > add_tolerance(plan.allocation_m3s);
-  const bool must_close = exceeds_allocation && account_.is_exhausted();
-  if (must_close || (flow_m3s > hold.max_m3s && (exceeds_allocation || flow_m3s > goal_m3s + deadband_m3s))) {
+  if (exceeds_allocation && account_.is_exhausted()) {
+    const float refill_m3s = std::max(0.0F, plan.hold->band_volume_m3 - input.state.volume_m3) / kRefillTimeS;
+    const float inflow_m3s = std::min(plan.inflow_m3s, flow_m3s);
+    return Move{std::max(goal_m3s, std::min(plan.inflow_m3s - refill_m3s,
+                                            group.scale_flow_m3s(inflow_m3s, plan.hold->depth_m))),
+                Urge::kAllocation};
+  }
+  if (flow_m3s > hold.max_m3s && (exceeds_allocation || flow_m3s > goal_m3s + deadband_m3s)) {
     // Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
-    const float max_cut_m3s =
-        kMaxCutFraction * input.state.outflow_m3s +
-        reach.config.reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m) / reach.tuning.approach_time_s;
+    const float max_cut_m3s = kMaxCutFraction * input.state.outflow_m3s +
+                              reach.config.reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m) /
+                                  (kCutTimeFactor * reach.tuning.approach_time_s);
     return Move{std::max({goal_m3s, std::min(peak_m3s_, (1 - kMaxCutFraction) * flow_m3s),
                           std::min(flow_m3s, input.state.outflow_m3s) - max_cut_m3s}),
                 exceeds_allocation ? Urge::kAllocation : Urge::kDiscretion};
@@ -269,8 +312,9 @@ bool GateDriver::can_afford_move(Urge urge, float position, float setting) const
   if (count + (is_opening ? kReversalsToOpen : kReversalsToClose) > GateWear::kMaxReversalsPerHour) {
     return false;
   }
-  return urge == Urge::kAllocation ||
-         wear_.get_reversal_age_s(0) >= kRestPerReversalS * static_cast<float>(count);
+  return wear_.get_reversal_age_s(0) >=
+         (urge == Urge::kAllocation ? kAllocationRestPerReversalS : kRestPerReversalS) *
+             static_cast<float>(count);
 }
 
 }  // namespace stormmesh

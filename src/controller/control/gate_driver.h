@@ -14,8 +14,8 @@ namespace stormmesh {
 
 class GateDriver {
  public:
-  // `stroke` is that of the first gate, which stands for all.
-  explicit GateDriver(Duration stroke) : stroke_s_(convert_to_seconds(stroke)) {}
+  // `gate` is the first gate, which stands for all.
+  explicit GateDriver(const ActuatorConfig& gate);
 
   void drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal, DriveResult& result);
 
@@ -32,11 +32,15 @@ class GateDriver {
     float max_m3s;
   };
 
-  HoldRange compute_hold_range(const DriveInput& input, bool is_full);
+  HoldRange compute_hold_range(const DriveInput& input, const GateGroup& group);
   bool stays_at_rest(const DriveInput& input, const GateGroup& group, const HoldRange& hold);
   bool returns_to_rest(const DriveInput& input, const GateGroup& group);
-  // Both take the flow at the gates' target. No result means that the target stays.
-  std::optional<Move> choose_move(const DriveInput& input, const HoldRange& hold, float flow_m3s) const;
+  // `flow_m3s` is the flow at the gates' target. No move means that the target stays.
+  std::optional<Move> choose_move(const DriveInput& input, const GateGroup& group, const HoldRange& hold,
+                                  float flow_m3s) const;
+  float choose_setting(const DriveInput& input, const GateGroup& group, const HoldRange& hold,
+                       float flow_m3s);
+  void record_release(const DriveInput& input, float flow_m3s);
   bool can_afford_move(Urge urge, float position, float setting) const;
 
   float stroke_s_;

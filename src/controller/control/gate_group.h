@@ -26,6 +26,13 @@ class GateGroup {
     return compute_flow_m3s(setting, std::max(input_.state.depth_m, tailwater_m_ + resolution_m_));
   }
 
+  // What the gates pass now if they are set to pass `flow_m3s` once the level has risen to `depth_m`.
+  float scale_flow_m3s(float flow_m3s, float depth_m) const {
+    const float base_m = std::max(tailwater_m_, rating_.crest_m);
+    const float head_m = std::max(input_.state.depth_m - base_m, resolution_m_);
+    return flow_m3s * std::sqrt(head_m / std::max(head_m, depth_m - base_m));
+  }
+
   // The setting for `flow_m3s`, or 1 if the gates cannot pass that. A gate is set as if some water stood over
   // its sill, so that it need not follow the first rise of an empty reach.
   float find_setting(float flow_m3s) const {

@@ -24,7 +24,7 @@ OwnerLaw::OwnerLaw(const SiteConfig& config, Arena& arena) : reach_(config) {
     const bool is_pump = actuator.limits.kind == ActuatorKind::kPump;
     (actuator.is_left_to_model ? left_to_model_ : is_pump ? outlet.pumps : outlet.gates) |= 1U << index;
     if (outlet.gates != 0 && outlet.gate_driver == nullptr) {
-      outlet.gate_driver = &arena.create<GateDriver>(actuator.limits.stroke);
+      outlet.gate_driver = &arena.create<GateDriver>(actuator);
     }
   }
 }

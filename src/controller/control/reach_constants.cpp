@@ -14,6 +14,9 @@ constexpr float kResponseTimeS = 180;
 // In standard deviations of sensor noise, under the depth that a site must not pass.
 constexpr float kThresholdNoiseFactor = 2;
 constexpr float kHoldNoiseFactor = 3;
+// A reach counts as full within this height of its limit, or this fraction of it.
+constexpr float kFullBandM = 0.29F;
+constexpr float kFullBandFraction = 0.145F;
 // Only its own catchment can fill free volume upstream, so a site with much of that aims this much lower.
 constexpr float kUpstreamPreference = 0.2F;
 
@@ -26,8 +29,12 @@ float compute_offer_time_s(const SiteConfig& config) {
 
 HoldLevel make_hold_level(const SiteConfig& config, float max_depth_m) {
   const float depth_m = max_depth_m - kHoldNoiseFactor * config.sensor_noise_m;
+  const float limit_m = max_depth_m < config.get_flood_reading_m() ? max_depth_m : config.max_depth_m;
+  const float band_depth_m =
+      std::min(depth_m, limit_m - std::min(std::max(kFullBandM, kFullBandFraction * limit_m), limit_m / 2));
   return {max_depth_m - kThresholdNoiseFactor * config.sensor_noise_m, depth_m,
-          std::max(config.reach.volumes_m3.interpolate(depth_m), kMinFullVolumeM3)};
+          std::max(config.reach.volumes_m3.interpolate(depth_m), kMinFullVolumeM3), band_depth_m,
+          config.reach.volumes_m3.interpolate(band_depth_m)};
 }
 
 }  // namespace
@@ -41,7 +48,7 @@ ReachConstants::ReachConstants(const SiteConfig& site_config)
                                     config.takes_grants() || config.reach.full_depth_m <= config.max_depth_m
                                         ? config.get_flood_reading_m()
                                         : INFINITY))),
-      brim_volume_m3(config.reach.volumes_m3.interpolate(config.reach.full_depth_m)),
+
       saturation_volume_m3(std::min(
           full.volume_m3,
           config.reach.volumes_m3.interpolate(config.reach.saturation_fraction * config.reach.full_depth_m))),

@@ -32,7 +32,8 @@ ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, cons
   const HoldLevel& hold = stops_at_crest ? reach.full : reach.limit;
 
   const float rise_mps = std::max(0.0F, state.rise_mps - kRiseNoisePerS * config.sensor_noise_m);
-  ReleasePlan plan{.allocation_m3s = convert_to_m3s(view.allocation_mlps),
+  ReleasePlan plan{.hold = &hold,
+                   .allocation_m3s = convert_to_m3s(view.allocation_mlps),
                    .goal_m3s = config.reach.local_flow_m3s,
                    .inflow_m3s = state.inflow_m3s,
                    .free_volume_m3 = hold.volume_m3 - state.volume_m3,

@@ -6,6 +6,7 @@
 namespace stormmesh {
 
 struct ReleasePlan {
+  const HoldLevel* hold = nullptr;
   float allocation_m3s = 0;  // Only a full reach justifies more.
   float goal_m3s = 0;        // What the pressure or the local rule asks for, within the allocation.
   float inflow_m3s = 0;
