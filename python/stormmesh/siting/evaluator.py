@@ -13,7 +13,7 @@ from ..batch import iterate_results, time_call
 from .trials import GateSet, Outcome, Storm, Study, simulate_storms
 
 # A set of gates is commissioned once for each task, so its storms are split up only to reach this many tasks.
-MIN_TASK_COUNT = 16
+MIN_TASK_COUNT = 10
 
 
 class Evaluator:

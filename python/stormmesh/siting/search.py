@@ -11,8 +11,9 @@ from .evaluator import Evaluator
 from .scoring import NEGLIGIBLE_M3, Harm, Outcomes, combine_worst, compute_spill_m3, find_worst_harm
 from .trials import Gate, Storm, split_storms
 
-POOL_SIZE = 32  # The pipes that are tried singly in one round.
-COMBINATION_COUNT = 16  # The combinations of the best of them that are tried next.
+# Both counts leave few workers idle in the last wave of tasks, for most numbers of workers up to 16.
+POOL_SIZE = 30  # The pipes that are tried singly in one round.
+COMBINATION_COUNT = 15  # The combinations of the best of them that are tried next.
 MAX_RETRY_COUNT = 3  # Of the search for one number of gates, after harm in a storm outside the search.
 
 

@@ -21,6 +21,8 @@ constexpr const char* kWriterSettings = "PRAGMA synchronous = FULL; PRAGMA cache
 constexpr const char* kReaderSettings = "PRAGMA cache_size = -4096";
 constexpr const char* kHistorianSettings =
     "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 2048";
+// A simulation only appends, so a larger cache would only make its memory grow with the run.
+constexpr const char* kSimulationSettings = "PRAGMA cache_size = -1024";
 // With `row_count`, a scan in key order need not read the table of runs.
 constexpr const char* kKeyIndex =
     "CREATE INDEX IF NOT EXISTS runs_by_key ON runs(site_id, epoch, first_sequence, row_count)";
@@ -57,6 +59,9 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   }
   const int64_t version = read_schema_version(*this);
   execute(access == StoreAccess::kReadOnly ? kReaderSettings : kWriterSettings);
+  if (access == StoreAccess::kSimulation) {
+    execute(kSimulationSettings);
+  }
   if (is_historian) {
     execute(kHistorianSettings);
   } else if (version == 0) {
