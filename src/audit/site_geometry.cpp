@@ -18,7 +18,6 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // For ideal pumps and dummy conduits, which pass whatever arrives.
 constexpr double kUnlimitedFlowM3s = 1000;
 constexpr int kDepthStepCount = 12;
-constexpr int kConduitSliceCount = 8;
 
 // Pairs of an elevation and a node, the lowest first.
 using NodeQueue = std::priority_queue<std::pair<double, uint32_t>, std::vector<std::pair<double, uint32_t>>,
@@ -70,16 +69,20 @@ double compute_node_volume_m3(const Model& model, const Node& node, double eleva
                                          : model.options.min_surface_area_m2 * depth_m;
 }
 
+// As both plants store it: a quarter of the length at each end's depth, and half at their mean.
 double compute_conduit_volume_m3(const Model& model, const Link& link, const SectionGeometry& geometry,
                                  double elevation_m) {
-  const double from_depth_m = elevation_m - get_end_elevation_m(model, link, link.from_node);
-  const double to_depth_m = elevation_m - get_end_elevation_m(model, link, link.to_node);
-  double mean_area_m2 = 0;
-  for (int slice = 0; slice < kConduitSliceCount; ++slice) {
-    const double depth_m = from_depth_m + (to_depth_m - from_depth_m) * (slice + 0.5) / kConduitSliceCount;
-    mean_area_m2 += geometry.get_area_m2(depth_m) / kConduitSliceCount;
-  }
+  const double from_depth_m = std::max(0.0, elevation_m - get_end_elevation_m(model, link, link.from_node));
+  const double to_depth_m = std::max(0.0, elevation_m - get_end_elevation_m(model, link, link.to_node));
+  const double mean_area_m2 = (geometry.get_area_m2(from_depth_m) + geometry.get_area_m2(to_depth_m)) / 4 +
+                              geometry.get_area_m2((from_depth_m + to_depth_m) / 2) / 2;
   return mean_area_m2 * link.conduit.length_m * link.section.barrel_count;
+}
+
+// The water behind another site's actuators stands at its own level, even if a bypass joins the two.
+bool holds_own_level(const City& city, uint32_t node) {
+  const uint16_t site = city.site_by_node[node];
+  return site != kNoSiteIndex && !city.sites[site].actuators.empty();
 }
 
 bool drives_link(const Site& site, uint32_t link) {
@@ -186,7 +189,7 @@ NetworkGeometry::Pool NetworkGeometry::find_pool(const Site& site) const {
                      link.kind == LinkKind::kPump ? sill_m : std::max(sill_m, river_.elevations_m[other]));
       } else if (model.nodes[other].kind == NodeKind::kOutfall) {
         pool.full_elevation_m = std::min(pool.full_elevation_m, sill_m);
-      } else if (link.kind != LinkKind::kPump && city_.driver_by_link[link_index] == kNoSiteIndex) {
+      } else if (link.kind != LinkKind::kPump && !holds_own_level(city_, other)) {
         queue.emplace(sill_m, other);
       }
       if (link.kind == LinkKind::kConduit) {

@@ -21,6 +21,8 @@ constexpr float kBufferHorizonFraction = 0.5F;
 // The last part of an overflow's volume, over which its pressure rises to 1. A regulator needs the head.
 constexpr float kRegulatorCrestFraction = 0.015F;
 constexpr float kBufferCrestFraction = 0.1F;
+// An offer covers the flows that the branches cannot cut with this much headroom.
+constexpr float kForcedFlowFactor = 1.5F;
 constexpr float kShortfallTimeS = 600;
 constexpr float kMaxShortfallFraction = 0.3F;
 
@@ -97,7 +99,12 @@ void Market::publish(const ReachConstants& reach, const ReachState& state, const
     const float free_m3s = std::max(0.0F, reach.full.volume_m3 - state.volume_m3) * reach.offer_rate_per_s;
     const float passed_m3s =
         outlet.assured_m3s + std::max(0.0F, shortfall_m3s_) - state.trend_local_inflow_m3s;
-    publish_offer(reach, std::min(passed_m3s, outlet.max_m3s) + free_m3s, publication);
+    // What the branches must release comes whether or not it is granted, and a reach with no overflow passes
+    // it on.
+    const float forced_m3s = reach.config.role == SiteRole::kHolder
+                                 ? kForcedFlowFactor * view.upstream.demand.get_min_flow_m3s()
+                                 : 0;
+    publish_offer(reach, std::min(std::max(passed_m3s, forced_m3s), outlet.max_m3s) + free_m3s, publication);
   }
 
   DemandCurve& demand = publication.flows.demand;

@@ -20,6 +20,12 @@ class ExcessAccount {
     excess_m3_ = std::clamp(excess_m3_ + (flow_m3s - backed_m3s_) * elapsed_s, 0.0F, max_excess_m3_);
   }
 
+  // For an excess that gates at rest have run up.
+  void exhaust() {
+    backed_m3s_ = 0;
+    excess_m3_ = max_excess_m3_;
+  }
+
   // The gates must close now, whatever their deadband and their wear.
   bool is_exhausted() const { return excess_m3_ == max_excess_m3_; }
 

@@ -20,15 +20,15 @@ constexpr float kMaxReservedStrokeS = kDutyLimitS / 3;
 
 // A gate that closes must be able to open again for the level. One that opens must also be able to close for
 // its allocation before that. Each count includes the reversal in question.
-constexpr int kReversalsToClose = 6;
-constexpr int kReversalsToOpen = 8;
+constexpr int kReversalsToClose = 4;
+constexpr int kReversalsToOpen = 7;
 // For each reversal of the last hour: the least time from the latest one to a discretionary one.
-constexpr float kRestPerReversalS = 70;
-constexpr float kAllocationRestPerReversalS = 30;
+constexpr float kRestPerReversalS = 130;
+constexpr float kAllocationRestPerReversalS = 45;
 // After this many, a gate that has opened asks for a grant that does not force it back.
 constexpr int kWornReversalCount = 5;
 // The water gets this long to answer a move.
-constexpr float kDwellTimeS = 30;
+constexpr float kDwellTimeS = 50;
 
 // The deadband of the level hold, of that hold at a crest, and of a regulator's goal, as multiples of
 // ControlTuning::gate_deadband. What a regulator withholds in error is spilled or idles the plant.
@@ -51,10 +51,10 @@ constexpr float kMaxReserveFraction = 0.15F;
 // The part of a predicted overshoot that one move corrects, and the decay time of the release that it
 // required.
 constexpr float kSurgeGain = 0.6F;
-constexpr float kPeakTimeS = 100;
-constexpr float kOpeningLeadS = 15;
+constexpr float kPeakTimeS = 60;
+constexpr float kOpeningLeadS = 18;
 // P4: a release that nothing backs is cut so that the reach is full again in this time.
-constexpr float kRefillTimeS = 70;
+constexpr float kRefillTimeS = 80;
 // A reach that is not yet full opens only for a larger overshoot.
 constexpr float kUrgentOvershootM = 0.05F;
 // One move cuts the flow by this part, and by what the chamber's headroom absorbs.
@@ -62,6 +62,10 @@ constexpr float kMaxCutFraction = 0.12F;
 // An empty reach that is filling sets its gates to this part of its allocation.
 constexpr float kEmptyAllocationFraction = 0.5F;
 
+// ReachConfig::dry_depth_m lies at least this many standard deviations of sensor noise above the true depth.
+constexpr float kDryNoiseFactor = 2;
+// That depth may be the peak of a pump's run of this length.
+constexpr float kPumpRunS = 200;
 // Gates leave their rest once they have passed the local rule's flow of this time beyond the plan.
 constexpr float kRestToleranceS = 30;
 // Gates return to rest after holding nothing back for this long.
@@ -72,7 +76,10 @@ constexpr float kBackflowDelayS = 90;
 // P4: these leave enough of the metering tolerance for the closing itself. The second is in seconds of the
 // gates' capacity.
 constexpr float kGraceTimeS = 70;
-constexpr float kMaxExcessS = 1;
+constexpr float kMaxExcessS = 1.5F;
+constexpr float kDumpingFactor = 2;
+// Allows for a reach that holds more than its table says.
+constexpr float kDrawdownFactor = 1.3F;
 // No gate closes with the level this many standard deviations of sensor noise under its threshold.
 constexpr float kClosingNoiseFactor = 1;
 
@@ -84,7 +91,7 @@ float add_tolerance(float flow_m3s) { return flow_m3s * kAllocationTolerance + k
 
 GateDriver::GateDriver(const ActuatorConfig& gate)
     : stroke_s_(convert_to_seconds(gate.limits.stroke)),
-      account_(kGraceTimeS + stroke_s_ / 2, kMaxExcessS * gate.rated_flow_m3s) {}
+      account_(kGraceTimeS + stroke_s_, kMaxExcessS * gate.rated_flow_m3s) {}
 
 void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal, DriveResult& result) {
   const ReleasePlan& plan = input.plan;
@@ -176,17 +183,24 @@ bool GateDriver::stays_at_rest(const DriveInput& input, const GateGroup& group, 
   const ReleasePlan& plan = input.plan;
   const SiteConfig& config = input.reach.config;
   idle_time_s_ = 0;
-  if (input.state.depth_m <= config.reach.dry_depth_m && !plan.is_holding &&
-      plan.allocation_m3s >= config.reach.dry_flow_m3s) {
-    excess_m3_ = 0;
-    return true;
+  float flow_m3s = group.is_backed_up() ? 0 : group.compute_flow_m3s(1);
+  if (input.state.depth_m <= config.reach.dry_depth_m) {
+    // A wide gate loses too little head to show a dry-weather flow, which grows with the square of the depth.
+    const float ratio =
+        input.state.depth_m / std::max(config.reach.dry_depth_m - kDryNoiseFactor * config.sensor_noise_m,
+                                       config.reach.dry_depth_m / 2 + 1e-3F);
+    flow_m3s = std::min(
+        flow_m3s, (config.reach.dry_flow_m3s + config.reach.pulse_volume_m3 / kPumpRunS) * ratio * ratio);
   }
-  const float flow_m3s = group.is_backed_up() ? 0 : group.compute_flow_m3s(1);
+  flow_m3s = std::max(flow_m3s, input.state.certain_drawdown_m3s);
   const float limit_m3s =
       std::max(add_tolerance(plan.is_holding ? plan.goal_m3s : plan.allocation_m3s), hold.max_m3s);
   const float tolerance_m3 = kRestToleranceS * add_tolerance(config.reach.local_flow_m3s) +
                              (plan.is_holding || input.is_taking_over ? 0 : config.reach.pulse_volume_m3);
   excess_m3_ = std::clamp(excess_m3_ + (flow_m3s - limit_m3s) * input.elapsed_s, 0.0F, tolerance_m3);
+  if (excess_m3_ == tolerance_m3 && flow_m3s > add_tolerance(plan.allocation_m3s) && !is_reach_full(input)) {
+    account_.exhaust();
+  }
   return excess_m3_ < tolerance_m3;
 }
 
@@ -216,7 +230,7 @@ void GateDriver::record_release(const DriveInput& input, float flow_m3s) {
   if (state.depth_m > input.reach.limit.depth_m) {
     backed_m3s = std::max(backed_m3s, flow_m3s);
   } else if (is_reach_full(input)) {
-    backed_m3s = std::max(backed_m3s, flow_m3s - std::max(0.0F, state.outflow_m3s - state.inflow_m3s));
+    backed_m3s = std::max(backed_m3s, flow_m3s - kDrawdownFactor * std::max(0.0F, state.drawdown_m3s));
   }
   account_.record_flow(flow_m3s, add_tolerance(add_tolerance(backed_m3s)), input.elapsed_s);
 }
@@ -260,7 +274,7 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
         std::max(hold.aim_m3s * (1 + kOpeningExcess +
                                  kOpeningExcessPerReversal * static_cast<float>(wear_.count_reversals())),
                  goal_m3s),
-        Urge::kLevel};
+        Urge::kPromise};
   }
   const bool is_regulator = reach.config.role == SiteRole::kOverflow;
   const float deadband_m3s =
@@ -272,12 +286,16 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
     return Move{goal_m3s, Urge::kDiscretion};
   }
   const bool exceeds_allocation = flow_m3s > add_tolerance(plan.allocation_m3s);
-  if (exceeds_allocation && account_.is_exhausted()) {
+  // A wide opening would drain the reach before the account could tell.
+  const bool is_dumping =
+      flow_m3s > kDumpingFactor * add_tolerance(std::max({plan.allocation_m3s, plan.inflow_m3s,
+                                                          flow_m3s - input.state.drawdown_m3s}));
+  if (exceeds_allocation && (account_.is_exhausted() || is_dumping)) {
     const float refill_m3s = std::max(0.0F, plan.hold->band_volume_m3 - input.state.volume_m3) / kRefillTimeS;
     const float inflow_m3s = std::min(plan.inflow_m3s, flow_m3s);
     return Move{std::max(goal_m3s, std::min(plan.inflow_m3s - refill_m3s,
                                             group.scale_flow_m3s(inflow_m3s, plan.hold->depth_m))),
-                Urge::kAllocation};
+                Urge::kPromise};
   }
   if (flow_m3s > hold.max_m3s && (exceeds_allocation || flow_m3s > goal_m3s + deadband_m3s)) {
     // Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
@@ -295,7 +313,7 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
 // only uses the reserve, and closing costs its travel twice. A discretionary move also reserves the closing
 // that a smaller allocation would force. See journal/gates-and-pumps.md.
 bool GateDriver::can_afford_move(Urge urge, float position, float setting) const {
-  if (urge == Urge::kLevel || (urge == Urge::kAllocation && account_.is_exhausted())) {
+  if (urge == Urge::kPromise) {
     return true;
   }
   const bool is_opening = setting > position;
@@ -305,12 +323,13 @@ bool GateDriver::can_afford_move(Urge urge, float position, float setting) const
   if (wear_.sum_hourly_running_time_s() + reserve_s > kDutyLimitS) {
     return false;
   }
-  if (wear_.get_direction() != (is_opening ? -1 : 1)) {
-    return true;
-  }
   const int count = wear_.count_reversals();
   if (count + (is_opening ? kReversalsToOpen : kReversalsToClose) > GateWear::kMaxReversalsPerHour) {
-    return false;
+    return is_opening && wear_.get_direction() > 0 &&
+           count + kReversalsToClose <= GateWear::kMaxReversalsPerHour;
+  }
+  if (wear_.get_direction() != (is_opening ? -1 : 1)) {
+    return true;
   }
   return wear_.get_reversal_age_s(0) >=
          (urge == Urge::kAllocation ? kAllocationRestPerReversalS : kRestPerReversalS) *

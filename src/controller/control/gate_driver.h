@@ -20,7 +20,8 @@ class GateDriver {
   void drive(const DriveInput& input, ActuatorMask gates, Proposal& proposal, DriveResult& result);
 
  private:
-  enum class Urge : uint8_t { kDiscretion, kAllocation, kLevel };
+  // Wear defers the first two, and never a move that P1 or P4 requires.
+  enum class Urge : uint8_t { kDiscretion, kAllocation, kPromise };
   struct Move {
     float flow_m3s;
     Urge urge;

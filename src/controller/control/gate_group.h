@@ -56,8 +56,9 @@ class GateGroup {
   // Opening would release no stored water.
   bool is_clear() const {
     const float opening_m = rating_.kind == RatingKind::kSideOrifice ? first_.position * rating_.height_m : 0;
-    return input_.state.depth_m <
-           std::max(rating_.crest_m + std::max(opening_m, kMinHeadM / 2), tailwater_m_) + 2 * resolution_m_;
+    return input_.state.depth_m < std::max(rating_.crest_m + std::max(opening_m, kMinHeadM / 2),
+                                           input_.reach.config.reach.dry_depth_m) +
+                                      2 * resolution_m_;
   }
 
  private:

@@ -8,11 +8,14 @@ namespace {
 // The memories of the filters for the depth, and for the difference of depths across the actuators.
 constexpr float kDepthTimeS = 5;
 constexpr float kDifferenceTimeS = 20;
-constexpr float kSwingTimeS = 60;
+constexpr float kSwingTimeS = 35;
 // A larger change of the downstream level is no swing.
 constexpr float kMaxSwingM = 0.3F;
 // The memory of the forecast at a site that moves actuators by it, as a multiple of that of the inflow.
 constexpr float kTrendFactor = 3;
+constexpr float kDrawdownTimeS = 40;
+constexpr float kSlowDrawdownTimeS = 300;
+constexpr float kDrawdownNoiseFactor = 2;
 // Each metre of head over a crest is taken to spill this multiple of the outlet's capacity.
 constexpr float kSpillFactorPerM = 3;
 
@@ -37,7 +40,7 @@ void ReachEstimator::update(const ReachConstants& reach, const Sample& sample, c
     measure_pool(reach, sample);
     age_s_ = 0;
     depth_difference_m_ = mean_depth_difference_m_ = measure_depth_difference_m(sample);
-    model_volume_m3_ = state_.volume_m3;
+    model_volume_m3_ = mean_volume_m3_ = slow_volume_m3_ = state_.volume_m3;
     arrival_m3s_ = mean_arrival_m3s_ = upstream.mean_release_m3s;
     state_.local_inflow_m3s = state_.outflow_m3s - arrival_m3s_;
   } else {
@@ -98,6 +101,17 @@ void ReachEstimator::balance_volume(const ReachConstants& reach, const BranchFlo
   const float error_m3 = state_.volume_m3 - model_volume_m3_;
   model_volume_m3_ = state_.volume_m3 - fading * fading * error_m3;
   state_.local_inflow_m3s += (1 - fading) * rate_per_s * error_m3;
+
+  smooth_value(mean_volume_m3_, state_.volume_m3, elapsed_s, kDrawdownTimeS);
+  const float noise_m3 = kDrawdownNoiseFactor * reach.config.sensor_noise_m * state_.area_m2;
+  const float fall_m3 = mean_volume_m3_ - state_.volume_m3;
+  state_.drawdown_m3s =
+      std::clamp(state_.outflow_m3s - state_.local_inflow_m3s - arrival_m3s_,
+                 (fall_m3 - noise_m3) / kDrawdownTimeS, (fall_m3 + noise_m3) / kDrawdownTimeS);
+  smooth_value(slow_volume_m3_, state_.volume_m3, elapsed_s, kSlowDrawdownTimeS);
+  state_.certain_drawdown_m3s =
+      std::max((fall_m3 - noise_m3) / kDrawdownTimeS,
+               (slow_volume_m3_ - mean_volume_m3_ - noise_m3 / 4) / (kSlowDrawdownTimeS - kDrawdownTimeS));
 }
 
 }  // namespace stormmesh

@@ -22,6 +22,8 @@ struct ReachState {
   float outlet_swing_m = 0;
   float area_m2 = 1;
   float volume_m3 = 0;
+  float drawdown_m3s = 0;          // The rate at which the volume falls.
+  float certain_drawdown_m3s = 0;  // The part of a slow or a quick fall that exceeds sensor noise.
   float outflow_m3s = 0;  // Through the actuators of a site that takes grants, or else through all outlets.
   // Rain and sewage, net of what leaves by other links, so it may be negative.
   float local_inflow_m3s = 0;
@@ -51,6 +53,8 @@ class ReachEstimator {
   float depth_difference_m_ = 0;
   float mean_depth_difference_m_ = 0;
   float model_volume_m3_ = 0;
+  float mean_volume_m3_ = 0;
+  float slow_volume_m3_ = 0;
   float arrival_m3s_ = 0;  // The branches' releases, delayed by their travel time.
   float mean_arrival_m3s_ = 0;
   ReachState state_;
