@@ -96,6 +96,17 @@ RegisterMap ControllerConfig::make_register_map() const {
   return map;
 }
 
+std::string ControllerConfig::find_successor_error(const ControllerConfig& next,
+                                                   const std::filesystem::path& directory) const {
+  const bool keeps_log =
+      weakly_canonical(directory / next.state_directory) == weakly_canonical(directory / state_directory) &&
+      next.site.log.record_capacity == site.log.record_capacity &&
+      next.site.log.spool_capacity == site.log.spool_capacity;
+  return keeps_log ? ""
+                   : "state_directory, site.log.record_capacity and site.log.spool_capacity cannot change, "
+                     "because the log would be lost";
+}
+
 bool ControllerConfig::needs_reboot_from(const ControllerConfig& previous) const {
   ControllerConfig adjusted = previous;
   adjusted.program.version = program.version;

@@ -43,6 +43,9 @@ struct ControllerConfig {
   SiteConfig make_site_config() const;
   // Without the control block in shadow mode, so that nothing can be written.
   RegisterMap make_register_map() const;
+  // Why a running controller cannot go from this to `next`, or an empty string.
+  std::string find_successor_error(const ControllerConfig& next,
+                                   const std::filesystem::path& directory) const;
   // Whether a controller must boot again to go from `previous` to this. Keys and links change without.
   bool needs_reboot_from(const ControllerConfig& previous) const;
 };

@@ -17,7 +17,8 @@
 
 namespace stormmesh {
 
-// A `Config` has the members `program` and `links`, and the functions parse_text and list_entries.
+// A `Config` has the members `program` and `links`, and the functions parse_text, list_entries and
+// find_successor_error.
 template <typename Config>
 class ManagedProgram {
  public:
@@ -147,6 +148,9 @@ class ManagedProgram {
         config.program.calendar != running.calendar) {
       throw InputError(fmt::format("{}: program.deployment_id, program.id and program.calendar cannot change",
                                    path_.string()));
+    }
+    if (const std::string error = config_.find_successor_error(config, get_directory()); !error.empty()) {
+      throw InputError(fmt::format("{}: {}", path_.string(), error));
     }
     return config;
   }

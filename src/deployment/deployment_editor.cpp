@@ -6,13 +6,13 @@ namespace stormmesh {
 namespace {
 
 template <typename Config>
-RolloutTask make_key_task(const DeploymentEditor& editor, std::string name, const std::filesystem::path& path,
-                          const Config& installed) {
+RolloutTask make_key_task(const DeploymentEditor& editor, const std::string& name,
+                          const std::filesystem::path& path, const Config& installed) {
   const Config latest =
       exists(get_pending_path(path)) ? load_config<Config>(get_pending_path(path)) : installed;
   Config target = latest;
   finish_target(editor.issuer, latest, editor.deployment.get_record().version, target);
-  return make_rollout_task(std::move(name), path, installed, target);
+  return make_rollout_task(name, path, installed, target);
 }
 
 }  // namespace

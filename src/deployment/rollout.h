@@ -35,11 +35,11 @@ struct RolloutTask {
 std::filesystem::path get_pending_path(const std::filesystem::path& path);
 
 template <typename Config>
-RolloutTask make_rollout_task(std::string name, const std::filesystem::path& path, const Config& installed,
-                              const Config& target) {
+RolloutTask make_rollout_task(const std::string& name, const std::filesystem::path& path,
+                              const Config& installed, const Config& target) {
   const std::vector<ConfigEntry> entries = target.list_entries();
   const std::vector<ConfigEntry> installed_entries = installed.list_entries();
-  return {.name = std::move(name),
+  return {.name = name,
           .path = path,
           .link = make_client_link(kCommissionerId, installed.program, installed.links),
           .text = format_entries(entries),

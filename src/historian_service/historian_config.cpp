@@ -1,6 +1,7 @@
 #include "historian_service/historian_config.h"
 
 #include "configuration/toml_fields.h"
+#include "historian/historian_reader.h"
 
 namespace stormmesh {
 
@@ -23,6 +24,22 @@ HistorianConfig HistorianConfig::parse_text(std::string_view text, const std::fi
 }
 
 std::vector<ConfigEntry> HistorianConfig::list_entries() const { return list_toml_entries(*this); }
+
+std::string HistorianConfig::find_successor_error(const HistorianConfig& next,
+                                                  const std::filesystem::path& directory) const {
+  const auto get_name = [](const HistorianSite& site) { return site.catalogue.name; };
+  if (std::ranges::mismatch(sites, next.sites, {}, get_name, get_name).in1 != sites.end()) {
+    return "sites can only be added at the end";
+  }
+  try {
+    if (next.store != store) {
+      HistorianReader(parse_store_location(next.store, directory)).read_catalogue();
+    }
+  } catch (const std::runtime_error& error) {
+    return fmt::format("store must already hold the history: {}", error.what());
+  }
+  return {};
+}
 
 Catalogue HistorianConfig::make_catalogue() const {
   Catalogue catalogue;

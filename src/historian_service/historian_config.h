@@ -28,6 +28,9 @@ struct HistorianConfig {
   static HistorianConfig parse_text(std::string_view text, const std::filesystem::path& path);
   std::vector<ConfigEntry> list_entries() const;
 
+  // Why a running historian cannot go from this to `next`, or an empty string.
+  std::string find_successor_error(const HistorianConfig& next, const std::filesystem::path& directory) const;
+
   Catalogue make_catalogue() const;
   HistorianKeys make_keys() const;
 };

@@ -34,6 +34,10 @@ def replace_text(path, pattern, replacement):
     path.write_text(text)
 
 
+def list_keys(path):
+    return set(re.findall(r"\b[0-9a-f]{64}\b", path.read_text()))
+
+
 class ObservedPlc(Plc):
     """Counts requests, and misbehaves on demand."""
 
@@ -106,7 +110,8 @@ class Pilot:
         return sorted(path.name for path in (self.deployment / "sites").iterdir())
 
     def get_config_path(self, name):
-        return self.deployment / ("historian.toml" if name == "historian" else f"sites/{name}/controller.toml")
+        relative_path = "historian.toml" if name == "historian" else f"sites/{name}/controller.toml"
+        return self.deployment / relative_path
 
     def get_machine_path(self, name):
         """A site runs from its own copy, as on its own machine."""
@@ -176,17 +181,18 @@ class Pilot:
     def list_sites_with(self, kind):
         """Empty until the historian has created its database."""
         with contextlib.suppress(sqlite3.DatabaseError):
-            return sorted(site for site, in self.query("SELECT DISTINCT site FROM records WHERE kind = ?", kind))
+            return sorted({site for site, in self.query("SELECT site FROM records WHERE kind = ?", kind)})
         return []
+
+    def sum_spill_ml(self, site):
+        return self.query("SELECT total(volume_ml) FROM records WHERE site = ?", site)[0][0]
 
     def add_spill(self, site, litres):
         """Moves the site's meter, and waits until the historian has the volume."""
-        def sum_spill_ml():
-            return self.query("SELECT total(volume_ml) FROM records WHERE site = ?", site)[0][0]
-        expected_ml = sum_spill_ml() + 1000 * litres
+        expected_ml = self.sum_spill_ml(site) + 1000 * litres
         self.plcs[site].total_litres += litres
-        wait_until(lambda: sum_spill_ml() >= expected_ml)
-        assert sum_spill_ml() == expected_ml
+        wait_until(lambda: self.sum_spill_ml(site) >= expected_ml)
+        assert self.sum_spill_ml(site) == expected_ml
 
     def close(self):
         for name in list(self.processes):

@@ -7,7 +7,8 @@ from conftest import replace_text, wait_until
 
 def assert_p4_shares_fit(pilot):
     """No running site holds a larger share than its running parent counts it at."""
-    configs = {config["site"]["site"]: config for config in map(pilot.read_running_config, pilot.list_sites())}
+    configs = {config["site"]["site"]: config
+               for config in map(pilot.read_running_config, pilot.list_sites())}
     for parent in configs.values():
         for child in (entry for entry in parent["neighbours"] if entry["is_child"]):
             assert configs[child["site"]]["site"]["share_mlps"] <= child["share_mlps"]
@@ -88,6 +89,21 @@ def test_a_site_that_was_restored_from_an_old_disk_gets_its_configuration_back(r
     pilot.start_program("N4")
     wait_until(lambda: "N4 does not run what" in pilot.apply_scenario())
     assert pilot.read_running_config("N4") == pilot.read_config("N4")
+
+
+def test_a_program_refuses_a_change_that_would_lose_its_records(pilot):
+    pilot.commission()
+    pilot.start_plc("R2")
+    pilot.start_program("R2")
+    pilot.start_program("historian")
+    wait_until(lambda: pilot.list_sites_with("boot"))
+    replace_text(pilot.deployment / "field.toml", "historian.sqlite", "mistyped.sqlite")
+    assert "historian refused its configuration" in pilot.apply_scenario(expected_status=1)
+    replace_text(pilot.get_machine_path("R2"), "^record_capacity = .*", "record_capacity = 5000")
+    pilot.processes["R2"].send_signal(signal.SIGHUP)
+    pilot.wait_for_log("R2", "stays in force")
+    pilot.add_spill("R2", 100)
+    assert not (pilot.deployment / "mistyped.sqlite").exists()
 
 
 def test_a_bad_scenario_changes_nothing(pilot):

@@ -1,49 +1,48 @@
 """`stormmesh revoke`, `rotate-keys` and `restart` on a running deployment."""
 
 import os
-import re
 import shutil
 import signal
 
-from conftest import PROGRAM, wait_until
+from conftest import PROGRAM, list_keys, wait_until
 
 
-def list_keys(pilot, site):
-    return set(re.findall(r"\b[0-9a-f]{64}\b", pilot.get_machine_path(site).read_text()))
+def list_running_keys(pilot, name):
+    return list_keys(pilot.get_machine_path(name))
 
 
 def test_a_revoked_controller_is_shut_out_until_it_is_replaced(running_pilot):
     pilot = running_pilot
     pilot.add_spill("R6", 100)
-    stolen_keys = list_keys(pilot, "R6")
+    stolen_keys = list_running_keys(pilot, "R6")
     pilot.run_command("revoke", "r6")
-    assert list_keys(pilot, "R6") == stolen_keys
-    assert not any(stolen_keys & list_keys(pilot, name) for name in set(pilot.processes) - {"R6"})
+    assert list_running_keys(pilot, "R6") == stolen_keys
+    assert not any(stolen_keys & list_running_keys(pilot, name) for name in set(pilot.processes) - {"R6"})
     pilot.plcs["R6"].total_litres += 900
     pilot.plcs["R6"].wait_for_reads(150)
     pilot.add_spill("R2", 100)
-    assert pilot.query("SELECT total(volume_ml) FROM records WHERE site = 'R6'") == [(100_000,)]
+    assert pilot.sum_spill_ml("R6") == 100_000
 
     pilot.kill_program("R6")
     shutil.rmtree(pilot.path / "R6")
     assert "R6: new site" in pilot.apply_scenario("--reinstate", "R6", "--wait-s", 1, expected_status=1)
     pilot.start_program("R6")
     pilot.apply_scenario()
-    assert not stolen_keys & list_keys(pilot, "R6")
-    wait_until(lambda: pilot.query("SELECT total(volume_ml) FROM records WHERE site = 'R6'") == [(1_000_000,)])
+    assert not stolen_keys & list_running_keys(pilot, "R6")
+    wait_until(lambda: pilot.sum_spill_ml("R6") == 1_000_000)
     pilot.send_order("lockout", "G_N7")
 
 
 def test_keys_rotate_without_a_reboot_and_wait_for_a_site_that_is_cut_off(running_pilot):
     pilot = running_pilot
-    old_keys = {site: list_keys(pilot, site) for site in pilot.list_sites()}
+    old_keys = {site: list_running_keys(pilot, site) for site in pilot.list_sites()}
     pilot.processes["N3"].send_signal(signal.SIGSTOP)
     assert "N3 does not answer" in pilot.run_command("rotate-keys", "--wait-s", 2, expected_status=1)
     pilot.processes["N3"].send_signal(signal.SIGCONT)
     pilot.send_order("lockout", "G_N3")
 
     pilot.run_command("rotate-keys")
-    assert not any(keys & list_keys(pilot, site) for site, keys in old_keys.items())
+    assert not any(keys & list_running_keys(pilot, site) for site, keys in old_keys.items())
     pilot.send_order("release", "G_N3")
     pilot.add_spill("R6", 100)
     assert not any("epoch 2" in pilot.read_log(site) for site in pilot.list_sites())

@@ -37,8 +37,8 @@ def test_ten_sites_go_from_a_model_to_shadow_mode_to_control(tmp_path):
         assert (prefix / "lib/systemd/system" / unit).is_file()
     replace_text(prefix / "share/stormmesh/examples/pilot/field.toml", r"127\.0\.0\.1", HOST)
     blocks = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/pilot.md").read_text(), re.DOTALL)
-    shell = subprocess.Popen(["bash"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-                             text=True, cwd=tmp_path, start_new_session=True,
+    shell = subprocess.Popen(["bash"], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                             stderr=subprocess.STDOUT, text=True, cwd=tmp_path, start_new_session=True,
                              env=os.environ | {"PATH": f"{prefix}/bin:{os.environ['PATH']}"})
 
     def repeat_block(block, expected_texts):

@@ -11,11 +11,7 @@ import subprocess
 import time
 import urllib.request
 
-from conftest import PROGRAM, TIMEOUT_S, replace_text, run_program, wait_until
-
-
-def list_keys(path):
-    return set(re.findall(r"\b[0-9a-f]{64}\b", path.read_text()))
+from conftest import PROGRAM, TIMEOUT_S, list_keys, replace_text, run_program, wait_until
 
 
 def test_a_site_shares_one_key_with_each_neighbour_and_none_with_any_other_site(pilot):
@@ -56,7 +52,8 @@ def test_a_spill_is_reported_under_its_real_date(pilot):
     with open(pilot.deployment / "spills.csv", newline="") as file:
         rows = {row["outfall"]: row for row in csv.DictReader(file)}
     assert float(rows["CSO_R2"]["volume_m3"]) == 1.5
-    assert spill_time - 10 <= datetime.datetime.fromisoformat(rows["CSO_R2"]["end_utc"]).timestamp() <= time.time()
+    reported_time = datetime.datetime.fromisoformat(rows["CSO_R2"]["end_utc"]).timestamp()
+    assert spill_time - 10 <= reported_time <= time.time()
     assert rows["CSO_R6"]["volume_m3"] == "", "a silent site's spills are unknown"
 
 

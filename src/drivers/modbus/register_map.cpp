@@ -51,7 +51,7 @@ void split_into_registers(uint64_t bits, WordOrder order, std::span<uint16_t> re
 }
 
 size_t RegisterPoint::get_register_count() const {
-  return visit_type(type, [](auto raw) { return sizeof(raw) / sizeof(uint16_t); });
+  return visit_type(type, [](auto raw) { return sizeof(raw) / 2; });
 }
 
 double RegisterPoint::decode_value(std::span<const uint16_t> registers, WordOrder default_order) const {
