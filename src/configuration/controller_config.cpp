@@ -57,6 +57,10 @@ std::string find_config_error(const ControllerConfig& config) {
       {"site.log.record_capacity", static_cast<double>(site.log.record_capacity), 1024, 1e8},
       {"site.log.spool_capacity", static_cast<double>(site.log.spool_capacity), 32, 1e6},
   });
+  const bool must_be_owner = !config.actuators.empty() || site.parent_index == kNoNeighbour;
+  if (site.is_owner != (site.role != SiteRole::kRelay) || (must_be_owner && !site.is_owner)) {
+    return "site.is_owner and site.role disagree with each other, the actuators or site.parent_index";
+  }
   if (error.empty()) {
     error = find_map_error(config.modbus, config.actuator_names, config.totaliser_names,
                            site.mode != SiteMode::kShadow);

@@ -25,6 +25,9 @@ class ManagementClient {
   // Sends `request`, conditional on the program's last status, unless it is too early for a repeat. Repeats
   // become rarer while the status stays the same.
   void send_request(EndpointId program, ManagementRequest request = {});
+  void set_address(EndpointId program, const SocketAddress& address) {
+    port_.set_peer_address(program, address);
+  }
   // Waits briefly for answers. Returns whether any status has changed.
   bool receive_answers();
   // Null until the program has answered.

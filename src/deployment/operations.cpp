@@ -49,6 +49,9 @@ void commission_deployment(const City& city, const std::filesystem::path& direct
   const std::string settings_text =
       settings_path.empty() ? "" : read_text_file(settings_path, kMaxConfigBytes);
   const FieldSettings settings = FieldSettings::parse_text(settings_text, settings_path);
+  if (!settings_path.empty() && settings.sites.empty()) {
+    throw InputError(settings_path, 1, "sites is missing");
+  }
   std::vector<ControllerConfig> sites =
       plan_sites(city, settings, settings_path, {}, deployment.get_record());
   HistorianConfig historian = plan_historian(deployment.get_record(), settings.historian, sites, sites);

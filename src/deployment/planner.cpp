@@ -54,6 +54,7 @@ class SitePlanner {
       describe_site(city_.sites[site], commissioning.sites[site]);
     }
     read_settings();
+    refuse_wrong_defaults();
     assign_totalisers();
     for (const SiteIndex index : indices_) {
       finish_site(configs_[index]);
@@ -147,10 +148,27 @@ class SitePlanner {
         continue;
       }
       ControllerConfig& config = configs_[indices_[city_.site_by_node[*node]]];
+      if (settings.address && settings.modbus) {
+        described_sites_.insert(config.site.site);
+      }
       config.program.address = settings.address.value_or(config.program.address);
       PlcSettings& plc = config.modbus = settings.modbus.value_or(config.modbus);
       plc.actuators = resolve_names(plc.actuators, link_index_, city_.model.links, name, "actuators");
       plc.totalisers = resolve_names(plc.totalisers, node_index_, city_.model.nodes, name, "totalisers");
+    }
+  }
+
+  // Defaults suit a trial on one machine. Settings that were lost must not redirect a site that is in
+  // service.
+  void refuse_wrong_defaults() const {
+    for (const SiteIndex index : indices_) {
+      const ControllerConfig& config = configs_[index];
+      const bool is_moved =
+          index < installed_.size() && (installed_[index].program.address != config.program.address ||
+                                        installed_[index].modbus.tcp != config.modbus.tcp);
+      if (!described_sites_.contains(index) && (is_moved || !settings_.historian.address.is_loopback())) {
+        throw_settings_error(config.name, " needs both address and modbus");
+      }
     }
   }
 
@@ -261,6 +279,7 @@ class SitePlanner {
   NameIndex link_index_;
   std::vector<SiteIndex> indices_;  // In the deployment, of each site of the city.
   std::vector<ControllerConfig> configs_;
+  std::set<SiteIndex> described_sites_;
   std::set<std::string> metered_nodes_;  // Those that the settings give a point.
 };
 

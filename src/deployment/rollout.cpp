@@ -13,6 +13,8 @@ namespace {
 // Well above the longest period for which a lease of an earlier boot can last.
 constexpr Duration kMaxSettlingTime = std::chrono::minutes(30);
 
+constexpr int64_t kAddressTurnUs = 1'000'000;
+
 ManagementClient make_client(std::span<const RolloutTask> tasks, const Calendar& calendar) {
   std::vector<LinkPeer> links;
   std::ranges::transform(tasks, std::back_inserter(links), &RolloutTask::link);
@@ -102,6 +104,12 @@ class Rollout {
   void advance_task(RolloutTask& task) {
     const EndpointId id = task.link.id;
     const ProgramStatus* status = client_.find_status(id);
+    // A machine may have moved before or after its address is changed here, so requests alternate between
+    // both.
+    if (task.link.address != task.new_address) {
+      const bool is_new_turn = read_monotonic_us() / kAddressTurnUs % 2 == 0;
+      client_.set_address(id, is_new_turn ? task.new_address : task.link.address.value_or(task.new_address));
+    }
     if (status == nullptr) {
       client_.send_request(id);
     } else if (status->running_digest == task.digest) {

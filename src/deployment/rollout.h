@@ -25,6 +25,7 @@ struct RolloutTask {
   std::string name;
   std::filesystem::path path;
   LinkPeer link;  // By the installed configuration.
+  SocketAddress new_address;
   std::string text;
   uint64_t digest = 0;
   uint64_t installed_digest = 0;
@@ -42,6 +43,7 @@ RolloutTask make_rollout_task(const std::string& name, const std::filesystem::pa
   return {.name = name,
           .path = path,
           .link = make_client_link(kCommissionerId, installed.program, installed.links),
+          .new_address = target.program.address,
           .text = format_entries(entries),
           .digest = compute_digest(entries),
           .installed_digest = compute_digest(installed_entries),

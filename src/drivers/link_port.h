@@ -67,6 +67,9 @@ class LinkPort {
 
   // Keeps the sessions of the peers that stay.
   void set_peers(std::span<const LinkPeer> peers);
+  void set_peer_address(EndpointId peer, const SocketAddress& address) {
+    sessions_.at(peer).peer.address = address;
+  }
   int64_t read_time_us() const { return read_time_us_(); }
   UdpSocket& get_socket() { return socket_; }
 

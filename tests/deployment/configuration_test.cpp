@@ -38,6 +38,7 @@ TEST(ConfigurationTest, ABadValueNamesTheFileAndTheKey) {
       {"\nmax_depth_m = .*", "\nmax_depth_m = nan", "site.max_depth_m is nan"},
       {"\nmax_depth_m", "\nmax_dept_m", "site.max_dept_m is unknown"},
       {"mode = .*", "mode = \"auto\"", "site.mode is 'auto'; expected one of shadow, local, mesh"},
+      {"is_owner = true", "is_owner = false", "site.is_owner and site.role disagree"},
       {"parent_index = .*", "parent_index = 30", "site.parent_index is 30"},
       {"totaliser_count = .*", "totaliser_count = 900", "site.totaliser_count is 900"},
       {"stroke_ms = .*", "stroke_ms = -1", "actuators[0].limits.stroke_ms is -1"},

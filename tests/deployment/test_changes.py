@@ -91,6 +91,16 @@ def test_a_site_that_was_restored_from_an_old_disk_gets_its_configuration_back(r
     assert pilot.read_running_config("N4") == pilot.read_config("N4")
 
 
+def test_a_site_moves_to_another_port_but_never_to_a_default(running_pilot):
+    pilot = running_pilot
+    replace_text(pilot.deployment / "field.toml", ":7403", ":7499")
+    pilot.apply_scenario()
+    pilot.wait_for_log("R2", ":7499")
+    pilot.send_order("lockout", "G_N3")
+    (pilot.deployment / "field.toml").write_text("")
+    assert "needs both address and modbus" in pilot.apply_scenario(expected_status=2)
+
+
 def test_a_program_refuses_a_change_that_would_lose_its_records(pilot):
     pilot.commission()
     pilot.start_plc("R2")

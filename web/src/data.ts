@@ -155,7 +155,7 @@ export interface LoggedSpills {
   volume_ml: number;
   duration_s: number;
   count_12_24: number;
-  dry_weather_count: number;
+  dry_weather_count: number | null;
   coverage_fraction: number;
   is_complete: boolean;
 }

@@ -12,17 +12,19 @@ PageJson describe_logged_spills(const OutfallSpills& outfall) {
   int64_t duration_ms = 0;
   int count_12_24 = 0;
   int dry_weather_count = 0;
+  bool is_weather_known = true;
   for (const Spill& spill : outfall.spills) {
     volume_ml += spill.volume_ml;
     duration_ms += spill.end_ms - spill.start_ms;
     count_12_24 += spill.count_12_24;
     dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
+    is_weather_known &= spill.is_dry_weather.has_value();
   }
   return {{"name", outfall.name},
           {"volume_ml", volume_ml},
           {"duration_s", duration_ms / 1000},
           {"count_12_24", count_12_24},
-          {"dry_weather_count", dry_weather_count},
+          {"dry_weather_count", is_weather_known ? PageJson(dry_weather_count) : PageJson()},
           {"coverage_fraction", outfall.coverage_fraction},
           {"is_complete", !outfall.unknown_from_ms}};
 }

@@ -12,7 +12,6 @@ function createLoggedSpillCard({ logged_spills }: SpillData, createName: NameFac
       formatM3(outfall.volume_ml),
       formatDuration(outfall.duration_s),
       formatNumber(outfall.count_12_24),
-      formatNumber(outfall.dry_weather_count),
     ];
     // Without the final reading, the logged values are only lower bounds.
     const qualifyValue = (value: string) =>
@@ -20,6 +19,7 @@ function createLoggedSpillCard({ logged_spills }: SpillData, createName: NameFac
     return [
       createName(outfall.name),
       ...values.map(qualifyValue),
+      outfall.dry_weather_count === null ? "unknown" : qualifyValue(formatNumber(outfall.dry_weather_count)),
       formatPercent(Math.floor(1000 * outfall.coverage_fraction) / 1000, 1),
     ];
   });
