@@ -22,6 +22,9 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
                     -ffp-contract=off -fno-math-errno -fno-trapping-math)
 # g++ 12 reports false positives for these inside std::string and std::optional at -O3.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+if(CMAKE_BUILD_TYPE STREQUAL Release)
+  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-array-bounds;-Wno-stringop-overflow;-Wno-stringop-overread>")
+endif()
 if(STORMMESH_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=address,undefined)
@@ -46,7 +49,12 @@ foreach(layer protocol controller support keys node drivers configuration site_s
   endif()
 endforeach()
 
-optimise_from_profile(protocol controller radio harness simulator)
+optimise_from_profile(protocol *.cpp)
+optimise_from_profile(controller *.cpp)
+optimise_from_profile(radio *.cpp)
+optimise_from_profile(harness site_*.cpp frame_store.cpp disk_medium.cpp)
+optimise_from_profile(simulator *partition*.cpp)
+reduce_compile_time()
 
 # The interpreter cannot load a module that needs a sanitizer's run-time library.
 if(NOT STORMMESH_SANITIZE)

@@ -9,26 +9,31 @@ endif
 GECKODRIVER_PREFIX = $(CURDIR)/build-geckodriver
 export STORMMESH_GECKODRIVER ?= $(wildcard $(GECKODRIVER_PREFIX)/bin/geckodriver)
 
-.PHONY: packages build demo package test build-tests check-tools lint sanitize fuzz firmware bench swmm geckodriver clean
+.PHONY: packages programs build demo package test build-tests check-tools lint sanitize fuzz firmware bench swmm geckodriver clean
 
 packages:
 	scripts/install_packages.sh scripts/packages.txt
 
 # The compiler optimises the simulator from a profile of one storm on a small generated city.
+# Status 1 is the audit's verdict, which is for the tests to check; the profile is complete either way.
 build/profile.stamp: $(shell find src cmake CMakeLists.txt -type f) | packages
 	$(CONFIGURE) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=generate
 	cmake --build build --parallel $(JOBS) --target stormmesh
 	rm -rf build/training
 	find build -name '*.gcda' -delete
 	build/bin/stormmesh generate --sites 400 --seed 1 --out build/training/city
-	build/bin/stormmesh run build/training/city/scenario.toml --threads 1 --out build/training/run >/dev/null
+	build/bin/stormmesh run build/training/city/scenario.toml --threads 1 --out build/training/run >/dev/null || test $$? -eq 1
 	touch $@
 
-build: build/profile.stamp
+programs: build/profile.stamp
 	$(CONFIGURE) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=use
+	cmake --build build --parallel $(JOBS) --target stormmesh
+
+# The programs and the Python module.
+build: programs
 	cmake --build build --parallel $(JOBS)
 
-demo: build
+demo: programs
 	build/bin/stormmesh run examples/lindmere/cells.toml --out out/demo --force
 	build/bin/stormmesh report out/demo
 

@@ -1,18 +1,46 @@
-# The layers of the simulator's inner loop are optimised across files and from a profile, which `make build`
+# The files of the simulator's inner loop are optimised across files and from a profile, which `make build`
 # records on a generated city. Results are the same without. journal/simulator-compiler.md has the gain.
 set(STORMMESH_PROFILE "" CACHE STRING "`generate` for programs that record a profile, `use` to apply it")
 
-function(optimise_from_profile)
-  foreach(layer ${ARGN})
-    if(STORMMESH_PROFILE STREQUAL generate)
-      target_compile_options(stormmesh_${layer} PRIVATE -fprofile-generate)
-      target_link_options(stormmesh_${layer} INTERFACE -fprofile-generate)
-    elseif(STORMMESH_PROFILE STREQUAL use)
-      # Code that the training run does not reach, such as that for faults, is still optimised for speed.
-      # The loops here are a few iterations long, so the options that duplicate them only cost code size.
-      target_compile_options(stormmesh_${layer} PRIVATE -flto -fprofile-use -fprofile-partial-training
-                             -Wno-missing-profile -fno-tree-vectorize -fno-unroll-loops -fno-peel-loops -fno-tracer)
-      target_link_options(stormmesh_${layer} INTERFACE -flto=auto)
-    endif()
+# The remaining arguments are patterns of the layer's files. Each such file is compiled twice.
+function(optimise_from_profile layer)
+  if(STORMMESH_PROFILE STREQUAL generate)
+    set(options -fprofile-generate)
+    target_link_options(stormmesh_${layer} INTERFACE -fprofile-generate)
+  elseif(STORMMESH_PROFILE STREQUAL use)
+    # Code that the training run does not reach, such as that for faults, is still optimised for speed.
+    # The loops here are a few iterations long, so the options that duplicate them only cost code size.
+    set(options -flto -fprofile-use -fprofile-partial-training -Wno-missing-profile
+                -fno-tree-vectorize -fno-unroll-loops -fno-peel-loops -fno-tracer)
+    target_link_options(stormmesh_${layer} INTERFACE -flto=auto)
+  endif()
+  list(TRANSFORM ARGN PREPEND ${PROJECT_SOURCE_DIR}/src/${layer}/ OUTPUT_VARIABLE patterns)
+  file(GLOB_RECURSE sources ${patterns})
+  set_property(SOURCE ${sources} TARGET_DIRECTORY stormmesh_${layer} APPEND PROPERTY COMPILE_OPTIONS ${options})
+endfunction()
+
+# Shortens `make build`; journal/build-time.md has the gains. The other builds compile each file by itself, as
+# clang-tidy needs, and so they find a missing #include.
+function(reduce_compile_time)
+  if(NOT STORMMESH_PROFILE)
+    return()
+  endif()
+  target_precompile_headers(stormmesh_support PRIVATE <algorithm> <array> <chrono> <cmath> <filesystem>
+                            <functional> <map> <memory> <numeric> <optional> <ranges> <set> <span> <string>
+                            <thread> <unordered_map> <variant> <vector> <fmt/format.h>)
+  # No inner loop runs in these.
+  set(setup_layers configuration site_service historian_service deployment)
+  foreach(layer ${setup_layers} drivers historian city radio plant commissioning baselines siting audit harness
+                simulator cluster analysis)
+    target_precompile_headers(stormmesh_${layer} REUSE_FROM stormmesh_support)
   endforeach()
+  list(TRANSFORM setup_layers PREPEND stormmesh_)
+  foreach(target ${setup_layers} stormmesh stormmesh-controller stormmesh-historian)
+    target_compile_options(${target} PRIVATE -O1)
+  endforeach()
+  foreach(layer support drivers historian city cluster analysis)
+    target_compile_options(stormmesh_${layer} PRIVATE -O2)
+  endforeach()
+  # Each command would compile CLI11 again.
+  set_target_properties(stormmesh PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
 endfunction()
