@@ -53,14 +53,13 @@ void LateralInflows::begin_interval(int64_t start_ms, const SliceRunner& runner,
   rdii_.run_interval(weather_, steady_flows_m3s_);
 }
 
-double LateralInflows::compute_series_flow_m3s(const ExternalInflow& inflow, double time_s) const {
-  if (inflow.series == kNoIndex) {
+double LateralInflows::interpolate_series(uint32_t index, double time_s) const {
+  if (index == kNoIndex) {
     return 0;
   }
-  const Curve& series = model_.series[inflow.series];
-  return time_s >= series.points.front().x && time_s <= series.points.back().x
-             ? inflow.series_scale * series.interpolate(time_s)
-             : 0;
+  const Curve& series = model_.series[index];
+  return time_s >= series.points.front().x && time_s <= series.points.back().x ? series.interpolate(time_s)
+                                                                               : 0;
 }
 
 void LateralInflows::update_patterned_flows(int64_t time_ms) {

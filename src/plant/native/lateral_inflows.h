@@ -35,9 +35,16 @@ class LateralInflows {
   // includes its baseline.
   template <typename Visitor>
   void visit_series_flows(double time_s, Visitor visit) const {
+    // Consecutive inflows often scale the same series.
+    uint32_t series = kNoIndex;
+    double value = 0;
     for (size_t index = 0; index < baselines_m3s_.size(); ++index) {
       const ExternalInflow& inflow = *series_inflows_[index];
-      visit(inflow.node, baselines_m3s_[index] + compute_series_flow_m3s(inflow, time_s));
+      if (inflow.series != series) {
+        series = inflow.series;
+        value = interpolate_series(series, time_s);
+      }
+      visit(inflow.node, baselines_m3s_[index] + inflow.series_scale * value);
     }
   }
 
@@ -55,7 +62,7 @@ class LateralInflows {
   }
 
  private:
-  double compute_series_flow_m3s(const ExternalInflow& inflow, double time_s) const;
+  double interpolate_series(uint32_t index, double time_s) const;
   void update_patterned_flows(int64_t time_ms);
 
   const Model& model_;
