@@ -16,8 +16,12 @@ inline constexpr size_t kArenaAlignment = 64;
 // A bump allocator. Exhausting it is a defect of the build, and traps.
 class Arena {
  public:
-  // `bytes` is aligned to kArenaAlignment.
-  explicit Arena(std::span<std::byte> bytes) : bytes_(bytes) {}
+  // `bytes` is aligned to kArenaAlignment. `buffer_arena` may be null, and otherwise outlives this arena.
+  explicit Arena(std::span<std::byte> bytes, Arena* buffer_arena = nullptr)
+      : bytes_(bytes), buffer_arena_(buffer_arena) {}
+
+  // For the log and the uplink, whose buffers are most of a controller's memory and are seldom used.
+  Arena& get_buffer_arena() { return buffer_arena_ != nullptr ? *buffer_arena_ : *this; }
 
   template <typename Value, typename... Arguments>
   Value& create(Arguments&&... arguments) {
@@ -55,6 +59,7 @@ class Arena {
 
  private:
   std::span<std::byte> bytes_;
+  Arena* buffer_arena_;
   size_t used_size_ = 0;
 };
 

@@ -42,12 +42,12 @@ Controller::Controller(const SiteConfig& config, Platform& platform, SampleFilte
       config_(config),
       law_(config, arena),
       mesh_(config, arena, now, epoch),
-      log_(config, arena, platform.get_disk(), epoch, synced_key),
+      log_(config, arena.get_buffer_arena(), platform.get_disk(), epoch, synced_key),
       uplink_(config, arena, platform, log_, epoch),
       issuer_(config.actuators.empty() ? nullptr
                                        : &arena.create<CommandIssuer>(config, log_, uplink_, epoch, arena)),
       actuator_status_{.has_taken_over = epoch == 1 || config.actuators.empty()},
-      spill_logger_(config, arena) {}
+      spill_logger_(config, arena.get_buffer_arena()) {}
 
 CycleResult Controller::handle_sample(Instant now, Instant sampled_at, const Sample& sample) {
   log_.handle_sample(sample);

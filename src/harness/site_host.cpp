@@ -26,14 +26,15 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, Arena& arena,
       context_(parts.context),
       history_(parts.history),
       receiver_(parts.receiver),
-      cold_(make_in_arena<ColdState>(
-          arena, ColdState{SiteDisk(parts.medium, has_fault_events_), setup, parts.filter,
-                           Random(derive_seed(derive_seed(setup.seed, kHostStream), site_)),
-                           RingKeyStore(setup.keys)})),
+      cold_(
+          make_in_arena<ColdState>(arena.get_buffer_arena(),
+                                   ColdState{SiteDisk(parts.medium, has_fault_events_), setup, parts.filter,
+                                             Random(derive_seed(derive_seed(setup.seed, kHostStream), site_)),
+                                             RingKeyStore(setup.keys)})),
       transmitter_(setup.radio) {
   cold_->crystal_drift_ppm =
       static_cast<int32_t>(cold_->random.draw_index(2 * kMaxCrystalDriftPpm + 1)) - kMaxCrystalDriftPpm;
-  cold_->arena = reserve_memory(arena);
+  reserve_memory(arena);
   for (auto& events = cold_->setup.fault_events; !events.empty() && events.front().time_ms < start_ms;
        events = events.subspan(1)) {
     set_faults(events.front().faults_after);
@@ -42,11 +43,14 @@ SiteHost::SiteHost(const SiteSetup& setup, const SiteParts& parts, Arena& arena,
 }
 
 // A controller does no I/O before its first sample, so one that is discarded shows what each boot will take.
-Arena SiteHost::reserve_memory(Arena& arena) {
-  ControllerStorage storage;
-  Arena& trial_arena = storage.reset();
+void SiteHost::reserve_memory(Arena& arena) {
+  ControllerStorage state_storage;
+  ControllerStorage buffer_storage;
+  Arena trial_arena(state_storage.reset().reserve_bytes(ControllerStorage::kSize), &buffer_storage.reset());
   const SiteLoop<SiteHost> trial(*cold_->setup.config, *this, cold_->filter, trial_arena, {.epoch = 1});
-  return Arena(arena.reserve_bytes(trial_arena.get_used_size()));
+  cold_->state_bytes = arena.reserve_bytes(trial_arena.get_used_size());
+  cold_->buffer_bytes =
+      arena.get_buffer_arena().reserve_bytes(trial_arena.get_buffer_arena().get_used_size());
 }
 
 void SiteHost::boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key) {
@@ -54,7 +58,8 @@ void SiteHost::boot(int64_t now_ms, uint32_t epoch, RecordKey synced_key) {
   const Instant origin(Duration(derive_seed(cold_->random.draw_bits(), epoch) >> 32));
   clock_.set(now_ms_, origin, cold_->crystal_drift_ppm + cold_->faults.clock_drift_ppm);
   epoch_ = epoch;
-  Arena arena = cold_->arena;
+  Arena buffer_arena(cold_->buffer_bytes);
+  Arena arena(cold_->state_bytes, &buffer_arena);
   node_.emplace(*cold_->setup.config, *this, cold_->filter, arena, BootState{epoch, synced_key});
   is_running_ = true;
   ++context_.statistics.boot_count;

@@ -144,7 +144,8 @@ class SiteHost {
     Random random;
     RingKeyStore keys;
     int32_t crystal_drift_ppm = 0;
-    Arena arena{std::span<std::byte>()};  // With nothing taken.
+    std::span<std::byte> state_bytes;  // Each boot takes these two for its arenas.
+    std::span<std::byte> buffer_bytes;
     ControllerFaults faults;
     bool has_crashed_at_step = false;
     int64_t pause_start_ms = kNeverMs;
@@ -188,7 +189,7 @@ class SiteHost {
     }
   }
   void run_full_cycle(const Sample& sample);
-  Arena reserve_memory(Arena& arena);
+  void reserve_memory(Arena& arena);
   void run_events(int64_t end_ms);
   void receive();
   void deliver(const FrameView& frame, uint8_t neighbour_index);

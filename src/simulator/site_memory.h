@@ -19,13 +19,14 @@ class SiteMemory {
   explicit SiteMemory(const SweepPlan& plan)
       : arena_size_(compute_max_size(plan)),
         bytes_(allocate_huge_pages(3 * arena_size_)),
-        busy_hosts_(make_arena(0)),
-        quiet_hosts_(make_arena(1)),
-        controllers_(make_arena(2)) {}
+        busy_hosts_(get_arena_bytes(0), &buffers_),
+        quiet_hosts_(get_arena_bytes(1), &buffers_),
+        buffers_(get_arena_bytes(2)) {}
+  SiteMemory(const SiteMemory&) = delete;
+  SiteMemory& operator=(const SiteMemory&) = delete;
 
   Arena& get_partition_arena() { return busy_hosts_; }
   Arena& get_host_arena(const SiteConfig& config) { return is_busy(config) ? busy_hosts_ : quiet_hosts_; }
-  Arena& get_controller_arena() { return controllers_; }
 
  private:
   // Only the bytes that are used take physical memory.
@@ -38,15 +39,15 @@ class SiteMemory {
     return size / kArenaAlignment * kArenaAlignment;
   }
 
-  Arena make_arena(size_t index) const {
-    return Arena({static_cast<std::byte*>(bytes_.get()) + index * arena_size_, arena_size_});
+  std::span<std::byte> get_arena_bytes(size_t index) const {
+    return {static_cast<std::byte*>(bytes_.get()) + index * arena_size_, arena_size_};
   }
 
   size_t arena_size_;
   std::unique_ptr<void, FreeDeleter> bytes_;
   Arena busy_hosts_;
   Arena quiet_hosts_;
-  Arena controllers_;
+  Arena buffers_;
 };
 
 }  // namespace stormmesh

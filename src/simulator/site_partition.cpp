@@ -21,6 +21,21 @@ void load_into_cache(std::span<const std::byte> bytes) {
   }
 }
 
+template <typename Value>
+std::span<const Value> copy_array(std::span<const Value> values, Arena& arena) {
+  const std::span<Value> copy = arena.create_array<Value>(values.size());
+  std::ranges::copy(values, copy.begin());
+  return copy;
+}
+
+// Puts the parts of a commissioning record that decisions and frames read beside the site's state.
+const SiteConfig& copy_config(const SiteConfig& config, Arena& arena) {
+  auto& copy = (config.is_owner ? arena : arena.get_buffer_arena()).create<SiteConfig>(config);
+  copy.actuators = copy_array(config.actuators, arena);
+  copy.neighbours = copy_array(config.neighbours, arena);
+  return copy;
+}
+
 // Fills `indices` with those that satisfy `is_in_group` and then the others, and returns the group's size.
 size_t list_group_first(std::span<uint16_t> indices, const auto& is_in_group) {
   std::iota(indices.begin(), indices.end(), 0);
@@ -46,6 +61,7 @@ SitePartition::SitePartition(const PartitionSetup& setup, size_t partition)
       radio_(setup.plan, partition, setup.borders, context_.frames, wake_times_ms_, &tables_) {
   filters_.reserve(sites_.size());
   hosts_.reserve(sites_.size());
+  quiet_bytes_.reserve(sites_.size());
   for (const SiteIndex site : sites_) {
     add_site(setup, site);
   }
@@ -61,19 +77,30 @@ SitePartition::SitePartition(const PartitionSetup& setup, size_t partition)
 void SitePartition::add_site(const PartitionSetup& setup, SiteIndex site) {
   const SitePlan& plan = setup.plan.sites[site];
   Arena& host_arena = setup.memory.get_host_arena(*plan.config);
-  Arena& controller_arena = setup.memory.get_controller_arena();
-  const SiteParts parts{context_, *media_.emplace_back(make_in_arena<MemoryMedium>(controller_arena)),
+  std::byte* const first_byte = host_arena.reserve_bytes(0).data();
+  const SiteParts parts{context_,
+                        *media_.emplace_back(make_in_arena<MemoryMedium>(host_arena.get_buffer_arena())),
                         host_arena.create<SiteHistory>(LeaseTracer(*plan.config)),
                         radio_.add_site(site, host_arena), filters_.emplace_back(*plan.config)};
-  const SiteSetup site_setup{plan.config,       plan.radio.config,
-                             plan.fault_events, derive_site_key_ring(setup.root, site),
-                             setup.plan.seed,   setup.plan.duration_ms};
+  const SiteSetup site_setup{
+      &copy_config(*plan.config, host_arena), plan.radio.config, plan.fault_events,
+      derive_site_key_ring(setup.root, site), setup.plan.seed,   setup.plan.duration_ms};
   if (is_busy(*plan.config) || !plan.fault_events.empty()) {
     observed_indices_.push_back(hosts_.size());
   }
   histories_.push_back(&parts.history);
-  hosts_.push_back(
-      make_in_arena<SiteHost>(host_arena, site_setup, parts, controller_arena, plant_.get_time_ms()));
+  hosts_.push_back(make_in_arena<SiteHost>(host_arena, site_setup, parts, host_arena, plant_.get_time_ms()));
+  quiet_bytes_.emplace_back(first_byte,
+                            is_busy(*plan.config) ? first_byte : host_arena.reserve_bytes(0).data());
+}
+
+// The cache misses of all these sites overlap here, where each site's own would follow one another.
+std::span<const uint16_t> SitePartition::load_selected_sites(size_t count) const {
+  const std::span<const uint16_t> indices = std::span(selected_indices_).first(count);
+  for (const uint16_t index : indices) {
+    load_into_cache(quiet_bytes_[index]);
+  }
+  return indices;
 }
 
 void SitePartition::start_period() {
@@ -99,7 +126,7 @@ void SitePartition::take_samples() {
       selected_indices_[count++] = index;
     }
   }
-  for (const uint16_t index : std::span(selected_indices_).first(count)) {
+  for (const uint16_t index : load_selected_sites(count)) {
     take_sample(index, now_ms);
   }
   for (const uint16_t index : std::span(filtered_first_).subspan(filtered_count)) {
@@ -138,7 +165,7 @@ void SitePartition::run_woken_sites(std::span<const uint16_t> indices, int64_t e
     selected_indices_[count] = index;
     count += wake_times_ms_[index] <= end_ms ? 1 : 0;
   }
-  for (const uint16_t index : std::span(selected_indices_).first(count)) {
+  for (const uint16_t index : load_selected_sites(count)) {
     SiteHost& host = enter_site(index);
     host.run_until(end_ms);
     wake_times_ms_[index] = host.get_wake_time_ms();

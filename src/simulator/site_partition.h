@@ -116,6 +116,7 @@ class alignas(64) SitePartition final : private SiteOutput {
 
   void add_site(const PartitionSetup& setup, SiteIndex site);
   SiteHost& enter_site(size_t index) { return *hosts_[running_index_ = index]; }
+  std::span<const uint16_t> load_selected_sites(size_t count) const;
   void take_samples();
   void take_sample(size_t index, int64_t now_ms);
   void run_woken_sites(std::span<const uint16_t> indices, int64_t end_ms);
@@ -133,6 +134,7 @@ class alignas(64) SitePartition final : private SiteOutput {
   std::vector<ArenaPointer<MemoryMedium>> media_;
   std::vector<SiteHistory*> histories_;
   std::pmr::vector<ArenaPointer<SiteHost>> hosts_{&tables_};
+  std::pmr::vector<std::span<const std::byte>> quiet_bytes_{&tables_};  // Empty for a site in `hot_bytes_`.
   // The indices of the sites in two orders, each with a group first, and those that a sweep has selected.
   std::pmr::vector<uint16_t> filtered_first_{sites_.size(), &tables_};  // They have no actuator and no fault.
   std::pmr::vector<uint16_t> inner_first_{sites_.size(), &tables_};     // They are not at the border.

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <span>
 
+#include "controller/arena.h"
 #include "protocol/status_frame.h"
 
 namespace stormmesh {
@@ -18,17 +19,19 @@ constexpr ReportBits add_reports(ReportBits bits, unsigned count) {
 
 class ReportQueue {
  public:
+  explicit ReportQueue(Arena& arena)
+      : older_reports_(arena.get_buffer_arena().create<std::array<Report, kReportWindowSize>>()) {}
+
   void add_entry(std::span<const uint8_t> entry) {
-    if (!is_open_ || get_report(0).size + entry.size() > kMaxReportEntriesSize) {
-      ++newest_sequence_;
-      get_report(0).size = 0;
+    if (!is_open_ || newest_report_.size + entry.size() > kMaxReportEntriesSize) {
+      older_reports_[newest_sequence_++ % kReportWindowSize] = newest_report_;
+      newest_report_.size = 0;
       due_bits_ <<= 1;
       held_bits_ = add_reports(held_bits_, 1);
       is_open_ = true;
     }
-    Report& report = get_report(0);
-    std::ranges::copy(entry, &report.entries[report.size]);
-    report.size += entry.size();
+    std::copy(entry.begin(), entry.end(), &newest_report_.entries[newest_report_.size]);
+    newest_report_.size += entry.size();
   }
 
   // Reports wait here for more entries, until release_reports makes them due.
@@ -63,13 +66,16 @@ class ReportQueue {
     std::array<uint8_t, kMaxReportEntriesSize> entries;
   };
 
-  Report& get_report(unsigned age) { return reports_[(newest_sequence_ - age) % kReportWindowSize]; }
+  const Report& get_report(unsigned age) const {
+    return age == 0 ? newest_report_ : older_reports_[(newest_sequence_ - age) % kReportWindowSize];
+  }
 
   ReportBits due_bits_ = 0;
   ReportBits held_bits_ = 0;
   uint8_t newest_sequence_ = 0;
   bool is_open_ = false;  // The newest report has not been sent, so it can still grow.
-  std::array<Report, kReportWindowSize> reports_;
+  Report newest_report_{};
+  std::array<Report, kReportWindowSize>& older_reports_;  // By sequence.
 };
 
 }  // namespace stormmesh

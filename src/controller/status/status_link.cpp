@@ -41,7 +41,8 @@ StatusLink::StatusLink(const SiteConfig& config, Arena& arena, Platform& platfor
       monitors_(arena.create_array<ReportMonitor>(count_upload_senders(config))),
       platform_(platform),
       site_(config.site),
-      epoch_(static_cast<uint8_t>(epoch)) {}
+      epoch_(static_cast<uint8_t>(epoch)),
+      queue_(arena) {}
 
 void StatusLink::start(const SiteConfig& config, int64_t now_ms) {
   context_.now_ms = next_hop_ms_ = now_ms;

@@ -24,8 +24,8 @@ static_assert(kMaxDownlinkSize <= kMaxPayloadSize);
 }  // namespace
 
 struct Uplink::State {
-  State(const SiteConfig& site_config, Arena& arena, Platform& site_platform, EventLog& site_log,
-        uint32_t boot_epoch)
+  State(const SiteConfig& site_config, Arena& arena, Arena& buffer_arena, Platform& site_platform,
+        EventLog& site_log, uint32_t boot_epoch)
       : config(site_config),
         platform(site_platform),
         log(site_log),
@@ -33,10 +33,11 @@ struct Uplink::State {
         epoch(boot_epoch),
         reporter(config.site),
         status_link(config, arena, platform, epoch),
-        spool(config, platform.get_disk()),
-        exporter(config.site, arena, log, platform),
-        link(config, arena, spool, epoch),
-        orders(config, arena, epoch) {}
+        spool(buffer_arena.create<Spool>(config, platform.get_disk())),
+        exporter(buffer_arena.create<LogExporter>(config.site, buffer_arena, log, platform)),
+        link(buffer_arena.create<UploadLink>(config, buffer_arena, spool, epoch)),
+        orders(buffer_arena.create<OrderBook>(config, buffer_arena, epoch)),
+        downlink_relay(buffer_arena.create<DownlinkRelay>()) {}
 
   // Frames bring no sample, so their time on the I/O clock follows from that of the last cycle.
   int64_t convert_to_io_ms(Instant time) const { return (time - io_origin).count(); }
@@ -52,15 +53,15 @@ struct Uplink::State {
   bool has_downlink_work = false;        // Saves most cycles from touching `orders` and `downlink_relay`.
   StatusReporter reporter;
   StatusLink status_link;
-  Spool spool;
-  LogExporter exporter;
-  UploadLink link;
-  OrderBook orders;
-  DownlinkRelay downlink_relay;
+  Spool& spool;
+  LogExporter& exporter;
+  UploadLink& link;
+  OrderBook& orders;
+  DownlinkRelay& downlink_relay;
 };
 
 Uplink::Uplink(const SiteConfig& config, Arena& arena, Platform& platform, EventLog& log, uint32_t epoch)
-    : state_(arena.create<State>(config, arena, platform, log, epoch)),
+    : state_(arena.create<State>(config, arena, arena.get_buffer_arena(), platform, log, epoch)),
       hop_count_(state_.link.get_hop_count()) {}
 
 void Uplink::start() {
