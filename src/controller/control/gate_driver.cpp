@@ -45,8 +45,8 @@ constexpr float kFillDeadband = 0.05F;
 constexpr float kLevelDeadbandNoiseFactor = 1.5F;
 // A full site keeps free volume for the largest pump upstream running this long, and lets its level swing by
 // that pump running this long. The reserve is at most this part of the reach.
-constexpr float kPumpReserveS = 18;
-constexpr float kPumpDeadbandS = 45;
+constexpr float kPumpReserveS = 12;
+constexpr float kPumpDeadbandS = 40;
 constexpr float kMaxReserveFraction = 0.15F;
 // The part of a predicted overshoot that one move corrects, and the decay time of the release that it
 // required.
@@ -54,7 +54,7 @@ constexpr float kSurgeGain = 0.6F;
 constexpr float kPeakTimeS = 60;
 constexpr float kOpeningLeadS = 18;
 // P4: a release that nothing backs is cut so that the reach is full again in this time.
-constexpr float kRefillTimeS = 80;
+constexpr float kRefillTimeS = 70;
 // A reach that is not yet full opens only for a larger overshoot.
 constexpr float kUrgentOvershootM = 0.05F;
 // One move cuts the flow by this part, and by what the chamber's headroom absorbs.
@@ -68,6 +68,8 @@ constexpr float kDryNoiseFactor = 2;
 constexpr float kPumpRunS = 200;
 // Gates leave their rest once they have passed the local rule's flow of this time beyond the plan.
 constexpr float kRestToleranceS = 30;
+// And beyond this multiple of the pulses of pumps, which their rating overestimates.
+constexpr float kPulseToleranceFactor = 1.5F;
 // Gates return to rest after holding nothing back for this long.
 constexpr float kRestDelayS = 600;
 constexpr float kPulseTimeS = 30;
@@ -75,9 +77,9 @@ constexpr float kPulseTimeS = 30;
 constexpr float kBackflowDelayS = 90;
 // P4: these leave enough of the metering tolerance for the closing itself. The second is in seconds of the
 // gates' capacity.
-constexpr float kGraceTimeS = 70;
-constexpr float kMaxExcessS = 1.5F;
-constexpr float kDumpingFactor = 2;
+constexpr float kGraceTimeS = 95;
+constexpr float kMaxExcessS = 1.8F;
+constexpr float kDumpingFactor = 2.2F;
 // Allows for a reach that holds more than its table says.
 constexpr float kDrawdownFactor = 1.3F;
 // No gate closes with the level this many standard deviations of sensor noise under its threshold.
@@ -193,10 +195,11 @@ bool GateDriver::stays_at_rest(const DriveInput& input, const GateGroup& group, 
         flow_m3s, (config.reach.dry_flow_m3s + config.reach.pulse_volume_m3 / kPumpRunS) * ratio * ratio);
   }
   flow_m3s = std::max(flow_m3s, input.state.certain_drawdown_m3s);
-  const float limit_m3s =
-      std::max(add_tolerance(plan.is_holding ? plan.goal_m3s : plan.allocation_m3s), hold.max_m3s);
-  const float tolerance_m3 = kRestToleranceS * add_tolerance(config.reach.local_flow_m3s) +
-                             (plan.is_holding || input.is_taking_over ? 0 : config.reach.pulse_volume_m3);
+  const float limit_m3s = std::max(
+      add_tolerance(plan.is_holding || !plan.can_borrow ? plan.goal_m3s : plan.allocation_m3s), hold.max_m3s);
+  const float tolerance_m3 =
+      kRestToleranceS * add_tolerance(config.reach.local_flow_m3s) +
+      (plan.is_holding || input.is_taking_over ? 0 : kPulseToleranceFactor * config.reach.pulse_volume_m3);
   excess_m3_ = std::clamp(excess_m3_ + (flow_m3s - limit_m3s) * input.elapsed_s, 0.0F, tolerance_m3);
   if (excess_m3_ == tolerance_m3 && flow_m3s > add_tolerance(plan.allocation_m3s) && !is_reach_full(input)) {
     account_.exhaust();

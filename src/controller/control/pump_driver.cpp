@@ -12,6 +12,8 @@ namespace {
 constexpr float kReactionTimeS = 15;
 // The starts of each hour that a nearly empty well may not use.
 constexpr int kReservedStartCount = 2;
+// The model's first pump makes this many more starts in an hour before another takes its turn.
+constexpr int kLeadStartCount = 2;
 // Cycles at the safety limit are this much longer than the starts per hour require.
 constexpr float kCycleMargin = 1.3F;
 // A pump with no start left stops only if the well could take this multiple of the inflow for half an hour.
@@ -22,18 +24,20 @@ constexpr float kDryRunNoiseFactor = 4;
 constexpr float kWellReserveS = 10;
 constexpr float kMaxWellReserveFraction = 0.1F;
 // A run lifts at most this multiple of the volume between the usual depths, as water flows in meanwhile.
-constexpr float kFreeRunFactor = 1.25F;
+constexpr float kFreeRunFactor = 1.6F;
 constexpr float kHoldingRunFactor = 1;
 
 struct Candidate {
   size_t index = 0;
   float flow_m3s = 0;
   int spare_start_count = 0;
+  float dry_depth_m = 0;  // Where it must stop.
 };
 
 // One decision's view of the pumps.
 struct Station {
-  Station(const SiteConfig& config, ActuatorMask pumps, const Sample& sample, float depth_m) {
+  Station(const SiteConfig& config, ActuatorMask pumps, const Sample& sample, float depth_m)
+      : noise_m(config.sensor_noise_m) {
     std::array<const ActuatorConfig*, kMaxActuators> stages{};
     size_t count = 0;
     visit_actuators(pumps, [&](size_t index) {
@@ -48,9 +52,8 @@ struct Station {
       add_pump(*pump, pump - config.actuators.data(), sample, depth_m);
     }
     // The margins keep sensor noise from shortening a cycle.
-    const float noise_m = config.sensor_noise_m;
-    dry_depth_m += kDryRunNoiseFactor * noise_m;
-    start_depth_m = stages[std::min(running_count, count - 1)]->start_depth_m + noise_m;
+
+    start_depth_m = stages[std::min(running_count, count - 1)]->start_depth_m + 2 * noise_m;
     stop_depth_m = stages[std::max<size_t>(running_count, 1) - 1]->stop_depth_m - noise_m;
     first_start_depth_m = stages[0]->start_depth_m;
     usual_volume_m3 = config.reach.volumes_m3.interpolate(first_start_depth_m) -
@@ -63,18 +66,21 @@ struct Station {
     const ActuatorReading& reading = sample.actuators[index];
     const Duration time_in_state{sample.time_ms - reading.run_state_since_ms};
     const Candidate candidate{index, pump.rating.compute_flow_m3s(1, depth_m, reading.downstream_depth_m),
-                              limits.max_starts_per_hour - reading.starts_in_last_hour};
+                              limits.max_starts_per_hour - reading.starts_in_last_hour,
+                              limits.dry_run_depth_m + kDryRunNoiseFactor * noise_m};
     const bool is_running = reading.target > 0;
     std::optional<Candidate>& best = is_running ? next_to_stop : next_to_start;
     const bool is_ready = is_running ? time_in_state >= limits.min_run
                                      : time_in_state >= limits.min_rest && candidate.spare_start_count > 0;
     const bool is_twin = best && std::fabs(candidate.flow_m3s - best->flow_m3s) <= best->flow_m3s / 5;
-    if (is_ready &&
-        (!best || (is_twin ? candidate.spare_start_count > best->spare_start_count : is_running))) {
+    if (is_ready && (!best || (is_twin ? candidate.spare_start_count >
+                                             best->spare_start_count + (is_running ? 0 : kLeadStartCount)
+                                       : is_running))) {
       best = candidate;
     }
     if (is_running) {
       ++running_count;
+      dry_depth_m = std::max(dry_depth_m, candidate.dry_depth_m);
       flow_m3s += candidate.flow_m3s;
       last_start_age_s = std::min(last_start_age_s, convert_to_seconds(time_in_state));
     }
@@ -82,13 +88,13 @@ struct Station {
     min_rest_s = std::max(min_rest_s, convert_to_seconds(limits.min_rest));
     tolerance_m3 += candidate.flow_m3s * get_tolerated_run_s(limits);
     starts_per_hour += limits.max_starts_per_hour;
-    dry_depth_m = std::max(dry_depth_m, limits.dry_run_depth_m);
   }
 
   float compute_min_allocation_m3s(float pumped_m3s) const {
     return compute_run_allocation_m3s(pumped_m3s, min_run_s, tolerance_m3);
   }
 
+  float noise_m;
   std::optional<Candidate> next_to_start;
   std::optional<Candidate> next_to_stop;
   size_t running_count = 0;
@@ -99,7 +105,7 @@ struct Station {
   float stop_depth_m = 0;
   float usual_volume_m3 = 0;
   float first_start_depth_m = 0;
-  float dry_depth_m = -INFINITY;
+  float dry_depth_m = -INFINITY;  // Of the running pumps.
   float min_run_s = 0;
   float min_rest_s = 0;
   float last_start_age_s = kSecondsPerHour;
@@ -195,8 +201,14 @@ void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Propo
   const float free_m3 = plan.free_volume_m3 - std::min(kWellReserveS * plan.inflow_m3s +
                                                            kWellReserveS * reach.config.reach.pump_flow_m3s,
                                                        kMaxWellReserveFraction * reach.full.volume_m3);
-  const float usable_m3 = state.volume_m3 - reach.config.reach.volumes_m3.interpolate(station.dry_depth_m) +
-                          (station.dry_depth_m < 0 ? INFINITY : 0);
+  const auto compute_usable_m3 = [&input](float dry_depth_m) {
+    return dry_depth_m < 0
+               ? INFINITY
+               : input.state.volume_m3 - input.reach.config.reach.volumes_m3.interpolate(dry_depth_m);
+  };
+  const float usable_m3 = compute_usable_m3(station.dry_depth_m);
+  const float startable_m3 =
+      station.next_to_start ? compute_usable_m3(station.next_to_start->dry_depth_m) : 0;
   const bool is_emptying = usable_m3 < (station.flow_m3s - plan.inflow_m3s) * kReactionTimeS;
   const bool is_run_spent =
       is_safety_ || goal_excess_m3_ == run_m3 || state.depth_m < station.stop_depth_m ||
@@ -211,7 +223,7 @@ void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Propo
   float min_allocation_m3s = is_safety_ ? 0 : station.compute_min_allocation_m3s(flow_m3s);
   if (is_limit_imminent(station, plan, state, free_m3) && usable_m3 > 0) {
     // The estimated rise lags, so the last start gets time to show its effect.
-    if (station.next_to_start && station.last_start_age_s > kReactionTimeS) {
+    if (startable_m3 > 0 && station.last_start_age_s > kReactionTimeS) {
       switch_pump(*station.next_to_start, true);
     }
     is_safety_ = true;
@@ -224,7 +236,8 @@ void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Propo
   } else if (station.next_to_start && state.depth_m > station.start_depth_m && goal_excess_m3_ <= 0 &&
              allocation_excess_m3_ <= 0 &&
              (!plan.is_holding || plan.goal_m3s * reach.tuning.horizon_s > station.usual_volume_m3) &&
-             is_start_worthwhile(station, plan, usable_m3, state.depth_m / reach.config.reach.full_depth_m)) {
+             is_start_worthwhile(station, plan, startable_m3,
+                                 state.depth_m / reach.config.reach.full_depth_m)) {
     min_allocation_m3s = station.compute_min_allocation_m3s(flow_m3s + station.next_to_start->flow_m3s);
     if (plan.allocation_m3s >= min_allocation_m3s) {
       switch_pump(*station.next_to_start, true);

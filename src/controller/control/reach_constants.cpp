@@ -12,8 +12,8 @@ constexpr float kMinFullVolumeM3 = 1e-3F;
 constexpr float kResponseTimeS = 180;
 
 // In standard deviations of sensor noise, under the depth that a site must not pass.
-constexpr float kThresholdNoiseFactor = 2;
-constexpr float kHoldNoiseFactor = 3;
+constexpr float kThresholdNoiseFactor = 1.7F;
+constexpr float kHoldNoiseFactor = 2.5F;
 // A reach counts as full within this height of its limit, or this fraction of it.
 constexpr float kFullBandM = 0.29F;
 constexpr float kFullBandFraction = 0.145F;
