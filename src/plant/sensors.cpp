@@ -28,7 +28,7 @@ uint32_t mix_32_bits(uint32_t value) {
 }
 
 // The sum of eight uniform bytes is close to normal, with tails out to 4.9 standard deviations.
-float draw_noise_count(uint32_t key) {
+[[gnu::always_inline]] inline float draw_noise_count(uint32_t key) {
   constexpr uint32_t kEvenBytes = 0x00FF00FF;
   const auto sum_pairs = [](uint32_t bytes) { return (bytes & kEvenBytes) + ((bytes >> 8) & kEvenBytes); };
   const uint32_t bits = mix_32_bits(key);
