@@ -47,3 +47,8 @@ epoch" gaps. The site asks the historian for its last epoch, and waits 10 s for 
 Lindmere over Modbus at speed 30, with 2,400 controllers on three virtual machines and the plant on a fourth, missed 42% of its
 deadlines in the first minute. A sample is three requests where the datagram scheme sends a sixteenth of a packet, and I take the
 user-space tunnels to be the limit.
+
+On one machine, three cities of 320 sites spilled 0.6%, 2.6% and 0.4% more than in the simulator. P1 to P3 held in all. P4 held in the
+first, and had one violation in each of the others, a release labelled `safety` below the audit's depth for a full site. The
+simulator had 8 and 3 of the same kind on that commit, so they come from the law and not from Modbus. Under the earlier control law
+the first city had spilled 6.3% more, where eight seeds of the simulator spanned 5.6%.

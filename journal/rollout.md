@@ -42,3 +42,28 @@ A new site starts on standby. Started in shadow mode, it would have held a share
 
 Setting each number of a site's record to 0 and flipping each flag, about 80 cases, crashed the controller once: `is_owner = false`
 at a gate. That is refused now. An empty `field.toml` passed as "all defaults", and would have moved every site to 127.0.0.1.
+
+## What changes cost in a storm
+
+The target was at most 3% more spill. On eight machines, all the changes together raised river spill from 3,228 to 3,722 m3, or 15%.
+`passive` spills 20,747. I then took the changes one at a time in the simulator, with a crash of 1 s for each restart, one every
+5.7 s. Each row is four seeds.
+
+| change | mean river spill, m3 | range |
+| --- | ---: | --- |
+| none | 2,890 | 2,740 to 3,186 |
+| the lower limit and the new site | 2,995 | 2,903 to 3,184 |
+| one gate cut off, as by `revoke` | 2,970 | 2,859 to 3,133 |
+| restart in order of index, as on the machines | 3,397 | 3,228 to 3,627 |
+| restart the lease tree by depth, root first | 3,326 | 3,209 to 3,469 |
+| the same with its relays first | 3,273 | 3,113 to 3,402 |
+| restart the lease tree by depth, leaves first | 3,190 | 3,059 to 3,279 |
+| restart only the 17 sites of that tree that have no actuator | 2,877 | 2,784 to 2,978 |
+| restart all but those | 3,267 | 3,071 to 3,445 |
+
+I expected the relays to be the cost, because a relay grants nothing for six minutes after a boot. They cost nothing. The gates are the
+cost, presumably because each holds 0 until a grant echoes its epoch, grants nothing meanwhile, and has lost its estimates. `restart`
+now goes leaves first, which is the best of four orders and still misses the target.
+
+The next step would be a warm start. A planned restart could hand its waiver, its branches' counts and its estimates to the new
+process, so that rule 5 need not assume the worst. That changes the lease protocol, so the spin model comes first.

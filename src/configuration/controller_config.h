@@ -38,6 +38,10 @@ struct ControllerConfig {
   static ControllerConfig parse_text(std::string_view text, const std::filesystem::path& path);
   std::vector<ConfigEntry> list_entries() const;
 
+  SiteIndex get_parent() const {
+    return site.parent_index == kNoNeighbour ? kNoSite : neighbours[site.parent_index].site;
+  }
+
   void set_site_config(const SiteConfig& config);
   // The result points into this object.
   SiteConfig make_site_config() const;

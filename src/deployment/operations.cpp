@@ -33,6 +33,17 @@ std::vector<std::string> deliver_keys(const DeploymentEditor& editor, const Roll
   return run_rollout(tasks, editor.deployment.get_record().calendar, options);
 }
 
+std::vector<size_t> count_hops_to_root(std::span<const ControllerConfig> sites) {
+  std::vector<size_t> counts(sites.size());
+  for (size_t site = 0; site < sites.size(); ++site) {
+    for (SiteIndex next = sites[site].get_parent(); next != kNoSite && counts[site] < sites.size();
+         next = sites[next].get_parent()) {
+      ++counts[site];
+    }
+  }
+  return counts;
+}
+
 }  // namespace
 
 void commission_deployment(const City& city, const std::filesystem::path& directory,
@@ -109,7 +120,14 @@ std::vector<std::string> rotate_keys(const std::filesystem::path& directory, con
 std::vector<std::string> restart_programs(const std::filesystem::path& directory,
                                           const RolloutOptions& options) {
   const DeploymentEditor editor(directory);
-  return run_rolling_restart(editor.make_key_tasks(), editor.deployment.get_record().calendar, options);
+  // A site that has rebooted holds nothing until its parent grants again, which a parent that has just
+  // rebooted cannot do. So branches go first; see journal/rollout.md.
+  const std::vector<size_t> hop_counts = count_hops_to_root(editor.deployment.load_sites());
+  std::vector<RolloutTask> tasks = editor.make_key_tasks();
+  std::ranges::stable_sort(tasks, std::greater(), [&](const RolloutTask& task) {
+    return task.link.id == kHistorianId ? SIZE_MAX : hop_counts[task.link.id];
+  });
+  return run_rolling_restart(tasks, editor.deployment.get_record().calendar, options);
 }
 
 }  // namespace stormmesh

@@ -21,11 +21,6 @@ uint32_t get_share_mlps(const ControllerConfig& config) {
   return is_active(config) ? config.site.share_mlps : 0;
 }
 
-SiteIndex get_parent(const ControllerConfig& config) {
-  return config.site.parent_index != kNoNeighbour ? config.neighbours[config.site.parent_index].site
-                                                  : kNoSite;
-}
-
 class PrerequisiteFinder {
  public:
   PrerequisiteFinder(std::span<const ControllerConfig> installed, std::span<const ControllerConfig> targets)
@@ -35,9 +30,9 @@ class PrerequisiteFinder {
         order_against_new_parent(site);
         wait_for_old_neighbours(site);
         wait_for_new_neighbours(site);
-      } else if (is_active(installed[site]) && get_parent(installed[site]) != kNoSite) {
+      } else if (is_active(installed[site]) && installed[site].get_parent() != kNoSite) {
         // Sites retire from upstream down, so none is still releasing when its share is given away.
-        prerequisites_[get_parent(installed[site])].push_back(
+        prerequisites_[installed[site].get_parent()].push_back(
             {static_cast<EndpointId>(site), Milestone::kSettled});
       }
     }
@@ -51,7 +46,7 @@ class PrerequisiteFinder {
   }
 
   void order_against_new_parent(SiteIndex site) {
-    const SiteIndex parent = get_parent(targets_[site]);
+    const SiteIndex parent = targets_[site].get_parent();
     if (parent == kNoSite) {
       return;
     }
@@ -61,7 +56,7 @@ class PrerequisiteFinder {
       // It may have held more under its old parent. The first site downstream that is in service accounts for
       // it, and so does every new one on the way there.
       for (SiteIndex next = parent; next != kNoSite;
-           next = is_active(installed_[next]) ? kNoSite : get_parent(targets_[next])) {
+           next = is_active(installed_[next]) ? kNoSite : targets_[next].get_parent()) {
         prerequisites_[next].push_back({site, Milestone::kSettled});
       }
     }

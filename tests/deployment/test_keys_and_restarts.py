@@ -65,4 +65,4 @@ def test_programs_restart_one_at_a_time_onto_the_installed_software(running_pilo
     program.unlink()
     shutil.copy("/bin/false", program)
     output = pilot.run_command("restart", "--wait-s", 10, expected_status=1)
-    assert "N3 was not back at work" in output and "N4 restarted" not in output
+    assert "N3 was not back at work" in output and "N4 restarted" in output and "R2 restarted" not in output
