@@ -41,14 +41,19 @@ class Job:
             return simulation.summary()
 
 
+def make_call(job: Callable[[], Summary] | str | PathLike[str]) -> Callable[[], Summary]:
+    if isinstance(job, (str, PathLike)):
+        return Job(job)
+    return job
+
+
 def run_batch(jobs: Iterable[Callable[[], Summary] | str | PathLike[str]],
               executor: Executor | None = None) -> list[Summary]:
     """Returns the summary of each job, in order. A path stands for Job(path).
 
     Without `executor`, the jobs run in processes on the local cores, and those of a killed process run again.
     """
-    calls: list[Callable[[], Summary]] = [
-        Job(job) if isinstance(job, (str, PathLike)) else job for job in jobs]
+    calls = list(map(make_call, jobs))
     summaries = dict(iterate_results(calls, executor))
     return [summaries[index] for index in range(len(calls))]
 

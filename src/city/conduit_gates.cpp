@@ -36,7 +36,7 @@ class GateInserter {
 
   void add_gate(const Link& conduit, uint32_t node_index, size_t gate_number) {
     const Node& node = model_.nodes[node_index];
-    const Gate gate{conduit.from_node == node_index, fmt::format("~gate{}", gate_number)};
+    const Gate gate{conduit.from_node == node_index, fmt::format("~gate{}", gate_number), node_index};
     conduit_names_.insert_name(conduit.name, gates_.size());
     gates_.push_back(gate);
 
@@ -87,6 +87,7 @@ class GateInserter {
   struct Gate {
     bool is_at_from_node;
     std::string node_suffix;
+    uint32_t node;
   };
 
   struct Edit {
@@ -129,6 +130,14 @@ class GateInserter {
     for (const std::string_view section : {"XSECT", "LOSS", "VERTICES", "INLET_USAGE"}) {
       sections_.visit_rows(section, "link", [&](const inp::Row& row) { rename_conduit(row, 0); });
     }
+    // A divider at the conduit's other end keeps the pipe as its diverted link.
+    sections_.visit_rows("DIVIDER", "divider", [&](const inp::Row& row) {
+      const std::optional<uint32_t> gate =
+          row.has_value(2) ? conduit_names_.find_index(row.get_text(2, "link")) : std::nullopt;
+      if (gate && !equals_ignoring_case(row.get_text(0, "name"), model_.nodes[gates_[*gate].node].name)) {
+        rename_conduit(row, 2);
+      }
+    });
     sections_.visit_rows("CONTROL", "rule", [&](const inp::Row& row) {
       for (size_t field = 1; field < row.get_field_count(); ++field) {
         if (row.find_keyword(field, {"LINK", "CONDUIT"})) {

@@ -118,6 +118,10 @@ def run_search(arguments: argparse.Namespace) -> None:
     table = tabulate_plans(result)
     widths = [max(map(len, column)) for column in zip(*table)]
     print("\n".join("  ".join(map(str.rjust, row, widths)) for row in table))
+    for row in result["plans"]:
+        if row["violation_count"] > 0:
+            print(f"warning: the runs with {len(row['gates'])} new gates broke a promise "
+                  f"{row['violation_count']} times", file=sys.stderr)
     if not search.search_storms:
         print("warning: no storm of the scenario spills, so a gate has nothing to save", file=sys.stderr)
     elif len(search.search_storms) == len(search.storms):

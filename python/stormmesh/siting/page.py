@@ -57,12 +57,13 @@ def format_page(title: str, city: _core.City, result: Row) -> str:
 <title>New gates: {escape(title)}</title><style>{STYLE}</style>
 <h1>New gates: {escape(title)}</h1>
 <p>Savings under <code>mesh</code> against today's city without control, over {len(result["storms"])} storms.
-The first row controls only the existing equipment. Unseen storms took no part in choosing the gates.</p>
+The first row controls only the existing equipment.
+Unseen storms could reject a gate, but did not rank the gates.</p>
 {format_table(tabulate_plans(result))}
 <h2>Map</h2><p>{legend}</p>
 {draw_map(city, gates, colours)}
 {format_table([GATE_HEADER, *gate_rows])}
 <h2>Rejected for harm</h2>
-{format_table([["Pipe", "In its worst storm"], *harm_rows]) if harm_rows else "<p>None.</p>"}
+{format_table([["Pipe", "Harm"], *harm_rows]) if harm_rows else "<p>None.</p>"}
 </html>
 """

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from .. import _core
-from .scoring import Outcomes, compute_spill_m3, find_worst_harm
+from .scoring import Outcomes, compute_spill_m3, find_harm
 from .search import Plan, Search
 from .trials import Storm, Study
 
@@ -34,12 +34,12 @@ def describe_savings(outcomes: Outcomes, passive: Outcomes, storms: Collection[S
 def describe_search(city: _core.City, search: Search, plans: list[Plan]) -> Row:
     """Returns the contents of siting.json."""
     def describe_plan(plan: Plan) -> Row:
-        harm = find_worst_harm(plan.outcomes, search.passive)
-        unseen = [storm for storm in search.storms if storm not in plan.search_storms]
+        unseen = [storm for storm in search.storms if storm not in search.search_storms]
         return {
             "requested_gate_count": plan.requested_count,
             "gates": [gate._asdict() for gate in plan.gates],
-            "harm": harm.cause if harm else None,
+            "harm": find_harm(plan.outcomes, search.passive),
+            "violation_count": sum(outcome.violation_count for outcome in plan.outcomes.values()),
             "all_storms": describe_savings(plan.outcomes, search.passive, search.storms),
             "unseen_storms": describe_savings(plan.outcomes, search.passive, unseen)
         }
@@ -52,7 +52,7 @@ def describe_search(city: _core.City, search: Search, plans: list[Plan]) -> Row:
         "saved_m3":
         round(verdict.saved_m3, 1),
         "harm":
-        verdict.harm.cause if verdict.harm else None
+        verdict.harm
     } for gate, verdict in search.verdicts.items()]
     candidates.sort(key=lambda row: (row["first_plan"] or float("inf"), -row["saved_m3"]))
     storms = [{
