@@ -111,6 +111,19 @@ class Suite:
         if not is_large:
             self.add_case(f"{name}: compare", ["compare", directory / "scenario.toml"], [generate])
 
+    def add_deep_city(self) -> None:
+        generate = self.add_case("deep city: generate", ["generate", "--sites", str(MEDIUM_SITE_COUNT),
+                                                         "--seed", str(CITY_SEED), "--family", "deep"], [])
+        scenario = Path(str(generate.output_directory)) / "scenario.toml"
+        self.add_case("deep city: mesh, 1 thread", ["run", scenario, "--threads", "1"], [generate])
+
+    def add_dry_day(self) -> None:
+        directory = shutil.copytree(LINDMERE, self.work_directory / "dry")
+        rain = directory / "rain/cells.csv"
+        header = rain.read_text().splitlines()[0]
+        rain.write_text(f"{header}\n0{',0' * header.count(',')}\n")
+        self.add_case("dry day: mesh, 1 thread", ["run", directory / "cells.toml", "--threads", "1"], [])
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -128,6 +141,8 @@ def main() -> None:
         suite = Suite(arguments.program, Path(work_directory))
         swmm = suite.add_swmm_case("Lindmere", LINDMERE / "lindmere.inp", [])
         suite.add_city("Lindmere", LINDMERE / "cells.toml", swmm, [], [1, 2, 7, 16, 64])
+        suite.add_dry_day()
+        suite.add_deep_city()
         for site_count in (SMALL_SITE_COUNT, MEDIUM_SITE_COUNT, LARGE_SITE_COUNT):
             suite.add_generated_city(site_count)
         for model in arguments.model:
