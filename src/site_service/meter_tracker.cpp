@@ -1,11 +1,23 @@
 #include "site_service/meter_tracker.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace stormmesh {
 
-MeterTracker::MeterTracker(FieldIo& io, Disk& disk, size_t totaliser_count)
-    : io_(io), disk_(disk), meters_(totaliser_count), totals_ml_(totaliser_count) {
+MeterTracker::MeterTracker(FieldIo& io, Disk& disk, const RegisterMap& map)
+    : io_(io), disk_(disk), meters_(map.totalisers.size()), totals_ml_(map.totalisers.size()) {
   disk_.reserve(get_meter_bytes().size());
   disk_.read(0, get_meter_bytes());
+  for (size_t index = 0; index < meters_.size(); ++index) {
+    const int64_t offset_ml =
+        std::llround(map.totalisers[index].value_or(RegisterPoint{}).offset.value_or(0) * 1e6);
+    // A new offset includes whatever was carried under the old one.
+    if (meters_[index].offset_ml != offset_ml) {
+      meters_[index] = {.offset_ml = offset_ml};
+      is_saved_ = false;
+    }
+  }
 }
 
 const TimedSample* MeterTracker::read_sample() {
@@ -15,10 +27,11 @@ const TimedSample* MeterTracker::read_sample() {
   }
   for (size_t index = 0; index < meters_.size(); ++index) {
     Meter& meter = meters_[index];
-    const int64_t reading_ml = sample->sample.totalisers_ml[index];
+    const int64_t reading_ml = std::max<int64_t>(0, sample->sample.totalisers_ml[index] - meter.offset_ml);
     // A smaller fall is noise, or a value that was read while the PLC changed it.
     if (reading_ml < meter.highest_reading_ml / 2) {
-      meter = {reading_ml, meter.carried_ml + meter.highest_reading_ml, meter.highest_reading_ml};
+      meter = {reading_ml, meter.carried_ml + meter.highest_reading_ml, meter.highest_reading_ml,
+               meter.offset_ml};
       is_saved_ = false;
     } else if (reading_ml > meter.highest_reading_ml) {
       // A PLC that is starting may show 0 before it has restored the count, which is no reset.
@@ -28,7 +41,7 @@ const TimedSample* MeterTracker::read_sample() {
       meter.highest_reading_ml = reading_ml;
       is_saved_ = false;
     }
-    totals_ml_[index] = meter.carried_ml + meter.highest_reading_ml;
+    totals_ml_[index] = std::max<int64_t>(0, meter.carried_ml + meter.highest_reading_ml + meter.offset_ml);
   }
   is_saved_ = is_saved_ || (disk_.write(0, get_meter_bytes()) && disk_.sync());
   sample_ = *sample;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "drivers/modbus/register_map.h"
 #include "node/devices.h"
 
 namespace stormmesh {
@@ -11,7 +12,8 @@ namespace stormmesh {
 // meter, also one that happens while the controller is down.
 class MeterTracker final : public FieldIo {
  public:
-  MeterTracker(FieldIo& io, Disk& disk, size_t totaliser_count);
+  // `io` reads the totalisers of `map`, with their offsets.
+  MeterTracker(FieldIo& io, Disk& disk, const RegisterMap& map);
 
   const TimedSample* read_sample() override;
   void send_command(const Command& command) override { io_.send_command(command); }
@@ -19,10 +21,12 @@ class MeterTracker final : public FieldIo {
   void send_heartbeat() override { io_.send_heartbeat(); }
 
  private:
+  // Readings are the meter's own counts, without the offset, since those return to 0 at a reset.
   struct Meter {
     int64_t highest_reading_ml = 0;  // Since its last reset.
     int64_t carried_ml = 0;          // What it counted before that.
     int64_t last_carry_ml = 0;       // The part of it that the last reset added.
+    int64_t offset_ml = 0;
   };
 
   std::span<uint8_t> get_meter_bytes() {

@@ -52,7 +52,7 @@ struct Boot {
         site(config.make_site_config()),
         clock(config.program.calendar),
         io(config.modbus.get_connection(), config.make_register_map(), clock),
-        meters(io, meter_disk, site.totaliser_count),
+        meters(io, meter_disk, config.make_register_map()),
         radio(port, clock, site.neighbours),
         filter(site) {}
 

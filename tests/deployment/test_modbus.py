@@ -1,20 +1,27 @@
 """One controller against pymodbus."""
 
 import contextlib
+import os
 import re
+import select
+import struct
 import subprocess
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pymodbus.constants import Endian
 from pymodbus.datastore import ModbusServerContext
 from pymodbus.payload import BinaryPayloadBuilder
 from pymodbus.server.async_io import ModbusSerialServer
+from pymodbus.utilities import computeCRC
 
 from conftest import PROGRAM, TIMEOUT_S, ObservedPlc, replace_text, wait_until
 from plcs import HEARTBEAT, READ_HOLDING
 
 READ_COILS, READ_DISCRETE_INPUTS = 1, 2
+CHARACTER_TIME_S = 10 / 1200
 
 
 def check_site(pilot, expected_status=0):
@@ -153,6 +160,62 @@ def test_p3_a_meter_that_is_reset_or_briefly_reads_zero_loses_and_doubles_nothin
     pilot.add_spill("R2", 300)
     assert pilot.query("SELECT total(volume_ml), min(volume_ml) FROM records WHERE kind = 'overflow'") == [
         (5_300_000, 0)]
+
+
+def test_p3_a_reset_of_a_meter_with_an_offset_loses_nothing_and_a_new_offset_doubles_nothing(pilot):
+    def restart_with_offset(offset_m3):
+        replace_text(pilot.get_config_path("R2"), r"(CSO_R2 = .*offset = )[-\d.]+", rf"\g<1>{offset_m3}")
+        pilot.start_program("R2")
+
+    pilot.commission()
+    plc = pilot.start_plc("R2")
+    plc.total_litres = 100_000
+    pilot.start_program("historian")
+    restart_with_offset(-100)
+    wait_until(lambda: pilot.list_sites_with("boot"))
+    pilot.add_spill("R2", 5000)
+    plc.total_litres = 0
+    plc.wait_for_reads()
+    pilot.add_spill("R2", 300)
+    pilot.kill_program("R2")
+    restart_with_offset(-100 + 105)
+    pilot.add_spill("R2", 20)
+    assert pilot.sum_spill_ml("R2") == 5_320_000
+
+
+@pytest.fixture
+def server_end(pilot):
+    """The descriptor of the PLC's end of a serial line to R2, at 1,200 baud."""
+    server_end, client_end = os.openpty()
+    replace_text(pilot.path / "field.toml", '^tcp = ".*:5023"',
+                 f'serial = {{ device = "{os.ttyname(client_end)}", parity = "none", baud = 1200 }}')
+    pilot.commission()
+    yield server_end
+    os.close(server_end)
+    os.close(client_end)
+
+
+def test_the_rtu_timeout_excludes_the_transmission_time(pilot, server_end):
+    replace_text(pilot.get_config_path("R2"), "^timeout_ms = .*", "timeout_ms = 1")
+    start_s = time.monotonic()
+    assert "1000 to 1031: Connection timed out" in check_site(pilot, expected_status=1)
+    assert time.monotonic() - start_s >= 2 * 32 * CHARACTER_TIME_S
+
+
+def test_rtu_keeps_the_frame_gap(pilot, server_end):
+    replace_text(pilot.get_config_path("R2"), "^timeout_ms = .*", "timeout_ms = 5000")
+    gaps_s, response_time_s = [], 0
+    with ThreadPoolExecutor(1) as executor:
+        check = executor.submit(check_site, pilot)
+        while not check.done():
+            if select.select([server_end], [], [], 0.05)[0]:
+                gaps_s.append(time.monotonic() - response_time_s)
+                unit, function_code, _, count, _ = struct.unpack(">BBHHH", os.read(server_end, 8))
+                response = bytes([unit, function_code, 2 * count]) + count * b"\0\1"
+                response_time_s = time.monotonic()
+                os.write(server_end, response + struct.pack(">H", computeCRC(response)))
+    assert "level" in check.result()
+    assert len(gaps_s) > 1 and min(gaps_s) >= 3.5 * CHARACTER_TIME_S
 
 
 def test_rtu_controls_a_gate_over_a_serial_line(pilot):

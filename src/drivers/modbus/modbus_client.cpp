@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <thread>
 
 #include "support/shared_library.h"
 
@@ -13,12 +14,19 @@ namespace {
 
 static_assert(ModbusClient::kMaxReadCount == MODBUS_MAX_READ_REGISTERS);
 
+using std::chrono::microseconds;
+
+constexpr int kDataBitCount = 8;
+// The serial line specification separates frames by 3.5 characters, and by this above 19,200 baud.
+constexpr microseconds kMinFrameGap{1750};
+// An RTU request and its response without their register values, at most: 9 and 8 for function code 16.
+constexpr size_t kRtuOverheadBytes = 17;
+
 // libmodbus is under the LGPL, so it is not linked statically. Loading it on first use keeps it off the
 // machines of a cluster that speaks no Modbus.
 #define LIBMODBUS(function) STORMMESH_LOAD_FUNCTION("libmodbus.so.5", "libmodbus5", function)
 
 modbus_t* create_context(const ModbusConnection& connection) {
-  constexpr int kDataBitCount = 8;
   if (const std::optional<SerialLine>& line = connection.serial) {
     return LIBMODBUS(modbus_new_rtu)(line->device.c_str(), static_cast<int>(line->baud),
                                      "EON"[static_cast<size_t>(line->parity)], kDataBitCount,
@@ -26,6 +34,11 @@ modbus_t* create_context(const ModbusConnection& connection) {
   }
   const SocketAddress address = connection.tcp.value_or(SocketAddress{});
   return LIBMODBUS(modbus_new_tcp)(format_ipv4(address.ipv4).c_str(), static_cast<int>(address.port));
+}
+
+microseconds compute_character_time(const SerialLine& line) {
+  const int bit_count = 1 + kDataBitCount + (line.parity == Parity::kNone ? 0 : 1) + line.stop_bits;
+  return microseconds(bit_count * 1'000'000 / line.baud + 1);
 }
 
 }  // namespace
@@ -42,23 +55,32 @@ void ModbusClient::ContextDeleter::operator()(modbus_t* context) const {
 
 // libmodbus's own error recovery stays off: it repeats a failed send for ever.
 ModbusClient::ModbusClient(const ModbusConnection& connection)
-    : context_(create_context(connection)), is_serial_(connection.serial.has_value()) {
+    : context_(create_context(connection)),
+      timeout_(std::chrono::milliseconds(connection.timeout_ms)),
+      character_time_(connection.serial ? compute_character_time(*connection.serial) : microseconds(0)) {
   check_result(LIBMODBUS(modbus_set_slave)(context_.get(), connection.unit), "selecting the unit");
-  check_result(LIBMODBUS(modbus_set_response_timeout)(context_.get(), connection.timeout_ms / 1000,
-                                                      connection.timeout_ms % 1000 * 1000),
-               "setting the timeout");
   // Otherwise each byte restarts the timeout, and a slow server holds the site loop for minutes.
   check_result(LIBMODBUS(modbus_set_byte_timeout)(context_.get(), 0, 0), "setting the timeout");
 }
 
-void ModbusClient::connect() {
+void ModbusClient::set_timeout(microseconds timeout) {
+  check_result(LIBMODBUS(modbus_set_response_timeout)(context_.get(), timeout.count() / 1'000'000,
+                                                      timeout.count() % 1'000'000),
+               "setting the timeout");
+}
+
+void ModbusClient::begin_request(size_t register_count) {
+  // libmodbus starts its timeout when the request is queued, and not when it has been transmitted.
+  set_timeout(timeout_ + character_time_ * static_cast<int64_t>(kRtuOverheadBytes + 2 * register_count));
   if (!is_connected_) {
     errno = 0;
     check_result(LIBMODBUS(modbus_connect)(context_.get()), "connecting");
     is_connected_ = true;
   }
-  // RTU has no transaction id, so whatever precedes a request must be discarded.
-  if (is_serial_) {
+  if (character_time_.count() > 0) {
+    // libmodbus leaves no gap, without which a server may take the request for the rest of the last frame.
+    std::this_thread::sleep_for(std::max(character_time_ * 7 / 2, kMinFrameGap));
+    // RTU has no transaction id, so whatever precedes a request must be discarded.
     check_result(LIBMODBUS(modbus_flush)(context_.get()), "flushing the line");
   }
 }
@@ -74,7 +96,7 @@ void ModbusClient::check_result(int result, std::string_view action) {
 }
 
 void ModbusClient::read_registers(RegisterTable table, uint16_t address, std::span<uint16_t> registers) {
-  connect();
+  begin_request(registers.size());
   const auto count = static_cast<int>(registers.size());
   int result = 0;
   if (table == RegisterTable::kHolding || table == RegisterTable::kInput) {
@@ -96,7 +118,7 @@ void ModbusClient::read_registers(RegisterTable table, uint16_t address, std::sp
 }
 
 void ModbusClient::write_registers(uint16_t address, std::span<const uint16_t> registers) {
-  connect();
+  begin_request(registers.size());
   const auto count = static_cast<int>(registers.size());
   if (const int result = LIBMODBUS(modbus_write_registers)(context_.get(), address, count, registers.data());
       result < 0) {

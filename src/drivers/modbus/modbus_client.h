@@ -1,6 +1,7 @@
 // Modbus TCP and RTU, on libmodbus.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -30,7 +31,7 @@ struct ModbusConnection {
   std::optional<SocketAddress> tcp;
   std::optional<SerialLine> serial;
   uint8_t unit = 1;
-  uint16_t timeout_ms = 1000;  // For connecting, and for each whole response.
+  uint16_t timeout_ms = 1000;  // For connecting, and for each response beyond its time on a serial line.
 
   std::string format_name() const;
 };
@@ -59,11 +60,13 @@ class ModbusClient {
     void operator()(_modbus* context) const;
   };
 
-  void connect();
+  void begin_request(size_t register_count);
+  void set_timeout(std::chrono::microseconds timeout);
   void check_result(int result, std::string_view action);
 
   std::unique_ptr<_modbus, ContextDeleter> context_;
-  bool is_serial_;
+  std::chrono::microseconds timeout_;
+  std::chrono::microseconds character_time_;  // 0 over TCP.
   bool is_connected_ = false;
 };
 

@@ -141,10 +141,11 @@ const TimedSample& ModbusIo::poll_sample() {
   for (size_t index = 0; index < actuators_.size(); ++index) {
     decode_actuator(index);
   }
-  std::ranges::transform(map_.totalisers, totalisers_ml_.begin(),
-                         [&](const std::optional<RegisterPoint>& point) {
-                           return point ? std::llround(decode_finite_point(*point, kMaxTotalM3) * 1e6) : 0;
-                         });
+  // A meter with a negative offset reads below zero after a reset.
+  std::ranges::transform(
+      map_.totalisers, totalisers_ml_.begin(), [&](const std::optional<RegisterPoint>& point) {
+        return point ? std::llround(decode_finite_point(*point, -kMaxTotalM3, kMaxTotalM3) * 1e6) : 0;
+      });
   const double level_m = decode_point(map_.level);
   const float depth_m =
       level_m >= kMinLevelM ? static_cast<float>(std::clamp(level_m, 0.0, kMaxLevelM)) : kFaultyLevelM;
@@ -156,23 +157,24 @@ double ModbusIo::decode_point(const RegisterPoint& point) {
   return point.decode_value(image_.find_registers(point), map_.word_order);
 }
 
-double ModbusIo::decode_finite_point(const RegisterPoint& point, double max_value) {
+double ModbusIo::decode_finite_point(const RegisterPoint& point, double min_value, double max_value) {
   const double value = decode_point(point);
   if (!std::isfinite(value)) {
     throw ModbusError(fmt::format("the value at address {} is {}", point.address, value));
   }
-  return std::clamp(value, 0.0, max_value);
+  return std::clamp(value, min_value, max_value);
 }
 
 void ModbusIo::decode_actuator(size_t index) {
   const ActuatorPoints& points = map_.actuators[index];
   ActuatorReading& reading = actuators_[index];
   const bool was_running = reading.position > 0;
-  reading.position = static_cast<float>(decode_finite_point(points.position, 1));
+  reading.position = static_cast<float>(decode_finite_point(points.position, 0, 1));
   reading.target = reading.position;
   reading.downstream_depth_m =
-      points.downstream_level ? static_cast<float>(decode_finite_point(*points.downstream_level, kMaxLevelM))
-                              : 0;
+      points.downstream_level
+          ? static_cast<float>(decode_finite_point(*points.downstream_level, 0, kMaxLevelM))
+          : 0;
   if (!map_.control_block) {
     reading.run_state_since_ms =
         was_running == (reading.position > 0) ? reading.run_state_since_ms : received_ms_;

@@ -42,7 +42,7 @@ class ModbusIo final : public FieldIo {
   Value decode_control_registers(size_t offset, size_t count);
   void check_header(const PlcHeader& header) const;
   double decode_point(const RegisterPoint& point);
-  double decode_finite_point(const RegisterPoint& point, double max_value);
+  double decode_finite_point(const RegisterPoint& point, double min_value, double max_value);
   void decode_actuator(size_t index);
   uint32_t convert_to_plc_deadline(int64_t not_after_ms) const;
 
