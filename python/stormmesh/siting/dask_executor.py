@@ -19,7 +19,8 @@ class DaskExecutor(Executor):
 
     def submit(self, function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Future[Any]:
         """Avoids frozen workers, to which Dask would go on assigning tasks for 5 minutes."""
-        workers = self.client.scheduler_info()["workers"]
+        # Without n_workers, the releases from 2025.4 on list only five. Earlier ones ignore the keyword.
+        workers = self.client.scheduler_info(n_workers=-1)["workers"]
         newest_s = max((worker["last_seen"] for worker in workers.values()), default=0)
         responsive = [address for address, worker in workers.items()
                       if newest_s - worker["last_seen"] < HEARTBEAT_TIMEOUT_S]
