@@ -52,3 +52,7 @@ On one machine, three cities of 320 sites spilled 0.6%, 2.6% and 0.4% more than 
 first, and had one violation in each of the others, a release labelled `safety` below the audit's depth for a full site. The
 simulator had 8 and 3 of the same kind on that commit, so they come from the law and not from Modbus. Under the earlier control law
 the first city had spilled 6.3% more, where eight seeds of the simulator spanned 5.6%.
+
+I repeated the three on a later law, under which the simulator keeps P4 in all of them. The machine had a load of about 100 on 32
+cores, and at speed 55 the runs missed 8% to 9% of their deadlines. They spilled 57%, 59% and 19% more than the simulator. P1 to P3
+held, and P4 had one violation, in the second city. That cannot separate the law from the overload, so it needs a quiet machine.
