@@ -38,7 +38,7 @@ def describe_search(city: _core.City, search: Search, plans: list[Plan]) -> Row:
         return {
             "requested_gate_count": plan.requested_count,
             "gates": [gate._asdict() for gate in plan.gates],
-            "harm": find_harm(plan.outcomes, search.passive),
+            "harm": find_harm(plan.outcomes, search.passive, dry_inflow_m3=search.dry_inflow_m3),
             "violation_count": sum(outcome.violation_count for outcome in plan.outcomes.values()),
             "all_storms": describe_savings(plan.outcomes, search.passive, search.storms),
             "unseen_storms": describe_savings(plan.outcomes, search.passive, unseen)

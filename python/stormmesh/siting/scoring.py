@@ -26,8 +26,11 @@ def sum_floods_m3(outcomes: Outcomes) -> dict[str, float]:
     return floods_m3
 
 
-def find_harm(outcomes: Outcomes, *baselines: Outcomes) -> str | None:
-    """Says how `outcomes`, taken as one run, are worse than every one of `baselines` in the same storms."""
+def find_harm(outcomes: Outcomes, *baselines: Outcomes, dry_inflow_m3: float = 0) -> str | None:
+    """Says how `outcomes`, taken as one run, are worse than every one of `baselines` in the same storms.
+
+    `dry_inflow_m3` is what enters that run between its storms.
+    """
     baselines = tuple({storm: baseline[storm] for storm in outcomes} for baseline in baselines)
 
     def compute_excess_m3(field: str) -> float:
@@ -39,7 +42,7 @@ def find_harm(outcomes: Outcomes, *baselines: Outcomes) -> str | None:
     floods_m3 = {node: max(0.0, flood_m3 - max(floods[node] for floods in baseline_floods_m3))
                  for node, flood_m3 in sum_floods_m3(outcomes).items()}
     worst_node = max(floods_m3, key=floods_m3.__getitem__, default="")
-    inflow_m3 = sum(outcome.inflow_m3 for outcome in baselines[0].values())
+    inflow_m3 = dry_inflow_m3 + sum(outcome.inflow_m3 for outcome in baselines[0].values())
     for volume_m3, fraction, cause in [
             (sum(floods_m3.values()), MAX_ADDED_FLOOD_FRACTION, f"flooding, most at {worst_node}"),
             (compute_excess_m3("river_m3"), MAX_ADDED_RIVER_FRACTION, "river spill"),

@@ -11,6 +11,7 @@ from .evaluator import Evaluator
 from .scoring import NEGLIGIBLE_M3, Outcomes, compute_spill_m3, find_harm
 from .trials import Gate, Storm, split_storms
 
+DAY_S = 86_400
 # Both counts leave few workers idle in the last wave of tasks, for most numbers of workers up to 16.
 POOL_SIZE = 30  # The pipes that are tried singly in one round.
 COMBINATION_COUNT = 15  # The combinations of the best of them that are tried next.
@@ -65,6 +66,18 @@ class Search:
             Gate(pipe, node): volume_m3 for storm in self.search_storms[:1] for pipe, node, volume_m3
             in city.rank_gate_candidates(self.passive[storm].peak_depths_m, candidate_count)}
         self.verdicts: dict[Gate, Verdict] = {}
+        self.dry_inflow_m3 = self.estimate_dry_inflow_m3()
+
+    def estimate_dry_inflow_m3(self) -> float:
+        """Extrapolates the inflow between all storms from the last day of the longest dry spell."""
+        spells = [(after.start_s - before.start_s - before.duration_s, after.start_s)
+                  for before, after in itertools.pairwise(self.storms)]
+        duration_s, end_s = max(spells, default=(0, 0))
+        if duration_s < DAY_S:
+            return 0
+        day = Storm(end_s - DAY_S, DAY_S, 0)
+        outcomes, = self.evaluator.evaluate_sets("A dry day", [None], [day])
+        return outcomes[day].inflow_m3 * sum(duration_s for duration_s, _ in spells) / DAY_S
 
     def find_plans(self, gate_counts: list[int]) -> list[Plan]:
         """Each plan extends the one before. It is smaller than its count if no more gates help."""
@@ -103,16 +116,16 @@ class Search:
                                                      [tuple(sorted(gates))], self.storms)
             verdict = Verdict(
                 compute_spill_m3(plan.outcomes, self.passive) - compute_spill_m3(outcomes, self.passive),
-                self.find_own_harm(outcomes))
+                self.find_own_harm(outcomes, self.dry_inflow_m3))
             if verdict.harm is None and verdict.saved_m3 >= NEGLIGIBLE_M3:
                 return Plan(plan.requested_count, gates, outcomes)
             if len(trial.added) == 1:
                 self.verdicts[trial.added[0]] = verdict
         return plan
 
-    def find_own_harm(self, outcomes: Outcomes) -> str | None:
+    def find_own_harm(self, outcomes: Outcomes, dry_inflow_m3: float = 0) -> str | None:
         """New gates are not charged with harm that control of the existing equipment does without them."""
-        return find_harm(outcomes, self.passive, self.ungated)
+        return find_harm(outcomes, self.passive, self.ungated, dry_inflow_m3=dry_inflow_m3)
 
     def try_additions(self, kind: str, plan: Plan, additions: list[tuple[Gate, ...]]) -> list[Trial]:
         results = self.evaluator.evaluate_sets(f"Adding {kind} to {len(plan.gates)} gates",
