@@ -47,7 +47,10 @@ MessagePort connect_to_historian(const StatePaths& paths) {
 class ClusterOrderLink final : public OrderLink {
  public:
   explicit ClusterOrderLink(const std::filesystem::path& run_directory)
-      : port_(connect_to_historian(StatePaths(run_directory))) {}
+      : port_(connect_to_historian(StatePaths(run_directory))),
+        clock_(map_value<const ClockPage>(StatePaths(run_directory).get_clock())) {}
+
+  int64_t read_time_ms() const override { return std::max<int64_t>(0, clock_.read_simulated_ms()); }
 
   void send_submission(const OrderSubmission& submission) override {
     port_.queue(0, serialise_value(submission));
@@ -63,6 +66,7 @@ class ClusterOrderLink final : public OrderLink {
 
  private:
   MessagePort port_;
+  RunClock clock_;
 };
 
 OrderSubmission make_submission(const OperatorOrder& order) {
@@ -91,6 +95,7 @@ OrderReceipt send_order(const std::filesystem::path& run_directory, const Operat
                                               ? open_deployment_order_link(run_directory)
                                               : std::make_unique<ClusterOrderLink>(run_directory);
   const int64_t start_us = read_monotonic_us();
+  const int64_t first_sent_ms = link->read_time_ms();
   std::optional<OrderAnswer> answer;
   const auto is_done = [&] {
     const int64_t elapsed_us = read_monotonic_us() - start_us;
@@ -103,12 +108,15 @@ OrderReceipt send_order(const std::filesystem::path& run_directory, const Operat
   for (int64_t retry_us = 0; !is_done();) {
     if (read_monotonic_us() >= retry_us) {
       retry_us = read_monotonic_us() + kRetryPeriodUs;
+      submission.age_ms = link->read_time_ms() - first_sent_ms;
       link->send_submission(submission);
     }
     link->receive_answers(retry_us - read_monotonic_us(), [&](OrderAnswer received) {
       if (received.nonce == submission.nonce) {
-        submission.replicated_order_id =
-            received.is_replicated ? received.order_id : submission.replicated_order_id;
+        if (received.order_id != 0 && !submission.is_replicated) {
+          submission.order_id = received.order_id;
+          submission.is_replicated = received.is_replicated;
+        }
         answer = std::move(received);
       }
     });

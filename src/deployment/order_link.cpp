@@ -1,9 +1,11 @@
 #include "deployment/order_link.h"
 
 #include <array>
+#include <cmath>
 
 #include "deployment/deployment.h"
 #include "deployment/management_client.h"
+#include "drivers/monotonic_time.h"
 
 namespace stormmesh {
 namespace {
@@ -13,7 +15,12 @@ class DeploymentOrderLink final : public OrderLink {
   explicit DeploymentOrderLink(const HistorianConfig& config)
       : port_(open_client_port(kOperatorId,
                                std::array{make_client_link(kOperatorId, config.program, config.links)},
-                               config.program.calendar)) {}
+                               config.program.calendar)),
+        clock_speed_(config.program.calendar.clock_speed) {}
+
+  int64_t read_time_ms() const override {
+    return std::llround(static_cast<double>(read_monotonic_us()) * clock_speed_ / 1000);
+  }
 
   void send_submission(const OrderSubmission& submission) override {
     port_.send(kHistorianId, Channel::kOrders, encode_message(submission));
@@ -31,6 +38,7 @@ class DeploymentOrderLink final : public OrderLink {
 
  private:
   LinkPort port_;
+  double clock_speed_;
 };
 
 }  // namespace

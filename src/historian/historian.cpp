@@ -69,7 +69,9 @@ OrderRequest resolve_submission(const Catalogue& catalogue, const OrderSubmissio
                        submission.setting,
                        submission.duration_ms,
                        submission.author,
-                       static_cast<int64_t>(submission.nonce)};
+                       static_cast<int64_t>(submission.nonce),
+                       submission.age_ms,
+                       submission.order_id};
   for (size_t site = 0; site < catalogue.size(); ++site) {
     for (size_t index = 0; index < catalogue[site].actuators.size() && !catalogue[site].is_retired; ++index) {
       if (strcasecmp(catalogue[site].actuators[index].c_str(), submission.asset.c_str()) == 0) {
@@ -174,6 +176,16 @@ class Historian::Implementation {
            !is_bug_planted("override_supersedes_lockout");
   }
 
+  // A log that is still arriving may show an order from before the boot in force, and not yet its end.
+  OrderState get_answered_state(int64_t now_ms, const OrderRequest& request, uint32_t id) {
+    Archive& archive = await_archive();
+    const ActuatorId actuator{request.site, request.actuator_index};
+    const CatchUp& catch_up = archive.get_catch_up();
+    const bool is_outdated = archive.get_orders().is_from_earlier_boot(id) &&
+                             (catch_up.awaits_gateways(now_ms) || catch_up.awaits_site(now_ms, request.site));
+    return is_outdated ? OrderState::kPending : archive.get_orders().get_answered_state(actuator, id);
+  }
+
   // The sites' flood queues hold one order a cycle.
   void send_due_orders(int64_t now_ms) {
     if (now_ms < next_order_ms) {
@@ -268,6 +280,15 @@ std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRe
   if (state.is_deferred(now_ms, request)) {
     return std::nullopt;
   }
+  // A lockout overtakes a release that waits for the historian, whose author cannot have meant to end it.
+  if (request.action == OrderAction::kRelease &&
+      orders.has_lockout_since(now_ms, {request.site, request.actuator_index},
+                               now_ms - std::min(std::max<int64_t>(request.age_ms, 0), now_ms))) {
+    throw InputError(
+        fmt::format("{}: it was locked out after this release was sent; ask the lockout's author before "
+                    "you release it",
+                    state.catalogue[request.site].actuators[request.actuator_index]));
+  }
   if (request.action == OrderAction::kOverride &&
       orders.is_locked_out(now_ms, {request.site, request.actuator_index})) {
     throw InputError(fmt::format("{}: the actuator is locked out; release it first",
@@ -287,13 +308,13 @@ std::optional<StoredOrder> Historian::store_refused_order(int64_t now_ms, const 
 OrderAnswer Historian::answer_submission(int64_t now_ms, const OrderSubmission& submission) {
   try {
     const OrderRequest request = resolve_submission(implementation_->catalogue, submission);
-    if (const uint32_t id = submission.replicated_order_id; id != 0) {
-      const StoredOrder* order = implementation_->await_archive().get_orders().find_order(
-          {request.site, request.actuator_index}, id);
-      return {submission.nonce, id, order != nullptr ? order->state : OrderState::kPending, true};
+    if (submission.is_replicated) {
+      return {submission.nonce, submission.order_id,
+              implementation_->get_answered_state(now_ms, request, submission.order_id), true};
     }
     const StoredOrder order = submit_order(now_ms, request).value_or(StoredOrder{});
-    return {submission.nonce, order.id, order.state, order.is_replicated()};
+    return {submission.nonce, order.id, implementation_->get_answered_state(now_ms, request, order.id),
+            order.is_replicated()};
   } catch (const InputError& error) {
     return {.nonce = submission.nonce, .refusal = error.what()};
   }

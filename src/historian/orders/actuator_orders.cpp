@@ -1,8 +1,10 @@
 #include "historian/orders/actuator_orders.h"
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
+#include "historian/orders/order_records.h"
 #include "protocol/planted_bug.h"
 
 namespace stormmesh {
@@ -56,6 +58,21 @@ bool ActuatorOrders::is_locked_out() const {
 bool ActuatorOrders::is_live(const StoredOrder& order) const {
   return order.state == OrderState::kPending ||
          (report && report->active.is_locked_out && report->active.registers.latch_order_id == order.id);
+}
+
+OrderState ActuatorOrders::get_answered_state(const StoredOrder& order) const {
+  const ActiveOrders active = report ? report->active : ActiveOrders{};
+  if (order.state == OrderState::kSuperseded && apply_order(active, make_wire_order(order))) {
+    return OrderState::kPending;  // It may be in transit, and the I/O module would still take it.
+  }
+  const auto is_release = [](const auto& entry) {
+    return is_latch_order(entry.second) && entry.second.action == OrderAction::kRelease;
+  };
+  if (order.state == OrderState::kAcknowledged && order.action == OrderAction::kLockout &&
+      (!active.is_locked_out || std::any_of(orders.upper_bound(order.id), orders.end(), is_release))) {
+    return OrderState::kSuperseded;  // It has been in force, but protects nobody any more.
+  }
+  return order.state;
 }
 
 std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_report) {

@@ -36,6 +36,8 @@ struct ActuatorOrders {
   uint32_t find_replaced_id(uint32_t id) const;
   // Whether a historian that lost `order` would need a gateway's copy to send it or to name its author.
   bool is_live(const StoredOrder& order) const;
+  // The state to tell the operator who waits for `order`, and who acts on the first that is not kPending.
+  OrderState get_answered_state(const StoredOrder& order) const;
   // Dates the orders that `any_report` is the first to show in force, and returns their ids.
   std::vector<uint32_t> acknowledge_orders(const OrderReport& any_report);
   // Returns the ids of the orders whose state changed.

@@ -59,6 +59,39 @@ uint32_t OrderQueue::get_next_id(int64_t now_ms) const {
   return std::max<int64_t>(last_id_, get_clock_id(now_ms)) + 1;
 }
 
+// A lockout does not wait for the copy of its lost order. Under the same id, the two are one order.
+uint32_t OrderQueue::select_id(int64_t now_ms, const OrderRequest& request) const {
+  const uint32_t id = request.assigned_id;
+  const bool is_reusable = request.action == OrderAction::kLockout && id != 0 && id < get_next_id(now_ms) &&
+                           std::ranges::none_of(actuators_, [&](const auto& entry) {
+                             return entry.first.site == request.site && entry.second.orders.contains(id);
+                           });
+  return is_reusable ? id : get_next_id(now_ms);
+}
+
+// Both the id and `submitted_ms` bound an order's time from above: a burst raises one, a restore the other.
+bool OrderQueue::has_lockout_since(int64_t now_ms, ActuatorId actuator, int64_t since_ms) const {
+  const auto entry = actuators_.find(actuator);
+  if (entry == actuators_.end() || since_ms >= now_ms) {
+    return false;
+  }
+  const auto& [orders, report] = entry->second;
+  const auto since_id = static_cast<uint32_t>(get_clock_id(since_ms));
+  const uint32_t latch_id =
+      report && report->active.is_locked_out ? report->active.registers.latch_order_id : 0;
+  return (since_id < latch_id && latch_id < get_next_id(now_ms) && !orders.contains(latch_id)) ||
+         std::any_of(orders.upper_bound(since_id), orders.end(), [&](const auto& other) {
+           const StoredOrder& order = other.second;
+           return order.action == OrderAction::kLockout && order.state != OrderState::kRefused &&
+                  order.submitted_ms > since_ms;
+         });
+}
+
+OrderState OrderQueue::get_answered_state(ActuatorId actuator, uint32_t id) const {
+  const StoredOrder* order = find_order(actuator, id);
+  return order != nullptr ? actuators_.at(actuator).get_answered_state(*order) : OrderState::kPending;
+}
+
 // An I/O module refuses an override whose id is not above its latch's.
 bool OrderQueue::is_locked_out(int64_t now_ms, ActuatorId actuator) const {
   const auto entry = actuators_.find(actuator);
@@ -94,7 +127,7 @@ const StoredOrder* OrderQueue::match_request(int64_t now_ms, const OrderRequest&
 
 std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest& request,
                                               const std::string& refusal) {
-  const uint32_t id = get_next_id(now_ms);
+  const uint32_t id = select_id(now_ms, request);
   if (id > get_clock_id(now_ms + kMaxOrderIdLeadMs)) {
     return std::nullopt;
   }
@@ -111,10 +144,14 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
                         .submitted_ms = now_ms,
                         .state = refusal.empty() ? OrderState::kPending : OrderState::kRefused,
                         .request_id = request.request_id,
-                        .replaced_id = actuators_[actuator].find_replaced_id(id),
+                        .replaced_id = actuators_[actuator].find_replaced_id(get_next_id(now_ms)),
                         .refusal = refusal});
   transaction.commit();
-  first_submitted_id_ = std::min(first_submitted_id_, id);
+  if (id == request.assigned_id) {
+    reused_ids_.insert(id);
+  } else {
+    first_assigned_id_ = std::min(first_assigned_id_, id);
+  }
   if (refusal.empty()) {
     copy_due_ms_[{id, actuator}] = 0;
   }
@@ -183,8 +220,9 @@ void OrderQueue::handle_timers(int64_t now_ms) {
 
 std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms, bool includes_restored) {
   const auto get_due_ms = [&](const auto& entry) {
-    return includes_restored || entry.second.order_id >= first_submitted_id_ ? entry.second.due_ms
-                                                                             : INT64_MAX;
+    const uint32_t id = entry.second.order_id;
+    return includes_restored || !is_from_earlier_boot(id) || reused_ids_.contains(id) ? entry.second.due_ms
+                                                                                      : INT64_MAX;
   };
   const auto next = std::ranges::min_element(deliveries_, {}, get_due_ms);
   if (next == deliveries_.end() || get_due_ms(*next) > now_ms) {

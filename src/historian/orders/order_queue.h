@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -31,10 +32,15 @@ class OrderQueue {
 
   // Whether the actuator needs a release before it can take an override.
   bool is_locked_out(int64_t now_ms, ActuatorId actuator) const;
+  // Whether a lockout of the actuator was taken after `since_ms`, up to `now_ms`.
+  bool has_lockout_since(int64_t now_ms, ActuatorId actuator, int64_t since_ms) const;
+  // See ActuatorOrders. It is kPending for an unknown order.
+  OrderState get_answered_state(ActuatorId actuator, uint32_t id) const;
   // Null for an unknown order.
   const StoredOrder* find_order(ActuatorId actuator, uint32_t id) const;
   // The stored order that `request` repeats, or null. If only its site's log had it, it is now authentic.
   const StoredOrder* match_request(int64_t now_ms, const OrderRequest& request);
+  bool is_from_earlier_boot(uint32_t id) const { return id < first_assigned_id_; }
   bool has_orders_to_send() const { return !deliveries_.empty() || !copy_due_ms_.empty(); }
 
   // Stores a valid `request` in a transaction of its own, as kRefused if there is a `refusal`. Returns
@@ -66,6 +72,7 @@ class OrderQueue {
 
   bool has_actuator(SiteIndex site, size_t index) const;
   uint32_t get_next_id(int64_t now_ms) const;
+  uint32_t select_id(int64_t now_ms, const OrderRequest& request) const;
   void insert_order(int64_t now_ms, StoredOrder order);
   void handle_copy(int64_t now_ms, StoredOrder copy);
   void handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report);
@@ -80,7 +87,8 @@ class OrderQueue {
   std::map<ActuatorId, Delivery> deliveries_;      // Of each actuator's oldest pending order.
   std::map<OrderReference, int64_t> copy_due_ms_;  // Until a gateway has logged the order.
   uint32_t last_id_ = 0;                           // Of an authentic order.
-  uint32_t first_submitted_id_ = UINT32_MAX;       // In this boot.
+  uint32_t first_assigned_id_ = UINT32_MAX;        // In this boot.
+  std::set<uint32_t> reused_ids_;                  // Of earlier boots; see select_id().
   int64_t next_expiry_ms_ = INT64_MAX;
   int64_t next_renewal_ms_ = 0;
 };

@@ -16,11 +16,13 @@ struct OrderSubmission {
   int64_t duration_ms = 0;
   std::string asset;  // In any letter case.
   std::string author;
-  uint32_t replicated_order_id = 0;  // Once an answer has said so, the submission only asks for the state.
+  int64_t age_ms = 0;          // Since the first repeat, on the I/O clock.
+  uint32_t order_id = 0;       // From the latest answer that had one.
+  bool is_replicated = false;  // Once an answer has said so, the submission only asks for the state.
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.nonce, self.replicated_order_id, self.action, self.setting,
-                    self.duration_ms, self.asset, self.author);
+    transfer_values(archive, self.nonce, self.age_ms, self.order_id, self.is_replicated, self.action,
+                    self.setting, self.duration_ms, self.asset, self.author);
   }
 };
 

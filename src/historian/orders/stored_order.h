@@ -17,6 +17,8 @@ struct OrderRequest {
   int64_t duration_ms = 0;
   std::string author;
   std::optional<int64_t> request_id;  // Requests with the same one are repeats, and store one order.
+  int64_t age_ms = 0;                 // Since the operator first sent it.
+  uint32_t assigned_id = 0;           // From an answer to an earlier repeat, whose order may have been lost.
 };
 
 // Stored, so never renumbered.
