@@ -6,9 +6,12 @@ import json
 import os
 import shutil
 import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
 
 import pytest
-import websocket
+import websocket  # type: ignore[import]
 from cluster.conftest import wait_until
 from selenium import webdriver
 from selenium.webdriver import ActionChains
@@ -16,6 +19,10 @@ from selenium.webdriver.chrome.service import Service as ChromiumService
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.firefox.service import Service as FirefoxService
+from selenium.webdriver.remote.webdriver import WebDriver
+from selenium.webdriver.remote.webelement import WebElement
+
+Result = TypeVar("Result")
 
 DESKTOP_SIZE = (1400, 900)
 TABLET_SIZE = (768, 1024)
@@ -30,23 +37,29 @@ FIREFOX_PREFERENCES = {"network.dns.disabled": True, "network.proxy.type": 0, "n
                        "network.connectivity-service.enabled": False}
 
 
-def start_chromium():
+def find_program(name: str) -> str:
+    path = shutil.which(name)
+    assert path, f"{name} is not on PATH"
+    return path
+
+
+def start_chromium() -> WebDriver:
     options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
+    options.binary_location = find_program("chromium")
     options.set_capability("webSocketUrl", True)
     for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(flag)
-    return webdriver.Chrome(service=ChromiumService(shutil.which("chromedriver")), options=options)
+        options.add_argument(flag)  # type: ignore[no-untyped-call]
+    return webdriver.Chrome(service=ChromiumService(find_program("chromedriver")), options=options)
 
 
-def start_firefox():
+def start_firefox() -> WebDriver:
     geckodriver = os.environ.get("STORMMESH_GECKODRIVER") or shutil.which("geckodriver")
     if not geckodriver:
         pytest.skip("geckodriver is not installed; run `make geckodriver`")
     options = webdriver.FirefoxOptions()
-    options.binary_location = shutil.which("firefox-esr")
+    options.binary_location = find_program("firefox-esr")
     options.set_capability("webSocketUrl", True)
-    options.add_argument("--headless")
+    options.add_argument("--headless")  # type: ignore[no-untyped-call]
     for name, value in FIREFOX_PREFERENCES.items():
         options.set_preference(name, value)
     return webdriver.Firefox(service=FirefoxService(geckodriver, log_path=os.devnull), options=options)
@@ -55,28 +68,32 @@ def start_firefox():
 class Page:
     """The document in the browser. Each query is one script, so that it sees one state of a live page."""
 
-    def __init__(self, driver):
+    def __init__(self, driver: WebDriver) -> None:
         self.driver = driver
 
-    def open(self, url, size=DESKTOP_SIZE):
+    def open(self, url: str, size: tuple[int, int] = DESKTOP_SIZE) -> None:
         self.set_viewport(*size)
         self.driver.get(url)
         self.wait_until_ready()
 
-    def reload(self):
+    def reload(self) -> None:
         self.driver.refresh()
         self.wait_until_ready()
 
-    def wait_until_ready(self):
-        self.wait_until(lambda: self.run_script("return performance.getEntriesByName('ready').length"))
+    def wait_until_ready(self) -> None:
+        self.wait_until(lambda: bool(self.run_script("return performance.getEntriesByName('ready').length")))
 
-    def wait_until(self, condition):
-        return wait_until(lambda: self.assert_no_errors() or condition())
+    def wait_until(self, condition: Callable[[], Result]) -> Result:
+        def check_condition() -> Result:
+            self.assert_no_errors()
+            return condition()
 
-    def wait_for_text(self, selector, text):
+        return wait_until(check_condition)
+
+    def wait_for_text(self, selector: str, text: str) -> None:
         self.wait_until(lambda: text in self.read_text(selector))
 
-    def set_viewport(self, width, height):
+    def set_viewport(self, width: int, height: int) -> None:
         """Uses WebDriver BiDi, because a window cannot be as narrow as a phone."""
         parameters = {"context": self.driver.current_window_handle,
                       "viewport": {"width": width, "height": height}}
@@ -85,46 +102,46 @@ class Page:
             socket.send(json.dumps({"id": 1, "method": "browsingContext.setViewport", "params": parameters}))
             assert json.loads(socket.recv())["type"] == "success"
 
-    def assert_no_errors(self):
+    def assert_no_errors(self) -> None:
         assert self.list_texts("#page-error, main img, main b, main i:not(.legend i)") == []
 
-    def run_script(self, script, *arguments):
-        return self.driver.execute_script(script, *arguments)
+    def run_script(self, script: str, *arguments: object) -> Any:
+        return self.driver.execute_script(script, *arguments)  # type: ignore[no-untyped-call]
 
-    def find(self, selector):
+    def find(self, selector: str) -> WebElement:
         return self.driver.find_element(By.CSS_SELECTOR, selector)
 
-    def fill_field(self, selector, text):
+    def fill_field(self, selector: str, text: str) -> None:
         self.find(selector).clear()
         self.find(selector).send_keys(text)
 
-    def press_keys(self, *keys):
-        ActionChains(self.driver).send_keys(*keys).perform()
+    def press_keys(self, *keys: str) -> None:
+        ActionChains(self.driver).send_keys(*keys).perform()  # type: ignore[no-untyped-call]
 
-    def list_texts(self, selector):
+    def list_texts(self, selector: str) -> Any:
         return self.run_script(
             "return [...document.querySelectorAll(arguments[0])].map((node) => node.textContent)", selector)
 
-    def read_text(self, selector):
+    def read_text(self, selector: str) -> str:
         return "".join(self.list_texts(selector))
 
-    def read_table(self, selector):
+    def read_table(self, selector: str) -> Any:
         return self.run_script("return [...document.querySelectorAll(arguments[0] + ' tbody tr')]"
                                ".map((row) => [...row.cells].map((cell) => cell.textContent))", selector)
 
-    def list_boxes(self, selector):
+    def list_boxes(self, selector: str) -> Any:
         """The elements' rectangles, relative to the viewport."""
         return self.run_script("return [...document.querySelectorAll(arguments[0])]"
                                ".map((node) => node.getBoundingClientRect().toJSON())", selector)
 
-    def has_horizontal_overflow(self):
+    def has_horizontal_overflow(self) -> Any:
         return self.run_script("return document.documentElement.scrollWidth > innerWidth")
 
-    def read_map_image(self):
+    def read_map_image(self) -> Any:
         return self.driver.execute_async_script(
             "requestAnimationFrame(() => arguments[0](document.querySelector('#map > canvas').toDataURL()))")
 
-    def read_map_colour(self, x_px, y_px):
+    def read_map_colour(self, x_px: int, y_px: int) -> Any:
         """Red, green, blue and alpha at an offset from the map's centre."""
         self.read_map_image()
         return self.run_script(
@@ -132,17 +149,17 @@ class Page:
             "return [...canvas.getContext('2d').getImageData("
             "canvas.width / 2 + arguments[0], canvas.height / 2 + arguments[1], 1, 1).data]", x_px, y_px)
 
-    def click_map(self, x_px=0, y_px=0):
+    def click_map(self, x_px: int = 0, y_px: int = 0) -> None:
         """At an offset from the map's centre, where a search puts its asset."""
         self.run_script("arguments[0].scrollIntoView({block: 'center'})", self.find("#map"))
         self.read_map_image()
-        actions = ActionChains(self.driver, duration=0)
+        actions: Any = ActionChains(self.driver, duration=0)  # type: ignore[no-untyped-call]
         actions.move_to_element_with_offset(self.find("#map"), x_px, y_px).click().perform()
 
-    def search_asset(self, name):
+    def search_asset(self, name: str) -> None:
         self.fill_field("#search", name + Keys.ENTER)
 
-    def print_to_pdf(self, path):
+    def print_to_pdf(self, path: Path) -> str:
         """Returns the text of the printed pages."""
         path.write_bytes(base64.b64decode(self.driver.print_page()))
         return subprocess.check_output(["pdftotext", "-layout", path, "-"], text=True)

@@ -9,9 +9,13 @@ import signal
 import sqlite3
 import subprocess
 import time
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import Any, TypeVar
 
 import pytest
+
+Result = TypeVar("Result")
 
 DEFAULT_PROGRAM = Path(__file__).resolve().parents[2] / "build/bin/stormmesh"
 PROGRAM = os.environ.get("STORMMESH_PROGRAM", str(DEFAULT_PROGRAM))
@@ -21,17 +25,17 @@ SITE_COUNT = 24
 TIMEOUT_S = 600
 
 
-def make_environment(secret):
+def make_environment(secret: str | None) -> dict[str, str]:
     environment = {name: value for name, value in os.environ.items() if name != "STORMMESH_KEY"}
     return environment | ({"STORMMESH_KEY": secret} if secret else {})
 
 
-def run_program(*arguments, secret=None):
+def run_program(*arguments: object, secret: str | None = None) -> subprocess.CompletedProcess[str]:
     return subprocess.run([PROGRAM, *map(str, arguments)], env=make_environment(secret), text=True,
                           errors="replace", capture_output=True, timeout=TIMEOUT_S)
 
 
-def wait_until(condition):
+def wait_until(condition: Callable[[], Result]) -> Result:
     """Returns the first truthy result of `condition`."""
     deadline = time.monotonic() + TIMEOUT_S
     while not (result := condition()):
@@ -40,7 +44,7 @@ def wait_until(condition):
     return result
 
 
-def read_csv(path):
+def read_csv(path: Path) -> list[dict[str, str]]:
     with open(path, newline="") as file:
         return list(csv.DictReader(file))
 
@@ -48,7 +52,7 @@ def read_csv(path):
 class Launcher:
     """One `stormmesh cluster` process and its directory."""
 
-    def __init__(self, directory, arguments, secret):
+    def __init__(self, directory: Path, arguments: Iterable[object], secret: str | None) -> None:
         self.directory = directory
         self.log_path = directory.with_suffix(".log")
         with open(self.log_path, "w") as log:
@@ -56,14 +60,14 @@ class Launcher:
                                             env=make_environment(secret), stdout=log, stderr=log,
                                             start_new_session=True)
 
-    def read_output(self):
+    def read_output(self) -> str:
         return self.log_path.read_text(errors="replace")
 
-    def wait_for_exit(self, expected_status=0):
+    def wait_for_exit(self, expected_status: int = 0) -> None:
         assert self.process.wait(TIMEOUT_S) == expected_status, self.read_output()
         wait_until(lambda: not self.list_children())
 
-    def list_children(self, role=""):
+    def list_children(self, role: str = "") -> list[int]:
         """The pids of the live daemons that use this directory, whoever their parent is now."""
         pids = []
         for path in Path("/proc").glob("[0-9]*/cmdline"):
@@ -73,64 +77,67 @@ class Launcher:
                     pids.append(int(path.parent.name))
         return pids
 
-    def signal_children(self, signal_number, role=""):
+    def signal_children(self, signal_number: int, role: str = "") -> None:
         for pid in self.list_children(role):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
-    def kill(self):
+    def kill(self) -> None:
         self.process.kill()
         self.wait_for_exit(-signal.SIGKILL)
 
-    def query(self, statement):
+    def query(self, statement: str) -> list[Any]:
         uri = f"file:{self.directory}/historian.sqlite?mode=ro"
         with contextlib.closing(sqlite3.connect(uri, uri=True, timeout=TIMEOUT_S)) as database:
             return database.execute(statement).fetchall()
 
-    def wait_for_time(self, time_s):
+    def wait_for_time(self, time_s: float) -> None:
         """Waits until the historian holds a record from `time_s` or later."""
-        def has_record():
+        def has_record() -> bool:
             assert self.process.poll() is None, self.read_output()
             with contextlib.suppress(sqlite3.DatabaseError):
-                return self.query(f"SELECT 1 FROM records WHERE time_ms >= {time_s * 1000} LIMIT 1")
+                return self.query(f"SELECT 1 FROM records WHERE time_ms >= {time_s * 1000} LIMIT 1") != []
+            return False
         wait_until(has_record)
 
-    def read_summary(self):
+    def read_summary(self) -> Any:
         return json.loads((self.directory / "summary.json").read_text())
 
 
 class Workspace:
     """A copy of a small generated city, and the launchers of one test."""
 
-    def __init__(self, path, city_directory):
+    def __init__(self, path: Path, city_directory: Path) -> None:
         self.path = path
         shutil.copytree(city_directory, path / "city")
         self.scenario = path / "city/scenario.toml"
-        self.launchers = []
+        self.launchers: list[Launcher] = []
         sites = read_csv(path / "city/sites.csv")
         self.actuator_sites = {site["node"]: site["actuators"].split()[0] for site in sites
                                if site["actuators"] and site["gateway"] != "true"}
 
-    def add_table(self, name, **keys):
+    def add_table(self, name: str, **keys: object) -> None:
         with open(self.scenario, "a") as file:
             file.write(f"\n[[{name}]]\n" + "".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys))
 
-    def write_hosts(self, host_count):
+    def write_hosts(self, host_count: int) -> None:
         # Process ids have 22 bits. Launchers without --hosts use 127.64.0.0/10 in the same way.
         address = ".".join(map(str, (0x7F800000 + os.getpid()).to_bytes(4, "big")))
         (self.path / "hosts").write_text("".join(f"{address}:{9000 + 100 * i}\n" for i in range(host_count)))
 
-    def launch(self, *arguments, name="out", secret=None, speed=300, duration_h=0.5):
-        arguments = [self.scenario, "--speed", speed, "--duration-h", duration_h, *arguments]
+    def launch(self, *arguments: object, name: str = "out", secret: str | None = None, speed: float = 300,
+               duration_h: float = 0.5) -> Launcher:
+        arguments = (self.scenario, "--speed", speed, "--duration-h", duration_h, *arguments)
         self.launchers.append(Launcher(self.path / name, arguments, secret))
         return self.launchers[-1]
 
-    def launch_host(self, index, *arguments, secret=SECRET, **keywords):
+    def launch_host(self, index: int, *arguments: object, secret: str | None = SECRET,
+                    **keywords: Any) -> Launcher:
         return self.launch("--hosts", self.path / "hosts", "--host-index", index, *arguments,
                            name=f"host{index}", secret=secret, **keywords)
 
 
-def assert_promises_kept(summary):
+def assert_promises_kept(summary: dict[str, Any]) -> None:
     """P1 to P4 were each checked and hold, and every log has reached the historian."""
     for name, promise in summary["promises"].items():
         assert promise["checked_count"] > 0 and promise["violation_count"] == 0, (name, promise)
@@ -138,7 +145,7 @@ def assert_promises_kept(summary):
 
 
 @pytest.fixture(scope="session")
-def city_directory(tmp_path_factory):
+def city_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     path = tmp_path_factory.mktemp("generated") / "city"
     result = run_program("generate", "--sites", SITE_COUNT, "--seed", 1, "--out", path)
     assert result.returncode == 0, result.stderr
@@ -146,7 +153,7 @@ def city_directory(tmp_path_factory):
 
 
 @pytest.fixture
-def workspace(tmp_path, city_directory):
+def workspace(tmp_path: Path, city_directory: Path) -> Iterator[Workspace]:
     workspace = Workspace(tmp_path, city_directory)
     yield workspace
     for launcher in workspace.launchers:

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from dataclasses import dataclass, field
+from pathlib import Path
 
 M3_PER_CUBIC_FOOT = 0.3048 ** 3
 ML_PER_M3 = 1e6
@@ -14,11 +15,11 @@ ML_PER_M3 = 1e6
 class Outcome:
     is_refused: bool
     message: str
-    volumes_m3: dict = field(default_factory=dict)  # "inflow", "flood" and each outfall's name.
+    volumes_m3: dict[str, float] = field(default_factory=dict)  # "inflow", "flood" and each outfall's name.
     continuity_error: float = 0
 
 
-def compute_swmm_volumes(model_path):
+def compute_swmm_volumes(model_path: str) -> tuple[dict[str, float], float]:
     library = ctypes.CDLL(os.environ["STORMMESH_SWMM_LIBRARY"])
     library.swmm_getValue.restype = ctypes.c_double
     paths = [(model_path + suffix).encode() for suffix in ("", ".rpt", ".out")]
@@ -48,7 +49,7 @@ def compute_swmm_volumes(model_path):
     return {name: volume * scale for name, volume in volumes.items()}, continuity_error
 
 
-def run_swmm(model_path):
+def run_swmm(model_path: Path) -> Outcome:
     """Uses a process of its own, because SWMM crashes on some input. A crash counts as a refusal."""
     result = subprocess.run([sys.executable, "-S", __file__, model_path], capture_output=True, text=True)
     if result.returncode != 0:
@@ -57,7 +58,7 @@ def run_swmm(model_path):
     return Outcome(False, "", *json.loads(result.stdout.splitlines()[-1]))
 
 
-def run_native(model_path):
+def run_native(model_path: Path) -> Outcome:
     output_directory = model_path.with_suffix(".run")
     result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "run", model_path, "--policy", "passive",
                              "--threads", "1", "--force", "--out", output_directory],
@@ -70,7 +71,7 @@ def run_native(model_path):
     return Outcome(False, result.stderr, {name: volume / ML_PER_M3 for name, volume in volumes_ml.items()})
 
 
-def compute_volume_error(expected, actual):
+def compute_volume_error(expected: Outcome, actual: Outcome) -> float:
     """The largest difference in a volume, as a fraction of the inflow or of 1,000 m3 if that is more."""
     return max(abs(actual.volumes_m3[name] - volume_m3) for name, volume_m3 in expected.volumes_m3.items()
                ) / max(expected.volumes_m3["inflow"], 1000)
