@@ -7,11 +7,13 @@ import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from browser import Page
 from cluster.conftest import PROGRAM, SECRET, TIMEOUT_S, Launcher, make_environment, wait_until
 from selenium.webdriver.support.select import Select
+
+if TYPE_CHECKING:
+    from browser import Page
 
 
 class Watcher:
