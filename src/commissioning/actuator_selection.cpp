@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
+#include <ranges>
 
 #include "commissioning/shares.h"
 
@@ -11,6 +13,32 @@ namespace {
 
 // A gate must be able to hold this much over its sill and over the dry-weather level.
 constexpr float kMinHeldDepthM = 0.2F;
+// A full reach has lost the detention that it gives without control. So it is filled only against a spill
+// that starts in a third of the rain that floods.
+constexpr size_t kFloodMarginSampleCount = 12;
+// A reach that fills faster than this passes its limit before a gate can respond.
+constexpr double kMinFillingTimeS = 60;
+
+// What the trial sent through the actuators of one site.
+struct Throughput {
+  double volume_m3 = 0;
+  double backflow_m3 = 0;
+  double peak_m3s = 0;
+};
+
+Throughput measure_throughput(const Site& site, const TrialRun& trial, size_t last_index) {
+  Throughput throughput;
+  for (const TrialSample& sample :
+       trial.samples | std::views::take(std::min(last_index + 1, trial.samples.size()))) {
+    double flow_m3s = 0;
+    for (const DrivenLink& driven : site.actuators) {
+      flow_m3s += sample.flows_m3s[driven.link];
+    }
+    (flow_m3s > 0 ? throughput.volume_m3 : throughput.backflow_m3) += std::fabs(flow_m3s) * kTrialIntervalS;
+    throughput.peak_m3s = std::max(throughput.peak_m3s, flow_m3s);
+  }
+  return throughput;
+}
 
 std::optional<std::string> find_pump_objection(const Link& link, const SiteConfig& config,
                                                const ActuatorConfig& pump) {
@@ -68,6 +96,39 @@ std::optional<std::string> find_hydraulic_objection(const City& city, const Drai
                : fmt::format("its site is full at {:.2f} m, which leaves nothing to hold", full_depth_m);
   }
   return is_gate ? std::nullopt : find_pump_objection(link, config, actuator);
+}
+
+std::optional<std::string> find_trial_objection(const City& city, const TrialRun& trial,
+                                                const Overload& overload, const SiteConfig& config) {
+  const Site& site = city.sites[config.site];
+  const Throughput total = measure_throughput(site, trial, kNoSample);
+  if (total.volume_m3 + total.backflow_m3 == 0) {
+    return std::nullopt;
+  }
+  const bool has_pump = std::ranges::any_of(
+      config.actuators, [](const ActuatorConfig& each) { return each.limits.kind == ActuatorKind::kPump; });
+  const size_t need_index =
+      std::min({overload.spill_index, overload.downstream_flood_index, overload.downstream_limit_index});
+  if (need_index == kNoSample && !has_pump) {
+    return "nothing downstream of it overflows, floods or reaches its limit in the trial run";
+  }
+  const size_t safe_index = need_index + kFloodMarginSampleCount;
+  if (overload.reach_flood_index < std::min(safe_index, kNoSample)) {
+    return "its reach floods or reaches its float without control, so it has no volume to spare";
+  }
+  if (need_index == kNoSample) {
+    return std::nullopt;
+  }
+  const double volume_m3 = config.reach.volumes_m3.interpolate(config.reach.full_depth_m);
+  if (!has_pump && volume_m3 < kMinFillingTimeS * measure_throughput(site, trial, safe_index).peak_m3s) {
+    return fmt::format("its reach holds only {:.0f} m3, which fills before a gate can respond", volume_m3);
+  }
+  if (overload.downstream_flood_index < std::min(safe_index, kNoSample) &&
+      (volume_m3 < measure_throughput(site, trial, overload.downstream_flood_index).volume_m3 / 2 ||
+       total.backflow_m3 > total.volume_m3 / 10)) {
+    return "the sewer below it floods, and holding water here would only move that flooding";
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> find_share_objection(const SiteConfig& config) {

@@ -6,15 +6,18 @@
 
 #include "commissioning/drainage.h"
 #include "commissioning/level_limits.h"
+#include "commissioning/overloads.h"
 #include "protocol/site_config.h"
 
 namespace stormmesh {
 
 // Each returns the reason to leave the site's actuator, as the end of a sentence, or nothing.
-// The first needs the site's depths and volumes, and the second its share.
+// The first two need the site's depths and volumes, and the last its share.
 std::optional<std::string> find_hydraulic_objection(const City& city, const DrainageTree& tree,
                                                     const LevelLimit& limit, const SiteConfig& config,
                                                     size_t actuator_index);
+std::optional<std::string> find_trial_objection(const City& city, const TrialRun& trial,
+                                                const Overload& overload, const SiteConfig& config);
 std::optional<std::string> find_share_objection(const SiteConfig& config);
 
 }  // namespace stormmesh

@@ -42,12 +42,26 @@ bool Capacities::is_outlet(uint32_t node, uint32_t link_index) const {
           (flow_m3s > 0 || (flow_m3s == 0 && link.from_node == node)));
 }
 
+// A gate or weir has no free outlet: the pipe below it passes only what the level at `node` drives.
+double Capacities::estimate_tailwater_capacity_m3s(const Link& link, uint32_t node, double depth_m) const {
+  const Model& model = city_.model;
+  const uint32_t next = get_other_node(link, node);
+  const uint32_t pipe = tree_.get_outlet_link(next);
+  if (link.kind == LinkKind::kConduit || link.kind == LinkKind::kPump || pipe == kNoIndex ||
+      model.links[pipe].kind != LinkKind::kConduit) {
+    return INFINITY;
+  }
+  return estimate_link_capacity_m3s(model, model.links[pipe], next,
+                                    model.nodes[node].invert_m + depth_m - model.nodes[next].invert_m);
+}
+
 double Capacities::estimate_outflow_m3s(uint32_t node, double depth_m) const {
   double flow_m3s = 0;
   for (const uint32_t index : city_.adjacency.get_links(node)) {
     const Link& link = city_.model.links[index];
     if (is_outlet(node, index) && 2 * depth_m >= link.pump.startup_depth_m + link.pump.shutoff_depth_m) {
-      flow_m3s += estimate_link_capacity_m3s(city_.model, link, node, depth_m);
+      flow_m3s += std::min(estimate_link_capacity_m3s(city_.model, link, node, depth_m),
+                           estimate_tailwater_capacity_m3s(link, node, depth_m));
     }
   }
   return flow_m3s;
@@ -60,6 +74,21 @@ double Capacities::get_outflow_m3s(uint32_t node, const TrialSample& sample) con
         is_outlet(node, link) ? orient_flow(city_.model.links[link], node, sample.flows_m3s[link]) : 0;
   }
   return flow_m3s;
+}
+
+// The highest outflow of the trial until `node` first reached `depth_m`, or infinity if it never did.
+double Capacities::interpolate_observed_flow_m3s(uint32_t node, double depth_m) const {
+  double highest_m = 0;
+  double highest_m3s = 0;
+  for (const TrialSample& sample : trial_.samples) {
+    const double flow_m3s = std::max(highest_m3s, get_outflow_m3s(node, sample));
+    if (sample.depths_m[node] > depth_m) {
+      return std::lerp(highest_m3s, flow_m3s, (depth_m - highest_m) / (sample.depths_m[node] - highest_m));
+    }
+    highest_m = std::max<double>(highest_m, sample.depths_m[node]);
+    highest_m3s = flow_m3s;
+  }
+  return INFINITY;
 }
 
 // The trial proves a capacity, but backwater from further down may have hidden a larger one. Only at the last
@@ -129,7 +158,8 @@ void Capacities::describe_outlet(uint32_t node, ReachConfig& reach) const {
   const double factor =
       std::max(1.0, capacity_m3s / std::max(1e-6, estimate_outflow_m3s(node, reach.full_depth_m)));
   reach.outflows_m3s = tabulate_function(0, reach.full_depth_m, [&](double depth_m) {
-    return std::min(capacity_m3s, factor * estimate_outflow_m3s(node, depth_m));
+    return std::min({capacity_m3s, factor * estimate_outflow_m3s(node, depth_m),
+                     interpolate_observed_flow_m3s(node, depth_m)});
   });
 
   double fraction = kMinSaturationFraction;

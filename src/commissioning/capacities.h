@@ -23,6 +23,8 @@ class Capacities {
  private:
   bool is_outlet(uint32_t node, uint32_t link) const;
   double estimate_outflow_m3s(uint32_t node, double depth_m) const;
+  double estimate_tailwater_capacity_m3s(const Link& link, uint32_t node, double depth_m) const;
+  double interpolate_observed_flow_m3s(uint32_t node, double depth_m) const;
   double get_outflow_m3s(uint32_t node, const TrialSample& sample) const;
   double measure_capacity_m3s(uint32_t node, bool is_last_overflow) const;
   void add_bypassed_flows();

@@ -53,6 +53,10 @@ class Commissioner {
     select_actuators([&](const SiteConfig& config, size_t index) {
       return find_hydraulic_objection(city_, tree_, limits_[city_.sites[config.site].node], config, index);
     });
+    const std::vector<Overload> overloads = find_overloads(city_, tree_, trial_);
+    select_actuators([&](const SiteConfig& config, size_t) {
+      return find_trial_objection(city_, trial_, overloads[city_.sites[config.site].node], config);
+    });
     do {
       sum_branches();
       assign_shares(city_, tree_, capacities_, loads_, result_);

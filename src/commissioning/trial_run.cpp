@@ -10,27 +10,29 @@
 namespace stormmesh {
 namespace {
 
-constexpr double kIntervalS = 240;
 constexpr int kFlowReadingCount = 8;  // In each interval.
 // Dry weather lasts whole periods, until this much of the inflow leaves again.
 constexpr int kDryPeriodIntervalCount = 10;
 constexpr int kMaxDryPeriodCount = 18;
 constexpr double kSteadyOutflowFraction = 0.8;
-// The rain grows by a constant factor, so that a weak and a strong network each saturate gradually.
-constexpr double kRainS = 3 * 3600;
 constexpr double kFirstRainMmPerH = 0.5;
-constexpr double kLastRainMmPerH = 30;
+// The rain grows to 30 mm/h, and on to 120 mm/h while the treated flow grows by this factor in an interval.
+constexpr double kMinRainS = 3 * 3600;
+constexpr double kMaxRainS = 4 * 3600;
+constexpr double kUnsaturatedGrowthFactor = 1.02;
+// The plant holds a flooding node at its rim, to the precision of a float.
+constexpr double kDepthToleranceM = 1e-3;
 
 // `time_s` counts from the start of the rain.
 double get_rain_mm_per_h(double time_s) {
-  return time_s > 0 ? kFirstRainMmPerH * std::pow(kLastRainMmPerH / kFirstRainMmPerH, time_s / kRainS) : 0;
+  return time_s > 0 ? kFirstRainMmPerH * std::exp2(time_s / kTrialIntervalS / kRainDoublingSampleCount) : 0;
 }
 
 Curve make_rain_series(double start_s) {
   Curve rain;
-  for (int index = 0; index * kIntervalS <= kRainS; ++index) {
-    rain.points.push_back(
-        {start_s + index * kIntervalS, get_rain_mm_per_h(index * kIntervalS) / kReferenceRainMmPerH});
+  for (int index = 0; index * kTrialIntervalS <= kMaxRainS; ++index) {
+    rain.points.push_back({start_s + index * kTrialIntervalS,
+                           get_rain_mm_per_h(index * kTrialIntervalS) / kReferenceRainMmPerH});
   }
   return rain;
 }
@@ -73,8 +75,8 @@ City make_trial_city(const City& city, std::span<const DesignLoad> loads) {
   City trial = city;
   Model& model = trial.model;
   trial.scenario.warmup_h = 0;
-  constexpr double kMaxDryWeatherS = kMaxDryPeriodCount * kDryPeriodIntervalCount * kIntervalS;
-  model.options.duration_s = kMaxDryWeatherS + kRainS;
+  constexpr double kMaxDryWeatherS = kMaxDryPeriodCount * kDryPeriodIntervalCount * kTrialIntervalS;
+  model.options.duration_s = kMaxDryWeatherS + kMaxRainS;
   model.options.routing = FlowRouting::kDynamicWave;
   model.unsupported_features.clear();
   model.subcatchments.clear();
@@ -104,7 +106,7 @@ City make_trial_city(const City& city, std::span<const DesignLoad> loads) {
 TrialSample run_interval(const Model& model, Hydraulics& hydraulics) {
   TrialSample sample{std::vector<float>(model.nodes.size()), std::vector<float>(model.links.size())};
   for (int reading = 0; reading < kFlowReadingCount; ++reading) {
-    for (int step = 0; step < kIntervalS * 1000 / Hydraulics::kStepMs / kFlowReadingCount; ++step) {
+    for (int step = 0; step < kTrialIntervalS * 1000 / Hydraulics::kStepMs / kFlowReadingCount; ++step) {
       hydraulics.advance(Hydraulics::kStepMs, nullptr);
     }
     for (uint32_t link = 0; link < model.links.size(); ++link) {
@@ -144,6 +146,12 @@ bool run_dry_period(const Model& model, Hydraulics& hydraulics, TrialRun& run) {
 
 }  // namespace
 
+size_t TrialRun::find_first_sample(uint32_t node, double depth_m) const {
+  const auto sample = std::ranges::find_if(
+      samples, [&](const TrialSample& each) { return each.depths_m[node] >= depth_m - kDepthToleranceM; });
+  return sample == samples.end() ? kNoSample : sample - samples.begin();
+}
+
 size_t TrialRun::find_onset(uint32_t node, double depth_m) const {
   const auto get_capped_depth_m = [&](const TrialSample& sample) {
     return std::min<double>(sample.depths_m[node], depth_m);
@@ -162,12 +170,22 @@ TrialRun run_trial(const City& city, std::span<const DesignLoad> loads) {
   }
 
   const std::vector<std::byte> dry_state = std::exchange(hydraulics, nullptr)->save_state();
-  trial.model.series.back() = make_rain_series(period_count * kDryPeriodIntervalCount * kIntervalS);
+  trial.model.series.back() = make_rain_series(period_count * kDryPeriodIntervalCount * kTrialIntervalS);
   hydraulics = make_native_hydraulics(trial);
   hydraulics->restore_state(dry_state);
-  for (int index = 1; index * kIntervalS <= kRainS; ++index) {
+  int64_t treated_ml = 0;
+  int64_t previous_interval_ml = 0;
+  for (int index = 1; index * kTrialIntervalS <= kMaxRainS; ++index) {
     run.samples.push_back(run_interval(trial.model, *hydraulics));
-    add_usual_flows(run.samples.back(), get_rain_mm_per_h(index * kIntervalS), run);
+    add_usual_flows(run.samples.back(), get_rain_mm_per_h(index * kTrialIntervalS), run);
+    const int64_t interval_ml = hydraulics->compute_ledger().treated_ml - treated_ml;
+    if (index * kTrialIntervalS >= kMinRainS &&
+        static_cast<double>(interval_ml) <=
+            kUnsaturatedGrowthFactor * static_cast<double>(previous_interval_ml)) {
+      break;
+    }
+    treated_ml += interval_ml;
+    previous_interval_ml = interval_ml;
   }
   return run;
 }

@@ -11,6 +11,12 @@
 
 namespace stormmesh {
 
+// Later than every sample, also after a count of samples is added.
+inline constexpr size_t kNoSample = SIZE_MAX / 2;
+inline constexpr double kTrialIntervalS = 240;
+// The rain doubles in this many intervals, so that a weak and a strong network each saturate gradually.
+inline constexpr double kRainDoublingSampleCount = 7.6;
+
 struct TrialSample {
   std::vector<float> depths_m;   // By node, at the end of an interval.
   std::vector<float> flows_m3s;  // By link, the mean of that interval in the direction drawn.
@@ -22,7 +28,9 @@ struct TrialRun {
   // By link, a mean of the flow in which light rain counts most, as water then takes its usual way.
   std::vector<double> usual_flows_m3s;
 
-  // The first sample in which the depth at `node` reaches `depth_m`, or else the one in which it is highest.
+  // The first sample in which the depth at `node` reaches `depth_m`, or kNoSample.
+  size_t find_first_sample(uint32_t node, double depth_m) const;
+  // The same, or else the sample in which that depth is highest.
   size_t find_onset(uint32_t node, double depth_m) const;
 };
 

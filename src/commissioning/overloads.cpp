@@ -1,0 +1,52 @@
+#include "commissioning/overloads.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+namespace stormmesh {
+namespace {
+
+size_t find_flood_index(const City& city, const TrialRun& trial, uint32_t index) {
+  const Node& node = city.model.nodes[index];
+  return city.discharge_classes[index] == DischargeClass::kFlood
+             ? trial.find_first_sample(index, node.max_depth_m + node.surcharge_depth_m)
+             : kNoSample;
+}
+
+size_t find_limit_index(const City& city, const TrialRun& trial, uint32_t node, double margin_m) {
+  const SiteIndex site = city.site_by_node[node];
+  return site == kNoSite ? kNoSample : trial.find_first_sample(node, city.sites[site].max_depth_m + margin_m);
+}
+
+}  // namespace
+
+std::vector<Overload> find_overloads(const City& city, const DrainageTree& tree, const TrialRun& trial) {
+  std::vector<Overload> overloads(city.model.nodes.size());
+  for (const uint32_t node : tree.get_root_first_order()) {
+    Overload& overload = overloads[node];
+    if (const uint32_t next = tree.get_next_node(node); next != kNoIndex) {
+      const Overload& below = overloads[next];
+      overload = {.spill_index = below.spill_index,
+                  .downstream_flood_index = std::min(below.downstream_flood_index, below.reach_flood_index),
+                  .downstream_limit_index =
+                      std::min(below.downstream_limit_index, find_limit_index(city, trial, next, 0))};
+    }
+    if (const std::optional<double> crest_m = tree.find_overflow_depth_m(node)) {
+      overload.spill_index = std::min(overload.spill_index, trial.find_first_sample(node, *crest_m));
+    }
+    overload.reach_flood_index = find_flood_index(city, trial, node);
+  }
+  for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
+    const SiteIndex site = city.site_by_node[node];
+    size_t& flood_index = overloads[node].reach_flood_index;
+    if (site != kNoSite && !city.sites[site].actuators.empty()) {
+      flood_index = std::min(flood_index, find_limit_index(city, trial, node, kFloatMarginM));
+    } else if (const uint32_t next = tree.get_next_node(node); next != kNoIndex) {
+      overloads[next].reach_flood_index = std::min(overloads[next].reach_flood_index, flood_index);
+    }
+  }
+  return overloads;
+}
+
+}  // namespace stormmesh
