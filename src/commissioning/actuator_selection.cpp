@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "commissioning/shares.h"
 
@@ -14,10 +13,13 @@ namespace {
 // A gate must be able to hold this much over its sill and over the dry-weather level.
 constexpr float kMinHeldDepthM = 0.2F;
 // A full reach has lost the detention that it gives without control. So it is filled only against a spill
-// that starts in a third of the rain that floods.
-constexpr size_t kFloodMarginSampleCount = 12;
+// that starts in half the rain that floods.
+constexpr size_t kFloodMarginSampleCount = 8;
 // A reach that fills faster than this passes its limit before a gate can respond.
 constexpr double kMinFillingTimeS = 60;
+constexpr double kMinSpareFraction = 0.7;
+constexpr double kPeakDurationS = 900;
+constexpr double kMaxBackflowFraction = 0.1;
 
 // What the trial sent through the actuators of one site.
 struct Throughput {
@@ -28,8 +30,7 @@ struct Throughput {
 
 Throughput measure_throughput(const Site& site, const TrialRun& trial, size_t last_index) {
   Throughput throughput;
-  for (const TrialSample& sample :
-       trial.samples | std::views::take(std::min(last_index + 1, trial.samples.size()))) {
+  for (const TrialSample& sample : trial.get_samples_until(last_index)) {
     double flow_m3s = 0;
     for (const DrivenLink& driven : site.actuators) {
       flow_m3s += sample.flows_m3s[driven.link];
@@ -38,6 +39,22 @@ Throughput measure_throughput(const Site& site, const TrialRun& trial, size_t la
     throughput.peak_m3s = std::max(throughput.peak_m3s, flow_m3s);
   }
   return throughput;
+}
+
+// Where a spill comes long before the flooding, it is enough that `volume_m3` outlasts a peak. Elsewhere the
+// reach must keep the whole storm, and must not be the storage that relieves the sewer below.
+bool would_move_flooding(const Site& site, const TrialRun& trial, const Overload& overload,
+                         double volume_m3) {
+  const size_t flood_index = overload.downstream_flood_index;
+  if (flood_index == kNoSample) {
+    return false;
+  }
+  if (overload.spill_index + kFloodMarginSampleCount <= flood_index) {
+    return volume_m3 < kPeakDurationS * measure_throughput(site, trial, flood_index).peak_m3s;
+  }
+  const Throughput storm = measure_throughput(site, trial, flood_index + kFloodMarginSampleCount);
+  return overload.reach_flood_index != kNoSample || volume_m3 < storm.volume_m3 ||
+         storm.backflow_m3 > kMaxBackflowFraction * storm.volume_m3;
 }
 
 std::optional<std::string> find_pump_objection(const Link& link, const SiteConfig& config,
@@ -85,10 +102,10 @@ std::optional<std::string> find_hydraulic_objection(const City& city, const Drai
   }
   const float own_limit_m =
       std::min(site.max_depth_m, tree.find_overflow_depth_m(site.node).value_or(INFINITY));
-  const float full_depth_m = config.reach.full_depth_m;
+  const float full_depth_m = std::min(config.reach.full_depth_m, own_limit_m);
   const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
   const float dry_depth_m = actuator.is_diversion ? 0 : config.reach.dry_depth_m;
-  if (2 * full_depth_m < own_limit_m ||
+  if (2 * full_depth_m < own_limit_m || full_depth_m < dry_depth_m ||
       (is_gate && full_depth_m < std::max(actuator.rating.crest_m, dry_depth_m) + kMinHeldDepthM)) {
     return full_depth_m < own_limit_m
                ? fmt::format("a depth over {:.2f} m would back up to the {} of '{}'", full_depth_m,
@@ -120,12 +137,18 @@ std::optional<std::string> find_trial_objection(const City& city, const TrialRun
     return std::nullopt;
   }
   const double volume_m3 = config.reach.volumes_m3.interpolate(config.reach.full_depth_m);
-  if (!has_pump && volume_m3 < kMinFillingTimeS * measure_throughput(site, trial, safe_index).peak_m3s) {
+  const auto compute_spare_volume_m3 = [&](size_t index) {
+    return volume_m3 - config.reach.volumes_m3.interpolate(trial.find_peak_depth_m(site.node, index));
+  };
+  if (!has_pump &&
+      compute_spare_volume_m3(0) < kMinFillingTimeS * measure_throughput(site, trial, safe_index).peak_m3s) {
     return fmt::format("its reach holds only {:.0f} m3, which fills before a gate can respond", volume_m3);
   }
-  if (overload.downstream_flood_index < std::min(safe_index, kNoSample) &&
-      (volume_m3 < measure_throughput(site, trial, overload.downstream_flood_index).volume_m3 / 2 ||
-       total.backflow_m3 > total.volume_m3 / 10)) {
+  if (config.role == SiteRole::kHolder && overload.reach_flood_index != kNoSample &&
+      compute_spare_volume_m3(safe_index) < kMinSpareFraction * volume_m3) {
+    return "its reach fills early without control, and needs its volume against flooding";
+  }
+  if (would_move_flooding(site, trial, overload, compute_spare_volume_m3(need_index))) {
     return "the sewer below it floods, and holding water here would only move that flooding";
   }
   return std::nullopt;

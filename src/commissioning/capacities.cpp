@@ -101,8 +101,7 @@ double Capacities::measure_capacity_m3s(uint32_t node, bool is_last_overflow) co
   const size_t onset =
       trial_.find_onset(node, crest_m.value_or(origin.max_depth_m + origin.surcharge_depth_m));
   double observed_m3s = 0;
-  for (const TrialSample& sample :
-       std::span(trial_.samples).first(std::min(onset + 2, trial_.samples.size()))) {
+  for (const TrialSample& sample : trial_.get_samples_until(onset + 1)) {
     observed_m3s = std::max(observed_m3s, get_outflow_m3s(node, sample));
   }
   if (is_last_overflow && outlet.kind == LinkKind::kConduit &&

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "commissioning/actuator_selection.h"
+#include "commissioning/gauges.h"
 #include "commissioning/level_limits.h"
 #include "commissioning/link_ratings.h"
 #include "commissioning/log_plan.h"
@@ -25,8 +26,8 @@ constexpr size_t kMaxChildCount = kMaxNeighbours - 2;
 constexpr double kSensorHeadroomM = 2;
 // A limit or a crest that dry weather already reaches is no level that control could stay under.
 constexpr double kMinWetDepthM = 0.15;
-// What noise and the estimate's lag may add to a dry-weather depth.
-constexpr float kDryNoiseFactor = 3;
+// A limit this close to a crest stands for that crest.
+constexpr double kCrestToleranceM = 0.01;
 // A weight of 0 would stop all release toward the other outfalls.
 constexpr double kMinOutfallWeight = 0.01;
 // Pressure stands for a filling degree, and the chance that water spills grows faster than that.
@@ -40,23 +41,26 @@ class Commissioner {
         trial_(run_trial(city, loads_)),
         tree_(city, trial_.usual_flows_m3s),
         capacities_(city, tree_, trial_),
-        limits_(compute_level_limits(city, tree_, trial_)) {
+        limits_(compute_level_limits(city, tree_, trial_)),
+        overloads_(find_overloads(city, tree_, trial_)) {
     result_.tuning = std::make_unique<ControlTuning>(tuning);
     describe_sites(highest_mode);
     build_control_tree();
     find_overflows();
     assign_roles();
     measure_reaches(city_, tree_, result_);
-    for (SiteConfig& config : result_.sites) {
-      capacities_.describe_outlet(city_.sites[config.site].node, config.reach);
-    }
     select_actuators([&](const SiteConfig& config, size_t index) {
       return find_hydraulic_objection(city_, tree_, limits_[city_.sites[config.site].node], config, index);
     });
-    const std::vector<Overload> overloads = find_overloads(city_, tree_, trial_);
     select_actuators([&](const SiteConfig& config, size_t) {
-      return find_trial_objection(city_, trial_, overloads[city_.sites[config.site].node], config);
+      return find_trial_objection(city_, trial_, overloads_[city_.sites[config.site].node], config);
     });
+    if (raise_passive_depths()) {
+      measure_reaches(city_, tree_, result_);
+    }
+    for (SiteConfig& config : result_.sites) {
+      capacities_.describe_outlet(city_.sites[config.site].node, config.reach);
+    }
     do {
       sum_branches();
       assign_shares(city_, tree_, capacities_, loads_, result_);
@@ -99,14 +103,10 @@ class Commissioner {
         std::max(node.max_depth_m + node.surcharge_depth_m, site.max_depth_m) + kSensorHeadroomM;
     config.sensor_noise_m = city_.scenario.sensors.noise_m;
     ReachConfig& reach = config.reach;
-    const uint32_t outlet_node =
-        site.actuators.empty() ? site.node : city_.model.links[site.actuators[0].link].to_node;
-    reach.dry_depth_m = trial_.dry_depths_m[site.node] + kDryNoiseFactor * config.sensor_noise_m;
+    reach.dry_depth_m = trial_.dry_depths_m[site.node] + kReadingNoiseFactor * config.sensor_noise_m;
     reach.full_depth_m = std::max(std::min(site.max_depth_m, limits_[site.node].elevation_m - node.invert_m),
                                   trial_.dry_depths_m[site.node] + kMinWetDepthM);
-    reach.dry_outlet_depth_m = trial_.dry_depths_m[outlet_node] + kDryNoiseFactor * config.sensor_noise_m;
-    reach.max_outlet_depth_m =
-        std::min<double>(city_.depth_limits_m[outlet_node], config.sensor_range_m + 1e3);
+    describe_outlet_gauge(city_, tree_, trial_, site, reach);
   }
 
   // A site whose parent has no table entry left becomes a root that keeps to its share.
@@ -198,6 +198,31 @@ class Commissioner {
     return result_.notes.size() > previous_count;
   }
 
+  // A site that holds nothing itself must not hold its branches back before anything spills or floods, unless
+  // it has a safety limit of its own: one that is neither its crest nor reached in dry weather. Returns
+  // whether a depth rose.
+  bool raise_passive_depths() {
+    bool has_risen = false;
+    for (SiteConfig& config : result_.sites) {
+      const Site& site = city_.sites[config.site];
+      const Overload& overload = overloads_[site.node];
+      const size_t harm_index =
+          std::min({overload.spill_index, overload.reach_flood_index, overload.downstream_flood_index});
+      if (!config.is_owner || config.takes_grants() || harm_index == 0) {
+        continue;
+      }
+      const bool has_own_limit =
+          site.max_depth_m > trial_.dry_depths_m[site.node] + kMinWetDepthM &&
+          std::fabs(site.max_depth_m - tree_.find_overflow_depth_m(site.node).value_or(INFINITY)) >
+              kCrestToleranceM;
+      const float depth_m = std::min(trial_.find_peak_depth_m(site.node, harm_index - 1),
+                                     has_own_limit ? config.max_depth_m : INFINITY);
+      has_risen |= depth_m > config.reach.full_depth_m;
+      config.reach.full_depth_m = std::max(config.reach.full_depth_m, depth_m);
+    }
+    return has_risen;
+  }
+
   // The runs of a pump pass open gates, as far as the next wet well.
   void sum_branches() {
     for (SiteConfig& config : result_.sites) {
@@ -237,6 +262,7 @@ class Commissioner {
   DrainageTree tree_;
   Capacities capacities_;
   std::vector<LevelLimit> limits_;
+  std::vector<Overload> overloads_;
   std::vector<SiteIndex> site_by_route_;  // For each node, the first site at or downstream of it.
   std::vector<double> weights_;           // By site, of its own overflow or else of the next one downstream.
   Commissioning result_;

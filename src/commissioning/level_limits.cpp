@@ -5,20 +5,57 @@
 #include <ranges>
 
 #include "city/cross_section.h"
+#include "commissioning/link_ratings.h"
 
 namespace stormmesh {
 namespace {
 
 constexpr double kFreeboardM = 0.3;
+// What friction leaves of the surge of a rigid water column (journal/commissioning-by-trial.md).
+constexpr double kSurgeDampingFactor = 0.8;
+constexpr double kPartFullFraction = 0.7;
 constexpr double kTwiceGravityMps2 = 19.62;
+
+// A pump that starts against a full pipe must accelerate all of its water, and the manhole at `index` rises
+// as a surge tank does. Returns the depth that leaves height for that, or else that keeps the pipe part full.
+double compute_surge_limit_m(const City& city, const DrainageTree& tree, uint32_t index) {
+  const Model& model = city.model;
+  const Node& node = model.nodes[index];
+  double flow_m3s = 0;
+  for (const uint32_t link : city.adjacency.get_incoming_links(index)) {
+    if (const Link& pump = model.links[link];
+        pump.kind == LinkKind::kPump && pump.pump.kind != PumpKind::kIdeal) {
+      flow_m3s = std::max(flow_m3s, estimate_link_capacity_m3s(model, pump, pump.from_node,
+                                                               city.depth_limits_m[pump.from_node]));
+    }
+  }
+  const uint32_t outlet = tree.get_outlet_link(index);
+  if (flow_m3s == 0 || node.kind == NodeKind::kStorage || outlet == kNoIndex ||
+      model.links[outlet].kind != LinkKind::kConduit ||
+      model.links[outlet].section.shape == SectionShape::kDummy) {
+    return INFINITY;
+  }
+  const Link& pipe = model.links[outlet];
+  const SectionGeometry geometry(pipe.section, model);
+  const double inertia_s2_per_m2 =
+      2 * pipe.conduit.length_m /
+      (kTwiceGravityMps2 * geometry.get_full_area_m2() * pipe.section.barrel_count);
+  const double surge_m =
+      kSurgeDampingFactor * flow_m3s * std::sqrt(inertia_s2_per_m2 / model.options.min_surface_area_m2);
+  const double crown_m = get_link_elevation_m(model, pipe, index) - node.invert_m +
+                         kPartFullFraction * geometry.get_full_depth_m();
+  return geometry.is_closed() ? std::max(crown_m, node.max_depth_m + node.surcharge_depth_m - surge_m)
+                              : INFINITY;
+}
 
 LevelLimit get_own_limit(const City& city, const DrainageTree& tree, const TrialRun& trial, uint32_t index) {
   const Node& node = city.model.nodes[index];
   const std::optional<double> crest_m = tree.find_overflow_depth_m(index);
   const bool can_flood = city.discharge_classes[index] == DischargeClass::kFlood;
-  const double flood_m =
-      std::min<double>(city.node_limits_m[index],
-                       can_flood ? node.max_depth_m + node.surcharge_depth_m - kFreeboardM : INFINITY);
+  const double flood_m = std::min<double>(
+      city.node_limits_m[index], can_flood ? std::min(node.max_depth_m + node.surcharge_depth_m - kFreeboardM,
+                                                      compute_surge_limit_m(city, tree, index))
+                                           : INFINITY);
   const double depth_m = std::min(flood_m, crest_m.value_or(INFINITY));
   return {node.invert_m + depth_m, index, trial.find_onset(index, depth_m), depth_m < flood_m};
 }

@@ -7,6 +7,28 @@
 namespace stormmesh {
 namespace {
 
+// The trial has the mean tide. A lower one releases a spill sooner, so a flap gate counts only this long.
+constexpr size_t kMaxTideDelaySampleCount = 6;
+constexpr float kMinDischargeM3s = 1e-4F;
+
+// Water that passes a crest is no spill until it leaves the outfall.
+size_t find_spill_index(const City& city, const TrialRun& trial, uint32_t node, const Overflow& overflow) {
+  const size_t crest_index = trial.find_first_sample(node, overflow.depth_m);
+  if (crest_index == kNoSample || overflow.outfall == node) {
+    return crest_index;
+  }
+  const size_t last_index = std::min(crest_index + kMaxTideDelaySampleCount, trial.samples.size() - 1);
+  for (size_t index = crest_index; index < last_index; ++index) {
+    for (const uint32_t link : city.adjacency.get_links(overflow.outfall)) {
+      if (-orient_flow(city.model.links[link], overflow.outfall, trial.samples[index].flows_m3s[link]) >
+          kMinDischargeM3s) {
+        return index;
+      }
+    }
+  }
+  return last_index;
+}
+
 size_t find_flood_index(const City& city, const TrialRun& trial, uint32_t index) {
   const Node& node = city.model.nodes[index];
   return city.discharge_classes[index] == DischargeClass::kFlood
@@ -26,14 +48,15 @@ std::vector<Overload> find_overloads(const City& city, const DrainageTree& tree,
   for (const uint32_t node : tree.get_root_first_order()) {
     Overload& overload = overloads[node];
     if (const uint32_t next = tree.get_next_node(node); next != kNoIndex) {
+      // Until the second pass, `reach_flood_index` is that of the node alone.
       const Overload& below = overloads[next];
       overload = {.spill_index = below.spill_index,
                   .downstream_flood_index = std::min(below.downstream_flood_index, below.reach_flood_index),
                   .downstream_limit_index =
                       std::min(below.downstream_limit_index, find_limit_index(city, trial, next, 0))};
     }
-    if (const std::optional<double> crest_m = tree.find_overflow_depth_m(node)) {
-      overload.spill_index = std::min(overload.spill_index, trial.find_first_sample(node, *crest_m));
+    if (const std::optional<Overflow> overflow = tree.find_overflow(node)) {
+      overload.spill_index = std::min(overload.spill_index, find_spill_index(city, trial, node, *overflow));
     }
     overload.reach_flood_index = find_flood_index(city, trial, node);
   }

@@ -159,6 +159,18 @@ size_t TrialRun::find_onset(uint32_t node, double depth_m) const {
   return std::ranges::max_element(samples, {}, get_capped_depth_m) - samples.begin();
 }
 
+std::span<const TrialSample> TrialRun::get_samples_until(size_t last_index) const {
+  return std::span(samples).first(std::min(last_index + 1, samples.size()));
+}
+
+float TrialRun::find_peak_depth_m(uint32_t node, size_t last_index) const {
+  float peak_m = dry_depths_m[node];
+  for (const TrialSample& sample : get_samples_until(last_index)) {
+    peak_m = std::max(peak_m, sample.depths_m[node]);
+  }
+  return peak_m;
+}
+
 TrialRun run_trial(const City& city, std::span<const DesignLoad> loads) {
   City trial = make_trial_city(city, loads);
   std::unique_ptr<Hydraulics> hydraulics = make_native_hydraulics(trial);

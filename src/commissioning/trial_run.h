@@ -32,6 +32,9 @@ struct TrialRun {
   size_t find_first_sample(uint32_t node, double depth_m) const;
   // The same, or else the sample in which that depth is highest.
   size_t find_onset(uint32_t node, double depth_m) const;
+  // From the first sample to `last_index`, which may lie past the end.
+  std::span<const TrialSample> get_samples_until(size_t last_index) const;
+  float find_peak_depth_m(uint32_t node, size_t last_index) const;
 };
 
 // `loads` are by node. Throws InputError for a network that the native plant cannot route.

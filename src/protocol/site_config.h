@@ -68,6 +68,7 @@ struct ReachConfig {
   float dry_depth_m = 0;         // The highest reading in dry weather,
   float dry_outlet_depth_m = 0;  // and that of the gauge nearest the outlet.
   float max_outlet_depth_m = 0;  // The limit of the node just below the actuators.
+  bool can_detect_drift = true;  // False where water can stand at that gauge while the neighbours are dry.
   float outlet_flow_m3s = 0;     // The capacity of the route to the next site.
   // The part of `full_depth_m` at which the open outlet nears that capacity.
   float saturation_fraction = 0;

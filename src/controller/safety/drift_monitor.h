@@ -25,7 +25,8 @@ class DriftMonitor {
     const float outlet_m = sample.actuators.empty() ? sample.depth_m : sample.actuators[0].downstream_depth_m;
     const float excess_m = outlet_m - config.reach.dry_outlet_depth_m;
     const float noise_m = kNoiseFactor * config.sensor_noise_m;
-    const bool is_high = excess_m > kMinDriftM + noise_m && outlet_m >= peak_m_ - noise_m;
+    const bool is_high =
+        config.reach.can_detect_drift && excess_m > kMinDriftM + noise_m && outlet_m >= peak_m_ - noise_m;
     high_count_ = is_high ? std::min(high_count_ + 1, kSuspectCheckCount) : 0;
     peak_m_ = is_high ? std::max(peak_m_, outlet_m) : 0;
     const bool is_suspect = high_count_ == kSuspectCheckCount;
