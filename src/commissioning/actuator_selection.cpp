@@ -17,7 +17,7 @@ constexpr float kMinHeldDepthM = 0.2F;
 constexpr size_t kFloodMarginSampleCount = 8;
 // A reach that fills faster than this passes its limit before a gate can respond.
 constexpr double kMinFillingTimeS = 60;
-constexpr double kMinSpareFraction = 0.7;
+constexpr double kMinSpareFraction = 0.6;
 constexpr double kPeakDurationS = 900;
 constexpr double kMaxBackflowFraction = 0.1;
 
@@ -144,7 +144,7 @@ std::optional<std::string> find_trial_objection(const City& city, const TrialRun
       compute_spare_volume_m3(0) < kMinFillingTimeS * measure_throughput(site, trial, safe_index).peak_m3s) {
     return fmt::format("its reach holds only {:.0f} m3, which fills before a gate can respond", volume_m3);
   }
-  if (config.role == SiteRole::kHolder && overload.reach_flood_index != kNoSample &&
+  if (!has_pump && config.role == SiteRole::kHolder && overload.reach_flood_index != kNoSample &&
       compute_spare_volume_m3(safe_index) < kMinSpareFraction * volume_m3) {
     return "its reach fills early without control, and needs its volume against flooding";
   }

@@ -50,10 +50,11 @@ std::vector<Overload> find_overloads(const City& city, const DrainageTree& tree,
     if (const uint32_t next = tree.get_next_node(node); next != kNoIndex) {
       // Until the second pass, `reach_flood_index` is that of the node alone.
       const Overload& below = overloads[next];
+      const size_t limit_index = find_limit_index(city, trial, next, 0);
       overload = {.spill_index = below.spill_index,
                   .downstream_flood_index = std::min(below.downstream_flood_index, below.reach_flood_index),
                   .downstream_limit_index =
-                      std::min(below.downstream_limit_index, find_limit_index(city, trial, next, 0))};
+                      std::min(below.downstream_limit_index, limit_index == 0 ? kNoSample : limit_index)};
     }
     if (const std::optional<Overflow> overflow = tree.find_overflow(node)) {
       overload.spill_index = std::min(overload.spill_index, find_spill_index(city, trial, node, *overflow));

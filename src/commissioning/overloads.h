@@ -12,7 +12,7 @@ namespace stormmesh {
 // Each member is an index into TrialRun::samples, or kNoSample.
 struct Overload {
   size_t spill_index = kNoSample;  // The node, or one on its route, spills to the river.
-  // A later node on its route floods, or exceeds the limit of its site.
+  // A later node on its route floods, or exceeds its site's limit, which it kept in dry weather.
   size_t downstream_flood_index = kNoSample;
   size_t downstream_limit_index = kNoSample;
   // The node floods, or one that drains to it with no actuator between. A tripped float counts as well.
