@@ -80,7 +80,7 @@ def start_control_room(city_directory: Path, *arguments: object) -> Iterator[tup
         yield launcher, watcher
 
 
-def review_order(page: Page, action: str, setting_percent: float | None = None) -> str:
+def review_order(page: "Page", action: str, setting_percent: float | None = None) -> str:
     """Fills in the selected site's form, and returns the question of the dialog that opens."""
     page.wait_until(page.find("#order-form").is_displayed)
     Select(page.find("[name=action]")).select_by_visible_text(action)  # type: ignore[no-untyped-call]
@@ -90,7 +90,7 @@ def review_order(page: Page, action: str, setting_percent: float | None = None) 
     return page.read_text("dialog[open] h2")
 
 
-def confirm_dialog(page: Page, author: str, key: str) -> str:
+def confirm_dialog(page: "Page", author: str, key: str) -> str:
     """Returns the dialog's error, or an empty string once it has closed."""
     page.fill_field("[name=author]", author)
     page.fill_field("[name=key]", key)
