@@ -5,18 +5,21 @@
  * The macros and inlines mirror the functions of the same names in src/controller/mesh, and
  * tests/mesh/model_test.cpp replays the model's runs on that code.
  *
+ * A relay that re-issues a grant in the last instant of its lifetime starts a lifetime that fills the next
+ * tick. So under REISSUE every relay may grant once more, in the tick after its own grant has expired.
+ *
  * TOPOLOGY chooses the tree. MUTANT breaks one rule, and must then break an assertion. */
 
-#define LOAN 2    /* 60 s of grant, and 60 s to decide and to close. */
-#define LEAD 3    /* The least length of a relay's waiver. */
+#define LOAN 2 /* 60 s of grant, and 60 s to decide and to close. */
 
 #define SIBLINGS 1 /* owner(gate, gate) */
 #define RELAY 2    /* owner(relay(gate, gate)) */
 #define COUSINS 3  /* owner(gate, relay(gate)) */
 #define CASCADE 4  /* owner(gate and owner(gate)) */
 #define CHAIN 5    /* owner(relay(gate)) */
+#define LONG_CHAIN 6 /* owner(relay(relay(gate))) */
 
-/* A branch number of 0 means none. MIDDLE is the grantor other than the root. */
+/* A branch number of 0 means none. MIDDLE is the grantor next to the root. */
 #if TOPOLOGY == SIBLINGS
 #define SITES 3
 #define parent(i) 0
@@ -40,6 +43,14 @@
 #define first_branch(i) ((i) % 2 == 0 -> (i) + 1 : 0)
 #define second_branch(i) ((i) == 0 -> 2 : 0)
 #define MIDDLE 2
+#elif TOPOLOGY == LONG_CHAIN
+#define SITES 4
+#define parent(i) ((i) - 1)
+#define share(i) 1
+#define is_relay(i) ((i) == 1 || (i) == 2)
+#define first_branch(i) ((i) <= 2 -> (i) + 1 : 0)
+#define second_branch(i) 0
+#define MIDDLE 1
 #else
 #define SITES 3
 #define parent(i) ((i) - 1)
@@ -51,13 +62,19 @@
 #endif
 
 #ifndef WAIVER
-#define WAIVER 6 /* 360 s. An exhaustive search shortens it. */
+#define WAIVER (6 + 2 * count_reissues(0)) /* 360 s, and 120 s for each re-issue. An exhaustive search shortens it. */
 #endif
 #ifndef CAPACITY
 #define CAPACITY 2 /* The largest offer of an owner. */
 #endif
+#ifndef MIN_GRANT
+#define MIN_GRANT 0 /* On a chain, 1 leaves out the grants below the share. */
+#endif
 #ifndef FRAMES
 #define FRAMES 2 /* Of one grantor in one tick. */
+#endif
+#ifndef REISSUE
+#define REISSUE 0
 #endif
 #ifndef BOOTS
 #define BOOTS 1 /* In a whole run. */
@@ -72,6 +89,11 @@
 #define GRANT_AT_ONCE_AFTER_BOOT 7
 #define IGNORE_EPOCH 8
 #define IGNORE_ORDER 9
+#define RESERVE_FOR_NO_REISSUE 10
+#define RESERVE_FOR_ONE_REISSUE 11
+#define ACCEPT_SHORT_RESERVATION 12
+#define REISSUE_AFTER_EXPIRY 13
+#define REISSUE_SUPERSEDED_GRANT 14
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -80,6 +102,22 @@
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define is_gate(i) ((i) > 0 && !is_relay(i))
 #define when(condition, action) if :: condition -> action :: else fi
+
+/* The relays that re-issue a grant of site i. */
+#if !REISSUE || MUTANT == RESERVE_FOR_NO_REISSUE
+#define count_reissues(i) 0
+#elif TOPOLOGY != LONG_CHAIN
+#define count_reissues(i) ((i) == 0 -> 1 : 0)
+#elif MUTANT == RESERVE_FOR_ONE_REISSUE
+#define count_reissues(i) ((i) <= 1 -> 1 : 0)
+#else
+#define count_reissues(i) (2 - (i))
+#endif
+
+/* LeasePeriods, and the least length of a relay's waiver. */
+#define get_grantor_loan(i) (MUTANT == ACCEPT_SHORT_RESERVATION -> LOAN : LOAN + count_reissues(i))
+#define get_holder_loan(i) (is_relay(i) -> LOAN + count_reissues(parent(i)) : LOAN)
+#define get_lead(i) (get_grantor_loan(i) + 1)
 
 /* `flow` for `ticks`, then the share. */
 typedef Schedule { byte flow; byte ticks };
@@ -91,6 +129,8 @@ typedef Holder {
   byte sequence; /* Of the grant in force; 0 without a lease. */
   bit epoch;     /* Changes at a boot. */
   bit inherits;  /* After a boot, until the site is sure that it is within its allocation. */
+  bit can_reissue;
+  byte expired_grant; /* Of the last tick, if `can_reissue`. */
   byte flow      /* What a gate truly passes. */
 };
 
@@ -125,8 +165,8 @@ hidden byte s, b, k, counted, horizon, limit, own, issued, waiver_deadline, ceil
 #define get_allowance(i) (holders[i].sequence > 0 -> holders[i].granted : \
                          (holders[i].waiver_ticks > 0 -> min(holders[i].granted, share(i)) : share(i)))
 
-#define cover_grant(schedule, base, granted_flow) \
-  when(granted_flow > base, schedule.ticks = LOAN); \
+#define cover_grant(schedule, base, granted_flow, loan_ticks) \
+  when(granted_flow > base, schedule.ticks = loan_ticks); \
   schedule.flow = max(schedule.flow, granted_flow); \
   when(schedule.flow == base, schedule.ticks = 0)
 
@@ -146,11 +186,19 @@ hidden byte s, b, k, counted, horizon, limit, own, issued, waiver_deadline, ceil
   when(schedule.ticks > 0, schedule.ticks--); \
   when(schedule.ticks == 0, schedule.flow = base)
 
+inline forget_expired_grant(i) {
+  holders[i].can_reissue = false;
+  holders[i].expired_grant = 0
+}
+
 inline accept_grant(i, number) {
+#if MUTANT != REISSUE_SUPERSEDED_GRANT
+  forget_expired_grant(i);
+#endif
   holders[i].sequence = number;
   holders[i].granted = links[i].grants[number - 1].flow;
   holders[i].waiver_ticks = WAIVER;
-  cover_grant(holders[i].allocation, share(i), holders[i].granted);
+  cover_grant(holders[i].allocation, share(i), holders[i].granted, get_holder_loan(i));
   printf("accept %d %d %d\n", i, number, holders[i].granted)
 }
 
@@ -161,7 +209,7 @@ inline release_unused(i, used, used_ticks) {
 }
 
 inline record_grant(i, number, granted_flow) {
-  cover_grant(accounts[i].count, share(i), granted_flow);
+  cover_grant(accounts[i].count, share(i), granted_flow, get_grantor_loan(parent(i)));
   if
   :: accounts[i].has_cut -> accounts[i].cut_max = max(accounts[i].cut_max, granted_flow)
   :: !accounts[i].has_cut && granted_flow < accounts[i].covered_max ->
@@ -209,7 +257,8 @@ inline sum_counts(i, end) {
 }
 
 inline record_grants(i) {
-  horizon = (grantors[i].in_force.flow < share(i) -> max(LOAN, grantors[i].in_force.ticks) : LOAN);
+  horizon = get_grantor_loan(i);
+  horizon = (grantors[i].in_force.flow < share(i) -> max(horizon, grantors[i].in_force.ticks) : horizon);
   sum_counts(i, horizon);
   for (b : 1 .. SITES - 1) {
     if
@@ -227,7 +276,7 @@ inline record_grants(i) {
     :: else
     fi
   }
-  when(counted <= offer, cover_grant(grantors[i].in_force, share(i), counted))
+  when(counted <= offer, cover_grant(grantors[i].in_force, share(i), counted, get_grantor_loan(i)))
 }
 
 inline lower_offer(i) {
@@ -239,10 +288,11 @@ inline lower_offer(i) {
   :: else ->
     waiver_deadline = WAIVER;
     for (b : 1 .. SITES - 1) {
-      when(parent(b) == i && accounts[b].count.flow < share(b) && accounts[b].count.ticks >= LEAD,
+      when(parent(b) == i && accounts[b].count.flow < share(b) && accounts[b].count.ticks >= get_lead(i),
            waiver_deadline = min(waiver_deadline, accounts[b].count.ticks))
     }
-    horizon = (grantors[i].in_force.flow < share(i) -> max(LEAD, grantors[i].in_force.ticks) : LEAD);
+    horizon = get_lead(i);
+    horizon = (grantors[i].in_force.flow < share(i) -> max(horizon, grantors[i].in_force.ticks) : horizon);
     sum_counts(i, horizon);
 #if MUTANT == RELAY_ANSWERS_FOR_BRANCHES
     counted = 0;
@@ -253,13 +303,15 @@ inline lower_offer(i) {
 
 inline grant_targets(i) {
   grantors[i].sequence++;
+  when(is_relay(i) && holders[i].sequence == 0, printf("reissue %d\n", i));
   printf("grant %d %d %d %d %d\n", i, grantors[i].sequence, offer, first_target, second_target);
   issued = min(offer, max(first_target + second_target, share(i)));
-  cover_grant(grantors[i].in_force, share(i), issued);
+  cover_grant(grantors[i].in_force, share(i), issued, get_grantor_loan(i));
   record_grants(i);
   lower_offer(i);
   horizon = (grantors[i].in_force.flow < share(i) -> grantors[i].in_force.ticks : 0);
   when(is_relay(i), release_unused(i, grantors[i].in_force.flow, horizon));
+  when(holders[i].sequence == 0, forget_expired_grant(i));
   offer = 0;
   first_target = 0;
   second_target = 0
@@ -277,6 +329,7 @@ inline boot(i) {
   :: i > 0 ->
     holders[i].epoch = !holders[i].epoch;
     holders[i].inherits = true;
+    forget_expired_grant(i);
     holders[i].sequence = 0;
     holders[i].granted = 0;
     holders[i].waiver_ticks = (MUTANT == REBOOT_INTO_SHARE -> 0 : WAIVER);
@@ -286,7 +339,8 @@ inline boot(i) {
   fi;
   if
   :: first_branch(i) > 0 ->
-    grantors[i].recovery_ticks = (MUTANT == GRANT_AT_ONCE_AFTER_BOOT -> 0 : (is_relay(i) -> WAIVER : LOAN));
+    grantors[i].recovery_ticks =
+      (MUTANT == GRANT_AT_ONCE_AFTER_BOOT -> 0 : (is_relay(i) -> WAIVER : get_grantor_loan(i)));
     grantors[i].in_force.flow = (is_relay(i) -> 0 : share(i));
     grantors[i].in_force.ticks = (is_relay(i) -> WAIVER : 0)
   :: else
@@ -312,6 +366,11 @@ inline tick() {
   printf("tick\n");
   for (s : 0 .. SITES - 1) {
     when(is_gate(s), holders[s].flow = min(holders[s].flow, get_allowance(s)));
+#if MUTANT != REISSUE_AFTER_EXPIRY
+    forget_expired_grant(s);
+#endif
+    when(REISSUE && is_relay(s) && holders[s].sequence > 0,
+         holders[s].can_reissue = true; holders[s].expired_grant = holders[s].granted);
     holders[s].sequence = 0;
     when(holders[s].waiver_ticks > 0, holders[s].waiver_ticks--);
     holders[s].granted = (holders[s].waiver_ticks > 0 -> min(holders[s].granted, share(s)) : 0);
@@ -339,7 +398,11 @@ inline tick() {
 }
 
 #define get_held(b) ((b) > 0 -> holders[b].allocation.flow : 0)
+#if TOPOLOGY == LONG_CHAIN
+#define get_sent(b) ((b) > 0 -> holders[3].flow : 0)
+#else
 #define get_sent(b) (is_relay(b) -> holders[first_branch(b)].flow + holders[second_branch(b)].flow : holders[b].flow)
+#endif
 
 /* True flow is checked at all times. The traced quantities are checked except where a boot has erased them. */
 #define check_grantor(i) \
@@ -357,6 +420,9 @@ inline check_sites() {
   check_grantor(0);
 #ifdef MIDDLE
   check_grantor(MIDDLE);
+#endif
+#if TOPOLOGY == LONG_CHAIN
+  check_grantor(2);
 #endif
 #ifdef REPLAY
   for (s : 0 .. SITES - 1) {
@@ -416,9 +482,9 @@ proctype run_site(byte i) {
        check_sites() }
 #endif
   :: atomic { first_branch(i) > 0 && grantors[i].recovery_ticks == 0 && grantors[i].sequence < FRAMES &&
-              (!is_relay(i) || holders[i].sequence > 0) ->
-       select(offer : 0 .. (is_relay(i) -> holders[i].granted : CAPACITY));
-       select(first_target : 0 .. offer);
+              (!is_relay(i) || holders[i].sequence > 0 || holders[i].can_reissue) ->
+       select(offer : MIN_GRANT .. (is_relay(i) -> max(holders[i].granted, holders[i].expired_grant) : CAPACITY));
+       select(first_target : MIN_GRANT .. offer);
        select(second_target : 0 .. (second_branch(i) > 0 -> offer - first_target : 0));
        d_step { grant_targets(i); check_sites() } }
   :: d_step { can_boot -> count_boot; boot(i); check_sites() }

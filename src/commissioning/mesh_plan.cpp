@@ -36,8 +36,13 @@ constexpr double kMaxForwardingS = 16;
 constexpr double kMinHopS = 1.5;
 // 60 s less the margin at the receiver and one sample period.
 constexpr double kLeaseBudgetS = 53;
-// Two reports can then be lost before the parent's copy expires.
+// A report can then be lost before the parent's copy expires.
 constexpr double kReportIntervalS = 20;
+// On a chain with re-issues, one expiry on any hop ends the loan, so each hop must tolerate more losses.
+// Longer reservations also spend more of a lease on clock drift. See journal/reissued-grants.md.
+constexpr double kLongChainLossCount = 9;
+constexpr double kLossCountPerReissue = 0.5;
+constexpr double kLongChainReportIntervalS = 7;
 // A report that shares a frame with downstream state costs no frame of its own, and spill rises if those of
 // large branches are old.
 constexpr double kRepeatsPerReport = 3;
@@ -46,6 +51,7 @@ struct Subtree {
   uint32_t actuator_site_count = 0;  // Upstream of the site.
   uint32_t hops_to_holder = 0;   // The longest way of a grant from this site to an actuator or a re-issue.
   uint32_t hops_from_owner = 0;  // The way of a grant to this site from the one whose sample backs it.
+  bool has_reissue_downstream = false;  // Between the site and its owner.
 };
 
 ShortDuration convert_to_duration(double seconds) { return ShortDuration(std::lround(seconds * 1000)); }
@@ -100,6 +106,9 @@ std::vector<Subtree> plan_reissues(const RadioSettings& radio, std::span<const S
       const MeshConfig& grantor = sites[parent].mesh;
       subtrees[index].hops_from_owner =
           1 + (starts_grant_age(sites[parent]) ? 0 : subtrees[parent].hops_from_owner);
+      subtrees[index].has_reissue_downstream =
+          grantor.reissues_grants ||
+          (!sites[parent].takes_grants() && subtrees[parent].has_reissue_downstream);
       sites[index].mesh.owner_reissue_count =
           sites[parent].takes_grants() || get_parent(sites[parent]) == kNoSite
               ? grantor.upstream_reissue_count
@@ -122,8 +131,14 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
   const double hop_delay_s = get_mean_hop_delay_s(radio);
   const uint32_t lease_hop_count =
       subtree.hops_to_holder + (starts_grant_age(site) ? 0 : subtree.hops_from_owner);
+  const bool is_on_long_chain =
+      subtree.has_reissue_downstream || site.mesh.reissues_grants || site.mesh.upstream_reissue_count > 0;
+  const double loss_count = is_on_long_chain
+                                ? kLongChainLossCount + kLossCountPerReissue * site.mesh.owner_reissue_count
+                                : kToleratedLossCount;
+  const double max_report_s = is_on_long_chain ? kLongChainReportIntervalS : kReportIntervalS;
   const double lease_interval_s =
-      (kLeaseBudgetS - lease_hop_count * hop_delay_s) / (lease_hop_count + kToleratedLossCount);
+      (kLeaseBudgetS - lease_hop_count * hop_delay_s) / (lease_hop_count + loss_count);
   const auto limit = [&](double interval_s, double max_s) {
     return convert_to_duration(
         std::max(compute_min_interval_s(radio, hop_delay_s), std::min(interval_s, max_s)));
@@ -135,7 +150,7 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
     const double report_s = subtree.actuator_site_count > 0 ? kRepeatsPerReport * first_s : kReportIntervalS;
     return SendIntervals{
         .downstream_state = {limit(first_s / 2, max_s * 3 / 4), limit(first_s, max_s), limit(max_s, max_s)},
-        .report = limit(report_s, kReportIntervalS)};
+        .report = limit(report_s, max_report_s)};
   };
   MeshConfig& mesh = site.mesh;
   mesh.dry_weather = make_intervals(kDryWeatherFirstRepeat, kDryWeatherMaxRepeat);

@@ -64,7 +64,7 @@ struct FrameDownstreamState {
   FrameAge age_ms = kUnknownAge;
   SampleTag tag = 0;
   std::optional<SampleTag> inlet_tag;  // The plant inlet's newest sample that has gone into the pressure.
-  uint16_t loan_s = 0;                 // For how long the sender reserves each grant.
+  uint16_t loan_s = 0;  // For how long the sender reserves each grant; 0 while it grants nothing.
   Pressure pressure = 0;
   Urgency urgency = Urgency::kDryWeather;
   bool requests_acknowledgement = false;  // A raise is waiting for a cut to be acknowledged.

@@ -180,6 +180,11 @@ void expect_consistent_neighbours(const Commissioning& commissioning) {
     uint64_t share_sum_mlps = 0;
     for (const NeighbourConfig& neighbour : config.neighbours) {
       EXPECT_EQ(neighbour.is_child, commissioning.topology[neighbour.site].parent == config.site);
+      if (neighbour.is_child || neighbour.site == parent) {
+        EXPECT_EQ(std::ranges::count(commissioning.sites[neighbour.site].neighbours, config.site,
+                                     &NeighbourConfig::site),
+                  1);
+      }
       share_sum_mlps += neighbour.share_mlps;
     }
     // A reach buffers the runs of pumps, so there the shares need to fit only the outlet.

@@ -85,7 +85,9 @@ TEST_F(DownstreamStateP1, DemandPassesThroughARelayAndExpiresToTheLastRelease) {
   EXPECT_NEAR(flows.demand.get_max_flow_m3s(), 0.003, 2e-5);
   EXPECT_NEAR(flows.release_m3s, 0.001, 2e-5);
   network_.kill(kUpperGate);
-  network_.run_for(2 * kMinuteMs);
+  network_.run_for(kMinuteMs);
+  EXPECT_NEAR(get_site(kRelay).view.upstream.demand.get_max_flow_m3s(), 0.001, 2e-5);
+  network_.run_for(kMinuteMs / 2);  // A report interval, a hop and a sample period.
   EXPECT_NEAR(flows.demand.get_max_flow_m3s(), 0.001, 2e-5);
 }
 

@@ -10,17 +10,6 @@ constexpr uint32_t kShareMlps = 300'000;
 constexpr uint32_t kOfferMlps = 2 * kShareMlps;
 constexpr int64_t kMinuteMs = 60'000;
 
-// The inlet with two gates, each behind `relay_count` relays. They are its last two sites.
-std::vector<TestSite> make_two_branches(size_t relay_count) {
-  std::vector<TestSite> sites{{}};
-  for (size_t index = 1; index <= 2 * (relay_count + 1); ++index) {
-    sites.push_back({.parent = static_cast<SiteIndex>(index <= 2 ? 0 : index - 2),
-                     .role = index > 2 * relay_count ? SiteRole::kHolder : SiteRole::kRelay,
-                     .share_mlps = kShareMlps});
-  }
-  return sites;
-}
-
 // The parameter is the number of relays on each branch. The borrower starts with the whole offer.
 class LoanP4 : public testing::TestWithParam<size_t> {
  protected:
@@ -47,7 +36,7 @@ class LoanP4 : public testing::TestWithParam<size_t> {
     return peak_mlps;
   }
 
-  TestTree tree_{make_two_branches(GetParam())};
+  TestTree tree_{make_two_branches(GetParam(), kShareMlps)};
   TestNetwork network_{tree_, 1};
 };
 
@@ -120,7 +109,7 @@ TEST_P(LoanP4, LowerOfferReachesTheGates) {
 INSTANTIATE_TEST_SUITE_P(Relays, LoanP4, testing::Values(0, 1, 3));
 
 TEST(LeasesP4, LocalSitesSendNothingAndHoldTheirSharesAfterAReboot) {
-  std::vector<TestSite> sites = make_two_branches(1);
+  std::vector<TestSite> sites = make_two_branches(1, kShareMlps);
   for (TestSite& site : sites) {
     site.mode = SiteMode::kLocal;
   }
@@ -137,7 +126,7 @@ TEST(LeasesP4, LocalSitesSendNothingAndHoldTheirSharesAfterAReboot) {
 }
 
 TEST(LeasesP4, ShareOfAShadowSiteIsNeverLent) {
-  std::vector<TestSite> sites = make_two_branches(0);
+  std::vector<TestSite> sites = make_two_branches(0, kShareMlps);
   sites[2].mode = SiteMode::kShadow;
   const TestTree tree(sites);
   TestNetwork network(tree, 1);

@@ -21,10 +21,13 @@ namespace {
 // Makes a loan last two of the model's ticks.
 constexpr Duration kStroke{50'000};
 constexpr Duration kTick = kMaxDownstreamStateAge;
-constexpr LeasePeriods kPeriods = LeasePeriods::make_for_grantor({.settling_time = kStroke});
+// Makes every relay re-issue.
+constexpr RadioSettings kSlowRadio{.hop_delay_s = {20, 20}};
 
 class ModelReplay {
  public:
+  explicit ModelReplay(bool has_reissues) : has_reissues_(has_reissues) {}
+
   // One line of the model's output: a verb and its numbers.
   void apply(const std::string& line) {
     std::istringstream stream(line);
@@ -70,7 +73,7 @@ class ModelReplay {
   };
 
   void start() {
-    tree_.emplace(test_sites_, RadioSettings{}, kStroke);
+    tree_.emplace(test_sites_, has_reissues_ ? kSlowRadio : RadioSettings{}, kStroke);
     sites_.resize(test_sites_.size());
     for (size_t site = 0; site < sites_.size(); ++site) {
       boot(site, false);
@@ -79,7 +82,10 @@ class ModelReplay {
 
   void boot(size_t site, bool has_forgotten_leases) {
     const SiteConfig& config = tree_->get_config(site);
-    sites_[site].holder.emplace(config.share_mlps, kPeriods, now_, has_forgotten_leases && site > 0);
+    ASSERT_EQ(config.mesh.reissues_grants, has_reissues_ && is_lease_relay(config));
+    sites_[site].holder.emplace(config.share_mlps,
+                                LeasePeriods::make_for_holder(config.mesh, is_lease_relay(config)), now_,
+                                has_forgotten_leases && site > 0);
     sites_[site].grantor.emplace(config, sites_[site].storage->reset(), now_, has_forgotten_leases);
   }
 
@@ -96,7 +102,8 @@ class ModelReplay {
   // The model's clocks do not drift, so the margin is cancelled.
   void accept(size_t site, uint32_t number, uint32_t flow_mlps) {
     const FrameHeader header{.sequence = static_cast<uint16_t>(get_sequence(number))};
-    sites_[site].holder->accept_grant(now_, header, flow_mlps, {now_ + get_drift_margin(kPeriods.loan)});
+    LeaseHolder& holder = *sites_[site].holder;
+    holder.accept_grant(now_, header, flow_mlps, {now_ + get_drift_margin(holder.get_periods().loan)});
   }
 
   void grant(size_t site, uint32_t number, uint32_t offer_mlps, std::array<uint32_t, 2> targets_mlps) {
@@ -123,6 +130,7 @@ class ModelReplay {
     }
   }
 
+  bool has_reissues_;
   std::vector<TestSite> test_sites_;
   std::optional<TestTree> tree_;
   std::vector<Site> sites_;
@@ -141,7 +149,8 @@ TEST_P(ModelP4, CodeFollowsEveryStepOfARandomRun) {
       fmt::format("cd '{}' && spin -DREPLAY -DTOPOLOGY={} -DFRAMES=3 -n1 -T -u3000000 '{}/spec/leases.pml'",
                   directory.get_path().string(), GetParam(), STORMMESH_SOURCE_DIRECTORY);
   const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "r"), pclose);
-  ModelReplay replay;
+  const bool has_reissues = std::string_view(GetParam()).ends_with("-DREISSUE");
+  ModelReplay replay(has_reissues);
   std::array<char, 256> line{};
   for (size_t number = 1; std::fgets(line.data(), line.size(), output.get()) != nullptr; ++number) {
     replay.apply(line.data());
@@ -151,10 +160,12 @@ TEST_P(ModelP4, CodeFollowsEveryStepOfARandomRun) {
     EXPECT_GT(replay.count_steps(verb), 300) << verb;
   }
   EXPECT_GT(replay.count_steps("boot"), 5);
+  EXPECT_GE(replay.count_steps("reissue"), has_reissues ? 100 : 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Topologies, ModelP4,
-                         testing::Values("SIBLINGS", "RELAY", "COUSINS", "CASCADE", "CHAIN"));
+                         testing::Values("SIBLINGS", "RELAY", "COUSINS", "CASCADE", "CHAIN", "LONG_CHAIN",
+                                         "RELAY -DREISSUE", "COUSINS -DREISSUE", "LONG_CHAIN -DREISSUE"));
 
 }  // namespace
 }  // namespace stormmesh

@@ -11,10 +11,15 @@ namespace {
 constexpr uint32_t kRootOfferMlps = 900'000;
 
 // The shares at each site sum to no more than its own, as commissioning guarantees for relays.
-std::vector<TestSite> draw_tree(Random& random) {
+std::vector<TestSite> draw_tree(Random& random, bool is_deep) {
   std::vector<TestSite> sites{{.share_mlps = kRootOfferMlps}};
-  const uint32_t site_count = 3 + random.draw_index(14);
+  const uint32_t site_count = is_deep ? 12 + random.draw_index(50) : 3 + random.draw_index(14);
   const bool is_wide = random.draw_bool(0.1);
+  while (is_deep && sites.size() < site_count) {
+    const size_t parent = random.draw_bool(0.9) ? sites.size() - 1 : random.draw_index(sites.size());
+    sites.push_back({.parent = static_cast<SiteIndex>(parent),
+                     .role = random.draw_bool(0.9) ? SiteRole::kRelay : SiteRole::kOverflow});
+  }
   while (sites.size() < site_count) {
     constexpr std::array kRoles{SiteRole::kRelay, SiteRole::kRelay, SiteRole::kOverflow, SiteRole::kHolder};
     sites.push_back({.parent = static_cast<SiteIndex>(random.draw_index(is_wide ? 1 : sites.size())),
@@ -24,11 +29,11 @@ std::vector<TestSite> draw_tree(Random& random) {
     TestSite& site = sites[index];
     const auto sibling_count = std::ranges::count(sites, site.parent, &TestSite::parent);
     const uint32_t equal_share_mlps = sites[site.parent].share_mlps / sibling_count;
-    site.share_mlps = equal_share_mlps * (random.draw_bool(0.7) ? 1 : 0.8);
+    site.share_mlps = equal_share_mlps * (random.draw_bool(is_deep ? 0.97 : 0.7) ? 1 : 0.8);
     if (std::ranges::count(sites, index, &TestSite::parent) == 0 && random.draw_bool(0.9)) {
       site.role = SiteRole::kHolder;
     }
-    if (random.draw_bool(0.04)) {
+    if (random.draw_bool(is_deep ? 0.004 : 0.04)) {
       site.mode = random.draw_bool(0.5) ? SiteMode::kLocal : SiteMode::kShadow;
     }
   }
@@ -82,9 +87,22 @@ void heal_site(TestNetwork& network, size_t index) {
   }
 }
 
-void run_seed(uint64_t seed) {
+// The gates that hold a loan which a relay has re-issued.
+size_t count_reissued_loans(const TestTree& tree, const std::vector<TestSite>& sites, TestNetwork& network) {
+  std::vector<bool> is_reissued(sites.size());
+  size_t count = 0;
+  for (size_t site = 1; site < sites.size(); ++site) {
+    const SiteConfig& parent = tree.get_config(sites[site].parent);
+    is_reissued[site] = parent.mesh.reissues_grants || (is_lease_relay(parent) && is_reissued[parent.site]);
+    count += is_reissued[site] && network.get_site(site).flow_mlps > sites[site].share_mlps ? 1 : 0;
+  }
+  return count;
+}
+
+// A deep tree has fewer faults for each site, or no loan would ever cross it.
+void run_seed(uint64_t seed, bool is_deep, size_t& reissued_loan_count) {
   Random random(seed);
-  const std::vector<TestSite> sites = draw_tree(random);
+  const std::vector<TestSite> sites = draw_tree(random, is_deep);
   const TestTree tree(sites, {},
                       Duration(random.draw_bool(0.8) ? 120'000 : 20'000 + random.draw_index(400'000)));
   TestNetwork network(tree, seed,
@@ -92,18 +110,21 @@ void run_seed(uint64_t seed) {
                        .duplication = random.draw_between(0, 0.2),
                        .min_delay_ms = random.draw_index(3'000),
                        .straggler_probability = random.draw_between(0, 0.1)});
-  const double fault_rate = random.draw_between(0, 0.15);
-  const double load_rate = random.draw_between(0.01, 0.2);
+  const double fault_rate = random.draw_between(0, is_deep ? 0.01 : 0.15);
+  const double load_rate = random.draw_between(0.01, is_deep ? 0.05 : 0.2);
   for (int round = 0; round < 360; ++round) {
     for (size_t site = 0; site < sites.size(); ++site) {
       if (round == 0 || random.draw_bool(load_rate)) {
         change_load(random, tree.get_config(site), network.get_site(site));
       }
-      if (random.draw_bool(fault_rate)) {
+      const TestNetwork::Site& state = network.get_site(site);
+      const bool is_faulty = !state.mesh || state.is_paused || state.is_deaf || state.is_mute;
+      if (random.draw_bool(is_deep && is_faulty ? 0.15 : fault_rate)) {
         toggle_fault(random, network, site);
       }
     }
     network.run_for(500 * (1 + random.draw_index(40)));
+    reissued_loan_count += count_reissued_loans(tree, sites, network);
   }
   network.get_channel() = {.min_delay_ms = 0, .max_delay_ms = 1'000};
   for (size_t site = 0; site < sites.size(); ++site) {
@@ -120,12 +141,25 @@ void run_seed(uint64_t seed) {
   }
 }
 
-TEST(RandomFaults, P1AndP4HoldAndEverySiteRecovers) {
+uint64_t get_seed_count() {
   const char* seed_count_text = std::getenv("STORMMESH_LEASE_SEEDS");
-  const uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 400;
-  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
-    run_seed(seed);
+  return seed_count_text != nullptr ? std::stoull(seed_count_text) : 400;
+}
+
+TEST(RandomFaults, P1AndP4HoldAndEverySiteRecovers) {
+  size_t reissued_loan_count = 0;
+  for (uint64_t seed = 1; seed <= get_seed_count(); ++seed) {
+    run_seed(seed, false, reissued_loan_count);
   }
+}
+
+TEST(RandomFaults, P1AndP4HoldOnLongChains) {
+  size_t reissued_loan_count = 0;
+  const uint64_t seed_count = get_seed_count() / 8;
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    run_seed(seed, true, reissued_loan_count);
+  }
+  EXPECT_GT(reissued_loan_count, 10 * seed_count);
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "controller/invariant.h"
+
 namespace stormmesh {
 namespace {
 
@@ -150,6 +152,11 @@ void TestNetwork::transmit(size_t index) {
 
 void TestNetwork::trace_leases(size_t index, bool is_boot) {
   Site& site = sites_[index];
+  if (const std::optional<InvariantFailure> failure = take_invariant_failure()) {
+    report_violation(now_ms_, index,
+                     fmt::format("invariant {}:{} failed with {} and {}", failure->file_name, failure->line,
+                                 failure->values[0], failure->values[1]));
+  }
   if (!is_boot && site.lease_version_ == site.mesh->get_lease_version()) {
     return;
   }

@@ -36,6 +36,7 @@ class TestTree {
 
   size_t get_size() const { return configs_.size(); }
   const SiteConfig& get_config(size_t site) const { return configs_[site]; }
+  SiteConfig& get_config(size_t site) { return configs_[site]; }
 
  private:
   void add_site(const std::vector<TestSite>& sites, size_t index) {
@@ -65,5 +66,18 @@ class TestTree {
   std::vector<NeighbourConfig> neighbours_;
   std::vector<SiteConfig> configs_;
 };
+
+// The inlet with two gates, each behind `relay_count` relays. They are its last two sites, and the sites of
+// the first branch have odd indices.
+inline std::vector<TestSite> make_two_branches(size_t relay_count, uint32_t share_mlps,
+                                               SiteRole relay_role = SiteRole::kRelay) {
+  std::vector<TestSite> sites{{}};
+  for (size_t index = 1; index <= 2 * (relay_count + 1); ++index) {
+    sites.push_back({.parent = static_cast<SiteIndex>(index <= 2 ? 0 : index - 2),
+                     .role = index > 2 * relay_count ? SiteRole::kHolder : relay_role,
+                     .share_mlps = share_mlps});
+  }
+  return sites;
+}
 
 }  // namespace stormmesh

@@ -18,12 +18,14 @@ class DownstreamState {
     }
     origin_ = {decode_age(state.age_ms, built_at), state.tag};
     pressure_ = state.pressure;
+    loan_s_ = state.loan_s;
     inlet_tag_ = state.inlet_tag ? state.inlet_tag : inlet_tag_;
     return true;
   }
 
   bool is_usable(Instant now) const { return is_fresh(origin_.sampled_at, now); }
   Pressure get_pressure(Instant now) const { return is_usable(now) ? pressure_ : 0; }
+  uint16_t get_loan_s(Instant now) const { return is_usable(now) ? loan_s_ : 0; }
   const Origin& get_origin() const { return origin_; }
   std::optional<SampleTag> get_inlet_tag() const { return inlet_tag_; }
 
@@ -31,6 +33,7 @@ class DownstreamState {
   Origin origin_;
   SequenceFilter filter_;
   std::optional<SampleTag> inlet_tag_;
+  uint16_t loan_s_ = 0;
   Pressure pressure_ = 0;
 };
 

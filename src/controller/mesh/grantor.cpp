@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "controller/invariant.h"
 #include "controller/mesh/allocation.h"
 #include "protocol/planted_bug.h"
 
@@ -32,6 +33,7 @@ Grantor::Grantor(const SiteConfig& config, Arena& arena, Instant now, bool has_f
     share_sum_mlps += neighbour.is_child ? neighbour.share_mlps : 0;
   }
   offer_ = FlowSchedule::make_default(is_relay_ ? config.share_mlps : share_sum_mlps);
+  do_shares_fit_ = share_sum_mlps <= offer_.share_mlps;
   if (!has_forgotten_leases) {
     return;
   }
@@ -123,6 +125,10 @@ void Grantor::grant_targets(Instant now, uint32_t sequence, uint32_t offer_mlps,
   offer_.cover_grant(now, issued_mlps, loan_end);
   record_grants(now, sequence, offer_mlps, loan_end);
   lower_offer(now, issued_mlps, sampled_at);
+  // P4 rule 3. Only a configuration can make the shares themselves exceed the offer.
+  const uint64_t counted_mlps = sum_counts_mlps(now, now);
+  check_invariant(counted_mlps <= offer_.get_flow_at(now) || !do_shares_fit_, counted_mlps,
+                  offer_.get_flow_at(now));
 }
 
 void Grantor::record_grants(Instant now, uint32_t sequence, uint32_t offer_mlps, Instant loan_end) {

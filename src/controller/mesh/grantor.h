@@ -108,6 +108,7 @@ class Grantor {
   static_assert(kMaxNeighbours <= 32);
   uint8_t branch_count_ = 0;
   bool is_relay_;
+  bool do_shares_fit_ = true;  // Those of the children, in the default offer.
   bool awaits_acknowledgement_ = false;
   bool is_default_ = false;           // As of the last grants.
   bool are_targets_current_ = false;  // For `allocated_offer_`.

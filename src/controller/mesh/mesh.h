@@ -33,9 +33,11 @@ class Mesh {
   }
 
   // Sets the site's answer to its neighbours' sensor checks, and asks for theirs if `check` is a request.
-  void update_sensor_check(Instant now, FrameSensorCheck check) {
-    node_.update_sensor_check(now, check);
-    copy_node_state();
+  void update_sensor_check(Instant now, std::optional<FrameSensorCheck> check) {
+    if (check) {
+      node_.update_sensor_check(now, *check);
+      copy_node_state();
+    }
   }
   // Whether the parent and every child have answered the requests with dry weather.
   bool are_all_peers_dry() const { return node_.are_all_peers_dry(); }

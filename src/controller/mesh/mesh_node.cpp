@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "controller/invariant.h"
 #include "protocol/planted_bug.h"
 
 namespace stormmesh {
@@ -25,6 +26,14 @@ bool has_changed(float flow_m3s, float reported_m3s, float scale_m3s) {
 
 constexpr bool is_within_tolerance(uint32_t ceiling_mlps, uint32_t flow_mlps) {
   return ceiling_mlps <= uint64_t{flow_mlps} + flow_mlps / kCeilingToleranceDivisor;
+}
+
+// P4 rule 4.
+void check_offer_fits_allocation(Instant now, const FlowSchedule& offer, const FlowSchedule& allocation) {
+  for (const Instant time : {now, std::max(now, std::min(offer.until, allocation.until))}) {
+    check_invariant(offer.get_flow_at(time) <= allocation.get_flow_at(time), offer.get_flow_at(time),
+                    allocation.get_flow_at(time));
+  }
 }
 
 }  // namespace
@@ -62,10 +71,14 @@ inline Origin MeshNode::find_oldest_origin(Instant now) const {
                                                                                        : origin;
 }
 
+inline bool MeshNode::is_parent_granting(Instant now) const {
+  return downstream_state_.get_loan_s(now) >= holder_.get_periods().get_loan_s();
+}
+
 // A parent that has stopped ends a loan before its time.
 inline uint32_t MeshNode::get_allowance_mlps(Instant now) const {
   return std::min(holder_.get_allowance_mlps(now),
-                  downstream_state_.is_usable(now) ? UINT32_MAX : holder_.get_allocation().share_mlps);
+                  is_parent_granting(now) ? UINT32_MAX : holder_.get_allocation().share_mlps);
 }
 
 MeshView MeshNode::make_view(Instant now) const {
@@ -244,6 +257,7 @@ inline void MeshNode::handle_downstream_state(Instant now, Instant built_at,
   }
   const std::optional<SampleTag> previous_inlet_tag = downstream_state_.get_inlet_tag();
   const bool was_usable = downstream_state_.is_usable(now);
+  const bool was_granting = is_parent_granting(now);
   if (!downstream_state_.accept(now, built_at, frame.read_header(), downstream_state)) {
     return;
   }
@@ -251,7 +265,8 @@ inline void MeshNode::handle_downstream_state(Instant now, Instant built_at,
   is_acknowledgement_requested_ = downstream_state.requests_acknowledgement;
   update_urgency(now);
   const bool is_new_wave = downstream_state_.get_inlet_tag() != previous_inlet_tag ||
-                           downstream_state_.is_usable(now) != was_usable;
+                           downstream_state_.is_usable(now) != was_usable ||
+                           is_parent_granting(now) != was_granting;
   if (sends_downstream_state_ && !is_periodic_ && is_new_wave) {
     downstream_state_timer_.start_wave(now);
   }
@@ -322,7 +337,7 @@ inline void MeshNode::prepare_downstream_state(Instant now) {
   const float received = pressure_factor_ * convert_to_fraction(downstream_state_.get_pressure(now));
   outgoing_pressure_ = std::max(publication_.pressure, convert_to_pressure(received));
   has_outgoing_grants_ = uses_leases_ && !inherits_offer_ && is_fresh(outgoing_origin_.sampled_at, now) &&
-                         (!is_relay_ || (holder_.has_lease(now) && downstream_state_.is_usable(now)));
+                         (!is_relay_ || (holder_.has_lease(now) && is_parent_granting(now)));
   if (has_outgoing_grants_) {
     issue_grants(now);
   }
@@ -343,6 +358,7 @@ inline void MeshNode::issue_grants(Instant now) {
     const FlowSchedule allocation_before = holder_.get_allocation();
     holder_.release_unused(now, grantor_.get_offer());
     note_change(allocation_before, holder_.get_allocation());
+    check_offer_fits_allocation(now, grantor_.get_offer(), holder_.get_allocation());
   }
 }
 
@@ -371,7 +387,7 @@ inline void MeshNode::write_downstream_state(Instant now, ControlFrameWriter& wr
       {.age_ms = encode_age(outgoing_origin_.sampled_at, now),
        .tag = outgoing_origin_.tag,
        .inlet_tag = get_inlet_tag(),
-       .loan_s = grantor_.get_periods().get_loan_s(),
+       .loan_s = has_grants ? grantor_.get_periods().get_loan_s() : uint16_t{0},
        .pressure = outgoing_pressure_,
        .urgency = city_urgency_,
        .requests_acknowledgement = has_grants && (grantor_.awaits_acknowledgement() ||
@@ -389,7 +405,7 @@ inline void MeshNode::write_downstream_state(Instant now, ControlFrameWriter& wr
     downstream_state_timer_.stop();
   } else if (is_relay_ && !forwards_origin_ && downstream_state_.is_usable(now)) {
     // The branches cannot tell when the parent's data expires, so a frame says so at once.
-    downstream_state_timer_.expedite(downstream_state_.get_origin().sampled_at + kUsableDownstreamStateAge);
+    downstream_state_timer_.expedite(find_oldest_origin(now).sampled_at + kUsableDownstreamStateAge);
   }
 }
 

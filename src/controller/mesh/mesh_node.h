@@ -62,6 +62,7 @@ class MeshNode {
   void watch_weather(Instant now);
   void update_urgency(Instant now);
   Origin find_oldest_origin(Instant now) const;
+  bool is_parent_granting(Instant now) const;
   uint32_t get_allowance_mlps(Instant now) const;
   BranchFlows collect_flows() const;
   uint8_t count_storm_sites() const;

@@ -10,6 +10,12 @@ namespace stormmesh {
 
 class SensorMonitor {
  public:
+  // With noise of two quanta, two readings of a still level agree with probability 0.14, so 15
+  // repeats have probability 2e-13. An empty node reads zero with probability 0.6, which needs 60.
+  static constexpr float kMinDetectableNoiseM = 0.002F;
+  static constexpr uint32_t kMaxRepeatCount = 15;
+  static constexpr uint32_t kMaxZeroRepeatCount = 60;
+
   explicit SensorMonitor(const SiteConfig& config)
       : max_reading_m_(config.sensor_range_m + kNoiseMarginFactor * config.sensor_noise_m),
         max_step_m_(kMaxStepM + kNoiseMarginFactor * config.sensor_noise_m),
@@ -39,11 +45,6 @@ class SensorMonitor {
   // A level that truly moves faster than this in one sample period is accepted a sample later.
   static constexpr float kMaxStepM = 0.5F;
   static constexpr float kNoiseMarginFactor = 10;
-  // With noise of two quanta, two readings of a still level agree with probability 0.14, so 15
-  // repeats have probability 2e-13. An empty node reads zero with probability 0.6, which needs 60.
-  static constexpr float kMinDetectableNoiseM = 0.002F;
-  static constexpr uint32_t kMaxRepeatCount = 15;
-  static constexpr uint32_t kMaxZeroRepeatCount = 60;
 
   float max_reading_m_;
   float max_step_m_;
