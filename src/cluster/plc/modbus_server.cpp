@@ -160,7 +160,8 @@ ModbusResult ModbusServer::execute_request(ModbusRequest request, std::span<cons
   const bool are_bits = code <= 2;
   const size_t count = pdu.size() < kFixedBytes ? 0 : read_word(pdu, 3);
   if (count == 0 || count > (are_bits ? kMaxBitCount : kMaxRegisterCount) ||
-      pdu.size() != kFixedBytes + (request.is_write ? 1 + 2 * count : 0)) {
+      pdu.size() != kFixedBytes + (request.is_write ? 1 + 2 * count : 0) ||
+      (request.is_write && pdu[kFixedBytes] != 2 * count)) {
     return ModbusResult::kIllegalValue;
   }
   std::vector<uint16_t> values(count);
