@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <future>
 
 #include "common/postgres_server.h"
+#include "historian/postgres/postgres_session.h"
 #include "store/test_historian.h"
 #include "support/input_error.h"
 
@@ -74,6 +76,25 @@ TEST_F(Failover, P2ACancelledWaitForTheStandbyAcknowledgesNothing) {
   primary.crash();
   standby.run_sql("SELECT pg_promote()");
   EXPECT_EQ(read_all_records(store.location).size(), 2);
+}
+
+TEST(Postgres, ASendToAFrozenServerTimesOut) {
+  const PostgresServer server;
+  postgres::Session session(server.get_uri(), /*needs_primary=*/true);
+  const auto query_pid = [&](size_t byte_count) {
+    const std::string bytes(byte_count, 'x');
+    const std::array parameters{postgres::Parameter(std::string_view(bytes))};
+    return static_cast<pid_t>(
+        session.query("SELECT pg_backend_pid(), length($1::BYTEA)", parameters).get_integer(0, 0));
+  };
+  constexpr size_t kByteCount = 8'000'000;  // More than a socket's buffer.
+  const pid_t pid = query_pid(kByteCount);
+  ASSERT_GT(pid, 1);
+  ASSERT_EQ(kill(pid, SIGSTOP), 0);
+  auto result = std::async(std::launch::async, query_pid, kByteCount).share();
+  EXPECT_EQ(result.wait_for(std::chrono::minutes(5)), std::future_status::ready);
+  kill(pid, SIGCONT);
+  EXPECT_THAT([&] { result.get(); }, ThrowsMessage<std::runtime_error>(HasSubstr("no reply within 30 s")));
 }
 
 TEST(Postgres, ErrorsNameTheCauseAndNotThePassword) {

@@ -19,7 +19,7 @@ namespace {
 
 // A server that sends nothing for this long is frozen, or waits for a standby that is down.
 constexpr int kReplyTimeoutMs = 30'000;
-// Their replies fit a socket's buffer, so a pipeline in blocking mode cannot deadlock.
+// Bounds what libpq buffers for a pipeline.
 constexpr size_t kMaxQueuedCount = 512;
 constexpr int kBinaryFormat = 1;
 
@@ -79,6 +79,8 @@ Session::Session(const PostgresUri& uri, bool needs_primary) {
   name_ = fmt::format("PostgreSQL database {} at {}:{}", LIBPQ(PQdb)(get_handle()),
                       LIBPQ(PQhost)(get_handle()), LIBPQ(PQport)(get_handle()));
   LIBPQ(PQsetNoticeReceiver)(get_handle(), handle_notice, this);
+  // A blocking send has no timeout, so a frozen server would hold a large COPY for ever.
+  check_call(LIBPQ(PQsetnonblocking)(get_handle(), 1) == 0 ? 1 : 0);
   execute("SET client_min_messages = warning");
 }
 
@@ -166,9 +168,18 @@ void Session::finish_queue() {
   check_call(LIBPQ(PQexitPipelineMode)(get_handle()));
 }
 
+// Returns whether output remains.
+bool Session::flush_output() {
+  const int result = LIBPQ(PQflush)(get_handle());
+  check_call(result >= 0 ? 1 : 0);
+  return result == 1;
+}
+
 Result Session::receive_result() {
-  while (LIBPQ(PQisBusy)(get_handle()) != 0) {
-    pollfd socket{LIBPQ(PQsocket)(get_handle()), POLLIN, 0};
+  for (bool has_output = flush_output(); has_output || LIBPQ(PQisBusy)(get_handle()) != 0;
+       has_output = flush_output()) {
+    pollfd socket{LIBPQ(PQsocket)(get_handle()), static_cast<int16_t>(has_output ? POLLIN | POLLOUT : POLLIN),
+                  0};
     if (poll(&socket, 1, kReplyTimeoutMs) == 0) {
       fail(fmt::format("no reply within {} s; the server is frozen, or its synchronous standby is down",
                        kReplyTimeoutMs / 1000));

@@ -82,6 +82,7 @@ class Session {
   const std::string& prepare(const std::string& sql);
   void send_statement(const std::string& name, std::span<const Parameter> parameters);
   void finish_queue();
+  bool flush_output();
   Result receive_result();
   Result receive_last_result();
   void check_call(int result);
