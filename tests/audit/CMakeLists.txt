@@ -1,2 +1,2 @@
-add_layer_test(audit stormmesh_audit)
+add_layer_test(audit stormmesh_audit stormmesh_plant)
 add_program_tests(audit)

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "plant/hydraulics_factory.h"
+
 namespace stormmesh::audit {
 namespace {
 
@@ -57,6 +59,57 @@ TEST(SiteGeometry, FindsAnUpstreamCrestHoweverThePipesAreDrawn) {
 TEST(SiteGeometry, CommissioningLowersTheFullDepthByAtMostHalf) {
   EXPECT_NEAR(measure_tank(false, 1.2).full_depth_m, 1.2, 1e-9);
   EXPECT_NEAR(measure_tank(false, 0).full_depth_m, 0.75, 1e-9);
+}
+
+// Two gates in series, and 400 m of pipe with a fall of 4 m between them. `sections` are added to the model.
+City make_two_gates(std::string_view sections) {
+  return parse_city(
+      {.model_inp = fmt::format(R"([OPTIONS]
+FLOW_UNITS CMS
+FLOW_ROUTING DYNWAVE
+END_TIME 06:00
+[JUNCTIONS]
+UP 14 4
+CHAMBER 10 4
+[OUTFALLS]
+PLANT 8 FREE
+[STORAGE]
+TANK 10.5 8 0 FUNCTIONAL 0 0 1000
+[CONDUITS]
+FEED UP CHAMBER 400 0.013 0 0
+[ORIFICES]
+GATE CHAMBER PLANT SIDE 0 0.6
+TANK_GATE TANK UP SIDE 3.5 0.6
+[XSECTIONS]
+FEED CIRCULAR 2 0 0 0
+GATE RECT_CLOSED 0.5 0.5 0 0
+TANK_GATE RECT_CLOSED 0.5 0.5 0 0
+{})",
+                                sections),
+       .sites_csv = "node,actuators,max_depth_m,gateway\nCHAMBER,GATE,1.5,true\nTANK,TANK_GATE,6,false\n"});
+}
+
+double measure_pool_m3(const City& city, double depth_m) {
+  return NetworkGeometry(city).measure_site(city.sites.front(), depth_m).pool_volumes_m3.back();
+}
+
+// A site's true inflow follows from this volume. The geometric wedge in this pipe is far smaller.
+TEST(SiteGeometry, APoolInASlopingPipeHoldsWhatThePlantStores) {
+  const City city = make_two_gates("[INFLOWS]\nCHAMBER FLOW Q\n[TIMESERIES]\nQ 0 0.15\nQ 1 0\nQ 6 0\n");
+  const std::unique_ptr<Hydraulics> hydraulics =
+      make_hydraulics(city, PlantBackend::kNative, PlantUse::kControlled);
+  hydraulics->drive_link(find_link(city.model, "GATE").value(), 0, 1);
+  hydraulics->advance(6 * int64_t{3'600'000}, nullptr);
+  const double depth_m = hydraulics->get_node_depths_m()[city.sites.front().node];
+  const double stored_m3 = hydraulics->compute_ledger().storage_ml / 1e6;
+  ASSERT_NEAR(depth_m, 1.1, 0.35);
+  EXPECT_NEAR(measure_pool_m3(city, depth_m), stored_m3, 0.03 * stored_m3);
+}
+
+TEST(SiteGeometry, APoolEndsAtAnotherActuatorSiteDespiteABypass) {
+  const City bypassed = make_two_gates(
+      "[WEIRS]\nBYPASS TANK CHAMBER TRANSVERSE 0.2 1.84\n[XSECTIONS]\nBYPASS RECT_OPEN 1 3 0 0\n");
+  EXPECT_EQ(measure_pool_m3(bypassed, 1.5), measure_pool_m3(make_two_gates(""), 1.5));
 }
 
 }  // namespace

@@ -43,14 +43,19 @@ def check_loan_expiry(scenario: Scenario, run: Run, site: Site, fault: Fault, fi
                    "share", holdings[0].flow_lps)
 
 
-def check_local_rule(run: Run, site: Site, fault: Fault, findings: Findings) -> None:
+def check_local_rule(scenario: Scenario, run: Run, site: Site, fault: Fault, findings: Findings) -> None:
     """A site cut off from its parent leaves the mesh within 60 s and one cycle, by its own log."""
     start_ms = fault.start_ms + MAX_DATA_AGE_MS + DECISION_PERIOD_MS
     records = [record for record in run.site_records[site.name]
                if record.kind in ("command", "mode") and start_ms < record.time_ms < fault.end_ms]
-    if records:
+    # Only a record shows that a disturbed site was running. Any other must leave the mesh even when idle.
+    is_running = is_undisturbed(scenario, site, fault) and run.summary["run"]["missed_deadline_count"] == 0
+    is_due = (is_running and start_ms < min(fault.end_ms, run.duration_ms)
+              and not run.has_lost_records(site.name))
+    if records or is_due:
+        first_ms = start_ms if is_due else records[0].time_ms
         records += [record for record in run.find_records(site.name, "mode")
-                    if record.time_ms <= records[0].time_ms][-1:]
+                    if record.time_ms <= first_ms][-1:]
         on_mesh = [record for record in records if record.reason == "mesh"]
         findings.check("P1.local_rule", not on_mesh, on_mesh[:1], "cut off at", fault.start_ms)
 
@@ -110,4 +115,4 @@ def check_fault_responses(scenario: Scenario, run: Run, findings: Findings) -> N
             if is_stopped or is_cut_off(run, site, fault):
                 check_loan_expiry(scenario, run, site, fault, findings)
             if is_cut_off(run, site, fault):
-                check_local_rule(run, site, fault, findings)
+                check_local_rule(scenario, run, site, fault, findings)

@@ -16,7 +16,6 @@ FOOT_M = 0.3048
 UNIT_FACTORS = {"CMS": (1.0, 1000.0), "LPS": (1.0, 1.0), "MLD": (1.0, 11.574),
                 "CFS": (FOOT_M, 28.317), "GPM": (FOOT_M, 0.06309), "MGD": (FOOT_M, 43.813)}
 POOL_STEP_COUNT = 12
-CONDUIT_SLICE_COUNT = 10
 MANHOLE_AREA_M2 = 1.167
 LINK_SECTIONS = ("CONDUITS", "PUMPS", "ORIFICES", "WEIRS", "OUTLETS")
 
@@ -139,15 +138,16 @@ class Model:
                 for node, index in ((conduit.source, 5), (conduit.target, 6))}
 
     def compute_conduit_volume_m3(self, conduit: Link, elevation_m: float) -> float:
-        source_m, target_m = self.get_end_elevations_m(conduit).values()
+        """The plants store a quarter of the length at each end's depth, and half at their mean."""
+        source_m, target_m = (max(0, elevation_m - end_m)
+                              for end_m in self.get_end_elevations_m(conduit).values())
         filled_fraction = 0.0
-        for index in range(CONDUIT_SLICE_COUNT):
-            depth_m = elevation_m - source_m - (target_m - source_m) * (index + 0.5) / CONDUIT_SLICE_COUNT
+        for depth_m, weight in ((source_m, 0.25), ((source_m + target_m) / 2, 0.5), (target_m, 0.25)):
             fraction = min(max(depth_m / self.get_opening_m(conduit)[0], 0), 1)
             if self.cross_sections[conduit.name][1] == "CIRCULAR":
                 angle = 2 * math.acos(1 - 2 * fraction)
                 fraction = (angle - math.sin(angle)) / math.tau
-            filled_fraction += fraction / CONDUIT_SLICE_COUNT
+            filled_fraction += weight * fraction
         return filled_fraction * self.compute_area_m2(conduit) * conduit.get_number(3) * self.length_unit_m
 
     def find_pool(self, node: str, full_depth_m: float) -> Pool:

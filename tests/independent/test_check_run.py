@@ -143,8 +143,7 @@ ALTERATIONS = {
     "P1.key_order": set_columns("actuations", sequence=1),
     "P1.latch": add_order("lockout", "UPDATE records SET kind = 'order', reason = 'lockout' "
                                      "WHERE kind = 'command' AND time_ms < 7200000"),
-    "P1.local_rule": edit_records("UPDATE records SET reason = 'mesh', time_ms = 7500000 "
-                                  "WHERE kind = 'mode'"),
+    "P1.local_rule": edit_records("UPDATE records SET reason = 'mesh' WHERE kind = 'mode'"),
     "P1.lockout": edit_records("UPDATE records SET kind = 'latch', reason = 'lockout' "
                                "WHERE kind = 'command'"),
     "P1.override_order": edit_records("UPDATE records SET reason = 'override' WHERE kind = 'command'"),
