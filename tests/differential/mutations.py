@@ -28,9 +28,8 @@ LINE_MUTATIONS = {
 
 
 def is_mutable(line):
-    """A changed date could make a run of centuries. SWMM's runoff errs with its step and at a month's end."""
-    fixed_options = ("START_DATE", "END_DATE", "START_TIME", "WET_STEP")
-    return line.split(";")[0].strip() and not line.startswith(fixed_options)
+    """A changed date could make a run of centuries."""
+    return line.split(";")[0].strip() and not line.startswith(("START_DATE", "END_DATE"))
 
 
 def mutate_model(model, seed):

@@ -43,14 +43,12 @@ struct LiveState {
   int64_t heartbeat_ms = 0;
   std::string problem;  // What has failed, and what to do.
   std::vector<SiteIndex> missing_sites;
-  // The rest is empty unless has_data().
+  // The rest is empty in the phases before kRunning.
   std::vector<SiteStatus> statuses;
   std::vector<LoggedSpill> spills;  // By site.
   std::vector<StoredOrder> orders;
   std::vector<ActiveOrderStatus> active_orders;
   std::vector<AlarmAction> alarm_actions;
-
-  bool has_data() const { return phase >= RunPhase::kRunning; }
 };
 
 // `clock` is empty once the run has ended. A database whose heartbeat is before `min_heartbeat_ms`, which an

@@ -33,7 +33,7 @@ Aquifer read_soil(const Row& row, const Reader& reader) {
   return aquifer;
 }
 
-void read_groundwater(const Row& row, const Reader& reader, Aquifer& aquifer) {
+void read_groundwater(const Row& row, Reader& reader, Aquifer& aquifer) {
   const auto get_elevation_m = [&](size_t field, std::string_view label, double fallback_m) {
     return row.has_value(field) ? row.get_number(field, label) * reader.units.length_m : fallback_m;
   };
@@ -51,6 +51,12 @@ void read_groundwater(const Row& row, const Reader& reader, Aquifer& aquifer) {
       aquifer.bottom_m;
   aquifer.a1 = row.get_number(4, "A1");
   aquifer.b1 = row.get_number(5, "B1");
+  if (aquifer.a1 != 0 && aquifer.b1 == 0) {
+    reader.add_swmm_difference(
+        row.get_line_number(),
+        "with B1 = 0, groundwater flow switches on and off at its threshold; EPA SWMM takes the flow at the "
+        "end of each step for the whole step, and the native plant takes what leaves the aquifer");
+  }
   aquifer.a2 = row.get_number(6, "A2");
   aquifer.b2 = row.get_number(7, "B2");
   aquifer.a3 = row.get_number(8, "A3");

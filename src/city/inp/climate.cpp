@@ -1,5 +1,6 @@
 // Evaporation, temperature, monthly adjustments and snow packs.
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "city/inp/reader.h"
@@ -60,6 +61,11 @@ void read_adjustment(const Row& row, Reader& reader) {
     climate.rain_factors = read_monthly_values(row, 1, 1);
     std::ranges::replace_if(
         climate.rain_factors, [](double factor) { return factor < 0; }, 0);
+    if (std::ranges::min(climate.rain_factors) != std::ranges::max(climate.rain_factors)) {
+      reader.add_swmm_difference(row.get_line_number(),
+                                 "EPA SWMM can scale the first rain reading of a month by an earlier month's "
+                                 "factor; the native plant takes the reading's own month");
+    }
   } else if (row.has_keyword(0, "CONDUCT")) {
     climate.conductivity_factors = read_monthly_values(row, 1, 1);
     std::ranges::replace_if(
@@ -98,6 +104,11 @@ void read_temperature_row(const Row& row, Reader& reader) {
     climate.temperature_weight = row.get_fraction(2, "temperature weight");
     climate.cooling_ratio = row.get_fraction(3, "negative melt ratio");
     climate.elevation_m = row.get_number(4, "elevation") * reader.units.length_m;
+    // Only climate files use the position, but a wrong one shows that a field is missing or extra.
+    if (std::abs(row.get_number(5, "latitude")) >= 90) {
+      row.throw_unexpected(5, "latitude", "a value between -90 and 90");
+    }
+    row.get_number(6, "longitude correction");
   } else {
     Curve& cover = climate.snow_covers[row.get_choice(1, "surface", {"IMPERV", "PERV"})];
     cover.points.assign(kCoverPointCount + 1, {1, 1});

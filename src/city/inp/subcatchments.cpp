@@ -76,6 +76,7 @@ Infiltration read_infiltration(const Row& row, Reader& reader) {
     }
   } else if (infiltration.kind == InfiltrationKind::kCurveNumber) {
     infiltration.curve_number = std::clamp(row.get_number(1, "curve number"), 10.0, 99.0);  // As SWMM does.
+    row.require_numbers(2, 1, "conductivity");
     infiltration.drying_time_s = row.get_positive(3, "drying time") * kSecondsPerDay;
   } else {
     infiltration.soil.suction_head_m = row.get_non_negative(1, "suction head") * reader.units.rain_depth_m;
