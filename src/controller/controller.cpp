@@ -129,6 +129,9 @@ void Controller::update_idle_range(const Sample& sample) {
 // Returns whether the reading is plausible, by itself and beside the neighbours' readings.
 bool Controller::check_sensor(Instant now, const Sample& sample) {
   const bool is_plausible = filter_.check_reading(sample.depth_m);
+  if (!is_plausible && filter_.is_stuck_at_zero()) [[unlikely]] {
+    drift_monitor_.record_clipped_inlet();
+  }
   if (sample.time_ms >= drift_monitor_.get_next_check_ms()) [[unlikely]] {
     mesh_.update_sensor_check(
         now, drift_monitor_.check_sample(config_, sample, is_plausible && law_.has_dry_inflow(),

@@ -28,6 +28,7 @@ class SampleFilter {
 
   // For a reading that was not absorbed. Returns whether it is plausible.
   bool check_reading(float depth_m) { return monitor_.check_reading(depth_m); }
+  bool is_stuck_at_zero() const { return monitor_.is_stuck_at_zero(); }
 
   // All three bounds are excluded.
   void set_idle_range(int64_t end_ms, float low_m, float high_m) {

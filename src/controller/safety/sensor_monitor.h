@@ -41,6 +41,10 @@ class SensorMonitor {
     return is_plausible;
   }
 
+  bool is_stuck_at_zero() const {
+    return can_detect_stuck_ && previous_m_ == 0 && repeat_count_ >= kMaxZeroRepeatCount;
+  }
+
  private:
   // A level that truly moves faster than this in one sample period is accepted a sample later.
   static constexpr float kMaxStepM = 0.5F;
