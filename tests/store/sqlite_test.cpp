@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "common/files.h"
 #include "historian/database.h"
 #include "store/test_historian.h"
@@ -51,6 +53,38 @@ TEST_F(SqliteFile, P2NothingIsAcknowledgedOnceItHasBeenDeleted) {
   remove_database(path);
   EXPECT_THROW(store.commit_reading(2), std::runtime_error);
   EXPECT_EQ(store.acknowledged_item_count, 1);
+}
+
+TEST_F(SqliteFile, P2AMalformedOneIsKeptUnderAnotherNameAndTheHistorianStartsEmpty) {
+  for (const char* suffix : {".malformed-1", ".malformed-2"}) {
+    store.commit_reading(1);
+    store.historian.reset();
+    const uintmax_t size = fs::file_size(path) / 2;
+    fs::resize_file(path, size);
+    EXPECT_THROW(read_all_records(path), std::runtime_error);
+    EXPECT_TRUE(fs::exists(path));
+    EXPECT_THROW(store.restart(), std::runtime_error);
+    EXPECT_EQ(fs::file_size(path.string() + suffix), size);
+    store.restart();
+    EXPECT_TRUE(read_all_records(path).empty());
+  }
+}
+
+TEST_F(SqliteFile, P2DamageIsFoundInATableThatTheHistorianDoesNotRead) {
+  store.historian.reset();
+  int64_t offset = 0;
+  {
+    Database database(path, StoreAccess::kReadOnly);
+    Statement query(database,
+                    "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = "
+                    "'alarm_actions'");
+    ASSERT_TRUE(query.step());
+    offset = query.get(0);
+  }
+  std::fstream(path).seekp(offset).put(0);
+  EXPECT_THROW(store.restart(), std::runtime_error);
+  EXPECT_TRUE(fs::exists(path.string() + ".malformed-1"));
+  EXPECT_NO_THROW(store.restart());
 }
 
 }  // namespace

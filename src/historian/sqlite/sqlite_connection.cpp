@@ -47,6 +47,20 @@ int bind_value(sqlite3_stmt* statement, int index, const SqlValue& value) {
   return sqlite3_bind_null(statement, index);
 }
 
+// Renames the database at `path` with its write-ahead log, and returns the new path.
+std::string quarantine_database(const std::string& path) {
+  std::string new_path;
+  for (int number = 1; new_path.empty() || std::filesystem::exists(new_path); ++number) {
+    new_path = fmt::format("{}.malformed-{}", path, number);
+  }
+  for (const char* suffix : {"", "-wal", "-shm"}) {
+    if (std::filesystem::exists(path + suffix)) {
+      std::filesystem::rename(path + suffix, new_path + suffix);
+    }
+  }
+  return new_path;
+}
+
 }  // namespace
 
 SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess access)
@@ -61,6 +75,9 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   execute(access == StoreAccess::kReadOnly ? kReaderSettings : kWriterSettings);
   if (access == StoreAccess::kSimulation) {
     execute(kSimulationSettings);
+  }
+  if (access == StoreAccess::kHistorian) {
+    check_structure();
   }
   if (is_historian) {
     execute(kHistorianSettings);
@@ -116,11 +133,15 @@ void SqliteConnection::execute(const std::string& sql) {
   check_result(sqlite3_exec(get_handle(), sql.c_str(), nullptr, nullptr, nullptr));
 }
 
+bool SqliteConnection::has_moved() const {
+  int result = 0;
+  sqlite3_file_control(get_handle(), "main", SQLITE_FCNTL_HAS_MOVED, &result);
+  return result != 0;
+}
+
 // In WAL mode SQLite goes on writing to a file that has been deleted or replaced.
 void SqliteConnection::commit_transaction() {
-  int has_moved = 0;
-  sqlite3_file_control(get_handle(), "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);
-  if (has_moved != 0) {
+  if (has_moved()) {
     throw std::runtime_error(
         fmt::format("{}: the file was deleted or replaced while it was open", get_name()));
   }
@@ -146,8 +167,28 @@ void SqliteConnection::create_key_index() {
 
 std::unique_ptr<RecordTable> SqliteConnection::open_records() { return make_record_table(*this); }
 
+// The historian never reads most pages again, so without this only its readers would meet the damage.
+void SqliteConnection::check_structure() const {
+  SqliteCursor check(*this, "SELECT 1 FROM pragma_quick_check(1) WHERE quick_check != 'ok'");
+  if (check.step()) {
+    replace_malformed_file();
+  }
+}
+
+// A historian would fail on the file at every start. Without it, it refills as after a disk loss.
+void SqliteConnection::replace_malformed_file() const {
+  throw std::runtime_error(
+      fmt::format("{}: the database is malformed and has been moved to {}; a new one will be filled from the "
+                  "gateways' replicas",
+                  path_.string(), quarantine_database(path_)));
+}
+
 void SqliteConnection::throw_error() const {
-  throw std::runtime_error(fmt::format("{}: {}", path_.string(), sqlite3_errmsg(get_handle())));
+  const std::string message = fmt::format("{}: {}", path_.string(), sqlite3_errmsg(get_handle()));
+  if (access_ == StoreAccess::kHistorian && sqlite3_errcode(get_handle()) == SQLITE_CORRUPT && !has_moved()) {
+    replace_malformed_file();
+  }
+  throw std::runtime_error(message);
 }
 
 SqliteCursor::SqliteCursor(const SqliteConnection& connection, std::string_view sql)

@@ -39,6 +39,9 @@ class SqliteConnection final : public Connection {
  private:
   void open_file(const std::string& name, int flags);
   void open_read_only();
+  bool has_moved() const;
+  void check_structure() const;
+  [[noreturn]] void replace_malformed_file() const;
   [[noreturn]] void throw_error() const;
 
   std::filesystem::path path_;
