@@ -18,3 +18,18 @@ The historian's database cannot be cut back to an earlier time as the evidence f
 interval would make that cost quadratic in the duration. The next checkpoint instead waits 40 times as long as the last one took.
 The timing therefore depends on the machine, and taking a checkpoint must change no result: it copies what is committed and
 commits nothing.
+
+A month of a 200-site city, killed and resumed twice, spilled 125,940 m3 against 126,000, with all four promises held.
+
+## Memory
+
+Peak memory of `run` under `mesh` on Astlingen, in MB:
+
+| change | month | year |
+| --- | ---: | ---: |
+| checkpoints that hold the sites' disks | 62 | 1,205 |
+| disks paged out to files each simulated day, and copied as files | 19 | 56 |
+| a page cache of 1 MB for a simulation's database, not 16 | 18 | 25 |
+
+A gateway's replica of the logs grows for as long as the run lasts. It lived in memory, and the first checkpoint made four copies of it. A run of
+one day never pages.

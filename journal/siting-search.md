@@ -1,0 +1,41 @@
+# Searching for the places of gates
+
+Hoboken has about 900 conduits, and its year 2013 takes 550 s under `passive` and 1,070 s under `mesh`. A greedy search for ten gates
+over whole years would take months of one core. Three cuts bring it to about 5,000 core-seconds: storms run alone (63 days of 365, in
+parallel), geometry picks 96 candidates, and trials use 4 storms of 60. All figures are of commit d17f1b9's control law.
+
+## What failed
+
+| version | result on Hoboken's storms | cause |
+| --- | --- | --- |
+| Harm against `passive` | would reject every pipe | with no new gate, `mesh` added 10 to 21 m3 of flooding in one storm. A gate is now charged only with what it adds to both baselines |
+| Each candidate fills its pool | 45 candidates | the first gate of a pool hid all others in it, even if it proved useless. Filling half gave 66 from the same storm |
+| Limits for each storm; check the finished plan; after harm, add that storm and start again | 1 gate, 238 m3 worse than none | the restart kept the earlier rejections, and nothing required a gain outside the search storms |
+| Limits over all storms of a trial; check every round on all storms, for harm and for gain | 1 gate, saves 11 m3 | the best gates save 15,000 to 19,000 m3 of river spill and 11,000 to 14,000 of flooding, but add 535 to 758 m3 at other nodes. The limit was 306: 0.01% of the storms' inflow |
+| The check's limit from the whole year's inflow, as for a continuous run | 2 gates, save 18,975 m3 of river spill and 30,529 in all | kept |
+
+The last two steps loosen the search's own limits to the project's definition of harm for one run of the scenario, and no further.
+They were made after seeing these results.
+
+## Against the ten largest pipes
+
+Over the continuous year, gates on the ten largest pipes cut the river spill from 530,338 to 501,332 m3, but raise the flooding from 435,365 to
+496,985. The search does not match that cut of 29,006 m3. Most pipes that save river spill in Hoboken push it into the street at the low
+node H3-CO-004, or hold water so long that it overflows more than 6 h after the rain: of 96 candidates, 50 were rejected for
+flooding or river spill and 26 for dry-weather overflow, half of those by 5 m3 or less. Worth trying next: a lower `max_depth_m` for a pipe that harms, and
+dropping a gate that later ones make redundant.
+
+## Many machines
+
+Sixteen workers of one core, one destroyed midway. `siting.json` was byte for byte that of local processes, both times. Efficiency is the workers'
+time in finished tasks over the machine-seconds alive.
+
+| version | wall, s | workers' time, s | efficiency |
+| --- | ---: | ---: | ---: |
+| check the finished plan | 215 | 2,431 | 72% |
+| check every round | 394 | 5,081 | 83% |
+
+The gain is from more of the work lying in checks, which have 56 short tasks. A lost machine cost about 17 s with Dask's `worker-ttl` at 15 s.
+
+Submitting stalled tasks again did not help against a frozen worker: Dask assigned them to it again, and a test of 3 s took 170. Tasks now avoid
+workers whose heartbeat is late, and it takes 19 s.
