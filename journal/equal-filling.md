@@ -80,3 +80,20 @@ small, and it shut the gate of an empty tank that fills backwards. Spill plus fi
 On 204 storms of unseen seeds, spill falls from 1,613,347 to 1,556,495 and moves from 661 to 239. Off-line tanks gain 30%, mixed cities 11% and steep ones 1%.
 It is not better everywhere: `deep` loses 0.9%, three other families up to 0.2%, and Lindmere 0.8% (623,418 to 628,213). Five further settings moved three Lindmere storms
 by -1.5% to +4.7%, and none was better on the families as a whole. The sweep therefore compares `mesh` with both versions.
+
+## A second change of meaning in the commissioning record
+
+Two of the six generated cities failed their test after the control law was replaced: one overflowed at the inlet hours after the
+rain, and one still stored water at midnight. `share_mlps` had come to include an allowance for pump runs and surges, and the
+rule used it as both its base flow and its gain. Spill over 36 generated cities of 90 sites, one storm each:
+
+| change | spill, m3 | cities that overflow in dry weather |
+| --- | ---: | ---: |
+| none | 200,301 | 5 |
+| A regulator at its dry-weather depth has no pressure (kept, and in every row below) | 199,264 | 5 |
+| A higher gain above 95% of the inlet's crest, by 1; by 3 | 184,220; 178,180 | 8; 6 |
+| The local rule's flow instead of `share_mlps` (kept) | 149,084 | 0 |
+| That, and a gain higher by 0.5 above the set point | 148,683 | 0 |
+
+The inlet's gain was a wrong guess, which only compensated for the wrong base flow. The first change ends a limit cycle:
+dry-weather flow filled a regulator to 4%, above the 2% under which pumps upstream drain their wells.

@@ -77,7 +77,8 @@ float EqualFilling::compute_own_pressure(const SiteConfig& config, float depth_m
   const ReachConfig& reach = config.reach;
   const float depth_fraction = depth_m / reach.full_depth_m;
   if (!config.actuators.empty()) {
-    return can_spill(config) ? compute_filling_degree(config, depth_m) : 0;
+    // The dry-weather flow is not stored water, and must not hold back the sites upstream.
+    return can_spill(config) && depth_m > reach.dry_depth_m ? compute_filling_degree(config, depth_m) : 0;
   }
   if (!can_spill(config)) {
     return (depth_fraction - kSurchargeFraction) / (1 - kSurchargeFraction);

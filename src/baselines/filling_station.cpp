@@ -128,7 +128,8 @@ float FillingStation::compute_gate_flow_m3s(const ActuatorConfig& gate, const Co
   if (gate.is_diversion) {
     return std::max(safety_flow_m3s - gate_rated_flow_m3s_, 0.0F);
   }
-  const float share_m3s = convert_to_m3s(config_.share_mlps);
+  // Unlike the mesh's `share_mlps`, these have no allowance for surges, so they add up to the capacity.
+  const float share_m3s = config_.reach.local_flow_m3s;
   const float full_volume_m3 = config_.reach.volumes_m3.interpolate(config_.reach.full_depth_m);
   const float gain_m3s = can_spill(config_) ? share_m3s / tuning_.regulator_band
                                             : std::min(share_m3s / tuning_.holder_band,
@@ -150,7 +151,7 @@ float FillingStation::choose_gate_setting(uint8_t index, const Conditions& condi
   const float downstream_depth_m = conditions.depths_m[state.downstream_node];
   const bool can_fill_backward =
       downstream_depth_m + gate.rating.downstream_invert_m > conditions.sample.depth_m &&
-      inflow_m3s_ < kNegligibleShareFraction * convert_to_m3s(config_.share_mlps);
+      inflow_m3s_ < kNegligibleShareFraction * config_.reach.local_flow_m3s;
   if (can_fill_backward && !gate.is_diversion && !can_spill(config_)) {
     return 1;
   }
@@ -162,7 +163,7 @@ float FillingStation::choose_gate_setting(uint8_t index, const Conditions& condi
   const float flow_m3s = gate.rating.compute_flow_m3s(setting, depth_m, downstream_depth_m);
   const auto compute_deadband_m3s = [&](bool is_reversal) {
     return (is_reversal ? tuning_.reversal_deadband : tuning_.step_deadband) *
-           (flow_m3s + convert_to_m3s(config_.share_mlps));
+           (flow_m3s + config_.reach.local_flow_m3s);
   };
   const float opening_flow_m3s = compute_gate_flow_m3s(gate, conditions, 0);
   if (opening_flow_m3s > flow_m3s + compute_deadband_m3s(!state.is_opening)) {
