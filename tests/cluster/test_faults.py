@@ -9,8 +9,8 @@ def read_epochs(launcher):
     return dict(launcher.query("SELECT site, MAX(epoch) FROM records GROUP BY site"))
 
 
-def run_storm(workspace):
-    launcher = workspace.launch(duration_h=1)
+def run_storm(workspace, duration_h=1):
+    launcher = workspace.launch(duration_h=duration_h)
     launcher.wait_for_exit()
     assert_promises_kept(launcher.read_summary())
     return launcher
@@ -34,10 +34,15 @@ def test_power_loss_of_every_controller_at_once(workspace):
 
 
 def test_crash_at_each_step_between_deciding_and_acting(workspace):
-    for step in range(4):
-        workspace.add_table("fault", kind="crash_at_step", start_s=600 + 700 * step, duration_s=400,
+    # Only a command reaches every step, and the gates rest until the storm's second hour.
+    start_times_s = range(3600, 6400, 700)
+    for step, start_s in enumerate(start_times_s):
+        workspace.add_table("fault", kind="crash_at_step", start_s=start_s, duration_s=400,
                             value=step, sites=list(workspace.actuator_sites))
-    assert max(read_epochs(run_storm(workspace)).values()) > 1
+    launcher = run_storm(workspace, duration_h=2)
+    for start_s in start_times_s:
+        assert launcher.query("SELECT site FROM records WHERE kind = 'boot' "
+                              f"AND time_ms / 1000 BETWEEN {start_s} AND {start_s + 699}"), start_s
 
 
 def test_network_clock_and_device_faults(workspace):
