@@ -1,1 +1,4 @@
-add_program_tests(results)
+# The two longest tests run beside the others.
+add_program_tests(results KEYWORDS "not test_memory_does_not_grow and not test_the_logged_spills")
+add_program_tests(results KEYWORDS test_memory_does_not_grow SUFFIX .memory FILES test_long_runs.py)
+add_program_tests(results KEYWORDS test_the_logged_spills SUFFIX .spills FILES test_long_runs.py)

@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "common/files.h"
 #include "common/small_city.h"
 
 namespace stormmesh::test {
@@ -76,9 +77,14 @@ TEST(SwmmInputTest, GivesEveryPolicyTheSameStepAndSurchargeMethod) {
 }
 
 TEST(SwmmInputTest, DropsTheInterfaceFilesOfAnotherStorm) {
-  const auto rewrite_with_files = [](CityTexts texts, swmm::RunPhase phase) {
-    texts.model_inp +=
-        "[FILES]\nUSE RAINFALL old.rff\nUSE RUNOFF old.rof\nUSE RDII old.txt\nUSE INFLOWS trunk.txt\n";
+  const TemporaryDirectory directory;
+  const std::filesystem::path inflows_path = directory.write_file(
+      "trunk.txt",
+      "SWMM5 Interface File\ntitle\n300\n1\nFLOW CMS\n1\nTANK\nNode Year Mon Day Hr Min Sec FLOW\n"
+      "TANK 2026 6 1 0 0 0 0.1\n");
+  const auto rewrite_with_files = [&](CityTexts texts, swmm::RunPhase phase) {
+    texts.model_inp += "[FILES]\nUSE RAINFALL old.rff\nUSE RUNOFF old.rof\nUSE RDII old.txt\nUSE INFLOWS \"" +
+                       inflows_path.string() + "\"\n";
     return rewrite_model(parse_city(texts), phase).text;
   };
   EXPECT_THAT(rewrite_with_files(make_small_city_texts(), swmm::RunPhase::kStorm), HasSubstr("old.rof"));

@@ -159,6 +159,7 @@ class ReportWriter {
     const std::optional<RainRecord> rain =
         city ? make_rain_record(city->model) : read_rain_record(options_.run_directory);
     std::vector<OutfallSpills> outfalls;
+    outfalls.reserve(log.outfalls.size());
     for (const SpillFinder& outfall : log.outfalls) {
       outfalls.push_back(outfall.finish(rain));
     }
