@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <array>
+#include <bit>
+
 namespace stormmesh {
 
 SiteObserver::SiteObserver(IoClock& clock, const FileDescriptor& trace_file, const SiteConfig& config,
@@ -32,7 +35,8 @@ void SiteObserver::observe_traffic(const Controller& controller) noexcept {
       std::exchange(lease_version_, mesh.get_lease_version()) != mesh.get_lease_version()) {
     row_.time_ms = clock_.read_ms();
     row_.leases = mesh.get_leases();
-    [[maybe_unused]] const ssize_t written_size = write(trace_file_.get(), &row_, sizeof(row_));
+    const auto bytes = std::bit_cast<std::array<std::byte, sizeof(row_)>>(row_);
+    [[maybe_unused]] const ssize_t written_size = write(trace_file_.get(), bytes.data(), bytes.size());
   }
 }
 

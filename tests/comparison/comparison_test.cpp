@@ -89,7 +89,7 @@ TEST(ComparisonTablesTest, AGainAtOneAssetOrInOneStormHidesNoLossAtAnother) {
   int run_count = 0;
   // Nodes A and =B flood, and outfalls A and =B spill, these volumes.
   const auto write_run = [&](double first_m3, double second_m3) {
-    const std::filesystem::path path = directory.get_path() / std::to_string(++run_count);
+    std::filesystem::path path = directory.get_path() / std::to_string(++run_count);
     create_directory(path);
     write_text_file(path / "nodes.csv", fmt::format("{}A,2,,0,{}\n\"'=B\",{},3,0,{}\n", NodeResult::kHeader,
                                                     first_m3, run_count, second_m3));
