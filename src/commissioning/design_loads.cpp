@@ -16,7 +16,8 @@ double find_peak_factor(const Model& model, uint32_t pattern) {
 uint32_t find_outlet_node(const Model& model, const Subcatchment& origin) {
   const Subcatchment* catchment = &origin;
   // Bounded, because subcatchments may drain to each other in a cycle.
-  for (size_t step = 0; step < model.subcatchments.size() && catchment->outlet_subcatchment != kNoIndex; ++step) {
+  for (size_t step = 0; step < model.subcatchments.size() && catchment->outlet_subcatchment != kNoIndex;
+       ++step) {
     catchment = &model.subcatchments[catchment->outlet_subcatchment];
   }
   return catchment->outlet_node;

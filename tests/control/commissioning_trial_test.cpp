@@ -1,0 +1,245 @@
+// What commissioning takes from its trial run.
+#include <gmock/gmock.h>
+
+#include <initializer_list>
+#include <string>
+#include <string_view>
+
+#include "city/generator.h"
+#include "commissioning/commissioning.h"
+#include "commissioning/overloads.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+//  Upper -> Tank -Gate-> Chamber -> Inlet -> Plant, which takes 0.2 m3/s        Inlet -Weir-> River
+constexpr const char* kModel = R"([OPTIONS]
+FLOW_UNITS CMS
+FLOW_ROUTING DYNWAVE
+END_TIME 2:00
+[RAINGAGES]
+G INTENSITY 1:00 1 TIMESERIES Rain
+[TIMESERIES]
+Rain 0 0
+[SUBCATCHMENTS]
+S1 G Upper 10 100 50 1 0
+S2 G Inlet 20 100 50 1 0
+[DWF]
+Upper FLOW 0.01
+[JUNCTIONS]
+Upper 14.2 5
+Chamber 13.9 5
+Inlet 10 5
+[STORAGE]
+Tank 14 5 0 FUNCTIONAL 0 0 300
+[OUTFALLS]
+Plant 9 FREE
+River 9 FREE
+[CONDUITS]
+Feeder Upper Tank 20 0.013 0 0
+Trunk Chamber Inlet 200 0.013 0 0
+Throttle Inlet Plant 100 0.013 0 0 0 0.2
+[ORIFICES]
+Gate Tank Chamber SIDE 0 0.6
+[WEIRS]
+Weir Inlet River TRANSVERSE 2 1.84
+[XSECTIONS]
+Feeder CIRCULAR 0.8 0 0 0
+Trunk CIRCULAR 1 0 0 0
+Throttle CIRCULAR 1 0 0 0
+Gate RECT_CLOSED 1 1 0 0
+Weir RECT_OPEN 1 5 0 0
+)";
+constexpr const char* kSites = "node,actuators,max_depth_m,gateway\nInlet,,4,true\nTank,Gate,3,false\n";
+enum SiteName : SiteIndex { kInlet, kTank, kWell };
+
+struct Edit {
+  std::string_view original;
+  std::string_view replacement;
+};
+
+// Adds a pump station that discharges into the manhole Outlet, 400 m upstream of Tank.
+constexpr Edit kAddStation{"[XSECTIONS]\n", R"([STORAGE]
+Well 12 4 0 FUNCTIONAL 0 0 200
+[JUNCTIONS]
+Outlet 15.5 3
+[PUMPS]
+Pump Well Outlet Lift OFF 1.2 0.4
+[CURVES]
+Lift Pump2 9 0.5
+[CONDUITS]
+Main Outlet Tank 400 0.013 0 0
+[XSECTIONS]
+Main CIRCULAR 0.8 0 0 0
+)"};
+constexpr Edit kAddStationSite{"3,false\n", "3,false\nWell,Pump,3.5,false\n"};
+constexpr Edit kRemoveThrottle{"0 0 0 0.2\n", "0 0\n"};
+
+// Each edit applies to the model, or else to the sites.
+City make_city(std::initializer_list<Edit> edits = {}) {
+  CityTexts texts{
+      .model_inp = kModel, .scenario_toml = "[network]\ntreatment = [\"Plant\"]\n", .sites_csv = kSites};
+  for (const Edit& edit : edits) {
+    std::string& text =
+        texts.model_inp.find(edit.original) == std::string::npos ? texts.sites_csv : texts.model_inp;
+    text.replace(text.find(edit.original), edit.original.size(), edit.replacement);
+  }
+  return parse_city(texts);
+}
+
+ReachConfig commission_reach(SiteIndex site, std::initializer_list<Edit> edits = {}) {
+  return commission_city(make_city(edits)).sites[site].reach;
+}
+
+std::vector<std::string> list_notes(std::initializer_list<Edit> edits = {}) {
+  return commission_city(make_city(edits)).notes;
+}
+
+TrialRun run_city_trial(const City& city) { return run_trial(city, compute_design_loads(city.model)); }
+
+TEST(TrialRun, StartsInSteadyDryWeatherAndEndsOverloaded) {
+  const City city = make_city();
+  const TrialRun trial = run_city_trial(city);
+  const uint32_t throttle = *find_link(city.model, "Throttle");
+  EXPECT_NEAR(trial.samples.front().flows_m3s[throttle], 0.01, 0.001);
+  EXPECT_NEAR(trial.samples.back().flows_m3s[throttle], 0.2, 0.001);
+  EXPECT_NEAR(trial.samples.back().flows_m3s[*find_link(city.model, "Weir")], 2.2, 0.2) << "30 mm/h on 30 ha";
+}
+
+TEST(TrialRun, GoesOnWhileTheTreatedFlowGrows) {
+  EXPECT_GT(run_city_trial(make_city({kRemoveThrottle})).samples.size(),
+            run_city_trial(make_city()).samples.size());
+}
+
+TEST(TrialRun, IgnoresTheModelsRain) {
+  EXPECT_EQ(run_city_trial(make_city({{"Rain 0 0", "Rain 0 80"}})).usual_flows_m3s,
+            run_city_trial(make_city()).usual_flows_m3s);
+}
+
+TEST(TrialRun, AcceptsAModelThatOnlySwmmRuns) {
+  const City city = make_city({{"END_TIME", "IGNORE_ROUTING YES\nEND_TIME"}});
+  ASSERT_FALSE(city.model.unsupported_features.empty());
+  EXPECT_NEAR(commission_city(city).sites[kInlet].reach.outlet_flow_m3s, 0.2, 0.001);
+}
+
+TEST(TrialRun, ASubcatchmentThatDrainsToItselfAddsNoLoad) {
+  const City city = make_city({{"S1 G Upper", "S1 G S1"}});
+  EXPECT_EQ(compute_design_loads(city.model)[*find_node(city.model, "Upper")].runoff_m3s, 0);
+}
+
+TEST(TrialRoutes, ConduitsDrawnBackwardsChangeNeitherTheTreeNorTheShares) {
+  const Commissioning expected = commission_city(make_city());
+  const Commissioning reversed =
+      commission_city(make_city({{"Upper Tank", "Tank Upper"}, {"Chamber Inlet", "Inlet Chamber"}}));
+  EXPECT_EQ(reversed.topology[kTank].parent, kInlet);
+  EXPECT_NEAR(reversed.sites[kTank].share_mlps, expected.sites[kTank].share_mlps, 100);
+  EXPECT_NEAR(reversed.sites[kTank].reach.volumes_m3.values.back(),
+              expected.sites[kTank].reach.volumes_m3.values.back(), 0.1);
+}
+
+TEST(TrialShares, DryWeatherFlowIsServedBeforeRunoff) {
+  const ReachConfig reach = commission_reach(kTank, {{"FLOW 0.01", "FLOW 0.08"}});
+  constexpr double kRunoffM3sPerHa = 0.01 / 3600 * 1e4;
+  EXPECT_NEAR(reach.local_flow_m3s,
+              0.08 + 0.12 * (0.08 + 10 * kRunoffM3sPerHa) / (0.08 + 30 * kRunoffM3sPerHa), 1e-3);
+}
+
+TEST(TrialCapacities, ARatingAgreesWithTheDryWeatherFlowUnderBackwater) {
+  const ReachConfig reach = commission_reach(kInlet, {{"Plant 9 FREE", "Plant 9 FIXED 10.8"}});
+  EXPECT_LT(reach.outflows_m3s.interpolate(0.6F), 0.02) << "Manning's equation gives the full 0.2 m3/s";
+  EXPECT_NEAR(reach.outflows_m3s.interpolate(2), 0.2, 0.005);
+}
+
+TEST(LevelLimits, ASiteHoldsUpToItsLimitWhereNothingUpstreamIsLower) {
+  EXPECT_FLOAT_EQ(commission_reach(kTank).full_depth_m, 3);
+  EXPECT_THAT(list_notes(), IsEmpty());
+}
+
+TEST(LevelLimits, BackwaterStaysUnderARimUpstreamWithItsHeadLoss) {
+  const float depth_m = commission_reach(kTank, {{"Upper 14.2 5", "Upper 14.2 2.5"}}).full_depth_m;
+  EXPECT_LT(depth_m, 2.38);
+  EXPECT_GT(depth_m, 2.25);
+}
+
+TEST(LevelLimits, ThePipeBelowALargePumpStaysPartFull) {
+  EXPECT_LT(commission_reach(kTank, {kAddStation, kAddStationSite}).full_depth_m, 1.5 + 0.8);
+  EXPECT_FLOAT_EQ(commission_reach(kTank, {kAddStation, kAddStationSite, {"9 0.5", "9 0.05"}}).full_depth_m,
+                  3);
+}
+
+TEST(LevelLimits, ALimitUnderTheDryWeatherLevelHoldsNothingBack) {
+  EXPECT_GT(commission_reach(kInlet, {{"Inlet,,4", "Inlet,,0.1"}}).full_depth_m, 0.5);
+  EXPECT_FLOAT_EQ(commission_reach(kInlet, {{"Inlet,,4", "Inlet,,0.4"}}).full_depth_m, 0.4F);
+}
+
+TEST(Overloads, ATideOverTheCrestDelaysTheSpill) {
+  const auto find_spill_index = [](const City& city) {
+    const TrialRun trial = run_city_trial(city);
+    return find_overloads(city, DrainageTree(city, trial.usual_flows_m3s), trial)[city.sites[kTank].node]
+        .spill_index;
+  };
+  const size_t tidal_index = find_spill_index(make_city({{"River 9 FREE", "River 9 FIXED 16 YES"}}));
+  EXPECT_GT(tidal_index, find_spill_index(make_city()));
+  EXPECT_NE(tidal_index, kNoSample);
+}
+
+TEST(ActuatorSelection, LeavesAGateWithNoBottleneckDownstream) {
+  EXPECT_THAT(list_notes({kRemoveThrottle, {"Upper 10", "Upper 1"}, {"Inlet 20 ", "Inlet 2 "}}),
+              ElementsAre(HasSubstr("'Gate' is left to the model: nothing downstream")));
+}
+
+TEST(ActuatorSelection, LeavesAGateWhoseReachFloodsWithoutControl) {
+  EXPECT_THAT(list_notes({{"RECT_CLOSED 1 1", "RECT_CLOSED 0.1 0.1"}, {"0 0 300", "0 0 30"}}),
+              ElementsAre(HasSubstr("no volume to spare")));
+}
+
+TEST(ActuatorSelection, LeavesAGateWhoseReachFillsInSeconds) {
+  EXPECT_THAT(
+      list_notes({{"0 0 300", "0 0 1.5"}, {"Upper 14.2", "Upper 18"}, {"20 0.013 0 0", "20 0.013 0 3.5"}}),
+      ElementsAre(HasSubstr("before a gate can respond")));
+}
+
+TEST(ActuatorSelection, AgainstFloodingAloneItKeepsOnlyAReachThatHoldsTheStorm) {
+  constexpr Edit kRemoveOverflow{"TRANSVERSE 2", "TRANSVERSE 6"};
+  EXPECT_THAT(list_notes({kRemoveOverflow, {"Chamber 13.9 5", "Chamber 12 1.5"}, {"0 0 300", "0 0 30"}}),
+              ElementsAre(HasSubstr("only move that flooding")));
+  EXPECT_THAT(list_notes({kRemoveOverflow, {"Chamber 13.9 5", "Chamber 12 1.5"}, {"0 0 300", "0 0 3000"}}),
+              IsEmpty());
+}
+
+TEST(ActuatorSelection, LeavesAGateWhoseBackwaterFloodsUnderHalfOfItsLimit) {
+  EXPECT_THAT(list_notes({{"Upper 14.2 5", "Upper 14.2 1.2"}}), ElementsAre(HasSubstr("limit of 'Upper'")));
+}
+
+TEST(ActuatorSelection, LeavesIdealPumpsAndPumpsThatNeedTooManyStarts) {
+  EXPECT_THAT(list_notes({kAddStation, kAddStationSite, {"Outlet Lift", "Outlet *"}}),
+              ElementsAre(HasSubstr("ideal pump")));
+  EXPECT_THAT(list_notes({kAddStation, kAddStationSite, {"0 0 200", "0 0 2"}}),
+              ElementsAre(HasSubstr("starts an hour")));
+}
+
+TEST(ActuatorSelection, KeepsOver95PercentInGeneratedCities) {
+  size_t actuator_count = 0;
+  size_t note_count = 0;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    const Commissioning commissioning =
+        commission_city(parse_city(generate_city({.site_count = 100, .seed = seed}).texts));
+    actuator_count += commissioning.actuators.size();
+    note_count += commissioning.notes.size();
+  }
+  EXPECT_LT(20 * note_count, actuator_count);
+}
+
+TEST(OutletGauge, DetectsNoDriftWhereWaterStandsInDryWeather) {
+  EXPECT_TRUE(commission_reach(kWell, {kAddStation, kAddStationSite}).can_detect_drift);
+  EXPECT_FALSE(commission_reach(kWell, {kAddStation, kAddStationSite, {"400 0.013 0 0", "400 0.013 0 3"}})
+                   .can_detect_drift)
+      << "a rising main";
+}
+
+}  // namespace
+}  // namespace stormmesh::test
