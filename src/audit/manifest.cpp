@@ -16,9 +16,9 @@ namespace stormmesh {
 // NOLINTBEGIN(readability-identifier-naming)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditedActuator, name, is_pump, max_starts_per_hour, min_run_ms,
                                    min_rest_ms, stroke_ms, capacity_lps, dry_run_depth_m)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditedSite, name, is_owner, parent, max_depth_m, actuators,
-                                                offer_capacity_lps, full_depth_m, pump_cycle_volume_l,
-                                                pool_volumes_l)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditedSite, name, is_owner, is_left_to_model, parent,
+                                                max_depth_m, actuators, offer_capacity_lps, full_depth_m,
+                                                pump_cycle_volume_l, pool_volumes_l)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditManifest, format_version, seed, duration_ms,
                                                 is_plant_exact, has_real_disks, sensor_noise_m, sites)
 // NOLINTEND(readability-identifier-naming)
@@ -124,6 +124,7 @@ AuditManifest make_audit_manifest(const City& city, std::span<const SiteConfig> 
     AuditedSite& audited = manifest.sites.emplace_back(
         AuditedSite{.name = site.name,
                     .is_owner = config.is_owner || !has_parent,
+                    .is_left_to_model = !config.actuators.empty() && !config.takes_grants(),
                     .parent = has_parent ? config.neighbours[config.parent_index].site : kNoSite,
                     .max_depth_m = site.max_depth_m});
     if (audited.is_owner || !site.actuators.empty()) {

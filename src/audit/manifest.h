@@ -27,6 +27,8 @@ struct AuditedActuator {
 struct AuditedSite {
   std::string name;
   bool is_owner = false;
+  // By its commissioning record it takes no grant, and drives its actuators only as the model would.
+  bool is_left_to_model = false;
   SiteIndex parent = kNoSite;
   double max_depth_m = 0;
   // Of its outlets. In format version 1, with the empty reach's volume over 60 s.

@@ -93,8 +93,8 @@ void ReleaseChecker::set_allocation(const AllocationRow& row) {
 
 void ReleaseChecker::check_release(const ReleaseRow& row, bool is_allocation_known, Findings& findings) {
   const int64_t start_ms = row.time_ms - lookback_ms_;
-  const double uncontrolled_lps =
-      row.uncontrolled_percent > 0 ? row.uncontrolled_percent / 100.0 * row.flow_lps : 0;
+  const int uncontrolled_percent = site_.is_left_to_model ? 100 : row.uncontrolled_percent;
+  const double uncontrolled_lps = uncontrolled_percent > 0 ? uncontrolled_percent / 100.0 * row.flow_lps : 0;
   ReleaseRow controlled = row;
   controlled.flow_lps = static_cast<float>(row.flow_lps - uncontrolled_lps);
   const double own_exempt_lps =
@@ -107,8 +107,10 @@ void ReleaseChecker::check_release(const ReleaseRow& row, bool is_allocation_kno
   const double allocation_lps = allocations_lps_.find_maximum(start_ms);
 
   totals_.total_ml += convert_to_minute_ml(row.flow_lps);
-  totals_.get_exempt_ml(row.reason) += convert_to_minute_ml(uncontrolled_lps);
-  const bool is_controlled = row.uncontrolled_percent < 100;
+  const bool follows_model = site_.is_left_to_model && row.reason < Reason::kOverride;
+  totals_.get_exempt_ml(follows_model ? Reason::kHardware : row.reason) +=
+      convert_to_minute_ml(uncontrolled_lps);
+  const bool is_controlled = uncontrolled_percent < 100;
   if (is_controlled && site_.parent != kNoSite && !is_allocation_known) {
     ++totals_.unchecked_count;
   } else if (is_controlled && site_.parent != kNoSite) {
