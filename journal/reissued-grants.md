@@ -70,6 +70,6 @@ the routine check leaves waivers out of that chain and has 0.7 million.
 
 `stale-news` has 8 hops at the default delay and 640 m of trunk, which the front of a surge crosses in 165 to 190 s. With
 `transit_weight = 0` it spills 71 to 874 m3 on seeds 1 to 5, and with the defaults nothing. The defaults also spilled nothing
-on 32 other sizes of chamber, gate, trunk and outlet, with three seeds each; the naive variant spilled in 90 of those 96 runs.
+on 32 other sizes of chamber, gate, trunk and outlet, with three seeds each; the naive variant spilled in 89 of those 96 runs.
 For `two-branches`, five combinations of `transit_weight = 0`, `approach_time_s = 10` and `horizon_s = 60` all spilled
 nothing, so it has no naive variant.
