@@ -1,13 +1,14 @@
 """Seeded typing errors and harmless variations in a valid model."""
 import random
+from collections.abc import Callable
 
 
-def misspell_field(field, generator):
+def misspell_field(field: str, generator: random.Random) -> str:
     index = generator.randrange(len(field))
     return field[:index] + generator.choice(["", "X", field[index] * 2]) + field[index + 1:]
 
 
-FIELD_MUTATIONS = {
+FIELD_MUTATIONS: dict[str, Callable[[str, random.Random], str]] = {
     "misspell": misspell_field,
     "suffix": lambda field, _: field + "S",
     "lower_case": lambda field, _: field.lower(),
@@ -20,19 +21,19 @@ FIELD_MUTATIONS = {
     "negate": lambda field, _: "-" + field,
     "decimal_comma": lambda field, _: field + ",5",
 }
-LINE_MUTATIONS = {
+LINE_MUTATIONS: dict[str, Callable[[str], str]] = {
     "delete_line": lambda line: "",
     "repeat_line": lambda line: line * 2,
     "join_lines": lambda line: line.rstrip() + " ",
 }
 
 
-def is_mutable(line):
+def is_mutable(line: str) -> bool:
     """A changed date could make a run of centuries."""
-    return line.split(";")[0].strip() and not line.startswith(("START_DATE", "END_DATE"))
+    return line.split(";")[0].strip() != "" and not line.startswith(("START_DATE", "END_DATE"))
 
 
-def mutate_model(model, seed):
+def mutate_model(model: str, seed: int) -> tuple[str, str, str]:
     """Returns the mutated model, and the line before and after."""
     generator = random.Random(seed)
     lines = (model + "\n").splitlines(keepends=True)

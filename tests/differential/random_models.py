@@ -1,11 +1,14 @@
 """Seeded valid models, in each of which one feature decides a volume."""
 import random
+from collections.abc import Callable, Sequence
+
+ChoiceFunction = Callable[[Sequence[object]], object]
 
 SECTIONS = ["CIRCULAR 0.5 0 0 0", "CIRCULAR 0.3 0 0 0 2", "EGG 0.6 0 0 0", "RECT_CLOSED 0.4 0.5 0 0",
             "FORCE_MAIN 0.5 {roughness} 0 0", "RECT_OPEN 0.5 0.4 0 0", "TRAPEZOIDAL 0.4 0.2 1 1"]
 
 
-def generate_conduit_model(seed):
+def generate_conduit_model(seed: int) -> str:
     """One overloaded conduit decides how much floods."""
     choose = random.Random(seed).choice
     equation, roughness = choose([("H-W", 120), ("D-W", 0.01), ("D-W", 1.5)])
@@ -40,7 +43,7 @@ START FLOW {choose([0.2, 0.5, 1])}
 """
 
 
-def generate_catchment(choose, impervious_percent, duration_h=36):
+def generate_catchment(choose: ChoiceFunction, impervious_percent: int, duration_h: int = 36) -> str:
     infiltration = choose(["50 5 4 2 0 HORTON", "30 2 2 2 0 MODIFIED_HORTON", "100 4 0.25 GREEN_AMPT",
                            "100 4 0.25 MODIFIED_GREEN_AMPT", "80 0 2 CURVE_NUMBER"])
     return f"""[OPTIONS]
@@ -75,16 +78,16 @@ C CIRCULAR 2 0 0 0
 """
 
 
-def choose_units(choose, model):
+def choose_units(choose: ChoiceFunction, model: str) -> str:
     """The same numbers in US units are a catchment with 25 times the rain."""
     us_model = model.replace("CMS", "CFS").replace("CIRCULAR 2", "CIRCULAR 9")
-    return choose([model, us_model])
+    return str(choose([model, us_model]))
 
 
-def generate_adjusted_model(seed):
+def generate_adjusted_model(seed: int) -> str:
     choose = random.Random(seed).choice
 
-    def format_months(values):
+    def format_months(values: Sequence[float]) -> str:
         return " ".join(str(choose(values)) for _ in range(12))
 
     return choose_units(choose, generate_catchment(choose, choose([0, 30])) + f"""[ADJUSTMENTS]
@@ -97,7 +100,7 @@ MONTHS MONTHLY {format_months([0.3, 1, 1.5])}
 """)
 
 
-def generate_rdii_model(seed):
+def generate_rdii_model(seed: int) -> str:
     choose = random.Random(seed).choice
     rows = [f"U {month} {term} {choose([0, 0.1, 0.3])} {choose([0.2, 1.5, 8])} {choose([0, 1, 4])} "
             f"{choose(['', '10 20 0', '30 5 25'])}"
@@ -106,7 +109,7 @@ def generate_rdii_model(seed):
     return choose_units(choose, generate_catchment(choose, 5) + sections)
 
 
-def generate_lid_model(seed):
+def generate_lid_model(seed: int) -> str:
     choose = random.Random(seed).choice
     surface = f"SURFACE {choose([10, 150])} {choose([0, 0.2])} {choose([0.02, 0.2])} 1 3"
     soil = f"SOIL {choose([100, 500])} 0.5 0.2 0.1 {choose([10, 100])} 10 80"
@@ -123,7 +126,7 @@ def generate_lid_model(seed):
     return choose_units(choose, generate_catchment(choose, choose([70, 100])) + sections)
 
 
-def generate_groundwater_model(seed):
+def generate_groundwater_model(seed: int) -> str:
     choose = random.Random(seed).choice
     return choose_units(choose, generate_catchment(choose, choose([0, 10]), duration_h=96) + f"""[AQUIFERS]
 A 0.5 0.15 0.3 {choose([2, 20])} 10 {choose([0, 15])} 0.35 {choose([0, 4])} {choose([0, 0.2])} 5 10 0.35
@@ -136,14 +139,14 @@ S A J {choose([11.2, 14])} 0.01 {choose([1, 2])} {choose([0, 0.01])} 1 {choose([
 """)
 
 
-def generate_snow_model(seed):
+def generate_snow_model(seed: int) -> str:
     choose = random.Random(seed).choice
     is_metric = choose([True, False])
 
-    def convert_temperature(temperature_c):
+    def convert_temperature(temperature_c: float) -> float:
         return temperature_c if is_metric else 32 + 1.8 * temperature_c
 
-    def format_surface(last_value):
+    def format_surface(last_value: float) -> str:
         return f"0.02 {choose([0.03, 0.2])} {convert_temperature(0)} 0.1 {choose([0, 40])} 1 {last_value}"
 
     temperatures = [f"{hour} {convert_temperature(choose([-8, -2, 3, 9]))}" for hour in range(0, 73, 12)]
@@ -163,7 +166,7 @@ P REMOVAL 10 {choose(["0.5 0 0 0 0", "0 0.3 0.3 0.4 0"])}
     return model if is_metric else model.replace("CMS", "CFS").replace("CIRCULAR 2", "CIRCULAR 9")
 
 
-def generate_divider_model(seed):
+def generate_divider_model(seed: int) -> str:
     choose = random.Random(seed).choice
     rule = choose(["OVERFLOW", "CUTOFF 0.1", "TABULAR SPLIT", "WEIR 0.05 0.5 1.7"])
     sections = ["CIRCULAR 0.5", "CIRCULAR 1"] + ([] if rule == "OVERFLOW" else ["DUMMY 0"])
@@ -195,7 +198,7 @@ STORM 0 0 2 {choose([0.4, 1.2])} 6 0
 """
 
 
-def generate_inlet_model(seed):
+def generate_inlet_model(seed: int) -> str:
     choose = random.Random(seed).choice
     grate = f"{choose([0.6, 1.5])} 0.6 {choose(['P_BAR-50', 'CURVED_VANE', 'RETICULINE', 'GENERIC 0.5 0.8'])}"
     curb = f"{choose([1, 4])} 0.1 {choose(['VERTICAL', 'HORIZONTAL', 'INCLINED'])}"
@@ -238,7 +241,7 @@ STORM 0 0 1 {choose([0.2, 0.7])} 3 0
 """
 
 
-def generate_tank(links, rules=""):
+def generate_tank(links: str, rules: str = "") -> str:
     return f"""[OPTIONS]
 FLOW_UNITS LPS
 START_DATE 06/01/2020
@@ -281,7 +284,7 @@ OPENING CONTROL 0 1 0.1 0.9 1 0.6 3 0.4 30 0.3 900 0
 """
 
 
-def generate_weir_model(seed):
+def generate_weir_model(seed: int) -> str:
     choose = random.Random(seed).choice
     weir, section = choose([("TRANSVERSE 2 1.8 NO 2", "RECT_OPEN 0.3 0.6 0 0"),
                             ("SIDEFLOW 2 1.8 YES", "RECT_OPEN 2 0.2 0 0"),
@@ -292,7 +295,7 @@ def generate_weir_model(seed):
     return generate_tank(f"[WEIRS]\nW T RIVER {weir}\n[XSECTIONS]\nW {section}")
 
 
-def generate_rule_model(seed):
+def generate_rule_model(seed: int) -> str:
     choose = random.Random(seed).choice
     conditions = ["NODE T DEPTH > 2", "NODE T HEAD < 12.5", "NODE T VOLUME > 500", "NODE J1 INFLOW > 400",
                   "LINK C1 FLOW < 300", "NODE J1 DEPTH < NODE T DEPTH", "CONDUIT C1 TIMEOPEN > 1:30",
