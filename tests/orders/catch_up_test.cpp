@@ -101,6 +101,18 @@ TEST_F(CatchingUp, P2APendingOrderGetsANewCopyAfterItsGatewayLosesItsDisk) {
   EXPECT_TRUE(run_until([&] { return target.actuator.is_locked_out; }));
 }
 
+TEST_F(CatchingUp, AnOrderThatIsRestoredFromALateCopyKeepsItsTime) {
+  const int64_t submitted_ms = network.now_ms;
+  submit_order(OrderAction::kLockout);
+  network.run_for(600);
+  network.sites[0].disk = {};
+  network.sites[0].boot();
+  network.run_for(200);
+  replace_historian_disk();
+  catch_up();
+  EXPECT_EQ(read_orders().at(0).submitted_ms, submitted_ms);
+}
+
 TEST_F(CatchingUp, P1ALockoutIsKnownAfterEveryDiskIsLost) {
   submit_order(OrderAction::kLockout);
   network.run_for(600);

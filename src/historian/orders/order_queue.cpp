@@ -22,6 +22,15 @@ constexpr int64_t get_clock_id(int64_t now_ms) {
 }
 static_assert(get_clock_id(kMaxRecordTimeMs + kMaxOrderIdLeadMs) < UINT32_MAX);
 
+// A restored order is dated by its record, which a paused gateway or a renewal writes long after the order
+// acted.
+StoredOrder date_by_id(StoredOrder order) {
+  const int64_t clock_id = int64_t{order.id} - 1;
+  order.submitted_ms =
+      std::min(order.submitted_ms, std::max(clock_id * 100, (clock_id - (int64_t{1} << 31)) * 600));
+  return order;
+}
+
 int64_t compute_expiry_ms(int64_t now_ms, const OrderRequest& request) {
   return (now_ms + request.duration_ms + 999) / 1000 * 1000;
 }
@@ -69,7 +78,7 @@ uint32_t OrderQueue::select_id(int64_t now_ms, const OrderRequest& request) cons
   return is_reusable ? id : get_next_id(now_ms);
 }
 
-// Both the id and `submitted_ms` bound an order's time from above: a burst raises one, a restore the other.
+// An id bounds its order's time only from above, since a burst takes ids ahead of the clock.
 bool OrderQueue::has_lockout_since(int64_t now_ms, ActuatorId actuator, int64_t since_ms) const {
   const auto entry = actuators_.find(actuator);
   if (entry == actuators_.end() || since_ms >= now_ms) {
@@ -260,7 +269,7 @@ void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Reco
                                       RecordStore& store) {
   if (record.kind == RecordKind::kOrderCopy) {
     if (std::optional<StoredOrder> copy = read_order_copy(site, record, store, copy_key_)) {
-      handle_copy(now_ms, std::move(*copy));
+      handle_copy(now_ms, date_by_id(std::move(*copy)));
     }
   } else if (record.kind == RecordKind::kOrder && has_actuator(site, record.asset)) {
     std::optional<StoredOrder> order = read_logged_order(site, record, store);
@@ -270,7 +279,7 @@ void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Reco
     // No order has had an id that is still to be assigned.
     if (order && order->id < get_next_id(now_ms) &&
         find_order({site, order->actuator_index}, order->id) == nullptr) {
-      insert_order(now_ms, std::move(*order));
+      insert_order(now_ms, date_by_id(std::move(*order)));
     }
   } else {
     // Again, for the orders that have been restored since its arrival.
