@@ -55,7 +55,9 @@ MeshNode::MeshNode(const SiteConfig& config, Arena& arena, Instant now, uint32_t
       report_interval_(config.mesh.dry_weather.report),
       pressure_factor_(config.reach.pressure_factor),
       is_idle_(!is_active_),
-      inherits_allocation_(epoch > 1 && uses_leases_ && takes_leases_),
+      // A relay without branches has passed no allocation on, and has no recovery that would end one.
+      inherits_allocation_(epoch > 1 && uses_leases_ && takes_leases_ &&
+                           (!is_relay_ || sends_downstream_state_)),
       inherits_offer_(epoch > 1 && uses_leases_ && sends_downstream_state_),
       downstream_state_timer_(config.mesh.dry_weather.downstream_state),
       holder_(config.share_mlps, LeasePeriods::make_for_holder(config.mesh, is_relay_), now,
