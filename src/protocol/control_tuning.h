@@ -5,13 +5,13 @@
 namespace stormmesh {
 
 struct ControlTuning {
-  float horizon_s = 3600;       // Sites compare the filling degrees that they would reach in this time.
-  float transit_weight = 1.5F;  // The multiple of the water in transit that an offer allows for.
-  float inflow_time_s = 60;     // The memory of the estimate of a reach's inflow.
-  float approach_time_s = 100;  // The time constant of filling the last free volume.
-  float reserve_time_s = 4;     // A full site keeps the inflow of this time as free volume.
-  float surge_time_s = 22;      // How far ahead a rising level is extrapolated.
-  float gate_deadband = 0.35F;  // A smaller relative change of flow is not commanded.
+  float horizon_s = 1800;       // Sites compare the filling degrees that they would reach in this time.
+  float transit_weight = 1;     // The multiple of the water in transit that an offer allows for.
+  float inflow_time_s = 90;     // The memory of the estimate of a reach's inflow.
+  float approach_time_s = 150;  // The time constant of filling the last free volume.
+  float reserve_time_s = 3;     // A full site keeps the inflow of this time as free volume.
+  float surge_time_s = 30;      // How far ahead a rising level is extrapolated.
+  float gate_deadband = 0.2F;   // A smaller relative change of flow is not commanded.
 };
 
 inline constexpr ControlTuning kDefaultTuning;

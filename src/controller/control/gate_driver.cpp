@@ -19,46 +19,72 @@ constexpr float kDutyLimitS = GateWear::kMaxRunningSPerHour - 2 * convert_to_sec
 constexpr float kMaxReservedStrokeS = kDutyLimitS / 3;
 
 // A gate that closes must be able to open again for the level. One that opens must also be able to close for
-// its allocation before that. Each count includes the reversal in question.
+// its allocation before that. Closing only to store more leaves room for another such cycle. Each count
+// includes the reversal in question.
 constexpr int kReversalsToClose = 4;
-constexpr int kReversalsToOpen = 7;
+constexpr int kReversalsToStore = 6;
+constexpr int kReversalsToOpen = 8;
 // For each reversal of the last hour: the least time from the latest one to a discretionary one.
-constexpr float kRestPerReversalS = 130;
-constexpr float kAllocationRestPerReversalS = 45;
+constexpr float kRestPerReversalS = 150;
+constexpr float kSpillRestPerReversalS = 30;
+constexpr float kAllocationRestPerReversalS = 55;
 // After this many, a gate that has opened asks for a grant that does not force it back.
 constexpr int kWornReversalCount = 5;
+// A gate that is cycling closes no further than to this multiple of its mean flow, so that the level absorbs
+// the next pulse. That sets in over this span of reversals an hour, and exceeds the allocation for this long
+// after the reach was full.
+constexpr float kMeanFlowFactor = 0.95F;
+constexpr float kCyclingReversalCount = 5;
+constexpr float kCyclingReversalSpan = 3;
+constexpr float kCyclingTimeS = 150;
+constexpr float kMeanFlowTimeS = 600;
 // The water gets this long to answer a move.
-constexpr float kDwellTimeS = 50;
+constexpr float kDwellTimeS = 35;
 
-// The deadband of the level hold, of that hold at a crest, and of a regulator's goal, as multiples of
-// ControlTuning::gate_deadband. What a regulator withholds in error is spilled or idles the plant.
-constexpr float kHoldBandFactor = 1;
-constexpr float kClosingBandFactor = 1;
+// An opening for the level exceeds the required flow by this part, and by more on a worn drive, so that it
+// lasts.
 constexpr float kOpeningExcess = 0.02F;
 constexpr float kOpeningExcessPerReversal = 0.005F;
-constexpr float kCutTimeFactor = 1;
-constexpr float kCrestBandFactor = 0.15F;
-constexpr float kRegulatorDeadbandFactor = 0.33F;
+// The deadband of the level hold at a crest, and of a regulator's goal, as multiples of
+// ControlTuning::gate_deadband. What a regulator withholds in error is spilled or idles the plant.
+constexpr float kCrestBandFactor = 0.25F;
+constexpr float kRegulatorDeadbandFactor = 0.55F;
+// The sides of the hold's deadband. While a spill is near, the closing side is narrower on a rested drive,
+// and wider where closing is a reversal.
+constexpr float kOpeningBandFactor = 0.7F;
+constexpr float kClosingBandFactor = 0.45F;
+constexpr float kClosingBandPerReversal = 0.2F;
+constexpr float kReversingBandFactor = 0.4F;
+// The part of the pumps' backlog that a site keeps free.
+constexpr float kBacklogFraction = 0.7F;
 // No move corrects less than this part of the reach's volume within the horizon, or this many standard
 // deviations of sensor noise.
 constexpr float kFillDeadband = 0.05F;
 constexpr float kLevelDeadbandNoiseFactor = 1.5F;
 // A full site keeps free volume for the largest pump upstream running this long, and lets its level swing by
 // that pump running this long. The reserve is at most this part of the reach.
-constexpr float kPumpReserveS = 12;
+constexpr float kPumpReserveS = 7;
 constexpr float kPumpDeadbandS = 40;
 constexpr float kMaxReserveFraction = 0.15F;
 // The part of a predicted overshoot that one move corrects, and the decay time of the release that it
 // required.
-constexpr float kSurgeGain = 0.6F;
-constexpr float kPeakTimeS = 60;
+constexpr float kSurgeGain = 0.65F;
+constexpr float kPeakTimeS = 80;
+// A level that has crept past its hold has filled the whole pool, and one move corrects this part of that.
+constexpr float kPoolGain = 0.25F;
+// After the guard has opened them, gates return to this multiple of the flow that the law had commanded.
+constexpr float kRecoveryFactor = 1.8F;
+// From this many reversals, gates exceed their allocation only in this upper part of the full band.
+constexpr float kLateOpeningReversalCount = 3;
+constexpr float kLateOpeningFraction = 0.2F;
+// Gates start to open this long before their reach is full, plus half of their travel.
 constexpr float kOpeningLeadS = 18;
 // P4: a release that nothing backs is cut so that the reach is full again in this time.
 constexpr float kRefillTimeS = 70;
 // A reach that is not yet full opens only for a larger overshoot.
 constexpr float kUrgentOvershootM = 0.05F;
 // One move cuts the flow by this part, and by what the chamber's headroom absorbs.
-constexpr float kMaxCutFraction = 0.12F;
+constexpr float kMaxCutFraction = 0.065F;
 // An empty reach that is filling sets its gates to this part of its allocation.
 constexpr float kEmptyAllocationFraction = 0.5F;
 
@@ -77,13 +103,19 @@ constexpr float kPulseTimeS = 30;
 constexpr float kBackflowDelayS = 90;
 // P4: these leave enough of the metering tolerance for the closing itself. The second is in seconds of the
 // gates' capacity.
-constexpr float kGraceTimeS = 95;
+constexpr float kGraceTimeS = 120;
 constexpr float kMaxExcessS = 1.8F;
+// P4 allows open gates this long to detect a surge.
+constexpr float kSurgeDetectionS = 60;
+// A reach that will be full within this part of a stroke may pass its inflow.
+constexpr float kImminentStrokeFraction = 0.375F;
+// Gates that pass this multiple of both the allocation and the inflow close at once.
 constexpr float kDumpingFactor = 2.2F;
 // Allows for a reach that holds more than its table says.
 constexpr float kDrawdownFactor = 1.3F;
 // No gate closes with the level this many standard deviations of sensor noise under its threshold.
 constexpr float kClosingNoiseFactor = 1;
+constexpr float kClosingNoisePerReversal = 0.4F;
 
 bool is_reach_full(const DriveInput& input) { return input.state.depth_m > input.plan.hold->band_depth_m; }
 
@@ -99,9 +131,10 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
   const ReleasePlan& plan = input.plan;
   const GateGroup group(input, gates);
   const ActuatorReading& gate = group.get_reading();
-  wear_.record_position(input.sample.time_ms, input.elapsed_s, gate.position, stroke_s_);
+  wear_.record_position(input.sample.time_ms, gate.position, stroke_s_);
   dwell_time_s_ += input.elapsed_s;
 
+  is_overruled_ |= gate.target == 1 && commanded_setting_ < 1 && !input.is_taking_over;
   const HoldRange hold = compute_hold_range(input, group);
 
   float setting = gate.target;
@@ -118,6 +151,10 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
     // Gates that the guard is opening pass no more than this before the next decision.
     flow_m3s = setting == 1 ? std::min(flow_m3s, std::max(present_m3s, plan.inflow_m3s)) : flow_m3s;
   }
+  is_overruled_ &=
+      setting >= gate.position && gate.position < 1 && (is_reach_full(input) || gate.target == 1);
+  commanded_setting_ = setting;
+  commanded_m3s_ = is_overruled_ ? commanded_m3s_ : flow_m3s;
   visit_actuators(gates,
                   [&](size_t index) { proposal.set_setting(index, input.sample.actuators[index], setting); });
 
@@ -143,19 +180,32 @@ GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, co
   const float rate_per_s = 1 / reach.tuning.approach_time_s;
   const float reserve_m3 =
       plan.inflow_m3s * reach.tuning.reserve_time_s + kPumpReserveS * config.pump_flow_m3s;
-  const float steady_m3s =
+  const float filling_m3s =
       plan.inflow_m3s -
       (plan.free_volume_m3 - std::min(reserve_m3, kMaxReserveFraction * reach.full.volume_m3)) * rate_per_s;
-  const float band_m3s =
-      (has_crest ? kCrestBandFactor : kHoldBandFactor) * reach.tuning.gate_deadband * plan.inflow_m3s +
-      (kLevelDeadbandNoiseFactor * reach.config.sensor_noise_m * state.area_m2 +
-       kPumpDeadbandS * config.pump_flow_m3s) *
-          rate_per_s;
-  HoldRange hold{steady_m3s - band_m3s, steady_m3s, steady_m3s + kClosingBandFactor * band_m3s};
+  // Within its allocation, a site makes room for the next pulse of the pumps upstream.
+  const float steady_m3s =
+      std::max(filling_m3s,
+               std::min(plan.allocation_m3s, filling_m3s + kBacklogFraction * state.backlog_m3 * rate_per_s));
+  const float band_m3s = (has_crest ? kCrestBandFactor : 1) * reach.tuning.gate_deadband * plan.inflow_m3s +
+                         (kLevelDeadbandNoiseFactor * reach.config.sensor_noise_m * state.area_m2 +
+                          kPumpDeadbandS * config.pump_flow_m3s) *
+                             rate_per_s;
+  const float closing_factor =
+      has_crest || !plan.is_spill_near
+          ? 1
+          : kClosingBandFactor + kClosingBandPerReversal * static_cast<float>(wear_.count_reversals()) +
+                (wear_.get_direction() > 0 ? kReversingBandFactor : 0);
+  HoldRange hold{steady_m3s - (has_crest ? 1 : kOpeningBandFactor) * band_m3s, steady_m3s,
+                 steady_m3s + closing_factor * band_m3s};
   if (plan.overshoot_m > 0) {
-    hold.min_m3s =
-        std::max(hold.min_m3s, state.outflow_m3s + kSurgeGain * config.chamber_area_m2 * plan.overshoot_m /
-                                                       reach.tuning.surge_time_s);
+    const float pool_m3 = has_crest ? 0
+                                    : kPoolGain * state.area_m2 *
+                                          std::clamp(state.depth_m - plan.hold->depth_m, 0.0F,
+                                                     std::min(plan.overshoot_m, kUrgentOvershootM));
+    hold.min_m3s = std::max(
+        hold.min_m3s, state.outflow_m3s + (kSurgeGain * config.chamber_area_m2 * plan.overshoot_m + pool_m3) /
+                                              reach.tuning.surge_time_s);
     hold.aim_m3s = std::max(hold.aim_m3s, hold.min_m3s);
   }
   // P4: before the reach is full, the gates exceed the allocation only as early as their travel requires, and
@@ -169,6 +219,13 @@ GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, co
         plan.allocation_m3s, is_imminent ? group.scale_flow_m3s(plan.inflow_m3s, plan.hold->depth_m) : 0);
     hold.min_m3s = std::min(hold.min_m3s, (1 - reach.tuning.gate_deadband) * limit_m3s);
     hold.aim_m3s = std::min(hold.aim_m3s, limit_m3s);
+  }
+  // An opening lowers the level in a surcharged chamber at once. Gates that have been cycling therefore wait
+  // until the reach would stay full.
+  if (!has_crest && static_cast<float>(wear_.count_reversals()) >= kLateOpeningReversalCount &&
+      plan.overshoot_m < -kLateOpeningFraction * (plan.hold->threshold_m - plan.hold->band_depth_m)) {
+    hold.min_m3s = std::min(hold.min_m3s, (1 - reach.tuning.gate_deadband) * plan.allocation_m3s);
+    hold.aim_m3s = std::min(hold.aim_m3s, plan.allocation_m3s);
   }
   const float fading = kPeakTimeS / (kPeakTimeS + elapsed_s);
   const float required_m3s = std::max(steady_m3s, hold.aim_m3s);
@@ -196,7 +253,7 @@ bool GateDriver::stays_at_rest(const DriveInput& input, const GateGroup& group, 
   }
   flow_m3s = std::max(flow_m3s, input.state.certain_drawdown_m3s);
   const float limit_m3s = std::max(
-      add_tolerance(plan.is_holding || !plan.can_borrow ? plan.goal_m3s : plan.allocation_m3s), hold.max_m3s);
+      add_tolerance(plan.is_holding || !plan.can_borrow ? plan.goal_m3s : plan.allocation_m3s), hold.aim_m3s);
   const float tolerance_m3 =
       kRestToleranceS * add_tolerance(config.reach.local_flow_m3s) +
       (plan.is_holding || input.is_taking_over ? 0 : kPulseToleranceFactor * config.reach.pulse_volume_m3);
@@ -232,9 +289,12 @@ void GateDriver::record_release(const DriveInput& input, float flow_m3s) {
   float backed_m3s = input.plan.allocation_m3s;
   if (state.depth_m > input.reach.limit.depth_m) {
     backed_m3s = std::max(backed_m3s, flow_m3s);
-  } else if (is_reach_full(input)) {
+  } else if (is_reach_full(input) || input.plan.hold->band_volume_m3 - state.volume_m3 <
+                                         -state.drawdown_m3s * kImminentStrokeFraction * stroke_s_) {
     backed_m3s = std::max(backed_m3s, flow_m3s - kDrawdownFactor * std::max(0.0F, state.drawdown_m3s));
   }
+  mean_flow_m3s_ += (flow_m3s + kPeakCutoffM3s - mean_flow_m3s_) * input.elapsed_s / kMeanFlowTimeS;
+  full_age_s_ = is_reach_full(input) ? 0 : full_age_s_ + input.elapsed_s;
   account_.record_flow(flow_m3s, add_tolerance(add_tolerance(backed_m3s)), input.elapsed_s);
 }
 
@@ -243,22 +303,52 @@ float GateDriver::choose_setting(const DriveInput& input, const GateGroup& group
   const ActuatorReading& gate = group.get_reading();
   const std::optional<Move> move = choose_move(input, group, hold, flow_m3s);
   const bool is_surging = input.plan.overshoot_m > 0;
-  if (!move || (dwell_time_s_ < kDwellTimeS && !is_surging && gate.target < 1)) {
+  if (!move || (dwell_time_s_ < kDwellTimeS && !is_surging && !is_overruled_ && gate.target < 1)) {
     return gate.target;
   }
   float setting = group.find_setting(move->flow_m3s);
   if ((setting > gate.target) != (move->flow_m3s > flow_m3s)) {
     return gate.target;
   }
+  setting = std::max(setting, compute_min_setting(input, gate));
   const bool is_near_threshold =
-      input.plan.overshoot_m > -kClosingNoiseFactor * input.reach.config.sensor_noise_m;
+      input.plan.overshoot_m >
+      -(kClosingNoiseFactor + kClosingNoisePerReversal * static_cast<float>(wear_.count_reversals())) *
+          input.reach.config.sensor_noise_m;
   if ((is_near_threshold && setting < gate.position) ||
       !can_afford_move(move->urge, gate.position, setting)) {
     // Stopping an opening that is no longer needed costs the drive nothing.
     return setting < gate.position ? std::min(gate.target, gate.position) : gate.target;
   }
-  dwell_time_s_ = -std::fabs(setting - gate.position) * stroke_s_ / 2;
+  dwell_time_s_ =
+      setting == gate.target ? dwell_time_s_ : -std::fabs(setting - gate.position) * stroke_s_ / 2;
   return setting;
+}
+
+// Pulses make a gate cycle. It then closes no further than to about its mean flow, so that the level absorbs
+// the next one.
+float GateDriver::compute_cycling_flow_m3s(const ReleasePlan& plan) const {
+  if (full_age_s_ > kMeanFlowTimeS) {
+    return 0;
+  }
+  const float flow_m3s =
+      kMeanFlowFactor * mean_flow_m3s_ *
+      std::clamp((static_cast<float>(wear_.count_reversals()) - kCyclingReversalCount) / kCyclingReversalSpan,
+                 0.0F, 1.0F);
+  return full_age_s_ < kCyclingTimeS && !account_.is_exhausted() ? flow_m3s
+                                                                 : std::min(flow_m3s, plan.allocation_m3s);
+}
+
+// A drive that has run for long closes only half way, which still makes a surge fill the reach. That ends
+// once an excess outlasts such a surge, unless it is about to end by itself.
+float GateDriver::compute_min_setting(const DriveInput& input, const ActuatorReading& gate) const {
+  const ReachState& state = input.state;
+  const bool is_excess_ending = state.outflow_m3s - state.drawdown_m3s < input.plan.allocation_m3s &&
+                                state.volume_m3 < input.reach.full.volume_m3 / 4;
+  const bool is_excess_brief = account_.get_excess_age_s() <= (kSurgeDetectionS + stroke_s_) * gate.position;
+  return wear_.sum_hourly_running_time_s() > kDutyLimitS / 3 && (is_excess_brief || is_excess_ending)
+             ? std::min(gate.target, wear_.get_peak_position() / 2)
+             : 0;
 }
 
 std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input, const GateGroup& group,
@@ -272,6 +362,12 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
   const float goal_m3s =
       std::min(plan.goal_m3s,
                (is_filling ? std::lerp(kEmptyAllocationFraction, 1.0F, fill) : 1) * plan.allocation_m3s);
+  const float position = group.get_reading().position;
+  const float recovery_m3s = std::max({kRecoveryFactor * commanded_m3s_, plan.inflow_m3s, goal_m3s});
+  if (is_overruled_ && plan.overshoot_m < 0 && recovery_m3s < group.compute_flow_m3s(position) &&
+      can_afford_move(Urge::kRecovery, position, group.find_setting(recovery_m3s))) {
+    return Move{recovery_m3s, Urge::kRecovery};
+  }
   if (flow_m3s < hold.min_m3s) {
     return Move{
         std::max(hold.aim_m3s * (1 + kOpeningExcess +
@@ -289,25 +385,32 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
     return Move{goal_m3s, Urge::kDiscretion};
   }
   const bool exceeds_allocation = flow_m3s > add_tolerance(plan.allocation_m3s);
+  const float cycling_m3s = compute_cycling_flow_m3s(plan);
   // A wide opening would drain the reach before the account could tell.
   const bool is_dumping =
-      flow_m3s > kDumpingFactor * add_tolerance(std::max({plan.allocation_m3s, plan.inflow_m3s,
+      flow_m3s > kDumpingFactor * add_tolerance(std::max({plan.allocation_m3s, plan.inflow_m3s, cycling_m3s,
                                                           flow_m3s - input.state.drawdown_m3s}));
   if (exceeds_allocation && (account_.is_exhausted() || is_dumping)) {
     const float refill_m3s = std::max(0.0F, plan.hold->band_volume_m3 - input.state.volume_m3) / kRefillTimeS;
-    const float inflow_m3s = std::min(plan.inflow_m3s, flow_m3s);
-    return Move{std::max(goal_m3s, std::min(plan.inflow_m3s - refill_m3s,
-                                            group.scale_flow_m3s(inflow_m3s, plan.hold->depth_m))),
-                Urge::kPromise};
+    // The branches may overstate their releases, but the level does not.
+    const float inflow_m3s = std::min(plan.inflow_m3s, input.state.outflow_m3s - input.state.drawdown_m3s);
+    return Move{
+        std::max({goal_m3s, cycling_m3s,
+                  std::min(inflow_m3s - refill_m3s,
+                           group.scale_flow_m3s(std::min(inflow_m3s, flow_m3s), plan.hold->depth_m))}),
+        Urge::kPromise};
   }
-  if (flow_m3s > hold.max_m3s && (exceeds_allocation || flow_m3s > goal_m3s + deadband_m3s)) {
+  if (flow_m3s > std::max(hold.max_m3s, add_tolerance(cycling_m3s)) &&
+      (exceeds_allocation || flow_m3s > goal_m3s + deadband_m3s)) {
     // Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
-    const float max_cut_m3s = kMaxCutFraction * input.state.outflow_m3s +
-                              reach.config.reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m) /
-                                  (kCutTimeFactor * reach.tuning.approach_time_s);
-    return Move{std::max({goal_m3s, std::min(peak_m3s_, (1 - kMaxCutFraction) * flow_m3s),
+    const float max_cut_m3s =
+        kMaxCutFraction * input.state.outflow_m3s +
+        reach.config.reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m) / reach.tuning.approach_time_s;
+    return Move{std::max({goal_m3s, cycling_m3s, std::min(peak_m3s_, (1 - kMaxCutFraction) * flow_m3s),
                           std::min(flow_m3s, input.state.outflow_m3s) - max_cut_m3s}),
-                exceeds_allocation ? Urge::kAllocation : Urge::kDiscretion};
+                exceeds_allocation   ? Urge::kAllocation
+                : plan.is_spill_near ? Urge::kSpill
+                                     : Urge::kDiscretion};
   }
   return std::nullopt;
 }
@@ -323,20 +426,27 @@ bool GateDriver::can_afford_move(Urge urge, float position, float setting) const
   const float closing_distance = is_opening ? setting : position - setting;
   const float reserve_s = std::min(stroke_s_, kMaxReservedStrokeS) * (1 - position + 2 * closing_distance);
 
-  if (wear_.sum_hourly_running_time_s() + reserve_s > kDutyLimitS) {
+  // The surges that used the drive may recur, and each would undo a wide opening.
+  const float recurrence_factor = is_opening ? 1 + 2 * setting : 1;
+  if (recurrence_factor * wear_.sum_hourly_running_time_s() + reserve_s > kDutyLimitS) {
     return false;
   }
   const int count = wear_.count_reversals();
-  if (count + (is_opening ? kReversalsToOpen : kReversalsToClose) > GateWear::kMaxReversalsPerHour) {
-    return is_opening && wear_.get_direction() > 0 &&
-           count + kReversalsToClose <= GateWear::kMaxReversalsPerHour;
+  if (count + (is_opening                  ? kReversalsToOpen
+               : urge == Urge::kAllocation ? kReversalsToClose
+                                           : kReversalsToStore) >
+      GateWear::kMaxReversalsPerHour) {
+    return is_opening
+               ? wear_.get_direction() > 0 && count + kReversalsToClose <= GateWear::kMaxReversalsPerHour
+               : wear_.get_direction() < 0 && urge == Urge::kAllocation;
   }
-  if (wear_.get_direction() != (is_opening ? -1 : 1)) {
+  if (wear_.get_direction() != (is_opening ? -1 : 1) || urge == Urge::kRecovery) {
     return true;
   }
-  return wear_.get_reversal_age_s(0) >=
-         (urge == Urge::kAllocation ? kAllocationRestPerReversalS : kRestPerReversalS) *
-             static_cast<float>(count);
+  return wear_.get_reversal_age_s() >= (urge == Urge::kAllocation ? kAllocationRestPerReversalS
+                                        : urge == Urge::kSpill    ? kSpillRestPerReversalS
+                                                                  : kRestPerReversalS) *
+                                           static_cast<float>(count);
 }
 
 }  // namespace stormmesh

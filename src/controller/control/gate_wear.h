@@ -18,9 +18,9 @@ class GateWear {
   static constexpr int kMaxReversalsPerHour = 12;
   static constexpr float kMaxRunningSPerHour = 900;
 
-  void record_position(int64_t time_ms, float elapsed_s, float position, float stroke_s) {
+  void record_position(int64_t time_ms, float position, float stroke_s) {
     time_s_ = static_cast<int32_t>(time_ms / 1000);
-    running_time_s_ *= 1 - elapsed_s * (1 / kSecondsPerHour);
+
     if (position != position_ && position_ >= 0) {
       const int8_t direction = position > position_ ? 1 : -1;
       if (direction == -direction_) {
@@ -28,6 +28,7 @@ class GateWear {
         reversal_expiries_s_[0] = time_s_ + kWindowS;
       }
       direction_ = direction;
+      peak_position_ = direction > 0 ? position : peak_position_;
       add_running_time(stroke_s * std::fabs(position - position_));
     }
     position_ = position;
@@ -35,8 +36,8 @@ class GateWear {
 
   // Of the last move: 1 for opening, -1 for closing, 0 before the first.
   int get_direction() const { return direction_; }
-  // Fades over an hour.
-  float get_running_time_s() const { return running_time_s_; }
+  // Where the last opening ended.
+  float get_peak_position() const { return peak_position_; }
 
   // Covers the last hour and at most `kBucketS` before it.
   float sum_hourly_running_time_s() const {
@@ -49,9 +50,10 @@ class GateWear {
         std::ranges::count_if(reversal_expiries_s_, [&](int32_t end_s) { return end_s > time_s_; }));
   }
 
-  // `index` 0 is the latest.
-  float get_reversal_age_s(size_t index) const {
-    return static_cast<float>(time_s_ + kWindowS - reversal_expiries_s_[index]);
+  // Of the latest one.
+
+  float get_reversal_age_s() const {
+    return static_cast<float>(time_s_ + kWindowS - reversal_expiries_s_[0]);
   }
 
  private:
@@ -64,7 +66,6 @@ class GateWear {
   }
 
   void add_running_time(float duration_s) {
-    running_time_s_ += duration_s;
     const int32_t expired_count = count_expired_buckets();
     std::shift_right(running_buckets_s_.begin(), running_buckets_s_.end(), expired_count);
     std::fill_n(running_buckets_s_.begin(), expired_count, 0.0F);
@@ -73,7 +74,7 @@ class GateWear {
   }
 
   float position_ = -1;
-  float running_time_s_ = 0;
+  float peak_position_ = 0;
   int32_t time_s_ = 0;
   int8_t direction_ = 0;
   std::array<int32_t, kMaxReversalsPerHour> reversal_expiries_s_{};

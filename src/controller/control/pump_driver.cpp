@@ -16,16 +16,16 @@ constexpr int kReservedStartCount = 2;
 constexpr int kLeadStartCount = 2;
 // Cycles at the safety limit are this much longer than the starts per hour require.
 constexpr float kCycleMargin = 1.3F;
-// A pump with no start left stops only if the well could take this multiple of the inflow for half an hour.
+// A pump with no start left stops only if the well could take this multiple of the inflow until its next
+// start.
 constexpr float kInflowGrowthFactor = 2;
 constexpr float kDryRunNoiseFactor = 4;
 
 // A full well keeps free volume for its inflow, and for the largest pump upstream, over this time.
-constexpr float kWellReserveS = 10;
+constexpr float kWellReserveS = 8;
 constexpr float kMaxWellReserveFraction = 0.1F;
 // A run lifts at most this multiple of the volume between the usual depths, as water flows in meanwhile.
 constexpr float kFreeRunFactor = 1.6F;
-constexpr float kHoldingRunFactor = 1;
 
 struct Candidate {
   size_t index = 0;
@@ -36,7 +36,8 @@ struct Candidate {
 
 // One decision's view of the pumps.
 struct Station {
-  Station(const SiteConfig& config, ActuatorMask pumps, const Sample& sample, float depth_m)
+  Station(const SiteConfig& config, ActuatorMask pumps, const Sample& sample, float depth_m,
+          const StartHistory& starts)
       : noise_m(config.sensor_noise_m) {
     std::array<const ActuatorConfig*, kMaxActuators> stages{};
     size_t count = 0;
@@ -51,8 +52,14 @@ struct Station {
     for (const ActuatorConfig* pump : std::span(stages).first(count)) {
       add_pump(*pump, pump - config.actuators.data(), sample, depth_m);
     }
+    if (count == 1) {
+      start_wait_s =
+          starts
+              .find_wait_s(sample.time_ms,
+                           sample.actuators[stages[0] - config.actuators.data()].starts_in_last_hour)
+              .value_or(start_wait_s);
+    }
     // The margins keep sensor noise from shortening a cycle.
-
     start_depth_m = stages[std::min(running_count, count - 1)]->start_depth_m + 2 * noise_m;
     stop_depth_m = stages[std::max<size_t>(running_count, 1) - 1]->stop_depth_m - noise_m;
     first_start_depth_m = stages[0]->start_depth_m;
@@ -110,6 +117,7 @@ struct Station {
   float min_rest_s = 0;
   float last_start_age_s = kSecondsPerHour;
   float starts_per_hour = 0;
+  float start_wait_s = kSecondsPerHour / 2;  // Until a pump that has used its last start gets another.
 };
 
 bool is_limit_imminent(const Station& station, const ReleasePlan& plan, const ReachState& state,
@@ -126,7 +134,7 @@ bool can_stop_safely(const Station& station, const ReleasePlan& plan, float free
     // The others' starts are no substitute, because the inflow may grow to need every pump.
     const float standby_m3s = station.next_to_start ? station.next_to_start->flow_m3s : 0;
     const float shortfall_m3s = kInflowGrowthFactor * plan.inflow_m3s - remaining_m3s - standby_m3s;
-    if (shortfall_m3s * kSecondsPerHour / 2 > free_volume_m3) {
+    if (shortfall_m3s * station.start_wait_s > free_volume_m3) {
       return false;
     }
   }
@@ -141,12 +149,17 @@ bool can_stop_safely(const Station& station, const ReleasePlan& plan, float free
 }
 
 // Whether the well holds enough for one more pump's minimum run. The last starts of the hour are kept for
-// ever higher levels.
+// ever higher levels, and the very last for a full well, unless another is due soon.
 bool is_start_worthwhile(const Station& station, const ReleasePlan& plan, float usable_m3,
                          float depth_fraction) {
   const Candidate& pump = *station.next_to_start;
   const float drawdown_m3s = station.flow_m3s + pump.flow_m3s - plan.inflow_m3s;
-  return static_cast<float>(pump.spare_start_count) > (1 - depth_fraction) * (kReservedStartCount + 1) &&
+  const bool can_spare_start =
+      (kInflowGrowthFactor * plan.inflow_m3s - station.flow_m3s) * station.start_wait_s < plan.free_volume_m3;
+  return static_cast<float>(pump.spare_start_count) >
+             (can_spare_start && station.start_wait_s < kSecondsPerHour / 4
+                  ? 0
+                  : std::max(1.0F, (1 - depth_fraction) * (kReservedStartCount + 1))) &&
          usable_m3 > std::max(0.0F, drawdown_m3s) * station.min_run_s &&
          (station.running_count == 0 || plan.goal_m3s > station.flow_m3s);
 }
@@ -187,13 +200,13 @@ bool PumpDriver::can_stay_idle(const DriveInput& input, ActuatorMask pumps) cons
 void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal,
                               DriveResult& result) {
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
-  const Station station(reach.config, pumps, sample, state.depth_m);
+  // A well that has been full counts on no early start.
+  const Station station(reach.config, pumps, sample, state.depth_m, is_safety_ ? StartHistory{} : starts_);
   start_depth_m_ = station.first_start_depth_m;
   // No grant backs the minimum run of a pump that the law did not start.
   is_safety_ |= is_taking_over && station.running_count > 0;
-  const float run_m3 =
-      std::max(station.flow_m3s * station.min_run_s,
-               (plan.is_holding ? kHoldingRunFactor : kFreeRunFactor) * station.usual_volume_m3);
+  const float run_m3 = std::max(station.flow_m3s * station.min_run_s,
+                                (plan.is_holding ? 1 : kFreeRunFactor) * station.usual_volume_m3);
   goal_excess_m3_ = std::min(goal_excess_m3_ + station.flow_m3s * elapsed_s, run_m3);
   allocation_excess_m3_ =
       std::min(allocation_excess_m3_ + station.flow_m3s * elapsed_s, station.tolerance_m3);
@@ -218,6 +231,9 @@ void PumpDriver::switch_pumps(const DriveInput& input, ActuatorMask pumps, Propo
   float flow_m3s = station.flow_m3s;
   const auto switch_pump = [&](const Candidate& pump, bool is_start) {
     proposal.set_setting(pump.index, input.sample.actuators[pump.index], is_start ? 1 : 0);
+    if (is_start) {
+      starts_.record_start(input.sample.time_ms);
+    }
     flow_m3s += is_start ? pump.flow_m3s : -pump.flow_m3s;
   };
   float min_allocation_m3s = is_safety_ ? 0 : station.compute_min_allocation_m3s(flow_m3s);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "controller/control/release_plan.h"
+#include "controller/control/start_history.h"
 
 namespace stormmesh {
 
@@ -15,6 +16,7 @@ class PumpDriver {
   void switch_pumps(const DriveInput& input, ActuatorMask pumps, Proposal& proposal, DriveResult& result);
 
   // How far the pumps have run ahead of the plan's goal, and of the allocation (P4).
+  StartHistory starts_;
   float goal_excess_m3_ = 0;
   float allocation_excess_m3_ = 0;
   float start_depth_m_ = 0;  // Of the first pump, as of the last call of switch_pumps.

@@ -12,13 +12,13 @@ constexpr float kMinFullVolumeM3 = 1e-3F;
 constexpr float kResponseTimeS = 180;
 
 // In standard deviations of sensor noise, under the depth that a site must not pass.
-constexpr float kThresholdNoiseFactor = 1.7F;
-constexpr float kHoldNoiseFactor = 2.5F;
+constexpr float kThresholdNoiseFactor = 1.2F;
+constexpr float kHoldNoiseFactor = 3;
 // A reach counts as full within this height of its limit, or this fraction of it.
 constexpr float kFullBandM = 0.29F;
 constexpr float kFullBandFraction = 0.145F;
 // Only its own catchment can fill free volume upstream, so a site with much of that aims this much lower.
-constexpr float kUpstreamPreference = 0.2F;
+constexpr float kUpstreamPreference = 0.13F;
 
 // Whatever is lent keeps arriving for as long as downstream state, gates and the water take to respond.
 // Dividing the free volume by that time as well is the same as subtracting the water in transit from it.

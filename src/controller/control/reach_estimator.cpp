@@ -8,7 +8,7 @@ namespace {
 // The memories of the filters for the depth, and for the difference of depths across the actuators.
 constexpr float kDepthTimeS = 5;
 constexpr float kDifferenceTimeS = 20;
-constexpr float kSwingTimeS = 35;
+constexpr float kSwingTimeS = 30;
 // A larger change of the downstream level is no swing.
 constexpr float kMaxSwingM = 0.3F;
 // The memory of the forecast at a site that moves actuators by it, as a multiple of that of the inflow.
@@ -16,6 +16,13 @@ constexpr float kTrendFactor = 3;
 constexpr float kDrawdownTimeS = 40;
 constexpr float kSlowDrawdownTimeS = 300;
 constexpr float kDrawdownNoiseFactor = 2;
+// The backlog fades with this time constant, and is at most this run of the largest pump upstream.
+constexpr float kBacklogTimeS = 900;
+constexpr float kMaxBacklogS = 180;
+// A change of flow reaches the pool in this part of the water's travel time.
+constexpr float kTravelFraction = 0.3F;
+// The estimate of the local inflow averages the errors of a pump's pulses over this much longer.
+constexpr float kPulsedInflowTimeS = 60;
 // Each metre of head over a crest is taken to spill this multiple of the outlet's capacity.
 constexpr float kSpillFactorPerM = 3;
 
@@ -41,7 +48,7 @@ void ReachEstimator::update(const ReachConstants& reach, const Sample& sample, c
     age_s_ = 0;
     depth_difference_m_ = mean_depth_difference_m_ = measure_depth_difference_m(sample);
     model_volume_m3_ = mean_volume_m3_ = slow_volume_m3_ = state_.volume_m3;
-    arrival_m3s_ = mean_arrival_m3s_ = upstream.mean_release_m3s;
+    arrival_m3s_ = mean_arrival_m3s_ = reported_mean_m3s_ = upstream.mean_release_m3s;
     state_.local_inflow_m3s = state_.outflow_m3s - arrival_m3s_;
   } else {
     filter_depths(sample, elapsed_s);
@@ -88,14 +95,23 @@ void ReachEstimator::measure_pool(const ReachConstants& reach, const Sample& sam
 // The same filter on the volume, with the known flows as inputs. Its memory grows from the start.
 void ReachEstimator::balance_volume(const ReachConstants& reach, const BranchFlows& upstream,
                                     float elapsed_s) {
-  const float travel_time_s = reach.config.reach.travel_time_s / 2;
+  const float travel_time_s = kTravelFraction * reach.config.reach.travel_time_s;
   // The offset ends the decay before the arithmetic becomes subnormal.
   smooth_value(arrival_m3s_, upstream.release_m3s + kMinCodedFlowM3s, elapsed_s, travel_time_s);
-  smooth_value(mean_arrival_m3s_, upstream.mean_release_m3s + kMinCodedFlowM3s, elapsed_s,
+  smooth_value(reported_mean_m3s_, upstream.mean_release_m3s + kMinCodedFlowM3s, elapsed_s,
                travel_time_s + convert_to_seconds(kActionPeriod));
+  // The reported mean counts only as far as the actual releases bear it out.
+  const float max_backlog_m3 = kMaxBacklogS * reach.config.reach.pump_flow_m3s;
+  const float backlog_m3 = std::clamp(state_.backlog_m3 + (reported_mean_m3s_ + kMinCodedFlowM3s -
+                                                           arrival_m3s_ - state_.backlog_m3 / kBacklogTimeS) *
+                                                              elapsed_s,
+                                      -max_backlog_m3, max_backlog_m3);
+  mean_arrival_m3s_ = arrival_m3s_ + (backlog_m3 - state_.backlog_m3) / elapsed_s;
+  state_.backlog_m3 = backlog_m3;
   model_volume_m3_ += (state_.local_inflow_m3s + arrival_m3s_ - state_.outflow_m3s) * elapsed_s;
 
-  age_s_ = std::min(age_s_ + elapsed_s, reach.tuning.inflow_time_s + travel_time_s);
+  age_s_ = std::min(age_s_ + elapsed_s, reach.tuning.inflow_time_s + travel_time_s +
+                                            (reach.config.reach.pump_flow_m3s > 0 ? kPulsedInflowTimeS : 0));
   const float rate_per_s = 1 / (age_s_ + elapsed_s);
   const float fading = age_s_ * rate_per_s;
   const float error_m3 = state_.volume_m3 - model_volume_m3_;
@@ -105,13 +121,15 @@ void ReachEstimator::balance_volume(const ReachConstants& reach, const BranchFlo
   smooth_value(mean_volume_m3_, state_.volume_m3, elapsed_s, kDrawdownTimeS);
   const float noise_m3 = kDrawdownNoiseFactor * reach.config.sensor_noise_m * state_.area_m2;
   const float fall_m3 = mean_volume_m3_ - state_.volume_m3;
-  state_.drawdown_m3s =
-      std::clamp(state_.outflow_m3s - state_.local_inflow_m3s - arrival_m3s_,
-                 (fall_m3 - noise_m3) / kDrawdownTimeS, (fall_m3 + noise_m3) / kDrawdownTimeS);
   smooth_value(slow_volume_m3_, state_.volume_m3, elapsed_s, kSlowDrawdownTimeS);
+  const float slow_drawdown_m3s = (slow_volume_m3_ - mean_volume_m3_) / (kSlowDrawdownTimeS - kDrawdownTimeS);
+  state_.drawdown_m3s =
+      std::clamp(std::max(slow_drawdown_m3s, state_.outflow_m3s - state_.local_inflow_m3s - arrival_m3s_),
+                 (fall_m3 - noise_m3) / kDrawdownTimeS, (fall_m3 + noise_m3) / kDrawdownTimeS);
+
   state_.certain_drawdown_m3s =
       std::max((fall_m3 - noise_m3) / kDrawdownTimeS,
-               (slow_volume_m3_ - mean_volume_m3_ - noise_m3 / 4) / (kSlowDrawdownTimeS - kDrawdownTimeS));
+               slow_drawdown_m3s - noise_m3 / 4 / (kSlowDrawdownTimeS - kDrawdownTimeS));
 }
 
 }  // namespace stormmesh

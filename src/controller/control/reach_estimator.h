@@ -15,6 +15,8 @@
 namespace stormmesh {
 
 struct ReachState {
+  // How far the pumps upstream lag behind their mean flow: the volume of the next pulse.
+  float backlog_m3 = 0;
   float depth_m = 0;
   float rise_mps = 0;
   // What to subtract from a downstream reading to remove its noise, and its swings of up to a minute as well.
@@ -56,6 +58,7 @@ class ReachEstimator {
   float mean_volume_m3_ = 0;
   float slow_volume_m3_ = 0;
   float arrival_m3s_ = 0;  // The branches' releases, delayed by their travel time.
+  float reported_mean_m3s_ = 0;
   float mean_arrival_m3s_ = 0;
   ReachState state_;
   TableCursor pool_volume_;

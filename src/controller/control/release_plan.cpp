@@ -11,6 +11,7 @@ namespace {
 
 // A rise of fewer standard deviations a second may be sensor noise.
 constexpr float kRiseNoisePerS = 0.05F;
+constexpr float kSpillPressure = 0.85F;
 
 }  // namespace
 
@@ -39,6 +40,7 @@ ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, cons
                    .free_volume_m3 = hold.volume_m3 - state.volume_m3,
                    .overshoot_m = state.depth_m + rise_mps * reach.tuning.surge_time_s - hold.threshold_m,
                    .is_holding = pressure > kHoldingPressure,
+                   .is_spill_near = pressure > kSpillPressure,
                    .can_borrow = view.has_downstream_state};
   if (view.has_downstream_state) {
     // Clamped point by point as in the report, so that the parent gets the flow that it expects.

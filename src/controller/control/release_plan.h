@@ -13,8 +13,9 @@ struct ReleasePlan {
   float free_volume_m3 = 0;  // Up to the level that the site holds; negative above it.
   // How far the level is about to rise past HoldLevel::threshold_m; negative if short of it.
   float overshoot_m = 0;
-  bool is_holding = false;  // The pressure downstream asks the site to store water.
-  bool can_borrow = false;  // The site has downstream state, so a higher demand can raise its allocation.
+  bool is_holding = false;     // The pressure downstream asks the site to store water.
+  bool is_spill_near = false;  // Whatever the site releases is likely to spill further down.
+  bool can_borrow = false;     // The site has downstream state, so a higher demand can raise its allocation.
 
   // Leaves the plan for the remaining actuators once others release `flow_m3s`.
   void subtract_flow(float flow_m3s);
