@@ -104,6 +104,12 @@ TEST_F(ReleaseCheckerTest, ATakeOverHasTheSameTimeToClose) {
   }
 }
 
+TEST_F(ReleaseCheckerTest, ASiteThatIsLeftToTheModelNeedsNoAllocation) {
+  EXPECT_FALSE(is_accepted(1, 500));
+  site.is_left_to_model = true;
+  EXPECT_TRUE(is_accepted(1, 500));
+}
+
 TEST_F(ReleaseCheckerTest, AnUndrivenActuatorExemptsOnlyItsOwnFlow) {
   state.reason = Reason::kHardware;
   state.uncontrolled_percent = 50;
