@@ -30,6 +30,11 @@ It now passes 25,000 seeds, half of them with the order computed anew after ever
 The first real rollout hung: the sites that waited for N7 polled its status, and those requests used up the turns in which its
 configuration would have been sent.
 
+Shares were not the whole of it. Under the demand-curve law the rehearsal test failed 9 runs of 10, for two reasons. Its checker
+counted a branch twice while a site inserted below it was in service and the branch still named its old parent. In 2 of those runs
+the branch also still held a loan from the old parent, above the new site's first offer. A new site now goes into service one loan
+period after its parent has dropped those branches. The command times that wait, so an interruption only starts it again.
+
 ## Knowing what a site runs
 
 The file in the deployment is what the site has confirmed. A text is saved as `.pending` before its first part is sent, so after any

@@ -152,6 +152,7 @@ class ScenarioChange {
         tasks.push_back(make_rollout_task(targets_[site].name, editor_.deployment.get_site_path(site),
                                           installed_[site], targets_[site]));
         tasks.back().prerequisites = std::move(prerequisites[site]);
+        tasks.back().delay = compute_activation_delay(installed_, targets_, site);
       }
     }
     return run_rollout(tasks, record_.calendar, options_);

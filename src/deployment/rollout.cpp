@@ -37,6 +37,7 @@ class Rollout {
   Rollout(std::span<RolloutTask> tasks, const Calendar& calendar, const RolloutOptions& options)
       : tasks_(tasks),
         options_(options),
+        calendar_(calendar),
         client_(make_client(tasks, calendar)),
         silence_timeout_us_(std::llround(options.wait_s * 1e6)),
         settling_timeout_us_(std::max(silence_timeout_us_, calendar.convert_to_real_us(kMaxSettlingTime))) {
@@ -54,6 +55,7 @@ class Rollout {
       timeout_us = -1;
       for (RolloutTask& task : tasks_) {
         advance_task(task);
+        progress_us = is_delayed(task) ? read_monotonic_us() : progress_us;
         if (!task.is_confirmed && !refusals_.contains(task.link.id)) {
           timeout_us =
               std::max(timeout_us, awaits_settling(task) ? settling_timeout_us_ : silence_timeout_us_);
@@ -131,8 +133,24 @@ class Rollout {
         options_.report_progress(fmt::format("{} waits for {} to settle", task.name, blocker->name));
       }
     } else {
-      send_chunk(task, *status);
+      start_delay(task);
+      if (!is_delayed(task)) {
+        send_chunk(task, *status);
+      }
     }
+  }
+
+  void start_delay(const RolloutTask& task) {
+    const int64_t end_us = read_monotonic_us() + calendar_.convert_to_real_us(task.delay);
+    if (task.delay > Duration(0) && delay_ends_us_.try_emplace(task.link.id, end_us).second) {
+      options_.report_progress(
+          fmt::format("{} waits {} s for its branches' loans to end", task.name, task.delay.count() / 1000));
+    }
+  }
+
+  bool is_delayed(const RolloutTask& task) const {
+    const auto end = delay_ends_us_.find(task.link.id);
+    return end != delay_ends_us_.end() && read_monotonic_us() < end->second;
   }
 
   void send_chunk(const RolloutTask& task, const ProgramStatus& status) {
@@ -170,11 +188,13 @@ class Rollout {
 
   std::span<RolloutTask> tasks_;
   const RolloutOptions& options_;
+  const Calendar& calendar_;
   ManagementClient client_;
   int64_t silence_timeout_us_;
   int64_t settling_timeout_us_;
   std::map<EndpointId, const RolloutTask*> task_by_id_;
   std::map<EndpointId, std::string> refusals_;
+  std::map<EndpointId, int64_t> delay_ends_us_;
   std::set<EndpointId> started_ids_;
   std::set<EndpointId> announced_waits_;
 };

@@ -31,6 +31,7 @@ struct RolloutTask {
   uint64_t installed_digest = 0;
   bool is_confirmed = false;                // The file has this digest already, and no other text is pending.
   std::vector<Prerequisite> prerequisites;  // One for a program without a task holds.
+  Duration delay{0};                        // From the time when all of them hold.
 };
 
 std::filesystem::path get_pending_path(const std::filesystem::path& path);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/mesh/timing.h"
+
 namespace stormmesh {
 namespace {
 
@@ -94,6 +96,18 @@ class PrerequisiteFinder {
 std::vector<std::vector<Prerequisite>> list_prerequisites(std::span<const ControllerConfig> installed,
                                                           std::span<const ControllerConfig> targets) {
   return PrerequisiteFinder(installed, targets).take_result();
+}
+
+Duration compute_activation_delay(std::span<const ControllerConfig> installed,
+                                  std::span<const ControllerConfig> targets, SiteIndex site) {
+  const SiteIndex parent = targets[site].get_parent();
+  if (is_active(installed[site]) || parent == kNoSite ||
+      std::ranges::none_of(get_neighbours(targets[site]), &NeighbourConfig::takes_leases)) {
+    return Duration(0);
+  }
+  const Duration loan = std::max(LeasePeriods::make_for_grantor(installed[parent].site.mesh).loan,
+                                 LeasePeriods::make_for_grantor(targets[parent].site.mesh).loan);
+  return loan + get_drift_margin(loan);
 }
 
 }  // namespace stormmesh

@@ -32,4 +32,9 @@ struct Prerequisite {
 std::vector<std::vector<Prerequisite>> list_prerequisites(std::span<const ControllerConfig> installed,
                                                           std::span<const ControllerConfig> targets);
 
+// How long `site` must wait once its prerequisites hold. A new site's branches may still have loans from
+// their old parent, which has stopped renewing them by then, and its first offer does not cover those.
+Duration compute_activation_delay(std::span<const ControllerConfig> installed,
+                                  std::span<const ControllerConfig> targets, SiteIndex site);
+
 }  // namespace stormmesh

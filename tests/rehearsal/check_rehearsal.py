@@ -75,6 +75,7 @@ class Rehearsal:
         allocations: dict[str, dict[str, int]] = collections.defaultdict(dict)
         waiting_children: dict[str, list[str]] = collections.defaultdict(list)
         excess_since_ms: dict[str, int] = {}
+        edges = {(row["site"], row["parent"]) for row in self.leases}
 
         def move_branch(site: str, parent: str) -> None:
             allocations[parent][site] = allocations[parents.get(site, parent)].pop(site, 0)
@@ -86,6 +87,11 @@ class Rehearsal:
             for row in rows:
                 site, parent = row["site"], row["parent"]
                 if not parent:
+                    if site not in offers:
+                        # An inserted site receives its branches' water before they name it as their parent.
+                        for child in list(parents):
+                            if (child, site) in edges and parents[child] == parents.get(site):
+                                move_branch(child, site)
                     offers[site] = int(row["flow_mlps"])
                     changed_sites.add(site)
                     for child in waiting_children.pop(site, []):
