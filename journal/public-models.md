@@ -33,7 +33,7 @@ ends and an interface file. Wrong guess: that A's list was the whole list. B gai
 | dividers | cap both links after the kernel | an overloaded branch backed water up and choked the other, 79% off. The divider now floods at its crown |
 | street inlets | Izzard's formula for any part of the gutter, solved by bisection | SWMM ignores the flow limit of an inlet rated by depth: 8.5% off |
 
-The seeded models avoid two things on which we do not follow SWMM and do not warn. It scales a rain reading by the month of the reading
+The seeded models avoid two things on which we do not follow SWMM, and at first did not warn. It scales a rain reading by the month of the reading
 before. And with a groundwater exponent of 0 the flow switches on and off at the threshold, where we differed by up to 46%.
 
 ## The 14 that still miss

@@ -1,6 +1,7 @@
 """One controller against pymodbus."""
 
 import contextlib
+import itertools
 import os
 import re
 import select
@@ -137,6 +138,15 @@ def test_control_resumes_after_a_fault_of_the_plc(pilot, plc, fault):
     wait_until(lambda: plc.gates[0].is_driven)
     assert "recovered" in pilot.read_log("R2")
     assert re.findall(r"booted into epoch \d+", pilot.read_log("R2")) == ["booted into epoch 1"]
+
+
+def test_a_stuck_gate_raises_the_alarm_despite_noise_in_its_position(pilot, plc):
+    gate = plc.gates[0]
+    positions = itertools.cycle([0.497, 0.503, 0.498, 0.502, 0.499, 0.501, 0.5])
+    gate.move = lambda _: setattr(gate, "position", next(positions))
+    pilot.start_program("historian")
+    wait_until(lambda: pilot.list_sites_with("alarm"))
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE reason = 'stuck_actuator' AND is_raised"))
 
 
 def test_p2_the_plcs_boot_counter_outlasts_the_controllers_disk(pilot, plc):

@@ -16,9 +16,19 @@ constexpr float kFaultyLevelM = -10;
 // A running PLC updates its clock at least this often.
 constexpr int64_t kMaxScanPeriodMs = 1000;
 constexpr double kMaxTotalM3 = 1e9;
+// Of the stroke: what a position transmitter's readings may span while the actuator stands still.
+constexpr float kPositionNoise = 0.01F;
 
 int64_t round_down_to_period(int64_t time_ms) {
   return time_ms - (time_ms % kPeriodMs + kPeriodMs) % kPeriodMs;
+}
+
+// The controller takes every change of position for a move, so noise would hide a stuck gate and use up the
+// drive's reversals. A change within the noise therefore counts only on the way to `target`.
+float filter_position(float previous, float measured, float target) {
+  return std::fabs(measured - previous) > kPositionNoise
+             ? measured
+             : std::clamp(measured, std::min(previous, target), std::max(previous, target));
 }
 
 }  // namespace
@@ -168,8 +178,10 @@ double ModbusIo::decode_finite_point(const RegisterPoint& point, double min_valu
 void ModbusIo::decode_actuator(size_t index) {
   const ActuatorPoints& points = map_.actuators[index];
   ActuatorReading& reading = actuators_[index];
-  const bool was_running = reading.position > 0;
-  reading.position = static_cast<float>(decode_finite_point(points.position, 0, 1));
+  const float previous_position = reading.position;
+  const auto measured_position = static_cast<float>(decode_finite_point(points.position, 0, 1));
+  // The target of an undriven actuator is unknown, so the nearer end stands for it.
+  reading.position = filter_position(previous_position, measured_position, std::round(measured_position));
   reading.target = reading.position;
   reading.downstream_depth_m =
       points.downstream_level
@@ -177,7 +189,7 @@ void ModbusIo::decode_actuator(size_t index) {
           : 0;
   if (!map_.control_block) {
     reading.run_state_since_ms =
-        was_running == (reading.position > 0) ? reading.run_state_since_ms : received_ms_;
+        (previous_position > 0) == (reading.position > 0) ? reading.run_state_since_ms : received_ms_;
     return;
   }
   const auto status = decode_control_registers<PlcActuatorStatus>(
@@ -191,7 +203,10 @@ void ModbusIo::decode_actuator(size_t index) {
   if (reading.is_driven && !(status.target >= 0 && status.target <= 1)) {
     throw ModbusError(fmt::format("the target of actuator {} is {}; expected 0 to 1", index, status.target));
   }
-  reading.target = reading.is_driven ? status.target : reading.position;
+  if (reading.is_driven) {
+    reading.target = status.target;
+    reading.position = filter_position(previous_position, measured_position, status.target);
+  }
   reading.last_key = status.last_key;
   latest_changes_ms_[index] = std::max(latest_changes_ms_[index], convert_age(status.change_age_ms));
   reading.last_change_ms = std::max(kNeverMs, round_down_to_period(latest_changes_ms_[index]));
