@@ -141,6 +141,11 @@ TEST(TrialRoutes, ConduitsDrawnBackwardsChangeNeitherTheTreeNorTheShares) {
               expected.sites[kTank].reach.volumes_m3.values.back(), 0.1);
 }
 
+TEST(TrialRoutes, TheFlowOfAConduitDrawnBackwardsIsNegative) {
+  const City city = make_city({{"Chamber Inlet", "Inlet Chamber"}});
+  EXPECT_NEAR(run_city_trial(city).samples.front().flows_m3s[*find_link(city.model, "Trunk")], -0.01, 0.001);
+}
+
 TEST(TrialShares, DryWeatherFlowIsServedBeforeRunoff) {
   const ReachConfig reach = commission_reach(kTank, {{"FLOW 0.01", "FLOW 0.08"}});
   constexpr double kRunoffM3sPerHa = 0.01 / 3600 * 1e4;

@@ -46,7 +46,8 @@ class Solver final : public Hydraulics {
     return transfers_.get_total_ml(layout_.slot_by_link[link]);
   }
   double get_link_flow_m3s(uint32_t link) const override {
-    return transfers_.get_flow_m3s(layout_.slot_by_link[link]);
+    const double flow_m3s = transfers_.get_flow_m3s(layout_.slot_by_link[link]);
+    return is_reversed(city_.model, city_.model.links[link]) ? -flow_m3s : flow_m3s;
   }
   NetworkState compute_network_state() const override;
 
