@@ -82,6 +82,7 @@ City make_trial_city(const City& city, std::span<const DesignLoad> loads) {
   model.subcatchments.clear();
   model.rdii_inflows.clear();
   model.lid_units.clear();
+  model.aquifers.clear();
   model.external_inflows.clear();
   model.dry_weather_inflows.clear();
   model.evaporation = {};
