@@ -49,8 +49,6 @@ class SiteLimits:
     def compute_exempt_flow_lps(self, previous: Release, release: Release, holding_lps: float,
                                 was_exempt: bool) -> float:
         flow_lps = release.get_controlled_flow_lps()
-        if release.reason == "safety":
-            return flow_lps
         if release.peak_depth_m >= self.site.max_depth_m - FLOOD_LEVEL_SIGMA_COUNT * self.noise_m:
             return flow_lps
         inflow_lps = flow_lps + (self.pool.compute_free_volume_l(previous.depth_m)
