@@ -17,6 +17,10 @@ constexpr float kMinHeldDepthM = 0.2F;
 constexpr size_t kFloodMarginSampleCount = 8;
 // A reach that fills faster than this passes its limit before a gate can respond.
 constexpr double kMinFillingTimeS = 60;
+// Where the trial's peak flow would raise a full chamber faster than this, the pipes are surcharged and the
+// level gives no warning. Such a reach must take that flow for longer.
+constexpr double kMaxRiseMps = 0.5;
+constexpr double kMinSurchargingTimeS = 300;
 constexpr double kMinSpareFraction = 0.6;
 constexpr double kPeakDurationS = 900;
 constexpr double kMaxBackflowFraction = 0.1;
@@ -140,8 +144,11 @@ std::optional<std::string> find_trial_objection(const City& city, const TrialRun
   const auto compute_spare_volume_m3 = [&](size_t index) {
     return volume_m3 - config.reach.volumes_m3.interpolate(trial.find_peak_depth_m(site.node, index));
   };
-  if (!has_pump &&
-      compute_spare_volume_m3(0) < kMinFillingTimeS * measure_throughput(site, trial, safe_index).peak_m3s) {
+  const bool has_free_surface = total.peak_m3s <= kMaxRiseMps * config.reach.chamber_area_m2;
+  const double min_volume_m3 = has_free_surface
+                                   ? kMinFillingTimeS * measure_throughput(site, trial, safe_index).peak_m3s
+                                   : kMinSurchargingTimeS * total.peak_m3s;
+  if (!has_pump && compute_spare_volume_m3(0) < min_volume_m3) {
     return fmt::format("its reach holds only {:.0f} m3, which fills before a gate can respond", volume_m3);
   }
   if (!has_pump && config.role == SiteRole::kHolder && overload.reach_flood_index != kNoSample &&
