@@ -104,7 +104,8 @@ class Commissioner {
     config.sensor_noise_m = city_.scenario.sensors.noise_m;
     ReachConfig& reach = config.reach;
     reach.dry_depth_m = trial_.dry_depths_m[site.node] + kReadingNoiseFactor * config.sensor_noise_m;
-    reach.full_depth_m = std::max(std::min(site.max_depth_m, limits_[site.node].elevation_m - node.invert_m),
+    reach.full_depth_m = std::max(std::min({site.max_depth_m, limits_[site.node].elevation_m - node.invert_m,
+                                            compute_free_surface_limit_m(city_, site)}),
                                   trial_.dry_depths_m[site.node] + kMinWetDepthM);
     describe_outlet_gauge(city_, tree_, trial_, site, reach);
   }

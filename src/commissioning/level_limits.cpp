@@ -14,6 +14,8 @@ constexpr double kFreeboardM = 0.3;
 // What friction leaves of the surge of a rigid water column (journal/commissioning-by-trial.md).
 constexpr double kSurgeDampingFactor = 0.8;
 constexpr double kPartFullFraction = 0.7;
+// P4 accepts no full depth under half of the limit.
+constexpr double kMinHeldFraction = 0.55;
 constexpr double kTwiceGravityMps2 = 19.62;
 
 // A pump that starts against a full pipe must accelerate all of its water, and the manhole at `index` rises
@@ -107,6 +109,25 @@ std::vector<LevelLimit> compute_level_limits(const City& city, const DrainageTre
     }
   }
   return limits;
+}
+
+double compute_free_surface_limit_m(const City& city, const Site& site) {
+  const Model& model = city.model;
+  const Node& node = model.nodes[site.node];
+  const auto is_gate = [&](const DrivenLink& driven) {
+    return model.links[driven.link].kind != LinkKind::kPump;
+  };
+  if (node.kind == NodeKind::kStorage || std::ranges::none_of(site.actuators, is_gate)) {
+    return INFINITY;
+  }
+  double depth_m = kMinHeldFraction * site.max_depth_m;
+  for (const uint32_t index : city.adjacency.get_links(site.node)) {
+    if (const Link& link = model.links[index]; link.kind == LinkKind::kConduit) {
+      depth_m = std::max(
+          depth_m, get_link_elevation_m(model, link, site.node) - node.invert_m + link.section.full_depth_m);
+    }
+  }
+  return depth_m;
 }
 
 }  // namespace stormmesh

@@ -20,4 +20,9 @@ struct LevelLimit {
 std::vector<LevelLimit> compute_level_limits(const City& city, const DrainageTree& tree,
                                              const TrialRun& trial);
 
+// Once the pipes at a gate in a plain manhole are full, its level jumps with every change of flow. Returns
+// the depth that keeps a free surface there, but over half of the site's limit, or infinity for any other
+// site.
+double compute_free_surface_limit_m(const City& city, const Site& site);
+
 }  // namespace stormmesh

@@ -77,6 +77,7 @@ Main Outlet Tank 400 0.013 0 0
 Main CIRCULAR 0.8 0 0 0
 )"};
 constexpr Edit kAddStationSite{"3,false\n", "3,false\nWell,Pump,3.5,false\n"};
+constexpr Edit kReplaceTankByManhole{"[STORAGE]\nTank 14 5 0 FUNCTIONAL 0 0 300", "Tank 14 5"};
 constexpr Edit kRemoveThrottle{"0 0 0 0.2\n", "0 0\n"};
 
 // Each edit applies to the model, or else to the sites.
@@ -176,6 +177,12 @@ TEST(LevelLimits, ThePipeBelowALargePumpStaysPartFull) {
                   3);
 }
 
+TEST(LevelLimits, AGateInAManholeHoldsToTheCrownOrOverHalfOfItsLimit) {
+  EXPECT_FLOAT_EQ(
+      commission_reach(kTank, {kReplaceTankByManhole, {"CIRCULAR 0.8", "CIRCULAR 2"}}).full_depth_m, 2);
+  EXPECT_FLOAT_EQ(commission_reach(kTank, {kReplaceTankByManhole}).full_depth_m, 1.65F);
+}
+
 TEST(LevelLimits, ALimitUnderTheDryWeatherLevelHoldsNothingBack) {
   EXPECT_GT(commission_reach(kInlet, {{"Inlet,,4", "Inlet,,0.1"}}).full_depth_m, 0.5);
   EXPECT_FLOAT_EQ(commission_reach(kInlet, {{"Inlet,,4", "Inlet,,0.4"}}).full_depth_m, 0.4F);
@@ -206,6 +213,13 @@ TEST(ActuatorSelection, LeavesAGateWhoseReachFillsInSeconds) {
   EXPECT_THAT(
       list_notes({{"0 0 300", "0 0 1.5"}, {"Upper 14.2", "Upper 18"}, {"20 0.013 0 0", "20 0.013 0 3.5"}}),
       ElementsAre(HasSubstr("before a gate can respond")));
+}
+
+TEST(ActuatorSelection, ASurchargedReachNeedsMoreVolume) {
+  EXPECT_THAT(list_notes({kReplaceTankByManhole, {"CIRCULAR 0.8", "CIRCULAR 2"}}),
+              ElementsAre(HasSubstr("before a gate can respond")));
+  EXPECT_THAT(list_notes({kReplaceTankByManhole, {"CIRCULAR 0.8", "CIRCULAR 2"}, {"Tank 20", "Tank 200"}}),
+              IsEmpty());
 }
 
 TEST(ActuatorSelection, AgainstFloodingAloneItKeepsOnlyAReachThatHoldsTheStorm) {
