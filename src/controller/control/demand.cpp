@@ -23,6 +23,8 @@ constexpr float kRegulatorCrestFraction = 0.015F;
 constexpr float kBufferCrestFraction = 0.1F;
 // An offer covers the flows that the branches cannot cut with this much headroom.
 constexpr float kForcedFlowFactor = 1.5F;
+// A reach with less height above its dry-weather level may already be at its crest, and offers no volume.
+constexpr float kMinOfferedHeightM = 0.2F;
 constexpr float kShortfallTimeS = 600;
 constexpr float kMaxShortfallFraction = 0.3F;
 
@@ -64,6 +66,17 @@ DemandCurve compute_drawdown(const ReachConstants& reach, const ReachState& stat
   return drawdown;
 }
 
+// P4: a run of sensor spikes can pass for a fall of the level, but not for this long.
+float Market::confirm_free_volume_m3(const ReachConstants& reach, const ReachState& state) {
+  const ReachConfig& config = reach.config.reach;
+  if (config.full_depth_m < config.dry_depth_m + kMinOfferedHeightM) {
+    return 0;
+  }
+  std::shift_right(free_volumes_m3_.begin(), free_volumes_m3_.end(), 1);
+  free_volumes_m3_[0] = std::max(0.0F, reach.full.volume_m3 - state.volume_m3);
+  return std::ranges::min(free_volumes_m3_);
+}
+
 void Market::publish(const ReachConstants& reach, const ReachState& state, const DemandCurve& drawdown,
                      const OutletRange& outlet, const MeshView& view, float elapsed_s,
                      Publication& publication) {
@@ -96,7 +109,7 @@ void Market::publish(const ReachConstants& reach, const ReachState& state, const
     if (std::abs(pressure - publication.pressure) > 1 || pressure % kFullPressure == 0) {
       publication.pressure = pressure;
     }
-    const float free_m3s = std::max(0.0F, reach.full.volume_m3 - state.volume_m3) * reach.offer_rate_per_s;
+    const float free_m3s = confirm_free_volume_m3(reach, state) * reach.offer_rate_per_s;
     const float passed_m3s =
         outlet.assured_m3s + std::max(0.0F, shortfall_m3s_) - state.trend_local_inflow_m3s;
     // What the branches must release comes whether or not it is granted, and a reach with no overflow passes

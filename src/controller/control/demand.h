@@ -2,6 +2,8 @@
 // and the pressure and offer that keep its branches within what it can pass. docs/control.md explains it.
 #pragma once
 
+#include <array>
+
 #include "controller/control/reach_estimator.h"
 #include "controller/exchange.h"
 
@@ -27,6 +29,9 @@ class Market {
                const OutletRange& outlet, const MeshView& view, float elapsed_s, Publication& publication);
 
  private:
+  float confirm_free_volume_m3(const ReachConstants& reach, const ReachState& state);
+
+  std::array<float, 4> free_volumes_m3_{};  // Of the last decisions.
   // How far the branches' releases lag behind their demand at the pressure that they were sent. Without it,
   // a gate that lacks head or waits for a reversal would leave the outlet idle.
   float shortfall_m3s_ = 0;

@@ -18,7 +18,6 @@ class ExcessAccount {
       backed_age_s_ = backed_m3s >= flow_m3s ? 0 : backed_age_s_;
     }
     excess_m3_ = std::clamp(excess_m3_ + (flow_m3s - backed_m3s_) * elapsed_s, 0.0F, max_excess_m3_);
-    excess_age_s_ = excess_m3_ > 0 ? excess_age_s_ + elapsed_s : 0;
   }
 
   // For an excess that gates at rest have run up.
@@ -30,15 +29,12 @@ class ExcessAccount {
   // The gates must close now, whatever their deadband and their wear.
   bool is_exhausted() const { return excess_m3_ == max_excess_m3_; }
 
-  float get_excess_age_s() const { return excess_age_s_; }
-
  private:
   float grace_s_;
   float max_excess_m3_;
   float backed_m3s_ = 0;
   float backed_age_s_ = 0;
   float excess_m3_ = 0;
-  float excess_age_s_ = 0;
 };
 
 }  // namespace stormmesh

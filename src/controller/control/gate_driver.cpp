@@ -27,7 +27,7 @@ constexpr int kReversalsToOpen = 8;
 // For each reversal of the last hour: the least time from the latest one to a discretionary one.
 constexpr float kRestPerReversalS = 150;
 constexpr float kSpillRestPerReversalS = 30;
-constexpr float kAllocationRestPerReversalS = 55;
+constexpr float kAllocationRestPerReversalS = 110;
 // After this many, a gate that has opened asks for a grant that does not force it back.
 constexpr int kWornReversalCount = 5;
 // A gate that is cycling closes no further than to this multiple of its mean flow, so that the level absorbs
@@ -70,17 +70,20 @@ constexpr float kMaxReserveFraction = 0.15F;
 // required.
 constexpr float kSurgeGain = 0.65F;
 constexpr float kPeakTimeS = 80;
+// Gates need this overshoot to add their whole capacity, or sensor noise would move those of a wide tank.
+constexpr float kMinOpeningSpanM = 0.3F;
 // A level that has crept past its hold has filled the whole pool, and one move corrects this part of that.
 constexpr float kPoolGain = 0.25F;
 // After the guard has opened them, gates return to this multiple of the flow that the law had commanded.
 constexpr float kRecoveryFactor = 1.8F;
 // From this many reversals, gates exceed their allocation only in this upper part of the full band.
 constexpr float kLateOpeningReversalCount = 3;
+
 constexpr float kLateOpeningFraction = 0.2F;
 // Gates start to open this long before their reach is full, plus half of their travel.
 constexpr float kOpeningLeadS = 18;
 // P4: a release that nothing backs is cut so that the reach is full again in this time.
-constexpr float kRefillTimeS = 70;
+constexpr float kRefillTimeS = 130;
 // A reach that is not yet full opens only for a larger overshoot.
 constexpr float kUrgentOvershootM = 0.05F;
 // One move cuts the flow by this part, and by what the chamber's headroom absorbs.
@@ -105,6 +108,12 @@ constexpr float kBackflowDelayS = 90;
 // gates' capacity.
 constexpr float kGraceTimeS = 120;
 constexpr float kMaxExcessS = 1.8F;
+// After this long above the allocation with nothing to back it, each move cuts at least this part of the
+// flow.
+constexpr float kMaxUnbackedTimeS = 200;
+constexpr float kMinOverdueCutFraction = 0.3F;
+// The meter averages a brief peak away.
+constexpr float kMeteringTimeS = 20;
 // P4 allows open gates this long to detect a surge.
 constexpr float kSurgeDetectionS = 60;
 // A reach that will be full within this part of a stroke may pass its inflow.
@@ -203,9 +212,11 @@ GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, co
                                     : kPoolGain * state.area_m2 *
                                           std::clamp(state.depth_m - plan.hold->depth_m, 0.0F,
                                                      std::min(plan.overshoot_m, kUrgentOvershootM));
+    const float surge_m3s =
+        (kSurgeGain * config.chamber_area_m2 * plan.overshoot_m + pool_m3) / reach.tuning.surge_time_s;
     hold.min_m3s = std::max(
-        hold.min_m3s, state.outflow_m3s + (kSurgeGain * config.chamber_area_m2 * plan.overshoot_m + pool_m3) /
-                                              reach.tuning.surge_time_s);
+        hold.min_m3s, state.outflow_m3s +
+                          std::min(surge_m3s, config.outlet_flow_m3s * plan.overshoot_m / kMinOpeningSpanM));
     hold.aim_m3s = std::max(hold.aim_m3s, hold.min_m3s);
   }
   // P4: before the reach is full, the gates exceed the allocation only as early as their travel requires, and
@@ -286,11 +297,18 @@ bool GateDriver::returns_to_rest(const DriveInput& input, const GateGroup& group
 // level, P1 backs any flow.
 void GateDriver::record_release(const DriveInput& input, float flow_m3s) {
   const ReachState& state = input.state;
+  const bool is_unbacked = flow_m3s > add_tolerance(input.plan.allocation_m3s) &&
+                           (!is_reach_full(input) || (account_.is_exhausted() && input.plan.overshoot_m < 0));
+  unbacked_time_s_ = is_unbacked ? unbacked_time_s_ + input.elapsed_s : 0;
+  metered_m3s_ +=
+      (flow_m3s + kPeakCutoffM3s - metered_m3s_) * input.elapsed_s / (kMeteringTimeS + input.elapsed_s);
+  const bool is_imminent =
+      unbacked_time_s_ < kMaxUnbackedTimeS && input.plan.hold->band_volume_m3 - state.volume_m3 <
+                                                  -state.drawdown_m3s * kImminentStrokeFraction * stroke_s_;
   float backed_m3s = input.plan.allocation_m3s;
   if (state.depth_m > input.reach.limit.depth_m) {
-    backed_m3s = std::max(backed_m3s, flow_m3s);
-  } else if (is_reach_full(input) || input.plan.hold->band_volume_m3 - state.volume_m3 <
-                                         -state.drawdown_m3s * kImminentStrokeFraction * stroke_s_) {
+    backed_m3s = std::max(backed_m3s, std::min(flow_m3s, std::max(metered_m3s_, input.plan.inflow_m3s)));
+  } else if (is_reach_full(input) || is_imminent) {
     backed_m3s = std::max(backed_m3s, flow_m3s - kDrawdownFactor * std::max(0.0F, state.drawdown_m3s));
   }
   mean_flow_m3s_ += (flow_m3s + kPeakCutoffM3s - mean_flow_m3s_) * input.elapsed_s / kMeanFlowTimeS;
@@ -345,7 +363,7 @@ float GateDriver::compute_min_setting(const DriveInput& input, const ActuatorRea
   const ReachState& state = input.state;
   const bool is_excess_ending = state.outflow_m3s - state.drawdown_m3s < input.plan.allocation_m3s &&
                                 state.volume_m3 < input.reach.full.volume_m3 / 4;
-  const bool is_excess_brief = account_.get_excess_age_s() <= (kSurgeDetectionS + stroke_s_) * gate.position;
+  const bool is_excess_brief = unbacked_time_s_ <= (kSurgeDetectionS + stroke_s_) * gate.position;
   return wear_.sum_hourly_running_time_s() > kDutyLimitS / 3 && (is_excess_brief || is_excess_ending)
              ? std::min(gate.target, wear_.get_peak_position() / 2)
              : 0;
@@ -392,11 +410,13 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
                                                           flow_m3s - input.state.drawdown_m3s}));
   if (exceeds_allocation && (account_.is_exhausted() || is_dumping)) {
     const float refill_m3s = std::max(0.0F, plan.hold->band_volume_m3 - input.state.volume_m3) / kRefillTimeS;
+    const float max_m3s =
+        unbacked_time_s_ > kMaxUnbackedTimeS ? (1 - kMinOverdueCutFraction) * flow_m3s : flow_m3s;
     // The branches may overstate their releases, but the level does not.
     const float inflow_m3s = std::min(plan.inflow_m3s, input.state.outflow_m3s - input.state.drawdown_m3s);
     return Move{
         std::max({goal_m3s, cycling_m3s,
-                  std::min(inflow_m3s - refill_m3s,
+                  std::min(std::min(max_m3s, inflow_m3s - refill_m3s),
                            group.scale_flow_m3s(std::min(inflow_m3s, flow_m3s), plan.hold->depth_m))}),
         Urge::kPromise};
   }

@@ -55,6 +55,8 @@ class GateDriver {
   float backflow_time_s_ = 0;    // How long the level below the gates has been the higher one.
   float mean_flow_m3s_ = 0;      // Over several pulses.
   float full_age_s_ = INFINITY;  // Since the reach was last full.
+  float unbacked_time_s_ = 0;    // Above the allocation, while the reach is not full or is being drained.
+  float metered_m3s_ = 0;
   ExcessAccount account_;
   float commanded_setting_ = 1;
   float commanded_m3s_ = 0;

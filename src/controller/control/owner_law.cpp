@@ -63,7 +63,11 @@ DriveResult OwnerLaw::drive_actuators(const Sample& sample, ReleasePlan plan, fl
   const DriveResult result = drive_outlet(sewer_, sample, plan, elapsed_s, proposal);
   bool is_safety = result.is_safety;
   if ((river_.gates | river_.pumps) != 0) {
-    plan.subtract_flow(reach_.takes_grants ? result.flow_m3s : get_state().outflow_m3s);
+    // Idle pumps start before the well is full, so their flow is never diverted.
+    const float idle_m3s =
+        sum_rated_flows_m3s(reach_, sample, sewer_.pumps & ~unavailable_, get_state().depth_m, 0,
+                            [](const auto& pump) { return pump.target > 0 ? 0.0F : 1.0F; });
+    plan.subtract_flow(reach_.takes_grants ? result.flow_m3s + idle_m3s : get_state().outflow_m3s);
     plan.goal_m3s = plan.allocation_m3s = 0;
     is_safety |= drive_outlet(river_, sample, plan, elapsed_s, proposal).is_safety;
   }
