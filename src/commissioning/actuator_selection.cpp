@@ -50,13 +50,13 @@ Throughput measure_throughput(const Site& site, const TrialRun& trial, size_t la
 bool would_move_flooding(const Site& site, const TrialRun& trial, const Overload& overload,
                          double volume_m3) {
   const size_t flood_index = overload.downstream_flood_index;
-  if (flood_index == kNoSample) {
+  if (flood_index == kNoSample && overload.spill_index != kNoSample) {
     return false;
   }
   if (overload.spill_index + kFloodMarginSampleCount <= flood_index) {
     return volume_m3 < kPeakDurationS * measure_throughput(site, trial, flood_index).peak_m3s;
   }
-  const Throughput storm = measure_throughput(site, trial, flood_index + kFloodMarginSampleCount);
+  const Throughput storm = measure_throughput(site, trial, kNoSample);
   return overload.reach_flood_index != kNoSample || volume_m3 < storm.volume_m3 ||
          storm.backflow_m3 > kMaxBackflowFraction * storm.volume_m3;
 }
@@ -156,7 +156,8 @@ std::optional<std::string> find_trial_objection(const City& city, const TrialRun
     return "its reach fills early without control, and needs its volume against flooding";
   }
   if (would_move_flooding(site, trial, overload, compute_spare_volume_m3(need_index))) {
-    return "the sewer below it floods, and holding water here would only move that flooding";
+    return "the sewer below it floods or passes its limit, and holding water here would only move that "
+           "flooding";
   }
   return std::nullopt;
 }
