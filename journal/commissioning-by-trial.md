@@ -24,7 +24,7 @@ change in that network follows from the step.
 
 At the end: no float trip and no broken promise in the 98 cases, and harm in 2 under each policy. Those are 13 and 14 gate reversals
 in two `idle-plant` cases, 2.5 litres of dry-weather overflow in `hoboken-gates` (8,746 m3 to the river), and 26 m3 more flooding
-in Astlingen under `local`. The price is that 353 of 580 actuators are left to the model; in generated cities, 4 of 679.
+in Astlingen under `local`. The price is that 354 of 580 actuators are left to the model; in generated cities, 4 of 679.
 
 ## Wrong guesses
 
@@ -44,7 +44,7 @@ in Astlingen under `local`. The price is that 353 of 580 actuators are left to t
 
 ## Unseen networks
 
-Six networks, bare and gated, were run once after all of the above: harm in 4 of 12 under each policy, no float trip. Gamma's ponds halve
+Six networks, bare and gated, were run once after all of the above: harm in 4 of 12 under each policy, no float trip. Gamma's ponds more than halve
 their total loss under `local` but move up to 2,140 m3 of flooding between nodes and break P4; Greenville adds 66 m3 and keeps water; Red Chico Sur
 adds 47 m3. The last kept tiny reaches to protect a limit alone, and is clean since those must keep the whole storm. Gamma and Greenville remain. Gamma's
 storm fills ponds that the trial never does, so the next thing to try is a longer trial where storage is still empty at its end.
