@@ -1,5 +1,7 @@
 #include "plant/hydraulics_factory.h"
 
+#include <algorithm>
+
 #include "plant/native/native_hydraulics.h"
 #include "plant/swmm/swmm_hydraulics.h"
 #include "plant/swmm/swmm_input.h"
@@ -10,8 +12,12 @@ std::unique_ptr<Hydraulics> make_hydraulics(const City& city, PlantBackend backe
   if (backend == PlantBackend::kNative) {
     return make_native_hydraulics(city);
   }
-  return make_swmm_hydraulics(
-      city, use == PlantUse::kControlled ? swmm::list_controllable_links(city) : std::vector<uint32_t>());
+  // The plant holds a stuck actuator in position by driving it.
+  const bool drives_links =
+      use == PlantUse::kControlled ||
+      std::ranges::count(city.scenario.faults, FaultKind::kActuatorStuck, &Fault::kind) > 0;
+  return make_swmm_hydraulics(city,
+                              drives_links ? swmm::list_controllable_links(city) : std::vector<uint32_t>());
 }
 
 }  // namespace stormmesh

@@ -10,7 +10,7 @@ namespace stormmesh {
 
 enum class PlantBackend : uint8_t { kNative, kSwmm };
 
-// kPassive promises that no link will be driven, so EPA SWMM applies the model's rules and pump depths
+// kPassive promises that no policy will drive a link, so EPA SWMM applies the model's rules and pump depths
 // itself.
 enum class PlantUse : uint8_t { kControlled, kPassive };
 

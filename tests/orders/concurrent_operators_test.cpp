@@ -18,7 +18,7 @@ class ConcurrentOperators : public OrderFixture {
             .author = "alice"};
   }
   OrderAnswer repeat_submission(OrderSubmission& submission) {
-    const OrderAnswer answer = network.historian->answer_submission(network.now_ms, submission);
+    OrderAnswer answer = network.historian->answer_submission(network.now_ms, submission);
     if (answer.order_id != 0) {
       submission.order_id = answer.order_id;
       submission.is_replicated = answer.is_replicated;

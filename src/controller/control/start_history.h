@@ -17,11 +17,11 @@ class StartHistory {
 
   // Until the oldest of the last `start_count` starts is an hour old. Empty if that start was not recorded.
   std::optional<float> find_wait_s(int64_t time_ms, size_t start_count) const {
-    if (start_count == 0 || start_count > expiries_s_.size() ||
-        expiries_s_[start_count - 1] <= time_ms / 1000) {
+    const int64_t time_s = time_ms / 1000;
+    if (start_count == 0 || start_count > expiries_s_.size() || expiries_s_[start_count - 1] <= time_s) {
       return std::nullopt;
     }
-    return static_cast<float>(expiries_s_[start_count - 1] - time_ms / 1000);
+    return static_cast<float>(expiries_s_[start_count - 1] - time_s);
   }
 
  private:
