@@ -25,7 +25,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     slot[sequence % kLogSlotSize] ^= flags >> 5;
   }
 
-  Spool spool(config, disk);
+  ControllerStorage spool_storage;
+  Spool spool(config, spool_storage.reset(), disk);
   spool.recover();
   for (uint32_t index = 0; index < spool.get_end(); ++index) {
     SpoolBuffer buffer;

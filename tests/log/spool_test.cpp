@@ -22,7 +22,7 @@ class SpoolRecovery : public testing::Test {
     boot();
   }
 
-  void boot() { spool.emplace(config, disk).recover(); }
+  void boot() { spool.emplace(config, storage.reset(), disk).recover(); }
 
   void append_items(const std::vector<uint8_t>& values) {
     for (const uint8_t& value : values) {
@@ -42,6 +42,7 @@ class SpoolRecovery : public testing::Test {
 
   SiteConfig config;
   TestDisk disk;
+  ControllerStorage storage;
   std::optional<Spool> spool;
 };
 
@@ -60,6 +61,16 @@ TEST_F(SpoolRecovery, IgnoresTheOlderSlotsOfASpoolThatWasEmptied) {
   append_items({4});
   boot();
   EXPECT_THAT(read_items(), ElementsAre(4));
+}
+
+TEST_F(SpoolRecovery, P2ContainsOnlyTheItemsThatItStillHolds) {
+  using Item = std::vector<uint8_t>;
+  append_items({1, 2});
+  boot();
+  spool->release(1);
+  EXPECT_FALSE(spool->contains(Item{1}));
+  EXPECT_TRUE(spool->contains(Item{2}));
+  EXPECT_FALSE(spool->contains(Item{3, 2}));
 }
 
 TEST_F(SpoolRecovery, P2ADamagedSlotCostsOnlyItsOwnItem) {

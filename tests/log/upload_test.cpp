@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "controller/controller.h"
+#include "controller/uplink/spool.h"
 #include "log/test_network.h"
 #include "log/test_records.h"
 #include "protocol/status_frame.h"
@@ -111,6 +113,32 @@ TEST(Upload, P2RoutesAroundADeadRelayAndBack) {
   expect_complete_logs(network);
 }
 
+TEST(Upload, ARouteThatReversesMultipliesNoItem) {
+  NetworkPlan plan = make_chain_plan(9);
+  plan.links.emplace_back(8, 0);
+  plan.spool_capacity = 1024;
+  TestNetwork network(plan);
+  start_storm(network);
+  network.historian.reset();
+  for (const bool is_cut_off : {true, false, true, false}) {
+    network.sites[1].is_cut_off = is_cut_off;
+    network.run_for(900);
+  }
+  ControllerStorage storage;
+  Spool spool(network.sites[2].config, storage.reset(), network.sites[2].disk);
+  spool.recover();
+  std::set<SpoolBuffer> items;
+  for (uint32_t index = 0; index < spool.get_end(); ++index) {
+    SpoolBuffer buffer;
+    std::fill(buffer.begin() + std::ssize(spool.read(index, buffer)), buffer.end(), 0);
+    items.insert(buffer);
+  }
+  EXPECT_GT(items.size(), 100);
+  EXPECT_EQ(spool.get_count(), items.size());
+  network.start_historian();
+  expect_complete_logs(network);
+}
+
 TEST(Upload, P2RoutesAroundADeadGateway) {
   NetworkPlan plan = make_chain_plan(7);
   plan.gateways = {0, 6};
@@ -212,10 +240,11 @@ TEST(Upload, TheLargestSiteFitsInItsStorageBesideItsHost) {
   TestNetwork network(make_chain_plan(1));
   const std::vector<ActuatorConfig> actuators(kMaxActuators);
   const std::vector<NeighbourConfig> neighbours(kMaxNeighbours);
-  const SiteConfig config{.is_gateway = true,
-                          .totaliser_count = kMaxTotalisers,
-                          .actuators = actuators,
-                          .neighbours = neighbours};
+  SiteConfig config{.is_gateway = true,
+                    .totaliser_count = kMaxTotalisers,
+                    .actuators = actuators,
+                    .neighbours = neighbours};
+  config.log.spool_capacity = kMaxSpoolCapacity;
   ControllerStorage storage;
   Arena& arena = storage.reset();
   SampleFilter filter(config);

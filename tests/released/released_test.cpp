@@ -120,7 +120,8 @@ TEST_F(Release723307f, EverySpoolOpensWithItsItemsIntact) {
   for (const SiteConfig& config : commissioning.sites) {
     TestDisk disk;
     disk.bytes = read_file_bytes(directory.get_path() / fmt::format("run/state/sites/{}.disk", config.site));
-    Spool spool(config, disk);
+    ControllerStorage spool_storage;
+    Spool spool(config, spool_storage.reset(), disk);
     spool.recover();
     EXPECT_GT(spool.get_count(), 0);
     for (uint32_t index = 0; index < spool.get_end(); ++index) {

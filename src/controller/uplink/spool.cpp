@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "controller/event_log/disk_layout.h"
 #include "protocol/checksum.h"
@@ -40,7 +41,15 @@ bool read_slot(Disk& disk, uint64_t offset, Slot& slot) {
          slot.header.item_size <= kMaxItemSize && is_block_intact(slot.get_block(), kSlotSeed);
 }
 
+// An item ends with its authentication tag, so this byte is uniformly distributed.
+uint8_t get_fingerprint(std::span<const uint8_t> item) { return item.empty() ? 0 : item.back(); }
+
 }  // namespace
+
+Spool::Spool(const SiteConfig& config, Arena& arena, Disk& disk)
+    : capacity_(config.log.spool_capacity),
+      fingerprints_(arena.create_array<uint8_t>(std::min(std::bit_ceil(capacity_), kMaxFingerprintCount))),
+      disk_(disk) {}
 
 // Items that were committed after the last append are adopted too. Sending them again does no harm.
 void Spool::recover() {
@@ -57,6 +66,10 @@ void Spool::recover() {
     }
     intact_end = index + 1;
   }
+  for (uint32_t index = get_fingerprinted_begin(); index < end_; ++index) {
+    SpoolBuffer buffer;
+    get_fingerprint_entry(index) = get_fingerprint(read(index, buffer));
+  }
 }
 
 uint64_t Spool::get_slot_offset(uint32_t index) const {
@@ -72,7 +85,7 @@ bool Spool::append(std::span<const uint8_t> item) {
   if (get_free_count() == 0 || !disk_.write(get_slot_offset(end_), block)) {
     return false;
   }
-  ++end_;
+  get_fingerprint_entry(end_++) = get_fingerprint(item);
   ++next_serial_;
   needs_flush_ = true;
   return true;
@@ -85,6 +98,17 @@ std::span<const uint8_t> Spool::read(uint32_t index, SpoolBuffer& buffer) const 
   }
   buffer = slot.item;
   return std::span(buffer).first(slot.header.item_size);
+}
+
+bool Spool::contains(std::span<const uint8_t> item) const {
+  SpoolBuffer buffer;
+  for (uint32_t index = get_fingerprinted_begin(); index < end_; ++index) {
+    if (get_fingerprint_entry(index) == get_fingerprint(item) &&
+        std::ranges::equal(read(index, buffer), item)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void Spool::release(uint32_t index) {

@@ -2,10 +2,12 @@
 // historian has committed it, so a record that has left its site survives the loss of that site's disk.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
 
+#include "controller/arena.h"
 #include "controller/platform.h"
 #include "protocol/site_config.h"
 #include "protocol/upload_item.h"
@@ -19,7 +21,7 @@ static_assert(kMaxItemSize <= sizeof(SpoolBuffer));
 // Indices count from 0 at each boot.
 class Spool {
  public:
-  Spool(const SiteConfig& config, Disk& disk) : capacity_(config.log.spool_capacity), disk_(disk) {}
+  Spool(const SiteConfig& config, Arena& arena, Disk& disk);
 
   // Adopts the items of the previous boot. Call once, before any append.
   void recover();
@@ -28,6 +30,8 @@ class Spool {
   bool append(std::span<const uint8_t> item);
   // Empty if the copy is unreadable. The historian then asks the origin for the records again.
   std::span<const uint8_t> read(uint32_t index, SpoolBuffer& buffer) const;
+  // Whether one of the newest kMaxFingerprintCount items equals `item`.
+  bool contains(std::span<const uint8_t> item) const;
   // Frees the items below `index`.
   void release(uint32_t index);
   // One sync covers every append since the last call.
@@ -40,7 +44,13 @@ class Spool {
   bool is_congested() const { return get_count() > capacity_ / 2; }
 
  private:
+  static constexpr uint32_t kMaxFingerprintCount = 2048;
+
   uint64_t get_slot_offset(uint32_t index) const;
+  uint32_t get_fingerprinted_begin() const { return end_ - std::min(get_count(), kMaxFingerprintCount); }
+  uint8_t& get_fingerprint_entry(uint32_t index) const {
+    return fingerprints_[index & (fingerprints_.size() - 1)];
+  }
 
   uint32_t begin_ = 0;
   uint32_t end_ = 0;
@@ -48,6 +58,7 @@ class Spool {
   uint32_t next_serial_ = 0;
   uint32_t capacity_;
   bool needs_flush_ = false;
+  std::span<uint8_t> fingerprints_;  // A ring whose size is a power of two.
   Disk& disk_;
 };
 

@@ -33,7 +33,7 @@ struct Uplink::State {
         epoch(boot_epoch),
         reporter(config.site),
         status_link(config, arena, platform, epoch),
-        spool(buffer_arena.create<Spool>(config, platform.get_disk())),
+        spool(buffer_arena.create<Spool>(config, buffer_arena, platform.get_disk())),
         exporter(buffer_arena.create<LogExporter>(config.site, buffer_arena, log, platform)),
         link(buffer_arena.create<UploadLink>(config, buffer_arena, spool, epoch)),
         orders(buffer_arena.create<OrderBook>(config, buffer_arena, epoch)),

@@ -231,10 +231,13 @@ bool UploadLink::store_item(std::span<const uint8_t> item, SiteIndex sender) {
   if (!reader.is_valid()) {
     return true;
   }
-  if (get_credit_count() == 0 || !spool_.append(item)) {
-    return false;
+  // A route that reverses sends a spool back to where it came from, so each change would double the copies.
+  if (!spool_.contains(item)) {
+    if (get_credit_count() == 0 || !spool_.append(item)) {
+      return false;
+    }
+    unreleased_size_ += item.size();
   }
-  unreleased_size_ += item.size();
   has_urgent_item_ = has_urgent_item_ || header.is_urgent;
   committing_senders_ |= get_address_bit(sender);
   return true;
