@@ -5,7 +5,7 @@
 namespace stormmesh {
 
 struct ControlTuning {
-  float horizon_s = 1800;       // Sites compare the filling degrees that they would reach in this time.
+  float horizon_s = 3300;       // Sites compare the filling degrees that they would reach in this time.
   float transit_weight = 1;     // The multiple of the water in transit that an offer allows for.
   float inflow_time_s = 90;     // The memory of the estimate of a reach's inflow.
   float approach_time_s = 150;  // The time constant of filling the last free volume.

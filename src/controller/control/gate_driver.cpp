@@ -72,6 +72,11 @@ constexpr float kSurgeGain = 0.65F;
 constexpr float kPeakTimeS = 80;
 // Gates need this overshoot to add their whole capacity, or sensor noise would move those of a wide tank.
 constexpr float kMinOpeningSpanM = 0.3F;
+// The hold changes the release by the whole capacity over no less than this height.
+constexpr float kApproachSpanM = 0.55F;
+// P4: beyond their allocation, gates at a crest pass at most this multiple of the inflow, and what raises the
+// level.
+constexpr float kMaxCrestFlowFactor = 1.08F;
 // A level that has crept past its hold has filled the whole pool, and one move corrects this part of that.
 constexpr float kPoolGain = 0.25F;
 // After the guard has opened them, gates return to this multiple of the flow that the law had commanded.
@@ -80,6 +85,9 @@ constexpr float kRecoveryFactor = 1.8F;
 constexpr float kLateOpeningReversalCount = 3;
 
 constexpr float kLateOpeningFraction = 0.2F;
+// The rise that their own closing causes levels off, so it reopens them at once only this close to the
+// threshold.
+constexpr float kOwnSurgeMarginM = 0.1F;
 // Gates start to open this long before their reach is full, plus half of their travel.
 constexpr float kOpeningLeadS = 18;
 // P4: a release that nothing backs is cut so that the reach is full again in this time.
@@ -112,6 +120,8 @@ constexpr float kMaxExcessS = 1.8F;
 // flow.
 constexpr float kMaxUnbackedTimeS = 200;
 constexpr float kMinOverdueCutFraction = 0.3F;
+// After this long, gates no longer open ahead of a full reach.
+constexpr float kMaxEarlyTimeS = 150;
 // The meter averages a brief peak away.
 constexpr float kMeteringTimeS = 20;
 // P4 allows open gates this long to detect a surge.
@@ -122,11 +132,20 @@ constexpr float kImminentStrokeFraction = 0.375F;
 constexpr float kDumpingFactor = 2.2F;
 // Allows for a reach that holds more than its table says.
 constexpr float kDrawdownFactor = 1.3F;
+// The same at a crest, where the area shrinks quickly as the trunk fills.
+constexpr float kCrestDrawdownFactor = 2;
 // No gate closes with the level this many standard deviations of sensor noise under its threshold.
 constexpr float kClosingNoiseFactor = 1;
 constexpr float kClosingNoisePerReversal = 0.4F;
 
 bool is_reach_full(const DriveInput& input) { return input.state.depth_m > input.plan.hold->band_depth_m; }
+
+// A wide tank corrects its level more slowly, so that a few centimetres do not swing its release.
+float compute_approach_time_s(const ReachConstants& reach) {
+  const ReachConfig& config = reach.config.reach;
+  return std::clamp(config.chamber_area_m2 * kApproachSpanM / (config.outlet_flow_m3s + kNegligibleFlowM3s),
+                    reach.tuning.approach_time_s, 5 * reach.tuning.approach_time_s);
+}
 
 float add_tolerance(float flow_m3s) { return flow_m3s * kAllocationTolerance + kNegligibleFlowM3s; }
 
@@ -186,7 +205,7 @@ GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, co
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
   const ReachConfig& config = reach.config.reach;
   const bool has_crest = reach.full.volume_m3 < reach.limit.volume_m3;
-  const float rate_per_s = 1 / reach.tuning.approach_time_s;
+  const float rate_per_s = 1 / compute_approach_time_s(reach);
   const float reserve_m3 =
       plan.inflow_m3s * reach.tuning.reserve_time_s + kPumpReserveS * config.pump_flow_m3s;
   const float filling_m3s =
@@ -219,13 +238,21 @@ GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, co
                           std::min(surge_m3s, config.outlet_flow_m3s * plan.overshoot_m / kMinOpeningSpanM));
     hold.aim_m3s = std::max(hold.aim_m3s, hold.min_m3s);
   }
+  if (has_crest && plan.hold == &reach.full) {
+    const float max_m3s =
+        std::max(plan.allocation_m3s, kMaxCrestFlowFactor * plan.inflow_m3s +
+                                          config.chamber_area_m2 * std::max(0.0F, state.rise_mps));
+    hold.min_m3s = std::min(hold.min_m3s, max_m3s);
+    hold.aim_m3s = std::min(hold.aim_m3s, max_m3s);
+  }
   // P4: before the reach is full, the gates exceed the allocation only as early as their travel requires, and
   // only so far that the level goes on rising.
   if (!is_reach_full(input) && hold.aim_m3s > plan.allocation_m3s) {
     const float travel_s = stroke_s_ * (group.find_setting(plan.inflow_m3s) - group.get_reading().position);
     const float lead_s = kOpeningLeadS + std::max(0.0F, travel_s) / 2;
     const bool is_imminent = plan.overshoot_m > kUrgentOvershootM ||
-                             plan.free_volume_m3 < (plan.inflow_m3s - state.outflow_m3s) * lead_s;
+                             (unbacked_time_s_ < kMaxEarlyTimeS &&
+                              plan.free_volume_m3 < (plan.inflow_m3s - state.outflow_m3s) * lead_s);
     const float limit_m3s = std::max(
         plan.allocation_m3s, is_imminent ? group.scale_flow_m3s(plan.inflow_m3s, plan.hold->depth_m) : 0);
     hold.min_m3s = std::min(hold.min_m3s, (1 - reach.tuning.gate_deadband) * limit_m3s);
@@ -309,7 +336,10 @@ void GateDriver::record_release(const DriveInput& input, float flow_m3s) {
   if (state.depth_m > input.reach.limit.depth_m) {
     backed_m3s = std::max(backed_m3s, std::min(flow_m3s, std::max(metered_m3s_, input.plan.inflow_m3s)));
   } else if (is_reach_full(input) || is_imminent) {
-    backed_m3s = std::max(backed_m3s, flow_m3s - kDrawdownFactor * std::max(0.0F, state.drawdown_m3s));
+    const float factor =
+        input.reach.config.role == SiteRole::kOverflow ? kCrestDrawdownFactor : kDrawdownFactor;
+    const float passed_m3s = is_reach_full(input) ? flow_m3s : std::min(flow_m3s, metered_m3s_);
+    backed_m3s = std::max(backed_m3s, passed_m3s - factor * std::max(0.0F, state.drawdown_m3s));
   }
   mean_flow_m3s_ += (flow_m3s + kPeakCutoffM3s - mean_flow_m3s_) * input.elapsed_s / kMeanFlowTimeS;
   full_age_s_ = is_reach_full(input) ? 0 : full_age_s_ + input.elapsed_s;
@@ -320,7 +350,10 @@ float GateDriver::choose_setting(const DriveInput& input, const GateGroup& group
                                  float flow_m3s) {
   const ActuatorReading& gate = group.get_reading();
   const std::optional<Move> move = choose_move(input, group, hold, flow_m3s);
-  const bool is_surging = input.plan.overshoot_m > 0;
+  const bool is_own_surge = wear_.get_direction() < 0 &&
+                            static_cast<float>(wear_.count_reversals()) >= kLateOpeningReversalCount &&
+                            input.state.depth_m < input.plan.hold->threshold_m - kOwnSurgeMarginM;
+  const bool is_surging = input.plan.overshoot_m > 0 && !is_own_surge;
   if (!move || (dwell_time_s_ < kDwellTimeS && !is_surging && !is_overruled_ && gate.target < 1)) {
     return gate.target;
   }
@@ -408,7 +441,9 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
   const bool is_dumping =
       flow_m3s > kDumpingFactor * add_tolerance(std::max({plan.allocation_m3s, plan.inflow_m3s, cycling_m3s,
                                                           flow_m3s - input.state.drawdown_m3s}));
-  if (exceeds_allocation && (account_.is_exhausted() || is_dumping)) {
+  const bool is_overdue =
+      unbacked_time_s_ > kMaxUnbackedTimeS && flow_m3s > add_tolerance(add_tolerance(plan.allocation_m3s));
+  if (exceeds_allocation && (account_.is_exhausted() || is_dumping || is_overdue)) {
     const float refill_m3s = std::max(0.0F, plan.hold->band_volume_m3 - input.state.volume_m3) / kRefillTimeS;
     const float max_m3s =
         unbacked_time_s_ > kMaxUnbackedTimeS ? (1 - kMinOverdueCutFraction) * flow_m3s : flow_m3s;
@@ -423,9 +458,9 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
   if (flow_m3s > std::max(hold.max_m3s, add_tolerance(cycling_m3s)) &&
       (exceeds_allocation || flow_m3s > goal_m3s + deadband_m3s)) {
     // Cutting the flow in a full pipe raises a surge in the chamber, which must fit under the limit.
-    const float max_cut_m3s =
-        kMaxCutFraction * input.state.outflow_m3s +
-        reach.config.reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m) / reach.tuning.approach_time_s;
+    const float max_cut_m3s = kMaxCutFraction * input.state.outflow_m3s +
+                              reach.config.reach.chamber_area_m2 * std::max(0.0F, -plan.overshoot_m) /
+                                  compute_approach_time_s(reach);
     return Move{std::max({goal_m3s, cycling_m3s, std::min(peak_m3s_, (1 - kMaxCutFraction) * flow_m3s),
                           std::min(flow_m3s, input.state.outflow_m3s) - max_cut_m3s}),
                 exceeds_allocation   ? Urge::kAllocation

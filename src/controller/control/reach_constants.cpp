@@ -18,7 +18,7 @@ constexpr float kHoldNoiseFactor = 3;
 constexpr float kFullBandM = 0.29F;
 constexpr float kFullBandFraction = 0.145F;
 // Only its own catchment can fill free volume upstream, so a site with much of that aims this much lower.
-constexpr float kUpstreamPreference = 0.13F;
+constexpr float kUpstreamPreference = 0.17F;
 
 // Whatever is lent keeps arriving for as long as downstream state, gates and the water take to respond.
 // Dividing the free volume by that time as well is the same as subtracting the water in transit from it.
