@@ -68,9 +68,10 @@ TEST_F(SpoolRecovery, P2ContainsOnlyTheItemsThatItStillHolds) {
   append_items({1, 2});
   boot();
   spool->release(1);
-  EXPECT_FALSE(spool->contains(Item{1}));
-  EXPECT_TRUE(spool->contains(Item{2}));
-  EXPECT_FALSE(spool->contains(Item{3, 2}));
+  EXPECT_FALSE(spool->contains(Item{1}, 0));
+  EXPECT_TRUE(spool->contains(Item{2}, 0));
+  EXPECT_FALSE(spool->contains(Item{2}, 2));
+  EXPECT_FALSE(spool->contains(Item{3, 2}, 0));
 }
 
 TEST_F(SpoolRecovery, P2ADamagedSlotCostsOnlyItsOwnItem) {

@@ -139,6 +139,22 @@ TEST(Upload, ARouteThatReversesMultipliesNoItem) {
   expect_complete_logs(network);
 }
 
+TEST(Upload, P2ARelayThatMissedACommitPassesTheSameItemToAnEmptyHistorian) {
+  TestNetwork network(make_chain_plan(8));
+  network.run_for(1200);
+  network.sites[7].boot();
+  while (get_stored_key(network, 7).epoch < 2) {
+    ASSERT_LT(network.now_ms, 3'600'000);
+    network.run_for(5);
+  }
+  network.run_for(70);
+  network.historian.reset();
+  remove_database(network.get_database_path());
+  network.start_historian();
+  network.run_for(1500);
+  EXPECT_EQ(get_stored_key(network, 7).epoch, 2);
+}
+
 TEST(Upload, P2RoutesAroundADeadGateway) {
   NetworkPlan plan = make_chain_plan(7);
   plan.gateways = {0, 6};

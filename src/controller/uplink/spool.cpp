@@ -100,9 +100,9 @@ std::span<const uint8_t> Spool::read(uint32_t index, SpoolBuffer& buffer) const 
   return std::span(buffer).first(slot.header.item_size);
 }
 
-bool Spool::contains(std::span<const uint8_t> item) const {
+bool Spool::contains(std::span<const uint8_t> item, uint32_t first_index) const {
   SpoolBuffer buffer;
-  for (uint32_t index = get_fingerprinted_begin(); index < end_; ++index) {
+  for (uint32_t index = std::max(first_index, get_fingerprinted_begin()); index < end_; ++index) {
     if (get_fingerprint_entry(index) == get_fingerprint(item) &&
         std::ranges::equal(read(index, buffer), item)) {
       return true;

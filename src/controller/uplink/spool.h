@@ -30,8 +30,8 @@ class Spool {
   bool append(std::span<const uint8_t> item);
   // Empty if the copy is unreadable. The historian then asks the origin for the records again.
   std::span<const uint8_t> read(uint32_t index, SpoolBuffer& buffer) const;
-  // Whether one of the newest kMaxFingerprintCount items equals `item`.
-  bool contains(std::span<const uint8_t> item) const;
+  // Whether one of the newest kMaxFingerprintCount items, from `first_index` on, equals `item`.
+  bool contains(std::span<const uint8_t> item, uint32_t first_index) const;
   // Frees the items below `index`.
   void release(uint32_t index);
   // One sync covers every append since the last call.
