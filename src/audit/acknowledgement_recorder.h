@@ -14,8 +14,10 @@ namespace stormmesh {
 // had been acknowledged. A host passes it as HistorianOptions::handle_commit.
 class AcknowledgementRecorder {
  public:
-  AcknowledgementRecorder(const std::filesystem::path& run_directory, int64_t now_ms)
-      : writer_(run_directory) {
+  // `is_durable` syncs the rows of each commit, for a host whose machine can lose power and resume.
+  AcknowledgementRecorder(const std::filesystem::path& run_directory, int64_t now_ms, bool is_durable = false)
+      : writer_(run_directory), is_durable_(is_durable) {
+    writer_.remove_unwritten_rows();
     if (writer_.get_row_count() == 0) {
       writer_.append({.time_ms = now_ms});
     }
@@ -29,6 +31,9 @@ class AcknowledgementRecorder {
     try {
       writer_.append(rows);
       writer_.flush();
+      if (is_durable_ && !rows.empty()) {
+        writer_.sync();
+      }
     } catch (const std::system_error& error) {
       // The rows stay buffered for the next call, so a full disk need not stop the historian.
       if (error.code() != std::errc::no_space_on_device) {
@@ -39,6 +44,7 @@ class AcknowledgementRecorder {
 
  private:
   EvidenceWriter<AcknowledgementRow> writer_;
+  bool is_durable_;
 };
 
 }  // namespace stormmesh

@@ -42,15 +42,16 @@ EvidenceFile::EvidenceFile(std::filesystem::path path, size_t row_size, Access a
 void EvidenceFile::check_header(Access access) {
   const FileHeader expected{.row_size = static_cast<uint32_t>(row_size_)};
   const size_t size = std::filesystem::file_size(path_);
-  if (size < sizeof expected) {
+  FileHeader header;
+  check_system_call(pread(file_.get(), &header, sizeof header, 0), path_.native());
+  // A power loss before the first sync can keep the size of the file and none of its content.
+  if (size < sizeof expected || (access == Access::kAppend && header == FileHeader{0, 0, 0})) {
     if (access == Access::kAppend) {
       check_system_call(ftruncate(file_.get(), 0), path_.native());
       write_all(file_, std::as_bytes(std::span(&expected, 1)), path_);
     }
     return;
   }
-  FileHeader header;
-  check_system_call(pread(file_.get(), &header, sizeof header, 0), path_.native());
   // A row of an earlier version is a prefix of the present one.
   const bool is_earlier_version = header.magic == expected.magic && header.version == 1 &&
                                   header.row_size > 0 && header.row_size <= row_size_;

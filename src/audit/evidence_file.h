@@ -81,6 +81,8 @@ class EvidenceWriter {
   }
 
   size_t get_row_count() const { return file_.get_row_count() + buffer_.size(); }
+  // Call before any append. See EvidenceFile::count_written_rows().
+  void remove_unwritten_rows() { file_.truncate_rows(file_.count_written_rows()); }
   // For a plant that resumes from a checkpoint and will produce the later rows again.
   void truncate_rows(size_t row_count) {
     flush();

@@ -122,7 +122,7 @@ class HistorianDaemon {
   MessagePort port_;
   FaultSchedule schedule_;
   ScheduledOrders scheduled_orders_;
-  AcknowledgementRecorder acknowledgements_{paths_.get_run_directory(), read_boot_ms()};
+  AcknowledgementRecorder acknowledgements_{paths_.get_run_directory(), read_boot_ms(), true};
   Historian historian_;
   int64_t now_ms_ = 0;
   int64_t next_tick_ms_ = 0;
