@@ -30,6 +30,8 @@ constexpr float kSpillRestPerReversalS = 30;
 constexpr float kAllocationRestPerReversalS = 110;
 // After this many, a gate that has opened asks for a grant that does not force it back.
 constexpr int kWornReversalCount = 5;
+// Beyond its allocation, such a gate opens by this part of what the hold requires.
+constexpr float kWornOpeningFraction = 0.6F;
 // A gate that is cycling closes no further than to this multiple of its mean flow, so that the level absorbs
 // the next pulse. That sets in over this span of reversals an hour, and exceeds the allocation for this long
 // after the reach was full.
@@ -77,6 +79,8 @@ constexpr float kApproachSpanM = 0.55F;
 // P4: beyond their allocation, gates at a crest pass at most this multiple of the inflow, and what raises the
 // level.
 constexpr float kMaxCrestFlowFactor = 1.08F;
+// Reported water may not have arrived yet, so each move goes this part of the way.
+constexpr float kCrestOpeningFraction = 0.5F;
 // A level that has crept past its hold has filled the whole pool, and one move corrects this part of that.
 constexpr float kPoolGain = 0.25F;
 // After the guard has opened them, gates return to this multiple of the flow that the law had commanded.
@@ -204,7 +208,8 @@ void GateDriver::drive(const DriveInput& input, ActuatorMask gates, Proposal& pr
 GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, const GateGroup& group) {
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = input;
   const ReachConfig& config = reach.config.reach;
-  const bool has_crest = reach.full.volume_m3 < reach.limit.volume_m3;
+  const bool has_crest =
+      reach.config.role == SiteRole::kOverflow && reach.full.volume_m3 < reach.limit.volume_m3;
   const float rate_per_s = 1 / compute_approach_time_s(reach);
   const float reserve_m3 =
       plan.inflow_m3s * reach.tuning.reserve_time_s + kPumpReserveS * config.pump_flow_m3s;
@@ -226,6 +231,14 @@ GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, co
                 (wear_.get_direction() > 0 ? kReversingBandFactor : 0);
   HoldRange hold{steady_m3s - (has_crest ? 1 : kOpeningBandFactor) * band_m3s, steady_m3s,
                  steady_m3s + closing_factor * band_m3s};
+  // Backwater stores inflow that the level does not show. Opening too far costs two reversals, and opening
+  // again costs none.
+  if (!has_crest && wear_.count_reversals() >= kWornReversalCount && hold.aim_m3s > state.outflow_m3s) {
+    const float step_m3s =
+        std::max(plan.allocation_m3s, std::lerp(state.outflow_m3s, hold.aim_m3s, kWornOpeningFraction));
+    hold.min_m3s = std::min(hold.min_m3s, step_m3s);
+    hold.aim_m3s = std::min(hold.aim_m3s, step_m3s);
+  }
   if (plan.overshoot_m > 0) {
     const float pool_m3 = has_crest ? 0
                                     : kPoolGain * state.area_m2 *
@@ -239,9 +252,11 @@ GateDriver::HoldRange GateDriver::compute_hold_range(const DriveInput& input, co
     hold.aim_m3s = std::max(hold.aim_m3s, hold.min_m3s);
   }
   if (has_crest && plan.hold == &reach.full) {
+    const float inflow_m3s = kMaxCrestFlowFactor * plan.inflow_m3s;
     const float max_m3s =
-        std::max(plan.allocation_m3s, kMaxCrestFlowFactor * plan.inflow_m3s +
-                                          config.chamber_area_m2 * std::max(0.0F, state.rise_mps));
+        std::max(plan.allocation_m3s,
+                 std::min(inflow_m3s, std::lerp(state.outflow_m3s, inflow_m3s, kCrestOpeningFraction)) +
+                     config.chamber_area_m2 * std::max(0.0F, state.rise_mps));
     hold.min_m3s = std::min(hold.min_m3s, max_m3s);
     hold.aim_m3s = std::min(hold.aim_m3s, max_m3s);
   }
@@ -415,6 +430,11 @@ std::optional<GateDriver::Move> GateDriver::choose_move(const DriveInput& input,
                (is_filling ? std::lerp(kEmptyAllocationFraction, 1.0F, fill) : 1) * plan.allocation_m3s);
   const float position = group.get_reading().position;
   const float recovery_m3s = std::max({kRecoveryFactor * commanded_m3s_, plan.inflow_m3s, goal_m3s});
+  if (is_overruled_ && plan.overshoot_m < 0 &&
+      group.compute_flow_m3s(position) >
+          std::max(recovery_m3s, kDumpingFactor * std::max(plan.allocation_m3s, plan.inflow_m3s))) {
+    return Move{recovery_m3s, Urge::kPromise};
+  }
   if (is_overruled_ && plan.overshoot_m < 0 && recovery_m3s < group.compute_flow_m3s(position) &&
       can_afford_move(Urge::kRecovery, position, group.find_setting(recovery_m3s))) {
     return Move{recovery_m3s, Urge::kRecovery};

@@ -56,12 +56,16 @@ class GateGroup {
   // Opening would release no stored water.
   bool is_clear() const {
     const float opening_m = rating_.kind == RatingKind::kSideOrifice ? first_.position * rating_.height_m : 0;
-    return input_.state.depth_m < std::max(rating_.crest_m + std::max(opening_m, kMinHeadM / 2),
-                                           input_.reach.config.reach.dry_depth_m) +
-                                      2 * resolution_m_;
+    // A tank's dry-weather level may come from the sewer below, and is stored water once that has fallen.
+    const ReachConfig& config = input_.reach.config.reach;
+    const float dry_depth_m = std::min(config.dry_depth_m, std::max(tailwater_m_, rating_.crest_m) +
+                                                               kNegligibleVolumeM3 / config.chamber_area_m2);
+    return input_.state.depth_m <
+           std::max(rating_.crest_m + std::max(opening_m, kMinHeadM / 2), dry_depth_m) + 2 * resolution_m_;
   }
 
  private:
+  static constexpr float kNegligibleVolumeM3 = 10;
   static constexpr float kMinHeadM = 0.2F;
   static constexpr float kResolutionNoiseFactor = 2;
   static constexpr float kMinResolutionM = 0.005F;
