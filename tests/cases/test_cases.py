@@ -104,6 +104,4 @@ def test_case(name, plant, tmp_path):
     case = CASES[name]
     if plant == "swmm" and "STORMMESH_SWMM_LIBRARY" not in os.environ:
         pytest.skip("STORMMESH_SWMM_LIBRARY is not set")
-    if case.get("pending") in (True, plant) and "STORMMESH_PENDING_CASES" not in os.environ:
-        pytest.skip("the case is marked as pending")
     CHECKS[case["expect"]](case, CaseRunner(name, plant, tmp_path))

@@ -42,7 +42,7 @@ def test_an_unreadable_scenario_fails_the_sweep(tmp_path, capsys):
     assert "missing.inp" in capsys.readouterr().out
 
 
-@pytest.mark.skipif("STORMMESH_PENDING_CASES" not in os.environ, reason="the case is marked as pending")
+@pytest.mark.xfail(strict=True, reason="some gates exceed their wear limits; see docs/control.md")
 def test_control_does_no_harm_in_any_family(tmp_path):
     _, rows = run_small_sweep(tmp_path, "--sites 30 --seeds 7 --storms-per-city 1")
     assert len(rows) == 3 * len(FAMILIES)

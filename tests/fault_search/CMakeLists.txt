@@ -11,6 +11,11 @@ foreach(first_seed RANGE 1 200 20)
   add_search_test(FaultSearch.BroadFrom${first_seed} --family standard --first-seed ${first_seed} --count 20)
   add_search_test(FaultSearch.RacesFrom${first_seed} --family standard --first-seed ${first_seed} --count 20 --races)
 endforeach()
+foreach(first_seed RANGE 1 60 20)
+  add_search_test(FaultSearch.MixedBroadFrom${first_seed} --first-seed ${first_seed} --count 20)
+  add_search_test(FaultSearch.MixedOrdersFrom${first_seed} --first-seed ${first_seed} --count 20 --orders)
+endforeach()
+add_search_test(FaultSearch.MixedRaces --count 20 --races)
 
 # Seeds that once failed. journal/fault-search.md has the causes.
 foreach(seed 243 253 393 610 1267 1294 3557 8742 9674)
