@@ -39,3 +39,30 @@ and broke three of those rules.
 - It took every exit status 2 for a refusal, also that of a client whose run directory had been erased.
 - It assumed that the run's clock never stops. With all four launchers dead it stood for about 260 s, as designed, and 112 false
   violations followed. One launcher is now never killed.
+
+## Lindmere: 2,400 processes
+
+Development builds. Runs 1 to 3 had the same rounds and seed, on one loaded machine at 40 times real time. Runs 4 and 5 were on seven
+machines at 50 times, with partitions, three power losses and 1% packet loss as well. The refill time runs from the historian's last
+disk loss until the last acknowledged record is stored again, for each of two such rounds.
+
+| run | change | refill, s | result |
+| --- | --- | --- | --- |
+| 1 | | 1,309 and 2,820 | 60 sites' logs stood still for 36 minutes. Routes had reversed during pauses, and one spool had 2,131 items, with up to 56 copies of one |
+| 2 | a relay drops an item that its spool holds | never, and 1,390 | **an acknowledged record was lost.** It had not been refilled when its site's disk went, 47 minutes later. Also one P4 release violation |
+| 3 | only if that copy is undelivered, or the route has just changed | 1,378 and 1,230 | no violation; at most 371 items and 8 copies |
+| 4 | real machines | | after a power loss the unsynced list of acknowledgements was 1.4 MB of zeros, and failed every start of the historian |
+| 5 | the list is synced, and zeros are dropped | 1,656 and 1,095 | no acknowledged record lost and no wrong answer to an order, but the first two open points below |
+
+Run 2 was a wrong guess: that dropping a resent item costs only one retry. A relay learns of a commit up to 15 minutes late, and a site
+resends once in 10 minutes. On a chain of 8 sites, the worst of 28 refills took 20 minutes with no deduplication, 31 with that of run 2,
+and 20 with that of run 3. A ring whose route reverses twice left 598 items in a spool without deduplication, and 129 with it.
+
+Open:
+
+- `catching_up` lasted 35 minutes in run 3 and over 36 in run 5, for a few sites. The likely cause is that all three statuses with
+  their progress were lost, and the next comes after 30 minutes. Had such a site held the only copy of an acknowledged record, 30 minutes
+  between disk losses would not have been enough. Next: have the historian ask each site that it still lacks.
+- In run 5 the audit called one gap of 2,834 unexplained, so P2 was `BROKEN`. That disk had in fact been restored, in a round that also
+  killed the plant, and its boot record does not say `records_lost`. The audit was left as strict as it is. Next: see whether the plant's
+  journal keeps the I/O module's synced key.
