@@ -17,6 +17,8 @@ They were made together, on a machine too loaded to time them apart, so only the
 | -O1 for configuration and deployment; -O2 for readers, historian, cluster and analysis | optimisation of code with no inner loop |
 | `make demo` leaves out the Python module | pybind11, and a third link-time optimisation |
 
+On a quiet 32-core Zen 3, one run each, `make demo` took 18.9 CPU-minutes against the 27.7 of 723307f. That misses the target of 10.
+
 Unity builds of every layer would also share template instantiations, and are the next step. They were not tried, because the files'
 anonymous namespaces reuse names such as `kPeriodMs`. The lint and sanitizer builds still compile each file alone, so a missing
 `#include` cannot hide behind the precompiled header.

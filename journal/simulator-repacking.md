@@ -1,4 +1,4 @@
-# The redesign made the simulator three times slower
+# Repacking the simulator after the redesign
 
 ## Problem
 
@@ -53,6 +53,29 @@ We guessed that most dry frames were the trunk's fast repeats. They are not. A w
 The floor is the 60 s lifetime of a lease over lossy hops. Rain is invisible until its runoff arrives, so what is saved in dry
 weather appears as news age at the start of each storm. A dry day at a third of a wet one needs sites that let their leases lapse
 and run on default shares until a storm is declared. That gives up the p99 of 65 s, which ranks higher.
+
+## Against the targets
+
+Commit c64c975 and 723307f alternately, three rounds on a Zen 3 that ran nothing else. Seconds. EPA SWMM ran on two other cores
+beside c64c975 only, which may have cost that some cache.
+
+| case | 723307f | c64c975 | target | |
+| --- | --- | --- | --- | --- |
+| Lindmere, 1 thread | 10.2, 10.0, 9.9 | 15.5, 14.2, 15.9 | | |
+| generated city, 1 thread | 10.2, 11.4, 10.9 | 15.1, 14.9, 15.2 | 20 times SWMM's 204 | missed: 13.5, from 18.7 |
+| deep city, 1 thread | 22.0, 23.5, 23.8 | 17.5, 14.1, 15.0 | 1.25 times Lindmere | met: 0.97, from 2.35; 38 million frames, from 122 |
+| 2,400 sites, 4 h | 2.3, 2.9, 2.6 | 4.2, 4.2, 4.6 | | |
+| 24,000 sites, 4 h | 33.1, 33.7, 36.6 | 59.7, 54.5, 56.7 | 12 times 2,400 | missed: 13.4, from 12.8; whole days were not run |
+| a dry day | 7.0, 7.0, 8.2 | 9.9, 9.7, 9.5 | a third of a wet one | missed: 62%, from 70%; 8.4 million frames, from 8.7 |
+| Lindmere, 16 threads | 2.2, 2.4, 3.6 | 5.0, 4.4, 4.7 | | |
+| a week of real rain, 16 threads | 11.4, 12.5, 14.3 | 24.7, 23.4, 24.4 | a year in 3 minutes | missed: 21 minutes, from 11, both extrapolated |
+
+The deep city's gain is the mesh's, not this entry's. The `baseline` tag, timed beside 723307f on the same kind of machine, took 32.5 s for
+Lindmere on one thread, 7.98 s on 16 and 2.41 s under `passive`, and 38.3 s and 8.96 s for the generated city.
+
+One thread is 1.4 to 1.55 times slower than before, but 16 threads are twice as slow. That showed only here, because the machine of the
+work above was too loaded to time threads, and it was not profiled. The suspects are the new serial work: the trial run (0.6 s), the
+historian's verification of statuses, the release meter and the node history. It is the first thing to look at.
 
 ## What is left
 
