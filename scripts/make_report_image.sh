@@ -7,7 +7,8 @@ program=${1:-$root/build/bin/stormmesh}
 directory=$(mktemp --directory)
 trap 'rm -rf "$directory"' EXIT
 
-"$program" run "$root/examples/lindmere/faults.toml" --out "$directory/run" --threads 4
+# Status 1 is a broken promise, which the report shows.
+"$program" run "$root/examples/lindmere/faults.toml" --out "$directory/run" --threads 4 || (($? == 1))
 "$program" report "$directory/run" --quiet
 
 flags=(--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
