@@ -22,7 +22,8 @@ class Control:
         self.launcher = workspace.launch("--trace", **{"speed": 100, "duration_h": 0.75} | options)
         self.directory = self.launcher.directory
         self.disk = self.directory / f"state/sites/{self.index}.disk"
-        self.launcher.wait_for_time(0)
+        # Boot records precede the start of the clock, which a controller frozen that early would block.
+        self.launcher.wait_for_time(1)
 
     def send_order(self, action, *arguments, wait_s=TIMEOUT_S):
         return run_program(action, self.directory, self.asset, "--by", "crew", "--wait-s", wait_s, *arguments)
