@@ -111,8 +111,6 @@ constexpr float kPumpRunS = 200;
 constexpr float kRestToleranceS = 30;
 // And beyond this multiple of the pulses of pumps, which their rating overestimates.
 constexpr float kPulseToleranceFactor = 1.5F;
-// Above the dry-weather level the rating is accurate, and under the local rule no larger grant can follow.
-constexpr float kWetPulseToleranceFactor = 0.6F;
 // Gates return to rest after holding nothing back for this long.
 constexpr float kRestDelayS = 600;
 constexpr float kPulseTimeS = 30;
@@ -151,13 +149,6 @@ float compute_approach_time_s(const ReachConstants& reach) {
   const ReachConfig& config = reach.config.reach;
   return std::clamp(config.chamber_area_m2 * kApproachSpanM / (config.outlet_flow_m3s + kNegligibleFlowM3s),
                     reach.tuning.approach_time_s, 5 * reach.tuning.approach_time_s);
-}
-
-// In a wide reach, even a shallow pool holds more than a share may release at once.
-bool is_drained(const DriveInput& input) {
-  const SiteConfig& config = input.reach.config;
-  return (input.state.depth_m - config.reach.dry_depth_m) * input.state.area_m2 <
-         kRestToleranceS * input.plan.allocation_m3s;
 }
 
 float add_tolerance(float flow_m3s) { return flow_m3s * kAllocationTolerance + kNegligibleFlowM3s; }
@@ -316,12 +307,9 @@ bool GateDriver::stays_at_rest(const DriveInput& input, const GateGroup& group, 
   flow_m3s = std::max(flow_m3s, input.state.certain_drawdown_m3s);
   const float limit_m3s = std::max(
       add_tolerance(plan.is_holding || !plan.can_borrow ? plan.goal_m3s : plan.allocation_m3s), hold.aim_m3s);
-  const float pulse_factor = plan.can_borrow || input.state.depth_m <= config.reach.dry_depth_m
-                                 ? kPulseToleranceFactor
-                                 : kWetPulseToleranceFactor;
   const float tolerance_m3 =
       kRestToleranceS * add_tolerance(config.reach.local_flow_m3s) +
-      (plan.is_holding || input.is_taking_over ? 0 : pulse_factor * config.reach.pulse_volume_m3);
+      (plan.is_holding || input.is_taking_over ? 0 : kPulseToleranceFactor * config.reach.pulse_volume_m3);
   excess_m3_ = std::clamp(excess_m3_ + (flow_m3s - limit_m3s) * input.elapsed_s, 0.0F, tolerance_m3);
   if (excess_m3_ == tolerance_m3 && flow_m3s > add_tolerance(plan.allocation_m3s) && !is_reach_full(input)) {
     account_.exhaust();
@@ -335,8 +323,8 @@ bool GateDriver::returns_to_rest(const DriveInput& input, const GateGroup& group
   const ActuatorReading& gate = group.get_reading();
   const bool would_fill = group.is_backed_up() && plan.free_volume_m3 > input.reach.full.volume_m3 / 4;
   backflow_time_s_ = would_fill ? backflow_time_s_ + input.elapsed_s : 0;
-  const bool is_idle = !plan.is_holding && plan.inflow_m3s <= add_tolerance(plan.allocation_m3s) &&
-                       group.is_clear() && (plan.can_borrow || is_drained(input));
+  const bool is_idle =
+      !plan.is_holding && plan.inflow_m3s <= add_tolerance(plan.allocation_m3s) && group.is_clear();
   idle_time_s_ = std::clamp(idle_time_s_ + (is_idle ? input.elapsed_s : -input.elapsed_s), 0.0F, kRestDelayS);
   // Once it has started, the opening goes on through a short pulse.
   const float delay_s = kRestDelayS - (gate.target == 1 ? kPulseTimeS : 0);
