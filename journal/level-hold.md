@@ -50,3 +50,8 @@ P4 and wear still conflict at gates with small chambers and allocations far unde
 moves them to other seeds. The seeds and cases of the test suite were traced and fixed until they passed, so only the rates on unseen seeds
 in `docs/control.md` mean anything. The step of worn gates, 0.6, is the one of three values that passed the whole suite. Next to try: let a grantor raise the allocation of a gate that is nearly full before it cycles, pace
 pumps so that their pulses interleave, and model the head loss in the chamber, so that an opening is sized to keep the level in the band.
+
+The two changes to the local rule in the table (5fa4ab2) were reverted. On another 1,071 storms they cut those with a P4 violation
+under `local` from 26 to 4, and its spill by 0.7%. But with them Lindmere's `faults.toml`, which a test runs, breaks P4 once, at
+N0597 after 14,700 s. That violation was not traced. The revert only avoids it, so trace it and apply the changes again. With them, 612 of
+100,000 fault seeds broke P4 and none failed another check; without them, 32 of 5,000.
