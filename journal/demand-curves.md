@@ -46,5 +46,5 @@ equal, so the whole difference was storage left unused under the depth limits. `
 
 ## Parameters
 
-`[control]` went from 42 keys to 7. That overstates the gain: about 60 named constants in the drivers were searched or set by
-trial as well. The market itself needs few. Nearly all belong to the conflict between holding a level, P4 and wear.
+`[control]` went from 42 keys to 7. That overstates the gain: the law has 118 named constants, 69 of them in the gate driver, and
+most were searched or set by trial. The market itself needs few. Nearly all belong to the conflict between holding a level, P4 and wear.
