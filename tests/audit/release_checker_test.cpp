@@ -2,6 +2,7 @@
 
 #include "simulation/audit/release_checker.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace stormmesh::audit {
@@ -162,6 +163,20 @@ TEST_F(ReleaseCheckerTest, APumpThatStartsInAFullWellPassesItsInflowAndOneCycle)
   EXPECT_EQ(count_run_violations(2, 12, -0.06F), 0);
   EXPECT_GT(count_run_violations(1.5F, 12, -0.06F), 0);
   EXPECT_GT(count_run_violations(2, 8, -0.2F), 0);
+}
+
+// Expected failures: ten times the holding passes the audit.
+using ReleaseAuditKnownBugs = ReleaseCheckerTest;
+
+TEST_F(ReleaseAuditKnownBugs, AReleaseUnderAFalsifiedSensorIsChecked) {
+  state.has_sensor_fault = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted(1, 1000)), "is_accepted");
+}
+
+TEST_F(ReleaseAuditKnownBugs, AHandoverWithoutACauseIsFound) {
+  state.reason = Reason::kHardware;
+  state.uncontrolled_percent = 100;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted(1, 1000)), "is_accepted");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // A site frees its reach ahead of a cloudburst, and its overflow share backs that release.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/test_tank.h"
@@ -193,6 +194,52 @@ TEST_F(CloudburstTest, P4StoredWaterAndReliefPipesStartNoReserve) {
     plan_at_load(0);
     EXPECT_EQ(find_max_reserve(200, [](float) { return 0.3F; }), release_m3s + relief_m3s == 0 ? 1 : 0);
   }
+}
+
+// An expected failure. A branch has returned from an outage with an estimate that its drowned gate inflated.
+TEST_F(CloudburstTest, KnownBugAStepOfTheReportedRunoffIsNoRise) {
+  view.upstream.runoff_m3s = 0.05F * kFloodFlowM3s;
+  ASSERT_EQ(find_max_reserve(600, [](float) { return 0.0F; }), 0);
+  view.upstream.runoff_m3s = 0.25F * kFloodFlowM3s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_max_reserve(200, [](float) { return 0.0F; }), 0),
+                          "find_max_reserve");
+}
+
+// The estimator and the detector on noisy gauges, with no inflow at all.
+class FalseRunoffTest : public testing::Test {
+ protected:
+  static bool starts_reserve(const ActuatorConfig& actuator, float depth_m, float downstream_depth_m) {
+    SiteConfig config = make_tank_config(std::span(&actuator, 1));
+    config.reach.flood_flow_m3s = 0.1F;
+    const ReachConstants reach(config);
+    ReachEstimator estimator;
+    CloudburstDetector detector;
+    Random random(1);
+    const auto add_noise = [&](float true_m) {
+      return true_m + 0.017F * static_cast<float>(random.draw_between(-1, 1));
+    };
+    for (int64_t time_ms = 0; time_ms < 3'600'000; time_ms += 5000) {
+      const ActuatorReading reading{.downstream_depth_m = add_noise(downstream_depth_m), .position = 1};
+      estimator.update(
+          reach, {.time_ms = time_ms, .depth_m = add_noise(depth_m), .actuators = std::span(&reading, 1)},
+          {});
+      if (detector.detect_cloudburst(reach, estimator.get_state(), {}, 5).reserve_fraction > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+};
+
+// The node below the gate lies 2 m lower.
+TEST_F(FalseRunoffTest, P4NoiseAcrossADrownedGateStartsNoReserve) {
+  EXPECT_FALSE(starts_reserve(make_gate(), 2, 4));
+  EXPECT_TRUE(starts_reserve(make_gate(), 2, 3.97F)) << "a head loss of 3 cm is a true flow";
+}
+
+TEST_F(FalseRunoffTest, P4APumpThatRunsInAnEmptyWellStartsNoReserve) {
+  EXPECT_FALSE(starts_reserve(make_pump(0.2F), 0.02F, 0));
+  EXPECT_TRUE(starts_reserve(make_pump(0.2F), 0.5F, 0));
 }
 
 TEST_F(CloudburstTest, ASiteWithoutAFloodFlowKeepsNoReserve) {

@@ -76,8 +76,7 @@ TEST_P(LoanP4, TheUncontrolledFlowOfASilentBranchIsNotLent) {
   lender().demand_mlps = 3 * kShareMlps;
   for (int minute = 0; minute < 40; ++minute) {
     network_.run_for(kMinuteMs);
-    // Behind relays both are least demands, which divide a scarce offer in proportion.
-    ASSERT_LE(lender().flow_mlps, (GetParam() == 0 ? 2.01 : 2.45) * kShareMlps) << "minute " << minute;
+    ASSERT_LE(lender().flow_mlps, 2.01 * kShareMlps) << "minute " << minute;
   }
   EXPECT_GE(lender().flow_mlps, 1.9 * kShareMlps);
 }

@@ -48,15 +48,20 @@ constexpr float kErrorTimeS = 400;
 
 // P4 accepts a draw only in true runoff. Stored water passes for the reach's own runoff when it arrives
 // sooner than estimated or swings back, and so does the water of relief pipes.
-float CloudburstDetector::estimate_load_error(const ReachConfig& config, const ReachState& state,
+float CloudburstDetector::estimate_load_error(const ReachConstants& reach, const ReachState& state,
                                               const BranchFlows& upstream, float elapsed_s) {
+  const ReachConfig& config = reach.config.reach;
   const float released_m3s =
       std::max(upstream.release_m3s, upstream.demand.get_min_flow_m3s()) - upstream.runoff_m3s;
   smooth_value(error_m3s_, 0, elapsed_s, kErrorTimeS + config.travel_time_s);
   error_m3s_ = std::max({error_m3s_, kReleaseErrorFraction * released_m3s,
                          kDrawdownErrorFraction * (state.outflow_m3s - state.inflow_m3s)});
   const float own_m3s = std::max(0.0F, load_ * config.flood_flow_m3s - upstream.runoff_m3s);
-  return std::min(own_m3s, error_m3s_ + (had_reports_ ? config.regulated_flow_m3s : 0)) /
+  // The error of the outflow enters the load through two filters, so it is taken before and after the second.
+  smooth_value(mean_outflow_error_m3s_, state.outflow_error_m3s, elapsed_s, reach.tuning.inflow_time_s);
+  smooth_value(lagged_outflow_error_m3s_, mean_outflow_error_m3s_, elapsed_s, reach.tuning.inflow_time_s);
+  return (std::min(own_m3s, error_m3s_ + (had_reports_ ? config.regulated_flow_m3s : 0)) +
+          std::max(mean_outflow_error_m3s_, lagged_outflow_error_m3s_)) /
          config.flood_flow_m3s;
 }
 
@@ -88,7 +93,7 @@ Cloudburst CloudburstDetector::detect_cloudburst(const ReachConstants& reach, co
   const float min_load = std::max({peak_load_, kMinLoad, kMinLoad / 4 + pulse_load});
   peak_load_ = state.is_settling ? 0 : std::max(peak_load_, load_);
 
-  const bool is_proven = load_ - estimate_load_error(config, state, view.upstream, elapsed_s) > kMinLoad;
+  const bool is_proven = load_ - estimate_load_error(reach, state, view.upstream, elapsed_s) > kMinLoad;
 
   const float rise = (load_ - lagged_load_) * kLeadTimeS / kRiseTimeS;
   const float forecast = state.is_settling || !is_proven ? 0

@@ -20,7 +20,7 @@ class CloudburstDetector {
                                float elapsed_s);
 
  private:
-  float estimate_load_error(const ReachConfig& config, const ReachState& state, const BranchFlows& upstream,
+  float estimate_load_error(const ReachConstants& reach, const ReachState& state, const BranchFlows& upstream,
                             float elapsed_s);
 
   // The runoff as a part of ReachConfig::flood_flow_m3s.
@@ -28,7 +28,9 @@ class CloudburstDetector {
   float lagged_load_ = 0;
   float peak_load_ = 0;
   float error_m3s_ = 0;  // The recent peak of the error that stored water puts into the local inflow.
-  float reserve_ = 0;    // Above 1 while a whole reserve still stands.
+  float mean_outflow_error_m3s_ = 0;
+  float lagged_outflow_error_m3s_ = 0;
+  float reserve_ = 0;  // Above 1 while a whole reserve still stands.
   bool had_reports_ = false;
 };
 

@@ -73,7 +73,7 @@ void ExemptionWindow::record_release(const DriveInput& input, const Release& rel
     sum_m3s += minute.inflow_m3s;
   }
   mean_inflow_m3s_ = std::min(sum_m3s / static_cast<float>(count), input.plan.inflow_m3s);
-  backed_m3s_ = std::max(find_backed_flow_m3s(), mean_inflow_m3s_);
+  settled_m3s_ = std::max(find_settled_flow_m3s(), mean_inflow_m3s_);
 }
 
 // The mean flow, the least gate position, whether all was metered, and the largest of the other fields.
@@ -133,11 +133,10 @@ void ExemptionWindow::add_slot(const DriveInput& input, const Slot& slot, float 
   was_full_ = is_pumping ? is_pumping_down : is_full;
 }
 
-// A minute that has not ended yet is taken to be like the latest.
-float ExemptionWindow::find_backed_flow_m3s() const {
+float ExemptionWindow::find_settled_flow_m3s() const {
   float backed_m3s = INFINITY;
   for (int alignment = 0; alignment < kSlotsPerMinute; ++alignment) {
-    float peak_m3s = minutes_[0].backed_m3s;
+    float peak_m3s = 0;
     for (int minute = 0; minute < minute_count_; ++minute) {
       peak_m3s = std::max(peak_m3s, minutes_[alignment + minute * kSlotsPerMinute].backed_m3s);
     }

@@ -2,6 +2,7 @@
 // where they begin. So it meters a minute that ends at every decision, and relies on the worst alignment.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "core/controller/control/inflow_meter.h"
@@ -29,8 +30,11 @@ class ExemptionWindow {
 
   // The reach counts as full in the minute that has just ended.
   bool was_full() const { return was_full_; }
-  // The largest allocation or exempt flow of the look-back.
-  float get_backed_flow_m3s() const { return backed_m3s_; }
+  // The largest allocation or exempt flow of the look-back. A minute that has not ended yet is taken to be
+  // like the latest.
+  float get_backed_flow_m3s() const { return std::max(settled_m3s_, minutes_[0].backed_m3s); }
+  // The same, from the minutes that have ended.
+  float get_settled_flow_m3s() const { return settled_m3s_; }
   // Over the look-back, in which only the minutes of a full reach count.
   float get_mean_inflow_m3s() const { return mean_inflow_m3s_; }
   // In the last minute.
@@ -57,13 +61,13 @@ class ExemptionWindow {
 
   void add_slot(const DriveInput& input, const Slot& slot, float noise_m3, bool is_pumping);
   Slot summarize_minute() const;
-  float find_backed_flow_m3s() const;
+  float find_settled_flow_m3s() const;
 
   float opening_delay_s_ = 0;  // Until the equipment answers a rising level.
   int minute_count_ = 0;       // Of the look-back.
   int64_t slot_number_ = -1;
   float flow_m3s_ = 0;  // At the last decision.
-  float backed_m3s_ = 0;
+  float settled_m3s_ = 0;
   float mean_inflow_m3s_ = 0;
   float min_gate_position_ = 0;
   bool was_full_ = false;

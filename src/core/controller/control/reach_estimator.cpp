@@ -28,9 +28,34 @@ constexpr float kTravelFraction = 0.3F;
 constexpr float kPulsedInflowTimeS = 60;
 // Each metre of head over a crest is taken to spill this multiple of the outlet's capacity.
 constexpr float kSpillFactorPerM = 3;
+// A smaller reading below a gate may be an empty pipe.
+constexpr float kMinBackflowDepthM = 0.2F;
 
 float measure_depth_difference_m(const Sample& sample) {
   return sample.actuators.empty() ? 0 : sample.depth_m - sample.actuators[0].downstream_depth_m;
+}
+
+// A drowned gate loses millimetres of head. Its rating is never negative, so it turns noise and swings of
+// either sign into a steady outflow.
+float estimate_outflow_error_m3s(const ReachConstants& reach, const Sample& sample, const ReachState& state) {
+  float error_m3s = state.outflow_m3s;
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const ActuatorConfig& actuator = reach.config.actuators[index];
+    const Rating& rating = actuator.rating;
+    const float position = sample.actuators[index].position;
+    const float downstream_m = sample.actuators[index].downstream_depth_m - state.outlet_noise_m;
+    const bool is_pump = actuator.limits.kind == ActuatorKind::kPump;
+    // A pump in an empty well passes only the inflow, whatever its rating.
+    if (position <= 0 || (is_pump && state.depth_m < actuator.limits.dry_run_depth_m)) {
+      continue;
+    }
+    error_m3s -= rating.compute_flow_m3s(position, state.depth_m, downstream_m + reach.config.sensor_noise_m);
+    if (!is_pump && downstream_m > kMinBackflowDepthM) {
+      error_m3s += rating.compute_flow_m3s(position, downstream_m + rating.downstream_invert_m,
+                                           state.depth_m - rating.downstream_invert_m);
+    }
+  }
+  return error_m3s;
 }
 
 }  // namespace
@@ -101,6 +126,7 @@ void ReachEstimator::measure_pool(const ReachConstants& reach, const Sample& sam
     const float max_noise_m = 4 * reach.config.sensor_noise_m;
     state_.outlet_noise_m = std::clamp(state_.outlet_noise_m, -max_noise_m, max_noise_m);
     state_.outflow_m3s = compute_outflow_m3s(reach, sample, state_, (1U << sample.actuators.size()) - 1);
+    state_.outflow_error_m3s = estimate_outflow_error_m3s(reach, sample, state_);
   } else {
     const float head_m = std::max(0.0F, state_.depth_m - reach.full.depth_m);
     state_.outflow_m3s =

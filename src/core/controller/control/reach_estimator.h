@@ -34,6 +34,8 @@ struct ReachState {
   float drawdown_m3s = 0;          // The rate at which the volume falls.
   float certain_drawdown_m3s = 0;  // The part of a slow or a quick fall that exceeds sensor noise.
   float outflow_m3s = 0;  // Through the actuators of a site that takes grants, or else through all outlets.
+  // The part of that which a noisy head loss may feign, plus any backflow, which `outflow_m3s` leaves out.
+  float outflow_error_m3s = 0;
   // Rain and sewage, net of what leaves by other links, so it may be negative.
   float local_inflow_m3s = 0;
   float inflow_m3s = 0;  // With the branches' mean releases; never negative.

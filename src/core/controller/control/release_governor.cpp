@@ -75,7 +75,12 @@ void ReleaseGovernor::record_release(const DriveInput& input, const Release& rel
       (initial_position_ == 1 && release.gate_position == 1
            ? kVolumeToleranceFraction * input.reach.config.reach.pulse_volume_m3
            : 0);
-  excess_m3_ = std::clamp(excess_m3_ + surplus_m3s * input.elapsed_s, 0.0F, tolerance_m3);
+  // A surge under the full band can be exempt in some alignments only. It offsets no earlier excess.
+  const float settled_m3s = std::max(window_.get_settled_flow_m3s(), input.plan.allocation_m3s);
+  const float booked_m3s =
+      is_in_band_ ? surplus_m3s
+                  : std::max(surplus_m3s, std::min(0.0F, release.flow_m3s - add_tolerance(settled_m3s)));
+  excess_m3_ = std::clamp(excess_m3_ + booked_m3s * input.elapsed_s, 0.0F, tolerance_m3);
   spare_m3_ = tolerance_m3 - excess_m3_;
 }
 

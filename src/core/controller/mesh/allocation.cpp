@@ -20,29 +20,51 @@ struct Award {
   float headroom_m3s;  // Above that.
 };
 
+// Raises the award of each branch that has a demand toward `get_limit_m3s(claim)`, in proportion to what it
+// lacks. Returns the flow that is left.
+float raise_awards(float available_m3s, std::span<const Claim> claims, std::span<Award> awards,
+                   const auto& get_limit_m3s) {
+  const auto get_deficit_m3s = [&](size_t index) {
+    return claims[index].demand != nullptr
+               ? std::max(0.0F, get_limit_m3s(claims[index]) - awards[index].demand_m3s)
+               : 0;
+  };
+  float deficit_m3s = 0;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    deficit_m3s += get_deficit_m3s(index);
+  }
+  const float fraction = deficit_m3s > available_m3s ? available_m3s / deficit_m3s : 1;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    awards[index].demand_m3s += fraction * get_deficit_m3s(index);
+  }
+  return std::max(0.0F, available_m3s - deficit_m3s);
+}
+
 // Returns the flow that is left.
 float meet_demands(float offer_m3s, Pressure pressure, std::span<const Claim> claims,
                    std::span<Award> awards) {
   DemandCurve total;
   float silent_m3s = 0;
-  for (const Claim& claim : claims) {
-    if (claim.demand != nullptr) {
-      total += *claim.demand;
-    } else {
-      silent_m3s += convert_to_m3s(claim.share_mlps);
-    }
-  }
-  const float available_m3s = std::max(0.0F, offer_m3s - silent_m3s);
-  const float clearing_pressure = std::max(convert_to_fraction(pressure), total.find_pressure(available_m3s));
-  const float demand_m3s = total.interpolate(clearing_pressure);
-  const float fraction = demand_m3s > available_m3s ? available_m3s / demand_m3s : 1;
   for (size_t index = 0; index < claims.size(); ++index) {
     const Claim& claim = claims[index];
-    awards[index].demand_m3s = claim.demand != nullptr
-                                   ? fraction * claim.demand->interpolate(clearing_pressure)
-                                   : convert_to_m3s(claim.share_mlps);
+    awards[index].demand_m3s = claim.demand != nullptr ? 0 : convert_to_m3s(claim.share_mlps);
+    silent_m3s += awards[index].demand_m3s;
+    if (claim.demand != nullptr) {
+      total += *claim.demand;
+    }
   }
-  return std::max(0.0F, available_m3s - demand_m3s);
+  float available_m3s = std::max(0.0F, offer_m3s - silent_m3s);
+  const float clearing_pressure = std::max(convert_to_fraction(pressure), total.find_pressure(available_m3s));
+  if (total.get_min_flow_m3s() > available_m3s) {
+    available_m3s = raise_awards(available_m3s, claims, awards, [](const Claim& claim) {
+      return std::min(claim.demand->get_min_flow_m3s(), convert_to_m3s(claim.share_mlps));
+    });
+    available_m3s = raise_awards(available_m3s, claims, awards, [](const Claim& claim) {
+      return std::min(claim.demand->get_min_flow_m3s(), claim.release_m3s);
+    });
+  }
+  return raise_awards(available_m3s, claims, awards,
+                      [&](const Claim& claim) { return claim.demand->interpolate(clearing_pressure); });
 }
 
 void add_headroom(float spare_m3s, std::span<const Claim> claims, std::span<Award> awards) {

@@ -1,0 +1,33 @@
+# Noise across a drowned gate passed for a cloudburst
+
+**Found by** the fault search. `--orders` seed 57000159 and `--races` seeds 60100468 and 60103007 broke P4, because a site drew on its overflow share for 31 minutes in light rain.
+
+## How we looked
+
+One seed in 2,000 fails, which is too few to compare fixes. A private build of the audit printed every run of 8 rejected minutes, and every excess above
+60% of its tolerance. 2,000 seeds gave 25 such runs. Eight of the nine that we traced had the same cause.
+
+## Cause
+
+Backwater drowns an open gate, which then loses millimetres of head. The rating takes the square root of the positive part of a noisy difference, so it reads 0 half of the
+time and 0.3 to 2 m3/s otherwise. Continuity books that mean as runoff. The reserve then holds the gate open, which keeps it drowned. True swings through the gate add to it, because only the forward half counts.
+
+The ninth was a pump that ran on in an empty well, and was counted at its rating.
+
+## Fix
+
+`ReachState::outflow_error_m3s` is the flow that one standard deviation of head accounts for, plus the backflow, or the whole flow of a pump under its dry-run depth.
+The detector deducts it, filtered as the runoff is, from the runoff that must be proven. The forecast is unchanged, so a true cloudburst, which loses centimetres, is found as before.
+
+Not done: deducting the error from the runoff that a site reports. The next site measures the reported release again, so the two errors cancel there. Lowering only one of them
+would hide a true cloudburst behind drowned gates.
+
+## What remains
+
+They do not cancel at once when a branch returns from a radio outage, because its report is a step (seed 60002113). Limiting the step needs a constant that nothing but
+that seed would choose. A relay would have to say that its sum holds an estimate, which the control frame cannot. `KnownBugAStepOfTheReportedRunoffIsNoRise` shows it.
+
+## Tests and cost
+
+`FalseRunoffTest`, and the three seeds. With [the governor's fix](surge-erased-excess.md) and [the order of least demands](silent-branch-behind-a-relay.md), 184 storms
+(`sweep.py --seeds 60000-60003 --storms extreme cloudburst heavy cells --storms-per-city 2`) spilled 2,570,177 m3 against 2,571,367, and 3 did harm, as before.
