@@ -19,6 +19,9 @@ The ninth was a pump that ran on in an empty well, and was counted at its rating
 `ReachState::outflow_error_m3s` is the flow that one standard deviation of head accounts for, plus the backflow, or the whole flow of a pump under its dry-run depth.
 The detector deducts it, filtered as the runoff is, from the runoff that must be proven. The forecast is unchanged, so a true cloudburst, which loses centimetres, is found as before.
 
+Seed 60005291 had a third cause. The hardware had opened the gate of a long pool, whose level at the gate fell ahead of the rest: a runoff of -2.8 m3/s. When the gate closed, the rest arrived as +2.7.
+The recent peak of a negative runoff now counts as error too.
+
 Not done: deducting the error from the runoff that a site reports. The next site measures the reported release again, so the two errors cancel there. Lowering only one of them
 would hide a true cloudburst behind drowned gates.
 
@@ -29,5 +32,5 @@ that seed would choose. A relay would have to say that its sum holds an estimate
 
 ## Tests and cost
 
-`FalseRunoffTest`, and the three seeds. With [the governor's fix](surge-erased-excess.md) and [the order of least demands](silent-branch-behind-a-relay.md), 184 storms
+`FalseRunoffTest`, `P4TheReboundAfterANegativeRunoffStartsNoReserve`, and the seeds. With [the governor's fix](surge-erased-excess.md) and [the order of least demands](silent-branch-behind-a-relay.md), 184 storms
 (`sweep.py --seeds 60000-60003 --storms extreme cloudburst heavy cells --storms-per-city 2`) spilled 2,570,177 m3 against 2,571,367, and 3 did harm, as before.

@@ -185,6 +185,12 @@ TEST_F(CloudburstTest, P4TheReboundAfterADrawdownStartsNoReserve) {
   }
 }
 
+TEST_F(CloudburstTest, P4TheReboundAfterANegativeRunoffStartsNoReserve) {
+  find_max_reserve(60, [](float) { return -0.3F; });
+  EXPECT_EQ(find_max_reserve(200, [](float) { return 0.3F; }), 0);
+  EXPECT_EQ(find_max_reserve(200, [](float) { return 0.6F; }), 1);
+}
+
 TEST_F(CloudburstTest, P4StoredWaterAndReliefPipesStartNoReserve) {
   view.upstream.runoff_m3s = 0.01F;
   for (const auto& [release_m3s, relief_m3s] : {std::pair{0.0F, 0.0F}, {1.0F, 0.0F}, {0.0F, 1.0F}}) {

@@ -15,6 +15,7 @@ struct Network {
   double manhole_catchment_ha = 0;
   double trunk_m3s = 0.8;
   double weir_width_m = 5;
+  double works_offset_m = 0;
   const char* extra_sections = "";
 };
 
@@ -43,7 +44,7 @@ Plant 9 FREE
 River 9 FREE
 [CONDUITS]
 Trunk Manhole Inlet 100 0.013 0 0 0 {}
-Works Inlet Plant 100 0.013 0 0 0 0.1
+Works Inlet Plant 100 0.013 {} 0 0 0.1
 [ORIFICES]
 Gate Tank Manhole SIDE 0 0.6
 [WEIRS]
@@ -56,7 +57,7 @@ Weir RECT_OPEN 3 {} 0 0
 {})",
       format_catchment("Tank", network.tank_catchment_ha),
       format_catchment("Manhole", network.manhole_catchment_ha), network.tank_area_m2, network.trunk_m3s,
-      network.weir_width_m, network.extra_sections);
+      network.works_offset_m, network.weir_width_m, network.extra_sections);
   return commission_city(
       parse_city({.model_inp = model,
                   .scenario_toml = "[network]\ntreatment = [\"Plant\"]\n",
@@ -130,6 +131,29 @@ TEST(FloodFlows, P4CatchmentsShareTheWeirFlowAtTheFreeboardInProportionToTheirRu
     EXPECT_EQ(commissioning.sites[kInlet].reach.flood_flow_m3s, 0);
     EXPECT_EQ(commissioning.sites[kInlet].reach.overflow_share_m3s, 0);
   }
+}
+
+TEST(FloodFlows, P4AWeirUnderTheSillOfTheRouteToTreatmentIsNotShared) {
+  EXPECT_EQ(commission_network({.works_offset_m = 2.1}).sites[kTank].reach.overflow_share_m3s, 0);
+}
+
+// The pump takes the street's water to the river, so its sewer could carry the inlet's backwards.
+TEST(FloodFlows, P4AnInletPipeIsNotShared) {
+  const Commissioning commissioning = commission_network({.extra_sections = R"([JUNCTIONS]
+Street 11 4
+[OUTFALLS]
+Canal 12 FREE
+[CONDUITS]
+Sewer Street Inlet 100 0.013 0.5 0.5
+[PUMPS]
+Lift Street Canal * ON 0 0
+[XSECTIONS]
+Sewer CIRCULAR 2 0 0 0
+[DWF]
+Street FLOW 0.01
+)"});
+  EXPECT_EQ(commissioning.sites[kTank].reach.overflow_share_m3s,
+            commission_network({}).sites[kTank].reach.overflow_share_m3s);
 }
 
 }  // namespace

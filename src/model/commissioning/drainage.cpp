@@ -132,6 +132,25 @@ bool DrainageTree::is_diversion(uint32_t node, uint32_t link) const {
   return is_treated_[node] && !is_treated_[get_other_node(city_.model.links[link], node)];
 }
 
+// The highest crest on the way counts, as far as a pump, which lifts the water over the rest.
+Overflow DrainageTree::trace_route(uint32_t node, uint32_t first_link) const {
+  const Model& model = city_.model;
+  Overflow route{-kInfinity, node};
+  bool is_pumped = false;
+  for (uint32_t next = first_link; next != kNoIndex; next = outlet_links_[route.outfall]) {
+    const Link& link = model.links[next];
+    const double crest_m = get_link_elevation_m(model, link, route.outfall) + find_onset_head_m(model, link);
+    route = {is_pumped ? route.depth_m : std::max(route.depth_m, crest_m - model.nodes[node].invert_m),
+             get_other_node(link, route.outfall), first_link};
+    is_pumped |= link.kind == LinkKind::kPump;
+  }
+  return route;
+}
+
+bool DrainageTree::is_above_outlet(uint32_t node, uint32_t link) const {
+  return trace_route(node, link).depth_m > trace_route(node, outlet_links_[node]).depth_m;
+}
+
 std::optional<Overflow> DrainageTree::find_overflow(uint32_t node) const {
   const Model& model = city_.model;
   const Node& origin = model.nodes[node];
@@ -146,17 +165,7 @@ std::optional<Overflow> DrainageTree::find_overflow(uint32_t node) const {
     if (!is_diversion(node, link_index) || only_enters || city_.driver_by_link[link_index] != kNoSiteIndex) {
       continue;
     }
-    // The highest crest on the way counts, as far as a pump, which lifts the water over the rest.
-    Overflow overflow{-kInfinity, node};
-    bool is_pumped = false;
-    for (uint32_t next = link_index; next != kNoIndex; next = outlet_links_[overflow.outfall]) {
-      const Link& link = model.links[next];
-      const double crest_m =
-          get_link_elevation_m(model, link, overflow.outfall) + find_onset_head_m(model, link);
-      overflow = {is_pumped ? overflow.depth_m : std::max(overflow.depth_m, crest_m - origin.invert_m),
-                  get_other_node(link, overflow.outfall), link_index};
-      is_pumped |= link.kind == LinkKind::kPump;
-    }
+    const Overflow overflow = trace_route(node, link_index);
     if (overflow.depth_m >= kMinOverflowDepthM && (!lowest || overflow.depth_m < lowest->depth_m)) {
       lowest = overflow;
     }

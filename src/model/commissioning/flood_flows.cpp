@@ -43,15 +43,21 @@ bool rejoins_sewer(const City& city, uint32_t origin, uint32_t start) {
   return false;
 }
 
-// Of the weirs and pipes to the river that no controller drives, with the water just under the rim.
-double estimate_overflow_capacity_m3s(const City& city, const DrainageTree& tree, uint32_t index) {
-  const Node& node = city.model.nodes[index];
+uint32_t get_source_node(const Model& model, const Link& link) {
+  return is_drawn_uphill(model, link) ? link.to_node : link.from_node;
+}
+
+// Of the weirs and pipes to the river that no controller drives, with the water just under the rim. An inlet
+// is none of them, and nor is a link that takes the node's water before its route to treatment does.
+double estimate_overflow_capacity_m3s(const City& city, const DrainageTree& tree, uint32_t node) {
   double flow_m3s = 0;
-  for (const uint32_t link : city.adjacency.get_links(index)) {
-    if (tree.is_diversion(index, link) && city.driver_by_link[link] == kNoSiteIndex &&
-        !rejoins_sewer(city, index, get_other_node(city.model.links[link], index))) {
-      flow_m3s += estimate_link_capacity_m3s(city.model, city.model.links[link], index,
-                                             node.max_depth_m - kFreeboardM);
+  for (const uint32_t index : city.adjacency.get_links(node)) {
+    const Link& link = city.model.links[index];
+    if (tree.is_diversion(node, index) && get_source_node(city.model, link) == node &&
+        tree.is_above_outlet(node, index) && city.driver_by_link[index] == kNoSiteIndex &&
+        !rejoins_sewer(city, node, get_other_node(link, node))) {
+      flow_m3s += estimate_link_capacity_m3s(city.model, link, node,
+                                             city.model.nodes[node].max_depth_m - kFreeboardM);
     }
   }
   return flow_m3s;
@@ -64,7 +70,7 @@ std::vector<double> sum_crossing_flows_m3s(const City& city, const DrainageTree&
   std::vector<double> flows_m3s(model.nodes.size());
   std::vector<const Link*> route_marks(model.nodes.size());  // The last link whose source drains through it.
   for (const Link& link : model.links) {
-    const uint32_t source = is_drawn_uphill(model, link) ? link.to_node : link.from_node;
+    const uint32_t source = get_source_node(model, link);
     const uint32_t target = get_other_node(link, source);
     if (tree.get_next_node(source) == target || tree.get_next_node(target) == source) {
       continue;

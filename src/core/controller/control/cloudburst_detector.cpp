@@ -47,15 +47,17 @@ constexpr float kErrorTimeS = 400;
 }  // namespace
 
 // P4 accepts a draw only in true runoff. Stored water passes for the reach's own runoff when it arrives
-// sooner than estimated or swings back, and so does the water of relief pipes.
+// sooner than estimated or swings back, and so does the water of relief pipes. A level that has fallen faster
+// than its pool reads as a negative runoff, and rebounds by as much.
 float CloudburstDetector::estimate_load_error(const ReachConstants& reach, const ReachState& state,
                                               const BranchFlows& upstream, float elapsed_s) {
   const ReachConfig& config = reach.config.reach;
   const float released_m3s =
       std::max(upstream.release_m3s, upstream.demand.get_min_flow_m3s()) - upstream.runoff_m3s;
   smooth_value(error_m3s_, 0, elapsed_s, kErrorTimeS + config.travel_time_s);
-  error_m3s_ = std::max({error_m3s_, kReleaseErrorFraction * released_m3s,
-                         kDrawdownErrorFraction * (state.outflow_m3s - state.inflow_m3s)});
+  error_m3s_ =
+      std::max({error_m3s_, kReleaseErrorFraction * released_m3s,
+                kDrawdownErrorFraction * (state.outflow_m3s - state.inflow_m3s), -state.local_inflow_m3s});
   const float own_m3s = std::max(0.0F, load_ * config.flood_flow_m3s - upstream.runoff_m3s);
   // The error of the outflow enters the load through two filters, so it is taken before and after the second.
   smooth_value(mean_outflow_error_m3s_, state.outflow_error_m3s, elapsed_s, reach.tuning.inflow_time_s);
