@@ -1,20 +1,23 @@
-# Renaming an outfall still gives wrong volumes
+# Renaming an outfall gave wrong volumes
 
-## How it showed
+**Found by.** The independent test of the latest fixes. That of the clients found the corrected scale.
 
-The independent test of the latest fixes renamed an outfall during a spill, and 20 of 100 m3 were missing with no mark. A
-reverted rename, or one with a move, booked 100 m3 twice. A dead meter was trusted again.
+**How it showed.** After a rename during a spill, 20 of 100 m3 were missing with no mark. A reverted rename, or one with a move, booked 100 m3
+twice. A dead meter was trusted again. Two outfalls that swapped their names passed for two moves, and the difference of their counts was
+booked. An `apply` that corrected a `scale` booked 270 m3 as a new spill.
 
-## Cause
+**Cause.** The ledger belonged to the outfall's name, and nothing said which meter a name was read from, or how.
 
-The ledger belongs to the outfall's name. Our fix for a rename that booked the whole past again makes the first reading under
-the new name its origin. That traded a large error for a smaller one: nothing links the two ledgers.
+**Fix.** A totaliser now has one node, one meter and one revision of that meter's decoding, for good. `apply` matches each point with a known meter
+by its register, offset and node, and appends a totaliser when any of the three changes. The historian continues a meter's ledger across all
+its totalisers. Across a change of name or revision it books nothing: equal readings are exact, and any other step is unknown. So a wrong
+match cannot book water. `deployment.toml` remembers the points that no site has any more, which covers a rollout that stops halfway.
 
-## Fix
+**Options that lost.** Renaming the totaliser in place is simpler, but moves reported spills to another outfall, and older backups no longer match
+the catalogue. Booking the rise across a rename is wrong when two meters with equal offsets have changed places, which `field.toml` cannot tell
+from two names that have.
 
-Open. The ledger should follow the meter. That needs the former name in the catalogue, so that `take_over_count` can continue
-from the old name's last reading, as it does after a move.
+**Tests.** `RenamedOutfall.*`, `MeterIdentity.*`, `MovedMeter.ACorrectedScaleOrOffsetBooksNoWater`, and the last two of `test_meters.py`.
 
-## Tests
-
-Three expected failures: `MeteringKnownBugs.*Rename*`.
+**Cost.** What spills between the last reading before such an `apply` and the first after it is unknown. A swap always leaves a mark. The
+configuration files have new optional keys, so the programs must be upgraded before the first such `apply`.

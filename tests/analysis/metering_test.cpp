@@ -388,38 +388,6 @@ TEST_F(MeteringKnownBugs, ADeadMeterIsNotFoundWithoutAHeadOverTheCrest) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.has_unknown_volume()), "has_unknown_volume");
 }
 
-// Each name of an outfall has a ledger of its own.
-TEST_F(MeteringKnownBugs, ARenameLosesTheSpillBetweenTheTwoNamesWithoutAMark) {
-  const Script script = make_steps({{0, kInitialLitres}, {700, kInitialLitres + 100'000}});
-  run_boot(script, 600);
-  ASSERT_EQ(std::exchange(ledger, {}).total_ml, 0);
-  point.starts_at_first_reading = true;
-  now_s = 800;
-  run_boot(script, 1200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.total_ml > 0 || ledger.has_unknown_volume()), "total_ml");
-}
-
-TEST_F(MeteringKnownBugs, ARevertedRenameBooksTheOtherNamesSpillAgain) {
-  const Script script = make_steps({{0, kInitialLitres}, {900, kInitialLitres + 100'000}});
-  run_boot(script, 600);
-  MeterLedger other_ledger = std::exchange(ledger, {});
-  point.starts_at_first_reading = true;
-  run_boot(script, 1200);
-  std::swap(ledger, other_ledger);
-  run_boot(script, 1800);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml + other_ledger.total_ml, 100'000'000), "200000000");
-}
-
-TEST_F(MeteringKnownBugs, ARenameForgetsThatTheMeterIsDead) {
-  depth_script = make_steps({{0, 1}, {1000, 2.5}, {3000, 1}});
-  const Script script = make_steps({{0, kInitialLitres}});
-  run_boot(script, 4000);
-  ASSERT_TRUE(std::exchange(ledger, {}).is_stalled);
-  point.starts_at_first_reading = true;
-  run_boot(script, 5000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.is_stalled), "is_stalled");
-}
-
 TEST_F(MeteringKnownBugs, ASpillsFirstStepOntoASentinelIsUnknown) {
   point = {.offset = -32'762, .max_flow_m3s = 5};
   run_boot(make_steps({{0, 32'762}, {120, 32'767}, {180, 32'772}, {240, 32'777}}), 1000);

@@ -136,12 +136,40 @@ def test_a_report_keeps_its_dates_when_the_historians_clock_is_ahead_of_its_own(
     assert read_spill_start() == start + timedelta(hours=1)
 
 
+def rename_outfalls(pilot, new_names):
+    def count_readings():
+        return pilot.query("SELECT count(DISTINCT site || ' ' || epoch) FROM records "
+                           "WHERE kind = 'overflow' AND site IN ('R2', 'R6')")[0][0]
+
+    expected_count = count_readings() + len(new_names)
+    for path in (*pilot.path.glob("*.inp"), pilot.deployment / "field.toml"):
+        replace_text(path, "|".join(new_names), lambda match: new_names[match[0]])
+    pilot.apply_scenario()
+    wait_until(lambda: count_readings() >= expected_count)
+
+
+def read_outfall_totals(pilot):
+    return pilot.query("SELECT asset, total(volume_ml), max(is_lower_bound) FROM records "
+                       "WHERE kind = 'overflow' AND site IN ('R2', 'R6') GROUP BY asset ORDER BY asset")
+
+
 def test_a_renamed_outfall_does_not_book_its_past_again(running_pilot):
     pilot = running_pilot
     pilot.add_spill("R2", 5000)
-    for path in (*pilot.path.glob("*.inp"), pilot.deployment / "field.toml"):
-        path.write_text(path.read_text().replace("CSO_R2", "CSO_NEW"))
-    pilot.apply_scenario()
-    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE asset = 'CSO_NEW'"))
+    pilot.add_spill("R6", 1000)
+    rename_outfalls(pilot, {"CSO_R2": "CSO_NEW"})
     pilot.add_spill("R2", 20)
-    assert pilot.sum_spill_ml("R2") == 5_020_000
+    rename_outfalls(pilot, {"CSO_NEW": "CSO_R2"})
+    pilot.add_spill("R2", 3)
+    assert read_outfall_totals(pilot) == [("CSO_NEW", 20_000, 0), ("CSO_R2", 5_003_000, 0),
+                                          ("CSO_R6", 1_000_000, 0)]
+
+
+def test_two_outfalls_that_swap_their_names_book_no_volume_again(running_pilot):
+    pilot = running_pilot
+    pilot.add_spill("R2", 5000)
+    pilot.add_spill("R6", 1000)
+    rename_outfalls(pilot, {"CSO_R2": "CSO_R6", "CSO_R6": "CSO_R2"})
+    pilot.add_spill("R2", 20)
+    pilot.add_spill("R6", 3)
+    assert read_outfall_totals(pilot) == [("CSO_R2", 5_003_000, 1), ("CSO_R6", 1_020_000, 1)]

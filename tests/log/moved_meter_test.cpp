@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "common/files.h"
+#include "core/protocol/reading_context.h"
 #include "log/test_gateway.h"
 #include "services/historian/database.h"
 #include "services/historian/spill_totals.h"
@@ -12,6 +13,8 @@ namespace {
 struct Reading {
   int64_t time_s;
   int64_t total_m3;
+  uint16_t totaliser_index = 0;
+  ReadingFlags flags = 0;
 };
 
 class MovedMeter : public testing::Test {
@@ -32,8 +35,9 @@ class MovedMeter : public testing::Test {
   }
 
   void commit_readings(SiteIndex site, const std::vector<Reading>& readings) {
-    for (const auto& [time_s, total_m3] : readings) {
-      Record record = make_overflow_record(time_s * 1000, 0, SpillPhase::kIdle, total_m3 * 1'000'000);
+    for (const auto& [time_s, total_m3, index, flags] : readings) {
+      Record record = make_overflow_record(time_s * 1000, index, SpillPhase::kIdle, total_m3 * 1'000'000);
+      record.value = encode_reading_context({.flags = flags});
       record.key = keys[site] = get_next_key(keys[site]);
       gateway.send_records(*historian, site, {&record, 1});
       historian->commit(0);
@@ -142,6 +146,88 @@ TEST_F(MovedMeter, ARevokedSitesTotalIsBehindWhileAGatewayIs) {
   EXPECT_FALSE(read_total().is_behind);
   statuses[2].catch_up_stage = CatchUpStage::kUnknown;
   EXPECT_TRUE(read_total().is_behind);
+}
+
+TEST_F(MovedMeter, ACorrectedScaleOrOffsetBooksNoWater) {
+  catalogue[0].totalisers.push_back({.node = "CSO", .is_river = true, .revision = 2});
+  catalogue[1].totalisers[0].revision = 3;
+  restart_historian();
+  commit_boot(0, {{0, 0}, {100, 30}});
+  commit_boot(0, {{200, 300, 1}, {300, 310, 1}});
+  expect_total(40, true);
+  commit_boot(1, {{400, 810}, {500, 811}});
+  expect_total(41, true);
+}
+
+// Site 0 reads one meter as CSO, NEW or THIRD. Site 1 reads it as NEW, or another meter as OTHER or CSO.
+class RenamedOutfall : public MovedMeter {
+ protected:
+  RenamedOutfall() {
+    catalogue[0].totalisers = {
+        {"CSO", true}, {"NEW", true, "CSO"}, {"THIRD", true, "CSO"}, {"OTHER", true, "CSO"}};
+    catalogue[1].totalisers = {{"OTHER", true}, {"CSO", true, "OTHER"}, {"NEW", true, "CSO"}};
+    restart_historian();
+  }
+
+  // Each node with a reading, such as ">= 40" for a lower bound of 40 m3.
+  void expect_totals(const std::map<std::string, std::string>& expected) const {
+    std::map<std::string, std::string> totals;
+    for (const SpillTotal& total :
+         list_spill_totals(catalogue, HistorianReader(path).read_ledgers(), statuses, 0)) {
+      if (total.has_reading) {
+        totals[catalogue[total.newest.site].totalisers[total.newest.index].node] =
+            (total.has_unknown_volume ? ">= " : "") + std::to_string(total.total_ml / 1'000'000);
+      }
+    }
+    EXPECT_EQ(totals, expected);
+  }
+};
+
+TEST_F(RenamedOutfall, ASpillBetweenTheTwoNamesIsUnknown) {
+  commit_boot(0, {{0, 0}, {100, 40}});
+  commit_boot(0, {{200, 60, 1}, {300, 65, 1}});
+  expect_totals({{"CSO", "40"}, {"NEW", ">= 5"}});
+}
+
+TEST_F(RenamedOutfall, ARevertedRenameBooksEachVolumeOnce) {
+  commit_boot(0, {{0, 0}, {100, 40}});
+  commit_boot(0, {{200, 40, 1}, {300, 140, 1}});
+  restart_historian();
+  commit_boot(0, {{400, 140}, {500, 141}});
+  commit_boot(0, {{600, 143}});
+  expect_totals({{"CSO", "43"}, {"NEW", "100"}});
+}
+
+TEST_F(RenamedOutfall, AClockThatIsSetBackAtARenameChangesNoVolume) {
+  commit_boot(0, {{5000, 0}, {5100, 40}});
+  commit_boot(0, {{200, 40, 1}, {300, 140, 1}});
+  commit_boot(0, {{400, 140}});
+  expect_totals({{"CSO", "40"}, {"NEW", "100"}});
+}
+
+TEST_F(RenamedOutfall, ARenameWithAMoveBooksEachVolumeOnce) {
+  commit_boot(1, {{200, 40, 2}, {300, 42, 2}});
+  commit_boot(0, {{0, 0}, {100, 40}});
+  expect_totals({{"CSO", "40"}, {"NEW", "2"}});
+}
+
+TEST_F(RenamedOutfall, ADeadMeterStaysUnknownThroughTwoRenames) {
+  commit_boot(0, {{0, 0}, {100, 0, 0, get_flag_bit(ReadingFlag::kIsStalled)}});
+  commit_boot(0, {{200, 0, 1}});
+  commit_boot(0, {{300, 0, 2}, {400, 30, 2}, {500, 31, 2}});
+  expect_totals({{"CSO", ">= 0"}, {"NEW", ">= 0"}, {"THIRD", ">= 1"}});
+}
+
+TEST_F(RenamedOutfall, SwappedNamesKeepEachMetersCount) {
+  commit_boot(0, {{0, 0}, {100, 40}});
+  commit_boot(1, {{0, 0}, {100, 7}});
+  commit_boot(0, {{200, 40, 3}, {300, 41, 3}});
+  commit_boot(1, {{210, 7, 1}, {300, 9, 1}});
+  expect_totals({{"CSO", ">= 42"}, {"OTHER", ">= 8"}});
+  commit_boot(0, {{400, 41}});
+  commit_boot(1, {{410, 9}});
+  commit_boot(1, {{500, 12}});
+  expect_totals({{"CSO", ">= 42"}, {"OTHER", ">= 11"}});
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ struct RegisterPoint {
   std::optional<double> max_flow_m3s;
   std::optional<uint16_t> refresh_s;
   std::optional<double> rollover;  // The raw count at which it wraps to 0, if not at the end of its type.
-  // Set by `apply` for a renamed node, whose count so far is booked under its old name.
+  // An earlier `apply` set this for a renamed node, whose count so far is booked under its old name.
   std::optional<bool> starts_at_first_reading;
 
   size_t get_register_count() const;

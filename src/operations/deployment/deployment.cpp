@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "platform/configuration/managed_program.h"
+#include "platform/configuration/plc_settings_fields.h"
 #include "platform/configuration/toml_fields.h"
 
 namespace stormmesh {
@@ -14,8 +15,9 @@ struct RootFile {
 
 STORMMESH_FIELDS(RootFile, root_secret)
 STORMMESH_FIELDS(DeployedSite, name, revocation_count, is_revoked)
+STORMMESH_FIELDS(MeterBinding, meter, revision, site, node, point)
 STORMMESH_FIELDS(DeploymentRecord, format_version, version, deployment_id, scenario, treatment,
-                 key_generation, alternate_key_generation, calendar, sites)
+                 key_generation, alternate_key_generation, calendar, sites, former_meters)
 
 namespace {
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/city/city.h"
+#include "operations/deployment/meter_identity.h"
 #include "platform/configuration/controller_config.h"
 #include "platform/support/file.h"
 #include "services/historian/server/historian_config.h"
@@ -31,7 +32,8 @@ struct DeploymentRecord {
   uint16_t key_generation = kFirstKeyGeneration;
   uint16_t alternate_key_generation = kFirstKeyGeneration;
   Calendar calendar;
-  std::vector<DeployedSite> sites;  // Indexed by SiteIndex. A site keeps its entry for ever.
+  std::vector<DeployedSite> sites;          // Indexed by SiteIndex. A site keeps its entry for ever.
+  std::vector<MeterBinding> former_meters;  // See assign_meters.
 
   void set_scenario(const City& city);
 };

@@ -171,8 +171,12 @@ class SitePlanner {
 
   // A meter stays with the PLC that it is wired to, whichever site has since become the nearest.
   void assign_totalisers() {
+    const auto is_in_model = [&](const std::string& name) {
+      return node_index_.find_index(name).has_value();
+    };
+    assign_meters(installed_, is_in_model, record_.version, configs_, record_.former_meters);
     std::set<std::string> assigned_nodes;
-    for (ControllerConfig& config : configs_) {
+    for (const ControllerConfig& config : configs_) {
       for (const auto& [name, point] : config.modbus.totalisers) {
         if (config.state == ServiceState::kActive) {
           add_meter(config, name);
@@ -193,24 +197,21 @@ class SitePlanner {
   // Commissioning counts the city's totalisers, of which the deployment's may be another list.
   void reindex_crest(const Site& site, ControllerConfig& config) const {
     if (std::optional<OverflowCrest>& crest = config.site.overflow_crest) {
-      const auto name = std::ranges::find(
+      const std::optional<size_t> index = find_totaliser_index(
           config.totaliser_names, city_.model.nodes[site.totaliser_nodes[crest->totaliser_index]].name);
-      crest->totaliser_index = name - config.totaliser_names.begin();
-      if (name == config.totaliser_names.end()) {
+      crest->totaliser_index = index.value_or(0);
+      if (!index) {
         crest.reset();
       }
     }
   }
 
-  void add_meter(ControllerConfig& config, const std::string& name) {
+  void add_meter(const ControllerConfig& config, const std::string& name) {
     if (!is_spill(get_discharge_class(name)) || !metered_nodes_.insert(name).second) {
       throw_settings_error(config.name,
                            fmt::format(".modbus.totalisers.{} {}", name,
                                        is_spill(get_discharge_class(name)) ? "is metered at another site too"
                                                                            : "is not a node that spills"));
-    }
-    if (std::ranges::find(config.totaliser_names, name) == config.totaliser_names.end()) {
-      config.totaliser_names.push_back(name);
     }
   }
 
@@ -219,16 +220,10 @@ class SitePlanner {
     return node ? city_.discharge_classes[*node] : DischargeClass::kFlood;
   }
 
-  // Whether the register of `point` has been read under the name of a node that the model no longer has.
-  bool is_renamed_meter(SiteIndex site, const std::string& name, const RegisterPoint& point) const {
-    return site < installed_.size() &&
-           std::ranges::any_of(installed_[site].modbus.totalisers, [&](const auto& entry) {
-             const auto& [old_name, old_point] = entry;
-             return old_name == name
-                        ? old_point.starts_at_first_reading.value_or(false)
-                        : !node_index_.find_index(old_name) && old_point.address == point.address &&
-                              old_point.table == point.table;
-           });
+  // The site may not have logged a reading under that name yet.
+  bool starts_at_first_reading(SiteIndex site, const std::string& name) const {
+    return site < installed_.size() && installed_[site].modbus.totalisers.contains(name) &&
+           installed_[site].modbus.totalisers.at(name).starts_at_first_reading.value_or(false);
   }
 
   void finish_site(ControllerConfig& config) const {
@@ -246,7 +241,7 @@ class SitePlanner {
       if (const std::optional<uint32_t> node = node_index_.find_index(name); node && !point.max_flow_m3s) {
         point.max_flow_m3s = estimate_max_spill_m3s(city_, *node);
       }
-      if (is_renamed_meter(config.site.site, name, point)) {
+      if (starts_at_first_reading(config.site.site, name)) {
         point.starts_at_first_reading = true;
       }
     }
@@ -258,8 +253,9 @@ class SitePlanner {
         config.river_totalisers[index] = is_river(get_discharge_class(name));
       }
       // Dry readings are evidence that an overflow was monitored, so there are none without a meter.
-      config.site.log.is_river_totaliser[index] =
-          config.river_totalisers[index] && config.modbus.totalisers.contains(name);
+      config.site.log.is_river_totaliser[index] = config.river_totalisers[index] &&
+                                                  config.modbus.totalisers.contains(name) &&
+                                                  find_totaliser_index(config.totaliser_names, name) == index;
     }
   }
 
@@ -360,7 +356,12 @@ HistorianConfig plan_historian(const DeploymentRecord& record, const HistorianSe
         .is_retired = target.state == ServiceState::kRetired && previous.state == ServiceState::kRetired};
     site.is_shadow = target.site.mode == SiteMode::kShadow && previous.site.mode == SiteMode::kShadow;
     for (size_t index = 0; index < target.totaliser_names.size(); ++index) {
-      site.catalogue.totalisers.push_back({target.totaliser_names[index], target.river_totalisers[index]});
+      const std::string& node = target.totaliser_names[index];
+      const TotaliserMeter meter = target.get_meter(index);
+      site.catalogue.totalisers.push_back(
+          {node, target.river_totalisers[index],
+           meter.name == node ? std::nullopt : std::optional(meter.name),
+           meter.revision == 0 ? std::nullopt : std::optional(meter.revision)});
     }
     if (!site.catalogue.is_retired) {
       // Other sites only ask for their last epoch, so they need no address. A gateway that moves is found by

@@ -6,9 +6,10 @@
 namespace stormmesh {
 
 STORMMESH_NAMES(ServiceState, "standby", "active", "retired")
+STORMMESH_FIELDS(TotaliserMeter, index, name, revision)
 STORMMESH_FIELDS(ControllerConfig, format_version, name, state, state_directory, actuator_names,
-                 totaliser_names, river_totalisers, program, modbus, site, tuning, actuators, neighbours,
-                 keys, links, revocations)
+                 totaliser_names, river_totalisers, totaliser_meters, program, modbus, site, tuning,
+                 actuators, neighbours, keys, links, revocations)
 
 namespace {
 
@@ -78,6 +79,13 @@ ControllerConfig ControllerConfig::parse_text(std::string_view text, const std::
 }
 
 std::vector<ConfigEntry> ControllerConfig::list_entries() const { return list_toml_entries(*this); }
+
+TotaliserMeter ControllerConfig::get_meter(size_t totaliser_index) const {
+  const auto meter = std::ranges::find(totaliser_meters, totaliser_index, &TotaliserMeter::index);
+  return meter == totaliser_meters.end()
+             ? TotaliserMeter{static_cast<uint16_t>(totaliser_index), totaliser_names[totaliser_index]}
+             : *meter;
+}
 
 void ControllerConfig::set_site_config(const SiteConfig& config) {
   site = config;

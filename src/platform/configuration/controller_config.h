@@ -17,14 +17,22 @@ enum class ServiceState : uint8_t {
   kRetired,  // It closes and delivers its log; see Controller::decommission.
 };
 
+// Listed for a totaliser unless its meter has the name of its node and the revision 0.
+struct TotaliserMeter {
+  uint16_t index = 0;
+  std::string name;
+  uint32_t revision = 0;  // The deployment's version that last changed how the meter's count is decoded.
+};
+
 struct ControllerConfig {
   uint32_t format_version = kConfigFormatVersion;
   std::string name;
   ServiceState state = ServiceState::kActive;
   std::string state_directory = "state";  // Relative to the file.
   std::vector<std::string> actuator_names;
-  std::vector<std::string> totaliser_names;
+  std::vector<std::string> totaliser_names;      // See find_totaliser_index.
   std::bitset<kMaxTotalisers> river_totalisers;  // The others meter street flooding.
+  std::vector<TotaliserMeter> totaliser_meters;
   ProgramConfig program;
   PlcSettings modbus;
   SiteConfig site;  // Without what it points to, which is in the next three members.
@@ -42,6 +50,8 @@ struct ControllerConfig {
   SiteIndex get_parent() const {
     return site.parent_index == kNoNeighbour ? kNoSite : neighbours[site.parent_index].site;
   }
+
+  TotaliserMeter get_meter(size_t totaliser_index) const;
 
   void set_site_config(const SiteConfig& config);
   // The result points into this object.

@@ -75,11 +75,20 @@ RegisterMap PlcSettings::make_map(std::span<const std::string> actuator_names,
   for (const std::string& name : actuator_names) {
     map.actuators.push_back(actuators.at(name));
   }
-  for (const std::string& name : totaliser_names) {
-    const auto entry = totalisers.find(name);
-    map.totalisers.push_back(entry == totalisers.end() ? std::nullopt : std::optional(entry->second));
+  map.totalisers.resize(totaliser_names.size());
+  for (const auto& [name, point] : totalisers) {
+    if (const std::optional<size_t> index = find_totaliser_index(totaliser_names, name)) {
+      map.totalisers[*index] = point;
+    }
   }
   return map;
+}
+
+std::optional<size_t> find_totaliser_index(std::span<const std::string> totaliser_names,
+                                           const std::string& node) {
+  const auto last = std::find(totaliser_names.rbegin(), totaliser_names.rend(), node);
+  return last == totaliser_names.rend() ? std::nullopt
+                                        : std::optional<size_t>(totaliser_names.rend() - last - 1);
 }
 
 std::string find_config_error(const RegisterPoint& point) {

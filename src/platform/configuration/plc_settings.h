@@ -32,6 +32,10 @@ struct PlcSettings {
                        std::span<const std::string> totaliser_names) const;
 };
 
+// A node has several totalisers at a site if it has had several meters there. Its point feeds the last.
+std::optional<size_t> find_totaliser_index(std::span<const std::string> totaliser_names,
+                                           const std::string& node);
+
 // Each returns an empty string, or a message that starts with the offending key.
 std::string find_config_error(const RegisterPoint& point);
 std::string find_config_error(const SerialLine& line);

@@ -115,7 +115,9 @@ std::string check_site(const std::filesystem::path& config_path) {
                           reading.is_locked_out ? ", locked out" : "");
     }
     for (size_t index = 0; index < sample.totalisers_ml.size(); ++index) {
-      if (const std::string& name = config.totaliser_names[index]; config.modbus.totalisers.contains(name)) {
+      if (const std::string& name = config.totaliser_names[index];
+          config.modbus.totalisers.contains(name) &&
+          find_totaliser_index(config.totaliser_names, name) == index) {
         const int64_t total_ml = sample.totalisers_ml[index];
         text += total_ml == kNoReadingMl
                     ? fmt::format("{}: total is not a number\n", name)

@@ -1,6 +1,7 @@
 // The names behind the indices in log records.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,9 @@ namespace stormmesh {
 struct CatalogueTotaliser {
   std::string node;
   bool is_river = false;  // Otherwise it meters street flooding.
+  // Only the configuration has these, not the store; see TotaliserMeter.
+  std::optional<std::string> meter;
+  std::optional<uint32_t> revision;
 
   bool operator==(const CatalogueTotaliser&) const = default;
 };

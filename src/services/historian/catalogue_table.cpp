@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "platform/support/input_error.h"
 #include "services/historian/store_identity.h"
@@ -23,8 +24,16 @@ void insert_names(Database& database) {
   }
 }
 
+const std::string& get_stored_fields(const std::string& actuator) { return actuator; }
+auto get_stored_fields(const CatalogueTotaliser& totaliser) {
+  return std::tie(totaliser.node, totaliser.is_river);
+}
+
 size_t count_common_assets(const auto& stored_assets, const auto& assets) {
-  return std::ranges::mismatch(stored_assets, assets).in1 - stored_assets.begin();
+  const auto is_same = [](const auto& left, const auto& right) {
+    return get_stored_fields(left) == get_stored_fields(right);
+  };
+  return std::ranges::mismatch(stored_assets, assets, is_same).in1 - stored_assets.begin();
 }
 
 // Whether a record or an order names an asset that `entry` lacks, or has at another index. None does if the

@@ -1,6 +1,9 @@
 #include "services/historian/moved_meters.h"
 
 #include <algorithm>
+#include <map>
+#include <string_view>
+#include <unordered_map>
 #include <utility>
 
 #include "core/protocol/reading_context.h"
@@ -8,39 +11,96 @@
 namespace stormmesh {
 namespace {
 
-std::vector<ReadingSpan> read_spans(TotaliserId id, RecordStore& store) {
-  std::vector<ReadingSpan> spans;
-  MeterLedger ledger;
-  store.scan_records(id.site, [&](const StoredRecord& stored) {
-    const Record& record = stored.record;
-    if (is_meter_record(record) && record.asset == id.index) {
-      ledger.add_record(record);
+// Every totaliser of `catalogue`, by the connected components of the graph of its nodes and meters.
+std::map<size_t, std::vector<ReadingSource>> group_linked_totalisers(const Catalogue& catalogue) {
+  std::unordered_map<std::string_view, size_t> numbers;
+  std::vector<size_t> parents;
+  const auto get_number = [&](std::string_view name) {
+    if (numbers.emplace(name, parents.size()).second) {
+      parents.push_back(parents.size());
     }
-    if (record.kind != RecordKind::kOverflow || record.asset != id.index) {
+    return numbers[name];
+  };
+  const auto find_root = [&](size_t number) {
+    while (parents[number] != number) {
+      number = parents[number];
+    }
+    return number;
+  };
+  std::vector<ReadingSource> sources;
+  for (SiteIndex site = 0; const CatalogueSite& entry : catalogue) {
+    for (uint16_t index = 0; const CatalogueTotaliser& totaliser : entry.totalisers) {
+      const ReadingSource& source = sources.emplace_back(ReadingSource{
+          site, index++, get_number(totaliser.node),
+          get_number(totaliser.meter ? *totaliser.meter : totaliser.node), totaliser.revision.value_or(0)});
+      parents[find_root(source.node_number)] = find_root(source.meter_number);
+    }
+    ++site;
+  }
+  std::map<size_t, std::vector<ReadingSource>> groups;
+  for (const ReadingSource& source : sources) {
+    groups[find_root(source.node_number)].push_back(source);
+  }
+  return groups;
+}
+
+// The meter and gap records of one totaliser, and how far they have been replayed.
+struct Replay {
+  std::vector<Record> records;
+  size_t record_index = 0;
+  size_t span_index = 0;  // Among the spans of the group.
+  size_t end_span_index = 0;
+  MeterLedger ledger;
+};
+
+// Appends the spans of `source` to `spans`, without their ledgers.
+Replay read_replay(const ReadingSource& source, RecordStore& store, std::vector<ReadingSpan>& spans) {
+  Replay replay{.span_index = spans.size()};
+  store.scan_records(source.site, [&](const StoredRecord& stored) {
+    const Record& record = stored.record;
+    if (record.kind != RecordKind::kGap && !(is_meter_record(record) && record.asset == source.index)) {
       return;
     }
-    const int64_t time_ms = get_reading_time_ms(record);
-    if (spans.empty() || spans.back().epoch != record.key.epoch) {
-      spans.push_back({id.site, record.key.epoch, time_ms, time_ms, record.amount});
+    replay.records.push_back(record);
+    if (record.kind == RecordKind::kOverflow) {
+      const int64_t time_ms = get_reading_time_ms(record);
+      if (spans.size() == replay.span_index || spans.back().epoch != record.key.epoch) {
+        spans.push_back({source, record.key.epoch, time_ms, time_ms, record.amount});
+      }
+      spans.back().extend_to({.reading_ml = record.amount, .time_ms = time_ms});
     }
-    spans.back().extend_to(ledger);
   });
-  return spans;
+  replay.end_span_index = spans.size();
+  return replay;
+}
+
+void replay_next_span(Replay& replay, std::span<ReadingSpan> spans) {
+  ReadingSpan& span = spans[replay.span_index++];
+  for (; replay.record_index < replay.records.size() &&
+         replay.records[replay.record_index].key.epoch <= span.epoch;
+       ++replay.record_index) {
+    if (const Record& record = replay.records[replay.record_index]; record.kind == RecordKind::kGap) {
+      replay.ledger.add_log_gap(record);
+    } else {
+      add_shared_record(span.source, record, spans, replay.ledger);
+    }
+  }
+  span.ledger = replay.ledger;
 }
 
 }  // namespace
 
 MovedMeters::MovedMeters(const Catalogue& catalogue) {
-  for (const std::vector<TotaliserId>& group : group_totalisers_by_node(catalogue)) {
+  for (const auto& [root, group] : group_linked_totalisers(catalogue)) {
     if (group.size() > 1) {
-      std::ranges::transform(group, std::back_inserter(nodes_.emplace_back()),
-                             [](TotaliserId id) { return Member{id}; });
+      std::ranges::transform(group, std::back_inserter(groups_.emplace_back()),
+                             [](const ReadingSource& id) { return Member{id}; });
     }
   }
 }
 
 void MovedMeters::record_changes(SiteIndex site, const LogChanges& changes) {
-  for (std::vector<Member>& members : nodes_) {
+  for (std::vector<Member>& members : groups_) {
     for (Member& member : members) {
       if (member.id.site == site && std::ranges::count(changes.read_totalisers, member.id.index) > 0) {
         member.change =
@@ -54,7 +114,7 @@ void MovedMeters::correct_volumes(const LogGetter& get_log, RecordStore& store, 
   const auto has_reading = [&](const Member& member) {
     return get_log(member.id.site).get_ledgers()[member.id.index].has_reading();
   };
-  for (std::vector<Member>& members : nodes_) {
+  for (std::vector<Member>& members : groups_) {
     if (std::ranges::count(members, Change::kNone, &Member::change) == std::ssize(members) ||
         std::ranges::count_if(members, has_reading) < 2) {
       continue;
@@ -66,7 +126,7 @@ void MovedMeters::correct_volumes(const LogGetter& get_log, RecordStore& store, 
     }
     for (const Member& member : members) {
       SiteLog& log = get_log(member.id.site);
-      log.set_reading_spans(member.id.index, spans);
+      log.set_reading_spans(member.id, spans);
       if (has_stale_volumes) {
         log.invalidate_volumes();
         for (const uint16_t index : log.store_records(store).read_totalisers) {
@@ -77,9 +137,31 @@ void MovedMeters::correct_volumes(const LogGetter& get_log, RecordStore& store, 
   }
 }
 
+// A span's ledger inherits from the span before it, so they are replayed in the order of their starts.
+void MovedMeters::read_spans(std::vector<Member>& members, RecordStore& store) {
+  std::vector<ReadingSpan> spans;
+  std::vector<Replay> replays;
+  std::ranges::transform(members, std::back_inserter(replays),
+                         [&](const Member& member) { return read_replay(member.id, store, spans); });
+  const auto is_earlier = [&](const Replay& left, const Replay& right) {
+    return left.span_index < left.end_span_index &&
+           (right.span_index == right.end_span_index ||
+            spans[left.span_index].starts_before(spans[right.span_index]));
+  };
+  for (size_t count = 0; count < spans.size(); ++count) {
+    replay_next_span(*std::ranges::min_element(replays, is_earlier), spans);
+  }
+  for (Member& member : members) {
+    member.spans.clear();
+    std::ranges::copy_if(spans, std::back_inserter(member.spans),
+                         [&](const ReadingSpan& span) { return span.source == member.id; });
+  }
+}
+
 // Returns false if the only change is that the newest span has grown beyond the end of all others.
 bool MovedMeters::update_spans(std::vector<Member>& members, const LogGetter& get_log, RecordStore& store) {
   bool has_stale_volumes = false;
+  bool has_stale_spans = false;
   for (Member& member : members) {
     const MeterLedger& ledger = get_log(member.id.site).get_ledgers()[member.id.index];
     const Change change = std::exchange(member.change, Change::kNone);
@@ -90,11 +172,13 @@ bool MovedMeters::update_spans(std::vector<Member>& members, const LogGetter& ge
       });
       member.spans.back().extend_to(ledger);
     } else if (change != Change::kNone) {
-      member.spans = read_spans(member.id, store);
-      has_stale_volumes = true;
+      has_stale_spans = true;
     }
   }
-  return has_stale_volumes;
+  if (has_stale_spans) {
+    read_spans(members, store);
+  }
+  return has_stale_spans || has_stale_volumes;
 }
 
 }  // namespace stormmesh

@@ -1,7 +1,8 @@
-// P3: books each cubic metre once when several sites have read one node's meter.
+// P3: books each cubic metre once when several totalisers have read one meter.
 //
 // Fault model: the meter moves to another site and back, with its offset or a new one. Both sites may read it
-// for a while, or neither. Their records arrive in any order, and their clocks agree.
+// for a while, or neither. Its node may get another name, also that of another meter's node, and its point
+// another scale. The sites' records arrive in any order, and their clocks agree.
 #pragma once
 
 #include <cstdint>
@@ -28,14 +29,16 @@ class MovedMeters {
   enum class Change : uint8_t { kNone, kAppended, kRewritten };
 
   struct Member {
-    TotaliserId id;
+    ReadingSource id;
     std::vector<ReadingSpan> spans;
     Change change = Change::kRewritten;  // Of its log, since `spans` were updated.
   };
 
+  static void read_spans(std::vector<Member>& members, RecordStore& store);
   static bool update_spans(std::vector<Member>& members, const LogGetter& get_log, RecordStore& store);
 
-  std::vector<std::vector<Member>> nodes_;  // Those with several totalisers.
+  // Each has several totalisers, which are linked by common nodes and meters.
+  std::vector<std::vector<Member>> groups_;
 };
 
 }  // namespace stormmesh

@@ -7,15 +7,26 @@
 namespace stormmesh {
 namespace {
 
-// Of the other sites' spans that satisfy `is_selected` and overlap the step from `before` to `after`, the one
-// that ends last.
-const ReadingSpan* find_overlap(SiteIndex site, std::span<const ReadingSpan> spans, const MeterLedger& before,
-                                const MeterLedger& after, const auto& is_selected) {
+// Whether `span` of another totaliser overlaps the step of `source` from `before` to `after`.
+bool overlaps_step(const ReadingSpan& span, const ReadingSource& source, const MeterLedger& before,
+                   const MeterLedger& after) {
+  if (!span.starts_before({source, after.epoch, after.time_ms})) {
+    return false;
+  }
+  // After a gap in its log, `before` has no epoch.
+  const bool has_epochs = span.source.site == source.site && before.epoch <= after.epoch;
+  return has_epochs ? span.epoch > before.epoch : !before.has_reading() || span.last_ms > before.time_ms;
+}
+
+// Of the spans that satisfy `is_selected` and overlap that step, the one that ends last.
+const ReadingSpan* find_overlap(const ReadingSource& source, std::span<const ReadingSpan> spans,
+                                const MeterLedger& before, const MeterLedger& after,
+                                const auto& is_selected) {
   const ReadingSpan* last = nullptr;
   for (const ReadingSpan& span : spans) {
-    if (span.site != site && std::pair(span.first_ms, span.site) < std::pair(after.time_ms, site) &&
-        (!before.has_reading() || span.last_ms > before.time_ms) && is_selected(span) &&
-        (last == nullptr || span.last_ms > last->last_ms)) {
+    if (span.source != source && overlaps_step(span, source, before, after) && is_selected(span) &&
+        (last == nullptr ||
+         (span.source.site == last->source.site ? span.epoch > last->epoch : span.last_ms > last->last_ms))) {
       last = &span;
     }
   }
@@ -31,52 +42,70 @@ int64_t replace_volume(int64_t stored_ml, const Record& record, const MeterLedge
   return stored_ml;
 }
 
-// Continues from the last reading of `other`. The offset may have changed, so only equal readings are exact,
-// or a reading that `is_unchanged` on the site's own scale soon after. A rise is water under either offset,
-// unless the site has a scale of its own from earlier readings.
-int64_t take_over_count(const Record& record, const ReadingSpan& other, bool is_unchanged,
-                        const MeterLedger& before, MeterLedger& ledger) {
+// Continues from the last reading of `other`. Only equal readings are exact, or a reading that `is_unchanged`
+// on another site's own scale soon after. A rise is water only if `other` has the same node and revision, and
+// the site has no scale of its own from earlier readings.
+int64_t take_over_count(const ReadingSource& source, const Record& record, const ReadingSpan& other,
+                        bool is_unchanged, const MeterLedger& before, MeterLedger& ledger) {
+  const bool has_same_node = other.source.node_number == source.node_number;
+  const bool is_move = has_same_node && other.source.site != source.site;
   // If the other site has read on, its higher last reading shows no fall.
-  const int64_t previous_ml = other.last_ms > ledger.time_ms && !is_unchanged
-                                  ? std::min(other.last_ml, ledger.reading_ml)
-                                  : other.last_ml;
+  const int64_t previous_ml =
+      other.source.site != source.site && other.last_ms > ledger.time_ms && !is_unchanged
+          ? std::min(other.last_ml, ledger.reading_ml)
+          : other.last_ml;
   ledger = before;
   ledger.add_record(make_overflow_record(other.last_ms, record.asset, SpillPhase::kWrap, previous_ml));
   ledger.drop_ml = other.ledger.drop_ml;
   ledger.has_risen = other.ledger.has_risen;
   ledger.old_readings_ml = other.ledger.old_readings_ml;
   ledger.is_stalled = other.ledger.is_stalled;
-  const int64_t rise_ml = get_booked_volume_ml(ledger.add_record(record));
-  const bool is_exact = is_unchanged ? ledger.time_ms - other.last_ms <= kMaxMeterSilenceMs
-                                     : ledger.reading_ml == other.last_ml;
-  const int64_t volume_ml = before.has_reading() ? 0 : std::clamp<int64_t>(ledger.reading_ml, 0, rise_ml);
-  ledger.is_suspect = before.is_suspect || other.ledger.is_suspect;
+  const bool is_suspect = ledger.is_suspect = before.is_suspect || other.ledger.is_suspect;
+  const int64_t step_ml = ledger.add_record(record);
+  const bool is_exact =
+      !ledger.is_stalled &&
+      (ledger.reading_ml == other.last_ml
+           ? step_ml == 0
+           : is_unchanged && is_move && ledger.time_ms - other.last_ms <= kMaxMeterSilenceMs);
+  const int64_t volume_ml = before.has_reading() || !is_move || other.source.revision != source.revision
+                                ? 0
+                                : std::clamp<int64_t>(ledger.reading_ml, 0, get_booked_volume_ml(step_ml));
+  ledger.is_suspect = is_suspect;
   return replace_volume(is_exact ? 0 : encode_lower_bound(volume_ml), record, before, ledger);
 }
 
 }  // namespace
 
-int64_t add_shared_record(SiteIndex site, const Record& record, std::span<const ReadingSpan> spans,
-                          MeterLedger& ledger) {
+int64_t add_shared_record(const ReadingSource& source, const Record& record,
+                          std::span<const ReadingSpan> spans, MeterLedger& ledger) {
   const MeterLedger before = ledger;
-  const int64_t stored_ml = ledger.add_record(record);
+  int64_t stored_ml = ledger.add_record(record);
   if (record.kind != RecordKind::kOverflow) {
     return stored_ml;
   }
+  const auto has_same_meter = [&](const ReadingSpan& span) {
+    return span.source.meter_number == source.meter_number;
+  };
   if (record.key.epoch != before.epoch) {
-    const ReadingSpan* other =
-        find_overlap(site, spans, before, ledger, [](const ReadingSpan&) { return true; });
-    return other == nullptr ? stored_ml : take_over_count(record, *other, stored_ml == 0, before, ledger);
+    const auto has_other_meter = [&](const ReadingSpan& span) {
+      return span.source.node_number == source.node_number && !has_same_meter(span);
+    };
+    const bool replaces_meter = find_overlap(source, spans, before, ledger, has_other_meter) != nullptr;
+    if (const ReadingSpan* other = find_overlap(source, spans, before, ledger, has_same_meter)) {
+      stored_ml = take_over_count(source, record, *other, stored_ml == 0, before, ledger);
+    }
+    // Nothing shows what the node spilled between the readings of two meters.
+    return replaces_meter ? replace_volume(encode_lower_bound(0), record, before, ledger) : stored_ml;
   }
   // While two sites see the meter move, the one that booted last books it.
-  const auto own = std::ranges::find_if(
-      spans, [&](const ReadingSpan& span) { return span.site == site && span.epoch == record.key.epoch; });
+  const auto own = std::ranges::find_if(spans, [&](const ReadingSpan& span) {
+    return span.source == source && span.epoch == record.key.epoch;
+  });
   const auto has_priority = [&](const ReadingSpan& span) {
-    return std::pair(span.first_ms, span.site) > std::pair(own->first_ms, site) &&
-           span.first_ml != span.last_ml;
+    return has_same_meter(span) && own->starts_before(span) && span.first_ml != span.last_ml;
   };
   return get_booked_volume_ml(stored_ml) > 0 && own != spans.end() &&
-                 find_overlap(site, spans, before, ledger, has_priority) != nullptr
+                 find_overlap(source, spans, before, ledger, has_priority) != nullptr
              ? replace_volume(encode_lower_bound(0), record, before, ledger)
              : stored_ml;
 }

@@ -1,34 +1,53 @@
-// P3: the volume of a reading of a meter that other sites have read too; see MovedMeters.
+// P3: the volume of a reading whose meter or node has other totalisers too; see MovedMeters.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "core/protocol/meter_ledger.h"
 
 namespace stormmesh {
 
-// The first and the last reading of a meter in one boot of one site.
-struct ReadingSpan {
+// A totaliser among those that it is linked with. Equal numbers stand for one node, or for one meter.
+struct ReadingSource {
   SiteIndex site = 0;
+  uint16_t index = 0;
+  size_t node_number = 0;
+  size_t meter_number = 0;
+  uint32_t revision = 0;  // Readings of two revisions of a meter have no common scale.
+
+  bool operator==(const ReadingSource&) const = default;
+};
+
+// The first and the last reading of a totaliser in one boot of its site.
+struct ReadingSpan {
+  ReadingSource source;
   uint32_t epoch = 0;
   int64_t first_ms = 0;
   int64_t last_ms = 0;
   int64_t first_ml = 0;
   int64_t last_ml = 0;
 
-  MeterLedger ledger;  // The site's, after the last reading.
+  MeterLedger ledger;  // The totaliser's, after the last reading.
 
   void extend_to(const MeterLedger& next) {
     last_ms = std::max(last_ms, next.time_ms);
     last_ml = next.reading_ml;
     ledger = next;
   }
+  // One site's boots have an order, whatever its clock did.
+  bool starts_before(const ReadingSpan& other) const {
+    return source.site == other.source.site
+               ? epoch < other.epoch
+               : std::pair(first_ms, source.site) < std::pair(other.first_ms, other.source.site);
+  }
 };
 
-// As MeterLedger::add_record for a record of `site`, but books nothing that another site of `spans` books.
-int64_t add_shared_record(SiteIndex site, const Record& record, std::span<const ReadingSpan> spans,
-                          MeterLedger& ledger);
+// As MeterLedger::add_record for a record of `source`, but books nothing that another source of `spans`
+// books.
+int64_t add_shared_record(const ReadingSource& source, const Record& record,
+                          std::span<const ReadingSpan> spans, MeterLedger& ledger);
 
 }  // namespace stormmesh

@@ -203,7 +203,7 @@ int64_t SiteLog::take_volume_ml(const Record& record) {
   const auto spans = reading_spans_.find(record.asset);
   return spans == reading_spans_.end()
              ? ledgers_[record.asset].add_record(record)
-             : add_shared_record(site_, record, spans->second, ledgers_[record.asset]);
+             : add_shared_record(spans->second.first, record, spans->second.second, ledgers_[record.asset]);
 }
 
 // A late reading takes its volume from the reading after it.

@@ -32,9 +32,9 @@ class SiteLog {
   bool set_retired(bool is_retired, bool has_end_gap);
   // After a repair has removed or added rows.
   void invalidate_volumes() { has_stale_volumes_ = true; }
-  // Those of all sites that have read the meter of `totaliser`, if there are several.
-  void set_reading_spans(uint16_t totaliser, const std::vector<ReadingSpan>& spans) {
-    reading_spans_[totaliser] = spans;
+  // Those of all totalisers that are linked with `source`, which is of this site, if there are several.
+  void set_reading_spans(const ReadingSource& source, const std::vector<ReadingSpan>& spans) {
+    reading_spans_[source.index] = {source, spans};
   }
 
   // Appends to `store` what has been added since the last call. The caller flushes it.
@@ -77,7 +77,7 @@ class SiteLog {
   std::vector<Record> held_;  // Durable, sorted, and after a hole that may yet be filled.
   std::vector<Absence> absences_;
   std::vector<MeterLedger> ledgers_;
-  std::map<uint16_t, std::vector<ReadingSpan>> reading_spans_;
+  std::map<uint16_t, std::pair<ReadingSource, std::vector<ReadingSpan>>> reading_spans_;
   std::vector<Record> recent_;  // With consecutive keys.
   size_t new_count_ = 0;        // Of the records stored since the last rotation.
 };

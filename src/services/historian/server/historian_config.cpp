@@ -6,7 +6,7 @@
 
 namespace stormmesh {
 
-STORMMESH_FIELDS(CatalogueTotaliser, node, is_river)
+STORMMESH_FIELDS(CatalogueTotaliser, node, is_river, meter, revision)
 STORMMESH_FIELDS(CatalogueSite, name, actuators, totalisers, is_gateway, is_retired)
 STORMMESH_FIELDS(HistorianSite, catalogue, is_shadow, keys)
 STORMMESH_FIELDS(HistorianConfig, format_version, store, copy_key, program, sites, links, revocations)
