@@ -37,7 +37,7 @@ historian increments a counter in the store, and fails unless it finds the value
 A `cp` over the file defeats that counter, whose page is in the `-wal`. But byte 18 of the header is 2 for as long as a file has a log of its own,
 and 1 in a backup. A `-wal` beside a file with 1 is another file's. The byte is read through SQLite's descriptor, since closing any other drops the
 process's locks. The connection then closes without its checkpoint, which would have written the old log into the backup. The quarantine of a
-malformed file now does the same. A copy from `sqlite3 .backup` keeps the 2, so it is not recognised.
+malformed file now does the same. A copy from `sqlite3 .backup` keeps the 2; see [foreign-wal.md](foreign-wal.md).
 
 ## Failover
 

@@ -51,6 +51,4 @@ the replicas refill it.
   the ring that did was never asked, because receipts name only the last key. For 30 minutes after a repair they now name the key before
   a recent hole.
 
-## Not covered
-
-Orders, totals, levels and alarm actions have no checksums, and a user's own SQL verifies nothing.
+The other tables are in [row-checksums.md](row-checksums.md).

@@ -140,7 +140,7 @@ TEST_F(DashboardTest, ARemovedSiteDoesNotReportAndItsAlarmEndsWithItsAcknowledge
 
 TEST_F(DashboardTest, ARevokedSiteStaysRetiredAndOnlyTheSitesBehindItRaiseAnAlarm) {
   Database database = open_store();
-  database.execute("UPDATE sites SET is_retired = 1 WHERE site_id = 0");
+  database.execute("UPDATE sites SET is_retired = 1, checksum = 0 WHERE site_id = 0");
   const std::array rows{StatusRow{.reachability = Reachability::kDown},
                         StatusRow{.reachability = Reachability::kCutOff, .cause = 0}};
   write_status_rows(database, rows, 0);

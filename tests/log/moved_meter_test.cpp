@@ -114,7 +114,7 @@ TEST_F(MovedMeter, ASpillThatBothSitesSeeIsBookedOnce) {
 TEST_F(MovedMeter, AFailureUnderStoreVersion4StillMakesTheMeterSuspect) {
   commit_boot(0, {{0, 0}, {100, 40}, {200, 0}});
   historian.reset();
-  Database(path, StoreAccess::kHistorian).execute("UPDATE meter_ledgers SET is_suspect = NULL");
+  Database(path, StoreAccess::kHistorian).execute("UPDATE meter_ledgers SET is_suspect = NULL, checksum = 0");
   EXPECT_TRUE(HistorianReader(path).read_ledgers()[0][0].is_suspect);
 }
 

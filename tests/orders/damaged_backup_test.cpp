@@ -32,5 +32,23 @@ TEST_F(DamagedBackup, AReleaseWhoseRowIsLeftOutReturnsFromTheRecords) {
   EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged, OrderState::kAcknowledged));
 }
 
+TEST_F(DamagedBackup, TheHistorianRepairsItsOwnOrdersFromTheRecords) {
+  const auto damage_store = [&](const std::string& sql) {
+    network.run_for(900);
+    network.historian.reset();
+    Database(network.get_database_path(), StoreAccess::kReadWrite).execute(sql);
+    network.start_historian();
+  };
+  lock_out("crew");
+  damage_store("UPDATE orders SET action = 2; UPDATE order_reports SET is_locked_out = 0");
+  EXPECT_FALSE(run_until([&] { return !target.actuator.is_locked_out; }));
+  EXPECT_THAT(HistorianReader(network.get_database_path()).read_active_orders(network.now_ms),
+              ElementsAre(testing::Field(&ActiveOrderStatus::author, "crew")));
+  submit_order(OrderAction::kRelease);
+  damage_store("UPDATE orders SET target_id = 1 WHERE action = 2");
+  EXPECT_FALSE(run_until([&] { return target.actuator.is_locked_out; }));
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged, OrderState::kAcknowledged));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -53,6 +53,8 @@ void migrate_postgres_store(const PostgresServer& server) {
   {
     const Catalogue catalogue = [&] {
       Database database(server.get_uri(), StoreAccess::kHistorian);
+      const Transaction rolled_back(database);
+      database.get_connection().create_schema();
       return read_stored_catalogue(database);
     }();
     Historian historian(server.get_uri(), catalogue,

@@ -133,7 +133,8 @@ TEST_P(Backup, P2ABackupOfAStoreThatHasLostItsDiskDoesNotReplaceTheLastOne) {
 TEST_P(Backup, P2ABackupWithTheOnlyCopyOfAnyRowIsNotReplaced) {
   const fs::path older_path = directory.get_path() / "older";
   const std::map<std::string, std::function<void()>> additions{
-      {"levels", [&] { run_sql(store.location, "INSERT INTO level_rows VALUES(0, 5000, -1, 300, NULL)"); }},
+      {"levels",
+       [&] { run_sql(store.location, "INSERT INTO level_rows VALUES(0, 5000, -1, 300, NULL, 0)"); }},
       {"alarm_actions", [&] { add_history(1000, "another author"); }},
       {"orders", [&] {
          store.historian->submit_order(0, {0, 0, OrderAction::kLockout, 0, 0, "crew"});

@@ -1,13 +1,16 @@
 // P2: damage outside the records stops neither the historian nor a restore, and a failed read is no damage.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sqlite3.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <fstream>
 
 #include "platform/support/input_error.h"
+#include "platform/support/text_file.h"
 #include "services/historian/backup.h"
+#include "services/historian/checked_tables.h"
 #include "services/historian/level_table.h"
 #include "services/historian/restore.h"
 #include "services/historian/status_rows.h"
@@ -138,7 +141,7 @@ TEST_F(StoreDamage, P2NoFailedReadSetsAnIntactStoreAside) {
 }
 
 TEST_F(StoreDamage, P2AStoreThatIsSetAsideRaisesAnAlarmUntilARestoreHasMergedIt) {
-  run_sql(path, "UPDATE totalisers SET site_id = 65 WHERE site_id = 1");
+  run_sql(path, "UPDATE totalisers SET site_id = 65, checksum = 0 WHERE site_id = 1");
   EXPECT_THAT([&] { back_up_store(path, backup_path); },
               testing::ThrowsMessage<InputError>(testing::HasSubstr("`totalisers` is damaged")));
   EXPECT_THROW(store.restart(), std::runtime_error);
@@ -154,27 +157,62 @@ TEST_F(StoreDamage, P2AStoreThatIsSetAsideRaisesAnAlarmUntilARestoreHasMergedIt)
   EXPECT_EQ(count_levels(), 1);
 }
 
-// The rest are expected failures, which the README's known issues list.
-using StoreKnownBugs = StoreDamage;
-
-TEST_F(StoreKnownBugs, AFlippedValueInATotalOrALevelIsFound) {
+TEST_F(StoreDamage, AFlippedValueInATotalOrALevelIsFound) {
   for (const char* sql :
        {"UPDATE totalisers SET total_ml = total_ml + 64", "UPDATE level_rows SET depth_mm = 44"}) {
     run_sql(path, sql);
     remove(backup_path);
-    EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(back_up_store(path, backup_path)), "it doesn't");
+    EXPECT_THAT([&] { back_up_store(path, backup_path); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("is damaged")));
+    store.restart();
+    store.commit_full_scrub();
+    EXPECT_NO_THROW(back_up_store(path, backup_path));
   }
 }
 
-TEST_F(StoreKnownBugs, AnOldLogIsNotAppliedToACopyThatIsInWalMode) {
-  const fs::path copy_path = directory.get_path() / "copy.sqlite";
-  fs::copy_file(path, copy_path);
-  for (const uint32_t sequence : {6, 7}) {
-    store.restart();
-    store.commit_reading(sequence);
+TEST_F(StoreDamage, NoFlippedBitInARowOfTheFileIsReadAsAValueOrStopsTheHistorian) {
+  const std::vector<StoredRecord> records = read_all_records(path);
+  const std::string bytes = read_text_file(path, 1 << 20);
+  // The bits of the first row, which ends its page: that which continues a varint, and one of the value.
+  for (const auto& [table, row_size] : {std::pair{"record_rows", 17}, {"sites", 22}}) {
+    const int64_t page_end = [&, name = table] {
+      Database database(path, StoreAccess::kReadOnly);
+      return query_integer(database, fmt::format("SELECT rootpage * page_size FROM sqlite_schema, "
+                                                 "pragma_page_size WHERE name = '{}'",
+                                                 name));
+    }();
+    for (int64_t index = 0; index < 2 * int64_t{row_size}; ++index) {
+      SCOPED_TRACE(fmt::format("{} {}", table, index));
+      const fs::path copy_path = directory.get_path() / fmt::format("{}-{}.sqlite", table, index);
+      std::string damaged_bytes = bytes;
+      damaged_bytes[page_end - 1 - index / 2] ^= index % 2 == 0 ? '\x80' : '\x01';
+      write_text_file(copy_path, damaged_bytes);
+      const auto start_historian = [&] {
+        try {
+          TestHistorian(copy_path).commit_full_scrub();
+          return true;
+        } catch (const std::runtime_error&) {
+          return false;
+        }
+      };
+      ASSERT_TRUE(start_historian() || start_historian());
+      EXPECT_THAT(read_all_records(copy_path), testing::IsSubsetOf(records));
+      EXPECT_EQ(HistorianReader(copy_path).read_catalogue(), store.catalogue);
+    }
   }
-  fs::copy_file(path.string() + "-wal", copy_path.string() + "-wal");
-  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(HistorianReader{copy_path}), "it doesn't");
+}
+
+TEST_F(StoreDamage, ARunningHistorianFindsABitThatFlipsBehindItsCache) {
+  store.restart();
+  store.commit_full_scrub();
+  run_sql(path, "PRAGMA wal_checkpoint(TRUNCATE)");
+  store.commit_full_scrub();
+  const size_t offset = read_text_file(path, 1 << 20).find("<b>gate");
+  ASSERT_NE(offset, std::string::npos);
+  std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put('=');
+  EXPECT_THROW(store.commit_full_scrub(), DamagedRowError);
+  store.restart();
+  EXPECT_EQ(HistorianReader(path).read_catalogue()[0].actuators, store.catalogue[0].actuators);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "platform/support/input_error.h"
+#include "services/historian/checked_tables.h"
 #include "services/historian/database.h"
 
 namespace stormmesh {
@@ -25,18 +26,18 @@ AlarmActionKind parse_alarm_action(std::string_view name) {
 
 void store_alarm_actions(Database& database, std::span<const AlarmAction> actions) {
   Transaction transaction(database);
-  Statement insert(
-      database,
-      "INSERT INTO alarm_actions(action_id, action, alarm, site_id, raised_ms, author, time_ms, until_ms) "
-      "VALUES((SELECT coalesce(max(action_id), 0) + 1 FROM alarm_actions), ?, ?, ?, ?, ?, ?, ?)");
+  int64_t action_id = query_integer(database, "SELECT max(action_id) FROM alarm_actions");
+  Statement insert(database, kInsertAlarmAction);
   for (const auto& [kind, occurrence, author, time_ms, until_ms] : actions) {
-    insert.run(kActionNames.at(static_cast<size_t>(kind)), occurrence.alarm, occurrence.site,
-               occurrence.raised_ms, author, time_ms, until_ms);
+    insert.run_with_checksum(time_ms, occurrence.site, occurrence.alarm,
+                             kActionNames.at(static_cast<size_t>(kind)), occurrence.raised_ms, until_ms,
+                             author, ++action_id);
   }
   transaction.commit();
 }
 
 std::vector<AlarmAction> read_latest_alarm_actions(Database& database) {
+  verify_table(database, "alarm_actions");
   std::vector<AlarmAction> actions;
   for (Statement query(
            database,

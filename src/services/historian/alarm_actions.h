@@ -14,6 +14,9 @@ namespace stormmesh {
 
 class Database;
 
+inline constexpr const char* kInsertAlarmAction =
+    "INSERT INTO alarm_actions VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?)";
+
 enum class AlarmActionKind : uint8_t { kAcknowledge, kShelve, kUnshelve };
 
 // Throws InputError unless `name` is "acknowledge", "shelve" or "unshelve".

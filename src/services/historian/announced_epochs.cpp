@@ -20,10 +20,11 @@ void AnnouncedEpochs::add_boot(SiteIndex site, uint32_t epoch, int64_t boot_ms) 
   }
   boot = {epoch == boot.epoch ? epoch + 1 : epoch, boot_ms};
   Transaction transaction(database_);
-  Statement(database_,
-            "INSERT INTO announced_epochs VALUES(?1, ?2, ?3) ON CONFLICT(site_id) DO UPDATE SET epoch = ?2, "
-            "boot_ms = ?3")
-      .run(site, boot.epoch, boot.boot_ms);
+  Statement(
+      database_,
+      "INSERT INTO announced_epochs VALUES(?1, ?2, ?3, ?4) ON CONFLICT(site_id) DO UPDATE SET epoch = ?2, "
+      "boot_ms = ?3, checksum = ?4")
+      .run_with_checksum(site, boot.epoch, boot.boot_ms);
   transaction.commit();
 }
 

@@ -5,7 +5,9 @@
 
 #include "core/protocol/planted_bug.h"
 #include "services/historian/catalogue_table.h"
+#include "services/historian/orders/order_records.h"
 #include "services/historian/record_repair.h"
+#include "services/historian/row_repair.h"
 
 namespace stormmesh {
 namespace {
@@ -33,9 +35,8 @@ uint32_t find_final_epoch(Database& database, SiteIndex site, RecordKey last_key
 }  // namespace
 
 Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, const HistorianOptions& options)
-    : location_(location),
-      database_(open_database(location, catalogue, options)),
-      repaired_sites_(repair_damaged_sites(database_, location, catalogue.size())),
+    : database_(open_database(location, catalogue, options)),
+      repaired_sites_(repair_damaged_sites(database_, catalogue.size())),
       repair_end_ms_(repaired_sites_.empty() ? INT64_MIN : options.boot_ms + kRingRepairMs),
       store_(database_, catalogue.size()),
       monitor_(database_, catalogue.size()),
@@ -76,7 +77,18 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
   for (const SiteIndex site : repaired_sites_) {
     edit_site(site).log.invalidate_volumes();
   }
+  if (awaits_derived_rows(database_)) {
+    std::vector<SiteIndex> sites;
+    for (size_t site = 0; site < catalogue.size(); ++site) {
+      if (catalogue[site].is_gateway || std::ranges::count(repaired_sites_, site) > 0) {
+        sites.push_back(site);
+      }
+    }
+    replay_order_records(options.boot_ms, sites);
+  }
   if (options.has_readers) {
+    row_scrubbers_.emplace_back(database_, list_small_tables());
+    row_scrubbers_.emplace_back(database_, std::span(&get_checked_table("level_rows"), 1));
     scrubber_.emplace(database_, catalogue.size(), options.boot_id % catalogue.size());
     Transaction transaction(database_);
     levels_.emplace(database_).import_status_history();
@@ -88,7 +100,10 @@ void Archive::store_items(int64_t now_ms, std::span<const ReceivedItem> items, c
   try {
     commit_items(now_ms, items, statuses);
   } catch (const DamagedRecordError& error) {
-    report_damaged_site(location_, error.site, now_ms);
+    report_damaged_site(database_.get_location(), error.site, now_ms);
+    throw;
+  } catch (const DamagedRowError&) {
+    report_damaged_site(database_.get_location(), kNoSite, now_ms);
     throw;
   }
 }
@@ -97,9 +112,25 @@ Record Archive::read_record(int64_t now_ms, SiteIndex site, RecordKey key) {
   try {
     return sites_[site].log.read_record(key, store_);
   } catch (const DamagedRecordError& error) {
-    report_damaged_site(location_, error.site, now_ms);
+    report_damaged_site(database_.get_location(), error.site, now_ms);
     throw;
   }
+}
+
+void Archive::replay_order_records(int64_t now_ms, std::span<const SiteIndex> sites) {
+  Transaction transaction(database_);
+  for (const SiteIndex site : sites) {
+    std::vector<Record> records;
+    scan_intact_records(database_, site, [&](const StoredRecord& stored) {
+      if (is_order_record(stored.record)) {
+        records.push_back(stored.record);
+      }
+    });
+    for (const Record& record : records) {
+      orders_.handle_stored_record(now_ms, site, record, store_);
+    }
+  }
+  transaction.commit();
 }
 
 void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses) {
@@ -124,6 +155,9 @@ void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, 
   store_.flush();
   if (scrubber_) {
     scrubber_->verify_next_records(store_);
+  }
+  for (RowScrubber& scrubber : row_scrubbers_) {
+    scrubber.verify_next_rows();
   }
   monitor_.update_alarms(now_ms, store_);
   catch_up_.write_heartbeat(now_ms);

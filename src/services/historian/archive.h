@@ -14,6 +14,7 @@
 #include "services/historian/orders/order_queue.h"
 #include "services/historian/receipt_scheduler.h"
 #include "services/historian/record_scrubber.h"
+#include "services/historian/row_scrubber.h"
 #include "services/historian/site_log.h"
 #include "services/historian/status_table.h"
 #include "services/historian/store_monitor.h"
@@ -37,9 +38,12 @@ class Archive {
   // Creates the database or resumes it.
   Archive(const StoreLocation& location, const Catalogue& catalogue, const HistorianOptions& options);
 
-  // This and read_record throw DamagedRecordError, after which the next boot repairs the site.
+  // This and read_record throw DamagedRecordError or DamagedRowError. The next boot repairs the rows.
   // Makes `items` and `statuses` durable in one transaction. Ignores malformed ones.
   void store_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses);
+
+  // Brings back the orders whose rows were left out, as a refill of the records of `sites` would.
+  void replay_order_records(int64_t now_ms, std::span<const SiteIndex> sites);
 
   // What store_items has stored since the last call.
   std::vector<SiteKeyRange> take_stored_ranges() { return std::exchange(stored_ranges_, {}); }
@@ -71,14 +75,14 @@ class Archive {
   RecordKey get_receipt_key(int64_t now_ms, SiteIndex site) const;
   void store_site(int64_t now_ms, SiteIndex index);
 
-  StoreLocation location_;
   Database database_;
   std::vector<SiteIndex> repaired_sites_;
   int64_t repair_end_ms_;
   RecordStore store_;
   StoreMonitor monitor_;
-  // A simulation has neither: it ends within hours, and keeps a time series of its own.
+  // A simulation has none of these three: it ends within hours, and keeps a time series of its own.
   std::optional<RecordScrubber> scrubber_;
+  std::vector<RowScrubber> row_scrubbers_;
   std::optional<LevelTable> levels_;
   StatusTable statuses_;
   MeterTable meters_;

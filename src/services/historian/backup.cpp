@@ -6,6 +6,7 @@
 #include "platform/support/input_error.h"
 #include "services/historian/catalogue_table.h"
 #include "services/historian/catch_up.h"
+#include "services/historian/checked_tables.h"
 #include "services/historian/history_merge.h"
 #include "services/historian/key_table.h"
 #include "services/historian/record_repair.h"
@@ -24,6 +25,7 @@ void check_replaceable(const fs::path& path, Database& snapshot, const VerifiedB
   std::optional<std::string_view> table;
   try {
     Database previous(path, StoreAccess::kReadOnly);
+    hide_damaged_rows(previous);
     check_tables(previous.get_connection());
     check_catalogue(previous, read_stored_catalogue(snapshot));
     check_same_history(previous, snapshot);
@@ -58,6 +60,13 @@ VerifiedBackup write_backup(const StoreLocation& location, const fs::path& path)
   {
     Database snapshot(partial.get_path(), StoreAccess::kReadOnly);
     verified = verify_backup(snapshot);
+    if (!verified.damaged_tables.empty()) {
+      report_damaged_site(location, kNoSite, read_stored_completeness(snapshot).heartbeat_ms);
+      throw std::runtime_error(
+          fmt::format("{}: a row of the table `{}` is damaged, so no backup was written; restart the "
+                      "historian, which repairs it",
+                      store.get_connection().get_name(), verified.damaged_tables.front()));
+    }
     check_tables(snapshot.get_connection());
     damaged_sites.insert(damaged_sites.end(), verified.damaged_sites.begin(), verified.damaged_sites.end());
     if (!damaged_sites.empty()) {
@@ -87,8 +96,13 @@ VerifiedBackup verify_backup(Database& backup) {
   }
   check_catalogue_tables(backup.get_connection());
   const std::vector<KeySet> expected_keys =
-      backup.get_records().read_key_sets(read_stored_catalogue(backup).size());
+      backup.get_records().read_key_sets(query_integer(backup, "SELECT count(*) FROM sites"));
   VerifiedBackup verified{std::vector<KeySet>(expected_keys.size())};
+  for (const CheckedTable& table : list_checked_tables()) {
+    if (!find_damaged_rows(backup, table).empty()) {
+      verified.damaged_tables.push_back(table.name);
+    }
+  }
   for (size_t index = 0; index < expected_keys.size(); ++index) {
     const auto site = static_cast<SiteIndex>(index);
     bool is_damaged = false;

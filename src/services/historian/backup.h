@@ -15,9 +15,10 @@ struct VerifiedBackup {
   std::vector<KeySet> keys;  // By site: of the intact records.
   uint64_t record_count = 0;
   std::vector<SiteIndex> damaged_sites;
+  std::vector<std::string_view> damaged_tables;  // Of the CheckedTables.
 };
 
-// Reads every page and every record of an SQLite store. Throws InputError if its structure is damaged.
+// Reads every page, record and row of an SQLite store. Throws InputError if its structure is damaged.
 VerifiedBackup verify_backup(Database& backup);
 
 // In a transaction: tells the historian of `store` which records the backup at `path` holds.

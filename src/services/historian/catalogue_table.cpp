@@ -6,7 +6,10 @@
 #include <tuple>
 
 #include "platform/support/input_error.h"
+#include "services/historian/checked_tables.h"
+#include "services/historian/row_repair.h"
 #include "services/historian/store_identity.h"
+#include "services/historian/table_checks.h"
 
 namespace stormmesh {
 namespace {
@@ -72,23 +75,37 @@ void delete_dropped_assets(Database& database, const Catalogue& catalogue) {
   }
 }
 
+void insert_catalogue_rows(Database& database, const Catalogue& catalogue) {
+  const auto prepare_insert = [&](std::string_view table, std::string_view parameters) {
+    return Statement(database, fmt::format("INSERT INTO {}({}) VALUES({}) ON CONFLICT DO NOTHING", table,
+                                           get_checked_table(table).columns, parameters));
+  };
+  Statement insert_site = prepare_insert("sites", "?, ?, ?, ?, ?");
+  Statement insert_actuator = prepare_insert("actuators", "?, ?, ?, ?");
+  Statement insert_totaliser = prepare_insert("totalisers", "?, ?, ?, ?, ?, ?");
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    const CatalogueSite& entry = catalogue[site];
+    insert_site.run_with_checksum(site, entry.name, entry.is_gateway, entry.is_retired);
+    for (size_t index = 0; index < entry.actuators.size(); ++index) {
+      insert_actuator.run_with_checksum(site, index, entry.actuators[index]);
+    }
+    for (size_t index = 0; index < entry.totalisers.size(); ++index) {
+      insert_totaliser.run_with_checksum(site, index, entry.totalisers[index].node,
+                                         entry.totalisers[index].is_river, 0);
+    }
+  }
+}
+
 void write_catalogue(Database& database, const Catalogue& catalogue) {
   check_catalogue(database, catalogue);
   delete_dropped_assets(database, catalogue);
-  Statement insert_site(database,
-                        "INSERT INTO sites VALUES(?1, ?2, ?3, ?4) ON CONFLICT(site_id) DO UPDATE SET "
-                        "is_gateway = ?3, is_retired = ?4");
-  Statement insert_actuator(database, "INSERT INTO actuators VALUES(?, ?, ?) ON CONFLICT DO NOTHING");
-  Statement insert_totaliser(database, "INSERT INTO totalisers VALUES(?, ?, ?, ?, 0) ON CONFLICT DO NOTHING");
+  insert_catalogue_rows(database, catalogue);
+  Statement update_site(
+      database,
+      "UPDATE sites SET name = ?2, is_gateway = ?3, is_retired = ?4, checksum = ?5 WHERE site_id = ?1");
   for (size_t site = 0; site < catalogue.size(); ++site) {
-    const CatalogueSite& entry = catalogue[site];
-    insert_site.run(site, entry.name, entry.is_gateway, entry.is_retired);
-    for (size_t index = 0; index < entry.actuators.size(); ++index) {
-      insert_actuator.run(site, index, entry.actuators[index]);
-    }
-    for (size_t index = 0; index < entry.totalisers.size(); ++index) {
-      insert_totaliser.run(site, index, entry.totalisers[index].node, entry.totalisers[index].is_river);
-    }
+    update_site.run_with_checksum(site, catalogue[site].name, catalogue[site].is_gateway,
+                                  catalogue[site].is_retired);
   }
 }
 
@@ -114,6 +131,12 @@ void check_catalogue(Database& database, const Catalogue& catalogue) {
 void prepare_database(Database& database, const Catalogue& catalogue, uint64_t deployment_id) {
   Transaction transaction(database);
   database.get_connection().create_schema();
+  if (repair_damaged_rows(database)) {
+    insert_catalogue_rows(database, catalogue);
+  }
+  if (find_inconsistent_table(database.get_connection())) {
+    database.get_connection().reject_malformed_store();
+  }
   insert_names(database);
   write_catalogue(database, catalogue);
   bind_to_deployment(database, deployment_id);
@@ -121,6 +144,9 @@ void prepare_database(Database& database, const Catalogue& catalogue, uint64_t d
 }
 
 Catalogue read_stored_catalogue(Database& database) {
+  for (const char* table : {"sites", "actuators", "totalisers"}) {
+    verify_table(database, table);
+  }
   Catalogue catalogue;
   for (Statement query(database, "SELECT name, is_gateway, is_retired FROM sites ORDER BY site_id");
        query.step();) {

@@ -14,7 +14,7 @@
 namespace stormmesh {
 
 // Both stores have the tables of this version. docs/historian.md describes them.
-inline constexpr int kSchemaVersion = 5;
+inline constexpr int kSchemaVersion = 6;
 
 [[noreturn]] void throw_outdated_schema_error(const std::string& store_name, int64_t version);
 
@@ -31,11 +31,18 @@ enum class StandbyState : uint8_t { kNotApplicable, kAbsent, kSynchronous };
 
 using SqlValue = std::variant<std::monostate, int64_t, double, std::string_view, std::span<const uint8_t>>;
 
+inline std::string_view view_as_text(std::span<const uint8_t> bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
 // One row of a query's result.
 class Row {
  public:
   virtual ~Row() = default;
 
+  virtual int get_column_count() const = 0;
+  // Of the type that is stored. Text and bytes both read as a string_view, which lasts as long as the row.
+  virtual SqlValue get_value(int column) const = 0;
   virtual bool is_null(int column) const = 0;
   // NULL reads as 0, NaN and no bytes.
   virtual int64_t get_integer(int column) const = 0;
@@ -82,6 +89,10 @@ class Connection {
 
   // Whether a file that was set aside as malformed lies beside the store.
   virtual bool has_malformed_predecessor() const { return false; }
+  // For damage that cannot be repaired. The historian of an SQLite store sets it aside, and throws.
+  virtual void reject_malformed_store() {}
+  // So that the next queries read the disk.
+  virtual void discard_cached_pages() {}
 
   // In a transaction: creates the tables, or migrates them to kSchemaVersion.
   virtual void create_schema() = 0;

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+#include <cmath>
+
+#include "core/protocol/checksum.h"
 #include "platform/support/input_error.h"
 #include "services/historian/postgres/postgres_connection.h"
 #include "services/historian/sqlite/sqlite_connection.h"
@@ -13,7 +17,7 @@ void throw_outdated_schema_error(const std::string& store_name, int64_t version)
                                store_name, version, kSchemaVersion));
 }
 
-Database::Database(const StoreLocation& location, Access access) {
+Database::Database(const StoreLocation& location, Access access) : location_(location) {
   if (const auto* uri = std::get_if<PostgresUri>(&location)) {
     connection_ = postgres::open_connection(*uri, access);
   } else {
@@ -78,6 +82,29 @@ void Transaction::commit() {
   if (database_.commit_count_) {
     ++*database_.commit_count_;
   }
+}
+
+int32_t compute_values_checksum(std::span<const SqlValue> values) {
+  uint32_t checksum = 0;
+  const auto add_value = [&]<typename Value>(const Value& value) {
+    // A tag for the type, and the number or the size. SQLite stores NaN as NULL, and zero without its sign.
+    std::array<int64_t, 2> header{};
+    std::span<const uint8_t> bytes;
+    if constexpr (std::is_same_v<Value, int64_t>) {
+      header = {1, value};
+    } else if constexpr (std::is_same_v<Value, double>) {
+      header = std::isnan(value) ? header : std::array<int64_t, 2>{2, std::bit_cast<int64_t>(value + 0.0)};
+    } else if constexpr (!std::is_same_v<Value, std::monostate>) {
+      header = {3, std::ssize(value)};
+      bytes = {reinterpret_cast<const uint8_t*>(value.data()), value.size()};
+    }
+    checksum = compute_crc32c(std::bit_cast<std::array<uint8_t, sizeof header>>(header), checksum);
+    checksum = bytes.empty() ? checksum : compute_crc32c(bytes, checksum);
+  };
+  for (const SqlValue& value : values) {
+    std::visit(add_value, value);
+  }
+  return static_cast<int32_t>(checksum);
 }
 
 std::string Statement::get_text(int column) const {

@@ -27,6 +27,7 @@ class Database {
 
   // `sql` may hold several statements, and no parameters.
   void execute(const std::string& sql) { connection_->execute(sql); }
+  const StoreLocation& get_location() const { return location_; }
   Connection& get_connection() { return *connection_; }
   // Only once the schema exists.
   RecordTable& get_records();
@@ -39,6 +40,7 @@ class Database {
  private:
   friend class Transaction;
 
+  StoreLocation location_;
   std::optional<int64_t> commit_count_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<RecordTable> records_;
@@ -50,6 +52,9 @@ Database open_input_store(const StoreLocation& location, StoreAccess access);
 // For an SQLite store that no historian will open again, so that it can be read without write access. Does
 // nothing while another connection has it open.
 void leave_wal_mode(const std::filesystem::path& path);
+
+// CRC-32C. It is the same for the values that are bound and for those that either store returns.
+int32_t compute_values_checksum(std::span<const SqlValue> values);
 
 class Statement {
  public:
@@ -67,6 +72,16 @@ class Statement {
   template <typename... Values>
   void run(const Values&... values) {
     bind(values...).cursor_->run();
+  }
+
+  // For a CheckedTable. `values` are a row's columns in order, and their checksum is one more parameter.
+  template <typename... Values>
+  void run_with_checksum(const Values&... values) {
+    run(values..., compute_checksum(values...));
+  }
+  template <typename... Values>
+  static int32_t compute_checksum(const Values&... values) {
+    return compute_values_checksum(std::array<SqlValue, sizeof...(Values)>{make_sql_value(values)...});
   }
 
   // False after the last row.

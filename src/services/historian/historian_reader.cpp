@@ -4,8 +4,10 @@
 
 #include "services/historian/catalogue_table.h"
 #include "services/historian/catch_up.h"
+#include "services/historian/checked_tables.h"
 #include "services/historian/meter_table.h"
 #include "services/historian/orders/order_table.h"
+#include "services/historian/row_repair.h"
 #include "services/historian/status_rows.h"
 
 namespace stormmesh {
@@ -75,6 +77,9 @@ std::vector<std::vector<int64_t>> HistorianReader::read_spill_totals() const {
 }
 
 std::vector<std::vector<MeterLedger>> HistorianReader::read_ledgers() const {
+  if (awaits_derived_rows(*database_)) {
+    throw DamagedRowError(database_->get_connection().get_name(), "totalisers");
+  }
   return read_meter_ledgers(*database_);
 }
 

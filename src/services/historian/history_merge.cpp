@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "services/historian/alarm_actions.h"
+#include "services/historian/checked_tables.h"
 #include "services/historian/level_table.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/status_rows.h"
@@ -19,6 +21,7 @@ using AlarmActionRow = std::tuple<int64_t, int64_t, std::string, std::string, in
 using ConflictRow = std::tuple<int64_t, int64_t, int64_t, std::vector<uint8_t>>;
 
 std::vector<AlarmActionRow> read_alarm_action_rows(Database& database) {
+  verify_table(database, "alarm_actions");
   std::vector<AlarmActionRow> rows;
   for (Statement query(
            database,
@@ -101,12 +104,9 @@ void merge_alarm_actions(Database& source, Database& target) {
     position = std::next(rows.insert(std::find_if(position, rows.end(), is_later), row));
   }
   target.execute("DELETE FROM alarm_actions");
-  Statement insert(
-      target,
-      "INSERT INTO alarm_actions(time_ms, site_id, alarm, action, raised_ms, until_ms, author, action_id) "
-      "VALUES(?, ?, ?, ?, ?, ?, ?, ?)");
+  Statement insert(target, kInsertAlarmAction);
   for (size_t index = 0; index < rows.size(); ++index) {
-    std::apply([&](const auto&... values) { insert.run(values..., index + 1); }, rows[index]);
+    std::apply([&](const auto&... values) { insert.run_with_checksum(values..., index + 1); }, rows[index]);
   }
 }
 

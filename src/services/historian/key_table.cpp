@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "services/historian/checked_tables.h"
+
 namespace stormmesh {
 
 std::vector<KeySet> read_key_table(Database& database, std::string_view table, size_t site_count) {
+  verify_table(database, table);
   std::vector<KeySet> keys(site_count);
   Statement query(database, fmt::format("SELECT * FROM {} WHERE site_id >= 0 AND site_id < ?", table));
   for (query.bind(site_count); query.step();) {
@@ -15,9 +18,9 @@ std::vector<KeySet> read_key_table(Database& database, std::string_view table, s
 }
 
 void insert_key_rows(Database& database, std::string_view table, SiteIndex site, const KeySet& keys) {
-  Statement insert(database, fmt::format("INSERT INTO {} VALUES(?, ?, ?, ?)", table));
+  Statement insert(database, fmt::format("INSERT INTO {} VALUES(?, ?, ?, ?, ?)", table));
   for (const auto& [first, last] : keys.get_ranges()) {
-    insert.run(site, first.epoch, first.sequence, last.sequence);
+    insert.run_with_checksum(site, first.epoch, first.sequence, last.sequence);
   }
 }
 

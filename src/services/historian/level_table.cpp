@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "services/historian/checked_tables.h"
 #include "services/historian/status_rows.h"
 
 namespace stormmesh {
@@ -52,13 +53,15 @@ void scan_status_history(Database& database, const LevelVisitor& visit, int64_t 
 
 }  // namespace
 
+// A reading that is moved to a later time gets its checksum from the RowScrubber.
 LevelTable::LevelTable(Database& database)
     : database_(database),
       insert_(
           database,
           fmt::format(
               "INSERT INTO level_rows SELECT CAST(?1 AS INTEGER), coalesce(max(time_ms) + 1, ?2), CAST(?3 AS "
-              "SMALLINT), CAST(?4 AS INTEGER), CAST(?5 AS SMALLINT) FROM {} HAVING {} ON CONFLICT DO NOTHING",
+              "SMALLINT), CAST(?4 AS INTEGER), CAST(?5 AS SMALLINT), CASE WHEN count(*) = 0 THEN CAST(?7 AS "
+              "INTEGER) ELSE 0 END FROM {} HAVING {} ON CONFLICT DO NOTHING",
               kRowsInSecond, kIsNewReading)) {}
 
 void LevelTable::insert_status(SiteIndex site, int64_t time_ms, const Status& status) {
@@ -74,7 +77,11 @@ void LevelTable::insert_status(SiteIndex site, int64_t time_ms, const Status& st
 }
 
 void LevelTable::insert_row(const LevelRow& row) {
-  pass_parameters(row, [this](const auto&... values) { insert_.run(values...); });
+  pass_parameters(row,
+                  [this](auto site, auto time_ms, auto asset, auto depth_mm, auto position, auto second_ms) {
+                    insert_.run(site, time_ms, asset, depth_mm, position, second_ms,
+                                Statement::compute_checksum(site, time_ms, asset, depth_mm, position));
+                  });
 }
 
 void LevelTable::import_status_history() {
@@ -89,6 +96,7 @@ void scan_levels(Database& database, const LevelVisitor& visit, int64_t from_ms)
     scan_status_history(database, visit, from_ms);
     return;
   }
+  verify_table(database, "level_rows", fmt::format("time_ms >= {}", from_ms));
   database.get_connection().scan_query(
       fmt::format("SELECT site_id, time_ms, depth_mm, asset_id, position_percent FROM level_rows WHERE "
                   "time_ms >= {} ORDER BY 2, 1, 4",

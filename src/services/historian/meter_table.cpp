@@ -1,9 +1,14 @@
 #include "services/historian/meter_table.h"
 
+#include "services/historian/catalogue_table.h"
+#include "services/historian/checked_tables.h"
+
 namespace stormmesh {
 
 // A totaliser has no row until its first record under schema 4. Before that, its total was its reading.
 std::vector<std::vector<MeterLedger>> read_meter_ledgers(Database& database) {
+  verify_table(database, "totalisers");
+  verify_table(database, "meter_ledgers");
   std::vector<std::vector<MeterLedger>> ledgers(query_integer(database, "SELECT count(*) FROM sites"));
   for (Statement query(database,
                        "SELECT site_id, total_ml, coalesce(reading_ml, total_ml), coalesce(time_ms, 0), "
@@ -31,19 +36,26 @@ std::vector<std::vector<MeterLedger>> read_meter_ledgers(Database& database) {
 }
 
 MeterTable::MeterTable(Database& database)
-    : update_total_(database, "UPDATE totalisers SET total_ml = ? WHERE site_id = ? AND asset_id = ?"),
+    : catalogue_(read_stored_catalogue(database)),
+      update_total_(database,
+                    "UPDATE totalisers SET total_ml = ?, checksum = ? WHERE site_id = ? AND asset_id = ?"),
       upsert_ledger_(
           database,
-          "INSERT INTO meter_ledgers VALUES(?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12) "
+          "INSERT INTO meter_ledgers VALUES(?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13) "
           "ON CONFLICT(site_id, asset_id) DO UPDATE SET reading_ml = ?3, time_ms = ?4, epoch = ?5, "
           "drop_ml = ?6, has_risen = ?7, unknown_time_ms = ?8, lowest_old_reading_ml = ?9, "
-          "second_old_reading_ml = ?10, is_suspect = ?11, is_stalled = ?12") {}
+          "second_old_reading_ml = ?10, is_suspect = ?11, is_stalled = ?12, checksum = ?13") {}
 
 void MeterTable::write_ledger(SiteIndex site, uint16_t totaliser_index, const MeterLedger& ledger) {
-  update_total_.run(ledger.total_ml, site, totaliser_index);
-  upsert_ledger_.run(site, totaliser_index, ledger.reading_ml, ledger.time_ms, ledger.epoch, ledger.drop_ml,
-                     ledger.has_risen, ledger.unknown_time_ms, ledger.old_readings_ml[0],
-                     ledger.old_readings_ml[1], ledger.is_suspect, ledger.is_stalled);
+  const auto& totaliser = catalogue_.at(site).totalisers.at(totaliser_index);
+  update_total_.run(
+      ledger.total_ml,
+      Statement::compute_checksum(site, totaliser_index, totaliser.node, totaliser.is_river, ledger.total_ml),
+      site, totaliser_index);
+  upsert_ledger_.run_with_checksum(site, totaliser_index, ledger.reading_ml, ledger.time_ms, ledger.epoch,
+                                   ledger.drop_ml, ledger.has_risen, ledger.unknown_time_ms,
+                                   ledger.old_readings_ml[0], ledger.old_readings_ml[1], ledger.is_suspect,
+                                   ledger.is_stalled);
 }
 
 }  // namespace stormmesh

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/protocol/meter_ledger.h"
+#include "services/historian/catalogue.h"
 #include "services/historian/database.h"
 
 namespace stormmesh {
@@ -19,6 +20,7 @@ class MeterTable {
   void write_ledger(SiteIndex site, uint16_t totaliser_index, const MeterLedger& ledger);
 
  private:
+  Catalogue catalogue_;  // As stored.
   Statement update_total_;
   Statement upsert_ledger_;
 };

@@ -6,12 +6,13 @@
 #include "services/historian/key_table.h"
 #include "services/historian/record_store.h"
 #include "services/historian/store_alarms.h"
+#include "services/historian/store_identity.h"
 
 namespace stormmesh {
 namespace {
 
-std::vector<std::pair<StoreLocation, StoreAccess>> list_copies(Database& database,
-                                                               const StoreLocation& location) {
+std::vector<std::pair<StoreLocation, StoreAccess>> list_copies(Database& database) {
+  const StoreLocation& location = database.get_location();
   std::vector<std::pair<StoreLocation, StoreAccess>> copies;
   if (std::holds_alternative<PostgresUri>(location)) {
     copies.emplace_back(location, StoreAccess::kStandby);
@@ -24,24 +25,18 @@ std::vector<std::pair<StoreLocation, StoreAccess>> list_copies(Database& databas
 }
 
 // The site's records that a copy has intact and `database` has not.
-std::vector<StoredRecord> fetch_missing_records(Database& database, const StoreLocation& location,
-                                                SiteIndex site) {
+std::vector<StoredRecord> fetch_missing_records(Database& database, SiteIndex site) {
   KeySet keys;
   scan_intact_records(database, site, [&](const StoredRecord& stored) { keys.insert(stored.record.key); });
   std::vector<StoredRecord> records;
-  for (const auto& [copy_location, access] : list_copies(database, location)) {
-    try {
-      Database copy(copy_location, access);
-      scan_intact_records(copy, site, [&](const StoredRecord& stored) {
-        if (!keys.contains(stored.record.key)) {
-          keys.insert(stored.record.key);
-          records.push_back(stored);
-        }
-      });
-    } catch (const std::runtime_error&) {
-      continue;  // The alarm stays unless another copy has the records.
-    }
-  }
+  read_each_copy(database, [&](Database& copy) {
+    scan_intact_records(copy, site, [&](const StoredRecord& stored) {
+      if (!keys.contains(stored.record.key)) {
+        keys.insert(stored.record.key);
+        records.push_back(stored);
+      }
+    });
+  });
   return records;
 }
 
@@ -67,6 +62,18 @@ void scan_intact_records(Database& database, SiteIndex site, const RecordVisitor
   });
 }
 
+void read_each_copy(Database& database, const std::function<void(Database&)>& read_copy) {
+  for (const auto& [location, access] : list_copies(database)) {
+    try {
+      Database copy(location, access);
+      check_same_history(copy, database);
+      read_copy(copy);
+    } catch (const std::runtime_error&) {
+      continue;  // Another copy may have the rows.
+    }
+  }
+}
+
 void report_damaged_site(const StoreLocation& location, SiteIndex site, int64_t now_ms) {
   Database database(location, StoreAccess::kReadWrite);
   Transaction transaction(database);
@@ -74,8 +81,7 @@ void report_damaged_site(const StoreLocation& location, SiteIndex site, int64_t 
   transaction.commit();
 }
 
-std::vector<SiteIndex> repair_damaged_sites(Database& database, const StoreLocation& location,
-                                            size_t site_count) {
+std::vector<SiteIndex> repair_damaged_sites(Database& database, size_t site_count) {
   std::vector<SiteIndex> sites;
   for (const StoreAlarm& alarm : read_store_alarms(database)) {
     if (alarm.kind == StoreAlarmKind::kDamagedRecords && alarm.site < site_count) {
@@ -92,7 +98,7 @@ std::vector<SiteIndex> repair_damaged_sites(Database& database, const StoreLocat
   for (const SiteIndex site : sites) {
     damaged_keys[site].insert(store.get_keys(site));
     // Before the deletion, which may send the whole damaged page to the standby.
-    const std::vector<StoredRecord> copies = fetch_missing_records(database, location, site);
+    const std::vector<StoredRecord> copies = fetch_missing_records(database, site);
     store.delete_damaged_rows(site);
     for (const StoredRecord& stored : copies) {
       if (!store.get_keys(site).contains(stored.record.key)) {

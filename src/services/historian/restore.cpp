@@ -4,13 +4,16 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <numeric>
+
 #include "platform/support/input_error.h"
+#include "platform/support/sort_unique.h"
 #include "services/historian/archive.h"
 #include "services/historian/backup.h"
 #include "services/historian/catalogue_table.h"
+#include "services/historian/checked_tables.h"
 #include "services/historian/history_merge.h"
 #include "services/historian/key_table.h"
-#include "services/historian/orders/order_records.h"
 #include "services/historian/record_repair.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/store_copy.h"
@@ -23,6 +26,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kBatchItemCount = 65'536;
+
+std::string describe_omitted_rows(std::string_view table) {
+  return fmt::format("damaged rows of the table `{}` were left out", table);
+}
 
 // Adds to a copy of the backup the records that other stores have. They take the way of any refill, so the
 // gaps and volumes follow from them.
@@ -48,23 +55,10 @@ class RecordMerger {
     store_items();
   }
 
-  // Brings back the orders whose rows were left out, as a refill of the same records would.
   void replay_order_records() {
-    Database& target = archive_.get_database();
-    RecordStore store(target, expected_keys_.size());
-    Transaction transaction(target);
-    for (size_t site = 0; site < expected_keys_.size(); ++site) {
-      std::vector<Record> records;
-      scan_intact_records(target, site, [&](const StoredRecord& stored) {
-        if (is_order_record(stored.record)) {
-          records.push_back(stored.record);
-        }
-      });
-      for (const Record& record : records) {
-        archive_.get_orders().handle_stored_record(options_.boot_ms, site, record, store);
-      }
-    }
-    transaction.commit();
+    std::vector<SiteIndex> sites(expected_keys_.size());
+    std::iota(sites.begin(), sites.end(), 0);
+    archive_.replay_order_records(options_.boot_ms, sites);
   }
 
   // Leaves the records that no store had intact for the historian to repair.
@@ -144,6 +138,9 @@ class ReplacedStores {
         }
         // A backup that names this deployment is right, whatever the store holds.
         read_deployment_id(backup) ? check_same_history(store, backup) : check_same_history(backup, store);
+        for (const std::string_view table : hide_damaged_rows(store)) {
+          warnings_.push_back(describe_omitted_rows(table));
+        }
         stores_.push_back(std::move(store));
       });
     }
@@ -179,12 +176,17 @@ struct CheckedBackup {
       : database(open_input_store(request.backup_path, StoreAccess::kReadOnly)) {
     try {
       verified = verify_backup(database);
-      check_catalogue(database, request.catalogue);
+      // The restored store's catalogue is checked too, once it has been repaired.
+      if (verified.damaged_tables.empty()) {
+        check_catalogue(database, request.catalogue);
+      }
       check_deployment_id(database, request.keys.deployment_id);
     } catch (const std::runtime_error& error) {
       throw InputError(error.what());
     }
-    if (const std::optional<std::string_view> table = find_inconsistent_table(database.get_connection());
+    if (const std::optional<std::string_view> table = verified.damaged_tables.empty()
+                                                          ? find_inconsistent_table(database.get_connection())
+                                                          : verified.damaged_tables.front();
         table && !request.skips_damaged_records) {
       throw InputError(
           fmt::format("{}: a row of the table `{}` is damaged; use another backup, or --skip-damaged",
@@ -214,7 +216,7 @@ void merge_history(ReplacedStores& sources, const fs::path& path, const RestoreR
   sources.read_each([&](Database& source) { merge_conflicts(source, target); });
   sources.read_each([&](Database& source) { merge_levels(source, target); });
   for (const std::string_view table : delete_inconsistent_rows(target.get_connection())) {
-    warnings.push_back(fmt::format("damaged rows of the table `{}` were left out", table));
+    warnings.push_back(describe_omitted_rows(table));
   }
   transaction.commit();
 }
@@ -232,6 +234,10 @@ RestoreResult build_store(const RestoreRequest& request, CheckedBackup& backup,
   for (const SiteIndex site : backup.verified.damaged_sites) {
     report_damaged_site(path, site, heartbeat_ms);
   }
+  for (const std::string_view table : backup.verified.damaged_tables) {
+    report_damaged_site(path, kNoSite, heartbeat_ms);
+    result.warnings.push_back(describe_omitted_rows(table));
+  }
   merge_history(sources, path, request, result.warnings);
   {
     RecordMerger merger(path, request, heartbeat_ms);
@@ -245,6 +251,7 @@ RestoreResult build_store(const RestoreRequest& request, CheckedBackup& backup,
   Transaction transaction(store);
   record_backup(store, request.backup_path, backup.verified);
   transaction.commit();
+  sort_unique(result.warnings);
   return result;
 }
 

@@ -48,9 +48,7 @@ SqlValue read_value(const Row& row, int column, std::string_view type) {
     return row.get_real(column);
   }
   const std::span<const uint8_t> bytes = row.get_bytes(column);
-  return type == "TEXT"
-             ? SqlValue(std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()))
-             : bytes;
+  return type == "TEXT" ? SqlValue(view_as_text(bytes)) : bytes;
 }
 
 void copy_table(const Table& table, Database& source, Database& target) {

@@ -30,10 +30,11 @@ std::string format_damaged_rows(const TableCheck& check) {
   return fmt::format("FROM {} WHERE ({}) IS NOT TRUE", check.table, check.condition);
 }
 
-std::optional<std::string_view> find_failed_table(Connection& connection,
-                                                  std::span<const TableCheck> checks) {
+std::optional<std::string_view> find_failed_table(Connection& connection, std::span<const TableCheck> checks,
+                                                  std::string_view row_filter = "TRUE") {
   for (const TableCheck& check : checks) {
-    if (query_integer(connection, "SELECT count(*) " + format_damaged_rows(check)) > 0) {
+    if (query_integer(connection,
+                      fmt::format("SELECT count(*) {} AND {}", format_damaged_rows(check), row_filter)) > 0) {
       return check.table;
     }
   }
@@ -58,7 +59,7 @@ void check_tables(Connection& connection) {
 }
 
 void check_catalogue_tables(Connection& connection) {
-  refuse_damaged_table(connection, find_failed_table(connection, kCatalogueChecks));
+  refuse_damaged_table(connection, find_failed_table(connection, kCatalogueChecks, "checksum = 0"));
 }
 
 std::vector<std::string_view> delete_inconsistent_rows(Connection& connection) {

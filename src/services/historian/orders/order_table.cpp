@@ -2,27 +2,32 @@
 
 #include <utility>
 
+#include "services/historian/checked_tables.h"
+
 namespace stormmesh {
 
 void write_order_row(Database& database, const StoredOrder& order) {
   Statement(database, "DELETE FROM orders WHERE order_id = ? AND site_id = ?").run(order.id, order.site);
-  Statement(database, "INSERT INTO orders VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")
-      .run(order.id, order.site, order.actuator_index, order.action, order.setting, order.expires_at_ms,
-           order.author, order.submitted_ms, order.state, order.acknowledged_ms, order.has_copy,
-           order.target_id, order.is_authentic, order.refusal, order.sequence, pack_key(order.logged_key),
-           order.logged_base_version, order.may_lack_release);
+  Statement(database, "INSERT INTO orders VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")
+      .run_with_checksum(order.id, order.site, order.actuator_index, order.action, order.setting,
+                         order.expires_at_ms, order.author, order.submitted_ms, order.state,
+                         order.acknowledged_ms, order.has_copy, order.target_id, order.is_authentic,
+                         order.refusal, order.sequence, pack_key(order.logged_key), order.logged_base_version,
+                         order.may_lack_release);
 }
 
 void write_order_report(Database& database, ActuatorId actuator, const OrderReport& report) {
   const OrderSet& held = report.held;
   Statement(database, "DELETE FROM order_reports WHERE site_id = ? AND asset_id = ?")
       .run(actuator.site, actuator.index);
-  Statement(database, "INSERT INTO order_reports VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")
-      .run(actuator.site, actuator.index, report.key.epoch, report.key.sequence, report.time_ms, held.version,
-           held.ids[0], held.is_locked_out, held.ids[1], held.ids[2], held.ids[3]);
+  Statement(database, "INSERT INTO order_reports VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")
+      .run_with_checksum(actuator.site, actuator.index, report.key.epoch, report.key.sequence, report.time_ms,
+                         held.version, held.ids[0], held.is_locked_out, held.ids[1], held.ids[2],
+                         held.ids[3]);
 }
 
 std::vector<StoredOrder> read_stored_orders(Database& database) {
+  verify_table(database, "orders");
   std::vector<StoredOrder> orders;
   for (Statement query(database, "SELECT * FROM orders ORDER BY submitted_ms, sequence, order_id, site_id");
        query.step();) {
@@ -37,6 +42,7 @@ std::vector<StoredOrder> read_stored_orders(Database& database) {
 }
 
 std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database) {
+  verify_table(database, "order_reports");
   std::map<ActuatorId, ActuatorOrders> actuators;
   for (Statement query(database, "SELECT * FROM order_reports"); query.step();) {
     actuators[{query.get<SiteIndex>(0), query.get<uint8_t>(1)}].report = {

@@ -91,6 +91,8 @@ class PostgresCursor final : public Cursor {
     return ++row_ < result_.get_row_count();
   }
 
+  int get_column_count() const override { return result_.get_column_count(); }
+  SqlValue get_value(int column) const override { return result_.get_value(row_, column); }
   bool is_null(int column) const override { return result_.is_null(row_, column); }
   int64_t get_integer(int column) const override { return result_.get_integer(row_, column); }
   double get_real(int column) const override { return result_.get_real(row_, column); }

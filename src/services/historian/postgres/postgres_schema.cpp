@@ -5,6 +5,7 @@
 #include "platform/support/input_error.h"
 #include "services/historian/orders/order_migration.h"
 #include "services/historian/version5_migration.h"
+#include "services/historian/version6_migration.h"
 
 namespace stormmesh::postgres {
 namespace {
@@ -132,7 +133,8 @@ void migrate_schema(Session& session) {
   for (const auto& [target_version, sql] : {std::pair{3, kVersion3Tables},
                                             {4, kVersion4Migration},
                                             {4, kVersion4OrderMigration},
-                                            {5, kVersion5Migration}}) {
+                                            {5, kVersion5Migration},
+                                            {6, kVersion6Migration}}) {
     if (version < target_version) {
       session.execute(sql);
     }

@@ -39,6 +39,26 @@ void Result::Deleter::operator()(pg_result* handle) const { LIBPQ(PQclear)(handl
 
 int Result::get_row_count() const { return LIBPQ(PQntuples)(get_handle()); }
 
+int Result::get_column_count() const { return LIBPQ(PQnfields)(get_handle()); }
+
+SqlValue Result::get_value(int row, int column) const {
+  // The OIDs of the built-in types are fixed.
+  enum TypeOid : Oid { kBigint = 20, kSmallint = 21, kInteger = 23, kReal = 700 };
+  if (is_null(row, column)) {
+    return {};
+  }
+  switch (LIBPQ(PQftype)(get_handle(), column)) {
+    case kBigint:
+    case kSmallint:
+    case kInteger:
+      return get_integer(row, column);
+    case kReal:
+      return get_real(row, column);
+    default:
+      return view_as_text(get_bytes(row, column));
+  }
+}
+
 bool Result::is_null(int row, int column) const { return LIBPQ(PQgetisnull)(get_handle(), row, column) != 0; }
 
 std::span<const uint8_t> Result::get_bytes(int row, int column) const {

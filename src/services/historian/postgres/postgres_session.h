@@ -28,6 +28,8 @@ class Result {
 
   pg_result* get_handle() const { return handle_.get(); }
   int get_row_count() const;
+  int get_column_count() const;
+  SqlValue get_value(int row, int column) const;
   bool is_null(int row, int column) const;
   std::span<const uint8_t> get_bytes(int row, int column) const;
   // For SMALLINT, INTEGER, BIGINT and BOOLEAN.
@@ -47,6 +49,8 @@ class ResultRow final : public Row {
  public:
   ResultRow(const Result& result, int row) : result_(result), row_(row) {}
 
+  int get_column_count() const override { return result_.get_column_count(); }
+  SqlValue get_value(int column) const override { return result_.get_value(row_, column); }
   bool is_null(int column) const override { return result_.is_null(row_, column); }
   int64_t get_integer(int column) const override { return result_.get_integer(row_, column); }
   double get_real(int column) const override { return result_.get_real(row_, column); }

@@ -6,10 +6,10 @@
 #include <utility>
 
 #include "platform/support/input_error.h"
+#include "services/historian/database.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/sqlite/sqlite_records.h"
 #include "services/historian/sqlite/sqlite_schema.h"
-#include "services/historian/table_checks.h"
 
 namespace stormmesh::sqlite {
 namespace {
@@ -169,20 +169,10 @@ void SqliteConnection::scan_query(const std::string& sql, const RowHandler& hand
   }
 }
 
-// SQLite applies any -wal file that it finds, whatever the database's header says. Byte 18 of the header is 2
-// for as long as the database has a log of its own (https://sqlite.org/fileformat.html). It is read through
-// SQLite's descriptor, because closing another would drop this process's locks. The log is looked for twice,
-// because the historian may change the journal mode meanwhile.
 bool SqliteConnection::has_stale_log() const {
   sqlite3_file* file = nullptr;
   sqlite3_file_control(get_handle(), "main", SQLITE_FCNTL_FILE_POINTER, &file);
-  if (file == nullptr || file->pMethods == nullptr || !has_nonempty_log(path_)) {
-    return false;
-  }
-  uint8_t write_version = 0;
-  const int result = file->pMethods->xRead(file, &write_version, 1, 18);
-  return (result == SQLITE_IOERR_SHORT_READ || (result == SQLITE_OK && write_version == 1)) &&
-         has_nonempty_log(path_);
+  return file != nullptr && file->pMethods != nullptr && lineage_.is_log_foreign(*file, path_);
 }
 
 void SqliteConnection::disable_final_checkpoint() const {
@@ -202,6 +192,10 @@ void SqliteConnection::commit_transaction() {
     throw std::runtime_error(
         fmt::format("{}: the file was deleted or replaced while it was open", get_name()));
   }
+  // A simulation's file must not depend on chance, and leaves WAL mode when it closes.
+  if (!is_simulation_ && query_integer(*this, "PRAGMA user_version") == kSchemaVersion) {
+    execute(kWriteCommitMarker);
+  }
   execute("COMMIT");
 }
 
@@ -213,11 +207,16 @@ void SqliteConnection::abort_transaction() noexcept {
 
 void SqliteConnection::create_schema() {
   migrate_schema(*this);
-  if (access_ == StoreAccess::kHistorian && find_inconsistent_table(*this)) {
-    replace_malformed_file();
-  }
+  // A row whose name is damaged cannot be deleted while the index has the true name.
+  execute("REINDEX sites_by_name");
   execute("CREATE INDEX IF NOT EXISTS gaps_by_site ON runs(site_id) WHERE is_gap");
   execute(has_key_index() ? kKeyIndex : "DROP INDEX IF EXISTS runs_by_key");
+}
+
+void SqliteConnection::reject_malformed_store() {
+  if (access_ == StoreAccess::kHistorian) {
+    replace_malformed_file();
+  }
 }
 
 void SqliteConnection::create_key_index() {
@@ -286,6 +285,19 @@ void SqliteCursor::bind(std::span<const SqlValue> values) {
   sqlite3_reset(get_handle());
   for (int index = 0; const SqlValue& value : values) {
     connection_.check_result(bind_value(get_handle(), ++index, value));
+  }
+}
+
+SqlValue SqliteCursor::get_value(int column) const {
+  switch (sqlite3_column_type(get_handle(), column)) {
+    case SQLITE_NULL:
+      return {};
+    case SQLITE_INTEGER:
+      return get_integer(column);
+    case SQLITE_FLOAT:
+      return get_real(column);
+    default:
+      return view_as_text(get_bytes(column));
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include "platform/support/file.h"
 #include "services/historian/connection.h"
+#include "services/historian/sqlite/wal_lineage.h"
 
 namespace stormmesh::sqlite {
 
@@ -26,6 +27,8 @@ class SqliteConnection final : public Connection {
   void commit_transaction() override;
   void abort_transaction() noexcept override;
   bool has_malformed_predecessor() const override;
+  void reject_malformed_store() override;
+  void discard_cached_pages() override { sqlite3_db_release_memory(get_handle()); }
   void create_schema() override;
   std::unique_ptr<RecordTable> open_records() override;
 
@@ -56,6 +59,7 @@ class SqliteConnection final : public Connection {
   std::filesystem::path path_;
   StoreAccess access_;
   bool is_simulation_;
+  mutable WalLineage lineage_;
   FileDescriptor lock_;  // Before `handle_`, so that it is closed after it.
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
 };
@@ -72,6 +76,8 @@ class SqliteCursor final : public Cursor {
     return result == SQLITE_ROW;
   }
 
+  int get_column_count() const override { return sqlite3_column_count(get_handle()); }
+  SqlValue get_value(int column) const override;
   bool is_null(int column) const override { return sqlite3_column_type(get_handle(), column) == SQLITE_NULL; }
   int64_t get_integer(int column) const override { return sqlite3_column_int64(get_handle(), column); }
   // SQLite stores NaN as NULL.

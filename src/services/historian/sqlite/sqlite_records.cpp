@@ -107,7 +107,7 @@ class SqliteRecords final : public RecordTable {
  public:
   explicit SqliteRecords(SqliteConnection& connection)
       : connection_(connection),
-        insert_rows_(connection, "record_rows", "(NULL, ?, ?, ?, ?, ?, ?)"),
+        insert_rows_(connection, "record_rows", "(NULL, ?, ?, ?, ?, ?, ?, 1)"),
         insert_runs_(connection, "runs", "(?, ?, ?, ?, ?, ?)") {}
 
   void insert_records(std::span<const StoredRecord> records) override {
@@ -154,7 +154,8 @@ class SqliteRecords final : public RecordTable {
   }
 
   void update_row(const StoredRecord& stored) override {
-    Statement(connection_, "UPDATE record_rows SET volume_ml = ?, checksum = ? WHERE row_id = ?")
+    Statement(connection_,
+              "UPDATE record_rows SET volume_ml = ?, checksum = ?, end_marker = 1 WHERE row_id = ?")
         .run(stored.volume_ml, compute_row_checksum(stored),
              find_rows(stored.site, stored.record.key).first_row_id);
   }

@@ -6,6 +6,7 @@
 #include "services/historian/database.h"
 #include "services/historian/orders/order_migration.h"
 #include "services/historian/version5_migration.h"
+#include "services/historian/version6_migration.h"
 
 namespace stormmesh::sqlite {
 namespace {
@@ -126,6 +127,10 @@ CREATE TABLE store_alarms(alarm TEXT, site_id INTEGER, raised_ms INTEGER NOT NUL
                           PRIMARY KEY(alarm, site_id)) WITHOUT ROWID;
 )sql";
 
+// A flipped bit in the header of a row can merge two of its types, and move each later value one column to
+// the left. The checksum then reads this constant, and not NULL, which would pass as unverified.
+constexpr const char* kVersion6RecordMigration = "ALTER TABLE record_rows ADD COLUMN end_marker INTEGER";
+
 }  // namespace
 
 int64_t read_schema_version(Connection& connection) {
@@ -153,7 +158,9 @@ void migrate_schema(Connection& connection) {
                                             {3, kVersion3Migration},
                                             {4, kVersion4Migration},
                                             {4, kVersion4OrderMigration},
-                                            {5, kVersion5Migration}}) {
+                                            {5, kVersion5Migration},
+                                            {6, kVersion6Migration},
+                                            {6, kVersion6RecordMigration}}) {
     if (version < target_version) {
       connection.execute(sql);
     }

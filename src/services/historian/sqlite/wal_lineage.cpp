@@ -1,0 +1,171 @@
+#include "services/historian/sqlite/wal_lineage.h"
+
+#include <endian.h>
+
+#include <array>
+#include <bit>
+#include <cstring>
+#include <fstream>
+#include <span>
+#include <vector>
+
+#include "services/historian/sqlite/sqlite_files.h"
+
+namespace stormmesh::sqlite {
+
+const char* const kWriteCommitMarker = R"sql(
+UPDATE store_state SET commit_marker =
+  CAST(x'FF53544D48FF53FF' || coalesce(substr(commit_marker, -8), zeroblob(8)) || randomblob(8) AS BLOB))sql";
+
+namespace {
+
+struct CommitMarker {
+  uint64_t magic = 0;
+  uint64_t previous_id = 0;  // 0 in the first.
+  uint64_t id = 0;
+
+  bool is_valid() const { return be64toh(magic) == 0xFF53544D48FF53FF; }
+};
+
+// Their integers are big-endian.
+struct WalHeader {
+  uint32_t magic = 0;
+  uint32_t format_version = 0;
+  uint32_t page_size = 0;
+  uint32_t checkpoint_count = 0;
+  std::array<uint32_t, 2> salts{};
+  std::array<uint32_t, 2> checksum{};
+
+  bool operator==(const WalHeader&) const = default;
+};
+
+struct FrameHeader {
+  uint32_t page_number = 0;
+  uint32_t database_page_count = 0;  // 0 unless the frame ends a transaction.
+  std::array<uint32_t, 2> salts{};
+  std::array<uint32_t, 2> checksum{};
+};
+
+// Reads the frames that SQLite would.
+class WalReader {
+ public:
+  explicit WalReader(const std::filesystem::path& path) : file_(path.string() + "-wal", std::ios::binary) {
+    constexpr uint32_t kMaxPageSize = 65'536;
+    read_bytes(std::span(&header_, 1));
+    sums_ = {be32toh(header_.checksum[0]), be32toh(header_.checksum[1])};
+    page_.resize(std::min(be32toh(header_.page_size), kMaxPageSize) / sizeof(uint32_t));
+  }
+
+  const WalHeader& get_header() const { return header_; }
+
+  // False after the last valid frame.
+  bool read_frame() {
+    if (page_.size() * sizeof(uint32_t) < sizeof(CommitMarker) || !read_bytes(std::span(&frame_, 1)) ||
+        frame_.salts != header_.salts || !read_bytes(std::span(page_))) {
+      return false;
+    }
+    add_to_checksum(std::array{frame_.page_number, frame_.database_page_count});
+    add_to_checksum(page_);
+    return sums_ == std::array{be32toh(frame_.checksum[0]), be32toh(frame_.checksum[1])};
+  }
+
+  uint32_t get_database_page_count() const { return be32toh(frame_.database_page_count); }
+  int64_t get_page_end() const { return int64_t{be32toh(frame_.page_number)} * be32toh(header_.page_size); }
+  CommitMarker get_marker() const {
+    std::array<std::byte, sizeof(CommitMarker)> bytes{};
+    std::memcpy(bytes.data(), std::as_bytes(std::span(page_)).last(bytes.size()).data(), bytes.size());
+    return std::bit_cast<CommitMarker>(bytes);
+  }
+
+ private:
+  bool read_bytes(auto values) {
+    return file_
+        .read(reinterpret_cast<char*>(values.data()), static_cast<std::streamsize>(values.size_bytes()))
+        .good();
+  }
+
+  void add_to_checksum(std::span<const uint32_t> words) {
+    const bool is_big_endian = (be32toh(header_.magic) & 1) != 0;
+    for (size_t index = 0; index < words.size(); ++index) {
+      sums_[index % 2] +=
+          (is_big_endian ? be32toh(words[index]) : le32toh(words[index])) + sums_[1 - index % 2];
+    }
+  }
+
+  std::ifstream file_;
+  WalHeader header_;
+  FrameHeader frame_;
+  std::vector<uint32_t> page_;
+  std::array<uint32_t, 2> sums_{};
+};
+
+// Beyond the end of the file it is zeros. nullopt if the read fails.
+template <typename Value>
+std::optional<Value> read_value(sqlite3_file& database, int64_t offset) {
+  Value value{};
+  const int result = database.pMethods->xRead(&database, &value, sizeof value, offset);
+  return result == SQLITE_OK || result == SQLITE_IOERR_SHORT_READ ? std::optional(value) : std::nullopt;
+}
+
+std::optional<CommitMarker> read_marker(sqlite3_file& database, int64_t page_end) {
+  return read_value<CommitMarker>(database, page_end - static_cast<int64_t>(sizeof(CommitMarker)));
+}
+
+// A flipped bit in the database's marker must not cost the commits in its -wal.
+bool is_same_id(uint64_t first, uint64_t second) { return std::popcount(first ^ second) <= 4; }
+
+bool is_continued_by(const CommitMarker& stored, const CommitMarker& logged) {
+  return is_same_id(stored.id, logged.id) || is_same_id(stored.id, logged.previous_id) ||
+         (logged.previous_id == 0 && !stored.is_valid());
+}
+
+}  // namespace
+
+bool WalLineage::is_log_foreign(sqlite3_file& database, const std::filesystem::path& path) {
+  // Twice, because the historian may change the journal mode or write the marker's page meanwhile.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    // Byte 18 of the header is 2 for as long as the database has a log of its own.
+    if (!has_nonempty_log(path) ||
+        (read_value<uint8_t>(database, 18).value_or(2) >= 2 && !lacks_database_commit(database, path))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool WalLineage::lacks_database_commit(sqlite3_file& database, const std::filesystem::path& path) {
+  if (matched_marker_ && read_marker(database, matched_marker_->page_end).value_or(CommitMarker{}).id ==
+                             matched_marker_->commit_id) {
+    return false;
+  }
+  WalReader log(path);
+  std::optional<CommitMarker> stored;
+  int64_t page_end = 0;
+  bool has_committed_marker = false;
+  bool is_first_commit = false;
+  for (uint32_t frame_count = 1; log.read_frame(); ++frame_count) {
+    if (const CommitMarker logged = log.get_marker(); logged.is_valid()) {
+      is_first_commit = logged.previous_id == 0;
+      if (std::exchange(page_end, log.get_page_end()) != log.get_page_end()) {
+        stored = read_marker(database, page_end);
+      }
+      if (!stored || is_continued_by(*stored, logged)) {
+        matched_marker_ =
+            stored && stored->is_valid() ? std::optional(MarkerPosition{page_end, stored->id}) : std::nullopt;
+        return false;
+      }
+    }
+    if (const uint32_t page_count = log.get_database_page_count(); page_count != 0) {
+      // VACUUM and `.restore` move the marker, and write every page but that of SQLite's locks.
+      if (std::exchange(frame_count, 0) + 1 >= page_count && !is_first_commit) {
+        return false;
+      }
+      has_committed_marker = page_end != 0;
+      is_first_commit = false;
+    }
+  }
+  // The log has been restarted meanwhile if its header is new.
+  return has_committed_marker && WalReader(path).get_header() == log.get_header();
+}
+
+}  // namespace stormmesh::sqlite
