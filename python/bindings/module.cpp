@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "analysis/harm/matching_runs.h"
 #include "analysis/harm/verdict.h"
 #include "platform/support/input_error.h"
 #include "python_city.h"
@@ -16,6 +17,12 @@ PYBIND11_MODULE(_core, module) {
                stormmesh::judge_harm({summaries.at(0), summaries.at(1), summaries.at(2), summaries.at(3)}))
         .dump();
   });
+  module.def("require_matching_run", [](const std::string& name, const std::string& summaries_json,
+                                        const std::string& policy, double extra_s) {
+    const nlohmann::json summaries = nlohmann::json::parse(summaries_json);
+    stormmesh::require_matching_run(name, summaries.at(0), summaries.at(1), policy, extra_s);
+  });
+  module.attr("EXTRA_DRAIN_H") = stormmesh::kExtraDrainHours;
   stormmesh::bind_city(module);
   stormmesh::bind_simulation(module);
 }

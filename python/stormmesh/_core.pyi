@@ -3,6 +3,7 @@ from os import PathLike
 from pathlib import Path
 
 VERSION: str
+EXTRA_DRAIN_H: int
 
 class InputError(ValueError): ...
 
@@ -11,6 +12,9 @@ def exit_with_parent() -> None:
 
 def judge_harm(summaries_json: str) -> str:
     """From the JSON array [run, passive, longer run or null, longer passive or null] to the verdict as JSON."""
+
+def require_matching_run(name: str, summaries_json: str, policy: str, extra_s: float) -> None:
+    """Raises InputError unless the JSON array [summary, reference] holds runs of one scenario."""
 
 class City:
     def __init__(self, path: str | PathLike[str], seed: int | None, duration_h: float | None,

@@ -2,9 +2,7 @@
 
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """
-import ctypes
 import json
-import os
 from pathlib import Path
 
 import pytest
@@ -47,34 +45,8 @@ def test_a_short_gap_in_a_rain_file_without_repeated_rows_does_not_fall_as_rain(
         pytest.fail(f"{depth_mm:.1f} mm fell; the seven rows have 6.0")
 
 
-def test_a_later_storm_in_an_inflow_series_is_no_stored_water():
-    points = "".join(f"Q {hour} 0\nQ {hour + 0.1} 0.03\nQ {hour + 0.6} 0.03\nQ {hour + 0.7} 0\n"
-                     for hour in (3, 75))
-    orders = SHUT_GATE.format(14_400) + SHUT_GATE.format(7200).replace("time_s = 0", "time_s = 268000")
-    scenario = write_scenario(model=f"{TANK_MODEL}[INFLOWS]\nT1 FLOW Q\n[TIMESERIES]\n{points}", rain="0,0",
-                              tables=orders)
-    if "of final storage" in run_program("run", scenario, "--judge-harm", "--out", "run"):
-        pytest.fail("the inflow at 75 h counts against a run of 4 h")
-
-
 def test_passive_obeys_the_orders_of_the_scenario_that_it_is_compared_on():
     scenario = write_scenario(rain="0,0\n10,2\n130,0", tables=SHUT_GATE.format(20_000))
     assert run_scenario(scenario)["river_spill_ml"] > 0
     if run_scenario(scenario, "--policy", "passive")["river_spill_ml"] == 0:
         pytest.fail("the gate stayed open under passive")
-
-
-@pytest.mark.skipif("STORMMESH_SWMM_LIBRARY" not in os.environ, reason="STORMMESH_SWMM_LIBRARY is not set")
-def test_swmm_takes_a_hot_start_when_a_rule_acts_on_a_driven_link():
-    model = (f"{TANK_MODEL}[CONTROLS]\nRULE R\nIF NODE T1 DEPTH > 1\nTHEN ORIFICE G1 SETTING = 0.5\n"
-             f'[FILES]\nSAVE HOTSTART "{Path.cwd()}/initial.hsf"\n')
-    Path("initial.inp").write_text(model)
-    library = ctypes.CDLL(os.environ["STORMMESH_SWMM_LIBRARY"])
-    assert library.swmm_run(b"initial.inp", b"initial.rpt", b"initial.out") == 0
-    scenario = write_scenario(model=model.replace("SAVE HOTSTART", "USE HOTSTART"))
-    run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
-    try:
-        run_scenario(scenario, "--plant", "swmm")
-    except AssertionError as error:
-        assert "ERROR 333" in str(error)
-        pytest.fail("SWMM refuses the file, because the rewritten model has more nodes and links")

@@ -51,6 +51,17 @@ def test_rain_after_the_run_is_no_stored_water():
     assert "Harm: none" in run_program("run", scenario, "--judge-harm", "--out", "run")
 
 
+@pytest.mark.parametrize("plant", ["native", pytest.param("swmm", marks=pytest.mark.skipif(
+    "STORMMESH_SWMM_LIBRARY" not in os.environ, reason="STORMMESH_SWMM_LIBRARY is not set"))])
+def test_a_later_storm_in_an_inflow_series_is_no_stored_water(plant):
+    points = "".join(f"Q {hour} 0\nQ {hour + 0.1} 0.03\nQ {hour + 0.6} 0.03\nQ {hour + 0.7} 0\n"
+                     for hour in (3, 75))
+    orders = SHUT_GATE.format(14_400) + SHUT_GATE.format(7200).replace("time_s = 0", "time_s = 268000")
+    scenario = write_scenario(model=f"{TANK_MODEL}[INFLOWS]\nT1 FLOW Q\n[TIMESERIES]\n{points}", rain="0,0",
+                              tables=orders)
+    assert "Harm: none" in run_program("run", scenario, "--judge-harm", "--plant", plant, "--out", "run")
+
+
 def test_compare_replaces_nothing_while_one_of_its_runs_is_busy():
     arguments = ["compare", write_scenario(), "--policy", "mesh", "--out", "out", "--jobs", 1, "--force"]
     run_program(*arguments)

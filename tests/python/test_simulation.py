@@ -39,6 +39,17 @@ def test_stepping_gives_the_summary_of_the_run_command(scenario, tmp_path, polic
     assert drop_wall_time(simulation.summary()) == drop_wall_time(expected)
 
 
+def test_judge_harm_refuses_any_baseline_but_the_passive_run_of_its_storm(scenario):
+    run = stormmesh.Simulation(scenario, policy="local").summary()
+    passive = stormmesh.Simulation(scenario, policy="passive").summary()
+    assert stormmesh.judge_harm(run, passive)["status"] == "none"
+    other_storm = {**passive, "run": passive["run"] | {"forcing_checksum": 1}}
+    for baselines, message in [([run], "run.policy"), ([other_storm], "rain"),
+                               ([passive, run, passive], "longer_run: run.simulated_s")]:
+        with pytest.raises(stormmesh.InputError, match=message):
+            stormmesh.judge_harm(run, *baselines)
+
+
 def test_without_actions_the_links_follow_the_model(scenario):
     expected = stormmesh.Simulation(scenario, policy="passive").summary()["water"]
     assert stormmesh.Simulation(scenario).summary()["water"] == expected

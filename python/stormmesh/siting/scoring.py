@@ -1,7 +1,7 @@
 """Scores and judges outcomes against today's city under `passive`, as docs/comparison.md defines it."""
 from collections.abc import Iterable
 
-from ..harm import Verdict, judge_harm
+from ..harm import Verdict, judge_summaries
 from .trials import HOUR_S, Outcome, Storm
 
 NEGLIGIBLE_M3 = 1.0
@@ -25,7 +25,7 @@ def list_harms(verdict: Verdict) -> dict[str, str]:
 def select_own_harms(harms: dict[str, str], ungated_harms: Iterable[str], outcome: Outcome,
                      ungated: Outcome) -> dict[str, str]:
     """Drops each harm that the existing equipment does too, unless `outcome` is harm even against that."""
-    added = {check["name"] for check in judge_harm(outcome.summary, ungated.summary)["checks"]
+    added = {check["name"] for check in judge_summaries(outcome.summary, ungated.summary)["checks"]
              if check["status"] != "none"}
     return {name: text for name, text in harms.items() if name not in ungated_harms or name in added}
 
@@ -36,9 +36,9 @@ def find_storm_harm(outcomes: Outcomes, passive: Outcomes, ungated: Outcomes | N
     With `ungated`, only harm that the new gates cause counts. Storage is left to the run of the whole record.
     """
     for storm, outcome in outcomes.items():
-        harms = list_harms(judge_harm(outcome.summary, passive[storm].summary))
+        harms = list_harms(judge_summaries(outcome.summary, passive[storm].summary))
         if harms and ungated:
-            ungated_harms = list_harms(judge_harm(ungated[storm].summary, passive[storm].summary))
+            ungated_harms = list_harms(judge_summaries(ungated[storm].summary, passive[storm].summary))
             harms = select_own_harms(harms, ungated_harms, outcome, ungated[storm])
         if harms:
             return f"{'; '.join(harms.values())} in the storm at {storm.start_s / HOUR_S:.1f} h"

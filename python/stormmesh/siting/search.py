@@ -7,7 +7,7 @@ import random
 from typing import NamedTuple
 
 from .. import _core
-from ..harm import Verdict, judge_harm
+from ..harm import Verdict, judge_summaries
 from .evaluator import Evaluator
 from .scoring import NEGLIGIBLE_M3, Outcomes, compute_spill_m3, find_storm_harm, list_harms, select_own_harms
 from .trials import HOUR_S, Gate, GateSet, Outcome, Storm, find_record_s, split_storms
@@ -138,10 +138,11 @@ class Search:
     def confirm_gates(self, gates: tuple[Gate, ...]) -> Confirmation:
         # The existing equipment runs now too, while workers are idle.
         outcome, passive, _ = self.run_record([gates, None, ()])
-        verdict = judge_harm(outcome.summary, passive.summary)
+        verdict = judge_summaries(outcome.summary, passive.summary)
         if verdict["extra_drain_h"]:
             longer, longer_passive = self.run_record([gates, None], verdict["extra_drain_h"])
-            verdict = judge_harm(outcome.summary, passive.summary, longer.summary, longer_passive.summary)
+            verdict = judge_summaries(outcome.summary, passive.summary, longer.summary,
+                                      longer_passive.summary)
         return Confirmation(verdict, find_storm_harm(self.run_record_storms(gates), self.passive), outcome,
                             passive)
 

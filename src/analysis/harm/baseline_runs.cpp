@@ -1,5 +1,6 @@
 #include "analysis/harm/baseline_runs.h"
 
+#include <algorithm>
 #include <fstream>
 
 #include "platform/support/input_error.h"
@@ -8,6 +9,25 @@
 #include "simulation/simulator/simulator.h"
 
 namespace stormmesh {
+namespace {
+
+// From `end_s` on, only the least flow of `series` is left.
+Curve keep_base_flow(const Curve& series, double end_s) {
+  const double base_m3s = std::ranges::min(series.points, {}, &CurvePoint::y).y;
+  Curve result = series;
+  std::erase_if(result.points, [&](const CurvePoint& point) { return point.x >= end_s; });
+  if (!result.points.empty()) {
+    result.points.push_back({end_s, series.interpolate(end_s)});
+  }
+  for (const double time_s : {std::max(end_s + 1, series.points.front().x), series.points.back().x}) {
+    if (result.points.empty() || time_s > result.points.back().x) {
+      result.points.push_back({time_s, base_m3s});
+    }
+  }
+  return result;
+}
+
+}  // namespace
 
 nlohmann::json read_run_summary(const std::filesystem::path& path) {
   const std::filesystem::path file_path = is_directory(path) ? path / kSummaryFileName : path;
@@ -26,6 +46,13 @@ City extend_without_rain(City city, double extra_s) {
     if (removed_count > 0 || (!gauge.intensities.empty() && gauge.intensities.back().y > 0)) {
       gauge.intensities.push_back({end_s, 0});
       city.has_replacement_rain = true;
+    }
+  }
+  for (ExternalInflow& inflow : city.model.external_inflows) {
+    if (inflow.series != kNoIndex && city.model.series[inflow.series].points.back().x > end_s + 1) {
+      city.model.series.push_back(keep_base_flow(city.model.series[inflow.series], end_s));
+      inflow.series = city.model.series.size() - 1;
+      city.has_replacement_inflows = true;
     }
   }
   city.model.options.duration_s += extra_s;

@@ -12,7 +12,7 @@ namespace stormmesh {
 // `path` is a run's directory or its summary.json. Throws InputError if it holds no summary.
 nlohmann::json read_run_summary(const std::filesystem::path& path);
 
-// `city` for `extra_s` longer, in which no rain falls.
+// `city` for `extra_s` longer, in which no rain falls and each inflow series has only its least flow.
 City extend_without_rain(City city, double extra_s);
 
 // Simulates, in temporary directories, those of `runs` that are null and that the verdict depends on. Uses

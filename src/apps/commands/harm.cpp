@@ -4,6 +4,7 @@
 #include <set>
 
 #include "analysis/harm/baseline_runs.h"
+#include "analysis/harm/matching_runs.h"
 #include "apps/commands/commands.h"
 #include "platform/support/input_error.h"
 #include "simulation/harness/run_directory.h"
@@ -24,15 +25,7 @@ struct HarmArguments {
 nlohmann::json read_matching_summary(const fs::path& path, const nlohmann::json& run,
                                      const std::string& policy, double extra_s) {
   nlohmann::json summary = read_run_summary(path);
-  const auto require_equal = [&](const char* key, const nlohmann::json& expected) {
-    if (summary["run"][key] != expected) {
-      throw InputError(fmt::format("{}: run.{} is {}; expected {}", path.string(), key,
-                                   summary["run"][key].dump(), expected.dump()));
-    }
-  };
-  require_equal("policy", policy);
-  require_equal("plant", run["run"].at("plant"));
-  require_equal("simulated_s", run["run"].at("simulated_s").get<double>() + extra_s);
+  require_matching_run(path.string(), summary, run, policy, extra_s);
   return summary;
 }
 
@@ -42,16 +35,7 @@ std::optional<RunDescription> find_run_description(const fs::path& path) {
   return exists(directory / kRunFileName) ? std::optional(read_run_description(directory)) : std::nullopt;
 }
 
-std::vector<std::string> list_outfalls(const fs::path& path) {
-  std::vector<std::string> names;
-  for (const auto& [name, volume_ml] :
-       read_run_summary(path)["water"].value("outfalls_ml", nlohmann::json::object_t())) {
-    names.push_back(name);
-  }
-  return names;
-}
-
-// The sites and the controllers' settings may differ, as when a plan with new gates is judged.
+// What only the runs' directories can tell.
 void require_same_scenario(const fs::path& path, const fs::path& reference_path, bool compares_rain) {
   const auto require_equal = [&](const auto& first, const auto& second, const char* subject) {
     if (first != second) {
@@ -59,7 +43,6 @@ void require_same_scenario(const fs::path& path, const fs::path& reference_path,
                                    path.string(), subject, reference_path.string()));
     }
   };
-  require_equal(list_outfalls(path), list_outfalls(reference_path), "outfalls");
   const std::optional<RunDescription> run = find_run_description(path);
   const std::optional<RunDescription> reference = find_run_description(reference_path);
   if (!run || !reference) {
@@ -81,7 +64,7 @@ void run_harm_command(const HarmArguments& arguments) {
   if (const auto& [run_path, passive_path] = arguments.longer_paths; !run_path.empty()) {
     runs.longer_run =
         read_matching_summary(run_path, runs.run, runs.run["run"]["policy"], kExtraDrainHours * 3600);
-    runs.longer_passive = read_matching_summary(passive_path, runs.run, "passive", kExtraDrainHours * 3600);
+    runs.longer_passive = read_matching_summary(passive_path, runs.longer_run, "passive", 0);
     // The longer runs leave out the rain that falls after the shorter ones end.
     require_same_scenario(run_path, arguments.run_path, /*compares_rain=*/false);
     require_same_scenario(passive_path, run_path, /*compares_rain=*/true);

@@ -4,6 +4,7 @@
 
 #include "model/city/ponding.h"
 #include "simulation/harness/result_tables.h"
+#include "simulation/harness/run_directory.h"
 
 namespace stormmesh {
 namespace {
@@ -76,6 +77,7 @@ RunSummary summarise_plant(const City& city, const RunOptions& options, const Pl
   RunSummary summary{.policy = options.policy,
                      .plant = options.plant,
                      .seed = city.scenario.seed,
+                     .forcing_checksum = compute_forcing_checksum(city.model),
                      .ledger = hydraulics.compute_ledger(),
                      .continuity_error = hydraulics.compute_continuity_error(),
                      .years = plant.get_spill_meter().get_years(),

@@ -207,6 +207,7 @@ std::string format_summary_json(const RunSummary& summary) {
                    {{"policy", get_policy_name(summary.policy)},
                     {"plant", get_plant_name(summary.plant)},
                     {"seed", summary.seed},
+                    {"forcing_checksum", summary.forcing_checksum},
                     {"wall_s", summary.wall_s},
                     {"simulated_s", summary.simulated_s},
                     {"missed_deadline_count", summary.sites.missed_deadline_count}}}};

@@ -33,6 +33,7 @@ struct RunSummary {
   Policy policy = Policy::kMesh;
   PlantBackend plant = PlantBackend::kNative;
   uint64_t seed = 0;
+  uint32_t forcing_checksum = 0;  // See compute_forcing_checksum.
 
   WaterLedger ledger;
   std::optional<double> continuity_error;  // As a fraction of inflow, on a plant that cannot keep P3.

@@ -31,9 +31,11 @@ int64_t convert_to_ml(double volume_m3) { return std::llround(volume_m3 * 1e6); 
 struct FlowIntegral {
   double volume_m3 = 0;
   double last_flow_m3s = 0;
+  double mean_flow_m3s = 0;  // Of the last step.
 
   void add_step(double flow_m3s, double step_s) {
-    volume_m3 += (std::exchange(last_flow_m3s, flow_m3s) + flow_m3s) / 2 * step_s;
+    mean_flow_m3s = (std::exchange(last_flow_m3s, flow_m3s) + flow_m3s) / 2;
+    volume_m3 += mean_flow_m3s * step_s;
   }
 };
 
@@ -73,11 +75,13 @@ class SwmmHydraulics final : public Hydraulics {
 
   // SWMM keeps its own routing step, and stops at the end of a step that is nearest to the sample.
   // Cutting steps at each sample would add a fifth to Lindmere's steps and change the calibrated result.
+  // Without actuators a step may span many samples, so SWMM runs ahead and the outflows are interpolated.
   void advance(int64_t duration_ms, WorkerPool* /*pool*/) override {
     time_ms_ += duration_ms;
     const bool is_last = time_ms_ >= std::llround(model_.options.duration_s * 1000);
+    const double time_s = time_ms_ / 1000.0;
     while (elapsed_s_ < phase_duration_s_ &&
-           (is_last || elapsed_s_ + last_step_s_ / 2 <= time_ms_ / 1000.0)) {
+           (is_last || (runs_ahead_ ? elapsed_s_ < time_s : elapsed_s_ + last_step_s_ / 2 <= time_s))) {
       take_step();
     }
     publish_state();
@@ -274,9 +278,11 @@ class SwmmHydraulics final : public Hydraulics {
 
   void publish_state() {
     discharging_nodes_.clear();
+    const double lead_s = runs_ahead_ ? std::max(0.0, elapsed_s_ - time_ms_ / 1000.0) : 0;
     for (size_t node = 0; node < model_.nodes.size(); ++node) {
       depths_m_[node] = session_->get_value(Property::kNodeDepth, node_indices_[node]) * units_.length_m;
-      const int64_t outflow_ml = convert_to_ml(outflows_[node].volume_m3);
+      const int64_t outflow_ml =
+          convert_to_ml(outflows_[node].volume_m3 - lead_s * outflows_[node].mean_flow_m3s);
       if (std::exchange(outflows_ml_[node], outflow_ml) != outflow_ml) {
         discharging_nodes_.push_back(node);
       }
@@ -299,6 +305,7 @@ class SwmmHydraulics final : public Hydraulics {
   const City& city_;
   const Model& model_;
   UnitScales units_;
+  bool runs_ahead_ = list_controllable_links(city_).empty();
   std::vector<uint32_t> drivable_links_;
   std::vector<uint32_t> regulators_;  // Every link that is not a conduit.
   std::vector<uint32_t> outlet_nodes_;

@@ -9,10 +9,13 @@
 #include <numeric>
 #include <utility>
 
+#include "model/city/input_limits.h"
 #include "model/plant/hydraulics.h"
 #include "model/plant/native/weather.h"
+#include "model/plant/swmm/hot_start_file.h"
 #include "model/plant/swmm/input_editor.h"
 #include "model/plant/swmm/warm_up_input.h"
+#include "platform/support/text_file.h"
 
 namespace stormmesh::swmm {
 namespace {
@@ -130,6 +133,12 @@ class InputRewriter {
   void replace_rain() {
     const int64_t interval_s = compute_rain_interval_s(model_);
     const NameIndex gauge_names(model_.gauges);
+    // SWMM scales a reading when it reads ahead, and the first ones not at all. The series has the factors.
+    editor_.edit_rows("ADJUST", [](const inp::Row& row, Fields& fields) {
+      if (row.has_keyword(0, "RAIN")) {
+        fields.clear();
+      }
+    });
     editor_.append_line("[OPTIONS]\nIGNORE_RAINFALL NO\n[TIMESERIES]");
     editor_.edit_rows("RAINGAGE", [&](const inp::Row& row, Fields& fields) {
       const uint32_t gauge = row.get_reference(0, "gauge", gauge_names);
@@ -138,6 +147,30 @@ class InputRewriter {
       fields = {fields[0],         "INTENSITY",  format_duration(interval_s),
                 snow_catch_factor, "TIMESERIES", series_name};
       append_rain_series(series_name, model_.gauges[gauge].intensities, interval_s);
+    });
+  }
+
+  void replace_inflows() {
+    const NameIndex node_names(model_.nodes);
+    std::map<uint32_t, uint32_t> series_by_node;
+    for (const ExternalInflow& inflow : model_.external_inflows) {
+      series_by_node[inflow.node] = inflow.series;
+    }
+    const double unit_m3s = get_unit_scales(model_.options.flow_units).flow_m3s;
+    editor_.append_line("[TIMESERIES]");
+    editor_.edit_rows("INFLOW", [&](const inp::Row& row, Fields& fields) {
+      const auto entry = series_by_node.find(row.get_reference(0, "node", node_names));
+      if (!row.has_keyword(1, "FLOW") || entry == series_by_node.end() || entry->second == kNoIndex) {
+        return;
+      }
+      fields[2] = fmt::format("stormmesh_inflow_{}", row.get_line_number());
+      int64_t time_s = INT64_MIN;
+      for (const CurvePoint& point : model_.series[entry->second].points) {
+        // SWMM needs increasing times.
+        time_s = std::max<int64_t>(model_.options.start_unix_s + std::llround(point.x), time_s + 1);
+        editor_.append_line("{} {:%m/%d/%Y %H:%M:%S} {:.9g}", fields[2], fmt::gmtime(time_s),
+                            point.y / unit_m3s);
+      }
     });
   }
 
@@ -197,11 +230,14 @@ class InputRewriter {
     return stand_in_names;
   }
 
-  RewrittenInput finish() {
+  RewrittenInput finish(const std::filesystem::path& work_directory) {
     if (phase_ == RunPhase::kWarmUp) {
       edit_for_warm_up(model_, get_phase_duration_s(city_, phase_), editor_);
     }
     std::map<uint32_t, std::string> stand_in_names = redirect_rule_actions();
+    if (!stand_in_names.empty()) {
+      extend_hot_start(stand_in_names.size(), work_directory / "EXTENDED_HOTSTART");
+    }
     if (phase_ == RunPhase::kWarmUp || !stand_in_names.empty()) {
       // SWMM must have read the links and expressions that a rule names.
       editor_.append_line("[CONTROLS]");
@@ -211,6 +247,17 @@ class InputRewriter {
   }
 
  private:
+  // SWMM refuses a file that lacks the two nodes and the link of each stand-in.
+  void extend_hot_start(size_t stand_in_count, const std::filesystem::path& path) {
+    editor_.edit_rows("FILE", [&](const inp::Row& row, Fields& fields) {
+      if (row.has_keyword(0, "USE") && row.has_keyword(1, "HOTSTART") && fields.size() > 2) {
+        const std::string content = read_text_file(editor_.resolve_path(fields[2]), kMaxDataFileBytes);
+        write_text_file(path, append_empty_assets(content, 2 * stand_in_count, stand_in_count));
+        fields[2] = path;
+      }
+    });
+  }
+
   void resolve_paths(std::string_view section_prefix, size_t keyword_field, std::string_view keyword,
                      size_t path_field) {
     editor_.edit_rows(section_prefix, [&](const inp::Row& row, Fields& fields) {
@@ -234,9 +281,11 @@ class InputRewriter {
       const double end_s = std::min<double>(intensities[index + 1].x, duration_s);
       for (time_s = std::max(static_cast<int64_t>(intensities[index].x) / interval_s * interval_s, time_s);
            time_s < end_s; time_s += interval_s) {
-        editor_.append_line(
-            "{} {} {:.9g}", name, format_duration(time_s),
-            native::integrate_rain_m(intensities, time_s, time_s + interval_s) / interval_s * units_per_mps);
+        const double mean_mps =
+            native::integrate_rain_m(intensities, time_s, time_s + interval_s) / interval_s;
+        const double factor =
+            model_.climate.rain_factors[native::get_calendar_time(model_, 1000 * time_s).month_index];
+        editor_.append_line("{} {} {:.9g}", name, format_duration(time_s), factor * mean_mps * units_per_mps);
       }
     }
     editor_.append_line("{} {} 0", name, format_duration(time_s));
@@ -279,11 +328,14 @@ RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& driv
       (has_rain_that_swmm_skips(city.model) && city.model.unsupported_features.empty())) {
     rewriter.replace_rain();
   }
+  if (city.has_replacement_inflows && phase == RunPhase::kStorm) {
+    rewriter.replace_inflows();
+  }
   if (get_phase_duration_s(city, RunPhase::kWarmUp) > 0) {
     rewriter.remove_unrestorable_quality();
   }
   rewriter.remove_pump_depths();
-  return rewriter.finish();
+  return rewriter.finish(work_directory);
 }
 
 }  // namespace stormmesh::swmm

@@ -1,0 +1,15 @@
+// Checks that summaries from a user belong together, since a verdict against any other run means nothing.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace stormmesh {
+
+// Throws InputError, which starts with `name`, unless `summary` is of `policy`, has the plant and the
+// outfalls of `reference`, and lasts `extra_s` longer. With `extra_s` 0 it must also have the same rain and
+// time series. The sites and the pipes may differ, as when a plan with new gates is judged.
+void require_matching_run(const std::string& name, const nlohmann::json& summary,
+                          const nlohmann::json& reference, const std::string& policy, double extra_s = 0);
+
+}  // namespace stormmesh
