@@ -62,6 +62,12 @@ def test_a_brief_crash_in_a_cloudburst_floods_no_street(tmp_path):
     assert find_failed_checks(tmp_path, "retrofit-town/60/2004/extreme", crash) == {}
 
 
+@pytest.mark.parametrize("start_s", [-1400, -1101, -800, -500, 100])
+def test_a_reboot_keeps_a_gate_within_its_wear_limits(tmp_path, start_s):
+    crash = POWER_LOSS | {"kind": "crash", "start_s": start_s, "duration_s": 5}
+    assert find_failed_checks(tmp_path, "old-town/60/2012/heavy", crash) == {}
+
+
 @pytest.mark.parametrize("name", ["mixed/60/62114/heavy", "mixed/60/62002/back-to-back"])
 def test_a_pump_that_follows_its_inflow_floods_no_street(tmp_path, name):
     assert find_failed_checks(tmp_path, name) == {}
@@ -80,8 +86,6 @@ def test_an_ordinary_storm_keeps_p4_and_the_limits_on_wear(tmp_path, name):
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      "dry-overflow", 600),
     ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, "river-spill", 250),
-    ("old-town/60/2012/heavy", {"fault": POWER_LOSS | {"kind": "crash", "start_s": -1101, "duration_s": 5}},
-     "gate-reversals", 16),
     ("hill-town/60/70022/patch", {}, "river-spill", 350),
     ("mixed/60/61340/cells", {}, "dry-overflow", 80)])
 def test_known_harm(tmp_path, name, changes, check, bound):

@@ -1,0 +1,77 @@
+#include "core/controller/control/gate_wear.h"
+
+#include <gtest/gtest.h>
+
+#include "core/controller/event_log/event_log.h"
+#include "log/test_disk.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr int64_t kMinuteMs = 60'000;
+constexpr float kStrokeS = 120;
+
+class GateWearReplayTest : public testing::Test {
+ protected:
+  GateWearReplayTest() { log_.handle_sample({}); }
+
+  void log_command(int64_t minute, float setting, Reason reason = Reason::kMesh) {
+    log_record(
+        make_command_record({.sample_time_ms = minute * kMinuteMs, .value = setting, .reason = reason}));
+  }
+
+  void log_record(const Record& record) { ASSERT_TRUE(log_.append(record) && log_.commit()); }
+
+  // One command every 4 minutes from minute 0, alternating between `low_setting` and 1.
+  void log_cycles(int command_count, float low_setting) {
+    for (int64_t index = 0; index < command_count; ++index) {
+      log_command(4 * index, index % 2 == 0 ? low_setting : 1);
+    }
+  }
+
+  GateWear restore_wear(int64_t minute, float measured_position, size_t actuator_index = 0) const {
+    GateWear wear(kStrokeS);
+    wear.replay_log(log_, actuator_index, minute * kMinuteMs);
+    wear.record_position(minute * kMinuteMs, measured_position);
+    return wear;
+  }
+
+ private:
+  SiteConfig config_;
+  ControllerStorage storage_;
+  test::TestDisk disk_;
+  EventLog log_{config_, storage_.reset(), disk_, 1};
+};
+
+TEST_F(GateWearReplayTest, RestoresTheReversalsOfTheLastHour) {
+  log_cycles(11, 0.8F);
+  EXPECT_EQ(restore_wear(45, 0.81F).get_reversal_count(), 10);
+  EXPECT_TRUE(restore_wear(45, 0.81F).is_exhausted());
+  EXPECT_EQ(restore_wear(90, 0.81F).get_reversal_count(), 3);
+}
+
+TEST_F(GateWearReplayTest, RestoresTheRunningTime) {
+  log_cycles(7, 0);
+  EXPECT_TRUE(restore_wear(30, 0).is_exhausted());
+  EXPECT_TRUE(restore_wear(100, 0).is_rested());
+}
+
+TEST_F(GateWearReplayTest, IgnoresOtherActuators) {
+  log_cycles(11, 0.8F);
+  EXPECT_EQ(restore_wear(45, 1, /*actuator_index=*/1).get_reversal_count(), 0);
+}
+
+TEST_F(GateWearReplayTest, CountsOpeningsByTheHardware) {
+  log_command(0, 0.2F);
+  log_command(5, 0.2F, Reason::kHardware);
+  log_command(10, 0.2F);
+  EXPECT_EQ(restore_wear(15, 0.2F).get_reversal_count(), 2);
+  EXPECT_EQ(restore_wear(15, 1).get_reversal_count(), 3);
+
+  log_command(20, 0.2F);
+  log_record(make_outcome_record(20 * kMinuteMs + 5000, 0, {}, Outcome::kApplied, 0.96F));
+  EXPECT_EQ(restore_wear(25, 0.2F).get_reversal_count(), 4);
+}
+
+}  // namespace
+}  // namespace stormmesh
