@@ -8,6 +8,8 @@
 unknown, and a recovery can take longer.
 
 **Fix.** The span lasts until the site no longer inherits leases, and at most 60 s past their configured period. The checker is
-unchanged. The audit still cannot check such a span, and says so in a note.
+unchanged. A launcher also saves the kernel's boot id. If its successor finds the same one, the page cache has kept every write, so the
+tracers continue and there is no span. After a true power loss the audit still cannot check the span, and says so in a note.
 
-**Tests.** `SiteTraceTest.PowerLossIsMissingForAsLongAsTheSiteInheritsLeases`.
+**Tests.** `SiteTraceTest.PowerLossIsMissingForAsLongAsTheSiteInheritsLeases`, and
+`test_the_audit_checks_every_lease_across_a_restart_of_a_launcher`, whose case of a power loss is an expected failure.

@@ -9,7 +9,11 @@
 **Failed attempt.** The audit also accepted a boot whose last key is before records that the historian holds. But a site that uploads a
 record before its sync and then loses power leaves the same evidence, so on real disks the audit no longer caught that loss. The change was undone.
 
-**Open.** The false `BROKEN` remains. A fix needs a record of each sync that is kept off the site's disk while the plant is down.
+**Fix.** The site's trace, which is not on the modelled disk, records the key of each sync that the disk completed. A boot whose disk holds no
+record from that key on records the damage. An upload before its sync leaves no such row. If the trace is rolled back with the disk, no
+witness is left, and the audit still says `BROKEN`.
 
-**Tests.** `LogCheckerTest.TheHistoriansRecordsShowARollbackThatTheIoModuleMissed` is the expected failure, and
-`LogCheckerTest.CatchesAnUploadBeforeItsSync` fails with the attempt.
+**Tests.** `SiteTraceTest.P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged`, `LogCheckerTest.TheSitesTraceShowsARollbackThatTheIoModuleMissed`.
+`LogCheckerTest.CatchesAnUploadBeforeItsSync` fails with the failed attempt.
+
+**Cost.** 16 bytes of trace for each sync.

@@ -8,8 +8,7 @@ led to another gateway.
 **Cause.** A gateway always offered a route of no hops.
 
 **Fix.** The historian floods the names of its silent gateways, and such a gateway then routes as any other site. Its own
-timeout is no reason to: with the historian down, every gateway would give up, and the whole city would search for routes. A
-relay that confirms items and spoils them still holds up its branch until it is revoked.
+timeout is no reason to: with the historian down, every gateway would give up, and the whole city would search for routes.
 
 **Tests.** `Detour.P2PassesAGatewayWhoseBackhaulAloneIsDown`.
 

@@ -10,7 +10,7 @@ The verdicts are model-labelled.
 | Whoever controls a controller can command its PLC, clear its latch and misreport it | outside the fault model; no fix is possible in these programs | The controller is the PLC's only client and its only witness, and any check in it belongs to the intruder. The PLC would have to verify orders and sign its status itself. The promise about a stolen controller covers other sites. A crew must still isolate the asset by hand. |
 | Modbus has no authentication | outside the fault model; no fix is possible in these programs | The PLC decides whose writes it takes, and its client cannot change that. `cluster --io modbus` exposes a simulated PLC in the same way. That a cluster on several machines binds every interface could be narrowed, and was not. |
 | `watch` speaks plain HTTP, with one key for all operators | breaks no promise | It binds loopback unless `--bind` says otherwise, and refuses a POST without the key. Neither secrecy on a network nor an authenticated author is promised. Whoever reads the key there can release any lockout, so the manual's TLS proxy is needed. TLS and accounts were not attempted. |
-| A stolen relay can drop or delay what it relays | **an open bug** where another route exists; otherwise no fix is possible | Orders are flooded along every route, and stay `pending` until they arrive. Logs stay on their sites' disks, but do not route around a relay that confirms and discards them, until it is revoked. `KnownLogLimits.NoLogPassesARelayThatConfirmsItemsAndSpoilsThem` is the expected failure. |
+| A stolen relay can drop or delay what it relays | [fixed since](relay-corrupts-items.md) where another route exists; otherwise no fix is possible | Orders are flooded along every route, and stay `pending` until they arrive. Logs stay on their sites' disks, but did not route around a relay that confirms and discards them. |
 | The audit's evidence is not signed | breaks no promise; no fix is possible | Whoever runs the simulation would hold the signing key too. To check another's simulator run, repeat its seed. |
 | Dask runs whatever a client sends | breaks no promise | Running a client's code is what Dask is for. stormmesh starts no scheduler or worker, and connects only to the one that `--scheduler` names. |
 | Water is not conserved exactly on `--plant swmm`, or with coarse or faulty meters | P3 does not hold there; no fix is possible for SWMM or for water that no meter saw | SWMM's solver has its own continuity error, and booking it as a flow would make a check that cannot fail. The audit never says `held` there. **Open:** the native plant refuses hot starts, climate files and routing events, so such models have no exact run. The meters' open bugs are the tests `MeteringKnownBugs`. |

@@ -1,7 +1,6 @@
 // P2: the checker catches each way in which a log can be wrong.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "audit/test_evidence.h"
 
@@ -151,14 +150,15 @@ TEST_F(LogCheckerTest, CatchesAnUploadBeforeItsSync) {
   }
 }
 
-// An expected failure: such a rollback leaves the same evidence as an upload before its sync.
-TEST_F(LogCheckerTest, TheHistoriansRecordsShowARollbackThatTheIoModuleMissed) {
+// In the records alone, such a rollback is the same as an upload before its sync.
+TEST_F(LogCheckerTest, TheSitesTraceShowsARollbackThatTheIoModuleMissed) {
   records.push_back({.key = {1, 4}, .kind = RecordKind::kGap});
   records[3].amount = pack_key({1, 3});
   EXPECT_THAT(find_violations(), Contains(HasSubstr("not damaged")));
   records[3].amount = pack_key({1, 2});
   EXPECT_EQ(find_violations().size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(find_violations(), IsEmpty()), "not damaged");
+  disk_damage = {{.time_ms = records[3].time_ms}, {.time_ms = -1}};
+  EXPECT_THAT(find_violations(), IsEmpty());
 }
 
 TEST_F(LogCheckerTest, AGapThatPredatesARollbackOfTheAcknowledgementsIsUndecided) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/files.h"
+#include "core/controller/event_log/disk_layout.h"
 #include "simulation/audit/evidence_rows.h"
 
 namespace stormmesh::cluster {
@@ -31,7 +32,9 @@ class SiteTraceTest : public testing::Test {
     writer.append(OfferRow{boot_ms + 100'001, 999, kSite});
   }
 
-  void restart_launcher() { reset_site_status(*map_value<SiteStatusPage>(paths.get_site_status(kSite))); }
+  void restart_launcher(bool has_kept_files = false) {
+    reset_site_status(*map_value<SiteStatusPage>(paths.get_site_status(kSite)), has_kept_files);
+  }
 
   template <typename Row>
   std::vector<Row> export_rows() {
@@ -62,6 +65,52 @@ TEST_F(SiteTraceTest, KilledProcessLosesNoCommittedRowAndKeepsNoOther) {
   EXPECT_THAT(export_rows<OfferRow>(),
               ElementsAre(match_time(0), match_time(107'000), match_time(200'000), match_time(300'000)));
   EXPECT_THAT(export_missing_spans(), IsEmpty());
+}
+
+TEST_F(SiteTraceTest, ALaunchersRestartLosesNothingUnlessTheTraceIsShorterThanItsPageSays) {
+  run_process(0, 1);
+  restart_launcher(true);
+  run_process(200'000, 2);
+  EXPECT_THAT(export_missing_spans(), IsEmpty());
+  resize_file(paths.get_site_trace(kSite), file_size(paths.get_site_trace(kSite)) - sizeof(TraceRow));
+  restart_launcher(true);
+  run_process(500'000, 3);
+  EXPECT_THAT(export_missing_spans(), ElementsAre(Pair(200'000, 1'100'000)));
+}
+
+TEST_F(SiteTraceTest, OnlyTheKernelThatRanTheLastLauncherHasKeptTheFiles) {
+  EXPECT_FALSE(has_kernel_kept_files(paths));
+  record_kernel_boot(paths);
+  EXPECT_TRUE(has_kernel_kept_files(paths));
+  std::ofstream(paths.get_kernel_boot_id()) << "0";
+  EXPECT_FALSE(has_kernel_kept_files(paths));
+}
+
+TEST_F(SiteTraceTest, P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged) {
+  config.log.record_capacity = 2000;
+  MemoryMedium disk;
+  const auto write_record = [&](uint32_t sequence) {
+    std::array<uint8_t, kLogSlotSize> slot{};
+    encode_log_slot({{.key = {1, sequence}}}, slot);
+    disk.write(get_log_offset(config.log) + sequence * kLogSlotSize, slot);
+  };
+  const auto boot_site = [&](int64_t boot_ms, RecordKey synced_key) {
+    SiteTraceWriter writer(paths, config);
+    writer.begin_boot(boot_ms, 2);
+    writer.check_disk(boot_ms, disk);
+    writer.record_sync(boot_ms, synced_key);
+    writer.commit(boot_ms);
+  };
+  write_record(1500);
+  disk.save_snapshot(1);
+  write_record(1501);
+  boot_site(1000, {1, 1501});
+  boot_site(2000, {});
+  EXPECT_THAT(export_rows<DiskDamageRow>(), IsEmpty());
+  disk.restore_snapshot(1);
+  boot_site(3000, {});
+  boot_site(4000, {});
+  EXPECT_THAT(export_rows<DiskDamageRow>(), ElementsAre(Field(&DiskDamageRow::time_ms, 3000)));
 }
 
 TEST_F(SiteTraceTest, PowerLossIsMissingFromTheLastCompleteRowUntilOldLeasesHaveEnded) {

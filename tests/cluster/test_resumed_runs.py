@@ -82,15 +82,20 @@ def test_the_plants_machine_notices_a_rollback_of_the_list_of_acknowledgements(w
     wait_until(witness_path.exists)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a launcher's restart loses the tracers")
-def test_the_audit_checks_every_lease_across_a_restart_of_a_launcher(workspace):
+@pytest.mark.parametrize("has_lost_power", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a power loss takes the tracers' unsynced state"))])
+def test_the_audit_checks_every_lease_across_a_restart_of_a_launcher(workspace, has_lost_power):
     launchers = start_hosts(workspace, duration_h=2)
     launchers[2].kill()
+    if has_lost_power:
+        (launchers[2].directory / "state/boot_id").write_text("another")
     launchers[2] = launch_host(workspace, 2, duration_h=2)
     for launcher in launchers:
         launcher.wait_for_exit()
-    if "not checked" in run_program("audit", *(launcher.directory for launcher in launchers)).stdout:
-        pytest.fail("the audit skips the leases of the restarted sites")
+    result = run_program("audit", *(launcher.directory for launcher in launchers))
+    assert result.returncode == 0, result.stdout
+    if "not checked" in result.stdout:
+        pytest.fail(result.stdout)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the plant's state has one copy")

@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from conftest import PROGRAM, TIMEOUT_S, list_keys, wait_until
+from conftest import PROGRAM, list_keys, wait_until
 
 
 def list_running_keys(pilot, name):
@@ -60,7 +60,7 @@ def test_keys_rotate_without_a_reboot_and_wait_for_a_site_that_is_cut_off(runnin
     pilot.processes["N3"].send_signal(signal.SIGCONT)
     pilot.send_order("lockout", "G_N3")
 
-    pilot.run_command("rotate-keys", "--wait-s", TIMEOUT_S / 2)
+    pilot.run_command("rotate-keys")
     assert not any(keys & list_running_keys(pilot, site) for site, keys in old_keys.items())
     pilot.send_order("release", "G_N3")
     pilot.add_spill("R6", 100)
@@ -77,7 +77,7 @@ def test_p2_a_rotation_waits_for_the_records_with_old_tags(running_pilot):
     pilot.start_program("N7")
     wait_until(lambda: gate.last_key[0] > 1)
     key = gate.last_key
-    pilot.run_command("rotate-keys", "--wait-s", TIMEOUT_S / 2)
+    pilot.run_command("rotate-keys")
     assert pilot.query("SELECT 1 FROM records WHERE site = 'N7' AND epoch = ? AND sequence = ?", *key)
 
 
@@ -85,7 +85,7 @@ def test_p2_a_rotation_waits_for_the_records_with_old_tags(running_pilot):
                    reason="`rotate-keys` keeps root.key and the key of the historian's copies")
 def test_a_rotation_replaces_every_key_of_the_historian(running_pilot):
     old_keys = list_running_keys(running_pilot, "historian")
-    running_pilot.run_command("rotate-keys", "--wait-s", TIMEOUT_S / 2)
+    running_pilot.run_command("rotate-keys")
     kept_count = len(old_keys & list_running_keys(running_pilot, "historian"))
     assert kept_count <= 1
     if kept_count > 0:

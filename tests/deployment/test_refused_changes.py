@@ -4,7 +4,7 @@ import shutil
 import socket
 import subprocess
 
-from conftest import HOST, TIMEOUT_S, replace_text, run_program, wait_until
+from conftest import HOST, replace_text, run_program, wait_until
 
 
 def test_an_old_copy_of_the_directory_does_not_undo_a_revocation(running_pilot):
@@ -86,8 +86,20 @@ def test_an_old_copy_that_gets_the_machines_files_keeps_their_revocations_and_ro
     record_path = pilot.deployment / "deployment.toml"
     old_text = record_path.read_text()
     pilot.run_command("revoke", "N9")
-    pilot.run_command("rotate-keys", "--wait-s", TIMEOUT_S / 2)
+    pilot.run_command("rotate-keys")
     new_text = record_path.read_text()
     record_path.write_text(old_text)
     assert "No changes" in pilot.apply_scenario()
+    assert record_path.read_text() == new_text
+
+
+def test_an_old_copy_that_gets_the_machines_files_keeps_their_reinstatements(pilot):
+    pilot.commission()
+    record_path = pilot.deployment / "deployment.toml"
+    pilot.run_command("revoke", "N9", "--wait-s", 0.1, expected_status=1)
+    old_text = record_path.read_text()
+    pilot.apply_scenario("--offline", "--reinstate", "N9")
+    new_text = record_path.read_text()
+    record_path.write_text(old_text)
+    assert "No changes" in pilot.apply_scenario("--offline")
     assert record_path.read_text() == new_text

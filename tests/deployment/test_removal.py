@@ -94,3 +94,18 @@ def test_p2_a_removal_that_was_reverted_and_repeated_still_waits_for_the_log(run
     pilot.start_plc("N9")
     pilot.apply_scenario()
     assert pilot.list_sites_with("final") == ["N9"]
+
+
+def test_p2_a_removed_site_that_reboots_logs_nothing_more(running_pilot):
+    pilot = running_pilot
+    pilot.edit_sites("^N9,.*\n", "")
+    pilot.apply_scenario()
+    pilot.kill_program("N9")
+    # The ring follows the header and the spool.
+    offset = 512 + 96 * pilot.read_config("N9")["site"]["log"]["spool_capacity"]
+    ring = (pilot.path / "N9/state/log").read_bytes()[offset:]
+    boot_count = pilot.read_log("N9").count("booted into epoch")
+    pilot.start_program("N9")
+    wait_until(lambda: pilot.read_log("N9").count("booted into epoch") > boot_count)
+    pilot.plcs["N9"].wait_for_reads(100)
+    assert (pilot.path / "N9/state/log").read_bytes()[offset:] == ring

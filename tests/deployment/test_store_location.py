@@ -55,3 +55,19 @@ def test_a_running_dashboard_follows_a_move_of_the_store(running_pilot):
         [(last_heartbeat_ms,)] = pilot.query("SELECT time_ms FROM heartbeat")
         wait_until(lambda: any(1000 * site.get("heard_s", 0) > last_heartbeat_ms
                                for site in watcher.read_state()["sites"]))
+
+
+def test_a_move_while_the_historian_is_stopped_keeps_the_levels_since_the_backup(running_pilot):
+    pilot = running_pilot
+    pilot.run_command("backup", pilot.path / "backup.sqlite")
+    [(level_count,)] = pilot.query("SELECT count(*) FROM levels")
+    wait_until(lambda: len(pilot.query("SELECT * FROM levels")) > level_count)
+    pilot.kill_program("historian")
+    levels = set(pilot.query("SELECT * FROM levels"))
+    pilot.run_command("restore", pilot.path / "backup.sqlite", "--store", "new.sqlite")
+    replace_text(pilot.deployment / "field.toml", "historian.sqlite", "new.sqlite")
+    pilot.apply_scenario("--offline")
+    pilot.start_program("historian")
+    wait_until(lambda: (pilot.deployment / "historian.toml.last-store").read_text() == "new.sqlite")
+    with contextlib.closing(sqlite3.connect(pilot.deployment / "new.sqlite")) as database:
+        assert levels <= set(database.execute("SELECT * FROM levels"))

@@ -1,6 +1,8 @@
 // P2: what the next hop reports as committed is not proof of delivery.
 #include <gtest/gtest.h>
 
+#include "core/controller/event_log/disk_layout.h"
+#include "core/controller/uplink/upload_link.h"
 #include "log/test_network.h"
 #include "log/test_records.h"
 
@@ -24,6 +26,83 @@ TEST_F(Delivery, P2OnlyAReceiptForTheFinalRecordClosesALog) {
   ASSERT_TRUE(network.drain_logs(1800));
   network.run_for(600);
   EXPECT_TRUE(site.log->is_delivered());
+}
+
+TEST_F(Delivery, P2ARemovedSiteLogsNothingAfterItsFinalRecord) {
+  site.log->close_at_final_record();
+  ASSERT_TRUE(network.drain_logs(1800));
+  const RecordKey final_key = site.log->get_last_key();
+  EXPECT_FALSE(site.log->append(make_alarm_record(network.now_ms, AlarmCode::kPlcFailure, true)));
+  // The first boot may precede the receipt. The second must not need another.
+  for (const bool is_cut_off : {false, true}) {
+    site.stop();
+    site.is_cut_off = is_cut_off;
+    site.boot();
+    site.log->close_at_final_record();
+    network.run_for(1800);
+    EXPECT_EQ(site.log->get_last_key(), final_key);
+    EXPECT_TRUE(site.log->is_delivered());
+  }
+}
+
+TEST_F(Delivery, ASenderIsToldOfTheCommitThatItsAcknowledgementNames) {
+  const auto storage = std::make_unique<ControllerStorage>();
+  Arena& arena = storage->reset();
+  TestDisk disk;
+  const SiteConfig& config = network.sites[0].config;
+  ASSERT_TRUE(disk.reserve(get_disk_size(config.log)));
+  Spool spool(config, arena, disk);
+  spool.recover();
+  UploadLink gateway(config, arena, spool, 1);
+  ItemBuffer item_buffer;
+  const std::span<const uint8_t> item = encode_absence(1, {{}, {1, 1}}, item_buffer);
+  std::array<uint8_t, kMaxPayloadSize> buffer{};
+  const auto commit_spool = [&](int64_t now_ms) {
+    gateway.start_cycle(now_ms, false, false);
+    gateway.build_backhaul_message(buffer);
+    LinkFrameWriter writer({0, kNoSite, 1, spool.get_end(), spool.get_end(), kMaxCreditCount}, buffer);
+    writer.add_acknowledgement({0, 1, spool.get_end()});
+    LinkFrameReader frame(writer.get_frame());
+    gateway.handle_receiver_frame(now_ms, frame);
+    ASSERT_EQ(spool.get_count(), 0);
+  };
+  LinkFrameWriter writer({1, 0, 1, 0, 1, kMaxCreditCount, true, 1}, buffer);
+  writer.add_item({0, item});
+  LinkFrameReader frame(writer.get_frame());
+  gateway.handle_neighbour_frame(50'000, 0, frame, {});
+  commit_spool(55'000);
+  // The acknowledgement leaves only now, with an item of the gateway's own in its `spool_end`.
+  ASSERT_TRUE(spool.append(item));
+  gateway.start_cycle(60'000, true, false);
+  gateway.build_radio_frame(buffer);
+  commit_spool(65'000);
+  gateway.start_cycle(120'000, true, false);
+  ASSERT_TRUE(gateway.has_radio_frame());
+  EXPECT_TRUE(is_uplink_frame_for(std::span(buffer).first(gateway.build_radio_frame(buffer)), 1));
+}
+
+TEST(CorruptingRelay, P2TheSitesBehindItTakeAnotherRouteIfTheyHaveOne) {
+  for (const bool has_second_gateway : {true, false}) {
+    NetworkPlan plan = make_chain_plan(8);
+    plan.gateways = has_second_gateway ? std::vector<SiteIndex>{0, 7} : std::vector<SiteIndex>{0};
+    TestNetwork network(plan);
+    network.sites[2].command_probability = network.sites[3].command_probability = 0.1;
+    network.run_for(900);
+    network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& packet) {
+      LinkFrameReader frame(packet);
+      while (const std::optional<LinkItem> item = sender == 1 ? frame.read_item() : std::nullopt) {
+        std::fill_n(&packet[item->bytes.data() - packet.data()], item->bytes.size(), 0xFF);
+      }
+    };
+    network.run_for(600);
+    const std::array keys{network.sites[2].log->get_last_key(), network.sites[3].log->get_last_key()};
+    network.run_for(7200);
+    EXPECT_EQ(network.historian->get_last_key(2) >= keys[0], has_second_gateway);
+    EXPECT_EQ(network.historian->get_last_key(3) >= keys[1], has_second_gateway);
+    network.alter_packet = nullptr;
+    ASSERT_TRUE(network.drain_logs(3600));
+    EXPECT_EQ(expect_consistent_logs(network), 0);
+  }
 }
 
 TEST_F(Delivery, P2ADiscardedItemIsAskedForWithoutWaitingForAStatus) {

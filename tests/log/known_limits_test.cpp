@@ -9,7 +9,6 @@
 namespace stormmesh::test {
 namespace {
 
-// Site 2 routes through site 1 and gateway 0, and could route through gateway 5.
 class KnownLogLimits : public testing::Test {
  protected:
   KnownLogLimits() {
@@ -85,19 +84,6 @@ TEST_F(KnownLogLimits, AllFourCopiesOfAnAcknowledgedRecordCanBeDestroyedAtOnce) 
   remove_database(network.get_database_path());
   network.start_historian();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
-}
-
-TEST_F(KnownLogLimits, NoLogPassesARelayThatConfirmsItemsAndSpoilsThem) {
-  network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& packet) {
-    LinkFrameReader frame(packet);
-    while (const std::optional<LinkItem> item = sender == 1 ? frame.read_item() : std::nullopt) {
-      std::fill_n(&packet[item->bytes.data() - packet.data()], item->bytes.size(), 0xFF);
-    }
-  };
-  const RecordKey key = log_commands(600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
-  network.alter_packet = nullptr;
-  EXPECT_TRUE(has_record(key));
 }
 
 }  // namespace

@@ -5,7 +5,9 @@
 
 #include "platform/support/input_error.h"
 #include "services/historian/level_table.h"
+#include "services/historian/orders/order_table.h"
 #include "services/historian/restore.h"
+#include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_server.h"
 #include "services/historian/status_rows.h"
 #include "store/test_stores.h"
@@ -211,6 +213,14 @@ TEST_P(Backup, AMoveToAnotherStoreKeepsWhatHasArrivedSinceTheBackup) {
   restore_to(other_location);
   add_history(2000, "after");
   store.historian.reset();
+  // The new store does not know this actuator yet.
+  store.catalogue[1].actuators.emplace_back("added");
+  store.restart();
+  store.historian.reset();
+  {
+    Database database(store.location, StoreAccess::kReadWrite);
+    write_order_report(database, {1, 1}, {{1, 2}, 1000});
+  }
   ServerSettings settings{store.location, store.catalogue, derive_historian_keys({}, 2)};
   HistorianServer historian_server(
       settings, {},
@@ -219,8 +229,19 @@ TEST_P(Backup, AMoveToAnotherStoreKeepsWhatHasArrivedSinceTheBackup) {
   historian_server.open_store(3000);
   settings.store = other_location;
   historian_server.change_settings(4000, settings);
+  historian_server.advance(5000);
   EXPECT_EQ(read_levels(other_location).size(), 2);
   EXPECT_EQ(HistorianReader(other_location).read_alarm_actions().size(), 2);
+}
+
+TEST_P(Backup, ARunningHistorianAcceptsAStoreThatHoldsTheHistory) {
+  HistorianConfig running{.store = "old.sqlite"};
+  for (const CatalogueSite& site : store.catalogue) {
+    running.sites.push_back({site});
+  }
+  HistorianConfig next = running;
+  next.store = is_sqlite() ? "historian.sqlite" : std::get<PostgresUri>(store.location).text;
+  EXPECT_EQ(running.find_successor_error(next, directory.get_path()), "");
 }
 
 TEST_P(Backup, BothLevelsOfATimeThatASitesClockRepeatsAreKept) {

@@ -108,6 +108,7 @@ class SiteLoop final : private Platform {
 
   // See Controller.
   void decommission() { controller_.decommission(); }
+  void close_log_at_final_record() { controller_.close_log_at_final_record(); }
   std::optional<CycleResult> skip_idle_sample(const Sample& sample) {
     return controller_.skip_idle_sample(sample);
   }

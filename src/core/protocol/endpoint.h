@@ -21,7 +21,8 @@ enum class Channel : uint8_t {
   kOrders,
   kEpoch,
   kDevices,
-  kRevocation
+  kRevocation,
+  kStoredKeys
 };
 
 }  // namespace stormmesh

@@ -83,6 +83,8 @@ void update_record(DeploymentRecord& record, const HistorianConfig& historian) {
         count > entry.revocation_count) {
       entry.revocation_count = count;
       entry.is_revoked = site.catalogue.is_retired;
+    } else if (count == entry.revocation_count && !site.catalogue.is_retired) {
+      entry.is_revoked = false;  // A reinstatement keeps the count.
     }
     const uint16_t current = site.keys.current.generation % kRevocationStep;
     const uint16_t alternate = site.keys.alternate.generation % kRevocationStep;

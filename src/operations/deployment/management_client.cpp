@@ -49,9 +49,32 @@ void ManagementClient::send_request(EndpointId program, ManagementRequest reques
   port_.send(program, Channel::kManagement, encode_message(request));
 }
 
+void ManagementClient::request_stored_keys(std::span<const SiteIndex> sites) {
+  if (read_monotonic_us() < next_key_request_us_) {
+    return;
+  }
+  next_key_request_us_ = read_monotonic_us() + kMaxRetryPeriodUs;
+  for (auto first = sites.begin(); first != sites.end();) {
+    const auto end = std::ranges::next(first, StoredKeys::kMaxSiteCount, sites.end());
+    port_.send(kHistorianId, Channel::kStoredKeys, encode_message(StoredKeys{{first, end}}));
+    first = end;
+  }
+}
+
+int64_t ManagementClient::get_stored_key(SiteIndex site) const {
+  const auto entry = stored_keys_.find(site);
+  return entry == stored_keys_.end() ? 0 : entry->second;
+}
+
 bool ManagementClient::receive_answers() {
   bool has_changed = false;
   port_.exchange_datagrams(kFirstRetryPeriodUs, [&](const LinkMessage& message) {
+    if (message.channel == Channel::kStoredKeys && message.peer == kHistorianId) {
+      const StoredKeys answer = decode_message<StoredKeys>(message.payload).value_or(StoredKeys{});
+      for (size_t index = 0; index < std::min(answer.sites.size(), answer.last_keys.size()); ++index) {
+        stored_keys_[answer.sites[index]] = answer.last_keys[index];
+      }
+    }
     if (message.channel != Channel::kManagement) {
       return;
     }

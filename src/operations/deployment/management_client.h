@@ -32,6 +32,10 @@ class ManagementClient {
   bool receive_answers();
   // Null until the program has answered.
   const ProgramStatus* find_status(EndpointId program) const;
+  // Asks the historian how far it has stored the logs of `sites`, unless it is too early for a repeat.
+  void request_stored_keys(std::span<const SiteIndex> sites);
+  // 0 until the historian has answered for `site`.
+  int64_t get_stored_key(SiteIndex site) const;
 
  private:
   struct Program {
@@ -42,6 +46,8 @@ class ManagementClient {
 
   LinkPort port_;
   std::map<EndpointId, Program> programs_;
+  std::map<SiteIndex, int64_t> stored_keys_;
+  int64_t next_key_request_us_ = 0;
 };
 
 }  // namespace stormmesh

@@ -308,12 +308,19 @@ std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, co
                                           const RolloutOptions& options) {
   ManagementClient client = make_client(tasks, calendar);
   std::map<EndpointId, int64_t> last_keys;
+  std::vector<SiteIndex> sites;
   const auto note_last_key = [&](const RolloutTask& task, const ProgramStatus& status) {
     last_keys[task.link.id] = status.last_key;
+    if (task.link.id != kHistorianId) {
+      sites.push_back(task.link.id);
+    }
     return true;
   };
+  // A site learns of a commit hop by hop, and each lost frame delays that by 15 minutes. Its own word serves
+  // with a historian of an earlier release.
   const auto is_acknowledged = [&](const RolloutTask& task, const ProgramStatus& status) {
-    return status.acknowledged_key >= last_keys[task.link.id];
+    client.request_stored_keys(sites);
+    return std::max(status.acknowledged_key, client.get_stored_key(task.link.id)) >= last_keys[task.link.id];
   };
   std::vector<std::string> problems;
   for (const RolloutTask* task :

@@ -62,7 +62,7 @@ class ManagedProgram {
       maintain_links();
     }
     devices.exchange_datagrams(std::min(timeout, kMaintenancePeriod), [&](const LinkMessage& message) {
-      if (message.peer == kCommissionerId) {
+      if (message.peer == kCommissionerId && message.channel == Channel::kManagement) {
         handle_request(message);
       } else {
         handle_message(message);

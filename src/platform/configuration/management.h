@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
+#include "core/protocol/units.h"
 #include "platform/support/serialiser.h"
 
 namespace stormmesh {
@@ -58,6 +60,18 @@ struct ProgramStatus {
     transfer_values(archive, self.process_nonce, self.answer_count, self.running_digest, self.received_digest,
                     self.received_size, self.readiness, self.software_version, self.refusal,
                     self.running_version, self.last_key, self.acknowledged_key);
+  }
+};
+
+// A request to the historian on Channel::kStoredKeys, and its answer. Release 262807e does not answer.
+struct StoredKeys {
+  static constexpr size_t kMaxSiteCount = 128;
+
+  std::vector<SiteIndex> sites;
+  std::vector<int64_t> last_keys;  // In the answer: up to which the store has each log; see pack_key.
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.sites, self.last_keys);
   }
 };
 

@@ -113,6 +113,9 @@ class SiteService {
       try_boot();
     }
     if (boot.node) {
+      if (state == ServiceState::kRetired) {
+        boot.node->close_log_at_final_record();
+      }
       if (state == ServiceState::kRetired || boot.devices->is_run_over()) {
         boot.node->decommission();
       }

@@ -5,10 +5,12 @@
 #include <tuple>
 
 #include "services/historian/alarm_actions.h"
+#include "services/historian/catalogue_table.h"
 #include "services/historian/checked_tables.h"
 #include "services/historian/level_table.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/status_rows.h"
+#include "services/historian/store_identity.h"
 
 namespace stormmesh {
 namespace {
@@ -164,9 +166,10 @@ std::optional<std::string_view> find_table_with_missing_rows(Database& part, Dat
   return std::nullopt;
 }
 
-void carry_over_history(const StoreLocation& old_location, const StoreLocation& new_location) {
+void carry_over_history(const StoreLocation& old_location, Database& target) {
   Database source(old_location, StoreAccess::kReadOnly);
-  Database target(new_location, StoreAccess::kReadWrite);
+  check_same_history(source, target);
+  check_catalogue(source, read_stored_catalogue(target));
   Transaction transaction(target);
   merge_orders(source, target);
   merge_alarm_actions(source, target);

@@ -21,7 +21,7 @@ void merge_conflicts(Database& source, Database& target);
 std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole);
 
 // For a historian that moves to a store into which a backup has been restored: adds what it has stored since
-// that backup. The records follow from the replicas and the sites.
-void carry_over_history(const StoreLocation& old_location, const StoreLocation& new_location);
+// that backup. The records follow from the replicas and the sites. Call prepare_database on `target` first.
+void carry_over_history(const StoreLocation& old_location, Database& target);
 
 }  // namespace stormmesh

@@ -114,7 +114,7 @@ class LogChecker {
         logs_(range.end - range.begin) {
     for (const DiskDamageRow& row : evidence.disk_damage) {
       if (range.contains(row.site)) {
-        get_log(row.site).last_damage_ms = row.time_ms;
+        get_log(row.site).last_damage_ms = std::max(get_log(row.site).last_damage_ms, row.time_ms);
       }
     }
     evidence.acknowledgements.scan_rows([&](const AcknowledgementRow& row) {

@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 
+#include "core/controller/event_log/disk_layout.h"
 #include "core/controller/mesh/timing.h"
 #include "simulation/audit/evidence_file.h"
 
@@ -30,6 +32,32 @@ std::vector<TraceRow> read_trace(const std::filesystem::path& path) {
   return rows;
 }
 
+bool has_record_from(Disk& disk, const LogConfig& config, RecordKey key) {
+  std::array<uint8_t, 1024 * kLogSlotSize> bytes{};
+  for (uint64_t offset = get_log_offset(config); offset < get_disk_size(config); offset += bytes.size()) {
+    const std::span chunk =
+        std::span(bytes).first(std::min<uint64_t>(bytes.size(), get_disk_size(config) - offset));
+    // A read that fails shows no damage.
+    if (!disk.read(offset, chunk)) {
+      return true;
+    }
+    for (size_t index = 0; index < chunk.size(); index += kLogSlotSize) {
+      if (const std::optional<LogSlot> slot = decode_log_slot(chunk.subspan(index).first<kLogSlotSize>());
+          slot && slot->record.key >= key) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Empty if the kernel does not tell.
+std::string read_kernel_boot_id(const std::filesystem::path& path = "/proc/sys/kernel/random/boot_id") {
+  std::string id;
+  std::ifstream(path) >> id;
+  return id;
+}
+
 class EvidenceExporter {
  public:
   explicit EvidenceExporter(const std::filesystem::path& run_directory)
@@ -37,7 +65,8 @@ class EvidenceExporter {
         allocations_(run_directory),
         overflow_draws_(run_directory),
         unsynced_commands_(run_directory),
-        missing_(run_directory) {
+        missing_(run_directory),
+        disk_damage_(run_directory, "sites") {
     for_each_writer([](auto& writer) { writer.truncate_rows(0); });
   }
 
@@ -46,8 +75,8 @@ class EvidenceExporter {
 
   void export_site(SiteIndex site, std::span<const TraceRow> rows, SiteProgress progress) {
     complete_ms_ = 0;
-    for (const TraceRow& row :
-         rows.first(progress.has_tracer ? std::min(rows.size(), progress.row_count) : rows.size())) {
+    progress.has_tracer &= rows.size() >= progress.row_count;
+    for (const TraceRow& row : rows.first(progress.has_tracer ? progress.row_count : rows.size())) {
       export_row(site, row);
     }
     if (progress.has_tracer) {
@@ -77,6 +106,11 @@ class EvidenceExporter {
       case Kind::kUnsyncedCommand:
         unsynced_commands_.append({row.time_ms, {row.detail, row.value}, site});
         break;
+      case Kind::kDiskDamage:
+        disk_damage_.append({row.time_ms, site});
+        break;
+      case Kind::kSync:
+        break;
       case Kind::kComplete:
         complete_ms_ = row.time_ms;
         break;
@@ -92,6 +126,7 @@ class EvidenceExporter {
     visit(overflow_draws_);
     visit(unsynced_commands_);
     visit(missing_);
+    visit(disk_damage_);
   }
 
   EvidenceWriter<OfferRow> offers_;
@@ -99,6 +134,7 @@ class EvidenceExporter {
   EvidenceWriter<OverflowDrawRow> overflow_draws_;
   EvidenceWriter<UnsyncedCommandRow> unsynced_commands_;
   EvidenceWriter<MissingLeasesRow> missing_;
+  EvidenceWriter<DiskDamageRow> disk_damage_;
   int64_t complete_ms_ = 0;
 };
 
@@ -110,8 +146,13 @@ SiteTraceWriter::SiteTraceWriter(const StatePaths& paths, const SiteConfig& conf
       file_(path_),
       page_(map_value<SiteStatusPage>(paths.get_site_status(config.site))),
       progress_(page_->get_progress()) {
-  if (!progress_.has_tracer) {
-    progress_.row_count = read_trace(path_).size();
+  const std::vector<TraceRow> rows = read_trace(path_);
+  progress_.has_tracer &= rows.size() >= progress_.row_count;
+  progress_.row_count = progress_.has_tracer ? progress_.row_count : rows.size();
+  for (const TraceRow& row : std::span(rows).first(progress_.row_count)) {
+    if (row.kind == Kind::kSync || row.kind == Kind::kDiskDamage) {
+      synced_key_ = {row.detail, row.value};
+    }
   }
   check_system_call(ftruncate(file_.get_file().get(), progress_.row_count * sizeof(TraceRow)),
                     path_.native());
@@ -147,6 +188,20 @@ void SiteTraceWriter::append(const OverflowDrawRow& row) {
 void SiteTraceWriter::append(const UnsyncedCommandRow& row) {
   pending_rows_.push_back(
       {row.time_ms, row.key.sequence, static_cast<uint16_t>(row.key.epoch), Kind::kUnsyncedCommand});
+}
+
+void SiteTraceWriter::record_sync(int64_t now_ms, RecordKey key) {
+  if (key > synced_key_) {
+    synced_key_ = key;
+    pending_rows_.push_back({now_ms, key.sequence, static_cast<uint16_t>(key.epoch), Kind::kSync});
+  }
+}
+
+void SiteTraceWriter::check_disk(int64_t now_ms, Disk& disk) {
+  if (synced_key_ != RecordKey{} && !has_record_from(disk, config_.log, synced_key_)) {
+    synced_key_ = {};
+    pending_rows_.push_back({.time_ms = now_ms, .kind = Kind::kDiskDamage});
+  }
 }
 
 void SiteTraceWriter::commit(int64_t now_ms) {
@@ -190,9 +245,19 @@ int64_t read_last_traced_ms(const StatePaths& paths, SiteIndex site) {
   return time_ms;
 }
 
-void reset_site_status(SiteStatusPage& page) {
+bool has_kernel_kept_files(const StatePaths& paths) {
+  const std::string id = read_kernel_boot_id();
+  return !id.empty() && id == read_kernel_boot_id(paths.get_kernel_boot_id());
+}
+
+void reset_site_status(SiteStatusPage& page, bool has_kept_files) {
   page.is_ready = false;
-  page.get_progress().has_tracer = false;
+  page.get_progress().has_tracer &= has_kept_files;
+}
+
+void record_kernel_boot(const StatePaths& paths) {
+  // If the write fails, the next launcher trusts no tracer.
+  std::ofstream(paths.get_kernel_boot_id()) << read_kernel_boot_id();
 }
 
 void export_site_traces(const StatePaths& paths, std::span<const SiteIndex> sites) {

@@ -42,11 +42,20 @@ struct SiteStatusPage {
 };
 
 struct TraceRow {
-  enum class Kind : uint8_t { kOffer, kAllocation, kUnsyncedCommand, kComplete, kMissing, kOverflowDraw };
+  enum class Kind : uint8_t {
+    kOffer,
+    kAllocation,
+    kUnsyncedCommand,
+    kComplete,
+    kMissing,
+    kOverflowDraw,
+    kSync,
+    kDiskDamage
+  };
 
   int64_t time_ms = 0;  // kComplete: every earlier row precedes this one. kMissing: the end of the span.
-  uint32_t value = 0;   // A flow in ml/s, or a command's sequence.
-  uint16_t detail = 0;  // The site of an allocation, or the low bits of a command's epoch.
+  uint32_t value = 0;   // A flow in ml/s, or a record's sequence.
+  uint16_t detail = 0;  // The site of an allocation, or the low bits of a record's epoch.
   Kind kind = Kind::kOffer;
   uint8_t version = kFormatVersion;
 };
@@ -66,6 +75,11 @@ class SiteTraceWriter {
   void append(const AllocationRow& row);
   void append(const OverflowDrawRow& row);
   void append(const UnsyncedCommandRow& row);
+  // P2: the disk itself has reported the record of `key` durable.
+  void record_sync(int64_t now_ms, RecordKey key);
+  // At a boot: records damage if `disk` lacks the last such record, as after a rollback that no fault
+  // scheduled.
+  void check_disk(int64_t now_ms, Disk& disk);
   // Every row before `now_ms` has been appended. It cannot fail, so a full disk stops no controller.
   void commit(int64_t now_ms);
 
@@ -78,6 +92,7 @@ class SiteTraceWriter {
   std::shared_ptr<SiteStatusPage> page_;
   SiteProgress progress_;
   std::vector<TraceRow> pending_rows_;
+  RecordKey synced_key_;
   bool is_first_boot_ = false;
   int64_t max_missing_end_ms_ = 0;  // A controller that inherits leases for longer is audited all the same.
   int64_t complete_ms_ = 0;
@@ -86,8 +101,13 @@ class SiteTraceWriter {
 // A time that the site's last process had reached; 0 if it has no trace.
 int64_t read_last_traced_ms(const StatePaths& paths, SiteIndex site);
 
-// For a launcher that starts: without knowing how its predecessor ended, it trusts no tracer.
-void reset_site_status(SiteStatusPage& page);
+// For a launcher that starts: whether the kernel has run without a break since the last one did. The
+// files then hold every write, synced or not.
+bool has_kernel_kept_files(const StatePaths& paths);
+// For a launcher that starts. After a power loss it trusts no tracer.
+void reset_site_status(SiteStatusPage& page, bool has_kept_files);
+// Once every site's status has been reset.
+void record_kernel_boot(const StatePaths& paths);
 
 // Rewrites the evidence files of this machine from the traces of `sites`, whose processes have ended.
 void export_site_traces(const StatePaths& paths, std::span<const SiteIndex> sites);

@@ -40,6 +40,7 @@ class SiteDisk final : public Disk {
 
   // Whether this object has written and then synced the log record with `key`.
   bool is_synced(RecordKey key) const { return key <= last_synced_key_; }
+  RecordKey get_last_synced_key() const { return last_synced_key_; }
   DiskMedium& get_medium() const { return *medium_; }
 
  private:

@@ -37,8 +37,18 @@ void EventLog::open(const Sample& sample) {
                                   return actuator.last_key > get_last_key();
                                 });
   is_open_ = true;
+  if (closes_at_final_record_ && !has_lost_records && ends_with_final_record()) {
+    has_final_record_ = true;
+    ring_.receipt_key = ring_.released_checkpoint.read_key(ring_.disk);
+    return;
+  }
   append({{}, sample.time_ms, RecordKind::kBoot, has_lost_records, 0, 0, pack_key(get_last_key())});
   commit();
+}
+
+bool EventLog::ends_with_final_record() const {
+  std::optional<LogSlot> slot;
+  return read_slot(ring_.end_position - 1, slot) && slot && slot->record.kind == RecordKind::kFinal;
 }
 
 bool EventLog::recover() {
@@ -108,7 +118,8 @@ std::optional<RecordKey> EventLog::append(const Record& record) {
   const bool is_group_full =
       buffered_count_ == kMaxGroupCount ||
       (buffered_count_ > 0 && (ring_.end_position + buffered_count_) % ring_.capacity == 0);
-  if (!is_open_ || is_full_ || (is_group_full && !write_buffer())) {
+  if (!is_open_ || is_full_ || (closes_at_final_record_ && has_final_record_) ||
+      (is_group_full && !write_buffer())) {
     return std::nullopt;
   }
   LogSlot slot{record, buffered_count_ == 0};

@@ -36,7 +36,12 @@ class EventLog {
     }
   }
 
-  // Buffers `record` under the next key. nullopt if the ring is full or the disk has failed.
+  // For a site that has been removed, and may be cut off for good once its log is delivered: nothing is
+  // appended after a kFinal record, not even by a later boot. Call it before that boot's first sample.
+  void close_at_final_record() { closes_at_final_record_ = true; }
+
+  // Buffers `record` under the next key. nullopt if the ring is full, the disk has failed or the log is
+  // closed.
   std::optional<RecordKey> append(const Record& record);
 
   // Makes every appended record durable with one write and one sync. After a failure the records stay
@@ -82,7 +87,7 @@ class EventLog {
   }
   // The highest key of this boot's receipts.
   RecordKey get_receipt_key() const { return ring_.receipt_key; }
-  // This boot has logged its kFinal record, and the historian's own receipt covers every record.
+  // The log has its kFinal record, and the historian's own receipt covers every record.
   bool is_delivered() const { return has_final_record_ && is_drained() && ring_.receipt_key == last_key_; }
 
  private:
@@ -112,6 +117,7 @@ class EventLog {
   void open(const Sample& sample);
   bool recover();
   bool find_end();
+  bool ends_with_final_record() const;
   uint32_t count_empty_slots(uint32_t first_index);
   bool write_buffer();
   uint64_t get_slot_offset(uint64_t position) const {
@@ -127,6 +133,7 @@ class EventLog {
   bool has_failed_ = false;
   bool is_full_ = false;
   bool has_final_record_ = false;
+  bool closes_at_final_record_ = false;
   uint8_t buffered_count_ = 0;
 };
 

@@ -71,9 +71,9 @@ void LogExporter::handle_commit(uint32_t committed_end) {
   }
 }
 
-void LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool) {
+bool LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool) {
   if (receipt.site != site_ || !authenticator_.verify_receipt_tag(encode_receipt(receipt), receipt.tag)) {
-    return;
+    return false;
   }
   log_.release_records(receipt.last_key);
   // A resend skips what the historian has by now.
@@ -84,11 +84,15 @@ void LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt, const S
   const bool is_repeat = receipt.last_key == resent_key_ && now_ms - resent_ms_ < kMinResendIntervalMs;
   // Behind back-pressure, unacknowledged records are late and not lost, and duplicates would add to it.
   const RecordKey sent_key = spool.is_congested() ? acknowledged_key_ : cursor_.previous_key;
-  if (receipt.is_resend_request && receipt.last_key < sent_key && !is_repeat) {
-    resent_key_ = receipt.last_key;
-    resent_ms_ = now_ms;
-    rewind(log_.find_cursor_after(receipt.last_key));
+  if (!receipt.is_resend_request || receipt.last_key >= sent_key || is_repeat) {
+    return false;
   }
+  const bool has_lost_resend =
+      resent_ms_ != kNeverMs && receipt.last_key == resent_key_ && acknowledged_key_ > resent_key_;
+  resent_key_ = receipt.last_key;
+  resent_ms_ = now_ms;
+  rewind(log_.find_cursor_after(receipt.last_key));
+  return has_lost_resend;
 }
 
 void LogExporter::rewind(const LogCursor& cursor) {

@@ -26,8 +26,8 @@ class LogExporter {
   void export_records(Spool& spool, bool is_urgent);
   void handle_commit(uint32_t committed_end);
   // Ignores a receipt that is for another site or not authentic. A resend request exports again every later
-  // record that the ring still holds.
-  void handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool);
+  // record that the ring still holds. Returns whether an earlier resend of them was reported committed.
+  bool handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool);
   // A long resend asks for receipts too, because the historian may get those records from a replica.
   bool needs_receipt() const {
     return log_.needs_receipt() ||

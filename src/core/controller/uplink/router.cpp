@@ -23,10 +23,16 @@ bool Router::select_route() {
     // The current next hop wins ties, since a change sends every uncommitted item again.
     const bool is_better =
         hop_count < best_hop_count || (hop_count == best_hop_count && index == next_hop_index_);
-    if (is_better && hop_count < kNoRoute && hop_count <= config_.gateway_hop_count + kMaxDetourHopCount) {
+    if (is_better && (avoided_bits_ >> index & 1U) == 0 && hop_count < kNoRoute &&
+        hop_count <= config_.gateway_hop_count + kMaxDetourHopCount) {
       best_index = index;
       best_hop_count = hop_count;
     }
+  }
+  // The other routes may have led back to this site. Trying them again would count to infinity for ever.
+  if (best_hop_count == kNoRoute && avoided_bits_ != 0) {
+    avoided_bits_ = 0;
+    return select_route();
   }
   for (size_t index = 0; index < config_.neighbours.size() && best_index == kNoNeighbour; ++index) {
     best_index = config_.neighbours[index].gateway_hop_count < config_.gateway_hop_count ? index : best_index;

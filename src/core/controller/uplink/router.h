@@ -22,6 +22,15 @@ class Router {
     return set_hop_count(neighbour_index, header.next_hop == site_ ? kNoRoute : header.hop_count);
   }
   bool abandon_next_hop() { return set_hop_count(next_hop_index_, kNoRoute); }
+  // Takes no route through the present next hop, until there is no other or clear_avoided_neighbours().
+  bool avoid_next_hop() {
+    avoided_bits_ |= next_hop_index_ == kNoNeighbour ? 0 : 1U << next_hop_index_;
+    return select_route();
+  }
+  bool clear_avoided_neighbours() {
+    avoided_bits_ = 0;
+    return select_route();
+  }
   // A gateway without its backhaul routes as any other site.
   bool set_backhaul_usable(bool is_usable) {
     is_backhaul_usable_ = is_usable;
@@ -57,6 +66,7 @@ class Router {
   uint8_t hop_count_ = kNoRoute;
   uint8_t next_hop_index_ = kNoNeighbour;
   std::array<uint8_t, kMaxNeighbours> hop_counts_{};
+  uint32_t avoided_bits_ = 0;  // By neighbour index.
   const SiteConfig& config_;
 };
 

@@ -32,6 +32,8 @@ constexpr int64_t kBacklogPollPeriodMs = 10'000;
 // A gateway tries its backhaul again after this long, so no forged notice can keep it on a detour.
 constexpr int64_t kGatewayDetourMs = 1'800'000;
 constexpr int64_t kRouteSearchMs = 300'000;  // The same while it has no other route.
+// How long a site avoids a next hop on whose route its items were lost twice.
+constexpr int64_t kAvoidanceMs = 21'600'000;
 // Spool slots that relayed items may not take, so that back-pressure does not starve the site's own log.
 constexpr uint32_t kOwnSlotCount = 8;
 
@@ -105,7 +107,21 @@ void UploadLink::set_backhaul_usable(bool is_usable) {
   handle_route_change(previous_next_hop_index);
 }
 
+void UploadLink::avoid_next_hop(int64_t now_ms) {
+  avoidance_end_ms_ = now_ms + kAvoidanceMs;
+  if (const uint8_t previous_next_hop_index = router_.get_next_hop_index(); router_.avoid_next_hop()) {
+    handle_route_change(previous_next_hop_index);
+  }
+}
+
 void UploadLink::run_timeouts() {
+  if (now_ms_ >= avoidance_end_ms_) {
+    avoidance_end_ms_ = INT64_MAX;
+    if (const uint8_t previous_next_hop_index = router_.get_next_hop_index();
+        router_.clear_avoided_neighbours()) {
+      handle_route_change(previous_next_hop_index);
+    }
+  }
   if (now_ms_ - (router_.has_route() ? kGatewayDetourMs : kRouteSearchMs) >= detour_start_ms_) {
     detour_start_ms_ = INT64_MAX;
     set_backhaul_usable(true);
@@ -320,6 +336,8 @@ size_t UploadLink::build_radio_frame(std::span<uint8_t> payload) {
     if (!frame.add_acknowledgement(receivers_[index].get_acknowledgement())) {
       break;
     }
+    // The sender will wait for the commit of this header's `spool_end`, even if its own items are committed.
+    committing_senders_ |= spool_.get_count() > 0 ? get_address_bit(receivers_[index].get_sender()) : 0;
     owed_acknowledgements_ &= owed_acknowledgements_ - 1;
   }
   due_acknowledgements_ &= owed_acknowledgements_;

@@ -49,6 +49,8 @@ class UploadLink {
   void ask_for_lost_route() { header_addressees_ |= router_.has_route() ? 0 : kAllAddressBits; }
   // For the historian's notice that this gateway does not answer it.
   void handle_backhaul_notice(int64_t now_ms);
+  // For a route that reports items committed which the historian does not get.
+  void avoid_next_hop(int64_t now_ms);
   // Polls the next hop, and looks for another route if it does not answer.
   void probe_next_hop() { is_poll_due_ = true; }
 
@@ -92,8 +94,9 @@ class UploadLink {
 
   Spool& spool_;
   int64_t now_ms_ = 0;
-  int64_t last_received_ms_ = 0;         // From the receiver.
-  int64_t request_ms_ = 0;               // Of the last unanswered attempt.
+  int64_t last_received_ms_ = 0;  // From the receiver.
+  int64_t request_ms_ = 0;        // Of the last unanswered attempt.
+  int64_t avoidance_end_ms_ = INT64_MAX;
   int64_t detour_start_ms_ = INT64_MAX;  // While a gateway is on a detour.
   uint32_t rerouted_end_ = 0;  // The spool's end at the last change of the next hop; see store_item().
   uint32_t epoch_;

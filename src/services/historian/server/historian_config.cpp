@@ -45,12 +45,13 @@ std::string HistorianConfig::find_successor_error(const HistorianConfig& next,
       const ServerSettings settings = next.make_settings(directory);
       Database database(settings.store,
                         next.store == store ? StoreAccess::kReadOnly : StoreAccess::kReadWrite);
+      check_catalogue(database, settings.catalogue);
+      check_deployment_id(database, program.deployment_id);
+      // Last, because the end of this transaction closes a connection to PostgreSQL.
       if (next.store != store) {
         const Transaction trial(database);
         database.execute("UPDATE sites SET is_gateway = is_gateway");
       }
-      check_catalogue(database, settings.catalogue);
-      check_deployment_id(database, program.deployment_id);
     }
   } catch (const std::runtime_error& error) {
     return fmt::format("{}{}",

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "platform/configuration/management.h"
 #include "platform/support/extended_message.h"
+#include "services/historian/catalogue_table.h"
 #include "services/historian/history_merge.h"
 
 namespace stormmesh {
@@ -38,11 +40,31 @@ void HistorianServer::open_store(int64_t now_ms) {
   options.resumed_heartbeat_ms = std::exchange(resumed_heartbeat_ms_, std::nullopt);
   options.clock_step_ms = clock_step_ms_;
   try {
+    if (previous_store_) {
+      carry_over_previous_store(*previous_store_);
+    }
     historian_.emplace(settings_.store, settings_.catalogue, std::move(options));
     clock_step_ms_ = 0;
   } catch (const std::runtime_error& error) {
     handle_failure_(error);
   }
+}
+
+// Throws if the new store fails, so that the next opening tries again.
+void HistorianServer::carry_over_previous_store(const StoreLocation& location) {
+  Database target(settings_.store, StoreAccess::kHistorian);
+  prepare_database(target, settings_.catalogue, settings_.keys.deployment_id);
+  try {
+    carry_over_history(location, target);
+  } catch (const std::runtime_error& error) {
+    if (std::string_view(error.what()).starts_with(target.get_connection().get_name() + ": ")) {
+      throw;
+    }
+    // The old store's failure may be the reason for the move.
+    handle_failure_(std::runtime_error(fmt::format(
+        "the old store's newest levels, orders and alarm actions were not copied: {}", error.what())));
+  }
+  previous_store_.reset();
 }
 
 void HistorianServer::close_store(int64_t now_ms) {
@@ -71,14 +93,9 @@ void HistorianServer::change_settings(int64_t now_ms, ServerSettings settings) {
   }
   const StoreLocation old_store = std::exchange(settings_, std::move(settings)).store;
   use_store([&](Historian& historian) { historian.set_keys(settings_.keys); });
-  try {
-    if (old_store != settings_.store) {
-      carry_over_history(old_store, settings_.store);
-    }
-  } catch (const std::runtime_error& error) {
-    // The old store's failure may be the reason for the move.
-    handle_failure_(std::runtime_error(fmt::format(
-        "the old store's newest levels, orders and alarm actions were not copied: {}", error.what())));
+  if (old_store != settings_.store) {
+    previous_store_ = previous_store_.value_or(old_store);
+    open_store(now_ms);
   }
 }
 
@@ -122,6 +139,16 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
       if (const std::optional<uint32_t> epoch =
               historian.answer_epoch_request(now_ms, peer, request.needs_epoch)) {
         reply = encode_message(EpochAnswer{*epoch, request.needs_epoch});
+      }
+    } else if (peer == kCommissionerId && channel == Channel::kStoredKeys) {
+      if (std::optional<StoredKeys> message = decode_message<StoredKeys>(payload)) {
+        std::erase_if(message->sites, [&](SiteIndex site) { return site >= settings_.catalogue.size(); });
+        message->sites.resize(std::min(message->sites.size(), StoredKeys::kMaxSiteCount));
+        message->last_keys.clear();
+        for (const SiteIndex site : message->sites) {
+          message->last_keys.push_back(pack_key(historian.get_last_key(site)));
+        }
+        reply = encode_message(*message);
       }
     } else if (peer == kOperatorId) {
       if (const std::optional<OrderSubmission> submission = decode_message<OrderSubmission>(payload)) {

@@ -48,6 +48,8 @@ class HistorianServer {
   // The clock that read `old_ms` now reads `new_ms`. Closes the store, whose times must be monotonic.
   void step_clock(int64_t old_ms, int64_t new_ms);
   void change_settings(int64_t now_ms, ServerSettings settings);
+  // The next opening first copies from `location` the history that no site sends again.
+  void set_previous_store(StoreLocation location) { previous_store_ = std::move(location); }
   void set_schedule(CommitSchedule schedule) { schedule_ = schedule; }
 
   // Runs what is due. Call it by get_next_timer_ms().
@@ -72,6 +74,7 @@ class HistorianServer {
   }
 
  private:
+  void carry_over_previous_store(const StoreLocation& location);
   void suspend_store(int64_t now_ms);
   OrderAnswer answer_submission(int64_t now_ms, const OrderSubmission& submission,
                                 Historian& historian) const;
@@ -81,6 +84,7 @@ class HistorianServer {
   OptionsFactory make_options_;
   FailureHandler handle_failure_;
   std::optional<Historian> historian_;
+  std::optional<StoreLocation> previous_store_;
   std::optional<int64_t> resumed_heartbeat_ms_;  // For the next opening; see HistorianOptions.
   int64_t last_advance_ms_ = -1;
   int64_t clock_step_ms_ = 0;  // Since the store was last open.

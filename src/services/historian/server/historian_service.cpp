@@ -40,7 +40,15 @@ class HistorianService {
                                       : devices.load_devices<HistorianDevices>(
                                             "stormmesh_open_historian_devices", program_.get_port())),
         server_(make_settings(), {}, std::bind_front(&HistorianService::make_options, this),
-                std::bind_front(&HistorianService::handle_failure, this)) {}
+                std::bind_front(&HistorianService::handle_failure, this)),
+        last_store_path_(config_path.string() + ".last-store") {
+    if (exists(last_store_path_)) {
+      last_store_ = read_text_file(last_store_path_, kMaxConfigBytes);
+    }
+    if (!last_store_.empty() && last_store_ != program_.get_config().store) {
+      server_.set_previous_store(parse_store_location(last_store_, program_.get_directory()));
+    }
+  }
 
   void run() {
     while (!ProcessControl::is_stop_requested()) {
@@ -56,6 +64,7 @@ class HistorianService {
       if (is_open) {
         has_opened_store_ = true;
         store_faults_.clear_fault();
+        record_open_store();
       }
       program_.serve(*this, Duration::max(), is_open ? Readiness::kSettled : Readiness::kStarting,
                      std::bind_front(&HistorianService::handle_message, this));
@@ -79,6 +88,18 @@ class HistorianService {
  private:
   ServerSettings make_settings() const {
     return program_.get_config().make_settings(program_.get_directory());
+  }
+
+  // So that a start with another `store` copies this one's history, as a change while it runs does.
+  void record_open_store() {
+    if (const std::string& store = program_.get_config().store; store != last_store_) {
+      last_store_ = store;
+      try {
+        write_private_file(last_store_path_, store);
+      } catch (const std::runtime_error& error) {
+        log_line("warning: {}; change `store` only while the historian runs", error.what());
+      }
+    }
   }
 
   HistorianOptions make_options() {
@@ -111,6 +132,8 @@ class HistorianService {
   FaultLog store_faults_{"store"};
   bool has_opened_store_ = false;
   HistorianServer server_;
+  std::filesystem::path last_store_path_;
+  std::string last_store_;  // The `store` that was last open.
 };
 
 }  // namespace

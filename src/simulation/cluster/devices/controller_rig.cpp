@@ -108,6 +108,7 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
       kill_process();
     }
     outside.trace.begin_boot(now_ms_, epoch);
+    outside.trace.check_disk(now_ms_, outside.medium);
     start_boot(epoch);
   }
 
@@ -166,6 +167,7 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
     if (const std::optional<InvariantFailure>& failure = controller.get_failure()) {
       throw std::logic_error(fmt::format("site {}: {}", site_, describe_failure(*failure)));
     }
+    outside_.trace.record_sync(now_ms_, cold_->disk.get_last_synced_key());
     const Turn turn = std::exchange(turn_, Turn::kNone);
     if (turn == Turn::kSlot) {
       schedule_transmission(controller, now_ms_ + 1);
