@@ -44,11 +44,13 @@ struct PumpDriver::Decision {
                ? INFINITY
                : input.state.volume_m3 - input.reach.config.reach.volumes_m3.interpolate(dry_depth_m);
   }
+  // The reserve can begin under the full band. No exemption backs a run there, so an excess rules it out.
   bool is_limit_imminent() const {
     const ReleasePlan& plan = input.plan;
     return plan.overshoot_m > 0
                ? input.state.rise_mps > 0 || station.flow_m3s == 0
-               : free_m3 < 0 && (plan.inflow_m3s > station.flow_m3s || station.flow_m3s == 0);
+               : free_m3 < 0 && (plan.inflow_m3s > station.flow_m3s || station.flow_m3s == 0) &&
+                     (governor.is_full() || !governor.has_excess());
   }
   // Whether the pumps can lift `flow_m3s` again by the time that it has refilled the well.
   bool can_restart_in_time(float flow_m3s, StartKind kind) const {
