@@ -1,27 +1,40 @@
-# An override returned after a short latch
+# An override acted after a site's latch was cleared
 
 ## How it showed
 
-In the independent test of the latest fixes, a latch was set at a site for 40 s. The historian then sent the override that it
-had ended again.
+Independent tests set a latch at a site for 40 s, or during a cut-off, and the historian then sent the override that it had ended.
+A pending override outlived any latch that fell between two statuses. In the other direction, a status that a backhaul outage had
+delayed cancelled an override that was given after the latch had been cleared.
 
 ## Cause
 
-To keep a late report of a past latch from cancelling a later override, only statuses cancelled overrides. A short latch falls
-between two statuses, and the zeroed registers then look like a replaced PLC.
+The historian decided, from statuses that are dated by the site's clock and may be late or missing. Zeroed registers after a latch
+also looked like a replaced PLC.
 
 ## Fix
 
-A report of a latch cancels the overrides that earlier reports of the same log have shown. The log's keys give that order
-without a clock.
+The site decides, since it alone sees the latch end. It stores that time on the PLC's counter in a spare word, with a new version.
+An override now travels with its whole duration and its age, in the fields that it had, and the site refuses one that is older than
+the latch's end. The record of the refusal cancels it. No wall clock takes part.
+
+A latch that ends before any report is reported afterwards. `OrderSearch`, seed 1460, showed the need: a latch of 5 s, and then a
+new PLC and a boot.
+
+## Options that lost
+
+- Counting a late status from its arrival fixed a slow site clock, and caused the wrong cancellation.
+- Cancelling every override that the historian took before it knew of the latch's end is as safe. It supersedes good overrides for
+  as long as the site is out of contact.
+- A new version alone stops only what is in transit: the historian sends the override again for that version.
 
 ## Tests
 
-`SiteLatch.AnOverrideThatAShortLatchHasEndedIsNotSentAgain`, beside `ALateReportOfAPastLatchEndsNoLaterOverride`.
+`LatchEnd.*`, `UnseenLatch.*`, and a new rule in `OrderSearch`. The earlier expected failure for the delayed status cleared the
+latch while the controller was down. That cannot be told from an override given under the latch, so it is now superseded, and the
+test lets the controller see the end.
 
-## What the next test found
+## Cost and limits
 
-Two cases are open, with expected failures in `KnownOrderIssues`. After a cut-off, the empty registers are known before the
-latch's records arrive, so the override is sent again first. An override that is still pending has no place in the site's log,
-so a short latch does not end it. Both follow from version 0 meaning a new PLC as well as a cleared latch. A version that the
-site changes after every latch would end both.
+An override that is given in the 5 s before the sample that shows the latch cleared is superseded. A controller of an earlier release
+refuses nothing. A latch that comes and goes while the controller is down leaves no trace unless the PLC zeroes an order:
+`KnownOrderIssues.ALatchThatNoControllerSeesEndsAPendingOverride`.

@@ -11,17 +11,10 @@ The time of the status that showed the latch, by the site's clock, was compared 
 
 ## Fix
 
-A status that seems older than the fast status period counts from its arrival. The cost: a status that really was that late can
-supersede an override given after the latch was cleared, and the operator must send it again. A clock that is less than 80 s
-behind can still miss an override of those seconds, until the next status.
+At first a status that seemed older than the fast status period counted from its arrival. A status that really was that late then
+superseded a later override. Statuses now cancel nothing; see [short-latch-and-override.md](short-latch-and-override.md).
 
 ## Tests
 
 `SiteLatch.ALatchSupersedesAPendingOverrideAlthoughItsSitesClockIsBehind`. Its first version failed with and without the fix, in
 its set-up: a historian defers overrides just after its boot.
-
-## What the next test found
-
-The cost showed on the real programs, after a backhaul outage of 5 minutes. We kept the fix, since an override that is reported
-as superseded is safer than one that moves a gate after a latch. It is open as
-`KnownOrderIssues.ADelayedStatusOfAPastLatchEndsNoLaterOverride`. The status needs an age that no wall clock affects.

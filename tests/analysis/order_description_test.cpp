@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "operations/page/order_description.h"
@@ -38,13 +37,16 @@ TEST(OrderDescriptionTest, TheHardwaresLatchDecidesWhichLockoutsAreInForce) {
   EXPECT_FALSE(rows[1].contains("ended_s"));
 }
 
-TEST(ExpectedFailure, AnOverrideIsListedAsEndedAtASitesLatch) {
+TEST(OrderDescriptionTest, AnOverrideIsListedAsEndedAtASitesLatch) {
   std::vector orders{make_acknowledged_order(1, OrderAction::kOverride, 10'000),
                      make_acknowledged_order(kMaxOrderId + 2, OrderAction::kLockout, 30'000)};
   orders[0].sequence = 1;
   orders[0].target_id = 1;  // Cancelled.
-  const PageJson row = describe_orders(orders, {})[0];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row["ended_s"].get<int>(), 30), "60");
+  orders[1].expires_at_ms = 45'000;
+  const PageJson rows = describe_orders(orders, {});
+  EXPECT_EQ(rows[0]["ended_s"], 30);
+  EXPECT_EQ(rows[0]["ended_by"], orders[1].id);
+  EXPECT_EQ(rows[1]["ended_s"], 45);
 }
 
 }  // namespace

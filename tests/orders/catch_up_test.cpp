@@ -1,6 +1,4 @@
 // P2: a historian that returns with an old or empty disk catches up before it answers or takes an order.
-#include <gtest/gtest-spi.h>
-
 #include "core/protocol/order_log.h"
 #include "orders/order_fixture.h"
 
@@ -345,8 +343,8 @@ TEST_F(MissingCopy, P1ALockoutIsUnverifiedOnAnOldDiskIfTheOtherGatewaysWereDown)
   EXPECT_TRUE(read_orders().at(0).may_lack_release);
 }
 
-// An open bug: only the missing gateway has evidence that the disk is old.
-TEST_F(MissingCopy, KnownIssueALockoutIsUnverifiedOnAnOldDiskIfTheOtherGatewaysWereCutOff) {
+// Only the missing gateway has evidence that the disk is old.
+TEST_F(MissingCopy, P1ALockoutIsUnverifiedOnAnOldDiskIfTheOtherGatewaysWereCutOff) {
   lock_out("crew");
   network.run_for(1400);
   target.stop();
@@ -360,7 +358,7 @@ TEST_F(MissingCopy, KnownIssueALockoutIsUnverifiedOnAnOldDiskIfTheOtherGatewaysW
   network.sites[kFarGateway].config.is_gateway = true;
   replace_historian_disk();
   network.run_for(1800);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_orders().at(0).may_lack_release), "may_lack_release");
+  EXPECT_TRUE(read_orders().at(0).may_lack_release);
 }
 
 }  // namespace

@@ -16,20 +16,6 @@ class KnownOrderIssues : public OperatorFixture {
     replace_historian_disk();
     network.run_for(3600);
   }
-
-  // The PLC zeroes the orders with each change of the latch.
-  void hold_site_latch(int64_t duration_s) {
-    target.actuator.is_locked_out = true;
-    target.actuator.orders = {};
-    network.run_for(duration_s);
-    target.actuator.is_locked_out = false;
-    target.actuator.orders = {};
-    network.run_for(30);
-  }
-
-  bool run_until_held(uint32_t id) {
-    return run_until([&] { return read_order_set(target.actuator).contains(id); });
-  }
 };
 
 TEST_F(KnownOrderIssues, APendingLockoutSurvivesTheLossOfEveryCopy) {
@@ -49,19 +35,6 @@ TEST_F(KnownOrderIssues, ALockoutKeepsItsOwnerAfterTheLossOfEveryRecord) {
   erase_all_disks();
   ASSERT_TRUE(target.actuator.is_locked_out);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_orders().at(0).get_owner(), "crew"), "unknown");
-}
-
-TEST_F(KnownOrderIssues, ASiteLatchesAPlcThatWasReplacedWhileItsControllerWasDown) {
-  lock_out("crew");
-  network.run_for(900);
-  target.actuator = {};
-  target.boot();
-  target.is_cut_off = true;
-  network.run_for(30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(target.actuator.is_locked_out), "is_locked_out");
-  target.is_cut_off = false;
-  network.run_for(900);
-  EXPECT_TRUE(target.actuator.is_locked_out);
 }
 
 TEST_F(KnownOrderIssues, AnOverrideDoesNotGainTimeFromACounterThatRestartsUnseen) {
@@ -90,6 +63,18 @@ TEST_F(KnownOrderIssues, AReleaseSparesALatchThatWasClearedAndSetAgainWhileTheCo
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(target.actuator.is_locked_out), "is_locked_out");
 }
 
+TEST_F(KnownOrderIssues, ALatchThatNoControllerSeesEndsAPendingOverride) {
+  target.stop();
+  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
+  for (const bool is_locked_out : {true, false}) {
+    target.actuator.is_locked_out = is_locked_out;
+    network.run_for(60);
+  }
+  target.boot();
+  network.run_for(900);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_order_set(target.actuator).contains(id)), "contains");
+}
+
 TEST_F(KnownOrderIssues, APendingOverrideOutlastsAClockStepDuringTheHistoriansDowntime) {
   target.stop();
   submit_order(OrderAction::kOverride, 3600);
@@ -105,51 +90,6 @@ TEST_F(KnownOrderIssues, AnOverrideThatArrivedJustBeforeACutOffIsNotAnsweredAsEx
   target.is_cut_off = true;
   const OrderState state = wait_for_final_answer(client).state;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, OrderState::kExpired), "kExpired");
-}
-
-TEST_F(KnownOrderIssues, ASitesLatchWhoseIdAnEarlierReleaseStoredCanBeClearedByHand) {
-  target.actuator = {.orders = {{2}}, .is_locked_out = true};
-  network.run_for(600);
-  target.actuator.is_locked_out = false;
-  network.run_for(600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(target.actuator.is_locked_out), "is_locked_out");
-  submit_release("foreman", kUnknownOwner);
-  EXPECT_TRUE(run_until([&] { return !target.actuator.is_locked_out; }));
-}
-
-TEST_F(KnownOrderIssues, ALatchDuringACutOffEndsAnOverride) {
-  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
-  network.run_for(900);
-  network.sites[kTarget - 1].stop();
-  hold_site_latch(200);
-  network.run_for(600);
-  network.sites[kTarget - 1].boot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_until_held(id)), "run_until_held");
-}
-
-TEST_F(KnownOrderIssues, AShortLatchEndsAPendingOverride) {
-  target.is_cut_off = true;
-  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
-  hold_site_latch(60);
-  target.is_cut_off = false;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_until_held(id)), "run_until_held");
-}
-
-TEST_F(KnownOrderIssues, ADelayedStatusOfAPastLatchEndsNoLaterOverride) {
-  network.loss = 0;
-  network.sites[0].condition.is_storm = true;
-  network.run_for(600);
-  network.site_without_backhaul = 0;
-  target.actuator.is_locked_out = true;
-  network.run_for(350);  // With this outage, the report of the latch arrives before its status.
-  target.stop();
-  target.actuator.is_locked_out = false;
-  network.run_for(30);
-  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
-  network.site_without_backhaul.reset();
-  network.run_for(600);
-  target.boot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_until_held(id)), "run_until_held");
 }
 
 }  // namespace

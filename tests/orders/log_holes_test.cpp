@@ -32,6 +32,26 @@ TEST_F(LogHoles, ALockoutWhoseReleaseLiesInAHoleIsNotSentAgain) {
   EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged));
 }
 
+TEST_F(LogHoles, ALockoutWhoseReleaseHasYetToBeRestoredRefusesNoOverride) {
+  lock_out("crew");
+  network.run_for(900);
+  const std::vector<StoredRecord> log = network.read_records(0);
+  submit_order(OrderAction::kRelease);
+  network.run_for(900);
+  network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& bytes) {
+    bytes.resize(sender == 0 && bytes[0] != kReportFrameTag ? 0 : bytes.size());
+  };
+  replace_historian_disk();
+  TestGateway gateway;
+  for (const StoredRecord& stored : log) {
+    gateway.send_records(*network.historian, 0, {&stored.record, 1});
+  }
+  network.run_for(240);
+  EXPECT_FALSE(try_order(OrderAction::kOverride, 3600));
+  network.alter_packet = nullptr;
+  EXPECT_TRUE(repeat_order(OrderAction::kOverride, 3600));
+}
+
 TEST_F(LogHoles, AGatewayIsAwaitedWhileItsRecordsArriveBehindAHole) {
   start_storm(network, 1);
   network.run_for(900);

@@ -75,6 +75,14 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
                           fields.author, fields.target_id));
   }
 
+  // With every second seed, the PLC zeroes the orders when its latch is cleared at the site.
+  void toggle_latch() {
+    target.actuator.is_locked_out = !target.actuator.is_locked_out;
+    if (!target.actuator.is_locked_out && GetParam() % 2 == 0) {
+      target.actuator.orders = {};
+    }
+  }
+
   void inject_site_fault() {
     const uint32_t choice = random.draw_index(6);
     if (choice == 0) {
@@ -82,7 +90,7 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     } else if (choice == 1) {
       target.is_cut_off = true;
     } else if (choice == 2 && has_seen_latch) {
-      target.actuator.is_locked_out = !target.actuator.is_locked_out;
+      toggle_latch();
       has_seen_latch = false;
     } else if (choice == 3 && has_seen_latch && random.draw_bool(0.3)) {
       target.actuator = {};
@@ -177,11 +185,13 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       EXPECT_FALSE(request.fields.action == kLockout && request.was_held && !may_be_released(request))
           << "the latch opened under lockout " << request.id;
     }
-    const auto is_removal = [&](const Request& request) {
+    EXPECT_TRUE(!site_latch_ms || has_removal()) << "a latch that was set at the site opened";
+  }
+
+  bool has_removal() const {
+    return std::ranges::any_of(requests, [&](const Request& request) {
       return request.fields.owner == kUnknownOwner && request.client.given_ms >= site_latch_ms;
-    };
-    EXPECT_TRUE(!site_latch_ms || std::ranges::any_of(requests, is_removal))
-        << "a latch that was set at the site opened";
+    });
   }
 
   void run_period(bool has_faults) {
@@ -202,6 +212,9 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     exchange_messages();
     network.run_for(5);
     has_seen_latch |= target.log.has_value();
+    if (site_latch_ms && target.log && is_site_latch(previous.ids[0]) && !has_removal()) {
+      site_latch_seen_ms = network.now_ms - 5000;
+    }
     if (read_order_set(target.actuator) != previous) {
       log_event(fmt::format("held {}", fmt::join(list_held_ids(), " ")));
     }
@@ -211,6 +224,9 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     for (Request& request : requests) {
       EXPECT_FALSE(is_held(request) && !previous.contains(request.id) && is_known_to_have_ended(request))
           << "order " << request.id << " came into force after its end";
+      EXPECT_FALSE(request.fields.action == kOverride && is_held(request) && !previous.contains(request.id) &&
+                   request.stored_ms < site_latch_seen_ms)
+          << "override " << request.id << " came into force after a site's latch";
       request.was_held |= is_held(request);
     }
   }
@@ -237,6 +253,7 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
   std::deque<Request> requests;
   std::multimap<int64_t, Message> messages;  // By time of arrival.
   std::optional<int64_t> site_latch_ms;      // When the present latch was set at the site.
+  int64_t site_latch_seen_ms = 0;            // Of the last sample that showed such a latch.
   // No controller can notice a latch that is cleared and set again between two of its samples.
   bool has_seen_latch = true;
   std::string history;

@@ -1,6 +1,7 @@
 // Operators' orders, from the historian over the mesh into a site's I/O module and back.
 #include <thread>
 
+#include "core/protocol/command_basis.h"
 #include "orders/order_fixture.h"
 #include "services/historian/database.h"
 
@@ -100,13 +101,17 @@ TEST_F(Orders, AnOverrideIsActiveUntilItsExpiryOrARelease) {
 TEST_F(Orders, AnActiveOverrideNamesWhatOutranksIt) {
   submit_order(OrderAction::kOverride, 9000);
   network.run_for(600);
-  const auto find_obstacle = [&](Reason reason, float setting) {
-    target.log->append(
-        make_command_record({.sample_time_ms = network.now_ms, .value = setting, .reason = reason}));
+  const auto find_obstacle = [&](Reason reason, float setting, MoveCause cause = MoveCause::kNotLogged) {
+    Record record =
+        make_command_record({.sample_time_ms = network.now_ms, .value = setting, .reason = reason});
+    record.amount = pack_command_basis({.cause = cause});
+    target.log->append(record);
     network.run_for(900);
     return read_active_orders().at(0).obstacle;
   };
   EXPECT_EQ(find_obstacle(Reason::kSafety, 1), OrderObstacle::kFloodLevel);
+  EXPECT_EQ(find_obstacle(Reason::kSafety, 1, MoveCause::kEquipmentProtection),
+            OrderObstacle::kPumpProtection);
   EXPECT_EQ(find_obstacle(Reason::kSafety, 0), OrderObstacle::kPumpProtection);
   EXPECT_EQ(find_obstacle(Reason::kOverride, 0.25F), OrderObstacle::kNone);
   target.condition.alarm_bits = get_alarm_bit(AlarmCode::kStuckActuator);

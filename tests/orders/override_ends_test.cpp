@@ -45,6 +45,13 @@ TEST_F(ExpiredOverrides, TheOverrideThatIsHeldIsListedInForce) {
                                                       testing::Field(&ActiveOrderStatus::ending_id, 0))));
 }
 
+TEST_F(ExpiredOverrides, TheOverrideThatItMayHaveReplacedIsNotListedInForce) {
+  submit_order(kOverride, 86'400, "alice");
+  network.run_for(600);
+  const uint32_t id = submit_expiring_override("bob");
+  EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::ending_id, id)));
+}
+
 TEST_F(ExpiredOverrides, AReleaseByNameHasNoPartForAnOverrideThatCanNoLongerArrive) {
   target.is_cut_off = true;
   submit_order(kOverride, 86'400, "alice");
@@ -54,6 +61,21 @@ TEST_F(ExpiredOverrides, AReleaseByNameHasNoPartForAnOverrideThatCanNoLongerArri
   network.run_for(900);
   submit_release("bob", "");
   EXPECT_THROW(submit_release("alice", ""), InputError);
+}
+
+TEST_F(ExpiredOverrides, ItsReleaseEndsNoInterruptedOverride) {
+  const uint32_t id = submit_order(kOverride, 86'400);
+  network.run_for(1800);
+  const uint32_t expired_id = submit_expiring_override("bob");
+  target.counter_offset_ms = -network.now_ms;
+  target.applies_orders = false;  // As in the delay after a boot.
+  target.boot();
+  submit_release("bob", "", expired_id);
+  network.run_for(300);
+  target.applies_orders = true;
+  network.run_for(900);
+  EXPECT_THAT(list_held_ids(), ElementsAre(id));
+  EXPECT_GT(read_held_override().remaining_ms, 0);
 }
 
 using OverrideEnds = OperatorFixture;
@@ -77,6 +99,16 @@ TEST_F(OverrideEnds, OneStaysInterruptedIfItsCounterPassesTheOldValueBeforeTheRe
   sample.time_ms += 20'000;
   target.actuator.orders = apply_order(sample, repair).value().registers;
   EXPECT_EQ(read_order_set(target.actuator).version, get_interrupted_version(held.version));
+}
+
+TEST_F(OverrideEnds, OneWhoseCounterRestartsBeforeTheNextSampleKeepsItsTime) {
+  const int64_t expected_ms = network.now_ms + 7'200'000;
+  submit_order(kOverride, 7200);
+  ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
+  target.is_cut_off = true;
+  target.counter_offset_ms = 1000 - network.now_ms;
+  network.run_for(30);
+  EXPECT_EQ(network.now_ms + read_held_override().remaining_ms, expected_ms);
 }
 
 TEST_F(OverrideEnds, OneWhoseCopyIsRestoredByALaterBootStaysAcknowledged) {

@@ -42,6 +42,28 @@ TEST_F(PlcIoTest, AGapThatThePlcNeedsIsRetriedOnlyHourly) {
   EXPECT_EQ(overrun_count, 2);
 }
 
+TEST_F(PlcIoTest, ALateResponseErasesNoFreshOverride) {
+  create_station();
+  boot_controller();
+  run_for(60s);
+  store_override(0, 1);
+  plc->pumps[0].status.orders.words[0] = plc->read_clock_ms() - kSamplePeriod.count();
+  plc->response_delay = 8s;
+  run_for(60s);
+  EXPECT_EQ(plc->pumps[0].status.orders.words[1], 1);
+}
+
+TEST_F(PlcIoTest, P1APlcWithAHigherKeyGetsANewBoot) {
+  create_station();
+  start_driven_pumps();
+  for (const RecordKey key : {RecordKey{1, 1200}, {7, 1}}) {
+    ASSERT_FALSE(run_until(60s, [&] { return needs_reboot(); }));
+    plc->pumps[0].status.last_key = key;
+    EXPECT_TRUE(run_until(10s, [&] { return needs_reboot(); }));
+    EXPECT_GT(boot_controller().epoch, key.epoch);
+  }
+}
+
 TEST_F(PlcIoTest, AnExpiredCommandIsNotRepeatedToARestartedPlc) {
   create_station();
   boot_controller();

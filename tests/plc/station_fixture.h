@@ -91,6 +91,7 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
     ASSERT_EQ(count_running_pumps(), actuators.size());
   }
 
+  bool needs_reboot() const { return loop_->needs_reboot(); }
   size_t count_running_pumps() const { return std::ranges::count_if(plc->pumps, &TestPlc::Pump::is_running); }
 
   // Drains the well, and returns the time until the last pump has stopped, or 600 s.

@@ -81,6 +81,9 @@ class TestPlc final : public ModbusLink, public Clock {
       return fault;
     }
     response_ = build_modbus_response(frame, 0, std::bind_front(&TestPlc::handle_request, this));
+    if (read_big_endian(frame, kModbusTcpHeaderSize + 1) == get_address(0)) {
+      advance_time(std::exchange(response_delay, {}));
+    }
     response_ms_ = now_ms;
     return std::nullopt;
   }
@@ -112,6 +115,7 @@ class TestPlc final : public ModbusLink, public Clock {
   Duration read_time_per_request{1};
   Duration write_time{1};
   Duration last_gap{0};
+  Duration response_delay{0};  // After the next reading of the control block, once.
   std::function<bool()> is_level_invalid = [] { return false; };
   // Called with the address of each request, which has no effect if it returns a fault.
   std::function<std::optional<PlcFault>(uint16_t)> inject_fault = [](uint16_t) { return std::nullopt; };

@@ -36,6 +36,7 @@ class SiteLoop final : private Platform {
   // Does no I/O. All but `boot` outlive the node.
   SiteLoop(const SiteConfig& config, Devices& devices, SampleFilter& filter, Arena& arena, BootState boot)
       : devices_(devices),
+        epoch_(boot.epoch),
         controller_(config, *this, filter, arena, read_time(), boot.epoch, boot.synced_key) {}
 
   // One turn of the loop. Call it when a device has input, and by Controller::get_next_transmit_time.
@@ -85,6 +86,12 @@ class SiteLoop final : private Platform {
       stored_synced_key_ = key;
       devices_.get_field_io().store_synced_key(key);
     }
+    // P1: a module that has served elsewhere ignores every command of this epoch, a lockout too.
+    for (const ActuatorReading& reading : sample.actuators) {
+      if (reading.last_key.epoch >= epoch_ && reading.last_key > stored_synced_key_) [[unlikely]] {
+        reboot_time_ = read_time();
+      }
+    }
   }
 
   void transmit_frame() {
@@ -97,8 +104,8 @@ class SiteLoop final : private Platform {
     }
   }
 
-  // Whether an invariant failed so long ago that the hardware has taken the actuators back. The host should
-  // then replace this node with a new boot.
+  // Whether an invariant failed so long ago that the hardware has taken the actuators back, or the I/O
+  // module needs a higher epoch. The host should then replace this node with a new boot.
   bool needs_reboot() {
     if (controller_.get_failure()) {
       reboot_time_ = std::min(reboot_time_, read_time() + 2 * kHeartbeatTimeout);
@@ -157,6 +164,7 @@ class SiteLoop final : private Platform {
 
   Devices& devices_;
   ReplicaBatch* batch_ = nullptr;  // Only while a queued replica write is served.
+  uint32_t epoch_;
   RecordKey stored_synced_key_;
   Controller controller_;
   Instant reboot_time_ = Instant::max();

@@ -257,6 +257,10 @@ std::optional<PlcFault> PlcIo::read_image(int64_t start_ms) {
 
 std::optional<PlcFault> PlcIo::check_plc_clock(int64_t start_ms) {
   const uint32_t clock_ms = header_.value_or(PlcHeader{}).clock_ms;
+  // The PLC read its clock at some time during the request, so a late response keeps the earlier offset.
+  const uint32_t min_offset_ms = clock_ms - static_cast<uint32_t>(header_received_ms_);
+  const int64_t excess_ms = plc_clock_ms_ ? static_cast<int32_t>(counter_offset_ms_ - min_offset_ms) : 0;
+  counter_offset_ms_ = min_offset_ms + std::clamp<int64_t>(excess_ms, 0, header_received_ms_ - start_ms);
   if (plc_clock_ms_ == clock_ms) {
     return start_ms > clock_change_ms_ + kMaxScanPeriodMs ? std::optional(PlcFault{PlcError::kStoppedClock})
                                                           : std::nullopt;
@@ -283,7 +287,7 @@ void PlcIo::decode_readings() {
       });
   const double level_m = decode_point(layout_.level);
   Sample& sample = sample_.sample;
-  sample.counter_offset_ms = header_ ? header_->clock_ms - static_cast<uint32_t>(header_received_ms_) : 0;
+  sample.counter_offset_ms = header_ ? counter_offset_ms_ : 0;
   sample.depth_m =
       level_m >= kMinLevelM ? static_cast<float>(std::clamp(level_m, 0.0, kMaxLevelM)) : kFaultyLevelM;
   sample.actuators = actuators_;

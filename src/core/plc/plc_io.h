@@ -90,6 +90,7 @@ class PlcIo {
   int64_t clock_read_duration_ms_ = 0;  // How long that reading took.
   int64_t next_period_ms_ = 0;
   RecordKey synced_key_;
+  uint32_t counter_offset_ms_ = 0;    // See Sample.
   uint32_t written_epoch_ = 0;        // The boot count that the PLC has yet to show.
   uint32_t epoch_ = 0;                // Of this boot.
   bool has_plc_restarted_ = false;    // Since the last sample with readings.

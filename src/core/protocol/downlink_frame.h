@@ -58,7 +58,9 @@ struct Downlink {
   uint8_t hop_limit = 0;      // The hops that it may still take.
   bool is_tree_only = false;  // Only sites that route through the gateway relay it.
   std::variant<SignedOrder, Receipts> body;
-  uint32_t age_ms = 0;  // Orders only: the time from the historian until the frame was built.
+  // Orders only: the time until the frame was built, from when the historian took an override or sent
+  // another.
+  uint32_t age_ms = 0;
 
   // On the backhaul, an order that may take no hop asks the gateway to log a copy for the historian.
   bool is_copy_request() const { return hop_limit == 0 && std::holds_alternative<SignedOrder>(body); }

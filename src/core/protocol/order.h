@@ -35,7 +35,7 @@ struct Order {
   uint8_t actuator_index = 0;
   OrderAction action = OrderAction::kRelease;
   float setting = 0;         // Overrides only, as is `duration_ms`.
-  uint32_t duration_ms = 0;  // From when the historian sent it; in a gateway's copy, from `submitted_s`.
+  uint32_t duration_ms = 0;  // From the start of Downlink::age_ms; in a gateway's copy, from `submitted_s`.
   std::array<char, kMaxAuthorSize> author{};  // Padded with zeros.
   uint32_t target_id = 0;  // The order that a release ends, or the lockout that a lockout replaces.
   // The order applies only to the OrderSet with this version, and changes it. So a replay does nothing.

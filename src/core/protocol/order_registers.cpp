@@ -8,10 +8,10 @@ namespace stormmesh {
 namespace {
 
 constexpr uint32_t kUnlatchedFlag = kMaxOrderId + 1;
-constexpr uint32_t kSiteLatchFlag = kMaxOrderId + 1;  // In an id, which is then the first of its module.
 constexpr size_t kCounterWord = 0;
 constexpr size_t kOverrideIdWord = 1;
 constexpr size_t kSettingWord = 2;
+constexpr size_t kLatchEndWord = kSettingWord;
 constexpr size_t kDurationWord = 3;
 
 bool has_unlatched_layout(const OrderRegisters& registers) {
@@ -51,15 +51,24 @@ OrderRegisters remove_lockout(const OrderSet& lockouts, uint32_t id) {
   return registers;
 }
 
+uint32_t read_latch_end_word(const OrderRegisters& registers) {
+  return has_unlatched_layout(registers) && registers.words[kOverrideIdWord] == 0
+             ? registers.words[kLatchEndWord]
+             : 0;
+}
+
 std::optional<OrderUpdate> apply_lockout(const OrderRegisters& previous, const OrderSet& held,
-                                         const Order& order) {
-  // This leaves the latch alone, which may have been cleared at the site since the sample.
-  if (held.is_locked_out && is_site_latch(order.id) && !has_latched_layout(previous)) {
-    return OrderUpdate{CommandKind::kOverride, {{order.id}}, order.id};
-  }
+                                         const ReceivedOrder& received) {
+  const Order& order = received.order;
   if (!held.is_locked_out && has_latched_layout(previous) &&
       std::ranges::count(previous.words, order.id) > 0) {
     return OrderUpdate{CommandKind::kLockout, previous, order.id};
+  }
+  if (const OrderRegisters lockouts = received.get_repaired_lockouts(); lockouts != OrderRegisters{}) {
+    // kOverride leaves a site's latch alone, which may have been cleared since the sample.
+    const bool has_only_site_latch = lockouts == OrderRegisters{{order.id}} && held.is_locked_out;
+    return OrderUpdate{has_only_site_latch ? CommandKind::kOverride : CommandKind::kLockout, lockouts,
+                       order.id};
   }
   if (held.contains(order.id) && (order.target_id == order.id || !held.contains(order.target_id))) {
     return std::nullopt;
@@ -76,21 +85,47 @@ std::optional<OrderUpdate> apply_lockout(const OrderRegisters& previous, const O
 // A release whose target is absent still changes the version, so that the target cannot arrive after it.
 OrderUpdate apply_release(const Sample& sample, const OrderSet& held, const Order& order) {
   const OrderRegisters remaining = remove_lockout(held, order.target_id);
-  if (remaining == OrderRegisters{}) {
-    // kRelease would also clear a latch that has been set at the site since the sample.
-    return {held.is_locked_out ? CommandKind::kRelease : CommandKind::kOverride,
-            make_unlatched_registers(sample), order.id, !held.is_locked_out};
-  }
   if (held.is_locked_out) {
-    return {CommandKind::kLockout, remaining, order.id};
+    return remaining == OrderRegisters{}
+               ? OrderUpdate{CommandKind::kRelease, make_unlatched_registers(sample), order.id}
+               : OrderUpdate{CommandKind::kLockout, remaining, order.id};
   }
   const OrderRegisters& previous = sample.actuators[order.actuator_index].orders;
   OrderRegisters registers = make_unlatched_registers(sample);
+  if (remaining == OrderRegisters{}) {
+    registers.words[kLatchEndWord] = read_latch_end_word(previous);
+    // kRelease would also clear a latch that has been set at the site since the sample.
+    return {CommandKind::kOverride, registers, order.id, true};
+  }
   registers.words[kOverrideIdWord] = previous.words[kOverrideIdWord];
   registers.words[kSettingWord] = previous.words[kSettingWord];
   registers.words[kDurationWord] |=
       std::max<int64_t>(0, read_override(sample, previous).value_or(StoredOverride{}).remaining_ms);
   return {CommandKind::kOverride, registers, order.id};
+}
+
+// The operators' lockouts that have left the module without a release. A release leaves the unlatched layout,
+// but a module that has served elsewhere has it too.
+OrderRegisters list_lost_lockouts(const ActuatorReading& reading, const OrderSet& previous,
+                                  bool may_be_released) {
+  OrderRegisters lockouts;
+  if (previous.is_locked_out && !(may_be_released && has_unlatched_layout(reading.orders))) {
+    std::ranges::remove_copy_if(previous.ids, lockouts.words.begin(), is_site_latch);
+  }
+  return lockouts;
+}
+
+// For an unlatched module that has lost no lockout.
+bool has_site_latch_ended(const ActuatorReading& reading, const OrderSet& previous) {
+  if (has_unlatched_layout(reading.orders)) {
+    // A latch that ended before its id was stored has left the earlier words. Any other was removed.
+    return previous.is_locked_out && previous.ids[0] == (previous.version | kSiteLatchFlag);
+  }
+  if (has_latched_layout(reading.orders)) {
+    return previous.is_locked_out || is_site_latch(reading.orders.words[0]);
+  }
+  // A PLC zeroes the words when a latch is cleared, also one that no sample showed. A new PLC has no key.
+  return previous.is_locked_out || (previous.version != 0 && reading.last_key != RecordKey{});
 }
 
 }  // namespace
@@ -132,14 +167,19 @@ std::optional<OrderUpdate> apply_order(const Sample& sample, const ReceivedOrder
   }
   if (order.action != OrderAction::kOverride) {
     return is_release(order.action) ? apply_release(sample, held, order)
-                                    : apply_lockout(reading.orders, held, order);
+                                    : apply_lockout(reading.orders, held, received);
   }
   const int64_t remaining_ms = received.expires_at_ms - sample.time_ms;
   if (held.is_locked_out || remaining_ms <= 0) {
     return std::nullopt;
   }
   OrderRegisters registers = make_unlatched_registers(sample);
-  // find_repair erases this layout only after an interruption, which the counter may no longer show.
+  if (received.ends_site_latch()) {
+    registers.words[kLatchEndWord] = registers.words[kCounterWord];
+    return OrderUpdate{CommandKind::kOverride, registers};
+  }
+  // Otherwise find_repair erases this layout only after an interruption, which the counter may no longer
+  // show.
   if (order.id == 0 && has_unlatched_layout(reading.orders)) {
     registers.words[kCounterWord] = get_interrupted_version(held.version);
   }
@@ -150,27 +190,32 @@ std::optional<OrderUpdate> apply_order(const Sample& sample, const ReceivedOrder
 }
 
 std::optional<ReceivedOrder> find_repair(const Sample& sample, uint8_t actuator_index,
-                                         const OrderSet& previous) {
+                                         const OrderSet& previous, bool may_be_released) {
   const ActuatorReading& reading = sample.actuators[actuator_index];
   const OrderSet held = read_order_set(reading);
   Order order{
       .actuator_index = actuator_index, .action = OrderAction::kLockout, .base_version = held.version};
+  OrderRegisters lockouts = list_lost_lockouts(reading, previous, may_be_released);
   if (held.is_locked_out) {
+    if (has_latched_layout(reading.orders)) {
+      return std::nullopt;
+    }
+    std::shift_right(lockouts.words.begin(), lockouts.words.end(), 1);
     // The version alone is the same in every new module.
-    order.id = (held.version + read_counter_ms(sample)) | kSiteLatchFlag;
-    return has_latched_layout(reading.orders) ? std::nullopt : std::optional(ReceivedOrder{order});
+    lockouts.words[0] = (held.version + read_counter_ms(sample)) | kSiteLatchFlag;
+  }
+  if (lockouts != OrderRegisters{}) {
+    return ReceivedOrder::make_latch_repair(order, lockouts);
   }
   // An override with the id 0 is none.
-  const ReceivedOrder erasure{
+  ReceivedOrder erasure{
       {.actuator_index = actuator_index, .action = OrderAction::kOverride, .base_version = held.version},
       INT64_MAX / 2};
-  // Every release leaves this layout.
-  if (has_unlatched_layout(reading.orders)) {
-    return is_override_interrupted(sample, reading.orders) ? std::optional(erasure) : std::nullopt;
+  if (has_site_latch_ended(reading, previous)) {
+    erasure.order.target_id = (previous.is_locked_out ? previous.ids[0] : previous.version) | kSiteLatchFlag;
   }
-  order.id = previous.is_locked_out ? previous.ids[is_site_latch(previous.ids[0]) ? 1 : 0] : 0;
-  if (order.id != 0) {
-    return ReceivedOrder{order};
+  if (erasure.ends_site_latch() || is_override_interrupted(sample, reading.orders)) {
+    return erasure;
   }
   if (!has_latched_layout(reading.orders)) {
     return std::nullopt;
@@ -187,6 +232,13 @@ std::optional<ReceivedOrder> find_repair(const Sample& sample, uint8_t actuator_
     return ReceivedOrder{order, expires_at_ms};
   }
   return erasure;
+}
+
+int64_t read_site_latch_end_ms(const Sample& sample, const ActuatorReading& reading) {
+  const uint32_t end_ms = read_latch_end_word(reading.orders);
+  const uint32_t counter_ms = read_counter_ms(sample);
+  // A lower counter has restarted or wrapped since, so at least its own value has elapsed.
+  return end_ms == 0 ? kNeverMs : sample.time_ms - (counter_ms >= end_ms ? counter_ms - end_ms : counter_ms);
 }
 
 std::optional<StoredOverride> read_override(const Sample& sample, const OrderRegisters& registers) {

@@ -4,11 +4,13 @@
 //   words otherwise         the module's counter at the last order | override id or 0 | its setting |
 //                           kUnlatchedFlag + its duration in ms
 //
+// Without an override, the third word is 0, or the counter at the end of a latch that was set at the site.
 // Words of an unlatched module without that flag hold no order; see find_repair.
 #pragma once
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <optional>
 
@@ -41,6 +43,8 @@ inline constexpr uint32_t kUnreadOrderDigest = 1;
 // Of a module whose counter has restarted under an override with `version`. No order leads to it.
 constexpr uint32_t get_interrupted_version(uint32_t version) { return version + 1; }
 
+inline constexpr uint32_t kSiteLatchFlag =
+    kMaxOrderId + 1;  // In an id, which is then the first of its module.
 constexpr bool is_site_latch(uint32_t id) { return id > kMaxOrderId; }
 
 // A latch that no order has set counts as one lockout, with an id above kMaxOrderId.
@@ -60,6 +64,21 @@ struct OrderUpdate {
 struct ReceivedOrder {
   Order order;
   int64_t expires_at_ms = 0;  // Overrides only. On the I/O clock, which is monotonic within one boot.
+
+  // For a repair that is a lockout: all ids that the module is to hold. They take the bytes of the author,
+  // which a repair lacks, since a site's RAM has no space for both.
+  static ReceivedOrder make_latch_repair(Order order, const OrderRegisters& lockouts) {
+    order.id = lockouts.words[0];
+    order.author = std::bit_cast<decltype(Order::author)>(std::array{OrderRegisters{}, lockouts});
+    return {order};
+  }
+  // Empty for an operator's order, whose author is not blank.
+  OrderRegisters get_repaired_lockouts() const {
+    return order.author[0] == 0 ? std::bit_cast<std::array<OrderRegisters, 2>>(order.author)[1]
+                                : OrderRegisters{};
+  }
+  // Whether it is a repair that stores the end of a site's latch, which is its target.
+  bool ends_site_latch() const { return order.id == 0 && is_site_latch(order.target_id); }
 };
 
 // nullopt if the order's base version is not the module's, or if it is an override that has expired or is for
@@ -68,15 +87,20 @@ struct ReceivedOrder {
 std::optional<OrderUpdate> apply_order(const Sample& sample, const ReceivedOrder& received);
 
 // The order that a site gives itself when the module has changed without a command, if it has. `previous` is
-// what the module held before.
+// what the module held before. Unless its lockouts `may_be_released`, no words explain their absence.
 //
 //   a latch that has opened on an operator's lockouts   is set again
 //   a latch that was set at the site                    gets an id of its own, which ends any override
-//   words that are left behind an open latch            get a new version, so that no later latch has their
-//   ids an override in the words of an earlier release      is stored in the present layout
+//   such a latch that has been cleared                  has its end stored, with a new version
+//   other words that are left behind an open latch      get a new version
+//   an override in the words of an earlier release      is stored in the present layout
 //   an override whose counter has restarted             is cleared, so that the historian sends it again
 std::optional<ReceivedOrder> find_repair(const Sample& sample, uint8_t actuator_index,
-                                         const OrderSet& previous);
+                                         const OrderSet& previous, bool may_be_released = true);
+
+// The latest time on the I/O clock at which the site's latch that `reading` records may have ended, or
+// kNeverMs if it records none.
+int64_t read_site_latch_end_ms(const Sample& sample, const ActuatorReading& reading);
 
 struct StoredOverride {
   float setting = 0;

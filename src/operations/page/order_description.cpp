@@ -29,14 +29,28 @@ PageJson describe_order(const StoredOrder& order) {
 // For an order that has been in force, and no longer is.
 PageJson describe_past_order(const StoredOrder& order, const OrderLineage& lineage) {
   const int64_t acknowledged_ms = order.acknowledged_ms.value_or(order.submitted_ms);
-  const bool expires = order.action == OrderAction::kOverride;
-  PageJson json{{"acknowledged_s", acknowledged_ms / 1000},
-                {"ended_s", (expires ? order.expires_at_ms : acknowledged_ms) / 1000}};
-  const StoredOrder* successor = lineage.find_successor(
+  const bool is_override = order.action == OrderAction::kOverride;
+  int64_t ended_ms = is_override ? order.expires_at_ms : std::max(order.expires_at_ms, acknowledged_ms);
+  const StoredOrder* ending_order = lineage.find_successor(
       order.id, [](const StoredOrder& other) { return other.acknowledged_ms.has_value(); });
-  if (const int64_t ended_ms = successor != nullptr ? successor->acknowledged_ms.value_or(0) : 0;
-      successor != nullptr && (!expires || ended_ms < order.expires_at_ms)) {
-    json.update({{"ended_s", ended_ms / 1000}, {"ended_by", successor->id}});
+  // A site's latch may be cleared there before its removal arrives.
+  if (ending_order != nullptr &&
+      (is_override ? ending_order->acknowledged_ms < ended_ms
+                   : order.expires_at_ms == 0 || ending_order->acknowledged_ms <= ended_ms)) {
+    ended_ms = ending_order->acknowledged_ms.value_or(0);
+  } else {
+    ending_order = nullptr;
+  }
+  for (const StoredOrder* latch :
+       is_override ? lineage.get_site_latches() : std::span<const StoredOrder* const>()) {
+    if (latch->acknowledged_ms >= acknowledged_ms && latch->acknowledged_ms < ended_ms) {
+      ended_ms = latch->acknowledged_ms.value_or(0);
+      ending_order = latch;
+    }
+  }
+  PageJson json{{"acknowledged_s", acknowledged_ms / 1000}, {"ended_s", ended_ms / 1000}};
+  if (ending_order != nullptr) {
+    json["ended_by"] = ending_order->id;
   }
   return json;
 }

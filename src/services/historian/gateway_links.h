@@ -39,7 +39,7 @@ class GatewayLinks {
   void acknowledge_commits(const std::function<bool(uint64_t commit, int64_t commit_ms)>& is_replicated);
 
   // Floods the sites that route through `gateway`, or the whole city if it is kNoSite.
-  void send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body);
+  void send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body, uint32_t age_ms = 0);
   // Asks every gateway to log a copy.
   void send_copy_request(const SignedOrder& order);
 

@@ -25,7 +25,6 @@ namespace {
 constexpr int64_t kMinBacklogAgeMs = 1'200'000;
 // A backlog has ended when none of its records has arrived for this long.
 constexpr int64_t kBacklogPauseMs = 600'000;
-constexpr int64_t kMaxAcknowledgementDelayMs = 180'000;
 
 bool is_from_backlog(std::span<const uint8_t> item, int64_t now_ms) {
   WireReader reader(item);
@@ -144,10 +143,21 @@ class Historian::Implementation {
 
   // An override needs only the orders in force at its own site. A pending lockout that a gateway restores
   // later still ends it, so the gateways get no longer than that site usually takes.
-  bool can_judge_override(int64_t now_ms, SiteIndex site) {
+  bool can_judge_override(int64_t now_ms, ActuatorId actuator) {
     constexpr int64_t kMaxGatewayWaitMs = 120'000;
-    const CatchUp& catch_up = await_archive().get_catch_up();
-    return !catch_up.awaits_site(now_ms, site, CatchUpStage::kOrdersKnown) &&
+    Archive& archive = await_archive();
+    const CatchUp& catch_up = archive.get_catch_up();
+    const ActuatorOrders& entry = archive.get_orders().get_entry(actuator);
+    // A restored lockout that the module lacks may have a release that has yet to be restored.
+    const auto may_be_released = [&](const StoredOrder* lockout) {
+      return !archive.get_orders().is_new(actuator, lockout->id) &&
+             !entry.get_held_orders().contains(lockout->id);
+    };
+    if (const std::vector lockouts = entry.list_lockouts();
+        !lockouts.empty() && std::ranges::all_of(lockouts, may_be_released)) {
+      return has_site_orders(now_ms, actuator.site);
+    }
+    return !catch_up.awaits_site(now_ms, actuator.site, CatchUpStage::kOrdersKnown) &&
            (!catch_up.awaits_gateways(now_ms) || now_ms >= options.boot_ms + kMaxGatewayWaitMs);
   }
 
@@ -163,10 +173,7 @@ class Historian::Implementation {
     const bool is_provisional = order.action == OrderAction::kOverride &&
                                 order.state == OrderState::kSuperseded &&
                                 !has_site_orders(now_ms, request.site);
-    // It may have arrived just before its expiry, with its acknowledgement still on the way.
-    const bool may_have_arrived = order.state == OrderState::kExpired && now_ms >= order.expires_at_ms &&
-                                  now_ms < order.expires_at_ms + kMaxAcknowledgementDelayMs;
-    return is_outdated || may_have_arrived || is_provisional
+    return is_outdated || order.may_have_arrived(now_ms) || is_provisional
                ? OrderState::kPending
                : archive.get_orders().get_entry(actuator).get_answered_state(order);
   }
@@ -216,11 +223,12 @@ class Historian::Implementation {
     // A copy that has yet to arrive may end an order from an earlier boot.
     if (std::optional<OrderAttempt> attempt = archive.get_orders().take_due_order(now_ms, is_current)) {
       const int64_t elapsed_ms = options.read_clock_ms ? options.read_clock_ms() - now_ms : 0;
-      attempt->order.duration_ms -= std::clamp<int64_t>(elapsed_ms, 0, attempt->order.duration_ms);
+      const int64_t age_ms =
+          std::min<int64_t>(attempt->age_ms + std::max<int64_t>(elapsed_ms, 0), UINT32_MAX);
       const SecretKey& key = options.keys.sites.at(attempt->order.site).current.order_key;
       // A retry floods the whole city, which finds any path that is left.
       links.send_downlink(attempt->index == 0 ? archive.get_gateway(attempt->order.site) : kNoSite,
-                          SignedOrder{attempt->order, sign_order(key, attempt->order)});
+                          SignedOrder{attempt->order, sign_order(key, attempt->order)}, age_ms);
       next_order_ms = now_ms + kSamplePeriod.count();
     }
   }
@@ -300,7 +308,7 @@ std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRe
   OrderQueue& orders = state.await_archive().get_orders();
   validate_request(state.catalogue, request);
   const bool is_current =
-      (request.action == OrderAction::kOverride ? state.can_judge_override(now_ms, request.site)
+      (request.action == OrderAction::kOverride ? state.can_judge_override(now_ms, get_actuator(request))
                                                 : state.has_site_orders(now_ms, request.site)) ||
       is_bug_planted("override_supersedes_lockout");
   if (const StoredOrder* order = orders.match_request(now_ms, request, is_current)) {

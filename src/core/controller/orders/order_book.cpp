@@ -39,6 +39,12 @@ bool append_order(const ReceivedOrder& received, int64_t time_ms, EventLog& log)
   return log.append(make_order_record(time_ms, received)).has_value();
 }
 
+// Whether `order` may take the turn of `repair`. A release would carry over an override that needs one.
+bool outranks_repair(const Order& order, const ReceivedOrder& repair) {
+  return repair.order.action == OrderAction::kOverride && !repair.ends_site_latch() &&
+         !is_release(order.action);
+}
+
 }  // namespace
 
 OrderBook::OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch)
@@ -49,6 +55,21 @@ OrderBook::OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch)
   // The last boot may have changed the registers without logging it, or its records may be lost.
   for (Actuator& actuator : actuators_) {
     actuator.report_due_ms = epoch > 1 ? 0 : INT64_MAX;
+  }
+}
+
+void OrderBook::recall_reports(const EventLog& log) {
+  // A shadow site does not read its PLC's control block, and must not take that for a lost latch.
+  if (epoch_ == 1 || is_shadow_ || actuators_.empty()) {
+    return;
+  }
+  LogCursor cursor = log.find_cursor_after({});
+  while (const std::optional<Record> record = log.read_next(cursor)) {
+    for (size_t index = 0; index < actuators_.size(); ++index) {
+      if (record->asset == index || record->kind == RecordKind::kBoot) {
+        actuators_[index].history.recall_record(*record);
+      }
+    }
   }
 }
 
@@ -66,7 +87,8 @@ bool OrderBook::follow_counter(const Sample& sample) {
     const OrderSet held = read_order_set(sample.actuators[index]);
     const std::optional<StoredOverride> stored = read_override(uninterrupted, sample.actuators[index].orders);
     if (Actuator& actuator = actuators_[index];
-        stored && !held.is_locked_out && actuator.stage == Stage::kNone) {
+        stored && !held.is_locked_out &&
+        (!actuator.is_waiting(held.version) || is_release(actuator.received.order.action))) {
       actuator.received = {{.id = held.ids[0],
                             .actuator_index = static_cast<uint8_t>(index),
                             .action = OrderAction::kOverride,
@@ -80,13 +102,14 @@ bool OrderBook::follow_counter(const Sample& sample) {
 }
 
 bool OrderBook::check_registers(const Sample& sample) {
+  for (size_t index = 0; index < sample.actuators.size() && !counter_offset_ms_; ++index) {
+    actuators_[index].history.recall_site_latch_end(sample, index);
+  }
   bool has_changed = follow_counter(sample);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
-    if (read_order_set(sample.actuators[index]) != actuators_[index].reported ||
-        find_repair(sample, index, actuators_[index].reported)) {
-      repair_registers(actuators_[index], index, sample);
-      has_changed = true;
-    }
+    has_changed |=
+        schedule_repair(actuators_[index], index, sample) ||
+        actuators_[index].read_reported_orders(sample.actuators[index]) != actuators_[index].reported;
   }
   return has_changed;
 }
@@ -107,6 +130,13 @@ void OrderBook::Actuator::request_report() {
   report_due_ms = std::min(report_due_ms, reported_ms + kMinReportIntervalMs);
 }
 
+// The words of a module that has served elsewhere would pass for a release, in this log and at the historian.
+OrderSet OrderBook::Actuator::read_reported_orders(const ActuatorReading& reading) const {
+  const bool has_lost_latch =
+      !reading.is_locked_out && stage == Stage::kRepair && received.order.action == OrderAction::kLockout;
+  return has_lost_latch ? OrderSet{} : read_order_set(reading);
+}
+
 std::optional<StatusEntry> OrderBook::find_report_entry(SiteIndex site, uint8_t actuator_index) const {
   const Actuator& actuator = actuators_[actuator_index];
   if (actuator.reported == OrderSet{} || actuator.reported_sequence == 0) {
@@ -116,16 +146,23 @@ std::optional<StatusEntry> OrderBook::find_report_entry(SiteIndex site, uint8_t 
                      HeldOrders{actuator_index, {epoch_, actuator.reported_sequence}, actuator.reported}};
 }
 
-void OrderBook::accept(const Order& order, int64_t sent_ms) {
+void OrderBook::accept(const Order& order, int64_t start_ms) {
   Actuator& actuator = actuators_[order.actuator_index];
+  const bool is_superseded =
+      order.action == OrderAction::kOverride &&
+      (order.id == refused_id_ || actuator.history.was_latched_at_site_since(start_ms));
   if (order.base_version != actuator.reported.version) {
     actuator.request_report();
-  } else if (actuator.stage == Stage::kNone ||
-             (actuator.stage == Stage::kRepair ? actuator.received.order.action == OrderAction::kOverride
-                                               : order.sequence > actuator.received.order.sequence)) {
-    const int64_t start_ms = is_bug_planted("override_ends_by_date") ? order.submitted_s * 1000LL : sent_ms;
+    return;
+  }
+  const bool has_turn =
+      actuator.stage == Stage::kNone ||
+      (actuator.stage == Stage::kRepair ? !is_superseded && outranks_repair(order, actuator.received)
+                                        : order.sequence > actuator.received.order.sequence);
+  if (has_turn) {
+    start_ms = is_bug_planted("override_ends_by_date") ? order.submitted_s * 1000LL : start_ms;
     actuator.received = {order, start_ms + order.duration_ms};
-    actuator.stage = Stage::kAccepted;
+    actuator.stage = is_superseded ? Stage::kRefused : Stage::kAccepted;
   }
 }
 
@@ -145,12 +182,14 @@ bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
     // A shadow site does not read its PLC's control block, so empty registers say nothing of the latch.
     if (is_shadow_ && read_order_set(sample.actuators[index]) == OrderSet{}) {
       actuator.reported = {};
+      actuator.history = {};
       has_logged |= advance_order(actuator, sample, log);
       actuator.is_report_requested = false;
       continue;
     }
     has_logged |= advance_order(actuator, sample, log);
-    has_logged |= repair_registers(actuator, index, sample) && report_state(actuator, index, sample, log);
+    has_logged |= is_reportable(actuator, sample.actuators[index], sample.time_ms) &&
+                  report_state(actuator, index, sample, log);
   }
   // If this commit fails, so does that of any command that follows an order, until both succeed.
   return has_logged && log.commit();
@@ -180,6 +219,9 @@ bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog
   if (actuator.stage == Stage::kNone) {
     return false;
   }
+  if (actuator.stage == Stage::kRefused) {
+    return log_refusal(actuator, sample.time_ms, log);
+  }
   if (!apply_order(sample, actuator.received)) {
     actuator.stage = Stage::kNone;
     actuator.request_report();
@@ -188,33 +230,64 @@ bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog
   if (actuator.stage >= Stage::kLogged || !append_order(actuator.received, sample.time_ms, log)) {
     return false;
   }
+  if (is_release(actuator.received.order.action)) {
+    actuator.history.record_release(actuator.received.order.base_version);
+  }
   actuator.stage = Stage::kLogged;
   return true;
 }
 
-// A repair has no author, so the record of its command is all that the log needs.
-bool OrderBook::repair_registers(Actuator& actuator, uint8_t index, const Sample& sample) {
-  const std::optional<ReceivedOrder> repair = find_repair(sample, index, actuator.reported);
-  if (!repair) {
-    return true;
+// An override that names itself as its target is cancelled. The historian repeats it until that is logged.
+bool OrderBook::log_refusal(Actuator& actuator, int64_t time_ms, EventLog& log) {
+  Order& order = actuator.received.order;
+  actuator.stage = Stage::kNone;
+  refused_id_ = order.target_id = order.id;
+  if (time_ms < refused_ms_ + kMinReportIntervalMs) {
+    return false;
   }
-  const bool is_lockout = repair->order.action == OrderAction::kLockout;
-  const bool is_under_way = actuator.stage == Stage::kRepair && is_site_latch(actuator.received.order.id) &&
-                            is_site_latch(repair->order.id) &&
-                            actuator.received.order.base_version == repair->order.base_version;
-  if (actuator.stage == Stage::kNone || (is_lockout && !is_under_way)) {
+  refused_ms_ = time_ms;
+  return append_order(actuator.received, time_ms, log);
+}
+
+// A repair has no author, so the record of its command is all that the log needs.
+bool OrderBook::schedule_repair(Actuator& actuator, uint8_t index, const Sample& sample) {
+  const std::optional<ReceivedOrder> repair = actuator.history.observe_sample(sample, index);
+  if (!repair) {
+    return false;
+  }
+  const Order& waiting = actuator.received.order;
+  const bool keeps_turn =
+      actuator.is_waiting(repair->order.base_version) &&
+      (actuator.stage == Stage::kRepair ? waiting.action == repair->order.action && !repair->ends_site_latch()
+                                        : outranks_repair(waiting, *repair));
+  if (!keeps_turn) {
     actuator.received = *repair;
     actuator.stage = Stage::kRepair;
-    actuator.repair_start_ms = sample.time_ms;
+    repair_start_ms_ = sample.time_ms;
   }
-  // Whatever is in force gets its final id first, unless the module takes no command. An open latch is
-  // reported at once.
-  return (is_lockout ? !sample.actuators[index].is_locked_out : repair->order.id == 0) ||
-         sample.time_ms >= actuator.repair_start_ms + kRepairTimeoutMs;
+  return true;
+}
+
+// Whatever is in force gets its final id first, unless the module takes no command. An open latch is reported
+// at once.
+bool OrderBook::is_reportable(const Actuator& actuator, const ActuatorReading& reading,
+                              int64_t time_ms) const {
+  const Order& repair = actuator.received.order;
+  const bool lacks_final_id = actuator.stage == Stage::kRepair &&
+                              (repair.action == OrderAction::kLockout
+                                   ? reading.is_locked_out
+                                   : repair.id != read_order_set(reading).ids[0] && repair.id != 0);
+  return !lacks_final_id || time_ms >= repair_start_ms_ + kRepairTimeoutMs;
 }
 
 bool OrderBook::report_state(Actuator& actuator, uint8_t index, const Sample& sample, EventLog& log) {
-  const OrderSet held = read_order_set(sample.actuators[index]);
+  // The historian learns from it that the earlier overrides have ended.
+  if (const uint32_t id = actuator.received.order.target_id;
+      actuator.history.take_unreported_latch() && actuator.received.ends_site_latch()) {
+    actuator.reported = {id, {id}, true};
+    log.append(make_order_state_record(sample.time_ms, index, actuator.reported, 0));
+  }
+  const OrderSet held = actuator.read_reported_orders(sample.actuators[index]);
   if (std::exchange(actuator.reported, held) != held) {
     actuator.report_due_ms = 0;
     actuator.reported_sequence = 0;
@@ -231,6 +304,7 @@ bool OrderBook::report_state(Actuator& actuator, uint8_t index, const Sample& sa
     }
     first_key = id_index == 0 ? *key : first_key;
   }
+  actuator.history.record_report(held);
   actuator.reported_sequence = first_key.sequence;
   actuator.is_report_requested = false;
   actuator.reported_ms = sample.time_ms;

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "core/protocol/command_basis.h"
 #include "core/protocol/status_entry.h"
 #include "services/historian/historian_reader.h"
 
@@ -27,8 +28,12 @@ OrderObstacle explain_command(const ActiveOrderStatus& order, const Record& comm
   if (command.value == order.setting) {
     return OrderObstacle::kNone;
   }
-  return Reason{command.detail} == Reason::kSafety && command.value == 1 ? OrderObstacle::kFloodLevel
-                                                                         : OrderObstacle::kPumpProtection;
+  // A running pump is taken over with the same command as at the flood level.
+  const MoveCause cause = unpack_command_basis(command.amount).value_or(CommandBasis{}).cause;
+  return Reason{command.detail} == Reason::kSafety && command.value == 1 &&
+                 cause != MoveCause::kEquipmentProtection
+             ? OrderObstacle::kFloodLevel
+             : OrderObstacle::kPumpProtection;
 }
 
 }  // namespace
@@ -70,6 +75,12 @@ std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, const Actuator
     const StoredOrder* ending_order = lineage.find_successor(id, [&](const StoredOrder& successor) {
       return held.is_locked_out ? is_release(successor.action) : successor.state != OrderState::kExpired;
     });
+    for (const StoredOrder* other : lineage.get_orders_by_sequence()) {
+      if (ending_order == nullptr && !held.is_locked_out && other->sequence > order.sequence &&
+          other->may_have_arrived(now_ms)) {
+        ending_order = other;
+      }
+    }
     statuses.push_back({.site = order.site,
                         .actuator_index = order.actuator_index,
                         .id = id,

@@ -98,6 +98,19 @@ OrderState derive_release_state(const StoredOrder& order, bool has_held_target) 
   return order.is_authentic ? OrderState::kPending : OrderState::kSuperseded;
 }
 
+// Reports arrive in any order. The end is the earliest that lacks the latch, after the last that holds it.
+void date_site_latch_end(const OrderReport& report, StoredOrder& latch) {
+  if (report.held.contains(latch.id)) {
+    if (report.key > latch.logged_key) {
+      latch.logged_key = report.key;
+      latch.expires_at_ms = 0;
+    }
+  } else if (latch.logged_key != RecordKey{} && report.key >= latch.logged_key &&
+             (latch.expires_at_ms == 0 || report.time_ms < latch.expires_at_ms)) {
+    latch.expires_at_ms = report.time_ms;
+  }
+}
+
 }  // namespace
 
 bool ActuatorOrders::is_live(const StoredOrder& order) const {
@@ -143,6 +156,10 @@ std::vector<DueOrder> ActuatorOrders::list_due_orders() const {
   const OrderLineage lineage(orders);
   const OrderSet held = get_held_orders();
   std::map<uint32_t, uint32_t> held_target_ids = map_held_targets(lineage, held);
+  // Under a site's latch it is sent for the site to refuse, which alone can tell whether the latch still
+  // holds.
+  const bool takes_override =
+      !held.is_locked_out || (is_site_latch(held.ids[0]) && !lineage.is_released(held.ids[0]));
   std::multimap<int, DueOrder> by_rank;
   for (const StoredOrder* order : lineage.get_orders_by_sequence()) {
     const DueOrder due{order->id, held_target_ids[order->id]};
@@ -154,7 +171,7 @@ std::vector<DueOrder> ActuatorOrders::list_due_orders() const {
     }
     if (is_release(order->action)) {
       by_rank.emplace(due.held_target_id != 0 ? 1 : 3, due);
-    } else if (order->action == OrderAction::kOverride && !held.is_locked_out &&
+    } else if (order->action == OrderAction::kOverride && takes_override &&
                !lineage.has_successor(order->id)) {
       by_rank.emplace(2, DueOrder{order->id});
     } else if (order->action == OrderAction::kLockout &&
@@ -181,7 +198,7 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
   for (auto& [id, order] : orders) {
     const bool is_shown = is_release(order.action)
                               ? order.logged_key != RecordKey{} && order.logged_key < any_report.key &&
-                                    order.logged_base_version != held.version &&
+                                    held.version != 0 && order.logged_base_version != held.version &&
                                     !is_any_target_held(orders, held_target_ids, order)
                               : held.contains(id);
     int64_t shown_ms = is_shown ? any_report.time_ms : INT64_MAX;
@@ -189,7 +206,7 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
         earlier && order.action == OrderAction::kOverride) {
       shown_ms = std::min(shown_ms, earlier.mapped());
     }
-    const auto previous = std::pair(order.acknowledged_ms, order.logged_key);
+    const auto previous = std::tuple(order.acknowledged_ms, order.logged_key, order.expires_at_ms);
     if (shown_ms < order.acknowledged_ms.value_or(INT64_MAX)) {
       order.acknowledged_ms = shown_ms;
     }
@@ -197,7 +214,10 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
       order.logged_key = any_report.key;
       order.logged_base_version = held.version;
     }
-    if (previous != std::pair(order.acknowledged_ms, order.logged_key)) {
+    if (is_site_latch(id)) {
+      date_site_latch_end(any_report, order);
+    }
+    if (previous != std::tuple(order.acknowledged_ms, order.logged_key, order.expires_at_ms)) {
       ids.push_back(id);
     }
   }

@@ -3,7 +3,6 @@
 
 #include "core/protocol/order_log.h"
 #include "core/protocol/planted_bug.h"
-#include "core/protocol/status_frame.h"
 #include "services/historian/orders/active_orders.h"
 #include "services/historian/orders/author_name.h"
 #include "services/historian/orders/lockout_replacement.h"
@@ -17,9 +16,6 @@ namespace {
 // How far a sequence from a site's log may lead the authentic ones, so that a stolen site cannot exhaust
 // them.
 constexpr int64_t kMaxSequenceLead = 65'536;
-
-// A status that seems older than this may come from a clock that is behind.
-constexpr int64_t kMaxStatusAgeMs = kFastStatusPeriodMs;
 
 // Up to 12c0ac0 a log had no sequence and no target: ids rose, and a lockout or a release ended the order
 // that was in force.
@@ -37,9 +33,6 @@ void link_unsequenced_order(const OrdersById& orders, StoredOrder& order) {
 
 void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, const Status& status,
                                RecordKey stored_key) {
-  if (status.progress && catalogue_[site].is_gateway) {
-    gateway_restarts_.try_emplace(site, status.progress->last_key.epoch > stored_key.epoch);
-  }
   if (!status.progress || status.progress->historian_boot == 0) {
     return;
   }
@@ -58,33 +51,36 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
     if (status.progress->order_digest == 0 &&
         std::pair(epoch, time_ms) > std::pair(report->key.epoch, report->time_ms)) {
       // Every I/O module of the site is empty, which a controller in its first epoch does not log.
-      report = {report->key, time_ms, {}};
-      write_order_report(database_, entry->first, *report);
+      replace_report(now_ms, entry->first, {report->key, time_ms, {}}, false);
       update_states(now_ms, entry->first);
-    } else if (is_site_latch(report->held.ids[0]) && status.progress->order_digest == compute_digest(site)) {
-      cancel_outranked_overrides(now_ms, entry->first, now_ms - time_ms > kMaxStatusAgeMs ? now_ms : time_ms);
     }
   }
 }
 
-// Cancels the overrides that the site held before its latch, and those given by `latched_ms`. A report may be
-// old, so only a status shows that the latch still held after an override was given.
-void OrderQueue::cancel_outranked_overrides(int64_t now_ms, ActuatorId actuator, int64_t latched_ms) {
-  ActuatorOrders& entry = actuators_.at(actuator);
-  if (!entry.report || OrderLineage(entry.orders).is_released(entry.get_held_orders().ids[0])) {
-    return;
-  }
-  for (auto& [id, order] : entry.orders) {
-    const bool precedes_latch =
-        order.submitted_ms <= latched_ms || (order.acknowledged_ms && order.logged_key < entry.report->key);
+void OrderQueue::cancel_overrides(int64_t now_ms, ActuatorId actuator,
+                                  const std::function<bool(const StoredOrder&)>& precedes_latch) {
+  for (auto& [id, order] : actuators_.at(actuator).orders) {
     if (order.action == OrderAction::kOverride && order.is_authentic && order.state < OrderState::kExpired &&
-        precedes_latch && now_ms < order.expires_at_ms && !order.is_cancelled()) {
+        now_ms < order.expires_at_ms && !order.is_cancelled() && precedes_latch(order)) {
       order.target_id = id;
       write_order_row(database_, order);
       copy_due_ms_[{actuator, id}] = 0;
     }
   }
-  update_states(now_ms, actuator);
+}
+
+// A site refuses the overrides that precede the end of its latch. One that returns with an empty module may
+// have lost that time with its disk.
+void OrderQueue::replace_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report,
+                                bool is_same_boot) {
+  ActuatorOrders& entry = actuators_.at(actuator);
+  const uint32_t held_id = entry.get_held_orders().ids[0];
+  if (!is_same_boot && report.held == OrderSet{} && is_site_latch(held_id) &&
+      !OrderLineage(entry.orders).is_released(held_id)) {
+    cancel_overrides(now_ms, actuator, [](const StoredOrder& /*order*/) { return true; });
+  }
+  entry.report = report;
+  write_order_report(database_, actuator, report);
 }
 
 // Replicas that have evicted records can return an old order without its release. A lost disk leaves no hole
@@ -113,12 +109,8 @@ void OrderQueue::retire_outdated_copies(int64_t now_ms, RecordStore& store,
   }
 }
 
+// Every boot may be on an old disk, of which a missing gateway may be the only witness.
 void OrderQueue::mark_unverified_lockouts(bool lacks_gateway) {
-  // A gateway that has run since the last stored commit would have a copy of any later order.
-  const bool may_have_lost_commits =
-      has_lost_commits_ ||
-      (!gateway_restarts_.empty() &&
-       std::ranges::all_of(gateway_restarts_, [](const auto& entry) { return entry.second; }));
   for (auto& [actuator, entry] : actuators_) {
     for (const uint32_t id : entry.get_held_orders().ids) {
       const auto found = entry.orders.find(id);
@@ -126,8 +118,7 @@ void OrderQueue::mark_unverified_lockouts(bool lacks_gateway) {
         continue;
       }
       StoredOrder& lockout = found->second;
-      const bool may_lack_release =
-          lacks_gateway && (lockout.may_lack_release || (may_have_lost_commits && !is_new(actuator, id)));
+      const bool may_lack_release = lacks_gateway && !is_new(actuator, id);
       if (std::exchange(lockout.may_lack_release, may_lack_release) != may_lack_release) {
         write_order_row(database_, lockout);
       }
@@ -250,18 +241,23 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
   if (const auto found = entry.orders.find(order.id); found != entry.orders.end()) {
     StoredOrder& known = found->second;
     if (known.is_authentic || (!order.is_authentic && !known.author.empty())) {
-      const bool gains_target = is_lost_target(entry.orders, known, order.target_id) ||
-                                (order.is_authentic && order.is_cancelled() && !known.is_cancelled());
+      const bool gains_target =
+          is_lost_target(entry.orders, known, order.target_id) ||
+          (order.is_cancelled() && known.action == OrderAction::kOverride && !known.is_cancelled());
       const uint32_t sequence = std::max(known.sequence, order.has_copy ? order.sequence : 0);
       if (gains_target || (order.has_copy && !known.has_copy) || sequence != known.sequence) {
         known.sequence = sequence;
         known.has_copy |= order.has_copy;
         known.target_id = gains_target ? order.target_id : known.target_id;
         write_order_row(database_, known);
+        if (gains_target && known.is_cancelled() && known.is_authentic && !order.has_copy) {
+          copy_due_ms_[{actuator, known.id}] = 0;
+        }
         update_states(now_ms, actuator);
       }
       return;
     }
+    order.target_id = known.is_cancelled() ? order.id : order.target_id;
     order.acknowledged_ms = known.acknowledged_ms;
     order.logged_key = known.logged_key;
     order.logged_base_version = known.logged_base_version;
@@ -342,14 +338,15 @@ void OrderQueue::mark_release_logged(int64_t now_ms, ActuatorId actuator, const 
 void OrderQueue::handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report) {
   ActuatorOrders& entry = actuators_[actuator];
   if (!entry.report || report.key > entry.report->key) {
-    entry.report = report;
-    write_order_report(database_, actuator, report);
+    replace_report(now_ms, actuator, report, entry.report && entry.report->key.epoch == report.key.epoch);
   }
   for (const uint32_t id : entry.acknowledge_orders(report)) {
     write_order_row(database_, entry.orders.at(id));
   }
-  if (is_site_latch(entry.get_held_orders().ids[0])) {
-    cancel_outranked_overrides(now_ms, actuator, INT64_MIN);
+  if (is_site_latch(report.held.ids[0])) {
+    cancel_overrides(now_ms, actuator, [&](const StoredOrder& order) {
+      return order.acknowledged_ms && order.logged_key < report.key;
+    });
   }
   update_states(now_ms, actuator);
 }

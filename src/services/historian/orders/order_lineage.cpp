@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/protocol/order_registers.h"
 #include "core/protocol/planted_bug.h"
 #include "services/historian/orders/author_name.h"
 
@@ -28,6 +29,9 @@ OrderLineage::OrderLineage(const OrdersById& orders) {
   for (const auto& [id, order] : orders) {
     if (order.state != OrderState::kRefused) {
       sorted_orders_.push_back(&order);
+    }
+    if (is_site_latch(id)) {
+      site_latches_.push_back(&order);
     }
   }
   std::ranges::sort(sorted_orders_, {}, [](const StoredOrder* order) {

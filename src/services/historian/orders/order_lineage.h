@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "services/historian/orders/stored_order.h"
@@ -22,6 +23,7 @@ class OrderLineage {
 
   // Without the refused ones.
   const std::vector<const StoredOrder*>& get_orders_by_sequence() const { return sorted_orders_; }
+  std::span<const StoredOrder* const> get_site_latches() const { return site_latches_; }
   bool has_successor(uint32_t id) const { return successors_.contains(id); }
   // The nearest successor of the order `id` for which `is_match` holds, or null.
   const StoredOrder* find_successor(uint32_t id,
@@ -32,6 +34,7 @@ class OrderLineage {
 
  private:
   std::vector<const StoredOrder*> sorted_orders_;
+  std::vector<const StoredOrder*> site_latches_;
   std::multimap<uint32_t, const StoredOrder*> successors_;
 };
 

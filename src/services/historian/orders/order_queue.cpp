@@ -287,17 +287,21 @@ std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms,
       continue;
     }
     const ActuatorOrders& entry = actuators_.at(actuator);
-    Order order = make_wire_order(entry.orders.at(due->id), now_ms);
+    const StoredOrder& stored = entry.orders.at(due->id);
+    // Its site compares the start of an override with the end of a latch that was set there.
+    const int64_t start_ms =
+        stored.action == OrderAction::kOverride ? std::min(stored.submitted_ms, now_ms) : now_ms;
+    Order order = make_wire_order(stored, start_ms);
     order.base_version = entry.get_held_orders().version;
     order.target_id = due->held_target_id != 0 ? due->held_target_id : order.target_id;
     if (is_bug_planted("override_ends_by_date")) {
-      order.duration_ms = make_wire_order(entry.orders.at(due->id), order.submitted_s * 1000LL).duration_ms;
+      order.duration_ms = make_wire_order(stored, order.submitted_s * 1000LL).duration_ms;
     }
     const bool is_retry = order.id == delivery.order_id && order.base_version == delivery.base_version;
     const bool is_lockout = order.action == OrderAction::kLockout;
     const std::tuple rank(is_retry, is_lockout == (is_retry && was_last_retry_lockout_), delivery.retry_ms);
     if ((!is_retry || delivery.retry_ms <= now_ms) && (!next || rank < next_rank)) {
-      next = {order, is_retry ? delivery.attempt_count : 0};
+      next = {order, is_retry ? delivery.attempt_count : 0, now_ms - start_ms};
       next_rank = rank;
     }
   }

@@ -28,6 +28,7 @@ namespace stormmesh {
 struct OrderAttempt {
   Order order;
   uint32_t index = 0;  // Counts the attempts with this order and base version from 0.
+  int64_t age_ms = 0;  // Overrides only: how much of the duration has passed.
 };
 
 class OrderQueue {
@@ -99,7 +100,9 @@ class OrderQueue {
 
   Precedence compare_order(int64_t given_ms, const OrderRequest& request, const StoredOrder& order) const;
   void add_new_order(StoredOrder order, int64_t given_ms);
-  void cancel_outranked_overrides(int64_t now_ms, ActuatorId actuator, int64_t latched_ms);
+  void cancel_overrides(int64_t now_ms, ActuatorId actuator,
+                        const std::function<bool(const StoredOrder&)>& precedes_latch);
+  void replace_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report, bool is_same_boot);
   void extend_releases(int64_t now_ms, const StoredOrder& restored);
   bool has_actuator(SiteIndex site, size_t index) const;
   uint32_t select_id(const OrderRequest& request);
@@ -133,8 +136,6 @@ class OrderQueue {
   // Of each order that this boot has restored from a copy: the key of the last copy, by gateway.
   std::map<OrderReference, std::map<SiteIndex, RecordKey>> restored_copy_keys_;
   std::map<OrderReference, int> unanswered_copy_counts_;  // Requests since any record last arrived.
-  // Of each gateway that has reported: whether its epoch was then above its stored log's.
-  std::map<SiteIndex, bool> gateway_restarts_;
   std::set<SiteIndex> recalled_sites_;
   ReportAssembler reports_;
   uint64_t anonymous_request_count_ = 0;

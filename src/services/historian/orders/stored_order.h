@@ -13,6 +13,9 @@ namespace stormmesh {
 // The owner that a release names to remove a lockout without an author.
 inline constexpr const char* kUnknownOwner = "unknown";
 
+// How long an override's acknowledgement is awaited after its expiry.
+inline constexpr int64_t kMaxAcknowledgementDelayMs = 180'000;
+
 struct OrderRequest {
   SiteIndex site = kNoSite;
   uint8_t actuator_index = 0;
@@ -61,8 +64,8 @@ struct StoredOrder {
   uint8_t actuator_index = 0;
   OrderAction action = OrderAction::kRelease;
   float setting = 0;
-  int64_t expires_at_ms = 0;
-  std::string author;  // Empty for a lockout that is known only from the I/O module.
+  int64_t expires_at_ms = 0;  // Of an override. For a site's latch, when a report showed it cleared, or 0.
+  std::string author;         // Empty for a lockout that is known only from the I/O module.
   int64_t submitted_ms = 0;
   OrderState state = OrderState::kPending;
   std::optional<int64_t> acknowledged_ms;  // When the I/O module first showed it.
@@ -76,13 +79,18 @@ struct StoredOrder {
   bool is_authentic = true;
   std::string refusal;  // The cause of kRefused.
   // For a release: where its site first logged it. It has taken effect once the version differs from that
-  // base. For an override: the last report that held it, and that report's version.
+  // base. For an override or a site's latch: the last report that held it, and that report's version.
   RecordKey logged_key;
   uint32_t logged_base_version = 0;
-  // Lockouts only: the store has lost commits, and a gateway that may hold a copy of its release is missing.
+  // Lockouts only: it is from an earlier boot, and a gateway that may hold a copy of its release is missing.
   bool may_lack_release = false;
 
   bool is_cancelled() const { return action == OrderAction::kOverride && target_id == id; }
+  // Whether it may have arrived just before its expiry, with its acknowledgement still on the way.
+  bool may_have_arrived(int64_t now_ms) const {
+    return state == OrderState::kExpired && now_ms >= expires_at_ms &&
+           now_ms < expires_at_ms + kMaxAcknowledgementDelayMs;
+  }
   // Whether the loss of the historian's disk would not lose it.
   bool is_replicated() const {
     return has_copy ||

@@ -1,0 +1,80 @@
+#include "core/controller/orders/module_history.h"
+
+#include <algorithm>
+
+#include "core/protocol/order_log.h"
+
+namespace stormmesh {
+
+void ModuleHistory::store_orders(const OrderSet& held) {
+  may_be_released_ = may_be_released_ && held.version == previous_.version;
+  previous_ = held;
+  if (held.is_locked_out && held.ids[0] != 0 && held.ids[0] == unflagged_site_latch_id_) {
+    previous_.ids[0] |= kSiteLatchFlag;
+  }
+}
+
+void ModuleHistory::recall_record(const Record& record) {
+  if (record.kind == RecordKind::kBoot) {
+    may_be_released_ |= record.detail != 0 && !is_loss_logged_;
+  } else if (record.kind == RecordKind::kOrderState) {
+    recall_report(record);
+  } else if (record.kind == RecordKind::kOrder && is_release(OrderAction{record.detail})) {
+    record_release(get_high_half(record.amount));
+    // Up to 12c0ac0, a release had no base version and left the latched layout.
+    if (get_high_half(record.amount) == 0) {
+      previous_ = {};
+    }
+  }
+}
+
+void ModuleHistory::recall_report(const Record& record) {
+  const std::optional<OrderStatePart> part = parse_order_state_record(record);
+  // Up to 12c0ac0, a report did not tell an operator's latch from a site's.
+  if (!part || record.detail < kUnlockedDetail) {
+    previous_ = {};
+    return;
+  }
+  // An open latch is reported before its repair.
+  is_loss_logged_ = part->version == 0 && previous_.is_locked_out;
+  if (is_loss_logged_) {
+    return;
+  }
+  if (part->is_locked_out && part->id == part->version % kMaxOrderId + 1) {
+    unflagged_site_latch_id_ = part->id;
+  }
+  OrderSet held = part->index > 0 && part->version == previous_.version
+                      ? previous_
+                      : OrderSet{.version = part->version, .is_locked_out = part->is_locked_out};
+  held.ids[std::min<size_t>(held.count_ids(), part->index)] = part->id;
+  store_orders(held);
+  record_report(held);
+  is_site_latch_last_logged_ =
+      held.ids[0] == 0 ? is_site_latch_last_logged_ : is_site_latch(previous_.ids[0]);
+}
+
+void ModuleHistory::recall_site_latch_end(const Sample& sample, uint8_t actuator_index) {
+  const ActuatorReading& reading = sample.actuators[actuator_index];
+  const bool has_lost_end = is_site_latch_last_logged_ && reading.orders == OrderRegisters{};
+  site_latch_end_ms_ = has_lost_end ? sample.time_ms : read_site_latch_end_ms(sample, reading);
+}
+
+std::optional<ReceivedOrder> ModuleHistory::observe_sample(const Sample& sample, uint8_t actuator_index) {
+  OrderSet held = read_order_set(sample.actuators[actuator_index]);
+  const std::optional<ReceivedOrder> repair =
+      find_repair(sample, actuator_index, previous_, may_be_released_);
+  if (repair && repair->ends_site_latch()) {
+    site_latch_end_ms_ = sample.time_ms;
+    has_unreported_latch_ = !is_latch_logged_ && previous_.version != 0;
+  } else if (repair && repair->order.action == OrderAction::kLockout) {
+    if (!held.is_locked_out) {
+      return repair;
+    }
+    const OrderRegisters lockouts = repair->get_repaired_lockouts();
+    std::copy(lockouts.words.begin() + 1, lockouts.words.end(), held.ids.begin() + 1);
+  }
+  store_orders(held);
+  return repair;
+}
+
+}  // namespace stormmesh

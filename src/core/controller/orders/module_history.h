@@ -1,0 +1,48 @@
+// P1: what a site remembers of one actuator's I/O module, to tell how its registers have changed without a
+// command.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "core/protocol/order_registers.h"
+#include "core/protocol/record.h"
+
+namespace stormmesh {
+
+class ModuleHistory {
+ public:
+  // For each kBoot record in the log and each other record of the actuator, oldest first.
+  void recall_record(const Record& record);
+  // For the first sample of a boot.
+  void recall_site_latch_end(const Sample& sample, uint8_t actuator_index);
+
+  // Returns the repair that `sample` calls for; see find_repair. The end of a latch is returned only once.
+  std::optional<ReceivedOrder> observe_sample(const Sample& sample, uint8_t actuator_index);
+  // These two are for what this boot has logged.
+  void record_release(uint32_t base_version) { may_be_released_ |= base_version == previous_.version; }
+  void record_report(const OrderSet& held) { is_latch_logged_ = held.is_locked_out; }
+
+  // Returns once whether the latch that a repair ends is missing from the log.
+  bool take_unreported_latch() { return std::exchange(has_unreported_latch_, false); }
+  // Whether a latch that was set at the site may have held at or after `time_ms` on the I/O clock.
+  bool was_latched_at_site_since(int64_t time_ms) const {
+    return is_site_latch(previous_.ids[0]) || time_ms <= site_latch_end_ms_;
+  }
+
+ private:
+  void recall_report(const Record& record);
+  void store_orders(const OrderSet& held);
+
+  OrderSet previous_;                     // With the lockouts that a repair has yet to restore.
+  uint32_t unflagged_site_latch_id_ = 0;  // Of the last such latch in the log; 262807e set no kSiteLatchFlag.
+  bool may_be_released_ : 1 = false;  // A release for `previous_` is logged, or may be among lost records.
+  bool has_unreported_latch_ = false;
+  bool is_latch_logged_ : 1 = false;
+  bool is_loss_logged_ : 1 = false;  // An earlier boot has reported that the module lost `previous_`.
+  bool is_site_latch_last_logged_ : 1 = false;  // The log has no later report of any order.
+  int64_t site_latch_end_ms_ = kNeverMs;
+};
+
+}  // namespace stormmesh
