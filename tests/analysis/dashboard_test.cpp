@@ -2,14 +2,13 @@
 #include "operations/dashboard/dashboard.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/files.h"
 #include "common/postgres_server.h"
 #include "common/small_city.h"
 #include "operations/deployment/city_catalogue.h"
 #include "services/historian/historian.h"
-#include "services/historian/meter_table.h"
+#include "services/historian/site_alarms.h"
 #include "services/historian/status_rows.h"
 
 namespace stormmesh {
@@ -83,23 +82,6 @@ class DashboardTest : public testing::Test {
     write_status_rows(database, {&row, 1}, 0);
   }
 
-  // `step_ms` is on the clock of the meter's site, which gets `row`.
-  void write_meter_step(int64_t step_ms, const StatusRow& row = {}) const {
-    MeterLedger ledger;
-    ledger.add_record(make_overflow_record(step_ms - 5000, 0, SpillPhase::kIdle, 3'000'000));
-    ledger.add_record(make_overflow_record(step_ms, 0, SpillPhase::kJump, 0));
-    ASSERT_TRUE(ledger.has_unknown_volume());
-    const auto& sites = source.city.sites;
-    const size_t site =
-        std::ranges::find_if(sites, [](const Site& entry) { return !entry.totaliser_nodes.empty(); }) -
-        sites.begin();
-    Database database = open_store();
-    MeterTable(database).write_ledger(site, 0, ledger);
-    std::vector<StatusRow> rows = read_status_rows(database);
-    rows[site] = row;
-    write_status_rows(database, rows, 0);
-  }
-
   PageJson read_state() const {
     Dashboard dashboard(std::make_unique<TestSource>(source));
     return PageJson::parse(*dashboard.handle_request({.method = "GET", .target = "/api/state"}).body);
@@ -151,33 +133,17 @@ TEST_F(DashboardTest, ARevokedSiteStaysRetiredAndOnlyTheSitesBehindItRaiseAnAlar
   EXPECT_EQ(state["alarms"][0]["alarm"], "cut_off");
 }
 
-TEST_F(DashboardTest, AMeterFaultThatOnlyTheHistorianSawStaysListedAsReturned) {
-  write_meter_step(5000);
-  EXPECT_EQ(read_state()["alarms"][0]["alarm"], "meter_fault");
-  EXPECT_EQ(read_state()["alarms"][0]["state"], "returned");
-}
-
-constexpr int64_t kClockLeadMs = 86'400'000;
-constexpr int64_t kMeterStepMs = kNowMs - 950'000;
-
-StatusRow make_cleared_meter_row(int64_t clock_lead_ms) {
-  return {.clock_lead_ms = clock_lead_ms,
-          .cleared_alarms = {{"meter_fault", kMeterStepMs, kMeterStepMs + 900'000}}};
-}
-
-TEST_F(DashboardTest, AClockThatIsAheadNeitherRepeatsNorProlongsAMeterFault) {
-  write_meter_step(kMeterStepMs + kClockLeadMs, make_cleared_meter_row(kClockLeadMs));
-  EXPECT_EQ(read_state()["alarms"][0]["occurrences"][0]["raised_ms"], kMeterStepMs);
-  write_meter_step(kMeterStepMs + kClockLeadMs, {.clock_lead_ms = kClockLeadMs});
-  EXPECT_EQ(read_state()["alarms"][0]["state"], "returned");
-}
-
-// An expected failure: the ledger does not store the lead that the clock had at the step.
-TEST_F(DashboardTest, CorrectingAClockRepeatsNoMeterFault) {
-  write_meter_step(kMeterStepMs + kClockLeadMs, make_cleared_meter_row(0));
-  const int64_t raised_ms = read_state()["alarms"][0]["occurrences"][0]["raised_ms"];
-  EXPECT_EQ(raised_ms, kMeterStepMs + kClockLeadMs);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(raised_ms, kMeterStepMs), "raised_ms");
+TEST_F(DashboardTest, AMeterFaultThatOnlyTheHistorianSawIsRaisedAndThenStaysListedAsReturned) {
+  for (const auto& [age_ms, state] : {std::pair{850'000, "unacknowledged"}, {950'000, "returned"}}) {
+    StatusRow row;
+    add_meter_alarm(row, kNowMs - age_ms);
+    write_first_row(row);
+    const PageJson alarms = read_state()["alarms"];
+    ASSERT_EQ(alarms.size(), 1);
+    EXPECT_EQ(alarms[0]["alarm"], "meter_fault");
+    EXPECT_EQ(alarms[0]["state"], state);
+    EXPECT_EQ(alarms[0]["occurrences"][0]["raised_ms"], kNowMs - age_ms);
+  }
 }
 
 TEST_F(DashboardTest, KeepsItsConnectionToPostgresUntilThatFails) {

@@ -10,7 +10,7 @@
 #include "analysis/report/spills.h"
 #include "core/controller/event_log/spill_logger.h"
 #include "core/plc/meter_points.h"
-#include "core/protocol/meter_ledger.h"
+#include "core/protocol/step_retractor.h"
 #include "log/test_disk.h"
 #include "log/test_records.h"
 
@@ -28,6 +28,20 @@ inline Script make_steps(std::map<double, double> steps) {
 }
 
 inline double count_spill_seconds(double time_s) { return std::clamp(time_s - 600, 0.0, 1800.0); }
+
+// As the historian does. `readings` has the overflow records so far.
+inline void book_record(const Record& record, MeterLedger& ledger, StepRetractor& retractor,
+                        std::vector<StoredRecord>& readings) {
+  const MeterLedger before = ledger;
+  const int64_t volume_ml = ledger.add_record(record);
+  const std::optional<RecordKey> retracted_key = retractor.add_record(record, volume_ml, before, ledger);
+  for (auto stored = readings.begin(); retracted_key && stored != readings.end(); ++stored) {
+    stored->volume_ml = stored->record.key == retracted_key ? encode_lower_bound(0) : stored->volume_ml;
+  }
+  if (record.kind == RecordKind::kOverflow) {
+    readings.push_back({0, record, volume_ml});
+  }
+}
 
 class Metering : public testing::Test {
  protected:
@@ -54,9 +68,8 @@ class Metering : public testing::Test {
     EXPECT_TRUE(std::ranges::is_sorted(records, {}, &Record::time_ms));
     for (const Record& record : records) {
       has_alarm |= record.kind == RecordKind::kAlarm && AlarmCode{record.detail} == AlarmCode::kMeterFault;
-      const int64_t volume_ml = is_meter_record(record) ? ledger.add_record(record) : 0;
-      if (record.kind == RecordKind::kOverflow) {
-        readings.push_back({0, record, volume_ml});
+      if (is_meter_record(record)) {
+        book_record(record, ledger, retractor, readings);
       }
     }
   }
@@ -99,6 +112,7 @@ class Metering : public testing::Test {
   RegisterPoint point{.type = RegisterType::kUint32, .scale = 0.001, .offset = -5000, .max_flow_m3s = 30};
   Script depth_script = make_steps({{0, 0}});  // The crest is at 2 m.
   MeterLedger ledger;
+  StepRetractor retractor;
   std::vector<StoredRecord> readings;
   int64_t now_s = 0;
   uint32_t epoch = 0;

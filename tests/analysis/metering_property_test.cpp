@@ -9,12 +9,8 @@
 #include <cstdlib>
 #include <map>
 
-#include "analysis/report/spills.h"
-#include "core/controller/event_log/spill_logger.h"
-#include "core/protocol/meter_ledger.h"
+#include "analysis/metering_fixture.h"
 #include "core/protocol/reading_context.h"
-#include "log/test_disk.h"
-#include "log/test_records.h"
 
 namespace stormmesh::test {
 namespace {
@@ -162,6 +158,10 @@ class MeteringCheck {
     for (int index = 0; index < kSampleCount;) {
       index = steps_[index].is_down ? index + 1 : run_boot(index);
     }
+    for (const StoredRecord& stored : readings_) {
+      finder_.add_reading(stored);
+      lower_bound_ml_ += is_lower_bound(stored.volume_ml) ? get_booked_volume_ml(stored.volume_ml) : 0;
+    }
     outfall_ = finder_.finish({});
   }
 
@@ -262,13 +262,12 @@ class MeteringCheck {
   }
 
   void store_record(const Record& record) {
-    const StoredRecord& stored = stored_.emplace_back(StoredRecord{0, record, ledger_.add_record(record)});
+    book_record(record, ledger_, retractor_, readings_);
     if (record.kind == RecordKind::kOverflow) {
-      finder_.add_reading(stored);
       counts_ml_[static_cast<int>(get_reading_time_ms(record) / kPeriodMs)] =
           record.amount - history_.meter.zero_ml;
-      lower_bound_ml_ += is_lower_bound(stored.volume_ml) ? get_booked_volume_ml(stored.volume_ml) : 0;
     }
+    stored_.push_back(record.kind == RecordKind::kOverflow ? readings_.back() : StoredRecord{0, record});
   }
 
   // The reading at `index` includes all water until the returned index. A meter whose last reading is 0 can
@@ -348,7 +347,9 @@ class MeteringCheck {
   std::array<Step, kSampleCount>& steps_ = history_.steps;
   uint32_t epoch_ = 0;
   MeterLedger ledger_;
-  std::vector<StoredRecord> stored_;
+  StepRetractor retractor_;
+  std::vector<StoredRecord> readings_;
+  std::vector<StoredRecord> stored_;  // With the alarms, and the volumes as they were first booked.
   std::map<int, int64_t> counts_ml_{{0, -history_.meter.zero_ml}};  // The logged ones, by sample index.
   int64_t lower_bound_ml_ = 0;
   SpillFinder finder_{"CSO", int64_t{kSampleCount} * kPeriodMs};

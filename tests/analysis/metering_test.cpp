@@ -29,6 +29,7 @@ TEST_F(Metering, ALastingImplausibleRiseIsUnknown) {
 
 TEST_F(Metering, ARestoredCountDoesNotHideTheNextSpill) {
   run_boot(make_steps({{0, kInitialLitres},
+                       {55, kInitialLitres + 40'000},
                        {60, kInitialLitres + 100'000},
                        {120, kInitialLitres},
                        {200, kInitialLitres + 50'000}}),
@@ -309,9 +310,44 @@ TEST_F(Metering, ARiseAcrossALongSilenceIsALowerBound) {
   expect_unknown(300, 4300);
 }
 
-TEST_F(Metering, ASingleStepThatTheMeterTakesBackIsMarked) {
+TEST_F(Metering, ASingleStepThatTheMeterTakesBackIsUnknown) {
   run_boot(make_steps({{0, kInitialLitres}, {300, kInitialLitres + 65'536}, {1200, kInitialLitres}}), 1500);
   expect_unknown(295, 1200);
+  expect_result(0, 1, true);
+}
+
+TEST_F(Metering, AWrongValueAtABootThatTheMeterTakesBackIsUnknown) {
+  const Script script =
+      make_steps({{0, kInitialLitres}, {300, kInitialLitres + 65'536}, {600, kInitialLitres}});
+  run_boot(script, 280);
+  now_s = 320;
+  run_boot(script, 1500);
+  expect_unknown(280, 600);
+  EXPECT_EQ(ledger.total_ml, 0);
+}
+
+TEST_F(Metering, ATimeWithoutNumbersIsUnknownAlthoughTheCountIsUnchanged) {
+  const Script script = make_steps({{0, kInitialLitres}, {300, std::nan("")}, {1200, kInitialLitres}});
+  for (const int64_t stop_s : {100, 600, 1100, 1500}) {
+    ledger = {}, readings = {}, now_s = 0;
+    run_boot(script, stop_s);
+    now_s += 150;
+    run_boot(script, 2000);
+    expect_unknown(300, 1200);
+    expect_result(0, 1, true);
+  }
+}
+
+TEST_F(Metering, ARestartAroundASlowMetersUpdateLosesNothing) {
+  point.refresh_s = 900;
+  point.max_flow_m3s = 4;
+  const Script script = [](double time_s) {
+    return kInitialLitres + 2000 * count_spill_seconds(900 * std::floor(time_s / 900));
+  };
+  run_boot(script, 1770);
+  now_s += 60;
+  run_boot(script, 4000);
+  expect_result(3600, 0, false);
 }
 
 TEST_F(Metering, AMeterThatStandsStillAboveTheCrestIsUnknownAndItsCatchingUpIsNoSpill) {
@@ -343,10 +379,14 @@ TEST_F(Metering, ACoarseMeterThatCountsAboveTheCrestIsExact) {
 TEST(ReadingContextTest, EveryCombinationOfFlagsIsAFiniteValueThatDecodesToItself) {
   for (int bits = 0; bits <= UINT8_MAX; ++bits) {
     const auto flags = static_cast<ReadingFlags>(bits);
-    const Record record{.value = encode_reading_context({get_max_encoded_age_ms(flags), 999, flags})};
-    EXPECT_TRUE(std::isfinite(record.value));
-    EXPECT_THAT(decode_reading_context(record),
-                testing::FieldsAre(get_max_encoded_age_ms(flags), 999, flags));
+    for (const auto& [age_ms, refresh_ms] :
+         {std::pair<int64_t, int64_t>{get_max_encoded_age_ms(flags), 60'000},
+          {315'000, 960'000},
+          {0, 120'000}}) {
+      const Record record{.value = encode_reading_context({age_ms, 999, flags, refresh_ms})};
+      EXPECT_TRUE(std::isfinite(record.value));
+      EXPECT_THAT(decode_reading_context(record), testing::FieldsAre(age_ms, 999, flags, refresh_ms));
+    }
   }
 }
 
@@ -366,8 +406,9 @@ TEST_F(Metering, ASlowMeterGivesTheDurationToOneRefresh) {
 
 using MeteringKnownBugs = Metering;
 
-TEST_F(MeteringKnownBugs, APlausibleWrongValueThatLastsIsBooked) {
-  run_boot(make_steps({{0, kInitialLitres}, {300, kInitialLitres + 65'536}, {400, kInitialLitres}}), 600);
+// A spill of one step gives the same readings.
+TEST_F(MeteringKnownBugs, APlausibleWrongValueThatNeverEndsIsBooked) {
+  run_boot(make_steps({{0, kInitialLitres}, {300, kInitialLitres + 65'536}}), 600);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "65536000");
 }
 

@@ -1,7 +1,6 @@
 // P3: random spills on each type of register, under "no value" readings, zeros, outages and restarts that
 // overlap. METERING_SEED_COUNT sets how many seeds run.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 
@@ -148,15 +147,16 @@ class RegisterProperty : public Metering {
 
 TEST_F(RegisterProperty, AStepFromMinusOneToZeroAcrossABootIsNoCounting) { EXPECT_EQ(run_seed(26'505), ""); }
 
-using RegisterKnownBugs = RegisterProperty;
-
-TEST_F(RegisterKnownBugs, AFalseZeroWhenAWrapIsDueIsBookedAsThatWrap) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_seed(12'013), ""), "3534677 ml never spilled");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_seed(41'814), ""), "2801639 ml are missing");
+TEST_F(RegisterProperty, AFalseZeroWhenAWrapIsDueIsNotBookedAsThatWrap) {
+  for (const uint64_t seed : {12'013, 28'249, 41'814, 56'718}) {
+    EXPECT_EQ(run_seed(seed), "") << seed;
+  }
 }
 
-TEST_F(RegisterKnownBugs, OverlappingFaultsCanLeaveWaterOutsideTheMarkedInterval) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_seed(98'148), ""), "43896795 ml are missing");
+TEST_F(RegisterProperty, OverlappingFaultsLeaveNoWaterOutsideTheMarkedIntervals) {
+  for (const uint64_t seed : {55'973, 59'635, 78'060, 88'461, 98'148, 122'104, 131'782}) {
+    EXPECT_EQ(run_seed(seed), "") << seed;
+  }
 }
 
 TEST_F(RegisterProperty, BooksNoFalseVolumeAndMarksEveryMissingOne) {

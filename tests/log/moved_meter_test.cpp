@@ -148,6 +148,46 @@ TEST_F(MovedMeter, ARevokedSitesTotalIsBehindWhileAGatewayIs) {
   EXPECT_TRUE(read_total().is_behind);
 }
 
+TEST_F(MovedMeter, AStepThatTheMeterTakesBackLeavesTheStore) {
+  commit_boot(0, {{0, 7}});
+  commit_boot(0, {{100, 72}, {200, 72}});
+  expect_total(72, false);
+  commit_readings(0, {{300, 7}, {400, 8}});
+  expect_total(8, true);
+}
+
+TEST_F(MovedMeter, AStepFromBeforeTheHistoriansStartIsTakenBackToo) {
+  commit_boot(0, {{0, 7}});
+  commit_boot(0, {{100, 72}});
+  restart_historian();
+  commit_readings(0, {{300, 7}, {400, 8}});
+  expect_total(8, true);
+}
+
+TEST_F(MovedMeter, AMeterWithoutNumbersIsUnknownAtOnceAndAcrossAHistoriansStart) {
+  commit_boot(0, {{0, 0}, {100, 7}});
+  Record alarm = make_alarm_record(200'000, AlarmCode::kMeterFault, true, 30);
+  alarm.key = keys[0] = get_next_key(keys[0]);
+  gateway.send_records(*historian, 0, {&alarm, 1});
+  historian->commit(0);
+  expect_total(7, true);
+  EXPECT_FALSE(read_total(200).is_current());
+  restart_historian();
+  commit_boot(0, {{900, 7}});
+  expect_total(7, true);
+  EXPECT_TRUE(read_total(900).is_current());
+}
+
+TEST_F(MovedMeter, AStepOfUnknownVolumeIsAnAlarmThatALaterCommitDoesNotRepeat) {
+  commit_boot(0, {{0, 0}, {100, 40}});
+  commit_boot(0, {{86'400, 0}});
+  restart_historian();
+  commit_readings(0, {{86'500, 1}});
+  // The commits are at the time 0, which the site's clock is ahead of.
+  EXPECT_THAT(HistorianReader(path).read_statuses()[0].cleared_alarms,
+              testing::Contains(testing::FieldsAre("meter_fault", 0, kMeterAlarmHoldMs)));
+}
+
 TEST_F(MovedMeter, ACorrectedScaleOrOffsetBooksNoWater) {
   catalogue[0].totalisers.push_back({.node = "CSO", .is_river = true, .revision = 2});
   catalogue[1].totalisers[0].revision = 3;

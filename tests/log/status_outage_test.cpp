@@ -278,7 +278,7 @@ TEST_P(GatewayDetourTest, TheBranchIsCutOffBetweenTwoDetours) {
 }
 
 // Site 4 is as far from one gateway as from the other, so it has no reason to return after the detour.
-TEST(ExpectedFailure, ASiteThatStaysWithAnotherGatewayIsNotCutOffAfterADetour) {
+TEST(StatusOutage, ASiteThatStaysWithAnotherGatewayIsNotCutOffAfterADetour) {
   NetworkPlan plan = make_chain_plan(7);
   plan.gateways = {2, 6};
   TestNetwork network(plan);
@@ -295,11 +295,11 @@ TEST(ExpectedFailure, ASiteThatStaysWithAnotherGatewayIsNotCutOffAfterADetour) {
       network.run_for(15);
     }
   }
-  const Reachability reachability = read_status(network, 4).reachability;
+  EXPECT_EQ(read_status(network, 4).reachability, Reachability::kReachable);
+  EXPECT_EQ(read_status(network, 3).reachability, Reachability::kCutOff);
   set_high_level(network, 4, true);
   network.run_for(90);
-  ASSERT_EQ(read_status(network, 4).alarm_bits, kHighLevel);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reachability, Reachability::kReachable), "reachability");
+  EXPECT_EQ(read_status(network, 4).alarm_bits, kHighLevel);
 }
 
 TEST_P(GatewayDetourTest, AReturnToAWorkingBackhaulRaisesNoAlarm) {

@@ -89,12 +89,75 @@ TEST_P(StatusTableTest, AStatusFromTheFutureDoesNotOutrankTheAnswerToABoot) {
   EXPECT_EQ(read_status().depth_m, 0.3F);
 }
 
-// An expected failure: such a status cannot be told from one that was delayed.
+TEST_P(StatusTableTest, AClockThatIsSetBackMakesAStatusNoOlderThanTheOneBefore) {
+  add_status(kSite, 0, 100, 1);
+  now_s += 80;
+  add_status(kSite, -GetParam(), 200, 2);
+  now_s += 800;
+  add_status(kSite, -GetParam(), 300);
+  EXPECT_EQ(read_status().time_ms, 1000 * (now_s - 80));
+  EXPECT_EQ(read_status().clock_lead_ms, 1000 * (80 - GetParam()));
+}
+
+TEST_P(StatusTableTest, AnAnswerFromAClockThatIsBehindIsNoOlderThanTheHistoriansBoot) {
+  table->follow_clock(1000 * now_s, 0);
+  now_s += 20;
+  add_status(kSite, -GetParam(), 100, 1);
+  EXPECT_EQ(read_status().time_ms, 1000 * (now_s - 20));
+}
+
+TEST_P(StatusTableTest, TheHistoryHasNoDepthOfASuspectSensor) {
+  add_status(kSite, GetParam(), 2500, 1);
+  now_s += 80;
+  add_status(kSite, GetParam(), 0, 0, get_alarm_bit(AlarmCode::kSuspectSensor));
+  read_status();
+  const std::vector<StatusSample> samples = HistorianReader(path).read_status_history(kSite, 0);
+  ASSERT_EQ(samples.size(), 2);
+  EXPECT_EQ(samples[0].get_depth_mm(), 2500);
+  EXPECT_EQ(samples[1].get_depth_mm(), std::nullopt);
+}
+
+// An expected failure: with no earlier status and a historian that booted long ago, it looks like a delayed
+// one.
 TEST_P(StatusTableTest, AStatusFromAClockThatIsBehindHasItsTrueAge) {
   add_status(kSite, -GetParam(), 100, 1);
   const int64_t age_s = now_s - read_status().time_ms.value_or(0) / 1000;
   EXPECT_EQ(age_s, GetParam());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(age_s, 0), "age_s");
+}
+
+// The historian counts the silence of a gateway that it has not heard since its start from the time 0.
+TEST_P(StatusTableTest, AnOutageStartsNoEarlierThanTheLastStatus) {
+  add_status(kSite, GetParam(), 100, 1);
+  read_status();
+  const int64_t status_ms = 1000 * now_s;
+  table.emplace(*database, catalogue);
+  now_s += 500;
+  add_liveness_report(0, now_s);
+  EXPECT_EQ(read_status().unreachable_since_ms, status_ms);
+}
+
+TEST_P(StatusTableTest, CorrectingAClockRepeatsNoMeterFault) {
+  add_status(kSite, GetParam(), 100, 1);
+  const int64_t step_ms = 1000 * now_s;
+  now_s += 60;
+  table->add_meter_step(1000 * now_s, kSite, step_ms + 1000 * GetParam());
+  now_s += 1000;
+  add_status(kSite, 0, 100, 2);
+  EXPECT_THAT(read_status().cleared_alarms,
+              testing::ElementsAre(testing::FieldsAre("meter_fault", step_ms, step_ms + 900'000)));
+}
+
+TEST_P(StatusTableTest, TheSitesOwnMeterFaultCoversItsSteps) {
+  const int64_t raised_ms = 1000 * now_s;
+  add_status(kSite, GetParam(), 100, 1, get_alarm_bit(AlarmCode::kMeterFault));
+  table->add_meter_step(raised_ms, kSite, raised_ms + 1000 * GetParam());
+  EXPECT_THAT(read_status().cleared_alarms, testing::IsEmpty());
+  now_s += 950;
+  add_status(kSite, GetParam(), 100);
+  table->add_meter_step(1000 * now_s, kSite, raised_ms + 1000 * (GetParam() + 30));
+  EXPECT_THAT(read_status().cleared_alarms,
+              testing::ElementsAre(testing::FieldsAre("meter_fault", raised_ms, 1000 * now_s)));
 }
 
 TEST_P(StatusTableTest, ACrashShowsWhicheverClockIsWrong) {

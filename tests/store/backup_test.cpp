@@ -258,6 +258,19 @@ TEST_P(Backup, BothLevelsOfATimeThatASitesClockRepeatsAreKept) {
   EXPECT_THAT(read_levels(store.location), has_both);
 }
 
+TEST_P(Backup, ASuspectSensorsLevelHasNoDepthAndItsPositionIsKept) {
+  {
+    Database database(store.location, StoreAccess::kReadWrite);
+    const Status status{0, {.alarm_bits = get_alarm_bit(AlarmCode::kSuspectSensor)}, 1, {40}};
+    LevelTable(database).insert_status(1, 5000, status);
+    LevelTable(database).insert_status(1, 5000, status);
+  }
+  store.historian.reset();
+  restore_to(store.location);
+  EXPECT_THAT(read_levels(store.location),
+              ElementsAre(LevelRow{1, 1000, 1250, 0, 40}, LevelRow{1, 5000, std::nullopt, 0, 40}));
+}
+
 TEST_P(Backup, ARestoreKeepsTheAlarmsThatHaveClearedInEitherStore) {
   store.historian.reset();
   for (const auto& [location, alarm] : {std::pair(StoreLocation(path), "flood"), {store.location, "spill"}}) {

@@ -357,7 +357,13 @@ export interface LiveState {
 
 export interface SiteHistory extends EventColumns {
   /** Statuses are missing before each of `gap_indices`. */
-  statuses: { gap_indices: number[]; time_s: number[]; depth_mm: number[]; position_percents: number[][] };
+  statuses: {
+    gap_indices: number[];
+    time_s: number[];
+    /** Null while the sensor is suspect. */
+    depth_mm: (number | null)[];
+    position_percents: number[][];
+  };
 }
 
 export type PolicyMetrics = Record<string, number | null> &

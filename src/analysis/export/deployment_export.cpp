@@ -25,7 +25,8 @@ std::vector<fs::path> export_deployment_csv(const Deployment& deployment) {
         format_series_time(deployment.get_record().calendar.start_unix_s + row.time_ms / 1000);
     const auto index = static_cast<size_t>(row.actuator_index.value_or(0));
     if (index == 0) {
-      nodes.append_row("{},{},{}", time, escape_csv_field(site.name), row.depth_mm / 1e3);
+      nodes.append_row("{},{},{}", time, escape_csv_field(site.name),
+                       row.depth_mm ? fmt::to_string(*row.depth_mm / 1e3) : "");
     }
     // A status is authentic, but a faulty site may report more actuators than it has.
     if (row.actuator_index && index < site.actuators.size()) {
@@ -40,8 +41,10 @@ std::vector<fs::path> export_deployment_geojson(const Deployment& deployment, co
   Database store = open_input_store(load_checked_store_location(deployment), StoreAccess::kReadOnly);
   std::vector<std::optional<double>> peak_depths_m(city.model.nodes.size());
   scan_levels(store, [&](const LevelRow& row) {
-    std::optional<double>& peak_m = peak_depths_m[city.sites.at(row.site).node];
-    peak_m = std::max(peak_m.value_or(0), row.depth_mm / 1e3);
+    if (row.depth_mm) {
+      std::optional<double>& peak_m = peak_depths_m[city.sites.at(row.site).node];
+      peak_m = std::max(peak_m.value_or(0), *row.depth_mm / 1e3);
+    }
   });
   std::vector<FeatureProperties> node_results;
   for (size_t node = 0; node < city.model.nodes.size(); ++node) {

@@ -127,8 +127,12 @@ class SpillBuilder {
     if (reading.amount != previous_.record.amount) {
       const bool is_wrap = get_phase(reading) == SpillPhase::kWrap;
       last_step_ = {is_start ? start_ms : read_ms_ - (is_wrap ? kSamplePeriod.count() : 0),
-                    monitored_ms_ - (is_watched ? time_ms - start_ms : 0), previous_.record.amount,
-                    (!is_exact && volume_ml == 0) || is_wrap, is_start};
+                    monitored_ms_ - (is_watched ? time_ms - start_ms : 0),
+                    previous_.record.amount,
+                    (!is_exact && volume_ml == 0) || is_wrap,
+                    is_start,
+                    get_phase(reading) == SpillPhase::kJump,
+                    has_flag(reading, ReadingFlag::kCanHideFall)};
     }
     const int64_t recorded_ms = is_same_boot(previous_, stored)
                                     ? std::max(previous_.record.time_ms, reading.time_ms)
@@ -155,6 +159,8 @@ class SpillBuilder {
     int64_t old_reading_ml = 0;
     bool is_unknown = false;  // Or a wrap, for which a fall to 0 can pass.
     bool is_start = false;
+    bool is_jump = false;
+    bool can_be_placeholder = false;  // Of a jump.
   };
 
   // A reading that is constant between two steps of which neither is exact, unless both are falls, may not
@@ -164,7 +170,10 @@ class SpillBuilder {
     const int64_t reading_ml = reading.amount;
     int64_t start_ms = read_ms_;
     const int64_t previous_ml = previous_.record.amount;
-    const bool is_stalled = has_flag(reading, ReadingFlag::kIsStalled);
+    // A new boot does not know that the last one ended on a placeholder.
+    const bool is_stalled =
+        has_flag(reading, ReadingFlag::kIsStalled) ||
+        (last_step_.is_jump && last_step_.can_be_placeholder && reading_ml != previous_ml);
     const bool is_reversal =
         last_step_.old_reading_ml < previous_ml ? reading_ml < previous_ml : reading_ml > previous_ml;
     if (last_step_.is_unknown ? is_reversal || reading_ml > previous_ml || is_stalled
@@ -175,7 +184,9 @@ class SpillBuilder {
     }
     std::vector<UnknownInterval>& intervals = outfall_.unknown_intervals;
     // A jump to a high value keeps its own row, and the time until the fall follows it.
-    if (last_step_.is_unknown && is_reversal && reading_ml < previous_ml && !intervals.empty()) {
+    const bool is_taken_back = !last_step_.is_jump && reading_ml == last_step_.old_reading_ml;
+    if (last_step_.is_unknown && is_reversal && reading_ml < previous_ml && !is_taken_back &&
+        !intervals.empty()) {
       while (intervals.size() > 1 && intervals.back().start_ms > start_ms) {
         intervals.pop_back();
       }

@@ -18,6 +18,8 @@ inline constexpr float kUnboundedFlowM3s = 1000;
 inline constexpr ShortDuration kDefaultMeterRefresh{60'000};
 // A real meter's value that lasts this long is no blip.
 inline constexpr ShortDuration kMeterConfirmation{30'000};
+// The alarm outlasts the last implausible sample by this much, so that an operator sees it.
+inline constexpr int64_t kMeterAlarmHoldMs = 900'000;
 // A dry overflow logs every 15 minutes, and a record may take as long again on its way. A river's meter that
 // has no reading for longer than this is silent.
 inline constexpr int64_t kMaxMeterSilenceMs = 1'800'000;

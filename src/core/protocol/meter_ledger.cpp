@@ -27,6 +27,7 @@ constexpr uint32_t kLogGapEpoch = UINT32_MAX;
 int64_t MeterLedger::add_record(const Record& record) {
   if (record.kind != RecordKind::kOverflow) {
     is_suspect = true;
+    unread_ms = record.value > 0 ? record.time_ms : unread_ms;
     return 0;
   }
   const int64_t next_ml = std::clamp(record.amount, -kMaxReadingMl, kMaxReadingMl);
@@ -41,7 +42,12 @@ int64_t MeterLedger::add_record(const Record& record) {
   const bool has_stall =
       has_flag(record, ReadingFlag::kIsStalled) && (stored_ml != 0 || next_ml == reading_ml);
   is_stalled = next_ml == reading_ml && (is_stalled || has_stall);
-  if (ends_silence || has_stall || is_stalled || has_flag(record, ReadingFlag::kCanHideWrap)) {
+  // A meter that gave no number may not have counted. Readings from before that time may still be logged.
+  const bool ends_unread_time =
+      is_unread() && (record.key.epoch != epoch || get_reading_time_ms(record) > unread_ms);
+  unread_ms = ends_unread_time ? -1 : unread_ms;
+  if (ends_silence || ends_unread_time || has_stall || is_stalled ||
+      has_flag(record, ReadingFlag::kCanHideWrap)) {
     stored_ml = encode_lower_bound(get_booked_volume_ml(stored_ml));
   }
   add_volume(stored_ml, record.time_ms);
@@ -104,9 +110,10 @@ int64_t MeterLedger::book_step(const Record& record, int64_t next_ml) {
 }
 
 bool MeterLedger::is_plausible_rise(const Record& record, int64_t step_ml) const {
-  const float max_flow_m3s = decode_reading_context(record).max_flow_m3s;
+  const ReadingContext context = decode_reading_context(record);
+  const float max_flow_m3s = context.max_flow_m3s;
   const int64_t interval_ms =
-      std::max<int64_t>(0, get_reading_time_ms(record) - time_ms) + kDefaultMeterRefresh.count();
+      std::max<int64_t>(0, get_reading_time_ms(record) - time_ms) + context.refresh_ms;
   // A stalled meter may have been replaced. A value that has never counted may be wrong, and its wrap a
   // return.
   if (SpillPhase{record.detail} == SpillPhase::kJump || is_stalled ||

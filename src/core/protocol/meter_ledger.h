@@ -21,7 +21,8 @@ constexpr int64_t get_booked_volume_ml(int64_t stored_ml) {
   return is_lower_bound(stored_ml) ? -1 - stored_ml : stored_ml;
 }
 
-// Whether `record` concerns the ledger of the totaliser in its `asset`.
+// Whether `record` concerns the ledger of the totaliser in its `asset`. An alarm's `value` is the number of
+// seconds for which the meter has given no number, if that is too long for a blip, and otherwise 0.
 constexpr bool is_meter_record(const Record& record) {
   return record.kind == RecordKind::kOverflow ||
          (record.kind == RecordKind::kAlarm && AlarmCode{record.detail} == AlarmCode::kMeterFault);
@@ -43,8 +44,11 @@ struct MeterLedger {
   std::array<int64_t, 2> old_readings_ml{kNoneMl, kNoneMl};
   bool is_suspect = false;  // It has had an alarm or a lower bound, so it may also fail while unobserved.
   bool is_stalled = false;  // It has not moved since its site found it not to be counting.
+  // When its site reported that it gives no number. Negative if it has given one since.
+  int64_t unread_ms = -1;
 
   bool has_reading() const { return epoch != 0 || total_ml != 0; }
+  bool is_unread() const { return unread_ms >= 0; }
   bool has_unknown_volume() const { return unknown_time_ms >= 0; }
 
   // Takes the totaliser's next record for which is_meter_record holds. Returns the stored volume since the

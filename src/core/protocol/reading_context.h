@@ -10,7 +10,8 @@ namespace stormmesh {
 
 // The first five concern the time since the totaliser's previous record. Stored, so never renumbered.
 enum class ReadingFlag : uint8_t {
-  kCanHideFall,    // The count may have fallen unobserved, and have risen to this reading.
+  kCanHideFall,    // The count may have fallen unobserved, and have risen to this reading. With kJump: the
+                   // reading is 0 or no count.
   kCanHideWrap,    // The count may have passed through its whole range unobserved.
   kHasWrapped,     // The site has taken a fall for a wrap, and has added the range to this reading.
   kIsStalled,      // The meter was not counting: it showed no count, or stood still during an overflow.
@@ -26,12 +27,19 @@ constexpr ReadingFlags get_flag_bit(ReadingFlag flag, bool is_set = true) {
   return is_set ? 1U << static_cast<unsigned>(flag) : 0;
 }
 
+// No first reading has both flags. A later one has them if the count has moved onto 0 or a sentinel.
+inline constexpr ReadingFlags kPlaceholderFlags =
+    get_flag_bit(ReadingFlag::kHasNegativeOffset) | get_flag_bit(ReadingFlag::kHasZeroOffset);
+
 // The defaults encode as 0, which takes no space in an upload.
 struct ReadingContext {
   // Times in a log never fall, so a record that waited for its confirmation states its age.
   int64_t age_ms = 0;
   float max_flow_m3s = kUnboundedFlowM3s;  // Encoding rounds it up to a whole number.
   ReadingFlags flags = 0;
+  // Of a boot's first reading: how long the meter may take to show water. Encoding rounds it up to minutes,
+  // and keeps a longer one than the default only at an age of up to 5 minutes.
+  int64_t refresh_ms = kDefaultMeterRefresh.count();
 };
 
 // About 22 hours, or 5 with flags.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "core/controller/event_log/meter_logger.h"
 #include "services/historian/spill_totals.h"
 
 namespace stormmesh {
@@ -52,28 +51,14 @@ void append_spill(const SpillTotal& total, uint32_t node, bool is_spilling, Live
   }
 }
 
-// Only the historian can see a step that a meter made while its controller was down.
-void add_meter_alarm(std::span<const MeterLedger> ledgers, int64_t now_ms, SiteStatus& status) {
-  std::optional<int64_t> step_ms;
-  for (const MeterLedger& ledger : ledgers) {
-    step_ms =
-        ledger.has_unknown_volume() ? std::max(step_ms, std::optional(ledger.unknown_time_ms)) : step_ms;
-  }
-  const char* name = get_alarm_name(AlarmCode::kMeterFault);
-  const auto cleared = std::ranges::find(status.cleared_alarms, name, &ClearedAlarm::alarm);
-  const bool has_cleared = cleared != status.cleared_alarms.end();
-  // `step_ms` is on the site's clock. It identifies the occurrence, so it must not vary with the lead's
-  // estimate.
-  if (!step_ms || has_alarm(status, AlarmCode::kMeterFault) ||
-      (has_cleared && cleared->cleared_ms + status.clock_lead_ms >= *step_ms)) {
-    return;
-  }
-  if (now_ms + status.clock_lead_ms < *step_ms + kMeterAlarmHoldMs) {
+// The historian stores a `meter_fault` of its own with its end, so that is raised until then.
+void raise_meter_alarm(int64_t now_ms, SiteStatus& status) {
+  const auto cleared =
+      std::ranges::find(status.cleared_alarms, get_alarm_name(AlarmCode::kMeterFault), &ClearedAlarm::alarm);
+  if (cleared != status.cleared_alarms.end() && now_ms < cleared->cleared_ms &&
+      !has_alarm(status, AlarmCode::kMeterFault)) {
     status.alarm_bits |= get_alarm_bit(AlarmCode::kMeterFault);
-    status.alarm_raised_ms[static_cast<size_t>(AlarmCode::kMeterFault)] = step_ms;
-  } else {
-    (has_cleared ? *cleared : status.cleared_alarms.emplace_back()) = {name, *step_ms,
-                                                                       *step_ms + kMeterAlarmHoldMs};
+    status.alarm_raised_ms[static_cast<size_t>(AlarmCode::kMeterFault)] = cleared->raised_ms;
   }
 }
 
@@ -84,7 +69,7 @@ void read_data(const HistorianReader& reader, const City& city, LiveState& state
   for (size_t site = 0; site < ledgers.size(); ++site) {
     are_spilling.push_back(find_spilling_totalisers(reader, city, static_cast<SiteIndex>(site), ledgers[site],
                                                     state.statuses[site]));
-    add_meter_alarm(ledgers[site], state.time_ms, state.statuses[site]);
+    raise_meter_alarm(state.time_ms, state.statuses[site]);
   }
   for (const SpillTotal& total : list_spill_totals(catalogue, ledgers, state.statuses, state.time_ms)) {
     const auto [site, index] = total.newest;

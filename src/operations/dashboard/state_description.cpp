@@ -133,8 +133,11 @@ PageJson describe_site_history(const HistorianReader& reader, const City& city, 
   json["statuses"] = {
       {"gap_indices", gap_indices},
       {"time_s", describe_each(samples, [](const StatusSample& sample) { return sample.time_ms / 1000; })},
-      {"depth_mm",
-       describe_each(samples, [](const StatusSample& sample) { return std::lround(1000 * sample.depth_m); })},
+      {"depth_mm", describe_each(samples,
+                                 [](const StatusSample& sample) {
+                                   const std::optional<int64_t> depth_mm = sample.get_depth_mm();
+                                   return depth_mm ? PageJson(*depth_mm) : PageJson();
+                                 })},
       {"position_percents", positions}};
   return json;
 }

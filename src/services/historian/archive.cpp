@@ -147,6 +147,9 @@ void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, 
   }
   moved_meters_.correct_volumes([&](SiteIndex site) -> SiteLog& { return sites_[site].log; }, store_,
                                 meters_);
+  for (const SiteIndex site : changed_sites_) {
+    report_meter_steps(now_ms, site);
+  }
   catch_up_.update_stages(orders_);
   orders_.retire_outdated_copies(
       now_ms, store_, [&](SiteIndex site) { return catch_up_.get_stage(site) == CatchUpStage::kComplete; });
@@ -226,9 +229,21 @@ RecordKey Archive::get_receipt_key(int64_t now_ms, SiteIndex site) const {
              : last_key;
 }
 
+void Archive::report_meter_steps(int64_t now_ms, SiteIndex index) {
+  const SiteState& site = sites_[index];
+  for (size_t totaliser = 0; const MeterLedger& ledger : site.log.get_ledgers()) {
+    if (ledger.unknown_time_ms != site.unknown_times_ms[totaliser++] && ledger.has_unknown_volume()) {
+      statuses_.add_meter_step(now_ms, index, ledger.unknown_time_ms);
+    }
+  }
+}
+
 void Archive::store_site(int64_t now_ms, SiteIndex index) {
   SiteState& site = sites_[index];
   const RecordKey previous_key = site.log.get_last_key();
+  site.unknown_times_ms.clear();
+  std::ranges::transform(site.log.get_ledgers(), std::back_inserter(site.unknown_times_ms),
+                         &MeterLedger::unknown_time_ms);
   const LogChanges changes = site.log.store_records(store_);
   for (const KeyRange& keys : changes.stored_ranges) {
     stored_ranges_.push_back({index, keys});

@@ -65,6 +65,7 @@ class Archive {
     SiteLog log;
     std::optional<UploadProgress> progress;  // From a status in the batch.
     bool is_changed = false;
+    std::vector<int64_t> unknown_times_ms;  // Of each ledger, before this commit.
   };
 
   void commit_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses);
@@ -73,6 +74,7 @@ class Archive {
   void decode_item(int64_t now_ms, const ReceivedItem& item);
   void decode_records(int64_t now_ms, SiteIndex site, WireReader& reader);
   RecordKey get_receipt_key(int64_t now_ms, SiteIndex site) const;
+  void report_meter_steps(int64_t now_ms, SiteIndex index);
   void store_site(int64_t now_ms, SiteIndex index);
 
   Database database_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -89,6 +90,11 @@ struct StatusSample {
   float depth_m = 0;
   std::vector<float> positions;
   bool is_fast = false;  // It arrived in the fast reporting mode.
+  bool has_suspect_depth = false;
+
+  std::optional<int64_t> get_depth_mm() const {
+    return has_suspect_depth ? std::nullopt : std::optional<int64_t>(std::lround(1000 * depth_m));
+  }
 };
 
 // What the historian lacks since its last boot; see CatchUp.

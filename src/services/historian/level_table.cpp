@@ -21,7 +21,8 @@ constexpr const char* kRowsInSecond = R"sql(
  SELECT * FROM level_rows WHERE time_ms > ?6 AND time_ms < ?6 + 1000 AND site_id = ?1 AND asset_id = ?3) AS stored
 )sql";
 constexpr const char* kIsNewReading =
-    "count(CASE WHEN depth_mm = ?4 AND position_percent IS NOT DISTINCT FROM ?5 THEN 1 END) = 0";
+    "count(CASE WHEN depth_mm IS NOT DISTINCT FROM ?4 AND position_percent IS NOT DISTINCT FROM ?5 THEN 1 "
+    "END) = 0";
 
 // Calls `use_parameters` with the values of ?1 to ?6.
 void pass_parameters(const LevelRow& row, const auto& use_parameters) {
@@ -38,7 +39,7 @@ void scan_status_history(Database& database, const LevelVisitor& visit, int64_t 
   const size_t site_count = query_integer(database, "SELECT count(*) FROM sites");
   for (size_t site = 0; site < site_count; ++site) {
     for (const StatusSample& sample : read_history(database, site, from_ms)) {
-      LevelRow row{static_cast<SiteIndex>(site), sample.time_ms, std::lround(sample.depth_m * 1000)};
+      LevelRow row{static_cast<SiteIndex>(site), sample.time_ms, sample.get_depth_mm()};
       if (sample.positions.empty()) {
         visit(row);
       }
@@ -68,11 +69,13 @@ void LevelTable::insert_status(SiteIndex site, int64_t time_ms, const Status& st
   if ((status.condition.alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) != 0) {
     return;
   }
+  const std::optional<int64_t> depth_mm =
+      has_suspect_depth(status) ? std::nullopt : std::optional<int64_t>(status.depth_mm);
   if (status.actuator_count == 0) {
-    insert_row({site, time_ms, status.depth_mm});
+    insert_row({site, time_ms, depth_mm});
   }
   for (int64_t index = 0; index < status.actuator_count; ++index) {
-    insert_row({site, time_ms, status.depth_mm, index, status.position_percents[index]});
+    insert_row({site, time_ms, depth_mm, index, status.position_percents[index]});
   }
 }
 
@@ -103,7 +106,8 @@ void scan_levels(Database& database, const LevelVisitor& visit, int64_t from_ms)
                   from_ms),
       [&](const Row& row) {
         const int64_t actuator_index = row.get_integer(3);
-        visit({static_cast<SiteIndex>(row.get_integer(0)), row.get_integer(1), row.get_integer(2),
+        visit({static_cast<SiteIndex>(row.get_integer(0)), row.get_integer(1),
+               row.is_null(2) ? std::nullopt : std::optional(row.get_integer(2)),
                actuator_index == kNoActuator ? std::nullopt : std::optional(actuator_index),
                row.get_integer(4)});
       });

@@ -14,7 +14,7 @@ namespace stormmesh {
 struct LevelRow {
   SiteIndex site = 0;
   int64_t time_ms = 0;
-  int64_t depth_mm = 0;
+  std::optional<int64_t> depth_mm;  // Empty while the sensor is suspect.
   std::optional<int64_t> actuator_index;
   int64_t position_percent = 0;  // Of that actuator.
 

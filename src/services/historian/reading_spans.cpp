@@ -60,6 +60,7 @@ int64_t take_over_count(const ReadingSource& source, const Record& record, const
   ledger.has_risen = other.ledger.has_risen;
   ledger.old_readings_ml = other.ledger.old_readings_ml;
   ledger.is_stalled = other.ledger.is_stalled;
+  ledger.unread_ms = std::max(before.unread_ms, other.ledger.unread_ms);
   const bool is_suspect = ledger.is_suspect = before.is_suspect || other.ledger.is_suspect;
   const int64_t step_ml = ledger.add_record(record);
   const bool is_exact =

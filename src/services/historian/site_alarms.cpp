@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/protocol/meter_config.h"
 #include "core/protocol/status_frame.h"
 
 namespace stormmesh {
@@ -64,6 +65,13 @@ void add_overtaken_alarms(StatusRow& row, AlarmBits alarm_bits, int64_t sampled_
   visit_alarms(alarm_bits & ~row.status.condition.alarm_bits, [&](AlarmCode code) {
     add_late_alarm(row, {get_alarm_name(code), std::min(sampled_ms, cleared_ms), cleared_ms});
   });
+}
+
+void add_meter_alarm(StatusRow& row, int64_t step_ms) {
+  constexpr auto kIndex = static_cast<size_t>(AlarmCode::kMeterFault);
+  if (!row.alarm_raised_ms[kIndex] && !row.logged_start_ms[kIndex]) {
+    add_late_alarm(row, {get_alarm_name(AlarmCode::kMeterFault), step_ms, step_ms + kMeterAlarmHoldMs});
+  }
 }
 
 void LoggedAlarms::add_record(const Record& record, int64_t time_ms, const CatalogueSite& site,

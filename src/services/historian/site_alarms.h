@@ -19,6 +19,9 @@ void update_alarm(StatusRow& row, const char* alarm, std::optional<int64_t>& rai
 void update_alarms(StatusRow& row, AlarmBits alarm_bits, int64_t sampled_ms);
 // For a status that is older than that of `row`. It may be the only one that showed a short alarm.
 void add_overtaken_alarms(StatusRow& row, AlarmBits alarm_bits, int64_t sampled_ms);
+// For a step of unknown volume, which only the historian sees if the controller was down. Unless the site's
+// own `meter_fault` covers it, adds a cleared one whose end may lie in the future.
+void add_meter_alarm(StatusRow& row, int64_t step_ms);
 
 class LoggedAlarms {
  public:

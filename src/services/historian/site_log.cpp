@@ -17,7 +17,8 @@ SiteLog::SiteLog(SiteIndex site, RecordStore& store, std::vector<MeterLedger> le
       last_key_(store.get_last_key(site)),
       final_epoch_(final_epoch),
       held_(store.read_held_records(site)),
-      ledgers_(std::move(ledgers)) {
+      ledgers_(std::move(ledgers)),
+      retractors_(ledgers_.size()) {
   for (const Record& record : held_) {
     if (record.kind == RecordKind::kBoot) {
       add_absence({unpack_key(record.amount), record.key});
@@ -69,6 +70,9 @@ LogChanges SiteLog::store_records(RecordStore& store) {
   }
   if (has_stale_volumes_) {
     derive_volumes(store, changes);
+  }
+  for (const RecordKey key : std::exchange(retracted_keys_, {})) {
+    store.update_volume(site_, key, encode_lower_bound(0));
   }
   has_stale_gaps_ = has_stale_volumes_ = false;
   return changes;
@@ -201,14 +205,24 @@ int64_t SiteLog::take_volume_ml(const Record& record) {
     return 0;
   }
   const auto spans = reading_spans_.find(record.asset);
-  return spans == reading_spans_.end()
-             ? ledgers_[record.asset].add_record(record)
-             : add_shared_record(spans->second.first, record, spans->second.second, ledgers_[record.asset]);
+  MeterLedger& ledger = ledgers_[record.asset];
+  const MeterLedger before = ledger;
+  const int64_t volume_ml = spans == reading_spans_.end() ? ledger.add_record(record)
+                                                          : add_shared_record(spans->second.first, record,
+                                                                              spans->second.second, ledger);
+  StepRetractor& retractor = retractors_[record.asset];
+  if (const std::optional<RecordKey> key = retractor.add_record(record, volume_ml, before, ledger)) {
+    retracted_keys_.push_back(*key);
+  }
+  has_stale_volumes_ |= retractor.needs_replay();
+  return volume_ml;
 }
 
 // A late reading takes its volume from the reading after it.
 void SiteLog::derive_volumes(RecordStore& store, LogChanges& changes) {
   std::ranges::fill(ledgers_, MeterLedger{});
+  std::ranges::fill(retractors_, StepRetractor{});
+  retracted_keys_.clear();
   std::vector<StoredRecord> corrected;
   store.scan_records(site_, [&](const StoredRecord& stored) {
     if (stored.record.kind == RecordKind::kGap) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/protocol/meter_ledger.h"
+#include "core/protocol/step_retractor.h"
 #include "core/protocol/upload_item.h"
 #include "services/historian/reading_spans.h"
 #include "services/historian/record_store.h"
@@ -77,6 +78,8 @@ class SiteLog {
   std::vector<Record> held_;  // Durable, sorted, and after a hole that may yet be filled.
   std::vector<Absence> absences_;
   std::vector<MeterLedger> ledgers_;
+  std::vector<StepRetractor> retractors_;  // Of each ledger.
+  std::vector<RecordKey> retracted_keys_;  // Whose volumes the store still has.
   std::map<uint16_t, std::pair<ReadingSource, std::vector<ReadingSpan>>> reading_spans_;
   std::vector<Record> recent_;  // With consecutive keys.
   size_t new_count_ = 0;        // Of the records stored since the last rotation.

@@ -31,6 +31,7 @@ SiteTimeline::Order SiteTimeline::add_status(int64_t received_ms, int64_t date_m
       newest_ = {};
     }
     epoch_ = epoch;
+    lag_ms_ = 0;
     lead_ms_ = arrival.lead_ms;
   }
   if (arrival.has_epoch) {
@@ -48,12 +49,18 @@ SiteTimeline::Order SiteTimeline::add_status(int64_t received_ms, int64_t date_m
   return Order::kNewer;
 }
 
+void SiteTimeline::bound_newest_status(int64_t earliest_ms) {
+  if (const int64_t lag_ms = earliest_ms - newest_.date_ms; lag_ms > kMinClockStepMs) {
+    lag_ms_ = std::max(lag_ms_, lag_ms);
+  }
+}
+
 int64_t SiteTimeline::estimate_arrival_ms(int64_t received_ms, int64_t date_ms) const {
   return std::min(received_ms, date_ms - lead_ms_);
 }
 
 int64_t SiteTimeline::correct_date_ms(int64_t received_ms, int64_t date_ms) const {
-  return std::clamp<int64_t>(estimate_arrival_ms(received_ms, date_ms), 0, date_ms);
+  return std::clamp<int64_t>(estimate_arrival_ms(received_ms, date_ms), 0, date_ms + lag_ms_);
 }
 
 }  // namespace stormmesh

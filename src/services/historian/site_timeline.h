@@ -16,8 +16,10 @@ class SiteTimeline {
 
   // When something of `date_ms` would have arrived with the shortest delay. Such times of two sites compare.
   int64_t estimate_arrival_ms(int64_t received_ms, int64_t date_ms) const;
-  // `date_ms`, less the lead of a clock that is ahead. A clock that is behind cannot be told from a delay,
-  // and data must not seem newer than it is.
+  // For the newest status, which is known to have been made no earlier than `earliest_ms`.
+  void bound_newest_status(int64_t earliest_ms);
+  // `date_ms`, less the lead of a clock that is ahead. A clock that is behind looks like a delay, and data
+  // must not seem newer than it is, so only the lag that bound_newest_status has proved is added.
   int64_t correct_date_ms(int64_t received_ms, int64_t date_ms) const;
 
  private:
@@ -33,6 +35,7 @@ class SiteTimeline {
 
   std::optional<uint32_t> epoch_;
   int64_t lead_ms_ = 0;  // The largest recent one of that epoch.
+  int64_t lag_ms_ = 0;   // The clock of that epoch is behind by at least this much.
   int64_t lead_received_ms_ = 0;
   int64_t earlier_end_ms_ = INT64_MIN;   // No status of the previous epoch has a later date.
   int64_t trusted_date_ms_ = INT64_MIN;  // Of the newest status that was not ahead.

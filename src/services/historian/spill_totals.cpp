@@ -14,7 +14,7 @@ namespace {
 
 // Only a river's meter has readings while it is dry.
 bool is_meter_silent(const SiteStatus& status, const MeterLedger& ledger, bool is_river, int64_t now_ms) {
-  if (is_river && !ledger.has_reading()) {
+  if ((is_river && !ledger.has_reading()) || ledger.is_unread()) {
     return true;
   }
   return !status.is_complete && (status.reachability != Reachability::kReachable ||
@@ -66,7 +66,7 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
       const SiteStatus& status = statuses[id.site];
       total.total_ml += ledger.total_ml;
       total.has_reading |= ledger.has_reading();
-      total.has_unknown_volume |= ledger.has_unknown_volume();
+      total.has_unknown_volume |= ledger.has_unknown_volume() || ledger.is_unread();
       total.is_behind |= status.catch_up_stage != CatchUpStage::kComplete ||
                          (catalogue[id.site].is_retired && !status.is_complete && lacks_replica);
     }

@@ -1,6 +1,7 @@
 #include "services/historian/status_rows.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <map>
 
 #include "core/protocol/checksum.h"
@@ -17,6 +18,7 @@ constexpr uint8_t kClearedAlarmNumber = 255;
 // Added to an AlarmCode for its StatusRow::logged_start_ms, from schema version 5 on.
 constexpr uint8_t kFirstLoggedStartNumber = 128;
 constexpr uint8_t kClockLeadNumber = 254;  // Likewise from that version on.
+constexpr uint8_t kClockLagNumber = 253;   // A negative lead, from version 6 on.
 // A sample is stored under the time of its commit. A site's clock may be this far ahead of the historian's.
 constexpr int64_t kMaxClockLeadMs = 600'000;
 
@@ -71,8 +73,8 @@ void write_row(WireWriter& writer, const StatusRow& row) {
     }
   }
   if (row.clock_lead_ms != 0) {
-    writer.write(kClockLeadNumber);
-    write_time(writer, row.clock_lead_ms);
+    writer.write(row.clock_lead_ms > 0 ? kClockLeadNumber : kClockLagNumber);
+    write_time(writer, std::abs(row.clock_lead_ms));
   }
   for (const auto& [alarm, raised_ms, cleared_ms] : row.cleared_alarms) {
     writer.write(kClearedAlarmNumber);
@@ -98,8 +100,8 @@ void read_row_alarm(WireReader& reader, uint8_t number, StatusRow& row) {
         {{name.begin(), name.end()}, read_time(reader).value_or(0), read_time(reader).value_or(0)});
     return;
   }
-  if (number == kClockLeadNumber) {
-    row.clock_lead_ms = read_time(reader).value_or(0);
+  if (number == kClockLeadNumber || number == kClockLagNumber) {
+    row.clock_lead_ms = read_time(reader).value_or(0) * (number == kClockLeadNumber ? 1 : -1);
     return;
   }
   if (number >= kFirstLoggedStartNumber && number < kFirstLoggedStartNumber + kAlarmCodeCount) {
@@ -185,6 +187,7 @@ StatusSample make_sample(int64_t time_ms, const Status& status) {
     sample.positions.push_back(static_cast<float>(percent) / 100);
   }
   sample.is_fast = status.condition.is_storm;
+  sample.has_suspect_depth = has_suspect_depth(status);
   return sample;
 }
 
@@ -250,8 +253,11 @@ SiteStatus describe_status_row(const StatusRow& row) {
 void append_history_sample(std::vector<uint8_t>& history, SiteIndex site, int64_t time_ms,
                            const Status& status, bool is_fast) {
   StatusEntryBuffer buffer;
-  const Status reading{
-      status.depth_mm, {.is_storm = is_fast}, status.actuator_count, status.position_percents};
+  const AlarmBits alarm_bits = status.condition.alarm_bits & get_alarm_bit(AlarmCode::kSuspectSensor);
+  const Status reading{status.depth_mm,
+                       {.alarm_bits = alarm_bits, .is_storm = is_fast},
+                       status.actuator_count,
+                       status.position_percents};
   const std::span<const uint8_t> bytes = encode_stored_status(site, time_ms, reading, buffer);
   history.insert(history.end(), bytes.begin(), bytes.end());
 }

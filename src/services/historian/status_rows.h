@@ -41,6 +41,11 @@ void write_status_rows(Database& database, std::span<const StatusRow> rows, size
 std::vector<StatusRow> read_status_rows(Database& database);
 SiteStatus describe_status_row(const StatusRow& row);
 
+// A level that is not a number is sent as 0.
+inline bool has_suspect_depth(const Status& status) {
+  return (status.condition.alarm_bits & get_alarm_bit(AlarmCode::kSuspectSensor)) != 0;
+}
+
 // `history` collects the samples of one block of sites.
 void append_history_sample(std::vector<uint8_t>& history, SiteIndex site, int64_t time_ms,
                            const Status& status, bool is_fast);

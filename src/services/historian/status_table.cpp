@@ -27,6 +27,7 @@ StatusTable::StatusTable(Database& database, const Catalogue& catalogue)
       blocks_(rows_.size() / kBlockSiteCount + 1) {}
 
 void StatusTable::follow_clock(int64_t boot_ms, int64_t step_ms) {
+  boot_ms_ = boot_ms;
   for (size_t site = 0; site < rows_.size(); ++site) {
     StatusRow& row = edit_row(site);
     row.reported_ms = std::clamp<int64_t>(row.reported_ms + step_ms, 0, boot_ms);
@@ -76,16 +77,31 @@ std::optional<int64_t> StatusTable::get_sign_of_life_ms(SiteIndex site) const {
                                  : std::min(rows_[site].sampled_ms, rows_[site].last_received_ms);
 }
 
+// Along the known route to `end_site`, or to a gateway if that is kNoSite. kNoRoute if it does not lead
+// there.
+unsigned StatusTable::count_hops(SiteIndex site, SiteIndex end_site) const {
+  for (unsigned hop_count = 0; hop_count < kNoRoute && site != kNoSite; ++hop_count) {
+    const SiteIndex next_hop = get_next_hop(site);
+    if (site == end_site || (next_hop == end_site && end_site == kNoSite && catalogue_[site].is_gateway)) {
+      return hop_count;
+    }
+    site = next_hop;
+  }
+  return kNoRoute;
+}
+
 // The site nearest to the gateway that is down, and that has passed on no newer status of `site`.
 SiteIndex StatusTable::find_blocking_site(SiteIndex site) const {
   const auto is_blocking = [&](SiteIndex hop) {
     return rows_[hop].reachability == Reachability::kDown &&
            get_sign_of_life_ms(site) < rows_[hop].reported_ms;
   };
-  // When a detour times out, the gateway's former branch routes through it again, and cannot report that.
+  // When a detour times out, the gateway's former branch routes through it again, and cannot report that. A
+  // site changes its route only for a shorter one.
   const SiteIndex last_site = sites_[site].last_blocking_site;
   SiteIndex blocking_site = last_site != kNoSite && is_gateway_detour(last_site) &&
-                                    rows_[last_site].cause == kNoSite && is_blocking(last_site)
+                                    rows_[last_site].cause == kNoSite && is_blocking(last_site) &&
+                                    sites_[site].blocked_hop_count < count_hops(site, kNoSite)
                                 ? last_site
                                 : kNoSite;
   SiteIndex hop = get_next_hop(site);
@@ -162,6 +178,11 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
   const SiteIndex site = received.entry.origin;
   SiteState& state = sites_[site];
   const SiteTimeline::Order order = order_status(received, status);
+  if (order == SiteTimeline::Order::kNewer && status.progress) {
+    // It follows the row's status, and an answer follows the historian's boot.
+    state.timeline.bound_newest_status(std::max(state.arrival_ms ? rows_[site].sampled_ms.value_or(0) : 0,
+                                                status.progress->historian_boot != 0 ? boot_ms_ : 0));
+  }
   const int64_t sampled_ms = state.timeline.correct_date_ms(received.time_ms, received.entry.time_ms);
   const AlarmBits alarm_bits = status.condition.alarm_bits;
   const bool has_readings = (alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) == 0;
@@ -216,8 +237,10 @@ void StatusTable::add_liveness_report(const StatusEntry& entry, const LivenessRe
     sites_[report.site].expected_since_ms.reset();
     set_reachability(report.site, Reachability::kReachable, entry.time_ms);
   } else if (get_sign_of_life_ms(report.site) < entry.time_ms) {
-    set_reachability(report.site, Reachability::kDown, entry.time_ms - report.silence_s * int64_t{1000},
-                     entry.origin);
+    // A historian that has never heard a gateway counts its silence from the deployment's start.
+    const int64_t since_ms = std::max(entry.time_ms - report.silence_s * int64_t{1000},
+                                      get_sign_of_life_ms(report.site).value_or(0));
+    set_reachability(report.site, Reachability::kDown, since_ms, entry.origin);
   }
 }
 
@@ -225,6 +248,10 @@ void StatusTable::add_record(int64_t now_ms, SiteIndex site, const Record& recor
   SiteState& state = sites_[site];
   state.logged_alarms.add_record(record, state.timeline.correct_date_ms(now_ms, record.time_ms),
                                  catalogue_[site], edit_row(site));
+}
+
+void StatusTable::add_meter_step(int64_t now_ms, SiteIndex site, int64_t time_ms) {
+  add_meter_alarm(edit_row(site), sites_[site].timeline.correct_date_ms(now_ms, time_ms));
 }
 
 void StatusTable::update_log(int64_t now_ms, SiteIndex site, uint32_t final_epoch, bool is_complete) {
@@ -264,7 +291,10 @@ void StatusTable::update_reachability(int64_t now_ms, std::optional<int64_t> fas
         now_ms - std::max(*since_ms, fast_since_ms.value_or(now_ms)) > kFastSilenceTimeoutMs;
     if (const SiteIndex blocking_site = is_any_down ? find_blocking_site(site) : kNoSite;
         blocking_site != kNoSite) {
-      sites_[site].last_blocking_site = blocking_site;
+      if (const unsigned hop_count = count_hops(site, blocking_site); hop_count != kNoRoute) {
+        sites_[site].last_blocking_site = blocking_site;
+        sites_[site].blocked_hop_count = hop_count;
+      }
       set_reachability(site, Reachability::kCutOff, rows_[blocking_site].unreachable_since_ms, blocking_site);
     } else if (row.reachability == Reachability::kCutOff) {
       set_reachability(site, Reachability::kReachable, now_ms);

@@ -31,6 +31,8 @@ class StatusTable {
   void add_entry(const ReceivedEntry& received);
   // In the order of the log.
   void add_record(int64_t now_ms, SiteIndex site, const Record& record);
+  // For a step of unknown volume that has just been stored. `time_ms` is on the site's clock.
+  void add_meter_step(int64_t now_ms, SiteIndex site, int64_t time_ms);
   // For a site whose log has changed.
   void update_log(int64_t now_ms, SiteIndex site, uint32_t final_epoch, bool is_complete);
   // Call in a transaction, after the entries of `batch` have been added.
@@ -61,6 +63,7 @@ class StatusTable {
     std::optional<RecordKey> first_reported_key;
     std::optional<uint32_t> order_digest;
     SiteIndex last_blocking_site = kNoSite;  // The cause of its latest kCutOff.
+    unsigned blocked_hop_count = 0;          // Its distance from that site at the time.
   };
 
   struct Block {
@@ -77,6 +80,7 @@ class StatusTable {
   void record_sign_of_life(const ReceivedEntry& received, const Status& status);
   void add_status(const ReceivedEntry& received, const Status& status);
   void add_liveness_report(const StatusEntry& entry, const LivenessReport& report);
+  unsigned count_hops(SiteIndex site, SiteIndex end_site) const;
   SiteIndex find_blocking_site(SiteIndex site) const;
   void expire_gateway_detours(int64_t now_ms);
   void update_reachability(int64_t now_ms, std::optional<int64_t> fast_since_ms);
@@ -88,6 +92,7 @@ class StatusTable {
   std::vector<StatusRow> rows_;
   std::vector<SiteState> sites_;
   std::vector<Block> blocks_;
+  int64_t boot_ms_ = 0;
   int64_t next_pruning_ms_ = 0;
 };
 

@@ -7,6 +7,7 @@ namespace stormmesh {
 // kNoChecksum. One flipped bit can make SQLite read a row's last column as its default, so only `level_rows`,
 // which is too large to be rewritten, has one.
 inline constexpr const char* kVersion6Migration = R"sql(
+ALTER TABLE meter_ledgers ADD COLUMN unread_ms BIGINT;
 ALTER TABLE sites ADD COLUMN checksum INTEGER; UPDATE sites SET checksum = 0;
 ALTER TABLE actuators ADD COLUMN checksum INTEGER; UPDATE actuators SET checksum = 0;
 ALTER TABLE totalisers ADD COLUMN checksum INTEGER; UPDATE totalisers SET checksum = 0;

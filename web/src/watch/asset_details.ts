@@ -215,7 +215,7 @@ export class LiveAssetDetails {
       );
     this.charts.showSite(site, {
       timesS: insertGaps(statuses.time_s, (index) => statuses.time_s[index] - 1),
-      depthsMm: insertGaps(statuses.depth_mm),
+      depthsMm: insertGaps(statuses.depth_mm.map((depthMm) => depthMm ?? NaN)),
       positionPercents: statuses.position_percents.map((percents) => insertGaps(percents)),
       hasPoints: true,
       endS: this.state.time_s,

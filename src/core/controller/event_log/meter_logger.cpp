@@ -14,6 +14,7 @@ constexpr int64_t kPeriodMs = kSamplePeriod.count();
 constexpr int64_t kMinFlowMlPerMs = 2;
 // A meter that can wrap in this time may have done so any number of times while the controller was down.
 constexpr int64_t kAssumedOutageMs = 3'600'000;
+constexpr uint8_t kMaxBlipSampleCount = kMeterConfirmation / kSamplePeriod;
 
 }  // namespace
 
@@ -26,6 +27,7 @@ bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, int64_t over
   const bool has_stall = is_stalled(overflow_start_ms);
   add_flag(ReadingFlag::kIsStalled, has_stall);
   update_alarm(sample.time_ms, is_healthy && !has_stall, log);
+  report_missing_numbers(sample, log);
   if (!std::exchange(has_stall_, has_stall) && has_stall && !has_final_reading_) {
     log_reading(tracker_.get_confirmed(), get_ongoing_phase(), log);
   }
@@ -62,6 +64,11 @@ int64_t MeterLogger::compute_stop_delay_ms() const {
                            std::min(config.resolution_ml / kMinFlowMlPerMs, kIdleReadingPeriodMs));
 }
 
+bool MeterLogger::can_be_placeholder(const MeterReading& reading) const {
+  const MeterConfig& config = tracker_.get_config();
+  return !config.can_be_count(reading.reading_ml) || reading.reading_ml == config.zero_ml;
+}
+
 bool MeterLogger::has_small_range() const {
   const MeterConfig& config = tracker_.get_config();
   return config.range_ml > 0 && compute_volume_ml(config.max_flow_m3s, kAssumedOutageMs) >= config.range_ml;
@@ -90,6 +97,20 @@ void MeterLogger::update_alarm(int64_t time_ms, bool is_healthy, EventLog& log) 
   }
 }
 
+// This is logged at once, because the boot may not see the meter's return.
+void MeterLogger::report_missing_numbers(MeterReading sample, EventLog& log) {
+  if (sample.reading_ml != kNoReadingMl) {
+    missing_count_ = 0;
+  } else if (missing_count_ < kMaxBlipSampleCount) {
+    ++missing_count_;
+  } else if (missing_count_ == kMaxBlipSampleCount && !has_final_reading_) {
+    Record record = make_alarm_record(sample.time_ms, AlarmCode::kMeterFault, true,
+                                      std::chrono::duration<float>(kMeterConfirmation).count());
+    record.asset = get_totaliser_index();
+    missing_count_ += log.append(record) ? 1 : 0;
+  }
+}
+
 // The readings on both sides of a jump are logged, so that as little as possible is unknown.
 void MeterLogger::log_new_count(MeterReading previous, const ConfirmedReading& confirmed, EventLog& log) {
   const MeterReading& reading = confirmed.reading;
@@ -108,9 +129,6 @@ void MeterLogger::log_new_count(MeterReading previous, const ConfirmedReading& c
     close_spill(previous.reading_ml, log);
     is_spill_open_ = false;
     log_reading(previous, SpillPhase::kIdle, log);
-    const auto can_be_placeholder = [&config = tracker_.get_config()](const MeterReading& shown) {
-      return !config.can_be_count(shown.reading_ml) || shown.reading_ml == config.zero_ml;
-    };
     add_flag(ReadingFlag::kIsStalled, can_be_placeholder(previous));
     add_flag(ReadingFlag::kCanHideFall, can_be_placeholder(reading));
     has_unlogged_jump_ = true;
@@ -186,13 +204,23 @@ void MeterLogger::close_spill(int64_t reading_ml, EventLog& log) {
 }
 
 bool MeterLogger::log_reading(MeterReading reading, SpillPhase phase, EventLog& log) {
+  const bool has_moved_to_placeholder = sees_every_sample() && has_logged_ && last_move_ms_ != kNeverMs &&
+                                        can_be_placeholder(reading) &&
+                                        !tracker_.get_config().is_out_of_range(reading.reading_ml);
+  const ReadingFlags flags = unlogged_flags_ | (has_moved_to_placeholder ? kPlaceholderFlags : 0);
   // The last reading before a long outage cannot be dated. The next record holds its volume.
-  if (now_ms_ - reading.time_ms > get_max_encoded_age_ms(unlogged_flags_)) {
+  if (now_ms_ - reading.time_ms > get_max_encoded_age_ms(flags)) {
     return false;
   }
   Record record = make_overflow_record(now_ms_, get_totaliser_index(), phase, reading.reading_ml);
-  record.value = encode_reading_context(
-      {now_ms_ - reading.time_ms, tracker_.get_config().max_flow_m3s, unlogged_flags_});
+  const MeterConfig& config = tracker_.get_config();
+  ReadingContext context{now_ms_ - reading.time_ms, config.max_flow_m3s, flags};
+  if (!has_logged_) {
+    const int64_t count_time_ms =
+        config.resolution_ml / std::max<int64_t>(1, compute_volume_ml(config.max_flow_m3s, 1));
+    context.refresh_ms = std::max<int64_t>(config.refresh.count(), count_time_ms);
+  }
+  record.value = encode_reading_context(context);
   if (has_unlogged_jump_) {
     record.detail = static_cast<uint8_t>(SpillPhase::kJump);
   }

@@ -9,9 +9,6 @@
 
 namespace stormmesh {
 
-// The alarm outlasts the last implausible sample by this much, so that an operator sees it.
-inline constexpr int64_t kMeterAlarmHoldMs = 900'000;
-
 class MeterLogger {
  public:
   // Both configurations outlive the logger. If `site` lists no meters, the caller may omit unchanged samples.
@@ -42,6 +39,8 @@ class MeterLogger {
   SpillPhase get_ongoing_phase() const { return is_spill_open_ ? SpillPhase::kContinue : SpillPhase::kIdle; }
   int64_t compute_stop_delay_ms() const;
   void update_alarm(int64_t time_ms, bool is_healthy, EventLog& log);
+  void report_missing_numbers(MeterReading sample, EventLog& log);
+  bool can_be_placeholder(const MeterReading& reading) const;
   bool has_small_range() const;
   bool is_stalled(int64_t overflow_start_ms) const;
   void add_flag(ReadingFlag flag, bool is_set) { unlogged_flags_ |= get_flag_bit(flag, is_set); }
@@ -57,6 +56,7 @@ class MeterLogger {
   int64_t last_move_ms_ = kNeverMs;  // Among the confirmed readings.
   int64_t last_fault_ms_ = kNeverMs;
   ReadingFlags unlogged_flags_ = 0;  // For the next record.
+  uint8_t missing_count_ = 0;  // Samples in a row without a number, up to the one that has been reported.
   bool is_spill_open_ = false;
   bool has_alarm_ = false;
   bool has_stall_ = false;

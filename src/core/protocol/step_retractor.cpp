@@ -1,0 +1,39 @@
+#include "core/protocol/step_retractor.h"
+
+#include <utility>
+
+#include "core/protocol/reading_context.h"
+
+namespace stormmesh {
+
+std::optional<RecordKey> StepRetractor::add_record(const Record& record, int64_t stored_ml,
+                                                   const MeterLedger& before, MeterLedger& ledger) {
+  const SpillPhase phase{record.detail};
+  if (record.kind != RecordKind::kOverflow) {
+    return std::nullopt;
+  }
+  const bool is_placeholder = (decode_reading_context(record).flags & kPlaceholderFlags) == kPlaceholderFlags;
+  if (before.has_reading() && (phase == SpillPhase::kWrap || ledger.reading_ml == before.reading_ml)) {
+    if (last_step_) {
+      last_step_->ends_on_placeholder |= is_placeholder;
+    }
+    return std::nullopt;
+  }
+  const std::optional<Step> step = std::exchange(
+      last_step_, Step{record.key, before.reading_ml, get_booked_volume_ml(stored_ml),
+                       phase == SpillPhase::kStart || record.key.epoch != before.epoch, is_placeholder});
+  if (!before.has_reading() || !is_lower_bound(stored_ml)) {
+    return std::nullopt;
+  }
+  needs_replay_ |= !step;
+  // A reset can fall to the 0 that a true spill started from.
+  const bool is_taken_back = step && step->is_isolated && ledger.reading_ml == step->old_reading_ml &&
+                             !has_flag(record, ReadingFlag::kCanHideFall);
+  if (!step || step->booked_ml == 0 || !(is_taken_back || step->ends_on_placeholder)) {
+    return std::nullopt;
+  }
+  ledger.total_ml -= step->booked_ml;
+  return step->key;
+}
+
+}  // namespace stormmesh
