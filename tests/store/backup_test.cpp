@@ -170,7 +170,7 @@ TEST_P(Backup, P2TheHistoryOfAnotherDeploymentOfTheSameCityIsRefused) {
   const auto is_refused = ThrowsMessage<InputError>(HasSubstr("another deployment"));
   // A backup of an earlier release has no id.
   for (const std::string id : {"9", "NULL"}) {
-    run_sql(path, "UPDATE store_state SET deployment_id = " + id);
+    run_sql(path, "UPDATE store_state SET deployment_id_checksum = NULL, deployment_id = " + id);
     EXPECT_THAT([&] { restore_to(store.location); }, is_refused);
     EXPECT_THAT([&] { back_up_store(store.location, path); }, is_refused);
     EXPECT_EQ(read_all_records(store.location), records);

@@ -99,6 +99,40 @@ class StoreDamage : public testing::Test {
     return query_integer(database, "SELECT count(*) FROM levels");
   }
 
+  // The offset after the first page of a table or an index, whose first row ends there.
+  int64_t find_page_end(std::string_view name) const {
+    Database database(path, StoreAccess::kReadOnly);
+    return query_integer(
+        database,
+        fmt::format("SELECT rootpage * page_size FROM sqlite_schema, pragma_page_size WHERE name = '{}'",
+                    name));
+  }
+
+  // Calls `check` with copies of the store. Each has one flipped bit in the last `byte_count` bytes of the
+  // first page of `name`: that which continues a varint, or one of the value.
+  void flip_row_bits(std::string_view name, int64_t byte_count,
+                     const std::function<void(const fs::path&)>& check) const {
+    const int64_t page_end = find_page_end(name);
+    const std::string bytes = read_text_file(path, 1 << 20);
+    for (int64_t index = 0; index < 2 * byte_count; ++index) {
+      SCOPED_TRACE(fmt::format("{} {}", name, index));
+      const fs::path copy_path = directory.get_path() / fmt::format("{}-{}.sqlite", name, index);
+      std::string damaged_bytes = bytes;
+      damaged_bytes[page_end - 1 - index / 2] ^= index % 2 == 0 ? '\x80' : '\x01';
+      write_text_file(copy_path, damaged_bytes);
+      check(copy_path);
+    }
+  }
+
+  static bool start_historian(const fs::path& store_path) {
+    try {
+      TestHistorian(store_path).commit_full_scrub();
+      return true;
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  }
+
   TemporaryDirectory directory;
   fs::path path = directory.get_path() / "historian.sqlite";
   fs::path backup_path = directory.get_path() / "backup.sqlite";
@@ -172,34 +206,53 @@ TEST_F(StoreDamage, AFlippedValueInATotalOrALevelIsFound) {
 
 TEST_F(StoreDamage, NoFlippedBitInARowOfTheFileIsReadAsAValueOrStopsTheHistorian) {
   const std::vector<StoredRecord> records = read_all_records(path);
-  const std::string bytes = read_text_file(path, 1 << 20);
-  // The bits of the first row, which ends its page: that which continues a varint, and one of the value.
   for (const auto& [table, row_size] : {std::pair{"record_rows", 17}, {"sites", 22}}) {
-    const int64_t page_end = [&, name = table] {
-      Database database(path, StoreAccess::kReadOnly);
-      return query_integer(database, fmt::format("SELECT rootpage * page_size FROM sqlite_schema, "
-                                                 "pragma_page_size WHERE name = '{}'",
-                                                 name));
-    }();
-    for (int64_t index = 0; index < 2 * int64_t{row_size}; ++index) {
-      SCOPED_TRACE(fmt::format("{} {}", table, index));
-      const fs::path copy_path = directory.get_path() / fmt::format("{}-{}.sqlite", table, index);
-      std::string damaged_bytes = bytes;
-      damaged_bytes[page_end - 1 - index / 2] ^= index % 2 == 0 ? '\x80' : '\x01';
-      write_text_file(copy_path, damaged_bytes);
-      const auto start_historian = [&] {
-        try {
-          TestHistorian(copy_path).commit_full_scrub();
-          return true;
-        } catch (const std::runtime_error&) {
-          return false;
-        }
-      };
-      ASSERT_TRUE(start_historian() || start_historian());
+    flip_row_bits(table, row_size, [&](const fs::path& copy_path) {
+      ASSERT_TRUE(start_historian(copy_path) || start_historian(copy_path));
       EXPECT_THAT(read_all_records(copy_path), testing::IsSubsetOf(records));
       EXPECT_EQ(HistorianReader(copy_path).read_catalogue(), store.catalogue);
-    }
+    });
   }
+}
+
+TEST_F(StoreDamage, AFlippedBitInAnIndexStopsNoHistorianBackupOrRestore) {
+  run_sql(path, "INSERT INTO status_history VALUES(0, 5000, x'', 0)");
+  store.restart();
+  store.send_record(0, {{3, 1}, 0, RecordKind::kBoot, 0, 0, 0, pack_key({1, 5})});
+  store.commit();
+  store.historian.reset();
+  const std::vector<StoredRecord> records = read_all_records(path);
+  for (const auto& [index, row_size] :
+       {std::pair{"runs_by_key", 7}, {"gaps_by_site", 4}, {"status_history_by_time", 5}}) {
+    flip_row_bits(index, row_size, [&](const fs::path& copy_path) {
+      const fs::path restored_path = copy_path.string() + ".restored";
+      EXPECT_NO_THROW({
+        restore_store({restored_path, store.catalogue, derive_historian_keys({}, 2), copy_path});
+        EXPECT_EQ(read_all_records(restored_path), records);
+      });
+      EXPECT_NO_THROW(back_up_store(copy_path, copy_path.string() + ".backup"));
+      ASSERT_TRUE(start_historian(copy_path) || start_historian(copy_path));
+      EXPECT_EQ(read_all_records(copy_path), records);
+      Database repaired(copy_path, StoreAccess::kReadOnly);
+      EXPECT_NO_THROW(verify_backup(repaired));
+    });
+  }
+}
+
+TEST_F(StoreDamage, ADamagedDeploymentIdStopsNeitherTheHistorianNorAMerge) {
+  for (const bool is_restored : {false, true}) {
+    store.historian.reset();
+    run_sql(path, "UPDATE store_state SET deployment_id = deployment_id + 64");
+    if (is_restored) {
+      EXPECT_THAT(restore_store({path, store.catalogue, derive_historian_keys({}, 2), backup_path}).warnings,
+                  IsEmpty());
+    }
+    EXPECT_NO_THROW(store.restart());
+    EXPECT_EQ(count_levels(), 1);
+  }
+  store.historian.reset();
+  EXPECT_THROW(Historian(path, store.catalogue, {.keys = derive_historian_keys({.deployment_id = 64}, 2)}),
+               InputError);
 }
 
 TEST_F(StoreDamage, ARunningHistorianFindsABitThatFlipsBehindItsCache) {

@@ -55,6 +55,7 @@ bool is_on_same_file_system(const fs::path& first, const fs::path& second) {
 VerifiedBackup write_backup(const StoreLocation& location, const fs::path& path) {
   const sqlite::PartialDatabase partial(path);
   Database store = open_input_store(location, StoreAccess::kReadOnly);
+  store.get_connection().bypass_damaged_indexes();
   std::vector<SiteIndex> damaged_sites = save_snapshot(store, partial.get_path());
   VerifiedBackup verified;
   {

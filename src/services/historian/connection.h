@@ -91,6 +91,9 @@ class Connection {
   virtual bool has_malformed_predecessor() const { return false; }
   // For damage that cannot be repaired. The historian of an SQLite store sets it aside, and throws.
   virtual void reject_malformed_store() {}
+  // For a reader, before its first query: if an index differs from its table, it reads a copy with new
+  // indexes.
+  virtual void bypass_damaged_indexes() {}
   // So that the next queries read the disk.
   virtual void discard_cached_pages() {}
 

@@ -126,6 +126,7 @@ class ReplacedStores {
     for (const fs::path& path : paths) {
       tolerate_failure(path, [&] {
         Database store(path, StoreAccess::kReadOnly);
+        store.get_connection().bypass_damaged_indexes();
         check_deployment_id(store, request.keys.deployment_id);
         if (!read_deployment_id(store)) {
           check_catalogue_tables(store.get_connection());
@@ -175,6 +176,7 @@ struct CheckedBackup {
   explicit CheckedBackup(const RestoreRequest& request)
       : database(open_input_store(request.backup_path, StoreAccess::kReadOnly)) {
     try {
+      database.get_connection().bypass_damaged_indexes();
       verified = verify_backup(database);
       // The restored store's catalogue is checked too, once it has been repaired.
       if (verified.damaged_tables.empty()) {

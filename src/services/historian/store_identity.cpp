@@ -12,6 +12,8 @@ namespace {
 // Unrelated logs differ within their first records.
 constexpr size_t kComparedRowCount = 256;
 
+int32_t compute_id_checksum(int64_t id) { return compute_values_checksum(std::array{SqlValue(id)}); }
+
 std::optional<RecordKey> find_differing_key(Database& first, Database& second, SiteIndex site) {
   std::map<RecordKey, Record> records;
   for (Database* database : {&first, &second}) {
@@ -29,8 +31,16 @@ std::optional<RecordKey> find_differing_key(Database& first, Database& second, S
 }  // namespace
 
 std::optional<uint64_t> read_deployment_id(Database& database) {
-  Statement query(database, "SELECT deployment_id FROM store_state");
-  return query.step() ? query.get_optional(0) : std::nullopt;
+  Statement query(
+      database,
+      "SELECT deployment_id, deployment_id_checksum FROM store_state WHERE deployment_id IS NOT NULL");
+  if (!query.step()) {
+    return std::nullopt;
+  }
+  const int64_t id = query.get(0);
+  // Schema version 5 has no checksum.
+  const std::optional<int64_t> checksum = query.get_optional(1);
+  return !checksum || checksum == compute_id_checksum(id) ? std::optional(id) : std::nullopt;
 }
 
 void check_deployment_id(Database& database, uint64_t deployment_id) {
@@ -43,7 +53,8 @@ void check_deployment_id(Database& database, uint64_t deployment_id) {
 
 void bind_to_deployment(Database& database, uint64_t deployment_id) {
   check_deployment_id(database, deployment_id);
-  Statement(database, "UPDATE store_state SET deployment_id = ?").run(deployment_id);
+  Statement(database, "UPDATE store_state SET deployment_id = ?, deployment_id_checksum = ?")
+      .run(deployment_id, compute_id_checksum(static_cast<int64_t>(deployment_id)));
 }
 
 void check_same_history(Database& database, Database& reference) {

@@ -9,7 +9,7 @@
 
 namespace stormmesh {
 
-// Empty for a store of schema version 4 or earlier that no historian has opened since.
+// Empty if the id is damaged or the store is of schema version 4 or earlier, until a historian opens it.
 std::optional<uint64_t> read_deployment_id(Database& database);
 // Throws InputError if the store has another id.
 void check_deployment_id(Database& database, uint64_t deployment_id);

@@ -19,6 +19,7 @@ ALTER TABLE level_rows ADD COLUMN checksum INTEGER DEFAULT 0;
 ALTER TABLE announced_epochs ADD COLUMN checksum INTEGER; UPDATE announced_epochs SET checksum = 0;
 ALTER TABLE backup_keys ADD COLUMN checksum INTEGER; UPDATE backup_keys SET checksum = 0;
 ALTER TABLE damaged_keys ADD COLUMN checksum INTEGER; UPDATE damaged_keys SET checksum = 0;
+ALTER TABLE store_state ADD COLUMN deployment_id_checksum INTEGER;
 ALTER TABLE store_state ADD COLUMN commit_marker BYTEA;
 )sql";
 

@@ -30,7 +30,17 @@ constexpr const char* kSimulationSettings = "PRAGMA cache_size = -1024; PRAGMA s
 constexpr const char* kKeyIndex =
     "CREATE INDEX IF NOT EXISTS runs_by_key ON runs(site_id, epoch, first_sequence, row_count)";
 
+constexpr const char* kRebuildIndexes = "REINDEX sites; REINDEX runs; REINDEX status_history";
+
+// It does not compare the indexes with their tables.
 constexpr const char* kFindDamage = "SELECT 1 FROM pragma_quick_check(1) WHERE quick_check != 'ok'";
+
+// `query` returns a row only for damage.
+bool has_damage(sqlite3* handle, const char* query) {
+  const auto abort_at_row = [](void*, int, char**, char**) { return 1; };
+  const int result = sqlite3_exec(handle, query, abort_at_row, nullptr, nullptr);
+  return result == SQLITE_ABORT || result == SQLITE_CORRUPT;
+}
 
 // SQLite binds a null pointer as NULL, and an empty view may hold one.
 int bind_value(sqlite3_stmt* statement, int index, const SqlValue& value) {
@@ -107,6 +117,9 @@ SqliteConnection::~SqliteConnection() {
   if (is_replaced()) {
     disable_final_checkpoint();
   } else if (access_ >= StoreAccess::kHistorian) {
+    if (has_suspect_index_) {
+      sqlite3_exec(get_handle(), kRebuildIndexes, nullptr, nullptr, nullptr);
+    }
     for (const char* sql : {kKeyIndex, "PRAGMA synchronous = FULL", "PRAGMA wal_checkpoint(TRUNCATE)"}) {
       sqlite3_exec(get_handle(), sql, nullptr, nullptr, nullptr);
     }
@@ -144,15 +157,20 @@ void SqliteConnection::reopen_without_write_access() {
 
 // So that a reader can migrate an old file and leave it unchanged. SQLite deletes the copy when it closes.
 void SqliteConnection::open_temporary_copy() {
-  const auto original = std::move(handle_);
-  open_file("", SQLITE_OPEN_READWRITE);
-  sqlite3_backup* backup = sqlite3_backup_init(get_handle(), "main", original.get(), "main");
-  if (backup == nullptr) {
-    throw_error();
+  auto original = std::move(handle_);
+  try {
+    open_file("", SQLITE_OPEN_READWRITE);
+    sqlite3_backup* backup = sqlite3_backup_init(get_handle(), "main", original.get(), "main");
+    if (backup == nullptr) {
+      throw_error();
+    }
+    const int result = sqlite3_backup_step(backup, -1);
+    check_result(sqlite3_backup_finish(backup));
+    check_result(result);
+  } catch (const std::runtime_error&) {
+    handle_ = std::move(original);
+    throw;
   }
-  const int result = sqlite3_backup_step(backup, -1);
-  check_result(sqlite3_backup_finish(backup));
-  check_result(result);
 }
 
 std::unique_ptr<Cursor> SqliteConnection::prepare(std::string_view sql) {
@@ -209,8 +227,22 @@ void SqliteConnection::create_schema() {
   migrate_schema(*this);
   // A row whose name is damaged cannot be deleted while the index has the true name.
   execute("REINDEX sites_by_name");
+  // No scrubber reads these two. `runs_by_key` is large, so it is rebuilt only after it has shown damage.
   execute("CREATE INDEX IF NOT EXISTS gaps_by_site ON runs(site_id) WHERE is_gap");
+  execute("REINDEX gaps_by_site; REINDEX status_history_by_time");
   execute(has_key_index() ? kKeyIndex : "DROP INDEX IF EXISTS runs_by_key");
+}
+
+void SqliteConnection::bypass_damaged_indexes() {
+  if (!has_damage(get_handle(), "SELECT 1 FROM pragma_integrity_check(1) WHERE integrity_check != 'ok'")) {
+    return;
+  }
+  try {
+    open_temporary_copy();
+    execute(kRebuildIndexes);
+  } catch (const std::runtime_error&) {
+    return;  // The caller's queries read what is intact, and report the rest.
+  }
 }
 
 void SqliteConnection::reject_malformed_store() {
@@ -244,11 +276,10 @@ bool SqliteConnection::is_malformed() const {
   sqlite3* handle = nullptr;
   sqlite3_open_v2(absolute(path_).c_str(), &handle, SQLITE_OPEN_READONLY, nullptr);
   const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> connection(handle, sqlite3_close);
-  const auto abort_at_row = [](void*, int, char**, char**) { return 1; };
-  const int result = sqlite3_exec(handle, kFindDamage, abort_at_row, nullptr, nullptr);
+  const bool is_damaged = has_damage(handle, kFindDamage);
   int error_number = 0;
   sqlite3_file_control(handle, "main", SQLITE_FCNTL_LAST_ERRNO, &error_number);
-  return (result == SQLITE_ABORT || result == SQLITE_CORRUPT) && error_number == 0;
+  return is_damaged && error_number == 0;
 }
 
 bool SqliteConnection::has_malformed_predecessor() const {
@@ -267,8 +298,11 @@ void SqliteConnection::replace_malformed_file() const {
 void SqliteConnection::throw_error() const {
   const std::string message = fmt::format("{}: {}", path_.string(), sqlite3_errmsg(get_handle()));
   if (access_ == StoreAccess::kHistorian && sqlite3_errcode(get_handle()) == SQLITE_CORRUPT &&
-      !is_replaced() && is_malformed()) {
-    replace_malformed_file();
+      !is_replaced()) {
+    if (is_malformed()) {
+      replace_malformed_file();
+    }
+    has_suspect_index_ = true;
   }
   throw std::runtime_error(message);
 }

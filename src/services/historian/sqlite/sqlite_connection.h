@@ -28,6 +28,7 @@ class SqliteConnection final : public Connection {
   void abort_transaction() noexcept override;
   bool has_malformed_predecessor() const override;
   void reject_malformed_store() override;
+  void bypass_damaged_indexes() override;
   void discard_cached_pages() override { sqlite3_db_release_memory(get_handle()); }
   void create_schema() override;
   std::unique_ptr<RecordTable> open_records() override;
@@ -59,6 +60,7 @@ class SqliteConnection final : public Connection {
   std::filesystem::path path_;
   StoreAccess access_;
   bool is_simulation_;
+  mutable bool has_suspect_index_ = false;  // A query has met corruption, and the structure is intact.
   mutable WalLineage lineage_;
   FileDescriptor lock_;  // Before `handle_`, so that it is closed after it.
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
