@@ -239,6 +239,55 @@ TEST_F(StoreDamage, AFlippedBitInAnIndexStopsNoHistorianBackupOrRestore) {
   }
 }
 
+TEST_F(StoreDamage, P2AFlippedBitInARunLosesNoRecord) {
+  remove(backup_path);
+  store.restart();
+  store.commit_readings(6, 7);
+  store.commit_readings(8, 10);
+  store.historian.reset();
+  const std::vector<StoredRecord> records = read_all_records(path);
+  int repair_count = 0;
+  flip_row_bits("runs", 42, [&](const fs::path& copy_path) {
+    if (Database copy(copy_path, StoreAccess::kReadOnly);
+        query_integer(copy, "SELECT quick_check != 'ok' FROM pragma_quick_check(1)") != 0) {
+      return;  // The historian sets it aside.
+    }
+    ++repair_count;
+    try {
+      back_up_store(copy_path, backup_path);
+      EXPECT_TRUE(read_all_records(backup_path) == records);
+    } catch (const std::runtime_error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("no backup was written"));
+    }
+    remove(backup_path);
+    ASSERT_TRUE(start_historian(copy_path) || start_historian(copy_path));
+    EXPECT_NO_THROW(EXPECT_TRUE(read_all_records(copy_path) == records));
+    EXPECT_THAT(list_store_alarms(copy_path), IsEmpty());
+  });
+  EXPECT_GT(repair_count, 20);
+}
+
+TEST_F(StoreDamage, AFlippedBitInTheSchemaChangesNoAnswerAndStopsNoHistorian) {
+  const auto flip_bit_in = [&](std::string_view text) {
+    std::string bytes = read_text_file(path, 1 << 20);
+    for (size_t offset = 0; (offset = bytes.find(text, offset)) != std::string::npos;) {
+      bytes[offset] ^= 2;
+    }
+    write_text_file(path, bytes);
+  };
+  flip_bit_in("1000.0 AS depth_m");
+  ASSERT_TRUE(start_historian(path));
+  {
+    Database database(path, StoreAccess::kReadOnly);
+    EXPECT_EQ(query_integer(database, "SELECT round(depth_m * 1000) FROM levels"), 300);
+  }
+  flip_bit_in("until_ms INTEGER");
+  ASSERT_TRUE(start_historian(path) || start_historian(path));
+  EXPECT_THAT(list_store_alarms(path), ElementsAre("missing_history"));
+  restore_store({path, store.catalogue, derive_historian_keys({}, 2), backup_path});
+  EXPECT_EQ(count_levels(), 1);
+}
+
 TEST_F(StoreDamage, ADamagedDeploymentIdStopsNeitherTheHistorianNorAMerge) {
   for (const bool is_restored : {false, true}) {
     store.historian.reset();

@@ -91,6 +91,7 @@ std::vector<SiteIndex> repair_damaged_sites(Database& database, size_t site_coun
   if (sites.empty()) {
     return sites;
   }
+  database.get_connection().rebuild_indexes();
   Transaction transaction(database);
   RecordStore store(database, site_count);
   std::vector<KeySet> damaged_keys = read_key_table(database, kDamagedKeyTable, site_count);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <set>
 #include <stdexcept>
 #include <utility>
 
@@ -30,8 +32,6 @@ constexpr const char* kSimulationSettings = "PRAGMA cache_size = -1024; PRAGMA s
 constexpr const char* kKeyIndex =
     "CREATE INDEX IF NOT EXISTS runs_by_key ON runs(site_id, epoch, first_sequence, row_count)";
 
-constexpr const char* kRebuildIndexes = "REINDEX sites; REINDEX runs; REINDEX status_history";
-
 // It does not compare the indexes with their tables.
 constexpr const char* kFindDamage = "SELECT 1 FROM pragma_quick_check(1) WHERE quick_check != 'ok'";
 
@@ -40,6 +40,17 @@ bool has_damage(sqlite3* handle, const char* query) {
   const auto abort_at_row = [](void*, int, char**, char**) { return 1; };
   const int result = sqlite3_exec(handle, query, abort_at_row, nullptr, nullptr);
   return result == SQLITE_ABORT || result == SQLITE_CORRUPT;
+}
+
+std::set<std::string> list_columns(Connection& connection) {
+  std::set<std::string> columns;
+  for (Statement query(connection,
+                       "SELECT tables.name || '.' || columns.name FROM sqlite_schema AS tables, "
+                       "pragma_table_info(tables.name) AS columns WHERE tables.type = 'table'");
+       query.step();) {
+    columns.insert(query.get_text(0));
+  }
+  return columns;
 }
 
 // SQLite binds a null pointer as NULL, and an empty view may hold one.
@@ -95,6 +106,9 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   }
   if (access == StoreAccess::kHistorian) {
     check_structure();
+    if (version == kSchemaVersion) {
+      check_columns();
+    }
   }
   if (is_historian) {
     execute(kHistorianSettings);
@@ -118,7 +132,11 @@ SqliteConnection::~SqliteConnection() {
     disable_final_checkpoint();
   } else if (access_ >= StoreAccess::kHistorian) {
     if (has_suspect_index_) {
-      sqlite3_exec(get_handle(), kRebuildIndexes, nullptr, nullptr, nullptr);
+      try {
+        repair_runs_and_indexes(*this);
+      } catch (...) {
+        // The next connection meets the damage again.
+      }
     }
     for (const char* sql : {kKeyIndex, "PRAGMA synchronous = FULL", "PRAGMA wal_checkpoint(TRUNCATE)"}) {
       sqlite3_exec(get_handle(), sql, nullptr, nullptr, nullptr);
@@ -233,13 +251,15 @@ void SqliteConnection::create_schema() {
   execute(has_key_index() ? kKeyIndex : "DROP INDEX IF EXISTS runs_by_key");
 }
 
+void SqliteConnection::rebuild_indexes() { repair_runs_and_indexes(*this); }
+
 void SqliteConnection::bypass_damaged_indexes() {
   if (!has_damage(get_handle(), "SELECT 1 FROM pragma_integrity_check(1) WHERE integrity_check != 'ok'")) {
     return;
   }
   try {
     open_temporary_copy();
-    execute(kRebuildIndexes);
+    rebuild_indexes();
   } catch (const std::runtime_error&) {
     return;  // The caller's queries read what is intact, and report the rest.
   }
@@ -268,6 +288,19 @@ void SqliteConnection::check_structure() const {
     replace_malformed_file();
   }
   throw std::runtime_error(fmt::format("{}: a read of the file has failed", path_.string()));
+}
+
+// With a damaged name in the schema, every start would fail at the first statement that uses it.
+void SqliteConnection::check_columns() {
+  const std::set<std::string> columns = list_columns(*this);
+  auto original = std::move(handle_);
+  open_file(":memory:", SQLITE_OPEN_READWRITE);
+  migrate_schema(*this);
+  const std::set<std::string> expected_columns = list_columns(*this);
+  handle_ = std::move(original);
+  if (!std::ranges::includes(columns, expected_columns)) {
+    replace_malformed_file();
+  }
 }
 
 // SQLite also reports a read that fails with EIO as corruption. So a new connection reads the file again,

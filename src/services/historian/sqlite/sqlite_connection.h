@@ -28,6 +28,7 @@ class SqliteConnection final : public Connection {
   void abort_transaction() noexcept override;
   bool has_malformed_predecessor() const override;
   void reject_malformed_store() override;
+  void rebuild_indexes() override;
   void bypass_damaged_indexes() override;
   void discard_cached_pages() override { sqlite3_db_release_memory(get_handle()); }
   void create_schema() override;
@@ -53,6 +54,7 @@ class SqliteConnection final : public Connection {
   bool is_replaced() const;
   void disable_final_checkpoint() const;
   void check_structure() const;
+  void check_columns();
   bool is_malformed() const;
   [[noreturn]] void replace_malformed_file() const;
   [[noreturn]] void throw_error() const;

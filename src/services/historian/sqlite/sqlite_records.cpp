@@ -15,6 +15,9 @@ constexpr const char* kSelectRecords =
     "SELECT site_id, epoch, first_sequence + row_id - first_row_id, time_ms, code, value, amount, volume_ml, "
     "checksum, row_id FROM runs {} CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < "
     "first_row_id + row_count";
+constexpr const char* kSelectRun =
+    "SELECT ?1, ?2, ?3 + row_id - ?4, time_ms, code, value, amount, volume_ml, checksum FROM "
+    "record_rows WHERE row_id >= ?4 AND row_id < ?4 + ?5";
 
 // A gap record is a run of its own.
 struct RecordRun {
@@ -126,17 +129,20 @@ class SqliteRecords final : public RecordTable {
   }
 
   void delete_gaps(SiteIndex site) override {
+    // `is_gap` has no checksum, so it alone deletes nothing.
     Statement(connection_,
               "DELETE FROM record_rows WHERE row_id IN (SELECT first_row_id FROM runs INDEXED BY "
-              "gaps_by_site WHERE site_id = ? AND is_gap)")
+              "gaps_by_site WHERE site_id = ? AND is_gap) AND code & 15 = ?")
+        .run(site, RecordKind::kGap);
+    Statement(connection_,
+              "DELETE FROM runs INDEXED BY gaps_by_site WHERE site_id = ? AND is_gap AND NOT EXISTS (SELECT "
+              "* FROM record_rows WHERE row_id = first_row_id)")
         .run(site);
-    Statement(connection_, "DELETE FROM runs INDEXED BY gaps_by_site WHERE site_id = ? AND is_gap").run(site);
   }
 
-  // The damage may be in `runs` or its indexes, and then a row that fails may be another run's. So this only
+  // The damage may be in `runs`, and then a row that fails may be another run's. So this only
   // rewrites the site's runs, and leaves the rows that fail in `record_rows`, where nothing refers to them.
   void delete_damaged_rows(SiteIndex site) override {
-    connection_.execute("REINDEX runs");
     std::vector<RecordRun> runs;
     RecordKey last_key;
     Statement query(connection_, fmt::format("{} WHERE site_id = ? ORDER BY epoch, first_sequence",
@@ -246,14 +252,79 @@ ORDER BY epoch, first_sequence LIMIT ?4)sql",
   SqliteConnection& connection_;
   BulkInsert insert_rows_;
   BulkInsert insert_runs_;
-  Statement select_rows_{
-      connection_,
-      "SELECT ?1, ?2, ?3 + row_id - ?4, time_ms, code, value, amount, volume_ml, checksum FROM "
-      "record_rows WHERE row_id >= ?4 AND row_id < ?4 + ?5"};
+  Statement select_rows_{connection_, kSelectRun};
   int64_t scanned_row_count_ = 0;
 };
 
+// Whether `run` overlaps no other one, and the checksum of each of its rows confirms the key that it gives.
+bool is_run_intact(SqliteConnection& connection, const RecordRun& run) {
+  if (Statement(connection,
+                "SELECT 1 FROM runs NOT INDEXED WHERE first_row_id > ?1 AND first_row_id < ?1 + ?2 AND "
+                "(site_id, epoch, first_sequence) != (?3, ?4, ?5)")
+          .bind(run.first_row_id, run.row_count, run.site, run.first_key.epoch, run.first_key.sequence)
+          .step()) {
+    return false;
+  }
+  Statement query(connection, kSelectRun);
+  query.bind(run.site, run.first_key.epoch, run.first_key.sequence, run.first_row_id, run.row_count);
+  return run.row_count > 0 &&
+         std::ranges::count(read_rows(query), RowState::kIntact, &RecordRow::state) == run.row_count;
+}
+
+// The entries of `runs_by_key` that differ from the table, and that the records confirm.
+std::vector<RecordRun> find_original_runs(SqliteConnection& connection) {
+  std::vector<RecordRun> runs;
+  try {
+    Statement query(connection, R"sql(
+SELECT entry.first_row_id, entry.row_count, entry.site_id, entry.epoch, entry.first_sequence,
+       run.row_count, run.site_id, run.epoch, run.first_sequence
+FROM runs AS entry INDEXED BY runs_by_key LEFT JOIN runs AS run NOT INDEXED USING (first_row_id)
+WHERE (entry.row_count, entry.site_id, entry.epoch, entry.first_sequence)
+      IS NOT (run.row_count, run.site_id, run.epoch, run.first_sequence))sql");
+    const auto read_run = [&](int column) {
+      return RecordRun{query.get(0),
+                       query.get<uint32_t>(column),
+                       query.get<SiteIndex>(column + 1),
+                       {query.get<uint32_t>(column + 2), query.get<uint32_t>(column + 3)}};
+    };
+    while (query.step()) {
+      RecordRun entry = read_run(1);
+      const RecordRun stored = read_run(5);
+      if (is_run_intact(connection, entry) &&
+          (entry.row_count >= stored.row_count || !is_run_intact(connection, stored))) {
+        runs.push_back(entry);
+      }
+    }
+  } catch (const std::runtime_error&) {
+    return runs;  // The index is damaged or absent.
+  }
+  return runs;
+}
+
 }  // namespace
+
+void repair_runs_and_indexes(SqliteConnection& connection) {
+  const std::vector<RecordRun> originals = find_original_runs(connection);
+  connection.begin_transaction();
+  try {
+    // SQLite cannot replace a row that differs from its index.
+    connection.execute("REINDEX runs; REINDEX sites; REINDEX status_history");
+    // The damage may be in `first_row_id`.
+    Statement remove(connection, "DELETE FROM runs WHERE (site_id, epoch, first_sequence) = (?, ?, ?)");
+    Statement replace(
+        connection,
+        "REPLACE INTO runs SELECT ?1, ?2, ?3, ?4, ?5, code & 15 = ?6 FROM record_rows WHERE row_id = ?1");
+    for (const RecordRun& run : originals) {
+      remove.run(run.site, run.first_key.epoch, run.first_key.sequence);
+      replace.run(run.first_row_id, run.row_count, run.site, run.first_key.epoch, run.first_key.sequence,
+                  RecordKind::kGap);
+    }
+    connection.commit_transaction();
+  } catch (...) {
+    connection.abort_transaction();
+    throw;
+  }
+}
 
 std::unique_ptr<RecordTable> make_record_table(SqliteConnection& connection) {
   return std::make_unique<SqliteRecords>(connection);

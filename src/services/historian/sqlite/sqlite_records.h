@@ -8,4 +8,7 @@ namespace stormmesh::sqlite {
 
 std::unique_ptr<RecordTable> make_record_table(SqliteConnection& connection);
 
+// In a transaction of its own. `runs_by_key` is a second copy of `runs`, so either can repair the other.
+void repair_runs_and_indexes(SqliteConnection& connection);
+
 }  // namespace stormmesh::sqlite

@@ -150,9 +150,7 @@ int64_t read_schema_version(Connection& connection) {
 
 void migrate_schema(Connection& connection) {
   const int64_t version = read_schema_version(connection);
-  if (version == kSchemaVersion) {
-    return;
-  }
+  // In a current schema too: nothing else would notice damage in a view's text.
   connection.execute(kDropViews);
   for (const auto& [target_version, sql] : {std::pair{2, kVersion2Tables},
                                             {3, kVersion3Migration},
