@@ -8,6 +8,7 @@
 #include "common/small_city.h"
 #include "operations/deployment/city_catalogue.h"
 #include "services/historian/historian.h"
+#include "services/historian/meter_table.h"
 #include "services/historian/site_alarms.h"
 #include "services/historian/status_rows.h"
 
@@ -82,6 +83,27 @@ class DashboardTest : public testing::Test {
     write_status_rows(database, {&row, 1}, 0);
   }
 
+  // Appends a second totaliser of a river outfall to site 0, as `apply` does for a corrected or moved meter.
+  void append_river_totaliser(const MeterLedger& ledger) const {
+    Catalogue catalogue = make_catalogue(source.city);
+    const auto& classes = source.city.discharge_classes;
+    const size_t node = std::ranges::find_if(classes, is_river) - classes.begin();
+    catalogue[0].totalisers.push_back({source.city.model.nodes.at(node).name, true});
+    HistorianOptions options;
+    options.keys.deployment_id = 1;
+    const Historian historian(source.store, catalogue, options);
+    Database database = open_store();
+    database.execute(fmt::format("UPDATE heartbeat SET time_ms = {}", kNowMs));
+    write_status_rows(
+        database, std::vector<StatusRow>(catalogue.size(), {.catch_up_stage = CatchUpStage::kComplete}), 0);
+    MeterTable(database).write_ledger(0, catalogue[0].totalisers.size() - 1, ledger);
+  }
+
+  std::string read_metrics() const {
+    Dashboard dashboard(std::make_unique<TestSource>(source));
+    return *dashboard.handle_request({.method = "GET", .target = "/metrics"}).body;
+  }
+
   PageJson read_state() const {
     Dashboard dashboard(std::make_unique<TestSource>(source));
     return PageJson::parse(*dashboard.handle_request({.method = "GET", .target = "/api/state"}).body);
@@ -100,6 +122,18 @@ TEST_F(DashboardTest, ALauncherThatWaitsForTheClockIsNotRunning) {
 TEST_F(DashboardTest, ATimeOfArrivalFromBeforeAClockStepIsNotThePresent) {
   write_first_row({.last_received_ms = kNowMs + 7'200'000});
   EXPECT_EQ(read_state()["time_s"], kNowMs / 1000);
+}
+
+TEST_F(DashboardTest, FollowsATotaliserThatIsAppendedAfterItsStart) {
+  append_river_totaliser({.total_ml = 7'000'000, .epoch = 1});
+  ASSERT_EQ(read_state()["spills"].size(), 1);
+  EXPECT_EQ(read_state()["spills"][0]["total_ml"], 7'000'000);
+  EXPECT_THAT(read_metrics(), testing::ContainsRegex(R"(node="[0-9]+"\} 7)"));
+}
+
+TEST_F(DashboardTest, ARetractionStartsAnotherSeriesOfTheCounter) {
+  append_river_totaliser({.total_ml = 7'000'000, .epoch = 1, .retracted_ml = 65});
+  EXPECT_THAT(read_metrics(), HasSubstr(R"(",retracted_ml="65"} 7)"));
 }
 
 TEST_F(DashboardTest, RefusesTheStoreOfAnotherDeployment) {

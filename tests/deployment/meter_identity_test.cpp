@@ -20,7 +20,7 @@ class MeterIdentity : public testing::Test {
     std::vector<ControllerConfig> targets = installed;
     for (size_t site = 0; site < points.size(); ++site) {
       targets[site].site.site = site;
-      targets[site].modbus = {.level = RegisterPoint{}, .totalisers = points[site]};
+      targets[site].modbus = {.unit = unit, .level = RegisterPoint{}, .totalisers = points[site]};
     }
     const auto is_in_model = [&](const std::string& node) {
       return points[0].contains(node) || points[1].contains(node) || unmetered_nodes.contains(node);
@@ -47,6 +47,7 @@ class MeterIdentity : public testing::Test {
   std::vector<ControllerConfig> installed{2};
   std::vector<MeterBinding> former_bindings;
   uint32_t version = 0;
+  uint8_t unit = 1;
   std::set<std::string> unmetered_nodes;
 };
 
@@ -88,7 +89,21 @@ TEST_F(MeterIdentity, ANewMeterContinuesNoOther) {
   apply_points({Points{{"A", first}}, Points{{"D", first}}});
   unmetered_nodes = {"D"};
   EXPECT_THAT(apply_points({Points{{"A", second}, {"B", first}}, Points{{"E", second}}}),
-              ElementsAre("A (2)", "A", "E"));
+              ElementsAre("A (2) v2", "A", "E v2"));
+}
+
+TEST_F(MeterIdentity, AnotherPlcAtTheSameSiteIsANewRevision) {
+  apply_points({Points{{"A", first}}});
+  unit = 2;
+  EXPECT_THAT(apply_points({Points{{"A", first}}}), ElementsAre("A v2"));
+  EXPECT_THAT(apply_points({Points{{"A", first}}}), ElementsAre("A v2"));
+}
+
+TEST_F(MeterIdentity, ANewMeterHasARevisionOnlyIfItCanBeAMovedOne) {
+  apply_points({Points{{"A", first}}});
+  EXPECT_THAT(apply_points({Points{{"A", first}, {"B", second}}}), ElementsAre("A", "B"));
+  EXPECT_THAT(apply_points({Points{{"B", second}}, Points{{"C", first}, {"D", second}}}),
+              ElementsAre("B", "A", "D v3"));
 }
 
 }  // namespace

@@ -23,6 +23,17 @@ def test_p2_a_site_whose_meter_moves_delivers_its_final_reading(running_pilot):
     assert pilot.query("SELECT max(total_ml) FROM records WHERE site = 'R6'")[0][0] >= metered_ml
 
 
+def test_a_removed_site_logs_no_reading_of_a_meter_that_it_no_longer_reads(running_pilot):
+    pilot = running_pilot
+    pilot.add_spill("R6", 100)
+    replace_text(pilot.deployment / "field.toml", r"^totalisers\.CSO_R6 = .*", "")
+    pilot.apply_scenario()
+    pilot.edit_sites("^R6,.*\n", "")
+    pilot.apply_scenario()
+    assert pilot.list_sites_with("final") == ["R6"]
+    assert pilot.query("SELECT asset FROM records WHERE kind = 'overflow' AND reason = 'final'") == []
+
+
 def test_p2_a_blocked_removal_continues_until_every_log_is_delivered(running_pilot):
     pilot = running_pilot
     pilot.kill_program("N7")

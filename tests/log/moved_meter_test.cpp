@@ -154,6 +154,7 @@ TEST_F(MovedMeter, AStepThatTheMeterTakesBackLeavesTheStore) {
   expect_total(72, false);
   commit_readings(0, {{300, 7}, {400, 8}});
   expect_total(8, true);
+  EXPECT_EQ(read_total().retracted_ml, 65'000'000);
 }
 
 TEST_F(MovedMeter, AStepFromBeforeTheHistoriansStartIsTakenBackToo) {
@@ -197,6 +198,14 @@ TEST_F(MovedMeter, ACorrectedScaleOrOffsetBooksNoWater) {
   expect_total(40, true);
   commit_boot(1, {{400, 810}, {500, 811}});
   expect_total(41, true);
+}
+
+TEST_F(MovedMeter, TheFirstReadingOfARevisionBooksNoWaterWithoutAnEarlierOne) {
+  catalogue[0].totalisers[0].revision = 2;
+  catalogue[1].totalisers.clear();
+  restart_historian();
+  commit_boot(0, {{0, 100}, {100, 103}});
+  expect_total(3, true);
 }
 
 // Site 0 reads one meter as CSO, NEW or THIRD. Site 1 reads it as NEW, or another meter as OTHER or CSO.

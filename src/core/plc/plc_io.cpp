@@ -283,7 +283,7 @@ void PlcIo::decode_readings() {
   std::ranges::transform(
       layout_.totalisers, totalisers_ml_.begin(), [&](const std::optional<RegisterPoint>& point) -> int64_t {
         const double total_m3 = point ? decode_point(*point) : 0;
-        return std::fabs(total_m3) <= kMaxTotalM3 ? std::llround(total_m3 * 1e6) : kNoReadingMl;
+        return point && std::fabs(total_m3) <= kMaxTotalM3 ? std::llround(total_m3 * 1e6) : kNoReadingMl;
       });
   const double level_m = decode_point(layout_.level);
   Sample& sample = sample_.sample;

@@ -46,6 +46,7 @@ struct MeterLedger {
   bool is_stalled = false;  // It has not moved since its site found it not to be counting.
   // When its site reported that it gives no number. Negative if it has given one since.
   int64_t unread_ms = -1;
+  int64_t retracted_ml = 0;  // What StepRetractor has taken off `total_ml`.
 
   bool has_reading() const { return epoch != 0 || total_ml != 0; }
   bool is_unread() const { return unread_ms >= 0; }

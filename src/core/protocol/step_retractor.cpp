@@ -33,6 +33,7 @@ std::optional<RecordKey> StepRetractor::add_record(const Record& record, int64_t
     return std::nullopt;
   }
   ledger.total_ml -= step->booked_ml;
+  ledger.retracted_ml += step->booked_ml;
   return step->key;
 }
 

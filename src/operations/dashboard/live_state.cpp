@@ -3,18 +3,33 @@
 #include <algorithm>
 #include <array>
 
+#include "platform/support/input_error.h"
 #include "services/historian/spill_totals.h"
 
 namespace stormmesh {
 namespace {
 
+// `apply` appends totalisers to `catalogue` that `city` lacks when it moves or corrects a meter.
+uint32_t resolve_totaliser_node(const City& city, const Catalogue& catalogue, SiteIndex site, size_t index) {
+  if (const std::vector<uint32_t>& nodes = city.sites[site].totaliser_nodes; index < nodes.size()) {
+    return nodes[index];
+  }
+  const std::string& name = catalogue[site].totalisers[index].node;
+  const auto node = std::ranges::find(city.model.nodes, name, &Node::name);
+  if (node == city.model.nodes.end()) {
+    throw InputError("the historian now meters the new node '" + name + "'; restart `stormmesh watch`");
+  }
+  return node - city.model.nodes.begin();
+}
+
 // A site's alarm covers all its totalisers of one class. Where several have moved, their newest records tell
 // which still do.
-std::vector<bool> find_spilling_totalisers(const HistorianReader& reader, const City& city, SiteIndex site,
+std::vector<bool> find_spilling_totalisers(const HistorianReader& reader, const City& city,
+                                           const Catalogue& catalogue, SiteIndex site,
                                            std::span<const MeterLedger> ledgers, const SiteStatus& status) {
-  const std::vector<uint32_t>& nodes = city.sites[site].totaliser_nodes;
   const auto has_spill_alarm = [&](size_t index) {
-    const bool is_river_node = is_river(city.discharge_classes[nodes[index]]);
+    const bool is_river_node =
+        is_river(city.discharge_classes[resolve_totaliser_node(city, catalogue, site, index)]);
     return has_alarm(status, is_river_node ? AlarmCode::kSpill : AlarmCode::kFlood) && !status.is_complete;
   };
   std::vector<bool> are_spilling(ledgers.size());
@@ -42,8 +57,8 @@ void append_spill(const SpillTotal& total, uint32_t node, bool is_spilling, Live
                             (total.is_river ? total.has_reading : total.total_ml > 0) &&
                             state.statuses[site].catch_up_stage == CatchUpStage::kComplete;
   if (total.total_ml > 0 || total.has_unknown_volume || lacks_volume) {
-    state.spills.push_back(
-        {site, node, total.total_ml, is_spilling, total.has_unknown_volume || lacks_volume});
+    state.spills.push_back({site, node, total.total_ml, is_spilling, total.has_unknown_volume || lacks_volume,
+                            total.retracted_ml});
   }
   if (total.is_behind ||
       (total.is_river && (!total.has_reading || (total.is_retired && total.total_ml == 0)))) {
@@ -67,13 +82,14 @@ void read_data(const HistorianReader& reader, const City& city, LiveState& state
   const std::vector<std::vector<MeterLedger>> ledgers = reader.read_ledgers();
   std::vector<std::vector<bool>> are_spilling;
   for (size_t site = 0; site < ledgers.size(); ++site) {
-    are_spilling.push_back(find_spilling_totalisers(reader, city, static_cast<SiteIndex>(site), ledgers[site],
-                                                    state.statuses[site]));
+    are_spilling.push_back(find_spilling_totalisers(reader, city, catalogue, static_cast<SiteIndex>(site),
+                                                    ledgers[site], state.statuses[site]));
     raise_meter_alarm(state.time_ms, state.statuses[site]);
   }
   for (const SpillTotal& total : list_spill_totals(catalogue, ledgers, state.statuses, state.time_ms)) {
     const auto [site, index] = total.newest;
-    append_spill(total, city.sites[site].totaliser_nodes[index], are_spilling[site][index], state);
+    append_spill(total, resolve_totaliser_node(city, catalogue, site, index), are_spilling[site][index],
+                 state);
   }
   state.active_orders = reader.read_active_orders(state.time_ms);
   state.orders = reader.read_orders();

@@ -31,6 +31,7 @@ struct LoggedSpill {
   int64_t total_ml = 0;
   bool is_spilling = false;
   bool has_unknown_volume = false;  // Its meter has had a fault or is silent, so `total_ml` is a lower bound.
+  int64_t retracted_ml = 0;
 };
 
 struct LiveState {

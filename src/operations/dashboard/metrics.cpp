@@ -102,27 +102,39 @@ std::vector<std::optional<LoggedSpill>> list_counters(const LiveState& state, co
   return counters;
 }
 
+// A retraction lowers a total, which would read as a reset, so a new label value starts another series.
+std::string format_spill_series(std::string_view name, std::string labels, const LoggedSpill& spill) {
+  if (spill.retracted_ml != 0) {
+    labels += fmt::format(R"({}retracted_ml="{}")", labels.empty() ? "" : ",", spill.retracted_ml);
+  }
+  return fmt::format("stormmesh_{}{} {}\n", name, labels.empty() ? "" : "{" + labels + "}",
+                     spill.total_ml / 1e6);
+}
+
 // The `node` label keeps apart names that differ only in bytes that are not UTF-8.
 std::string format_spill_metrics(const LiveState& state, const City& city) {
   constexpr std::string_view kTotalName = "river_spill_cubic_meters_total";
   std::string totals =
       format_metric_header(kTotalName, "counter", "The logged spill of each metered river outfall.");
-  std::optional<int64_t> flood_ml;
+  std::optional<LoggedSpill> flood;
   bool is_flood_incomplete = false;
   for (size_t node = 0; const std::optional<LoggedSpill>& counter : list_counters(state, city)) {
     if (is_river(city.discharge_classes[node]) && counter) {
       const std::string labels =
-          fmt::format(R"({{outfall="{}",node="{}"}})", escape_label_value(city.model.nodes[node].name), node);
-      totals += fmt::format("stormmesh_{}{} {}\n", kTotalName, labels, counter->total_ml / 1e6);
+          fmt::format(R"(outfall="{}",node="{}")", escape_label_value(city.model.nodes[node].name), node);
+      totals += format_spill_series(kTotalName, labels, *counter);
     } else if (!is_river(city.discharge_classes[node]) && city.logger_by_node[node] != kNoSiteIndex) {
-      flood_ml = flood_ml.value_or(0) + counter.value_or(LoggedSpill{}).total_ml;
+      LoggedSpill& sum = flood ? *flood : flood.emplace();
+      sum.total_ml += counter.value_or(LoggedSpill{}).total_ml;
+      sum.retracted_ml += counter.value_or(LoggedSpill{}).retracted_ml;
       is_flood_incomplete = is_flood_incomplete || !counter;
     }
     ++node;
   }
-  if (flood_ml && !is_flood_incomplete) {
-    totals += format_metric("flood_cubic_meters_total", "counter", "Logged flooding at the metered manholes.",
-                            *flood_ml / 1e6);
+  if (flood && !is_flood_incomplete) {
+    constexpr std::string_view kFloodName = "flood_cubic_meters_total";
+    totals += format_metric_header(kFloodName, "counter", "Logged flooding at the metered manholes.") +
+              format_spill_series(kFloodName, "", *flood);
   }
   return totals + format_metric("unknown_spill_totalisers", "gauge",
                                 "Totalisers whose counters leave out a volume that is unknown.",

@@ -1,5 +1,6 @@
 #include "operations/dashboard/store_reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "operations/deployment/city_catalogue.h"
@@ -46,8 +47,10 @@ void StoreReader::check_store(const HistorianReader& reader) const {
     check_deployment_id(reader.get_database(), *deployment_id);
   }
   Catalogue catalogue = reader.read_catalogue();
-  for (CatalogueSite& site : catalogue) {
-    site.is_retired = false;  // It changes no index.
+  // Neither a retirement nor an appended totaliser changes an index.
+  for (size_t index = 0; index < std::min(catalogue.size(), catalogue_.size()); ++index) {
+    catalogue[index].is_retired = false;
+    catalogue[index].totalisers.resize(catalogue_[index].totalisers.size());
   }
   if (catalogue != catalogue_) {
     throw InputError("the historian now holds another city or other sites; restart `stormmesh watch`");

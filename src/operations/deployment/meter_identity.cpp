@@ -20,7 +20,8 @@ std::vector<MeterBinding> list_bindings(std::span<const ControllerConfig> config
       point.byte_order = point.byte_order.value_or(config.modbus.byte_order.value_or(Endianness::kHighFirst));
       const std::optional<size_t> index = find_totaliser_index(config.totaliser_names, node);
       const TotaliserMeter meter = index ? config.get_meter(*index) : TotaliserMeter{.name = node};
-      bindings.push_back({meter.name, meter.revision, config.site.site, node, point});
+      bindings.push_back({meter.name, meter.revision, config.site.site, node, point,
+                          config.modbus.get_connection().format_name()});
     }
   }
   return bindings;
@@ -69,7 +70,7 @@ bool has_same_decoding(const MeterBinding& known, const MeterBinding& target) {
     return std::tie(point.type, point.word_order, point.byte_order, point.bit, point.scale, point.offset);
   };
   return get_decoding(known.point) == get_decoding(target.point) &&
-         (known.site != target.site || has_same_register(known, target));
+         (known.site != target.site || (has_same_register(known, target) && known.plc == target.plc));
 }
 
 // Sets the meter of each of `bindings` that continues one of `known`, and clears that of the others.
@@ -133,19 +134,26 @@ void assign_meters(std::span<const ControllerConfig> installed, const NodePredic
 
   std::vector<MeterBinding> bindings = list_bindings(targets, false);
   match_meters(known, is_in_model, version, bindings);
+  const auto is_kept = [&](const MeterBinding& other) {
+    return std::ranges::any_of(bindings, [&](const MeterBinding& binding) {
+      return shares_evidence(Evidence::kNodeAndRegister, other, binding, is_in_model);
+    });
+  };
   for (MeterBinding& binding : bindings) {
     if (binding.meter.empty()) {
       binding.meter = make_meter_name(binding.node, known);
+      // `binding` may be a moved meter that was matched wrongly or not at all, whose count is already booked.
+      const bool can_be_moved_meter = std::ranges::any_of(known, [&](const MeterBinding& other) {
+        return other.point.offset == binding.point.offset && !is_kept(other);
+      });
+      binding.revision = can_be_moved_meter ? version : 0;
     }
     add_totaliser(binding, targets[binding.site]);
   }
 
   former_bindings.clear();
   for (size_t index = 0; index < known.size(); ++index) {
-    const bool is_kept = std::ranges::any_of(bindings, [&](const MeterBinding& binding) {
-      return shares_evidence(Evidence::kNodeAndRegister, known[index], binding, is_in_model);
-    });
-    if (index >= installed_count || !is_kept) {
+    if (index >= installed_count || !is_kept(known[index])) {
       former_bindings.push_back(known[index]);
     }
   }

@@ -17,7 +17,8 @@ struct MeterBinding {
   uint32_t revision = 0;  // See TotaliserMeter.
   SiteIndex site = 0;
   std::string node;
-  RegisterPoint point;  // With both orders set.
+  RegisterPoint point;             // With both orders set.
+  std::optional<std::string> plc;  // Its endpoint and unit.
 };
 
 using NodePredicate = std::function<bool(const std::string& node)>;

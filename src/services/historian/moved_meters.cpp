@@ -92,7 +92,7 @@ void replay_next_span(Replay& replay, std::span<ReadingSpan> spans) {
 
 MovedMeters::MovedMeters(const Catalogue& catalogue) {
   for (const auto& [root, group] : group_linked_totalisers(catalogue)) {
-    if (group.size() > 1) {
+    if (group.size() > 1 || group.front().revision != 0) {
       std::ranges::transform(group, std::back_inserter(groups_.emplace_back()),
                              [](const ReadingSource& id) { return Member{id}; });
     }
@@ -114,9 +114,13 @@ void MovedMeters::correct_volumes(const LogGetter& get_log, RecordStore& store, 
   const auto has_reading = [&](const Member& member) {
     return get_log(member.id.site).get_ledgers()[member.id.index].has_reading();
   };
+  const auto has_revised_reading = [&](const Member& member) {
+    return member.id.revision != 0 && has_reading(member);
+  };
   for (std::vector<Member>& members : groups_) {
     if (std::ranges::count(members, Change::kNone, &Member::change) == std::ssize(members) ||
-        std::ranges::count_if(members, has_reading) < 2) {
+        (std::ranges::count_if(members, has_reading) < 2 &&
+         std::ranges::none_of(members, has_revised_reading))) {
       continue;
     }
     const bool has_stale_volumes = update_spans(members, get_log, store);

@@ -94,6 +94,9 @@ int64_t add_shared_record(const ReadingSource& source, const Record& record,
     const bool replaces_meter = find_overlap(source, spans, before, ledger, has_other_meter) != nullptr;
     if (const ReadingSpan* other = find_overlap(source, spans, before, ledger, has_same_meter)) {
       stored_ml = take_over_count(source, record, *other, stored_ml == 0, before, ledger);
+    } else if (source.revision != 0 && !before.has_reading() && get_booked_volume_ml(stored_ml) > 0) {
+      // Only revision 0 is known to count from 0.
+      stored_ml = replace_volume(encode_lower_bound(0), record, before, ledger);
     }
     // Nothing shows what the node spilled between the readings of two meters.
     return replaces_meter ? replace_volume(encode_lower_bound(0), record, before, ledger) : stored_ml;

@@ -65,6 +65,7 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
       const MeterLedger& ledger = get_ledger(id);
       const SiteStatus& status = statuses[id.site];
       total.total_ml += ledger.total_ml;
+      total.retracted_ml += ledger.retracted_ml;
       total.has_reading |= ledger.has_reading();
       total.has_unknown_volume |= ledger.has_unknown_volume() || ledger.is_unread();
       total.is_behind |= status.catch_up_stage != CatchUpStage::kComplete ||

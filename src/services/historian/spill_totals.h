@@ -24,6 +24,7 @@ struct SpillTotal {
   TotaliserId newest;  // The one with the latest reading, at a site in service if there is one.
   bool is_river = false;
   int64_t total_ml = 0;
+  int64_t retracted_ml = 0;
   bool has_reading = false;
   bool has_unknown_volume = false;  // Before the latest reading.
   bool is_behind = false;           // The historian may once have had more of the records.

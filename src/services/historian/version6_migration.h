@@ -8,6 +8,7 @@ namespace stormmesh {
 // which is too large to be rewritten, has one.
 inline constexpr const char* kVersion6Migration = R"sql(
 ALTER TABLE meter_ledgers ADD COLUMN unread_ms BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN retracted_ml BIGINT;
 ALTER TABLE sites ADD COLUMN checksum INTEGER; UPDATE sites SET checksum = 0;
 ALTER TABLE actuators ADD COLUMN checksum INTEGER; UPDATE actuators SET checksum = 0;
 ALTER TABLE totalisers ADD COLUMN checksum INTEGER; UPDATE totalisers SET checksum = 0;
