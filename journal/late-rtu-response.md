@@ -11,12 +11,16 @@ RTU has no transaction id, and responses of equal size look alike.
 ## Fix
 
 After a request without a valid response, and after a start, the next response counts only if the line then stays silent for
-`timeout_ms`. A second stall of over `timeout_ms` between those two responses would still pass.
+`timeout_ms`.
+
+A second stall between those two responses still passed. So the client also remembers the sizes of the responses that may be late. Before a read of such a size it
+repeats part of its longest read, with another size. A server answers in order, so that response ends all doubt. A map of only one- and two-register reads can run out of sizes.
+The diagnostic echo, function code 8, would number each probe, but many PLCs and gateways lack it.
 
 ## Tests
 
-`ModbusClientTest.ALateRtuResponseIsNotTakenForTheNext`.
+`ModbusClientTest.ALateRtuResponseIsNotTakenForTheNext` and `NoSequenceOfRtuStallsShiftsAResponse`. `TwoStallsShift*` is an expected failure.
 
 ## Cost
 
-One more `timeout_ms` after each failure on a serial line.
+One more `timeout_ms`, and at most one more read, after each failure on a serial line.

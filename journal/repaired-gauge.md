@@ -12,8 +12,17 @@ the verdict is now stored.
 
 ## Fix
 
-Open, and not attempted. The site would have to store the dry level that it measured before the drift.
+A drifted gauge shows its fault in every dry day, so either verdict also ends after a day without it. For a gauge that read low, the neighbours must be dry then, or the
+level must have stayed within 0.5 m of the model's, since a long storm hides the fault too. Storing the measured dry level lost: a slow drift erodes it, a
+new gauge has another zero, and the verdicts on existing disks have none.
+
+A gauge that suppresses low readings in an empty pipe got the same verdict. Where the model's pipe runs empty, the verdict now needs a reading within half a standard deviation
+of zero, which a clipped gauge gives and such a gauge does not. While it reads a constant zero it is still suspect: a dead gauge gives the same readings, and the guard must not trust that.
 
 ## Tests
 
-An expected failure: `DriftMonitorP1.ARepairedGaugeRecoversAlthoughTheDryLevelIsAboveTheModels`.
+`DriftMonitorP1.ARepairedGauge*`, `AGaugeThat*` and `EmptyPipeP1`. `KnownBugTest.AConstantZeroIsSuspect*` is an expected failure.
+
+## Cost
+
+Such a site resumes control a day after the repair, or after its last reboot.

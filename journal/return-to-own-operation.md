@@ -26,3 +26,6 @@ its next takeover. It now lasts for 10 minutes of that. After a boot, the record
 
 `command` records can have the reason `hardware`. Under an older PLC program the return waits for the site's other actuators to
 rest, and frees them for one decision.
+
+That wait has no fix. Such a program frees an actuator only by its watchdog, which frees all of them, and one that an operator has overridden must not move.
+`KnownBugTest.APlcWithoutReturn*` is an expected failure.

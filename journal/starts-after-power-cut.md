@@ -12,13 +12,15 @@ The manual did not mark the two counters as retained, and the guard had no other
 ## Fix
 
 The manual marks them. For existing programs, `PumpHistory` keeps a copy while the controller runs. If the controller restarts
-too, `find_lost_starts` counts the applied starts in its log. Starts by the PLC's own logic are in neither place then; that
-remains open.
+too, `StartStore` has them in unused bytes of the disk's header, under a checksum and a version of their own. It follows the PLC's count.
+
+At first the controller counted the applied starts in its log. That missed those by the PLC's own logic and, as the independent test of the connectors showed, its own
+after a *return* of a running pump. Starts that no controller saw have no witness. To assume the worst would forbid every start for an hour.
 
 ## Tests
 
-`PowerCutTest.*`, and `KnownBugTest.APowerCutLosesTheStarts*` for what remains.
+`PowerCutTest.*`, `OwnLogicTest.ItsStartsOutlast*`, and `KnownBugTest.APowerCutLosesTheStarts*` for what remains.
 
 ## Cost
 
-A PLC's restart begins a new minimum rest. At first it began a new minimum run too, which broke P4 in seed 237 of `--plc-programs`.
+One more sync for each start. A PLC's restart begins a new minimum rest. At first it began a new minimum run too, which broke P4 in seed 237 of `--plc-programs`.

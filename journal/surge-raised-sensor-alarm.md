@@ -7,6 +7,9 @@ in two minutes.
 
 **Cause.** Six jumps in a row counted as a fault, in whichever direction.
 
-**Not fixed.** Exempting jumps that all go one way left both alarms as they were, and was undone.
+**Fix.** Jumps alone raise the alarm after 60 s, when they have let the watchdog expire, which is what the alarm reports. The guard acts on none of them, as before.
+Exempting jumps that all go one way had left both alarms as they were.
 
-**Tests.** `StationTest.ALongSurgeRaisesNoSensorAlarm`, an expected failure.
+**Tests.** `StationTest.ALongSurgeRaisesNoSensorAlarm` and `AnErraticLevel*`.
+
+**Cost.** An erratic gauge is reported 30 s later.

@@ -1,7 +1,6 @@
 // P1: a drifting sensor is found, by the monitor alone and in closed loop.
 #include "core/controller/safety/drift_monitor.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/files.h"
@@ -64,22 +63,46 @@ TEST_F(DriftMonitorP1, HighReadingIsDriftOnlyBesideDryNeighboursAndUntilItIsCorr
   EXPECT_FALSE(feed_depths(5 * kMinuteS, kDryM, kDryM));
 }
 
-// An expected failure. A gauge that suppresses its noise in an empty pipe reads as one that is clipped.
-TEST(ExpectedFailure, AConstantZeroInAnEmptyPipeIsNoDrift) {
+// The gauge suppresses readings under 1 cm.
+TEST(EmptyPipeP1, AConstantZeroInAnEmptyPipeIsNoDrift) {
   DriftMonitor monitor;
   for (int64_t time_ms = 0; time_ms < 900'000; time_ms += kSamplePeriod.count()) {
     monitor.check_sample({.sensor_noise_m = 0.01F}, {.time_ms = time_ms, .depth_m = time_ms == 0 ? 0.01F : 0},
                          true, true);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(monitor.has_drifted()), "has_drifted");
+  EXPECT_FALSE(monitor.has_drifted());
 }
 
-// An expected failure. Only the model's dry level clears the verdict.
+TEST_F(DriftMonitorP1, AGaugeThatShowedItsNoiseInAnEmptyPipeAndLosesItHasDrifted) {
+  config_.reach.dry_depth_m = config_.reach.dry_outlet_depth_m = 0;
+  EXPECT_FALSE(feed_depths(kHourS, 0, 0));
+  EXPECT_TRUE(feed_depths(11 * kMinuteS, -0.05F, 0));
+}
+
 TEST_F(DriftMonitorP1, ARepairedGaugeRecoversAlthoughTheDryLevelIsAboveTheModels) {
   ASSERT_FALSE(feed_depths(kHourS, 0.3F, kDryM));
   feed_depths(kHourS, 0.02F, kDryM);
   ASSERT_TRUE(feed_depths(kHourS, -0.05F, kDryM));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(feed_depths(24 * kHourS, 0.3F, kDryM)), "feed_depths");
+  EXPECT_FALSE(feed_depths(24 * kHourS, 0.3F, kDryM));
+}
+
+TEST_F(DriftMonitorP1, ARepairedGaugeNeedsDryNeighboursOnlyFarAboveTheModelsLevel) {
+  are_peers_dry_ = false;
+  feed_depths(kHourS, 0.02F, kDryM);
+  ASSERT_TRUE(feed_depths(kHourS, -0.05F, kDryM));
+  EXPECT_TRUE(feed_depths(23 * kHourS, 0.3F, kDryM));
+  EXPECT_FALSE(feed_depths(kHourS, 0.3F, kDryM));
+
+  feed_depths(kHourS, 0.02F, kDryM);
+  ASSERT_TRUE(feed_depths(kHourS, -0.05F, kDryM));
+  EXPECT_TRUE(feed_depths(48 * kHourS, 1, kDryM));
+  are_peers_dry_ = true;
+  EXPECT_FALSE(feed_depths(10 * kMinuteS, 1, kDryM));
+}
+
+TEST_F(DriftMonitorP1, AGaugeThatReadHighRecoversAfterADayUnderTheThreshold) {
+  ASSERT_TRUE(feed_depths(48 * kHourS, 0.5F, 0.5F));
+  EXPECT_FALSE(feed_depths(24 * kHourS, 0.3F, 0.3F));
 }
 
 TEST_F(DriftMonitorP1, WaterThatDrainsIsNoDrift) {

@@ -116,6 +116,21 @@ TEST_F(ActuatorsTest, P1TheFloatTripsOnTheTrueDepthWhateverTheSensorReads) {
   EXPECT_LT(statistics.over_limit_site_s, 480);
 }
 
+TEST_F(ActuatorsTest, P1TheCutOutStopsADrivenPumpOnTheTrueDepthWhateverTheSensorReads) {
+  start_plant(format_fault("sensor_stuck", "WELL", 0, 10000));
+  advance_until(*plant, 600);
+  send_command(kWellSite, 1);
+  int dry_period_count = 0;
+  do {
+    dry_period_count += get_true_depth_m(kWellSite) <= 0.25F ? 1 : 0;
+    advance_until(*plant, plant->get_time_ms() / 1000 + 5);
+  } while (read_actuator(kWellSite).position > 0 && dry_period_count < 10);
+  EXPECT_EQ(dry_period_count, 3);
+  EXPECT_EQ(read_actuator(kWellSite).level_switch, LevelSwitch::kCutOut);
+  EXPECT_EQ(read_actuator(kWellSite).target, 0);
+  EXPECT_TRUE(read_actuator(kWellSite).is_driven);
+}
+
 TEST_F(ActuatorsTest, P1ALockoutFreezesAGateAgainstCommandsAndFailSafes) {
   start_plant();
   send_command(kTankSite, 0);

@@ -7,8 +7,10 @@ using StatisticsTest = PlantFixture;
 
 TEST_F(StatisticsTest, AStormsSpillIsNotDryWeatherOverflow) {
   start_plant("", kSmallStorm);
-  send_command(kWellSite, 1);  // Keeps the well's cycles out of the storage.
-  run_to_end(*plant);
+  while (!plant->is_finished()) {
+    send_command(kWellSite, 1);  // Keeps the well's cycles out of the storage, in spite of its cut-out.
+    plant->advance();
+  }
   const PlantStatistics statistics = plant->compute_statistics();
   EXPECT_EQ(statistics.dry_weather_overflow_ml, 0);
   EXPECT_NEAR(statistics.peak_storage_ml / 1e6, 75, 20);

@@ -9,15 +9,15 @@ namespace {
 
 using KnownBugTest = StationTest;
 
-// The reading keeps its noise, and a site has no second sensor in its well.
-TEST_F(KnownBugTest, ALevelThatReadsHighKeepsAPumpRunningDry) {
+// The reading keeps its noise, and nothing else shows the well's level.
+TEST_F(KnownBugTest, WithoutTheCutOutALevelThatReadsHighKeepsAPumpRunningDry) {
   create_station();
   start_driven_pumps();
   plc->level_error_m = plc->level_m - kDryLevelM;
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_dry_run_s(), 80), "measure_dry_run_s");
 }
 
-TEST_F(KnownBugTest, AFrozenLevelKeepsAPumpRunningDryFor75Seconds) {
+TEST_F(KnownBugTest, WithoutTheCutOutAFrozenLevelKeepsAPumpRunningDryFor75Seconds) {
   create_station();
   start_driven_pumps();
   plc->frozen_level_m = plc->level_m;
@@ -27,13 +27,24 @@ TEST_F(KnownBugTest, AFrozenLevelKeepsAPumpRunningDryFor75Seconds) {
 }
 
 // P2 forbids a stop that is not durable, and P1 one that is over 10 s old.
-TEST_F(KnownBugTest, ASlowDiskKeepsAPumpRunningDryUntilTheWatchdogExpires) {
+TEST_F(KnownBugTest, WithoutTheCutOutASlowDiskKeepsAPumpRunningDryUntilTheWatchdogExpires) {
   create_station();
   start_driven_pumps();
   sync_time = 11s;
   const int64_t dry_run_s = measure_dry_run_s();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(dry_run_s, 15), "dry_run_s");
   EXPECT_LE(dry_run_s, 70);
+}
+
+// A gauge that has failed at zero gives the same readings.
+TEST_F(KnownBugTest, AConstantZeroIsSuspectInAnEmptyWell) {
+  create_station();
+  plc->level_m = 0;
+  plc->frozen_level_m = 0;
+  boot_controller();
+  run_for(600s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list_alarm_changes(AlarmCode::kSuspectSensor).empty()),
+                          "kSuspectSensor");
 }
 
 // The watchdog would free the overridden pump too.
@@ -47,18 +58,8 @@ TEST_F(KnownBugTest, APlcWithoutReturnKeepsAPumpDrivenWhileAnotherIsOverridden) 
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plc->pumps[0].is_driven), "is_driven");
 }
 
-TEST_F(KnownBugTest, AJamUnderThePlcsOwnLogicRaisesNoAlarm) {
-  create_station();
-  actuators[0].is_left_to_model = true;
-  plc->pumps[0].is_stuck = true;
-  plc->level_m = 2;
-  boot_controller();
-  run_for(600s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list_alarm_changes(AlarmCode::kStuckActuator).empty()),
-                          "kStuckActuator");
-}
-
-TEST_F(KnownBugTest, APowerCutLosesTheStartsByAPlcThatDoesNotRetainThem) {
+// With no controller running, nothing but the PLC has seen them.
+TEST_F(KnownBugTest, APowerCutLosesTheStartsThatNoControllerSaw) {
   create_station();
   for (int index = 0; index < 12; ++index) {
     plc->level_m = index % 2 == 0 ? 1.6F : 0.4F;

@@ -20,6 +20,27 @@ TEST_P(LatchRepair, P1ALatchThatIsClearedByHandIsCommandedAgainBeforeAnySetting)
   EXPECT_THAT(list_records(RecordKind::kCommand), testing::IsEmpty());
 }
 
+TEST_P(LatchRepair, P1ADiskThatSyncsSlowerThanACommandExpiresDoesNotPreventALockout) {
+  for (const Duration disk_time : {9999ms, 11'000ms, 25'000ms}) {
+    medium.erase();
+    sync_time = {};
+    create_station();
+    plc->pumps[0].status.orders = {{41}};
+    plc->pumps[0].is_locked_out = true;
+    boot_controller();
+    run_for(std::chrono::seconds(GetParam()));
+    sync_time = disk_time;
+    plc->pumps[0].is_locked_out = false;
+    EXPECT_TRUE(run_until(6 * disk_time, [&] { return plc->pumps[0].is_locked_out; })) << disk_time.count();
+    run_for(120s);
+    EXPECT_THAT(list_records(RecordKind::kLatch),
+                testing::ElementsAre(testing::Field(&Record::key, plc->pumps[0].status.last_key)));
+    EXPECT_THAT(
+        list_records(RecordKind::kOutcome),
+        testing::ElementsAre(testing::Field(&Record::detail, static_cast<uint8_t>(Outcome::kApplied))));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, LatchRepair, testing::Values(600, 605));
 
 }  // namespace

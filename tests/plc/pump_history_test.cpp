@@ -61,5 +61,11 @@ TEST_F(PumpHistoryTest, StartsThatThePlcCountedLateBeforeARestartExpireAfterAnHo
   EXPECT_EQ(count_starts(0, 0), 3);
 }
 
+TEST_F(PumpHistoryTest, ARetainedCountThatFallsAcrossARestartIsNotAddedAgain) {
+  count_starts(0, 4);
+  EXPECT_EQ(count_starts(0, 3, true), 3);
+  EXPECT_EQ(count_starts(0, 1), 1);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

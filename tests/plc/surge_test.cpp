@@ -1,5 +1,4 @@
 // A surge of the true level is no fault of its sensor.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plc/station_fixture.h"
@@ -7,7 +6,6 @@
 namespace stormmesh::test {
 namespace {
 
-// An expected failure: 30 s of jumps read as an erratic gauge does.
 TEST_F(StationTest, ALongSurgeRaisesNoSensorAlarm) {
   create_station();
   config.sensor_range_m = 10;
@@ -19,10 +17,19 @@ TEST_F(StationTest, ALongSurgeRaisesNoSensorAlarm) {
     run_for(kSamplePeriod);
   }
   run_for(20s);
-  const auto record_count = std::ranges::count(
-      list_records(RecordKind::kAlarm), static_cast<uint8_t>(AlarmCode::kSuspectSensor), &Record::detail);
-  EXPECT_EQ(record_count, 2);  // It clears by itself.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, 0), "record_count");
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), testing::IsEmpty());
+}
+
+TEST_F(StationTest, AnErraticLevelRaisesTheSensorAlarmByTheTimeTheWatchdogExpires) {
+  create_station();
+  start_driven_pumps();
+  plc->is_level_invalid = [&] {
+    plc->level_error_m = 1 + static_cast<float>(plc->now_ms / kSamplePeriod.count() % 3);
+    return false;
+  };
+  ASSERT_TRUE(run_until(65s, [&] { return !plc->pumps[0].is_driven; }));
+  run_for(kSamplePeriod);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), testing::ElementsAre(1));
 }
 
 }  // namespace

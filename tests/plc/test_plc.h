@@ -15,6 +15,8 @@ class TestPlc final : public ModbusLink, public Clock {
  public:
   static constexpr float kStartDepthM = 1.5F;
   static constexpr float kStopDepthM = 0.5F;
+  static constexpr float kCutOutDepthM = 0.25F;
+  static constexpr float kFloatDepthM = 3.3F;
 
   struct Pump {
     PlcActuatorStatus status;  // Its flags and ages are derived from the other members.
@@ -24,6 +26,7 @@ class TestPlc final : public ModbusLink, public Clock {
     bool is_stuck = false;
     bool ignores_commands = false;
     float feedback_offset = 0;
+    Duration feedback_ramp{0};  // From a start or a stop until the feedback has followed.
     int64_t change_ms = kNeverMs;
     int64_t run_state_ms = kNeverMs;
     std::vector<int64_t> counted_starts_ms;
@@ -36,12 +39,28 @@ class TestPlc final : public ModbusLink, public Clock {
 
   Instant read_time() override { return Instant(Duration(now_ms)); }
 
+  // The program also scans while the controller waits.
   void advance_time(Duration duration) {
-    now_ms += duration.count();
+    constexpr Duration kMaxScanPeriod{1000};
+    for (; duration > kMaxScanPeriod; duration -= kMaxScanPeriod) {
+      run_scan(kMaxScanPeriod);
+    }
+    run_scan(duration);
+  }
+
+  void run_scan(Duration elapsed) {
+    now_ms += elapsed.count();
+    level_m -= fall_rate_mps * convert_to_seconds(elapsed) *
+               static_cast<float>(std::ranges::count_if(pumps, &Pump::is_running));
+    wet_ms_ = is_cut_out_active() ? wet_ms_ : now_ms;
     for (Pump& pump : pumps) {
-      if (pump.is_driven && now_ms - heartbeat_ms >= kHeartbeatTimeout.count()) {
+      if (pump.is_driven && (now_ms - heartbeat_ms >= kHeartbeatTimeout.count() ||
+                             (is_float_active() && pump.status.target < 1))) {
         pump.is_driven = false;
         ++pump.trip_count;
+      }
+      if (pump.is_driven && Duration(now_ms - wet_ms_) > kCutOutDelay) {
+        pump.status.target = 0;
       }
       const bool should_run =
           !pump.is_locked_out && (pump.is_driven ? pump.status.target > 0
@@ -108,9 +127,11 @@ class TestPlc final : public ModbusLink, public Clock {
   int64_t now_ms = 10'000'000;
   int64_t heartbeat_ms = kNeverMs;
   float level_m = 1;
+  float fall_rate_mps = 0;  // For each pump that runs.
   float level_error_m = 0;
   std::optional<float> frozen_level_m;  // Replaces the reading.
   bool supports_return = true;
+  bool has_level_switches = false;  // Without them, a test shows what the controller does by itself.
   int write_count = 0;
   Duration read_time_per_request{1};
   Duration write_time{1};
@@ -121,6 +142,8 @@ class TestPlc final : public ModbusLink, public Clock {
   std::function<std::optional<PlcFault>(uint16_t)> inject_fault = [](uint16_t) { return std::nullopt; };
 
  private:
+  bool is_cut_out_active() const { return has_level_switches && level_m <= kCutOutDepthM; }
+  bool is_float_active() const { return has_level_switches && level_m >= kFloatDepthM; }
   bool has_expired(uint32_t deadline_ms) const {
     return static_cast<int32_t>(deadline_ms - read_clock_ms()) < 0;
   }
@@ -138,12 +161,19 @@ class TestPlc final : public ModbusLink, public Clock {
     header.clock_ms = read_clock_ms();
     store_value(get_address(0), header);
     for (size_t index = 0; Pump & pump : pumps) {
-      pump.status.flags = (pump.is_driven ? 1 : 0) | (pump.is_locked_out ? 2 : 0) | (supports_return ? 4 : 0);
+      pump.status.flags = (pump.is_driven ? 1 : 0) | (pump.is_locked_out ? 2 : 0) |
+                          (supports_return ? 4 : 0) | (is_cut_out_active() ? 8 : 0) |
+                          (is_float_active() ? 16 : 0);
       pump.status.change_age_ms = get_age_ms(pump.change_ms);
       pump.status.run_state_age_ms = get_age_ms(pump.run_state_ms);
       pump.status.starts_in_last_hour = std::ranges::count_if(
           pump.counted_starts_ms, [&](int64_t start_ms) { return now_ms - start_ms < 3'600'000; });
-      store_value(map.actuators[index].position.address, pump.is_running ? 1 : pump.feedback_offset);
+      const float ramp_fraction = Duration(now_ms - pump.run_state_ms) >= pump.feedback_ramp
+                                      ? 1
+                                      : convert_to_seconds(Duration(now_ms - pump.run_state_ms)) /
+                                            convert_to_seconds(pump.feedback_ramp);
+      store_value(map.actuators[index].position.address,
+                  pump.is_running ? ramp_fraction : std::max(1 - ramp_fraction, pump.feedback_offset));
       store_value(map.actuators[index].downstream_level.value_or(RegisterPoint{}).address, 0.02F + noise_m);
       store_value(get_address(kFirstStatusOffset + index++ * kStatusRegisterCount), pump.status);
     }
@@ -160,6 +190,7 @@ class TestPlc final : public ModbusLink, public Clock {
       pump.change_ms = now_ms;
     } else {
       pump.status.orders = command.orders;
+      pump.is_locked_out = command.kind == 1;
     }
     pump.status.last_key = command.key;
     heartbeat_ms = now_ms;
@@ -190,6 +221,7 @@ class TestPlc final : public ModbusLink, public Clock {
   std::vector<uint16_t> registers_ = std::vector<uint16_t>(8192);
   std::vector<uint8_t> response_;
   int64_t response_ms_ = 0;
+  int64_t wet_ms_ = 0;  // When the cut-out switch was last inactive.
   int64_t clock_origin_ms_ = 0;
 };
 

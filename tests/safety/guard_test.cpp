@@ -188,10 +188,12 @@ TEST_F(GuardTest, PumpDoesNotStartDry) {
   EXPECT_FALSE(validate({.setting = 1, .reason = Reason::kOverride}));
 }
 
-TEST_F(GuardTest, TakesOverARestingPumpAsItStands) {
+TEST_F(GuardTest, TakesOverARestingPumpAsItStandsOnceItsFeedbackHasFollowed) {
   use_pump(false, 10s);
   reading.is_driven = false;
-  EXPECT_EQ(validate({.setting = 1})->value, 0);
+  EXPECT_FALSE(validate({.setting = 1}));
+  use_pump(false, 15s);
+  EXPECT_EQ(validate({.setting = 1}).value_or(Command{.value = 1}).value, 0);
 }
 
 TEST_F(GuardTest, LeavesAMinimumRunToTheHardwareThatStartedIt) {

@@ -46,6 +46,8 @@ struct PlcActuatorStatus {
   static constexpr uint16_t kDrivenFlag = 1;
   static constexpr uint16_t kLockedOutFlag = 2;
   static constexpr uint16_t kSupportsReturnFlag = 4;
+  static constexpr uint16_t kCutOutFlag = 8;
+  static constexpr uint16_t kFloatFlag = 16;
 
   uint16_t flags = 0;
   uint16_t starts_in_last_hour = 0;

@@ -73,14 +73,35 @@ void ModbusClient::start_cycle() {
 
 std::optional<PlcFault> ModbusClient::read_registers(RegisterTable table, uint16_t address,
                                                      std::span<uint16_t> registers) {
-  const std::optional<PlcFault> fault =
-      run_request({table, false, address, static_cast<uint16_t>(registers.size())}, {}, Instant::max());
+  const RequestRange request{table, false, address, static_cast<uint16_t>(registers.size())};
+  std::optional<PlcFault> fault = flush_late_responses(request);
+  fault = fault ? fault : run_request(request, {}, Instant::max());
+  if (!fault && count_data_bytes(request) > count_data_bytes(longest_read_)) {
+    longest_read_ = request;
+  }
   const std::span<const uint8_t> data = get_response().subspan(kResponseHeadSize);
   for (size_t index = 0; index < registers.size() && !fault; ++index) {
     registers[index] =
         is_bit_table(table) ? data[index / 8] >> index % 8 & 1U : read_big_endian(data, 2 * index);
   }
   return fault;
+}
+
+// A server answers in order. So once it has answered a read whose size no late response has, none is left.
+std::optional<PlcFault> ModbusClient::flush_late_responses(const RequestRange& request) {
+  if (!late_sizes_[count_data_bytes(request)]) {
+    return std::nullopt;
+  }
+  RequestRange probe = count_data_bytes(request) > count_data_bytes(longest_read_) ? request : longest_read_;
+  while (probe.count > 0 && late_sizes_[count_data_bytes(probe)]) {
+    probe.count -= probe.count > 2 ? 2 : 1;  // Some servers refuse half of a 32-bit value.
+  }
+  // Without a size left, only the check for silence remains.
+  if (probe.count == 0) {
+    late_sizes_.reset();
+    return std::nullopt;
+  }
+  return run_request(probe, {}, Instant::max());
 }
 
 std::optional<PlcFault> ModbusClient::write_registers(uint16_t address, std::span<const uint16_t> registers,
@@ -125,6 +146,12 @@ std::optional<PlcFault> ModbusClient::exchange_frames(const RequestRange& reques
     if (std::exchange(may_have_late_response_, !is_answered) && is_answered && link_.wait_for_input()) {
       fault = PlcFault{PlcError::kLateResponse};
       may_have_late_response_ = true;
+    }
+    if (!request.is_write && !fault) {
+      late_sizes_.reset();
+    } else if (!request.is_write && fault->error != PlcError::kConnectionFailure &&
+               (fault->error != PlcError::kException || late_sizes_.any())) {
+      late_sizes_[count_data_bytes(request)] = true;
     }
   }
   if (fault) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -71,6 +72,7 @@ class ModbusClient {
   bool has_overrun_server() const { return cycles_since_overrun_ == 0; }
 
  private:
+  std::optional<PlcFault> flush_late_responses(const RequestRange& request);
   std::optional<PlcFault> run_request(const RequestRange& request, std::span<const uint16_t> values,
                                       Instant deadline);
   std::optional<PlcFault> exchange_frames(const RequestRange& request, std::span<const uint16_t> values,
@@ -94,6 +96,9 @@ class ModbusClient {
   uint16_t transaction_id_ = 0;
   bool has_response_in_cycle_ = false;
   bool may_have_late_response_ = true;  // RTU only. The previous process may have left a request unanswered.
+  // RTU only. By the number of their data bytes: the responses to reads that may still arrive.
+  std::bitset<2 * kMaxReadCount + 1> late_sizes_;
+  RequestRange longest_read_;  // Of those that have succeeded.
   uint32_t cycles_since_overrun_ = UINT32_MAX / 2;
   uint32_t cycles_since_gap_change_ = 0;
   bool has_gap_decreased_ = false;  // At its last change.

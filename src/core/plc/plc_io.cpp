@@ -40,6 +40,13 @@ float filter_position(float previous, float measured, float target) {
              : std::clamp(measured, std::min(previous, target), std::max(previous, target));
 }
 
+LevelSwitch decode_level_switch(uint16_t flags) {
+  if ((flags & PlcActuatorStatus::kCutOutFlag) != 0) {
+    return LevelSwitch::kCutOut;
+  }
+  return (flags & PlcActuatorStatus::kFloatFlag) != 0 ? LevelSwitch::kFloat : LevelSwitch::kNone;
+}
+
 }  // namespace
 
 size_t PlcIo::compute_arena_size(const RegisterLayout& layout) {
@@ -338,6 +345,7 @@ void PlcIo::apply_status(size_t index, const PlcActuatorStatus& status) {
   ActuatorReading& reading = actuators_[index];
   reading.supports_return = (status.flags & PlcActuatorStatus::kSupportsReturnFlag) != 0;
   reading.is_locked_out = (status.flags & PlcActuatorStatus::kLockedOutFlag) != 0;
+  reading.level_switch = decode_level_switch(status.flags);
   reading.orders = status.orders;
   reading.last_key = status.last_key;
   latest_changes_ms_[index] = std::max(latest_changes_ms_[index], convert_age(status.change_age_ms));

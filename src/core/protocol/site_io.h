@@ -31,6 +31,13 @@ struct OrderRegisters {
   bool operator==(const OrderRegisters&) const = default;
 };
 
+// Which of the level switches is active. They do not depend on the level sensor.
+enum class LevelSwitch : uint8_t {
+  kNone,    // Also from a module that does not report its switches.
+  kCutOut,  // The level is at or below the pump's dry-run depth.
+  kFloat,   // The level is at least kFloatMarginM above `max_depth_m`.
+};
+
 struct ActuatorReading {
   float downstream_depth_m = 0;           // Noisy and quantised.
   float position = 0;                     // 0 shut or stopped, 1 fully open or running.
@@ -43,6 +50,7 @@ struct ActuatorReading {
   bool is_driven = false;            // False before the first command, and after a trip or a return.
   bool is_locked_out = false;
   bool supports_return = false;  // The module implements Command::is_return.
+  LevelSwitch level_switch = LevelSwitch::kNone;
 };
 
 // The spans are valid only during the call that receives the sample.

@@ -33,6 +33,8 @@ inline constexpr Duration kMaxDownstreamStateAge{60'000};
 inline constexpr Duration kHeartbeatTimeout{60'000};
 // P1: hardware takes an actuator back at this height above `max_depth_m`.
 inline constexpr float kFloatMarginM = 0.3F;
+// P1: hardware stops a driven pump after this long at or below its dry-run depth. A live guard acts sooner.
+inline constexpr Duration kCutOutDelay = kActionPeriod;
 
 // The low 16 bits of a sample's serial number. It travels with the fields that derive from the
 // sample so that hosts can measure their true age. Controllers never compute an age from it.

@@ -9,9 +9,8 @@
 namespace stormmesh {
 namespace {
 
-// A pump's intake is taken to be uncovered at this fraction of the depth at which the model stops it.
-constexpr double kDryRunFraction = 0.5;
-// Where the model has no such depth: this much, or this fraction of the safety limit if that is less.
+// The dry-run depth of a pump without a stop depth: this much, or this fraction of the safety limit if that
+// is less.
 constexpr double kDefaultDryRunDepthM = 0.1;
 constexpr double kDefaultDryRunFraction = 0.1;
 // A level pipe still flows, driven by the water surface.
@@ -121,10 +120,18 @@ double estimate_link_capacity_m3s(const Model& model, const Link& link, uint32_t
       .compute_flow_m3s(1, static_cast<float>(depth_m), 0);
 }
 
+bool has_control_rule(const Model& model, uint32_t link) {
+  return std::ranges::any_of(model.rules, [&](const ControlRule& rule) {
+    return std::ranges::count(rule.then_actions, link, &RuleAction::link) > 0 ||
+           std::ranges::count(rule.else_actions, link, &RuleAction::link) > 0;
+  });
+}
+
 ActuatorConfig commission_actuator(const Model& model, const Site& site, const DrivenLink& driven) {
   const Link& link = model.links[driven.link];
   const double datum_m = model.nodes[site.node].invert_m;
   ActuatorConfig actuator;
+  actuator.has_rules = has_control_rule(model, driven.link);
   actuator.rating = build_rating(model, link, datum_m, datum_m + site.max_depth_m + kFloatMarginM);
   actuator.rated_flow_m3s = actuator.rating.compute_flow_m3s(1, static_cast<float>(site.max_depth_m), 0);
   if (link.kind != LinkKind::kPump) {

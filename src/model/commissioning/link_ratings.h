@@ -28,4 +28,7 @@ double estimate_link_capacity_m3s(const Model& model, const Link& link, uint32_t
 
 ActuatorConfig commission_actuator(const Model& model, const Site& site, const DrivenLink& driven);
 
+// Whether any of the model's rules sets `link`.
+bool has_control_rule(const Model& model, uint32_t link);
+
 }  // namespace stormmesh

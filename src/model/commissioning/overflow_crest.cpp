@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "model/city/cross_section.h"
+#include "model/commissioning/link_ratings.h"
 
 namespace stormmesh {
 namespace {
@@ -28,10 +29,7 @@ double find_highest_stage_m(const Model& model, const Node& node) {
 
 bool can_stop_flow(const City& city, uint32_t link) {
   return city.model.links[link].kind == LinkKind::kPump || city.driver_by_link[link] != kNoSiteIndex ||
-         std::ranges::any_of(city.model.rules, [&](const ControlRule& rule) {
-           return std::ranges::count(rule.then_actions, link, &RuleAction::link) > 0 ||
-                  std::ranges::count(rule.else_actions, link, &RuleAction::link) > 0;
-         });
+         has_control_rule(city.model, link);
 }
 
 }  // namespace

@@ -45,7 +45,14 @@ Actuators::Actuators(const City& city, const SiteOrder& order)
     const Site& site = city.sites[index];
     uint32_t reading = order.get_first_reading(order.get_position(index));
     for (const DrivenLink& actuator : site.actuators) {
-      const bool is_pump = city.model.links[actuator.link].kind == LinkKind::kPump;
+      const Link& link = city.model.links[actuator.link];
+      const bool is_pump = link.kind == LinkKind::kPump;
+      const bool has_cut_out = is_pump && link.pump.shutoff_depth_m > 0 && link.from_node == site.node;
+      level_switches_.push_back(
+          {.node = site.node,
+           .cut_out_depth_m =
+               has_cut_out ? static_cast<float>(kDryRunFraction * link.pump.shutoff_depth_m) : -1,
+           .float_depth_m = static_cast<float>(site.max_depth_m) + kFloatMarginM});
       drives_.push_back({.link = actuator.link,
                          .node = site.node,
                          .max_depth_m = static_cast<float>(site.max_depth_m),
@@ -74,7 +81,8 @@ ActuatorReading Actuators::make_reading(uint32_t actuator) const {
           .starts_in_last_hour = static_cast<uint16_t>(pump_starts_.get_sum(actuator)),
           .is_driven = drive.is_driven,
           .is_locked_out = drive.is_locked_out,
-          .supports_return = true};
+          .supports_return = true,
+          .level_switch = level_switches_[actuator].active};
 }
 
 CommandResult Actuators::apply_command(SiteIndex site, const Command& command, int64_t now_ms,
@@ -170,6 +178,7 @@ void Actuators::read_initial_positions(const Hydraulics& hydraulics) {
     Drive& drive = drives_[actuator];
     drive.position = std::min(settings[drive.link], 1.0F);
     probes_.push_back({drive.link, drive.position});
+    level_switches_[actuator].active = level_switches_[actuator].find_active(hydraulics.get_node_depths_m());
     update_reading(actuator);
   }
 }
@@ -203,8 +212,7 @@ void Actuators::drive_link(uint32_t actuator, Hydraulics& hydraulics) const {
   }
 }
 
-void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics,
-                              std::span<const SiteIndex> high_sites) {
+void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics) {
   pump_starts_.set_time(time_ms, [this](uint32_t actuator) { update_reading(actuator); });
   gate_reversals_.set_time(time_ms);
   gate_running_ms_.set_time(time_ms);
@@ -218,20 +226,39 @@ void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics,
     }
     ++actuator;
   }
-  check_floats(high_sites, hydraulics.get_node_depths_m());
+  check_level_switches(hydraulics.get_node_depths_m());
   if (time_ms >= next_heartbeat_check_ms_) {
     check_heartbeats(time_ms);
   }
 }
 
-void Actuators::check_floats(std::span<const SiteIndex> sites, const NodeDepths& depths_m) {
-  for (const SiteIndex site : sites) {
-    for (const uint32_t actuator : get_site_actuators(site)) {
-      const Drive& drive = drives_[actuator];
-      if (drive.is_holding_back() && depths_m[drive.node] >= drive.max_depth_m + kFloatMarginM) {
-        trip_fail_safe(actuator);
-      }
+LevelSwitch Actuators::LevelSwitches::find_active(const NodeDepths& depths_m) const {
+  const float depth_m = depths_m[node];
+  if (depth_m <= cut_out_depth_m) {
+    return LevelSwitch::kCutOut;
+  }
+  return depth_m >= float_depth_m ? LevelSwitch::kFloat : LevelSwitch::kNone;
+}
+
+void Actuators::check_level_switches(const NodeDepths& depths_m) {
+  constexpr uint32_t kCutOutPeriodCount = kCutOutDelay / kSamplePeriod;
+  for (uint32_t actuator = 0; actuator < level_switches_.size(); ++actuator) {
+    LevelSwitches& switches = level_switches_[actuator];
+    const LevelSwitch active = switches.find_active(depths_m);
+    if (active == LevelSwitch::kNone && switches.active == active) [[likely]] {
+      continue;
     }
+    switches.active = active;
+    Drive& drive = drives_[actuator];
+    uint32_t& dry_sample_count = registers_[actuator].dry_sample_count;
+    dry_sample_count = active == LevelSwitch::kCutOut ? dry_sample_count + 1 : 0;
+    if (active == LevelSwitch::kFloat && drive.is_holding_back()) {
+      trip_fail_safe(actuator);
+    } else if (dry_sample_count > kCutOutPeriodCount && drive.is_driven && drive.target > 0) {
+      drive.target = 0;
+      change_flags_[actuator] = 1;
+    }
+    update_reading(actuator);
   }
 }
 

@@ -1,6 +1,7 @@
 // The I/O modules of gates and pumps: the hardware part of promise P1. A module applies only
 // increasing keys that have not expired, latches a lockout, keeps operators' orders, and returns its link to
-// the model's own behaviour on a command, or when the heartbeat stops or the float rises.
+// the model's own behaviour on a command, or when the heartbeat stops or the float rises. Its low-level
+// cut-out stops a driven pump.
 #pragma once
 
 #include <cstdint>
@@ -73,7 +74,7 @@ class Actuators {
   // actuators that changed, ascending.
   std::span<const uint32_t> drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows);
   // After the hydraulics have reached `time_ms`: meters the movement and trips the fail-safes.
-  void observe_links(int64_t time_ms, const Hydraulics& hydraulics, std::span<const SiteIndex> high_sites);
+  void observe_links(int64_t time_ms, const Hydraulics& hydraulics);
   void apply_faults(const DeviceFaults& faults);
 
   void add_statistics(PlantStatistics& statistics) const;
@@ -105,8 +106,9 @@ class Actuators {
     int64_t start_count = 0;  // Of the pump, or of the gate's drive.
     int64_t refused_count = 0;
     OrderRegisters orders;
-    float stroke_s = 0;         // 0 for a pump.
-    uint32_t reserved[3] = {};  // Checkpoints store this struct as it is.
+    float stroke_s = 0;             // 0 for a pump.
+    uint32_t dry_sample_count = 0;  // Consecutive ones with an active cut-out switch.
+    uint32_t reserved[2] = {};      // Checkpoints store this struct as it is.
   };
 
   // A copy of the fields of a Drive that are examined in every sample period.
@@ -115,13 +117,22 @@ class Actuators {
     float position;
   };
 
+  struct LevelSwitches {
+    uint32_t node;
+    float cut_out_depth_m;  // Negative for a gate, and for a pump that the model gives no stop depth.
+    float float_depth_m;
+    LevelSwitch active = LevelSwitch::kNone;
+
+    LevelSwitch find_active(const NodeDepths& depths_m) const;
+  };
+
   uint32_t get_first_reading(SiteIndex site) const { return drives_[first_actuator_[site]].reading; }
   ActuatorReading make_reading(uint32_t actuator) const;
   CommandResult check_command(uint32_t actuator, const Command& command, int64_t now_ms) const;
   void execute_command(uint32_t actuator, const Command& command);
   void drive_link(uint32_t actuator, Hydraulics& hydraulics) const;
   void meter_movement(uint32_t actuator, float position, int64_t time_ms);
-  void check_floats(std::span<const SiteIndex> sites, const NodeDepths& depths_m);
+  void check_level_switches(const NodeDepths& depths_m);
   void check_heartbeats(int64_t time_ms);
   void trip_fail_safe(uint32_t actuator);
 
@@ -129,6 +140,7 @@ class Actuators {
   std::vector<Drive> drives_;
   std::vector<Registers> registers_;
   std::vector<Probe> probes_;
+  std::vector<LevelSwitches> level_switches_;
   std::vector<uint8_t> change_flags_;  // 1 if the actuator has changed since the hydraulics were last told.
   std::vector<ActuatorReading> readings_;
   std::vector<int64_t> last_heartbeat_ms_;  // A site's is stored at the index of its first reading.

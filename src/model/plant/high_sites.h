@@ -11,7 +11,7 @@
 
 namespace stormmesh {
 
-// The sites whose depth or reading may be above their safety limit. They are few, and the floats, the
+// The sites whose depth or reading may be above their safety limit. They are few, and the
 // evidence and the statistics need no others, so this is the only pass over all depths in a period.
 class HighSites {
  public:

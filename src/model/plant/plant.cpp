@@ -58,7 +58,7 @@ void Plant::advance(WorkerPool* pool) {
   time_ms_ += Hydraulics::kStepMs;
 
   start_sample_period();
-  actuators_.observe_links(time_ms_, *hydraulics_, high_sites_.get_sites());
+  actuators_.observe_links(time_ms_, *hydraulics_);
   const std::span<const int64_t> outflows_ml = hydraulics_->get_node_outflows_ml();
   for (const uint32_t node : hydraulics_->get_discharging_nodes()) {
     totalisers_.set_outflow(node, outflows_ml[node]);

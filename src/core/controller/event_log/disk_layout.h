@@ -13,6 +13,7 @@ inline constexpr uint64_t kSpoolSlotSize = 96;
 
 inline constexpr uint64_t kLogHeaderOffset = 0;
 inline constexpr uint64_t kCalibrationOffset = kSectorSize / 2;
+inline constexpr uint64_t kStartStoreOffset = kSectorSize * 5 / 8;
 inline constexpr uint64_t kDriftVerdictOffset = kSectorSize * 7 / 8;
 inline constexpr uint64_t kSpoolOffset = kSectorSize;
 

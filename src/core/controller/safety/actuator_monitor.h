@@ -23,6 +23,7 @@ class ActuatorMonitor {
   // whichever samples are missed meanwhile.
   void expect_unknown_command(int64_t time_ms) { pending_until_ms_ = time_ms + kBootDelay.count() - 1; }
 
+  RecordKey get_last_key() const { return pending_key_; }
   bool is_command_pending() const { return pending_until_ms_ != kNeverMs; }
   bool is_unknown_command_pending() const { return is_command_pending() && pending_key_ == RecordKey{}; }
 

@@ -45,6 +45,11 @@ bool was_taken_over(const EventLog& log, const ActuatorReading& reading) {
                                  : reason == Reason::kMesh || reason == Reason::kOverride;
 }
 
+bool sets_latch(const Request& request, const ActuatorReading& reading) {
+  return request.order_update && request.order_update->kind == CommandKind::kLockout &&
+         !reading.is_locked_out;
+}
+
 Record attach_amount(Record record, int64_t amount) {
   record.amount = amount;
   return record;
@@ -79,17 +84,17 @@ CommandIssuer::CommandIssuer(const SiteConfig& config, EventLog& log, const Upli
       log_(log),
       uplink_(uplink),
       actuators_(arena.create_array<Actuator>(config.actuators.size())),
-      guard_(config),
+      guard_(config, &start_store_),
       may_have_earlier_commands_(epoch > 1) {}
 
-void CommandIssuer::observe(const Sample& sample, AlarmLog& alarms) {
+void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk, AlarmLog& alarms) {
   if (may_have_earlier_commands_ &&
       std::ranges::any_of(config_.actuators, [](const ActuatorConfig& actuator) {
         return actuator.limits.kind == ActuatorKind::kPump;
       })) {
-    guard_.set_lost_starts(find_lost_starts(log_, sample));
+    start_store_.read_starts(disk, sample);
   }
-  std::optional<uint8_t> stuck_index;
+  std::optional<uint8_t> stuck_index = jam_monitor_.find_jam(config_, sample, is_plausible);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
     Actuator& actuator = actuators_[index];
@@ -101,8 +106,13 @@ void CommandIssuer::observe(const Sample& sample, AlarmLog& alarms) {
       }
     }
     if (const std::optional<Record> outcome = monitor.settle_command(sample.time_ms, index, reading)) {
-      log_.append(*outcome);
       const bool is_applied = outcome->detail == static_cast<uint8_t>(Outcome::kApplied);
+      if (!is_applied && actuator.lockout_attempt == LockoutAttempt::kSent) {
+        actuator.lockout_attempt = LockoutAttempt::kFailed;
+      } else {
+        actuator.lockout_attempt = LockoutAttempt::kNone;
+        log_.append(*outcome);
+      }
       if (is_applied) {
         actuator.unconfirmed_count = 0;
       } else {
@@ -163,11 +173,10 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
       status.unavailable |= 1U << index;
     }
     actuator.trip_detector.record_decision(reading, request.is_for_hardware || awaits_watchdog_);
-    const bool sets_latch =
-        request.order_update && request.order_update->kind == CommandKind::kLockout && !reading.is_locked_out;
-    actuator.is_urgent =
-        sets_latch || (basis.is_plausible && !reading.is_locked_out &&
-                       ((unresponsive >> index & 1U) != 0 || guard_.is_outside_limits(index, sample)));
+    abandon_lockout(index, request, sample);
+    actuator.is_urgent = sets_latch(request, reading) ||
+                         (basis.is_plausible && !reading.is_locked_out &&
+                          ((unresponsive >> index & 1U) != 0 || guard_.is_outside_limits(index, sample)));
     // Any applied command, an order too, would restart the watchdog that an unguarded actuator needs to
     // expire.
     if ((unresponsive != 0 || is_driving_blind) && !actuator.is_urgent) {
@@ -196,12 +205,37 @@ bool CommandIssuer::prepare_command(uint8_t index, const Request& request, bool 
     guard_.forget_last_command(index);
     return true;
   }
+  Actuator& actuator = actuators_[index];
+  if (actuator.lockout_attempt == LockoutAttempt::kFailed) {
+    Command& repeated = actuator.prepared_command.emplace(*command);
+    repeated.key = actuator.monitor.get_last_key();
+    actuator.monitor.expect_command(repeated);
+    actuator.lockout_attempt = LockoutAttempt::kRepeated;
+    return false;
+  }
+  const uint32_t order_id = request.order_update.value_or(OrderUpdate{}).order_id;
   log_command(*command, command->kind != CommandKind::kSet
-                            ? request.order_update.value_or(OrderUpdate{}).order_id
+                            ? order_id
                             : pack_command_basis({basis.sample.depth_m, proposal.own_pressure,
                                                   proposal.downstream_pressure, basis.view.allocation_mlps,
                                                   guard_.get_last_cause(index)}));
+  if (actuator.prepared_command && sets_latch(request, basis.sample.actuators[index])) {
+    actuator.lockout_attempt = LockoutAttempt::kPrepared;
+    actuator.lockout_id = order_id;
+  }
   return false;
+}
+
+void CommandIssuer::abandon_lockout(uint8_t index, const Request& request, const Sample& sample) {
+  Actuator& actuator = actuators_[index];
+  const ActuatorReading& reading = sample.actuators[index];
+  if (actuator.lockout_attempt == LockoutAttempt::kFailed &&
+      !(sets_latch(request, reading) &&
+        request.order_update.value_or(OrderUpdate{}).order_id == actuator.lockout_id)) {
+    log_.append(make_outcome_record(sample.time_ms, index, actuator.monitor.get_last_key(),
+                                    Outcome::kNotApplied, reading.position));
+    actuator.lockout_attempt = LockoutAttempt::kNone;
+  }
 }
 
 // A module without the return command gives an actuator back only when its watchdog expires. That frees all
@@ -238,6 +272,15 @@ ActuatorMask CommandIssuer::find_unresponsive_actuators(const Sample& sample) co
   return unresponsive;
 }
 
+void CommandIssuer::send_durable_commands(Platform& platform) {
+  for (Actuator& actuator : actuators_) {
+    if (actuator.lockout_attempt == LockoutAttempt::kRepeated && actuator.prepared_command) {
+      platform.send_command(*actuator.prepared_command);
+      actuator.prepared_command.reset();
+    }
+  }
+}
+
 // On a slow link only the first commands arrive before their deadline.
 void CommandIssuer::finish_commands(bool are_durable, Platform& platform) {
   for (const bool is_urgent : {true, false}) {
@@ -245,6 +288,9 @@ void CommandIssuer::finish_commands(bool are_durable, Platform& platform) {
       if (actuator.prepared_command && actuator.is_urgent == is_urgent) {
         if (are_durable) {
           platform.send_command(*actuator.prepared_command);
+        }
+        if (are_durable && actuator.lockout_attempt == LockoutAttempt::kPrepared) {
+          actuator.lockout_attempt = LockoutAttempt::kSent;
         }
         actuator.prepared_command.reset();
       }

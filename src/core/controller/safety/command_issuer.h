@@ -13,6 +13,8 @@
 #include "core/controller/platform.h"
 #include "core/controller/safety/actuator_monitor.h"
 #include "core/controller/safety/guard.h"
+#include "core/controller/safety/jam_monitor.h"
+#include "core/controller/safety/start_store.h"
 #include "core/controller/safety/trip_detector.h"
 #include "core/controller/uplink/uplink.h"
 #include "core/protocol/command_basis.h"
@@ -40,7 +42,9 @@ class CommandIssuer {
   CommandIssuer(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch, Arena& arena);
 
   // Logs the outcomes of earlier commands, and AlarmCode::kStuckActuator.
-  void observe(const Sample& sample, AlarmLog& alarms);
+  void observe(const Sample& sample, bool is_plausible, Disk& disk, AlarmLog& alarms);
+  // May sync `disk`, so call it after finish_commands.
+  void store_starts(const Sample& sample, Disk& disk) { start_store_.store_starts(disk, sample); }
   // Logs AlarmCode::kHardwareTrip. Call it after any decision on `sample`.
   void report_trips(const Sample& sample, AlarmLog& alarms);
 
@@ -48,13 +52,17 @@ class CommandIssuer {
   // resulting command.
   ActuatorStatus prepare_commands(const Proposal& proposal, const DecisionBasis& basis);
 
+  // Sends the prepared commands whose records an earlier cycle has made durable.
+  void send_durable_commands(Platform& platform);
+
   // Sends the prepared commands if `are_durable`, and discards them otherwise.
   void finish_commands(bool are_durable, Platform& platform);
 
   // Whether the outcome of a command is still to be logged.
   bool is_command_pending() const {
-    return std::ranges::any_of(
-        actuators_, [](const Actuator& actuator) { return actuator.monitor.is_command_pending(); });
+    return std::ranges::any_of(actuators_, [](const Actuator& actuator) {
+      return actuator.monitor.is_command_pending() || actuator.lockout_attempt == LockoutAttempt::kFailed;
+    });
   }
 
   // P1: whether every driven actuator is known to follow the last decision, which the guard has checked. An
@@ -66,6 +74,16 @@ class CommandIssuer {
   }
 
  private:
+  // A sync can outlast the command that waits for it. So a command that sets the latch and is not applied
+  // gets one more attempt under the same record, with a new sample and before the next sync.
+  enum class LockoutAttempt : uint8_t {
+    kNone,
+    kPrepared,
+    kSent,
+    kFailed,    // Its outcome is not logged yet.
+    kRepeated,  // It is `prepared_command` again.
+  };
+
   struct Actuator {
     ActuatorMonitor monitor;
     std::optional<Command> prepared_command;
@@ -75,6 +93,8 @@ class CommandIssuer {
     uint8_t unconfirmed_count = 0;
     bool is_setting_pending = false;  // The last command is a CommandKind::kSet.
     bool is_urgent = false;           // `prepared_command` is sent before the others.
+    LockoutAttempt lockout_attempt = LockoutAttempt::kNone;
+    uint32_t lockout_id = 0;  // Of `lockout_attempt`.
   };
 
   Request make_request(uint8_t index, const Proposal& proposal, const DecisionBasis& basis) const;
@@ -82,6 +102,8 @@ class CommandIssuer {
   // unavailable at the previous decision and is not now.
   bool prepare_command(uint8_t index, const Request& request, bool has_returned, const Proposal& proposal,
                        const DecisionBasis& basis);
+  // Logs the outcome of a failed LockoutAttempt that `request` does not repeat.
+  void abandon_lockout(uint8_t index, const Request& request, const Sample& sample);
   bool needs_watchdog(const Sample& sample, std::span<const Request> requests) const;
   ActuatorMask find_unresponsive_actuators(const Sample& sample) const;
   // `amount` is that of the record: the packed CommandBasis, or the id of the order.
@@ -92,7 +114,9 @@ class CommandIssuer {
   EventLog& log_;
   const Uplink& uplink_;
   std::span<Actuator> actuators_;
+  StartStore start_store_;
   Guard guard_;
+  JamMonitor jam_monitor_;
   ActuatorMask unavailable_ = 0;  // At the last decision.
   bool may_have_earlier_commands_;
   bool awaits_watchdog_ = false;  // See needs_watchdog.

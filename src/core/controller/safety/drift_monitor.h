@@ -19,11 +19,16 @@ namespace stormmesh {
 // it in a step.
 class ClippingDetector {
  public:
-  // Returns whether the gauge has a negative offset. `noise_m` bounds the noise.
-  bool check_reading(float depth_m, float noise_m) {
+  // Returns whether the gauge has a negative offset. `noise_m` bounds the noise. If the node `may_be_empty`,
+  // zeros may come from a gauge that suppresses all readings under a threshold. One that is clipped has shown
+  // its noise down to zero.
+  bool check_reading(float depth_m, float noise_m, bool may_be_empty) {
     const bool is_clipped = zero_count_ == SensorMonitor::kMaxZeroRepeatCount;
     zero_count_ = depth_m == 0 ? zero_count_ + !is_clipped : 0;
-    is_near_zero_ = depth_m == 0 ? is_near_zero_ : depth_m <= noise_m;
+    if (depth_m != 0) {
+      is_near_zero_ = depth_m <= noise_m &&
+                      (is_near_zero_ || !may_be_empty || depth_m <= kUnsuppressedNoiseFraction * noise_m);
+    }
     return is_clipped && is_near_zero_;
   }
 
@@ -31,6 +36,9 @@ class ClippingDetector {
   bool is_at_zero() const { return zero_count_ > 0; }
 
  private:
+  // Half a standard deviation.
+  static constexpr float kUnsuppressedNoiseFraction = 0.1F;
+
   uint8_t zero_count_ = 0;
   bool is_near_zero_ = false;  // Of the last reading other than zero.
 };
@@ -67,7 +75,7 @@ class DriftMonitor {
     const float outlet_m = sample.actuators.empty() ? sample.depth_m : sample.actuators[0].downstream_depth_m;
     const float noise_m = kNoiseFactor * config.sensor_noise_m;
     if (config.sensor_noise_m >= SensorMonitor::kMinDetectableNoiseM) {
-      detect_clipping(sample.depth_m, outlet_m, noise_m);
+      detect_clipping(config, sample.depth_m, outlet_m, noise_m);
     }
     if (sample.time_ms < next_check_ms_) {
       return std::nullopt;
@@ -89,13 +97,25 @@ class DriftMonitor {
     normal_count_ = is_normal ? normal_count_ + 1 : 0;
     reads_low_ &= normal_count_ <= (are_all_peers_dry ? kSuspectCheckCount : kUnconfirmedCheckCount);
 
+    // The real dry-weather level may be above the model's. A gauge that has drifted shows it in every dry
+    // day.
+    unclipped_count_ = reads_low_ ? unclipped_count_ + 1 : 0;
+    const bool has_symptom =
+        reads_high_ ? high_count_ == kSuspectCheckCount : std::max(inlet_excess_m, excess_m) > kMaxDryExcessM;
+    symptom_free_count_ = has_drifted() && !has_symptom ? symptom_free_count_ + 1 : 0;
+    if (symptom_free_count_ > kDailyCheckCount) {
+      reads_high_ = reads_low_ = false;
+    }
+    reads_low_ &= !(are_all_peers_dry && unclipped_count_ > kDailyCheckCount);
+
     // A pump's run may raise one reading, so the outlet counts as dry for one more check.
     const bool is_outlet_dry = excess_m <= 0 || was_outlet_dry_;
     was_outlet_dry_ = excess_m <= 0;
     const bool can_confirm = has_dry_inflow && !reads_low_;
-    return FrameSensorCheck{{can_confirm && inlet_excess_m <= 0, can_confirm && is_outlet_dry},
-                            (high_count_ == kSuspectCheckCount && !reads_high_) ||
-                                (normal_count_ >= kSuspectCheckCount && reads_low_)};
+    return FrameSensorCheck{
+        {can_confirm && inlet_excess_m <= 0, can_confirm && is_outlet_dry},
+        (high_count_ == kSuspectCheckCount && !reads_high_) ||
+            (reads_low_ && (normal_count_ >= kSuspectCheckCount || unclipped_count_ >= kDailyCheckCount))};
   }
 
  private:
@@ -103,21 +123,33 @@ class DriftMonitor {
   static constexpr int kSuspectCheckCount = 9;
   // Six hours, which outlasts a storm's recession. A site may have no radio, or a dead neighbour.
   static constexpr int kUnconfirmedCheckCount = 72;
+  // A day, less the two checks in which the neighbours answer.
+  static constexpr int kDailyCheckCount = 286;
+  // A level further above the model's is stored water, unless the neighbours are dry.
+  static constexpr float kMaxDryExcessM = 0.5F;
   static constexpr float kMinDriftM = 0.2F;
   static constexpr float kNoiseFactor = 5;
 
-  void detect_clipping(float inlet_m, float outlet_m, float noise_m) {
-    const bool is_inlet_clipped = inlet_.check_reading(inlet_m, noise_m);
-    if (outlet_.check_reading(outlet_m, noise_m) || is_inlet_clipped) {
+  void detect_clipping(const SiteConfig& config, float inlet_m, float outlet_m, float noise_m) {
+    const ReachConfig& reach = config.reach;
+    const std::optional<float> low_outlet_m =
+        config.actuators.empty() ? reach.low_depth_m : config.actuators[0].low_outlet_depth_m;
+    const bool is_inlet_clipped =
+        inlet_.check_reading(inlet_m, noise_m, reach.low_depth_m.value_or(reach.dry_depth_m) <= noise_m);
+    if (outlet_.check_reading(outlet_m, noise_m,
+                              low_outlet_m.value_or(reach.dry_outlet_depth_m) <= noise_m) ||
+        is_inlet_clipped) {
       reads_low_ = true;
-      normal_count_ = 0;
+      normal_count_ = unclipped_count_ = symptom_free_count_ = 0;
     }
   }
 
   int64_t next_check_ms_ = kNeverMs;
   float peak_m_ = 0;  // Of the present run of high readings. Water that drains falls below it.
   int high_count_ = 0;
-  int normal_count_ = 0;  // Consecutive checks at dry-weather levels, while `reads_low_`.
+  int normal_count_ = 0;        // Consecutive checks at dry-weather levels, while `reads_low_`.
+  int unclipped_count_ = 0;     // Checks since the last clipping, while `reads_low_`.
+  int symptom_free_count_ = 0;  // Consecutive checks that neither repeat the verdict nor may be in a storm.
   ClippingDetector inlet_;
   ClippingDetector outlet_;
   bool was_outlet_dry_ = false;

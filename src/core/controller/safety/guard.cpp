@@ -14,6 +14,8 @@ namespace {
 constexpr float kOverrideResumeFraction = 0.9F;
 // Within the lifetime of a command, a level may rise by this beyond twice its last rise.
 constexpr float kMinRiseM = 0.05F;
+// Within this time of a pump's start or stop, its feedback begins to move.
+constexpr Duration kMaxFeedbackDelay{15'000};
 
 std::optional<Command> make_order_command(Command command, const std::optional<OrderUpdate>& update) {
   if (!update) {
@@ -31,7 +33,10 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
                                                const Sample& sample, Duration sample_age,
                                                bool is_sample_plausible) {
   const ActuatorReading& reading = sample.actuators[actuator_index];
-  actuators_[actuator_index].is_confirmed = false;
+  ActuatorState& state = actuators_[actuator_index];
+  state.is_confirmed = false;
+  state.has_position_changed = std::fabs(reading.position - state.position) >= kMinRunningPosition;
+  state.position = reading.position;
   if (is_sample_plausible && sample.time_ms != sample_time_ms_) {
     rise_m_ = sample_time_ms_ == kNeverMs ? 0 : std::max(0.0F, sample.depth_m - depth_m_);
     sample_time_ms_ = sample.time_ms;
@@ -62,7 +67,7 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
     }
   }
   if (update && (update->kind == CommandKind::kLockout || update->is_release())) {
-    actuators_[actuator_index] = {};
+    state = {};
   }
   return order_command;
 }
@@ -100,7 +105,7 @@ std::optional<Command> Guard::validate_setting(Command command, const Request& r
   std::optional<Reason>& last_reason = actuators_[actuator_index].last_reason;
   if (!decision ||
       (reading.is_driven && decision->setting == reading.target && decision->reason == last_reason)) {
-    actuators_[actuator_index].is_confirmed = true;
+    actuators_[actuator_index].is_confirmed = !is_blocked_by_start_limit(actuator_index, sample);
     return std::nullopt;
   }
   if (decision->reason != Reason::kSafety) {
@@ -190,7 +195,11 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   if (is_dry && is_running) {
     return Decision{0.0F, Reason::kSafety, MoveCause::kEquipmentProtection};
   }
-  if ((decision.setting > 0) == is_running || (!is_dry && can_switch_pump(actuator_index, sample))) {
+  if (may_feedback_lag(actuator_index, sample)) {
+    return std::nullopt;
+  }
+  const bool has_water = !is_dry && (is_running || reading.level_switch != LevelSwitch::kCutOut);
+  if ((decision.setting > 0) == is_running || (has_water && can_switch_pump(actuator_index, sample))) {
     return decision;
   }
   // A pump that its own floats still switch is taken over as it stands, unless the level is high.
@@ -200,11 +209,29 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   return std::nullopt;
 }
 
+// Only its feedback shows whether the hardware runs a pump. While that lags behind a start or a stop, to keep
+// the pump as it seems to stand would switch it back.
+bool Guard::may_feedback_lag(uint8_t actuator_index, const Sample& sample) const {
+  const ActuatorReading& reading = sample.actuators[actuator_index];
+  return !reading.is_driven &&
+         (Duration(sample.time_ms - reading.run_state_since_ms) < kMaxFeedbackDelay ||
+          (actuators_[actuator_index].has_position_changed && !has_min_time_elapsed(actuator_index, sample)));
+}
+
+// No command may start such a pump, but the city's own operation would. So the guard does not confirm its
+// setting, and the watchdog returns it to the hardware unless the level falls or a start leaves the hour.
+bool Guard::is_blocked_by_start_limit(uint8_t actuator_index, const Sample& sample) const {
+  return is_outside_limits(actuator_index, sample) &&
+         config_.actuators[actuator_index].limits.kind == ActuatorKind::kPump &&
+         has_min_time_elapsed(actuator_index, sample) && !can_switch_pump(actuator_index, sample);
+}
+
 // Whether the minimum run allows a stop, or the minimum rest and the start limit allow a start.
 bool Guard::can_switch_pump(uint8_t actuator_index, const Sample& sample) const {
   const ActuatorReading& reading = sample.actuators[actuator_index];
   const int start_count =
-      reading.starts_in_last_hour + lost_starts_[actuator_index].count_starts(sample.time_ms);
+      reading.starts_in_last_hour +
+      (start_store_ != nullptr ? start_store_->count_lost_starts(actuator_index, sample.time_ms) : 0);
   return has_min_time_elapsed(actuator_index, sample) &&
          (is_pump_running(reading) ||
           start_count < config_.actuators[actuator_index].limits.max_starts_per_hour);
@@ -213,9 +240,8 @@ bool Guard::can_switch_pump(uint8_t actuator_index, const Sample& sample) const 
 bool Guard::has_min_time_elapsed(uint8_t actuator_index, const Sample& sample) const {
   const ActuatorLimits& limits = config_.actuators[actuator_index].limits;
   const ActuatorReading& reading = sample.actuators[actuator_index];
-  const LostStarts& lost_starts = lost_starts_[actuator_index];
-  const Duration time_in_state{sample.time_ms -
-                               std::max(reading.run_state_since_ms, lost_starts.get_power_up_ms())};
+  const int64_t loss_ms = start_store_ != nullptr ? start_store_->get_loss_time_ms(actuator_index) : kNeverMs;
+  const Duration time_in_state{sample.time_ms - std::max(reading.run_state_since_ms, loss_ms)};
   if (is_pump_running(reading)) {
     return time_in_state >= limits.min_run || is_bug_planted("ignore_min_run");
   }

@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "core/controller/safety/lost_starts.h"
+#include "core/controller/safety/start_store.h"
 #include "core/protocol/command_basis.h"
 #include "core/protocol/order_registers.h"
 #include "core/protocol/site_config.h"
@@ -31,12 +31,9 @@ struct Request {
 
 class Guard {
  public:
-  explicit Guard(const SiteConfig& config) : config_(config) {}
-
-  // These count against the pumps' limits, besides what each sample shows.
-  void set_lost_starts(const std::array<LostStarts, kMaxActuators>& lost_starts) {
-    lost_starts_ = lost_starts;
-  }
+  // The lost starts of `start_store` count against the pumps' limits, besides what each sample shows.
+  explicit Guard(const SiteConfig& config, const StartStore* start_store = nullptr)
+      : config_(config), start_store_(start_store) {}
 
   // Returns the command that serves `request` as far as the limits allow, without its key, or
   // nothing if the actuator must stay as it is. `sample_age` is the time since `sample` was taken.
@@ -74,6 +71,8 @@ class Guard {
   struct ActuatorState {
     std::optional<Reason> last_reason;
     MoveCause last_cause = MoveCause::kSettingKept;
+    float position = 0;  // At the previous validate_request.
+    bool has_position_changed = false;
     bool is_override_suspended = false;
     bool is_confirmed = false;
   };
@@ -84,15 +83,17 @@ class Guard {
   std::optional<Decision> plan_return(uint8_t actuator_index, const Sample& sample, bool is_watchdog_blocked);
   Decision apply_flood_level(uint8_t actuator_index, const Request& request, float depth_m);
   std::optional<Decision> protect_pump(uint8_t actuator_index, Decision decision, const Sample& sample) const;
+  bool may_feedback_lag(uint8_t actuator_index, const Sample& sample) const;
+  bool is_blocked_by_start_limit(uint8_t actuator_index, const Sample& sample) const;
   bool has_min_time_elapsed(uint8_t actuator_index, const Sample& sample) const;
   bool can_switch_pump(uint8_t actuator_index, const Sample& sample) const;
 
   const SiteConfig& config_;
+  const StartStore* start_store_;
   // Of the last sample that validate_request saw, and the rise since the one before.
   int64_t sample_time_ms_ = kNeverMs;
   float depth_m_ = 0;
   float rise_m_ = 0;
-  std::array<LostStarts, kMaxActuators> lost_starts_;
   std::array<ActuatorState, kMaxActuators> actuators_{};
 };
 

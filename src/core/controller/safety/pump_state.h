@@ -6,6 +6,8 @@ namespace stormmesh {
 
 // Below this, a pump's speed feedback may be only the offset and the noise of its transmitter.
 inline constexpr float kMinRunningPosition = 0.05F;
+// The shortest plausible time from one start to the next.
+inline constexpr Duration kMinPumpCycle{120'000};
 
 constexpr bool is_pump_running(const ActuatorReading& reading) {
   return reading.is_driven ? reading.target > 0 : reading.target >= kMinRunningPosition;

@@ -70,10 +70,12 @@ void PlcRegisters::encode_control_block(const Sample& sample, BootState boot, in
                          .synced_key = boot.synced_key});
   for (const ActuatorReading& reading : sample.actuators) {
     append_value(PlcActuatorStatus{
-        .flags =
-            static_cast<uint16_t>((reading.is_driven ? PlcActuatorStatus::kDrivenFlag : 0) |
-                                  (reading.is_locked_out ? PlcActuatorStatus::kLockedOutFlag : 0) |
-                                  (reading.supports_return ? PlcActuatorStatus::kSupportsReturnFlag : 0)),
+        .flags = static_cast<uint16_t>(
+            (reading.is_driven ? PlcActuatorStatus::kDrivenFlag : 0) |
+            (reading.is_locked_out ? PlcActuatorStatus::kLockedOutFlag : 0) |
+            (reading.supports_return ? PlcActuatorStatus::kSupportsReturnFlag : 0) |
+            (reading.level_switch == LevelSwitch::kCutOut ? PlcActuatorStatus::kCutOutFlag : 0) |
+            (reading.level_switch == LevelSwitch::kFloat ? PlcActuatorStatus::kFloatFlag : 0)),
         .starts_in_last_hour = reading.starts_in_last_hour,
         .target = reading.target,
         .last_key = reading.last_key,

@@ -1,0 +1,52 @@
+// P1: a copy on the site's disk of each pump's starts in the last hour, whoever caused them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "core/controller/platform.h"
+#include "core/protocol/site_io.h"
+
+namespace stormmesh {
+
+class StartStore {
+ public:
+  // For the first `sample` of a boot. Finds the starts that its I/O module has lost in a power cut.
+  void read_starts(Disk& disk, const Sample& sample);
+  // Those in the hour up to `time_ms`.
+  int count_lost_starts(uint8_t actuator_index, int64_t time_ms) const;
+  // When the I/O module powered up without that pump's starts, or kNeverMs.
+  int64_t get_loss_time_ms(uint8_t actuator_index) const {
+    return (lost_mask_ >> actuator_index & 1U) != 0 ? power_up_ms_ : kNeverMs;
+  }
+  // Follows the counts in `sample`, and writes only after a start. After a failure the next call tries again.
+  void store_starts(Disk& disk, const Sample& sample);
+
+ private:
+  // Stored as it is.
+  struct Start {
+    uint16_t age_period_count : 12;  // Sample periods before State::time_ms.
+    uint16_t actuator_index : 3;
+    uint16_t is_lost : 1;  // The I/O module does not count it.
+  };
+
+  struct State {
+    int64_t time_ms = 0;
+    uint16_t start_count = 0;
+    std::array<Start, 55> starts{};  // Oldest first.
+  };
+
+  std::span<Start> get_starts() { return std::span(state_.starts).first(state_.start_count); }
+  void advance_time(int64_t time_ms);
+  static bool is_expiring(Start start);
+  void erase_start(size_t position);
+  void match_count(uint8_t actuator_index, int start_count);
+
+  State state_;
+  int64_t power_up_ms_ = kNeverMs;
+  ActuatorMask lost_mask_ = 0;
+  bool needs_writing_ = false;
+};
+
+}  // namespace stormmesh
