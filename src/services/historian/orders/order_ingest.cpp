@@ -29,6 +29,12 @@ void link_unsequenced_order(const OrdersById& orders, StoredOrder& order) {
   }
 }
 
+bool precedes_hole_in_site_log(const StoredOrder& order, RecordStore& store) {
+  const std::optional<RecordKey> hole_end = store.get_keys(order.site).find_last_hole_end();
+  const std::optional<Record> next = hole_end ? store.find_record(order.site, *hole_end) : std::nullopt;
+  return next && next->time_ms >= order.submitted_ms;
+}
+
 }  // namespace
 
 void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, const Status& status,
@@ -83,28 +89,25 @@ void OrderQueue::replace_report(int64_t now_ms, ActuatorId actuator, const Order
   write_order_report(database_, actuator, report);
 }
 
-// Replicas that have evicted records can return an old order without its release. A lost disk leaves no hole
-// within an epoch, and a live order gets a new copy daily, so neither has this effect.
+// Replicas that have evicted records can leave the store with an old order and without its release.
 void OrderQueue::retire_outdated_copies(int64_t now_ms, RecordStore& store,
                                         const std::function<bool(SiteIndex)>& is_complete) {
-  const auto precedes_hole = [&](const auto& copy) {
-    return store.get_keys(copy.first).find_last_hole_end() > copy.second;
-  };
-  for (const auto& [reference, copy_keys] : restored_copy_keys_) {
-    const SiteIndex site = reference.first.site;
-    ActuatorOrders& entry = actuators_.at(reference.first);
-    StoredOrder& order = entry.orders.at(reference.second);
-    if (order.state != OrderState::kPending || !is_complete(site) || entry.get_held_orders().version == 0 ||
-        !std::ranges::all_of(copy_keys, precedes_hole)) {
-      continue;
-    }
-    const std::optional<RecordKey> hole_end = store.get_keys(site).find_last_hole_end();
-    if (const std::optional<Record> next = hole_end ? store.find_record(site, *hole_end) : std::nullopt;
-        next && next->time_ms >= order.submitted_ms) {
-      order.is_authentic = false;
-      write_order_row(database_, order);
-      copy_due_ms_.erase(reference);
-      update_states(now_ms, reference.first);
+  suspended_orders_.clear();
+  for (auto& [actuator, entry] : actuators_) {
+    for (auto& [id, order] : entry.orders) {
+      if (!order.is_authentic || !entry.is_live(order) || is_new(actuator, id) ||
+          !copy_index_.are_copies_outdated(order, store)) {
+        continue;
+      }
+      if (!is_complete(actuator.site)) {
+        suspended_orders_.emplace(actuator, id);
+      } else if (order.state == OrderState::kPending && entry.get_held_orders().version != 0 &&
+                 precedes_hole_in_site_log(order, store)) {
+        order.is_authentic = false;
+        write_order_row(database_, order);
+        copy_due_ms_.erase({actuator, id});
+        update_states(now_ms, actuator);
+      }
     }
   }
 }
@@ -166,12 +169,7 @@ void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Reco
         recall_override_reports(copy->site);
       }
       const OrderReference reference{get_actuator(*copy), copy->id};
-      if (const StoredOrder* known = find_order(reference.first, copy->id);
-          !is_release(copy->action) &&
-          (known == nullptr || !known->is_authentic || restored_copy_keys_.contains(reference))) {
-        RecordKey& last_key = restored_copy_keys_[reference][site];
-        last_key = std::max(last_key, record.key);
-      }
+      copy_index_.add_copy(site, record.key, *copy);
       restore_order(now_ms, *copy);
       const StoredOrder& order = *find_order(reference.first, copy->id);
       if (order.target_id == copy->target_id && order.sequence == copy->sequence) {

@@ -281,7 +281,8 @@ std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms,
   for (const auto& item : deliveries_) {
     const auto& [actuator, delivery] = item;
     const auto due = std::ranges::find_if(delivery.due_orders, [&](const DueOrder& order) {
-      return is_new(item.first, order.id) || is_current(item.first.site);
+      return is_new(item.first, order.id) ||
+             (is_current(item.first.site) && !suspended_orders_.contains({item.first, order.id}));
     });
     if (due == delivery.due_orders.end()) {
       continue;
@@ -327,9 +328,12 @@ std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms,
   for (const bool takes_renewals : {false, true}) {
     for (auto& [reference, due_ms] : copy_due_ms_) {
       const StoredOrder& order = *find_order(reference.first, reference.second);
+      // A new copy would pass for evidence that the order has outlasted a hole in the logs.
+      const bool may_have_ended = order.has_copy && !is_new(reference.first, order.id) &&
+                                  !is_release(order.action) && !order.is_cancelled();
       if (due_ms <= now_ms && order.has_copy == takes_renewals && copies.size() < kMaxOrderCopyCount &&
           unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
-          (!restored_copy_keys_.contains(reference) || is_current(order.site))) {
+          (!may_have_ended || (is_current(order.site) && !suspended_orders_.contains(reference)))) {
         ++unanswered_copy_counts_[reference];
         due_ms = now_ms + kRetryPeriodMs;
         copies.push_back(make_wire_order(order, order.submitted_ms / 1000 * 1000));

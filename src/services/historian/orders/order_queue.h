@@ -20,6 +20,7 @@
 #include "services/historian/historian.h"
 #include "services/historian/orders/actuator_orders.h"
 #include "services/historian/orders/order_admission.h"
+#include "services/historian/orders/order_copy_index.h"
 #include "services/historian/orders/report_assembler.h"
 #include "services/historian/record_store.h"
 
@@ -61,8 +62,8 @@ class OrderQueue {
   // site `is_current`.
   std::optional<OrderAttempt> take_due_order(int64_t now_ms,
                                              const std::function<bool(SiteIndex)>& is_current);
-  // The orders of which the gateways are due to be asked for a copy, which count as asked for. A
-  // restored one waits until its site `is_current`, since it may have ended.
+  // The orders of which the gateways are due to be asked for a copy, which count as asked for. One
+  // from an earlier boot waits until its site `is_current`, since it may have ended.
   std::vector<Order> take_due_copies(int64_t now_ms, const std::function<bool(SiteIndex)>& is_current);
 
   // The rest belong in the transaction that stores the site's records, and ignore other kinds and repeats.
@@ -74,7 +75,8 @@ class OrderQueue {
   void handle_received_record(int64_t now_ms, SiteIndex site, const Record& record);
   // For a kOrder, kOrderCopy or kOrderState record that is in `store`.
   void handle_stored_record(int64_t now_ms, SiteIndex site, const Record& record, RecordStore& store);
-  // Stops sending each restored order whose end may lie in a hole of the logs, once its site `is_complete`.
+  // Stops sending and copying each order from an earlier boot whose end may lie in a hole of the logs. That
+  // is stored once its site `is_complete`.
   void retire_outdated_copies(int64_t now_ms, RecordStore& store,
                               const std::function<bool(SiteIndex)>& is_complete);
   // Updates StoredOrder::may_lack_release.
@@ -133,8 +135,9 @@ class OrderQueue {
   std::map<SiteIndex, SiteClock> site_clocks_;
   // Of each release by name that was given after this boot, and so follows all that it restores.
   std::map<OrderReference, std::string> release_owners_;
-  // Of each order that this boot has restored from a copy: the key of the last copy, by gateway.
-  std::map<OrderReference, std::map<SiteIndex, RecordKey>> restored_copy_keys_;
+  OrderCopyIndex copy_index_{database_, catalogue_, options_};
+  // Orders that may have ended in a hole of the logs, and whose site has yet to complete its log.
+  std::set<OrderReference> suspended_orders_;
   std::map<OrderReference, int> unanswered_copy_counts_;  // Requests since any record last arrived.
   std::set<SiteIndex> recalled_sites_;
   ReportAssembler reports_;

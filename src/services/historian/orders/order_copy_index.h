@@ -1,0 +1,36 @@
+// Where each order was last copied in the gateways' logs, to tell whether its end may be among lost records.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "services/historian/catalogue.h"
+#include "services/historian/historian.h"
+#include "services/historian/orders/actuator_orders.h"
+#include "services/historian/record_store.h"
+
+namespace stormmesh {
+
+class OrderCopyIndex {
+ public:
+  OrderCopyIndex(Database& database, const Catalogue& catalogue, const HistorianOptions& options)
+      : database_(database), catalogue_(catalogue), options_(options) {}
+
+  // `key` is that of the copy's last record in the log of `gateway`.
+  void add_copy(SiteIndex gateway, RecordKey key, const StoredOrder& copy);
+  // Whether `order` has copies, and a hole within an epoch follows each of them in its gateway's log.
+  bool are_copies_outdated(const StoredOrder& order, RecordStore& store);
+
+ private:
+  void load_stored_copies(RecordStore& store);
+
+  Database& database_;
+  const Catalogue& catalogue_;
+  const HistorianOptions& options_;
+  // By actuator and order id, and then by gateway.
+  std::map<std::pair<ActuatorId, uint32_t>, std::map<SiteIndex, RecordKey>> last_keys_;
+  bool has_loaded_copies_ = false;
+};
+
+}  // namespace stormmesh
