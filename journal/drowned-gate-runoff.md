@@ -25,10 +25,7 @@ The recent peak of a negative runoff now counts as error too.
 Not done: deducting the error from the runoff that a site reports. The next site measures the reported release again, so the two errors cancel there. Lowering only one of them
 would hide a true cloudburst behind drowned gates.
 
-## What remains
-
-They do not cancel at once when a branch returns from a radio outage, because its report is a step (seed 60002113). Limiting the step needs a constant that nothing but
-that seed would choose. A relay would have to say that its sum holds an estimate, which the control frame cannot. `KnownBugAStepOfTheReportedRunoffIsNoRise` shows it.
+They do not cancel at once when a branch returns from a radio outage: see [steps](steps-passed-for-a-cloudburst.md).
 
 ## Tests and cost
 

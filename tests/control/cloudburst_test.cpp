@@ -1,6 +1,5 @@
 // A site frees its reach ahead of a cloudburst, and its overflow share backs that release.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/test_tank.h"
@@ -202,13 +201,15 @@ TEST_F(CloudburstTest, P4StoredWaterAndReliefPipesStartNoReserve) {
   }
 }
 
-// An expected failure. A branch has returned from an outage with an estimate that its drowned gate inflated.
-TEST_F(CloudburstTest, KnownBugAStepOfTheReportedRunoffIsNoRise) {
-  view.upstream.runoff_m3s = 0.05F * kFloodFlowM3s;
-  ASSERT_EQ(find_max_reserve(600, [](float) { return 0.0F; }), 0);
-  view.upstream.runoff_m3s = 0.25F * kFloodFlowM3s;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_max_reserve(200, [](float) { return 0.0F; }), 0),
-                          "find_max_reserve");
+TEST_F(CloudburstTest, P4TheRunoffOfABranchThatReportsAgainIsNoRise) {
+  for (const bool is_revised : {false, true}) {
+    detector = {};
+    view.upstream = {.runoff_m3s = 0.05F * kFloodFlowM3s};
+    ASSERT_EQ(find_max_reserve(600, [](float) { return 0.0F; }), 0);
+    view.upstream = {.runoff_m3s = 0.25F * kFloodFlowM3s,
+                     .runoff_revision = static_cast<uint8_t>(is_revised)};
+    EXPECT_EQ(find_max_reserve(200, [](float) { return 0.0F; }) == 0, is_revised);
+  }
 }
 
 // The estimator and the detector on noisy gauges, with no inflow at all.

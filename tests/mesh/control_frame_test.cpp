@@ -38,6 +38,7 @@ FrameReport draw_report(Random& random) {
   std::ranges::generate(report.flows.demand.flows_m3s, draw_flow);
   report.flows.release_m3s = draw_flow();
   report.flows.mean_release_m3s = draw_flow();
+  report.flows.runoff_revision = static_cast<uint8_t>(random.draw_index(BranchFlows::kRevisionCount));
   if (FrameAcknowledgement& fields = report.acknowledgement; report.has_acknowledgement) {
     randomise(random, fields.ceiling_mlps, fields.waiver_s, fields.sequence, fields.grantor_epoch);
   }

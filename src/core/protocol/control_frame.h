@@ -108,6 +108,7 @@ inline constexpr uint8_t kInletDryBit = 0x01;
 inline constexpr uint8_t kOutletDryBit = 0x02;
 inline constexpr uint8_t kRequestBit = 0x04;
 inline constexpr uint8_t kAlertBit = 0x80;
+inline constexpr int kRevisionShift = 5;
 inline constexpr uint8_t kUrgencyBits = 0x03;
 inline constexpr uint8_t kInletTagBit = 0x08;
 
@@ -184,7 +185,8 @@ class ControlFrameWriter {
   void write_report(const FrameReport& report) {
     using namespace control_frame;
     flags_ |= kHasReportBit;
-    write_fields<uint8_t>((report.has_alert ? kAlertBit : 0) | report.storm_site_count);
+    write_fields<uint8_t>((report.has_alert ? kAlertBit : 0) |
+                          (report.flows.runoff_revision << kRevisionShift) | report.storm_site_count);
     DemandCodes codes;
     std::ranges::transform(report.flows.demand.flows_m3s, codes.begin(), encode_flow);
     write_fields(codes, encode_flow(report.flows.release_m3s), encode_flow(report.flows.mean_release_m3s),
@@ -273,6 +275,7 @@ class ControlFrameReader {
     report.flows.release_m3s = decode_flow(read_field<FlowCode>(position));
     report.flows.mean_release_m3s = decode_flow(read_field<FlowCode>(position));
     report.flows.runoff_m3s = decode_flow(read_field<FlowCode>(position));
+    report.flows.runoff_revision = (bits >> kRevisionShift) % BranchFlows::kRevisionCount;
     if (report.has_acknowledgement) {
       report.acknowledgement.grantor_epoch = read_field<uint8_t>(position);
       report.acknowledgement.sequence = read_field<uint16_t>(position);

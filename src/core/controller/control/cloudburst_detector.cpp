@@ -84,6 +84,12 @@ Cloudburst CloudburstDetector::detect_cloudburst(const ReachConstants& reach, co
   const float load =
       (state.local_inflow_m3s + view.upstream.runoff_m3s - regulated_m3s) / config.flood_flow_m3s;
   // An estimate that starts afresh, or from other data, makes a step that is no rise.
+  const float step_m3s =
+      view.upstream.runoff_m3s - std::exchange(reported_runoff_m3s_, view.upstream.runoff_m3s);
+  if (std::exchange(runoff_revision_, view.upstream.runoff_revision) != view.upstream.runoff_revision) {
+    load_ += step_m3s / config.flood_flow_m3s;
+    lagged_load_ += step_m3s / config.flood_flow_m3s;
+  }
   if (std::exchange(had_reports_, has_reports) != has_reports || state.is_settling) {
     load_ = lagged_load_ = load;
   }

@@ -31,6 +31,8 @@ class CloudburstDetector {
   float mean_outflow_error_m3s_ = 0;
   float lagged_outflow_error_m3s_ = 0;
   float reserve_ = 0;  // Above 1 while a whole reserve still stands.
+  float reported_runoff_m3s_ = 0;
+  uint8_t runoff_revision_ = 0;
   bool had_reports_ = false;
 };
 

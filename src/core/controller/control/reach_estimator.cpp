@@ -30,6 +30,8 @@ constexpr float kPulsedInflowTimeS = 60;
 constexpr float kSpillFactorPerM = 3;
 // A smaller reading below a gate may be an empty pipe.
 constexpr float kMinBackflowDepthM = 0.2F;
+// Noise explains a difference of this many standard deviations between a reading and the estimate.
+constexpr float kStepNoiseFactor = 8;
 
 float measure_depth_difference_m(const Sample& sample) {
   return sample.actuators.empty() ? 0 : sample.depth_m - sample.actuators[0].downstream_depth_m;
@@ -76,6 +78,7 @@ void ReachEstimator::update(const ReachConstants& reach, const Sample& sample, c
     arrival_m3s_ = mean_arrival_m3s_ = reported_mean_m3s_ = upstream.mean_release_m3s;
     state_.local_inflow_m3s = state_.outflow_m3s - arrival_m3s_;
   } else {
+    absorb_gauge_step(reach, sample.depth_m, elapsed_s);
     filter_depths(sample, elapsed_s);
     measure_pool(reach, sample);
     if (sample.time_ms < reports_due_ms_) [[unlikely]] {
@@ -99,6 +102,24 @@ void ReachEstimator::attribute_inflow(const BranchFlows& upstream) {
     state_.local_inflow_m3s -= flow_m3s;
     state_.trend_local_inflow_m3s = std::min(state_.trend_local_inflow_m3s, state_.local_inflow_m3s);
   }
+}
+
+// No inflow grows by the whole flood flow from one sample to the next. A level that says so has a gauge that
+// was repaired or has failed, so the filters move with it.
+void ReachEstimator::absorb_gauge_step(const ReachConstants& reach, float depth_m, float elapsed_s) {
+  const ReachConfig& config = reach.config.reach;
+  const float certain_depth_m = depth_m - kStepNoiseFactor * reach.config.sensor_noise_m;
+  if (certain_depth_m <= std::max(0.0F, state_.depth_m) || config.flood_flow_m3s == 0 ||
+      pool_volume_.extrapolate(config.volumes_m3, certain_depth_m) - state_.volume_m3 <=
+          (state_.inflow_m3s + config.flood_flow_m3s) * elapsed_s) {
+    return;
+  }
+  const float step_m3 = pool_volume_.extrapolate(config.volumes_m3, depth_m) - state_.volume_m3;
+  state_.steady_depth_m += depth_m - state_.depth_m;
+  state_.depth_m = depth_m;
+  model_volume_m3_ += step_m3;
+  mean_volume_m3_ += step_m3;
+  slow_volume_m3_ += step_m3;
 }
 
 // An alpha-beta filter whose two poles lie at the same fading factor.

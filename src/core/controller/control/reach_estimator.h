@@ -55,6 +55,7 @@ class ReachEstimator {
   const ReachState& get_state() const { return state_; }
 
  private:
+  void absorb_gauge_step(const ReachConstants& reach, float depth_m, float elapsed_s);
   void filter_depths(const Sample& sample, float elapsed_s);
   void measure_pool(const ReachConstants& reach, const Sample& sample);
   void attribute_inflow(const BranchFlows& upstream);

@@ -115,10 +115,12 @@ class Grantor {
   bool awaits_acknowledgement_ = false;
   bool is_default_ = false;           // As of the last grants.
   bool are_targets_current_ = false;  // For `allocated_offer_`.
+  uint8_t runoff_revision_ = 0;
   uint16_t storm_site_count_ = 0;
   uint32_t reserved_mlps_ = 0;  // The shares of the children that take no leases.
   Offer allocated_offer_;
-  Instant next_expiry_ = Instant::max();  // Of a report.
+  Instant next_expiry_ = Instant::max();         // Of a report.
+  Instant reports_overdue_at_ = Instant::max();  // From then on, a branch without a report has an outage.
   BranchFlows total_flows_;
   FlowSchedule offer_;
   LeasePeriods periods_;
