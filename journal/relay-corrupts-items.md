@@ -9,7 +9,7 @@
 **Fix.** A second authentic request for the same records, after their resend was reported committed, proves that the route loses them. The
 site then avoids its next hop for 6 hours. If that leaves it no route, it takes the old one again: the other routes may lead back to itself.
 
-**Open.** A relay that drops the receipts too gives its branch no evidence.
+**Open.** A relay that drops the receipts too gives its branch no evidence: `KnownLogLimits.NoLogPassesARelayThatCorruptsItemsAndReceipts`.
 
 **Tests.** `CorruptingRelay.P2TheSitesBehindItTakeAnotherRouteIfTheyHaveOne`.
 

@@ -1,6 +1,7 @@
 #include "simulation/cluster/site_trace.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/files.h"
 #include "core/controller/event_log/disk_layout.h"
@@ -111,6 +112,23 @@ TEST_F(SiteTraceTest, P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged) {
   boot_site(3000, {});
   boot_site(4000, {});
   EXPECT_THAT(export_rows<DiskDamageRow>(), ElementsAre(Field(&DiskDamageRow::time_ms, 3000)));
+}
+
+// An expected failure: with the plant down too, no witness of the sync is left.
+TEST_F(SiteTraceTest, ARollbackOfTheTraceWithItsDiskCountsAsDamage) {
+  config.log.record_capacity = 2000;
+  for (const int64_t boot_ms : {1000, 2000}) {
+    SiteTraceWriter writer(paths, config);
+    MemoryMedium disk;
+    writer.begin_boot(boot_ms, 2);
+    writer.check_disk(boot_ms, disk);
+    writer.record_sync(boot_ms, {1, 1});
+    writer.commit(boot_ms);
+    if (boot_ms == 1000) {
+      resize_file(paths.get_site_trace(kSite), 0);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(export_rows<DiskDamageRow>().empty()), "DiskDamageRow");
 }
 
 TEST_F(SiteTraceTest, PowerLossIsMissingFromTheLastCompleteRowUntilOldLeasesHaveEnded) {
