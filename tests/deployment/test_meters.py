@@ -173,3 +173,14 @@ def test_two_outfalls_that_swap_their_names_book_no_volume_again(running_pilot):
     pilot.add_spill("R2", 20)
     pilot.add_spill("R6", 3)
     assert read_outfall_totals(pilot) == [("CSO_R2", 5_003_000, 1), ("CSO_R6", 1_020_000, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only apply gives a meter a revision")
+def test_an_offset_edited_at_the_site_books_no_water(pilot):
+    start_site(pilot, 100_000)
+    pilot.kill_program("R2")
+    replace_text(pilot.get_machine_path("R2"), r"(CSO_R2 = .*offset = )[-\d.]+", r"\g<1>-95")
+    pilot.start_program("R2")
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE total_ml = 5000000"))
+    if pilot.sum_spill_ml("R2") != 0:
+        pytest.fail("the change of offset is booked as a spill")
