@@ -134,7 +134,9 @@ ALTERATIONS = {
     "format.trace_header": edit_trace(
         "offers", lambda rows: [dict(zip(["time_ms", "site", "offer"], row.values())) for row in rows]),
     "format.trace_order": edit_trace("offers", lambda rows: rows[::-1]),
-    "P1.boot_delay": edit_records("UPDATE records SET time_ms = time_ms + 1 WHERE kind = 'boot'"),
+    "P1.boot_delay": edit_records(
+        "UPDATE records AS boot SET time_ms = coalesce((SELECT min(time_ms) - 19999 FROM records "
+        "WHERE kind = 'command' AND site = boot.site AND epoch = boot.epoch), time_ms) WHERE kind = 'boot'"),
     "P1.change_interval": switch_pump(600, 609),
     "P1.data_age": set_columns("actuations", data_age_ms=60_001),
     "P1.dry_run": set_columns("actuations", true_depth_m=0),
