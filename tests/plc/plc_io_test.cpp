@@ -116,6 +116,23 @@ TEST_P(PowerCutTest, TheStartLimitOutlastsIt) {
   EXPECT_NEAR(plc->now_ms - start_ms, 3'615'000, 15'000);
 }
 
+TEST_P(PowerCutTest, AStartCommandedJustBeforeItCounts) {
+  create_station();
+  store_override(0, 1);
+  plc->level_m = kDryLevelM;
+  boot_controller();
+  for (int index = 0; index < 6; ++index) {
+    measure_dry_run_s();
+    plc->level_m = 0.4F;
+    ASSERT_TRUE(run_until(120s, [&] { return plc->pumps[0].is_running; }));
+  }
+  run_for(kSamplePeriod);
+  cut_power();
+  store_override(0, 1);
+  run_for(600s);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
 TEST_P(PowerCutTest, TheMinimumRestOutlastsIt) {
   create_station();
   start_driven_pumps();

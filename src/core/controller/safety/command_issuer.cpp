@@ -272,6 +272,17 @@ ActuatorMask CommandIssuer::find_unresponsive_actuators(const Sample& sample) co
   return unresponsive;
 }
 
+void CommandIssuer::write_prepared_starts(const Sample& sample, Disk& disk) {
+  for (size_t index = 0; index < actuators_.size(); ++index) {
+    const std::optional<Command>& command = actuators_[index].prepared_command;
+    if (command && command->kind == CommandKind::kSet && command->value > 0 &&
+        config_.actuators[index].limits.kind == ActuatorKind::kPump &&
+        !is_pump_running(sample.actuators[index])) {
+      start_store_.write_commanded_start(disk, sample, index);
+    }
+  }
+}
+
 void CommandIssuer::send_durable_commands(Platform& platform) {
   for (Actuator& actuator : actuators_) {
     if (actuator.lockout_attempt == LockoutAttempt::kRepeated && actuator.prepared_command) {

@@ -43,6 +43,8 @@ class CommandIssuer {
 
   // Logs the outcomes of earlier commands, and AlarmCode::kStuckActuator.
   void observe(const Sample& sample, bool is_plausible, Disk& disk, AlarmLog& alarms);
+  // Call it between prepare_commands and the log's commit, whose sync covers these writes.
+  void write_prepared_starts(const Sample& sample, Disk& disk);
   // May sync `disk`, so call it after finish_commands.
   void store_starts(const Sample& sample, Disk& disk) { start_store_.store_starts(disk, sample); }
   // Logs AlarmCode::kHardwareTrip. Call it after any decision on `sample`.

@@ -57,17 +57,30 @@ int StartStore::count_lost_starts(uint8_t actuator_index, int64_t time_ms) const
       }));
 }
 
+void StartStore::write_commanded_start(Disk& disk, const Sample& sample, uint8_t actuator_index) {
+  const bool needed_writing = needs_writing_;
+  advance_time(sample.time_ms);
+  match_count(actuator_index, sample.actuators[actuator_index].starts_in_last_hour + 1);
+  commanded_mask_ |= 1U << actuator_index;
+  needs_writing_ = !write_state(disk) || needed_writing;
+}
+
 void StartStore::store_starts(Disk& disk, const Sample& sample) {
   advance_time(sample.time_ms);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
-    match_count(index, sample.actuators[index].starts_in_last_hour);
+    match_count(index, sample.actuators[index].starts_in_last_hour + (commanded_mask_ >> index & 1));
   }
+  commanded_mask_ = 0;
   if (needs_writing_) {
-    Block block{};
-    WireWriter{std::span(block).subspan<kChecksumSize>()}.write(state_);
-    seal_block(block, kSeed);
-    needs_writing_ = !(disk.write(kStartStoreOffset, block) && disk.sync());
+    needs_writing_ = !(write_state(disk) && disk.sync());
   }
+}
+
+bool StartStore::write_state(Disk& disk) const {
+  Block block{};
+  WireWriter{std::span(block).subspan<kChecksumSize>()}.write(state_);
+  seal_block(block, kSeed);
+  return disk.write(kStartStoreOffset, block);
 }
 
 // If a boot has set the clock back, the starts keep their ages.

@@ -20,6 +20,9 @@ class StartStore {
   int64_t get_loss_time_ms(uint8_t actuator_index) const {
     return (lost_mask_ >> actuator_index & 1U) != 0 ? power_up_ms_ : kNeverMs;
   }
+  // Adds a start that is about to be commanded on `sample`. The sync of the command's record makes it
+  // durable.
+  void write_commanded_start(Disk& disk, const Sample& sample, uint8_t actuator_index);
   // Follows the counts in `sample`, and writes only after a start. After a failure the next call tries again.
   void store_starts(Disk& disk, const Sample& sample);
 
@@ -38,6 +41,7 @@ class StartStore {
   };
 
   std::span<Start> get_starts() { return std::span(state_.starts).first(state_.start_count); }
+  bool write_state(Disk& disk) const;
   void advance_time(int64_t time_ms);
   static bool is_expiring(Start start);
   void erase_start(size_t position);
@@ -46,6 +50,7 @@ class StartStore {
   State state_;
   int64_t power_up_ms_ = kNeverMs;
   ActuatorMask lost_mask_ = 0;
+  ActuatorMask commanded_mask_ = 0;  // Pumps with a start that the current sample does not count yet.
   bool needs_writing_ = false;
 };
 
