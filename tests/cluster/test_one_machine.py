@@ -30,8 +30,10 @@ def test_storm_keeps_p1_to_p4_and_agrees_with_the_simulator(workspace):
 
     simulated = workspace.path / "simulated"
     assert run_program("run", workspace.scenario, "--duration-h", 1, "--out", simulated).returncode == 0
-    expected_ml = json.loads((simulated / "summary.json").read_text())["water"]["inflow_ml"]
-    assert summary["water"]["inflow_ml"] == pytest.approx(expected_ml, rel=0.001)
+    expected = json.loads((simulated / "summary.json").read_text())
+    assert summary["water"]["inflow_ml"] == pytest.approx(expected["water"]["inflow_ml"], rel=0.001)
+    for key in ("forcing_checksum", "checksums", "treatment"):
+        assert summary["run"][key] == expected["run"][key]
 
     for pattern in ("*.record", "*.toml"):
         assert not list(launcher.directory.rglob(pattern)), "link keys must not outlive the run"

@@ -3,6 +3,8 @@
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """
 import json
+import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -50,3 +52,31 @@ def test_passive_obeys_the_orders_of_the_scenario_that_it_is_compared_on():
     assert run_scenario(scenario)["river_spill_ml"] > 0
     if run_scenario(scenario, "--policy", "passive")["river_spill_ml"] == 0:
         pytest.fail("the gate stayed open under passive")
+
+
+def test_millilitres_of_dry_weather_overflow_are_no_harm():
+    for policy in "local", "passive":
+        run_program("run", write_scenario(), "--policy", policy, "--out", policy)
+    run_program("harm", "local", "passive")
+    summary = json.loads(Path("local/summary.json").read_text())
+    summary["control"]["dry_weather_overflow_ml"] += 12  # The difference measured on Bellinge.
+    Path("run.json").write_text(json.dumps(summary))
+    result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "harm", "run.json", "passive", "--json"],
+                            capture_output=True)
+    checks = json.loads(result.stdout)["checks"]
+    failed_names = {check["name"] for check in checks if check["status"] != "none"}
+    assert failed_names <= {"dry-overflow"}
+    if failed_names:
+        pytest.fail("12 ml count as harm")
+
+
+def test_nothing_is_left_to_gain_where_an_open_gate_is_optimal():
+    """The only gate discharges freely to treatment, so no control spills less than `passive`."""
+    scenario = write_scenario(model=TANK_MODEL.replace("CIRCULAR 0.15", "CIRCULAR 0.4"),
+                              rain="0,60\n10,0\n120,60\n130,0")
+    run_program("compare", scenario, "--policy", "mesh", "--jobs", 1, "--out", "out")
+    total = json.loads(Path("out/comparison.json").read_text())["total"]
+    gain_fraction = total["possible_gain_m3"] / total["policies"]["passive"]["spill_m3"]
+    assert gain_fraction < 0.7
+    if gain_fraction > 0.1:
+        pytest.fail(f"possible_gain_m3 is {gain_fraction:.0%} of the spill under passive")

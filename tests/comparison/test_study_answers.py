@@ -7,8 +7,9 @@ import shutil
 from pathlib import Path
 
 import pytest
-from tank_study import SHUT_GATE, TANK_MODEL, run_program, write_scenario
+from tank_study import SHUT_GATE, SHUT_GATE_TWICE, TANK_MODEL, run_program, write_scenario
 
+STUCK_GATE = '[[fault]]\nkind = "actuator_stuck"\nstart_s = 0\nduration_s = 20000\nsites = ["T1"]\n'
 # A manhole with a low rim drains into the tank.
 PONDING_MODEL = TANK_MODEL + """[OPTIONS]
 ALLOW_PONDING YES
@@ -56,9 +57,8 @@ def test_rain_after_the_run_is_no_stored_water():
 def test_a_later_storm_in_an_inflow_series_is_no_stored_water(plant):
     points = "".join(f"Q {hour} 0\nQ {hour + 0.1} 0.03\nQ {hour + 0.6} 0.03\nQ {hour + 0.7} 0\n"
                      for hour in (3, 75))
-    orders = SHUT_GATE.format(14_400) + SHUT_GATE.format(7200).replace("time_s = 0", "time_s = 268000")
     scenario = write_scenario(model=f"{TANK_MODEL}[INFLOWS]\nT1 FLOW Q\n[TIMESERIES]\n{points}", rain="0,0",
-                              tables=orders)
+                              tables=SHUT_GATE_TWICE)
     assert "Harm: none" in run_program("run", scenario, "--judge-harm", "--plant", plant, "--out", "run")
 
 
@@ -169,3 +169,43 @@ W2 RECT_OPEN 1 5 0 0
     assert mesh_m3 < total["policies"]["passive"]["spill_m3"] - 1000
     assert total["bound_m3"] <= mesh_m3
     assert total["estimate_m3"] is None or total["estimate_m3"] <= mesh_m3 + 0.5
+
+
+@pytest.mark.parametrize("changes, message", [({"rain": "0,20\n60,0"}, "rain or time series differ"),
+                                              ({"tables": STUCK_GATE}, "faults or orders differ"),
+                                              ({"rain": "0,10\n60,0\n200,0"}, "Harm: none")])
+def test_longer_runs_must_match_until_the_shorter_ones_end(changes, message):
+    scenario = write_scenario(rain="0,10\n60,0\n240,5\n300,0")
+    for policy in "mesh", "passive":
+        run_program("run", scenario, "--policy", policy, "--out", policy)
+        run_program("run", write_scenario("other", **changes), "--policy", policy, "--duration-h", 76,
+                    "--out", f"long-{policy}")
+    assert message in run_program("harm", "mesh", "passive", "--longer", "long-mesh", "long-passive",
+                                  expected_status=2 if "differ" in message else 0)
+
+
+@pytest.mark.parametrize("old, new, message", [
+    ('"WWTP"', '"RIVER"', "treatment outfalls differ"),
+    ("[storm]", 'other_outfalls = ["RIVER"]\n[storm]', "other_outfalls differ"),
+    ("[storm]", STUCK_GATE + "[storm]", "actuator_stuck faults differ"),
+    ("[storm]", STUCK_GATE.replace("actuator_stuck", "crash") + "[storm]", "Harm: none")])
+def test_a_summary_alone_identifies_its_outfall_classes_and_stuck_actuators(old, new, message):
+    scenario = Path(write_scenario())
+    for policy in "local", "passive":
+        run_program("run", scenario, "--policy", policy, "--out", policy)
+        shutil.copy(f"{policy}/summary.json", f"{policy}.json")
+        scenario.write_text(scenario.read_text().replace(old, new))
+    assert message in run_program("harm", "local.json", "passive.json",
+                                  expected_status=2 if "differ" in message else 0)
+
+
+@pytest.mark.parametrize("may_factor, june_factor, expected", [(0.5, 0.5, "true"), (0.5, 1, "false"),
+                                                               (1, 0.1, "true")])
+def test_dry_weather_counts_the_rain_after_its_monthly_factor(may_factor, june_factor, expected):
+    model = (TANK_MODEL.replace("06/01/2024", "05/31/2024\nSTART_TIME 23:30")
+             + '[INFLOWS]\nT1 FLOW "" FLOW 1 1 0.2\n'
+             + f"[ADJUSTMENTS]\nRAINFALL 1 1 1 1 {may_factor} {june_factor} 1 1 1 1 1 1\n")
+    run_program("run", write_scenario(model=model, rain="0,0.4\n60,0"), "--out", "run")
+    run_program("report", "run", "--no-baselines")
+    with open("run/spills.csv", newline="") as file:
+        assert [row["dry_weather"] for row in csv.DictReader(file)] == [expected]

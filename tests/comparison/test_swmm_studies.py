@@ -6,7 +6,7 @@ import os
 from pathlib import Path
 
 import pytest
-from tank_study import TANK_MODEL, run_program, write_scenario
+from tank_study import SHUT_GATE_TWICE, TANK_MODEL, run_program, write_interface_file, write_scenario
 
 pytestmark = pytest.mark.skipif("STORMMESH_SWMM_LIBRARY" not in os.environ,
                                 reason="STORMMESH_SWMM_LIBRARY is not set")
@@ -22,14 +22,28 @@ def run_scenario(scenario, *options):
     return json.loads(Path("run/summary.json").read_text())["water"]
 
 
+def run_standalone(model):
+    Path("initial.inp").write_text(model)
+    library = ctypes.CDLL(os.environ["STORMMESH_SWMM_LIBRARY"])
+    assert library.swmm_run(b"initial.inp", b"initial.rpt", b"initial.out") == 0
+
+
+def write_noaa_scenario(depths_by_hour, tables=""):
+    """Each depth is in hundredths of an inch, and falls in the hour before its key."""
+    rows = "".join(f"COOP:410427       202406{1 + hour // 24:02} {hour % 24:02}:00 {depth:<8} \n"
+                   for hour, depth in depths_by_hour.items())
+    Path("noaa.dat").write_text("STATION           DATE           HPCP     \n"
+                                f"----------------- -------------- -------- \n{rows}")
+    model = TANK_MODEL.replace("INTENSITY 0:05 1 TIMESERIES TS", 'VOLUME 1:00 1 FILE "noaa.dat" 410427 IN')
+    return write_scenario(model=model, rain="", tables=tables)
+
+
 @pytest.mark.parametrize("quality", ["", "[POLLUTANTS]\nTSS MG/L 0 0 0 0\n"])
 @pytest.mark.parametrize("warm_up", ["", "warmup_h = 0.1\n"])
 def test_a_hot_start_is_taken_when_a_rule_acts_on_a_driven_link(quality, warm_up):
     model = (f"{TANK_MODEL}{quality}[CONTROLS]\nRULE R\nIF NODE T1 DEPTH > 1\nTHEN ORIFICE G1 SETTING = 0\n"
              f'[INFLOWS]\nT1 FLOW "" FLOW 1 1 0.5\n[FILES]\nSAVE HOTSTART "{Path.cwd()}/initial.hsf"\n')
-    Path("initial.inp").write_text(model)
-    library = ctypes.CDLL(os.environ["STORMMESH_SWMM_LIBRARY"])
-    assert library.swmm_run(b"initial.inp", b"initial.rpt", b"initial.out") == 0
+    run_standalone(model)
     scenario = write_scenario(model=model.replace("SAVE HOTSTART", "USE HOTSTART"), tables=warm_up)
     passive = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
     local = run_scenario(scenario, "--plant", "swmm", "--policy", "local")
@@ -38,9 +52,10 @@ def test_a_hot_start_is_taken_when_a_rule_acts_on_a_driven_link(quality, warm_up
         assert local[key] == pytest.approx(passive[key], rel=1e-3)
 
 
-def test_the_monthly_factor_scales_the_first_rain_of_a_rain_file():
-    scenario = write_scenario(model=f"{TANK_MODEL}[ADJUSTMENTS]\nRAINFALL{' 1.3' * 12}\n",
-                              rain="0,0\n60,10\n120,0")
+@pytest.mark.parametrize("rain", ["0,0\n60,10\n120,0", ""], ids=["csv", "model"])
+def test_the_monthly_factor_scales_the_first_rain_of_a_rain_file(rain):
+    model = TANK_MODEL.replace("0:05", "1:00").replace("TS 0:00 0", "TS 1:00 10\nTS 2:00 0")
+    scenario = write_scenario(model=f"{model}[ADJUSTMENTS]\nRAINFALL{' 1.3' * 12}\n", rain=rain)
     inflows_ml = [run_scenario(scenario, "--policy", "passive", "--plant", plant)["inflow_ml"]
                   for plant in ("native", "swmm")]
     assert inflows_ml[1] == pytest.approx(inflows_ml[0], rel=0.02)
@@ -60,3 +75,73 @@ def test_a_routing_step_of_20_s_interrupts_no_flow():
     assert series_m3 == pytest.approx(flood_ml / 1e6, rel=0.02) and flood_ml > 1e9
     with open("run/annual.csv") as file:
         assert max(float(row["duration_h"]) for row in csv.DictReader(file)) == pytest.approx(2, abs=0.05)
+
+
+def test_rain_in_a_weather_service_format_is_not_dry_weather():
+    assert run_scenario(write_noaa_scenario({2: 50}), "--plant", "swmm")["river_spill_ml"] > 0
+    assert json.loads(Path("run/summary.json").read_text())["control"]["dry_weather_overflow_ml"] == 0
+    run_program("report", "run", "--no-baselines")
+    with open("run/spills.csv") as file:
+        assert {row["dry_weather"] for row in csv.DictReader(file)} == {""}
+
+
+def test_a_changed_file_in_a_weather_service_format_is_detected():
+    run_scenario(write_noaa_scenario({2: 50}), "--plant", "swmm")
+    assert "has changed" not in run_program("report", "run", "--no-baselines")
+    run_program("run", write_noaa_scenario({2: 90}), "--plant=swmm", "--policy=passive", "--out", "passive")
+    assert "has changed" in run_program("report", "run")
+    assert "rain or time series differ" in run_program("harm", "run", "passive", expected_status=2)
+
+
+def judge_run(scenario):
+    output = run_program("run", scenario, "--plant", "swmm", "--judge-harm", "--out", "run")
+    assert json.loads(Path("run/summary.json").read_text())["water"]["final_storage_ml"] > 40e6
+    return output
+
+
+def test_later_rain_in_a_weather_service_format_is_no_stored_water():
+    assert "Harm: none" in judge_run(write_noaa_scenario({2: 3, 76: 3}, SHUT_GATE_TWICE))
+
+
+@pytest.mark.parametrize("inflows", ["", "[INFLOWS]\nT1 FLOW Q\n[TIMESERIES]\nQ 0 0.002\nQ 1 0\n"])
+def test_a_later_storm_in_a_routing_interface_file_is_no_stored_water(inflows):
+    write_interface_file("flows.txt")
+    model = f"{TANK_MODEL}{inflows}[FILES]\nUSE INFLOWS flows.txt\n"
+    scenario = write_scenario(model=model, rain="", tables=SHUT_GATE_TWICE)
+    run_program("compare", scenario, "--plant", "swmm", "--policy", "mesh", "--out", "out")
+    total = json.loads(Path("out/comparison.json").read_text())["total"]
+    checks = total["policies"]["mesh"]["harm"]["checks"]
+    assert "72 h longer" in checks[-1]["text"] and checks[-1]["status"] == "none"
+    # The limit is 2% of the longer run's inflow, which must be that of the first storm.
+    assert checks[-1]["limit"] == pytest.approx(0.02 * (75.6 if inflows else 72), rel=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_a_later_storm_in_an_rdii_file_is_no_stored_water():
+    write_interface_file("rdii.txt")
+    model = (f"{TANK_MODEL}[HYDROGRAPHS]\nH RG1\nH ALL SHORT 0.1 1 1\n[RDII]\nT1 H 1\n"
+             "[FILES]\nUSE RDII rdii.txt\n")
+    output = judge_run(write_scenario(model=model, rain="", tables=SHUT_GATE_TWICE))
+    assert "of river spill" not in output and "of flooding" not in output
+    if "of final storage" in output:
+        pytest.fail("the storm at 75 h counts as stored water")
+
+
+@pytest.mark.parametrize("routing", ["DYNWAVE", pytest.param("KINWAVE", marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception))])
+def test_a_hot_start_is_taken_with_a_gate_on_a_conduit(routing):
+    model = (TANK_MODEL.replace("DYNWAVE", routing) + "[POLLUTANTS]\nTSS MG/L 0 0 0 0\n[JUNCTIONS]\nJ1 13 3\n"
+             "[CONDUITS]\nC1 J1 T1 200 0.013 0 2.5\n[XSECTIONS]\nC1 CIRCULAR 1 0 0 0\n"
+             f'[INFLOWS]\nJ1 FLOW "" FLOW 1 1 0.2\n[FILES]\nSAVE HOTSTART "{Path.cwd()}/initial.hsf"\n')
+    run_standalone(model)
+    scenario = write_scenario(model=model.replace("SAVE HOTSTART", "USE HOTSTART"))
+    expected = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
+    Path("sites.csv").write_text("node,actuators\nT1,G1\nJ1,C1\n")
+    try:
+        gated = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
+    except AssertionError as error:
+        assert "ERROR 333" in str(error)
+        pytest.fail("SWMM refuses the hot start file")
+    assert gated["flood_ml"] == 0 and gated["initial_storage_ml"] > 200e6
+    for key in ("initial_storage_ml", "river_spill_ml"):
+        assert gated[key] == pytest.approx(expected[key], rel=0.01)

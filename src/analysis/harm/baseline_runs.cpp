@@ -48,6 +48,11 @@ City extend_without_rain(City city, double extra_s) {
       city.has_replacement_rain = true;
     }
   }
+  if (!city.model.unread_forcing_paths.empty()) {
+    // Replacing the gauges would drop the storm in those files.
+    city.has_replacement_rain = false;
+    city.unread_rain_end_s = end_s;
+  }
   for (ExternalInflow& inflow : city.model.external_inflows) {
     if (inflow.series != kNoIndex && city.model.series[inflow.series].points.back().x > end_s + 1) {
       city.model.series.push_back(keep_base_flow(city.model.series[inflow.series], end_s));

@@ -47,12 +47,22 @@ void require_matching_run(const std::string& name, const json& summary, const js
   const json duration_s = find_value(reference, "/run/simulated_s");
   require_value("simulated_s", duration_s.is_number() ? json(duration_s.get<double>() + extra_s) : json());
   require_same(list_outfalls(summary) == list_outfalls(reference), "outfalls");
-  // The summaries of earlier releases have no checksum.
-  const json checksum = find_value(summary, "/run/forcing_checksum");
-  const json reference_checksum = find_value(reference, "/run/forcing_checksum");
-  require_same(
-      extra_s != 0 || checksum.is_null() || reference_checksum.is_null() || checksum == reference_checksum,
-      "rain or time series");
+  // The summaries of earlier releases lack these keys.
+  const auto require_same_key = [&](const std::string& key, const std::string& reference_key,
+                                    const char* subject) {
+    const json value = find_value(summary, "/run/" + key);
+    const json expected = find_value(reference, "/run/" + reference_key);
+    require_same(value.is_null() || expected.is_null() || value == expected, subject);
+  };
+  require_same_key("treatment", "treatment", "treatment outfalls");
+  require_same_key("other_outfalls", "other_outfalls", "other_outfalls");
+  if (extra_s == 0) {
+    require_same_key("forcing_checksum", "forcing_checksum", "rain or time series");
+    require_same_key("checksums/stuck_actuators", "checksums/stuck_actuators", "actuator_stuck faults");
+  } else {
+    require_same_key("checksums_before_drain/forcing", "checksums/forcing", "rain or time series");
+    require_same_key("checksums_before_drain/events", "checksums/events", "faults or orders");
+  }
 }
 
 }  // namespace stormmesh

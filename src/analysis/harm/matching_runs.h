@@ -7,8 +7,9 @@
 namespace stormmesh {
 
 // Throws InputError, which starts with `name`, unless `summary` is of `policy`, has the plant and the
-// outfalls of `reference`, and lasts `extra_s` longer. With `extra_s` 0 it must also have the same rain and
-// time series. The sites and the pipes may differ, as when a plan with new gates is judged.
+// outfalls of `reference`, and lasts `extra_s` longer. While `reference` lasts, it must also have the same
+// rain, time series and stuck actuators, and if `extra_s` is not 0 the same faults and orders.
+// The sites and the pipes may differ, as when a plan with new gates is judged.
 void require_matching_run(const std::string& name, const nlohmann::json& summary,
                           const nlohmann::json& reference, const std::string& policy, double extra_s = 0);
 

@@ -6,10 +6,9 @@
 #include <string>
 #include <vector>
 
-namespace stormmesh {
+#include "simulation/harness/scenario_checksums.h"
 
-// Water that `mesh` still stores at the end is harm only if it remains in runs that are this much longer.
-inline constexpr int kExtraDrainHours = 72;
+namespace stormmesh {
 
 // In ascending severity. kUndecided exceeds its limit, but a run that is missing could still acquit it.
 enum class HarmStatus : uint8_t { kNone, kUndecided, kHarm };

@@ -13,7 +13,10 @@ City load_run_city(const RunDescription& run) {
   };
   require_unchanged(compute_input_checksum(read_scenario(run.scenario_path)), run.input_checksum);
   City city = load_city(run.scenario_path, run.overrides);
-  require_unchanged(compute_forcing_checksum(city.model), run.forcing_checksum);
+  // The checksum of earlier releases does not cover the files that only SWMM reads.
+  if (run.forcing_checksum != compute_points_checksum(city.model)) {
+    require_unchanged(compute_forcing_checksum(city.model), run.forcing_checksum);
+  }
   return city;
 }
 

@@ -196,4 +196,18 @@ std::optional<std::string> insert_conduit_gates(const Model& model, std::span<co
   return inserter ? std::optional(std::move(*inserter).format_model()) : std::nullopt;
 }
 
+std::vector<ConduitGate> list_conduit_gates(const Model& model) {
+  const NameIndex link_names(model.links);
+  std::vector<ConduitGate> gates;
+  for (uint32_t link = 0; link < model.links.size(); ++link) {
+    if (model.links[link].kind != LinkKind::kOrifice) {
+      continue;
+    }
+    if (const auto pipe = link_names.find_index(model.links[link].name + std::string(kPipeSuffix))) {
+      gates.push_back({link, *pipe});
+    }
+  }
+  return gates;
+}
+
 }  // namespace stormmesh

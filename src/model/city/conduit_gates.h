@@ -18,4 +18,13 @@ std::string find_conduit_gate_problem(const Model& model, const Link& link, uint
 // `NODE~gateN`, where N counts the site's actuators from 1. The conduit continues from there as `NAME~pipe`.
 std::optional<std::string> insert_conduit_gates(const Model& model, std::span<const Site> sites);
 
+// The two links that insert_conduit_gates made of one conduit.
+struct ConduitGate {
+  uint32_t orifice;
+  uint32_t pipe;
+};
+
+// In the order of the orifices' rows.
+std::vector<ConduitGate> list_conduit_gates(const Model& model);
+
 }  // namespace stormmesh

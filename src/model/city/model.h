@@ -310,8 +310,9 @@ struct Model {
   std::vector<Expression> rule_expressions;  // Of rule_variables.
   // Features that move water and that Model cannot express. Only `--plant swmm` can run them.
   std::vector<ModelRemark> unsupported_features;
-  std::vector<ModelRemark> swmm_differences;   // Rows that SWMM refuses or reads otherwise.
-  std::vector<ModelRemark> skipped_sections;   // Those of other programs, by their header.
+  std::vector<std::filesystem::path> unread_forcing_paths;  // Rain, runoff and RDII that only SWMM reads.
+  std::vector<ModelRemark> swmm_differences;                // Rows that SWMM refuses or reads otherwise.
+  std::vector<ModelRemark> skipped_sections;                // Those of other programs, by their header.
   std::vector<uint32_t> ignored_line_numbers;  // All lines of those sections, which SWMM would refuse.
 };
 

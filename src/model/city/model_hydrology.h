@@ -21,6 +21,7 @@ struct RainGauge {
   std::vector<CurvePoint> intensities;
   double snow_factor = 1;
   std::optional<MapPoint> position;
+  bool has_unread_file = false;  // Only SWMM reads its format, so `intensities` is empty even if it rains.
 };
 
 enum class InfiltrationKind : uint8_t {
@@ -79,6 +80,7 @@ struct ExternalInflow {
   double series_scale = 1;
   double baseline_m3s = 0;
   uint32_t baseline_pattern = kNoIndex;
+  bool is_from_interface_file = false;
 };
 
 // Flow = average * the patterns' factors. At weekends a weekend pattern replaces the hourly one.
@@ -123,6 +125,8 @@ struct Evaporation {
 struct Climate {
   std::array<double, 12> rain_factors{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1};
   std::array<double, 12> conductivity_factors = rain_factors;
+
+  bool has_rain_factors() const { return rain_factors != Climate().rain_factors; }
   std::array<double, 12> added_evaporation_mps{};
   std::array<double, 12> added_temperature_k{};
   std::array<double, 12> wind_mps{};

@@ -1,7 +1,10 @@
 #include "model/plant/city_totals.h"
 
+#include <cmath>
+
 #include <algorithm>
 
+#include "model/plant/native/calendar.h"
 #include "model/plant/native/weather.h"
 
 namespace stormmesh {
@@ -51,6 +54,8 @@ float MeanRain::compute_mm_per_h(double start_s, double end_s) const {
     depth_m +=
         gauge_weights_[gauge] * native::integrate_rain_m(model_.gauges[gauge].intensities, start_s, end_s);
   }
+  depth_m *= model_.climate
+                 .rain_factors[native::get_calendar_time(model_, std::llround(1000 * start_s)).month_index];
   return end_s > start_s ? static_cast<float>(depth_m / (end_s - start_s) * 1000 * 3600) : 0;
 }
 

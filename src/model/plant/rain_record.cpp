@@ -7,12 +7,39 @@
 #include <set>
 #include <span>
 #include <tuple>
+#include <utility>
+
+#include "model/city/unit_conversions.h"
+#include "model/plant/native/calendar.h"
 
 namespace stormmesh {
 namespace {
 
 constexpr double kMsPerHour = 3.6e6;
 constexpr double kMmPerHourPerMps = 3.6e6;
+
+// The gauges' rain within the run, multiplied by the monthly factors of [ADJUSTMENTS].
+std::vector<RainGauge> scale_gauges(const Model& model) {
+  std::vector<RainGauge> gauges = model.gauges;
+  if (!model.climate.has_rain_factors()) {
+    return gauges;
+  }
+  for (RainGauge& gauge : gauges) {
+    const std::vector<CurvePoint> points = std::exchange(gauge.intensities, {});
+    double time_s = 0;
+    for (size_t index = 0; index + 1 < points.size(); ++index) {
+      const double end_s = std::min(points[index + 1].x, model.options.duration_s);
+      time_s = std::max(points[index].x, 0.0);
+      while (time_s < end_s) {
+        const native::CalendarTime time = native::get_calendar_time(model, std::llround(1000 * time_s));
+        gauge.intensities.push_back({time_s, points[index].y * model.climate.rain_factors[time.month_index]});
+        time_s = std::min<double>(end_s, (time.day_number + 1) * kSecondsPerDay - model.options.start_unix_s);
+      }
+    }
+    gauge.intensities.push_back({time_s, 0});
+  }
+  return gauges;
+}
 
 // Sweeps the points of all gauges in the order of time.
 std::vector<RainInterval> merge_gauges(std::span<const RainGauge> gauges, double duration_s) {
@@ -72,10 +99,11 @@ std::optional<int64_t> RainRecord::find_last_rain_ms(int64_t time_ms) const {
 }
 
 std::optional<RainRecord> make_rain_record(const Model& model) {
-  RainRecord record{merge_gauges(model.gauges, model.options.duration_s)};
+  RainRecord record{merge_gauges(scale_gauges(model), model.options.duration_s)};
   const bool has_inflow_series = std::ranges::any_of(
       model.external_inflows, [](const ExternalInflow& inflow) { return inflow.series != kNoIndex; });
-  if (model.gauges.empty() || (record.intervals.empty() && has_inflow_series)) {
+  if (model.gauges.empty() || std::ranges::any_of(model.gauges, &RainGauge::has_unread_file) ||
+      (record.intervals.empty() && (has_inflow_series || !model.unread_forcing_paths.empty()))) {
     return std::nullopt;
   }
   return record;
@@ -84,7 +112,7 @@ std::optional<RainRecord> make_rain_record(const Model& model) {
 std::optional<RainRecord> make_rain_record_by_gauge(const Model& model) {
   std::optional<RainRecord> record = make_rain_record(model);
   if (record && model.gauges.size() > 1) {
-    for (const RainGauge& gauge : model.gauges) {
+    for (const RainGauge& gauge : scale_gauges(model)) {
       record->gauge_intervals.push_back(merge_gauges({&gauge, 1}, model.options.duration_s));
     }
   }

@@ -31,8 +31,8 @@ struct RainRecord {
   std::optional<int64_t> find_last_rain_ms(int64_t time_ms) const;
 };
 
-// Returns nothing if the gauges do not describe the weather: the model has none, or they stay dry while it
-// has inflow time series, which may hold its storm.
+// Returns nothing if the gauges do not describe the weather: the model has none, one has an unread file, or
+// they stay dry while it has inflow time series or interface files, which may hold its storm.
 std::optional<RainRecord> make_rain_record(const Model& model);
 // The same with `gauge_intervals`.
 std::optional<RainRecord> make_rain_record_by_gauge(const Model& model);

@@ -92,6 +92,7 @@ struct PlantResult {
     transfer_values(archive, summary.policy, summary.plant, summary.seed, summary.ledger,
                     summary.continuity_error, summary.plant_statistics, summary.simulated_s,
                     summary.pump_starts_per_hour_limit, summary.outfalls, summary.floods, summary.ponds,
+                    summary.forcing_checksum, summary.checksums, summary.checksums_before_drain,
                     summary.years);
   }
 };

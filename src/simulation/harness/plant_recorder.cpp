@@ -78,11 +78,15 @@ RunSummary summarise_plant(const City& city, const RunOptions& options, const Pl
                      .plant = options.plant,
                      .seed = city.scenario.seed,
                      .forcing_checksum = compute_forcing_checksum(city.model),
+                     .checksums = compute_scenario_checksums(city, city.model.options.duration_s),
                      .ledger = hydraulics.compute_ledger(),
                      .continuity_error = hydraulics.compute_continuity_error(),
                      .years = plant.get_spill_meter().get_years(),
                      .plant_statistics = plant.compute_statistics(),
                      .simulated_s = city.model.options.duration_s};
+  if (const double end_s = summary.simulated_s - kExtraDrainHours * 3600; end_s > 0) {
+    summary.checksums_before_drain = compute_scenario_checksums(city, end_s);
+  }
   const std::span<const int64_t> outflows_ml = hydraulics.get_node_outflows_ml();
   for (size_t node = 0; node < city.model.nodes.size(); ++node) {
     if (city.discharge_classes[node] != DischargeClass::kFlood) {

@@ -12,6 +12,7 @@
 #include "platform/support/input_error.h"
 #include "platform/support/output_directory.h"
 #include "platform/support/text_file.h"
+#include "simulation/harness/scenario_checksums.h"
 
 namespace stormmesh {
 namespace {
@@ -127,7 +128,7 @@ uint32_t compute_input_checksum(const Scenario& scenario) {
   return checksum;
 }
 
-uint32_t compute_forcing_checksum(const Model& model) {
+uint32_t compute_points_checksum(const Model& model) {
   uint32_t checksum = 0;
   const auto add_points = [&](std::span<const CurvePoint> points) {
     checksum =
@@ -136,6 +137,10 @@ uint32_t compute_forcing_checksum(const Model& model) {
   std::ranges::for_each(model.gauges, add_points, &RainGauge::intensities);
   std::ranges::for_each(model.series, add_points, &Curve::points);
   return checksum;
+}
+
+uint32_t compute_forcing_checksum(const Model& model) {
+  return checksum_unread_forcing(model, compute_points_checksum(model));
 }
 
 RunDescription describe_run(std::string command, const City& city, const RunOptions& options) {

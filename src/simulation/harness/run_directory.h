@@ -52,6 +52,8 @@ std::vector<std::filesystem::path> list_input_paths(const Scenario& scenario);
 uint32_t compute_input_checksum(const Scenario& scenario);
 
 // Covers the rain and the time series, which a model may keep in files of its own.
+uint32_t compute_points_checksum(const Model& model);
+// Also covers the files that only SWMM reads.
 uint32_t compute_forcing_checksum(const Model& model);
 
 RunDescription describe_run(std::string command, const City& city, const RunOptions& options);

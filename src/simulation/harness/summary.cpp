@@ -190,6 +190,23 @@ std::string format_control(const RunSummary& summary) {
   return text;
 }
 
+Json make_checksums_json(const ScenarioChecksums& checksums) {
+  return {{"forcing", checksums.forcing},
+          {"stuck_actuators", checksums.stuck_actuators},
+          {"events", checksums.events}};
+}
+
+std::vector<std::string> list_outfalls(const RunSummary& summary, DischargeClass discharge) {
+  std::vector<std::string> names;
+  for (const OutfallVolume& outfall : summary.outfalls) {
+    if (outfall.discharge == discharge) {
+      names.push_back(outfall.name);
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 }  // namespace
 
 std::string format_summary_json(const RunSummary& summary) {
@@ -208,6 +225,10 @@ std::string format_summary_json(const RunSummary& summary) {
                     {"plant", get_plant_name(summary.plant)},
                     {"seed", summary.seed},
                     {"forcing_checksum", summary.forcing_checksum},
+                    {"checksums", make_checksums_json(summary.checksums)},
+                    {"checksums_before_drain", make_checksums_json(summary.checksums_before_drain)},
+                    {"treatment", list_outfalls(summary, DischargeClass::kTreatment)},
+                    {"other_outfalls", list_outfalls(summary, DischargeClass::kOther)},
                     {"wall_s", summary.wall_s},
                     {"simulated_s", summary.simulated_s},
                     {"missed_deadline_count", summary.sites.missed_deadline_count}}}};

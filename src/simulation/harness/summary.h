@@ -14,6 +14,7 @@
 #include "platform/support/serialiser.h"
 #include "simulation/audit/audit.h"
 #include "simulation/harness/run_options.h"
+#include "simulation/harness/scenario_checksums.h"
 #include "simulation/harness/site_statistics.h"
 
 namespace stormmesh {
@@ -34,6 +35,8 @@ struct RunSummary {
   PlantBackend plant = PlantBackend::kNative;
   uint64_t seed = 0;
   uint32_t forcing_checksum = 0;  // See compute_forcing_checksum.
+  ScenarioChecksums checksums;
+  ScenarioChecksums checksums_before_drain;  // Without the last kExtraDrainHours; 0 for a shorter run.
 
   WaterLedger ledger;
   std::optional<double> continuity_error;  // As a fraction of inflow, on a plant that cannot keep P3.

@@ -74,10 +74,10 @@ void read_adjustment(const Row& row, Reader& reader) {
     climate.rain_factors = read_monthly_values(row, 1, 1);
     std::ranges::replace_if(
         climate.rain_factors, [](double factor) { return factor < 0; }, 0);
-    if (std::ranges::min(climate.rain_factors) != std::ranges::max(climate.rain_factors)) {
+    if (climate.has_rain_factors()) {
       reader.add_swmm_difference(row.get_line_number(),
                                  "EPA SWMM can scale the first rain reading of a month by an earlier month's "
-                                 "factor; the native plant takes the reading's own month");
+                                 "factor, or not at all; stormmesh takes the reading's own month");
     }
   } else if (row.has_keyword(0, "CONDUCT")) {
     climate.conductivity_factors = read_monthly_values(row, 1, 1);

@@ -158,6 +158,8 @@ void read_gauge(const Row& row, Reader& reader, bool is_used, RainGauge& gauge) 
         convert_to_intensities(*readings, format, interval_s, get_unit_scales(units).rain_depth_m);
   } else {
     reader.add_unsupported_feature(row, fmt::format("the format of the rain file of gauge '{}'", gauge.name));
+    gauge.has_unread_file = true;
+    reader.model.unread_forcing_paths.push_back(absolute(reader.tables.resolve_path(row, 5)));
   }
 }
 
@@ -172,6 +174,12 @@ void read_gauges(Reader& reader, ModelRain rain) {
   reader.sections.visit_rows(kGaugeSection.prefix, kGaugeSection.asset_kind, [&](const Row& row) {
     read_gauge(row, reader, has_rain && !users[gauge].empty(), model.gauges[gauge]);
     ++gauge;
+  });
+  reader.sections.visit_rows("FILE", "file row", [&](const Row& row) {
+    if (rain == ModelRain::kRead && row.has_keyword(0, "USE") &&
+        row.find_keyword(1, {"RAINFALL", "RUNOFF", "RDII"}) && row.has_value(2)) {
+      model.unread_forcing_paths.push_back(absolute(reader.tables.resolve_path(row, 2)));
+    }
   });
 }
 

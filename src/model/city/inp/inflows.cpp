@@ -99,7 +99,8 @@ void read_interface_file(const Row& file_row, Reader& reader) {
     file_row.throw_unexpected(2, "file", "a routing interface file with flows for a node of the model");
   }
   for (auto& [node, series] : series_by_node) {
-    model.external_inflows.push_back({node, static_cast<uint32_t>(model.series.size())});
+    model.external_inflows.push_back(
+        {.node = node, .series = static_cast<uint32_t>(model.series.size()), .is_from_interface_file = true});
     model.series.push_back(std::move(series));
   }
 }

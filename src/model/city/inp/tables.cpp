@@ -157,10 +157,14 @@ void Tables::check_unused_tables() {
   }
 }
 
-std::pair<std::filesystem::path, std::string> Tables::read_named_file(const Row& row, size_t field) const {
+std::filesystem::path Tables::resolve_path(const Row& row, size_t field) const {
   std::string name(row.get_text(field, "file name"));
   std::ranges::replace(name, '\\', '/');  // Most models are saved on Windows.
-  const std::filesystem::path path = model_.path.parent_path() / name;
+  return model_.path.parent_path() / name;
+}
+
+std::pair<std::filesystem::path, std::string> Tables::read_named_file(const Row& row, size_t field) const {
+  const std::filesystem::path path = resolve_path(row, field);
   try {
     return {path, convert_to_utf8(read_text_file(path, kMaxDataFileBytes))};
   } catch (const InputError& error) {

@@ -30,6 +30,7 @@ class Tables {
   std::vector<CurvePoint> read_series(const Row& row, size_t field);
   // Reads the file that `field` names, relative to the model.
   std::pair<std::filesystem::path, std::string> read_named_file(const Row& row, size_t field) const;
+  std::filesystem::path resolve_path(const Row& row, size_t field) const;
 
  private:
   // The lines of a section, by their first field.

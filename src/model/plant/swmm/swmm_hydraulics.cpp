@@ -171,6 +171,7 @@ class SwmmHydraulics final : public Hydraulics {
     phase_duration_s_ = get_phase_duration_s(city_, phase);
     last_step_s_ = session_->get_value(Property::kRoutingStep);
     elapsed_s_ = 0;
+    rain_end_s_ = phase == RunPhase::kStorm ? city_.unread_rain_end_s : std::nullopt;
     inflow_ = withdrawal_ = {};
     outflows_.assign(model_.nodes.size(), {});
     link_flows_.assign(model_.links.size(), {});
@@ -193,7 +194,18 @@ class SwmmHydraulics final : public Hydraulics {
     return indices;
   }
 
+  // SWMM holds a gauge's value from the API in place of the gauge's source.
+  void stop_unread_rain() {
+    if (rain_end_s_ && elapsed_s_ + last_step_s_ >= *rain_end_s_) {
+      for (size_t gauge = 0; gauge < model_.gauges.size(); ++gauge) {
+        session_->set_value(Property::kGaugeRainfall, static_cast<int>(gauge), 0);
+      }
+      rain_end_s_.reset();
+    }
+  }
+
   void take_step() {
+    stop_unread_rain();
     for (auto& [link, driver] : drivers_) {
       driver.prepare_step(last_step_s_);
     }
@@ -320,6 +332,7 @@ class SwmmHydraulics final : public Hydraulics {
   double phase_duration_s_ = 0;
   double elapsed_s_ = 0;  // SWMM's own clock.
   double last_step_s_ = 0;
+  std::optional<double> rain_end_s_;
   FlowIntegral inflow_;
   FlowIntegral withdrawal_;  // Negative inflows, evaporation and seepage.
   std::vector<FlowIntegral> outflows_;

@@ -7,8 +7,10 @@
 #include <cmath>
 #include <iterator>
 #include <numeric>
+#include <set>
 #include <utility>
 
+#include "model/city/conduit_gates.h"
 #include "model/city/input_limits.h"
 #include "model/plant/hydraulics.h"
 #include "model/plant/native/weather.h"
@@ -47,6 +49,28 @@ bool has_rain_that_swmm_skips(const Model& model) {
   return std::ranges::any_of(model.gauges, [&](const RainGauge& gauge) {
     return std::ranges::adjacent_find(gauge.intensities, is_skipped) != gauge.intensities.end();
   });
+}
+
+// A routing interface file, which needs a row for every node at each time.
+std::string format_interface_file(const Model& model, const std::map<uint32_t, uint32_t>& series_by_node) {
+  std::string text =
+      fmt::format("SWMM5 Interface File\nstormmesh\n1\n1\nFLOW CMS\n{}\n", series_by_node.size());
+  std::set<int64_t> times_s;
+  for (const auto& [node, series] : series_by_node) {
+    text += model.nodes[node].name + "\n";
+    for (const CurvePoint& point : model.series[series].points) {
+      times_s.insert(std::llround(point.x));
+    }
+  }
+  text += "Node Year Mon Day Hr Min Sec FLOW\n";
+  for (const int64_t time_s : times_s) {
+    for (const auto& [node, series] : series_by_node) {
+      text += fmt::format("{} {:%Y %m %d %H %M %S} {:.9g}\n", model.nodes[node].name,
+                          fmt::gmtime(model.options.start_unix_s + time_s),
+                          model.series[series].interpolate(time_s));
+    }
+  }
+  return text;
 }
 
 class InputRewriter {
@@ -150,12 +174,20 @@ class InputRewriter {
     });
   }
 
-  void replace_inflows() {
+  void replace_inflows(const std::filesystem::path& work_directory) {
     const NameIndex node_names(model_.nodes);
     std::map<uint32_t, uint32_t> series_by_node;
+    std::map<uint32_t, uint32_t> interface_series_by_node;
     for (const ExternalInflow& inflow : model_.external_inflows) {
-      series_by_node[inflow.node] = inflow.series;
+      (inflow.is_from_interface_file ? interface_series_by_node : series_by_node)[inflow.node] =
+          inflow.series;
     }
+    editor_.edit_rows("FILE", [&](const inp::Row& row, Fields& fields) {
+      if (row.has_keyword(0, "USE") && row.has_keyword(1, "INFLOWS") && row.has_value(2)) {
+        fields[2] = work_directory / "INFLOWS";
+        write_text_file(fields[2], format_interface_file(model_, interface_series_by_node));
+      }
+    });
     const double unit_m3s = get_unit_scales(model_.options.flow_units).flow_m3s;
     editor_.append_line("[TIMESERIES]");
     editor_.edit_rows("INFLOW", [&](const inp::Row& row, Fields& fields) {
@@ -235,7 +267,7 @@ class InputRewriter {
       edit_for_warm_up(model_, get_phase_duration_s(city_, phase_), editor_);
     }
     std::map<uint32_t, std::string> stand_in_names = redirect_rule_actions();
-    if (!stand_in_names.empty()) {
+    if (!stand_in_names.empty() || !list_conduit_gates(model_).empty()) {
       extend_hot_start(stand_in_names.size(), work_directory / "EXTENDED_HOTSTART");
     }
     if (phase_ == RunPhase::kWarmUp || !stand_in_names.empty()) {
@@ -247,12 +279,13 @@ class InputRewriter {
   }
 
  private:
-  // SWMM refuses a file that lacks the two nodes and the link of each stand-in.
+  // SWMM refuses a file that lacks the assets of a conduit gate, or the two nodes and the link of a stand-in.
   void extend_hot_start(size_t stand_in_count, const std::filesystem::path& path) {
     editor_.edit_rows("FILE", [&](const inp::Row& row, Fields& fields) {
       if (row.has_keyword(0, "USE") && row.has_keyword(1, "HOTSTART") && fields.size() > 2) {
         const std::string content = read_text_file(editor_.resolve_path(fields[2]), kMaxDataFileBytes);
-        write_text_file(path, append_empty_assets(content, 2 * stand_in_count, stand_in_count));
+        write_text_file(path, append_empty_assets(append_conduit_gates(content, model_), 2 * stand_in_count,
+                                                  stand_in_count));
         fields[2] = path;
       }
     });
@@ -323,13 +356,14 @@ RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& driv
   InputRewriter rewriter(city, drivable_links, phase);
   rewriter.redirect_files(work_directory);
   rewriter.set_options();
-  // A model with an unsupported feature may have rain that was not read.
-  if (city.has_replacement_rain ||
-      (has_rain_that_swmm_skips(city.model) && city.model.unsupported_features.empty())) {
+  const Model& model = city.model;
+  const bool misreads_rain = has_rain_that_swmm_skips(model) ||
+                             (model.climate.has_rain_factors() && !model.options.ignores_rainfall);
+  if (city.has_replacement_rain || (misreads_rain && model.unread_forcing_paths.empty())) {
     rewriter.replace_rain();
   }
   if (city.has_replacement_inflows && phase == RunPhase::kStorm) {
-    rewriter.replace_inflows();
+    rewriter.replace_inflows(work_directory);
   }
   if (get_phase_duration_s(city, RunPhase::kWarmUp) > 0) {
     rewriter.remove_unrestorable_quality();

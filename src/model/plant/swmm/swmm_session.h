@@ -13,6 +13,7 @@ inline constexpr const char* kLibraryVariable = "STORMMESH_SWMM_LIBRARY";
 enum class ObjectType : int { kNode = 2, kLink = 3 };
 enum class Property : int {
   kRoutingStep = 3,
+  kGaugeRainfall = 100,
   kNodeDepth = 303,
   kNodeVolume = 305,
   kNodeLateralInflow = 306,

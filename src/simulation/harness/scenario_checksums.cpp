@@ -1,0 +1,94 @@
+#include "simulation/harness/scenario_checksums.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <set>
+#include <utility>
+
+#include "core/protocol/checksum.h"
+#include "model/city/city.h"
+
+namespace stormmesh {
+namespace {
+
+uint32_t checksum_bytes(const void* data, size_t size, uint32_t checksum) {
+  return compute_crc32c({static_cast<const uint8_t*>(data), size}, checksum);
+}
+
+uint32_t checksum_lines(const std::set<std::string>& lines) {
+  const std::string text = fmt::to_string(fmt::join(lines, "\n"));
+  return checksum_bytes(text.data(), text.size(), 0);
+}
+
+uint32_t checksum_forcing(const Model& model, double end_s) {
+  uint32_t checksum = 0;
+  for (size_t gauge = 0; gauge < model.gauges.size(); ++gauge) {
+    checksum = checksum_bytes(&gauge, sizeof gauge, checksum);
+    double intensity_mps = 0;
+    for (const CurvePoint& point : model.gauges[gauge].intensities) {
+      if (point.x < end_s && point.y != std::exchange(intensity_mps, point.y)) {
+        checksum = checksum_bytes(&point, sizeof point, checksum);
+      }
+    }
+  }
+  for (const Curve& series : model.series) {
+    for (const CurvePoint& point : series.points) {
+      if (point.x < end_s) {
+        checksum = checksum_bytes(&point, sizeof point, checksum);
+      }
+    }
+  }
+  return checksum_unread_forcing(model, checksum);
+}
+
+}  // namespace
+
+uint32_t checksum_unread_forcing(const Model& model, uint32_t checksum) {
+  std::string buffer(65'536, '\0');
+  for (const std::filesystem::path& path : model.unread_forcing_paths) {
+    // SWMM reports a file that it cannot open.
+    if (std::error_code error; !is_regular_file(path, error)) {
+      continue;
+    }
+    std::ifstream file(path, std::ios::binary);
+    while (file.read(buffer.data(), std::ssize(buffer)).gcount() > 0) {
+      checksum = checksum_bytes(buffer.data(), file.gcount(), checksum);
+    }
+  }
+  return checksum;
+}
+
+ScenarioChecksums compute_scenario_checksums(const City& city, double end_s) {
+  end_s = std::round(1000 * end_s) / 1000;  // Removes the rounding error of a duration in hours.
+  std::set<std::string> stuck_actuators;
+  std::set<std::string> events;
+  for (const Fault& fault : city.scenario.faults) {
+    if (fault.start_s >= end_s) {
+      continue;
+    }
+    const std::string interval =
+        fmt::format("{} {}", fault.start_s, std::min(fault.start_s + fault.duration_s, end_s));
+    events.insert(fmt::format("{} {} {} {}", get_fault_kind_name(fault.kind), interval, fault.value,
+                              fmt::join(fault.sites, " ")));
+    if (fault.kind != FaultKind::kActuatorStuck) {
+      continue;
+    }
+    for (const uint16_t site : fault.sites) {
+      for (const DrivenLink& actuator : city.sites[site].actuators) {
+        stuck_actuators.insert(fmt::format("{} {}", city.model.links[actuator.link].name, interval));
+      }
+    }
+  }
+  for (const OperatorEvent& event : city.scenario.operator_events) {
+    if (event.time_s < end_s) {
+      events.insert(fmt::format("{} {} {} {} {}", static_cast<int>(event.action), event.time_s,
+                                std::min(event.time_s + event.for_s, end_s), event.asset, event.setting));
+    }
+  }
+  return {checksum_forcing(city.model, end_s), checksum_lines(stuck_actuators), checksum_lines(events)};
+}
+
+}  // namespace stormmesh
