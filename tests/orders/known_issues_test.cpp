@@ -75,6 +75,28 @@ TEST_F(KnownOrderIssues, ALatchThatNoControllerSeesEndsAPendingOverride) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_order_set(target.actuator).contains(id)), "contains");
 }
 
+TEST_F(KnownOrderIssues, AReleaseOfAPendingOverrideSparesItsAuthorsEarlierOne) {
+  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
+  network.run_for(900);
+  target.stop();
+  submit_release("crew", "", submit_order(OrderAction::kOverride, 86'400));
+  network.run_for(600);
+  target.boot();
+  network.run_for(1800);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_order_set(target.actuator).contains(id)), "contains");
+}
+
+TEST_F(KnownOrderIssues, ALatchEndsAnOverrideAtAControllerThatLosesItsDisk) {
+  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
+  network.run_for(900);
+  target.stop();
+  target.actuator.orders = {};  // The PLC zeroes the orders when its latch is cleared.
+  target.disk = {};
+  target.boot();
+  network.run_for(3600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_order_set(target.actuator).contains(id)), "contains");
+}
+
 TEST_F(KnownOrderIssues, APendingOverrideOutlastsAClockStepDuringTheHistoriansDowntime) {
   target.stop();
   submit_order(OrderAction::kOverride, 3600);

@@ -78,10 +78,10 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
     throw InputError("order refused: " + answer->refusal);
   }
   if (answer->order_id == 0) {
-    throw std::runtime_error(
-        answer->warning.empty()
-            ? "the historian is catching up after its start and has not taken the order; send it again"
-            : answer->warning);
+    throw std::runtime_error(answer->warning.empty()
+                                 ? "the historian has not confirmed the order: it is catching up after its "
+                                   "start, or a message is delayed. The order may still arrive; send it again"
+                                 : answer->warning);
   }
   if (!answer->is_replicated) {
     throw std::runtime_error(

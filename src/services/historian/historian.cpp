@@ -349,8 +349,11 @@ OrderAnswer Historian::answer_submission(int64_t now_ms, const OrderSubmission& 
         answer = state.make_answer(now_ms, submission, request);
       } else if (!request.is_dry_run && state.has_site_orders(now_ms, request.site)) {
         answer.warning =
-            "the historian has not taken the release, since it cannot tell whether the release is later than "
-            "the orders of that name; send it again, or give --order";
+            request.action != OrderAction::kRelease
+                ? "another order on that asset overtook this one, which is not confirmed; send it again"
+                : "the historian has not taken the release, since it cannot tell whether the release is "
+                  "later than "
+                  "the orders of that name; send it again, or give --order";
       }
       if (is_shadow && answer.order_id != 0) {
         answer.warning = describe_shadow_site(state.catalogue[request.site]) +

@@ -171,11 +171,13 @@ OrderRequest resolve_submission(SessionTime now, const Catalogue& catalogue,
   request.is_age_known = ticket && ticket->is_age_known;
   request.is_dry_run = ticket && ticket->given.session_id != now.session_id;
   if (ticket && !request.is_dry_run) {
+    const int64_t max_age_ms =
+        now.time_ms - std::clamp(ticket->given.time_ms, -kMaxRecordTimeMs, now.time_ms);
+    request.transit_ms = max_age_ms - std::clamp<int64_t>(submission.age_ms, 0, max_age_ms);
     // No release can name a lockout that has never been stored, so it may replace any of its author's.
     const bool is_new_lockout = request.action == OrderAction::kLockout && !ticket->may_be_stored;
-    request.age_ms =
-        is_new_lockout ? 0 : now.time_ms - std::clamp(ticket->given.time_ms, -kMaxRecordTimeMs, now.time_ms);
-    request.age_error_ms = request.age_ms - std::clamp<int64_t>(submission.age_ms, 0, request.age_ms);
+    request.age_ms = is_new_lockout ? 0 : max_age_ms;
+    request.age_error_ms = is_new_lockout ? 0 : request.transit_ms;
   }
   for (size_t site = 0; site < catalogue.size(); ++site) {
     for (size_t index = 0; index < catalogue[site].actuators.size(); ++index) {

@@ -23,6 +23,19 @@ bool has_no_effect(const OrdersById& orders, const StoredOrder& order) {
          });
 }
 
+// Whether `order` is an override that is not known to have arrived, and that has been released, itself or
+// through its author's later one.
+bool is_override_withdrawn(const OrdersById& orders, const StoredOrder& order) {
+  return order.action == OrderAction::kOverride && !order.acknowledged_ms &&
+         std::ranges::any_of(orders, [&](const auto& entry) {
+           const auto target =
+               is_release(entry.second.action) ? orders.find(entry.second.target_id) : orders.end();
+           return target != orders.end() && target->second.action == OrderAction::kOverride &&
+                  target->second.sequence >= order.sequence &&
+                  is_same_author(target->second.author, order.author);
+         });
+}
+
 }  // namespace
 
 OrderLineage::OrderLineage(const OrdersById& orders) {
@@ -46,7 +59,13 @@ OrderLineage::OrderLineage(const OrdersById& orders) {
       replaceable_ids.push_back(order->id);
     } else if (!is_release(order->action)) {
       for (const uint32_t id : std::exchange(replaceable_ids, {})) {
-        successors_.emplace(id, order);
+        const StoredOrder& earlier = orders.at(id);
+        if (earlier.state != OrderState::kSuperseded && is_override_withdrawn(orders, *order) &&
+            !is_same_author(earlier.author, order->author)) {
+          replaceable_ids.push_back(id);
+        } else {
+          successors_.emplace(id, order);
+        }
       }
       if (order->action == OrderAction::kOverride || is_bug_planted("lockout_replaces_lockout")) {
         replaceable_ids.push_back(order->id);

@@ -9,6 +9,7 @@
 #include "core/protocol/planted_bug.h"
 #include "platform/support/input_error.h"
 #include "platform/support/random.h"
+#include "services/historian/orders/author_name.h"
 #include "services/historian/orders/lockout_replacement.h"
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/orders/order_records.h"
@@ -126,6 +127,19 @@ Precedence OrderQueue::compare_order(int64_t given_ms, const OrderRequest& reque
   return was_held ? Precedence::kEarlier : Precedence::kUnknown;
 }
 
+// The operator's program may have exited before an order that was stored while `request` was in transit. If
+// it still runs, its next repeat follows that order.
+bool OrderQueue::is_request_overtaken(int64_t now_ms, const OrderRequest& request) const {
+  const ActuatorId actuator = get_actuator(request);
+  return std::ranges::any_of(actuators_.at(actuator).orders, [&](const auto& item) {
+    const StoredOrder& order = item.second;
+    const bool has_conflict =
+        request.action == OrderAction::kOverride ||
+        (request.action == OrderAction::kLockout && is_same_author(order.author, request.author));
+    return order.submitted_ms > now_ms - request.transit_ms && is_new(actuator, order.id) && has_conflict;
+  });
+}
+
 void OrderQueue::add_new_order(StoredOrder order, int64_t given_ms) {
   const OrderReference reference{get_actuator(order), order.id};
   if (const StoredOrder* known = find_order(reference.first, order.id)) {
@@ -145,7 +159,7 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
       admit_request(request, make_requested_order(now_ms, select_id(request), request),
                     {catalogue_[actuator.site].actuators[actuator.index], entry, is_entry_current,
                      [&](const StoredOrder& order) { return compare_order(given_ms, request, order); }});
-  if (orders.empty() || request.is_dry_run) {
+  if (orders.empty() || request.is_dry_run || is_request_overtaken(now_ms, request)) {
     return std::nullopt;
   }
   Transaction transaction(database_);

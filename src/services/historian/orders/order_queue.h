@@ -53,7 +53,7 @@ class OrderQueue {
   bool has_orders_to_send() const { return !deliveries_.empty() || !copy_due_ms_.empty(); }
 
   // These two store a valid `request` in a transaction of their own. See admit_request for the exception, and
-  // for the empty result.
+  // for the empty result, which is also that of a request that another order may have overtaken.
   std::optional<StoredOrder> submit(int64_t now_ms, const OrderRequest& request, bool is_entry_current);
   StoredOrder store_refusal(int64_t now_ms, const OrderRequest& request, const std::string& refusal);
   // Stores the expiries up to `now_ms`, and schedules the renewal of copies.
@@ -101,6 +101,7 @@ class OrderQueue {
   };
 
   Precedence compare_order(int64_t given_ms, const OrderRequest& request, const StoredOrder& order) const;
+  bool is_request_overtaken(int64_t now_ms, const OrderRequest& request) const;
   void add_new_order(StoredOrder order, int64_t given_ms);
   void cancel_overrides(int64_t now_ms, ActuatorId actuator,
                         const std::function<bool(const StoredOrder&)>& precedes_latch);

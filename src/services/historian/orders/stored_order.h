@@ -31,6 +31,7 @@ struct OrderRequest {
   int64_t age_error_ms = 0;  // By how much `age_ms` may exceed the true age.
   bool is_age_known = true;  // Otherwise `age_ms` is no bound.
   bool is_dry_run = false;   // It may be refused, but is never stored.
+  int64_t transit_ms = 0;    // An upper bound on the time since the operator's program sent this repeat.
 };
 
 // Stored, so never renumbered.
