@@ -82,7 +82,7 @@ def test_an_ordinary_storm_keeps_p4_and_the_limits_on_wear(tmp_path, name):
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
 @pytest.mark.parametrize("name, changes, check, bound", [
     ("offline-tanks/60/60020/extreme", {}, "flooding", 20),
-    ("steep/60/60010/extreme", {"rain_mm_per_h": [8] * 18 + [70] * 4 + [0]}, "flooding", 200),
+    ("steep/60/60010/extreme", {"rain_mm_per_h": [8] * 18 + [70] * 4 + [0]}, "flooding", 80),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      "dry-overflow", 600),
     ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, "river-spill", 250),

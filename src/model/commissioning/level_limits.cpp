@@ -7,6 +7,8 @@
 #include "model/city/cross_section.h"
 #include "model/commissioning/link_ratings.h"
 
+#include "model/commissioning/actuator_selection.h"
+
 namespace stormmesh {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr double kSurgeDampingFactor = 0.8;
 constexpr double kPartFullFraction = 0.7;
 // P4 accepts no full depth under half of the limit.
 constexpr double kMinHeldFraction = 0.55;
+// A wet well stores at least this height above its highest start depth.
+constexpr double kMinWellStorageHeightM = 0.1;
 constexpr double kDepthStepM = 0.01;
 constexpr double kTwiceGravityMps2 = 19.62;
 
@@ -144,6 +148,22 @@ double compute_pump_start_limit_m(const SiteConfig& site) {
     depth_m -= kDepthStepM;
   }
   return std::max(depth_m, reach.dry_depth_m + kMinHeldFraction * (site.max_depth_m - reach.dry_depth_m));
+}
+
+double compute_well_storage_limit_m(const SiteConfig& site) {
+  if (site.reach.flood_flow_m3s == 0 || site.actuators[0].limits.kind != ActuatorKind::kPump) {
+    return INFINITY;
+  }
+  double depth_m = kMinHeldFraction * site.max_depth_m;
+  for (const ActuatorConfig& pump : site.actuators) {
+    depth_m =
+        std::max(depth_m, std::max(pump.start_depth_m, site.reach.dry_depth_m) + kMinWellStorageHeightM);
+    while (pump.limits.kind == ActuatorKind::kPump && depth_m < site.max_depth_m &&
+           estimate_starts_per_hour(site, pump, depth_m) > sum_allowed_starts_per_hour(site, pump)) {
+      depth_m += kDepthStepM;
+    }
+  }
+  return depth_m;
 }
 
 }  // namespace stormmesh

@@ -22,6 +22,8 @@ constexpr float kPeakTimePerReversalS = 20;
 constexpr float kPulseMemoryS = 1800;
 // No move toward the goal corrects less than this part of the reach's volume within the horizon.
 constexpr float kFillDeadband = 0.05F;
+// An opening toward the goal adds at most this part of the flow, or the local rule's flow if that is more.
+constexpr float kOpeningStepFraction = 0.3F;
 
 }  // namespace
 
@@ -219,14 +221,21 @@ std::optional<GateDriver::Move> GateDriver::close_for_governor(const Decision& d
   return Move{std::min(decision.setting, setting), MoveCause::kAllocation};
 }
 
-// Ahead of a cloudburst, the opening uses the travel that is reserved for the flood level.
+// Ahead of a cloudburst, the opening uses the travel that is reserved for the flood level. Otherwise it goes
+// in steps, so that the pressure can answer: the goal of a gate that has waited for a reversal can be several
+// times what the next overflow passes.
 std::optional<GateDriver::Move> GateDriver::open_for_goal(const Decision& decision) const {
   const ReleasePlan& plan = decision.input.plan;
   if (decision.flow_m3s >=
       (1 - compute_deadband(decision, 1)) * plan.goal_m3s - decision.compute_negligible_flow_m3s()) {
     return std::nullopt;
   }
-  const float setting = std::max(decision.setting, decision.find_goal_setting());
+  const float step_m3s = plan.is_cloudburst() || !plan.can_borrow
+                             ? INFINITY
+                             : std::max(decision.input.reach.config.reach.local_flow_m3s + kNegligibleFlowM3s,
+                                        kOpeningStepFraction * decision.flow_m3s);
+  const float setting = std::max(
+      decision.setting, decision.group.find_setting(std::min(plan.goal_m3s, decision.flow_m3s + step_m3s)));
   const bool can_open = plan.is_cloudburst()
                             ? wear_.can_afford_reversal(1, MovePriority::kProtective)
                             : wear_.can_afford_move(decision.setting, setting, MovePriority::kReleasing);
