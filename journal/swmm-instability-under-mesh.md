@@ -1,17 +1,30 @@
-# EPA SWMM is unstable under `mesh` (open)
+# EPA SWMM lost water under `mesh`
 
-**Found by** the case `gate-seizes-in-dry-weather`. On SWMM, N47 or N40 draws on its overflow share for over 30 minutes without true runoff, which breaks P4.
+**Found by** the case `gate-seizes-in-dry-weather`. The level below a drowned gate swung by 0.3 m, its site read a cloudburst, and P4 broke.
+SWMM lost up to a tenth of the water, which was missing from the spill, and the verdict still said "Harm: none".
 
-The level below a drowned gate swings by 0.3 m, and the site reads about 1 m3/s of runoff. SWMM's continuity error is -0.1% under `passive`. Under `mesh`, with radio seeds 52001 to 52004:
+**Cause.** SWMM solves a step by fixed-point iteration, and accepts the last iterate whether or not it has converged. A drowned orifice
+between small nodes makes it diverge unless the step is short. `VARIABLE_STEP` considers only conduits and the rate at which levels change.
 
-| variant | seeds that break P4 | continuity error |
-| --- | --: | --- |
-| d781cca, where the case's own seed passes | 2 | 6.1 to 9.4% |
-| the law of cad18ae | 3 | 6.6 to 8.5% |
-| the detector remembers the peak error of the outflow | 2 | 6.7 to 8.7% |
-| an outflow proves nothing until the backflow's volume has left | 3 | 6.4 to 11.6% |
-| `ROUTING_STEP` of 1 s in place of 2 s | 0 | 0.8 to 1.2% |
+The case under `mesh` at 18d5ffc. A range is over the radio seeds 52001 to 52004, and a single figure is of the first.
 
-So the cause is most likely the solver's step, and both changes to the detector were dropped. Next: cap the step in `swmm_input.cpp` where gates move, and measure the time that it costs.
+| variant | continuity error | river spill, m3 | CPU, s |
+| --- | ---: | ---: | ---: |
+| the model's step of 2 s | 6.6 to 9.6% | 9,138 to 10,077 | 13 |
+| `VARIABLE_STEP 0.75` | 6.7% | 10,046 | 13 |
+| `MAX_TRIALS 30` | 5.0% | 10,347 | 15 |
+| 1 s | 1.2% | 11,351 | 23 |
+| 0.5 s | -0.4% | 11,776 | 43 |
+| **2 s, halved after an unconverged step, down to 0.5 s** | -0.3 to -0.5% | 11,703 to 11,795 | 17 |
+| the same, down to 0.25 s | -0.3% | 11,756 | 20 |
+| 5 s | 13.5% | 8,125 | 6 |
+| 5 s, halved down to 0.5 s | -0.2% | 11,731 | 12 |
 
-Until then the case has `known_violations`: at most three of this kind and no other. The checks of harm still apply. It is not strict, because the outcome changes with radio timing.
+Two changes to the cloudburst detector were tried first, and did not keep P4.
+
+**Fix.** `StepLimiter`, under every policy. P4 holds with all four seeds. Some steps still do not converge at 0.5 s, and SWMM has other
+errors too, so beyond 2% the summary calls its volumes unreliable and the verdict is at best `undecided`.
+
+**Tests.** The case, whose verdict is `undecided` without the limiter, and `test_a_run_with_a_large_continuity_error_is_not_presented_as_good`.
+
+**Cost.** A third more time on this case, and 4% on 5 h of Lindmere's `cloudburst` under `passive`. A model that never converges runs at 0.5 s.

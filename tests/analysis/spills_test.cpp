@@ -100,6 +100,19 @@ TEST(SpillsTest, CountsByBlocksOf12And24Hours) {
   EXPECT_THAT(list_counts({{0, 1}, {40, 41}, {53, 54}}), ElementsAre(1, 1, 1));
 }
 
+// One example for each clause of the Environment Agency's method; see journal/spill-counting-rule.md.
+TEST(SpillsTest, FollowsEachClauseOfThe12And24HourMethod) {
+  // Counting starts at the first discharge, and the first 12 hours count once.
+  EXPECT_THAT(list_counts({{20, 21}, {25, 26}, {31, 32}}), ElementsAre(1, 0, 0));
+  // Each later block of 24 hours with a discharge counts once.
+  EXPECT_THAT(list_counts({{0, 36}}), ElementsAre(2));
+  EXPECT_THAT(list_counts({{0, 37}}), ElementsAre(3));
+  // Only a whole dry block ends the sequence. After 44 dry hours across two blocks, the next starts at 60 h.
+  EXPECT_THAT(list_counts({{0, 1}, {13, 14}, {58, 59}, {61, 62}}), ElementsAre(1, 1, 1, 1));
+  // After a dry block the sequence begins again, with 12 hours from the next discharge.
+  EXPECT_THAT(list_counts({{0, 1}, {58, 59}, {61, 62}, {70, 71}}), ElementsAre(1, 1, 0, 1));
+}
+
 TEST(SpillsTest, AttributesASpillDuringAnOutageToTheWholeOutage) {
   OutfallLog log = make_log({{40 * kMinuteMs, 50 * kMinuteMs}}, 2 * kHourMs);
   erase_readings(log, 30 * kMinuteMs, kHourMs);

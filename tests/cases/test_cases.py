@@ -1,7 +1,6 @@
 """Runs every case of cases.toml through the program, and checks it against the expectation stated there."""
 import json
 import os
-import re
 import sqlite3
 import subprocess
 import tomllib
@@ -40,23 +39,11 @@ class CaseRunner:
         return self.read_water(policy)
 
 
-def find_known_violations(result, known):
-    """Returns the audit's violations in `result`. Fails on any that `known` does not describe."""
-    violations = re.findall(rf"^ +at .*{known['text']}.*\n", result.stdout, re.MULTILINE)
-    total_count = sum(map(int, re.findall(r"checked, (\d+) violations", result.stdout)))
-    assert result.returncode == (1 if violations else 0), result.stdout + result.stderr
-    assert len(violations) == total_count <= known["max_count"], result.stdout
-    return violations
-
-
 def check_no_harm(case, runner):
     runner.compute_water("passive")
     known_failures = []
     for policy in ("local", "mesh"):
-        if known := case.get("known_violations", {}).get(f"{policy}/{runner.plant}"):
-            known_failures += find_known_violations(runner.run_policy(policy), known)
-        else:
-            runner.compute_water(policy)
+        runner.compute_water(policy)
         verdict = run_program("harm", runner.output_directory / policy, runner.output_directory / "passive")
         if bounds := case.get("known_harm", {}).get(f"{policy}/{runner.plant}"):
             checks = json.loads(run_program(*verdict.args[1:], "--json").stdout)["checks"]

@@ -3,8 +3,6 @@
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """
 import json
-import os
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -52,22 +50,6 @@ def test_passive_obeys_the_orders_of_the_scenario_that_it_is_compared_on():
     assert run_scenario(scenario)["river_spill_ml"] > 0
     if run_scenario(scenario, "--policy", "passive")["river_spill_ml"] == 0:
         pytest.fail("the gate stayed open under passive")
-
-
-def test_millilitres_of_dry_weather_overflow_are_no_harm():
-    for policy in "local", "passive":
-        run_program("run", write_scenario(), "--policy", policy, "--out", policy)
-    run_program("harm", "local", "passive")
-    summary = json.loads(Path("local/summary.json").read_text())
-    summary["control"]["dry_weather_overflow_ml"] += 12  # The difference measured on Bellinge.
-    Path("run.json").write_text(json.dumps(summary))
-    result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "harm", "run.json", "passive", "--json"],
-                            capture_output=True)
-    checks = json.loads(result.stdout)["checks"]
-    failed_names = {check["name"] for check in checks if check["status"] != "none"}
-    assert failed_names <= {"dry-overflow"}
-    if failed_names:
-        pytest.fail("12 ml count as harm")
 
 
 def test_nothing_is_left_to_gain_where_an_open_gate_is_optimal():

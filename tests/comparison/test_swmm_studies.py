@@ -145,3 +145,13 @@ def test_a_hot_start_is_taken_with_a_gate_on_a_conduit(routing):
     assert gated["flood_ml"] == 0 and gated["initial_storage_ml"] > 200e6
     for key in ("initial_storage_ml", "river_spill_ml"):
         assert gated[key] == pytest.approx(expected[key], rel=0.01)
+
+
+def test_a_run_with_a_large_continuity_error_is_not_presented_as_good():
+    """SWMM takes a conduit's volume from the depths at its ends, which is far off while a long one fills."""
+    model = (TANK_MODEL + "[JUNCTIONS]\nJ1 13 3\n[CONDUITS]\nC1 J1 T1 20000 0.013 0 0\n"
+             '[XSECTIONS]\nC1 CIRCULAR 2 0 0 0\n[INFLOWS]\nJ1 FLOW "" FLOW 1 1 0.2\n')
+    output = run_program("run", write_scenario(model=model), "--plant", "swmm", "--policy", "local",
+                         "--duration-h", 1, "--judge-harm", "--out", "run")
+    assert "these volumes are unreliable" in output
+    assert "Harm: undecided without runs that conserve water" in output and "--judge-harm" not in output

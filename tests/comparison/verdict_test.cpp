@@ -55,7 +55,7 @@ TEST(HarmVerdictTest, HarmStartsAboveEachLimit) {
            {"river-spill", "/water/river_spill_ml", 1500e6, 1501e6},
            {"storage", "/water/final_storage_ml", 2500e6, 2501e6},
            {"flooding", "/water/floods_ml", {{"B", 5e6}, {"C", 5e6}}, {{"B", 5e6}, {"C", 6e6}}},
-           {"dry-overflow", "/control/dry_weather_overflow_ml", 0, 1},
+           {"dry-overflow", "/control/dry_weather_overflow_ml", 1000, 1001},
            {"pump-starts", "/control/max_pump_starts_per_hour", 6, 7},
            {"gate-reversals", "/control/max_gate_reversals_per_hour", 12, 13},
            {"gate-duty", "/control/max_gate_duty_fraction", 0.25, 0.26}}) {
@@ -76,6 +76,31 @@ TEST(HarmVerdictTest, FloodingOfOneCubicMetreIsAllowedInASmallStorm) {
   };
   EXPECT_EQ(judge_flood(1e6), "none");
   EXPECT_EQ(judge_flood(1.1e6), "adds 1.1 m3 of flooding, most at B (limit 1 m3)");
+}
+
+TEST(HarmVerdictTest, TheLimitOfDryOverflowGrowsWithThatOfPassiveUpToOneCubicMetre) {
+  const char* pointer = "/control/dry_weather_overflow_ml";
+  for (const auto& [passive_ml, limit_ml] : {std::pair(50e6, 50e3), {5000e6, 1e6}}) {
+    const json passive = make_summary("passive", {{pointer, passive_ml}});
+    EXPECT_EQ(
+        judge_harm({make_summary("mesh", {{pointer, passive_ml + limit_ml - 1}}), passive}).get_status(),
+        HarmStatus::kNone);
+    EXPECT_EQ(
+        judge_harm({make_summary("mesh", {{pointer, passive_ml + limit_ml + 1}}), passive}).get_status(),
+        HarmStatus::kHarm);
+  }
+}
+
+TEST(HarmVerdictTest, ALargeContinuityErrorInEitherRunIsUndecided) {
+  const auto judge_errors = [](double run_percent, double passive_percent) {
+    const char* pointer = "/water/continuity_error_percent";
+    return judge_harm({make_summary("mesh", {{pointer, run_percent}}),
+                       make_summary("passive", {{pointer, passive_percent}})});
+  };
+  EXPECT_EQ(judge_errors(2, -2).format_text(), "none");
+  EXPECT_EQ(judge_errors(6.5, 0).format_text(),
+            "undecided without runs that conserve water: EPA SWMM's continuity error is 6.5% (limit 2%)");
+  EXPECT_EQ(judge_errors(0, -2.1).get_status(), HarmStatus::kUndecided);
 }
 
 TEST(HarmVerdictTest, WearThatPassiveHasTooIsNoHarm) {

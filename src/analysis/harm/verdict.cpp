@@ -8,6 +8,7 @@
 #include <map>
 #include <utility>
 
+#include "model/plant/swmm/swmm_hydraulics.h"
 #include "platform/support/input_error.h"
 
 namespace stormmesh {
@@ -20,9 +21,14 @@ constexpr double kMaxAddedRiverFraction = 0.005;
 constexpr double kMaxAddedFloodFraction = 0.0001;
 constexpr double kMaxAddedStorageFraction = 0.02;
 constexpr double kMinFloodLimitM3 = 1;
+// An outfall that discharges in dry weather under `passive` too, as a pond's does, varies with any change
+// upstream. The limit is this fraction of its volume, from a meter's resolution up to kMinFloodLimitM3.
+constexpr double kMaxAddedDryOverflowFraction = 0.001;
+constexpr double kMinDryOverflowLimitM3 = 0.001;
 constexpr double kMaxGateReversalsPerHour = 12;
 constexpr double kMaxGateDutyFraction = 0.25;
 
+constexpr const char* kContinuityCheckName = "continuity";
 constexpr double kMlPerM3 = 1e6;
 constexpr std::array<std::string_view, 3> kStatusNames = {"none", "undecided", "harm"};
 
@@ -76,6 +82,15 @@ class Judge {
                               kMaxAddedStorageFraction);
   }
 
+  HarmCheck check_dry_overflow() const {
+    const char* pointer = "/control/dry_weather_overflow_ml";
+    const double passive_ml = get_metric(passive_, pointer);
+    return make_volume_check("dry-overflow", "dry-weather overflow",
+                             (get_metric(run_, pointer) - passive_ml) / kMlPerM3,
+                             std::clamp(kMaxAddedDryOverflowFraction * passive_ml / kMlPerM3,
+                                        kMinDryOverflowLimitM3, kMinFloodLimitM3));
+  }
+
   // A fall at one node offsets no rise at another.
   HarmCheck check_flooding() const {
     double added_ml = 0;
@@ -125,10 +140,21 @@ class Judge {
   double inflow_m3_;
 };
 
-std::string join_checks(const std::vector<HarmCheck>& checks, HarmStatus status) {
+// Water that the solver loses is missing from the spill, so such runs cannot show that there is no harm.
+HarmCheck check_continuity(const JudgedRuns& runs) {
+  HarmCheck check{.name = kContinuityCheckName, .limit = kMaxContinuityErrorPercent};
+  for (const json* summary : {&runs.run, &runs.passive, &runs.longer_run, &runs.longer_passive}) {
+    check.value = std::max(check.value, std::abs(get_metric(*summary, "/water/continuity_error_percent")));
+  }
+  check.status = check.value <= check.limit ? HarmStatus::kNone : HarmStatus::kUndecided;
+  check.text = fmt::format("EPA SWMM's continuity error is {:.3g}% (limit {:g}%)", check.value, check.limit);
+  return check;
+}
+
+std::string join_checks(const std::vector<HarmCheck>& checks, HarmStatus status, bool is_continuity = false) {
   std::vector<std::string> texts;
   for (const HarmCheck& check : checks) {
-    if (check.status == status) {
+    if (check.status == status && (check.name == kContinuityCheckName) == is_continuity) {
       texts.push_back(check.storm.empty() ? check.text : fmt::format("{} in {}", check.text, check.storm));
     }
   }
@@ -143,12 +169,16 @@ HarmStatus HarmVerdict::get_status() const {
 
 std::string HarmVerdict::format_text() const {
   std::string text = join_checks(checks, HarmStatus::kHarm);
-  if (const std::string undecided = join_checks(checks, HarmStatus::kUndecided); !undecided.empty()) {
-    text += fmt::format(
-        "{}undecided without {}: {}", text.empty() ? "" : "; ",
-        needs_longer_runs ? fmt::format("runs that last {} h longer", kExtraDrainHours) : "a passive run",
-        undecided);
-  }
+  const auto append_undecided = [&](const std::string& missing_runs, bool is_continuity) {
+    if (const std::string undecided = join_checks(checks, HarmStatus::kUndecided, is_continuity);
+        !undecided.empty()) {
+      text += fmt::format("{}undecided without {}: {}", text.empty() ? "" : "; ", missing_runs, undecided);
+    }
+  };
+  append_undecided(
+      needs_longer_runs ? fmt::format("runs that last {} h longer", kExtraDrainHours) : "a passive run",
+      false);
+  append_undecided("runs that conserve water", true);
   return text.empty() ? "none" : text;
 }
 
@@ -182,13 +212,15 @@ HarmVerdict judge_harm(const JudgedRuns& runs) {
       {judge.check_flooding(),
        judge.check_added_volume("river-spill", "river spill", "/water/river_spill_ml",
                                 kMaxAddedRiverFraction),
-       judge.check_added_volume("dry-overflow", "dry-weather overflow", "/control/dry_weather_overflow_ml",
-                                0),
+       judge.check_dry_overflow(),
        judge.check_wear("pump-starts", " pump starts", "/control/max_pump_starts_per_hour", start_limit),
        judge.check_wear("gate-reversals", " gate reversals", "/control/max_gate_reversals_per_hour",
                         kMaxGateReversalsPerHour),
        judge.check_wear("gate-duty", "% gate duty", "/control/max_gate_duty_fraction", kMaxGateDutyFraction,
                         100)}};
+  if (runs.run.at("water").contains("continuity_error_percent")) {
+    verdict.checks.push_back(check_continuity(runs));
+  }
   if (runs.run.at("run").at("policy") != "mesh") {
     return verdict;
   }

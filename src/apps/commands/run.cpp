@@ -27,7 +27,9 @@ std::string format_harm_line(const City& city, const RunOptions& options, bool s
   }
   const HarmVerdict verdict = judge_harm(runs);
   return fmt::format("Harm: {}{}\n", verdict.format_text(),
-                     verdict.get_status() == HarmStatus::kUndecided ? ". Pass --judge-harm to decide" : "");
+                     !simulates_passive && verdict.get_status() == HarmStatus::kUndecided
+                         ? ". Pass --judge-harm to decide"
+                         : "");
 }
 
 }  // namespace

@@ -92,8 +92,14 @@ struct PlantResult {
     transfer_values(archive, summary.policy, summary.plant, summary.seed, summary.ledger,
                     summary.continuity_error, summary.plant_statistics, summary.simulated_s,
                     summary.pump_starts_per_hour_limit, summary.outfalls, summary.floods, summary.ponds,
-                    summary.forcing_checksum, summary.checksums, summary.checksums_before_drain,
                     summary.years);
+    // The file of release 8a19843 ends here.
+    if constexpr (requires { archive.is_at_end(); }) {
+      if (archive.is_at_end()) {
+        return;
+      }
+    }
+    transfer_values(archive, summary.forcing_checksum, summary.checksums, summary.checksums_before_drain);
   }
 };
 

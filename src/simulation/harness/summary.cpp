@@ -6,6 +6,8 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 
+#include "model/plant/swmm/swmm_hydraulics.h"
+
 namespace stormmesh {
 namespace {
 
@@ -135,6 +137,14 @@ std::string format_spills(const RunSummary& summary) {
   return text;
 }
 
+std::string format_continuity_error(double error_percent) {
+  return fmt::format(
+      "  {:<26}{:>14.3f} %{}\n", "continuity error", error_percent,
+      std::abs(error_percent) <= kMaxContinuityErrorPercent
+          ? ""
+          : fmt::format(", beyond {:g} %: these volumes are unreliable", kMaxContinuityErrorPercent));
+}
+
 std::string format_balance(const RunSummary& summary) {
   const WaterLedger& ledger = summary.ledger;
   const int64_t stored_ml = ledger.storage_ml - ledger.initial_storage_ml;
@@ -145,7 +155,7 @@ std::string format_balance(const RunSummary& summary) {
          (ledger.other_outflow_ml == 0 ? "" : format_volume_line("other outfalls", ledger.other_outflow_ml)) +
          format_volume_line(stored_ml < 0 ? "drawn from storage" : "added to storage", stored_ml) +
          (summary.continuity_error
-              ? fmt::format("  {:<26}{:>14.3f} %\n", "continuity error", 100 * *summary.continuity_error)
+              ? format_continuity_error(100 * *summary.continuity_error)
               : fmt::format("  {:<26}{:>14} ml\n", "imbalance", ledger.get_imbalance_ml()));
 }
 

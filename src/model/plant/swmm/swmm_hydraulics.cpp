@@ -14,6 +14,7 @@
 #include "model/city/inp/row.h"
 #include "model/city/unit_conversions.h"
 #include "model/plant/city_totals.h"
+#include "model/plant/swmm/step_limiter.h"
 #include "model/plant/swmm/swmm_input.h"
 #include "model/plant/swmm/swmm_link_driver.h"
 #include "model/plant/swmm/swmm_session.h"
@@ -166,6 +167,9 @@ class SwmmHydraulics final : public Hydraulics {
       drivers_.try_emplace(link, model_, model_.links[link],
                            stand_in == input.stand_in_names.end() ? nullptr : &stand_in->second, *session_);
     }
+    if (!runs_ahead_) {
+      step_limiter_.emplace(*session_);
+    }
     node_indices_ = find_indices(ObjectType::kNode, model_.nodes);
     link_indices_ = find_indices(ObjectType::kLink, model_.links);
     phase_duration_s_ = get_phase_duration_s(city_, phase);
@@ -216,6 +220,9 @@ class SwmmHydraulics final : public Hydraulics {
     last_step_s_ = elapsed_s - elapsed_s_;
     elapsed_s_ = elapsed_s;
     integrate_flows();
+    if (step_limiter_) {
+      step_limiter_->update_limit(last_step_s_);
+    }
   }
 
   void integrate_flows() {
@@ -326,6 +333,7 @@ class SwmmHydraulics final : public Hydraulics {
 
   std::optional<TemporaryDirectory> work_directory_{std::in_place};
   std::optional<Session> session_;
+  std::optional<StepLimiter> step_limiter_;  // Under every policy, if the city has actuators.
   std::map<uint32_t, LinkDriver> drivers_;
   std::vector<int> node_indices_;  // SWMM numbers assets in the order of the file's sections.
   std::vector<int> link_indices_;

@@ -9,6 +9,9 @@
 
 namespace stormmesh {
 
+// Beyond this continuity error, of either sign, a run's volumes are unreliable.
+inline constexpr double kMaxContinuityErrorPercent = 2;
+
 // EPA SWMM as the plant; docs/swmm.md lists its limits. Only `drivable_links` may be driven. `city`
 // must outlive the result, of which a process can have one at a time. Loads the library named by
 // STORMMESH_SWMM_LIBRARY, and throws InputError if that fails or SWMM rejects the model.

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdlib>
@@ -94,6 +95,10 @@ struct Session::Library {
   // A node's lateral inflow in the API is the net of inflows, withdrawals and transfers through street
   // inlets.
   const StepFlows* step_flows_cfs = load<StepFlows>("StepFlowTotals");
+  const int64_t* unconverged_step_count = load<int64_t>("NonConvergeCount");
+  // Setting the step through the API would turn VARIABLE_STEP off.
+  double* max_step_s = load<double>("RouteStep");
+  double* min_step_s = load<double>("MinRouteStep");
 };
 
 Session::Session(const std::filesystem::path& input_file, const std::filesystem::path& original_file)
@@ -136,6 +141,13 @@ double Session::take_step() {
     throw std::runtime_error(fmt::format("EPA SWMM failed:{}", describe_error()));
   }
   return elapsed_days;
+}
+
+int64_t Session::get_unconverged_step_count() const { return *library_->unconverged_step_count; }
+
+void Session::set_max_step_s(double step_s) {
+  *library_->max_step_s = step_s;
+  *library_->min_step_s = std::min(*library_->min_step_s, step_s);
 }
 
 int Session::find_index(ObjectType type, const std::string& name) const {

@@ -1,6 +1,7 @@
 // One running simulation inside EPA SWMM's shared library, which is loaded at run time.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -49,6 +50,10 @@ class Session {
 
   // Takes one routing step and returns the elapsed time in days, or 0 after the model's last step.
   double take_step();
+  // The dynamic wave steps that ended at MAX_TRIALS with a node's head outside HEAD_TOLERANCE.
+  int64_t get_unconverged_step_count() const;
+  // Replaces ROUTING_STEP, lowers MINIMUM_STEP to at most `step_s`, and keeps VARIABLE_STEP.
+  void set_max_step_s(double step_s);
 
   // Throws std::runtime_error if the model has no such object.
   int find_index(ObjectType type, const std::string& name) const;
