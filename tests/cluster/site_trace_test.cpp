@@ -87,6 +87,19 @@ TEST_F(SiteTraceTest, OnlyTheKernelThatRanTheLastLauncherHasKeptTheFiles) {
   EXPECT_FALSE(has_kernel_kept_files(paths));
 }
 
+TEST_F(SiteTraceTest, ACopyThatIsPutBackIsNotWhatTheKernelHasKept) {
+  record_kernel_boot(paths);
+  run_process(0, 1);
+  ASSERT_TRUE(has_kernel_kept_files(paths));
+  const test::TemporaryDirectory other_directory;
+  copy(directory.get_path(), other_directory.get_path(), std::filesystem::copy_options::recursive);
+  EXPECT_FALSE(has_kernel_kept_files(StatePaths(other_directory.get_path())));
+  // As `rsync --archive` leaves a file that it has rolled back.
+  const std::filesystem::path trace_path = paths.get_site_trace(kSite);
+  last_write_time(trace_path, last_write_time(trace_path) - std::chrono::seconds(1));
+  EXPECT_FALSE(has_kernel_kept_files(paths));
+}
+
 TEST_F(SiteTraceTest, P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged) {
   config.log.record_capacity = 2000;
   MemoryMedium disk;

@@ -1,5 +1,6 @@
 #include "simulation/cluster/site_trace.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -56,6 +57,23 @@ std::string read_kernel_boot_id(const std::filesystem::path& path = "/proc/sys/k
   std::string id;
   std::ifstream(path) >> id;
   return id;
+}
+
+// A copy either loses the times of its files, and so this one of the boot id, or sets them, which leaves a
+// trace with a later time of change than of modification.
+const std::filesystem::file_time_type kBootIdTime =
+    std::chrono::file_clock::from_sys(std::chrono::sys_seconds());
+
+bool is_directory_a_copy(const StatePaths& paths) {
+  const auto is_copied_trace = [&](const std::filesystem::path& path) {
+    struct stat status {};
+    return path.extension() == paths.get_site_trace(0).extension() && stat(path.c_str(), &status) == 0 &&
+           std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) !=
+               std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  };
+  return last_write_time(paths.get_kernel_boot_id()) != kBootIdTime ||
+         std::ranges::any_of(std::filesystem::directory_iterator(paths.get_sites_directory()),
+                             is_copied_trace);
 }
 
 class EvidenceExporter {
@@ -247,7 +265,7 @@ int64_t read_last_traced_ms(const StatePaths& paths, SiteIndex site) {
 
 bool has_kernel_kept_files(const StatePaths& paths) {
   const std::string id = read_kernel_boot_id();
-  return !id.empty() && id == read_kernel_boot_id(paths.get_kernel_boot_id());
+  return !id.empty() && id == read_kernel_boot_id(paths.get_kernel_boot_id()) && !is_directory_a_copy(paths);
 }
 
 void reset_site_status(SiteStatusPage& page, bool has_kept_files) {
@@ -258,6 +276,8 @@ void reset_site_status(SiteStatusPage& page, bool has_kept_files) {
 void record_kernel_boot(const StatePaths& paths) {
   // If the write fails, the next launcher trusts no tracer.
   std::ofstream(paths.get_kernel_boot_id()) << read_kernel_boot_id();
+  std::error_code error;
+  last_write_time(paths.get_kernel_boot_id(), kBootIdTime, error);
 }
 
 void export_site_traces(const StatePaths& paths, std::span<const SiteIndex> sites) {

@@ -101,8 +101,8 @@ class SiteTraceWriter {
 // A time that the site's last process had reached; 0 if it has no trace.
 int64_t read_last_traced_ms(const StatePaths& paths, SiteIndex site);
 
-// For a launcher that starts: whether the kernel has run without a break since the last one did. The
-// files then hold every write, synced or not.
+// For a launcher that starts: whether the kernel has run without a break since the last one did, and no
+// copy has been put back. The files then hold every write, synced or not.
 bool has_kernel_kept_files(const StatePaths& paths);
 // For a launcher that starts. After a power loss it trusts no tracer.
 void reset_site_status(SiteStatusPage& page, bool has_kept_files);
