@@ -437,6 +437,17 @@ TEST_F(Replicas, NewGatewaysThatAllWaitForAnEpochGetOneAtOnce) {
   EXPECT_EQ(historian.answer_epoch_request(0, 2, true), std::nullopt) << "no replica holds its reservation";
 }
 
+TEST_F(Replicas, P2OnlyTheBootWhoseAnswerWasLostGetsEpochOneAgain) {
+  NetworkPlan plan = make_chain_plan(3);
+  plan.gateways = {0};
+  Historian& historian = *network.emplace(plan).historian;
+  EXPECT_EQ(historian.answer_epoch_request(0, 0, true, 500), 0);
+  EXPECT_EQ(historian.answer_epoch_request(0, 0, true, 500), 0);
+  for (const int64_t boot_ms : {0, 501}) {
+    EXPECT_GE(historian.answer_epoch_request(0, 0, true, boot_ms), kFirstClockEpoch - 1);
+  }
+}
+
 TEST_F(Replicas, P2EpochOneIsGivenOnceEvenIfNoRecordOfItArrives) {
   network.emplace(make_chain_plan(3));
   network->sites[1].stop();

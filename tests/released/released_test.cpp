@@ -114,6 +114,12 @@ TEST_F(Release723307f, AReaderSeesEverythingAndChangesNothing) {
   EXPECT_EQ(read_file_bytes(path), bytes);
 }
 
+TEST_F(Release723307f, AReaderOfAnEarlierVersionKnowsThatItHasACopy) {
+  EXPECT_TRUE(Database(path, StoreAccess::kReadOnly).get_connection().is_temporary_copy());
+  start_historian();
+  EXPECT_FALSE(Database(path, StoreAccess::kReadOnly).get_connection().is_temporary_copy());
+}
+
 TEST_F(Release723307f, AHistorianMigratesItAndKeepsItsLockout) {
   EXPECT_THAT(
       [&] {

@@ -234,6 +234,34 @@ TEST_P(Backup, AMoveToAnotherStoreKeepsWhatHasArrivedSinceTheBackup) {
   EXPECT_EQ(HistorianReader(other_location).read_alarm_actions().size(), 2);
 }
 
+TEST_P(Backup, AMoveCopiesTheHistoryOfAnOldStoreThatReturnsAfterASecondMove) {
+  const fs::path old_path = directory.get_path() / "old.sqlite";
+  const fs::path unmounted_path = directory.get_path() / "unmounted.sqlite";
+  const fs::path last_path = directory.get_path() / "last.sqlite";
+  restore_to(unmounted_path);
+  restore_to(last_path);
+  {
+    Database database(unmounted_path, StoreAccess::kReadWrite);
+    LevelTable(database).insert_row({1, 1500, 2000, 0, 40});
+  }
+  add_history(2000, "after");
+  store.historian.reset();
+  ServerSettings settings{store.location, store.catalogue, derive_historian_keys({}, 2)};
+  HistorianServer historian_server(
+      settings, {},
+      [] { return HistorianOptions{.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}}; },
+      [](const std::runtime_error& error) { EXPECT_THAT(error.what(), HasSubstr("old.sqlite")); });
+  historian_server.add_previous_store(old_path);
+  historian_server.open_store(3000);
+  settings.store = last_path;
+  historian_server.change_settings(4000, settings);
+  EXPECT_EQ(read_levels(last_path).size(), 2);
+  rename(unmounted_path, old_path);
+  historian_server.advance(100'000);
+  EXPECT_EQ(read_levels(last_path).size(), 3);
+  EXPECT_NE(historian_server.find_historian(), nullptr);
+}
+
 TEST_P(Backup, ARunningHistorianAcceptsAStoreThatHoldsTheHistory) {
   HistorianConfig running{.store = "old.sqlite"};
   for (const CatalogueSite& site : store.catalogue) {

@@ -95,6 +95,17 @@ TEST_P(RowRepair, ADamagedRowStopsItsReadersUntilTheHistorianHasTakenItFromTheBa
   }
 }
 
+TEST_P(RowRepair, ABackupWithoutChecksumsRepairsARow) {
+  back_up_store(store.location, backup_path);
+  run_sql(backup_path, "UPDATE level_rows SET checksum = 0");
+  store.restart();
+  const std::vector<int64_t> checksums = compute_checksums("level_rows");
+  damage_row("level_rows", "depth_mm = 44");
+  EXPECT_THROW(store.commit_full_scrub(), DamagedRowError);
+  store.restart();
+  EXPECT_EQ(compute_checksums("level_rows"), checksums);
+}
+
 TEST_P(RowRepair, P3WithoutABackupTheCatalogueAndTheTotalsAreDerivedAgain) {
   for (const auto& [table, assignment] : {std::pair{"sites", "site_id = 64"},
                                           {"actuators", "name = 'gatd'"},

@@ -10,6 +10,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kSelectMarkerPageEnd =
+    "SELECT rootpage * page_size FROM sqlite_schema, pragma_page_size WHERE name = 'store_state'";
+
 class StaleLog : public testing::Test {
  protected:
   // The file then holds 5 records, and its -wal none.
@@ -85,9 +88,7 @@ TEST_F(StaleLog, P2TheLogOfAKilledHistorianIsAppliedAtAnyStageOfItsCheckpoint) {
 TEST_F(StaleLog, P2AFlippedBitInTheMarkerDoesNotCostTheLog) {
   store.commit_reading(6);
   Database database(path, StoreAccess::kReadOnly);
-  const int64_t page_end = query_integer(
-      database,
-      "SELECT rootpage * page_size FROM sqlite_schema, pragma_page_size WHERE name = 'store_state'");
+  const int64_t page_end = query_integer(database, kSelectMarkerPageEnd);
   for (int64_t offset = page_end - 24; offset < page_end; ++offset) {
     remove_database(copy_path);
     copy_database();
@@ -95,6 +96,21 @@ TEST_F(StaleLog, P2AFlippedBitInTheMarkerDoesNotCostTheLog) {
     std::fstream file(copy_path);
     const int byte = file.seekg(offset).get();
     file.seekp(offset).put(static_cast<char>(byte ^ 1)).flush();
+    EXPECT_EQ(count_copied_records(), 6) << offset;
+  }
+}
+
+TEST_F(StaleLog, P2APageThatACheckpointHasTornDoesNotCostTheLog) {
+  store.commit_reading(6);
+  Database database(path, StoreAccess::kReadOnly);
+  const std::string sector(4096, '\0');
+  const int64_t page_end = query_integer(database, kSelectMarkerPageEnd);
+  for (const int64_t offset : {int64_t{0}, page_end - std::ssize(sector)}) {
+    remove_database(copy_path);
+    copy_database();
+    copy_log();
+    std::fstream(copy_path).seekp(offset) << sector;
+    const TestHistorian other{copy_path};
     EXPECT_EQ(count_copied_records(), 6) << offset;
   }
 }

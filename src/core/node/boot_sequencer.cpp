@@ -58,8 +58,11 @@ std::optional<BootState> BootSequencer::try_boot(Duration uptime, int64_t wall_m
   if (uptime < next_attempt_) {
     return std::nullopt;
   }
-  if (phase_ == Phase::kReadingCounter && !compare_counts(uptime, io_module)) {
-    return delay_attempt(uptime, Blocker::kIoModule);
+  if (phase_ == Phase::kReadingCounter) {
+    boot_ms_ = std::max<int64_t>(wall_ms, 0);
+    if (!compare_counts(uptime, io_module)) {
+      return delay_attempt(uptime, Blocker::kIoModule);
+    }
   }
   if (phase_ == Phase::kAwaitingAnswer) {
     // A clock that is not set would give every new disk the same epoch.
@@ -122,7 +125,8 @@ std::optional<EpochRequest> BootSequencer::take_request(Duration uptime) {
     return std::nullopt;
   }
   next_request_ = uptime + (uptime < answer_deadline_ ? kRequestPeriod : kAnnouncementPeriod);
-  return phase_ == Phase::kRunning ? EpochRequest{false, count_, boot_ms_} : EpochRequest{needs_epoch()};
+  return phase_ == Phase::kRunning ? EpochRequest{false, count_, boot_ms_}
+                                   : EpochRequest{needs_epoch(), 0, boot_ms_};
 }
 
 bool BootSequencer::handle_answer(const EpochAnswer& answer) {

@@ -16,7 +16,7 @@ namespace stormmesh {
 struct EpochRequest {
   bool needs_epoch = false;    // Neither the disk nor the I/O module has a count.
   uint32_t running_epoch = 0;  // 0 before the boot.
-  int64_t boot_ms = 0;         // On the wall clock. It tells two boots with one epoch apart.
+  int64_t boot_ms = 0;         // On the wall clock. It tells two boots apart; 0 if unknown.
 
   static void transfer_fields(auto& archive, auto& self) {
     archive.transfer(self.needs_epoch);

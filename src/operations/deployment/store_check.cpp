@@ -51,8 +51,8 @@ StoreLocation load_checked_store_location(const Deployment& deployment) {
   StoreLocation location = deployment.load_store_location();
   Database store = open_input_store(location, StoreAccess::kReadOnly);
   check_deployment_id(store, deployment.get_record().deployment_id);
-  // A store of an earlier release is read through a copy, which no commit changes.
-  if (std::holds_alternative<std::filesystem::path>(location) && read_deployment_id(store) &&
+  if (std::holds_alternative<std::filesystem::path>(location) &&
+      !store.get_connection().is_temporary_copy() &&
       is_historian_on_other_store(deployment.load_historian(), store)) {
     throw InputError(fmt::format(
         "{}: the running historian commits to another file; set `store` in field.toml to that file's "

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "services/historian/record_table.h"
 
@@ -96,6 +97,11 @@ class Connection {
   // For a reader, before its first query: if an index differs from its table, it reads a copy with new
   // indexes.
   virtual void bypass_damaged_indexes() {}
+  // For a reader, before its first query: if a page is damaged, it reads a copy of the readable rows. Returns
+  // the tables that may have lost some.
+  virtual std::vector<std::string> bypass_damaged_pages() { return {}; }
+  // Whether a reader has a copy open, which no commit to the store changes.
+  virtual bool is_temporary_copy() const { return false; }
   // So that the next queries read the disk.
   virtual void discard_cached_pages() {}
 

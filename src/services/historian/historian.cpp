@@ -379,7 +379,8 @@ void Historian::handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_ms
   implementation_->await_announced_epochs().add_boot(site, epoch, boot_ms);
 }
 
-std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteIndex site, bool needs_epoch) {
+std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteIndex site, bool needs_epoch,
+                                                        int64_t boot_ms) {
   Implementation& state = *implementation_;
   if (needs_epoch) {
     state.replicator.skip_replica(site);
@@ -396,7 +397,8 @@ std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteInde
   if (!needs_epoch) {
     return epoch;
   }
-  const std::optional<bool> is_new = epoch == 0 ? state.replicator.claim_first_epoch(now_ms, site) : false;
+  const std::optional<bool> is_new =
+      epoch == 0 ? state.replicator.claim_first_epoch(now_ms, site, boot_ms) : false;
   if (!is_new) {
     return std::nullopt;
   }

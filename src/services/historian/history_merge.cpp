@@ -166,8 +166,13 @@ std::optional<std::string_view> find_table_with_missing_rows(Database& part, Dat
   return std::nullopt;
 }
 
-void carry_over_history(const StoreLocation& old_location, Database& target) {
-  Database source(old_location, StoreAccess::kReadOnly);
+std::vector<std::string> carry_over_history(Database& source, Database& target) {
+  std::vector<std::string> damaged_tables = source.get_connection().bypass_damaged_pages();
+  if (std::holds_alternative<std::filesystem::path>(source.get_location())) {
+    for (const std::string_view table : hide_damaged_rows(source)) {
+      damaged_tables.emplace_back(table);
+    }
+  }
   check_same_history(source, target);
   check_catalogue(source, read_stored_catalogue(target));
   Transaction transaction(target);
@@ -175,9 +180,12 @@ void carry_over_history(const StoreLocation& old_location, Database& target) {
   merge_alarm_actions(source, target);
   merge_statuses(source, target);
   merge_conflicts(source, target);
+  // Once the historian has run on `target`, its heartbeat no longer dates the backup.
+  const int64_t target_ms = read_heartbeat_ms(target);
   merge_levels(source, target,
-               std::min(read_heartbeat_ms(source), read_heartbeat_ms(target)) - kMaxStatusDelayMs);
+               target_ms <= read_heartbeat_ms(source) ? target_ms - kMaxStatusDelayMs : INT64_MIN);
   transaction.commit();
+  return damaged_tables;
 }
 
 }  // namespace stormmesh

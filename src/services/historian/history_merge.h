@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "services/historian/database.h"
 
@@ -22,6 +24,7 @@ std::optional<std::string_view> find_table_with_missing_rows(Database& part, Dat
 
 // For a historian that moves to a store into which a backup has been restored: adds what it has stored since
 // that backup. The records follow from the replicas and the sites. Call prepare_database on `target` first.
-void carry_over_history(const StoreLocation& old_location, Database& target);
+// Returns the tables whose damaged rows were left out.
+std::vector<std::string> carry_over_history(Database& source, Database& target);
 
 }  // namespace stormmesh

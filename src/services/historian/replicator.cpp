@@ -133,7 +133,7 @@ std::optional<uint32_t> Replicator::find_last_epoch(int64_t now_ms, SiteIndex si
   return last_epochs_.at(site);
 }
 
-std::optional<bool> Replicator::claim_first_epoch(int64_t now_ms, SiteIndex site) {
+std::optional<bool> Replicator::claim_first_epoch(int64_t now_ms, SiteIndex site, int64_t boot_ms) {
   if (!reserved_sites_.contains(site)) {
     reserve_epoch(site);
     unclaimed_sites_.insert(site);
@@ -143,7 +143,12 @@ std::optional<bool> Replicator::claim_first_epoch(int64_t now_ms, SiteIndex site
       !is_reservation_durable(now_ms, site)) {
     return std::nullopt;
   }
-  return unclaimed_sites_.erase(site) > 0;
+  if (unclaimed_sites_.erase(site) > 0) {
+    first_boots_.emplace(site, boot_ms);
+    return true;
+  }
+  // The answer may have been lost.
+  return boot_ms != 0 && first_boots_.contains({site, boot_ms});
 }
 
 void Replicator::reserve_epoch(SiteIndex site) {

@@ -126,6 +126,9 @@ class ReplacedStores {
     for (const fs::path& path : paths) {
       tolerate_failure(path, [&] {
         Database store(path, StoreAccess::kReadOnly);
+        for (const std::string& table : store.get_connection().bypass_damaged_pages()) {
+          warnings_.push_back(describe_omitted_rows(table));
+        }
         store.get_connection().bypass_damaged_indexes();
         check_deployment_id(store, request.keys.deployment_id);
         if (!read_deployment_id(store)) {
@@ -210,12 +213,9 @@ void merge_history(ReplacedStores& sources, const fs::path& path, const RestoreR
   Database target(path, StoreAccess::kReadWrite);
   prepare_database(target, request.catalogue, request.keys.deployment_id);
   Transaction transaction(target);
-  sources.read_each([&](Database& source) {
-    merge_orders(source, target);
-    merge_alarm_actions(source, target);
-    merge_statuses(source, target);
-  });
-  sources.read_each([&](Database& source) { merge_conflicts(source, target); });
+  for (const auto merge_table : {merge_orders, merge_alarm_actions, merge_statuses, merge_conflicts}) {
+    sources.read_each([&](Database& source) { merge_table(source, target); });
+  }
   sources.read_each([&](Database& source) { merge_levels(source, target); });
   for (const std::string_view table : delete_inconsistent_rows(target.get_connection())) {
     warnings.push_back(describe_omitted_rows(table));

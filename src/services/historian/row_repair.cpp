@@ -51,12 +51,13 @@ std::vector<RowCopy> fetch_original_rows(Database& database, const CheckedTable&
   for (const DamagedRow& row : rows) {
     checksums.insert(checksums.end(), {row.stored_checksum, row.computed_checksum});
   }
-  const std::string query =
-      format_row_query(table, fmt::format("WHERE checksum IN ({})", fmt::join(checksums, ", ")));
+  const std::string query = format_row_query(
+      table, fmt::format("WHERE checksum IN ({}, {})", kNoChecksum, fmt::join(checksums, ", ")));
   std::vector<RowCopy> originals;
   read_each_copy(database, [&](Database& copy) {
     copy.get_connection().scan_query(query, [&](const Row& result) {
-      if (const CheckedRow row(table, result); row.read_checksum() == row.compute_checksum()) {
+      if (const CheckedRow row(table, result);
+          !row.is_damaged() && std::ranges::count(checksums, row.compute_checksum()) != 0) {
         originals.emplace_back(row);
       }
     });

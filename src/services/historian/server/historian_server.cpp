@@ -13,6 +13,7 @@ namespace stormmesh {
 namespace {
 
 constexpr int64_t kTickPeriodMs = kSamplePeriod.count();
+constexpr int64_t kMaxRetryPeriodMs = 86'400'000;
 constexpr size_t kMaxTextBytes = 1000;
 
 // `time_ms` is -1 or more.
@@ -40,8 +41,9 @@ void HistorianServer::open_store(int64_t now_ms) {
   options.resumed_heartbeat_ms = std::exchange(resumed_heartbeat_ms_, std::nullopt);
   options.clock_step_ms = clock_step_ms_;
   try {
-    if (previous_store_) {
-      carry_over_previous_store(*previous_store_);
+    std::erase(previous_stores_, settings_.store);
+    if (!previous_stores_.empty()) {
+      carry_over_previous_stores(now_ms);
     }
     historian_.emplace(settings_.store, settings_.catalogue, std::move(options));
     clock_step_ms_ = 0;
@@ -51,20 +53,37 @@ void HistorianServer::open_store(int64_t now_ms) {
 }
 
 // Throws if the new store fails, so that the next opening tries again.
-void HistorianServer::carry_over_previous_store(const StoreLocation& location) {
+void HistorianServer::carry_over_previous_stores(int64_t now_ms) {
   Database target(settings_.store, StoreAccess::kHistorian);
   prepare_database(target, settings_.catalogue, settings_.keys.deployment_id);
+  for (auto location = previous_stores_.begin(); location != previous_stores_.end();) {
+    location = try_carry_over(*location, target) ? previous_stores_.erase(location) : std::next(location);
+  }
+  next_retry_ms_ = now_ms + retry_period_ms_;
+  retry_period_ms_ =
+      previous_stores_.empty() ? kFirstRetryPeriodMs : std::min(2 * retry_period_ms_, kMaxRetryPeriodMs);
+}
+
+bool HistorianServer::try_carry_over(const StoreLocation& location, Database& target) {
+  std::vector<std::string> damaged_tables;
   try {
-    carry_over_history(location, target);
+    Database source(location, StoreAccess::kReadOnly);
+    damaged_tables = carry_over_history(source, target);
   } catch (const std::runtime_error& error) {
     if (std::string_view(error.what()).starts_with(target.get_connection().get_name() + ": ")) {
       throw;
     }
     // The old store's failure may be the reason for the move.
-    handle_failure_(std::runtime_error(fmt::format(
-        "the old store's newest levels, orders and alarm actions were not copied: {}", error.what())));
+    handle_failure_(std::runtime_error(
+        fmt::format("the old store's newest levels, orders and alarm actions have not been copied yet: {}",
+                    error.what())));
+    return false;
   }
-  previous_store_.reset();
+  if (!damaged_tables.empty()) {
+    handle_failure_(std::runtime_error(fmt::format("damaged rows of the old store were not copied, in: {}",
+                                                   fmt::join(damaged_tables, ", "))));
+  }
+  return true;
 }
 
 void HistorianServer::close_store(int64_t now_ms) {
@@ -94,7 +113,7 @@ void HistorianServer::change_settings(int64_t now_ms, ServerSettings settings) {
   const StoreLocation old_store = std::exchange(settings_, std::move(settings)).store;
   use_store([&](Historian& historian) { historian.set_keys(settings_.keys); });
   if (old_store != settings_.store) {
-    previous_store_ = previous_store_.value_or(old_store);
+    add_previous_store(old_store);
     open_store(now_ms);
   }
 }
@@ -107,6 +126,9 @@ int64_t HistorianServer::get_next_timer_ms() const {
 void HistorianServer::advance(int64_t now_ms) {
   if (now_ms < get_next_timer_ms()) {
     return;
+  }
+  if (historian_ && !previous_stores_.empty() && now_ms >= next_retry_ms_) {
+    suspend_store(now_ms);
   }
   open_store(now_ms);
   const int64_t previous_ms = std::exchange(last_advance_ms_, now_ms);
@@ -137,7 +159,7 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
         historian.handle_site_boot(peer, request.running_epoch, request.boot_ms);
       }
       if (const std::optional<uint32_t> epoch =
-              historian.answer_epoch_request(now_ms, peer, request.needs_epoch)) {
+              historian.answer_epoch_request(now_ms, peer, request.needs_epoch, request.boot_ms)) {
         reply = encode_message(EpochAnswer{*epoch, request.needs_epoch});
       }
     } else if (peer == kCommissionerId && channel == Channel::kStoredKeys) {

@@ -11,6 +11,7 @@
 
 #include "core/node/boot_sequencer.h"
 #include "core/protocol/endpoint.h"
+#include "services/historian/database.h"
 #include "services/historian/historian.h"
 
 namespace stormmesh {
@@ -48,8 +49,11 @@ class HistorianServer {
   // The clock that read `old_ms` now reads `new_ms`. Closes the store, whose times must be monotonic.
   void step_clock(int64_t old_ms, int64_t new_ms);
   void change_settings(int64_t now_ms, ServerSettings settings);
-  // The next opening first copies from `location` the history that no site sends again.
-  void set_previous_store(StoreLocation location) { previous_store_ = std::move(location); }
+  // The next opening first copies from `location` the history that no site sends again. If it cannot be read,
+  // advance() tries again at doubling intervals.
+  void add_previous_store(StoreLocation location) { previous_stores_.push_back(std::move(location)); }
+  // Those that have not been copied yet.
+  std::span<const StoreLocation> get_previous_stores() const { return previous_stores_; }
   void set_schedule(CommitSchedule schedule) { schedule_ = schedule; }
 
   // Runs what is due. Call it by get_next_timer_ms().
@@ -74,7 +78,10 @@ class HistorianServer {
   }
 
  private:
-  void carry_over_previous_store(const StoreLocation& location);
+  static constexpr int64_t kFirstRetryPeriodMs = 5000;
+
+  void carry_over_previous_stores(int64_t now_ms);
+  bool try_carry_over(const StoreLocation& location, Database& target);
   void suspend_store(int64_t now_ms);
   OrderAnswer answer_submission(int64_t now_ms, const OrderSubmission& submission,
                                 Historian& historian) const;
@@ -84,7 +91,9 @@ class HistorianServer {
   OptionsFactory make_options_;
   FailureHandler handle_failure_;
   std::optional<Historian> historian_;
-  std::optional<StoreLocation> previous_store_;
+  std::vector<StoreLocation> previous_stores_;
+  int64_t next_retry_ms_ = 0;  // Of `previous_stores_`.
+  int64_t retry_period_ms_ = kFirstRetryPeriodMs;
   std::optional<int64_t> resumed_heartbeat_ms_;  // For the next opening; see HistorianOptions.
   int64_t last_advance_ms_ = -1;
   int64_t clock_step_ms_ = 0;  // Since the store was last open.

@@ -1,5 +1,7 @@
 #include "services/historian/server/historian_service.h"
 
+#include <sstream>
+
 #include "platform/configuration/managed_program.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_devices.h"
@@ -43,10 +45,10 @@ class HistorianService {
                 std::bind_front(&HistorianService::handle_failure, this)),
         last_store_path_(config_path.string() + ".last-store") {
     if (exists(last_store_path_)) {
-      last_store_ = read_text_file(last_store_path_, kMaxConfigBytes);
+      last_stores_text_ = read_text_file(last_store_path_, kMaxConfigBytes);
     }
-    if (!last_store_.empty() && last_store_ != program_.get_config().store) {
-      server_.set_previous_store(parse_store_location(last_store_, program_.get_directory()));
+    for (const std::string& store : list_last_stores()) {
+      server_.add_previous_store(parse_store_location(store, program_.get_directory()));
     }
   }
 
@@ -90,12 +92,29 @@ class HistorianService {
     return program_.get_config().make_settings(program_.get_directory());
   }
 
+  std::vector<std::string> list_last_stores() const {
+    std::vector<std::string> stores;
+    std::istringstream text(last_stores_text_);
+    for (std::string line; std::getline(text, line);) {
+      stores.push_back(line);
+    }
+    std::erase(stores, "");
+    return stores;
+  }
+
   // So that a start with another `store` copies this one's history, as a change while it runs does.
   void record_open_store() {
-    if (const std::string& store = program_.get_config().store; store != last_store_) {
-      last_store_ = store;
+    std::vector<std::string> stores = list_last_stores();
+    std::erase_if(stores, [&](const std::string& store) {
+      return store == program_.get_config().store ||
+             std::ranges::count(server_.get_previous_stores(),
+                                parse_store_location(store, program_.get_directory())) == 0;
+    });
+    stores.push_back(program_.get_config().store);
+    if (std::string text = fmt::to_string(fmt::join(stores, "\n")); text != last_stores_text_) {
+      last_stores_text_ = std::move(text);
       try {
-        write_private_file(last_store_path_, store);
+        write_private_file(last_store_path_, last_stores_text_);
       } catch (const std::runtime_error& error) {
         log_line("warning: {}; change `store` only while the historian runs", error.what());
       }
@@ -133,7 +152,8 @@ class HistorianService {
   bool has_opened_store_ = false;
   HistorianServer server_;
   std::filesystem::path last_store_path_;
-  std::string last_store_;  // The `store` that was last open.
+  // One line for each `store` whose history has not been copied yet, and then the one that was last open.
+  std::string last_stores_text_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <stdexcept>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "services/historian/database.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/sqlite/sqlite_records.h"
+#include "services/historian/sqlite/sqlite_salvage.h"
 #include "services/historian/sqlite/sqlite_schema.h"
 
 namespace stormmesh::sqlite {
@@ -40,6 +42,19 @@ bool has_damage(sqlite3* handle, const char* query) {
   const auto abort_at_row = [](void*, int, char**, char**) { return 1; };
   const int result = sqlite3_exec(handle, query, abort_at_row, nullptr, nullptr);
   return result == SQLITE_ABORT || result == SQLITE_CORRUPT;
+}
+
+bool has_io_error(sqlite3* handle) {
+  int error_number = 0;
+  sqlite3_file_control(handle, "main", SQLITE_FCNTL_LAST_ERRNO, &error_number);
+  return error_number != 0;
+}
+
+// Null if none is open.
+sqlite3_file* find_file(sqlite3* handle) {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(handle, "main", SQLITE_FCNTL_FILE_POINTER, &file);
+  return file != nullptr && file->pMethods != nullptr ? file : nullptr;
 }
 
 std::set<std::string> list_columns(Connection& connection) {
@@ -125,6 +140,11 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   }
 }
 
+SqliteConnection::SqliteConnection(std::filesystem::path name)
+    : path_(std::move(name)), access_(StoreAccess::kReadOnly), is_simulation_(false) {
+  open_file("", SQLITE_OPEN_READWRITE);
+}
+
 // The checkpoint moves every commit into the database itself. A failure loses nothing. A historian's file
 // stays in WAL mode, because the change back to it waits for every reader, and would block the next start.
 SqliteConnection::~SqliteConnection() {
@@ -133,9 +153,9 @@ SqliteConnection::~SqliteConnection() {
   } else if (access_ >= StoreAccess::kHistorian) {
     if (has_suspect_index_) {
       try {
-        repair_runs_and_indexes(*this);
+        repair_or_replace_file();
       } catch (...) {
-        // The next connection meets the damage again.
+        return;  // The next connection meets the damage again, or a new file.
       }
     }
     for (const char* sql : {kKeyIndex, "PRAGMA synchronous = FULL", "PRAGMA wal_checkpoint(TRUNCATE)"}) {
@@ -206,9 +226,8 @@ void SqliteConnection::scan_query(const std::string& sql, const RowHandler& hand
 }
 
 bool SqliteConnection::has_stale_log() const {
-  sqlite3_file* file = nullptr;
-  sqlite3_file_control(get_handle(), "main", SQLITE_FCNTL_FILE_POINTER, &file);
-  return file != nullptr && file->pMethods != nullptr && lineage_.is_log_foreign(*file, path_);
+  sqlite3_file* file = find_file(get_handle());
+  return file != nullptr && lineage_.is_log_foreign(*file, path_);
 }
 
 void SqliteConnection::disable_final_checkpoint() const {
@@ -265,6 +284,21 @@ void SqliteConnection::bypass_damaged_indexes() {
   }
 }
 
+std::vector<std::string> SqliteConnection::bypass_damaged_pages() {
+  if (!has_damage(get_handle(), kFindDamage)) {
+    return {};
+  }
+  SqliteConnection copy(fmt::format("a temporary copy of {}", get_name()));
+  std::vector<std::string> damaged_tables = copy_readable_rows(*this, copy);
+  handle_.swap(copy.handle_);
+  return damaged_tables;
+}
+
+bool SqliteConnection::is_temporary_copy() const {
+  const char* name = sqlite3_db_filename(get_handle(), "main");
+  return name == nullptr || *name == '\0';
+}
+
 void SqliteConnection::reject_malformed_store() {
   if (access_ == StoreAccess::kHistorian) {
     replace_malformed_file();
@@ -309,10 +343,26 @@ bool SqliteConnection::is_malformed() const {
   sqlite3* handle = nullptr;
   sqlite3_open_v2(absolute(path_).c_str(), &handle, SQLITE_OPEN_READONLY, nullptr);
   const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> connection(handle, sqlite3_close);
-  const bool is_damaged = has_damage(handle, kFindDamage);
-  int error_number = 0;
-  sqlite3_file_control(handle, "main", SQLITE_FCNTL_LAST_ERRNO, &error_number);
-  return is_damaged && error_number == 0;
+  return has_damage(handle, kFindDamage) && !has_io_error(handle);
+}
+
+// Any other file that is no database may be a wrong path, and stays where it is.
+bool SqliteConnection::is_header_zeroed() const {
+  sqlite3_file* file = find_file(get_handle());
+  std::array<char, 100> header{};
+  return file != nullptr && file->pMethods->xRead(file, header.data(), header.size(), 0) == SQLITE_OK &&
+         header == decltype(header){};
+}
+
+void SqliteConnection::repair_or_replace_file() {
+  try {
+    repair_runs_and_indexes(*this);
+  } catch (const std::runtime_error& error) {
+    if (std::string_view(error.what()).ends_with(sqlite3_errstr(SQLITE_CORRUPT)) &&
+        !has_io_error(get_handle())) {
+      replace_malformed_file();
+    }
+  }
 }
 
 bool SqliteConnection::has_malformed_predecessor() const {
@@ -336,6 +386,10 @@ void SqliteConnection::throw_error() const {
       replace_malformed_file();
     }
     has_suspect_index_ = true;
+  }
+  if (access_ == StoreAccess::kHistorian && sqlite3_errcode(get_handle()) == SQLITE_NOTADB &&
+      !is_replaced() && is_header_zeroed()) {
+    replace_malformed_file();
   }
   throw std::runtime_error(message);
 }

@@ -30,6 +30,8 @@ class SqliteConnection final : public Connection {
   void reject_malformed_store() override;
   void rebuild_indexes() override;
   void bypass_damaged_indexes() override;
+  std::vector<std::string> bypass_damaged_pages() override;
+  bool is_temporary_copy() const override;
   void discard_cached_pages() override { sqlite3_db_release_memory(get_handle()); }
   void create_schema() override;
   std::unique_ptr<RecordTable> open_records() override;
@@ -47,6 +49,9 @@ class SqliteConnection final : public Connection {
   void leave_wal_mode() const noexcept;
 
  private:
+  // An empty temporary database, whose errors start with `name`.
+  explicit SqliteConnection(std::filesystem::path name);
+
   void open_file(const std::string& name, int flags);
   void reopen_without_write_access();
   void open_temporary_copy();
@@ -56,6 +61,8 @@ class SqliteConnection final : public Connection {
   void check_structure() const;
   void check_columns();
   bool is_malformed() const;
+  bool is_header_zeroed() const;
+  void repair_or_replace_file();
   [[noreturn]] void replace_malformed_file() const;
   [[noreturn]] void throw_error() const;
 

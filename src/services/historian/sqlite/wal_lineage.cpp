@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "services/historian/connection.h"
 #include "services/historian/sqlite/sqlite_files.h"
 
 namespace stormmesh::sqlite {
@@ -119,14 +120,38 @@ bool is_continued_by(const CommitMarker& stored, const CommitMarker& logged) {
          (logged.previous_id == 0 && !stored.is_valid());
 }
 
+int64_t read_file_size(sqlite3_file& database) {
+  sqlite3_int64 size = 0;
+  return database.pMethods->xFileSize(&database, &size) == SQLITE_OK ? size : -1;
+}
+
+// Byte 18 of the header is 1 in a database that has left WAL mode.
+bool is_without_log(sqlite3_file& database) {
+  return read_file_size(database) == 0 || read_value<uint8_t>(database, 18) == 1;
+}
+
+// A database of kSchemaVersion has a marker. If no page has one, a checkpoint has torn the page that ends at
+// `page_end`, and the log repairs it.
+bool is_marker_destroyed(sqlite3_file& database, int64_t page_end, int64_t page_size) {
+  constexpr int64_t kUserVersionOffset = 60;
+  const int64_t size = read_file_size(database);
+  if (size < page_end || read_value<uint32_t>(database, kUserVersionOffset) != htobe32(kSchemaVersion)) {
+    return false;
+  }
+  for (int64_t end = page_size; end <= size; end += page_size) {
+    if (read_marker(database, end).value_or(CommitMarker{}).is_valid()) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 bool WalLineage::is_log_foreign(sqlite3_file& database, const std::filesystem::path& path) {
   // Twice, because the historian may change the journal mode or write the marker's page meanwhile.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    // Byte 18 of the header is 2 for as long as the database has a log of its own.
-    if (!has_nonempty_log(path) ||
-        (read_value<uint8_t>(database, 18).value_or(2) >= 2 && !lacks_database_commit(database, path))) {
+    if (!has_nonempty_log(path) || (!is_without_log(database) && !lacks_database_commit(database, path))) {
       return false;
     }
   }
@@ -165,7 +190,8 @@ bool WalLineage::lacks_database_commit(sqlite3_file& database, const std::filesy
     }
   }
   // The log has been restarted meanwhile if its header is new.
-  return has_committed_marker && WalReader(path).get_header() == log.get_header();
+  return has_committed_marker && WalReader(path).get_header() == log.get_header() &&
+         !is_marker_destroyed(database, page_end, be32toh(log.get_header().page_size));
 }
 
 }  // namespace stormmesh::sqlite
