@@ -31,7 +31,7 @@ new PLC and a boot.
 
 `LatchEnd.*`, `UnseenLatch.*`, and a new rule in `OrderSearch`. The earlier expected failure for the delayed status cleared the
 latch while the controller was down. That cannot be told from an override given under the latch, so it is now superseded, and the
-test lets the controller see the end.
+test lets the controller see the end. The first scenario is `KnownOrderIssues.ALatchThatWasClearedUnseenEndsNoLaterOverride`.
 
 ## Cost and limits
 

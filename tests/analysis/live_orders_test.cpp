@@ -31,6 +31,15 @@ TEST_F(LiveOrdersTest, P1ALockoutSaysThatItsPumpHasNotStopped) {
   EXPECT_FALSE(describe_lockout(10'000, 1).contains("obstacle"));
 }
 
+TEST_F(LiveOrdersTest, AnOverrideHasNoEffectWhileTheCutOutStopsItsPump) {
+  state.orders[0].action = state.active_orders[0].action = OrderAction::kOverride;
+  EXPECT_FALSE(describe_lockout(30'000, 0).contains("obstacle"));
+  state.orders[0].setting = 1;
+  EXPECT_EQ(describe_lockout(30'000, 0)["obstacle"], "pump_protection");
+  EXPECT_FALSE(describe_lockout(30'000, 1).contains("obstacle"));
+  EXPECT_FALSE(describe_lockout(10'000, 0).contains("obstacle"));
+}
+
 TEST_F(LiveOrdersTest, P1ARunningPumpShowsAtASiteWhoseClockIsAhead) {
   state.statuses = {{.time_ms = 10'000, .positions = {1}, .clock_lead_ms = 20'000}};
   EXPECT_EQ(describe_live_orders(state, city)[0]["obstacle"], "pump_running");

@@ -265,6 +265,20 @@ TEST_F(CatchingUpWithTwoGateways, AnOverrideDoesNotWaitForADeadGateway) {
   EXPECT_LE(network.now_ms - boot_ms, 125'000);
 }
 
+TEST_F(CatchingUp, P1AnOverrideWaitsForAGatewayThatStillUploadsAPendingLockout) {
+  target.applies_orders = false;
+  lock_out("crew");
+  network.run_for(300);
+  network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& bytes) {
+    bytes.resize(sender == 0 && bytes[0] != kReportFrameTag ? 0 : bytes.size());
+  };
+  replace_historian_disk();
+  network.run_for(300);
+  EXPECT_FALSE(try_order(OrderAction::kOverride, 7200));
+  network.alter_packet = nullptr;
+  EXPECT_THROW(repeat_order(OrderAction::kOverride, 7200), InputError);
+}
+
 TEST_F(CatchingUpWithTwoGateways, P1ALockoutThatIsRestoredLateEndsANewerOverride) {
   target.stop();
   network.sites[kFarGateway].stop();

@@ -196,6 +196,23 @@ TEST_F(Crews, P1LockoutsOfUnknownSequenceYieldAWordToAnotherCrewAndDoNotEnd) {
   EXPECT_THAT(list_held_ids(), ElementsAre(first_id));
 }
 
+TEST_F(Crews, NoLockoutYieldsItsWordWhileAReleaseWillFreeOne) {
+  const uint32_t first_id = lock_out("crew 1");
+  lock_out("crew 2");
+  lock_out("crew 3");
+  network.run_for(900);
+  replace_historian_disk();
+  try_request({.site = kTarget, .action = OrderAction::kLockout, .author = "crew 1", .age_ms = 1000});
+  network.run_for(1800);
+  target.is_cut_off = true;
+  submit_release("crew 3", "");
+  const uint32_t id = lock_out("crew 4");
+  network.run_for(600);
+  target.is_cut_off = false;
+  EXPECT_FALSE(run_until([&] { return !read_order_set(target.actuator).contains(first_id); }));
+  EXPECT_THAT(list_held_ids(), testing::Contains(id));
+}
+
 TEST_F(Crews, NamesThatDifferInSpacesCaseOrEncodingAreOneAuthor) {
   uint32_t id = 0;
   for (const char* name : {"Müller 7", "Müller\u00A07", "Mu\u0308ller\u202F7", " MÜLLER \t7\r",

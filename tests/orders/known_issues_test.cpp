@@ -75,28 +75,6 @@ TEST_F(KnownOrderIssues, ALatchThatNoControllerSeesEndsAPendingOverride) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_order_set(target.actuator).contains(id)), "contains");
 }
 
-TEST_F(KnownOrderIssues, AReleaseOfAPendingOverrideSparesItsAuthorsEarlierOne) {
-  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
-  network.run_for(900);
-  target.stop();
-  submit_release("crew", "", submit_order(OrderAction::kOverride, 86'400));
-  network.run_for(600);
-  target.boot();
-  network.run_for(1800);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_order_set(target.actuator).contains(id)), "contains");
-}
-
-TEST_F(KnownOrderIssues, ALatchEndsAnOverrideAtAControllerThatLosesItsDisk) {
-  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
-  network.run_for(900);
-  target.stop();
-  target.actuator.orders = {};  // The PLC zeroes the orders when its latch is cleared.
-  target.disk = {};
-  target.boot();
-  network.run_for(3600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_order_set(target.actuator).contains(id)), "contains");
-}
-
 TEST_F(KnownOrderIssues, APendingOverrideOutlastsAClockStepDuringTheHistoriansDowntime) {
   target.stop();
   submit_order(OrderAction::kOverride, 3600);
@@ -105,13 +83,46 @@ TEST_F(KnownOrderIssues, APendingOverrideOutlastsAClockStepDuringTheHistoriansDo
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_states().at(0), OrderState::kPending), "kPending");
 }
 
-TEST_F(KnownOrderIssues, AnOverrideThatArrivedJustBeforeACutOffIsNotAnsweredAsExpired) {
-  Client client = start_client(OrderAction::kOverride);
-  repeat_submission(client);
-  ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
-  target.is_cut_off = true;
-  const OrderState state = wait_for_final_answer(client).state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, OrderState::kExpired), "kExpired");
+// The controller and the historian receive what they do in
+// LatchEnd.ALatchThatIsClearedWhileTheControllerIsDownEndsAtTheBoot, where the override must not act.
+TEST_F(KnownOrderIssues, ALatchThatWasClearedUnseenEndsNoLaterOverride) {
+  network.loss = 0;
+  network.sites[0].condition.is_storm = true;
+  network.run_for(600);
+  network.site_without_backhaul = 0;
+  target.actuator.is_locked_out = true;
+  network.run_for(350);
+  target.stop();
+  target.actuator.is_locked_out = false;
+  network.run_for(30);
+  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
+  network.site_without_backhaul.reset();
+  network.run_for(600);
+  target.boot();
+  const bool is_held = run_until([&] { return read_order_set(target.actuator).contains(id); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_held), "is_held");
+}
+
+class KnownOrderIssuesWithTwoGateways : public OrderFixture {
+ protected:
+  static constexpr SiteIndex kFarGateway = kTarget + 2;
+
+  KnownOrderIssuesWithTwoGateways()
+      : OrderFixture({kFarGateway + 1, make_chain_plan(kFarGateway + 1).links, {0, kFarGateway}}) {}
+};
+
+TEST_F(KnownOrderIssuesWithTwoGateways, ALockoutThatOnlyADeadGatewayHoldsRefusesAnOverride) {
+  target.stop();
+  network.sites[kFarGateway].stop();
+  lock_out("crew");
+  network.run_for(300);
+  network.sites[0].stop();
+  network.run_for(300);
+  replace_historian_disk();
+  target.boot();
+  network.sites[kFarGateway].boot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(repeat_order(OrderAction::kOverride, 3600), InputError),
+                          "throws nothing");
 }
 
 }  // namespace

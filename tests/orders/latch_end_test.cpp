@@ -188,5 +188,39 @@ TEST_F(UnseenLatch, ZeroedOrdersEndAnOverride) {
   EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
 }
 
+TEST_F(UnseenLatch, ZeroedOrdersEndAnOverrideAtAControllerWithAnEmptyOrOldDisk) {
+  target.command_probability = 0.1;
+  const TestDisk old_disk = target.disk;
+  for (const TestDisk& disk : {old_disk, TestDisk{}}) {
+    submit_order(kOverride, 86'400);
+    network.run_for(900);
+    ASSERT_THAT(list_held_ids(), testing::SizeIs(1));
+    target.stop();
+    target.actuator.orders = {};
+    target.disk = disk;
+    target.boot();
+    network.run_for(10);
+    target.boot();
+    EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+    EXPECT_THAT(read_states(), testing::Each(OrderState::kAcknowledged));
+  }
+}
+
+TEST_F(UnseenLatch, AnEmptyDiskAloneEndsNoOverride) {
+  target.command_probability = 1;
+  network.run_for(60);
+  target.stop();
+  const uint32_t id = submit_order(kOverride, 86'400);
+  for (const auto& [has_empty_disk, has_new_plc] : {std::pair(true, false), {false, true}, {true, true}}) {
+    target.actuator = has_new_plc ? ActuatorReading{} : target.actuator;
+    if (has_empty_disk) {
+      target.disk = {};
+      target.boot();
+    }
+    network.run_for(900);
+    EXPECT_THAT(list_held_ids(), ElementsAre(id)) << has_empty_disk << has_new_plc;
+  }
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -143,12 +143,38 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     if (answer.order_id != 0 && request.stored_ms == INT64_MAX) {
       request.stored_ms = network.now_ms;
       log_event(fmt::format("{} is stored", request.id));
+      check_overtaking(request);
     }
     if (request.fields.action == kLockout && !answer.refusal.empty()) {
       for (const char* owner : {"'crew 0'", "'crew 1'", "'crew 2'", "'unknown'"}) {
         EXPECT_THAT(answer.refusal, HasSubstr(owner));
       }
     }
+  }
+
+  // A request whose program has exited must not follow an order that was given after that exit.
+  void check_overtaking(const Request& request) const {
+    for (const Request& later : requests) {
+      const bool has_conflict =
+          request.fields.action == kOverride ||
+          (request.fields.action == kLockout && later.fields.author == request.fields.author);
+      EXPECT_FALSE(has_conflict && later.client.given_ms > request.deadline_ms &&
+                   later.stored_ms < request.stored_ms)
+          << "order " << request.id << " was taken after the later order " << later.id;
+    }
+  }
+
+  // For an override that a command has just taken out of the module, leaving it empty.
+  bool may_override_have_ended(const Request& order) const {
+    return order.stored_ms <= module_change_ms || std::ranges::any_of(requests, [&](const Request& other) {
+             if (other.fields.action == kRelease) {
+               return other.fields.target_id == order.id ||
+                      (other.fields.target_id == 0 && other.fields.author == order.fields.author &&
+                       other.client.given_ms >= order.stored_ms);
+             }
+             return other.stored_ms != INT64_MAX && other.stored_ms >= order.stored_ms &&
+                    other.fields.action == kLockout;
+           });
   }
 
   bool is_held(const Request& request) const { return read_order_set(target.actuator).contains(request.id); }
@@ -211,6 +237,7 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     }
     exchange_messages();
     network.run_for(5);
+    module_change_ms = has_seen_latch ? module_change_ms : network.now_ms;
     has_seen_latch |= target.log.has_value();
     if (site_latch_ms && target.log && is_site_latch(previous.ids[0]) && !has_removal()) {
       site_latch_seen_ms = network.now_ms - 5000;
@@ -227,6 +254,11 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       EXPECT_FALSE(request.fields.action == kOverride && is_held(request) && !previous.contains(request.id) &&
                    request.stored_ms < site_latch_seen_ms)
           << "override " << request.id << " came into force after a site's latch";
+      EXPECT_FALSE(request.fields.action == kOverride && previous.contains(request.id) &&
+                   list_held_ids().empty() &&
+                   network.now_ms < request.stored_ms + request.fields.duration_ms &&
+                   !may_override_have_ended(request))
+          << "override " << request.id << " ended without a cause";
       request.was_held |= is_held(request);
     }
   }
@@ -256,6 +288,8 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
   int64_t site_latch_seen_ms = 0;            // Of the last sample that showed such a latch.
   // No controller can notice a latch that is cleared and set again between two of its samples.
   bool has_seen_latch = true;
+  int64_t module_change_ms =
+      0;  // When the controller last had yet to see a change that was made at the site.
   std::string history;
 };
 

@@ -66,5 +66,68 @@ TEST_F(OvertakenOrders, AReleaseOfPendingOverridesSparesAnotherAuthorsOverride) 
                                          OrderState::kSuperseded, OrderState::kAcknowledged));
 }
 
+// The site is down, and holds an override whose author has given a second one.
+class WithdrawnOverride : public OperatorFixture {
+ protected:
+  WithdrawnOverride() : held_id(submit_order(OrderAction::kOverride, 86'400)) {
+    network.run_for(900);
+    target.stop();
+    pending_id = submit_order(OrderAction::kOverride, 86'400);
+    network.run_for(300);
+  }
+
+  void restart_site() {
+    network.run_for(600);
+    target.boot();
+    network.run_for(1800);
+  }
+
+  uint32_t held_id;
+  uint32_t pending_id = 0;
+};
+
+TEST_F(WithdrawnOverride, AReleaseByIdSparesItsAuthorsEarlierOneAlsoAfterADiskLoss) {
+  submit_release("crew", "", pending_id);
+  network.run_for(300);
+  replace_historian_disk();
+  restart_site();
+  EXPECT_THAT(list_held_ids(), ElementsAre(held_id));
+  EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::ending_id, 0U)));
+}
+
+TEST_F(WithdrawnOverride, AReleaseByNameEndsTheOneThatWasSpared) {
+  submit_release("crew", "", pending_id);
+  restart_site();
+  ASSERT_THAT(list_held_ids(), ElementsAre(held_id));
+  submit_release("crew", "");
+  network.run_for(900);
+  EXPECT_THAT(list_held_ids(), IsEmpty());
+}
+
+TEST_F(WithdrawnOverride, AReleaseByNameThatIsRepeatedAfterADiskLossDoesNotBecomeOneById) {
+  network.sites[0].stop();
+  Client client = start_client(OrderAction::kRelease);
+  ASSERT_NE(repeat_submission(client).order_id, 0U);
+  network.run_for(30);
+  replace_historian_disk();
+  network.sites[0].boot();
+  catch_up();
+  repeat_submission(client);
+  restart_site();
+  repeat_submission(client);
+  network.run_for(900);
+  EXPECT_EQ(repeat_submission(client).state == OrderState::kAcknowledged, list_held_ids().empty());
+}
+
+TEST_F(OvertakenOrders, AnOverrideIsEndingWhileItsWithdrawnReplacementMayHaveArrived) {
+  submit_order(OrderAction::kOverride, 86'400, "alice");
+  network.run_for(900);
+  const uint32_t id = submit_order(OrderAction::kOverride, 86'400, "bob");
+  ASSERT_TRUE(run_until([&] { return read_order_set(target.actuator).contains(id); }));
+  target.is_cut_off = true;
+  submit_release("bob", "");
+  EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::ending_id, id)));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

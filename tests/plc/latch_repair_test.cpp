@@ -41,6 +41,16 @@ TEST_P(LatchRepair, P1ADiskThatSyncsSlowerThanACommandExpiresDoesNotPreventALock
   }
 }
 
+TEST_P(LatchRepair, P1ASitesLatchGetsItsIdWithOneCommandThatLeavesItSet) {
+  create_station();
+  boot_controller();
+  run_for(std::chrono::seconds(GetParam()));
+  plc->pumps[0].is_locked_out = true;
+  EXPECT_FALSE(run_until(120s, [&] { return !plc->pumps[0].is_locked_out; }));
+  EXPECT_TRUE(is_site_latch(plc->pumps[0].status.orders.words[0]));
+  EXPECT_THAT(list_records(RecordKind::kLatch), testing::SizeIs(1));
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, LatchRepair, testing::Values(600, 605));
 
 }  // namespace

@@ -180,18 +180,23 @@ class TestPlc final : public ModbusLink, public Clock {
   }
 
   void apply_command(Pump& pump, const PlcCommand& command) {
-    if (pump.ignores_commands || pump.is_locked_out || has_expired(command.not_after_clock_ms) ||
-        command.key <= pump.status.last_key) {
+    const int32_t sample_age_ms = static_cast<int32_t>(read_clock_ms() - command.sample_clock_ms);
+    if (pump.ignores_commands || sample_age_ms < 0 || has_expired(command.not_after_clock_ms) ||
+        command.key <= pump.status.last_key || (command.kind == 4 && !supports_return)) {
       return;
     }
-    if (command.kind == 0 || (command.kind == 4 && supports_return)) {
+    if (command.kind == 0 || command.kind == 4) {
+      if (pump.is_locked_out || std::max(pump.change_ms, pump.run_state_ms) > now_ms - sample_age_ms) {
+        return;
+      }
       pump.status.target = command.setting;
       pump.is_driven = command.kind == 0;
-      pump.change_ms = now_ms;
     } else {
       pump.status.orders = command.orders;
-      pump.is_locked_out = command.kind == 1;
+      pump.is_locked_out = command.kind == 1 || (command.kind == 3 && pump.is_locked_out);
+      pump.status.target = command.kind == 1 ? 0 : pump.status.target;
     }
+    pump.change_ms = command.kind == 3 ? pump.change_ms : now_ms;
     pump.status.last_key = command.key;
     heartbeat_ms = now_ms;
     advance_time({});

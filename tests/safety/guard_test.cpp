@@ -103,6 +103,14 @@ TEST_F(GuardTest, FloodLevelOutranksAnOverrideUntilTheLevelHasFallen) {
   EXPECT_EQ(validate(shut)->value, 0);
 }
 
+TEST_F(GuardTest, AnOverrideIsNotStoredWhileItsSettingMissesItsDeadline) {
+  const Request request{.setting = 0.2F,
+                        .reason = Reason::kOverride,
+                        .valid_until_ms = kNowMs + 500,
+                        .order_update = OrderUpdate{.order_id = 7}};
+  EXPECT_FALSE(validate(request, 1s));
+}
+
 TEST_F(GuardTest, NothingHoldsBackWhileNoiseCouldHideALevelAboveTheLimit) {
   config.sensor_noise_m = 0.01F;
   sample.depth_m = 1.95F;

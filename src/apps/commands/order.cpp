@@ -34,8 +34,8 @@ void run_order(const OrderArguments& arguments) {
              arguments.order.asset, arguments.order.author, get_order_state_name(receipt.state));
   if (receipt.state == OrderState::kPending) {
     fmt::print(stderr,
-               "warning: {} is not {} yet. The historian keeps sending the order; follow it in `stormmesh "
-               "watch`, or raise --wait-s\n",
+               "warning: {} is not {} yet. The historian sends the order until it arrives or ends; follow it "
+               "in `stormmesh watch`, or raise --wait-s\n",
                arguments.order.asset, describe_effect(arguments.order.action));
   } else if (receipt.state != OrderState::kAcknowledged) {
     fmt::print(stderr, "warning: {} is not {} by this order, which is no longer sent\n",

@@ -1,5 +1,6 @@
 #include "operations/dashboard/live_orders.h"
 
+#include <optional>
 #include <utility>
 
 #include "operations/page/order_description.h"
@@ -7,13 +8,15 @@
 namespace stormmesh {
 namespace {
 
-// By a status from after the latch was set, or by one with the alarm for a stuck actuator.
-bool is_pump_running(const StoredOrder& lockout, const SiteStatus& status, const City& city) {
-  const Link& link = city.model.links[city.sites.at(lockout.site).actuators.at(lockout.actuator_index).link];
-  return link.kind == LinkKind::kPump && lockout.actuator_index < status.positions.size() &&
-         status.positions[lockout.actuator_index] > kMaxStoppedPosition &&
-         (status.time_ms.value_or(0) + status.clock_lead_ms >= lockout.acknowledged_ms ||
-          has_alarm(status, AlarmCode::kStuckActuator));
+// By a status from after the acknowledgement of `order`, or by one with the alarm for a stuck actuator. Empty
+// without such a status, and for a gate.
+std::optional<bool> is_pump_running(const StoredOrder& order, const SiteStatus& status, const City& city) {
+  const Link& link = city.model.links[city.sites.at(order.site).actuators.at(order.actuator_index).link];
+  const bool is_known = link.kind == LinkKind::kPump && order.actuator_index < status.positions.size() &&
+                        (status.time_ms.value_or(0) + status.clock_lead_ms >= order.acknowledged_ms ||
+                         has_alarm(status, AlarmCode::kStuckActuator));
+  return is_known ? std::optional(status.positions[order.actuator_index] > kMaxStoppedPosition)
+                  : std::nullopt;
 }
 
 }  // namespace
@@ -37,8 +40,12 @@ PageJson describe_live_orders(const LiveState& state, const City& city) {
       json.erase("acknowledged_s");
       json.erase("obstacle");
     } else if (is_in_force && order.action == OrderAction::kLockout && !json.contains("obstacle") &&
-               is_pump_running(order, status, city)) {
+               is_pump_running(order, status, city).value_or(false)) {
       json["obstacle"] = "pump_running";
+    } else if (is_in_force && order.action == OrderAction::kOverride && !json.contains("obstacle") &&
+               order.setting > kMaxStoppedPosition && !is_pump_running(order, status, city).value_or(true)) {
+      // The PLC's cut-out stops a pump without a command.
+      json["obstacle"] = get_order_obstacle_name(OrderObstacle::kPumpProtection);
     }
   }
   return descriptions;

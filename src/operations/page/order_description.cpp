@@ -12,7 +12,7 @@ PageJson describe_order(const StoredOrder& order) {
                 {"site", order.site},
                 {"actuator", order.actuator_index},
                 {"action", get_order_action_name(order.action)},
-                {"setting", order.setting},
+                {"setting", is_release(order.action) ? 0 : order.setting},
                 {"expires_s", order.expires_at_ms / 1000},
                 {"author", order.get_owner()},
                 {"submitted_s", order.submitted_ms / 1000},

@@ -141,8 +141,8 @@ class Historian::Implementation {
     return !catch_up.awaits_gateways(now_ms) && !catch_up.awaits_site(now_ms, site);
   }
 
-  // An override needs only the orders in force at its own site. A pending lockout that a gateway restores
-  // later still ends it, so the gateways get no longer than that site usually takes.
+  // An override needs the orders in force at its own site, and the pending lockouts in the gateways' logs.
+  // Every gateway is asked for each copy, so one that does not answer has a short timeout if another has.
   bool can_judge_override(int64_t now_ms, ActuatorId actuator) {
     constexpr int64_t kMaxGatewayWaitMs = 120'000;
     Archive& archive = await_archive();
@@ -158,7 +158,8 @@ class Historian::Implementation {
       return has_site_orders(now_ms, actuator.site);
     }
     return !catch_up.awaits_site(now_ms, actuator.site, CatchUpStage::kOrdersKnown) &&
-           (!catch_up.awaits_gateways(now_ms) || now_ms >= options.boot_ms + kMaxGatewayWaitMs);
+           (!catch_up.awaits_gateways(now_ms) ||
+            (now_ms >= options.boot_ms + kMaxGatewayWaitMs && catch_up.awaits_only_silent_gateways(now_ms)));
   }
 
   // A log that is still arriving may show an order from before the boot in force, and not yet its end.
@@ -173,7 +174,10 @@ class Historian::Implementation {
     const bool is_provisional = order.action == OrderAction::kOverride &&
                                 order.state == OrderState::kSuperseded &&
                                 !has_site_orders(now_ms, request.site);
-    return is_outdated || order.may_have_arrived(now_ms) || is_provisional
+    const bool may_have_acted =
+        order.state == OrderState::kExpired &&
+        !archive.get_orders().is_expiry_logged(order, archive.get_log(request.site).get_last_key());
+    return is_outdated || order.may_have_arrived(now_ms) || is_provisional || may_have_acted
                ? OrderState::kPending
                : archive.get_orders().get_entry(actuator).get_answered_state(order);
   }
@@ -201,11 +205,22 @@ class Historian::Implementation {
     if (order == nullptr) {
       return {.order_id = id, .is_replicated = true};
     }
-    return {.order_id = id,
-            .state = get_answered_state(now_ms, request, *order),
-            .is_replicated = submission.is_replicated || order->is_replicated(),
-            .target_id = is_release(order->action) ? order->target_id : 0,
-            .warning = compose_warning(catalogue, orders.get_entry(actuator), *order)};
+    // A repeat that named the last of an author's overrides would spare the earlier ones.
+    const StoredOrder* target = orders.find_order(actuator, order->target_id);
+    const bool may_end_several = target != nullptr && target->action == OrderAction::kOverride &&
+                                 !target->acknowledged_ms && request.target_id == 0;
+    OrderAnswer answer{.order_id = id,
+                       .state = get_answered_state(now_ms, request, *order),
+                       .is_replicated = submission.is_replicated || order->is_replicated(),
+                       .target_id = is_release(order->action) && !may_end_several ? order->target_id : 0,
+                       .warning = compose_warning(catalogue, orders.get_entry(actuator), *order)};
+    if (order->state == OrderState::kExpired && answer.state == OrderState::kPending) {
+      answer.warning = fmt::format(
+          "the override's duration has passed, so it is no longer sent. It may have acted: site {} has yet "
+          "to report that time",
+          catalogue[request.site].name);
+    }
+    return answer;
   }
 
   // The sites' flood queues hold one order a cycle.

@@ -8,6 +8,7 @@ namespace stormmesh {
 
 void ModuleHistory::store_orders(const OrderSet& held) {
   may_be_released_ = may_be_released_ && held.version == previous_.version;
+  may_have_missed_latch_ &= held.ids[0] == 0;
   previous_ = held;
   if (held.is_locked_out && held.ids[0] != 0 && held.ids[0] == unflagged_site_latch_id_) {
     previous_.ids[0] |= kSiteLatchFlag;
@@ -17,6 +18,7 @@ void ModuleHistory::store_orders(const OrderSet& held) {
 void ModuleHistory::recall_record(const Record& record) {
   if (record.kind == RecordKind::kBoot) {
     may_be_released_ |= record.detail != 0 && !is_loss_logged_;
+    may_have_missed_latch_ |= record.detail != 0;
   } else if (record.kind == RecordKind::kOrderState) {
     recall_report(record);
   } else if (record.kind == RecordKind::kOrder && is_release(OrderAction{record.detail})) {
@@ -57,6 +59,7 @@ void ModuleHistory::recall_site_latch_end(const Sample& sample, uint8_t actuator
   const ActuatorReading& reading = sample.actuators[actuator_index];
   const bool has_lost_end = is_site_latch_last_logged_ && reading.orders == OrderRegisters{};
   site_latch_end_ms_ = has_lost_end ? sample.time_ms : read_site_latch_end_ms(sample, reading);
+  may_have_missed_latch_ &= reading.orders == OrderRegisters{} && reading.last_key != RecordKey{};
 }
 
 std::optional<ReceivedOrder> ModuleHistory::observe_sample(const Sample& sample, uint8_t actuator_index) {

@@ -30,6 +30,9 @@ class ModuleHistory {
   bool was_latched_at_site_since(int64_t time_ms) const {
     return is_site_latch(previous_.ids[0]) || time_ms <= site_latch_end_ms_;
   }
+  // Whether the module may have lost an override to a latch before this boot, with the override's reports
+  // among lost records. It looks the same if it has had no order.
+  bool may_have_missed_latch() const { return may_have_missed_latch_; }
 
  private:
   void recall_report(const Record& record);
@@ -42,6 +45,7 @@ class ModuleHistory {
   bool is_latch_logged_ : 1 = false;
   bool is_loss_logged_ : 1 = false;  // An earlier boot has reported that the module lost `previous_`.
   bool is_site_latch_last_logged_ : 1 = false;  // The log has no later report of any order.
+  bool may_have_missed_latch_ : 1 = true;
   int64_t site_latch_end_ms_ = kNeverMs;
 };
 

@@ -148,9 +148,11 @@ std::optional<StatusEntry> OrderBook::find_report_entry(SiteIndex site, uint8_t 
 
 void OrderBook::accept(const Order& order, int64_t start_ms) {
   Actuator& actuator = actuators_[order.actuator_index];
+  const bool is_resent = order.action == OrderAction::kOverride && order.target_id == kResentOverrideTarget;
   const bool is_superseded =
       order.action == OrderAction::kOverride &&
-      (order.id == refused_id_ || actuator.history.was_latched_at_site_since(start_ms));
+      (order.id == refused_id_ || actuator.history.was_latched_at_site_since(start_ms) ||
+       (is_resent && actuator.history.may_have_missed_latch()));
   if (order.base_version != actuator.reported.version) {
     actuator.request_report();
     return;
@@ -162,6 +164,7 @@ void OrderBook::accept(const Order& order, int64_t start_ms) {
   if (has_turn) {
     start_ms = is_bug_planted("override_ends_by_date") ? order.submitted_s * 1000LL : start_ms;
     actuator.received = {order, start_ms + order.duration_ms};
+    actuator.received.order.target_id = is_resent ? 0 : order.target_id;
     actuator.stage = is_superseded ? Stage::kRefused : Stage::kAccepted;
   }
 }

@@ -65,6 +65,9 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
             validate_setting(command, request, sample, sample_age)) {
       return setting_command;
     }
+    if (request.reason == Reason::kOverride && request.valid_until_ms < sample.time_ms + sample_age.count()) {
+      return std::nullopt;
+    }
   }
   if (update && (update->kind == CommandKind::kLockout || update->is_release())) {
     state = {};

@@ -77,7 +77,7 @@ std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, const Actuator
     });
     for (const StoredOrder* other : lineage.get_orders_by_sequence()) {
       if (ending_order == nullptr && !held.is_locked_out && other->sequence > order.sequence &&
-          other->may_have_arrived(now_ms)) {
+          (other->may_have_arrived(now_ms) || lineage.may_take_effect(*other))) {
         ending_order = other;
       }
     }

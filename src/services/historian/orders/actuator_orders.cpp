@@ -161,6 +161,7 @@ std::vector<DueOrder> ActuatorOrders::list_due_orders() const {
   const bool takes_override =
       !held.is_locked_out || (is_site_latch(held.ids[0]) && !lineage.is_released(held.ids[0]));
   std::multimap<int, DueOrder> by_rank;
+  std::multimap<int, DueOrder> evictions;
   for (const StoredOrder* order : lineage.get_orders_by_sequence()) {
     const DueOrder due{order->id, held_target_ids[order->id]};
     if (held.contains(order->id) && due.held_target_id != 0 && order->is_authentic) {
@@ -179,9 +180,13 @@ std::vector<DueOrder> ActuatorOrders::list_due_orders() const {
       by_rank.emplace(0, held.is_locked_out ? due : DueOrder{order->id});
     } else if (order->action == OrderAction::kLockout) {
       if (const uint32_t evicted_id = find_evictable_lockout(*this, *order)) {
-        by_rank.emplace(0, DueOrder{order->id, evicted_id});
+        evictions.emplace(0, DueOrder{order->id, evicted_id});
       }
     }
+  }
+  // An order of rank 1 or 4 frees a word without an eviction.
+  if (!by_rank.contains(1) && !by_rank.contains(4)) {
+    by_rank.merge(evictions);
   }
   const auto due_orders = std::views::values(by_rank);
   return {due_orders.begin(), due_orders.end()};

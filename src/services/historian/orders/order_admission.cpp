@@ -53,16 +53,6 @@ uint32_t find_replaced_lockout(const StoredOrder& lockout, const Admission& admi
   return 0;
 }
 
-// An order that was superseded while pending may be in transit, or in the I/O module and not yet reported.
-bool may_take_effect(const OrderLineage& lineage, const StoredOrder& order) {
-  const auto has_successor_in_state = [&](OrderState state) {
-    return lineage.find_successor(order.id, [&](const StoredOrder& other) { return other.state == state; }) !=
-           nullptr;
-  };
-  return order.state == OrderState::kSuperseded && has_successor_in_state(OrderState::kPending) &&
-         !has_successor_in_state(OrderState::kAcknowledged);
-}
-
 std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const OrderRequest& request,
                                                      const Admission& admission) {
   const std::string& owner = request.owner.empty() ? request.author : request.owner;
@@ -77,7 +67,7 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
             ? is_same_author(order.get_owner(), owner)
             : request.target_id == id && (is_override || is_displayed_as(order.get_owner(), owner));
     if (is_named &&
-        (request.target_id != 0 || admission.entry.is_live(order) || may_take_effect(lineage, order))) {
+        (request.target_id != 0 || admission.entry.is_live(order) || lineage.may_take_effect(order))) {
       targets.push_back(&order);
     } else if (admission.entry.is_live(order) && (!is_override || now_ms < order.expires_at_ms)) {
       others.push_back(&order);
@@ -135,6 +125,9 @@ std::vector<StoredOrder> admit_release(const OrderRequest& request, StoredOrder 
     return {requested};
   }
   releases.back().id = requested.id;
+  if (request.target_id != 0 && targets.back()->action == OrderAction::kOverride) {
+    releases.back().setting = kReleaseByIdSetting;
+  }
   return releases;
 }
 

@@ -44,6 +44,7 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
   }
   const uint32_t epoch = status.progress->last_key.epoch;
   site_clocks_[site] = {epoch, time_ms - now_ms};
+  record_expiry_keys(std::min(now_ms, time_ms), site, status.progress->last_key);
   has_lost_commits_ |= status.progress->acknowledged_key > stored_key;
   if (!reads_order_registers(status.condition.mode, status.condition.alarm_bits)) {
     return;
@@ -61,6 +62,24 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
       update_states(now_ms, entry->first);
     }
   }
+}
+
+// `time_ms` is the earlier of a message's date, which may be ahead, and its arrival, which may be late.
+void OrderQueue::record_expiry_keys(int64_t time_ms, SiteIndex site, RecordKey last_key) {
+  for (auto entry = actuators_.lower_bound({site, 0}); entry != actuators_.end() && entry->first.site == site;
+       ++entry) {
+    for (const auto& [id, order] : entry->second.orders) {
+      if (order.action == OrderAction::kOverride && !order.acknowledged_ms &&
+          time_ms >= order.expires_at_ms) {
+        expiry_keys_.try_emplace({entry->first, id}, last_key);
+      }
+    }
+  }
+}
+
+bool OrderQueue::is_expiry_logged(const StoredOrder& order, RecordKey stored_key) const {
+  const auto key = expiry_keys_.find({get_actuator(order), order.id});
+  return key != expiry_keys_.end() && key->second <= stored_key;
 }
 
 void OrderQueue::cancel_overrides(int64_t now_ms, ActuatorId actuator,
@@ -335,6 +354,7 @@ void OrderQueue::mark_release_logged(int64_t now_ms, ActuatorId actuator, const 
 
 void OrderQueue::handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report) {
   ActuatorOrders& entry = actuators_[actuator];
+  record_expiry_keys(std::min(now_ms, report.time_ms), actuator.site, report.key);
   if (!entry.report || report.key > entry.report->key) {
     replace_report(now_ms, actuator, report, entry.report && entry.report->key.epoch == report.key.epoch);
   }

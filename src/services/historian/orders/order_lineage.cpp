@@ -23,17 +23,31 @@ bool has_no_effect(const OrdersById& orders, const StoredOrder& order) {
          });
 }
 
-// Whether `order` is an override that is not known to have arrived, and that has been released, itself or
-// through its author's later one.
-bool is_override_withdrawn(const OrdersById& orders, const StoredOrder& order) {
-  return order.action == OrderAction::kOverride && !order.acknowledged_ms &&
-         std::ranges::any_of(orders, [&](const auto& entry) {
-           const auto target =
-               is_release(entry.second.action) ? orders.find(entry.second.target_id) : orders.end();
-           return target != orders.end() && target->second.action == OrderAction::kOverride &&
-                  target->second.sequence >= order.sequence &&
-                  is_same_author(target->second.author, order.author);
-         });
+// Whether `release` names `order`, or is a release by name of the same author's later override.
+bool releases_override(const OrdersById& orders, const StoredOrder& release, const StoredOrder& order) {
+  const auto target = is_release(release.action) ? orders.find(release.target_id) : orders.end();
+  return target != orders.end() &&
+         (target->first == order.id ||
+          (!release.is_release_by_id() && target->second.action == OrderAction::kOverride &&
+           target->second.sequence >= order.sequence && is_same_author(target->second.author, order.author)));
+}
+
+// Whether `order` is an override that was released before it was known to have arrived, and so does not
+// replace `earlier`. A release by name ends its author's earlier ones through that replacement.
+bool is_override_withdrawn(const OrdersById& orders, const StoredOrder& order, const StoredOrder& earlier) {
+  if (order.action != OrderAction::kOverride || order.acknowledged_ms) {
+    return false;
+  }
+  bool is_released = false;
+  for (const auto& [id, release] : orders) {
+    if (releases_override(orders, release, order)) {
+      if (!release.is_release_by_id() && is_same_author(earlier.author, order.author)) {
+        return false;
+      }
+      is_released = true;
+    }
+  }
+  return is_released;
 }
 
 }  // namespace
@@ -60,8 +74,7 @@ OrderLineage::OrderLineage(const OrdersById& orders) {
     } else if (!is_release(order->action)) {
       for (const uint32_t id : std::exchange(replaceable_ids, {})) {
         const StoredOrder& earlier = orders.at(id);
-        if (earlier.state != OrderState::kSuperseded && is_override_withdrawn(orders, *order) &&
-            !is_same_author(earlier.author, order->author)) {
+        if (earlier.state != OrderState::kSuperseded && is_override_withdrawn(orders, *order, earlier)) {
           replaceable_ids.push_back(id);
         } else {
           successors_.emplace(id, order);
@@ -107,6 +120,15 @@ const StoredOrder& OrderLineage::find_last_replacement(const StoredOrder& order)
     return false;
   });
   return *last;
+}
+
+bool OrderLineage::may_take_effect(const StoredOrder& order) const {
+  const auto has_successor_in_state = [&](OrderState state) {
+    return find_successor(order.id, [&](const StoredOrder& other) { return other.state == state; }) !=
+           nullptr;
+  };
+  return order.state == OrderState::kSuperseded && has_successor_in_state(OrderState::kPending) &&
+         !has_successor_in_state(OrderState::kAcknowledged);
 }
 
 bool OrderLineage::is_released(uint32_t id) const {

@@ -28,6 +28,8 @@ class OrderLineage {
   // The nearest successor of the order `id` for which `is_match` holds, or null.
   const StoredOrder* find_successor(uint32_t id,
                                     const std::function<bool(const StoredOrder&)>& is_match) const;
+  // Whether `order` was superseded while pending, and may be in transit or in the I/O module unreported.
+  bool may_take_effect(const StoredOrder& order) const;
   bool is_released(uint32_t id) const;
   // By the same author and with the same action; `order` itself if there is none.
   const StoredOrder& find_last_replacement(const StoredOrder& order) const;

@@ -50,6 +50,8 @@ class OrderQueue {
   std::optional<uint32_t> compute_digest(SiteIndex site) const;
   // Whether the site has had orders, and the store has lost commits.
   bool may_have_lost_orders(SiteIndex site) const;
+  // Whether its site's log up to `stored_key` covers the whole duration of the override `order`.
+  bool is_expiry_logged(const StoredOrder& order, RecordKey stored_key) const;
   bool has_orders_to_send() const { return !deliveries_.empty() || !copy_due_ms_.empty(); }
 
   // These two store a valid `request` in a transaction of their own. See admit_request for the exception, and
@@ -106,6 +108,7 @@ class OrderQueue {
   void cancel_overrides(int64_t now_ms, ActuatorId actuator,
                         const std::function<bool(const StoredOrder&)>& precedes_latch);
   void replace_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report, bool is_same_boot);
+  void record_expiry_keys(int64_t time_ms, SiteIndex site, RecordKey last_key);
   void extend_releases(int64_t now_ms, const StoredOrder& restored);
   bool has_actuator(SiteIndex site, size_t index) const;
   uint32_t select_id(const OrderRequest& request);
@@ -134,6 +137,8 @@ class OrderQueue {
   std::map<std::pair<SiteIndex, OrderReference>, int64_t> restored_expiries_ms_;
   std::map<OrderReference, int64_t> latch_found_times_ms_;  // Of each lockout that a report showed first.
   std::map<SiteIndex, SiteClock> site_clocks_;
+  // Of each unacknowledged override: the first known end of its site's log after its expiry.
+  std::map<OrderReference, RecordKey> expiry_keys_;
   // Of each release by name that was given after this boot, and so follows all that it restores.
   std::map<OrderReference, std::string> release_owners_;
   OrderCopyIndex copy_index_{database_, catalogue_, options_};

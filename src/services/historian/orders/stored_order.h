@@ -87,6 +87,8 @@ struct StoredOrder {
   bool may_lack_release = false;
 
   bool is_cancelled() const { return action == OrderAction::kOverride && target_id == id; }
+  // Whether it is a release of an override that ends no earlier override of the same author.
+  bool is_release_by_id() const { return is_release(action) && setting == kReleaseByIdSetting; }
   // Whether it may have arrived just before its expiry, with its acknowledgement still on the way.
   bool may_have_arrived(int64_t now_ms) const {
     return state == OrderState::kExpired && now_ms >= expires_at_ms &&

@@ -1,0 +1,17 @@
+# An override resumed after a latch, at a controller that had lost its disk
+
+**Found by.** The independent test of the record of orders.
+
+**How it showed.** While a controller was down and lost its disk, a latch was set and cleared at the site, and the PLC zeroed the orders. The
+historian sent the acknowledged override again, and it acted.
+
+**Cause.** Zeroed words counted as a cleared latch only if the site's log showed an earlier order.
+
+**Fix.** The historian marks an override that has been in force when it sends it to an empty module. A site refuses such an override if it
+booted with zeroed words beside a retained key, and has logged no order since it lost records. A new PLC has no key, and still gets it.
+
+**Rejected.** Taking all zeroed words after a disk loss for a latch would supersede the first override of every actuator.
+
+**Cost.** A site with a new PLC and a new disk that commands the PLC and boots again before the override arrives refuses it too.
+
+**Tests.** `UnseenLatch.ZeroedOrdersEndAnOverrideAtAControllerWithAnEmptyOrOldDisk` and `UnseenLatch.AnEmptyDiskAloneEndsNoOverride`.

@@ -1,0 +1,14 @@
+# Wrong answers just after the historian lost its disk
+
+**Found by.** `fault_search --orders`, seeds 61005702 and 61006397.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| An override was taken and sent despite a pending lockout. | It waited only 120 s for the gateways, even while their logs, with the lockout's copy, were arriving. | That timeout covers only gateways that have not answered, and only once another's log is complete. | `CatchingUp.P1AnOverrideWaitsForAGatewayThatStillUploadsAPendingLockout` |
+| An acknowledged lockout was `pending` again. | It was one of two by one author in a full module, and gave its word to a new lockout although a release was about to free one. | No eviction while a pending order frees a word. | `Crews.NoLockoutYieldsItsWordWhileAReleaseWillFreeOne` |
+
+**Cost.** After a start, an override waits for the gateways' logs, as a release does. A lockout at a full module can take one more round trip.
+
+**Still open.** If every gateway with the copy is down, the historian receives exactly what it would without the lockout. Only refusing all
+overrides for as long as any gateway is down would avoid taking one. The lockout ends it when a gateway returns:
+`ALockoutThatOnlyADeadGatewayHoldsRefusesAnOverride`.
