@@ -7,7 +7,7 @@ historian sent the acknowledged override again, and it acted.
 
 **Cause.** Zeroed words counted as a cleared latch only if the site's log showed an earlier order.
 
-**Fix.** The historian marks an override that has been in force when it sends it to an empty module. A site refuses such an override if it
+**Fix.** The historian marks an override that has been in force when it sends it again. A site refuses such an override if it
 booted with zeroed words beside a retained key, and has logged no order since it lost records. A new PLC has no key, and still gets it.
 
 **Rejected.** Taking all zeroed words after a disk loss for a latch would supersede the first override of every actuator.

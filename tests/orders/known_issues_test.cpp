@@ -83,6 +83,21 @@ TEST_F(KnownOrderIssues, APendingOverrideOutlastsAClockStepDuringTheHistoriansDo
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_states().at(0), OrderState::kPending), "kPending");
 }
 
+TEST_F(KnownOrderIssues, AnOldDiskAndANewPlcLatchNoReleasedLockout) {
+  lock_out("crew");
+  network.run_for(900);
+  const TestDisk old_disk = target.disk;
+  submit_order(OrderAction::kRelease);
+  network.run_for(900);
+  target.disk = old_disk;
+  target.actuator = {};
+  target.boot();
+  network.run_for(5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(target.actuator.is_locked_out), "is_locked_out");
+  network.run_for(900);
+  EXPECT_FALSE(target.actuator.is_locked_out);
+}
+
 // The controller and the historian receive what they do in
 // LatchEnd.ALatchThatIsClearedWhileTheControllerIsDownEndsAtTheBoot, where the override must not act.
 TEST_F(KnownOrderIssues, ALatchThatWasClearedUnseenEndsNoLaterOverride) {

@@ -87,6 +87,46 @@ TEST_F(LostLatch, AnOldDiskLatchesOnlyANewPlcAndTheReleaseIsSentAgain) {
   EXPECT_TRUE(run_until([&] { return !target.actuator.is_locked_out; }));
 }
 
+TEST_F(LostLatch, AnOverrideResumesAfterTheReleasedLockoutThatAnOldDiskRestored) {
+  lock_out("crew");
+  network.run_for(900);
+  const TestDisk old_disk = target.disk;
+  submit_order(OrderAction::kRelease);
+  network.run_for(900);
+  const uint32_t id = submit_order(OrderAction::kOverride, 86'400, "shift");
+  network.run_for(900);
+  target.disk = old_disk;
+  boot_with_new_plc();
+  ASSERT_TRUE(target.actuator.is_locked_out);
+  ASSERT_TRUE(run_until([&] { return !target.actuator.is_locked_out; }));
+  replace_historian_disk();
+  network.run_for(1800);
+  EXPECT_THAT(list_held_ids(), ElementsAre(id));
+}
+
+TEST_F(LostLatch, AnOverrideResumesAtANewPlcThatFirstTakesAnotherOrdersRelease) {
+  const uint32_t id = submit_order(OrderAction::kOverride, 86'400, "alice");
+  network.run_for(900);
+  target.applies_orders = false;
+  boot_with_new_plc();
+  network.run_for(600);
+  const Sample sample{.time_ms = network.now_ms, .actuators = {&target.actuator, 1}};
+  target.actuator.orders = apply_order(sample, {{.id = 7, .target_id = 8}}).value().registers;
+  target.applies_orders = true;
+  network.run_for(900);
+  EXPECT_THAT(list_held_ids(), ElementsAre(id));
+}
+
+TEST_F(LostLatch, ASitesLatchThatWasClearedDoesNotReturnWithAnOperatorsLockout) {
+  target.actuator.is_locked_out = true;
+  network.run_for(600);
+  const uint32_t id = lock_out("crew");
+  network.run_for(900);
+  target.actuator.is_locked_out = false;
+  network.run_for(60);
+  EXPECT_THAT(list_held_ids(), ElementsAre(id));
+}
+
 TEST_F(LostLatch, AnEmptyModuleAcknowledgesNoRelease) {
   lock_out("crew");
   network.run_for(900);

@@ -26,7 +26,7 @@ constexpr const char* get_order_action_name(OrderAction action) {
 
 inline constexpr size_t kMaxAuthorSize = 32;
 inline constexpr uint32_t kMaxOrderId = INT32_MAX;
-// The `target_id` of an override that has been in force, and is sent again to an empty I/O module.
+// The `target_id` of an override that has been in force, and is sent again to a module that lost it.
 inline constexpr uint32_t kResentOverrideTarget = kMaxOrderId + 1;
 // The `setting` of a release that was given with the id of an override. Any other release has 0.
 inline constexpr float kReleaseByIdSetting = 1;

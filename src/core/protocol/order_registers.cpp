@@ -62,7 +62,9 @@ std::optional<OrderUpdate> apply_lockout(const OrderRegisters& previous, const O
   const Order& order = received.order;
   if (!held.is_locked_out && has_latched_layout(previous) &&
       std::ranges::count(previous.words, order.id) > 0) {
-    return OrderUpdate{CommandKind::kLockout, previous, order.id};
+    OrderRegisters lockouts;
+    std::ranges::remove_copy_if(previous.words, lockouts.words.begin(), is_site_latch);
+    return OrderUpdate{CommandKind::kLockout, lockouts, order.id};
   }
   if (const OrderRegisters lockouts = received.get_repaired_lockouts(); lockouts != OrderRegisters{}) {
     // kOverride leaves a site's latch alone, which may have been cleared since the sample.

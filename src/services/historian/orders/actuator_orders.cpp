@@ -76,13 +76,18 @@ OrderState derive_lockout_state(const StoredOrder& order, bool has_successor) {
   return has_successor || !order.is_authentic ? get_ended_state(order) : OrderState::kPending;
 }
 
+// Whether a module that has held the override `order` shows `held` because it was replaced or its counter
+// restarted.
+bool is_override_lost(const StoredOrder& order, const OrderSet& held) {
+  return held.version == 0 || held.version == get_interrupted_version(order.logged_base_version);
+}
+
 // The site ends an override by its own clock, so only a module that has lost it gets one again.
 OrderState derive_override_state(const StoredOrder& order, const OrderSet& held, bool is_outranked,
                                  int64_t now_ms) {
   const bool has_expired = order.state == OrderState::kExpired || now_ms >= order.expires_at_ms;
-  if (order.acknowledged_ms &&
-      (has_expired ||
-       (held.version != 0 && held.version != get_interrupted_version(order.logged_base_version)))) {
+  const bool was_lost = order.logged_key != RecordKey{} && order.logged_base_version == 0;
+  if (order.acknowledged_ms && (has_expired || !(was_lost || is_override_lost(order, held)))) {
     return OrderState::kAcknowledged;
   }
   if ((is_outranked || !order.is_authentic) && order.state != OrderState::kExpired) {
@@ -211,18 +216,21 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
         earlier && order.action == OrderAction::kOverride) {
       shown_ms = std::min(shown_ms, earlier.mapped());
     }
-    const auto previous = std::tuple(order.acknowledged_ms, order.logged_key, order.expires_at_ms);
+    const auto previous = std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms);
     if (shown_ms < order.acknowledged_ms.value_or(INT64_MAX)) {
       order.acknowledged_ms = shown_ms;
     }
     if (is_shown && order.action == OrderAction::kOverride && any_report.key > order.logged_key) {
       order.logged_key = any_report.key;
       order.logged_base_version = held.version;
+    } else if (order.action == OrderAction::kOverride && any_report.key >= order.logged_key &&
+               is_override_lost(order, held)) {
+      order.logged_base_version = 0;
     }
     if (is_site_latch(id)) {
       date_site_latch_end(any_report, order);
     }
-    if (previous != std::tuple(order.acknowledged_ms, order.logged_key, order.expires_at_ms)) {
+    if (previous != std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms)) {
       ids.push_back(id);
     }
   }

@@ -309,7 +309,7 @@ std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms,
     Order order = make_wire_order(stored, start_ms);
     order.base_version = entry.get_held_orders().version;
     order.target_id = due->held_target_id != 0 ? due->held_target_id : order.target_id;
-    if (stored.action == OrderAction::kOverride && stored.acknowledged_ms && order.base_version == 0) {
+    if (stored.action == OrderAction::kOverride && stored.acknowledged_ms) {
       order.target_id = kResentOverrideTarget;
     }
     if (is_bug_planted("override_ends_by_date")) {
