@@ -35,6 +35,7 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     uint32_t max_delay_s = 0;
     int64_t stored_ms = INT64_MAX;  // When a historian first took it.
     bool was_held = false;
+    bool was_sampled = false;  // A running controller has seen it in the module.
   };
   using Message = std::pair<Request*, std::variant<OrderSubmission, OrderAnswer>>;
 
@@ -47,7 +48,10 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
   }
 
   void start_request() {
-    const double choice = random.draw_unit();
+    double choice = random.draw_unit();
+    if (favours_overrides && choice < 0.25 && random.draw_bool(0.95)) {
+      choice = 0.7 + choice;
+    }
     const bool is_crew = choice < 0.7;
     OrderSubmission fields{.author = fmt::format("{} {}", is_crew ? "crew" : "shift",
                                                  random.draw_index(is_crew ? crew_count : 2))};
@@ -89,7 +93,8 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       target.stop();
     } else if (choice == 1) {
       target.is_cut_off = true;
-    } else if (choice == 2 && has_seen_latch) {
+    } else if (choice == 2 && has_seen_latch &&
+               (!favours_overrides || target.actuator.is_locked_out || random.draw_bool(0.3))) {
       toggle_latch();
       has_seen_latch = false;
     } else if (choice == 3 && has_seen_latch && random.draw_bool(0.3)) {
@@ -97,6 +102,11 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       has_seen_latch = false;
     } else {
       target.is_cut_off = false;
+      if (favours_overrides && choice == 4 && has_seen_latch && random.draw_bool(0.5)) {
+        target.stop();
+        target.disk = {};
+        log_event("the site loses its disk");
+      }
       target.boot();
     }
     log_event(fmt::format("site fault {}; held {}", choice, fmt::join(list_held_ids(), " ")));
@@ -259,6 +269,7 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
                    network.now_ms < request.stored_ms + request.fields.duration_ms &&
                    !may_override_have_ended(request))
           << "override " << request.id << " ended without a cause";
+      request.was_sampled |= target.log && previous.contains(request.id);
       request.was_held |= is_held(request);
     }
   }
@@ -273,6 +284,8 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
           << request.id;
       EXPECT_FALSE(is_in_force && is_known_to_have_ended(request))
           << "order " << request.id << " stays in force";
+      EXPECT_FALSE(request.was_sampled && request.client.get_answer().state == OrderState::kExpired)
+          << "override " << request.id << " acted, and was answered as expired";
       if (is_lockout && request.client.get_answer().is_replicated && !may_be_released(request)) {
         EXPECT_GT(std::ranges::count(listed, request.fields.author, &ActiveOrderStatus::author), 0)
             << "lockout " << request.id << " is lost";
@@ -280,6 +293,23 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     }
   }
 
+  void run_search() {
+    const int64_t healed_ms = network.now_ms + kFaultPhaseMs;
+    while (network.now_ms < healed_ms && !HasFailure()) {
+      run_period(true);
+    }
+    target.is_cut_off = false;
+    target.boot();
+    while (network.now_ms < healed_ms + kRecoveryPhaseMs && !HasFailure()) {
+      run_period(false);
+    }
+    if (!HasFailure()) {
+      check_final_state();
+    }
+    EXPECT_FALSE(HasFailure()) << history << describe_orders();
+  }
+
+  bool favours_overrides = false;  // Few lockouts and latches, and losses of the site's disk.
   Random random{derive_seed(GetParam(), 1)};
   uint32_t crew_count = 1 + random.draw_index(3);
   std::deque<Request> requests;
@@ -293,20 +323,11 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
   std::string history;
 };
 
-TEST_P(OrderSearch, P1TheLatchAndTheAnswersFollowTheOrders) {
-  const int64_t healed_ms = network.now_ms + kFaultPhaseMs;
-  while (network.now_ms < healed_ms && !HasFailure()) {
-    run_period(true);
-  }
-  target.is_cut_off = false;
-  target.boot();
-  while (network.now_ms < healed_ms + kRecoveryPhaseMs && !HasFailure()) {
-    run_period(false);
-  }
-  if (!HasFailure()) {
-    check_final_state();
-  }
-  EXPECT_FALSE(HasFailure()) << history << describe_orders();
+TEST_P(OrderSearch, P1TheLatchAndTheAnswersFollowTheOrders) { run_search(); }
+
+TEST_P(OrderSearch, OverridesFollowTheOrdersAtASiteThatLosesDisks) {
+  favours_overrides = true;
+  run_search();
 }
 
 const uint64_t kFirstSeed = read_setting("STORMMESH_FIRST_SEED", 1);

@@ -43,6 +43,29 @@ TEST(Simulator, AnOverrideReachesItsGateAndExpires) {
                        Field(&ActuationRow::time_ms, AllOf(testing::Gt(300'000), testing::Lt(1'200'000))))));
 }
 
+// One of the durations ends between the command of the setting and the one that stores the order.
+TEST(Simulator, AShortOverrideIsAcknowledgedExactlyIfItsSettingWasApplied) {
+  const City city = make_city({});
+  std::string tables;
+  for (int index = 1; index <= 16; ++index) {
+    tables += format_order(city, "override", 300 * index,
+                           fmt::format("setting = {}\nfor_s = {}", 0.5 + index / 64.0, 5 * index - 3));
+  }
+  const SimulatedRun run({.scenario_tables = tables, .duration_h = 2});
+  run.expect_recovery();
+  const std::vector<ActuationRow> rows = run.read_rows<ActuationRow>();
+  const std::vector<StoredOrder> orders = run.open_historian().read_orders();
+  ASSERT_THAT(orders, SizeIs(16));
+  for (const StoredOrder& order : orders) {
+    const bool was_applied = std::ranges::any_of(rows, [&](const ActuationRow& row) {
+      return row.kind == CommandKind::kSet && row.reason == Reason::kOverride && row.value == order.setting;
+    });
+    EXPECT_EQ(order.state, was_applied ? OrderState::kAcknowledged : OrderState::kExpired) << order.id;
+  }
+  EXPECT_EQ(orders.front().state, OrderState::kExpired);
+  EXPECT_EQ(orders.back().state, OrderState::kAcknowledged);
+}
+
 // P1.
 TEST(Simulator, ALockoutWaitsForTheHistorianAndHoldsAcrossAPowerLoss) {
   const City city = make_city({});

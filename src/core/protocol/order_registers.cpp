@@ -172,7 +172,7 @@ std::optional<OrderUpdate> apply_order(const Sample& sample, const ReceivedOrder
                                     : apply_lockout(reading.orders, held, received);
   }
   const int64_t remaining_ms = received.expires_at_ms - sample.time_ms;
-  if (held.is_locked_out || remaining_ms <= 0) {
+  if (held.is_locked_out || (remaining_ms <= 0 && !received.is_completed())) {
     return std::nullopt;
   }
   OrderRegisters registers = make_unlatched_registers(sample);
@@ -187,7 +187,7 @@ std::optional<OrderUpdate> apply_order(const Sample& sample, const ReceivedOrder
   }
   registers.words[kOverrideIdWord] = order.id;
   registers.words[kSettingWord] = std::bit_cast<uint32_t>(order.setting);
-  registers.words[kDurationWord] |= std::min<int64_t>(remaining_ms, kMaxOverrideMs);
+  registers.words[kDurationWord] |= std::clamp<int64_t>(remaining_ms, 0, kMaxOverrideMs);
   return OrderUpdate{CommandKind::kOverride, registers, order.id};
 }
 

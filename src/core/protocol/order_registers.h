@@ -77,13 +77,17 @@ struct ReceivedOrder {
     return order.author[0] == 0 ? std::bit_cast<std::array<OrderRegisters, 2>>(order.author)[1]
                                 : OrderRegisters{};
   }
+  // For an override that has expired after its setting was applied. It is stored all the same, with no time
+  // left, since that acknowledges it.
+  void mark_completed() { expires_at_ms = kNeverMs; }
+  bool is_completed() const { return expires_at_ms == kNeverMs; }
   // Whether it is a repair that stores the end of a site's latch, which is its target.
   bool ends_site_latch() const { return order.id == 0 && is_site_latch(order.target_id); }
 };
 
-// nullopt if the order's base version is not the module's, or if it is an override that has expired or is for
-// a locked actuator, or a lockout that has no free word. A lockout that the module holds applies again only
-// if the module holds its target too.
+// nullopt if the order's base version is not the module's, or if it is an override that has expired unapplied
+// or is for a locked actuator, or a lockout that has no free word. A lockout that the module holds applies
+// again only if the module holds its target too.
 std::optional<OrderUpdate> apply_order(const Sample& sample, const ReceivedOrder& received);
 
 // The order that a site gives itself when the module has changed without a command, if it has. `previous` is

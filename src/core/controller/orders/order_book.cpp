@@ -45,6 +45,14 @@ bool outranks_repair(const Order& order, const ReceivedOrder& repair) {
          !is_release(order.action);
 }
 
+bool has_override_completed(const Sample& sample, const ReceivedOrder& received) {
+  const Order& order = received.order;
+  const ActuatorReading& reading = sample.actuators[order.actuator_index];
+  return order.action == OrderAction::kOverride && sample.time_ms >= received.expires_at_ms &&
+         reading.is_driven && reading.target == order.setting &&
+         reading.last_change_ms >= received.expires_at_ms - order.duration_ms;
+}
+
 }  // namespace
 
 OrderBook::OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch)
@@ -224,6 +232,9 @@ bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog
   }
   if (actuator.stage == Stage::kRefused) {
     return log_refusal(actuator, sample.time_ms, log);
+  }
+  if (actuator.stage == Stage::kLogged && has_override_completed(sample, actuator.received)) {
+    actuator.received.mark_completed();
   }
   if (!apply_order(sample, actuator.received)) {
     actuator.stage = Stage::kNone;

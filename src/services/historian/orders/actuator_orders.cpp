@@ -216,7 +216,8 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
         earlier && order.action == OrderAction::kOverride) {
       shown_ms = std::min(shown_ms, earlier.mapped());
     }
-    const auto previous = std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms);
+    const auto previous =
+        std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms);
     if (shown_ms < order.acknowledged_ms.value_or(INT64_MAX)) {
       order.acknowledged_ms = shown_ms;
     }
@@ -230,7 +231,8 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
     if (is_site_latch(id)) {
       date_site_latch_end(any_report, order);
     }
-    if (previous != std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms)) {
+    if (previous !=
+        std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms)) {
       ids.push_back(id);
     }
   }
