@@ -33,3 +33,9 @@ count a storm within a long trickle either not at all or every day.
 
 Over 8,760 h of gauge 5427 from 29 June 2012, `passive` spills 133,918 m3 and the estimate is 124,697. The two outlets that `check` names flow
 for 5,127 and 5,820 h, and count 167 and 150 spills.
+
+## An open gate
+
+A test of studies found much of a tank's spill "left to gain" although its only gate is open and discharges freely. Every
+actuator's site counted as within reach, but such a gate can only pass less, which helps only below it. Its site is now beyond reach
+unless a rule moves the gate. The test is `test_nothing_is_left_to_gain_where_an_open_gate_is_optimal`.

@@ -22,7 +22,11 @@ A flag such as 999.9 fell as 999.9 mm/h, and a cumulative gauge that dipped by 0
 | **Let the file say which kind it is** | A file that repeats an unchanged row has merged nothing, so 1.5 steps is a gap. Otherwise 12 steps are. |
 
 A gap that adds under 0.25 mm, about one tip, is accepted. `rain_hold_s` settles the question either way, and also reads the common
-export that leaves dry rows out. A short gap in a file without repeats still cannot be told from a merged row.
+export that leaves dry rows out.
+
+A file without repeats still let a half-hour gap fall as rain: 10 mm for 6. A record that merges rows has rows of two steps, since two
+equal readings are the commonest run. Without such a row, a longer one between regular wet rows is now a gap
+(`test_a_short_gap_in_mid_rain`). No rule can find the other gaps: `0,10 5,20 10,30 15,40 45,0` is also a valid design storm.
 
 ## Flags
 

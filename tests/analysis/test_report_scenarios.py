@@ -2,6 +2,7 @@
 
 import re
 import shutil
+from pathlib import Path
 
 from cluster.conftest import run_program
 from conftest import (append_table, edit_model, find_pump_station, format_m3, open_report, read_rows,
@@ -80,10 +81,8 @@ def test_the_map_marks_the_pump_that_is_locked_out_and_only_until_its_release(pa
     assert page.read_text("#asset-facts strong") == f"pump {second_pump}"
 
 
-def test_the_report_and_the_comparison_name_the_node_that_floods_more_than_under_passive(page, city_copy):
-    _, *pumps = find_pump_station(city_copy)
-    for pump in pumps:
-        append_table(city_copy / "heavy.toml", "operator", action="lockout", time_s=0, asset=pump, by="crew")
+def test_the_report_and_the_comparison_name_the_node_that_floods_more_than_under_passive(page, tmp_path):
+    city_copy = shutil.copytree(Path(__file__).with_name("seized_gate"), tmp_path / "city")
     directory = run_storm(city_copy, city_copy / "run")
     worst = max(read_rows(directory / "nodes.csv"), key=lambda row: float(row["flood_m3"]))
     run_successfully("report", directory)

@@ -160,6 +160,8 @@ TEST_P(ForesightEstimateStormTest, IsNearPassiveWhereControlCannotHelp) {
 TEST(ForesightEstimateTest, SavesNothingWhereNoActuatorHasAnEffect) {
   // A burst is shorter than the linear program's step, which would average its spill away.
   CityTexts texts = make_small_city_texts("", "minute,GAUGE\n0,0\n10,200\n13,0\n");
+  // Control can relieve the tank only if the model may throttle its gate.
+  texts.model_inp += "[CONTROLS]\nRULE R\nIF SIMULATION TIME > 0\nTHEN ORIFICE GATE SETTING = 1\n";
   const double controlled_m3 = compute_foresight_bounds(parse_city(texts)).estimate_m3;
   texts.sites_csv.replace(texts.sites_csv.find("GATE"), 4, "");
   const City city = parse_city(texts);

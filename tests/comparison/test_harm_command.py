@@ -2,11 +2,9 @@
 import json
 import os
 import subprocess
-from pathlib import Path
 
 import pytest
-
-CASE_DIRECTORY = Path(__file__).parents[1] / "cases/rain-gap-is-held"
+from tank_study import THROTTLE_SITE, THROTTLED_MODEL
 
 
 def run_program(*arguments):
@@ -16,25 +14,33 @@ def run_program(*arguments):
 
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
-    """An override shuts the tank's only gate in a shower that would not spill without it."""
+    """The tank's gate seizes while `mesh` throttles it, and a bypass then relieves the overflow below."""
     directory = tmp_path_factory.mktemp("harm")
-    (directory / "sites.csv").write_text("node,actuators,max_depth_m\nT1,G1,3\n")
-    (directory / "shut.toml").write_text(f"""[network]
-model = "{CASE_DIRECTORY / 'model.inp'}"
+    (directory / "sites.csv").write_text("node,actuators,max_depth_m\nT1,G1,3\n" + THROTTLE_SITE)
+    (directory / "model.inp").write_text(THROTTLED_MODEL + """[ORIFICES]
+G3 T2 WWTP SIDE 0.3 0.65
+[XSECTIONS]
+G3 RECT_CLOSED 0.2 1 0 0
+[CONTROLS]
+RULE BYPASS
+IF SIMULATION TIME > 1
+THEN ORIFICE G3 SETTING = 1
+ELSE ORIFICE G3 SETTING = 0
+""")
+    (directory / "shut.toml").write_text("""[network]
+model = "model.inp"
 sites = "sites.csv"
 treatment = ["WWTP"]
 [storm]
 rain = "rain.csv"
 duration_h = 4
-[[operator]]
-action = "override"
-time_s = 60
-asset = "G1"
-by = "test"
-setting = 0
-for_s = 10000
+[[fault]]
+kind = "actuator_stuck"
+start_s = 3500
+duration_s = 10000
+sites = ["T1"]
 """)
-    (directory / "rain.csv").write_text("minute,RG1\n0,2\n120,0\n")
+    (directory / "rain.csv").write_text("minute,RG1\n0,1\n60,2\n180,0\n")
     for policy in ("passive", "mesh"):
         run_program("run", directory / "shut.toml", "--policy", policy, "--out", directory / policy)
     return directory

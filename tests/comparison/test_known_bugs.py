@@ -6,7 +6,8 @@ import json
 from pathlib import Path
 
 import pytest
-from tank_study import SHUT_GATE, TANK_MODEL, run_program, write_scenario
+from tank_study import (SHUT_GATE, TANK_MODEL, TWO_BURSTS, WIDE_GATE_MODEL, measure_gain_fraction,
+                        run_program, write_scenario)
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -37,28 +38,19 @@ def test_a_steep_conduit_stores_what_it_does_when_it_is_split():
         pytest.fail(f"one conduit stores {ratio:.2f} times as much")
 
 
-def test_a_short_gap_in_a_rain_file_without_repeated_rows_does_not_fall_as_rain():
-    rain = "\n".join(f"{minute},{10 + minute / 100}" for minute in (0, 5, 10, 15, 45, 50, 55)) + "\n60,0"
+def test_a_short_gap_that_ends_the_rain_in_a_file_without_repeated_rows_does_not_fall_as_rain():
+    rain = "".join(f"{minute},{10 + minute / 100}\n" for minute in (0, 5, 10, 15)) + "45,0"
     depth_mm = run_scenario(write_scenario(rain=rain), "--policy", "passive")["inflow_ml"] / 1e8
-    assert depth_mm < 11
-    if depth_mm > 6.5:
-        pytest.fail(f"{depth_mm:.1f} mm fell; the seven rows have 6.0")
+    assert depth_mm < 8
+    if depth_mm > 4:
+        pytest.fail(f"{depth_mm:.1f} mm fell; the four rows have 3.4")
 
 
-def test_passive_obeys_the_orders_of_the_scenario_that_it_is_compared_on():
-    scenario = write_scenario(rain="0,0\n10,2\n130,0", tables=SHUT_GATE.format(20_000))
-    assert run_scenario(scenario)["river_spill_ml"] > 0
-    if run_scenario(scenario, "--policy", "passive")["river_spill_ml"] == 0:
-        pytest.fail("the gate stayed open under passive")
-
-
-def test_nothing_is_left_to_gain_where_an_open_gate_is_optimal():
-    """The only gate discharges freely to treatment, so no control spills less than `passive`."""
-    scenario = write_scenario(model=TANK_MODEL.replace("CIRCULAR 0.15", "CIRCULAR 0.4"),
-                              rain="0,60\n10,0\n120,60\n130,0")
-    run_program("compare", scenario, "--policy", "mesh", "--jobs", 1, "--out", "out")
-    total = json.loads(Path("out/comparison.json").read_text())["total"]
-    gain_fraction = total["possible_gain_m3"] / total["policies"]["passive"]["spill_m3"]
+def test_little_is_left_to_gain_from_a_small_tank_upstream():
+    """T0 holds 4 m3, and the open gate of T1 is optimal."""
+    model = (WIDE_GATE_MODEL + "[STORAGE]\nT0 15 4 0 FUNCTIONAL 0 0 1\n[ORIFICES]\nG0 T0 T1 SIDE 0 0.65\n"
+             "[XSECTIONS]\nG0 CIRCULAR 0.1 0 0 0\n[DWF]\nT0 FLOW 0.001\n")
+    gain_fraction = measure_gain_fraction(write_scenario(model=model, rain=TWO_BURSTS, sites="T0,G0,3\n"))
     assert gain_fraction < 0.7
     if gain_fraction > 0.1:
         pytest.fail(f"possible_gain_m3 is {gain_fraction:.0%} of the spill under passive")

@@ -7,8 +7,12 @@ import shutil
 from pathlib import Path
 
 import pytest
-from tank_study import SHUT_GATE, SHUT_GATE_TWICE, TANK_MODEL, run_program, write_scenario
+from tank_study import (SHUT_GATE, TANK_MODEL, THROTTLE_SITE, THROTTLED_MODEL, TWO_BURSTS, WIDE_GATE_MODEL,
+                        compare_mesh, judge_longer_storage, measure_gain_fraction, run_program,
+                        write_scenario)
 
+PLANTS = ["native", pytest.param("swmm", marks=pytest.mark.skipif(
+    "STORMMESH_SWMM_LIBRARY" not in os.environ, reason="STORMMESH_SWMM_LIBRARY is not set"))]
 STUCK_GATE = '[[fault]]\nkind = "actuator_stuck"\nstart_s = 0\nduration_s = 20000\nsites = ["T1"]\n'
 # A manhole with a low rim drains into the tank.
 PONDING_MODEL = TANK_MODEL + """[OPTIONS]
@@ -46,20 +50,55 @@ def test_a_negative_reading_in_a_gauge_file_is_refused(rain_format):
     assert "is -999" in run_program("check", scenario, expected_status=2)
 
 
+def test_a_short_gap_in_mid_rain_is_refused_unless_the_file_shows_that_it_merges_rows():
+    rain = "".join(f"{minute},{10 + minute / 100}\n" for minute in (0, 5, 10, 15, 45, 50, 55))
+    assert "a gap of 1800 s" in run_program("check", write_scenario(rain=rain + "60,0"), expected_status=2)
+    run_program("check", write_scenario(rain=rain + "65,0"))
+
+
 def test_rain_after_the_run_is_no_stored_water():
-    scenario = write_scenario(rain="0,0\n180,1\n220,0\n4500,1\n4540,0", tables=SHUT_GATE.format(14_400)
-                              + SHUT_GATE.format(7200).replace("time_s = 0", "time_s = 268000"))
-    assert "Harm: none" in run_program("run", scenario, "--judge-harm", "--out", "run")
+    scenario = write_scenario(model=THROTTLED_MODEL, rain="0,0\n180,1\n220,0\n4500,1.5\n4540,0",
+                              sites=THROTTLE_SITE)
+    assert judge_longer_storage(scenario, "native")["status"] == "none"
 
 
-@pytest.mark.parametrize("plant", ["native", pytest.param("swmm", marks=pytest.mark.skipif(
-    "STORMMESH_SWMM_LIBRARY" not in os.environ, reason="STORMMESH_SWMM_LIBRARY is not set"))])
+@pytest.mark.parametrize("plant", PLANTS)
 def test_a_later_storm_in_an_inflow_series_is_no_stored_water(plant):
     points = "".join(f"Q {hour} 0\nQ {hour + 0.1} 0.03\nQ {hour + 0.6} 0.03\nQ {hour + 0.7} 0\n"
                      for hour in (3, 75))
-    scenario = write_scenario(model=f"{TANK_MODEL}[INFLOWS]\nT1 FLOW Q\n[TIMESERIES]\n{points}", rain="0,0",
-                              tables=SHUT_GATE_TWICE)
-    assert "Harm: none" in run_program("run", scenario, "--judge-harm", "--plant", plant, "--out", "run")
+    scenario = write_scenario(model=f"{THROTTLED_MODEL}[INFLOWS]\nT1 FLOW Q\n[TIMESERIES]\n{points}",
+                              rain="0,0", sites=THROTTLE_SITE)
+    assert judge_longer_storage(scenario, plant)["status"] == "none"
+
+
+@pytest.mark.parametrize("plant", PLANTS)
+def test_the_effect_of_an_order_does_not_count_as_that_of_control(plant):
+    scenario = write_scenario(rain="0,0\n10,2\n130,0", tables=SHUT_GATE.format(20_000))
+    policies = compare_mesh(scenario, "--plant", plant, "--policy", "equal-filling")["policies"]
+    assert policies["mesh"]["river_m3"] > 100
+    assert policies["passive"]["river_m3"] == pytest.approx(policies["mesh"]["river_m3"], abs=1)
+    assert policies["mesh"]["harm"]["status"] == "none"
+    assert "equal-filling" not in policies
+    assert "cannot obey" in run_program("run", scenario, "--policy", "equal-filling", "--out", "run",
+                                        expected_status=2)
+    for command in "audit", "report":
+        run_program(command, "out/runs/city.passive.1")
+
+
+def test_nothing_is_left_to_gain_where_an_open_gate_is_optimal():
+    assert measure_gain_fraction(write_scenario(model=WIDE_GATE_MODEL, rain=TWO_BURSTS)) < 0.1
+    rule = "[CONTROLS]\nRULE R\nIF SIMULATION TIME > 0\nTHEN ORIFICE G1 SETTING = 0.5\n"
+    total = compare_mesh(write_scenario(model=WIDE_GATE_MODEL + rule, rain=TWO_BURSTS))
+    assert (total["estimate_m3"] or 0) < 0.9 * total["policies"]["passive"]["spill_m3"]
+
+
+@pytest.mark.parametrize("rows, message", [("[ADJUSTMENTS]\nRAINFALL" + " 0.5" * 12, "time series differ"),
+                                           ("[DWF]\nT1 FLOW 0.01", "inflows differ"),
+                                           ('[INFLOWS]\nT1 FLOW "" FLOW 1 1 0.01', "inflows differ")])
+def test_a_baseline_with_other_rain_factors_or_inflows_is_refused(rows, message):
+    run_program("run", write_scenario(), "--out", "mesh")
+    run_program("run", write_scenario(model=f"{TANK_MODEL}{rows}\n"), "--policy", "passive", "--out", "base")
+    assert message in run_program("harm", "mesh", "base", expected_status=2)
 
 
 def test_compare_replaces_nothing_while_one_of_its_runs_is_busy():
@@ -131,8 +170,10 @@ def test_a_flag_long_before_the_run_is_ignored():
 
 def test_ponded_water_has_a_volume_and_counts_as_flooding():
     scenario = write_scenario(model=PONDING_MODEL, rain="0,1\n180,0", tables=SHUT_GATE.format(14_400))
-    assert "flooding, most at J1" in run_program("run", scenario, "--judge-harm", "--series-step-s", 600,
-                                                 "--out", "run")
+    run_program("run", scenario, "--series-step-s", 600, "--out", "run")
+    run_program("run", write_scenario("open", PONDING_MODEL, "0,1\n180,0"), "--policy", "passive",
+                "--out", "open")
+    assert "flooding, most at J1" in run_program("harm", "run", "open", expected_status=1)
     run_program("export", "run")
     with open("run/export/node_series.csv", newline="") as file:
         last_row = [row for row in csv.DictReader(file) if row["node"] == "J1"][-1]
@@ -166,7 +207,8 @@ W2 RECT_OPEN 1 5 0 0
     run_program("compare", scenario, "--policy", "mesh", "--duration-h", 24, "--out", "out", "--jobs", 1)
     total = json.loads(Path("out/comparison.json").read_text())["total"]
     mesh_m3 = total["policies"]["mesh"]["spill_m3"]
-    assert mesh_m3 < total["policies"]["passive"]["spill_m3"] - 1000
+    unordered = compare_mesh(write_scenario(model=model, rain="0,8\n900,0"), "--duration-h", 24)
+    assert mesh_m3 < unordered["policies"]["passive"]["spill_m3"] - 1000
     assert total["bound_m3"] <= mesh_m3
     assert total["estimate_m3"] is None or total["estimate_m3"] <= mesh_m3 + 0.5
 

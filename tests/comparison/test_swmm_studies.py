@@ -6,7 +6,8 @@ import os
 from pathlib import Path
 
 import pytest
-from tank_study import SHUT_GATE_TWICE, TANK_MODEL, run_program, write_interface_file, write_scenario
+from tank_study import (TANK_MODEL, THROTTLE_SITE, THROTTLED_MODEL, judge_longer_storage, run_program,
+                        write_interface_file, write_scenario)
 
 pytestmark = pytest.mark.skipif("STORMMESH_SWMM_LIBRARY" not in os.environ,
                                 reason="STORMMESH_SWMM_LIBRARY is not set")
@@ -28,14 +29,14 @@ def run_standalone(model):
     assert library.swmm_run(b"initial.inp", b"initial.rpt", b"initial.out") == 0
 
 
-def write_noaa_scenario(depths_by_hour, tables=""):
+def write_noaa_scenario(depths_by_hour, network=TANK_MODEL, sites=""):
     """Each depth is in hundredths of an inch, and falls in the hour before its key."""
     rows = "".join(f"COOP:410427       202406{1 + hour // 24:02} {hour % 24:02}:00 {depth:<8} \n"
                    for hour, depth in depths_by_hour.items())
     Path("noaa.dat").write_text("STATION           DATE           HPCP     \n"
                                 f"----------------- -------------- -------- \n{rows}")
-    model = TANK_MODEL.replace("INTENSITY 0:05 1 TIMESERIES TS", 'VOLUME 1:00 1 FILE "noaa.dat" 410427 IN')
-    return write_scenario(model=model, rain="", tables=tables)
+    model = network.replace("INTENSITY 0:05 1 TIMESERIES TS", 'VOLUME 1:00 1 FILE "noaa.dat" 410427 IN')
+    return write_scenario(model=model, rain="", sites=sites)
 
 
 @pytest.mark.parametrize("quality", ["", "[POLLUTANTS]\nTSS MG/L 0 0 0 0\n"])
@@ -93,37 +94,29 @@ def test_a_changed_file_in_a_weather_service_format_is_detected():
     assert "rain or time series differ" in run_program("harm", "run", "passive", expected_status=2)
 
 
-def judge_run(scenario):
-    output = run_program("run", scenario, "--plant", "swmm", "--judge-harm", "--out", "run")
-    assert json.loads(Path("run/summary.json").read_text())["water"]["final_storage_ml"] > 40e6
-    return output
-
-
 def test_later_rain_in_a_weather_service_format_is_no_stored_water():
-    assert "Harm: none" in judge_run(write_noaa_scenario({2: 3, 76: 3}, SHUT_GATE_TWICE))
+    scenario = write_noaa_scenario({2: 3, 76: 3}, THROTTLED_MODEL, THROTTLE_SITE)
+    assert judge_longer_storage(scenario, "swmm")["status"] == "none"
 
 
 @pytest.mark.parametrize("inflows", ["", "[INFLOWS]\nT1 FLOW Q\n[TIMESERIES]\nQ 0 0.002\nQ 1 0\n"])
 def test_a_later_storm_in_a_routing_interface_file_is_no_stored_water(inflows):
     write_interface_file("flows.txt")
-    model = f"{TANK_MODEL}{inflows}[FILES]\nUSE INFLOWS flows.txt\n"
-    scenario = write_scenario(model=model, rain="", tables=SHUT_GATE_TWICE)
-    run_program("compare", scenario, "--plant", "swmm", "--policy", "mesh", "--out", "out")
-    total = json.loads(Path("out/comparison.json").read_text())["total"]
-    checks = total["policies"]["mesh"]["harm"]["checks"]
-    assert "72 h longer" in checks[-1]["text"] and checks[-1]["status"] == "none"
+    model = f"{THROTTLED_MODEL}{inflows}[FILES]\nUSE INFLOWS flows.txt\n"
+    check = judge_longer_storage(write_scenario(model=model, rain="", sites=THROTTLE_SITE), "swmm")
+    assert check["status"] == "none"
     # The limit is 2% of the longer run's inflow, which must be that of the first storm.
-    assert checks[-1]["limit"] == pytest.approx(0.02 * (75.6 if inflows else 72), rel=0.01)
+    assert check["limit"] == pytest.approx(0.02 * (75.6 if inflows else 72), rel=0.01)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 def test_a_later_storm_in_an_rdii_file_is_no_stored_water():
     write_interface_file("rdii.txt")
-    model = (f"{TANK_MODEL}[HYDROGRAPHS]\nH RG1\nH ALL SHORT 0.1 1 1\n[RDII]\nT1 H 1\n"
+    model = (f"{THROTTLED_MODEL}[HYDROGRAPHS]\nH RG1\nH ALL SHORT 0.1 1 1\n[RDII]\nT1 H 1\n"
              "[FILES]\nUSE RDII rdii.txt\n")
-    output = judge_run(write_scenario(model=model, rain="", tables=SHUT_GATE_TWICE))
-    assert "of river spill" not in output and "of flooding" not in output
-    if "of final storage" in output:
+    check = judge_longer_storage(write_scenario(model=model, rain="", sites=THROTTLE_SITE), "swmm")
+    assert check["value"] < 72
+    if check["status"] != "none":
         pytest.fail("the storm at 75 h counts as stored water")
 
 
@@ -155,3 +148,13 @@ def test_a_run_with_a_large_continuity_error_is_not_presented_as_good():
                          "--duration-h", 1, "--judge-harm", "--out", "run")
     assert "these volumes are unreliable" in output
     assert "Harm: undecided without runs that conserve water" in output and "--judge-harm" not in output
+
+
+def test_a_changed_hot_start_file_gives_no_verdict():
+    model = f'{TANK_MODEL}[FILES]\nSAVE HOTSTART "{Path.cwd()}/initial.hsf"\n'
+    scenario = write_scenario(model=model.replace("SAVE HOTSTART", "USE HOTSTART"))
+    for policy, flow_m3s in ("local", 0.1), ("passive", 0.01):
+        run_standalone(f"{model}[DWF]\nT1 FLOW {flow_m3s}\n")
+        run_program("run", scenario, "--plant", "swmm", "--policy", policy, "--out", policy)
+    assert "hot start" in run_program("harm", "local", "passive", expected_status=2)
+    assert "has changed" in run_program("report", "local")

@@ -7,8 +7,12 @@
 
 namespace stormmesh {
 
-// By node: whether an actuator can change its spill. Those are the nodes that the backwater of an actuator's
-// site reached in `episode`, and all to which water flowed from there.
+// Whether the link `index` discharged from `node` by gravity and without tailwater throughout `episode`.
+bool is_free_gravity_outlet(const SewerGeometry& sewer, const PassiveEpisode& episode, uint32_t index,
+                            uint32_t node);
+
+// By node: whether an actuator can lower its spill. Those are the nodes below an actuator, those that the
+// backwater of a site whose outflow can rise reached in `episode`, and all to which water flowed from there.
 std::vector<bool> find_controlled_nodes(const SewerGeometry& sewer, const PassiveEpisode& episode);
 
 }  // namespace stormmesh

@@ -75,7 +75,8 @@ class SpillEstimator {
     const std::set<size_t> steps = list_rising_steps(episode_);
     for (StorageGraph::Edge& edge : graph.edges) {
       const uint32_t node = edge.link == kNoIndex ? kNoIndex : sewer_.get_upstream_node(edge.link);
-      if (node == kNoIndex || !was_saturated(node) || !is_free_gravity_outlet(edge.link, node)) {
+      if (node == kNoIndex || !was_saturated(node) ||
+          !is_free_gravity_outlet(sewer_, episode_, edge.link, node)) {
         continue;
       }
       const auto lag_step_count = static_cast<size_t>(std::lround(travel_times_s[node] / kEpisodeStepS));
@@ -91,14 +92,6 @@ class SpillEstimator {
         edge.step_capacities_m3s[step + lag_step_count] = (passed_m3 - retained_m3) / kEpisodeStepS;
       }
     }
-  }
-
-  bool is_free_gravity_outlet(uint32_t index, uint32_t node) const {
-    const Link& link = model_.links[index];
-    const uint32_t next = get_other_node(link, node);
-    return link.kind != LinkKind::kPump &&
-           (sewer_.is_outfall(next) || model_.nodes[next].invert_m + episode_.peak_depths_m[next] <=
-                                           get_link_elevation_m(model_, link, node));
   }
 
   bool was_saturated(uint32_t node) const {

@@ -38,6 +38,7 @@ struct Storm {
   fs::path scenario_path;
   uint64_t first_seed = 0;
   bool has_faults = false;
+  bool has_orders = false;
   std::vector<fs::path> input_paths;
 };
 
@@ -58,8 +59,8 @@ std::vector<Storm> check_storms(const ComparisonOptions& options) {
     for (int number = 2; !names.insert(name).second; ++number) {
       name = fmt::format("{}-{}", path.stem().string(), number);
     }
-    storms.push_back(
-        {name, path, city.scenario.seed, !city.scenario.faults.empty(), list_input_paths(city.scenario)});
+    storms.push_back({name, path, city.scenario.seed, !city.scenario.faults.empty(),
+                      !city.scenario.operator_events.empty(), list_input_paths(city.scenario)});
   }
   return storms;
 }
@@ -163,6 +164,9 @@ class JobPlan {
       : options_(options), storms_(storms) {
     std::set<Policy> policies(options.policies.begin(), options.policies.end());
     policies.insert(Policy::kPassive);
+    if (std::ranges::any_of(storms, &Storm::has_orders) && policies.erase(Policy::kEqualFilling) > 0) {
+      print_warnings({"equal-filling is left out, because it cannot obey [[operator]] orders."});
+    }
     for (const Storm& storm : storms) {
       results_.push_back({storm.name, storm.scenario_path.string()});
     }
@@ -238,7 +242,8 @@ class JobPlan {
       results.policies[column].summaries.push_back(std::move(summary));
     };
     // Without controllers, the seed decides only where faults strike.
-    const uint32_t seed_count = has_controllers(policy) || storm.has_faults ? options_.seed_count : 1;
+    const uint32_t seed_count =
+        has_controllers(policy) || storm.has_faults || storm.has_orders ? options_.seed_count : 1;
     for (uint32_t index = 0; index < seed_count; ++index) {
       const uint64_t seed = storm.first_seed + index;
       const std::string name = fmt::format("{}.{}.{}", storm.name, get_policy_name(policy), seed);

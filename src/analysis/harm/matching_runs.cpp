@@ -57,7 +57,8 @@ void require_matching_run(const std::string& name, const json& summary, const js
   require_same_key("treatment", "treatment", "treatment outfalls");
   require_same_key("other_outfalls", "other_outfalls", "other_outfalls");
   if (extra_s == 0) {
-    require_same_key("forcing_checksum", "forcing_checksum", "rain or time series");
+    require_same_key("forcing_checksum", "forcing_checksum", "hot start, rain or time series");
+    require_same_key("checksums/forcing", "checksums/forcing", "inflows");
     require_same_key("checksums/stuck_actuators", "checksums/stuck_actuators", "actuator_stuck faults");
   } else {
     require_same_key("checksums_before_drain/forcing", "checksums/forcing", "rain or time series");

@@ -23,6 +23,7 @@ constexpr double kMaxFinalHoldS = 3600;
 // record that repeats unchanged rows, and the second for one that may have merged them.
 constexpr double kMaxHeldStepCount = 1.5;
 constexpr double kMaxMergedStepCount = 12;
+constexpr double kMaxPairStepCount = 2.5;  // Of a row that two equal ones were merged into.
 constexpr size_t kMinRepeatedRowCount = 2;
 // About a bucket tip. A gap or an offset that changes the rain by less is accepted.
 constexpr double kMaxUncertainDepthMm = 0.25;
@@ -231,10 +232,35 @@ class RainReader {
     }
   }
 
-  void refuse_gaps(const GaugeColumn& column, double step_s, double planned_duration_s) const {
-    const double max_hold_s =
-        step_s * (repeated_row_count_ >= kMinRepeatedRowCount ? kMaxHeldStepCount : kMaxMergedStepCount);
+  bool is_wet_for(const GaugeColumn& column, size_t row, double min_hold_s, double max_hold_s) const {
+    return row + 1 < times_s_.size() && column.readings[row].y > 0 &&
+           get_end_s(row) - times_s_[row] > min_hold_s && get_end_s(row) - times_s_[row] <= max_hold_s;
+  }
+
+  // Two equal readings are the commonest run, so a measured record that merges equal rows has such a pair.
+  bool has_merged_pair(const GaugeColumn& column, double step_s) const {
     for (size_t row = 0; row < times_s_.size(); ++row) {
+      if (is_wet_for(column, row, kMaxHeldStepCount * step_s, kMaxPairStepCount * step_s)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Whether regular readings of rain precede `row`, and resume after it.
+  bool is_in_mid_rain(const GaugeColumn& column, size_t row, double step_s) const {
+    return row >= 2 &&
+           std::ranges::all_of(std::array{row - 2, row - 1, row + 1, row + 2}, [&](size_t other_row) {
+             return is_wet_for(column, other_row, 0, kMaxHeldStepCount * step_s);
+           });
+  }
+
+  void refuse_gaps(const GaugeColumn& column, double step_s, double planned_duration_s) const {
+    const bool has_pair = has_merged_pair(column, step_s);
+    for (size_t row = 0; row < times_s_.size(); ++row) {
+      const bool may_be_merged =
+          repeated_row_count_ < kMinRepeatedRowCount && (has_pair || !is_in_mid_rain(column, row, step_s));
+      const double max_hold_s = step_s * (may_be_merged ? kMaxMergedStepCount : kMaxHeldStepCount);
       const double hold_s = get_end_s(row) - times_s_[row];
       const double added_mm =
           compute_depth_mm(column, row, std::max(0.0, times_s_[row] + step_s), planned_duration_s);

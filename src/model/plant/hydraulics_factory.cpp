@@ -14,7 +14,7 @@ std::unique_ptr<Hydraulics> make_hydraulics(const City& city, PlantBackend backe
   }
   // The plant holds a stuck actuator in position by driving it.
   const bool drives_links =
-      use == PlantUse::kControlled ||
+      use == PlantUse::kControlled || !city.scenario.operator_events.empty() ||
       std::ranges::count(city.scenario.faults, FaultKind::kActuatorStuck, &Fault::kind) > 0;
   return make_swmm_hydraulics(city,
                               drives_links ? swmm::list_controllable_links(city) : std::vector<uint32_t>());

@@ -10,6 +10,8 @@
 
 #include "core/protocol/checksum.h"
 #include "model/city/city.h"
+#include "model/city/inp/row.h"
+#include "model/city/named_path.h"
 
 namespace stormmesh {
 namespace {
@@ -23,8 +25,41 @@ uint32_t checksum_lines(const std::set<std::string>& lines) {
   return checksum_bytes(text.data(), text.size(), 0);
 }
 
+// Adds the hot start file and the climate file to Model::unread_forcing_paths.
+std::vector<std::filesystem::path> list_swmm_input_paths(const Model& model) {
+  std::vector<std::filesystem::path> paths = model.unread_forcing_paths;
+  if (model.unsupported_features.empty()) {
+    return paths;
+  }
+  const inp::Sections sections(model.source_text, model.path);
+  sections.visit_rows("FILE", "file row", [&](const inp::Row& row) {
+    if (row.has_keyword(0, "USE") && row.has_keyword(1, "HOTSTART") && row.has_value(2)) {
+      paths.push_back(resolve_named_path(model, row.get_text(2, "file name")));
+    }
+  });
+  sections.visit_rows("TEMPERATURE", "temperature row", [&](const inp::Row& row) {
+    if (row.has_keyword(0, "FILE") && row.has_value(1)) {
+      paths.push_back(resolve_named_path(model, row.get_text(1, "file name")));
+    }
+  });
+  return paths;
+}
+
+// Nodes go by name, since a gate on a conduit changes their indices.
+uint32_t checksum_inflows(const Model& model) {
+  std::set<std::string> lines;
+  for (const ExternalInflow& inflow : model.external_inflows) {
+    lines.insert(
+        fmt::format("{} {} {}", model.nodes[inflow.node].name, inflow.series_scale, inflow.baseline_m3s));
+  }
+  for (const DryWeatherInflow& flow : model.dry_weather_inflows) {
+    lines.insert(fmt::format("{} {}", model.nodes[flow.node].name, flow.average_m3s));
+  }
+  return checksum_lines(lines);
+}
+
 uint32_t checksum_forcing(const Model& model, double end_s) {
-  uint32_t checksum = 0;
+  uint32_t checksum = checksum_inflows(model);
   for (size_t gauge = 0; gauge < model.gauges.size(); ++gauge) {
     checksum = checksum_bytes(&gauge, sizeof gauge, checksum);
     double intensity_mps = 0;
@@ -47,8 +82,11 @@ uint32_t checksum_forcing(const Model& model, double end_s) {
 }  // namespace
 
 uint32_t checksum_unread_forcing(const Model& model, uint32_t checksum) {
+  if (const Climate& climate = model.climate; climate.has_rain_factors()) {
+    checksum = checksum_bytes(climate.rain_factors.data(), sizeof climate.rain_factors, checksum);
+  }
   std::string buffer(65'536, '\0');
-  for (const std::filesystem::path& path : model.unread_forcing_paths) {
+  for (const std::filesystem::path& path : list_swmm_input_paths(model)) {
     // SWMM reports a file that it cannot open.
     if (std::error_code error; !is_regular_file(path, error)) {
       continue;

@@ -12,7 +12,7 @@ struct Model;
 inline constexpr int kExtraDrainHours = 72;
 
 struct ScenarioChecksums {
-  uint32_t forcing = 0;          // The rain and time series, and all of Model::unread_forcing_paths.
+  uint32_t forcing = 0;          // The rain, time series, inflows and files that only SWMM reads.
   uint32_t stuck_actuators = 0;  // The only faults that change the flows under `passive`.
   uint32_t events = 0;           // All faults and operators' orders.
 
@@ -21,7 +21,7 @@ struct ScenarioChecksums {
   }
 };
 
-// Continues `checksum` over the contents of Model::unread_forcing_paths.
+// Continues `checksum` over the monthly rain factors, and the files that only SWMM reads.
 uint32_t checksum_unread_forcing(const Model& model, uint32_t checksum);
 
 // Covers what precedes `end_s`.

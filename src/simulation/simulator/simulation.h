@@ -20,7 +20,9 @@ namespace stormmesh {
 class EqualFilling;
 class SimulatedMesh;
 
-// Returns null for a policy without controllers.
+inline bool obeys_orders(Policy policy) { return has_controllers(policy) || policy == Policy::kPassive; }
+
+// Returns null if the run needs no controllers. Throws InputError if `policy` cannot obey the city's orders.
 std::shared_ptr<const Commissioning> commission_for_policy(const City& city, Policy policy);
 
 // Simulations with different output directories may run concurrently on the native plant.

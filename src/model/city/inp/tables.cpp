@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/city/input_limits.h"
+#include "model/city/named_path.h"
 #include "platform/support/input_error.h"
 #include "platform/support/text_file.h"
 
@@ -158,9 +159,7 @@ void Tables::check_unused_tables() {
 }
 
 std::filesystem::path Tables::resolve_path(const Row& row, size_t field) const {
-  std::string name(row.get_text(field, "file name"));
-  std::ranges::replace(name, '\\', '/');  // Most models are saved on Windows.
-  return model_.path.parent_path() / name;
+  return resolve_named_path(model_, row.get_text(field, "file name"));
 }
 
 std::pair<std::filesystem::path, std::string> Tables::read_named_file(const Row& row, size_t field) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/city/named_path.h"
+
 namespace stormmesh::swmm {
 namespace {
 
@@ -55,9 +57,8 @@ void InputEditor::move_rows_to_end(std::string_view section_prefix) {
 
 void InputEditor::append_row(const Fields& fields) { append_line("{}", join_fields(fields)); }
 
-std::filesystem::path InputEditor::resolve_path(std::string name) const {
-  std::ranges::replace(name, '\\', '/');
-  return std::filesystem::absolute(model_.path.parent_path() / name);
+std::filesystem::path InputEditor::resolve_path(std::string_view name) const {
+  return std::filesystem::absolute(resolve_named_path(model_, name));
 }
 
 std::string InputEditor::join_lines() const {

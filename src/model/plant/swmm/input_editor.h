@@ -35,7 +35,7 @@ class InputEditor {
   }
 
   // The absolute path of a file that the model names, with either kind of separator.
-  std::filesystem::path resolve_path(std::string name) const;
+  std::filesystem::path resolve_path(std::string_view name) const;
 
   std::string join_lines() const;
 
