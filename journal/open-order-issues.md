@@ -1,0 +1,12 @@
+# Why some bugs of orders stay open
+
+Each has an expected failure in `tests/orders/known_issues_test.cpp`.
+
+| bug | the history that looks the same, and needs the other result | what a fix would take |
+| --- | --- | --- |
+| A release clears a latch that was cleared and set again unseen. | Nobody touched the latch. Every register is equal. | A PLC that zeroes the orders, as its manual asks. |
+| An unseen latch ends no override. | There was no latch. Every register is equal. | The same. For an actuator's first order, also a command at each site's first boot that fills its words; not tried. |
+| A latch that is cleared unseen supersedes a later override. | It was cleared after that override was given. | A PLC that retains the time. |
+| A pending order or an owner is lost with all its copies. | It was never given, or given by another name. | More copies, which only raises the number of disks. |
+| A clock step during the historian's downtime expires a pending override. | A downtime of that length. | A clock that nobody sets. The host has one only until it reboots; not tried. |
+| An unseen restart of a PLC's counter prolongs an override. | A shorter downtime of the controller, and a step of its clock. | A count of the PLC's restarts. The age of its last command is no proof, since an outranked override needs no command; not tried. |
