@@ -6,6 +6,7 @@
 #include "common/files.h"
 #include "common/postgres_server.h"
 #include "common/small_city.h"
+#include "log/test_gateway.h"
 #include "operations/deployment/city_catalogue.h"
 #include "services/historian/historian.h"
 #include "services/historian/meter_table.h"
@@ -178,6 +179,31 @@ TEST_F(DashboardTest, AMeterFaultThatOnlyTheHistorianSawIsRaisedAndThenStaysList
     EXPECT_EQ(alarms[0]["state"], state);
     EXPECT_EQ(alarms[0]["occurrences"][0]["raised_ms"], kNowMs - age_ms);
   }
+}
+
+TEST_F(DashboardTest, AFallInAMetersRecordsIsListedAsAMeterFault) {
+  const Catalogue catalogue = make_catalogue(source.city);
+  const SiteIndex site =
+      std::ranges::find_if(catalogue, [](const CatalogueSite& entry) { return !entry.totalisers.empty(); }) -
+      catalogue.begin();
+  HistorianOptions options{2, derive_historian_keys({}, catalogue.size()),
+                           [](SiteIndex, std::span<const uint8_t>) {}};
+  options.keys.deployment_id = 1;
+  Historian historian(source.store, catalogue, options);
+  std::array records{Record{{}, kNowMs - 10'000, RecordKind::kBoot},
+                     make_overflow_record(kNowMs - 10'000, 0, SpillPhase::kIdle, 3'000'000),
+                     make_overflow_record(kNowMs - 5000, 0, SpillPhase::kJump, 1'000'000)};
+  for (uint32_t sequence = 0; Record & record : records) {
+    record.key = {1, ++sequence};
+  }
+  test::TestGateway().send_records(historian, site, records);
+  historian.commit(kNowMs);
+  const PageJson alarms = read_state()["alarms"];
+  const auto alarm = std::find_if(alarms.begin(), alarms.end(),
+                                  [](const PageJson& entry) { return entry["alarm"] == "meter_fault"; });
+  ASSERT_TRUE(alarm != alarms.end());
+  EXPECT_EQ((*alarm)["state"], "unacknowledged");
+  EXPECT_EQ((*alarm)["occurrences"][0]["raised_ms"], kNowMs - 5000);
 }
 
 TEST_F(DashboardTest, KeepsItsConnectionToPostgresUntilThatFails) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "analysis/metering_fixture.h"
+#include "services/historian/spill_totals.h"
 
 namespace stormmesh::test {
 namespace {
@@ -35,6 +36,17 @@ TEST_F(Metering, ARestoredCountDoesNotHideTheNextSpill) {
                        {200, kInitialLitres + 50'000}}),
            600);
   expect_result(150, 1, true);
+}
+
+// A wrong value that ends has the same readings, so the first 100 m3 are unknown.
+TEST_F(Metering, ARestoredCountThatTakesOffASingleStepDoesNotHideTheNextSpill) {
+  run_boot(make_steps({{0, kInitialLitres},
+                       {60, kInitialLitres + 100'000},
+                       {120, kInitialLitres},
+                       {200, kInitialLitres + 50'000}}),
+           600);
+  expect_unknown(55, 120);
+  expect_result(50, 1, true);
 }
 
 TEST_F(Metering, ACountThatReturnsAfterALongZeroIsNotAddedAgain) {
@@ -402,6 +414,88 @@ TEST_F(Metering, ASlowMeterGivesTheDurationToOneRefresh) {
       [](double time_s) { return kInitialLitres + 20 * count_spill_seconds(15 * std::floor(time_s / 15)); },
       3700);
   expect_one_spill(600, 1800, 15);
+}
+
+TEST_F(Metering, AnInvalidValueThatVariesIsUnknownWhileItLasts) {
+  const Script script = [](double time_s) {
+    return time_s < 300 ? kInitialLitres : kAllOnes * std::floor(std::fmod(time_s, 40) / 20);
+  };
+  run_boot(script, 400);
+  EXPECT_TRUE(ledger.is_unread());
+}
+
+TEST_F(Metering, AnInvalidValueThatVariesStaysUnknownAfterAnExactReturn) {
+  const Script script = [](double time_s) {
+    return time_s < 300 || time_s >= 1200 ? kInitialLitres
+                                          : kAllOnes * std::floor(std::fmod(time_s, 40) / 20);
+  };
+  run_boot(script, 1300);
+  expect_unknown(300, 1200);
+  expect_result(0, 1, true);
+  EXPECT_FALSE(ledger.is_unread());
+}
+
+TEST_F(Metering, ASentinelIsUnknownWhileItLasts) {
+  run_boot(make_steps({{0, kInitialLitres}, {300, kAllOnes}}), 400);
+  const std::array ledgers{std::vector{ledger}};
+  const std::array statuses{SiteStatus{.reachability = Reachability::kReachable}};
+  EXPECT_TRUE(list_spill_totals({{"A", {}, {{"CSO", true}}}}, ledgers, statuses, 400'000).at(0).is_silent);
+}
+
+TEST_F(Metering, ASentinelBelowTheCountStaysUnknownAfterAnExactReturn) {
+  point.type = RegisterType::kInt32;
+  run_boot(make_steps({{0, kInitialLitres}, {100, -1}, {820, kInitialLitres}}), 1000);
+  expect_unknown(100, 815);
+  EXPECT_EQ(ledger.total_ml, 0);
+  EXPECT_FALSE(ledger.is_stalled);
+}
+
+TEST_F(Metering, AWrongValueAfterMissingSamplesIsRetracted) {
+  run_boot(
+      make_steps({{0, kInitialLitres}, {280, NAN}, {300, kInitialLitres + 65'536}, {400, kInitialLitres}}),
+      1000);
+  expect_result(0, 1, true);
+  expect_unknown(280, 400);
+}
+
+TEST_F(Metering, AReturnAfterSeveralFallsIsNotBooked) {
+  point.offset = -100;
+  run_boot(make_steps({{0, 100'000}, {100, 70'000}, {200, 34'464}, {260, 160}, {320, 0}, {380, 100'000}}),
+           600);
+  expect_unknown(320, 380);
+  EXPECT_EQ(ledger.total_ml, 0);
+}
+
+TEST_F(Metering, AWrongValueAcrossTheRolloverThatEndsIsUnknown) {
+  for (const auto& [count, wrong_count] : {std::pair{991'252.0, 7636.0}, {7636, 991'252}}) {
+    ledger = {}, readings = {}, now_s = 0;
+    point = {.type = RegisterType::kUint32,
+             .scale = 0.001,
+             .offset = -count / 1000,
+             .max_flow_m3s = 30,
+             .rollover = 1e6};
+    run_boot(make_steps({{0, count}, {300, wrong_count}, {400, count}}), 900);
+    expect_unknown(300, 400);
+    EXPECT_EQ(ledger.total_ml, 0) << count;
+  }
+}
+
+TEST_F(Metering, ImplausibleLevelSamplesDoNotHideAStall) {
+  depth_script = [](double time_s) { return std::fmod(time_s, 100) == 0 ? std::nan("") : 2.2; };
+  run_boot(make_steps({{0, kInitialLitres}}), 600);
+  expect_result(0, 1, true);
+}
+
+TEST_F(Metering, ALevelThatStaysImplausibleShowsNoStall) {
+  depth_script = make_steps({{0, 2.2}, {60, std::nan("")}});
+  run_boot(make_steps({{0, kInitialLitres}}), 600);
+  expect_result(0, 0, false);
+}
+
+TEST_F(Metering, BlipsDoNotHideAStall) {
+  depth_script = make_steps({{0, 2.2}});
+  run_boot([](double time_s) { return kInitialLitres + (std::fmod(time_s, 60) == 55 ? 1 : 0); }, 600);
+  expect_result(0, 1, true);
 }
 
 using MeteringKnownBugs = Metering;

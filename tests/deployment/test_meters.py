@@ -55,7 +55,9 @@ def test_an_implausible_step_is_an_alarm_and_unknown_everywhere(pilot, fetch_das
     set_meter(plc, 0xFFFF_FFFF)
     set_meter(plc, 5_000_000)
     pilot.add_spill("R2", 10_000)
-    assert count_unknown_volumes(pilot) == 2
+    # Unknown are every reading of the wrong value, the step back from it, and nothing else.
+    assert pilot.query("SELECT reason, total_ml FROM records WHERE kind = 'overflow' "
+                       "AND (volume_ml IS NULL) != (total_ml > 10000000)") == [("jump", 0)]
     assert pilot.query("SELECT DISTINCT asset FROM records WHERE reason = 'meter_fault'") == [("CSO_R2",)]
 
     pilot.run_command("report")
@@ -116,6 +118,9 @@ def test_a_reset_of_a_meter_with_an_offset_loses_nothing_and_a_new_offset_double
     pilot.kill_program("R2")
     replace_text(pilot.get_machine_path("R2"), r"(CSO_R2 = .*offset = )[-\d.]+", rf"\g<1>{-100 + 105}")
     pilot.start_program("R2")
+    # Water before the first reading cannot be told from the change of offset.
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE total_ml = 5300000"))
+    assert pilot.sum_spill_ml("R2") == 5_300_000
     pilot.add_spill("R2", 20)
     assert pilot.sum_spill_ml("R2") == 5_320_000
 
@@ -175,12 +180,27 @@ def test_two_outfalls_that_swap_their_names_book_no_volume_again(running_pilot):
     assert read_outfall_totals(pilot) == [("CSO_R2", 5_003_000, 1), ("CSO_R6", 1_020_000, 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only apply gives a meter a revision")
-def test_an_offset_edited_at_the_site_books_no_water(pilot):
+@pytest.mark.parametrize("key, value", [("offset", "-95"), ("scale", "0.00105")])
+def test_a_point_edited_at_the_site_books_no_water(pilot, key, value):
     start_site(pilot, 100_000)
+    for name in ("R2", "historian"):
+        pilot.kill_program(name)
+    shutil.rmtree(pilot.path / "R2/state")
+    replace_text(pilot.get_machine_path("R2"), rf"(CSO_R2 = .*{key} = )[-\d.]+", rf"\g<1>{value}")
+    for name in ("historian", "R2"):
+        pilot.start_program(name)
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE total_ml = 5000000"))
+    assert pilot.sum_spill_ml("R2") == 0
+    assert count_unknown_volumes(pilot) == 1
+
+
+def test_a_plc_address_edited_at_the_site_books_no_water(pilot):
+    start_site(pilot)
     pilot.kill_program("R2")
-    replace_text(pilot.get_machine_path("R2"), r"(CSO_R2 = .*offset = )[-\d.]+", r"\g<1>-95")
+    pilot.start_plc("R6").total_litres = 5000
+    replace_text(pilot.get_machine_path("R2"),
+                 *(pilot.read_config(site)["modbus"]["tcp"] for site in ("R2", "R6")))
     pilot.start_program("R2")
     wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE total_ml = 5000000"))
-    if pilot.sum_spill_ml("R2") != 0:
-        pytest.fail("the change of offset is booked as a spill")
+    assert pilot.sum_spill_ml("R2") == 0
+    assert count_unknown_volumes(pilot) == 1

@@ -27,10 +27,12 @@ class MovedMeter : public testing::Test {
                                        [](SiteIndex, std::span<const uint8_t>) {}});
   }
 
-  void commit_boot(SiteIndex site, const std::vector<Reading>& readings) {
+  void commit_boot(SiteIndex site, const std::vector<Reading>& readings, float fingerprint = 0) {
     const RecordKey previous = std::exchange(keys[site], {keys[site].epoch + 1, 1});
-    gateway.send_records(*historian, site,
-                         std::array{Record{keys[site], 0, RecordKind::kBoot, 0, 0, 0, pack_key(previous)}});
+    gateway.send_records(
+        *historian, site,
+        std::array{Record{keys[site], 0, RecordKind::kBoot, 0, 0, fingerprint, pack_key(previous)}});
+    historian->commit(0);
     commit_readings(site, readings);
   }
 
@@ -78,6 +80,42 @@ TEST_F(MovedMeter, ThereAndBackBooksEachVolumeOnce) {
   commit_boot(1, {{400, 45}});
   commit_boot(0, {{500, 45}, {600, 50}});
   expect_total(50, false);
+}
+
+TEST_F(MovedMeter, ARiseBetweenTwoFingerprintsIsUnknown) {
+  commit_boot(0, {{0, 0}, {100, 40}}, 7);
+  commit_boot(0, {}, 8);
+  commit_boot(0, {}, 8);
+  restart_historian();
+  commit_readings(0, {{200, 45}, {300, 47}});
+  expect_total(42, true);
+  commit_boot(1, {{400, 47}, {500, 48}}, 9);
+  expect_total(43, true);
+}
+
+TEST_F(MovedMeter, AFirstOrEqualFingerprintOrAnEqualReadingIsExact) {
+  commit_boot(0, {{0, 0}, {100, 40}});
+  commit_boot(0, {{200, 41}}, 7);
+  restart_historian();
+  commit_boot(0, {{300, 42}}, 7);
+  commit_boot(0, {{400, 42}, {500, 43}}, 8);
+  expect_total(43, false);
+}
+
+TEST_F(MovedMeter, AClockThatIsAheadAtTheOldSiteDoublesNothing) {
+  commit_boot(0, {{0, 0}});
+  commit_boot(0, {{1900, 0}, {2000, 60}});
+  commit_boot(1, {{300, 60}});
+  expect_total(60, true);
+  commit_readings(1, {{400, 90}});
+  expect_total(90, true);
+}
+
+TEST_F(MovedMeter, LateRecordsFromAClockThatIsAheadDoubleNothing) {
+  commit_boot(0, {{0, 0}, {100, 40}});
+  commit_boot(0, {{500, 50}, {600, 51}});
+  commit_boot(1, {{2200, 40}, {2300, 45}, {2400, 48}});
+  expect_total(51, true);
 }
 
 TEST_F(MovedMeter, TheOldSitesRecordsMayArriveLast) {

@@ -223,6 +223,18 @@ TEST_F(PlcIoTest, ASilentPlcWithALongTimeoutLeavesTimeForTheRadio) {
   EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcFailure), testing::ElementsAre(1));
 }
 
+TEST_F(PlcIoTest, APauseBetweenTwoFailedSamplesIsNoFailureOfThePlc) {
+  create_station();
+  start_driven_pumps();
+  plc->inject_fault = [](uint16_t /*address*/) { return make_timeout(true); };
+  run_for(kSamplePeriod);
+  plc->advance_time(200s);
+  run_for(2 * kSamplePeriod);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcFailure), testing::IsEmpty());
+  run_for(20s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcFailure), testing::ElementsAre(1));
+}
+
 TEST_F(PlcIoTest, AReplacedPlcNeverLetsAnEpochRepeat) {
   create_station();
   start_driven_pumps();

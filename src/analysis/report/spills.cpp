@@ -27,11 +27,6 @@ constexpr int64_t kReadingSlackMs = 2 * kSamplePeriod.count();
 
 SpillPhase get_phase(const Record& reading) { return SpillPhase{reading.detail}; }
 
-bool is_spilling(const Record& reading) {
-  return get_phase(reading) == SpillPhase::kStart || get_phase(reading) == SpillPhase::kContinue ||
-         get_phase(reading) == SpillPhase::kWrap;
-}
-
 bool is_same_boot(const StoredRecord& left, const StoredRecord& right) {
   return left.site == right.site && left.record.key.epoch == right.record.key.epoch;
 }

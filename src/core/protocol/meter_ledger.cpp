@@ -44,7 +44,7 @@ int64_t MeterLedger::add_record(const Record& record) {
   is_stalled = next_ml == reading_ml && (is_stalled || has_stall);
   // A meter that gave no number may not have counted. Readings from before that time may still be logged.
   const bool ends_unread_time =
-      is_unread() && (record.key.epoch != epoch || get_reading_time_ms(record) > unread_ms);
+      is_unread() && (record.key.epoch != epoch || get_reading_time_ms(record) >= unread_ms);
   unread_ms = ends_unread_time ? -1 : unread_ms;
   if (ends_silence || ends_unread_time || has_stall || is_stalled ||
       has_flag(record, ReadingFlag::kCanHideWrap)) {
@@ -84,8 +84,8 @@ int64_t MeterLedger::book_step(const Record& record, int64_t next_ml) {
                               SpillPhase{record.detail} == SpillPhase::kJump && !has_risen;
     const bool is_exact_return =
         can_reverse_drop && step_ml == drop_ml && !has_flag(record, ReadingFlag::kCanHideFall);
-    // The old count may still return after a step from one placeholder to another.
-    const bool keeps_drop = step_ml > 0 ? has_flag(record, ReadingFlag::kCanHideFall) : was_no_count;
+    // The old count may still return after a second fall, or a step from one placeholder to another.
+    const bool keeps_drop = step_ml > 0 ? has_flag(record, ReadingFlag::kCanHideFall) : !has_risen;
     drop_ml = std::max<int64_t>(0, (can_reverse_drop && keeps_drop ? drop_ml : 0) - step_ml);
     has_risen = false;
     if (!was_no_count && reading_ml != old_readings_ml[0] && reading_ml < old_readings_ml[1]) {

@@ -28,6 +28,12 @@ constexpr bool is_meter_record(const Record& record) {
          (record.kind == RecordKind::kAlarm && AlarmCode{record.detail} == AlarmCode::kMeterFault);
 }
 
+// Whether the site holds a spill open at an overflow record.
+constexpr bool is_spilling(const Record& reading) {
+  const SpillPhase phase{reading.detail};
+  return phase == SpillPhase::kStart || phase == SpillPhase::kContinue || phase == SpillPhase::kWrap;
+}
+
 struct MeterLedger {
   static constexpr int64_t kNoneMl = INT64_MAX;
 

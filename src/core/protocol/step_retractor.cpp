@@ -12,6 +12,7 @@ std::optional<RecordKey> StepRetractor::add_record(const Record& record, int64_t
   if (record.kind != RecordKind::kOverflow) {
     return std::nullopt;
   }
+  const std::optional<bool> was_spill_open = std::exchange(is_spill_open_, is_spilling(record));
   const bool is_placeholder = (decode_reading_context(record).flags & kPlaceholderFlags) == kPlaceholderFlags;
   if (before.has_reading() && (phase == SpillPhase::kWrap || ledger.reading_ml == before.reading_ml)) {
     if (last_step_) {
@@ -19,9 +20,15 @@ std::optional<RecordKey> StepRetractor::add_record(const Record& record, int64_t
     }
     return std::nullopt;
   }
+  // After missing samples, a spill's first step is no SpillPhase::kStart.
+  const bool is_isolated = phase == SpillPhase::kStart || record.key.epoch != before.epoch ||
+                           (is_spilling(record) && was_spill_open == false);
   const std::optional<Step> step = std::exchange(
-      last_step_, Step{record.key, before.reading_ml, get_booked_volume_ml(stored_ml),
-                       phase == SpillPhase::kStart || record.key.epoch != before.epoch, is_placeholder});
+      last_step_,
+      Step{record.key, before.reading_ml, get_booked_volume_ml(stored_ml), is_isolated, is_placeholder});
+  if (!is_isolated && !was_spill_open.has_value()) {
+    last_step_.reset();
+  }
   if (!before.has_reading() || !is_lower_bound(stored_ml)) {
     return std::nullopt;
   }

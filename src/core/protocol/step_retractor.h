@@ -27,7 +27,8 @@ class StepRetractor {
     bool ends_on_placeholder = false;
   };
 
-  std::optional<Step> last_step_;  // The last change of the reading.
+  std::optional<Step> last_step_;      // The last change of the reading.
+  std::optional<bool> is_spill_open_;  // At the last reading.
   bool needs_replay_ = false;
 };
 

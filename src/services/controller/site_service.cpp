@@ -144,8 +144,12 @@ class SiteService {
       Board& board =
           boot.board.emplace(Board{devices.get_clock(), devices.get_field_io(), devices.get_radio(),
                                    boot.backhaul, devices.get_disk(), keys_, observer});
-      observer.observe_traffic(
-          boot.node.emplace(boot.site, board, boot.filter, boot.storage.reset(), *state).get_controller());
+      SiteLoop<Board>& node = boot.node.emplace(boot.site, board, boot.filter, boot.storage.reset(), *state);
+      if (!boot.site.has_exact_meters) {
+        node.set_meter_fingerprint(boot.config.make_register_map().compute_meter_fingerprint(
+            boot.config.modbus.get_connection().format_name()));
+      }
+      observer.observe_traffic(node.get_controller());
     }
   }
 

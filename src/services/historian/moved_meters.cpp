@@ -51,6 +51,7 @@ struct Replay {
   size_t span_index = 0;  // Among the spans of the group.
   size_t end_span_index = 0;
   MeterLedger ledger;
+  MeterFingerprints fingerprints;
 };
 
 // Appends the spans of `source` to `spans`, without their ledgers.
@@ -58,6 +59,7 @@ Replay read_replay(const ReadingSource& source, RecordStore& store, std::vector<
   Replay replay{.span_index = spans.size()};
   store.scan_records(source.site, [&](const StoredRecord& stored) {
     const Record& record = stored.record;
+    replay.fingerprints.add_record(record);
     if (record.kind != RecordKind::kGap && !(is_meter_record(record) && record.asset == source.index)) {
       return;
     }
@@ -82,7 +84,8 @@ void replay_next_span(Replay& replay, std::span<ReadingSpan> spans) {
     if (const Record& record = replay.records[replay.record_index]; record.kind == RecordKind::kGap) {
       replay.ledger.add_log_gap(record);
     } else {
-      add_shared_record(span.source, record, spans, replay.ledger);
+      add_shared_record(span.source, replay.fingerprints.mark_rescaled_reading(record, replay.ledger), spans,
+                        replay.ledger);
     }
   }
   span.ledger = replay.ledger;
@@ -162,7 +165,7 @@ void MovedMeters::read_spans(std::vector<Member>& members, RecordStore& store) {
   }
 }
 
-// Returns false if the only change is that the newest span has grown beyond the end of all others.
+// Returns false if the only change is that the newest span has grown beyond all others, in time and in count.
 bool MovedMeters::update_spans(std::vector<Member>& members, const LogGetter& get_log, RecordStore& store) {
   bool has_stale_volumes = false;
   bool has_stale_spans = false;
@@ -171,8 +174,11 @@ bool MovedMeters::update_spans(std::vector<Member>& members, const LogGetter& ge
     const Change change = std::exchange(member.change, Change::kNone);
     if (change == Change::kAppended && !member.spans.empty() && member.spans.back().epoch == ledger.epoch) {
       has_stale_volumes |= std::ranges::any_of(members, [&](const Member& other) {
+        const ReadingSpan& newest = member.spans.back();
         return &other != &member && !other.spans.empty() &&
-               other.spans.back().last_ms >= member.spans.back().last_ms;
+               (other.spans.back().last_ms >= newest.last_ms ||
+                (other.id.shares_count_with(member.id) &&
+                 newest.last_ml < std::min(ledger.reading_ml, other.spans.back().first_ml)));
       });
       member.spans.back().extend_to(ledger);
     } else if (change != Change::kNone) {

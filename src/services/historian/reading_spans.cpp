@@ -75,6 +75,19 @@ int64_t take_over_count(const ReadingSource& source, const Record& record, const
   return replace_volume(is_exact ? 0 : encode_lower_bound(volume_ml), record, before, ledger);
 }
 
+// Of a rise by `rise_ml` to `reading_ml`: the part above every span of another site that starts within it.
+int64_t compute_unseen_rise_ml(const ReadingSource& source, std::span<const ReadingSpan> spans,
+                               int64_t rise_ml, int64_t reading_ml) {
+  int64_t unseen_ml = rise_ml;
+  for (const ReadingSpan& span : spans) {
+    if (span.source.shares_count_with(source) && reading_ml - rise_ml <= span.first_ml &&
+        span.first_ml < std::min(span.last_ml, reading_ml)) {
+      unseen_ml = std::clamp<int64_t>(reading_ml - span.last_ml, 0, unseen_ml);
+    }
+  }
+  return unseen_ml;
+}
+
 }  // namespace
 
 int64_t add_shared_record(const ReadingSource& source, const Record& record,
@@ -87,24 +100,36 @@ int64_t add_shared_record(const ReadingSource& source, const Record& record,
   const auto has_same_meter = [&](const ReadingSpan& span) {
     return span.source.meter_number == source.meter_number;
   };
+  const auto own = std::ranges::find_if(spans, [&](const ReadingSpan& span) {
+    return span.source == source && span.epoch == record.key.epoch;
+  });
   if (record.key.epoch != before.epoch) {
+    // A span that continues the count of this one follows it, whatever the two clocks say.
+    const auto can_precede = [&](const ReadingSpan& span) {
+      const bool is_successor =
+          own != spans.end() && span.source.shares_count_with(source) && own->first_ml < own->last_ml &&
+          (own->last_ml == span.first_ml || (stored_ml == 0 && own->last_ml < span.first_ml));
+      return has_same_meter(span) && !is_successor;
+    };
     const auto has_other_meter = [&](const ReadingSpan& span) {
       return span.source.node_number == source.node_number && !has_same_meter(span);
     };
     const bool replaces_meter = find_overlap(source, spans, before, ledger, has_other_meter) != nullptr;
-    if (const ReadingSpan* other = find_overlap(source, spans, before, ledger, has_same_meter)) {
+    if (const ReadingSpan* other = find_overlap(source, spans, before, ledger, can_precede)) {
       stored_ml = take_over_count(source, record, *other, stored_ml == 0, before, ledger);
     } else if (source.revision != 0 && !before.has_reading() && get_booked_volume_ml(stored_ml) > 0) {
       // Only revision 0 is known to count from 0.
       stored_ml = replace_volume(encode_lower_bound(0), record, before, ledger);
     }
+    const int64_t booked_ml = get_booked_volume_ml(stored_ml);
+    if (const int64_t unseen_ml = compute_unseen_rise_ml(source, spans, booked_ml, ledger.reading_ml);
+        unseen_ml < booked_ml) {
+      stored_ml = replace_volume(encode_lower_bound(unseen_ml), record, before, ledger);
+    }
     // Nothing shows what the node spilled between the readings of two meters.
     return replaces_meter ? replace_volume(encode_lower_bound(0), record, before, ledger) : stored_ml;
   }
   // While two sites see the meter move, the one that booted last books it.
-  const auto own = std::ranges::find_if(spans, [&](const ReadingSpan& span) {
-    return span.source == source && span.epoch == record.key.epoch;
-  });
   const auto has_priority = [&](const ReadingSpan& span) {
     return has_same_meter(span) && own->starts_before(span) && span.first_ml != span.last_ml;
   };

@@ -19,6 +19,10 @@ struct ReadingSource {
   uint32_t revision = 0;  // Readings of two revisions of a meter have no common scale.
 
   bool operator==(const ReadingSource&) const = default;
+  // Whether `other` is another site's totaliser, whose readings can be compared with this one's.
+  bool shares_count_with(const ReadingSource& other) const {
+    return site != other.site && meter_number == other.meter_number && revision == other.revision;
+  }
 };
 
 // The first and the last reading of a totaliser in one boot of its site.

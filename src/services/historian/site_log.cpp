@@ -19,6 +19,11 @@ SiteLog::SiteLog(SiteIndex site, RecordStore& store, std::vector<MeterLedger> le
       held_(store.read_held_records(site)),
       ledgers_(std::move(ledgers)),
       retractors_(ledgers_.size()) {
+  for (const MeterLedger& ledger : ledgers_) {
+    for (const uint32_t epoch : {ledger.epoch, last_key_.epoch}) {
+      fingerprints_.read_boot(store, site, epoch);
+    }
+  }
   for (const Record& record : held_) {
     if (record.kind == RecordKind::kBoot) {
       add_absence({unpack_key(record.amount), record.key});
@@ -107,7 +112,8 @@ void SiteLog::store_late_copies(RecordStore& store, LogChanges& changes) {
   const auto late_end = std::ranges::upper_bound(added_, last_key_, {}, &Record::key);
   for (const Record& record : std::span(added_.begin(), late_end)) {
     invalidate_gaps(store);
-    has_stale_volumes_ = has_stale_volumes_ || is_meter_record(record) || has_suspect_meter();
+    has_stale_volumes_ = has_stale_volumes_ || is_meter_record(record) || record.kind == RecordKind::kBoot ||
+                         has_suspect_meter();
     store_record(record, store, changes);
   }
   added_.erase(added_.begin(), late_end);
@@ -201,14 +207,16 @@ int64_t SiteLog::take_volume_ml(const Record& record) {
   if (is_bug_planted("log_spill_increments") && record.kind == RecordKind::kBoot) {
     std::ranges::fill(ledgers_, MeterLedger{});
   }
+  fingerprints_.add_record(record);
   if (!is_meter_record(record) || record.asset >= ledgers_.size()) {
     return 0;
   }
   const auto spans = reading_spans_.find(record.asset);
   MeterLedger& ledger = ledgers_[record.asset];
   const MeterLedger before = ledger;
-  const int64_t volume_ml = spans == reading_spans_.end() ? ledger.add_record(record)
-                                                          : add_shared_record(spans->second.first, record,
+  const Record marked = fingerprints_.mark_rescaled_reading(record, ledger);
+  const int64_t volume_ml = spans == reading_spans_.end() ? ledger.add_record(marked)
+                                                          : add_shared_record(spans->second.first, marked,
                                                                               spans->second.second, ledger);
   StepRetractor& retractor = retractors_[record.asset];
   if (const std::optional<RecordKey> key = retractor.add_record(record, volume_ml, before, ledger)) {

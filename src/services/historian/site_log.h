@@ -8,6 +8,7 @@
 #include "core/protocol/meter_ledger.h"
 #include "core/protocol/step_retractor.h"
 #include "core/protocol/upload_item.h"
+#include "services/historian/meter_fingerprints.h"
 #include "services/historian/reading_spans.h"
 #include "services/historian/record_store.h"
 
@@ -77,6 +78,7 @@ class SiteLog {
   std::vector<Record> added_;
   std::vector<Record> held_;  // Durable, sorted, and after a hole that may yet be filled.
   std::vector<Absence> absences_;
+  MeterFingerprints fingerprints_;
   std::vector<MeterLedger> ledgers_;
   std::vector<StepRetractor> retractors_;  // Of each ledger.
   std::vector<RecordKey> retracted_keys_;  // Whose volumes the store still has.

@@ -14,7 +14,7 @@ namespace {
 
 // Only a river's meter has readings while it is dry.
 bool is_meter_silent(const SiteStatus& status, const MeterLedger& ledger, bool is_river, int64_t now_ms) {
-  if ((is_river && !ledger.has_reading()) || ledger.is_unread()) {
+  if ((is_river && !ledger.has_reading()) || ledger.is_unread() || ledger.is_stalled) {
     return true;
   }
   return !status.is_complete && (status.reachability != Reachability::kReachable ||

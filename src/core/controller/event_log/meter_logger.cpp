@@ -54,6 +54,8 @@ bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, int64_t over
       tracker_.has_pending_samples()) {
     log_reading(tracker_.get_confirmed(), SpillPhase::kIdle, log);
   }
+  missing_count_ =
+      tracker_.get_last_continuous_ms() == now_ms_ ? 0 : std::min(missing_count_, kMaxBlipSampleCount) + 1;
   return last_move_ms_ - previous_move_ms > kIdleReadingPeriodMs && last_move_ms_ < now_ms_;
 }
 
@@ -79,12 +81,9 @@ bool MeterLogger::is_stalled(int64_t overflow_start_ms) const {
   const MeterConfig& config = tracker_.get_config();
   const int64_t timeout_ms = std::max(compute_stop_delay_ms(), config.resolution_ml / kMinFlowMlPerMs) +
                              config.refresh.count() + config.confirmation.count();
-  // The jump to a value that is no count is marked and raises the alarm. This keeps both up.
-  if (!tracker_.has_count()) {
-    return has_stall_ || now_ms_ - last_fault_ms_ >= kMeterAlarmHoldMs;
-  }
-  return tracker_.get_confirmed().time_ms - timeout_ms >
-         std::max(overflow_start_ms, tracker_.get_last_rise_ms());
+  return !tracker_.has_count() ||
+         (!tracker_.has_pending_rise() &&
+          tracker_.get_confirmed().time_ms - timeout_ms > std::max(overflow_start_ms, last_move_ms_));
 }
 
 void MeterLogger::update_alarm(int64_t time_ms, bool is_healthy, EventLog& log) {
@@ -97,17 +96,21 @@ void MeterLogger::update_alarm(int64_t time_ms, bool is_healthy, EventLog& log) 
   }
 }
 
-// This is logged at once, because the boot may not see the meter's return.
+// A value that changes too often to be confirmed says as little as no number. This is
+// logged at once, because the boot may not see the meter's return.
 void MeterLogger::report_missing_numbers(MeterReading sample, EventLog& log) {
-  if (sample.reading_ml != kNoReadingMl) {
-    missing_count_ = 0;
-  } else if (missing_count_ < kMaxBlipSampleCount) {
-    ++missing_count_;
-  } else if (missing_count_ == kMaxBlipSampleCount && !has_final_reading_) {
-    Record record = make_alarm_record(sample.time_ms, AlarmCode::kMeterFault, true,
+  const bool has_number = sample.reading_ml != kNoReadingMl;
+  const bool is_too_long =
+      has_number ? missing_count_ > kMaxBlipSampleCount && tracker_.get_first_pending_ms() == now_ms_
+                 : missing_count_ >= kMaxBlipSampleCount;
+  if (is_too_long && !has_final_reading_) {
+    update_alarm(now_ms_, false, log);
+    Record record = make_alarm_record(now_ms_, AlarmCode::kMeterFault, true,
                                       std::chrono::duration<float>(kMeterConfirmation).count());
     record.asset = get_totaliser_index();
-    missing_count_ += log.append(record) ? 1 : 0;
+    if (unread_ms_ == INT64_MAX && log.append(record)) {
+      unread_ms_ = now_ms_;
+    }
   }
 }
 
@@ -184,8 +187,9 @@ void MeterLogger::log_step(MeterReading previous, MeterReading reading, ReadingF
     if (logs_when_idle() && is_due(kIdleReadingPeriodMs) && reading.time_ms > last_move_ms_ + kPeriodMs) {
       log_reading(reading, SpillPhase::kIdle, log);
     }
-  } else if (is_spill_open_ ? is_due(kSpillReadingPeriodMs) || has_wrapped
-                            : has_refused_reading() || (logs_when_idle() && is_due(kIdleReadingPeriodMs))) {
+  } else if (reading.time_ms >= unread_ms_ ||
+             (is_spill_open_ ? is_due(kSpillReadingPeriodMs) || has_wrapped
+                             : has_refused_reading() || (logs_when_idle() && is_due(kIdleReadingPeriodMs)))) {
     is_logged = log_reading(reading, get_ongoing_phase(), log);
   }
   if (has_wrapped && !(is_logged && log_reading(tracker_.get_confirmed(), SpillPhase::kWrap, log))) {
@@ -228,6 +232,7 @@ bool MeterLogger::log_reading(MeterReading reading, SpillPhase phase, EventLog& 
     return false;
   }
   has_logged_ = true;
+  unread_ms_ = reading.time_ms >= unread_ms_ ? INT64_MAX : unread_ms_;
   unlogged_flags_ = 0;
   const bool has_logged_jump = has_unlogged_jump_;
   has_unlogged_jump_ = false;

@@ -55,8 +55,9 @@ class MeterLogger {
   int64_t now_ms_ = 0;
   int64_t last_move_ms_ = kNeverMs;  // Among the confirmed readings.
   int64_t last_fault_ms_ = kNeverMs;
+  int64_t unread_ms_ = INT64_MAX;    // Of the report of missing numbers, until a later reading is logged.
   ReadingFlags unlogged_flags_ = 0;  // For the next record.
-  uint8_t missing_count_ = 0;  // Samples in a row without a number, up to the one that has been reported.
+  uint8_t missing_count_ = 0;        // Samples in a row without a usable number, up to one more than a blip.
   bool is_spill_open_ = false;
   bool has_alarm_ = false;
   bool has_stall_ = false;

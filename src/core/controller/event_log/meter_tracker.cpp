@@ -156,7 +156,9 @@ std::optional<MeterReading> MeterTracker::continue_count(MeterReading sample) co
   const MeterReading& newest = is_continuous_ ? get_newest() : confirmed_;
   const bool wraps =
       sample.reading_ml < confirmed_.reading_ml && range_ml > 0 && !is_bug_planted("ignore_wrap");
-  int64_t max_step_ml = wraps ? range_ml / kWrapStepDivisor : INT64_MAX;
+  // A rise by nearly the whole range is also a small fall across its end.
+  const int64_t max_rise_ml = range_ml > 0 ? range_ml - range_ml / kWrapStepDivisor - 1 : INT64_MAX;
+  int64_t max_step_ml = wraps ? range_ml / kWrapStepDivisor : max_rise_ml;
   // Faults give these readings too, so a step to one takes no more than the recent rise.
   const bool is_suspect = config_.is_sentinel(sample.reading_ml) || sample.reading_ml == config_.zero_ml;
   if (is_suspect) {

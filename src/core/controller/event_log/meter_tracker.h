@@ -44,8 +44,13 @@ class MeterTracker {
   // The last one that take_reading has returned, within the meter's range.
   const MeterReading& get_confirmed() const { return confirmed_; }
   bool has_pending_samples() const { return pending_count_ > 0; }
+  // Of the last sample that found no pending one, or discarded all.
+  int64_t get_first_pending_ms() const { return first_pending_ms_; }
+  bool has_pending_rise() const { return is_continuous_ && get_newest().reading_ml > confirmed_.reading_ml; }
   // False while the confirmed reading is a sentinel or out of range.
   bool has_count() const { return has_count_; }
+  // Of the last sample that water could explain, or that confirmed a new count.
+  int64_t get_last_continuous_ms() const { return last_continuous_ms_; }
   // Of the last sample that showed a plausible rise, confirmed or not.
   int64_t get_last_rise_ms() const { return last_rise_ms_; }
 
@@ -69,8 +74,8 @@ class MeterTracker {
   std::array<MeterReading, kMaxPendingCount> pending_;  // Oldest first. The readings never fall.
   int64_t last_rise_ms_ = kNeverMs;
   int64_t last_rise_ml_ = 0;
-  int64_t last_continuous_ms_ = kNeverMs;  // Of the last sample that water could explain.
-  int64_t first_pending_ms_ = kNeverMs;    // When `pending_` was last empty.
+  int64_t last_continuous_ms_ = kNeverMs;
+  int64_t first_pending_ms_ = kNeverMs;
   uint8_t pending_count_ = 0;
   uint8_t hidden_fall_bits_ = 0;  // `can_hide_fall` for each of `pending_`.
   uint8_t hidden_wrap_bits_ = 0;  // The same for `can_hide_wrap`.

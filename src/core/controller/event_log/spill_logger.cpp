@@ -1,6 +1,7 @@
 #include "core/controller/event_log/spill_logger.h"
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 
 namespace stormmesh {
@@ -85,11 +86,12 @@ int64_t SpillLogger::track_overflow(uint16_t index, int64_t time_ms) {
     return INT64_MAX;
   }
   const float excess_m = depth_m_ - crest->depth_m - kMinOverflowHeadM;
-  if (excess_m < 0 || time_ms - state_.previous_scan_ms > kMaxObservedGapMs) {
+  if (excess_m < 0 || time_ms - state_.last_depth_ms > kMaxObservedGapMs) {
     state_.overflow_start_ms = INT64_MAX;
-  } else {
+  } else if (excess_m >= 0) {
     state_.overflow_start_ms = std::min(state_.overflow_start_ms, time_ms + crest->travel_time.count());
   }
+  state_.last_depth_ms = std::isnan(depth_m_) ? state_.last_depth_ms : time_ms;
   return state_.overflow_start_ms;
 }
 

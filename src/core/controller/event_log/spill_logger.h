@@ -27,7 +27,7 @@ class SpillLogger {
     return false;
   }
 
-  // The site's calibrated level, for the next call of observe(); 0 if the sensor is suspect.
+  // The site's calibrated level, for the next call of observe(); NaN if the reading is implausible.
   void set_depth(float depth_m) { depth_m_ = depth_m; }
 
   // Replaces observe() at a decommissioned site. Appends each totaliser's last reading and then the kFinal
@@ -54,6 +54,7 @@ class SpillLogger {
     std::span<MeterLogger> meters;
     int64_t previous_scan_ms = kNeverMs;
     int64_t overflow_start_ms = INT64_MAX;  // When water from over the crest began to reach its meter.
+    int64_t last_depth_ms = kNeverMs;       // Of the last scan with a plausible level.
     int64_t final_ms = INT64_MAX;           // Of the first sample after the decommissioning.
     uint16_t final_count = 0;               // Totalisers finished; one more than all after the kFinal record.
   };

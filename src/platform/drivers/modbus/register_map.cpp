@@ -1,8 +1,14 @@
 #include "platform/drivers/modbus/register_map.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <bit>
+#include <limits>
+#include <string>
 
 #include "core/plc/meter_points.h"
+#include "core/protocol/checksum.h"
 
 namespace stormmesh {
 
@@ -19,6 +25,23 @@ std::vector<MeterConfig> RegisterMap::list_meters(const std::bitset<kMaxTotalise
                                 [&](const MeterConfig& meter) { return is_river[meter.totaliser_index]; });
   meters.resize(std::min(meters.size(), max_count));
   return meters;
+}
+
+float RegisterMap::compute_meter_fingerprint(std::string_view plc_name) const {
+  constexpr uint32_t kMaxExactInteger = 1U << std::numeric_limits<float>::digits;
+  std::string text(plc_name);
+  for (size_t index = 0; const std::optional<RegisterPoint>& point : totalisers) {
+    if (point) {
+      text += fmt::format(
+          ";{} {} {} {} {} {} {} {} {}", index, point->address, fmt::underlying(point->table),
+          fmt::underlying(point->type), fmt::underlying(point->word_order.value_or(order.words)),
+          fmt::underlying(point->byte_order.value_or(order.bytes)), point->bit.value_or(UINT8_MAX),
+          std::bit_cast<uint64_t>(point->scale), std::bit_cast<uint64_t>(point->offset.value_or(0) + 0.0));
+    }
+    ++index;
+  }
+  const uint32_t checksum = compute_crc32c({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
+  return static_cast<float>(1 + checksum % kMaxExactInteger);
 }
 
 RegisterMap make_standard_map(size_t actuator_count, size_t totaliser_count) {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "core/plc/register_point.h"
@@ -24,6 +25,9 @@ struct RegisterMap {
   // For SiteConfig::meters: the first `max_count` totalisers that have a point, those at rivers first.
   std::vector<MeterConfig> list_meters(const std::bitset<kMaxTotalisers>& is_river,
                                        size_t max_count = kMaxMeters) const;
+  // Of all that decides which count each totaliser reads from the PLC `plc_name`, and on which scale: a
+  // positive integer. Logs store it, so its definition must not change.
+  float compute_meter_fingerprint(std::string_view plc_name) const;
 };
 
 // The map of a site whose settings give none.
