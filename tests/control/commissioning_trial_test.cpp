@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "core/controller/control/control_law.h"
 #include "model/city/generator.h"
 #include "model/commissioning/commissioning.h"
 #include "model/commissioning/overloads.h"
@@ -353,6 +354,40 @@ TEST(OutletGauge, DetectsNoDriftWhereWaterStandsInDryWeather) {
   EXPECT_FALSE(commission_reach(kWell, {kAddStation, kAddStationSite, {"400 0.013 0 0", "400 0.013 0 3"}})
                    .can_detect_drift)
       << "a rising main";
+}
+
+TEST(CommissioningTrial, P4NoVolumeAboveACrestIsOfferedUnderAHighRiver) {
+  const Commissioning commissioning =
+      commission_city(make_city({{"River 9 FREE", "River 9 FIXED 14.5 YES"},
+                                 {"Inlet 10 5\n[STORAGE]", "[STORAGE]\nInlet 10 5 0 FUNCTIONAL 0 0 80"},
+                                 {"TRANSVERSE 2", "TRANSVERSE 1"}}),
+                      SiteMode::kMesh);
+  const SiteConfig& config = commissioning.sites[kInlet];
+  ASSERT_GT(config.reach.full_depth_m, 2);
+  ControllerStorage storage;
+  ControlLaw law(config, storage.reset());
+  MeshView view;
+  view.upstream.release_m3s = view.upstream.mean_release_m3s = 0.2F;
+  for (int64_t time_ms = 0; time_ms < 3'600'000; time_ms += kSamplePeriod.count()) {
+    law.observe({.time_ms = time_ms, .depth_m = 1}, /*is_suspect=*/false, view);
+  }
+  EXPECT_LE(convert_to_m3s(law.get_publication().offer_mlps), (1 + kMeteringFraction) * 0.2F);
+}
+
+// Side drains past the gate, and fills from Upper. Between Upper and Tank lies a siphon.
+TEST(CommissioningTrial, P4TheConnectedPoolGoesOnBehindASiphon) {
+  const Commissioning commissioning = commission_city(
+      make_city(
+          {{"[STORAGE]", "Siphon 11 9\n[STORAGE]\nSide 15 5 0 FUNCTIONAL 0 0 200"},
+           {"Feeder Upper Tank",
+            "Leg Siphon Tank 20 0.013 0 0\nLoop Side Upper 20 0.013 0.5 0\n"
+            "Relief Side Inlet 200 0.013 0 0\nFeeder Upper Siphon"},
+           {"[XSECTIONS]",
+            "[XSECTIONS]\nLeg CIRCULAR 0.8 0 0 0\nLoop CIRCULAR 0.3 0 0 0\nRelief CIRCULAR 0.3 0 0 0"}}),
+      SiteMode::kMesh);
+  const ReachConfig& reach = commissioning.sites[kTank].reach;
+  ASSERT_LT(reach.volumes_m3.interpolate(3) - reach.volumes_m3.interpolate(2), 310);
+  EXPECT_NEAR(reach.connected_volumes_m3.interpolate(3) - reach.connected_volumes_m3.interpolate(2), 500, 10);
 }
 
 }  // namespace

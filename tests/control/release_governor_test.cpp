@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "control/test_tank.h"
+#include "core/controller/control/gate_group.h"
 
 namespace stormmesh::test {
 namespace {
@@ -28,6 +29,73 @@ TEST(ReleaseGovernor, P4ABriefSurgeUnderTheFullBandOffsetsNoExcess) {
   ASSERT_GT(governor.get_max_flow_m3s(), 0.6F);
   record_decisions(1, 1.8F);
   EXPECT_TRUE(governor.is_spent());
+}
+
+class FullReachGovernorTest : public testing::Test {
+ protected:
+  static constexpr float kFlowM3s = 0.2F;
+
+  void record_decisions(int count, float depth_m, float drawdown_m3s = 0) {
+    for (int index = 0; index < count; ++index) {
+      sample_.time_ms += kActionPeriod.count();
+      sample_.depth_m = depth_m;
+      governor_.record_release({reach_, sample_, {.depth_m = depth_m}, plan_, 10, false},
+                               {.flow_m3s = kFlowM3s, .drawdown_m3s = drawdown_m3s});
+    }
+  }
+
+  const ReleaseGovernor& get_governor() const { return governor_; }
+
+ private:
+  std::array<ActuatorConfig, 1> gates_{make_gate()};
+  SiteConfig config_ = make_tank_config(gates_);
+  ReachConstants reach_{config_};
+  ReleasePlan plan_{.hold = &reach_.full, .allocation_m3s = kShareM3s, .inflow_m3s = 2};
+  Sample sample_;
+  ReleaseGovernor governor_{config_, 1};
+};
+
+TEST_F(FullReachGovernorTest, P4TheStepOfARepairedGaugeIsNoInflow) {
+  record_decisions(60, 2.6F);
+  const float steady_m3s = get_governor().get_max_flow_m3s();
+  for (int index = 0; index < 30; ++index) {
+    record_decisions(1, 2.8F);
+    ASSERT_LE(get_governor().get_inflow_m3s(), 1.01F * kFlowM3s) << index;
+    ASSERT_LE(get_governor().get_max_flow_m3s(), 1.01F * steady_m3s) << index;
+  }
+}
+
+TEST_F(FullReachGovernorTest, ASuddenRiseThatGoesOnIsInflow) {
+  record_decisions(60, 1.6F);
+  for (int index = 1; index <= 12; ++index) {
+    record_decisions(1, 1.6F + 0.1F * static_cast<float>(index));
+  }
+  EXPECT_GT(get_governor().get_inflow_m3s(), 4 * kFlowM3s);
+}
+
+TEST_F(FullReachGovernorTest, P4ADrawdownAddsToTheExcessAndBacksNoRelease) {
+  record_decisions(60, 2.7F);
+  const float steady_m3s = get_governor().get_max_flow_m3s();
+  record_decisions(3, 2.7F, /*drawdown_m3s=*/3);
+  EXPECT_TRUE(get_governor().has_excess());
+  record_decisions(12, 2.4F);
+  EXPECT_LE(get_governor().get_max_flow_m3s(), steady_m3s);
+}
+
+// The trial run had the mean tide, at which 1.5 m of backwater passed only the dry-weather flow.
+TEST(GateGroup, P4OpenGatesAreMeteredUnderADryWeatherDepthOfBackwater) {
+  const std::array gates{make_gate()};
+  SiteConfig config = make_tank_config(gates);
+  config.reach.dry_depth_m = 1.5F;
+  config.reach.low_depth_m = 1.45F;
+  config.reach.outflows_m3s.values.fill(config.reach.dry_flow_m3s);
+  const ReachConstants reach(config);
+  const std::array readings{ActuatorReading{.position = 1, .target = 1}};
+  const Sample sample{.depth_m = 0.5F, .actuators = readings};
+  const ReachState state{.depth_m = 0.5F, .outflow_m3s = gates[0].rating.compute_flow_m3s(1, 0.5F, 0)};
+  const ReleasePlan plan{.hold = &reach.full, .allocation_m3s = kShareM3s};
+  const DriveInput input{reach, sample, state, plan, 10, false};
+  EXPECT_FLOAT_EQ(GateGroup(input, 1).get_present_flow_m3s(), state.outflow_m3s);
 }
 
 }  // namespace

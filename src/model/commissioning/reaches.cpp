@@ -95,6 +95,17 @@ void add_node_to_reach(const City& city, const DrainageTree& tree, uint32_t node
   }
 }
 
+// The level down to which `node` drains by gravity. In a siphon that lies above its invert.
+double find_drain_level_m(const Model& model, const DrainageTree& tree, uint32_t node) {
+  double level_m = model.nodes[node].invert_m;
+  while (tree.get_outlet_link(node) != kNoIndex &&
+         model.links[tree.get_outlet_link(node)].kind != LinkKind::kPump) {
+    node = tree.get_next_node(node);
+    level_m = std::max(level_m, model.nodes[node].invert_m);
+  }
+  return level_m;
+}
+
 // Floods the network from the node of `site` by any link, as far as other actuators and the sewer below.
 void measure_connected_pool(const City& city, const DrainageTree& tree, const Site& site,
                             UniformTable& table) {
@@ -132,7 +143,7 @@ void measure_connected_pool(const City& city, const DrainageTree& tree, const Si
         });
       }
       const SiteIndex other_site = city.site_by_node[other];
-      if (model.nodes[other].invert_m >= datum_m &&
+      if (find_drain_level_m(model, tree, other) >= datum_m &&
           (other_site == kNoSiteIndex || city.sites[other_site].actuators.empty())) {
         queue.emplace(std::max(near_sill_m, get_link_elevation_m(model, link, other)), other);
       }
@@ -175,17 +186,6 @@ void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& 
       continue;
     }
     add_node_to_reach(city, tree, node, sills_m[node], distances_m[node], commissioning.sites[owners[node]]);
-  }
-  // The search for the connected pool stops at nodes under the site's invert, which the reach itself
-  // includes.
-  for (SiteConfig& config : commissioning.sites) {
-    auto& connected_m3 = config.reach.connected_volumes_m3.values;
-    const auto& own_m3 = config.reach.volumes_m3.values;
-    const auto searched_m3 = connected_m3;
-    for (size_t index = 1; index < connected_m3.size() && !config.actuators.empty(); ++index) {
-      connected_m3[index] = connected_m3[index - 1] + std::max(searched_m3[index] - searched_m3[index - 1],
-                                                               own_m3[index] - own_m3[index - 1]);
-    }
   }
 }
 

@@ -44,8 +44,12 @@ float compute_free_volume_m3(const ReachConstants& reach, float depth_m) {
 
 // P4's limit on an offer, for a gauge that reads too low by kDriftFraction of the full depth.
 float compute_max_offer_m3s(const ReachConstants& reach, float depth_m) {
+  const ReachConfig& config = reach.config.reach;
+  const float top_m =
+      std::min({reach.full.depth_m, reach.config.max_depth_m, config.max_offered_depth_m.value_or(INFINITY)});
   const float free_m3 =
-      compute_free_volume_m3(reach, depth_m + kDriftFraction * reach.config.reach.full_depth_m);
+      std::max(0.0F, config.volumes_m3.interpolate(top_m) -
+                         config.volumes_m3.interpolate(depth_m + kDriftFraction * config.full_depth_m));
   return (1 + kMeteringFraction) * reach.safe_capacity_m3s +
          free_m3 / convert_to_seconds(kMaxDownstreamStateAge);
 }

@@ -53,7 +53,7 @@ void ExemptionWindow::record_release(const DriveInput& input, const Release& rel
                   .flow_m3s = release.is_pumping ? flow_m3s_ : (flow_m3s_ + previous_m3s) / 2,
                   .allocation_m3s = input.plan.allocation_m3s,
                   .gate_position = release.gate_position,
-                  .is_metered = release.is_metered && !input.is_taking_over &&
+                  .is_metered = release.is_metered && !input.is_taking_over && !meter.has_level_step() &&
                                 std::fabs(input.state.depth_m - previous.depth_m) < kMaxStepM};
   // A spike can delay a decision by some periods.
   for (int64_t index = 1; index <= missed_count; ++index) {

@@ -11,7 +11,10 @@ namespace stormmesh {
 
 // What passes the actuators that the law drives.
 struct Release {
-  float flow_m3s = 0;
+  float flow_m3s = 0;  // By their ratings.
+  // By the fall of the level. A chamber falls faster than its pool, so this adds to an excess but backs
+  // nothing.
+  float drawdown_m3s = 0;
   float gate_position = 0;  // 0 without gates.
   bool is_pumping = false;
   bool is_backed_up = false;  // Water enters the reach through the gates.

@@ -36,7 +36,7 @@ class GateGroup {
   // the square of the depth, so the table is interpolated in square roots.
   float estimate_open_flow_m3s() const {
     const ReachConfig& config = input_.reach.config.reach;
-    const bool is_wet = input_.state.depth_m > config.dry_depth_m;
+    const bool is_wet = input_.state.depth_m > input_.reach.max_shallow_depth_m;
     if (is_wet && is_backed_up()) {
       return 0;
     }

@@ -41,6 +41,8 @@ struct ReachConstants {
   float saturation_volume_m3;  // Where the outlet nears its capacity.
   float offer_rate_per_s;      // The part of the free volume that may be offered for each second.
   float target_factor;         // Below 1 where there is storage upstream, which is filled first.
+  // Up to this depth, only the depth shows the flow through open gates.
+  float max_shallow_depth_m;
   bool takes_grants;
 };
 

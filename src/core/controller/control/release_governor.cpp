@@ -56,13 +56,14 @@ void ReleaseGovernor::record_release(const DriveInput& input, const Release& rel
   meter_.update(input, has_backflow_ ? 0 : release.flow_m3s);
   window_.record_release(input, release, meter_);
   detect_full_reach(input, release);
-  const float passed_m3s = is_overfull_ ? release.flow_m3s
+  const float max_flow_m3s = std::max(release.flow_m3s, release.drawdown_m3s);
+  const float passed_m3s = is_overfull_ ? max_flow_m3s
                            : is_full_   ? meter_.compute_passed_flow_m3s(release.flow_m3s, get_inflow_m3s())
                                         : 0;
   backed_m3s_ = add_tolerance(std::max(passed_m3s, window_.get_backed_flow_m3s()));
 
   // The audit may see an excess end sooner than these estimates do, and with it the tolerance for its surge.
-  const float surplus_m3s = release.flow_m3s - backed_m3s_;
+  const float surplus_m3s = max_flow_m3s - backed_m3s_;
   if (excess_m3_ == 0 || surplus_m3s <= 0) {
     initial_position_ = window_.get_min_gate_position();
     peak_surplus_m3s_ = 0;
@@ -79,7 +80,7 @@ void ReleaseGovernor::record_release(const DriveInput& input, const Release& rel
   const float settled_m3s = std::max(window_.get_settled_flow_m3s(), input.plan.allocation_m3s);
   const float booked_m3s =
       is_in_band_ ? surplus_m3s
-                  : std::max(surplus_m3s, std::min(0.0F, release.flow_m3s - add_tolerance(settled_m3s)));
+                  : std::max(surplus_m3s, std::min(0.0F, max_flow_m3s - add_tolerance(settled_m3s)));
   excess_m3_ = std::clamp(excess_m3_ + booked_m3s * input.elapsed_s, 0.0F, tolerance_m3);
   spare_m3_ = tolerance_m3 - excess_m3_;
 }
