@@ -249,13 +249,7 @@ TEST_F(CatchingUp, AnOrderThatWasTakenDuringCatchUpStaysTheLaterAfterASecondLoss
   EXPECT_GT(read_orders().at(1).sequence, read_orders().at(0).sequence);
 }
 
-class CatchingUpWithTwoGateways : public OrderFixture {
- protected:
-  static constexpr SiteIndex kFarGateway = kTarget + 2;
-
-  CatchingUpWithTwoGateways()
-      : OrderFixture({kFarGateway + 1, make_chain_plan(kFarGateway + 1).links, {0, kFarGateway}}) {}
-};
+using CatchingUpWithTwoGateways = TwoGatewayFixture;
 
 TEST_F(CatchingUpWithTwoGateways, AnOverrideDoesNotWaitForADeadGateway) {
   network.sites[0].stop();

@@ -130,13 +130,7 @@ TEST_F(KnownOrderIssues, ALatchThatWasClearedUnseenEndsNoLaterOverride) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_held), "is_held");
 }
 
-class KnownOrderIssuesWithTwoGateways : public OrderFixture {
- protected:
-  static constexpr SiteIndex kFarGateway = kTarget + 2;
-
-  KnownOrderIssuesWithTwoGateways()
-      : OrderFixture({kFarGateway + 1, make_chain_plan(kFarGateway + 1).links, {0, kFarGateway}}) {}
-};
+using KnownOrderIssuesWithTwoGateways = TwoGatewayFixture;
 
 TEST_F(KnownOrderIssuesWithTwoGateways, ALockoutThatOnlyADeadGatewayHoldsRefusesAnOverride) {
   target.stop();

@@ -116,4 +116,12 @@ class OrderFixture : public testing::Test {
   TestSite& target = network.sites[kTarget];
 };
 
+class TwoGatewayFixture : public OrderFixture {
+ protected:
+  static constexpr SiteIndex kFarGateway = kTarget + 2;
+
+  TwoGatewayFixture()
+      : OrderFixture({kFarGateway + 1, make_chain_plan(kFarGateway + 1).links, {0, kFarGateway}}) {}
+};
+
 }  // namespace stormmesh::test
