@@ -30,4 +30,4 @@ Options that lost, by argument:
 
 ## Cost
 
-A PLC needs the rule and a switch. A drifted gauge is trusted again after each hour, and after a reboot, until a switch contradicts it again.
+A PLC needs the rule and a switch. A drifted gauge is trusted again after each hour, until a switch contradicts it again.

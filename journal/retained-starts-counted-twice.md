@@ -19,4 +19,4 @@ are dated to the pump's last start or stop, and no longer to the boot.
 
 ## Cost
 
-A lost count passes for a retained one if the PLC starts a pump almost as often again before the controller next reads it.
+A lost count [passed for a retained one](new-starts-hid-lost-ones.md) if the PLC started a pump almost as often again before the controller next read it.

@@ -16,8 +16,11 @@ class GateWearReplayTest : public testing::Test {
   GateWearReplayTest() { log_.handle_sample({}); }
 
   void log_command(int64_t minute, float setting, Reason reason = Reason::kMesh) {
-    log_record(
-        make_command_record({.sample_time_ms = minute * kMinuteMs, .value = setting, .reason = reason}));
+    Command command{.sample_time_ms = minute * kMinuteMs, .value = setting, .reason = reason};
+    command.actuator_index = commanded_index;
+    log_record(make_command_record(command));
+    readings[commanded_index].last_key = log_.get_last_key();
+    readings[commanded_index].last_change_ms = command.sample_time_ms;
   }
 
   void log_record(const Record& record) { ASSERT_TRUE(log_.append(record) && log_.commit()); }
@@ -29,12 +32,15 @@ class GateWearReplayTest : public testing::Test {
     }
   }
 
-  GateWear restore_wear(int64_t minute, float measured_position, size_t actuator_index = 0) const {
+  GateWear restore_wear(int64_t minute, float measured_position, ActuatorMask gates = 0b01) const {
     GateWear wear(kStrokeS);
-    wear.replay_log(log_, actuator_index, minute * kMinuteMs);
+    wear.replay_log(log_, gates, {.time_ms = minute * kMinuteMs, .actuators = readings});
     wear.record_position(minute * kMinuteMs, measured_position);
     return wear;
   }
+
+  std::array<ActuatorReading, 2> readings;
+  uint8_t commanded_index = 0;
 
  private:
   SiteConfig config_;
@@ -58,7 +64,27 @@ TEST_F(GateWearReplayTest, RestoresTheRunningTime) {
 
 TEST_F(GateWearReplayTest, IgnoresOtherActuators) {
   log_cycles(11, 0.8F);
-  EXPECT_EQ(restore_wear(45, 1, /*actuator_index=*/1).get_reversal_count(), 0);
+  EXPECT_EQ(restore_wear(45, 1, /*gates=*/0b10).get_reversal_count(), 0);
+}
+
+TEST_F(GateWearReplayTest, TakesEachLimitFromTheGateThatHasUsedMostOfIt) {
+  log_cycles(7, 0);
+  commanded_index = 1;
+  log_cycles(9, 0.8F);
+  ASSERT_FALSE(restore_wear(35, 0.8F, /*gates=*/0b10).is_exhausted());
+  const GateWear wear = restore_wear(35, 0.8F, /*gates=*/0b11);
+  EXPECT_EQ(wear.get_reversal_count(), 8);
+  EXPECT_TRUE(wear.is_exhausted());
+}
+
+TEST_F(GateWearReplayTest, OutlastsAStepOfTheClock) {
+  for (int64_t index = 0; index < 11; ++index) {
+    log_command(200 + 4 * index, index % 2 == 0 ? 0.8F : 1);
+  }
+  for (const int64_t step_minutes : {-120, 120}) {
+    readings[0].last_change_ms = (240 + step_minutes) * kMinuteMs;
+    EXPECT_EQ(restore_wear(245 + step_minutes, 0.8F).get_reversal_count(), 10) << step_minutes;
+  }
 }
 
 TEST_F(GateWearReplayTest, CountsOpeningsByTheHardware) {

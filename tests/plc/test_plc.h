@@ -76,9 +76,9 @@ class TestPlc final : public ModbusLink, public Clock {
     }
   }
 
-  // A power cycle that loses the clock and the pumps' counters.
-  void restart_program() {
-    clock_origin_ms_ = now_ms;
+  // A power cycle that loses the pumps' counters, and after which the clock reads `clock_time`.
+  void restart_program(Duration clock_time = {}) {
+    clock_origin_ms_ = now_ms - clock_time.count();
     for (Pump& pump : pumps) {
       pump.is_driven = false;
       pump.change_ms = pump.run_state_ms = kNeverMs;

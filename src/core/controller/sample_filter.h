@@ -29,6 +29,7 @@ class SampleFilter {
 
   // For a reading that was not absorbed. Returns whether it is plausible.
   bool check_reading(float depth_m) { return monitor_.check_reading(depth_m); }
+  SensorMonitor& get_monitor() { return monitor_; }
   const SpikeFilter& get_spike_filter() const { return monitor_.get_spike_filter(); }
   bool is_jumping() const { return monitor_.is_jumping(); }
   bool is_sticking() const { return monitor_.is_sticking(); }

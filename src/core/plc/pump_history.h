@@ -63,9 +63,8 @@ class PumpHistory {
   // Across a restart. A retained count falls too, by the starts that left the hour since the previous
   // reading.
   bool is_count_retained(int64_t now_ms, const ActuatorReading& reading) const {
-    const int new_count = reading.run_state_since_ms > read_ms_ ? 1 : 0;
     const int64_t max_expired_count = 1 + (now_ms - read_ms_) / kMinPumpCycle.count();
-    return reading.starts_in_last_hour > new_count &&
+    return counts_starts_before(reading, read_ms_) &&
            reading.starts_in_last_hour + max_expired_count >= reported_count_;
   }
 

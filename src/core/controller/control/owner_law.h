@@ -24,7 +24,7 @@ class OwnerLaw {
   void observe(const Sample& sample, const MeshView& view) {
     estimator_.update(reach_, outlet_gauges_.remove_spikes(sample), view.upstream);
   }
-  void restore_wear(const EventLog& log, int64_t time_ms);
+  void restore_wear(const EventLog& log, const Sample& sample);
   void update_handover(const Sample& sample, const MeshView& view);
   ActuatorMask get_handover_mask() const { return handover_policy_.is_handed_over() ? ~ActuatorMask{0} : 0; }
   // Once in each kActionPeriod, whether or not the site has actuators.

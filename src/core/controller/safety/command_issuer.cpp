@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "core/controller/event_log/last_command.h"
 #include "core/controller/invariant.h"
 
 namespace stormmesh {
@@ -32,12 +33,8 @@ bool is_adoption(const Command& command, const ActuatorReading& reading) {
 // Whether the actuator's last command is in `log`, and was meant to keep it driven. A return by the watchdog
 // follows a command with Reason::kLocal or Reason::kSafety.
 bool was_taken_over(const EventLog& log, const ActuatorReading& reading) {
-  if (reading.last_key.sequence == 0) {
-    return false;
-  }
-  LogCursor cursor = log.find_cursor_after({reading.last_key.epoch, reading.last_key.sequence - 1});
-  const std::optional<Record> record = log.read_next(cursor);
-  if (!record || record->key != reading.last_key || record->kind != RecordKind::kCommand) {
+  const std::optional<Record> record = find_last_command(log, reading);
+  if (!record) {
     return false;
   }
   const Reason reason{record->detail};

@@ -18,6 +18,12 @@ class DropoutCounter {
     is_intermittent_ = score_ > (is_intermittent_ ? 0 : 2 * kDropoutScore);
   }
 
+  // Continues from an earlier boot that found the sensor intermittent.
+  void restore_verdict() {
+    score_ = 3 * kDropoutScore;
+    is_intermittent_ = true;
+  }
+
   // From the third dropout within a minute, until up to three minutes after the last.
   bool is_intermittent() const { return is_intermittent_; }
   bool has_recent_dropout() const { return score_ > 0; }

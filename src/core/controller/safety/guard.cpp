@@ -243,7 +243,7 @@ bool Guard::can_switch_pump(uint8_t actuator_index, const Sample& sample) const 
 bool Guard::has_min_time_elapsed(uint8_t actuator_index, const Sample& sample) const {
   const ActuatorLimits& limits = config_.actuators[actuator_index].limits;
   const ActuatorReading& reading = sample.actuators[actuator_index];
-  const int64_t loss_ms = start_store_ != nullptr ? start_store_->get_loss_time_ms(actuator_index) : kNeverMs;
+  const int64_t loss_ms = start_store_ != nullptr ? start_store_->get_power_up_ms() : kNeverMs;
   const Duration time_in_state{sample.time_ms - std::max(reading.run_state_since_ms, loss_ms)};
   if (is_pump_running(reading)) {
     return time_in_state >= limits.min_run || is_bug_planted("ignore_min_run");

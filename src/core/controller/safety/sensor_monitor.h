@@ -10,6 +10,9 @@
 
 namespace stormmesh {
 
+// A fault that lasts until the reading changes.
+enum class ReadingFault : uint8_t { kNone, kFrozen, kDroppedToZero };
+
 class SensorMonitor {
  public:
   // With noise of two quanta, two readings of a still level agree with probability 0.14, so 15
@@ -42,15 +45,14 @@ class SensorMonitor {
     repeat_count_ = is_repeat ? repeat_count_ + 1 : 0;
     has_dropped_to_zero_ = depth_m == 0 && (has_dropped_to_zero_ || !is_step_small);
 
-    const bool is_stuck = can_detect_stuck_ && repeat_count_ >= get_max_repeat_count();
     const bool is_continuous = is_step_small || std::fabs(depth_m - accepted_m_) <= max_step_m_;
     // Of two levels that alternate, the accepted one may be the wrong one.
     alternation_count_ = is_continuous != was_continuous_
                              ? std::min<uint8_t>(alternation_count_ + 1, kMaxAlternationCount)
                              : 0;
     was_continuous_ = is_continuous;
-    const bool is_possible = alternation_count_ < kMaxAlternationCount && depth_m <= max_reading_m_ &&
-                             !is_stuck && !has_dropped_to_zero_;
+    const bool is_possible =
+        !is_alternating() && depth_m <= max_reading_m_ && !is_stuck() && !has_dropped_to_zero_;
     const bool is_plausible = is_possible && is_continuous;
     is_jumping_ = is_possible && !is_continuous;
     if (is_plausible) {
@@ -59,6 +61,24 @@ class SensorMonitor {
     return is_plausible;
   }
 
+  ReadingFault get_fault() const {
+    if (has_dropped_to_zero_) {
+      return ReadingFault::kDroppedToZero;
+    }
+    return is_stuck() ? ReadingFault::kFrozen : ReadingFault::kNone;
+  }
+  // 0 unless the reading is frozen.
+  float get_frozen_m() const { return is_stuck() ? previous_m_ : 0; }
+  // Before the first reading, with those two values of an earlier boot.
+  void restore_fault(ReadingFault fault, float frozen_m) {
+    if (fault != ReadingFault::kNone) {
+      previous_m_ = frozen_m;
+      has_dropped_to_zero_ = fault == ReadingFault::kDroppedToZero;
+      repeat_count_ = has_dropped_to_zero_ ? 0 : get_max_repeat_count();
+    }
+  }
+
+  bool is_alternating() const { return alternation_count_ == kMaxAlternationCount; }
   const SpikeFilter& get_spike_filter() const { return spike_filter_; }
   // The last reading was implausible only as an unconfirmed jump, which a true surge can be.
   bool is_jumping() const { return is_jumping_; }
@@ -71,6 +91,7 @@ class SensorMonitor {
   }
 
  private:
+  bool is_stuck() const { return can_detect_stuck_ && repeat_count_ >= get_max_repeat_count(); }
   uint32_t get_max_repeat_count() const { return previous_m_ == 0 ? kMaxZeroRepeatCount : kMaxRepeatCount; }
 
   // A level that truly moves faster than this in one sample period is accepted a sample later.

@@ -1,6 +1,7 @@
 #include "core/controller/safety/start_store.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/safety/pump_state.h"
@@ -10,43 +11,75 @@
 namespace stormmesh {
 namespace {
 
-constexpr uint32_t kSeed = 0x53544101;  // "STA", version 1.
+// "STA" and the version. In version 2, Sample::counter_offset_ms follows the state.
+constexpr uint32_t kVersion1Seed = 0x53544101;
+constexpr uint32_t kSeed = 0x53544102;
 constexpr int64_t kHourMs = 3'600'000;
 constexpr int64_t kPeriodMs = kSamplePeriod.count();
+// The delay of two samples, and an hour's drift of two clocks at 1,000 ppm each.
+constexpr int64_t kMaxOffsetErrorMs = kActionPeriod.count() + kHourMs / 500;
 
 using Block = std::array<uint8_t, kDriftVerdictOffset - kStartStoreOffset>;
 
 }  // namespace
 
 void StartStore::read_starts(Disk& disk, const Sample& sample) {
-  static_assert(kChecksumSize + sizeof(State) <= sizeof(Block));
-  if (Block block; disk.read(kStartStoreOffset, block) && is_block_intact(block, kSeed)) {
-    state_ = WireReader(std::span(block).subspan<kChecksumSize>()).read<State>();
-    state_.start_count = std::min<size_t>(state_.start_count, state_.starts.size());
+  const std::optional<uint32_t> stored_offset_ms = read_state(disk);
+  const int64_t stored_ms = state_.time_ms;
+  const uint32_t step_ms = sample.counter_offset_ms - stored_offset_ms.value_or(sample.counter_offset_ms);
+  // Either the site's clock was set or the module has restarted. The shorter of the two times that have
+  // elapsed on them counts, unless it is negative.
+  const bool has_step = std::abs(int64_t{static_cast<int32_t>(step_ms)}) > kMaxOffsetErrorMs;
+  const int64_t counted_ms = static_cast<int32_t>(sample.time_ms - stored_ms + step_ms);
+  if (has_step && counted_ms >= 0 &&
+      (sample.time_ms < stored_ms || sample.time_ms - stored_ms > counted_ms)) {
+    state_.time_ms = sample.time_ms - counted_ms;
   }
+  const int64_t last_seen_ms = std::min(state_.time_ms, sample.time_ms);
   advance_time(sample.time_ms);
+  needs_writing_ = has_step && state_.start_count > 0;
+
   // The sample is dated to the start of its period, which may precede the power-up.
   const int64_t uptime_ms = static_cast<int32_t>(sample.time_ms + sample.counter_offset_ms);
-  const bool has_restarted = uptime_ms < kHourMs && uptime_ms >= -kActionPeriod.count();
-  power_up_ms_ = sample.time_ms - uptime_ms;
-  for (size_t index = 0; index < sample.actuators.size() && has_restarted; ++index) {
-    const auto is_own = [&](Start start) { return start.actuator_index == index; };
-    const int reported_count = sample.actuators[index].starts_in_last_hour;
-    // A count that is too high for the time since the power-up has been retained.
-    if (reported_count >=
-            std::ranges::count_if(get_starts(),
-                                  [&](Start start) { return is_own(start) && !is_expiring(start); }) ||
-        reported_count > 1 + uptime_ms / kMinPumpCycle.count()) {
-      continue;
-    }
-    for (Start& start : get_starts()) {
-      const int64_t start_ms = sample.time_ms - start.age_period_count * kPeriodMs;
-      if (is_own(start) && start_ms <= power_up_ms_) {
-        start.is_lost = 1;
-        lost_mask_ |= 1U << index;
+  if (uptime_ms < kHourMs && uptime_ms >= -kActionPeriod.count()) {
+    power_up_ms_ = sample.time_ms - uptime_ms;
+  }
+  const bool has_restarted = power_up_ms_ >= stored_ms || (has_step && counted_ms < 0);
+  const int64_t earliest_loss_ms =
+      has_restarted && power_up_ms_ != kNeverMs ? power_up_ms_ - kActionPeriod.count() : last_seen_ms;
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const ActuatorReading& reading = sample.actuators[index];
+    const bool may_be_replaced = has_step && (reading.last_key == RecordKey{} ||
+                                              reading.starts_in_last_hour < count_reported_starts(index));
+    // A count that new starts alone can explain is taken for lost, because the limit must hold either way.
+    if ((has_restarted || may_be_replaced || reading.starts_in_last_hour == 0) &&
+        !counts_starts_before(reading, earliest_loss_ms)) {
+      for (Start& start : get_starts()) {
+        start.is_lost |= start.actuator_index == index ? 1 : 0;
       }
     }
   }
+}
+
+std::optional<uint32_t> StartStore::read_state(Disk& disk) {
+  static_assert(kChecksumSize + sizeof(State) + sizeof(uint32_t) <= sizeof(Block));
+  Block block;
+  if (!disk.read(kStartStoreOffset, block)) {
+    return std::nullopt;
+  }
+  const bool has_offset = is_block_intact(block, kSeed);
+  WireReader reader{std::span(block).subspan<kChecksumSize>()};
+  if (has_offset || is_block_intact(block, kVersion1Seed)) {
+    state_ = reader.read<State>();
+    state_.start_count = std::min<size_t>(state_.start_count, state_.starts.size());
+  }
+  return has_offset ? std::optional(reader.read<uint32_t>()) : std::nullopt;
+}
+
+int StartStore::count_reported_starts(uint8_t actuator_index) {
+  return static_cast<int>(std::ranges::count_if(get_starts(), [&](Start start) {
+    return start.actuator_index == actuator_index && start.is_lost == 0;
+  }));
 }
 
 int StartStore::count_lost_starts(uint8_t actuator_index, int64_t time_ms) const {
@@ -62,7 +95,7 @@ void StartStore::write_commanded_start(Disk& disk, const Sample& sample, uint8_t
   advance_time(sample.time_ms);
   match_count(actuator_index, sample.actuators[actuator_index].starts_in_last_hour + 1);
   commanded_mask_ |= 1U << actuator_index;
-  needs_writing_ = !write_state(disk) || needed_writing;
+  needs_writing_ = !write_state(disk, sample) || needed_writing;
 }
 
 void StartStore::store_starts(Disk& disk, const Sample& sample) {
@@ -72,13 +105,15 @@ void StartStore::store_starts(Disk& disk, const Sample& sample) {
   }
   commanded_mask_ = 0;
   if (needs_writing_) {
-    needs_writing_ = !(write_state(disk) && disk.sync());
+    needs_writing_ = !(write_state(disk, sample) && disk.sync());
   }
 }
 
-bool StartStore::write_state(Disk& disk) const {
+bool StartStore::write_state(Disk& disk, const Sample& sample) const {
   Block block{};
-  WireWriter{std::span(block).subspan<kChecksumSize>()}.write(state_);
+  WireWriter writer{std::span(block).subspan<kChecksumSize>()};
+  writer.write(state_);
+  writer.write(sample.counter_offset_ms);
   seal_block(block, kSeed);
   return disk.write(kStartStoreOffset, block);
 }
@@ -105,6 +140,24 @@ void StartStore::erase_start(size_t position) {
   --state_.start_count;
 }
 
+// In a full store, the pump with the most starts gives up its oldest, so each has at least an equal share.
+bool StartStore::reserve_start(uint8_t actuator_index) {
+  if (state_.start_count < state_.starts.size()) {
+    return true;
+  }
+  std::array<int, kMaxActuators> counts{};
+  for (const Start start : state_.starts) {
+    ++counts[start.actuator_index];
+  }
+  const auto get_count = [&](Start start) { return counts[start.actuator_index]; };
+  const size_t position = std::ranges::max_element(state_.starts, {}, get_count) - state_.starts.begin();
+  if (get_count(state_.starts[position]) <= counts[actuator_index] + 1) {
+    return false;
+  }
+  erase_start(position);
+  return true;
+}
+
 // A start that leaves the count as it was, because another left the hour, is added when that one expires
 // here.
 void StartStore::match_count(uint8_t actuator_index, int start_count) {
@@ -115,7 +168,7 @@ void StartStore::match_count(uint8_t actuator_index, int start_count) {
       erase_start(position);
     }
   }
-  for (; start_count > 0 && state_.start_count < state_.starts.size(); --start_count) {
+  for (; start_count > 0 && reserve_start(actuator_index); --start_count) {
     state_.starts[state_.start_count++] = {0, actuator_index, 0};
     needs_writing_ = true;
   }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "core/controller/platform.h"
@@ -12,14 +13,12 @@ namespace stormmesh {
 
 class StartStore {
  public:
-  // For the first `sample` of a boot. Finds the starts that its I/O module has lost in a power cut.
+  // For the first `sample` of a boot. Finds the starts that its I/O module may have lost.
   void read_starts(Disk& disk, const Sample& sample);
   // Those in the hour up to `time_ms`.
   int count_lost_starts(uint8_t actuator_index, int64_t time_ms) const;
-  // When the I/O module powered up without that pump's starts, or kNeverMs.
-  int64_t get_loss_time_ms(uint8_t actuator_index) const {
-    return (lost_mask_ >> actuator_index & 1U) != 0 ? power_up_ms_ : kNeverMs;
-  }
+  // When the I/O module powered up, or kNeverMs if that was over an hour before the boot.
+  int64_t get_power_up_ms() const { return power_up_ms_; }
   // Adds a start that is about to be commanded on `sample`. The sync of the command's record makes it
   // durable.
   void write_commanded_start(Disk& disk, const Sample& sample, uint8_t actuator_index);
@@ -41,7 +40,11 @@ class StartStore {
   };
 
   std::span<Start> get_starts() { return std::span(state_.starts).first(state_.start_count); }
-  bool write_state(Disk& disk) const;
+  // Returns the Sample::counter_offset_ms of the stored state, if the disk has one.
+  std::optional<uint32_t> read_state(Disk& disk);
+  bool write_state(Disk& disk, const Sample& sample) const;
+  int count_reported_starts(uint8_t actuator_index);
+  bool reserve_start(uint8_t actuator_index);
   void advance_time(int64_t time_ms);
   static bool is_expiring(Start start);
   void erase_start(size_t position);
@@ -49,7 +52,6 @@ class StartStore {
 
   State state_;
   int64_t power_up_ms_ = kNeverMs;
-  ActuatorMask lost_mask_ = 0;
   ActuatorMask commanded_mask_ = 0;  // Pumps with a start that the current sample does not count yet.
   bool needs_writing_ = false;
 };

@@ -2,6 +2,7 @@
 // that drifts in a wet well, above a gate or in a storm.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "core/protocol/site_config.h"
@@ -9,18 +10,33 @@
 
 namespace stormmesh {
 
+enum class SwitchVerdict : uint8_t {
+  kNone,
+  kContradicted,
+  kConfirmed,  // Two different readings were contradicted within an hour.
+};
+
 class SwitchCheck {
  public:
+  SwitchVerdict get_verdict() const { return verdict_; }
+  // The verdict of an earlier boot runs anew from the next plausible reading, because no clock is known to
+  // have run meanwhile.
+  void restore_verdict(SwitchVerdict verdict) { verdict_ = verdict; }
+
   // For a reading that is plausible by itself. Returns whether the guard may act on it.
   bool check_sample(const SiteConfig& config, const Sample& sample) {
     const bool is_contradicted = has_contradiction(config, sample);
+    if (verdict_ != SwitchVerdict::kNone) [[unlikely]] {
+      expiry_ms_ = std::min(expiry_ms_, sample.time_ms + kSuspicionTime.count());
+      verdict_ = sample.time_ms < expiry_ms_ ? verdict_ : SwitchVerdict::kNone;
+    }
     // A frozen reading does not count, because its end shows without a switch.
     if (is_contradicted && sample.depth_m != contradicted_m_) [[unlikely]] {
-      is_confirmed_ = sample.time_ms < expiry_ms_;
+      verdict_ = verdict_ == SwitchVerdict::kNone ? SwitchVerdict::kContradicted : SwitchVerdict::kConfirmed;
       expiry_ms_ = sample.time_ms + kSuspicionTime.count();
       contradicted_m_ = sample.depth_m;
     }
-    return !is_contradicted && !(is_confirmed_ && sample.time_ms < expiry_ms_);
+    return !is_contradicted && verdict_ != SwitchVerdict::kConfirmed;
   }
 
  private:
@@ -43,9 +59,9 @@ class SwitchCheck {
     return false;
   }
 
-  int64_t expiry_ms_ = kNeverMs;
+  int64_t expiry_ms_ = INT64_MAX;
   float contradicted_m_ = -1;  // The last reading that a switch contradicted.
-  bool is_confirmed_ = false;  // Two different readings were contradicted within kSuspicionTime.
+  SwitchVerdict verdict_ = SwitchVerdict::kNone;
 };
 
 }  // namespace stormmesh

@@ -1,0 +1,183 @@
+// P1: what a controller knows of its sensor and its pumps outlasts a restart of it or of its PLC.
+
+#include "core/controller/event_log/disk_layout.h"
+#include "core/protocol/checksum.h"
+#include "plc/station_fixture.h"
+
+namespace stormmesh::test {
+namespace {
+
+class RebootTest : public StationTest {
+ protected:
+  RebootTest() {
+    create_station();
+    store_override(0, 0);
+    boot_controller();
+    run_for(60s);
+  }
+
+  bool wait_for_takeover(Duration timeout) {
+    return run_until(timeout, [&] { return plc->pumps[0].is_driven; });
+  }
+
+  // Fills and drains the well `cycle_count` times under an override that runs the pump.
+  void request_starts(int cycle_count) {
+    store_override(0, 1);
+    for (int index = 0; index < cycle_count; ++index) {
+      plc->level_m = 0.4F;
+      run_for(100s);
+      plc->level_m = kDryLevelM;
+      run_for(30s);
+    }
+  }
+
+  // The controller takes no sample meanwhile.
+  void cycle_own_logic(int cycle_count) {
+    for (int index = 0; index < 2 * cycle_count; ++index) {
+      plc->level_m = index % 2 == 0 ? 1.6F : 0.4F;
+      plc->advance_time(80s);
+    }
+  }
+};
+
+TEST_F(RebootTest, ALevelThatTheFloatContradictedStaysSuspect) {
+  plc->has_level_switches = true;
+  plc->level_m = 3.4F;
+  plc->level_error_m = -2.4F;
+  run_for(20s);
+  plc->level_m = 3.2F;
+  run_for(200s);
+  boot_controller();
+  EXPECT_FALSE(wait_for_takeover(59min));
+  EXPECT_TRUE(wait_for_takeover(2min));
+  plc->advance_time(70s);
+  boot_controller();
+  EXPECT_TRUE(wait_for_takeover(40s));
+}
+
+TEST_F(RebootTest, AFrozenLevelStaysSuspectUntilItMoves) {
+  plc->frozen_level_m = 1;
+  run_for(200s);
+  boot_controller();
+  EXPECT_FALSE(wait_for_takeover(600s));
+  plc->frozen_level_m.reset();
+  plc->level_m = 1.2F;
+  boot_controller();
+  EXPECT_TRUE(wait_for_takeover(40s));
+}
+
+TEST_F(RebootTest, ALevelThatDroppedToZeroStaysSuspectUntilItMoves) {
+  plc->frozen_level_m = 0;
+  run_for(100s);
+  boot_controller();
+  EXPECT_FALSE(wait_for_takeover(600s));
+  plc->frozen_level_m.reset();
+  EXPECT_TRUE(wait_for_takeover(40s));
+}
+
+TEST_F(RebootTest, AnIntermittentLevelStaysSuspect) {
+  plc->is_level_invalid = [&] { return plc->now_ms / kSamplePeriod.count() % 5 == 0; };
+  run_for(200s);
+  boot_controller();
+  EXPECT_FALSE(wait_for_takeover(600s));
+  plc->is_level_invalid = [] { return false; };
+  EXPECT_TRUE(wait_for_takeover(200s));
+}
+
+TEST_F(RebootTest, AnAlternatingLevelStaysSuspect) {
+  plc->is_level_invalid = [&] {
+    plc->level_error_m = plc->now_ms / kSamplePeriod.count() % 2 == 0 ? 0.7F : 0;
+    return false;
+  };
+  run_for(300s);
+  boot_controller();
+  EXPECT_FALSE(wait_for_takeover(600s));
+}
+
+TEST_F(RebootTest, StartsAfterAPowerUpAddToAsManyStoredOnes) {
+  request_starts(2);
+  plc->restart_program();
+  cycle_own_logic(2);
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+TEST_F(RebootTest, StartsAfterAPowerUpAddToThoseOfARunningController) {
+  request_starts(4);
+  plc->restart_program();
+  cycle_own_logic(2);
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+TEST_F(RebootTest, StartsOutlastAReplacementOfThePlcWhoseClockIsAhead) {
+  request_starts(5);
+  plc->restart_program(5h);
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+TEST_F(RebootTest, ASecondRebootCountsNoStartTwice) {
+  request_starts(2);
+  plc->restart_program();
+  boot_controller();
+  request_starts(1);
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+TEST_F(RebootTest, LostStartsOutlastAForwardStepOfTheClock) {
+  request_starts(5);
+  plc->restart_program();
+  boot_controller();
+  run_for(60s);
+  const Duration uptime(plc->read_clock_ms());
+  plc->advance_time(2h);
+  plc->restart_program(uptime);
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+TEST_F(RebootTest, TheRestAfterALongRunOutlastsAPowerCut) {
+  start_driven_pumps();
+  run_for(61min);
+  measure_dry_run_s();
+  plc->restart_program();
+  plc->level_m = 0.4F;
+  store_override(0, 1);
+  boot_controller();
+  EXPECT_FALSE(run_until(55s, [&] { return plc->pumps[0].is_running; }));
+  EXPECT_TRUE(run_until(30s, [&] { return plc->pumps[0].is_running; }));
+}
+
+TEST_F(RebootTest, StartsInVersion1OfTheStoreAreRead) {
+  std::array<uint8_t, 128> block{};
+  WireWriter writer{std::span(block).subspan<kChecksumSize>()};
+  writer.write<int64_t>(plc->now_ms);
+  writer.write<uint16_t>(4);  // Starts of actuator 0 with age 0.
+  seal_block(block, 0x53544101);
+  ASSERT_TRUE(medium.write(kStartStoreOffset, block));
+  plc->restart_program();
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 2);
+}
+
+TEST_F(RebootTest, APumpThatFillsTheStoreLeavesRoomForAnothersStarts) {
+  medium.erase();
+  create_station(2);
+  plc->pumps[1].counted_starts_ms.assign(60, plc->now_ms);
+  boot_controller();
+  request_starts(5);
+  plc->restart_program();
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+}  // namespace
+}  // namespace stormmesh::test
