@@ -39,3 +39,6 @@ for 5,127 and 5,820 h, and count 167 and 150 spills.
 A test of studies found much of a tank's spill "left to gain" although its only gate is open and discharges freely. Every
 actuator's site counted as within reach, but such a gate can only pass less, which helps only below it. Its site is now beyond reach
 unless a rule moves the gate. The test is `test_nothing_is_left_to_gain_where_an_open_gate_is_optimal`.
+
+With a tank of 4 m3 upstream, the same tank still shows 56% left to gain. Adding back the program's whole error without control cures
+that, but overcorrects: on Astlingen and Lindmere's `cloudburst` a policy then spills less than the estimate. It is not in.

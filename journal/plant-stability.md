@@ -56,3 +56,5 @@ They follow a ramp of an hour within 15 cm at 2.5 s. At the chosen step the sudd
 
 The rule picks 2.5 s for Lindmere and 0.5 s for Hoboken, where at 2.5 s the added inertia would have been 17 times the
 network's own.
+
+That case settles within ten minutes at a step of 50 ms, and not at 100 ms. No such step is offered, at ten times the cost.

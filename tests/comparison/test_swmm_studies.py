@@ -158,3 +158,11 @@ def test_a_changed_hot_start_file_gives_no_verdict():
         run_program("run", scenario, "--plant", "swmm", "--policy", policy, "--out", policy)
     assert "hot start" in run_program("harm", "local", "passive", expected_status=2)
     assert "has changed" in run_program("report", "local")
+
+
+def test_the_last_row_of_a_weather_service_file_falls_without_a_line_feed(monkeypatch):
+    scenario = Path(write_noaa_scenario({1: 50, 2: 20})).absolute()
+    expected = run_scenario(scenario, "--plant", "swmm")
+    Path("noaa.dat").write_text(Path("noaa.dat").read_text().removesuffix("\n"))
+    monkeypatch.chdir("run")  # The file's name is relative to the model.
+    assert run_scenario(scenario, "--plant", "swmm") == expected

@@ -85,6 +85,7 @@ class InputRewriter {
   // Makes the paths of input files absolute, and removes the model's own output files.
   void redirect_files(const std::filesystem::path& work_directory) {
     resolve_paths("RAINGAGE", 4, "FILE", 5);
+    terminate_gauge_files(work_directory);
     resolve_paths("TIMESERIES", 1, "FILE", 2);
     resolve_paths("TEMPERATURE", 0, "FILE", 1);
     resolve_paths("FILE", 0, "USE", 2);
@@ -287,6 +288,25 @@ class InputRewriter {
         write_text_file(path, append_empty_assets(append_conduit_gates(content, model_), 2 * stand_in_count,
                                                   stand_in_count));
         fields[2] = path;
+      }
+    });
+  }
+
+  // SWMM drops the last row of a weather service's file unless a line feed ends it.
+  void terminate_gauge_files(const std::filesystem::path& work_directory) {
+    constexpr size_t kPathField = 5;
+    const NameIndex gauge_names(model_.gauges);
+    std::map<std::string, std::string> copy_paths;  // Gauges of one station must name one file.
+    editor_.edit_rows("RAINGAGE", [&](const inp::Row& row, Fields& fields) {
+      if (!model_.gauges[row.get_reference(0, "gauge", gauge_names)].has_unread_file) {
+        return;
+      }
+      if (const std::string text =
+              read_text_file(editor_.resolve_path(fields[kPathField]), kMaxDataFileBytes);
+          !text.ends_with('\n')) {
+        const std::filesystem::path copy_path = work_directory / fmt::format("GAUGE{}", copy_paths.size());
+        fields[kPathField] = copy_paths.try_emplace(fields[kPathField], copy_path).first->second;
+        write_text_file(fields[kPathField], text + '\n');
       }
     });
   }
