@@ -164,31 +164,32 @@ TEST_F(OverrideEnds, ItsReleaseIsPendingWhileItIsOnItsWayToANewModule) {
   EXPECT_EQ(submit_release("crew", "").state, OrderState::kPending);
 }
 
-TEST_F(OverrideEnds, OneThatArrivedJustBeforeACutOffIsPendingUntilItsSiteReports) {
+TEST_F(OverrideEnds, OneThatArrivedJustBeforeACutOffHasAWarningUntilItsSiteReports) {
   Client client = start_client(kOverride);
   repeat_submission(client);
   ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
   target.is_cut_off = true;
-  EXPECT_FALSE(run_until([&] { return repeat_submission(client).state != OrderState::kPending; }));
-  EXPECT_THAT(client.get_answer().warning, HasSubstr("may have acted"));
+  EXPECT_THAT(wait_for_final_answer(client).warning, HasSubstr("may have acted"));
   target.is_cut_off = false;
-  EXPECT_EQ(wait_for_final_answer(client).state, OrderState::kAcknowledged);
+  network.run_for(3600);
+  EXPECT_EQ(deliver_submission(make_submission(client)).state, OrderState::kAcknowledged);
 }
 
-TEST_F(OverrideEnds, OneThatNeverArrivedIsAnsweredAsExpiredWhenItsSiteReports) {
+TEST_F(OverrideEnds, OneThatNeverArrivedIsAnsweredAsExpiredWhileItsSiteIsCutOff) {
   target.is_cut_off = true;
   Client client = start_client(kOverride);
-  repeat_submission(client);
-  network.run_for(7200);
-  target.is_cut_off = false;
   EXPECT_EQ(wait_for_final_answer(client).state, OrderState::kExpired);
+  target.is_cut_off = false;
+  network.run_for(3600);
+  EXPECT_THAT(deliver_submission(make_submission(client)).warning, IsEmpty());
 }
 
-TEST_F(OverrideEnds, OneThatArrivesAfterItsExpiryIsAnsweredAsExpiredWithoutAPeriodicStatus) {
+TEST_F(OverrideEnds, OneThatArrivesAfterItsExpiryIsAnsweredAsExpiredWithoutAWarning) {
   network.loss = 0;
   Client client = start_client({.action = kOverride, .duration_ms = 1000, .author = "shift"});
   EXPECT_EQ(wait_for_final_answer(client).state, OrderState::kExpired);
   EXPECT_LE(network.now_ms - client.given_ms, kMaxAcknowledgementDelayMs + 5000);
+  EXPECT_THAT(client.get_answer().warning, IsEmpty());
 }
 
 }  // namespace

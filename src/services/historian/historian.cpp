@@ -174,10 +174,7 @@ class Historian::Implementation {
     const bool is_provisional = order.action == OrderAction::kOverride &&
                                 order.state == OrderState::kSuperseded &&
                                 !has_site_orders(now_ms, request.site);
-    const bool may_have_acted =
-        order.state == OrderState::kExpired &&
-        !archive.get_orders().is_expiry_logged(order, archive.get_log(request.site).get_last_key());
-    return is_outdated || order.may_have_arrived(now_ms) || is_provisional || may_have_acted
+    return is_outdated || order.may_have_arrived(now_ms) || is_provisional
                ? OrderState::kPending
                : archive.get_orders().get_entry(actuator).get_answered_state(order);
   }
@@ -214,7 +211,8 @@ class Historian::Implementation {
                        .is_replicated = submission.is_replicated || order->is_replicated(),
                        .target_id = is_release(order->action) && !may_end_several ? order->target_id : 0,
                        .warning = compose_warning(catalogue, orders.get_entry(actuator), *order)};
-    if (order->state == OrderState::kExpired && answer.state == OrderState::kPending) {
+    if (order->state == OrderState::kExpired &&
+        !orders.is_expiry_logged(*order, await_archive().get_log(request.site).get_last_key())) {
       answer.warning = fmt::format(
           "the override's duration has passed, so it is no longer sent. It may have acted: site {} has yet "
           "to report that time",
