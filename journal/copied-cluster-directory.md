@@ -9,3 +9,5 @@ An earlier copy of a machine's directory was put back without a reboot. The audi
 **Fix.** The launcher recognises a copy by the times of its files, and then marks the span as not checked. A snapshot of the whole file system keeps those times, and is not recognised. Comparing epochs was rejected, since it misses a copy from the same boot.
 
 **Test.** `ACopyThatIsPutBackIsNotWhatTheKernelHasKept`.
+
+The first version missed a copy of `state/sites` alone, so the boot id is now in that directory.

@@ -45,6 +45,21 @@ def test_a_restore_whose_sync_fails_leaves_the_store_in_place(running_pilot):
     assert not list(pilot.deployment.glob("*replaced*"))
 
 
+def test_a_restore_that_is_killed_at_any_rename_loses_nothing(running_pilot):
+    pilot = running_pilot
+    backup_path = pilot.path / "backup.sqlite"
+    pilot.run_command("backup", backup_path)
+    [(level_count,)] = pilot.query("SELECT count(*) FROM levels")
+    wait_until(lambda: len(pilot.query("SELECT * FROM levels")) > level_count)
+    pilot.kill_program("historian")
+    levels = set(pilot.query("SELECT * FROM levels"))
+    for count in range(1, 4):
+        subprocess.run(["strace", "-o", "/dev/null", "-e", f"inject=rename:signal=KILL:when={count}", PROGRAM,
+                        "restore", pilot.deployment, backup_path], capture_output=True)
+        pilot.run_command("restore", backup_path)
+        assert levels <= set(pilot.query("SELECT * FROM levels"))
+
+
 def test_a_running_dashboard_follows_a_move_of_the_store(running_pilot):
     pilot = running_pilot
     with start_watcher(pilot.deployment) as watcher:

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 
+#include <fstream>
+
 #include "common/files.h"
 #include "common/postgres_server.h"
 #include "core/controller/event_log/event_log.h"
@@ -118,6 +120,17 @@ TEST_F(Release723307f, AReaderOfAnEarlierVersionKnowsThatItHasACopy) {
   EXPECT_TRUE(Database(path, StoreAccess::kReadOnly).get_connection().is_temporary_copy());
   start_historian();
   EXPECT_FALSE(Database(path, StoreAccess::kReadOnly).get_connection().is_temporary_copy());
+}
+
+TEST_F(Release723307f, AMergeReadsItAroundADamagedPage) {
+  Database intact(path, StoreAccess::kReadOnly);
+  const std::filesystem::path damaged_path = directory.get_path() / "damaged.sqlite";
+  copy_file(path, damaged_path);
+  // The fourth page is that of `totalisers`.
+  std::fstream(damaged_path).seekp(3 * query_integer(intact, "PRAGMA page_size")) << std::string(512, '\0');
+  Database damaged(damaged_path, StoreAccess::kSalvage);
+  EXPECT_THAT(damaged.get_connection().bypass_damaged_pages(), testing::ElementsAre("totalisers"));
+  EXPECT_EQ(damaged.get_records().count_records(), intact.get_records().count_records());
 }
 
 TEST_F(Release723307f, AHistorianMigratesItAndKeepsItsLockout) {

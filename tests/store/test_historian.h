@@ -1,6 +1,7 @@
 // A historian on any store, with one gateway that sends chosen records.
 #pragma once
 
+#include <fstream>
 #include <optional>
 
 #include "log/test_gateway.h"
@@ -23,6 +24,13 @@ inline std::vector<StoredRecord> read_all_records(const StoreLocation& location)
 
 inline void run_sql(const StoreLocation& location, const std::string& sql) {
   Database(location, StoreAccess::kReadWrite).execute(sql);
+}
+
+inline void damage_root_page(const std::filesystem::path& path, const std::string& table) {
+  Database database(path, StoreAccess::kReadOnly);
+  std::fstream(path).seekp(
+      query_integer(database, "SELECT pgoffset FROM dbstat WHERE name = '" + table + "'"))
+      << std::string(512, '\0');
 }
 
 inline std::vector<std::string> list_store_alarms(const StoreLocation& location) {

@@ -21,6 +21,7 @@ inline constexpr int kSchemaVersion = 6;
 
 enum class StoreAccess : uint8_t {
   kReadOnly,
+  kSalvage,    // As kReadOnly, but an SQLite file may lack its header or its end.
   kStandby,    // As kReadOnly, but only to a PostgreSQL server that is a standby.
   kReadWrite,  // To an existing store, beside its historian.
   kHistorian,  // May create the store.
@@ -100,6 +101,8 @@ class Connection {
   // For a reader, before its first query: if a page is damaged, it reads a copy of the readable rows. Returns
   // the tables that may have lost some.
   virtual std::vector<std::string> bypass_damaged_pages() { return {}; }
+  // Whether bypass_damaged_pages met an I/O error, which may pass.
+  virtual bool has_failed_read() const { return false; }
   // Whether a reader has a copy open, which no commit to the store changes.
   virtual bool is_temporary_copy() const { return false; }
   // So that the next queries read the disk.

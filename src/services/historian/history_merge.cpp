@@ -15,9 +15,6 @@
 namespace stormmesh {
 namespace {
 
-// A status is dated by its site, and may have waited in a gateway.
-constexpr int64_t kMaxStatusDelayMs = 86'400'000;
-
 // The columns of `alarm_actions` without `action_id`.
 using AlarmActionRow = std::tuple<int64_t, int64_t, std::string, std::string, int64_t, int64_t, std::string>;
 using ConflictRow = std::tuple<int64_t, int64_t, int64_t, std::vector<uint8_t>>;
@@ -164,28 +161,6 @@ std::optional<std::string_view> find_table_with_missing_rows(Database& part, Dat
     return "levels";
   }
   return std::nullopt;
-}
-
-std::vector<std::string> carry_over_history(Database& source, Database& target) {
-  std::vector<std::string> damaged_tables = source.get_connection().bypass_damaged_pages();
-  if (std::holds_alternative<std::filesystem::path>(source.get_location())) {
-    for (const std::string_view table : hide_damaged_rows(source)) {
-      damaged_tables.emplace_back(table);
-    }
-  }
-  check_same_history(source, target);
-  check_catalogue(source, read_stored_catalogue(target));
-  Transaction transaction(target);
-  merge_orders(source, target);
-  merge_alarm_actions(source, target);
-  merge_statuses(source, target);
-  merge_conflicts(source, target);
-  // Once the historian has run on `target`, its heartbeat no longer dates the backup.
-  const int64_t target_ms = read_heartbeat_ms(target);
-  merge_levels(source, target,
-               target_ms <= read_heartbeat_ms(source) ? target_ms - kMaxStatusDelayMs : INT64_MIN);
-  transaction.commit();
-  return damaged_tables;
 }
 
 }  // namespace stormmesh

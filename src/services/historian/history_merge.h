@@ -4,9 +4,7 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
 #include <string_view>
-#include <vector>
 
 #include "services/historian/database.h"
 
@@ -21,10 +19,5 @@ void merge_conflicts(Database& source, Database& target);
 
 // The name of a table in which `part` has a row that `whole` lacks. Both are SQLite stores.
 std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole);
-
-// For a historian that moves to a store into which a backup has been restored: adds what it has stored since
-// that backup. The records follow from the replicas and the sites. Call prepare_database on `target` first.
-// Returns the tables whose damaged rows were left out.
-std::vector<std::string> carry_over_history(Database& source, Database& target);
 
 }  // namespace stormmesh

@@ -4,16 +4,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <numeric>
-
 #include "platform/support/input_error.h"
 #include "platform/support/sort_unique.h"
-#include "services/historian/archive.h"
 #include "services/historian/backup.h"
 #include "services/historian/catalogue_table.h"
-#include "services/historian/checked_tables.h"
 #include "services/historian/history_merge.h"
-#include "services/historian/key_table.h"
+#include "services/historian/merge_source.h"
+#include "services/historian/record_merger.h"
 #include "services/historian/record_repair.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/store_copy.h"
@@ -25,98 +22,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kBatchItemCount = 65'536;
-
-std::string describe_omitted_rows(std::string_view table) {
-  return fmt::format("damaged rows of the table `{}` were left out", table);
-}
-
-// Adds to a copy of the backup the records that other stores have. They take the way of any refill, so the
-// gaps and volumes follow from them.
-class RecordMerger {
- public:
-  RecordMerger(const fs::path& path, const RestoreRequest& request, int64_t now_ms)
-      : options_{.keys = request.keys, .boot_ms = std::max<int64_t>(now_ms, 1)},
-        archive_(path, request.catalogue, options_),
-        expected_keys_(request.catalogue.size()) {}
-
-  void merge_records(Database& source, RestoreResult& result) {
-    const size_t site_count = expected_keys_.size();
-    RecordStore store(source, site_count);
-    const std::vector<KeySet> damaged_keys = read_key_table(source, kDamagedKeyTable, site_count);
-    for (size_t site = 0; site < site_count; ++site) {
-      expected_keys_[site].insert(store.get_keys(site));
-      expected_keys_[site].insert(damaged_keys[site]);
-      merge_site(source, site, result);
-      for (const Record& record : store.read_held_records(site)) {
-        add_record(site, record);
-      }
-    }
-    store_items();
-  }
-
-  void replay_order_records() {
-    std::vector<SiteIndex> sites(expected_keys_.size());
-    std::iota(sites.begin(), sites.end(), 0);
-    archive_.replay_order_records(options_.boot_ms, sites);
-  }
-
-  // Leaves the records that no store had intact for the historian to repair.
-  void finish() {
-    store_items();
-    Database& target = archive_.get_database();
-    Transaction transaction(target);
-    for (size_t site = 0; site < expected_keys_.size(); ++site) {
-      const KeySet keys = expected_keys_[site].subtract(archive_.get_stored_keys(site));
-      if (!keys.get_ranges().empty()) {
-        insert_key_rows(target, kDamagedKeyTable, site, keys);
-        insert_store_alarm(target,
-                           {StoreAlarmKind::kDamagedRecords, static_cast<SiteIndex>(site), options_.boot_ms});
-      }
-    }
-    transaction.commit();
-  }
-
- private:
-  void store_items() { archive_.store_items(options_.boot_ms, std::exchange(items_, {}), {}); }
-
-  void add_item(std::span<const uint8_t> bytes) {
-    items_.push_back(make_received_item(bytes));
-    if (items_.size() == kBatchItemCount) {
-      store_items();
-    }
-  }
-
-  void add_record(SiteIndex site, const Record& record) {
-    ItemBuffer buffer;
-    RecordBatchWriter batch(site, buffer);
-    batch.add_record(record);
-    add_item(batch.finish(false));
-  }
-
-  void merge_site(Database& source, SiteIndex site, RestoreResult& result) {
-    RecordKey last_key;
-    scan_intact_records(source, site, [&](const StoredRecord& stored) {
-      const RecordKey key = stored.record.key;
-      if (!archive_.get_stored_keys(site).contains(key)) {
-        if (ItemBuffer buffer; key != get_next_key(last_key)) {
-          add_item(encode_absence(site, {last_key, key}, buffer));
-        }
-        add_record(site, stored.record);
-        ++result.newer_record_count;
-      } else if (archive_.read_record(options_.boot_ms, site, key) != stored.record) {
-        add_record(site, stored.record);  // It is kept as a conflict.
-      }
-      last_key = key;
-    });
-  }
-
-  HistorianOptions options_;
-  Archive archive_;
-  std::vector<KeySet> expected_keys_;  // By site: all that a source has had, intact or not.
-  std::vector<ReceivedItem> items_;
-};
-
 // The stores that a restore replaces. Each may be damaged anywhere.
 class ReplacedStores {
  public:
@@ -125,27 +30,13 @@ class ReplacedStores {
       : warnings_(warnings) {
     for (const fs::path& path : paths) {
       tolerate_failure(path, [&] {
-        Database store(path, StoreAccess::kReadOnly);
-        for (const std::string& table : store.get_connection().bypass_damaged_pages()) {
-          warnings_.push_back(describe_omitted_rows(table));
+        stores_.push_back(
+            open_merge_source(path, request.catalogue, request.keys.deployment_id, backup, warnings_));
+        if (stores_.back().get_connection().has_failed_read() && !request.skips_damaged_records) {
+          throw std::runtime_error(fmt::format(
+              "a read of {} has failed; try again, or give --skip-damaged to merge what can be read",
+              path.string()));
         }
-        store.get_connection().bypass_damaged_indexes();
-        check_deployment_id(store, request.keys.deployment_id);
-        if (!read_deployment_id(store)) {
-          check_catalogue_tables(store.get_connection());
-          check_catalogue(store, request.catalogue);
-        } else if (const int64_t count = query_integer(store, "SELECT count(*) FROM sites");
-                   count > std::ssize(request.catalogue)) {
-          throw InputError(fmt::format(
-              "the store has {} sites, and this copy of the deployment's directory {}; use the newest copy",
-              count, request.catalogue.size()));
-        }
-        // A backup that names this deployment is right, whatever the store holds.
-        read_deployment_id(backup) ? check_same_history(store, backup) : check_same_history(backup, store);
-        for (const std::string_view table : hide_damaged_rows(store)) {
-          warnings_.push_back(describe_omitted_rows(table));
-        }
-        stores_.push_back(std::move(store));
       });
     }
   }
@@ -242,9 +133,10 @@ RestoreResult build_store(const RestoreRequest& request, CheckedBackup& backup,
   }
   merge_history(sources, path, request, result.warnings);
   {
-    RecordMerger merger(path, request, heartbeat_ms);
-    sources.read_each([&](Database& source) { merger.merge_records(source, result); });
+    RecordMerger merger(path, request.catalogue, request.keys, heartbeat_ms);
+    sources.read_each([&](Database& source) { merger.merge_records(source); });
     merger.finish();
+    result.newer_record_count = merger.get_added_count();
     if (find_inconsistent_table(backup.database.get_connection())) {
       merger.replay_order_records();
     }

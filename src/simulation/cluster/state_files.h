@@ -25,7 +25,7 @@ class StatePaths {
 
   std::filesystem::path get_saved_run() const { return directory_ / "run"; }
   std::filesystem::path get_clock() const { return directory_ / "clock"; }
-  std::filesystem::path get_kernel_boot_id() const { return directory_ / "boot_id"; }
+  std::filesystem::path get_kernel_boot_id() const { return get_sites_directory() / "boot_id"; }
   std::filesystem::path get_generated_secret() const { return directory_ / "key"; }
   std::filesystem::path get_operator_record() const { return directory_ / "operator.record"; }
 

@@ -6,8 +6,7 @@
 
 #include "platform/configuration/management.h"
 #include "platform/support/extended_message.h"
-#include "services/historian/catalogue_table.h"
-#include "services/historian/history_merge.h"
+#include "services/historian/store_move.h"
 
 namespace stormmesh {
 namespace {
@@ -54,36 +53,37 @@ void HistorianServer::open_store(int64_t now_ms) {
 
 // Throws if the new store fails, so that the next opening tries again.
 void HistorianServer::carry_over_previous_stores(int64_t now_ms) {
-  Database target(settings_.store, StoreAccess::kHistorian);
-  prepare_database(target, settings_.catalogue, settings_.keys.deployment_id);
+  std::vector<std::string> warnings;
   for (auto location = previous_stores_.begin(); location != previous_stores_.end();) {
-    location = try_carry_over(*location, target) ? previous_stores_.erase(location) : std::next(location);
+    const bool is_complete =
+        carry_over_history(*location, settings_.store, settings_.catalogue, settings_.keys, warnings);
+    location = is_complete ? previous_stores_.erase(location) : std::next(location);
   }
+  if (!warnings.empty()) {
+    handle_failure_(std::runtime_error(fmt::format("the old store: {}", fmt::join(warnings, "; "))));
+  }
+  schedule_retry(now_ms);
+}
+
+void HistorianServer::schedule_retry(int64_t now_ms) {
   next_retry_ms_ = now_ms + retry_period_ms_;
   retry_period_ms_ =
       previous_stores_.empty() ? kFirstRetryPeriodMs : std::min(2 * retry_period_ms_, kMaxRetryPeriodMs);
 }
 
-bool HistorianServer::try_carry_over(const StoreLocation& location, Database& target) {
-  std::vector<std::string> damaged_tables;
-  try {
-    Database source(location, StoreAccess::kReadOnly);
-    damaged_tables = carry_over_history(source, target);
-  } catch (const std::runtime_error& error) {
-    if (std::string_view(error.what()).starts_with(target.get_connection().get_name() + ": ")) {
-      throw;
-    }
-    // The old store's failure may be the reason for the move.
-    handle_failure_(std::runtime_error(
-        fmt::format("the old store's newest levels, orders and alarm actions have not been copied yet: {}",
-                    error.what())));
-    return false;
+// A silent server must not delay orders, so a thread waits for it.
+void HistorianServer::probe_previous_stores(int64_t now_ms) {
+  if (!probe_.valid()) {
+    const bool has_server = std::ranges::any_of(previous_stores_, [](const StoreLocation& location) {
+      return std::holds_alternative<PostgresUri>(location);
+    });
+    probe_ = std::async(
+        has_server ? std::launch::async : std::launch::deferred,
+        [locations = previous_stores_] { return std::ranges::any_of(locations, can_open_old_store); });
   }
-  if (!damaged_tables.empty()) {
-    handle_failure_(std::runtime_error(fmt::format("damaged rows of the old store were not copied, in: {}",
-                                                   fmt::join(damaged_tables, ", "))));
+  if (probe_.wait_for(std::chrono::seconds(0)) != std::future_status::timeout) {
+    probe_.get() ? suspend_store(now_ms) : schedule_retry(now_ms);
   }
-  return true;
 }
 
 void HistorianServer::close_store(int64_t now_ms) {
@@ -128,7 +128,7 @@ void HistorianServer::advance(int64_t now_ms) {
     return;
   }
   if (historian_ && !previous_stores_.empty() && now_ms >= next_retry_ms_) {
-    suspend_store(now_ms);
+    probe_previous_stores(now_ms);
   }
   open_store(now_ms);
   const int64_t previous_ms = std::exchange(last_advance_ms_, now_ms);

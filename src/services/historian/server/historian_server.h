@@ -5,13 +5,13 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <optional>
 #include <stdexcept>
 #include <vector>
 
 #include "core/node/boot_sequencer.h"
 #include "core/protocol/endpoint.h"
-#include "services/historian/database.h"
 #include "services/historian/historian.h"
 
 namespace stormmesh {
@@ -81,7 +81,8 @@ class HistorianServer {
   static constexpr int64_t kFirstRetryPeriodMs = 5000;
 
   void carry_over_previous_stores(int64_t now_ms);
-  bool try_carry_over(const StoreLocation& location, Database& target);
+  void schedule_retry(int64_t now_ms);
+  void probe_previous_stores(int64_t now_ms);
   void suspend_store(int64_t now_ms);
   OrderAnswer answer_submission(int64_t now_ms, const OrderSubmission& submission,
                                 Historian& historian) const;
@@ -92,6 +93,7 @@ class HistorianServer {
   FailureHandler handle_failure_;
   std::optional<Historian> historian_;
   std::vector<StoreLocation> previous_stores_;
+  std::future<bool> probe_;    // Whether one of them opens.
   int64_t next_retry_ms_ = 0;  // Of `previous_stores_`.
   int64_t retry_period_ms_ = kFirstRetryPeriodMs;
   std::optional<int64_t> resumed_heartbeat_ms_;  // For the next opening; see HistorianOptions.

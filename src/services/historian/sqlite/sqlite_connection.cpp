@@ -91,7 +91,10 @@ int bind_value(sqlite3_stmt* statement, int index, const SqlValue& value) {
 }  // namespace
 
 SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess access)
-    : path_(std::move(path)), access_(access), is_simulation_(access == StoreAccess::kSimulation) {
+    : path_(std::move(path)),
+      access_(access == StoreAccess::kSalvage ? StoreAccess::kReadOnly : access),
+      is_simulation_(access == StoreAccess::kSimulation) {
+  const bool is_salvage = std::exchange(access, access_) == StoreAccess::kSalvage;
   const bool is_historian = access >= StoreAccess::kHistorian;
   open_file(absolute(path_), access == StoreAccess::kReadOnly
                                  ? SQLITE_OPEN_READONLY
@@ -114,6 +117,9 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   if (access == StoreAccess::kReadOnly) {
     reopen_without_write_access();
   }
+  if (is_salvage) {
+    bypass_damaged_header();
+  }
   const int64_t version = read_schema_version(*this);
   execute(access == StoreAccess::kReadOnly ? kReaderSettings : kWriterSettings);
   if (access == StoreAccess::kSimulation) {
@@ -132,7 +138,8 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   } else if (version < kSchemaVersion && access == StoreAccess::kReadWrite) {
     // The historian that has it open would fail on the new tables.
     throw_outdated_schema_error(get_name(), version);
-  } else if (version < kSchemaVersion) {
+  } else if (version < kSchemaVersion && !(is_salvage && has_damage(get_handle(), kFindDamage))) {
+    // bypass_damaged_pages migrates a damaged one.
     open_temporary_copy();
     begin_transaction();
     migrate_schema(*this);
@@ -209,6 +216,18 @@ void SqliteConnection::open_temporary_copy() {
     handle_ = std::move(original);
     throw;
   }
+}
+
+// With `writable_schema`, SQLite opens a file that is shorter than its header says.
+void SqliteConnection::bypass_damaged_header() {
+  if (sqlite3_exec(get_handle(), "PRAGMA schema_version", nullptr, nullptr, nullptr) == SQLITE_NOTADB &&
+      is_header_zeroed()) {
+    const PartialDatabase copy(path_);
+    copy_with_new_header(path_, copy.get_path());
+    open_file(absolute(copy.get_path()), SQLITE_OPEN_READONLY);
+    open_temporary_copy();
+  }
+  execute("PRAGMA writable_schema = ON");
 }
 
 std::unique_ptr<Cursor> SqliteConnection::prepare(std::string_view sql) {
@@ -290,6 +309,7 @@ std::vector<std::string> SqliteConnection::bypass_damaged_pages() {
   }
   SqliteConnection copy(fmt::format("a temporary copy of {}", get_name()));
   std::vector<std::string> damaged_tables = copy_readable_rows(*this, copy);
+  has_failed_read_ = has_io_error(get_handle());
   handle_.swap(copy.handle_);
   return damaged_tables;
 }

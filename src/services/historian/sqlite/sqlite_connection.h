@@ -31,6 +31,7 @@ class SqliteConnection final : public Connection {
   void rebuild_indexes() override;
   void bypass_damaged_indexes() override;
   std::vector<std::string> bypass_damaged_pages() override;
+  bool has_failed_read() const override { return has_failed_read_; }
   bool is_temporary_copy() const override;
   void discard_cached_pages() override { sqlite3_db_release_memory(get_handle()); }
   void create_schema() override;
@@ -55,6 +56,7 @@ class SqliteConnection final : public Connection {
   void open_file(const std::string& name, int flags);
   void reopen_without_write_access();
   void open_temporary_copy();
+  void bypass_damaged_header();
   bool has_stale_log() const;
   bool is_replaced() const;
   void disable_final_checkpoint() const;
@@ -69,6 +71,7 @@ class SqliteConnection final : public Connection {
   std::filesystem::path path_;
   StoreAccess access_;
   bool is_simulation_;
+  bool has_failed_read_ = false;
   mutable bool has_suspect_index_ = false;  // A query has met corruption, and the structure is intact.
   mutable WalLineage lineage_;
   FileDescriptor lock_;  // Before `handle_`, so that it is closed after it.

@@ -10,14 +10,24 @@
 #include "platform/support/input_error.h"
 
 namespace stormmesh::sqlite {
+namespace {
 
-std::filesystem::path rename_database_files(const std::filesystem::path& path, std::string_view label,
-                                            std::initializer_list<const char*> suffixes) {
+std::string find_unused_name(const std::filesystem::path& path, std::string_view label,
+                             std::initializer_list<const char*> suffixes) {
   std::string new_path;
   const auto is_in_use = [&](const char* suffix) { return std::filesystem::exists(new_path + suffix); };
   for (int number = 1; new_path.empty() || std::ranges::any_of(suffixes, is_in_use); ++number) {
     new_path = fmt::format("{}.{}-{}", path.string(), label, number);
   }
+  return new_path;
+}
+
+}  // namespace
+
+std::filesystem::path rename_database_files(const std::filesystem::path& path, std::string_view label,
+                                            std::initializer_list<const char*> suffixes,
+                                            const std::filesystem::path& base_path) {
+  const std::string new_path = find_unused_name(base_path.empty() ? path : base_path, label, suffixes);
   for (const char* suffix : suffixes) {
     if (std::filesystem::exists(path.string() + suffix)) {
       std::filesystem::rename(path.string() + suffix, new_path + suffix);
@@ -95,21 +105,30 @@ void PartialDatabase::install() const {
   sync_parent_directory(final_path_);
 }
 
+// Whenever this is interrupted, the present store is whole under a name that the next restore merges.
 std::filesystem::path PartialDatabase::install_and_keep_previous() const {
   const auto suffixes = {"", "-wal", "-shm", "-journal"};
   sync_contents();
-  std::filesystem::path kept_path = rename_database_files(final_path_, "replaced", suffixes);
+  const std::string kept_path = find_unused_name(final_path_, "malformed", suffixes);
+  for (const char* suffix : suffixes) {
+    if (std::filesystem::exists(final_path_.string() + suffix)) {
+      std::filesystem::create_hard_link(final_path_.string() + suffix, kept_path + suffix);
+    }
+  }
+  for (const char* suffix : suffixes) {
+    std::filesystem::remove(final_path_.string() + suffix);
+  }
   try {
     rename(path_, final_path_);
   } catch (const std::filesystem::filesystem_error&) {
     for (const char* suffix : suffixes) {
       std::error_code absent;
-      std::filesystem::rename(kept_path.string() + suffix, final_path_.string() + suffix, absent);
+      std::filesystem::rename(kept_path + suffix, final_path_.string() + suffix, absent);
     }
     throw;
   }
   sync_parent_directory(final_path_);
-  return kept_path;
+  return rename_database_files(kept_path, "replaced", suffixes, final_path_);
 }
 
 }  // namespace stormmesh::sqlite

@@ -11,9 +11,10 @@
 namespace stormmesh::sqlite {
 
 // Renames each PATH + SUFFIX that exists to PATH.LABEL-N + SUFFIX, with an N that is not in use. Returns
-// PATH.LABEL-N.
+// PATH.LABEL-N. A `base_path` replaces PATH in the new names.
 std::filesystem::path rename_database_files(const std::filesystem::path& path, std::string_view label,
-                                            std::initializer_list<const char*> suffixes);
+                                            std::initializer_list<const char*> suffixes,
+                                            const std::filesystem::path& base_path = {});
 
 // Whether PATH-wal exists and has content. For a closed database, that means that its last checkpoint failed.
 bool has_nonempty_log(const std::filesystem::path& path);

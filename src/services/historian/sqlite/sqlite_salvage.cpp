@@ -1,10 +1,16 @@
 #include "services/historian/sqlite/sqlite_salvage.h"
 
+#include <endian.h>
 #include <fmt/format.h>
 
+#include <array>
+#include <cstring>
+#include <fstream>
 #include <optional>
 
+#include "services/historian/checked_tables.h"
 #include "services/historian/database.h"
+#include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/sqlite/sqlite_schema.h"
 
 namespace stormmesh::sqlite {
@@ -91,12 +97,25 @@ void copy_runs_from_index(SqliteConnection& source, SqliteConnection& target) {
   }
 }
 
+// A zeroed sector can take a row's last values with its checksum. The rows that have no checksum yet are
+// consecutive, since the scrubber goes in the order of their keys.
+void mark_zeroed_rows(SqliteConnection& target) {
+  for (const CheckedTable& table : list_checked_tables()) {
+    target.execute(fmt::format(R"sql(
+UPDATE {0} SET checksum = NULL WHERE checksum = {2} AND ({1}) IN (SELECT {1} FROM (
+  SELECT {1}, sum(checksum = {2}) OVER (ORDER BY {1} ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) AS count FROM {0})
+  WHERE count = 1))sql",
+                               table.name, table.key_columns, kNoChecksum));
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> copy_readable_rows(SqliteConnection& source, SqliteConnection& target) {
   std::vector<std::string> damaged_tables;
   target.begin_transaction();
-  migrate_schema(target);
+  const int64_t version = read_schema_version(source);
+  migrate_schema(target, version);
   for (Statement tables(target, kListTables); tables.step();) {
     const std::string table = tables.get_text(0);
     target.execute("DELETE FROM " + table);
@@ -110,8 +129,29 @@ std::vector<std::string> copy_readable_rows(SqliteConnection& source, SqliteConn
       }
     }
   }
+  if (version == kSchemaVersion) {
+    mark_zeroed_rows(target);
+  }
+  migrate_schema(target);
   target.commit_transaction();
   return damaged_tables;
+}
+
+// https://sqlite.org/fileformat.html#the_database_header. With a page count of 0, the file's size counts.
+void copy_with_new_header(const std::filesystem::path& path, const std::filesystem::path& copy_path) {
+  copy_file(path, copy_path, std::filesystem::copy_options::overwrite_existing);
+  if (has_nonempty_log(path)) {
+    std::filesystem::copy_file(path.string() + "-wal", copy_path.string() + "-wal");
+  }
+  std::array<uint32_t, 25> header{};
+  std::memcpy(header.data(), "SQLite format 3", 16);
+  header[4] = htobe32(0x4000'0202);  // Pages of 16 KiB, in WAL mode.
+  header[5] = htobe32(0x0040'2020);  // The fixed payload fractions.
+  header[11] = htobe32(4);           // The schema format.
+  header[14] = htobe32(1);           // UTF-8.
+  header[15] = htobe32(kSchemaVersion);
+  header[17] = htobe32(kApplicationId);
+  std::fstream(copy_path).write(reinterpret_cast<const char*>(header.data()), sizeof header);
 }
 
 }  // namespace stormmesh::sqlite

@@ -12,4 +12,7 @@ namespace stormmesh::sqlite {
 // unreadable page.
 std::vector<std::string> copy_readable_rows(SqliteConnection& source, SqliteConnection& target);
 
+// Copies a store and its -wal, and gives the copy the header of a store of kSchemaVersion.
+void copy_with_new_header(const std::filesystem::path& path, const std::filesystem::path& copy_path);
+
 }  // namespace stormmesh::sqlite

@@ -11,7 +11,6 @@
 namespace stormmesh::sqlite {
 namespace {
 
-constexpr int kApplicationId = 0x53544D48;  // "STMH".
 constexpr int kFirstSchemaVersion = 2;
 
 constexpr const char* kVersion2Tables = R"sql(
@@ -148,7 +147,7 @@ int64_t read_schema_version(Connection& connection) {
   return version;
 }
 
-void migrate_schema(Connection& connection) {
+void migrate_schema(Connection& connection, int64_t last_version) {
   const int64_t version = read_schema_version(connection);
   // In a current schema too: nothing else would notice damage in a view's text.
   connection.execute(kDropViews);
@@ -159,13 +158,15 @@ void migrate_schema(Connection& connection) {
                                             {5, kVersion5Migration},
                                             {6, kVersion6Migration},
                                             {6, kVersion6RecordMigration}}) {
-    if (version < target_version) {
+    if (version < target_version && target_version <= last_version) {
       connection.execute(sql);
     }
   }
-  connection.execute(kViews);
+  if (last_version == kSchemaVersion) {
+    connection.execute(kViews);
+  }
   connection.execute(
-      fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}", kApplicationId, kSchemaVersion));
+      fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}", kApplicationId, last_version));
 }
 
 }  // namespace stormmesh::sqlite

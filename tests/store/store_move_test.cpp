@@ -1,0 +1,86 @@
+// P2: a move to another store keeps all that a restore would.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "services/historian/backup.h"
+#include "services/historian/level_table.h"
+#include "services/historian/restore.h"
+#include "services/historian/server/historian_server.h"
+#include "store/test_stores.h"
+
+namespace stormmesh::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class StoreMove : public testing::Test {
+ protected:
+  // The new store has 2 of the old one's 5 records.
+  StoreMove() {
+    const fs::path backup_path = directory.get_path() / "backup.sqlite";
+    TestHistorian store{old_path};
+    store.commit_readings(1, 2);
+    back_up_store(old_path, backup_path);
+    restore_store({new_path, settings.catalogue, settings.keys, backup_path, directory.get_path()});
+    store.commit_readings(3, 5);
+  }
+
+  size_t count_records_after_move() const {
+    HistorianServer server(
+        settings, {},
+        [] { return HistorianOptions{.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}}; },
+        [](const std::runtime_error& error) {
+          EXPECT_THAT(error.what(), testing::HasSubstr("damaged rows"));
+        });
+    server.add_previous_store(old_path);
+    server.open_store(1000);
+    EXPECT_THAT(server.get_previous_stores(), testing::IsEmpty());
+    return read_all_records(new_path).size();
+  }
+
+  TemporaryDirectory directory;
+  fs::path old_path = directory.get_path() / "old.sqlite";
+  fs::path new_path = directory.get_path() / "new.sqlite";
+  ServerSettings settings{new_path, make_store_catalogue(), derive_historian_keys({}, 2)};
+};
+
+TEST_F(StoreMove, ItKeepsRecordsThatNoSiteOrReplicaHas) { EXPECT_EQ(count_records_after_move(), 5); }
+
+TEST_F(StoreMove, ItReadsAStoreThatWasSetAside) {
+  rename(old_path, old_path.string() + ".malformed-1");
+  TestHistorian{old_path}.commit();
+  EXPECT_EQ(count_records_after_move(), 5);
+}
+
+TEST_F(StoreMove, ItReadsAStoreWithADamagedCatalogue) {
+  run_sql(old_path, "DELETE FROM sites; UPDATE totalisers SET name = 'other'");
+  EXPECT_EQ(count_records_after_move(), 5);
+}
+
+TEST_F(StoreMove, ItReadsAStoreWithoutItsLastPage) {
+  resize_file(old_path, file_size(old_path) - 16'384);
+  EXPECT_EQ(count_records_after_move(), 5);
+}
+
+TEST_F(StoreMove, ItReadsAStoreWithoutItsHeader) {
+  std::fstream(old_path) << std::string(100, '\0');
+  EXPECT_EQ(count_records_after_move(), 5);
+}
+
+TEST_F(StoreMove, ItCopiesNoRowWhoseEndHasBeenZeroed) {
+  {
+    Database database(old_path, StoreAccess::kReadWrite);
+    for (const int64_t time_ms : {1000, 2000, 3000}) {
+      LevelTable(database).insert_row({1, time_ms, 1500});
+    }
+    database.execute("UPDATE level_rows SET depth_mm = 0, checksum = 0 WHERE time_ms = 2000");
+  }
+  damage_root_page(old_path, "backup_keys");
+  EXPECT_EQ(count_records_after_move(), 5);
+  Database database(new_path, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM levels"), 2);
+}
+
+}  // namespace
+}  // namespace stormmesh::test
