@@ -21,4 +21,23 @@ It gives up 62% of the saving, and was not finished.
 
 **Cost.** 6.5% more spill in 414 generated storms. Lindmere's six spill 764,441 m3, against 664,640 at 942b347.
 
-**Test.** The bound of `steep/60/60010` in `test_known_harm` is 80 m3. It added 146 before.
+## The storage trial
+
+**Fix.** Commissioning now [tries the storage full](../docs/commissioning.md#the-storage-trial) in a design storm, and leaves the sites that add flooding to the model.
+On 23 cities (seeds 90000 to 90022), each cell has those that add flooding and their m3:
+
+| variant | 20 minutes of 70 mm/h | 30 minutes of 100 mm/h | spill in `cells`; `passive` 188,279 |
+| --- | --: | --: | --: |
+| no trial | 18: 1,544 | 22: 6,234 | 139,164 |
+| every site with a flood flow is left to the model | 1: 33 | 4: 122 | 171,524 |
+| a trial whose runoff rises in 2 minutes, at 40 mm/h | 14: 816 | 17: 4,285 | 147,399 |
+| at 55 | 6: 73 | 9: 1,132 | 162,307 |
+| at 70 | 0 | 4: 318 | 171,383 |
+| at 100; Lindmere keeps no site | 0 | | 176,742 |
+| **at 70, rising in 10 minutes** | 0 | | 166,141 |
+
+Lowering a site's depth before leaving it to the model was not tried again, since the first table shows that it keeps most of the harm.
+
+**Cost.** Most of the saving: see [control](../docs/control.md#results). Commissioning simulates 3 h more for each round of the trial.
+
+**Tests.** `StorageTrial` and `test_a_cloudburst_after_moderate_rain_floods_no_street`. `steep/60/60010` still adds 2.4 m3 against a limit of 1.6, and stays in `test_known_harm`.

@@ -9,6 +9,7 @@ import sqlite3
 from decimal import Decimal
 
 import pytest
+from all_storage import disable_storage_trial
 from browser import Page, start_chromium, start_firefox
 from cluster.conftest import run_program
 
@@ -112,6 +113,7 @@ def city_directory(tmp_path_factory):
     """Renames an overflow, and a gate that is not at a gateway together with its site."""
     path = tmp_path_factory.mktemp("generated") / "city"
     run_successfully("generate", "--sites", 24, "--seed", 1, "--out", path)
+    disable_storage_trial(path)
     model = (path / "city.inp").read_text()
     sites = read_rows(path / "sites.csv")
     orifices = re.findall(r"^(\w+) ", model.split("[ORIFICES]")[1].split("[")[0], re.MULTILINE)

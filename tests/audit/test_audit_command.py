@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
+from all_storage import disable_storage_trial
 
 PROGRAM = os.environ.get("STORMMESH_PROGRAM", str(Path(__file__).parents[2] / "build/bin/stormmesh"))
 TIMEOUT_S = 600
@@ -40,6 +41,7 @@ def assert_audit_fails(directory, *expected_texts):
 def scenario_path(tmp_path_factory):
     directory = tmp_path_factory.mktemp("generated") / "city"
     assert run_program("generate", "--sites", 30, "--seed", 3, "--out", directory).returncode == 0
+    disable_storage_trial(directory)
     with open(directory / "scenario.toml", "a") as file:
         file.write('\n[[fault]]\nkind = "disk_loss"\nstart_s = 10000\nduration_s = 30\nfraction = 1\n')
     return directory / "scenario.toml"

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "analysis/baselines/foresight_bound.h"
+#include "common/all_storage.h"
 #include "common/files.h"
 #include "common/small_city.h"
 #include "model/city/generator.h"
@@ -44,7 +45,7 @@ City generate_storm(uint64_t seed, size_t storm, std::optional<double> duration_
   GeneratedCity generated =
       generate_city({.site_count = 90, .seed = seed, .has_irregularities = seed % 3 != 0});
   generated.texts.rain_csv = generated.storms[storm].rain_csv;
-  return parse_city(generated.texts, {.duration_h = duration_h});
+  return parse_city(disable_storage_trial(generated.texts), {.duration_h = duration_h});
 }
 
 double find_peak_hourly_storage_m3(const std::vector<LedgerRow>& rows) {

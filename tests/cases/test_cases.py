@@ -1,6 +1,7 @@
 """Runs every case of cases.toml through the program, and checks it against the expectation stated there."""
 import json
 import os
+import shutil
 import sqlite3
 import subprocess
 import tomllib
@@ -8,6 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from all_storage import disable_storage_trial
 
 CASE_DIRECTORY = Path(__file__).parent
 CASES = tomllib.loads((CASE_DIRECTORY / "cases.toml").read_text())
@@ -21,8 +23,10 @@ def run_program(*arguments):
 
 
 class CaseRunner:
-    def __init__(self, name, plant, output_directory):
-        self.scenario_path = CASE_DIRECTORY / name / "scenario.toml"
+    def __init__(self, case_directory, plant, output_directory):
+        if plant == "swmm" and "STORMMESH_SWMM_LIBRARY" not in os.environ:
+            pytest.skip("STORMMESH_SWMM_LIBRARY is not set")
+        self.scenario_path = case_directory / "scenario.toml"
         self.plant = plant
         self.output_directory = output_directory
 
@@ -102,14 +106,26 @@ CHECKS = {"no_harm": check_no_harm, "value": check_value, "same_as_passive": che
           "refused": check_refused, "outfalls_add_up": check_outfalls_add_up}
 
 
-@pytest.mark.parametrize("name, plant", [(name, plant) for name, case in CASES.items()
-                                         for plant in ("native", "swmm")
-                                         if case.get("plant", "both") in (plant, "both")])
+RUNS = [(name, plant) for name, case in CASES.items() for plant in ("native", "swmm")
+        if case.get("plant", "both") in (plant, "both")]
+
+
+@pytest.mark.parametrize("name, plant", RUNS)
 def test_case(name, plant, tmp_path):
     case = CASES[name]
-    if plant == "swmm" and "STORMMESH_SWMM_LIBRARY" not in os.environ:
-        pytest.skip("STORMMESH_SWMM_LIBRARY is not set")
-    CHECKS[case["expect"]](case, CaseRunner(name, plant, tmp_path))
+    directory = shutil.copytree(CASE_DIRECTORY, tmp_path / "cases",
+                                ignore=shutil.ignore_patterns("__pycache__")) / name
+    if case["expect"] != "refused":
+        disable_storage_trial(directory)
+    CHECKS[case["expect"]](case, CaseRunner(directory, plant, tmp_path))
+
+
+@pytest.mark.parametrize("name, plant", [run for run in RUNS if CASES[run[0]]["expect"] == "no_harm"])
+def test_case_does_no_harm_with_the_storage_trial(name, plant, tmp_path):
+    runner = CaseRunner(CASE_DIRECTORY / name, plant, tmp_path)
+    # If the trial excludes no site, this is the run of test_case, with its known_harm.
+    excludes_site = "stored water would add flooding" in run_program("check", runner.scenario_path).stdout
+    check_no_harm({} if excludes_site else CASES[name], runner)
 
 
 @pytest.mark.parametrize("name", [name for name, case in CASES.items() if case["expect"] != "refused"],

@@ -22,6 +22,9 @@ from faults import FAULT_NAMES, FaultInjector, draw_setting
 from history import History
 from history_checks import check_history
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "common"))
+from all_storage import disable_storage_trial  # noqa: E402
+
 SKIPPED_STATUS = 77
 NAMESPACE_VARIABLE = "STORMMESH_CHAOS_NAMESPACE"
 # No order is sent this close to the end, since none can take effect after it.
@@ -71,6 +74,7 @@ def inject_faults(cluster: Cluster, arguments: argparse.Namespace) -> int:
 def run_chaos(arguments: argparse.Namespace, directory: Path) -> int:
     subprocess.run([PROGRAM, "generate", "--sites", str(arguments.sites), "--seed", str(arguments.seed),
                     "--out", directory / "city"], check=True, stdout=subprocess.DEVNULL)
+    disable_storage_trial(directory / "city")
     cluster = Cluster(directory / "city/heavy.toml", directory, History(directory / "history.jsonl"))
     fault_count = inject_faults(cluster, arguments)
     print(f"{fault_count} of {len(arguments.faults)} faults; answers to orders:",

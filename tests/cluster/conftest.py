@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import pytest
+from all_storage import disable_storage_trial
 
 Result = TypeVar("Result")
 
@@ -149,6 +150,7 @@ def city_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     path = tmp_path_factory.mktemp("generated") / "city"
     result = run_program("generate", "--sites", SITE_COUNT, "--seed", 1, "--out", path)
     assert result.returncode == 0, result.stderr
+    disable_storage_trial(path)
     return path
 
 

@@ -1,4 +1,5 @@
 #include "model/commissioning/commissioning.h"
+#include "common/all_storage.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -83,10 +84,11 @@ Island,,1.5,true,mesh
 )";
 enum SiteName : SiteIndex { kInlet, kRelay, kTank, kWell, kBackward, kIsland };
 
-constexpr const char* kScenario = "[network]\ntreatment = [\"Plant\"]\n";
+constexpr const char* kScenario =
+    "[network]\ntreatment = [\"Plant\"]\n[control]\ndesign_storm_mm_per_h = 0\n";
 
-City make_city(const std::string& control_table = "") {
-  return parse_city({.model_inp = kModel, .scenario_toml = kScenario + control_table, .sites_csv = kSites});
+City make_city(const std::string& control_keys = "") {
+  return parse_city({.model_inp = kModel, .scenario_toml = kScenario + control_keys, .sites_csv = kSites});
 }
 
 class CommissioningTest : public testing::Test {
@@ -163,11 +165,9 @@ TEST_F(CommissioningTest, ASiteRunsInTheLowerOfItsModeAndThePolicy) {
 }
 
 TEST(ControlTable, SetsKnownKeysAndRefusesOthers) {
-  EXPECT_FLOAT_EQ(
-      commission_city(make_city("[control]\ngate_deadband = 0.25")).sites[0].tuning->gate_deadband, 0.25F);
-  EXPECT_THAT([] { commission_city(make_city("[control]\nband = 1")); },
-              throws_input_error("'band'", "gate_deadband"));
-  EXPECT_THAT([] { commission_city(make_city("[control]\ngate_deadband = 2")); },
+  EXPECT_FLOAT_EQ(commission_city(make_city("gate_deadband = 0.25")).sites[0].tuning->gate_deadband, 0.25F);
+  EXPECT_THAT([] { commission_city(make_city("band = 1")); }, throws_input_error("'band'", "gate_deadband"));
+  EXPECT_THAT([] { commission_city(make_city("gate_deadband = 2")); },
               throws_input_error("gate_deadband", "range"));
 }
 
@@ -197,7 +197,8 @@ void expect_consistent_neighbours(const Commissioning& commissioning) {
 
 TEST(Commissioning, P4IrregularCitiesGiveOneTreeWhoseSharesFit) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
-    const City city = parse_city(generate_city({.site_count = 150, .seed = seed}).texts);
+    const City city =
+        parse_city(disable_storage_trial(generate_city({.site_count = 150, .seed = seed}).texts));
     const Commissioning commissioning = commission_city(city);
     expect_consistent_neighbours(commissioning);
     for (const SiteConfig& config : commissioning.sites) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/all_storage.h"
 #include "core/controller/control/control_law.h"
 #include "model/city/generator.h"
 #include "model/commissioning/commissioning.h"
@@ -82,7 +83,7 @@ constexpr Edit kReplaceTankByManhole{"[STORAGE]\nTank 14 5 0 FUNCTIONAL 0 0 300"
 constexpr Edit kRemoveThrottle{"0 0 0 0.2\n", "0 0\n"};
 
 // Each edit applies to the model, or else to the sites.
-City make_city(std::initializer_list<Edit> edits = {}) {
+CityTexts make_texts(std::initializer_list<Edit> edits) {
   CityTexts texts{
       .model_inp = kModel, .scenario_toml = "[network]\ntreatment = [\"Plant\"]\n", .sites_csv = kSites};
   for (const Edit& edit : edits) {
@@ -90,7 +91,11 @@ City make_city(std::initializer_list<Edit> edits = {}) {
         texts.model_inp.find(edit.original) == std::string::npos ? texts.sites_csv : texts.model_inp;
     text.replace(text.find(edit.original), edit.original.size(), edit.replacement);
   }
-  return parse_city(texts);
+  return texts;
+}
+
+City make_city(std::initializer_list<Edit> edits = {}) {
+  return parse_city(disable_storage_trial(make_texts(edits)));
 }
 
 ReachConfig commission_reach(SiteIndex site, std::initializer_list<Edit> edits = {}) {
@@ -337,16 +342,51 @@ TEST(ActuatorSelection, LeavesIdealPumpsAndPumpsThatNeedTooManyStarts) {
               ElementsAre(HasSubstr("starts an hour")));
 }
 
-TEST(ActuatorSelection, KeepsOver95PercentInGeneratedCities) {
+TEST(ActuatorSelection, KeepsOver95PercentInGeneratedCitiesWithoutTheStorageTrial) {
   size_t actuator_count = 0;
   size_t note_count = 0;
   for (uint64_t seed = 1; seed <= 5; ++seed) {
-    const Commissioning commissioning =
-        commission_city(parse_city(generate_city({.site_count = 100, .seed = seed}).texts));
+    const Commissioning commissioning = commission_city(
+        parse_city(disable_storage_trial(generate_city({.site_count = 100, .seed = seed}).texts)));
     actuator_count += commissioning.actuators.size();
     note_count += commissioning.notes.size();
   }
   EXPECT_LT(20 * note_count, actuator_count);
+}
+
+// The design storm exceeds this gate's capacity by more than the volume above the tank's limit.
+constexpr Edit kNarrowGate{"Gate RECT_CLOSED 1 1", "Gate RECT_CLOSED 0.4 0.4"};
+
+TEST(StorageTrial, KeepsATankWhoseOutletPassesTheDesignStorm) {
+  EXPECT_THAT(commission_city(parse_city(make_texts({}))).notes, IsEmpty());
+}
+
+TEST(StorageTrial, LeavesATankThatMustBufferTheDesignStormToTheModel) {
+  ASSERT_THAT(list_notes({kNarrowGate}), IsEmpty());
+  const Commissioning commissioning = commission_city(parse_city(make_texts({kNarrowGate})));
+  EXPECT_THAT(commissioning.notes, ElementsAre(HasSubstr("stored water would add flooding")));
+  EXPECT_EQ(commissioning.sites[kTank].share_mlps, 0U);
+  EXPECT_EQ(commissioning.sites[kTank].reach.flood_flow_m3s, 0);
+  EXPECT_EQ(commissioning.sites[kInlet].reach.upstream_volume_m3, 0);
+}
+
+TEST(StorageTrial, CountsPondedWaterAsFlooding) {
+  const City city = parse_city(make_texts(
+      {kNarrowGate, {"END_TIME", "ALLOW_PONDING YES\nEND_TIME"}, {"Upper 14.2 5", "Upper 14.2 4 0 0 5000"}}));
+  EXPECT_THAT(commission_city(city).notes, ElementsAre(HasSubstr("would add flooding at 'Upper'")));
+}
+
+TEST(StorageTrial, KeepsThatTankForALighterDesignStorm) {
+  CityTexts texts = make_texts({kNarrowGate});
+  texts.scenario_toml += "[control]\ndesign_storm_mm_per_h = 30\n";
+  EXPECT_THAT(commission_city(parse_city(texts)).notes, IsEmpty());
+}
+
+TEST(StorageTrial, LeavesAWellToTheModelAndKeepsTheTankBelowIt) {
+  const City city = parse_city(make_texts({kAddStation, kAddStationSite, {"S1 G Upper 10", "S1 G Well 6"}}));
+  EXPECT_THAT(
+      commission_city(city).notes,
+      ElementsAre(HasSubstr("'Pump' is left to the model: stored water would add flooding at 'Well'")));
 }
 
 TEST(OutletGauge, DetectsNoDriftWhereWaterStandsInDryWeather) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "common/all_storage.h"
 #include "model/commissioning/commissioning.h"
 
 namespace stormmesh::test {
@@ -58,10 +59,10 @@ Weir RECT_OPEN 3 {} 0 0
       format_catchment("Tank", network.tank_catchment_ha),
       format_catchment("Manhole", network.manhole_catchment_ha), network.tank_area_m2, network.trunk_m3s,
       network.works_offset_m, network.weir_width_m, network.extra_sections);
-  return commission_city(
-      parse_city({.model_inp = model,
-                  .scenario_toml = "[network]\ntreatment = [\"Plant\"]\n",
-                  .sites_csv = "node,actuators,max_depth_m,gateway\nInlet,,4,true\nTank,Gate,3,false\n"}));
+  return commission_city(parse_city(disable_storage_trial(
+      {.model_inp = model,
+       .scenario_toml = "[network]\ntreatment = [\"Plant\"]\n",
+       .sites_csv = "node,actuators,max_depth_m,gateway\nInlet,,4,true\nTank,Gate,3,false\n"})));
 }
 
 float compute_flood_flow_m3s(const Network& network) {

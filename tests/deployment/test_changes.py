@@ -39,6 +39,7 @@ def test_a_new_limit_is_shown_and_rolled_out_and_history_and_a_lockout_survive(r
 
 def test_p4_no_share_rises_while_the_site_whose_share_must_fall_is_cut_off(running_pilot):
     pilot = running_pilot
+    replace_text(pilot.scenario, r"^\[network\]", "[control]\ndesign_storm_mm_per_h = 0\n[network]")
 
     def read_shares():
         return [pilot.read_running_config(site)["site"]["share_mlps"] for site in ("R2", "R6")]

@@ -12,17 +12,21 @@ from evaluation.variants import store_csv
 
 RADIO_FAILURE = {"kind": "radio_loss", "value": 1.0, "fraction": 1.0, "start_s": -2400, "duration_s": 9000}
 POWER_LOSS = {"kind": "power_loss", "fraction": 1.0, "start_s": 0, "duration_s": 300}
+SUDDEN_STORM_MM_PER_H = [8] * 18 + [70] * 4 + [0]
 
 
-def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None):
+def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, runs_storage_trial=False):
     """Returns the value of each failed check. The `start_s` of `fault` counts from the peak of the rain.
 
     `rain_mm_per_h` replaces the storm by uniform rain, in steps of 5 minutes.
+    Without `runs_storage_trial`, the control law runs at every site that can run it.
     """
     path = Path(os.environ["STORMMESH_PROGRAM"])
     program = Program(path, path, "native", tmp_path)
     family, site_count, seed, kind = name.split("/")
     scenario, = program.generate_city(family, int(site_count), int(seed), [kind])
+    if not runs_storage_trial:
+        scenario = scenario.derive_variant(control={"design_storm_mm_per_h": 0})
     if rain_mm_per_h:
         gauges = ModelText(scenario.get_model_path()).list_names("RAINGAGES")
         rows = [[5 * index, *[rate] * len(gauges)] for index, rate in enumerate(rain_mm_per_h)]
@@ -79,10 +83,17 @@ def test_an_ordinary_storm_keeps_p4_and_the_limits_on_wear(tmp_path, name):
     assert find_failed_checks(tmp_path, name) == {}
 
 
+@pytest.mark.parametrize("name", ["standard/60/90000", "tides/60/90014", "many-gates/60/90007"])
+def test_a_cloudburst_after_moderate_rain_floods_no_street(tmp_path, name):
+    assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
+                              runs_storage_trial=True) == {}
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
 @pytest.mark.parametrize("name, changes, check, bound", [
     ("offline-tanks/60/60020/extreme", {}, "flooding", 20),
-    ("steep/60/60010/extreme", {"rain_mm_per_h": [8] * 18 + [70] * 4 + [0]}, "flooding", 80),
+    ("steep/60/60010/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "runs_storage_trial": True},
+     "flooding", 4),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      "dry-overflow", 600),
     ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, "river-spill", 250),

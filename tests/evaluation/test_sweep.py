@@ -2,6 +2,8 @@
 import csv
 import os
 
+import pytest
+
 from evaluation.variants import FAULT_KINDS
 from sweep import FAMILIES, run_sweep
 
@@ -16,7 +18,7 @@ def run_small_sweep(tmp_path, options):
 
 def test_every_variant_runs_and_a_repeated_sweep_reads_the_cache(tmp_path, capsys):
     options = (
-        f"--families steep --sites 14 --storms cells --policies mesh --perfect-radio --reversed --faults 1 "
+        f"--families steep --sites 30 --storms cells --policies mesh --perfect-radio --reversed --faults 1 "
         f"--outages 1 --drain --reference {os.environ['STORMMESH_PROGRAM']} --reference-policies mesh")
     _, rows = run_small_sweep(tmp_path, options)
     assert "error:" not in capsys.readouterr().out
@@ -33,7 +35,8 @@ def test_an_unreadable_scenario_fails_the_sweep(tmp_path, capsys):
     assert "missing.inp" in capsys.readouterr().out
 
 
-def test_control_passes_every_check_in_every_family(tmp_path):
-    _, rows = run_small_sweep(tmp_path, "--sites 30 --seeds 7 --storms-per-city 1")
+@pytest.mark.parametrize("control", ["", "--control design_storm_mm_per_h=0"])
+def test_control_passes_every_check_in_every_family(tmp_path, control):
+    _, rows = run_small_sweep(tmp_path, f"--sites 30 --seeds 7 --storms-per-city 1 {control}")
     assert len(rows) == 3 * len(FAMILIES)
     assert [(row["case"], row["column"], row["failed_checks"]) for row in rows if row["failed_checks"]] == []

@@ -9,6 +9,7 @@
 #include <exception>
 #include <optional>
 
+#include "common/all_storage.h"
 #include "common/files.h"
 #include "fault_search/backup_operator.h"
 #include "fault_search/device_checker.h"
@@ -32,6 +33,7 @@ struct SearchOptions {
   size_t job_count = 1;
   FaultMix mix = FaultMix::kBroad;
   std::string family = "mixed";
+  bool runs_storage_trial = false;
   std::filesystem::path output_directory;
   std::string expected_failure;  // A part of the report, when looking for a planted bug.
 };
@@ -125,7 +127,10 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
       (keeps_output ? output_directory : scratch.get_path()) / std::to_string(seed);
   SeedResult result;
   try {
-    const CityTexts texts = make_fault_scenario(seed, options.mix, options.family);
+    CityTexts texts = make_fault_scenario(seed, options.mix, options.family);
+    if (!options.runs_storage_trial) {
+      texts = disable_storage_trial(texts);
+    }
     if (keeps_output) {
       write_scenario(texts, directory);
     }
@@ -197,6 +202,8 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--count", options.seed_count, "The number of seeds");
   app.add_option("--family", options.family, "The generator's family of cities")->capture_default_str();
+  app.add_flag("--storage-trial", options.runs_storage_trial,
+               "Control only the sites that pass commissioning's storage trial");
   app.add_flag_callback(
       "--orders", [&] { options.mix = stormmesh::test::FaultMix::kOrders; },
       "Several crews' orders under wrong clocks and a sequence of disk losses");

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from all_storage import disable_storage_trial
 from check_run import check_run
 from scenario import Scenario
 
@@ -42,6 +43,7 @@ def run_program(*arguments):
 def scenario_path(tmp_path_factory):
     directory = tmp_path_factory.mktemp("generated") / "city"
     run_program("generate", "--sites", 60, "--seed", 3, "--out", directory)
+    disable_storage_trial(directory)
     with open(directory / "scenario.toml", "a") as file:
         file.write(FAULT_TABLES)
     return directory / "scenario.toml"

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/all_storage.h"
 #include "common/files.h"
 #include "model/city/generator.h"
 #include "services/historian/historian_reader.h"
@@ -35,7 +36,7 @@ inline std::string format_fault(std::string_view kind, double start_s, double du
 }
 
 inline City make_city(const RunSpecification& specification) {
-  CityTexts texts = generate_city({.site_count = specification.site_count}).texts;
+  CityTexts texts = disable_storage_trial(generate_city({.site_count = specification.site_count}).texts);
   texts.scenario_toml += specification.scenario_tables;
   return parse_city(texts, {.seed = specification.seed, .duration_h = specification.duration_h});
 }

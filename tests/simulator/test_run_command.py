@@ -6,6 +6,7 @@ import sqlite3
 import subprocess
 
 import pytest
+from all_storage import disable_storage_trial
 
 PROGRAM = os.environ["STORMMESH_PROGRAM"]
 SUMMARY_KEYS = {
@@ -36,6 +37,7 @@ def read_trace(directory, name):
 def scenario(tmp_path_factory):
     directory = tmp_path_factory.mktemp("city")
     assert run_program("generate", "--sites", 40, "--seed", 1, "--out", directory).returncode == 0
+    disable_storage_trial(directory)
     return directory / "scenario.toml"
 
 

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <functional>
 
+#include "common/all_storage.h"
 #include "common/files.h"
 #include "common/plant_workload.h"
 #include "model/city/generator.h"
@@ -286,7 +287,8 @@ TEST_F(SwmmTest, AKilledPlantResumesExactlyByReplay) {
 }
 
 TEST_F(SwmmTest, EqualFillingGainsAsMuchAsOnTheNativePlant) {
-  City city = parse_city(generate_city({.site_count = 60, .seed = 3}).texts, {.duration_h = 8});
+  City city = parse_city(disable_storage_trial(generate_city({.site_count = 60, .seed = 3}).texts),
+                         {.duration_h = 8});
   city.scenario.has_orifice_storage = true;
   const auto measure_spill_ml = [&](PlantBackend backend) {
     Plant plant(city, make_hydraulics(city, backend, PlantUse::kControlled));

@@ -144,6 +144,9 @@ void assign_flood_flows(const City& city, const DrainageTree& tree, const TrialR
   const auto find_site = [&](uint32_t node) {
     return city.site_by_node[node] == kNoSite ? nullptr : &commissioning.sites[city.site_by_node[node]];
   };
+  for (SiteConfig& site : commissioning.sites) {
+    site.reach.flood_flow_m3s = site.reach.regulated_flow_m3s = 0;
+  }
   std::vector<StormLoad> storm_loads(loads.size());
   for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
     StormLoad& load = storm_loads[node];

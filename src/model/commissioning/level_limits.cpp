@@ -135,6 +135,26 @@ double compute_free_surface_limit_m(const City& city, const Site& site) {
   return depth_m;
 }
 
+double compute_recirculation_limit_m(const City& city, const DrainageTree& tree, const Site& site) {
+  const Model& model = city.model;
+  double crest_m = INFINITY;
+  for (const uint32_t index : city.adjacency.get_outgoing_links(site.node)) {
+    const Link& link = model.links[index];
+    bool is_pumped = false;
+    uint32_t node = link.to_node;
+    for (; node != site.node && tree.get_next_node(node) != kNoIndex; node = tree.get_next_node(node)) {
+      is_pumped |= model.links[tree.get_outlet_link(node)].kind == LinkKind::kPump;
+    }
+    if (node == site.node && is_pumped && !site.actuators.empty() &&
+        city.driver_by_link[index] == kNoSiteIndex) {
+      crest_m = std::min(crest_m, get_link_elevation_m(model, link, node) - model.nodes[node].invert_m);
+    }
+  }
+  return std::max(crest_m,
+                  kMinHeldFraction *
+                      std::min(site.max_depth_m, tree.find_overflow_depth_m(site.node).value_or(INFINITY)));
+}
+
 double compute_pump_start_limit_m(const SiteConfig& site) {
   if (site.role != SiteRole::kHolder || !site.takes_grants() ||
       site.actuators[0].limits.kind != ActuatorKind::kGate) {

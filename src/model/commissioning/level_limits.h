@@ -26,6 +26,10 @@ std::vector<LevelLimit> compute_level_limits(const City& city, const DrainageTre
 // site.
 double compute_free_surface_limit_m(const City& city, const Site& site);
 
+// Water that a gate holds above a weir into an off-line tank fills that tank, whose pump then only
+// recirculates it. Returns the lowest such crest at `site`, or infinity.
+double compute_recirculation_limit_m(const City& city, const DrainageTree& tree, const Site& site);
+
 // A pump that starts upstream lifts a sealed chamber for a whole decision period before the gate can answer.
 // Returns the depth from which that rise stays under the float, and the volume of a run under the limit, but
 // over half of the site's limit, or infinity for a site that has an overflow or holds nothing with a gate.
