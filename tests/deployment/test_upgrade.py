@@ -81,3 +81,14 @@ def test_a_released_deployment_keeps_its_history_and_its_lockout(tmp_path, commi
         wait_until(lambda: pilot.list_sites_with("boot") and
                    set(pilot.query(RECORD_QUERY)) >= set(released_records))
         pilot.run_command("report")
+
+
+def test_a_revocation_sends_no_field_that_the_released_controller_would_refuse(tmp_path):
+    with contextlib.closing(Pilot(tmp_path / "pilot")) as pilot:
+        install_released_pilot(pilot, tmp_path, "262807e")
+        released = pilot.read_running_config("R2")
+        pilot.start_everything()
+        pilot.run_command("revoke", "N3")
+        running = pilot.read_running_config("R2")
+        changed_keys = {key for key in running | released if running.get(key) != released.get(key)}
+        assert changed_keys == {"program", "links", "revocations"}

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 #include <set>
@@ -38,7 +39,7 @@ std::string describe_silence(const RolloutTask& task) {
 
 // A change by hand keeps the version, and an old disk has an earlier one.
 bool is_outdated(const RolloutTask& task, const ProgramStatus& status) {
-  return status.running_version > task.known_version && status.running_digest != task.digest;
+  return status.running_version > task.known_version && !task.digest.is_running(status);
 }
 
 std::string describe_outdated_file(const RolloutTask& task, const ProgramStatus& status) {
@@ -101,7 +102,7 @@ class Rollout {
     if (status == nullptr) {
       return task.is_confirmed ? Milestone::kInstalled : Milestone::kNone;
     }
-    if (status->running_digest != task.digest) {
+    if (!task.digest.is_running(*status)) {
       return Milestone::kAnswering;
     }
     return status->readiness == Readiness::kSettled && !task.awaits_log ? Milestone::kSettled
@@ -139,7 +140,7 @@ class Rollout {
     }
     if (status == nullptr) {
       client_.send_request(id);
-    } else if (status->running_digest == task.digest) {
+    } else if (task.digest.is_running(*status)) {
       confirm_task(task);
       confirm_delivery(task, *status);
     } else if (is_outdated(task, *status)) {
@@ -149,7 +150,7 @@ class Rollout {
       options_.report_progress(fmt::format("{} does not run what {} holds", task.name, task.path.string()));
     } else if (!status->refusal.empty()) {
       refusals_[id] = status->refusal;
-      if (status->running_digest == task.installed_digest) {
+      if (task.installed_digest.is_running(*status)) {
         remove(get_pending_path(task.path));
       }
     } else if (const RolloutTask* blocker = find_blocker(task)) {
@@ -185,11 +186,12 @@ class Rollout {
     if (started_ids_.insert(task.link.id).second) {
       write_private_file(get_pending_path(task.path), task.text);
     }
-    const size_t offset =
-        status.received_digest == task.digest ? std::min(status.received_size, task.text.size()) : 0;
+    const size_t offset = status.received_digest == task.digest.text_digest
+                              ? std::min(status.received_size, task.text.size())
+                              : 0;
     client_.send_request(task.link.id,
                          {.kind = ManagementRequest::Kind::kInstall,
-                          .new_digest = task.digest,
+                          .new_digest = task.digest.text_digest,
                           .total_size = task.text.size(),
                           .offset = offset,
                           .chunk = task.text.substr(offset, ManagementRequest::kMaxChunkBytes)});
@@ -284,6 +286,29 @@ std::vector<const RolloutTask*> poll_programs(
 }
 
 }  // namespace
+
+ConfigDigest::ConfigDigest(std::span<const ConfigEntry> entries, std::string_view text)
+    : entries_digest(compute_digest(entries)),
+      text_digest(compute_fingerprint(view_as_octets(std::as_bytes(std::span(text))))) {}
+
+std::string splice_keys(std::string_view old_text, std::string_view new_text) {
+  // The text before the version's line, that line, the text up to the keys, and the rest.
+  const auto split_text = [](std::string_view text) -> std::optional<std::array<std::string_view, 4>> {
+    const size_t version_start = text.find("\nversion = ");
+    const size_t keys_start = text.find("\n[keys.");
+    if (keys_start == std::string_view::npos || version_start > keys_start) {
+      return std::nullopt;
+    }
+    const size_t version_end = text.find('\n', version_start + 1);
+    return std::array{text.substr(0, version_start), text.substr(version_start, version_end - version_start),
+                      text.substr(version_end, keys_start - version_end), text.substr(keys_start)};
+  };
+  const auto old_parts = split_text(old_text);
+  const auto new_parts = split_text(new_text);
+  return old_parts && new_parts
+             ? fmt::format("{}{}{}{}", (*old_parts)[0], (*new_parts)[1], (*old_parts)[2], (*new_parts)[3])
+             : std::string(new_text);
+}
 
 void refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& calendar,
                            const RolloutOptions& options) {
