@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import tomllib
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -218,3 +219,17 @@ def running_pilot(pilot):
     pilot.commission()
     pilot.start_everything()
     return pilot
+
+
+@pytest.fixture
+def fetch_dashboard(pilot):
+    def fetch(path):
+        if "watch" not in pilot.processes:
+            process = subprocess.Popen([PROGRAM, "watch", pilot.deployment, "--port", "0"], text=True,
+                                       stdout=subprocess.PIPE)
+            pilot.processes["watch"] = process
+            urls.append(process.stdout.readline().split()[-1])
+        with opener.open(urls[-1].rstrip("/") + path, timeout=TIMEOUT_S) as response:
+            return response.read().decode()
+    urls, opener = [], urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    return fetch

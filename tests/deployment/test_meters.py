@@ -3,13 +3,11 @@
 import csv
 import json
 import shutil
-import subprocess
-import urllib.request
 from datetime import datetime, timedelta
 
 import pytest
 
-from conftest import PROGRAM, TIMEOUT_S, replace_text, wait_until
+from conftest import replace_text, wait_until
 
 # Two or three requests make a sample, and a reading is confirmed after seven samples.
 CONFIRMING_READ_COUNT = 40
@@ -34,20 +32,6 @@ def set_meter(plc, litres):
 
 def count_unknown_volumes(pilot):
     return pilot.query("SELECT count(*) FROM records WHERE kind = 'overflow' AND volume_ml IS NULL")[0][0]
-
-
-@pytest.fixture
-def fetch_dashboard(pilot):
-    def fetch(path):
-        if "watch" not in pilot.processes:
-            process = subprocess.Popen([PROGRAM, "watch", pilot.deployment, "--port", "0"], text=True,
-                                       stdout=subprocess.PIPE)
-            pilot.processes["watch"] = process
-            urls.append(process.stdout.readline().split()[-1])
-        with opener.open(urls[0].rstrip("/") + path, timeout=TIMEOUT_S) as response:
-            return response.read().decode()
-    urls, opener = [], urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    return fetch
 
 
 def test_an_implausible_step_is_an_alarm_and_unknown_everywhere(pilot, fetch_dashboard):

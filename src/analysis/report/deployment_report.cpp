@@ -15,8 +15,6 @@
 namespace stormmesh {
 namespace {
 
-// A reading waits for its confirmation and for a batch, so no report covers this much of its end.
-constexpr int64_t kReportingDelayMs = 120'000;
 // A historian commits every few seconds of real time.
 constexpr double kMaxRealHeartbeatAgeMs = 10'000;
 
@@ -85,7 +83,8 @@ void write_deployment_report(const std::filesystem::path& directory) {
 
   const std::vector<SiteStatus> statuses = reader.read_statuses();
   const std::vector<std::vector<MeterLedger>> ledgers = reader.read_ledgers();
-  const std::vector<SpillTotal> totals = list_spill_totals(catalogue, ledgers, statuses, period.end_ms);
+  const std::vector<SpillTotal> totals =
+      list_spill_totals(catalogue, ledgers, statuses, period.end_ms, read_latest_boots(reader, ledgers));
   std::map<const SpillTotal*, SpillFinder> river_finders;
   std::map<TotaliserId, SpillFinder*> finders;
   for (const SpillTotal& total : totals) {
@@ -111,7 +110,7 @@ void write_deployment_report(const std::filesystem::path& directory) {
   outfalls.reserve(river_finders.size());
   for (const auto& [total, finder] : river_finders) {
     const int64_t age_ms = period.end_ms - ledgers[total->newest.site][total->newest.index].time_ms;
-    outfalls.push_back(finder.finish_deployment((is_running && total->is_current()) ||
+    outfalls.push_back(finder.finish_deployment((is_running && total->is_current()) || total->has_ended ||
                                                 (total->has_reading && age_ms <= kReportingDelayMs)));
   }
   std::ranges::stable_sort(outfalls, {}, &OutfallSpills::name);

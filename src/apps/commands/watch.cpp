@@ -6,7 +6,7 @@
 
 #include "apps/commands/commands.h"
 #include "apps/commands/run_source.h"
-#include "operations/dashboard/dashboard.h"
+#include "operations/dashboard/deployment_dashboard.h"
 #include "operations/dashboard/request_guard.h"
 #include "operations/deployment/deployment.h"
 #include "simulation/cluster/secret.h"
@@ -25,11 +25,7 @@ struct WatchArguments {
   std::vector<std::string> host_names;
 };
 
-void run_watch(const WatchArguments& arguments) {
-  setpriority(PRIO_PROCESS, 0, kNiceValue);
-  Dashboard dashboard(Deployment::is_deployment(arguments.run_directory)
-                          ? open_deployment_source(arguments.run_directory)
-                          : open_run_source(arguments.run_directory));
+void serve_dashboard(const WatchArguments& arguments, auto& dashboard) {
   // Not the cluster's secret, which must never pass through a browser or over plain HTTP.
   const SecretKey random_bytes = cluster::draw_secret();
   const std::string operator_key =
@@ -45,6 +41,17 @@ void run_watch(const WatchArguments& arguments) {
                is_ipv6 ? "[" + arguments.address + "]" : arguments.address, port, operator_key);
     std::fflush(stdout);
   });
+}
+
+void run_watch(const WatchArguments& arguments) {
+  setpriority(PRIO_PROCESS, 0, kNiceValue);
+  if (Deployment::is_deployment(arguments.run_directory)) {
+    DeploymentDashboard dashboard(arguments.run_directory);
+    serve_dashboard(arguments, dashboard);
+  } else {
+    Dashboard dashboard(open_run_source(arguments.run_directory));
+    serve_dashboard(arguments, dashboard);
+  }
 }
 
 }  // namespace

@@ -24,12 +24,11 @@ uint32_t resolve_totaliser_node(const City& city, const Catalogue& catalogue, Si
 
 // A site's alarm covers all its totalisers of one class. Where several have moved, their newest records tell
 // which still do.
-std::vector<bool> find_spilling_totalisers(const HistorianReader& reader, const City& city,
-                                           const Catalogue& catalogue, SiteIndex site,
-                                           std::span<const MeterLedger> ledgers, const SiteStatus& status) {
+std::vector<bool> find_spilling_totalisers(const HistorianReader& reader, const Catalogue& catalogue,
+                                           SiteIndex site, std::span<const MeterLedger> ledgers,
+                                           const SiteStatus& status) {
   const auto has_spill_alarm = [&](size_t index) {
-    const bool is_river_node =
-        is_river(city.discharge_classes[resolve_totaliser_node(city, catalogue, site, index)]);
+    const bool is_river_node = catalogue[site].totalisers[index].is_river;
     return has_alarm(status, is_river_node ? AlarmCode::kSpill : AlarmCode::kFlood) && !status.is_complete;
   };
   std::vector<bool> are_spilling(ledgers.size());
@@ -50,11 +49,19 @@ std::vector<bool> find_spilling_totalisers(const HistorianReader& reader, const 
   return are_spilling;
 }
 
-void append_spill(const SpillTotal& total, uint32_t node, bool is_spilling, LiveState& state) {
+void append_spill(const SpillTotal& total, uint32_t node, bool is_spilling, bool expects_reading,
+                  LiveState& state) {
   const SiteIndex site = total.newest.site;
+  if (total.is_former_class) {
+    if (!total.is_river) {
+      state.former_floods.push_back(
+          {.site = site, .node = node, .total_ml = total.total_ml, .retracted_ml = total.retracted_ml});
+    }
+    return;
+  }
   // The page itself marks the totals of a site that has not caught up.
   const bool lacks_volume = !total.is_current() &&
-                            (total.is_river ? total.has_reading : total.total_ml > 0) &&
+                            (total.is_river ? total.has_reading || expects_reading : total.total_ml > 0) &&
                             state.statuses[site].catch_up_stage == CatchUpStage::kComplete;
   if (total.total_ml > 0 || total.has_unknown_volume || lacks_volume) {
     state.spills.push_back({site, node, total.total_ml, is_spilling, total.has_unknown_volume || lacks_volume,
@@ -77,19 +84,21 @@ void raise_meter_alarm(int64_t now_ms, SiteStatus& status) {
   }
 }
 
-void read_data(const HistorianReader& reader, const City& city, LiveState& state) {
+void read_data(const HistorianReader& reader, const City& city, bool is_deployment, LiveState& state) {
   const Catalogue catalogue = reader.read_catalogue();
   const std::vector<std::vector<MeterLedger>> ledgers = reader.read_ledgers();
   std::vector<std::vector<bool>> are_spilling;
   for (size_t site = 0; site < ledgers.size(); ++site) {
-    are_spilling.push_back(find_spilling_totalisers(reader, city, catalogue, static_cast<SiteIndex>(site),
+    are_spilling.push_back(find_spilling_totalisers(reader, catalogue, static_cast<SiteIndex>(site),
                                                     ledgers[site], state.statuses[site]));
     raise_meter_alarm(state.time_ms, state.statuses[site]);
   }
-  for (const SpillTotal& total : list_spill_totals(catalogue, ledgers, state.statuses, state.time_ms)) {
+  for (const SpillTotal& total : list_spill_totals(catalogue, ledgers, state.statuses, state.time_ms,
+                                                   read_latest_boots(reader, ledgers))) {
     const auto [site, index] = total.newest;
-    append_spill(total, resolve_totaliser_node(city, catalogue, site, index), are_spilling[site][index],
-                 state);
+    const uint32_t node = resolve_totaliser_node(city, catalogue, site, index);
+    append_spill(total, node, are_spilling[site][index],
+                 is_deployment && city.logger_by_node[node] != kNoSiteIndex, state);
   }
   state.active_orders = reader.read_active_orders(state.time_ms);
   state.orders = reader.read_orders();
@@ -138,7 +147,7 @@ LiveState read_live_state(const HistorianReader& reader, const City& city,
     status.is_retired = entry.is_retired || (is_deployment && status.is_complete);
     state.time_ms = clock ? state.time_ms : std::max(state.time_ms, status.last_received_ms.value_or(0));
   }
-  read_data(reader, city, state);
+  read_data(reader, city, is_deployment, state);
   const bool is_old_copy = clock && liveness.is_old_copy;
   if (is_old_copy) {
     std::ranges::for_each(state.statuses,

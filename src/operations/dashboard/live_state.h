@@ -40,7 +40,8 @@ struct LiveState {
   std::string problem;  // What has failed, and what to do.
   // The rest is empty in kWaiting.
   std::vector<SiteStatus> statuses;
-  std::vector<LoggedSpill> spills;  // One for each node.
+  std::vector<LoggedSpill> spills;         // One for each node.
+  std::vector<LoggedSpill> former_floods;  // Of the nodes that have since become river outfalls.
   std::vector<uint32_t>
       nodes_without_counter;  // The total may be behind, or is the 0 of an outfall that nothing meters.
   std::vector<StoredOrder> orders;

@@ -131,6 +131,18 @@ std::string format_spill_metrics(const LiveState& state, const City& city) {
     }
     ++node;
   }
+  // The sum must not fall when a manhole loses its meter or becomes a river outfall.
+  std::vector<LoggedSpill> past_floods = state.former_floods;
+  std::ranges::copy_if(state.spills, std::back_inserter(past_floods), [&](const LoggedSpill& spill) {
+    return !is_river(city.discharge_classes[spill.node]) && city.logger_by_node[spill.node] == kNoSiteIndex;
+  });
+  for (const LoggedSpill& spill : past_floods) {
+    if (flood) {
+      flood->total_ml += spill.total_ml;
+      flood->retracted_ml += spill.retracted_ml;
+      is_flood_incomplete |= state.statuses[spill.site].catch_up_stage != CatchUpStage::kComplete;
+    }
+  }
   if (flood && !is_flood_incomplete) {
     constexpr std::string_view kFloodName = "flood_cubic_meters_total";
     totals += format_metric_header(kFloodName, "counter", "Logged flooding at the metered manholes.") +

@@ -3,11 +3,24 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/city/text.h"
 #include "operations/deployment/city_catalogue.h"
 #include "platform/support/input_error.h"
 #include "services/historian/store_identity.h"
 
 namespace stormmesh {
+namespace {
+
+// Only names give an index its meaning, and `apply` may change their letter case or append a totaliser.
+bool has_same_indices(const CatalogueSite& stored, const CatalogueSite& known) {
+  const size_t count = std::min(stored.totalisers.size(), known.totalisers.size());
+  return equals_ignoring_case(stored.name, known.name) &&
+         std::ranges::equal(stored.actuators, known.actuators, equals_ignoring_case) &&
+         std::ranges::equal(std::span(stored.totalisers).first(count), known.totalisers, equals_ignoring_case,
+                            &CatalogueTotaliser::node, &CatalogueTotaliser::node);
+}
+
+}  // namespace
 
 StoreReader::StoreReader(const WatchSource& source)
     : source_(source), catalogue_(make_catalogue(source.get_city())) {}
@@ -46,13 +59,7 @@ void StoreReader::check_store(const HistorianReader& reader) const {
   if (const std::optional<uint64_t> deployment_id = source_.find_deployment_id()) {
     check_deployment_id(reader.get_database(), *deployment_id);
   }
-  Catalogue catalogue = reader.read_catalogue();
-  // Neither a retirement nor an appended totaliser changes an index.
-  for (size_t index = 0; index < std::min(catalogue.size(), catalogue_.size()); ++index) {
-    catalogue[index].is_retired = false;
-    catalogue[index].totalisers.resize(catalogue_[index].totalisers.size());
-  }
-  if (catalogue != catalogue_) {
+  if (!std::ranges::equal(reader.read_catalogue(), catalogue_, has_same_indices)) {
     throw InputError("the historian now holds another city or other sites; restart `stormmesh watch`");
   }
 }

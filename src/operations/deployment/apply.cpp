@@ -3,6 +3,7 @@
 #include "model/plant/warnings.h"
 #include "operations/deployment/control_changes.h"
 #include "operations/deployment/deployment_editor.h"
+#include "operations/deployment/network_file.h"
 #include "operations/deployment/operations.h"
 #include "operations/deployment/planner.h"
 #include "operations/deployment/upload_routes.h"
@@ -45,6 +46,7 @@ class ScenarioChange {
       remove(get_pending_path(editor_.deployment.get_site_path(site)));
     }
     update_delivered_files();
+    save_network(editor_.deployment.get_network_path(), city_);
     editor_.deployment.save_record();
 
     // The historian must know a new site or asset before its records arrive.

@@ -1,6 +1,10 @@
 #include "operations/deployment/deployed_city.h"
 
+#include <map>
+
 #include "model/city/text.h"
+#include "operations/deployment/network_file.h"
+#include "services/historian/spill_totals.h"
 
 namespace stormmesh {
 namespace {
@@ -11,13 +15,16 @@ class AssetResolver {
   explicit AssetResolver(City& city)
       : city_(city), original_(city.model), nodes_(original_.nodes), links_(original_.links) {}
 
-  uint32_t resolve_node(const std::string& name, bool is_river_node = false) {
+  uint32_t resolve_node(const std::string& name) {
     if (const std::optional<uint32_t> node = nodes_.find_index(name)) {
       return *node;
     }
-    city_.model.nodes.emplace_back().name = name;
-    city_.discharge_classes.push_back(is_river_node ? DischargeClass::kRiver : DischargeClass::kFlood);
-    return city_.model.nodes.size() - 1;
+    const auto [entry, is_new] = added_nodes_.emplace(name, city_.model.nodes.size());
+    if (is_new) {
+      city_.model.nodes.emplace_back().name = name;
+      city_.discharge_classes.push_back(DischargeClass::kFlood);
+    }
+    return entry->second;
   }
 
   uint32_t resolve_link(const std::string& name, uint32_t site_node) {
@@ -35,31 +42,53 @@ class AssetResolver {
   Model original_;  // Owns the names in the two indices.
   NameIndex nodes_;
   NameIndex links_;
+  std::map<std::string, uint32_t> added_nodes_;
 };
+
+// A directory of an earlier release has no network file until the next `apply`.
+City load_applied_network(const Deployment& deployment) {
+  const DeploymentRecord& record = deployment.get_record();
+  return exists(deployment.get_network_path()) ? load_network(deployment.get_network_path())
+                                               : load_city(record.scenario, {.treatment = record.treatment});
+}
+
+// A node counts as the historian books it, which is not as the network has it before a rollout has begun.
+void apply_booked_classes(const Catalogue& catalogue, AssetResolver& resolver, City& city) {
+  for (const auto& [name, is_river_node] : find_present_classes(catalogue)) {
+    const uint32_t node = resolver.resolve_node(std::string(name));
+    if (DischargeClass& discharge = city.discharge_classes[node]; is_river(discharge) != is_river_node) {
+      discharge = is_river_node ? DischargeClass::kRiver : DischargeClass::kFlood;
+    }
+  }
+}
 
 }  // namespace
 
 City load_deployed_city(const Deployment& deployment) {
-  City city = load_city(deployment.get_record().scenario, {.treatment = deployment.get_record().treatment});
+  City city = load_applied_network(deployment);
   AssetResolver resolver(city);
   city.sites.clear();
   const std::vector<ControllerConfig> configs = deployment.load_sites();
-  for (const ControllerConfig& config : configs) {
+  // In an incomplete rollout, the historian may lack a new site, or have assets that a site's file lacks.
+  Catalogue catalogue = deployment.load_historian().make_settings(deployment.get_directory()).catalogue;
+  catalogue.resize(std::min(catalogue.size(), configs.size()));
+  for (const CatalogueSite& entry : catalogue) {
+    const ControllerConfig& config = configs[city.sites.size()];
     Site site{.name = config.name,
               .node = resolver.resolve_node(config.name),
               .max_depth_m = config.site.max_depth_m,
               .is_gateway = config.site.is_gateway,
               .mode = config.site.mode};
-    for (const std::string& name : config.actuator_names) {
+    for (const std::string& name : entry.actuators) {
       site.actuators.push_back({resolver.resolve_link(name, site.node)});
     }
-    for (const std::string& name : config.totaliser_names) {
-      site.totaliser_nodes.push_back(
-          resolver.resolve_node(name, config.river_totalisers[site.totaliser_nodes.size()]));
+    for (const CatalogueTotaliser& totaliser : entry.totalisers) {
+      site.totaliser_nodes.push_back(resolver.resolve_node(totaliser.node));
     }
     std::ranges::transform(config.neighbours, std::back_inserter(site.neighbours), &NeighbourConfig::site);
     city.sites.push_back(std::move(site));
   }
+  apply_booked_classes(catalogue, resolver, city);
   city.adjacency = NodeAdjacency(city.model);
   city.site_by_node.assign(city.model.nodes.size(), kNoSiteIndex);
   city.logger_by_node.assign(city.model.nodes.size(), kNoSiteIndex);
@@ -67,9 +96,9 @@ City load_deployed_city(const Deployment& deployment) {
   for (SiteIndex index = 0; const Site& site : city.sites) {
     city.site_by_node[site.node] = index;
     // A node without a meter has no logger, so that nothing shows its spill as 0.
-    for (size_t totaliser = 0; const std::string& name : configs[index].totaliser_names) {
+    for (size_t totaliser = 0; const CatalogueTotaliser& entry : catalogue[index].totalisers) {
       if (const uint32_t node = site.totaliser_nodes[totaliser++];
-          configs[index].modbus.totalisers.contains(name) &&
+          configs[index].modbus.totalisers.contains(entry.node) &&
           (configs[index].state != ServiceState::kRetired || city.logger_by_node[node] == kNoSiteIndex)) {
         city.logger_by_node[node] = index;
       }

@@ -5,7 +5,7 @@
 
 namespace stormmesh {
 
-// The model of the deployment's scenario, with the sites that are installed, retired ones included, under
+// The network that was last applied, with the sites that are installed, retired ones included, under
 // their indices in the historian. It serves maps and names, and no simulation.
 City load_deployed_city(const Deployment& deployment);
 

@@ -56,6 +56,7 @@ class Deployment {
   const std::filesystem::path& get_directory() const { return directory_; }
   std::filesystem::path get_field_settings_path() const { return directory_ / "field.toml"; }
   std::filesystem::path get_historian_path() const { return directory_ / "historian.toml"; }
+  std::filesystem::path get_network_path() const { return directory_ / "network.bin"; }
   std::filesystem::path get_site_path(SiteIndex site) const;
 
   // What each program has confirmed that it runs.

@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "operations/deployment/deployment_editor.h"
+#include "operations/deployment/network_file.h"
 #include "operations/deployment/planner.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/drivers/entropy.h"
@@ -90,6 +91,7 @@ void commission_deployment(const City& city, const std::filesystem::path& direct
   write_private_file(deployment.get_historian_path(), format_entries(historian.list_entries()));
   write_private_file(deployment.get_field_settings_path(),
                      settings_path.empty() ? format_default_settings(sites) : settings_text);
+  save_network(deployment.get_network_path(), city);
   sync_directory_tree(directory);
   deployment.save_record();
 }

@@ -32,8 +32,13 @@ void use_standard_map(ControllerConfig& config) {
   for (size_t index = 0; index < map.actuators.size(); ++index) {
     plc.actuators[config.actuator_names[index]] = map.actuators[index];
   }
-  for (size_t index = 0; index < map.totalisers.size(); ++index) {
-    plc.totalisers[config.totaliser_names[index]] = map.totalisers[index].value_or(RegisterPoint{});
+  for (size_t index = 0; index < std::min(map.totalisers.size(), kMaxTotalisers); ++index) {
+    const std::string& name = config.totaliser_names[index];
+    // A change of a node's class does not move its register.
+    const auto previous = find_totaliser_index(std::span(config.totaliser_names).first(index), name);
+    if (!previous || config.river_totalisers[*previous] == config.river_totalisers[index]) {
+      plc.totalisers[name] = map.totalisers[index].value_or(RegisterPoint{});
+    }
   }
 }
 
@@ -99,6 +104,7 @@ class SitePlanner {
     }
     if (index < installed_.size()) {
       config.site.log = installed_[index].site.log;
+      config.site.log.reports_on_change = commissioned.log.reports_on_change;
     }
     // Records and orders name an actuator by its index.
     const std::vector<std::string> known_names = config.actuator_names;
@@ -190,7 +196,30 @@ class SitePlanner {
           configs_[indices_[site]].totaliser_names.push_back(name);
         }
       }
+      classify_totalisers(configs_[indices_[site]]);
       reindex_crest(city_.sites[site], configs_[indices_[site]]);
+    }
+  }
+
+  // The past stays as it was booked, so a totaliser never changes its class. A node that does gets another
+  // totaliser for the same meter.
+  void classify_totalisers(ControllerConfig& config) const {
+    std::vector<std::string>& names = config.totaliser_names;
+    const SiteIndex site = config.site.site;
+    const size_t installed_count = site < installed_.size() ? installed_[site].totaliser_names.size() : 0;
+    for (size_t index = 0; index < std::min(names.size(), kMaxTotalisers); ++index) {
+      const std::string name = names[index];
+      const bool is_river_node = is_river(get_discharge_class(name));
+      if (index >= installed_count) {
+        config.river_totalisers[index] = is_river_node;
+      } else if (config.river_totalisers[index] != is_river_node && node_index_.find_index(name) &&
+                 find_totaliser_index(names, name) == index) {
+        if (const TotaliserMeter meter = config.get_meter(index); meter.name != name || meter.revision != 0) {
+          config.totaliser_meters.push_back(
+              {static_cast<uint16_t>(names.size()), meter.name, meter.revision});
+        }
+        names.push_back(name);
+      }
     }
   }
 
@@ -229,8 +258,9 @@ class SitePlanner {
   void finish_site(ControllerConfig& config) const {
     if (!has_points(config.modbus)) {
       use_standard_map(config);
-      std::erase_if(config.modbus.totalisers,
-                    [&](const auto& entry) { return metered_nodes_.contains(entry.first); });
+      std::erase_if(config.modbus.totalisers, [&](const auto& entry) {
+        return metered_nodes_.contains(entry.first) || !is_spill(get_discharge_class(entry.first));
+      });
     }
     if (const std::string error = find_map_error(config.modbus, config.actuator_names, config.totaliser_names,
                                                  config.site.mode != SiteMode::kShadow);
@@ -248,10 +278,6 @@ class SitePlanner {
     config.site.totaliser_count = config.totaliser_names.size();
     for (size_t index = 0; index < std::min(config.totaliser_names.size(), kMaxTotalisers); ++index) {
       const std::string& name = config.totaliser_names[index];
-      if (config.site.site >= installed_.size() ||
-          index >= installed_[config.site.site].totaliser_names.size()) {
-        config.river_totalisers[index] = is_river(get_discharge_class(name));
-      }
       // Dry readings are evidence that an overflow was monitored, so there are none without a meter.
       config.site.log.is_river_totaliser[index] = config.river_totalisers[index] &&
                                                   config.modbus.totalisers.contains(name) &&

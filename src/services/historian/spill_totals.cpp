@@ -1,6 +1,7 @@
 #include "services/historian/spill_totals.h"
 
 #include <algorithm>
+#include <array>
 #include <stdexcept>
 #include <string_view>
 #include <tuple>
@@ -8,6 +9,7 @@
 #include <utility>
 
 #include "core/protocol/meter_config.h"
+#include "services/historian/database.h"
 
 namespace stormmesh {
 namespace {
@@ -34,12 +36,47 @@ bool lacks_gateway(const Catalogue& catalogue, std::span<const SiteStatus> statu
 
 }  // namespace
 
+std::unordered_map<std::string_view, bool> find_present_classes(const Catalogue& catalogue) {
+  std::unordered_map<std::string_view, bool> are_river;
+  for (const bool is_retired : {true, false}) {
+    for (const CatalogueSite& site : catalogue) {
+      if (site.is_retired == is_retired) {
+        for (const CatalogueTotaliser& totaliser : site.totalisers) {
+          are_river[totaliser.node] = totaliser.is_river;
+        }
+      }
+    }
+  }
+  return are_river;
+}
+
+BootRecords read_latest_boots(const HistorianReader& reader,
+                              std::span<const std::vector<MeterLedger>> ledgers) {
+  BootRecords boots;
+  RecordTable& table = reader.get_database().get_records();
+  for (size_t site = 0; site < ledgers.size(); ++site) {
+    if (std::ranges::none_of(ledgers[site], &MeterLedger::has_reading)) {
+      continue;
+    }
+    // Two index look-ups. A search for the kind kBoot would scan the whole epoch.
+    for (const RecordRow& newest : table.read_newest_rows(site, 1, UINT32_MAX)) {
+      for (const RecordRow& first : table.read_rows_after(site, {newest.stored.record.key.epoch, 0}, 1)) {
+        if (!first.is_damaged()) {
+          boots[site] = first.stored.record;
+        }
+      }
+    }
+  }
+  return boots;
+}
+
 std::vector<std::vector<TotaliserId>> group_totalisers_by_node(const Catalogue& catalogue) {
   std::vector<std::vector<TotaliserId>> groups;
-  std::unordered_map<std::string_view, size_t> group_indices;
+  std::array<std::unordered_map<std::string_view, size_t>, 2> group_indices;  // By `is_river`.
   for (SiteIndex site = 0; const CatalogueSite& entry : catalogue) {
     for (uint16_t index = 0; const CatalogueTotaliser& totaliser : entry.totalisers) {
-      const auto [group, is_new] = group_indices.emplace(totaliser.node, groups.size());
+      const auto [group, is_new] =
+          group_indices[totaliser.is_river ? 1 : 0].emplace(totaliser.node, groups.size());
       (is_new ? groups.emplace_back() : groups[group->second]).push_back({site, index++});
     }
     ++site;
@@ -49,17 +86,27 @@ std::vector<std::vector<TotaliserId>> group_totalisers_by_node(const Catalogue& 
 
 std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
                                           std::span<const std::vector<MeterLedger>> ledgers,
-                                          std::span<const SiteStatus> statuses, int64_t now_ms) {
+                                          std::span<const SiteStatus> statuses, int64_t now_ms,
+                                          const BootRecords& boots) {
   if (ledgers.size() < catalogue.size() || statuses.size() < catalogue.size()) {
     throw std::runtime_error("the historian's list of sites changed between two queries");
   }
   const bool lacks_replica = lacks_gateway(catalogue, statuses);
   const auto get_ledger = [&](TotaliserId id) -> const MeterLedger& { return ledgers[id.site].at(id.index); };
+  // Each boot logs every totaliser that it reads, except a street's at 0. So this one is unmapped, or
+  // unreadable.
+  const auto lacks_boot_reading = [&](TotaliserId id) {
+    const auto boot = boots.find(id.site);
+    return boot != boots.end() && boot->second.key.epoch > get_ledger(id).epoch &&
+           (catalogue[id.site].totalisers[id.index].is_river || get_ledger(id).reading_ml != 0) &&
+           now_ms + statuses[id.site].clock_lead_ms - boot->second.time_ms > kReportingDelayMs;
+  };
+  const auto present_classes = find_present_classes(catalogue);
   std::vector<SpillTotal> totals;
   for (std::vector<TotaliserId>& group : group_totalisers_by_node(catalogue)) {
     SpillTotal total{.newest = std::ranges::max(group, {}, [&](TotaliserId id) {
                        return std::tuple(get_ledger(id).has_reading(), !catalogue[id.site].is_retired,
-                                         get_ledger(id).time_ms);
+                                         !lacks_boot_reading(id), get_ledger(id).time_ms);
                      })};
     for (const TotaliserId id : group) {
       const MeterLedger& ledger = get_ledger(id);
@@ -74,8 +121,11 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
     const CatalogueSite& site = catalogue[total.newest.site];
     total.is_river = site.totalisers[total.newest.index].is_river;
     total.is_retired = site.is_retired;
-    total.is_silent = site.is_retired || is_meter_silent(statuses[total.newest.site],
-                                                         get_ledger(total.newest), total.is_river, now_ms);
+    total.is_former_class = total.is_river != present_classes.at(site.totalisers[total.newest.index].node);
+    total.has_ended = total.is_former_class && lacks_boot_reading(total.newest);
+    total.is_silent =
+        site.is_retired || lacks_boot_reading(total.newest) ||
+        is_meter_silent(statuses[total.newest.site], get_ledger(total.newest), total.is_river, now_ms);
     total.totalisers = std::move(group);
     totals.push_back(std::move(total));
   }

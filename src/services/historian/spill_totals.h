@@ -2,12 +2,18 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
+#include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "services/historian/historian_reader.h"
 
 namespace stormmesh {
+
+// A reading waits for its confirmation and for a batch, so it may take this long to arrive.
+inline constexpr int64_t kReportingDelayMs = 120'000;
 
 struct TotaliserId {
   SiteIndex site = 0;
@@ -16,7 +22,12 @@ struct TotaliserId {
   auto operator<=>(const TotaliserId&) const = default;
 };
 
-// For each node, in the catalogue's order. It has several once its meter has been mapped to another site.
+// By node: whether it is a river outfall now. Its last totaliser at a site in service has that class, since
+// `apply` appends one at each change. The keys point into `catalogue`.
+std::unordered_map<std::string_view, bool> find_present_classes(const Catalogue& catalogue);
+
+// For each node and each class that it has had, in the catalogue's order. It has several once its meter has
+// been mapped to another site.
 std::vector<std::vector<TotaliserId>> group_totalisers_by_node(const Catalogue& catalogue);
 
 struct SpillTotal {
@@ -30,13 +41,21 @@ struct SpillTotal {
   bool is_behind = false;           // The historian may once have had more of the records.
   bool is_retired = false;          // The site of `newest` is.
   bool is_silent = false;           // A spill since the latest reading might not have been reported.
+  bool is_former_class = false;     // The node has since changed between river outfall and street.
+  bool has_ended = false;           // That holds, and its site books no more to this class.
 
   bool is_current() const { return !is_behind && !is_silent; }
 };
 
+// The first record of each site's latest epoch in the store, for the sites that have logged a reading.
+using BootRecords = std::map<SiteIndex, Record>;
+BootRecords read_latest_boots(const HistorianReader& reader,
+                              std::span<const std::vector<MeterLedger>> ledgers);
+
 // `ledgers` and `statuses` are by site.
 std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
                                           std::span<const std::vector<MeterLedger>> ledgers,
-                                          std::span<const SiteStatus> statuses, int64_t now_ms);
+                                          std::span<const SiteStatus> statuses, int64_t now_ms,
+                                          const BootRecords& boots = {});
 
 }  // namespace stormmesh
