@@ -3,7 +3,7 @@
 **Found by.** The independent test of clients.
 
 **How it showed.** After an edit of `other_outfalls` that `apply` refused, `/metrics` gave 6 m3 of river spill as flooding.
-`watch` also stayed in `waiting` for as long as a dead site blocked a rollout that gave it a new asset.
+`watch` also stayed in `waiting` for as long as a dead site blocked a rollout that made it a gateway.
 
 **Cause.** `watch` and `export` read the scenario's present files. `watch` took the sites' assets from their files, which a rollout changes
 after the historian's, and read everything only once.

@@ -146,9 +146,8 @@ def test_a_meter_that_has_never_given_a_reading_is_unknown(pilot, fetch_dashboar
 
 def test_the_dashboard_works_while_a_dead_site_blocks_a_rollout(running_pilot, fetch_dashboard):
     pilot = running_pilot
-    pilot.kill_program("R6")
-    for path in (*pilot.path.glob("*.inp"), pilot.deployment / "field.toml"):
-        replace_text(path, "CSO_R6", "CSO_NEW")
+    pilot.kill_program("N9")
+    pilot.edit_sites("^(N9,.*)false", r"\1true")
     assert "historian updated" in pilot.apply_scenario("--wait-s", 10, expected_status=1)
-    wait_until(lambda: pilot.query("SELECT 1 FROM totalisers WHERE name = 'CSO_NEW'"))
+    wait_until(lambda: pilot.query("SELECT 1 FROM sites WHERE name = 'N9' AND is_gateway"))
     assert read_phase(fetch_dashboard) != "waiting"

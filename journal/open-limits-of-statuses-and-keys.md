@@ -1,0 +1,24 @@
+# Limits of statuses and keys that remain
+
+**Found by.** The README has them as known issues.
+
+**A hole in `levels`** (`TheLevelsOfASiteBehind`). A sender keeps 32 reports, but a relay that has booted asks for only the newest two.
+Raising `kInitialReportCount` to 32 filled the test's hole of 800 s. It was not kept. Every new link then asks for 32 frames, most of them
+empty after a boot of the whole city, and the cost in radio time is unmeasured. One other of the 183 log tests changed: `ADestroyedDisk`
+had two gaps, not one. The next attempt should ask only for reports that the sender has. A longer outage needs statuses on disk.
+
+**A crash behind another** (`ACrashBehindAnother`). No fix is possible. If every route of a site passes a dead one, the historian receives the
+same frames whether that site runs or not. `cut_off` says just that.
+
+**A loss burst as a crash** (`ALossBurst`). Until the burst ends, the frames are those of a crash. A detector that reports every crash within
+a time must also report every burst that lasts that long. Withdrawing the cleared alarm when the site returns in the same epoch was not tried.
+
+**More than 64 senders at a relay** (`ARelayReportsEveryCrash`). Not attempted. A fix must give each site its number of senders at
+commissioning, and refuse a city that exceeds the controller's memory.
+
+**A clock that is behind** (`AStatusFromAClock`). A single status cannot tell it from a delay. A fix needs a round trip or an age that each relay adds to.
+Neither was attempted.
+
+**`rotate-keys` keeps `root.key` and the copy key** (`test_a_rotation_replaces`). Not attempted. The copy key authenticates the order copies in
+the gateways' logs and their replicas, from which a lost store is rebuilt, so those must be signed again before it is dropped. A new root cannot
+be rolled out in secret after a leak, because each file travels under link keys that derive from the old root. That needs a key exchange.
