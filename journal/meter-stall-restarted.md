@@ -8,6 +8,6 @@
 
 **Fix.** Only a confirmed rise, a level under the crest, or over 30 s without a plausible level restarts it.
 
-**Test.** `Metering.ImplausibleLevelSamplesDoNotHideAStall` and `BlipsDoNotHideAStall`.
+**Test.** `StationTest.SingleInvalidLevelsDoNotHideAStalledMeter`, `Metering.ImplausibleLevelSamplesDoNotHideAStall` and `BlipsDoNotHideAStall`.
 
 **Cost.** None.

@@ -500,6 +500,42 @@ TEST_F(Metering, BlipsDoNotHideAStall) {
 
 using MeteringKnownBugs = Metering;
 
+// A surge and a restored count give the same readings.
+TEST_F(MeteringKnownBugs, APlausibleWrongValueWithinASpillStaysBooked) {
+  const Script error = make_steps({{0, 0}, {1000, 65'536}, {1400, 0}});
+  run_boot([&](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s) + error(time_s); },
+           3000);
+  EXPECT_TRUE(ledger.has_unknown_volume());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ledger.total_ml, 36'000'000), "total_ml");
+  EXPECT_LE(ledger.total_ml, 36'000'000 + 65'536'000);
+}
+
+// A spill between the commissioning and the first boot gives the same reading.
+TEST_F(MeteringKnownBugs, AWrongOffsetAtTheFirstReadingIsBooked) {
+  point.offset = -4995;
+  run_boot(make_steps({{0, kInitialLitres}}), 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "5000000");
+}
+
+// A spill of one step and a reset give the same readings.
+TEST_F(MeteringKnownBugs, APlausibleWrongValueOnACountOfZeroStaysBooked) {
+  point.offset = 0;
+  run_boot(make_steps({{0, 0}, {300, 65'536}, {400, 0}}), 600);
+  EXPECT_TRUE(ledger.has_unknown_volume());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "65536000");
+}
+
+// A restored count and two spills give the same readings.
+TEST_F(MeteringKnownBugs, APlausibleWrongValueThatIsLowAndCountsHasItsEndBooked) {
+  run_boot(make_steps({{0, kInitialLitres},
+                       {100, kInitialLitres - 65'536},
+                       {200, kInitialLitres - 64'536},
+                       {400, kInitialLitres + 1000}}),
+           600);
+  EXPECT_TRUE(ledger.has_unknown_volume());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 1'000'000), "66536000");
+}
+
 // A spill of one step gives the same readings.
 TEST_F(MeteringKnownBugs, APlausibleWrongValueThatNeverEndsIsBooked) {
   run_boot(make_steps({{0, kInitialLitres}, {300, kInitialLitres + 65'536}}), 600);

@@ -1,0 +1,18 @@
+# Meter faults that the readings cannot show
+
+Each open fault has the same samples as a history with another true volume, so no rule on them is right for both. `MeteringKnownBugs` has the tests.
+
+| fault | has the readings of | to mark it would also mark |
+| --- | --- | --- |
+| a plausible wrong value that never ends | a spill within one refresh | every short spill |
+| a wrong value within a spill | a surge, and then a restored count | true water before any restored count |
+| a wrong `offset` at the first reading | a spill since the commissioning | that spill |
+| a wrong value on a count of 0 | a spill of one step, and then a reset | that spill, which a reset must not erase |
+| a low value that moves with the count, and ends | a restored count and two spills | the first larger step after any restored count |
+| a first reset that a spill makes up for in an outage | a smaller spill | every spill across a restart |
+| a clock that is set forward across a reboot | an outage of that length | the same |
+
+One fix was built and dropped. It took a fall off an earlier step that had over twice the flow of its neighbours. That gave the true total for a wrong value within a spill,
+but took 56 m3 off a step that had no fault in seed 6 of `fault_search --devices --family standard`.
+
+A running controller does see the step of its clock. Taking it off the duration was rejected: a machine that boots at its last saved time makes up a true outage by that step.
