@@ -41,3 +41,4 @@ Lowering a site's depth before leaving it to the model was not tried again, sinc
 **Cost.** Most of the saving: see [control](../docs/control.md#results). Commissioning simulates 3 h more for each round of the trial.
 
 **Tests.** `StorageTrial` and `test_a_cloudburst_after_moderate_rain_floods_no_street`. `steep/60/60010` still adds 2.4 m3 against a limit of 1.6, and stays in `test_known_harm`.
+So does the worst unseen city, `retrofit-town/60/91044`, which adds 107 m3, and none with a design storm of 85 mm/h.
