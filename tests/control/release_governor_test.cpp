@@ -82,13 +82,14 @@ TEST_F(FullReachGovernorTest, P4ADrawdownAddsToTheExcessAndBacksNoRelease) {
   EXPECT_LE(get_governor().get_max_flow_m3s(), steady_m3s);
 }
 
-// The trial run had the mean tide, at which 1.5 m of backwater passed only the dry-weather flow.
-TEST(GateGroup, P4OpenGatesAreMeteredUnderADryWeatherDepthOfBackwater) {
+// The trial run had the mean tide, at which a backwater of `dry_depth_m` passed only `dry_flow_m3s`.
+void expect_open_gate_metered(float dry_depth_m, float dry_flow_m3s) {
   const std::array gates{make_gate()};
   SiteConfig config = make_tank_config(gates);
-  config.reach.dry_depth_m = 1.5F;
-  config.reach.low_depth_m = 1.45F;
-  config.reach.outflows_m3s.values.fill(config.reach.dry_flow_m3s);
+  config.reach.dry_depth_m = dry_depth_m;
+  config.reach.low_depth_m = dry_depth_m;
+  config.reach.dry_flow_m3s = dry_flow_m3s;
+  config.reach.outflows_m3s.values.fill(0.02F);
   const ReachConstants reach(config);
   const std::array readings{ActuatorReading{.position = 1, .target = 1}};
   const Sample sample{.depth_m = 0.5F, .actuators = readings};
@@ -97,6 +98,12 @@ TEST(GateGroup, P4OpenGatesAreMeteredUnderADryWeatherDepthOfBackwater) {
   const DriveInput input{reach, sample, state, plan, 10, false};
   EXPECT_FLOAT_EQ(GateGroup(input, 1).get_present_flow_m3s(), state.outflow_m3s);
 }
+
+TEST(GateGroup, P4OpenGatesAreMeteredUnderADryWeatherDepthOfBackwater) {
+  expect_open_gate_metered(0.9F, 0.02F);
+}
+
+TEST(GateGroup, P4AThrottleThatIsSubmergedInDryWeatherIsMetered) { expect_open_gate_metered(1.5F, 1); }
 
 }  // namespace
 }  // namespace stormmesh::test
