@@ -262,7 +262,8 @@ void Archive::store_site(int64_t now_ms, SiteIndex index) {
   }
   catch_up_.update_site(now_ms, index, {site.log.get_last_key(), changes.has_changed_gaps});
   statuses_.update_log(now_ms, index, site.log.get_final_epoch(), site.log.is_complete());
-  receipts_.update_site(now_ms, index, get_receipt_key(now_ms, index), std::exchange(site.progress, {}));
+  receipts_.update_site(now_ms, index, get_receipt_key(now_ms, index), std::exchange(site.progress, {}),
+                        catch_up_.lacks_gateway_log(index));
   site.is_changed = false;
 }
 

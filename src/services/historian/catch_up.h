@@ -45,6 +45,9 @@ class CatchUp {
   int64_t get_heartbeat_ms() const { return heartbeat_ms_; }
 
   CatchUpStage get_stage(SiteIndex site) const { return statuses_.get_stage(site); }
+  bool lacks_gateway_log(SiteIndex site) const {
+    return catalogue_[site].is_gateway && sites_.contains(site);
+  }
   // As of the last heartbeat: whether a site is lacking that is not known to be unreachable.
   bool is_catching_up() const { return is_catching_up_; }
   // Whether the site has not reached `stage`, and is not known to be unreachable or unable to upload.

@@ -17,7 +17,7 @@ constexpr uint8_t kMaxAttemptCount = 10;
 }  // namespace
 
 void ReceiptScheduler::update_site(int64_t now_ms, SiteIndex site, RecordKey last_key,
-                                   const std::optional<UploadProgress>& progress) {
+                                   const std::optional<UploadProgress>& progress, bool is_awaited_gateway) {
   // A site whose epoch is below a stored one learns from the receipt that it must boot again.
   const bool needs_receipt =
       progress && (progress->needs_receipt || progress->last_key.epoch < last_key.epoch);
@@ -29,7 +29,8 @@ void ReceiptScheduler::update_site(int64_t now_ms, SiteIndex site, RecordKey las
   Request& request = entry->second;
   if (request.last_key != last_key || request.resend_ms == INT64_MAX) {
     request.last_key = last_key;
-    request.resend_ms = now_ms + kStallTimeoutMs;
+    // A gateway may have sent them to an earlier boot. It must be asked before CatchUp stops waiting for it.
+    request.resend_ms = now_ms + (is_awaited_gateway ? kRetryPeriodMs : kStallTimeoutMs);
   }
   if (progress) {
     request.expected_key = progress->last_key;

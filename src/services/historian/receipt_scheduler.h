@@ -15,7 +15,7 @@ class ReceiptScheduler {
   // Call after each commit that changed the site. `last_key` is that of its stored log, and `progress` is
   // from a status that has just arrived.
   void update_site(int64_t now_ms, SiteIndex site, RecordKey last_key,
-                   const std::optional<UploadProgress>& progress);
+                   const std::optional<UploadProgress>& progress, bool is_awaited_gateway);
   // Asks the site at once for the records after `last_key`, if its item with `rejected_key` was among them.
   void request_records(int64_t now_ms, SiteIndex site, RecordKey last_key, RecordKey rejected_key);
 
