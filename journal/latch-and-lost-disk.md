@@ -12,6 +12,8 @@ booted with zeroed words beside a retained key, and has logged no order since it
 
 **Rejected.** Taking all zeroed words after a disk loss for a latch would supersede the first override of every actuator.
 
-**Cost.** A site with a new PLC and a new disk that commands the PLC and boots again before the override arrives refuses it too.
+**A bug of the fix, still open.** A site with a new PLC and a new disk that commands the PLC and boots again before the override arrives
+refuses it too: `AnOverrideOutlastsASecondBootWithANewPlcAndDisk`. Its first boot logs an empty module in both cases, so a fix needs a record
+that the PLC had no key. An override that resumes after a latch is the worse of the two.
 
 **Tests.** `UnseenLatch.ZeroedOrdersEndAnOverrideAtAControllerWithAnEmptyOrOldDisk` and `UnseenLatch.AnEmptyDiskAloneEndsNoOverride`.
