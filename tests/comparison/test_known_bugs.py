@@ -54,12 +54,3 @@ def test_little_is_left_to_gain_from_a_small_tank_upstream():
     assert gain_fraction < 0.7
     if gain_fraction > 0.1:
         pytest.fail(f"possible_gain_m3 is {gain_fraction:.0%} of the spill under passive")
-
-
-def test_an_open_gate_does_not_flood_a_manhole_that_has_no_other_link():
-    model = (TANK_MODEL + "[JUNCTIONS]\nJ1 18 2\n[CONDUITS]\nC1 J1 T1 257 0.013 0 0\n"
-             "[XSECTIONS]\nC1 CIRCULAR 2 0 0 0\n[DWF]\nJ1 FLOW 1.2\n")
-    water = run_scenario(write_scenario(model=model, sites="J1,C1,\n"), "--policy", "passive")
-    assert water["flood_ml"] < 0.4 * water["inflow_ml"]
-    if water["flood_ml"] > 0:
-        pytest.fail(f"{water['flood_ml'] / 1e6:.0f} m3 flooded")

@@ -251,3 +251,11 @@ def test_dry_weather_counts_the_rain_after_its_monthly_factor(may_factor, june_f
     run_program("report", "run", "--no-baselines")
     with open("run/spills.csv", newline="") as file:
         assert [row["dry_weather"] for row in csv.DictReader(file)] == [expected]
+
+
+@pytest.mark.parametrize("flow_m3s", [0.5, 1.2, 4])
+def test_an_open_gate_does_not_flood_a_manhole_that_has_no_other_link(flow_m3s):
+    model = (TANK_MODEL + "[JUNCTIONS]\nJ1 18 2\n[CONDUITS]\nC1 J1 T1 257 0.013 0 0\n"
+             f"[XSECTIONS]\nC1 CIRCULAR 2 0 0 0\n[DWF]\nJ1 FLOW {flow_m3s}\n")
+    run_program("run", write_scenario(model=model, sites="J1,C1,\n"), "--policy", "passive", "--out", "run")
+    assert json.loads(Path("run/summary.json").read_text())["water"]["flood_ml"] == 0

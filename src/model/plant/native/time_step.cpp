@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "model/plant/native/area_profile.h"
 #include "model/plant/native/conduit_properties.h"
@@ -14,6 +15,9 @@ constexpr std::array<int64_t, 4> kStepsMs{2500, 1250, 1000, 500};
 // Of the conduits' total volume, and of their total length with every node surcharged.
 constexpr double kMaxAddedStorage = 0.01;
 constexpr double kMaxAddedInertia = 1.0;
+// Of the time in which a node's level settles behind its orifice. At about twice this, the level that links
+// see falls below the crest, which stops the flow for a step and floods the node.
+constexpr double kMaxSettlingTimeCount = 3;
 
 // Each node's link count over its surface area at the rim.
 std::vector<double> compute_stiffnesses(const City& city, const Sections& sections, double step_s) {
@@ -26,6 +30,22 @@ std::vector<double> compute_stiffnesses(const City& city, const Sections& sectio
     }
   }
   return stiffnesses;
+}
+
+// Takes each side orifice half full.
+bool resolves_orifices(const City& city, const Sections& sections, double step_s) {
+  return std::ranges::all_of(city.model.links, [&](const Link& link) {
+    if (link.kind != LinkKind::kOrifice || link.orifice.is_bottom ||
+        city.model.nodes[link.from_node].kind == NodeKind::kOutfall) {
+      return true;
+    }
+    const double head_m = link.section.full_depth_m / 2;
+    const double conductance_m2s =
+        link.orifice.discharge_coefficient * link.section.max_width_m * std::sqrt(2 * kGravityMps2 * head_m);
+    return conductance_m2s * step_s <=
+           kMaxSettlingTimeCount * AreaProfile(city, sections, link.from_node, step_s)
+                                       .compute_area_m2(link.from_offset_m + head_m);
+  });
 }
 
 bool is_step_accurate(const City& city, const Sections& sections,
@@ -58,7 +78,8 @@ int64_t choose_step_ms(const City& city, const Sections& sections) {
     }
   }
   return *std::find_if(kStepsMs.begin(), kStepsMs.end() - 1, [&](int64_t step_ms) {
-    return is_step_accurate(city, sections, conduits, step_ms / 1000.0);
+    return is_step_accurate(city, sections, conduits, step_ms / 1000.0) &&
+           resolves_orifices(city, sections, step_ms / 1000.0);
   });
 }
 
