@@ -7,9 +7,9 @@ in two minutes.
 
 **Cause.** Six jumps in a row counted as a fault, in whichever direction.
 
-**Fix.** Jumps alone raise the alarm after 60 s, when they have let the watchdog expire, which is what the alarm reports. The guard acts on none of them, as before.
-Exempting jumps that all go one way had left both alarms as they were.
+**Fix.** Jumps raise the alarm after 30 s, unless every reading stays over 0.5 m beyond the first, on one side. Such a surge has 60 s, when it has let the watchdog expire. The guard acts on no jump, as before.
+Exempting only jumps that all go one way had left both alarms as they were. So did, for one, a net change of over half the travel. Giving every run of jumps 60 s reported an erratic gauge late.
 
-**Tests.** `StationTest.ALongSurgeRaisesNoSensorAlarm` and `AnErraticLevel*`.
+**Tests.** `StationTest.ALongSurgeRaisesNoSensorAlarm`, `AnErraticLevel*` and `JumpsInOneDirection*`.
 
-**Cost.** An erratic gauge is reported 30 s later.
+**Cost.** A gauge whose wrong readings stay on one side of the first, also by chance, is reported up to 30 s later.

@@ -15,7 +15,8 @@ The guard leaves such a pump alone for 15 s after a start or stop, and for as lo
 
 ## Tests
 
-`OwnLogicTest.ATakeoverWhileTheFeedbackLagsDoesNotSwitchThePumpBack`.
+`OwnLogicTest.ATakeoverWhileTheFeedbackLagsDoesNotSwitchThePumpBack`. `GuardTest.TakesOverARestingPump*` used to demand a takeover after 10 s.
+`OwnLogicTest.APumpThatStillSeemsAtRest*` shows that this stops a pump in its minimum run, so the former now checks both ends of the wait to the millisecond.
 
 ## Cost
 

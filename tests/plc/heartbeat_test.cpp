@@ -94,6 +94,29 @@ TEST_F(HeartbeatTest, TheWatchdogExpiresWhenAFrozenLevelBecomesSuspect) {
   EXPECT_LE(measure_dry_run_s(), 80);
 }
 
+TEST_F(HeartbeatTest, CommandsOnAFrozenLevelDoNotRestartTheWatchdog) {
+  for (const uint8_t commanded_index : {0, 1}) {
+    medium.erase();
+    create_station(2);
+    start_driven_pumps();
+    plc->frozen_level_m = 0.4F;
+    plc->level_m = kDryLevelM;
+    run_for(55s);
+    store_override(commanded_index, commanded_index == 0 ? 0.5F : 0);
+    EXPECT_LE(55 + measure_dry_run_s(), 80) << int{commanded_index};
+  }
+}
+
+TEST_F(HeartbeatTest, TheLastPumpStillStopsOnALevelThatRepeats) {
+  create_station();
+  start_driven_pumps();
+  run_for(60s);
+  plc->frozen_level_m = 0.4F;
+  run_for(35s);
+  store_override(0, 0);
+  EXPECT_TRUE(run_until(15s, [&] { return !plc->pumps[0].is_running; }));
+}
+
 TEST_F(HeartbeatTest, OccasionalInvalidReadingsDoNotHideAFrozenLevel) {
   create_station();
   start_driven_pumps();

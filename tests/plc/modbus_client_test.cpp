@@ -10,7 +10,7 @@
 namespace stormmesh {
 namespace {
 
-// An RTU server that answers in order. Each register holds its own address.
+// An RTU server that answers in order. It has only holding registers, and each holds its own address.
 class SerialServer final : public ModbusLink, public Clock {
  public:
   Instant read_time() override { return {}; }
@@ -20,9 +20,15 @@ class SerialServer final : public ModbusLink, public Clock {
     for (int index = 0; index < frame[5]; ++index) {
       response.insert(response.end(), {frame[2], static_cast<uint8_t>(frame[3] + index)});
     }
+    const bool is_supported = kTablesByFunctionCode.at(frame[1] - 1) == RegisterTable::kHolding;
+    if (!is_supported) {
+      response = {frame[0], static_cast<uint8_t>(frame[1] | kModbusExceptionBit), 1};
+    }
     const uint16_t checksum = boost::crc<16, 0x8005, 0xFFFF, 0, true, true>(response.data(), response.size());
     response.insert(response.end(), {static_cast<uint8_t>(checksum), static_cast<uint8_t>(checksum >> 8)});
-    responses_.push_back(response);
+    if (is_supported || !ignores_other_tables) {
+      responses_.push_back(response);
+    }
     input_.clear();
     return std::nullopt;
   }
@@ -51,7 +57,8 @@ class SerialServer final : public ModbusLink, public Clock {
   // The client's pause before its next sample, in which the server catches up.
   void discard_responses() { responses_.clear(); }
 
-  uint32_t stall_bits = 0;  // Bit i is set if the client's i-th wait from now times out.
+  bool ignores_other_tables = false;  // The standard demands an exception.
+  uint32_t stall_bits = 0;            // Bit i is set if the client's i-th wait from now times out.
 
  private:
   std::deque<std::vector<uint8_t>> responses_;
@@ -90,15 +97,63 @@ TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsAResponse) {
   }
 }
 
-// An expected failure: no read of this map has a response of another size.
-TEST(ModbusClientTest, TwoStallsShiftAResponseIfEveryReadHasOneRegister) {
+// Reads 24 single registers, and returns how many reads gave another register's value.
+int count_shifted_reads(ModbusClient& client) {
+  int shifted_count = 0;
+  for (uint16_t address = 0; address < 24; ++address) {
+    uint16_t value = 0;
+    shifted_count +=
+        !client.read_registers(RegisterTable::kHolding, address, {&value, 1}) && value != address ? 1 : 0;
+  }
+  return shifted_count;
+}
+
+TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsAResponseIfEveryReadHasOneRegister) {
+  for (uint32_t stall_bits = 0; stall_bits < 4096; ++stall_bits) {
+    SerialServer server;
+    ModbusClient client(server, server, ModbusFraming::kRtu, 1);
+    server.stall_bits = 0b101;
+    ASSERT_EQ(count_shifted_reads(client), 0);
+    server.stall_bits = stall_bits;
+    ASSERT_EQ(count_shifted_reads(client), 0) << "stall_bits " << stall_bits;
+    server.discard_responses();
+    uint16_t value = 0;
+    ASSERT_FALSE(client.read_registers(RegisterTable::kHolding, 30, {&value, 1}));
+    ASSERT_EQ(value, 30);
+  }
+}
+
+// Stalls one read, and returns how many samples fail, up to 1,000.
+int count_failures_after_stall(SerialServer& server, ModbusClient& client) {
+  server.stall_bits = 1;
+  int failure_count = 0;
+  uint16_t value = 0;
+  while (failure_count < 1000 && client.read_registers(RegisterTable::kHolding, 0, {&value, 1})) {
+    ++failure_count;
+    server.discard_responses();
+  }
+  return failure_count;
+}
+
+TEST(ModbusClientTest, ReadsResumeIfAServerIsReplacedByOneThatIgnoresOtherTables) {
   SerialServer server;
   ModbusClient client(server, server, ModbusFraming::kRtu, 1);
-  uint16_t value = 0;
+  EXPECT_EQ(count_failures_after_stall(server, client), 1);
+  server.ignores_other_tables = true;
+  EXPECT_EQ(count_failures_after_stall(server, client), 121);
+  EXPECT_EQ(count_failures_after_stall(server, client), 5);
+  EXPECT_EQ(count_failures_after_stall(server, client), 1);
+}
+
+// An expected failure: no request gets a response of another size or function code.
+TEST(ModbusClientTest, TwoStallsShiftAResponseIfTheServerIgnoresOtherTables) {
+  SerialServer server;
+  server.ignores_other_tables = true;
+  ModbusClient client(server, server, ModbusFraming::kRtu, 1);
+  server.stall_bits = 1;
+  ASSERT_EQ(count_shifted_reads(client), 0);
   server.stall_bits = 0b101;
-  ASSERT_TRUE(client.read_registers(RegisterTable::kHolding, 20, {&value, 1}));
-  const bool has_failed = client.read_registers(RegisterTable::kHolding, 30, {&value, 1}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_failed || value == 30), "has_failed");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_shifted_reads(client), 0), "count_shifted_reads");
 }
 
 }  // namespace

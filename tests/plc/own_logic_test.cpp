@@ -118,6 +118,20 @@ TEST_F(OwnLogicTest, APumpWithoutStartsGoesToItAboveTheFloodLevel) {
   EXPECT_THAT(list_alarm_changes(AlarmCode::kHardwareTrip), ElementsAre(1, 0));
 }
 
+TEST_F(OwnLogicTest, APumpThatStillSeemsAtRest10SecondsAfterItsStartKeepsItsMinimumRun) {
+  for (const Duration delay : {1s, 6s}) {
+    medium.erase();
+    create_uncontrolled_station();
+    plc->pumps[0].feedback_delay = 14s;
+    boot_controller();
+    run_for(200s - delay);
+    plc->level_m = 1.51F;
+    run_for(9s);
+    store_override(0, 1);
+    EXPECT_FALSE(run_until(49s, [&] { return !plc->pumps[0].is_running; })) << delay.count();
+  }
+}
+
 TEST_F(OwnLogicTest, ATakeoverWhileTheFeedbackLagsDoesNotSwitchThePumpBack) {
   for (const bool is_start : {false, true}) {
     for (const Duration ramp : {15s, 45s}) {

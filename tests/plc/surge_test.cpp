@@ -20,15 +20,40 @@ TEST_F(StationTest, ALongSurgeRaisesNoSensorAlarm) {
   EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), testing::IsEmpty());
 }
 
-TEST_F(StationTest, AnErraticLevelRaisesTheSensorAlarmByTheTimeTheWatchdogExpires) {
+TEST_F(StationTest, ASurgeThatFallsBackPartOfTheWayRaisesNoSensorAlarm) {
   create_station();
+  config.sensor_range_m = 10;
   start_driven_pumps();
-  plc->is_level_invalid = [&] {
-    plc->level_error_m = 1 + static_cast<float>(plc->now_ms / kSamplePeriod.count() % 3);
-    return false;
-  };
-  ASSERT_TRUE(run_until(65s, [&] { return !plc->pumps[0].is_driven; }));
-  run_for(kSamplePeriod);
+  for (const float level_m : {1.1F, 3.1F, 4.1F, 3.3F, 2.5F, 3.7F, 5.0F}) {
+    plc->level_m = level_m;
+    run_for(kSamplePeriod);
+  }
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), testing::IsEmpty());
+}
+
+TEST_F(StationTest, AnErraticLevelRaisesTheSensorAlarmWithin30Seconds) {
+  for (const int64_t phase : {0, 1, 2}) {
+    medium.erase();
+    create_station();
+    start_driven_pumps();
+    plc->is_level_invalid = [&] {
+      plc->level_error_m = 1 + static_cast<float>((plc->now_ms / kSamplePeriod.count() + phase) % 3);
+      return false;
+    };
+    run_for(30s);
+    EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), testing::ElementsAre(1)) << phase;
+    EXPECT_TRUE(run_until(35s, [&] { return !plc->pumps[0].is_driven; })) << phase;
+  }
+}
+
+TEST_F(StationTest, JumpsInOneDirectionRaiseTheSensorAlarmByTheTimeTheWatchdogExpires) {
+  create_station();
+  config.sensor_range_m = 10;
+  start_driven_pumps();
+  for (int index = 0; index < 12; ++index) {
+    plc->level_error_m += 0.7F;
+    run_for(kSamplePeriod);
+  }
   EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), testing::ElementsAre(1));
 }
 

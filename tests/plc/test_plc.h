@@ -26,7 +26,8 @@ class TestPlc final : public ModbusLink, public Clock {
     bool is_stuck = false;
     bool ignores_commands = false;
     float feedback_offset = 0;
-    Duration feedback_ramp{0};  // From a start or a stop until the feedback has followed.
+    Duration feedback_ramp{0};   // From a start or a stop until the feedback has followed.
+    Duration feedback_delay{0};  // From a start until the feedback leaves 0.
     int64_t change_ms = kNeverMs;
     int64_t run_state_ms = kNeverMs;
     std::vector<int64_t> counted_starts_ms;
@@ -172,8 +173,10 @@ class TestPlc final : public ModbusLink, public Clock {
                                       ? 1
                                       : convert_to_seconds(Duration(now_ms - pump.run_state_ms)) /
                                             convert_to_seconds(pump.feedback_ramp);
+      const float running_feedback =
+          Duration(now_ms - pump.run_state_ms) < pump.feedback_delay ? 0 : ramp_fraction;
       store_value(map.actuators[index].position.address,
-                  pump.is_running ? ramp_fraction : std::max(1 - ramp_fraction, pump.feedback_offset));
+                  pump.is_running ? running_feedback : std::max(1 - ramp_fraction, pump.feedback_offset));
       store_value(map.actuators[index].downstream_level.value_or(RegisterPoint{}).address, 0.02F + noise_m);
       store_value(get_address(kFirstStatusOffset + index++ * kStatusRegisterCount), pump.status);
     }

@@ -196,12 +196,21 @@ TEST_F(GuardTest, PumpDoesNotStartDry) {
   EXPECT_FALSE(validate({.setting = 1, .reason = Reason::kOverride}));
 }
 
+// In the first 15 s, a pump that has just started and whose feedback lags gives the same reading.
 TEST_F(GuardTest, TakesOverARestingPumpAsItStandsOnceItsFeedbackHasFollowed) {
-  use_pump(false, 10s);
   reading.is_driven = false;
-  EXPECT_FALSE(validate({.setting = 1}));
-  use_pump(false, 15s);
-  EXPECT_EQ(validate({.setting = 1}).value_or(Command{.value = 1}).value, 0);
+  for (const Duration rest : {0ms, 10'000ms, 14'999ms}) {
+    use_pump(false, rest);
+    EXPECT_FALSE(validate({.setting = 1})) << rest.count();
+  }
+  for (const Duration rest : {15'000ms, 30'000ms, 59'999ms}) {
+    use_pump(false, rest);
+    const Command command = validate({.setting = 1}).value_or(Command{.value = 1});
+    EXPECT_EQ(command.value, 0) << rest.count();
+    EXPECT_EQ(command.reason, Reason::kSafety) << rest.count();
+  }
+  use_pump(false, 60s);
+  EXPECT_EQ(validate({.setting = 1}).value_or(Command{}).value, 1);
 }
 
 TEST_F(GuardTest, LeavesAMinimumRunToTheHardwareThatStartedIt) {

@@ -14,8 +14,16 @@ constexpr size_t kChecksumByteCount = 2;
 constexpr size_t kResponseHeadSize = 2;
 // Function code, address and count.
 constexpr size_t kWriteResponseSize = 5;
+// The codes up to this one refuse a function, an address or a value.
+constexpr uint8_t kIllegalValueCode = 3;
 constexpr uint8_t kServerBusyCode = 6;
 constexpr uint8_t kGatewayTimeoutCode = 11;
+
+// A server that has answered none of this many markers is taken to ignore them. Each costs a sample, and
+// together they stay under the 30 s of AlarmCode::kPlcFailure.
+constexpr uint32_t kMaxUnansweredMarkerCount = 4;
+// One that has answered a marker may have been replaced, after this many in a row: 10 minutes of samples.
+constexpr uint32_t kMaxStalledMarkerCount = 120;
 
 // The gap doubles between these two.
 constexpr Duration kFirstLearnedGap{25};
@@ -74,8 +82,9 @@ void ModbusClient::start_cycle() {
 std::optional<PlcFault> ModbusClient::read_registers(RegisterTable table, uint16_t address,
                                                      std::span<uint16_t> registers) {
   const RequestRange request{table, false, address, static_cast<uint16_t>(registers.size())};
+  used_function_codes_[get_function_code(request)] = true;
   std::optional<PlcFault> fault = flush_late_responses(request);
-  fault = fault ? fault : run_request(request, {}, Instant::max());
+  fault = fault ? fault : run_mapped_read(request);
   if (!fault && count_data_bytes(request) > count_data_bytes(longest_read_)) {
     longest_read_ = request;
   }
@@ -93,15 +102,56 @@ std::optional<PlcFault> ModbusClient::flush_late_responses(const RequestRange& r
     return std::nullopt;
   }
   RequestRange probe = count_data_bytes(request) > count_data_bytes(longest_read_) ? request : longest_read_;
+  const bool has_long_read = probe.count > 2;
   while (probe.count > 0 && late_sizes_[count_data_bytes(probe)]) {
     probe.count -= probe.count > 2 ? 2 : 1;  // Some servers refuse half of a 32-bit value.
   }
-  // Without a size left, only the check for silence remains.
-  if (probe.count == 0) {
-    late_sizes_.reset();
-    return std::nullopt;
+  if (probe.count > 0) {
+    return run_mapped_read(probe);
   }
-  return run_request(probe, {}, Instant::max());
+  const bool may_answer_marker =
+      unanswered_marker_count_ < (has_answered_marker_ ? kMaxStalledMarkerCount : kMaxUnansweredMarkerCount);
+  for (size_t code = kTablesByFunctionCode.size(); code > 0 && !has_long_read && may_answer_marker; --code) {
+    if (!used_function_codes_[code]) {
+      return flush_with_marker(request, kTablesByFunctionCode[code - 1]);
+    }
+  }
+  // Only the check for silence remains.
+  late_sizes_.reset();
+  return std::nullopt;
+}
+
+// A marker is a read of a table that the map does not use. Even its refusal has a function code that no late
+// response has.
+std::optional<PlcFault> ModbusClient::flush_with_marker(const RequestRange& request, RegisterTable table) {
+  const auto late_sizes = late_sizes_;
+  // The response to an earlier marker would prove nothing. Any response to a mapped read comes after it.
+  std::optional<PlcFault> fault =
+      late_marker_ == LateMarker::kBeforeMappedRead ? run_mapped_read(request) : std::nullopt;
+  if (!fault) {
+    fault = run_request({table, false, request.address, 1}, {}, Instant::max());
+    if (!fault || (fault->error == PlcError::kException && fault->value <= kIllegalValueCode)) {
+      has_answered_marker_ = true;
+      unanswered_marker_count_ = 0;
+      late_sizes_.reset();
+      return std::nullopt;
+    }
+    late_marker_ = LateMarker::kAfterMappedReads;
+    unanswered_marker_count_ += fault->error == PlcError::kLateResponse ? 0 : 1;
+  }
+  late_sizes_ = late_sizes;
+  return fault;
+}
+
+std::optional<PlcFault> ModbusClient::run_mapped_read(const RequestRange& request) {
+  const std::optional<PlcFault> fault = run_request(request, {}, Instant::max());
+  if (!fault && unanswered_marker_count_ == kMaxStalledMarkerCount) {
+    has_answered_marker_ = false;
+    unanswered_marker_count_ = 0;
+  }
+  late_marker_ =
+      fault && late_marker_ != LateMarker::kNone ? LateMarker::kBeforeMappedRead : LateMarker::kNone;
+  return fault;
 }
 
 std::optional<PlcFault> ModbusClient::write_registers(uint16_t address, std::span<const uint16_t> registers,

@@ -72,7 +72,12 @@ class ModbusClient {
   bool has_overrun_server() const { return cycles_since_overrun_ == 0; }
 
  private:
+  // Where the response to a marker may still arrive, among those to mapped reads.
+  enum class LateMarker : uint8_t { kNone, kAfterMappedReads, kBeforeMappedRead };
+
   std::optional<PlcFault> flush_late_responses(const RequestRange& request);
+  std::optional<PlcFault> flush_with_marker(const RequestRange& request, RegisterTable table);
+  std::optional<PlcFault> run_mapped_read(const RequestRange& request);
   std::optional<PlcFault> run_request(const RequestRange& request, std::span<const uint16_t> values,
                                       Instant deadline);
   std::optional<PlcFault> exchange_frames(const RequestRange& request, std::span<const uint16_t> values,
@@ -98,7 +103,11 @@ class ModbusClient {
   bool may_have_late_response_ = true;  // RTU only. The previous process may have left a request unanswered.
   // RTU only. By the number of their data bytes: the responses to reads that may still arrive.
   std::bitset<2 * kMaxReadCount + 1> late_sizes_;
-  RequestRange longest_read_;  // Of those that have succeeded.
+  RequestRange longest_read_;                                          // Of those that have succeeded.
+  std::bitset<kTablesByFunctionCode.size() + 1> used_function_codes_;  // By mapped reads.
+  uint32_t unanswered_marker_count_ = 0;
+  bool has_answered_marker_ = false;
+  LateMarker late_marker_ = LateMarker::kNone;
   uint32_t cycles_since_overrun_ = UINT32_MAX / 2;
   uint32_t cycles_since_gap_change_ = 0;
   bool has_gap_decreased_ = false;  // At its last change.

@@ -42,6 +42,20 @@ bool was_taken_over(const EventLog& log, const ActuatorReading& reading) {
                                  : reason == Reason::kMesh || reason == Reason::kOverride;
 }
 
+// Whether a driven pump would still run after `request` for the actuator at `actuator_index`.
+bool leaves_pump_running(const SiteConfig& config, const Sample& sample, size_t actuator_index,
+                         const Request& request) {
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const ActuatorReading& reading = sample.actuators[index];
+    const bool is_run_ending = index == actuator_index && (request.is_for_hardware || request.setting == 0);
+    if (config.actuators[index].limits.kind == ActuatorKind::kPump && reading.is_driven &&
+        !reading.is_locked_out && is_pump_running(reading) && !is_run_ending) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool sets_latch(const Request& request, const ActuatorReading& reading) {
   return request.order_update && request.order_update->kind == CommandKind::kLockout &&
          !reading.is_locked_out;
@@ -174,9 +188,10 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
     actuator.is_urgent = sets_latch(request, reading) ||
                          (basis.is_plausible && !reading.is_locked_out &&
                           ((unresponsive >> index & 1U) != 0 || guard_.is_outside_limits(index, sample)));
+    const bool may_run_dry = basis.is_sticking && leaves_pump_running(config_, sample, index, request);
     // Any applied command, an order too, would restart the watchdog that an unguarded actuator needs to
     // expire.
-    if ((unresponsive != 0 || is_driving_blind) && !actuator.is_urgent) {
+    if ((unresponsive != 0 || is_driving_blind || may_run_dry) && !actuator.is_urgent) {
       continue;
     }
     const bool has_returned = ((unavailable_ & ~status.unavailable) >> index & 1U) != 0;

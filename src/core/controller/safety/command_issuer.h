@@ -27,6 +27,7 @@ struct DecisionBasis {
   Instant sampled_at;
   Duration sample_age;
   bool is_plausible;
+  bool is_sticking;  // See SensorMonitor.
   const MeshView& view;
 };
 

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "core/controller/safety/pump_state.h"
 #include "core/controller/safety/sensor_monitor.h"
 #include "core/protocol/control_frame.h"
 #include "core/protocol/site_config.h"
@@ -108,8 +109,11 @@ class DriftMonitor {
     }
     reads_low_ &= !(are_all_peers_dry && unclipped_count_ > kDailyCheckCount);
 
+    // The outlet's dry-weather level includes a pump's run, so it cannot show that a run carries storm water.
+    const int remaining_count = has_running_pump(config, sample) ? std::max(storm_run_count_ - 1, 0) : 0;
+    storm_run_count_ = has_dry_inflow ? remaining_count : kSuspectCheckCount;
     // A pump's run may raise one reading, so the outlet counts as dry for one more check.
-    const bool is_outlet_dry = excess_m <= 0 || was_outlet_dry_;
+    const bool is_outlet_dry = (excess_m <= 0 || was_outlet_dry_) && storm_run_count_ == 0;
     was_outlet_dry_ = excess_m <= 0;
     const bool can_confirm = has_dry_inflow && !reads_low_;
     return FrameSensorCheck{
@@ -129,6 +133,16 @@ class DriftMonitor {
   static constexpr float kMaxDryExcessM = 0.5F;
   static constexpr float kMinDriftM = 0.2F;
   static constexpr float kNoiseFactor = 5;
+
+  static bool has_running_pump(const SiteConfig& config, const Sample& sample) {
+    for (size_t index = 0; index < std::min(config.actuators.size(), sample.actuators.size()); ++index) {
+      if (config.actuators[index].limits.kind == ActuatorKind::kPump &&
+          is_pump_running(sample.actuators[index])) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   void detect_clipping(const SiteConfig& config, float inlet_m, float outlet_m, float noise_m) {
     const ReachConfig& reach = config.reach;
@@ -150,6 +164,7 @@ class DriftMonitor {
   int normal_count_ = 0;        // Consecutive checks at dry-weather levels, while `reads_low_`.
   int unclipped_count_ = 0;     // Checks since the last clipping, while `reads_low_`.
   int symptom_free_count_ = 0;  // Consecutive checks that neither repeat the verdict nor may be in a storm.
+  int storm_run_count_ = 0;  // Checks for which pumps that have run since a storm inflow still count as wet.
   ClippingDetector inlet_;
   ClippingDetector outlet_;
   bool was_outlet_dry_ = false;

@@ -20,6 +20,8 @@ class SensorMonitor {
   static constexpr float kMinDetectableNoiseM = 0.002F;
   static constexpr uint32_t kMaxRepeatCount = 15;
   static constexpr uint32_t kMaxZeroRepeatCount = 60;
+  // A level that truly moves faster than this in one sample period is accepted a sample later.
+  static constexpr float kMaxStepM = 0.5F;
 
   explicit SensorMonitor(const SiteConfig& config)
       : spike_filter_(config.sensor_noise_m),
@@ -94,8 +96,6 @@ class SensorMonitor {
   bool is_stuck() const { return can_detect_stuck_ && repeat_count_ >= get_max_repeat_count(); }
   uint32_t get_max_repeat_count() const { return previous_m_ == 0 ? kMaxZeroRepeatCount : kMaxRepeatCount; }
 
-  // A level that truly moves faster than this in one sample period is accepted a sample later.
-  static constexpr float kMaxStepM = 0.5F;
   static constexpr uint8_t kMaxAlternationCount = 12;
   static constexpr float kNoiseMarginFactor = 10;
 
