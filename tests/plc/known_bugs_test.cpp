@@ -72,5 +72,22 @@ TEST_F(KnownBugTest, APowerCutLosesTheStartsThatNoControllerSaw) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(plc->pumps[0].start_count, 6), "7 vs 6");
 }
 
+// So many starts in so short a time pass for a retained count.
+TEST_F(KnownBugTest, APowerCutLosesStoredStartsBehindQuickNewOnes) {
+  create_station();
+  plc->pumps[0].counted_starts_ms.assign(3, plc->now_ms);
+  boot_controller();
+  run_for(60s);
+  plc->restart_program();
+  for (int index = 0; index < 6; ++index) {
+    plc->level_m = index % 2 == 0 ? 1.6F : 0.4F;
+    plc->advance_time(20s);
+  }
+  store_override(0, 1);
+  boot_controller();
+  run_for(120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(plc->pumps[0].start_count, 3), "4 vs 3");
+}
+
 }  // namespace
 }  // namespace stormmesh::test

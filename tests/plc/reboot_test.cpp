@@ -142,6 +142,35 @@ TEST_F(RebootTest, LostStartsOutlastAForwardStepOfTheClock) {
   EXPECT_EQ(plc->pumps[0].start_count, 6);
 }
 
+TEST_F(RebootTest, StartsThatThePlcLostUnderTheLastBootStillCount) {
+  request_starts(4);
+  plc->restart_program(5h);
+  request_starts(1);
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+TEST_F(RebootTest, StartsThatThePlcLostUnderTheLastBootAddToThoseBetweenTheBoots) {
+  request_starts(2);
+  plc->restart_program();
+  request_starts(1);
+  cycle_own_logic(2);
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+TEST_F(RebootTest, StartsOutlastAPowerCutThatSetsTheClockBack) {
+  plc->restart_program(30 * 24h);
+  request_starts(4);
+  plc->set_time_back(1000s);
+  plc->restart_program();
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
 TEST_F(RebootTest, TheRestAfterALongRunOutlastsAPowerCut) {
   start_driven_pumps();
   run_for(61min);

@@ -49,6 +49,9 @@ class TestPlc final : public ModbusLink, public Clock {
     run_scan(duration);
   }
 
+  // The controller's clock, between two of its boots.
+  void set_time_back(Duration step) { response_ms_ = now_ms -= step.count(); }
+
   void run_scan(Duration elapsed) {
     now_ms += elapsed.count();
     level_m -= fall_rate_mps * convert_to_seconds(elapsed) *

@@ -27,24 +27,30 @@ void StartStore::read_starts(Disk& disk, const Sample& sample) {
   const std::optional<uint32_t> stored_offset_ms = read_state(disk);
   const int64_t stored_ms = state_.time_ms;
   const uint32_t step_ms = sample.counter_offset_ms - stored_offset_ms.value_or(sample.counter_offset_ms);
-  // Either the site's clock was set or the module has restarted. The shorter of the two times that have
-  // elapsed on them counts, unless it is negative.
+  // The sample is dated to the start of its period, which may precede the power-up.
+  const int64_t uptime_ms = static_cast<int32_t>(sample.time_ms + sample.counter_offset_ms);
+  if (uptime_ms < kHourMs && uptime_ms >= -kActionPeriod.count()) {
+    power_up_ms_ = sample.time_ms - uptime_ms;
+  }
+  // Either the site's clock was set, or the module has restarted or been replaced.
   const bool has_step = std::abs(int64_t{static_cast<int32_t>(step_ms)}) > kMaxOffsetErrorMs;
   const int64_t counted_ms = static_cast<int32_t>(sample.time_ms - stored_ms + step_ms);
-  if (has_step && counted_ms >= 0 &&
-      (sample.time_ms < stored_ms || sample.time_ms - stored_ms > counted_ms)) {
+  const bool has_counter_restarted =
+      has_step &&
+      (counted_ms < 0 || (power_up_ms_ != kNeverMs && counted_ms > uptime_ms + kActionPeriod.count()));
+  const bool has_key = std::ranges::any_of(
+      sample.actuators, [](const ActuatorReading& reading) { return reading.last_key != RecordKey{}; });
+  // The shorter of the two elapsed times counts. If the site's is negative, only the same module can give
+  // one.
+  if (has_step && !has_counter_restarted &&
+      (sample.time_ms < stored_ms ? has_key : sample.time_ms - stored_ms > counted_ms)) {
     state_.time_ms = sample.time_ms - counted_ms;
   }
   const int64_t last_seen_ms = std::min(state_.time_ms, sample.time_ms);
   advance_time(sample.time_ms);
   needs_writing_ = has_step && state_.start_count > 0;
 
-  // The sample is dated to the start of its period, which may precede the power-up.
-  const int64_t uptime_ms = static_cast<int32_t>(sample.time_ms + sample.counter_offset_ms);
-  if (uptime_ms < kHourMs && uptime_ms >= -kActionPeriod.count()) {
-    power_up_ms_ = sample.time_ms - uptime_ms;
-  }
-  const bool has_restarted = power_up_ms_ >= stored_ms || (has_step && counted_ms < 0);
+  const bool has_restarted = power_up_ms_ >= stored_ms || has_counter_restarted;
   const int64_t earliest_loss_ms =
       has_restarted && power_up_ms_ != kNeverMs ? power_up_ms_ - kActionPeriod.count() : last_seen_ms;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
@@ -57,7 +63,29 @@ void StartStore::read_starts(Disk& disk, const Sample& sample) {
       for (Start& start : get_starts()) {
         start.is_lost |= start.actuator_index == index ? 1 : 0;
       }
+    } else {
+      mark_earlier_losses(index, reading, last_seen_ms);
     }
+  }
+}
+
+// The last boot's PumpHistory made up for a loss in its samples, so the store has no mark on those starts.
+void StartStore::mark_earlier_losses(uint8_t actuator_index, ActuatorReading reading, int64_t last_seen_ms) {
+  const auto is_reported = [&](Start start) {
+    return start.actuator_index == actuator_index && start.is_lost == 0 && !is_expiring(start);
+  };
+  const auto stored_count = std::ranges::count_if(get_starts(), is_reported);
+  const auto recent_count = std::ranges::count_if(get_starts(), [&](Start start) {
+    return is_reported(start) && state_.time_ms - start.age_period_count * kPeriodMs > power_up_ms_;
+  });
+  const ptrdiff_t reported_count = reading.starts_in_last_hour;
+  const ptrdiff_t explained_count = std::min(reported_count, recent_count);
+  reading.starts_in_last_hour = static_cast<uint16_t>(reported_count - explained_count);
+  const bool is_retained =
+      counts_starts_before(reading, std::max(last_seen_ms, power_up_ms_ - kActionPeriod.count()));
+  ptrdiff_t lost_count = stored_count - (is_retained ? reported_count : explained_count);
+  for (Start& start : get_starts()) {
+    start.is_lost |= is_reported(start) && lost_count-- > 0 ? 1 : 0;
   }
 }
 

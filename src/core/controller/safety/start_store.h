@@ -44,6 +44,7 @@ class StartStore {
   std::optional<uint32_t> read_state(Disk& disk);
   bool write_state(Disk& disk, const Sample& sample) const;
   int count_reported_starts(uint8_t actuator_index);
+  void mark_earlier_losses(uint8_t actuator_index, ActuatorReading reading, int64_t last_seen_ms);
   bool reserve_start(uint8_t actuator_index);
   void advance_time(int64_t time_ms);
   static bool is_expiring(Start start);
