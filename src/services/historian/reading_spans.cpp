@@ -75,17 +75,14 @@ int64_t take_over_count(const ReadingSource& source, const Record& record, const
   return replace_volume(is_exact ? 0 : encode_lower_bound(volume_ml), record, before, ledger);
 }
 
-// Of a rise by `rise_ml` to `reading_ml`: the part above every span of another site that starts within it.
-int64_t compute_unseen_rise_ml(const ReadingSource& source, std::span<const ReadingSpan> spans,
-                               int64_t rise_ml, int64_t reading_ml) {
-  int64_t unseen_ml = rise_ml;
-  for (const ReadingSpan& span : spans) {
-    if (span.source.shares_count_with(source) && reading_ml - rise_ml <= span.first_ml &&
-        span.first_ml < std::min(span.last_ml, reading_ml)) {
-      unseen_ml = std::clamp<int64_t>(reading_ml - span.last_ml, 0, unseen_ml);
-    }
-  }
-  return unseen_ml;
+// Whether a span of another site starts within a rise by `rise_ml`, and ends at its `reading_ml`. Any other
+// overlap of the counts may be the result of a reset or a wrap.
+bool is_rise_shared(const ReadingSource& source, std::span<const ReadingSpan> spans, int64_t rise_ml,
+                    int64_t reading_ml) {
+  return std::ranges::any_of(spans, [&](const ReadingSpan& span) {
+    return span.source.shares_count_with(source) && reading_ml - rise_ml <= span.first_ml &&
+           span.first_ml < reading_ml && span.last_ml == reading_ml;
+  });
 }
 
 }  // namespace
@@ -106,9 +103,8 @@ int64_t add_shared_record(const ReadingSource& source, const Record& record,
   if (record.key.epoch != before.epoch) {
     // A span that continues the count of this one follows it, whatever the two clocks say.
     const auto can_precede = [&](const ReadingSpan& span) {
-      const bool is_successor =
-          own != spans.end() && span.source.shares_count_with(source) && own->first_ml < own->last_ml &&
-          (own->last_ml == span.first_ml || (stored_ml == 0 && own->last_ml < span.first_ml));
+      const bool is_successor = own != spans.end() && span.source.shares_count_with(source) &&
+                                own->first_ml < own->last_ml && own->last_ml == span.first_ml;
       return has_same_meter(span) && !is_successor;
     };
     const auto has_other_meter = [&](const ReadingSpan& span) {
@@ -121,10 +117,8 @@ int64_t add_shared_record(const ReadingSource& source, const Record& record,
       // Only revision 0 is known to count from 0.
       stored_ml = replace_volume(encode_lower_bound(0), record, before, ledger);
     }
-    const int64_t booked_ml = get_booked_volume_ml(stored_ml);
-    if (const int64_t unseen_ml = compute_unseen_rise_ml(source, spans, booked_ml, ledger.reading_ml);
-        unseen_ml < booked_ml) {
-      stored_ml = replace_volume(encode_lower_bound(unseen_ml), record, before, ledger);
+    if (is_rise_shared(source, spans, get_booked_volume_ml(stored_ml), ledger.reading_ml)) {
+      stored_ml = replace_volume(encode_lower_bound(0), record, before, ledger);
     }
     // Nothing shows what the node spilled between the readings of two meters.
     return replaces_meter ? replace_volume(encode_lower_bound(0), record, before, ledger) : stored_ml;
