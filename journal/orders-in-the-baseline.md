@@ -1,13 +1,9 @@
-# The effect of orders counted as control's
+# Orders in the baseline acquitted harmful runs
 
-**Found by** the independent test of studies. An override that shuts a gate gave `mesh` the verdict "harm".
+**Found by** the independent test of control, once `passive` obeyed orders.
 
-**Cause.** Controllers carry out `[[operator]]` orders, and `passive` had none. `equal-filling` and Python controllers ignored orders too.
+- `harm` accepted a baseline with orders that the run lacked, and the baseline's extra spill hid the harm. A baseline with orders must now have the run's faults and orders (`test_a_baseline_with_orders_that_the_run_lacks_is_refused`).
+- An override that closed a gate made it reverse 96 times in an hour. The same guard ran under `passive`, which raised the limit to match. A baseline with orders now raises no limit of wear, so a model's own excess wear counts as harm there.
 
-**Fix.** With orders, `passive` runs the controllers of `local`, which move nothing else. Applying orders directly to the plant lost: it
-would repeat their rules, and would not delay an order behind the scenario's faults. The other two policies refuse orders.
-
-**Test.** `test_the_effect_of_an_order_does_not_count_as_that_of_control`. Tests that used an order to make `mesh` store water now use a
-model in which it does so by itself.
-
-**Cost.** Such a `passive` run takes as long as one of `local`.
+**Still open.** The cycling itself is older: `apply_flood_level` resumes the override as soon as the depth is under 90% of the flood level, with no budget of wear. No fix has been tried.
+`test_an_override_that_the_flood_level_suspends_keeps_the_limit_of_reversals` checks the verdict, and is an expected failure for the cycling.

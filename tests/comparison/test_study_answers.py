@@ -85,6 +85,12 @@ def test_the_effect_of_an_order_does_not_count_as_that_of_control(plant):
         run_program(command, "out/runs/city.passive.1")
 
 
+def test_a_baseline_with_orders_that_the_run_lacks_is_refused():
+    run_program("run", write_scenario(), "--out", "mesh")
+    run_program("run", write_scenario(tables=SHUT_GATE.format(7200)), "--policy", "passive", "--out", "base")
+    assert "orders differ" in run_program("harm", "mesh", "base", expected_status=2)
+
+
 def test_nothing_is_left_to_gain_where_an_open_gate_is_optimal():
     assert measure_gain_fraction(write_scenario(model=WIDE_GATE_MODEL, rain=TWO_BURSTS)) < 0.1
     rule = "[CONTROLS]\nRULE R\nIF SIMULATION TIME > 0\nTHEN ORIFICE G1 SETTING = 0.5\n"

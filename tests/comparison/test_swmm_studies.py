@@ -166,3 +166,32 @@ def test_the_last_row_of_a_weather_service_file_falls_without_a_line_feed(monkey
     Path("noaa.dat").write_text(Path("noaa.dat").read_text().removesuffix("\n"))
     monkeypatch.chdir("run")  # The file's name is relative to the model.
     assert run_scenario(scenario, "--plant", "swmm") == expected
+
+
+# The level rests at a step of the pump's curve, so SWMM does not converge, however short its time step.
+STEPPED_PUMP_MODEL = TANK_MODEL + """[JUNCTIONS]
+J1 20 10 0 0 0
+[OUTFALLS]
+O1 19 FREE
+O2 25 FREE
+[CONDUITS]
+C1 J1 O1 1000 0.03 0 0
+[XSECTIONS]
+C1 CIRCULAR 1 0 0 0
+[PUMPS]
+P1 J1 O2 STEPS ON
+[CURVES]
+STEPS PUMP2 2 0.1
+STEPS 6 0.3
+[DWF]
+J1 FLOW 0.8
+"""
+
+
+@pytest.mark.parametrize("gate_row", ["", "T1,G1\n"])
+def test_a_stepped_pump_at_a_surcharged_manhole_loses_no_water(gate_row):
+    scenario = write_scenario(model=STEPPED_PUMP_MODEL)
+    Path("sites.csv").write_text(f"node,actuators\nJ1,P1\n{gate_row}")
+    run_program("run", scenario, "--plant", "swmm", "--policy", "passive", "--out", "run")
+    error_percent = abs(json.loads(Path("run/summary.json").read_text())["water"]["continuity_error_percent"])
+    assert error_percent < 2

@@ -139,7 +139,7 @@ TEST_F(MovedMeter, TheOldSitesRecordsMayArriveLast) {
 TEST_F(MovedMeter, TheNewSiteInheritsTheOldOnesFallAndSuspicion) {
   commit_boot(0, {{0, 0}, {100, 100}, {200, 0}});
   commit_boot(1, {{400, 100}});
-  expect_total(100, false);
+  expect_total(100, true);
   EXPECT_TRUE(HistorianReader(path).read_ledgers()[1][0].is_suspect);
 }
 

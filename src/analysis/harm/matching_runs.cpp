@@ -28,6 +28,12 @@ std::vector<std::string> list_outfalls(const json& summary) {
 
 }  // namespace
 
+// Under `passive`, controllers run only for orders.
+bool has_passive_orders(const json& summary) {
+  return find_value(summary, "/run/policy") == "passive" &&
+         find_value(summary, "/control/decision_count") > 0;
+}
+
 void require_matching_run(const std::string& name, const json& summary, const json& reference,
                           const std::string& policy, double extra_s) {
   const auto require_value = [&](const std::string& key, const json& expected) {
@@ -60,6 +66,9 @@ void require_matching_run(const std::string& name, const json& summary, const js
     require_same_key("forcing_checksum", "forcing_checksum", "hot start, rain or time series");
     require_same_key("checksums/forcing", "checksums/forcing", "inflows");
     require_same_key("checksums/stuck_actuators", "checksums/stuck_actuators", "actuator_stuck faults");
+    if (has_passive_orders(summary) || has_passive_orders(reference)) {
+      require_same_key("checksums/events", "checksums/events", "faults or orders");
+    }
   } else {
     require_same_key("checksums_before_drain/forcing", "checksums/forcing", "rain or time series");
     require_same_key("checksums_before_drain/events", "checksums/events", "faults or orders");

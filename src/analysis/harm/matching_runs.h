@@ -13,4 +13,7 @@ namespace stormmesh {
 void require_matching_run(const std::string& name, const nlohmann::json& summary,
                           const nlohmann::json& reference, const std::string& policy, double extra_s = 0);
 
+// Whether `summary` is of a run under `passive` that obeyed orders.
+bool has_passive_orders(const nlohmann::json& summary);
+
 }  // namespace stormmesh

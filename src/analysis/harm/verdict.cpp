@@ -8,6 +8,7 @@
 #include <map>
 #include <utility>
 
+#include "analysis/harm/matching_runs.h"
 #include "model/plant/swmm/swmm_hydraulics.h"
 #include "platform/support/input_error.h"
 
@@ -111,8 +112,9 @@ class Judge {
   // Where the model's own operation exceeds `limit`, its wear is the limit.
   HarmCheck check_wear(const char* name, const char* noun, const char* pointer, double limit,
                        double text_scale = 1) const {
-    HarmCheck check =
-        make_check(name, get_metric(run_, pointer), std::max(limit, get_metric(passive_, pointer)));
+    // The wear of a controller that obeys an order excuses nothing.
+    const double own_wear = has_passive_orders(passive_) ? 0 : get_metric(passive_, pointer);
+    HarmCheck check = make_check(name, get_metric(run_, pointer), std::max(limit, own_wear));
     check.text = fmt::format("{:.4g}{} in an hour (limit {:.4g})", text_scale * check.value, noun,
                              text_scale * check.limit);
     return check;

@@ -167,7 +167,8 @@ class SwmmHydraulics final : public Hydraulics {
       drivers_.try_emplace(link, model_, model_.links[link],
                            stand_in == input.stand_in_names.end() ? nullptr : &stand_in->second, *session_);
     }
-    if (!runs_ahead_) {
+    const auto is_gate = [&](uint32_t link) { return model_.links[link].kind != LinkKind::kPump; };
+    if (!runs_ahead_ && std::ranges::any_of(drivable_links_, is_gate)) {
       step_limiter_.emplace(*session_);
     }
     node_indices_ = find_indices(ObjectType::kNode, model_.nodes);
@@ -333,7 +334,7 @@ class SwmmHydraulics final : public Hydraulics {
 
   std::optional<TemporaryDirectory> work_directory_{std::in_place};
   std::optional<Session> session_;
-  std::optional<StepLimiter> step_limiter_;  // Under every policy, if the city has actuators.
+  std::optional<StepLimiter> step_limiter_;  // Under every policy, if a site has a gate.
   std::map<uint32_t, LinkDriver> drivers_;
   std::vector<int> node_indices_;  // SWMM numbers assets in the order of the file's sections.
   std::vector<int> link_indices_;
