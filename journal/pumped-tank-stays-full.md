@@ -11,3 +11,6 @@ The first alone gave 18,776 m3, a pump without control alone 18,684, and both 18
 **Cost.** None on 8 `offline-tanks` cities (seeds 90200 to 90207): `back-to-back` spills 72,985 m3 against 75,836, and `cells` 39,373 against 39,449.
 
 **Test.** `test_control_passes_every_check_in_every_family`.
+
+**A regression.** The independent test of this fix found that the 4 h rule also took main stations, in 4 of 1,931 cities. One then added 134 m3 of dry-weather overflow.
+It now applies only to a well without dry-weather flow (`test_a_slow_main_station_causes_no_dry_weather_overflow`).

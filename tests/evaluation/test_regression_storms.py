@@ -83,6 +83,10 @@ def test_an_ordinary_storm_keeps_p4_and_the_limits_on_wear(tmp_path, name):
     assert find_failed_checks(tmp_path, name) == {}
 
 
+def test_a_slow_main_station_causes_no_dry_weather_overflow(tmp_path):
+    assert find_failed_checks(tmp_path, "mixed/150/777063/front", runs_storage_trial=True) == {}
+
+
 @pytest.mark.parametrize("name", ["standard/60/90000", "tides/60/90014", "many-gates/60/90007"])
 def test_a_cloudburst_after_moderate_rain_floods_no_street(tmp_path, name):
     assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
