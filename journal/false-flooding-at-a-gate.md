@@ -12,7 +12,6 @@ depth was tried first, and still flooded 428 m3.
 
 **Test.** `test_an_open_gate_does_not_flood_a_manhole_that_has_no_other_link`.
 
-**Cost.** Such a model takes up to five times as many steps. The shortest step is still 0.5 s.
+**Cost.** Such a model takes up to five times as many steps.
 
-**A regression (open).** The independent test of this fix placed gates at random on other authors' models. In 1 of 267 placements (Astlingen, gates on C4 and C18), the shorter step makes the sealed joint below
-the other gate oscillate and flood 933 m3. Before, the same model flooded 1,330 m3 at the small manhole, so the fix stays. The cause is not confirmed, and no model of the project's own shows it yet.
+**A regression.** The shorter step made the joint below another gate oscillate; see `sealed-joint-oscillation.md`.

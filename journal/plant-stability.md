@@ -51,10 +51,4 @@ Predicting two steps with four times the compliance calmed Hoboken further (599 
 A chain of surcharged conduits, each far shorter than a step, has almost no friction, and its added inertia makes a slow
 wave. Twenty conduits of 30 cm, forced to 2.5 s and hit by 5 m of tailwater while dry, still swung by metres after an
 hour. Such nodes now get the conduit's section as their least area, and the step rule gives a network of them 0.5 s.
-They follow a ramp of an hour within 15 cm at 2.5 s. At the chosen step the sudden case still takes an hour to settle; see
-`review.md`.
-
-The rule picks 2.5 s for Lindmere and 0.5 s for Hoboken, where at 2.5 s the added inertia would have been 17 times the
-network's own.
-
-That case settles within ten minutes at a step of 50 ms, and not at 100 ms. No such step is offered, at ten times the cost.
+They follow a ramp of an hour within 15 cm at 2.5 s. For the sudden case see `short-conduit-chains.md`.

@@ -242,17 +242,53 @@ TEST(ConduitTest, TinyNodesSettleAfterASuddenTailwaterAtTheStepThatThePlantChoos
   }
 }
 
-// An expected failure: the level still swings. The README's known issues list it.
-TEST(KnownBugs, TinyNodesSettleWithinTenMinutesOfASuddenTailwater) {
+// The largest error of the depth in a chain of 30 cm conduits, from 10 to 15 minutes after a sudden
+// tailwater.
+double measure_tiny_node_error_m(const std::string& other_sections) {
   const Channel channel{.count = 20, .length_m = 0.3, .slope = 0.002, .outfall = "FIXED 5"};
-  TestSewer sewer(make_city("MIN_SURFAREA 0.01\n" + channel.write_sections() + write_inflow(0.6)), {});
+  TestSewer sewer("MIN_SURFAREA 0.01\n" + channel.write_sections() + write_inflow(0.6) + other_sections);
   double error_m = 0;
   for (int time_s = 600; time_s < 900; time_s += 5) {
     sewer.run_until(time_s);
     error_m = std::max(error_m, std::abs(sewer.get_depth_m("J0") - 5.0));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error_m, 0.02), "error_m");
-  EXPECT_LT(error_m, 3);
+  return error_m;
+}
+
+TEST(ConduitTest, TinyNodesSettleWithinTenMinutesOfASuddenTailwater) {
+  EXPECT_LT(measure_tiny_node_error_m(""), 0.02);
+}
+
+TEST(ConduitTest, TinyNodesSettleInANetworkOfLongConduits) {
+  EXPECT_LT(measure_tiny_node_error_m("[JUNCTIONS]\nFAR 20 3\n[OUTFALLS]\nOTHER 0 FREE\n[CONDUITS]\n"
+                                      "LONG FAR OTHER 20000 0.013 0 0\n[XSECTIONS]\nLONG CIRCULAR 2 0 0 0\n"),
+            0.02);
+}
+
+TEST(ConduitTest, ASealedJointBelowAGateNeitherOscillatesNorFloods) {
+  struct Case {
+    double diameter_m, length_m, drop_m, rim_m, surcharge_m, stage_m, flow_m3s;
+  };
+  // In the last case the manhole floods, at the level at which the joint becomes sealed.
+  for (const Case& gate : {Case{1, 278, 7, 2, 5, 5, 3.4}, Case{0.3, 331, 1.3, 0.4, 5, 1.2, 0.3},
+                           Case{3, 450, 1, 8, 0, 8.9, 10}}) {
+    SCOPED_TRACE(gate.diameter_m);
+    const std::string model = fmt::format(
+        "[OPTIONS]\nFLOW_UNITS CMS\nFLOW_ROUTING DYNWAVE\nEND_TIME 6:00\n[JUNCTIONS]\nJ0 {} {} 0 {}\n"
+        "[OUTFALLS]\nOUT 0 FIXED {}\n[CONDUITS]\nC0 J0 OUT {} 0.012 0 0\n[XSECTIONS]\nC0 CIRCULAR {} 0 0 "
+        "0\n{}",
+        gate.drop_m, gate.rim_m, gate.surcharge_m, gate.stage_m, gate.length_m, gate.diameter_m,
+        write_inflow(gate.flow_m3s));
+    TestSewer sewer(parse_city({.model_inp = model, .sites_csv = "node,actuators\nJ0,C0\n"}),
+                    {.step_ms = 500});
+    sewer.run_until(3600);
+    const double depth_m = sewer.get_depth_m("J0~gate1");
+    for (int time_s = 3605; time_s < 3660; time_s += 5) {
+      sewer.run_until(time_s);
+      EXPECT_NEAR(sewer.get_depth_m("J0~gate1"), depth_m, 0.02);
+    }
+    EXPECT_EQ(sewer.get_outflow_m3("J0~gate1"), 0);
+  }
 }
 
 TEST(ConduitTest, PassesFlowThroughShortConduitsAndTinyNodesAtTheLongestStep) {

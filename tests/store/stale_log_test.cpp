@@ -115,5 +115,25 @@ TEST_F(StaleLog, P2APageThatACheckpointHasTornDoesNotCostTheLog) {
   }
 }
 
+int64_t get_read_byte_count() {
+  std::string label;
+  int64_t byte_count = 0;
+  std::ifstream("/proc/self/io") >> label >> byte_count;
+  EXPECT_EQ(label, "rchar:");
+  return byte_count;
+}
+
+TEST_F(StaleLog, ASimulationDoesNotReadItsLogAtEachCommit) {
+  store.has_readers = false;
+  store.historian.reset();
+  remove_database(path);
+  store.restart();
+  const int64_t initial_byte_count = get_read_byte_count();
+  for (uint32_t sequence = 1; sequence <= 50; ++sequence) {
+    store.commit_reading(sequence);
+  }
+  EXPECT_LT(get_read_byte_count() - initial_byte_count, fs::file_size(path.string() + "-wal"));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -50,6 +50,10 @@ AreaProfile::AreaProfile(const City& city, const Sections& sections, uint32_t no
     } else if (has_chambers && link.kind == LinkKind::kOrifice && !link.orifice.is_bottom) {
       const double crest_m = model_.nodes[link.from_node].invert_m + link.from_offset_m - node_.invert_m;
       chambers_.push_back({crest_m, kChamberLengthM * link.section.max_width_m});
+    } else if (link.kind == LinkKind::kOrifice || link.kind == LinkKind::kWeir) {
+      // It has no inertia, so the joint needs the area whose time constant behind this opening is one step.
+      sealed_area_m2_ +=
+          link.section.max_width_m * std::sqrt(kGravityMps2 * link.section.full_depth_m) * step_s;
     }
   }
   if (node_.kind == NodeKind::kDivider && model_.options.routing != FlowRouting::kDynamicWave &&
@@ -192,6 +196,10 @@ std::vector<AreaSegment> AreaProfile::fit_segments() const {
     segments.push_back({low_volume_m3, static_cast<float>(volume_m3), static_cast<float>(depths_m[index - 1]),
                         static_cast<float>(mean_m2 - half_change_m2),
                         static_cast<float>(2 * half_change_m2 / height_m)});
+    if (middle_m > sealed_depth_m_) {
+      // Extrapolated on the sealed area, a drop of pressure would read as a dry node and stop every link.
+      segments.back().min_predicted_depth_m = static_cast<float>(sealed_depth_m_);
+    }
   }
   if (can_pond()) {
     segments.push_back({static_cast<float>(volume_m3), std::numeric_limits<float>::max(),

@@ -127,6 +127,7 @@ void Stores::load_segment(uint32_t store, const AreaSegment& segment) {
   block.low_depth_m[lane] = segment.low_depth_m;
   block.low_area_m2[lane] = segment.low_area_m2;
   block.area_slope_m[lane] = segment.area_slope_m;
+  block.min_predicted_depth_m[lane] = segment.min_predicted_depth_m;
 }
 
 size_t Stores::run_kernel(size_t first_block, size_t block_count, uint32_t* stale_stores) {

@@ -170,7 +170,9 @@ Structures::Demand Structures::compute_regulator_demand(const Regulator& regulat
   if (headwater_m <= kMinHeadM || supplier.depth_m <= kMinHeadM) {
     return {};
   }
-  const float tailwater_m = std::max(std::min(from_head_m, to_head_m), 0.0F);
+  // At equal heads a drowned regulator is stiffest, so its gain is that of kMinHeadM.
+  const float lower_head_m = std::min(from_head_m, to_head_m);
+  const float tailwater_m = std::clamp(lower_head_m, 0.0F, headwater_m - kMinHeadM);
   const Link& link = model_.links[regulator.link];
   const float setting = settings_.get_setting(regulator.link);
   float head_m = headwater_m - tailwater_m;
@@ -185,7 +187,9 @@ Structures::Demand Structures::compute_regulator_demand(const Regulator& regulat
   flow_m3s = std::clamp(flow_m3s, 0.0F, kMaxFlowM3s);
   const float compliance_s_m2 =
       tailwater_m > 0 ? from.compliance_s_m2 + to.compliance_s_m2 : supplier.compliance_s_m2;
-  return {is_forward ? flow_m3s : -flow_m3s, 1.5F * flow_m3s / std::max(head_m, kMinHeadM) * compliance_s_m2};
+  const float demand_m3s = lower_head_m > tailwater_m ? 0 : flow_m3s;
+  return {is_forward ? demand_m3s : -demand_m3s,
+          1.5F * flow_m3s / std::max(head_m, kMinHeadM) * compliance_s_m2};
 }
 
 float Structures::relax_flow(float flow_m3s, Demand demand) {

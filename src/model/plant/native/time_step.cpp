@@ -11,13 +11,14 @@ namespace stormmesh::native {
 namespace {
 
 // Each divides Hydraulics::kStepMs.
-constexpr std::array<int64_t, 4> kStepsMs{2500, 1250, 1000, 500};
+constexpr std::array<int64_t, 7> kStepsMs{2500, 1250, 1000, 500, 250, 100, 50};
 // Of the conduits' total volume, and of their total length with every node surcharged.
 constexpr double kMaxAddedStorage = 0.01;
 constexpr double kMaxAddedInertia = 1.0;
 // Of the time in which a node's level settles behind its orifice. At about twice this, the level that links
 // see falls below the crest, which stops the flow for a step and floods the node.
 constexpr double kMaxSettlingTimeCount = 3;
+constexpr double kMaxWaveDecayTimeS = 60;
 
 // Each node's link count over its surface area at the rim.
 std::vector<double> compute_stiffnesses(const City& city, const Sections& sections, double step_s) {
@@ -46,6 +47,25 @@ bool resolves_orifices(const City& city, const Sections& sections, double step_s
            kMaxSettlingTimeCount * AreaProfile(city, sections, link.from_node, step_s)
                                        .compute_area_m2(link.from_offset_m + head_m);
   });
+}
+
+// A lengthened conduit has too little friction for its inertia. Only the extrapolated depths damp a wave in a
+// chain of n of them, with a time constant of about 2 n^2 steps.
+bool damps_waves(const Model& model, const std::vector<ConduitProperties>& conduits, double step_s) {
+  const auto max_chain_length = static_cast<int>(std::sqrt(kMaxWaveDecayTimeS / (2 * step_s)));
+  // By node: whether a chain of `length` lengthened conduits ends there.
+  std::vector<bool> is_chain_end(model.nodes.size(), true);
+  for (int length = 0; length <= max_chain_length; ++length) {
+    std::vector<bool> is_longer_chain_end(model.nodes.size());
+    for (const ConduitProperties& conduit : conduits) {
+      if (is_chain_end[conduit.from_node] &&
+          conduit.get_effective_length_m(step_s) > conduit.model_length_m) {
+        is_longer_chain_end[conduit.to_node] = true;
+      }
+    }
+    is_chain_end = std::move(is_longer_chain_end);
+  }
+  return std::ranges::count(is_chain_end, true) == 0;
 }
 
 bool is_step_accurate(const City& city, const Sections& sections,
@@ -79,7 +99,8 @@ int64_t choose_step_ms(const City& city, const Sections& sections) {
   }
   return *std::find_if(kStepsMs.begin(), kStepsMs.end() - 1, [&](int64_t step_ms) {
     return is_step_accurate(city, sections, conduits, step_ms / 1000.0) &&
-           resolves_orifices(city, sections, step_ms / 1000.0);
+           resolves_orifices(city, sections, step_ms / 1000.0) &&
+           damps_waves(model, conduits, step_ms / 1000.0);
   });
 }
 

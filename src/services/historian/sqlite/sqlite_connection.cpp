@@ -256,8 +256,9 @@ void SqliteConnection::disable_final_checkpoint() const {
 bool SqliteConnection::is_replaced() const {
   int result = 0;
   sqlite3_file_control(get_handle(), "main", SQLITE_FCNTL_HAS_MOVED, &result);
-  // A reader may have a temporary copy open, which the log does not belong to.
-  return result != 0 || (access_ != StoreAccess::kReadOnly && has_stale_log());
+  // A reader may have a temporary copy open, which the log does not belong to. A simulation's commits have
+  // no marker, so the search for one would read the whole log.
+  return result != 0 || (access_ != StoreAccess::kReadOnly && !is_simulation_ && has_stale_log());
 }
 
 // In WAL mode SQLite goes on writing to a file that has been deleted or replaced.

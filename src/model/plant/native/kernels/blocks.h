@@ -43,6 +43,7 @@ struct AreaSegment {
   float low_depth_m;
   float low_area_m2;
   float area_slope_m;
+  float min_predicted_depth_m = -1e30F;
 };
 
 // Each store's current AreaSegment, so that a step needs no table search.
@@ -52,6 +53,7 @@ struct alignas(64) StoreBlock {
   float low_depth_m[kLaneCount];
   float low_area_m2[kLaneCount];
   float area_slope_m[kLaneCount];
+  float min_predicted_depth_m[kLaneCount];
   float compliance_scale_s[kLaneCount];  // The compliance times the surface area.
 };
 

@@ -45,7 +45,10 @@ inline FlowDemand compute_orifice_demand(OrificeLanes lanes, const OrificeHeads&
                       (filling < 1 ? filling * villemonte_factor : 1);
   const Floats conductance =
       (filling < 1 ? 1.5F * flow : flow) / max(filling < 1 ? difference : driving_head, kMinDepthM);
-  return {heads.direction * flow, 1 + conductance * heads.compliance};
+  // At equal heads a drowned opening is stiffest, although its flow is 0. The factor is kMinDepthM^-0.5.
+  const Floats max_conductance = filling < 1 ? conductance : lanes.get(&OrificeBlock::coefficient) * 316.0F;
+  return {heads.direction * flow,
+          1 + (driving_head < kMinDepthM ? max_conductance : conductance) * heads.compliance};
 }
 
 [[gnu::flatten]] inline void update_orifices(const OrificeBlock* blocks, size_t block_count, LinkArrays links,

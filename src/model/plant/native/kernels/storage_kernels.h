@@ -41,8 +41,10 @@ inline void set_store_depth(StoreLanes lanes, const StoreArrays& stores, const S
   const Floats per_area = 1 / step.area_m2;
   const Floats gain_m3 = load(stores.volumes_m3 + lanes.slot) - load(stores.previous_volumes_m3 + lanes.slot);
   store(stores.depths_m + lanes.slot, depth);
+  const Floats predicted_depth =
+      max(depth + gain_m3 * per_area, lanes.get(&StoreBlock::min_predicted_depth_m));
   const auto [low_signals, high_signals] =
-      interleave(depth + gain_m3 * per_area, lanes.get(&StoreBlock::compliance_scale_s) * per_area);
+      interleave(predicted_depth, lanes.get(&StoreBlock::compliance_scale_s) * per_area);
   store(stores.signals + lanes.slot, low_signals);
   store(stores.signals + lanes.slot + kWidth / 2, high_signals);
 }
