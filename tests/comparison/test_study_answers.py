@@ -107,6 +107,17 @@ def test_a_baseline_with_other_rain_factors_or_inflows_is_refused(rows, message)
     assert message in run_program("harm", "mesh", "base", expected_status=2)
 
 
+@pytest.mark.parametrize("daily_factor, tables, expected_status",
+                         [("1.00", "", 0), ("9", "", 2), ("1", "warmup_h = 2\n", 2)])
+def test_a_baseline_with_another_pattern_or_warm_up_is_refused(daily_factor, tables, expected_status):
+    model = TANK_MODEL + "[DWF]\nT1 FLOW 0.001 P\n[PATTERNS]\nP DAILY"
+    run_program("run", write_scenario(model=model + " 1" * 7), "--out", "mesh")
+    scenario = write_scenario(model=model + f"  {daily_factor}" * 7, tables=tables)
+    run_program("run", scenario, "--policy", "passive", "--out", "base")
+    output = run_program("harm", "mesh", "base", expected_status=expected_status)
+    assert ("inflows differ" if expected_status else "Harm: none") in output
+
+
 def test_compare_replaces_nothing_while_one_of_its_runs_is_busy():
     arguments = ["compare", write_scenario(), "--policy", "mesh", "--out", "out", "--jobs", 1, "--force"]
     run_program(*arguments)

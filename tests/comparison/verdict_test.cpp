@@ -43,6 +43,20 @@ std::vector<std::string> list_checks(const HarmVerdict& verdict, HarmStatus stat
   return names;
 }
 
+TEST(HarmVerdictTest, WearThatABaselineWithOrdersHasTooIsNoHarm) {
+  const json wear{{"/control/max_pump_starts_per_hour", 15},
+                  {"/control/max_gate_reversals_per_hour", 20},
+                  {"/control/decision_count", 1}};
+  json run = make_summary("mesh", wear);
+  const json passive = make_summary("passive", wear);
+  EXPECT_EQ(judge_harm({run, passive}).format_text(),
+            "undecided without runs that have no orders: 20 gate reversals in an hour (limit 12)");
+  run["control"]["max_pump_starts_per_hour"] = 16;
+  run["control"]["max_gate_reversals_per_hour"] = 21;
+  EXPECT_THAT(list_checks(judge_harm({run, passive}), HarmStatus::kHarm),
+              ElementsAre("pump-starts", "gate-reversals"));
+}
+
 TEST(HarmVerdictTest, HarmStartsAboveEachLimit) {
   struct Boundary {
     const char* name;

@@ -34,7 +34,7 @@ class GateWearReplayTest : public testing::Test {
 
   GateWear restore_wear(int64_t minute, float measured_position, ActuatorMask gates = 0b01) const {
     GateWear wear(kStrokeS);
-    wear.replay_log(log_, gates, {.time_ms = minute * kMinuteMs, .actuators = readings});
+    wear.replay_log(log_, gates, {.time_ms = minute * kMinuteMs, .actuators = readings}, kStrokeS);
     wear.record_position(minute * kMinuteMs, measured_position);
     return wear;
   }

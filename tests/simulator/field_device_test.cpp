@@ -36,6 +36,25 @@ TEST(FieldDevices, TheLevelExposesAMeterThatNeverCounts) {
               testing::ContainsRegex("with [1-9][0-9]* steps of unknown volume"));
 }
 
+TEST(FieldDevices, NoStatusPassesARejectedLevelOffAsADepth) {
+  // Each site's true depth is between the two wrong ones, once the storm has begun.
+  for (const auto& [kind, value] : {std::pair("plc_invalid_level", "29"), {"sensor_spike", "50"}}) {
+    const SimulatedRun run({.scenario_tables = format_fault(kind, 5400, 300, kAll, value), .duration_h = 2});
+    size_t unknown_count = 0;
+    for (size_t site = 0; site < run.city.sites.size(); ++site) {
+      int64_t previous_mm = 0;
+      for (const StatusSample& sample : run.open_historian().read_status_history(site, 5'200'000)) {
+        const std::optional<int64_t> depth_mm = sample.get_depth_mm();
+        unknown_count += depth_mm ? 0 : 1;
+        EXPECT_FALSE(depth_mm > 50'000 || (depth_mm == 0 && previous_mm > 100))
+            << kind << " at site " << site;
+        previous_mm = depth_mm.value_or(previous_mm);
+      }
+    }
+    EXPECT_GT(unknown_count, 0) << kind;
+  }
+}
+
 TEST(FieldDevices, ASiteWhoseWallClockJumpsBootsAgainWithThatDate) {
   for (const int64_t step_s : {-3000, 86'400}) {
     const SimulatedRun run({.scenario_tables = "[plc]\ncloses_connection = true\n" +

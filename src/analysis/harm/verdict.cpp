@@ -29,7 +29,8 @@ constexpr double kMinDryOverflowLimitM3 = 0.001;
 constexpr double kMaxGateReversalsPerHour = 12;
 constexpr double kMaxGateDutyFraction = 0.25;
 
-constexpr const char* kContinuityCheckName = "continuity";
+constexpr const char* kConservingRuns = "runs that conserve water";
+constexpr const char* kRunsWithoutOrders = "runs that have no orders";
 constexpr double kMlPerM3 = 1e6;
 constexpr std::array<std::string_view, 3> kStatusNames = {"none", "undecided", "harm"};
 
@@ -109,18 +110,36 @@ class Judge {
     return check;
   }
 
-  // Where the model's own operation exceeds `limit`, its wear is the limit.
-  HarmCheck check_wear(const char* name, const char* noun, const char* pointer, double limit,
-                       double text_scale = 1) const {
-    // The wear of a controller that obeys an order excuses nothing.
-    const double own_wear = has_passive_orders(passive_) ? 0 : get_metric(passive_, pointer);
-    HarmCheck check = make_check(name, get_metric(run_, pointer), std::max(limit, own_wear));
+  // Where the model's own operation exceeds `limit`, its wear is the limit. By P1, no order does.
+  HarmCheck check_pump_starts(double limit) const {
+    const char* pointer = "/control/max_pump_starts_per_hour";
+    return make_wear_check("pump-starts", " pump starts", pointer,
+                           std::max(limit, get_metric(passive_, pointer)), 1);
+  }
+
+  // The same, but a baseline's orders can wear a gate, which excuses nothing.
+  HarmCheck check_gate_wear(const char* name, const char* noun, const char* pointer, double limit,
+                            double text_scale = 1) const {
+    const double passive_wear = get_metric(passive_, pointer);
+    HarmCheck check =
+        make_wear_check(name, noun, pointer,
+                        has_passive_orders(passive_) ? limit : std::max(limit, passive_wear), text_scale);
+    if (check.status == HarmStatus::kHarm && check.value <= passive_wear) {
+      check.status = HarmStatus::kUndecided;
+      check.missing_runs = kRunsWithoutOrders;
+    }
+    return check;
+  }
+
+ private:
+  HarmCheck make_wear_check(const char* name, const char* noun, const char* pointer, double limit,
+                            double text_scale) const {
+    HarmCheck check = make_check(name, get_metric(run_, pointer), limit);
     check.text = fmt::format("{:.4g}{} in an hour (limit {:.4g})", text_scale * check.value, noun,
                              text_scale * check.limit);
     return check;
   }
 
- private:
   HarmCheck make_check(const char* name, double value, double limit) const {
     const HarmStatus excess_status = passive_.is_null() ? HarmStatus::kUndecided : HarmStatus::kHarm;
     return {.name = name,
@@ -144,7 +163,7 @@ class Judge {
 
 // Water that the solver loses is missing from the spill, so such runs cannot show that there is no harm.
 HarmCheck check_continuity(const JudgedRuns& runs) {
-  HarmCheck check{.name = kContinuityCheckName, .limit = kMaxContinuityErrorPercent};
+  HarmCheck check{.name = "continuity", .limit = kMaxContinuityErrorPercent, .missing_runs = kConservingRuns};
   for (const json* summary : {&runs.run, &runs.passive, &runs.longer_run, &runs.longer_passive}) {
     check.value = std::max(check.value, std::abs(get_metric(*summary, "/water/continuity_error_percent")));
   }
@@ -153,10 +172,11 @@ HarmCheck check_continuity(const JudgedRuns& runs) {
   return check;
 }
 
-std::string join_checks(const std::vector<HarmCheck>& checks, HarmStatus status, bool is_continuity = false) {
+std::string join_checks(const std::vector<HarmCheck>& checks, HarmStatus status,
+                        std::string_view missing_runs = {}) {
   std::vector<std::string> texts;
   for (const HarmCheck& check : checks) {
-    if (check.status == status && (check.name == kContinuityCheckName) == is_continuity) {
+    if (check.status == status && check.missing_runs == missing_runs) {
       texts.push_back(check.storm.empty() ? check.text : fmt::format("{} in {}", check.text, check.storm));
     }
   }
@@ -171,16 +191,17 @@ HarmStatus HarmVerdict::get_status() const {
 
 std::string HarmVerdict::format_text() const {
   std::string text = join_checks(checks, HarmStatus::kHarm);
-  const auto append_undecided = [&](const std::string& missing_runs, bool is_continuity) {
-    if (const std::string undecided = join_checks(checks, HarmStatus::kUndecided, is_continuity);
+  const auto append_undecided = [&](const std::string& description, std::string_view missing_runs) {
+    if (const std::string undecided = join_checks(checks, HarmStatus::kUndecided, missing_runs);
         !undecided.empty()) {
-      text += fmt::format("{}undecided without {}: {}", text.empty() ? "" : "; ", missing_runs, undecided);
+      text += fmt::format("{}undecided without {}: {}", text.empty() ? "" : "; ", description, undecided);
     }
   };
   append_undecided(
-      needs_longer_runs ? fmt::format("runs that last {} h longer", kExtraDrainHours) : "a passive run",
-      false);
-  append_undecided("runs that conserve water", true);
+      needs_longer_runs ? fmt::format("runs that last {} h longer", kExtraDrainHours) : "a passive run", {});
+  for (const char* missing_runs : {kConservingRuns, kRunsWithoutOrders}) {
+    append_undecided(missing_runs, missing_runs);
+  }
   return text.empty() ? "none" : text;
 }
 
@@ -214,12 +235,11 @@ HarmVerdict judge_harm(const JudgedRuns& runs) {
       {judge.check_flooding(),
        judge.check_added_volume("river-spill", "river spill", "/water/river_spill_ml",
                                 kMaxAddedRiverFraction),
-       judge.check_dry_overflow(),
-       judge.check_wear("pump-starts", " pump starts", "/control/max_pump_starts_per_hour", start_limit),
-       judge.check_wear("gate-reversals", " gate reversals", "/control/max_gate_reversals_per_hour",
-                        kMaxGateReversalsPerHour),
-       judge.check_wear("gate-duty", "% gate duty", "/control/max_gate_duty_fraction", kMaxGateDutyFraction,
-                        100)}};
+       judge.check_dry_overflow(), judge.check_pump_starts(start_limit),
+       judge.check_gate_wear("gate-reversals", " gate reversals", "/control/max_gate_reversals_per_hour",
+                             kMaxGateReversalsPerHour),
+       judge.check_gate_wear("gate-duty", "% gate duty", "/control/max_gate_duty_fraction",
+                             kMaxGateDutyFraction, 100)}};
   if (runs.run.at("water").contains("continuity_error_percent")) {
     verdict.checks.push_back(check_continuity(runs));
   }

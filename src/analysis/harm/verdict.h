@@ -18,9 +18,10 @@ struct HarmCheck {
   HarmStatus status = HarmStatus::kNone;
   double value = 0;
   double limit = 0;
-  std::string node;   // For flooding: where it rises most.
-  std::string storm;  // In a merged verdict.
-  std::string text;   // The value and the limit in words.
+  std::string node;          // For flooding: where it rises most.
+  std::string storm;         // In a merged verdict.
+  std::string text;          // The value and the limit in words.
+  std::string missing_runs;  // What could decide it, unless that is a passive run or longer runs.
 };
 
 struct HarmVerdict {

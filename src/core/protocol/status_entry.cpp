@@ -16,6 +16,7 @@ constexpr uint32_t kLivenessBit = 0x40;
 constexpr unsigned kAlarmShift = 7;
 constexpr uint32_t kDigestBit = 1U << (kAlarmShift + 8 * sizeof(AlarmBits));
 constexpr uint32_t kGatewayDetourBit = kDigestBit << 1;
+constexpr uint32_t kUnknownDepthBit = kGatewayDetourBit << 1;
 // No liveness report has these flags. kStormBit is added if the actuator is locked out.
 constexpr uint32_t kHeldOrdersFlags = kLivenessBit | kProgressBit;
 // In the byte of an actuator's position.
@@ -23,13 +24,14 @@ constexpr uint8_t kLeftToModelBit = 0x80;
 
 void write_status(WireWriter& writer, const Status& status) {
   const std::optional<UploadProgress>& progress = status.progress;
-  writer.write_varint(static_cast<uint32_t>(status.condition.mode) |
-                      (status.condition.is_storm ? kStormBit : 0) | (progress ? kProgressBit : 0) |
-                      (progress && progress->needs_receipt ? kReceiptBit : 0) |
-                      (progress && progress->order_digest != 0 ? kDigestBit : 0) |
-                      (progress && progress->is_gateway_detour ? kGatewayDetourBit : 0) |
-                      uint32_t{status.condition.alarm_bits} << kAlarmShift);
-  writer.write_varint(status.depth_mm);
+  const bool has_depth = status.depth_mm != kUnknownDepthMm;
+  writer.write_varint(
+      static_cast<uint32_t>(status.condition.mode) | (status.condition.is_storm ? kStormBit : 0) |
+      (progress ? kProgressBit : 0) | (progress && progress->needs_receipt ? kReceiptBit : 0) |
+      (progress && progress->order_digest != 0 ? kDigestBit : 0) |
+      (progress && progress->is_gateway_detour ? kGatewayDetourBit : 0) | (has_depth ? 0 : kUnknownDepthBit) |
+      uint32_t{status.condition.alarm_bits} << kAlarmShift);
+  writer.write_varint(has_depth ? status.depth_mm : 0);
   if (progress) {
     write_key(writer, progress->last_key);
     write_key(writer, progress->acknowledged_key);
@@ -50,7 +52,8 @@ void read_status(WireReader& reader, uint32_t flags, Status& status) {
   status.condition.mode = static_cast<OperatingMode>(flags & kModeMask);
   status.condition.alarm_bits = flags >> kAlarmShift;
   status.condition.is_storm = (flags & kStormBit) != 0;
-  status.depth_mm = reader.read_varint();
+  const uint32_t depth_mm = reader.read_varint();
+  status.depth_mm = (flags & kUnknownDepthBit) != 0 ? kUnknownDepthMm : depth_mm;
   if ((flags & kProgressBit) != 0) {
     status.progress = {
         read_key(reader),         read_key(reader),        static_cast<uint32_t>(reader.read_varint()),

@@ -41,8 +41,11 @@ struct UploadProgress {
   bool operator==(const UploadProgress&) const = default;
 };
 
+// The site has rejected its level reading, but has no alarm for the sensor yet.
+inline constexpr uint32_t kUnknownDepthMm = UINT32_MAX;
+
 struct Status {
-  uint32_t depth_mm = 0;
+  uint32_t depth_mm = 0;  // Or kUnknownDepthMm.
   SiteCondition condition;
   uint8_t actuator_count = 0;
   std::array<uint8_t, kMaxActuators> position_percents{};

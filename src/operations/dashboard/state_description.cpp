@@ -28,7 +28,9 @@ PageJson describe_status(const SiteStatus& status) {
     json["backlog_count"] = status.backlog_count;
   }
   if (status.time_ms && !has_alarm(status, AlarmCode::kPlcFailure)) {
-    json["depth_mm"] = std::lround(1000 * status.depth_m);
+    if (!std::isnan(status.depth_m)) {
+      json["depth_mm"] = std::lround(1000 * status.depth_m);
+    }
     for (const float position : status.positions) {
       json["position_percents"].push_back(std::lround(100 * position));
     }

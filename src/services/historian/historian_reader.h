@@ -63,7 +63,7 @@ struct ClearedAlarm {
 struct SiteStatus {
   std::optional<int64_t> last_received_ms;  // When anything from the site last arrived. Empty if never.
   std::optional<int64_t> time_ms;           // When the site sampled the fields below. Empty if never.
-  float depth_m = 0;
+  float depth_m = 0;                        // NaN if the site rejected the reading.
   OperatingMode mode = OperatingMode::kMesh;
   AlarmBits alarm_bits = 0;
   uint32_t backlog_count = 0;  // Records that the site held unacknowledged.

@@ -1,6 +1,7 @@
 #include "services/historian/status_rows.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 #include <map>
 
@@ -182,7 +183,8 @@ bool read_block(std::span<const uint8_t> block, size_t site_count, std::span<Sta
 }
 
 StatusSample make_sample(int64_t time_ms, const Status& status) {
-  StatusSample sample{time_ms, static_cast<float>(status.depth_mm) / 1000};
+  StatusSample sample{time_ms,
+                      status.depth_mm == kUnknownDepthMm ? NAN : static_cast<float>(status.depth_mm) / 1000};
   for (const uint8_t percent : std::span(status.position_percents).first(status.actuator_count)) {
     sample.positions.push_back(static_cast<float>(percent) / 100);
   }

@@ -43,7 +43,8 @@ SiteStatus describe_status_row(const StatusRow& row);
 
 // A level that is not a number is sent as 0.
 inline bool has_suspect_depth(const Status& status) {
-  return (status.condition.alarm_bits & get_alarm_bit(AlarmCode::kSuspectSensor)) != 0;
+  return status.depth_mm == kUnknownDepthMm ||
+         (status.condition.alarm_bits & get_alarm_bit(AlarmCode::kSuspectSensor)) != 0;
 }
 
 // `history` collects the samples of one block of sites.

@@ -58,8 +58,27 @@ uint32_t checksum_inflows(const Model& model) {
   return checksum_lines(lines);
 }
 
-uint32_t checksum_forcing(const Model& model, double end_s) {
-  uint32_t checksum = checksum_inflows(model);
+// What turns rain and the calendar into inflow. Comments, spacing and the notation of numbers do not count.
+uint32_t checksum_hydrology(const City& city, uint32_t checksum) {
+  const Model& model = city.model;
+  std::string text = fmt::format("{} {}", model.options.start_unix_s, city.scenario.warmup_h);
+  const inp::Sections sections(model.source_text, model.path);
+  for (const char* prefix : {"SUBCATCHMENT", "SUBAREA", "INFIL", "EVAP", "LID_", "AQUIFER", "GROUNDWATER",
+                             "GWF", "SNOWPACK", "RDII", "HYDROGRAPH", "PATTERN", "DWF", "INFLOW"}) {
+    sections.visit_rows(prefix, "row", [&](const inp::Row& row) {
+      for (size_t index = 0; index < row.get_field_count(); ++index) {
+        const std::string_view field = row.has_value(index) ? row.get_text(index, "field") : "";
+        const std::optional<double> number = parse_number(field);
+        text += number ? fmt::format(" {}", *number) : fmt::format(" {}", field);
+      }
+    });
+  }
+  return checksum_bytes(text.data(), text.size(), checksum);
+}
+
+uint32_t checksum_forcing(const City& city, double end_s) {
+  const Model& model = city.model;
+  uint32_t checksum = checksum_hydrology(city, checksum_inflows(model));
   for (size_t gauge = 0; gauge < model.gauges.size(); ++gauge) {
     checksum = checksum_bytes(&gauge, sizeof gauge, checksum);
     double intensity_mps = 0;
@@ -126,7 +145,7 @@ ScenarioChecksums compute_scenario_checksums(const City& city, double end_s) {
                                 std::min(event.time_s + event.for_s, end_s), event.asset, event.setting));
     }
   }
-  return {checksum_forcing(city.model, end_s), checksum_lines(stuck_actuators), checksum_lines(events)};
+  return {checksum_forcing(city, end_s), checksum_lines(stuck_actuators), checksum_lines(events)};
 }
 
 }  // namespace stormmesh

@@ -7,22 +7,38 @@
 
 namespace stormmesh {
 
+// It follows every change of the common setting, so no other gate of `gates` reverses more often.
+inline size_t find_fastest_gate(const SiteConfig& config, ActuatorMask gates) {
+  size_t fastest = std::countr_zero(gates);
+  visit_actuators(gates, [&](size_t index) {
+    fastest =
+        config.actuators[index].limits.stroke < config.actuators[fastest].limits.stroke ? index : fastest;
+  });
+  return fastest;
+}
+
 class GateGroup {
  public:
   GateGroup(const DriveInput& input, ActuatorMask gates)
       : input_(input),
         gates_(gates),
         first_(input.sample.actuators[std::countr_zero(gates)]),
+        fastest_(input.sample.actuators[find_fastest_gate(input.reach.config, gates)]),
         rating_(input.reach.config.actuators[std::countr_zero(gates)].rating),
         tailwater_m_(first_.downstream_depth_m - input.state.outlet_swing_m + rating_.downstream_invert_m),
         resolution_m_(std::max(kResolutionNoiseFactor * input.reach.config.sensor_noise_m, kMinResolutionM)) {
-    present_m3s_ = is_resting() ? estimate_open_flow_m3s() : compute_flow_m3s(first_.position);
+    float max_position = 0;
+    visit_actuators(gates, [&](size_t index) {
+      max_position = std::max(max_position, input.sample.actuators[index].position);
+    });
+    present_m3s_ = is_resting() ? estimate_open_flow_m3s() : compute_flow_m3s(max_position);
   }
 
-  // The first gate stands for all.
-  const ActuatorReading& get_reading() const { return first_; }
+  // The fastest gate stands for all.
+  const ActuatorReading& get_reading() const { return fastest_; }
   ActuatorMask get_mask() const { return gates_; }
-  bool is_resting() const { return first_.position == 1 && first_.target == 1; }
+  bool is_resting() const { return fastest_.position == 1 && fastest_.target == 1; }
+  // A slower gate may still be closing, so this is the flow with all of them as open as the most open one.
   float get_present_flow_m3s() const { return present_m3s_; }
 
   // The estimated head loss is raised to what the sensors resolve, so the true flow is no higher.
@@ -90,7 +106,8 @@ class GateGroup {
 
   // Opening would release no stored water.
   bool is_clear() const {
-    const float opening_m = rating_.kind == RatingKind::kSideOrifice ? first_.position * rating_.height_m : 0;
+    const float opening_m =
+        rating_.kind == RatingKind::kSideOrifice ? fastest_.position * rating_.height_m : 0;
     // A tank's dry-weather level may come from the sewer below, and is stored water once that has fallen.
     const ReachConfig& config = input_.reach.config.reach;
     const float dry_depth_m = std::min(config.dry_depth_m, std::max(tailwater_m_, rating_.crest_m) +
@@ -115,6 +132,7 @@ class GateGroup {
   const DriveInput& input_;
   ActuatorMask gates_;
   const ActuatorReading& first_;
+  const ActuatorReading& fastest_;
   const Rating& rating_;
   float tailwater_m_;  // Above the invert of the site's node.
   float resolution_m_;

@@ -63,6 +63,8 @@ class SensorMonitor {
     return is_plausible;
   }
 
+  bool is_in_range(float depth_m) const { return depth_m >= -max_step_m_ && depth_m <= max_reading_m_; }
+
   ReadingFault get_fault() const {
     if (has_dropped_to_zero_) {
       return ReadingFault::kDroppedToZero;

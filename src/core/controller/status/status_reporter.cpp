@@ -31,7 +31,8 @@ bool is_ordered(OperatingMode mode) {
 }
 
 Status make_status(const Sample& sample, SiteCondition condition) {
-  Status status{round_into(sample.depth_m * 1000, 1e6F), condition};
+  Status status{std::isnan(sample.depth_m) ? kUnknownDepthMm : round_into(sample.depth_m * 1000, 1e6F),
+                condition};
   for (const ActuatorReading& actuator : sample.actuators) {
     status.position_percents[status.actuator_count++] = round_into(actuator.position * 100, 100);
   }

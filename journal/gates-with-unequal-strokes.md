@@ -1,0 +1,10 @@
+# The faster of a site's two gates reversed 25 times an hour
+
+**Found by** the independent test of studies, with strokes of 240 s and 120 s and no fault.
+
+**Cause.** The first gate stood for all. A new target between the slow gate's position and the old target is no reversal for it, but reverses the fast gate, which has arrived.
+With the fast gate first, the law instead underestimated the slow gate's running time, and its flow while it closed.
+
+**Fix.** The fastest gate stands for all. Its travel counts at the slowest gate's stroke, and the present flow is that of the most open gate.
+
+**Test.** The case `gates-with-unequal-strokes`, on both plants.
