@@ -6,9 +6,9 @@ One zeroed sector in any checksummed table made `restore` merge nothing of the r
 
 **Cause.** The search for damaged rows ran before the store was accepted as a source, so its failure dropped the source. That came with the checksums. The wider mistake is older: every scan ended at its first bad page.
 
-**Fix.** `copy_readable_rows` copies a malformed store into a sound temporary one. It probes past each unreadable page by key, and takes lost rows of `runs` from their index. SQLite's own recovery is not in Debian's library. Damage to the schema's page still costs the whole file.
+**Fix.** `copy_readable_rows` copies a malformed store into a sound temporary one. It [reads the pages itself](salvage-without-a-schema.md), and takes lost rows of `runs` from their index. SQLite's own recovery is not in Debian's library.
 
-**Test.** `Salvage.ARestoreKeepsTheRowsOfEveryIntactPage` damages each leaf in turn. 23 of them failed before.
+**Test.** `DamagedStore.ARestoreKeepsTheRowsOfEveryIntactPage` damages each leaf in turn. 23 of them failed before.
 
 ## What the test of that fix found
 

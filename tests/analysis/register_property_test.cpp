@@ -154,7 +154,7 @@ TEST_F(RegisterProperty, AFalseZeroWhenAWrapIsDueIsNotBookedAsThatWrap) {
 }
 
 TEST_F(RegisterProperty, OverlappingFaultsLeaveNoWaterOutsideTheMarkedIntervals) {
-  for (const uint64_t seed : {55'973, 59'635, 78'060, 88'461, 98'148, 122'104, 131'782}) {
+  for (const uint64_t seed : {55'973, 59'635, 78'060, 88'461, 98'148, 122'104, 131'782, 108'784, 160'043}) {
     EXPECT_EQ(run_seed(seed), "") << seed;
   }
 }

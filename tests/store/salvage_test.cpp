@@ -7,6 +7,7 @@
 #include "services/historian/backup.h"
 #include "services/historian/level_table.h"
 #include "services/historian/restore.h"
+#include "store/read_fault.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {
@@ -14,19 +15,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-TEST(Salvage, ARestoreKeepsTheRowsOfEveryIntactPage) {
-  constexpr int64_t kRowCount = 3000;  // Several pages.
-  const TemporaryDirectory directory;
-  const fs::path intact_path = directory.get_path() / "intact.sqlite";
-  const fs::path path = directory.get_path() / "historian.sqlite";
-  const fs::path backup_path = directory.get_path() / "backup.sqlite";
-  TestHistorian store{intact_path};
-  store.commit_reading(1);
-  back_up_store(intact_path, backup_path);
-  store.commit_readings(2, kRowCount);
-  ASSERT_TRUE(store.historian->submit_order(0, {0, 0, OrderAction::kLockout, 0, 0, "crew"}));
-  store.historian.reset();
-  {
+class DamagedStore : public testing::Test {
+ protected:
+  static constexpr int64_t kRowCount = 3000;  // Several pages.
+  static constexpr size_t kPageSize = 16'384;
+
+  // The backup has one record, and no level or order.
+  DamagedStore() {
+    store.commit_reading(1);
+    back_up_store(intact_path, backup_path);
+    store.commit_readings(2, kRowCount);
+    EXPECT_TRUE(store.historian->submit_order(0, {0, 0, OrderAction::kLockout, 0, 0, "crew"}));
+    store.historian.reset();
     Database database(intact_path, StoreAccess::kReadWrite);
     Transaction transaction(database);
     LevelTable levels(database);
@@ -36,26 +36,130 @@ TEST(Salvage, ARestoreKeepsTheRowsOfEveryIntactPage) {
     }
     transaction.commit();
   }
-  Database intact(intact_path, StoreAccess::kReadOnly);
-  Statement pages(intact, "SELECT name, pgoffset, ncell FROM dbstat WHERE pagetype = 'leaf' AND pageno > 1");
-  while (pages.step()) {
-    SCOPED_TRACE(fmt::format("{} at offset {}", pages.get_text(0), pages.get(1)));
+
+  int64_t query_intact(const std::string& sql) const {
+    Database intact(intact_path, StoreAccess::kReadOnly);
+    return query_integer(intact, sql);
+  }
+
+  void copy_with_damage(int64_t offset, const std::string& bytes) const {
     remove_database(path);
     fs::copy_file(intact_path, path);
-    std::fstream(path).seekp(pages.get(1)) << std::string(512, '\0');
+    std::fstream(path).seekp(offset) << bytes;
+  }
+
+  Database restore_backup() const {
     restore_store({path, store.catalogue, derive_historian_keys({}, store.catalogue.size()), backup_path,
                    directory.get_path()});
-    Database restored(path, StoreAccess::kReadOnly);
+    return {path, StoreAccess::kReadOnly};
+  }
+
+  void expect_restored_rows(int64_t level_count = kRowCount) const {
+    Database restored = restore_backup();
+    EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM records WHERE kind != 'gap'"), kRowCount);
+    EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM level_rows"), level_count);
+    EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM levels WHERE depth_m = 2"), level_count);
+    EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM orders WHERE author = 'crew'"), 1);
+  }
+
+  TemporaryDirectory directory;
+  fs::path intact_path = directory.get_path() / "intact.sqlite";
+  fs::path path = directory.get_path() / "historian.sqlite";
+  fs::path backup_path = directory.get_path() / "backup.sqlite";
+  TestHistorian store{intact_path};
+};
+
+TEST_F(DamagedStore, ARestoreKeepsTheRowsOfEveryIntactPage) {
+  Database intact(intact_path, StoreAccess::kReadOnly);
+  // Only a table WITHOUT ROWID has rows on its interior pages.
+  Statement pages(
+      intact, "SELECT name, pgoffset, iif(pagetype = 'leaf' OR name = 'level_rows', ncell, 0) FROM dbstat");
+  while (pages.step()) {
+    SCOPED_TRACE(fmt::format("{} at offset {}", pages.get_text(0), pages.get(1)));
+    copy_with_damage(pages.get(1), std::string(512, '\0'));
+    Database restored = restore_backup();
     const auto count_damaged_rows = [&](std::string_view table) {
       return pages.get_text(0) == table ? pages.get(2) : 0;
     };
     EXPECT_GE(query_integer(restored, "SELECT count(*) FROM records WHERE kind != 'gap'"),
               kRowCount - count_damaged_rows("record_rows"));
-    // SQLite reaches the two neighbouring rows of an interior page only through the leaf.
-    const int64_t level_count = count_damaged_rows("level_rows");
-    EXPECT_GE(query_integer(restored, "SELECT count(*) FROM levels"),
-              kRowCount - (level_count > 0 ? level_count + 2 : 0));
+    EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM levels"),
+              kRowCount - count_damaged_rows("level_rows"));
     EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM orders"), 1 - count_damaged_rows("orders"));
+  }
+}
+
+TEST_F(DamagedStore, AnOverwrittenFirstPageCostsNoRow) {
+  for (const char byte : {'\0', '\xFF', '\r'}) {
+    copy_with_damage(0, std::string(kPageSize, byte));
+    expect_restored_rows();
+  }
+}
+
+TEST_F(DamagedStore, AFlippedBitInTheHeaderOrTheSchemaCostsNoRow) {
+  std::string bytes(kPageSize, 0);
+  std::ifstream(intact_path).read(bytes.data(), kPageSize);
+  // The magic, the page size, the version, the application id and the count of the schema's cells.
+  std::vector<size_t> offsets{3, 16, 63, 70, 104};
+  for (const std::string_view text :
+       {"CREATE VIEW levels", "CREATE TABLE level_rows(s", "CREATE TABLE runs(f"}) {
+    const size_t offset = bytes.find(text);
+    ASSERT_LT(offset, kPageSize);
+    // The root page, a keyword and a name.
+    offsets.insert(offsets.end(), {offset - 1, offset + 8, offset + text.size() - 1});
+  }
+  for (const size_t offset : offsets) {
+    for (const int mask : {1, 2}) {
+      SCOPED_TRACE(fmt::format("mask {} at offset {}", mask, offset));
+      copy_with_damage(static_cast<int64_t>(offset), std::string(1, static_cast<char>(bytes[offset] ^ mask)));
+      expect_restored_rows();
+    }
+  }
+}
+
+// An entry of the index has the types of a level without a checksum.
+TEST_F(DamagedStore, ARootPageOfAnotherTreeAddsNoLevel) {
+  copy_with_damage(0, "");
+  run_sql(path,
+          "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET rootpage = "
+          "(SELECT rootpage FROM sqlite_schema WHERE name = 'runs_by_key') WHERE name = 'level_rows'");
+  expect_restored_rows();
+}
+
+TEST_F(DamagedStore, AZeroedSectorChangesNoLevelThatHasNoChecksumYet) {
+  run_sql(intact_path, "UPDATE level_rows SET checksum = 0; VACUUM");
+  const int64_t offset =
+      query_intact("SELECT pgoffset FROM dbstat WHERE name = 'level_rows' AND pagetype = 'leaf'");
+  for (int64_t sector_index = 20; sector_index < 28; ++sector_index) {
+    copy_with_damage(offset + 512 * sector_index, std::string(512, '\0'));
+    Database restored = restore_backup();
+    EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM level_rows WHERE position_percent != 40"), 0);
+    EXPECT_GT(query_integer(restored, "SELECT count(*) FROM level_rows"), kRowCount - 40);
+  }
+}
+
+TEST_F(DamagedStore, TheCommitsInItsLogAreKeptWithoutItsFirstPage) {
+  store.restart();
+  store.commit_reading(kRowCount + 1);
+  copy_with_damage(0, std::string(kPageSize, '\0'));
+  fs::copy_file(intact_path.string() + "-wal", path.string() + "-wal");
+  std::fstream(path).seekp(query_intact("SELECT pgoffset FROM dbstat WHERE name = 'record_rows'"))
+      << std::string(kPageSize, '\0');
+  Database restored = restore_backup();
+  EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM records WHERE kind != 'gap'"), kRowCount + 1);
+}
+
+TEST_F(DamagedStore, ARestoreStopsAtAFailedReadAndChangesNothing) {
+  for (const int64_t offset : {int64_t{0}, int64_t{200},
+                               query_intact("SELECT max(pgoffset) FROM dbstat WHERE name = 'level_rows'")}) {
+    SCOPED_TRACE(offset);
+    copy_with_damage(0, "");
+    {
+      const ReadFault fault(path, offset);
+      EXPECT_THAT([&] { restore_backup(); },
+                  testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("--skip-damaged")));
+    }
+    expect_restored_rows();
   }
 }
 

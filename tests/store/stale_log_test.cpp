@@ -135,5 +135,17 @@ TEST_F(StaleLog, ASimulationDoesNotReadItsLogAtEachCommit) {
   EXPECT_LT(get_read_byte_count() - initial_byte_count, fs::file_size(path.string() + "-wal"));
 }
 
+TEST_F(StaleLog, P2ATornFirstPageAndATornMarkerDoNotCostTheLog) {
+  store.commit_reading(6);
+  Database database(path, StoreAccess::kReadOnly);
+  const std::string sector(4096, '\0');
+  copy_database();
+  copy_log();
+  std::fstream(copy_path) << sector;
+  std::fstream(copy_path).seekp(query_integer(database, kSelectMarkerPageEnd) - std::ssize(sector)) << sector;
+  const TestHistorian other{copy_path};
+  EXPECT_EQ(count_copied_records(), 6);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -7,6 +7,8 @@
 #include "services/historian/level_table.h"
 #include "services/historian/restore.h"
 #include "services/historian/server/historian_server.h"
+#include "services/historian/store_move.h"
+#include "store/read_fault.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {
@@ -65,6 +67,19 @@ TEST_F(StoreMove, ItReadsAStoreWithoutItsLastPage) {
 
 TEST_F(StoreMove, ItReadsAStoreWithoutItsHeader) {
   std::fstream(old_path) << std::string(100, '\0');
+  EXPECT_EQ(count_records_after_move(), 5);
+}
+
+TEST_F(StoreMove, ItTriesAgainAfterAFailedRead) {
+  for (const char* table : {"sqlite_schema", "record_rows"}) {
+    Database database(old_path, StoreAccess::kReadOnly);
+    const ReadFault fault(old_path, query_integer(database, "SELECT pgoffset FROM dbstat WHERE name = '" +
+                                                                std::string(table) + "'"));
+    std::vector<std::string> warnings;
+    EXPECT_FALSE(carry_over_history(old_path, new_path, settings.catalogue, settings.keys, warnings))
+        << table;
+    EXPECT_EQ(read_all_records(new_path).size(), 2);
+  }
   EXPECT_EQ(count_records_after_move(), 5);
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -19,9 +20,15 @@ inline constexpr int kSchemaVersion = 6;
 
 [[noreturn]] void throw_outdated_schema_error(const std::string& store_name, int64_t version);
 
+// A failure that says nothing about the store's content, such as an I/O error or a full temporary directory.
+class StoreAccessError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 enum class StoreAccess : uint8_t {
   kReadOnly,
-  kSalvage,    // As kReadOnly, but an SQLite file may lack its header or its end.
+  kSalvage,    // As kReadOnly, but an SQLite file may be damaged: call bypass_damaged_pages first.
   kStandby,    // As kReadOnly, but only to a PostgreSQL server that is a standby.
   kReadWrite,  // To an existing store, beside its historian.
   kHistorian,  // May create the store.
@@ -98,8 +105,8 @@ class Connection {
   // For a reader, before its first query: if an index differs from its table, it reads a copy with new
   // indexes.
   virtual void bypass_damaged_indexes() {}
-  // For a reader, before its first query: if a page is damaged, it reads a copy of the readable rows. Returns
-  // the tables that may have lost some.
+  // With kSalvage, before the first query: if a page is damaged, it reads a copy of the readable rows.
+  // Returns the tables that may have lost some.
   virtual std::vector<std::string> bypass_damaged_pages() { return {}; }
   // Whether bypass_damaged_pages met an I/O error, which may pass.
   virtual bool has_failed_read() const { return false; }

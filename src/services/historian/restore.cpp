@@ -27,15 +27,13 @@ class ReplacedStores {
  public:
   ReplacedStores(const std::vector<fs::path>& paths, const RestoreRequest& request, Database& backup,
                  std::vector<std::string>& warnings)
-      : warnings_(warnings) {
+      : warnings_(warnings), skips_failed_reads_(request.skips_damaged_records) {
     for (const fs::path& path : paths) {
       tolerate_failure(path, [&] {
         stores_.push_back(
             open_merge_source(path, request.catalogue, request.keys.deployment_id, backup, warnings_));
-        if (stores_.back().get_connection().has_failed_read() && !request.skips_damaged_records) {
-          throw std::runtime_error(fmt::format(
-              "a read of {} has failed; try again, or give --skip-damaged to merge what can be read",
-              path.string()));
+        if (stores_.back().get_connection().has_failed_read()) {
+          throw StoreAccessError(fmt::format("{}: a read of the file has failed", path.string()));
         }
       });
     }
@@ -57,11 +55,16 @@ class ReplacedStores {
       if (!std::string_view(error.what()).starts_with(store_name + ": ")) {
         throw;
       }
+      if (dynamic_cast<const StoreAccessError*>(&error) != nullptr && !skips_failed_reads_) {
+        throw std::runtime_error(
+            fmt::format("{}; try again, or give --skip-damaged to merge what can be read", error.what()));
+      }
       warnings_.push_back(fmt::format("the replaced store was not merged whole: {}", error.what()));
     }
   }
 
   std::vector<std::string>& warnings_;
+  bool skips_failed_reads_;
   std::vector<Database> stores_;
 };
 

@@ -117,8 +117,9 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   if (access == StoreAccess::kReadOnly) {
     reopen_without_write_access();
   }
-  if (is_salvage) {
-    bypass_damaged_header();
+  needs_salvage_ = is_salvage && is_damaged();
+  if (needs_salvage_) {
+    return;
   }
   const int64_t version = read_schema_version(*this);
   execute(access == StoreAccess::kReadOnly ? kReaderSettings : kWriterSettings);
@@ -127,8 +128,9 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   }
   if (access == StoreAccess::kHistorian) {
     check_structure();
-    if (version == kSchemaVersion) {
-      check_columns();
+    // With a damaged name in the schema, every start would fail at the first statement that uses it.
+    if (version == kSchemaVersion && !has_columns_of_version(version)) {
+      replace_malformed_file();
     }
   }
   if (is_historian) {
@@ -138,8 +140,7 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   } else if (version < kSchemaVersion && access == StoreAccess::kReadWrite) {
     // The historian that has it open would fail on the new tables.
     throw_outdated_schema_error(get_name(), version);
-  } else if (version < kSchemaVersion && !(is_salvage && has_damage(get_handle(), kFindDamage))) {
-    // bypass_damaged_pages migrates a damaged one.
+  } else if (version < kSchemaVersion) {
     open_temporary_copy();
     begin_transaction();
     migrate_schema(*this);
@@ -218,16 +219,16 @@ void SqliteConnection::open_temporary_copy() {
   }
 }
 
-// With `writable_schema`, SQLite opens a file that is shorter than its header says.
-void SqliteConnection::bypass_damaged_header() {
-  if (sqlite3_exec(get_handle(), "PRAGMA schema_version", nullptr, nullptr, nullptr) == SQLITE_NOTADB &&
-      is_header_zeroed()) {
-    const PartialDatabase copy(path_);
-    copy_with_new_header(path_, copy.get_path());
-    open_file(absolute(copy.get_path()), SQLITE_OPEN_READONLY);
-    open_temporary_copy();
+// Whether SQLite finds damage, or the header or the schema is not that of a store.
+bool SqliteConnection::is_damaged() {
+  try {
+    const int64_t version = read_schema_version(*this);
+    return has_damage(get_handle(), kFindDamage) || (version != 0 && !has_columns_of_version(version));
+  } catch (const StoreAccessError&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    return true;
   }
-  execute("PRAGMA writable_schema = ON");
 }
 
 std::unique_ptr<Cursor> SqliteConnection::prepare(std::string_view sql) {
@@ -305,14 +306,21 @@ void SqliteConnection::bypass_damaged_indexes() {
 }
 
 std::vector<std::string> SqliteConnection::bypass_damaged_pages() {
-  if (!has_damage(get_handle(), kFindDamage)) {
+  if (!std::exchange(needs_salvage_, false)) {
     return {};
   }
   SqliteConnection copy(fmt::format("a temporary copy of {}", get_name()));
-  std::vector<std::string> damaged_tables = copy_readable_rows(*this, copy);
-  has_failed_read_ = has_io_error(get_handle());
+  PageFile file(*find_file(get_handle()), path_);
+  std::optional<std::vector<std::string>> damaged_tables = copy_readable_rows(file, copy);
+  has_failed_read_ = file.has_failed_read();
+  if (!damaged_tables && has_failed_read_) {
+    throw StoreAccessError(fmt::format("{}: a read of the file has failed", get_name()));
+  }
+  if (!damaged_tables) {
+    throw std::runtime_error(fmt::format("{}: no page belongs to a historian's database", get_name()));
+  }
   handle_.swap(copy.handle_);
-  return damaged_tables;
+  return *damaged_tables;
 }
 
 bool SqliteConnection::is_temporary_copy() const {
@@ -345,17 +353,19 @@ void SqliteConnection::check_structure() const {
   throw std::runtime_error(fmt::format("{}: a read of the file has failed", path_.string()));
 }
 
-// With a damaged name in the schema, every start would fail at the first statement that uses it.
-void SqliteConnection::check_columns() {
-  const std::set<std::string> columns = list_columns(*this);
-  auto original = std::move(handle_);
-  open_file(":memory:", SQLITE_OPEN_READWRITE);
-  migrate_schema(*this);
-  const std::set<std::string> expected_columns = list_columns(*this);
-  handle_ = std::move(original);
-  if (!std::ranges::includes(columns, expected_columns)) {
-    replace_malformed_file();
+// Also false if it has a column of a later version, since `version` itself is then damaged.
+bool SqliteConnection::has_columns_of_version(int64_t version) {
+  std::set<std::string> columns = list_columns(*this);
+  SqliteConnection reference(fmt::format("a reference schema for {}", get_name()));
+  migrate_schema(reference, version);
+  for (const std::string& column : list_columns(reference)) {
+    if (columns.erase(column) == 0) {
+      return false;
+    }
   }
+  migrate_schema(reference);
+  return std::ranges::none_of(list_columns(reference),
+                              [&](const std::string& column) { return columns.contains(column); });
 }
 
 // SQLite also reports a read that fails with EIO as corruption. So a new connection reads the file again,
@@ -411,6 +421,11 @@ void SqliteConnection::throw_error() const {
   if (access_ == StoreAccess::kHistorian && sqlite3_errcode(get_handle()) == SQLITE_NOTADB &&
       !is_replaced() && is_header_zeroed()) {
     replace_malformed_file();
+  }
+  if (const int code = sqlite3_errcode(get_handle()); code == SQLITE_CANTOPEN || code == SQLITE_IOERR ||
+                                                      code == SQLITE_FULL || code == SQLITE_NOMEM ||
+                                                      code == SQLITE_BUSY || has_io_error(get_handle())) {
+    throw StoreAccessError(message);
   }
   throw std::runtime_error(message);
 }

@@ -56,12 +56,12 @@ class SqliteConnection final : public Connection {
   void open_file(const std::string& name, int flags);
   void reopen_without_write_access();
   void open_temporary_copy();
-  void bypass_damaged_header();
+  bool is_damaged();
   bool has_stale_log() const;
   bool is_replaced() const;
   void disable_final_checkpoint() const;
   void check_structure() const;
-  void check_columns();
+  bool has_columns_of_version(int64_t version);
   bool is_malformed() const;
   bool is_header_zeroed() const;
   void repair_or_replace_file();
@@ -71,6 +71,7 @@ class SqliteConnection final : public Connection {
   std::filesystem::path path_;
   StoreAccess access_;
   bool is_simulation_;
+  bool needs_salvage_ = false;  // No query is valid before bypass_damaged_pages.
   bool has_failed_read_ = false;
   mutable bool has_suspect_index_ = false;  // A query has met corruption, and the structure is intact.
   mutable WalLineage lineage_;

@@ -11,8 +11,6 @@
 namespace stormmesh::sqlite {
 namespace {
 
-constexpr int kFirstSchemaVersion = 2;
-
 constexpr const char* kVersion2Tables = R"sql(
 CREATE TABLE sites(site_id INTEGER PRIMARY KEY, name TEXT NOT NULL, is_gateway INTEGER NOT NULL);
 CREATE TABLE actuators(site_id INTEGER, asset_id INTEGER, name TEXT NOT NULL,

@@ -5,6 +5,7 @@
 
 namespace stormmesh::sqlite {
 
+inline constexpr int kFirstSchemaVersion = 2;
 inline constexpr int kApplicationId = 0x53544D48;  // "STMH".
 
 // 0 for an empty database. Throws InputError unless it is a historian's, of a known version.

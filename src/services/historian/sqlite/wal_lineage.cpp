@@ -4,13 +4,10 @@
 
 #include <array>
 #include <bit>
-#include <cstring>
-#include <fstream>
-#include <span>
-#include <vector>
 
 #include "services/historian/connection.h"
 #include "services/historian/sqlite/sqlite_files.h"
+#include "services/historian/sqlite/wal_reader.h"
 
 namespace stormmesh::sqlite {
 
@@ -28,77 +25,11 @@ struct CommitMarker {
   bool is_valid() const { return be64toh(magic) == 0xFF53544D48FF53FF; }
 };
 
-// Their integers are big-endian.
-struct WalHeader {
-  uint32_t magic = 0;
-  uint32_t format_version = 0;
-  uint32_t page_size = 0;
-  uint32_t checkpoint_count = 0;
-  std::array<uint32_t, 2> salts{};
-  std::array<uint32_t, 2> checksum{};
-
-  bool operator==(const WalHeader&) const = default;
-};
-
-struct FrameHeader {
-  uint32_t page_number = 0;
-  uint32_t database_page_count = 0;  // 0 unless the frame ends a transaction.
-  std::array<uint32_t, 2> salts{};
-  std::array<uint32_t, 2> checksum{};
-};
-
-// Reads the frames that SQLite would.
-class WalReader {
- public:
-  explicit WalReader(const std::filesystem::path& path) : file_(path.string() + "-wal", std::ios::binary) {
-    constexpr uint32_t kMaxPageSize = 65'536;
-    read_bytes(std::span(&header_, 1));
-    sums_ = {be32toh(header_.checksum[0]), be32toh(header_.checksum[1])};
-    page_.resize(std::min(be32toh(header_.page_size), kMaxPageSize) / sizeof(uint32_t));
-  }
-
-  const WalHeader& get_header() const { return header_; }
-
-  // False after the last valid frame.
-  bool read_frame() {
-    if (page_.size() * sizeof(uint32_t) < sizeof(CommitMarker) || !read_bytes(std::span(&frame_, 1)) ||
-        frame_.salts != header_.salts || !read_bytes(std::span(page_))) {
-      return false;
-    }
-    add_to_checksum(std::array{frame_.page_number, frame_.database_page_count});
-    add_to_checksum(page_);
-    return sums_ == std::array{be32toh(frame_.checksum[0]), be32toh(frame_.checksum[1])};
-  }
-
-  uint32_t get_database_page_count() const { return be32toh(frame_.database_page_count); }
-  int64_t get_page_end() const { return int64_t{be32toh(frame_.page_number)} * be32toh(header_.page_size); }
-  CommitMarker get_marker() const {
-    std::array<std::byte, sizeof(CommitMarker)> bytes{};
-    std::memcpy(bytes.data(), std::as_bytes(std::span(page_)).last(bytes.size()).data(), bytes.size());
-    return std::bit_cast<CommitMarker>(bytes);
-  }
-
- private:
-  bool read_bytes(auto values) {
-    return file_
-        .read(reinterpret_cast<char*>(values.data()), static_cast<std::streamsize>(values.size_bytes()))
-        .good();
-  }
-
-  void add_to_checksum(std::span<const uint32_t> words) {
-    const bool is_big_endian = (be32toh(header_.magic) & 1) != 0;
-    for (size_t index = 0; index < words.size(); ++index) {
-      sums_[index % 2] +=
-          (is_big_endian ? be32toh(words[index]) : le32toh(words[index])) + sums_[1 - index % 2];
-    }
-  }
-
-  std::ifstream file_;
-  WalHeader header_;
-  FrameHeader frame_;
-  std::vector<uint32_t> page_;
-  std::array<uint32_t, 2> sums_{};
-};
+CommitMarker get_logged_marker(const WalReader& log) {
+  std::array<uint8_t, sizeof(CommitMarker)> bytes{};
+  std::ranges::copy(log.get_page().last(bytes.size()), bytes.begin());
+  return std::bit_cast<CommitMarker>(bytes);
+}
 
 // Beyond the end of the file it is zeros. nullopt if the read fails.
 template <typename Value>
@@ -135,7 +66,9 @@ bool is_without_log(sqlite3_file& database) {
 bool is_marker_destroyed(sqlite3_file& database, int64_t page_end, int64_t page_size) {
   constexpr int64_t kUserVersionOffset = 60;
   const int64_t size = read_file_size(database);
-  if (size < page_end || read_value<uint32_t>(database, kUserVersionOffset) != htobe32(kSchemaVersion)) {
+  // A torn first page has no valid version.
+  const uint32_t version = be32toh(read_value<uint32_t>(database, kUserVersionOffset).value_or(0));
+  if (size < page_end || (version != 0 && version < kSchemaVersion)) {
     return false;
   }
   for (int64_t end = page_size; end <= size; end += page_size) {
@@ -169,7 +102,7 @@ bool WalLineage::lacks_database_commit(sqlite3_file& database, const std::filesy
   bool has_committed_marker = false;
   bool is_first_commit = false;
   for (uint32_t frame_count = 1; log.read_frame(); ++frame_count) {
-    if (const CommitMarker logged = log.get_marker(); logged.is_valid()) {
+    if (const CommitMarker logged = get_logged_marker(log); logged.is_valid()) {
       is_first_commit = logged.previous_id == 0;
       if (std::exchange(page_end, log.get_page_end()) != log.get_page_end()) {
         stored = read_marker(database, page_end);

@@ -1,0 +1,20 @@
+# A damaged schema or interior page cost a restore every row below it
+
+**Found by** the independent test of the store, with flipped bits and zeroed pages.
+
+**How it showed.** One flipped bit in the schema's text, or a zeroed first page, made `restore` merge nothing of the replaced store. A zeroed interior page of
+`level_rows` cost all its intact leaves. A read of the first page that failed with EIO was a warning, and the store was replaced unmerged.
+
+**Cause.** The salvage read through SQLite, which reaches a page only from the schema and through its parents.
+
+**Fix.** `PageFile` decodes the pages itself, with the committed frames of the `-wal`. A page belongs to the one tree that leads to it. A page that no tree
+or two trees lead to goes to the one table whose column types its rows have, and the rows' checksums are verified as before. A row without a checksum is left out if the cell after it is invalid.
+The rows also overrule a damaged
+schema version. A `StoreAccessError` ends a restore that has no `--skip-damaged`.
+
+**Test.** `DamagedStore.*` and `StoreMove.ItTriesAgainAfterAFailedRead`.
+
+**Cost.** A second reader of SQLite's file format. The `-wal` of a damaged store is held in memory, once for each page.
+
+**Limit.** A level from before schema version 6 has no checksum, and the five integers of an entry of `runs_by_key`. A page of them without a path is left out if over half
+of its rows have distinct positions, as only a page of about 200 rows or fewer can.
