@@ -356,9 +356,30 @@ TEST(ActuatorSelection, KeepsOver95PercentInGeneratedCitiesWithoutTheStorageTria
 
 // The design storm exceeds this gate's capacity by more than the volume above the tank's limit.
 constexpr Edit kNarrowGate{"Gate RECT_CLOSED 1 1", "Gate RECT_CLOSED 0.4 0.4"};
+// Without a [SUBAREAS] row, S2 sheds the design storm at once, which floods Inlet without control.
+constexpr Edit kAddSubareas{"[DWF]", "[SUBAREAS]\nS2 0.015 0.2 1 5 25 OUTLET\n[DWF]"};
 
 TEST(StorageTrial, KeepsATankWhoseOutletPassesTheDesignStorm) {
-  EXPECT_THAT(commission_city(parse_city(make_texts({}))).notes, IsEmpty());
+  EXPECT_THAT(commission_city(parse_city(make_texts({kAddSubareas}))).notes, IsEmpty());
+}
+
+TEST(StorageTrial, CountsTheRunoffOfPerviousAreas) {
+  const Edit add_clay{"[DWF]",
+                      "S3 G Upper 30 0 3000 1 0\n[SUBAREAS]\nS3 0.01 0.05 0 0 0 OUTLET\n[INFILTRATION]\nS3 "
+                      "12 12 4 7 0\n[DWF]"};
+  const Edit reduce_paving{"S1 G Upper 10", "S1 G Upper 3"};
+  ASSERT_THAT(commission_city(parse_city(make_texts({kNarrowGate, reduce_paving, kAddSubareas}))).notes,
+              IsEmpty());
+  EXPECT_THAT(
+      commission_city(parse_city(make_texts({kNarrowGate, reduce_paving, add_clay, kAddSubareas}))).notes,
+      ElementsAre(HasSubstr("stored water would add flooding")));
+}
+
+TEST(StorageTrial, ReducesTheStorageDepthOfAGateWhereThatSuffices) {
+  const Commissioning commissioning = commission_city(
+      parse_city(make_texts({kNarrowGate, {"S1 G Upper 10", "S1 G Upper 7.5"}, kAddSubareas})));
+  EXPECT_THAT(commissioning.notes, IsEmpty());
+  EXPECT_NEAR(commissioning.sites[kTank].reach.full_depth_m, 0.55 * 3, 1e-3);
 }
 
 TEST(StorageTrial, LeavesATankThatMustBufferTheDesignStormToTheModel) {
@@ -387,6 +408,34 @@ TEST(StorageTrial, LeavesAWellToTheModelAndKeepsTheTankBelowIt) {
   EXPECT_THAT(
       commission_city(city).notes,
       ElementsAre(HasSubstr("'Pump' is left to the model: stored water would add flooding at 'Well'")));
+}
+
+// Adds an off-line tank that fills over a weir in Tank, and whose pump discharges below Gate.
+constexpr Edit kAddOfflineTank{"[XSECTIONS]\n", R"([STORAGE]
+Well 12 7 0 FUNCTIONAL 0 0 100
+[WEIRS]
+Side Tank Well TRANSVERSE 1.8 1.84
+[PUMPS]
+Pump Well Chamber Lift OFF 1.2 0.4
+[CURVES]
+Lift Pump2 9 0.05
+[XSECTIONS]
+Side RECT_OPEN 1 5 0 0
+)"};
+constexpr Edit kEnlargeOfflineTank{"FUNCTIONAL 0 0 100", "FUNCTIONAL 0 0 1000"};
+
+TEST(OfflineTank, NoGateDivertsWaterToAPumpThatIsLeftToTheModel) {
+  ASSERT_THAT(list_notes({kAddOfflineTank, kAddStationSite}), IsEmpty());
+  EXPECT_THAT(list_notes({kAddOfflineTank, kAddStationSite, kEnlargeOfflineTank}),
+              ElementsAre(HasSubstr("to empty its well"), HasSubstr("would divert water into 'Well'")));
+}
+
+TEST(OfflineTank, ASmallDryWeatherFlowDoesNotMakeItAMainStation) {
+  for (const char* rows : {"[DWF]\nWell FLOW 0.00001", "[DWF]\nWell FLOW 0.005"}) {
+    EXPECT_THAT(list_notes({kAddOfflineTank, kAddStationSite, kEnlargeOfflineTank, {"[DWF]", rows}}),
+                testing::Contains(HasSubstr("to empty its well")))
+        << rows;
+  }
 }
 
 TEST(OutletGauge, DetectsNoDriftWhereWaterStandsInDryWeather) {

@@ -87,29 +87,40 @@ def test_a_slow_main_station_causes_no_dry_weather_overflow(tmp_path):
     assert find_failed_checks(tmp_path, "mixed/150/777063/front", runs_storage_trial=True) == {}
 
 
-@pytest.mark.parametrize("name", ["standard/60/90000", "tides/60/90014", "many-gates/60/90007"])
+@pytest.mark.parametrize("name", ["standard/60/90000", "tides/60/90014", "many-gates/60/90007",
+                                  "steep/60/60010", "retrofit-town/60/91044"])
 def test_a_cloudburst_after_moderate_rain_floods_no_street(tmp_path, name):
     assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
                               runs_storage_trial=True) == {}
 
 
+@pytest.mark.parametrize("name", ["port-town/60/91043", "series-pumps/60/91012"])
+def test_a_cloudburst_hours_after_moderate_rain_floods_no_street(tmp_path: Path, name: str) -> None:
+    rain_mm_per_h = [8] * 18 + [0] * 24 + [70] * 4 + [0]
+    assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=rain_mm_per_h,
+                              runs_storage_trial=True) == {}
+
+
+def test_steady_heavy_rain_floods_no_street(tmp_path: Path) -> None:
+    assert find_failed_checks(tmp_path, "lowland-town/60/90400/extreme", rain_mm_per_h=[40] * 18 + [0],
+                              runs_storage_trial=True) == {}
+
+
+def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path) -> None:
+    assert find_failed_checks(tmp_path, "hill-town/60/70022/patch") == {}
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
 @pytest.mark.parametrize("name, changes, check, bound", [
     ("offline-tanks/60/60020/extreme", {}, "flooding", 20),
-    ("steep/60/60010/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "runs_storage_trial": True},
-     "flooding", 4),
-    ("retrofit-town/60/91044/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "runs_storage_trial": True},
-     "flooding", 150),
-    ("lowland-town/60/91042/extreme", {"runs_storage_trial": True}, "flooding", 100),
-    ("lowland-town/60/90400/extreme", {"rain_mm_per_h": [40] * 18 + [0], "runs_storage_trial": True},
-     "flooding", 15),
+    ("old-town/60/91039/extreme", {"rain_mm_per_h": [8] * 18 + [100] * 6 + [0], "runs_storage_trial": True},
+     "flooding", 450),
     ("mixed/60/91022/heavy",
      {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}, "runs_storage_trial": True},
      "dry-overflow", 2000),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      "dry-overflow", 600),
     ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, "river-spill", 250),
-    ("hill-town/60/70022/patch", {}, "river-spill", 350),
     ("mixed/60/61340/cells", {}, "dry-overflow", 80)])
 def test_known_harm(tmp_path, name, changes, check, bound):
     values = find_failed_checks(tmp_path, name, **changes)

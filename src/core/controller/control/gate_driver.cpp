@@ -71,9 +71,13 @@ void GateDriver::drive(const DriveInput& input, const GateGroup& group, const Re
   if (group.is_resting() && !governor.is_spent() && rest_.can_stay(input, group, governor)) {
     peak_setting_ = 0;
   } else {
+    // A reach that fills through its gates stores nothing while they are shut. While it is half empty, a
+    // rested drive opens them without reserving the travel to close again.
+    const bool must_fill =
+        group.is_backed_up() && wear_.is_rested() && plan.free_volume_m3 > input.reach.full.volume_m3 / 2;
     const bool is_returning =
         rest_.is_return_due(input, group) && (!governor.has_excess() || group.is_backed_up()) &&
-        (gate.target == 1 || wear_.can_afford_move(gate.position, 1, MovePriority::kReleasing));
+        (gate.target == 1 || must_fill || wear_.can_afford_move(gate.position, 1, MovePriority::kReleasing));
     move = is_returning ? move : choose_move(input, group, governor);
     const float present_m3s = group.get_present_flow_m3s();
     flow_m3s = move.setting == gate.position ? present_m3s : group.compute_flow_m3s(move.setting);

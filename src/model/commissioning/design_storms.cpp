@@ -1,0 +1,181 @@
+#include "model/commissioning/design_storms.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+#include "model/commissioning/trial_run.h"
+
+namespace stormmesh {
+namespace {
+
+struct StormShape {
+  double intensity_fraction;  // Of `design_storm_mm_per_h`.
+  double duration_s;
+};
+
+// A cloudburst, and steady rain that saturates the soil.
+constexpr std::array kStormShapes{StormShape{1, 20 * 60}, StormShape{0.6, 90 * 60}};
+// The reference rain fills the storage. Until the onset, the model's own operation drains it.
+constexpr double kFillingEndS = 90 * 60;
+constexpr double kOnsetS = kFillingEndS + 3 * 3600;
+constexpr double kRecessionS = 30 * 60;
+// The time in which an inflow that no subcatchment produces follows a change of the rain.
+constexpr double kRampS = 10 * 60;
+// All storms are identical up to this time, so they share one run.
+constexpr double kCheckpointS = kOnsetS - kRampS;
+// A gate opens over this part of the storage depth, and a pump stops this far under it.
+constexpr float kHoldBandFraction = 0.15F;
+// As in the verdict on harm: the added flooding that counts as none, as a part of the inflow and at least.
+constexpr double kToleranceFraction = 1e-4;
+constexpr double kMinToleranceM3 = 1;
+constexpr double kMmPerHPerMps = 3.6e6;
+
+std::vector<DesignLoad> compute_loads_without_subcatchments(Model model) {
+  model.subcatchments.clear();
+  return compute_design_loads(model);
+}
+
+// The model's subcatchments produce the runoff, since pervious areas add much of it in a cloudburst.
+City make_storm_city(const City& city, std::span<const DesignLoad> other_loads, double rain_mm_per_h,
+                     double rain_end_s) {
+  const std::array<CurvePoint, 4> steps_mm_per_h{
+      {{0, kReferenceRainMmPerH}, {kFillingEndS, 0}, {kOnsetS, rain_mm_per_h}, {rain_end_s, 0}}};
+  Curve load_factors;
+  std::vector<CurvePoint> intensities;
+  double factor = 0;
+  for (const auto& [time_s, step_mm_per_h] : steps_mm_per_h) {
+    load_factors.points.push_back({time_s, std::exchange(factor, step_mm_per_h / kReferenceRainMmPerH)});
+    load_factors.points.push_back({time_s + kRampS, factor});
+    intensities.push_back({time_s, step_mm_per_h / kMmPerHPerMps});
+  }
+  City storm_city = make_trial_city(city, other_loads, load_factors);
+  Model& model = storm_city.model;
+  model.options.allows_ponding = false;  // Ponded water is flooding too.
+  model.options.ignores_rainfall = false;
+  model.climate = {};
+  model.subcatchments = city.model.subcatchments;
+  model.lid_units = city.model.lid_units;
+  for (Subcatchment& subcatchment : model.subcatchments) {
+    subcatchment.snow_pack = kNoIndex;
+  }
+  for (RainGauge& gauge : model.gauges) {
+    gauge.intensities = intensities;
+  }
+  return storm_city;
+}
+
+// The control law at its worst: it does not detect the storm.
+void hold_storage_depth(const City& city, const StoringSite& storing_site, Hydraulics& hydraulics) {
+  const Site& site = city.sites[storing_site.config->site];
+  const float fill = hydraulics.get_node_depths_m()[site.node] / storing_site.depth_m;
+  const float opening = std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
+  for (size_t index = 0; index < site.actuators.size(); ++index) {
+    const ActuatorConfig& actuator = storing_site.config->actuators[index];
+    const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
+    if (actuator.takes_grants() && (is_gate || opening == 0 || opening == 1)) {
+      const float stroke_s = is_gate ? convert_to_seconds(actuator.limits.stroke) : 0;
+      hydraulics.drive_link(site.actuators[index].link, opening, stroke_s > 0 ? 1 / stroke_s : INFINITY);
+    }
+  }
+}
+
+void advance_hydraulics(const City& city, std::span<const StoringSite> storing_sites, double duration_s,
+                        Hydraulics& hydraulics) {
+  for (int64_t time_ms = 0; static_cast<double>(time_ms) < duration_s * 1000;
+       time_ms += Hydraulics::kStepMs) {
+    for (const StoringSite& storing_site : storing_sites) {
+      hold_storage_depth(city, storing_site, hydraulics);
+    }
+    hydraulics.advance(Hydraulics::kStepMs, nullptr);
+  }
+}
+
+// Returns the state at kCheckpointS.
+std::vector<std::byte> fill_storage(const City& city, std::span<const StoringSite> storing_sites) {
+  const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
+  hydraulics->warm_up(nullptr);
+  advance_hydraulics(city, storing_sites, kCheckpointS, *hydraulics);
+  return hydraulics->save_state();
+}
+
+// From kCheckpointS on.
+struct Flooding {
+  std::vector<double> volumes_m3;  // By node.
+  double inflow_m3 = 0;
+};
+
+Flooding measure_flooding(const City& city, std::span<const std::byte> checkpoint, double end_s,
+                          std::span<const StoringSite> storing_sites) {
+  const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
+  hydraulics->restore_state(checkpoint);
+  const std::vector initial_outflows_ml(hydraulics->get_node_outflows_ml().begin(),
+                                        hydraulics->get_node_outflows_ml().end());
+  const int64_t initial_inflow_ml = hydraulics->compute_ledger().inflow_ml;
+  advance_hydraulics(city, storing_sites, end_s - kCheckpointS, *hydraulics);
+  const std::span<const int64_t> outflows_ml = hydraulics->get_node_outflows_ml();
+  Flooding flooding{
+      .volumes_m3 = std::vector<double>(outflows_ml.size()),
+      .inflow_m3 = static_cast<double>(hydraulics->compute_ledger().inflow_ml - initial_inflow_ml) / 1e6};
+  for (size_t node = 0; node < outflows_ml.size(); ++node) {
+    if (city.discharge_classes[node] == DischargeClass::kFlood) {
+      flooding.volumes_m3[node] = static_cast<double>(outflows_ml[node] - initial_outflows_ml[node]) / 1e6;
+    }
+  }
+  return flooding;
+}
+
+// The nodes that flood more than in the baseline, least first, without the first ones whose increases sum to
+// at most `tolerance_m3`.
+std::vector<uint32_t> list_harmed_nodes(std::span<const double> floods_m3,
+                                        std::span<const double> baseline_floods_m3, double tolerance_m3) {
+  std::vector<std::pair<double, uint32_t>> increases_m3;
+  for (uint32_t node = 0; node < floods_m3.size(); ++node) {
+    increases_m3.emplace_back(std::max(0.0, floods_m3[node] - baseline_floods_m3[node]), node);
+  }
+  std::ranges::sort(increases_m3);
+  std::vector<uint32_t> nodes;
+  double sum_m3 = 0;
+  for (const auto& [increase_m3, node] : increases_m3) {
+    sum_m3 += increase_m3;
+    if (sum_m3 > tolerance_m3) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+}  // namespace
+
+DesignStorms::DesignStorms(const City& city, double design_storm_mm_per_h) {
+  const std::vector<DesignLoad> other_loads = compute_loads_without_subcatchments(city.model);
+  for (const StormShape& shape : kStormShapes) {
+    const double rain_end_s = kOnsetS + shape.duration_s;
+    Storm& storm = storms_.emplace_back();
+    storm.city =
+        make_storm_city(city, other_loads, shape.intensity_fraction * design_storm_mm_per_h, rain_end_s);
+    storm.end_s = rain_end_s + kRecessionS;
+  }
+  const std::vector<std::byte> checkpoint = fill_storage(storms_.front().city, {});
+  for (Storm& storm : storms_) {
+    Flooding baseline = measure_flooding(storm.city, checkpoint, storm.end_s, {});
+    storm.baseline_floods_m3 = std::move(baseline.volumes_m3);
+    storm.tolerance_m3 = std::max(kMinToleranceM3, kToleranceFraction * baseline.inflow_m3);
+  }
+}
+
+std::vector<uint32_t> DesignStorms::find_harmed_nodes(std::span<const StoringSite> storing_sites) const {
+  const std::vector<std::byte> checkpoint = fill_storage(storms_.front().city, storing_sites);
+  for (const Storm& storm : storms_) {
+    std::vector<uint32_t> nodes =
+        list_harmed_nodes(measure_flooding(storm.city, checkpoint, storm.end_s, storing_sites).volumes_m3,
+                          storm.baseline_floods_m3, storm.tolerance_m3);
+    if (!nodes.empty()) {
+      return nodes;
+    }
+  }
+  return {};
+}
+
+}  // namespace stormmesh
