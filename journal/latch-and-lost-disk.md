@@ -12,8 +12,8 @@ booted with zeroed words beside a retained key, and has logged no order since it
 
 **Rejected.** Taking all zeroed words after a disk loss for a latch would supersede the first override of every actuator.
 
-**A bug of the fix, still open.** A site with a new PLC and a new disk that commands the PLC and boots again before the override arrives
-refuses it too: `AnOverrideOutlastsASecondBootWithANewPlcAndDisk`. Its first boot logs an empty module in both cases, so a fix needs a record
-that the PLC had no key. An override that resumes after a latch is the worse of the two.
+**A bug of the fix**, found by the independent test in the field. A site with a new PLC and a new disk that commanded the PLC and booted again
+refused the override too. The site assumed lost records until its log showed an order. Only a `boot` record with `records_lost` counts now, which a
+new PLC, having no key, never causes: `AnOverrideOutlastsASecondBootWithANewPlcAndAnEmptyOrOldDisk`.
 
 **Tests.** `UnseenLatch.ZeroedOrdersEndAnOverrideAtAControllerWithAnEmptyOrOldDisk` and `UnseenLatch.AnEmptyDiskAloneEndsNoOverride`.

@@ -20,3 +20,6 @@ site that is down, and `pending` promises that the order is still sent.
 
 **Still open.** Only a sample that shows an override in the PLC acknowledges it. If a crash, a latch or a new PLC comes between its setting
 and that sample, and it expires before it arrives again, it is answered `expired`: `AnOverrideThatNoSampleShowsIsNotAnsweredAsExpired`.
+
+Such an answer lacked the warning, and so said that the override had not acted. The warning is now left out only if the site's log covers the whole
+duration, has lost nothing, and has no receipt of the order: `OverrideEnds.OneThatNoSampleShowsMayHaveActed`.

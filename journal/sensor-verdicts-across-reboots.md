@@ -14,8 +14,8 @@
 | a gate's wear, a hardware trip | the log |
 | orders, the last change, a command in flight | the PLC, and a wait of 20 s |
 | the level's rise, a feedback's ramp | measured again in those 20 s |
-| a stuck or jammed actuator | forgotten: its alarm returns 20 s after a command, or after 3 minutes |
-| a gauge's spikes | forgotten: until two have been seen, one under 0.5 m can pass |
+| a stuck or jammed actuator | [the disk](stuck-alarm-across-reboots.md) |
+| a gauge's spikes | [the disk](stuck-alarm-across-reboots.md) |
 | the band in which an override stays suspended | forgotten: the override can resume once, under the flood level |
 
 **Tests.** `RebootTest.*StaysSuspect*`.

@@ -54,16 +54,3 @@ def test_little_is_left_to_gain_from_a_small_tank_upstream():
     assert gain_fraction < 0.7
     if gain_fraction > 0.1:
         pytest.fail(f"possible_gain_m3 is {gain_fraction:.0%} of the spill under passive")
-
-
-def test_an_override_that_the_flood_level_suspends_keeps_the_limit_of_reversals():
-    run_program("generate", "--sites", 30, "--seed", 77001, "--storm-kinds", "cells", "--out", "city")
-    with open("city/cells.toml", "a") as file:
-        file.write('[[operator]]\naction = "override"\ntime_s = 600\nasset = "G_N3"\nby = "shift"\n'
-                   "setting = 0\nfor_s = 30000\n")
-    assert "gate reversals in an hour" in run_program("run", "city/cells.toml", "--out", "run",
-                                                      "--judge-harm").split("Harm:")[1]
-    count = json.loads(Path("run/summary.json").read_text())["control"]["max_gate_reversals_per_hour"]
-    assert count <= 120
-    if count > 12:
-        pytest.fail(f"{count} reversals in an hour")

@@ -119,19 +119,6 @@ TEST_F(KnownOrderIssues, AnOverrideThatNoSampleShowsIsNotAnsweredAsExpired) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, OrderState::kExpired), "kExpired");
 }
 
-TEST_F(KnownOrderIssues, AnOverrideOutlastsASecondBootWithANewPlcAndDisk) {
-  target.command_probability = 1;
-  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
-  network.run_for(900);
-  target.actuator = {};
-  target.disk = {};
-  target.boot();
-  network.run_for(10);
-  target.boot();
-  network.run_for(1800);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_order_set(target.actuator).contains(id)), "contains");
-}
-
 // The controller and the historian receive what they do in
 // LatchEnd.ALatchThatIsClearedWhileTheControllerIsDownEndsAtTheBoot, where the override must not act.
 TEST_F(KnownOrderIssues, ALatchThatWasClearedUnseenEndsNoLaterOverride) {

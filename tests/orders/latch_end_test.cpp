@@ -222,5 +222,22 @@ TEST_F(UnseenLatch, AnEmptyDiskAloneEndsNoOverride) {
   }
 }
 
+TEST_F(UnseenLatch, AnOverrideOutlastsASecondBootWithANewPlcAndAnEmptyOrOldDisk) {
+  target.command_probability = 1;
+  network.run_for(60);
+  const TestDisk old_disk = target.disk;
+  const uint32_t id = submit_order(kOverride, 86'400);
+  network.run_for(900);
+  for (const TestDisk& disk : {TestDisk{}, old_disk}) {
+    target.actuator = {};
+    target.disk = disk;
+    target.boot();
+    network.run_for(10);
+    target.boot();
+    network.run_for(1800);
+    EXPECT_TRUE(read_order_set(target.actuator).contains(id));
+  }
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -112,6 +112,7 @@ TEST_F(Orders, AnActiveOverrideNamesWhatOutranksIt) {
   EXPECT_EQ(find_obstacle(Reason::kSafety, 1), OrderObstacle::kFloodLevel);
   EXPECT_EQ(find_obstacle(Reason::kSafety, 1, MoveCause::kEquipmentProtection),
             OrderObstacle::kPumpProtection);
+  EXPECT_EQ(find_obstacle(Reason::kSafety, 0.6F, MoveCause::kFloodLevel), OrderObstacle::kFloodLevel);
   EXPECT_EQ(find_obstacle(Reason::kSafety, 0), OrderObstacle::kPumpProtection);
   EXPECT_EQ(find_obstacle(Reason::kOverride, 0.25F), OrderObstacle::kNone);
   target.condition.alarm_bits = get_alarm_bit(AlarmCode::kStuckActuator);

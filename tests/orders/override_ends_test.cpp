@@ -192,5 +192,20 @@ TEST_F(OverrideEnds, OneThatArrivesAfterItsExpiryIsAnsweredAsExpiredWithoutAWarn
   EXPECT_THAT(client.get_answer().warning, IsEmpty());
 }
 
+TEST_F(OverrideEnds, OneThatNoSampleShowsMayHaveActed) {
+  for (const bool is_disk_lost : {false, true}) {
+    Client client = start_client(kOverride);
+    repeat_submission(client);
+    ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
+    target.stop();
+    target.actuator = {};
+    target.disk = is_disk_lost ? TestDisk{} : target.disk;
+    network.run_for(3600);
+    target.boot();
+    network.run_for(3600);
+    EXPECT_THAT(wait_for_final_answer(client).warning, HasSubstr("may have acted")) << is_disk_lost;
+  }
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -208,5 +208,45 @@ TEST_F(RebootTest, APumpThatFillsTheStoreLeavesRoomForAnothersStarts) {
   EXPECT_EQ(plc->pumps[0].start_count, 6);
 }
 
+TEST_F(RebootTest, AGaugesSpikesAreStillRejected) {
+  plc->level_m = 1.2F;
+  const auto add_spike = [&] {
+    plc->level_error_m = 0.4F;
+    run_for(kSamplePeriod);
+    plc->level_error_m = 0;
+    run_for(20s);
+  };
+  for (int index = 0; index < 6; ++index) {
+    add_spike();
+  }
+  boot_controller();
+  run_for(40s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), testing::ElementsAre(1, 1));
+  plc->level_m = 2.8F;
+  run_for(20s);
+  add_spike();
+  add_spike();
+  EXPECT_EQ(plc->pumps[0].start_count, 0);
+}
+
+TEST_F(RebootTest, AStuckPumpKeepsItsAlarmUntilItMoves) {
+  plc->pumps[0].is_stuck = true;
+  store_override(0, 1, 200s);
+  run_for(150s);
+  for (int index = 0; index < 2; ++index) {
+    plc->level_m = 0.4F;
+    plc->advance_time(120s);
+    boot_controller();
+    run_for(600s);
+  }
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kStuckActuator), testing::ElementsAre(1, 1, 1));
+  plc->pumps[0].is_stuck = false;
+  store_override(0, 1, 200s);
+  run_for(900s);
+  boot_controller();
+  run_for(60s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kStuckActuator), testing::ElementsAre(1, 1, 1, 0));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -231,5 +231,33 @@ TEST_F(GuardTest, LeavesAMinimumRunToTheHardwareThatStartedIt) {
   EXPECT_EQ(validate({.setting = 0})->value, 0);
 }
 
+TEST_F(GuardTest, AnOverrideThatIsSuspendedAgainStopsTheGateUntilItsDriveHasRested) {
+  actuator.limits.stroke = 50s;
+  const Request shut{.setting = 0, .reason = Reason::kOverride};
+  const auto decide_at_depth = [&](float depth_m, const Request& request) {
+    sample.time_ms += kActionPeriod.count();
+    sample.depth_m = depth_m;
+    return reading.target = validate(request).value_or(Command{.value = reading.target}).value;
+  };
+  reading.position = 0.4F;
+  EXPECT_EQ(decide_at_depth(2.01F, shut), 1);
+  EXPECT_EQ(decide_at_depth(1.7F, shut), 0);
+  const int64_t resume_ms = sample.time_ms + 900'000;
+  EXPECT_EQ(decide_at_depth(2.01F, shut), 1);
+  EXPECT_FLOAT_EQ(decide_at_depth(1.7F, shut), 0.6F);
+  EXPECT_EQ(decide_at_depth(2.01F, shut), 1);
+  reading.position = 0.7F;
+  while (sample.time_ms + kActionPeriod.count() < resume_ms) {
+    reading.position = decide_at_depth(1.7F, shut);
+    ASSERT_FLOAT_EQ(reading.position, 0.9F);
+  }
+  EXPECT_EQ(decide_at_depth(1.7F, shut), 0);
+
+  EXPECT_EQ(decide_at_depth(2.01F, shut), 1);
+  EXPECT_EQ(decide_at_depth(1.7F, shut), 1);
+  EXPECT_EQ(decide_at_depth(1.7F, {.reason = Reason::kOverride, .order_update = OrderUpdate{.order_id = 7}}),
+            0);
+}
+
 }  // namespace
 }  // namespace stormmesh

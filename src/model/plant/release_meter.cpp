@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "core/protocol/order_registers.h"
+
 namespace stormmesh {
 namespace {
 
@@ -18,6 +20,11 @@ Reason get_reason_in_force(const Actuators::Drive& drive) {
     return Reason::kOverride;
   }
   return drive.is_driven ? drive.reason : Reason::kHardware;
+}
+
+// Such a gate takes no grants, as under the override itself, and its drive's rating keeps it open for a time.
+bool has_suspended_override(const Actuators::Drive& drive, const ActuatorReading& reading) {
+  return !drive.is_pump && drive.reason == Reason::kSafety && read_order_set(reading).count_ids() > 0;
 }
 
 // Rounds `value` up to hundredths and saturates.
@@ -125,7 +132,8 @@ ReleaseRow ReleaseMeter::take_release_row(int64_t time_ms, SiteIndex site, const
     const Actuators::Drive& drive = actuators.get_drives()[actuator];
     const int64_t total_ml = hydraulics.get_link_volume_ml(drive.link);
     const int64_t volume_ml = total_ml - std::exchange(start_volumes_ml_[actuator], total_ml);
-    const bool is_controlled = highest_reasons_[actuator] < Reason::kOverride && !is_diversion_[actuator];
+    const bool is_controlled = highest_reasons_[actuator] < Reason::kOverride && !is_diversion_[actuator] &&
+                               !has_suspended_override(drive, actuators.get_readings()[drive.reading]);
     released_ml += volume_ml;
     uncontrolled_ml += is_controlled ? 0 : volume_ml;
     is_any_controlled |= is_controlled;

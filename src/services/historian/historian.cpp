@@ -212,10 +212,11 @@ class Historian::Implementation {
                        .target_id = is_release(order->action) && !may_end_several ? order->target_id : 0,
                        .warning = compose_warning(catalogue, orders.get_entry(actuator), *order)};
     if (order->state == OrderState::kExpired &&
-        !orders.is_expiry_logged(*order, await_archive().get_log(request.site).get_last_key())) {
+        (answer.state == OrderState::kPending ||
+         orders.may_have_acted(*order, await_archive().get_log(request.site).get_last_key()))) {
       answer.warning = fmt::format(
-          "the override's duration has passed, so it is no longer sent. It may have acted: site {} has yet "
-          "to report that time",
+          "the override's duration has passed, so it is no longer sent. It may have acted: the records of "
+          "site {} do not rule that out",
           catalogue[request.site].name);
     }
     return answer;

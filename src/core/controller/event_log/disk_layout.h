@@ -16,6 +16,8 @@ inline constexpr uint64_t kCalibrationOffset = kSectorSize / 2;
 inline constexpr uint64_t kStartStoreOffset = kSectorSize * 5 / 8;
 inline constexpr uint64_t kDriftVerdictOffset = kSectorSize * 7 / 8;
 inline constexpr uint64_t kSensorVerdictOffset = kDriftVerdictOffset + 16;
+inline constexpr uint64_t kSpikeVerdictOffset = kSensorVerdictOffset + 16;
+inline constexpr uint64_t kStuckVerdictOffset = kSpikeVerdictOffset + 16;
 inline constexpr uint64_t kSpoolOffset = kSectorSize;
 
 constexpr uint64_t round_up_to_sector(uint64_t size) {

@@ -45,7 +45,7 @@ class ModuleHistory {
   bool is_latch_logged_ : 1 = false;
   bool is_loss_logged_ : 1 = false;  // An earlier boot has reported that the module lost `previous_`.
   bool is_site_latch_last_logged_ : 1 = false;  // The log has no later report of any order.
-  bool may_have_missed_latch_ : 1 = true;
+  bool may_have_missed_latch_ : 1 = false;
   int64_t site_latch_end_ms_ = kNeverMs;
 };
 

@@ -105,7 +105,11 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
       })) {
     start_store_.read_starts(disk, sample);
   }
+  if (may_have_earlier_commands_) {
+    stuck_store_.read_positions(disk);
+  }
   std::optional<uint8_t> stuck_index = jam_monitor_.find_jam(config_, sample, is_plausible);
+  ActuatorMask stuck_mask = stuck_index ? 1U << *stuck_index : 0;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
     Actuator& actuator = actuators_[index];
@@ -136,8 +140,11 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
     monitor.observe_position(reading, config_.actuators[index].limits.kind);
     if (monitor.is_stuck()) {
       stuck_index = index;
+      stuck_mask |= 1U << index;
     }
   }
+  const std::optional<uint8_t> restored_index = stuck_store_.observe_sample(sample, stuck_mask);
+  stuck_index = stuck_index ? stuck_index : restored_index;
   may_have_earlier_commands_ = false;
   alarms.set_alarm(AlarmCode::kStuckActuator, stuck_index.has_value(), sample.time_ms, log_, 0,
                    stuck_index.value_or(0));

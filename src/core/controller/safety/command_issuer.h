@@ -15,6 +15,7 @@
 #include "core/controller/safety/guard.h"
 #include "core/controller/safety/jam_monitor.h"
 #include "core/controller/safety/start_store.h"
+#include "core/controller/safety/stuck_store.h"
 #include "core/controller/safety/trip_detector.h"
 #include "core/controller/uplink/uplink.h"
 #include "core/protocol/command_basis.h"
@@ -47,7 +48,10 @@ class CommandIssuer {
   // Call it between prepare_commands and the log's commit, whose sync covers these writes.
   void write_prepared_starts(const Sample& sample, Disk& disk);
   // May sync `disk`, so call it after finish_commands.
-  void store_starts(const Sample& sample, Disk& disk) { start_store_.store_starts(disk, sample); }
+  void store_state(const Sample& sample, Disk& disk) {
+    start_store_.store_starts(disk, sample);
+    stuck_store_.store_positions(disk, sample);
+  }
   // Logs AlarmCode::kHardwareTrip. Call it after any decision on `sample`.
   void report_trips(const Sample& sample, AlarmLog& alarms);
 
@@ -120,9 +124,10 @@ class CommandIssuer {
   StartStore start_store_;
   Guard guard_;
   JamMonitor jam_monitor_;
-  ActuatorMask unavailable_ = 0;  // At the last decision.
-  bool may_have_earlier_commands_;
-  bool awaits_watchdog_ = false;  // See needs_watchdog.
+  [[no_unique_address]] StuckStore stuck_store_;  // The members below take its padding.
+  ActuatorMask unavailable_ = 0;                  // At the last decision.
+  bool may_have_earlier_commands_ : 1;
+  bool awaits_watchdog_ : 1 = false;  // See needs_watchdog.
 };
 
 }  // namespace stormmesh

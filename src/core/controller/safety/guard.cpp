@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/controller/control/gate_wear.h"
 #include "core/controller/safety/pump_state.h"
 #include "core/protocol/planted_bug.h"
 
@@ -16,6 +17,14 @@ constexpr float kOverrideResumeFraction = 0.9F;
 constexpr float kMinRiseM = 0.05F;
 // Within this time of a pump's start or stop, its feedback begins to move.
 constexpr Duration kMaxFeedbackDelay{15'000};
+
+// The decisions from one resume of an override to the next, if the gate closes for `travel_s`. The override's
+// first closing, the first opening and the move at its end also count against the drive's rating.
+uint16_t compute_resume_delay_count(float travel_s) {
+  constexpr int kMaxResumesPerHour = (GateWear::kMaxReversalsPerHour - 3) / 2;
+  const auto cycle_count = static_cast<int>(GateWear::kMaxRunningSPerHour / (2 * std::max(travel_s, 1.0F)));
+  return std::chrono::hours(1) / kActionPeriod / std::clamp(cycle_count - 1, 1, kMaxResumesPerHour);
+}
 
 std::optional<Command> make_order_command(Command command, const std::optional<OrderUpdate>& update) {
   if (!update) {
@@ -37,6 +46,7 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   state.is_confirmed = false;
   state.has_position_changed = std::fabs(reading.position - state.position) >= kMinRunningPosition;
   state.position = reading.position;
+  state.resume_delay_count = request.order_update ? 0 : std::max(state.resume_delay_count - 1, 0);
   if (is_sample_plausible && sample.time_ms != sample_time_ms_) {
     rise_m_ = sample_time_ms_ == kNeverMs ? 0 : std::max(0.0F, sample.depth_m - depth_m_);
     sample_time_ms_ = sample.time_ms;
@@ -131,7 +141,7 @@ std::optional<Command> Guard::validate_setting(Command command, const Request& r
 
 std::optional<Guard::Decision> Guard::apply_limits(uint8_t actuator_index, const Request& request,
                                                    const Sample& sample) {
-  const Decision decision = apply_flood_level(actuator_index, request, sample.depth_m);
+  const Decision decision = apply_flood_level(actuator_index, request, sample);
   return config_.actuators[actuator_index].limits.kind == ActuatorKind::kPump
              ? protect_pump(actuator_index, decision, sample)
              : decision;
@@ -169,18 +179,43 @@ std::optional<Guard::Decision> Guard::plan_return(uint8_t actuator_index, const 
   return decision;
 }
 
-Guard::Decision Guard::apply_flood_level(uint8_t actuator_index, const Request& request, float depth_m) {
-  bool& is_override_suspended = actuators_[actuator_index].is_override_suspended;
-  const float limit_m =
-      config_.get_flood_reading_m() * (is_override_suspended ? kOverrideResumeFraction : 1.0F);
+Guard::Decision Guard::apply_flood_level(uint8_t actuator_index, const Request& request,
+                                         const Sample& sample) {
+  ActuatorState& state = actuators_[actuator_index];
   const bool is_override = request.reason == Reason::kOverride;
-  const bool is_above_limit = depth_m > (is_override ? limit_m : config_.get_flood_reading_m());
-  is_override_suspended = is_override && is_above_limit;
+  const float fraction = is_override && state.is_override_suspended ? kOverrideResumeFraction : 1.0F;
+  const bool is_above_limit = sample.depth_m > fraction * config_.get_flood_reading_m();
+  const bool is_resuming = is_override && (state.is_override_suspended || state.is_resume_delayed);
+  state.is_override_suspended = is_override && is_above_limit;
+  state.is_resume_delayed = false;
   if (is_above_limit && !is_bug_planted("ignore_flood_level")) {
     return {1.0F, Reason::kSafety, MoveCause::kFloodLevel};
   }
-  return {std::clamp(request.setting, 0.0F, 1.0F), request.reason,
-          is_override ? MoveCause::kOperator : request.cause};
+  const Decision decision{std::clamp(request.setting, 0.0F, 1.0F), request.reason,
+                          is_override ? MoveCause::kOperator : request.cause};
+  const bool is_gate = config_.actuators[actuator_index].limits.kind == ActuatorKind::kGate;
+  // With an `order_update` the override is new, and an operator's order is not delayed.
+  return is_resuming && is_gate && !request.order_update
+             ? resume_gate_override(actuator_index, decision, sample)
+             : decision;
+}
+
+// Each resume can raise the level to the limit again, which costs the drive two reversals. Until the drive
+// can afford them, the gate stops at the opening that lowered the level.
+Guard::Decision Guard::resume_gate_override(uint8_t actuator_index, Decision decision, const Sample& sample) {
+  ActuatorState& state = actuators_[actuator_index];
+  const ActuatorReading& reading = sample.actuators[actuator_index];
+  const float stroke_s =
+      convert_to_seconds(std::max(config_.actuators[actuator_index].limits.stroke, kActionPeriod));
+  if (state.resume_delay_count == 0) {
+    state.resume_delay_count = compute_resume_delay_count(stroke_s * (reading.position - decision.setting));
+    return decision;
+  }
+  state.is_resume_delayed = true;
+  // The gate opens further until the command arrives, and must not reverse then.
+  const float stop_position = reading.position + convert_to_seconds(kActionPeriod) / stroke_s;
+  const float setting = reading.is_driven && reading.target < 1 ? reading.target : stop_position;
+  return {std::clamp(setting, decision.setting, 1.0F), Reason::kSafety, MoveCause::kFloodLevel};
 }
 
 std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decision decision,

@@ -71,9 +71,11 @@ class Guard {
   struct ActuatorState {
     std::optional<Reason> last_reason;
     MoveCause last_cause = MoveCause::kSettingKept;
-    float position = 0;  // At the previous validate_request.
     bool has_position_changed = false;
-    bool is_override_suspended = false;
+    float position = 0;               // At the previous validate_request.
+    uint16_t resume_delay_count = 0;  // Decisions until a suspended override may close a gate again.
+    bool is_override_suspended : 1 = false;
+    bool is_resume_delayed : 1 = false;  // The level has fallen, and `resume_delay_count` has not expired.
     bool is_confirmed = false;
   };
 
@@ -81,7 +83,8 @@ class Guard {
                                           Duration sample_age);
   std::optional<Decision> apply_limits(uint8_t actuator_index, const Request& request, const Sample& sample);
   std::optional<Decision> plan_return(uint8_t actuator_index, const Sample& sample, bool is_watchdog_blocked);
-  Decision apply_flood_level(uint8_t actuator_index, const Request& request, float depth_m);
+  Decision apply_flood_level(uint8_t actuator_index, const Request& request, const Sample& sample);
+  Decision resume_gate_override(uint8_t actuator_index, Decision decision, const Sample& sample);
   std::optional<Decision> protect_pump(uint8_t actuator_index, Decision decision, const Sample& sample) const;
   bool may_feedback_lag(uint8_t actuator_index, const Sample& sample) const;
   bool is_blocked_by_start_limit(uint8_t actuator_index, const Sample& sample) const;

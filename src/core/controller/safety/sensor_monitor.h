@@ -84,6 +84,7 @@ class SensorMonitor {
 
   bool is_alternating() const { return alternation_count_ == kMaxAlternationCount; }
   const SpikeFilter& get_spike_filter() const { return spike_filter_; }
+  SpikeFilter& get_spike_filter() { return spike_filter_; }
   // The last reading was implausible only as an unconfirmed jump, which a true surge can be.
   bool is_jumping() const { return is_jumping_; }
   bool is_stuck_at_zero() const {

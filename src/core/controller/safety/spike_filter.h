@@ -10,6 +10,15 @@
 
 namespace stormmesh {
 
+// The spikes for which a SpikeFilter rejects readings, or zeros.
+struct SpikeVerdict {
+  int16_t spike_count = 0;
+  uint16_t smallest_cm = 0;
+  uint16_t largest_cm = 0;
+
+  bool operator==(const SpikeVerdict&) const = default;
+};
+
 class SpikeFilter {
  public:
   explicit SpikeFilter(float noise_m = 0) : min_spike_m_(std::max(kSpikeNoiseFactor * noise_m, kMinSpikeM)) {}
@@ -36,6 +45,18 @@ class SpikeFilter {
     return true;
   }
 
+  SpikeVerdict get_verdict() const {
+    return std::abs(spike_count_) > 1
+               ? SpikeVerdict{spike_count_, convert_to_cm(smallest_m_), convert_to_cm(largest_m_)}
+               : SpikeVerdict{};
+  }
+  // Before the first reading, with the verdict of an earlier boot.
+  void restore_verdict(SpikeVerdict verdict) {
+    spike_count_ = static_cast<int8_t>(verdict.spike_count);
+    smallest_m_ = static_cast<float>(verdict.smallest_cm) / 100;
+    largest_m_ = static_cast<float>(verdict.largest_cm) / 100;
+  }
+
   // For a reading that bypassed check_reading.
   void end_rejection() { rejected_count_ = 0; }
 
@@ -53,6 +74,10 @@ class SpikeFilter {
   static constexpr int kRejectionsPerSpike = 2;
   // One spike is forgotten after this many readings without another.
   static constexpr uint8_t kForgettingReadingCount = 36;
+
+  static uint16_t convert_to_cm(float height_m) {
+    return static_cast<uint16_t>(std::min<float>(UINT16_MAX, 100 * height_m));
+  }
 
   // A level that oscillates has no steady reading before its jump, and jumps both ways.
   void count_spikes(float step_m) {

@@ -8,6 +8,7 @@
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/platform.h"
 #include "core/controller/safety/drift_monitor.h"
+#include "core/controller/safety/spike_filter.h"
 #include "core/controller/safety/switch_check.h"
 #include "core/protocol/checksum.h"
 #include "core/protocol/wire.h"
@@ -25,6 +26,8 @@ class VerdictStore {
     }
     return stored_;
   }
+
+  const Verdict& get_stored_verdict() const { return stored_; }
 
   // Writes only a change. After a failure the next call tries again.
   void store_verdict(Disk& disk, Verdict verdict) {
@@ -55,8 +58,9 @@ struct SensorVerdict {
   bool operator==(const SensorVerdict&) const = default;
 };
 
-static_assert(sizeof(DriftVerdict) == 2 && sizeof(SensorVerdict) == 8);
+static_assert(sizeof(DriftVerdict) == 2 && sizeof(SensorVerdict) == 8 && sizeof(SpikeVerdict) == 6);
 using DriftStore = VerdictStore<DriftVerdict, kDriftVerdictOffset, 0x44524601>;     // "DRF", version 1.
 using SensorStore = VerdictStore<SensorVerdict, kSensorVerdictOffset, 0x53454E01>;  // "SEN", version 1.
+using SpikeStore = VerdictStore<SpikeVerdict, kSpikeVerdictOffset, 0x53504B01>;     // "SPK", version 1.
 
 }  // namespace stormmesh

@@ -16,6 +16,8 @@ namespace {
 // How far a sequence from a site's log may lead the authentic ones, so that a stolen site cannot exhaust
 // them.
 constexpr int64_t kMaxSequenceLead = 65'536;
+// Bounds a search of a site's stored records.
+constexpr size_t kMaxRecordCount = 65'536;
 
 // Up to 12c0ac0 a log had no sequence and no target: ids rose, and a lockout or a release ended the order
 // that was in force.
@@ -77,9 +79,28 @@ void OrderQueue::record_expiry_keys(int64_t time_ms, SiteIndex site, RecordKey l
   }
 }
 
-bool OrderQueue::is_expiry_logged(const StoredOrder& order, RecordKey stored_key) const {
+// A site makes an order's receipt durable before it commands the setting.
+bool OrderQueue::may_have_acted(const StoredOrder& order, RecordKey stored_key) const {
   const auto key = expiry_keys_.find({get_actuator(order), order.id});
-  return key != expiry_keys_.end() && key->second <= stored_key;
+  if (key == expiry_keys_.end() || key->second > stored_key) {
+    return true;
+  }
+  const auto clock = site_clocks_.find(order.site);
+  const int64_t start_ms =
+      order.submitted_ms + (clock != site_clocks_.end() ? std::min<int64_t>(0, clock->second.offset_ms) : 0);
+  const auto is_receipt_or_loss = [&](const RecordRow& row) {
+    const Record& record = row.stored.record;
+    if (record.kind == RecordKind::kOrder && !row.is_damaged()) {
+      return get_low_half(record.amount) == order.id;
+    }
+    const bool is_intact_boot = record.kind == RecordKind::kBoot && record.detail == 0 && record.amount != 0;
+    return !is_intact_boot && record.time_ms > start_ms;
+  };
+  constexpr uint32_t kKindBits = 1U << static_cast<int>(RecordKind::kOrder) |
+                                 1U << static_cast<int>(RecordKind::kBoot) |
+                                 1U << static_cast<int>(RecordKind::kGap);
+  return std::ranges::any_of(database_.get_records().read_newest_rows(order.site, kMaxRecordCount, kKindBits),
+                             is_receipt_or_loss);
 }
 
 void OrderQueue::cancel_overrides(int64_t now_ms, ActuatorId actuator,
@@ -212,7 +233,6 @@ void OrderQueue::recall_override_reports(SiteIndex site) {
   if (!recalled_sites_.insert(site).second) {
     return;
   }
-  constexpr size_t kMaxRecordCount = 65'536;
   constexpr uint32_t kKindBits = 1U << static_cast<int>(RecordKind::kOrderState);
   for (const RecordRow& row : database_.get_records().read_newest_rows(site, kMaxRecordCount, kKindBits)) {
     const Record& record = row.stored.record;

@@ -50,8 +50,9 @@ class OrderQueue {
   std::optional<uint32_t> compute_digest(SiteIndex site) const;
   // Whether the site has had orders, and the store has lost commits.
   bool may_have_lost_orders(SiteIndex site) const;
-  // Whether its site's log up to `stored_key` covers the whole duration of the override `order`.
-  bool is_expiry_logged(const StoredOrder& order, RecordKey stored_key) const;
+  // For an override that expired unacknowledged. False only if its site's log up to `stored_key` covers its
+  // whole duration without a loss, and has no receipt of it.
+  bool may_have_acted(const StoredOrder& order, RecordKey stored_key) const;
   bool has_orders_to_send() const { return !deliveries_.empty() || !copy_due_ms_.empty(); }
 
   // These two store a valid `request` in a transaction of their own. See admit_request for the exception, and
