@@ -99,17 +99,20 @@ class CaseBuilder:
                      city,
                      policies,
                      is_variant=True,
-                     drifting_site=fault.site if fault.kind == "sensor_drift" else None)
+                     drifting_site=fault.site if fault.kind == "sensor_drift" else None,
+                     fault_free_scenario=fault.fault_free_scenario)
                 for name, scenario in storms.items()
                 for fault in variants.draw_faults(scenario, city, self.arguments.fault_kinds,
                                                   self.arguments.faults, name)
             ]
         if self.arguments.outages:
-            cases += [Case(f"({kind})", f"{name}/{outage_name}", outage, city, policies, is_variant=True)
+            cases += [Case(f"({kind})", f"{name}/{outage_name}", outage, city, policies, is_variant=True,
+                           fault_free_scenario=scenario)
                       for name, scenario in storms.items()
                       for kind, outage_name, outage in outages.list_outages(scenario, city,
                                                                             self.arguments.outages, name)]
-        cases += [Case("(radio)", f"{name}/{failure_name}", failure, city, policies, is_variant=True)
+        cases += [Case("(radio)", f"{name}/{failure_name}", failure, city, policies, is_variant=True,
+                       fault_free_scenario=scenario)
                   for name, scenario in storms.items() for index in range(self.arguments.radio_failures)
                   for failure_name, failure in [outages.draw_radio_failure(scenario, f"{name}/{index}")]]
         if self.arguments.dry:

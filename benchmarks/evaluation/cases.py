@@ -1,4 +1,5 @@
 """Runs one storm under each policy, and applies every check to the results."""
+import math
 from dataclasses import dataclass, field
 
 from .harm import Check, find_harms, select_failures
@@ -26,6 +27,7 @@ class Case:
     is_dry: bool = False
     checks_shadow: bool = False
     drifting_site: str | None = None
+    fault_free_scenario: Scenario | None = None  # Differs from `scenario` only by the added faults.
 
 
 @dataclass(frozen=True)
@@ -35,6 +37,7 @@ class Outcome:
     command: str
     harms: list[Check] = field(default_factory=list)
     other_failures: list[Check] = field(default_factory=list)
+    fault_free_spill_m3: float = math.nan
 
     def compute_spill_m3(self) -> float:
         return self.run.compute_spill_m3(self.passive)
@@ -85,9 +88,14 @@ class CaseEvaluator:
     def find_lasting_harms(self, case: Case, run: RunResult, passive: RunResult) -> list[Check]:
         def run_longer(policy: str, extra_h: float) -> RunResult:
             storm = {"duration_h": run.summary["run"]["simulated_s"] / 3600 + extra_h}
-            return self.program.run_policy(case.scenario.derive_variant(storm=storm), policy)
+            scenario = self.apply_control(case.scenario.derive_variant(storm=storm), policy)
+            return self.program.run_policy(scenario, policy)
 
         return find_harms(self.judge.copy_path, run, passive, run_longer)
+
+    def apply_control(self, scenario: Scenario, policy: str) -> Scenario:
+        is_controlled = self.control and policy != "passive"
+        return scenario.derive_variant(control=self.control) if is_controlled else scenario
 
     def run_column(self, case: Case, column: str) -> Outcome:
         program, policy = self.program, column
@@ -102,8 +110,8 @@ class CaseEvaluator:
             # Stated explicitly, because the default differs between releases.
             network = {"orifice_storage": False} | scenario.tables["network"]
             scenario = passive_scenario = scenario.derive_variant(network=network)
-        if self.control and program is self.program and policy != "passive":
-            scenario = scenario.derive_variant(control=self.control)
+        if program is self.program:
+            scenario = self.apply_control(scenario, policy)
         passive = program.run_policy(passive_scenario, "passive")
         measures_drainage = self.measures_drainage and column == "mesh" and not case.is_variant
         run = program.run_policy(scenario, policy, measures_drainage)
@@ -115,7 +123,13 @@ class CaseEvaluator:
             shadow = program.run_policy(use_shadow_mode(scenario, case.city), policy)
             checks.append(check_shadow(case, run, shadow))
         return Outcome(run, passive, command, self.find_lasting_harms(case, run, passive),
-                       select_failures(checks))
+                       select_failures(checks), self.compute_fault_free_spill_m3(case, policy))
+
+    def compute_fault_free_spill_m3(self, case: Case, policy: str) -> float:
+        if case.fault_free_scenario is None:
+            return math.nan
+        run = self.program.run_policy(self.apply_control(case.fault_free_scenario, policy), policy)
+        return run.compute_spill_m3(self.program.run_policy(case.fault_free_scenario, "passive"))
 
     def evaluate_case(self, case: Case) -> CaseResult:
         result = CaseResult(case, {}, [])

@@ -72,26 +72,22 @@ def has_failures(results: list[CaseResult]) -> bool:
                 or any(map(find_group_failures, group_results(results).values())))
 
 
-def describe_fault_costs(members: list[CaseResult], results_by_name: dict[str, CaseResult]) -> list[str]:
-    """Compares the spill of variants with that of the storms whose names they extend."""
-    storms = [results_by_name.get(member.case.name.rpartition("/")[0]) for member in members]
-    known_storms = [storm for storm in storms if storm]
-    if len(known_storms) < len(members) or not all(member.case.is_variant and not member.case.is_dry
-                                                   for member in members):
-        return []
-    return [f"{policy}{sum_spill_m3(members, policy) / sum_spill_m3(known_storms, policy) - 1:+.1%}"
-            for policy in JUDGED_POLICIES if sum_spill_m3(known_storms, policy) > 0]
+def describe_fault_costs(members: list[CaseResult]) -> list[str]:
+    """Compares the spill of variants with that of the same scenarios without their faults."""
+    fault_free_m3 = {policy: sum(member.outcomes[policy].fault_free_spill_m3 for member in members)
+                     for policy in JUDGED_POLICIES if all(policy in member.outcomes for member in members)}
+    return [f"{policy}{sum_spill_m3(members, policy) / spill_m3 - 1:+.1%}"
+            for policy, spill_m3 in fault_free_m3.items() if spill_m3 > 0]
 
 
 def format_spill_table(results: list[CaseResult], has_storm_rows: bool) -> str:
     columns = list_columns(results)
-    results_by_name = {result.case.name: result for result in results}
 
     def format_row(name: str, members: list[CaseResult], group_failures: list[Check]) -> list[str]:
         counts = Counter(f"{policy}:{check.name}" for policy, check, _ in list_failures(members))
         notes = [f"{key}*{count}" for key, count in sorted(counts.items())]
         notes += [f"{check.name}={check.value:.0f}" for check in group_failures]
-        notes += describe_fault_costs(members, results_by_name)
+        notes += describe_fault_costs(members)
         spills = [format_number(round(sum_spill_m3(members, column), 0)) for column in columns]
         return [name, str(len(members)), *spills, " ".join(notes)]
 

@@ -26,6 +26,7 @@ class FaultVariant:
     kind: str
     site: str
     scenario: Scenario
+    fault_free_scenario: Scenario  # With the same delay of the rain.
 
 
 def store_csv(scenario: Scenario, rows: Iterable[Iterable[object]]) -> str:
@@ -139,5 +140,5 @@ def draw_faults(scenario: Scenario, city: CityDescription, kinds: Iterable[str],
             fault["value"] = generator.choice((-1, 1)) * SENSOR_DRIFT_M_PER_H
         if kind == "sensor_spike":
             fault["value"] = SENSOR_SPIKE_M
-        variants.append(FaultVariant(kind, site, scenario.derive_variant(fault=[fault])))
+        variants.append(FaultVariant(kind, site, scenario.derive_variant(fault=[fault]), scenario))
     return variants

@@ -37,6 +37,10 @@ class CaseRunner:
     def read_water(self, policy):
         return json.loads((self.output_directory / policy / "summary.json").read_text())["water"]
 
+    def read_dry_overflow_ml(self, policy):
+        summary = json.loads((self.output_directory / policy / "summary.json").read_text())
+        return summary["control"]["dry_weather_overflow_ml"]
+
     def compute_water(self, policy):
         result = self.run_policy(policy)
         assert result.returncode == 0, result.stdout + result.stderr
@@ -57,6 +61,8 @@ def check_no_harm(case, runner):
             known_failures.append(f"{policy}: {verdict.stdout}")
         else:
             assert (verdict.returncode, verdict.stdout) == (0, "Harm: none\n"), policy
+            # Stricter than the verdict, which tolerates 1 L.
+            assert runner.read_dry_overflow_ml(policy) <= runner.read_dry_overflow_ml("passive"), policy
     if known_failures:
         pytest.xfail("".join(known_failures))
 

@@ -57,6 +57,16 @@ TEST(HarmVerdictTest, WearThatABaselineWithOrdersHasTooIsNoHarm) {
               ElementsAre("pump-starts", "gate-reversals"));
 }
 
+TEST(HarmVerdictTest, TheGateDutyOfABaselineWithOrdersExcusesNothing) {
+  const char* pointer = "/control/max_gate_duty_fraction";
+  const json passive = make_summary("passive", {{pointer, 0.5}, {"/control/decision_count", 1}});
+  for (const auto& [duty_fraction, expected] :
+       {std::pair(0.25, HarmStatus::kNone), {0.5, HarmStatus::kUndecided}, {0.51, HarmStatus::kHarm}}) {
+    EXPECT_EQ(judge_harm({make_summary("mesh", {{pointer, duty_fraction}}), passive}).get_status(), expected)
+        << duty_fraction;
+  }
+}
+
 TEST(HarmVerdictTest, HarmStartsAboveEachLimit) {
   struct Boundary {
     const char* name;

@@ -1,6 +1,7 @@
 """Runs the sweep on small cities of every family."""
 import csv
 import os
+import re
 
 import pytest
 
@@ -28,6 +29,26 @@ def test_every_variant_runs_and_a_repeated_sweep_reads_the_cache(tmp_path, capsy
     assert spills_m3.keys() == {"passive", "mesh", "perfect-radio", "reversed", "ref-mesh"}
     assert spills_m3["ref-mesh"] == spills_m3["mesh"] < spills_m3["passive"]
     assert run_small_sweep(tmp_path, options)[1] == rows  # The rows include wall times.
+
+
+def test_a_fault_without_an_effect_has_no_cost(tmp_path, capsys):
+    """`local` drives no actuator, so the crash of a controller changes no flow."""
+    run_small_sweep(tmp_path, "--families steep --sites 30 --storms cells --policies local "
+                    "--faults 1 --fault-kinds crash")
+    assert re.findall(r"local[+-]([0-9.]+)%", capsys.readouterr().out) == ["0.0"]
+
+
+def test_the_longer_runs_have_the_control_options(tmp_path, monkeypatch):
+    pairs = []
+
+    def record_longer_run(_program_path, run, _passive, run_longer):
+        pairs.append((run.summary["water"], run_longer(run.summary["run"]["policy"], 0).summary["water"]))
+        return []
+
+    monkeypatch.setattr("evaluation.cases.find_harms", record_longer_run)
+    run_small_sweep(tmp_path, "--families steep --sites 30 --storms cells --policies mesh "
+                    "--control design_storm_mm_per_h=0 gate_deadband=0.05")
+    assert [water == longer_water for water, longer_water in pairs] == [True]
 
 
 def test_an_unreadable_scenario_fails_the_sweep(tmp_path, capsys):

@@ -117,7 +117,9 @@ TEST_F(MovedMeter, LateRecordsFromAClockThatIsAheadDoubleNothing) {
   commit_boot(0, {{500, 50}, {600, 51}});
   commit_boot(1, {{2200, 40}, {2300, 45}, {2400, 48}});
   // An expected failure: the next test has counts of the same pattern, and right clocks.
+  EXPECT_GE(read_total().total_ml, 51'000'000);
   EXPECT_LE(read_total().total_ml, 59'000'000);
+  EXPECT_TRUE(read_total().has_unknown_volume);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_total().total_ml, 51'000'000), "total_ml");
 }
 

@@ -277,6 +277,7 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
   void check_final_state() {
     EXPECT_THAT(read_states(), testing::Not(testing::Contains(OrderState::kPending)));
     const std::vector<ActiveOrderStatus> listed = read_active_orders();
+    const std::vector<StoredOrder> stored_orders = read_orders();
     for (const Request& request : requests) {
       const bool is_lockout = request.fields.action == kLockout;
       const bool is_in_force = is_held(request) && (is_lockout || read_held_override().remaining_ms > 0);
@@ -286,6 +287,11 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
           << "order " << request.id << " stays in force";
       EXPECT_FALSE(request.was_sampled && request.client.get_answer().state == OrderState::kExpired)
           << "override " << request.id << " acted, and was answered as expired";
+      // Most clients have exited before the expiry.
+      const auto stored = std::ranges::find(stored_orders, request.id, &StoredOrder::id);
+      EXPECT_FALSE(request.was_sampled && stored != stored_orders.end() &&
+                   stored->state == OrderState::kExpired)
+          << "override " << request.id << " acted, and is stored as expired";
       if (is_lockout && request.client.get_answer().is_replicated && !may_be_released(request)) {
         EXPECT_GT(std::ranges::count(listed, request.fields.author, &ActiveOrderStatus::author), 0)
             << "lockout " << request.id << " is lost";
