@@ -5,7 +5,8 @@
 **Cause.** The guard opened it at the flood level and shut it again at 90% of that, however fast the level moved.
 
 **Fix.** Resumes are at least 15 minutes apart, and more for a long travel. In between the gate stops at the opening that lowered the level, and opens further
-if it must. Neither is a reversal. The same run has 9 reversals an hour, at 9% duty.
+if it must. Neither is a reversal. The same run has 9 reversals an hour, at 9% duty. In 15 generated cities of 30 sites
+with most gates overridden, the worst hour fell from 102 reversals to 10, and river spill changed by -8% to +3%.
 
 **The audit changed with it.** The stop has the reason `safety`, because a command with the reason `override` must carry an order's setting. Before, nearly
 every minute of such a storm had an `override` command, and was exempt from P4 for it. The plant's meter now counts the minutes in between as overridden too,

@@ -22,7 +22,7 @@ class TestDisk final : public Disk {
   }
 
   bool write(uint64_t offset, std::span<const uint8_t> input) override {
-    if (is_failing || !reserve(offset + input.size())) {
+    if (is_failing || is_write_failing || !reserve(offset + input.size())) {
       return false;
     }
     undo_log_.push_back({offset, {&bytes[offset], &bytes[offset] + input.size()}});
@@ -59,6 +59,7 @@ class TestDisk final : public Disk {
 
   std::vector<uint8_t> bytes;
   bool is_failing = false;
+  bool is_write_failing = false;
   bool is_sync_failing = false;
   bool is_full = false;
   uint32_t sync_count = 0;

@@ -239,5 +239,17 @@ TEST_F(UnseenLatch, AnOverrideOutlastsASecondBootWithANewPlcAndAnEmptyOrOldDisk)
   }
 }
 
+TEST_F(UnseenLatch, ZeroedOrdersEndAnOverrideAlthoughTheBootRecordIsNotDurableYet) {
+  submit_order(kOverride, 86'400);
+  network.run_for(900);
+  target.actuator.orders = {};
+  target.disk = {};
+  target.disk.is_write_failing = true;
+  target.boot();
+  network.run_for(10);
+  target.disk.is_write_failing = false;
+  EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -79,6 +79,11 @@ void OrderBook::recall_reports(const EventLog& log) {
       }
     }
   }
+  if (log.get_last_key().epoch != epoch_) {
+    for (Actuator& actuator : actuators_) {
+      actuator.history.assume_lost_records();
+    }
+  }
 }
 
 // Stores each override again with its remaining time if the I/O module's counter has jumped, as at its
