@@ -6,7 +6,7 @@ Each open fault has the same samples as a history with another true volume, so n
 | --- | --- | --- |
 | a plausible wrong value that never ends | a spill within one refresh | every short spill |
 | a wrong value within a spill | a surge, and then a restored count | true water before any restored count |
-| a wrong `offset` at the first reading | a spill since the commissioning | that spill |
+| a count that is restored to its value before a spill of one step | a wrong value that ends | nothing: it is marked, and to book it would book the wrong value |
 | a wrong value on a count of 0 | a spill of one step, and then a reset | that spill, which a reset must not erase |
 | a low value that moves with the count, and ends | a restored count and two spills | the first larger step after any restored count |
 | a first reset that a spill makes up for in an outage | a smaller spill | every spill across a restart |

@@ -12,8 +12,17 @@
 
 **Cost.** After a reset, the historian reads a moved meter's logs again at each rise, until its count passes that at the other site's last boot.
 
-## A regression, and what is left
+## A regression
 
 The independent test of that fix found that counts repeat after a reset or a wrap. The rule then cut true water, even from a past spill: 60 m3 of 100 were left.
 It now applies only to a boot that ends at exactly the new reading (`ACountThatRepeatsAtTheNewSiteErasesNoEarlierSpill`).
-`LateRecordsFromAClockThatIsAheadDoubleNothing` is therefore an expected failure: its records are also those of a reset under right clocks.
+
+## The general case
+
+That left up to 165 m3 booked for 95 (`NoErrorOfAClockDoublesASpillThatBothSitesSee`). A step now books only what lies above the counts that another site saw in the
+first 24 hours of a boot, and is marked. The rule is off where counts can repeat: within two days of a fall or a wrap in either log, or of a new count from 0.
+
+**Cost.** A reset or a wrap that happens between the two sites' readings makes true water unknown. Under a wrong clock both sites can yield the same step: 35 m3 of those 95 were left, as a lower bound.
+
+**Open.** A new site that starts at 0 after the old one has counted has the records of a PLC that counts from 0, which is plain use
+(`AFirstSpillThatBothSitesSeeIsBookedOnceUnderAClockThatIsAhead`). Only a clock's offset in the log could tell them apart.

@@ -328,6 +328,17 @@ TEST_F(Metering, ASingleStepThatTheMeterTakesBackIsUnknown) {
   expect_result(0, 1, true);
 }
 
+TEST_F(Metering, AWrapOntoZeroKeepsItsVolumeIfTheNextBootReadsAHigherCount) {
+  point = {.scale = 0.001, .offset = -55.536, .max_flow_m3s = 5};
+  const Script script = [](double time_s) {
+    return std::fmod(55'536 + 200 * std::clamp(time_s - 100, 0.0, 50.0) + (time_s > 400 ? 900 : 0), 65'536);
+  };
+  run_boot(script, 300);
+  now_s = 500;
+  run_boot(script, 600);
+  EXPECT_EQ(ledger.total_ml, 10'000'000);
+}
+
 TEST_F(Metering, AWrongValueAtABootThatTheMeterTakesBackIsUnknown) {
   const Script script =
       make_steps({{0, kInitialLitres}, {300, kInitialLitres + 65'536}, {600, kInitialLitres}});
@@ -508,13 +519,6 @@ TEST_F(MeteringKnownBugs, APlausibleWrongValueWithinASpillStaysBooked) {
   EXPECT_TRUE(ledger.has_unknown_volume());
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(ledger.total_ml, 36'000'000), "total_ml");
   EXPECT_LE(ledger.total_ml, 36'000'000 + 65'536'000);
-}
-
-// A spill between the commissioning and the first boot gives the same reading.
-TEST_F(MeteringKnownBugs, AWrongOffsetAtTheFirstReadingIsBooked) {
-  point.offset = -4995;
-  run_boot(make_steps({{0, kInitialLitres}}), 300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "5000000");
 }
 
 // A spill of one step and a reset give the same readings.

@@ -120,7 +120,7 @@ class RegisterProperty : public Metering {
           std::span(steps_).first(end_ms / 1000 / kPeriodS + 1).subspan(start_ms / 1000 / kPeriodS);
       const bool has_cause = std::ranges::any_of(steps, [&](const Step& step) {
         return step.is_faulty || step.raw == 0 ||
-               meter.is_sentinel(std::llround(step.raw * point.scale * 1e6) + meter.zero_ml);
+               !meter.can_be_count(std::llround(step.raw * point.scale * 1e6) + meter.zero_ml);
       });
       // The ledger does not trust a wrap from a count that has not moved since a fault.
       const bool is_first_move =

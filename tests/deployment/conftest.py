@@ -193,8 +193,14 @@ class Pilot:
     def sum_spill_ml(self, site):
         return self.query("SELECT total(volume_ml) FROM records WHERE site = ?", site)[0][0]
 
+    def wait_for_reading(self, site: str) -> None:
+        """Water before a meter's first reading, or its first after an upgrade, is unknown."""
+        wait_until(lambda: self.query(f"SELECT 1 FROM records WHERE site = '{site}' GROUP BY site "
+                                      "HAVING max(epoch) = max(CASE WHEN kind = 'overflow' THEN epoch END)"))
+
     def add_spill(self, site, litres):
         """Moves the site's meter, and waits until the historian has the volume."""
+        self.wait_for_reading(site)
         expected_ml = self.sum_spill_ml(site) + 1000 * litres
         self.plcs[site].total_litres += litres
         wait_until(lambda: self.sum_spill_ml(site) >= expected_ml)

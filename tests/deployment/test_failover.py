@@ -64,6 +64,8 @@ def test_p2_a_lockout_and_a_spill_survive_the_loss_of_the_primary(pilot):
 
         watcher.wait_for_phase("running")
         pilot.send_order("lockout", "G_R6")
+        # R6 has acknowledged the order, so it is sampling. Its first reading needs seven samples.
+        pilot.plcs["R6"].wait_for_reads(40)
         pilot.plcs["R6"].total_litres += 2000
         wait_until(lambda: read_spill_ml() == 2_000_000)
 

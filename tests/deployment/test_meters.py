@@ -154,6 +154,23 @@ def test_a_renamed_outfall_does_not_book_its_past_again(running_pilot):
                                           ("CSO_R6", 1_000_000, 0)]
 
 
+def test_a_rename_in_letter_case_alone_changes_no_site(pilot):
+    pilot.commission()
+    for path in pilot.path.glob("*.inp"):
+        replace_text(path, "CSO_R2|G_R2", lambda match: match[0].lower())
+    assert "No changes." in pilot.apply_scenario("--offline")
+
+
+def test_an_offset_that_is_too_high_at_commissioning_books_no_water(pilot):
+    pilot.commission()
+    pilot.start_plc("R2").total_litres = 5000
+    for name in ("historian", "R2"):
+        pilot.start_program(name)
+    wait_until(lambda: pilot.list_sites_with("overflow"))
+    assert pilot.sum_spill_ml("R2") == 0
+    assert count_unknown_volumes(pilot) == 1
+
+
 def test_two_outfalls_that_swap_their_names_book_no_volume_again(running_pilot):
     pilot = running_pilot
     pilot.add_spill("R2", 5000)

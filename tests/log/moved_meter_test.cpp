@@ -94,13 +94,47 @@ TEST_F(MovedMeter, ARiseBetweenTwoFingerprintsIsUnknown) {
   expect_total(43, true);
 }
 
-TEST_F(MovedMeter, AFirstOrEqualFingerprintOrAnEqualReadingIsExact) {
+TEST_F(MovedMeter, AnEqualFingerprintOrAnEqualReadingIsExact) {
   commit_boot(0, {{0, 0}, {100, 40}});
-  commit_boot(0, {{200, 41}}, 7);
+  commit_boot(0, {{200, 40}}, 7);
   restart_historian();
   commit_boot(0, {{300, 42}}, 7);
   commit_boot(0, {{400, 42}, {500, 43}}, 8);
   expect_total(43, false);
+}
+
+TEST_F(MovedMeter, ARiseAcrossAnUpgradeFromABootWithoutAFingerprintIsUnknown) {
+  commit_boot(0, {{0, 0}, {100, 40}});
+  restart_historian();
+  commit_boot(0, {{200, 45}, {300, 46}}, 7);
+  expect_total(41, true);
+}
+
+TEST_F(MovedMeter, AnOffsetThatIsTooHighAtTheFirstReadingBooksNoWater) {
+  commit_boot(0, {}, 7);
+  restart_historian();
+  commit_readings(0, {{100, 5}, {200, 6}});
+  expect_total(1, true);
+  commit_boot(1, {{300, 8}}, 9);
+  expect_total(3, true);
+}
+
+// An expected failure: a site that joins during its meter's first spill logs the same.
+TEST_F(MovedMeter, AWrongOffsetOfZeroAtAFirstReadingDuringASpillBooksNoWater) {
+  const ReadingFlags flags =
+      get_flag_bit(ReadingFlag::kHasZeroOffset) | get_flag_bit(ReadingFlag::kCanHideFall);
+  commit_boot(0, {{100, 5, 0, flags}}, 7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_total().total_ml, 0), "5000000");
+}
+
+TEST_F(MovedMeter, ARiseAcrossAGapWithinABootKeepsItsVolumeAsALowerBound) {
+  commit_boot(0, {{0, 0}, {100, 40}, {200, 3}, {300, 4}}, 7);
+  const RecordKey last_key = keys[0];
+  keys[0].sequence += 2;
+  ItemBuffer buffer;
+  gateway.send_item(*historian, encode_absence(0, {last_key, get_next_key(keys[0])}, buffer));
+  commit_readings(0, {{400, 10}});
+  expect_total(47, true);
 }
 
 TEST_F(MovedMeter, AClockThatIsAheadAtTheOldSiteDoublesNothing) {
@@ -116,11 +150,55 @@ TEST_F(MovedMeter, LateRecordsFromAClockThatIsAheadDoubleNothing) {
   commit_boot(0, {{0, 0}, {100, 40}});
   commit_boot(0, {{500, 50}, {600, 51}});
   commit_boot(1, {{2200, 40}, {2300, 45}, {2400, 48}});
+  expect_total(51, true);
+}
+
+TEST_F(MovedMeter, NoErrorOfAClockDoublesASpillThatBothSitesSee) {
+  // The count rises by 1 m3 in 10 s. Site 0 is down from 400 s to 500 s, and site 1 from 550 s to 650 s.
+  for (const int64_t error_s : {-50'000, -1800, -200, 0, 70, 200, 1800, 50'000}) {
+    SCOPED_TRACE(error_s);
+    historian.reset();
+    remove_database(path);
+    keys = {};
+    restart_historian();
+    const auto commit_span = [&](SiteIndex site, int64_t start_s, int64_t end_s) {
+      std::vector<Reading> readings;
+      for (int64_t time_s = start_s; time_s <= end_s; time_s += 100) {
+        readings.push_back({60'000 + time_s + site * error_s, time_s / 10});
+      }
+      commit_boot(site, readings);
+    };
+    commit_span(0, 0, 400);
+    commit_span(1, 450, 550);
+    commit_span(0, 500, 700);
+    commit_span(1, 650, 950);
+    EXPECT_THAT(read_total().total_ml, testing::AllOf(testing::Ge(30'000'000), testing::Le(95'000'000)));
+    EXPECT_TRUE(read_total().has_unknown_volume);
+  }
+}
+
+TEST_F(MovedMeter, CountsThatRepeatAfterAFallOrAfterADayAreNoSharedWater) {
+  commit_boot(0, {{0, 0}, {100, 60}, {200, 3}, {300, 10}});
+  commit_boot(1, {{400, 10}, {500, 50}});
+  expect_total(107, true);
+  commit_boot(0, {{200'000, 20}, {200'050, 21}, {200'100, 70}});
+  expect_total(157, true);
+}
+
+TEST_F(MovedMeter, ANewCountFromZeroKeepsItsWaterWhereItPassesAnOldBoot) {
+  commit_boot(0, {{0, 0}, {100, 50}});
+  commit_boot(0, {{200, 50}, {300, 60}});
+  commit_boot(1, {{400, 0}, {450, 1}, {500, 55}, {600, 70}});
+  expect_total(130, false);
+}
+
+TEST_F(MovedMeter, AFirstSpillThatBothSitesSeeIsBookedOnceUnderAClockThatIsAhead) {
+  commit_boot(0, {{0, 0}, {100, 40}});
+  commit_boot(1, {{1850, 0}, {1860, 8}, {1950, 45}});
   // An expected failure: the next test has counts of the same pattern, and right clocks.
-  EXPECT_GE(read_total().total_ml, 51'000'000);
-  EXPECT_LE(read_total().total_ml, 59'000'000);
-  EXPECT_TRUE(read_total().has_unknown_volume);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_total().total_ml, 51'000'000), "total_ml");
+  EXPECT_GE(read_total().total_ml, 45'000'000);
+  EXPECT_LE(read_total().total_ml, 85'000'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(read_total().total_ml, 45'000'000), "total_ml");
 }
 
 TEST_F(MovedMeter, ACountThatRepeatsAtTheNewSiteErasesNoEarlierSpill) {
@@ -143,6 +221,14 @@ TEST_F(MovedMeter, TheNewSiteInheritsTheOldOnesFallAndSuspicion) {
   commit_boot(1, {{400, 100}});
   expect_total(100, true);
   EXPECT_TRUE(HistorianReader(path).read_ledgers()[1][0].is_suspect);
+}
+
+TEST_F(MovedMeter, TwoSpellingsOfANodeHaveOneTotal) {
+  catalogue[0].totalisers.push_back({"Cso", true, "CSO"});
+  restart_historian();
+  commit_boot(0, {{0, 0}, {100, 12}});
+  commit_boot(0, {{200, 12, 1}, {300, 18, 1}});
+  expect_total(18, false);
 }
 
 TEST_F(MovedMeter, ANewOffsetStartsAnotherCount) {

@@ -121,6 +121,7 @@ class SpillBuilder {
     monitored_ms_ += is_watched ? std::max<int64_t>(0, time_ms) - std::max<int64_t>(0, previous_ms_) : 0;
     if (reading.amount != previous_.record.amount) {
       const bool is_wrap = get_phase(reading) == SpillPhase::kWrap;
+      const Step step_before = last_step_;
       last_step_ = {is_start ? start_ms : read_ms_ - (is_wrap ? kSamplePeriod.count() : 0),
                     monitored_ms_ - (is_watched ? time_ms - start_ms : 0),
                     previous_.record.amount,
@@ -128,6 +129,11 @@ class SpillBuilder {
                     is_start,
                     get_phase(reading) == SpillPhase::kJump,
                     has_flag(reading, ReadingFlag::kCanHideFall)};
+      // If the 0 was false, the step up to the wrap may have had more water.
+      if (is_wrap && has_placeholder_flags(reading)) {
+        last_step_.start_ms = std::min(last_step_.start_ms, step_before.start_ms);
+        last_step_.monitored_ms = step_before.monitored_ms;
+      }
     }
     const int64_t recorded_ms = is_same_boot(previous_, stored)
                                     ? std::max(previous_.record.time_ms, reading.time_ms)

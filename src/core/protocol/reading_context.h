@@ -51,6 +51,10 @@ inline bool has_flag(const Record& record, ReadingFlag flag) {
   return (decode_reading_context(record).flags & get_flag_bit(flag)) != 0;
 }
 
+inline bool has_placeholder_flags(const Record& record) {
+  return (decode_reading_context(record).flags & kPlaceholderFlags) == kPlaceholderFlags;
+}
+
 // When the meter showed the reading of an overflow record.
 inline int64_t get_reading_time_ms(const Record& record) {
   return record.time_ms - decode_reading_context(record).age_ms;

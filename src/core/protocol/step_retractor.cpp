@@ -13,10 +13,11 @@ std::optional<RecordKey> StepRetractor::add_record(const Record& record, int64_t
     return std::nullopt;
   }
   const std::optional<bool> was_spill_open = std::exchange(is_spill_open_, is_spilling(record));
-  const bool is_placeholder = (decode_reading_context(record).flags & kPlaceholderFlags) == kPlaceholderFlags;
+  const bool is_placeholder = has_placeholder_flags(record);
   if (before.has_reading() && (phase == SpillPhase::kWrap || ledger.reading_ml == before.reading_ml)) {
     if (last_step_) {
       last_step_->ends_on_placeholder |= is_placeholder;
+      last_step_->has_wrapped |= phase == SpillPhase::kWrap;
     }
     return std::nullopt;
   }
@@ -37,6 +38,13 @@ std::optional<RecordKey> StepRetractor::add_record(const Record& record, int64_t
   const bool is_taken_back = step && step->is_isolated && ledger.reading_ml == step->old_reading_ml &&
                              !has_flag(record, ReadingFlag::kCanHideFall);
   if (!step || step->booked_ml == 0 || !(is_taken_back || step->ends_on_placeholder)) {
+    return std::nullopt;
+  }
+  // A count between a wrap's end and its start has passed that end, even if the end was a wrong value.
+  const bool is_count = !is_placeholder && !(has_flag(record, ReadingFlag::kIsStalled) &&
+                                             has_flag(record, ReadingFlag::kCanHideFall));
+  if (step->has_wrapped && is_count && before.reading_ml < ledger.reading_ml &&
+      ledger.reading_ml < step->old_reading_ml) {
     return std::nullopt;
   }
   ledger.total_ml -= step->booked_ml;

@@ -25,6 +25,7 @@ class StepRetractor {
     int64_t booked_ml = 0;
     bool is_isolated = false;  // It starts a spill or a boot.
     bool ends_on_placeholder = false;
+    bool has_wrapped = false;
   };
 
   std::optional<Step> last_step_;      // The last change of the reading.

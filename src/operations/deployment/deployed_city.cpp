@@ -19,7 +19,7 @@ class AssetResolver {
     if (const std::optional<uint32_t> node = nodes_.find_index(name)) {
       return *node;
     }
-    const auto [entry, is_new] = added_nodes_.emplace(name, city_.model.nodes.size());
+    const auto [entry, is_new] = added_nodes_.emplace(make_node_key(name), city_.model.nodes.size());
     if (is_new) {
       city_.model.nodes.emplace_back().name = name;
       city_.discharge_classes.push_back(DischargeClass::kFlood);
@@ -55,7 +55,7 @@ City load_applied_network(const Deployment& deployment) {
 // A node counts as the historian books it, which is not as the network has it before a rollout has begun.
 void apply_booked_classes(const Catalogue& catalogue, AssetResolver& resolver, City& city) {
   for (const auto& [name, is_river_node] : find_present_classes(catalogue)) {
-    const uint32_t node = resolver.resolve_node(std::string(name));
+    const uint32_t node = resolver.resolve_node(name);
     if (DischargeClass& discharge = city.discharge_classes[node]; is_river(discharge) != is_river_node) {
       discharge = is_river_node ? DischargeClass::kRiver : DischargeClass::kFlood;
     }

@@ -342,6 +342,25 @@ class SitePlanner {
   std::set<std::string> metered_nodes_;  // Those that the settings give a point.
 };
 
+// A model ignores letter case, so an asset keeps the spelling under which it has records.
+void keep_installed_spellings(std::span<const ControllerConfig> installed, Model& model) {
+  const auto respell_asset = [](auto& assets, const NameIndex& index, const std::string& name) {
+    if (const std::optional<uint32_t> asset = index.find_index(name)) {
+      std::ranges::copy(name, assets[*asset].name.begin());  // In place, because `index` refers to it.
+    }
+  };
+  const NameIndex nodes(model.nodes);
+  const NameIndex links(model.links);
+  for (const ControllerConfig& config : installed) {
+    for (const std::string& name : config.totaliser_names) {
+      respell_asset(model.nodes, nodes, name);
+    }
+    for (const std::string& name : config.actuator_names) {
+      respell_asset(model.links, links, name);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<ControllerConfig> plan_sites(City city, const FieldSettings& settings,
@@ -349,6 +368,7 @@ std::vector<ControllerConfig> plan_sites(City city, const FieldSettings& setting
                                          std::span<const ControllerConfig> installed,
                                          DeploymentRecord& record) {
   city.model.options.duration_s = kLogDurationS;
+  keep_installed_spellings(installed, city.model);
   std::vector<ControllerConfig> configs =
       SitePlanner(city, settings, settings_path, installed, record).plan(commission_city(city));
   // Nothing is written or sent that a controller would refuse.

@@ -1,5 +1,8 @@
 #include "services/historian/meter_fingerprints.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "services/historian/record_row.h"
 
 namespace stormmesh {
@@ -27,12 +30,18 @@ void MeterFingerprints::read_boot(RecordStore& store, SiteIndex site, uint32_t e
   }
 }
 
-Record MeterFingerprints::mark_rescaled_reading(Record record, const MeterLedger& ledger) const {
-  if (record.kind == RecordKind::kOverflow && ledger.epoch != 0 && record.key.epoch != ledger.epoch) {
-    const float previous = get_fingerprint(ledger.epoch);
+Record MeterFingerprints::mark_rescaled_reading(Record record, const MeterLedger& ledger) {
+  if (record.kind != RecordKind::kOverflow) {
+    return record;
+  }
+  // After a gap in the log, `ledger` has no epoch.
+  const uint32_t previous_epoch =
+      std::exchange(reading_epochs_.try_emplace(record.asset, ledger.epoch).first->second, record.key.epoch);
+  if (ledger.has_reading() && record.key.epoch != previous_epoch) {
+    const float previous = previous_epoch == 0 ? 0 : get_fingerprint(previous_epoch);
     const float current = get_fingerprint(record.key.epoch);
     // A simulated site logs 0, and so did earlier releases.
-    if (previous != current && previous != 0 && current != 0) {
+    if (previous != current && std::max(previous, current) > 0) {
       record.detail = static_cast<uint8_t>(SpillPhase::kJump);
     }
   }

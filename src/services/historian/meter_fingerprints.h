@@ -21,12 +21,16 @@ class MeterFingerprints {
   void read_boot(RecordStore& store, SiteIndex site, uint32_t epoch);
 
   // `record`, as SpillPhase::kJump if it may have another scale than the last reading of `ledger`.
-  Record mark_rescaled_reading(Record record, const MeterLedger& ledger) const;
+  // Call it for each record that `ledger` takes.
+  Record mark_rescaled_reading(Record record, const MeterLedger& ledger);
+  // Whether the boot of `record` read real meters, whose `offset` may be wrong.
+  bool has_configured_offset(const Record& record) const { return get_fingerprint(record.key.epoch) > 0; }
 
  private:
   float get_fingerprint(uint32_t epoch) const;
 
-  std::map<uint32_t, float> fingerprints_;  // By epoch.
+  std::map<uint32_t, float> fingerprints_;       // By epoch.
+  std::map<uint16_t, uint32_t> reading_epochs_;  // Of the last reading, by totaliser.
 };
 
 }  // namespace stormmesh

@@ -13,9 +13,10 @@ namespace {
 
 // Every totaliser of `catalogue`, by the connected components of the graph of its nodes and meters.
 std::map<size_t, std::vector<ReadingSource>> group_linked_totalisers(const Catalogue& catalogue) {
-  std::unordered_map<std::string_view, size_t> numbers;
+  std::unordered_map<std::string, size_t> numbers;
   std::vector<size_t> parents;
-  const auto get_number = [&](std::string_view name) {
+  const auto get_number = [&](std::string_view spelling) {
+    const std::string name = make_node_key(spelling);
     if (numbers.emplace(name, parents.size()).second) {
       parents.push_back(parents.size());
     }
@@ -67,7 +68,8 @@ Replay read_replay(const ReadingSource& source, RecordStore& store, std::vector<
     if (record.kind == RecordKind::kOverflow) {
       const int64_t time_ms = get_reading_time_ms(record);
       if (spans.size() == replay.span_index || spans.back().epoch != record.key.epoch) {
-        spans.push_back({source, record.key.epoch, time_ms, time_ms, record.amount});
+        const int64_t previous_ml = spans.size() == replay.span_index ? record.amount : spans.back().last_ml;
+        spans.push_back({source, record.key.epoch, time_ms, time_ms, record.amount, previous_ml});
       }
       spans.back().extend_to({.reading_ml = record.amount, .time_ms = time_ms});
     }
@@ -84,8 +86,8 @@ void replay_next_span(Replay& replay, std::span<ReadingSpan> spans) {
     if (const Record& record = replay.records[replay.record_index]; record.kind == RecordKind::kGap) {
       replay.ledger.add_log_gap(record);
     } else {
-      add_shared_record(span.source, replay.fingerprints.mark_rescaled_reading(record, replay.ledger), spans,
-                        replay.ledger);
+      add_shared_record(span.source, replay.fingerprints.mark_rescaled_reading(record, replay.ledger),
+                        replay.fingerprints.has_configured_offset(record), spans, replay.ledger);
     }
   }
   span.ledger = replay.ledger;
@@ -178,7 +180,10 @@ bool MovedMeters::update_spans(std::vector<Member>& members, const LogGetter& ge
         return &other != &member && !other.spans.empty() &&
                (other.spans.back().last_ms >= newest.last_ms ||
                 (other.id.shares_count_with(member.id) &&
-                 newest.last_ml < std::min(ledger.reading_ml, other.spans.back().first_ml)));
+                 newest.last_ml < std::min(ledger.reading_ml, other.spans.back().first_ml)) ||
+                (other.id.shares_count_with(member.id) &&
+                 newest.last_ms - newest.first_ms <= kMaxClockOffsetMs &&
+                 newest.last_ml < std::min(ledger.reading_ml, other.spans.back().last_ml)));
       });
       member.spans.back().extend_to(ledger);
     } else if (change != Change::kNone) {

@@ -2,7 +2,7 @@
 //
 // Fault model: the meter moves to another site and back, with its offset or a new one. Both sites may read it
 // for a while, or neither. Its node may get another name, also that of another meter's node, and its point
-// another scale. The sites' records arrive in any order. Their clocks agree while both read it.
+// another scale. The sites' records arrive in any order. Their clocks differ by up to kMaxClockOffsetMs.
 #pragma once
 
 #include <cstdint>

@@ -1,8 +1,10 @@
 #include "services/historian/reading_spans.h"
 
+#include <cstdlib>
 #include <utility>
 
 #include "core/protocol/meter_config.h"
+#include "core/protocol/reading_context.h"
 
 namespace stormmesh {
 namespace {
@@ -85,10 +87,53 @@ bool is_rise_shared(const ReadingSource& source, std::span<const ReadingSpan> sp
   });
 }
 
-}  // namespace
+// Whether the count of `source` has wrapped or started again around `time_ms`, so that its values may repeat.
+// A site that starts below another's last reading shows that only at 0 or less: its clock may be ahead.
+bool can_repeat_counts(const ReadingSource& source, std::span<const ReadingSpan> spans, int64_t time_ms) {
+  const auto is_near = [&](int64_t other_ms) {
+    return std::abs(other_ms - time_ms) <= 2 * kMaxClockOffsetMs;
+  };
+  return std::ranges::any_of(spans, [&](const ReadingSpan& span) {
+    const auto is_higher_predecessor = [&](const ReadingSpan& other) {
+      return other.source.shares_count_with(span.source) && other.starts_before(span) &&
+             other.last_ml > span.first_ml && std::ranges::any_of(spans, [&](const ReadingSpan& first) {
+               return first.source == other.source && first.first_ml <= 0;
+             });
+    };
+    return span.source.meter_number == source.meter_number &&
+           (std::ranges::any_of(span.fall_times_ms, is_near) ||
+            (span.first_ml <= 0 && is_near(span.first_ms) &&
+             std::ranges::any_of(spans, is_higher_predecessor)));
+  });
+}
 
-int64_t add_shared_record(const ReadingSource& source, const Record& record,
-                          std::span<const ReadingSpan> spans, MeterLedger& ledger) {
+// The part of the step to `after` that lies above every count that another site books, whatever the clocks
+// say. Of two boots that saw the same counts, the one that began at the higher count books them.
+int64_t compute_unshared_rise_ml(const ReadingSpan& own, std::span<const ReadingSpan> spans, int64_t rise_ml,
+                                 const MeterLedger& before, const MeterLedger& after) {
+  for (const ReadingSpan& span : spans) {
+    const bool has_priority = before.epoch != after.epoch || span.first_ml > own.first_ml ||
+                              (span.first_ml == own.first_ml && own.starts_before(span));
+    const bool is_near = span.first_ms <= after.time_ms + kMaxClockOffsetMs &&
+                         (!before.has_reading() || span.first_ms >= before.time_ms - kMaxClockOffsetMs);
+    if (span.source.shares_count_with(own.source) && has_priority && is_near &&
+        span.first_ml < after.reading_ml && after.reading_ml - span.initial_max_ml < rise_ml &&
+        !can_repeat_counts(own.source, spans, span.first_ms)) {
+      rise_ml = std::max<int64_t>(0, after.reading_ml - span.initial_max_ml);
+    }
+  }
+  return rise_ml;
+}
+
+// Whether the site saw a meter's first logged reading rise from 0, or move under an `offset` of 0.
+bool shows_spill_from_zero(const Record& record) {
+  return SpillPhase{record.detail} == SpillPhase::kStart ||
+         (has_flag(record, ReadingFlag::kHasZeroOffset) && has_flag(record, ReadingFlag::kCanHideFall));
+}
+
+// As add_shared_record, if the clocks agree. `own` is the span of `record`, or null.
+int64_t add_record_by_time(const ReadingSource& source, const ReadingSpan* own, const Record& record,
+                           bool has_offset, std::span<const ReadingSpan> spans, MeterLedger& ledger) {
   const MeterLedger before = ledger;
   int64_t stored_ml = ledger.add_record(record);
   if (record.kind != RecordKind::kOverflow) {
@@ -97,13 +142,10 @@ int64_t add_shared_record(const ReadingSource& source, const Record& record,
   const auto has_same_meter = [&](const ReadingSpan& span) {
     return span.source.meter_number == source.meter_number;
   };
-  const auto own = std::ranges::find_if(spans, [&](const ReadingSpan& span) {
-    return span.source == source && span.epoch == record.key.epoch;
-  });
   if (record.key.epoch != before.epoch) {
     // A span that continues the count of this one follows it, whatever the two clocks say.
     const auto can_precede = [&](const ReadingSpan& span) {
-      const bool is_successor = own != spans.end() && span.source.shares_count_with(source) &&
+      const bool is_successor = own != nullptr && span.source.shares_count_with(source) &&
                                 own->first_ml < own->last_ml && own->last_ml == span.first_ml;
       return has_same_meter(span) && !is_successor;
     };
@@ -113,8 +155,9 @@ int64_t add_shared_record(const ReadingSource& source, const Record& record,
     const bool replaces_meter = find_overlap(source, spans, before, ledger, has_other_meter) != nullptr;
     if (const ReadingSpan* other = find_overlap(source, spans, before, ledger, can_precede)) {
       stored_ml = take_over_count(source, record, *other, stored_ml == 0, before, ledger);
-    } else if (source.revision != 0 && !before.has_reading() && get_booked_volume_ml(stored_ml) > 0) {
-      // Only revision 0 is known to count from 0.
+    } else if ((source.revision != 0 || (has_offset && !shows_spill_from_zero(record))) &&
+               !before.has_reading() && get_booked_volume_ml(stored_ml) > 0) {
+      // Nothing shows that this count started from 0.
       stored_ml = replace_volume(encode_lower_bound(0), record, before, ledger);
     }
     if (is_rise_shared(source, spans, get_booked_volume_ml(stored_ml), ledger.reading_ml)) {
@@ -127,10 +170,29 @@ int64_t add_shared_record(const ReadingSource& source, const Record& record,
   const auto has_priority = [&](const ReadingSpan& span) {
     return has_same_meter(span) && own->starts_before(span) && span.first_ml != span.last_ml;
   };
-  return get_booked_volume_ml(stored_ml) > 0 && own != spans.end() &&
+  return get_booked_volume_ml(stored_ml) > 0 && own != nullptr &&
                  find_overlap(source, spans, before, ledger, has_priority) != nullptr
              ? replace_volume(encode_lower_bound(0), record, before, ledger)
              : stored_ml;
+}
+
+}  // namespace
+
+int64_t add_shared_record(const ReadingSource& source, const Record& record, bool has_offset,
+                          std::span<const ReadingSpan> spans, MeterLedger& ledger) {
+  const auto own = std::ranges::find_if(spans, [&](const ReadingSpan& span) {
+    return span.source == source && span.epoch == record.key.epoch;
+  });
+  if (own == spans.end()) {
+    return add_record_by_time(source, nullptr, record, has_offset, spans, ledger);
+  }
+  const MeterLedger before = ledger;
+  const int64_t stored_ml = add_record_by_time(source, &*own, record, has_offset, spans, ledger);
+  const int64_t booked_ml = get_booked_volume_ml(stored_ml);
+  const int64_t unshared_ml =
+      booked_ml > 0 ? compute_unshared_rise_ml(*own, spans, booked_ml, before, ledger) : 0;
+  return unshared_ml < booked_ml ? replace_volume(encode_lower_bound(unshared_ml), record, before, ledger)
+                                 : stored_ml;
 }
 
 }  // namespace stormmesh

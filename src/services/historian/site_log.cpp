@@ -215,9 +215,11 @@ int64_t SiteLog::take_volume_ml(const Record& record) {
   MeterLedger& ledger = ledgers_[record.asset];
   const MeterLedger before = ledger;
   const Record marked = fingerprints_.mark_rescaled_reading(record, ledger);
-  const int64_t volume_ml = spans == reading_spans_.end() ? ledger.add_record(marked)
-                                                          : add_shared_record(spans->second.first, marked,
-                                                                              spans->second.second, ledger);
+  const bool has_offset = fingerprints_.has_configured_offset(record);
+  const int64_t volume_ml =
+      spans == reading_spans_.end()
+          ? add_shared_record({}, marked, has_offset, {}, ledger)
+          : add_shared_record(spans->second.first, marked, has_offset, spans->second.second, ledger);
   StepRetractor& retractor = retractors_[record.asset];
   if (const std::optional<RecordKey> key = retractor.add_record(record, volume_ml, before, ledger)) {
     retracted_keys_.push_back(*key);

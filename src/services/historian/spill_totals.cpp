@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "core/protocol/meter_config.h"
+#include "platform/support/text_file.h"
 #include "services/historian/database.h"
 
 namespace stormmesh {
@@ -36,13 +37,19 @@ bool lacks_gateway(const Catalogue& catalogue, std::span<const SiteStatus> statu
 
 }  // namespace
 
-std::unordered_map<std::string_view, bool> find_present_classes(const Catalogue& catalogue) {
-  std::unordered_map<std::string_view, bool> are_river;
+std::string make_node_key(std::string_view name) {
+  std::string key(name);
+  std::ranges::transform(key, key.begin(), convert_to_upper);
+  return key;
+}
+
+std::unordered_map<std::string, bool> find_present_classes(const Catalogue& catalogue) {
+  std::unordered_map<std::string, bool> are_river;
   for (const bool is_retired : {true, false}) {
     for (const CatalogueSite& site : catalogue) {
       if (site.is_retired == is_retired) {
         for (const CatalogueTotaliser& totaliser : site.totalisers) {
-          are_river[totaliser.node] = totaliser.is_river;
+          are_river[make_node_key(totaliser.node)] = totaliser.is_river;
         }
       }
     }
@@ -72,11 +79,11 @@ BootRecords read_latest_boots(const HistorianReader& reader,
 
 std::vector<std::vector<TotaliserId>> group_totalisers_by_node(const Catalogue& catalogue) {
   std::vector<std::vector<TotaliserId>> groups;
-  std::array<std::unordered_map<std::string_view, size_t>, 2> group_indices;  // By `is_river`.
+  std::array<std::unordered_map<std::string, size_t>, 2> group_indices;  // By `is_river`.
   for (SiteIndex site = 0; const CatalogueSite& entry : catalogue) {
     for (uint16_t index = 0; const CatalogueTotaliser& totaliser : entry.totalisers) {
       const auto [group, is_new] =
-          group_indices[totaliser.is_river ? 1 : 0].emplace(totaliser.node, groups.size());
+          group_indices[totaliser.is_river ? 1 : 0].emplace(make_node_key(totaliser.node), groups.size());
       (is_new ? groups.emplace_back() : groups[group->second]).push_back({site, index++});
     }
     ++site;
@@ -121,7 +128,8 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
     const CatalogueSite& site = catalogue[total.newest.site];
     total.is_river = site.totalisers[total.newest.index].is_river;
     total.is_retired = site.is_retired;
-    total.is_former_class = total.is_river != present_classes.at(site.totalisers[total.newest.index].node);
+    total.is_former_class =
+        total.is_river != present_classes.at(make_node_key(site.totalisers[total.newest.index].node));
     total.has_ended = total.is_former_class && lacks_boot_reading(total.newest);
     total.is_silent =
         site.is_retired || lacks_boot_reading(total.newest) ||

@@ -24,7 +24,10 @@ struct TotaliserId {
 
 // By node: whether it is a river outfall now. Its last totaliser at a site in service has that class, since
 // `apply` appends one at each change. The keys point into `catalogue`.
-std::unordered_map<std::string_view, bool> find_present_classes(const Catalogue& catalogue);
+// The keys are those of make_node_key.
+std::unordered_map<std::string, bool> find_present_classes(const Catalogue& catalogue);
+// Equal for two names that differ only in letter case, which a model takes for one node.
+std::string make_node_key(std::string_view name);
 
 // For each node and each class that it has had, in the catalogue's order. It has several once its meter has
 // been mapped to another site.

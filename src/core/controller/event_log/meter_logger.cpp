@@ -172,7 +172,8 @@ void MeterLogger::log_step(MeterReading previous, MeterReading reading, ReadingF
   // A start says that the spill began within one period, which a gap in the samples leaves open.
   const bool follows_gap = gap_flags != 0 || (starts_spill && sees_every_sample() &&
                                               reading.time_ms - previous.time_ms > 2 * kPeriodMs);
-  if (follows_gap) {
+  // After a fault, the historian trusts a wrap only from a count that it has seen rise.
+  if (follows_gap || (has_wrapped && has_alarm_ && is_spill_open_)) {
     log_reading(previous, get_ongoing_phase(), log);
   }
   unlogged_flags_ |= gap_flags | get_flag_bit(ReadingFlag::kHasWrapped, has_wrapped);
