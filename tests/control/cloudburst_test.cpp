@@ -26,7 +26,7 @@ class CloudburstTest : public testing::Test {
     cloudburst = detector.detect_cloudburst(reach, state, view, kDecisionPeriodS);
     ReleasePlan plan = plan_release(reach, {.depth_m = state.depth_m, .actuators = readings}, state,
                                     Market().forecast_releases(state, compute_drawdown(reach, state), view),
-                                    view, cloudburst);
+                                    view, Market().get_local_pressure(reach, view), cloudburst);
     plan.hold = nullptr;  // It points into `reach`.
     return plan;
   }

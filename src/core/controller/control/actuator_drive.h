@@ -28,6 +28,8 @@ struct DriveResult {
   bool is_holding = false;        // The actuators pass less than they would by themselves.
   bool is_safety = false;         // The flood level keeps the release above the allocation.
   bool is_still_closing = false;  // The release is above the allocation until the equipment has caught up.
+  bool is_out_of_starts =
+      false;  // P4 requires a stop after which no pump could start before the well is full.
 };
 
 }  // namespace stormmesh

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <ranges>
 
 namespace stormmesh {
 namespace {
@@ -63,13 +64,30 @@ void publish_offer(const ReachConstants& reach, float offer_m3s, Publication& pu
   }
 }
 
+float compute_passed_flow_m3s(const DemandCurve& demand, float local_pressure) {
+  return demand.interpolate(local_pressure) * compute_passed_fraction(local_pressure);
+}
+
 DemandCurve convert_to_parent_scale(const DemandCurve& demand, float pressure_factor) {
   DemandCurve result;
   for (size_t index = 0; index < DemandCurve::kPointCount; ++index) {
-    const float pressure = pressure_factor * DemandCurve::kPressureStep * static_cast<float>(index);
-    result.flows_m3s[index] = demand.interpolate(pressure) * compute_passed_fraction(pressure);
+    result.flows_m3s[index] = compute_passed_flow_m3s(
+        demand, pressure_factor * DemandCurve::kPressureStep * static_cast<float>(index));
   }
   return result;
+}
+
+float scale_pressure(Pressure pressure, float factor, uint8_t unused_weight) {
+  return (factor - std::max(0.0F, factor - 1) * static_cast<float>(unused_weight) / UINT8_MAX) *
+         convert_to_fraction(pressure);
+}
+
+// Under a large factor, the whole fall of `demand` lies between two points of the reported curve. The site
+// must release the `reported_m3s` that its parent interpolates there, or the pressure would never fall.
+uint8_t find_unused_weight(const DemandCurve& demand, float reported_m3s, Pressure pressure, float factor) {
+  return *std::ranges::partition_point(std::views::iota(0, UINT8_MAX), [&](int unused_weight) {
+    return compute_passed_flow_m3s(demand, scale_pressure(pressure, factor, unused_weight)) < reported_m3s;
+  });
 }
 
 }  // namespace
@@ -111,6 +129,10 @@ float Market::confirm_depth_m(const ReachConstants& reach, const ReachState& sta
   const bool reads_zero = state.depth_m < kZeroNoiseFactor * reach.config.sensor_noise_m;
   depths_m_[0] = std::max(depths_m_[0], reads_zero ? config.full_depth_m : state.depth_m);
   return std::ranges::max(depths_m_);
+}
+
+float Market::get_local_pressure(const ReachConstants& reach, const MeshView& view) const {
+  return scale_pressure(view.pressure, reach.config.reach.pressure_factor, unused_weight_);
 }
 
 DemandCurve Market::forecast_branch_releases(const MeshView& view) const {
@@ -186,6 +208,7 @@ void Market::publish(const ReachConstants& reach, const ReachState& state, const
                      const OutletRange& outlet, const MeshView& view, float elapsed_s,
                      Publication& publication) {
   const ReachConfig& config = reach.config.reach;
+  const bool raises_pressure = config.pressure_factor > 1 && config.upstream_volume_m3 > 0;
   if (config.upstream_volume_m3 > 0) {
     track_inflows(reach, state, view, publication.pressure, elapsed_s);
     // Gates that wait for a reversal release nothing at any pressure, and then all that they were asked for.
@@ -194,7 +217,7 @@ void Market::publish(const ReachConstants& reach, const ReachState& state, const
     shortfall_m3s_ = std::min(
         {shortfall_m3s_, outlet.assured_m3s, reach.config.role == SiteRole::kHolder ? INFINITY : free_m3s});
     const Pressure pressure = compute_pressure(reach, state, drawdown, outlet, view);
-    if (std::abs(pressure - publication.pressure) > 1 || pressure % kFullPressure == 0) {
+    if (std::abs(pressure - publication.pressure) > 1 || pressure % kFullPressure == 0 || raises_pressure) {
       publication.pressure = pressure;
     }
     publish_offer(reach, compute_offer_m3s(reach, confirm_depth_m(reach, state), outlet, view), publication);
@@ -211,7 +234,14 @@ void Market::publish(const ReachConstants& reach, const ReachState& state, const
                        demand.interpolate(convert_to_fraction(publication.pressure)));
   }
   if (config.pressure_factor != 1) [[unlikely]] {
-    demand = convert_to_parent_scale(demand, config.pressure_factor);
+    const DemandCurve reported = convert_to_parent_scale(demand, config.pressure_factor);
+    unused_weight_ = find_unused_weight(demand, reported.interpolate(convert_to_fraction(view.pressure)),
+                                        view.pressure, config.pressure_factor);
+    demand = reported;
+  }
+  if (raises_pressure) [[unlikely]] {
+    publication.pressure =
+        std::max(publication.pressure, convert_to_pressure(get_local_pressure(reach, view)));
   }
 }
 

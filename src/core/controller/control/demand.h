@@ -30,6 +30,9 @@ class Market {
   DemandCurve forecast_releases(const ReachState& state, const DemandCurve& drawdown,
                                 const MeshView& view) const;
 
+  // The parent's pressure on the scale of this site's overflow. Above 1, spilling here hurts less than there.
+  float get_local_pressure(const ReachConstants& reach, const MeshView& view) const;
+
   // Sets the publication's pressure, offer and demand.
   void publish(const ReachConstants& reach, const ReachState& state, const DemandCurve& drawdown,
                const OutletRange& outlet, const MeshView& view, float elapsed_s, Publication& publication);
@@ -47,6 +50,8 @@ class Market {
   // The highest depths of the last periods of kDecisionsPerDepth decisions, the present one first.
   std::array<float, 4> depths_m_{0, 0, 0, INFINITY};
   uint8_t decision_count_ = 0;  // In the present period.
+  uint8_t unused_weight_ =
+      0;  // The part of a pressure factor's excess over 1 that the site ignores, in 255ths.
   float expected_release_m3s_ =
       0;  // The branches' demand at the pressure that they were sent, with their lag.
   // How far their releases stay under that. Without it, a gate that lacks head or a pump that rests would
@@ -55,11 +60,6 @@ class Market {
   float mean_release_m3s_ = 0;
   float local_inflow_m3s_ = 0;
 };
-
-// The parent's pressure on the scale of this site's overflow. Above 1, spilling here hurts less than there.
-inline float get_local_pressure(const ReachConstants& reach, const MeshView& view) {
-  return reach.config.reach.pressure_factor * convert_to_fraction(view.pressure);
-}
 
 // The part of its inflow that a site at its crest still passes at `local_pressure`.
 float compute_passed_fraction(float local_pressure);

@@ -47,7 +47,7 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
   if (view.has_downstream_state || is_first_decision) {
     is_draining_ = !view.is_storm || Duration(sample.time_ms - holding_since_ms_) >= kMaxFillingTime;
   } else if (sample.time_ms < takeover_at_ms_) {
-    takeover_at_ms_ = sample.time_ms + kTakeoverDelay.count();
+    hand_over(sample.time_ms, kTakeoverDelay);
   }
   const Duration timeout = get_handover_timeout(config);
   outage_time_ =
@@ -73,9 +73,13 @@ void HandoverPolicy::record_decision(int64_t time_ms, bool is_holding, bool has_
     is_draining_ = false;
   }
   if (lacks_data_ && is_holding && !(is_draining_ && has_low_inflow)) {
-    takeover_at_ms_ = time_ms + kTakeoverDelay.count();
-    is_handed_over_ = true;
+    hand_over(time_ms, kTakeoverDelay);
   }
+}
+
+void HandoverPolicy::hand_over(int64_t time_ms, Duration min_duration) {
+  takeover_at_ms_ = std::max(takeover_at_ms_, time_ms + min_duration.count());
+  is_handed_over_ = true;
 }
 
 }  // namespace stormmesh

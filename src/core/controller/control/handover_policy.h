@@ -23,13 +23,14 @@ class HandoverPolicy {
   // After each decision. Past the timeout for downstream state, the site hands over in place of holding water
   // back, unless it only drains what an earlier storm has left.
   void record_decision(int64_t time_ms, bool is_holding, bool has_low_inflow);
+  void hand_over(int64_t time_ms, Duration min_duration);
   // Whether the hardware is to have every actuator.
   bool is_handed_over() const { return is_handed_over_; }
 
  private:
   int64_t updated_at_ms_ = kNeverMs;
   Duration outage_time_{0};            // Without downstream state, less a part of the time with it.
-  int64_t takeover_at_ms_ = kNeverMs;  // The earliest end of a handover for lack of downstream state.
+  int64_t takeover_at_ms_ = kNeverMs;  // The earliest end of a handover.
   int64_t holding_since_ms_ = kNeverMs;
   int64_t last_holding_ms_ = kNeverMs;
   bool is_draining_ = true;  // At the last downstream state, and the site has not drained since.

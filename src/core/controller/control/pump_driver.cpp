@@ -119,7 +119,7 @@ void PumpDriver::switch_pumps(const Decision& decision, Proposal& proposal, Driv
       std::min(allocation_excess_m3_ + station.flow_m3s * input.elapsed_s, station.tolerance_m3);
 
   float min_allocation_m3s = station.compute_min_allocation_m3s(station.flow_m3s);
-  std::optional<Switch> choice = choose_stop(decision);
+  std::optional<Switch> choice = choose_stop(decision, result);
   if (decision.is_limit_imminent() && decision.compute_usable_m3(station.dry_depth_m) > 0) {
     // The estimated rise lags, so the last start gets time to show its effect.
     const bool can_start = station.next_to_start != nullptr && station.last_start_age_s > kReactionTimeS &&
@@ -138,6 +138,7 @@ void PumpDriver::switch_pumps(const Decision& decision, Proposal& proposal, Driv
     flow_m3s += pump.is_running ? -pump.flow_m3s : pump.flow_m3s;
     if (!pump.is_running) {
       start_inflow_m3s_ = input.plan.inflow_m3s;
+      was_start_forced_ = decision.is_limit_imminent();
     }
   }
   const bool is_above_allocation = flow_m3s > input.plan.allocation_m3s + 1e-6F;
@@ -151,8 +152,9 @@ void PumpDriver::switch_pumps(const Decision& decision, Proposal& proposal, Driv
 }
 
 // A run that has served its purpose goes on until the next start can keep its distance, or the governor ends
-// it. The governor does so even if no start is left: P4 holds, and the float protects the well.
-std::optional<PumpDriver::Switch> PumpDriver::choose_stop(const Decision& decision) {
+// it. If a full well has taken the last start, the site hands its running pumps over instead, since the float
+// would restart them.
+std::optional<PumpDriver::Switch> PumpDriver::choose_stop(const Decision& decision, DriveResult& result) {
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = decision.input;
   const PumpStation& station = decision.station;
   const float run_m3 = std::max(station.flow_m3s * station.min_run_s, station.usual_volume_m3);
@@ -185,6 +187,11 @@ std::optional<PumpDriver::Switch> PumpDriver::choose_stop(const Decision& decisi
                                                               : plan.get_closing_cause()};
   }
   if (decision.exceeds_governor() || (is_run_inherited_ && !decision.governor.is_full())) {
+    if (was_start_forced_ && station.spare_start_count == 0 &&
+        !decision.can_restart_in_time(decision.inflow_m3s, StartKind::kAny)) {
+      result.is_out_of_starts = true;
+      return std::nullopt;
+    }
     return Switch{station.next_to_stop, MoveCause::kAllocation};
   }
   is_safety_ |= has_used_allocation;

@@ -24,7 +24,7 @@ class PumpDriver {
 
   bool can_stay_idle(const DriveInput& input, ActuatorMask pumps) const;
   void switch_pumps(const Decision& decision, Proposal& proposal, DriveResult& result);
-  std::optional<Switch> choose_stop(const Decision& decision);
+  std::optional<Switch> choose_stop(const Decision& decision, DriveResult& result);
   std::optional<Switch> choose_start(const Decision& decision, float& min_allocation_m3s) const;
 
   StartHistory starts_;
@@ -35,6 +35,7 @@ class PumpDriver {
   float start_inflow_m3s_ = 0;  // At the last start. A running pump draws on the pipes, and hides part of it.
   bool is_safety_ = false;
   bool has_start_flooded_ = false;  // The surge of the present run's start flooded the outlet.
+  bool was_start_forced_ = false;   // The well was full at the last start.
   bool is_run_inherited_ = false;   // The governor has not seen all of the present run.
 };
 

@@ -93,6 +93,7 @@ void PumpStation::add_pump(const DriveInput& input, size_t index, const StartHis
     is_outlet_flooded |= reading.downstream_depth_m + noise_m > config.outlet_rim_depth_m.value_or(INFINITY);
     last_start_age_s = std::min(last_start_age_s, time_in_state_s);
   }
+  spare_start_count += std::max(0, pump.spare_start_count);
   capacity_m3s += pump.flow_m3s;
   min_run_s = std::max(min_run_s, convert_to_seconds(limits.min_run));
   tolerance_m3 += pump.flow_m3s * get_tolerated_run_s(limits);

@@ -40,6 +40,7 @@ class PumpStation {
   const Pump* next_to_start = nullptr;
   const Pump* next_to_stop = nullptr;
   size_t running_count = 0;
+  int spare_start_count = 0;
   float flow_m3s = 0;
   float capacity_m3s = 0;
   float tolerance_m3 = 0;  // P4: how far the pumps may run ahead of the allocation.

@@ -43,9 +43,8 @@ void ReleasePlan::subtract_flow(float flow_m3s) {
 }
 
 ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, const ReachState& state,
-                         DemandCurve releases, const MeshView& view, Cloudburst cloudburst) {
+                         DemandCurve releases, const MeshView& view, float pressure, Cloudburst cloudburst) {
   const SiteConfig& config = reach.config;
-  const float pressure = get_local_pressure(reach, view);
   const float passed_fraction = compute_passed_fraction(pressure);
   // A site stops short of its crest only as far as the sewer below can take its inflow, and spilling there
   // would hurt no more. Otherwise it lets the level rise over the crest, up to the safety limit.

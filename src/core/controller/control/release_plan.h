@@ -41,8 +41,9 @@ struct ReleasePlan {
 // Whether the inflow may be only what the reaches upstream drain by the local rule.
 bool has_low_inflow(const ReachConfig& config, const ReachState& state);
 
+// `pressure` is Market::get_local_pressure.
 ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, const ReachState& state,
-                         DemandCurve releases, const MeshView& view, Cloudburst cloudburst);
+                         DemandCurve releases, const MeshView& view, float pressure, Cloudburst cloudburst);
 
 // All that a driver needs for one decision.
 struct DriveInput {
