@@ -10,10 +10,13 @@
 record before its sync and then loses power leaves the same evidence, so on real disks the audit no longer caught that loss. The change was undone.
 
 **Fix.** The site's trace, which is not on the modelled disk, records the key of each sync that the disk completed. A boot whose disk holds no
-record from that key on records the damage. An upload before its sync leaves no such row. If the trace is rolled back with the disk, no
-witness is left, and the audit still says `BROKEN`.
+record from that key on records the damage. An upload before its sync leaves no such row.
 
-**Tests.** `SiteTraceTest.P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged`, `LogCheckerTest.TheSitesTraceShowsARollbackThatTheIoModuleMissed`.
+A copy of the whole directory rolls the trace back too. The launcher knows a copy by its files' times, and each site's next boot records that as damage.
+A snapshot of the file system keeps those times. Its files are then exactly those of a site that uploaded before its sync and lost power, so
+no audit can pass one and fail the other, and this one says `BROKEN`.
+
+**Tests.** `SiteTraceTest.P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged`, `P2ACopyThatIsPutBackCountsAsDamageOnceAndAPowerLossDoesNot`, `LogCheckerTest.TheSitesTraceShowsARollbackThatTheIoModuleMissed`.
 `LogCheckerTest.CatchesAnUploadBeforeItsSync` fails with the failed attempt.
 
 **Cost.** 16 bytes of trace for each sync.

@@ -6,6 +6,6 @@
 
 **Fix.** `append_conduit_gates` adds them to a copy: the junction at its node's water level, and the orifice open, with the pipe's flow.
 
-**Open.** Without dynamic wave routing, a gate turns its junction into a storage node and so reorders the nodes. That file is still refused.
+Without dynamic wave routing, a gate also turns its junction into a storage node at the end of the model, so that node's record moves too.
 
-**Test.** `test_a_hot_start_is_taken_with_a_gate_on_a_conduit`, whose `KINWAVE` case is an expected failure.
+**Test.** `test_a_hot_start_is_taken_with_a_gate_on_a_conduit`.

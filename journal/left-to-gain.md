@@ -40,5 +40,9 @@ A test of studies found much of a tank's spill "left to gain" although its only 
 actuator's site counted as within reach, but such a gate can only pass less, which helps only below it. Its site is now beyond reach
 unless a rule moves the gate. The test is `test_nothing_is_left_to_gain_where_an_open_gate_is_optimal`.
 
-With a tank of 4 m3 upstream, the same tank still shows 56% left to gain. Adding back the program's whole error without control cures
+With a tank of 4 m3 upstream, the same tank still showed 56% left to gain. Adding back the program's whole error without control cures
 that, but overcorrects: on Astlingen and Lindmere's `cloudburst` a policy then spills less than the estimate. It is not in.
+
+The gain now has a limit that needs no program. Where no actuator can pass more than under `passive`, spill falls only by what those upstream withhold.
+In each period of spill that is at most an actuator's flow since the previous one, and at most the storage behind it unless the water has another route.
+The test is `test_little_is_left_to_gain_from_a_small_tank_upstream`. Within that limit the estimate is still optimistic.

@@ -44,3 +44,8 @@ where the choice decides whether rain falls in the run at all. `utc_offset_h` na
 
 SWMM reads a gauge one second ahead of its clock, so it steps over an interval of one second. Its copy of the rain is now the mean over
 each 10 s wherever the record is finer. That keeps the depth exactly, also for times that are no whole second.
+
+## An ambiguous gap
+
+One file stands for both a gap and a design storm, so no reader is right for both, and a refusal would stop files that follow the manual.
+The value holds, as the manual says, and every command now warns of the first such row with the depth that it adds.

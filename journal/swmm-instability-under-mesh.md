@@ -31,4 +31,4 @@ errors too, so beyond 2% the summary calls its volumes unreliable and the verdic
 
 **A regression.** The independent test of this fix found that EPA's `extran7` lost 17% of its water. Its pump has a stepped curve, so it converges at no step, and SWMM itself loses water there at 0.5 s.
 The limiter now acts only in a city with a gate. The model of `test_a_stepped_pump_at_a_surcharged_manhole_loses_no_water` lost 30%.
-With a gate as well it loses under 1%, for a reason that is not known; another such model may lose more, and is then marked as unreliable.
+That fix had two faults; see `swmm-steps-of-passive.md`.

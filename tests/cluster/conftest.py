@@ -87,6 +87,12 @@ class Launcher:
         self.process.kill()
         self.wait_for_exit(-signal.SIGKILL)
 
+    def replace_kernel_boot_id(self) -> None:
+        """As after a power loss. The file keeps its time, because another one marks a restored copy."""
+        path = self.directory / "state/sites/boot_id"
+        path.write_text("another")
+        os.utime(path, (0, 0))
+
     def query(self, statement: str) -> list[Any]:
         uri = f"file:{self.directory}/historian.sqlite?mode=ro"
         with contextlib.closing(sqlite3.connect(uri, uri=True, timeout=TIMEOUT_S)) as database:

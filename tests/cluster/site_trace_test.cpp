@@ -34,7 +34,8 @@ class SiteTraceTest : public testing::Test {
   }
 
   void restart_launcher(bool has_kept_files = false) {
-    reset_site_status(*map_value<SiteStatusPage>(paths.get_site_status(kSite)), has_kept_files);
+    reset_site_status(*map_value<SiteStatusPage>(paths.get_site_status(kSite)), has_kept_files,
+                      is_directory_a_copy(paths));
   }
 
   template <typename Row>
@@ -127,7 +128,48 @@ TEST_F(SiteTraceTest, P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged) {
   EXPECT_THAT(export_rows<DiskDamageRow>(), ElementsAre(Field(&DiskDamageRow::time_ms, 3000)));
 }
 
-// An expected failure: with the plant down too, no witness of the sync is left.
+TEST_F(SiteTraceTest, P2AnEpochKeepsAllItsBits) {
+  constexpr uint32_t kEpoch = 1'000'001;
+  config.log.record_capacity = 2000;
+  MemoryMedium disk;
+  std::array<uint8_t, kLogSlotSize> slot{};
+  encode_log_slot({{.key = {kEpoch, 1}}}, slot);
+  disk.write(get_log_offset(config.log), slot);
+  {
+    SiteTraceWriter writer(paths, config);
+    writer.begin_boot(1000, kEpoch);
+    writer.record_sync(1000, {kEpoch, 2});
+    writer.append(UnsyncedCommandRow{1000, {kEpoch, 3}, kSite});
+    writer.commit(1000);
+  }
+  SiteTraceWriter writer(paths, config);
+  writer.check_disk(2000, disk);
+  writer.commit(2000);
+  EXPECT_THAT(export_rows<DiskDamageRow>(), ElementsAre(Field(&DiskDamageRow::time_ms, 2000)));
+  EXPECT_THAT(export_rows<UnsyncedCommandRow>(),
+              ElementsAre(Field(&UnsyncedCommandRow::key, RecordKey{kEpoch, 3})));
+}
+
+TEST_F(SiteTraceTest, P2ACopyThatIsPutBackCountsAsDamageOnceAndAPowerLossDoesNot) {
+  const auto boot_machine = [&](int64_t boot_ms) {
+    restart_launcher();
+    record_kernel_boot(paths);
+    SiteTraceWriter writer(paths, config);
+    MemoryMedium disk;
+    writer.begin_boot(boot_ms, 2);
+    writer.check_disk(boot_ms, disk);
+    writer.commit(boot_ms);
+  };
+  boot_machine(1000);
+  boot_machine(2000);
+  last_write_time(paths.get_kernel_boot_id(), std::filesystem::file_time_type::clock::now());
+  boot_machine(3000);
+  boot_machine(4000);
+  EXPECT_THAT(export_rows<DiskDamageRow>(), ElementsAre(Field(&DiskDamageRow::time_ms, 3000)));
+}
+
+// An expected failure: a snapshot of the file system keeps the files' times, and with the plant down too, no
+// witness of the sync is left.
 TEST_F(SiteTraceTest, ARollbackOfTheTraceWithItsDiskCountsAsDamage) {
   config.log.record_capacity = 2000;
   for (const int64_t boot_ms : {1000, 2000}) {

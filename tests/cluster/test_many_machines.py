@@ -58,7 +58,7 @@ def test_machine_of_the_plant_and_historian_resumes_after_a_power_loss(workspace
     launchers = [workspace.launch_host(index, duration_h=2) for index in range(2)]
     launchers[0].wait_for_time(1200)
     launchers[0].kill()
-    (launchers[0].directory / "state/sites/boot_id").write_text("another")
+    launchers[0].replace_kernel_boot_id()
     # A power loss can extend a file without its data, so that what was not synced reads as zeros.
     for name in ("evidence/actuations.bin", "evidence/releases.bin", "evidence/ledger.bin",
                  "time_series.bin"):

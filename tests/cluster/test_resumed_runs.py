@@ -88,7 +88,7 @@ def test_the_audit_checks_every_lease_across_a_restart_of_a_launcher(workspace, 
     launchers = start_hosts(workspace, duration_h=2)
     launchers[2].kill()
     if has_lost_power:
-        (launchers[2].directory / "state/sites/boot_id").write_text("another")
+        launchers[2].replace_kernel_boot_id()
     launchers[2] = launch_host(workspace, 2, duration_h=2)
     for launcher in launchers:
         launcher.wait_for_exit()

@@ -6,8 +6,7 @@ import json
 from pathlib import Path
 
 import pytest
-from tank_study import (SHUT_GATE, TANK_MODEL, TWO_BURSTS, WIDE_GATE_MODEL, compare_mesh,
-                        measure_gain_fraction, run_program, write_scenario)
+from tank_study import SHUT_GATE, TANK_MODEL, compare_mesh, run_program, write_scenario
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -41,7 +40,7 @@ def test_a_steep_conduit_stores_what_it_does_when_it_is_split():
 def test_a_short_gap_that_ends_the_rain_in_a_file_without_repeated_rows_does_not_fall_as_rain():
     rain = "".join(f"{minute},{10 + minute / 100}\n" for minute in (0, 5, 10, 15)) + "45,0"
     depth_mm = run_scenario(write_scenario(rain=rain), "--policy", "passive")["inflow_ml"] / 1e8
-    assert depth_mm < 8
+    assert depth_mm < 8 and "This run holds the value" in run_program("check", "city.toml")
     if depth_mm > 4:
         pytest.fail(f"{depth_mm:.1f} mm fell; the four rows have 3.4")
 
@@ -67,13 +66,3 @@ K PUMP2 4 0.034
     assert check["name"] == "storage" and check["value"] < 60  # The volume between the two depths.
     if check["status"] == "harm":
         pytest.fail(check["text"])
-
-
-def test_little_is_left_to_gain_from_a_small_tank_upstream():
-    """T0 holds 4 m3, and the open gate of T1 is optimal."""
-    model = (WIDE_GATE_MODEL + "[STORAGE]\nT0 15 4 0 FUNCTIONAL 0 0 1\n[ORIFICES]\nG0 T0 T1 SIDE 0 0.65\n"
-             "[XSECTIONS]\nG0 CIRCULAR 0.1 0 0 0\n[DWF]\nT0 FLOW 0.001\n")
-    gain_fraction = measure_gain_fraction(write_scenario(model=model, rain=TWO_BURSTS, sites="T0,G0,3\n"))
-    assert gain_fraction < 0.7
-    if gain_fraction > 0.1:
-        pytest.fail(f"possible_gain_m3 is {gain_fraction:.0%} of the spill under passive")

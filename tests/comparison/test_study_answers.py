@@ -91,6 +91,14 @@ def test_a_baseline_with_orders_that_the_run_lacks_is_refused():
     assert "orders differ" in run_program("harm", "mesh", "base", expected_status=2)
 
 
+def test_little_is_left_to_gain_from_a_small_tank_upstream():
+    """T0 holds 4 m3, and the open gate of T1 is optimal."""
+    model = (WIDE_GATE_MODEL + "[STORAGE]\nT0 15 4 0 FUNCTIONAL 0 0 1\n[ORIFICES]\nG0 T0 T1 SIDE 0 0.65\n"
+             "[XSECTIONS]\nG0 CIRCULAR 0.1 0 0 0\n[DWF]\nT0 FLOW 0.001\n")
+    gain_fraction = measure_gain_fraction(write_scenario(model=model, rain=TWO_BURSTS, sites="T0,G0,3\n"))
+    assert gain_fraction <= 0.1
+
+
 def test_nothing_is_left_to_gain_where_an_open_gate_is_optimal():
     assert measure_gain_fraction(write_scenario(model=WIDE_GATE_MODEL, rain=TWO_BURSTS)) < 0.1
     rule = "[CONTROLS]\nRULE R\nIF SIMULATION TIME > 0\nTHEN ORIFICE G1 SETTING = 0.5\n"

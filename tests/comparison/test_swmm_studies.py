@@ -109,19 +109,35 @@ def test_a_later_storm_in_a_routing_interface_file_is_no_stored_water(inflows):
     assert check["limit"] == pytest.approx(0.02 * (75.6 if inflows else 72), rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 def test_a_later_storm_in_an_rdii_file_is_no_stored_water():
     write_interface_file("rdii.txt")
     model = (f"{THROTTLED_MODEL}[HYDROGRAPHS]\nH RG1\nH ALL SHORT 0.1 1 1\n[RDII]\nT1 H 1\n"
              "[FILES]\nUSE RDII rdii.txt\n")
     check = judge_longer_storage(write_scenario(model=model, rain="", sites=THROTTLE_SITE), "swmm")
-    assert check["value"] < 72
-    if check["status"] != "none":
-        pytest.fail("the storm at 75 h counts as stored water")
+    assert check["status"] == "none"
+    assert check["limit"] == pytest.approx(0.02 * 72, rel=0.01)
 
 
-@pytest.mark.parametrize("routing", ["DYNWAVE", pytest.param("KINWAVE", marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception))])
+@pytest.mark.parametrize("end_date", ["06/02/2024", "06/06/2024"])
+def test_a_later_storm_in_a_runoff_file_is_no_stored_water(end_date):
+    model = (THROTTLED_MODEL.replace("06/04/2024", end_date).replace("TS 0:00 0", "TS 1:00 9\nTS 75:00 9")
+             + f'[POLLUTANTS]\nTSS MG/L 0 0 0 0\n[FILES]\nSAVE RUNOFF "{Path.cwd()}/runoff.bin"\n')
+    run_standalone(model)
+    scenario = write_scenario(model=model.replace("SAVE RUNOFF", "USE RUNOFF"), rain="", sites=THROTTLE_SITE)
+    inflow_m3 = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")["inflow_ml"] / 1e6
+    check = judge_longer_storage(scenario, "swmm")
+    assert check["status"] == "none"
+    assert check["limit"] == pytest.approx(0.02 * inflow_m3, rel=0.01)
+
+
+def test_the_rdii_of_later_rain_in_a_weather_service_format_is_no_stored_water():
+    model = (THROTTLED_MODEL.replace("T1 10 100", "T1 0.01 100")
+             + "[HYDROGRAPHS]\nH RG1\nH ALL SHORT 1 0.2 1\n[RDII]\nT1 H 10\n")
+    scenario = write_noaa_scenario({2: 3, 75: 3}, model, THROTTLE_SITE)
+    assert judge_longer_storage(scenario, "swmm")["status"] == "none"
+
+
+@pytest.mark.parametrize("routing", ["DYNWAVE", "KINWAVE"])
 def test_a_hot_start_is_taken_with_a_gate_on_a_conduit(routing):
     model = (TANK_MODEL.replace("DYNWAVE", routing) + "[POLLUTANTS]\nTSS MG/L 0 0 0 0\n[JUNCTIONS]\nJ1 13 3\n"
              "[CONDUITS]\nC1 J1 T1 200 0.013 0 2.5\n[XSECTIONS]\nC1 CIRCULAR 1 0 0 0\n"
@@ -130,22 +146,28 @@ def test_a_hot_start_is_taken_with_a_gate_on_a_conduit(routing):
     scenario = write_scenario(model=model.replace("SAVE HOTSTART", "USE HOTSTART"))
     expected = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
     Path("sites.csv").write_text("node,actuators\nT1,G1\nJ1,C1\n")
-    try:
-        gated = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
-    except AssertionError as error:
-        assert "ERROR 333" in str(error)
-        pytest.fail("SWMM refuses the hot start file")
+    gated = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
     assert gated["flood_ml"] == 0 and gated["initial_storage_ml"] > 200e6
     for key in ("initial_storage_ml", "river_spill_ml"):
         assert gated[key] == pytest.approx(expected[key], rel=0.01)
 
 
-def test_a_run_with_a_large_continuity_error_is_not_presented_as_good():
+def judge_filling_conduit():
     """SWMM takes a conduit's volume from the depths at its ends, which is far off while a long one fills."""
     model = (TANK_MODEL + "[JUNCTIONS]\nJ1 13 3\n[CONDUITS]\nC1 J1 T1 20000 0.013 0 0\n"
              '[XSECTIONS]\nC1 CIRCULAR 2 0 0 0\n[INFLOWS]\nJ1 FLOW "" FLOW 1 1 0.2\n')
-    output = run_program("run", write_scenario(model=model), "--plant", "swmm", "--policy", "local",
-                         "--duration-h", 1, "--judge-harm", "--out", "run")
+    return run_program("run", write_scenario(model=model), "--plant", "swmm", "--policy", "local",
+                       "--duration-h", 1, "--judge-harm", "--out", "run")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_a_model_with_its_own_continuity_error_gets_a_verdict():
+    if "Harm: none" not in judge_filling_conduit():
+        pytest.fail("`local` moves nothing, and its verdict is undecided")
+
+
+def test_a_run_with_a_large_continuity_error_is_not_presented_as_good():
+    output = judge_filling_conduit()
     assert "these volumes are unreliable" in output
     assert "Harm: undecided without runs that conserve water" in output and "--judge-harm" not in output
 
@@ -188,10 +210,22 @@ J1 FLOW 0.8
 """
 
 
-@pytest.mark.parametrize("gate_row", ["", "T1,G1\n"])
-def test_a_stepped_pump_at_a_surcharged_manhole_loses_no_water(gate_row):
-    scenario = write_scenario(model=STEPPED_PUMP_MODEL)
-    Path("sites.csv").write_text(f"node,actuators\nJ1,P1\n{gate_row}")
-    run_program("run", scenario, "--plant", "swmm", "--policy", "passive", "--out", "run")
+@pytest.mark.parametrize("policy", ["passive", "mesh"])
+@pytest.mark.parametrize("gate_row", ["", "T1,G1,true\n", "J2,G2,true\n"])
+def test_a_stepped_pump_at_a_surcharged_manhole_loses_no_water(gate_row, policy):
+    scenario = write_scenario(model=STEPPED_PUMP_MODEL + "[JUNCTIONS]\nJ2 30 4\n[ORIFICES]\n"
+                              "G2 J2 T1 SIDE 0 0.65\n[XSECTIONS]\nG2 CIRCULAR 0.2 0 0 0\n")
+    Path("sites.csv").write_text(f"node,actuators,gateway\nJ1,P1,true\n{gate_row}")
+    run_program("run", scenario, "--plant", "swmm", "--policy", policy, "--out", "run")
     error_percent = abs(json.loads(Path("run/summary.json").read_text())["water"]["continuity_error_percent"])
     assert error_percent < 2
+
+
+def test_passive_and_local_take_the_same_steps_at_a_drowned_gate():
+    model = (TANK_MODEL.replace("G1 T1 WWTP", "G1 T1 J1").replace("CIRCULAR 0.15", "CIRCULAR 1")
+             + "[JUNCTIONS]\nJ1 10 4\n[CONDUITS]\nC1 J1 WWTP 100 0.013 0 0\n"
+             "[XSECTIONS]\nC1 CIRCULAR 0.3 0 0 0\n")
+    scenario = write_scenario(model=model, rain="0,20\n60,0")
+    passive, local = (run_scenario(scenario, "--plant", "swmm", "--policy", policy)
+                      for policy in ("passive", "local"))
+    assert passive["river_spill_ml"] == local["river_spill_ml"] > 0

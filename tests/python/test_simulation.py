@@ -82,7 +82,9 @@ def test_a_gate_takes_its_stroke_and_the_guard_opens_it_at_the_limit(scenario, t
 
 
 @pytest.mark.parametrize("actions, message", [
-    ([1.5], "THROTTLE"), ([float("nan")], "nan"), ([1, 1], "2 values"), ({"MAIN": 1}, "MAIN")])
+    ([1.5], "THROTTLE"), ([float("nan")], "nan"), ([1, 1], "2 values"), ({"MAIN": 1}, "MAIN"),
+    (["a"], "'THROTTLE' is 'a'"), ({"THROTTLE": [1]}, "'THROTTLE' is"), ([10**400], "'THROTTLE' is"),
+    (0.5, "actions is 0.5")])
 def test_bad_actions_are_refused_and_take_no_time(scenario, actions, message):
     simulation = stormmesh.Simulation(scenario)
     with pytest.raises(stormmesh.InputError, match=message):

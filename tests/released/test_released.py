@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import json
 import os
 import sqlite3
 import subprocess
@@ -35,3 +36,23 @@ def test_audit_and_report_read_a_released_run(archive, tmp_path):
     assert sum(volumes_m3) == pytest.approx(spill_ml / 1e6, abs=0.01)
     report = (directory / "run/report.html").read_text()
     assert authors and all(f'"{author}"' in report for author in authors)
+
+
+@pytest.mark.parametrize("policy", ["passive", pytest.param("mesh", marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="its evidence is of another commissioning"))])
+def test_an_interrupted_run_of_a_release_resumes(policy, tmp_path):
+    with tarfile.open(Path(__file__).parent / "interrupted/262807e.tar.xz") as contents:
+        contents.extractall(tmp_path)
+    description_path = tmp_path / policy / "run.json"
+    description_path.write_text(description_path.read_text().replace("DIRECTORY", str(tmp_path)))
+    resumed, _ = (subprocess.run([os.environ["STORMMESH_PROGRAM"], "run", "city.toml", "--policy", policy,
+                                  "--threads", "1", "--out", name], cwd=tmp_path, capture_output=True,
+                                 text=True) for name in (policy, "whole"))
+    if "commissioned differently" in resumed.stderr:
+        assert resumed.returncode == 2 and (tmp_path / policy / "state/checkpoint").exists()
+        pytest.fail(resumed.stderr)
+    assert resumed.returncode == 0 and "Resuming" in resumed.stdout + resumed.stderr
+    actual, expected = (json.loads((tmp_path / name / "summary.json").read_text())
+                        for name in (policy, "whole"))
+    assert actual["water"] == expected["water"] and actual["control"] == expected["control"]
+    assert (tmp_path / policy / "annual.csv").read_text() == (tmp_path / "whole/annual.csv").read_text()

@@ -31,7 +31,8 @@ bool is_free_gravity_outlet(const SewerGeometry& sewer, const PassiveEpisode& ep
                                         get_link_elevation_m(model, link, node));
 }
 
-std::vector<bool> find_controlled_nodes(const SewerGeometry& sewer, const PassiveEpisode& episode) {
+std::vector<bool> find_controlled_nodes(const SewerGeometry& sewer, const PassiveEpisode& episode,
+                                        bool includes_throttled_nodes) {
   const Model& model = sewer.model;
   std::vector<bool> is_controlled(model.nodes.size());
   std::vector<uint32_t> nodes;
@@ -68,7 +69,9 @@ std::vector<bool> find_controlled_nodes(const SewerGeometry& sewer, const Passiv
   });
   for (const Site& site : sewer.city.sites) {
     for (const DrivenLink& actuator : site.actuators) {
-      add_node(get_other_node(model.links[actuator.link], site.node));
+      if (includes_throttled_nodes) {
+        add_node(get_other_node(model.links[actuator.link], site.node));
+      }
     }
   }
   spread_nodes([&](uint32_t node, uint32_t link) {

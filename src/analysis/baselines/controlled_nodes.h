@@ -13,6 +13,8 @@ bool is_free_gravity_outlet(const SewerGeometry& sewer, const PassiveEpisode& ep
 
 // By node: whether an actuator can lower its spill. Those are the nodes below an actuator, those that the
 // backwater of a site whose outflow can rise reached in `episode`, and all to which water flowed from there.
-std::vector<bool> find_controlled_nodes(const SewerGeometry& sewer, const PassiveEpisode& episode);
+// Without `includes_throttled_nodes`, actuators that can only pass less than under `passive` do not count.
+std::vector<bool> find_controlled_nodes(const SewerGeometry& sewer, const PassiveEpisode& episode,
+                                        bool includes_throttled_nodes = true);
 
 }  // namespace stormmesh

@@ -82,7 +82,8 @@ void add_episode(const SewerGeometry& sewer, const PassiveEpisode& episode, Fore
     const double gain_m3 =
         solution_m3 - estimate_minimum_spill_m3(sewer, episode, kDeeperEstimateExtraDepthM);
     const double estimate_m3 =
-        std::max(tight_m3, std::min(solution_m3 + compute_false_gain_m3(sewer, episode), episode.spill_m3));
+        std::max({tight_m3, episode.spill_m3 - compute_max_gain_m3(sewer, episode),
+                  std::min(solution_m3 + compute_false_gain_m3(sewer, episode), episode.spill_m3)});
     bounds.estimate_m3 += estimate_m3;
     bounds.deeper_estimate_m3 += estimate_m3 - std::clamp(gain_m3, 0.0, estimate_m3);
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "analysis/baselines/controlled_nodes.h"
 #include "analysis/baselines/minimum_spill.h"
@@ -38,6 +39,42 @@ class SpillEstimator {
 
   // Water that reaches a node of `is_sink` is no spill.
   double estimate_spill_m3(double extra_depth_m, const std::vector<bool>& is_sink = {}) const {
+    const FullState state = make_full_state(extra_depth_m);
+    StorageGraph graph = build_storage_graph(sewer_, state);
+    std::set<uint32_t> drained_reservoirs{StorageGraph::kSink};
+    for (size_t node = 0; node < is_sink.size(); ++node) {
+      if (const uint32_t reservoir = graph.reservoir_by_node[node];
+          is_sink[node] && drained_reservoirs.insert(reservoir).second) {
+        graph.edges.push_back({reservoir, StorageGraph::kSink, std::numeric_limits<double>::infinity()});
+      }
+    }
+    const std::vector<double> travel_times_s = compute_travel_times_s(state.flow_depths_m);
+    limit_rising_flows(travel_times_s, graph);
+    return compute_minimum_spill_m3(graph, delay_inflows(travel_times_s), kEpisodeStepS, episode_);
+  }
+
+  // The most spill that control can save. Where no actuator can pass more than under `passive`, a node gains
+  // only what those upstream withhold.
+  double compute_max_gain_m3() const {
+    const std::vector<bool> is_relievable = find_controlled_nodes(sewer_, episode_, false);
+    const std::vector<double> storages_m3 = sum_upstream_storages_m3();
+    const std::vector<bool> feeds_spill = find_nodes_above_spill();
+    double gain_m3 = 0;
+    for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
+      gain_m3 += is_relievable[node] ? episode_.spills_m3[node] : 0;
+    }
+    for (const Site& site : sewer_.city.sites) {
+      for (const DrivenLink& actuator : site.actuators) {
+        if (feeds_spill[get_other_node(model_.links[actuator.link], site.node)]) {
+          gain_m3 += sum_withheld_m3(actuator.link, storages_m3[site.node]);
+        }
+      }
+    }
+    return gain_m3;
+  }
+
+ private:
+  FullState make_full_state(double extra_depth_m) const {
     FullState state{.levels_m = compute_pool_levels_m(extra_depth_m),
                     .flow_depths_m = sewer_.compute_flow_depths_m(compute_sustained_flows_m3s()),
                     .counts_flowing_water = false};
@@ -55,20 +92,73 @@ class SpillEstimator {
           episode_.peak_flows_m3s[link],
           was_saturated(node) ? 0 : estimate_link_capacity_m3s(model_, model_.links[link], node, depth_m));
     };
-    StorageGraph graph = build_storage_graph(sewer_, state);
-    std::set<uint32_t> drained_reservoirs{StorageGraph::kSink};
-    for (size_t node = 0; node < is_sink.size(); ++node) {
-      if (const uint32_t reservoir = graph.reservoir_by_node[node];
-          is_sink[node] && drained_reservoirs.insert(reservoir).second) {
-        graph.edges.push_back({reservoir, StorageGraph::kSink, std::numeric_limits<double>::infinity()});
-      }
-    }
-    const std::vector<double> travel_times_s = compute_travel_times_s(state.flow_depths_m);
-    limit_rising_flows(travel_times_s, graph);
-    return compute_minimum_spill_m3(graph, delay_inflows(travel_times_s), kEpisodeStepS, episode_);
+    return state;
   }
 
- private:
+  // For each period of spill, the flow of `link` since the previous one, and at most `storage_m3`.
+  double sum_withheld_m3(uint32_t link, double storage_m3) const {
+    const std::vector<bool>& is_spilling = episode_.is_spilling;
+    double sum_m3 = 0;
+    double passed_m3 = 0;
+    for (size_t step = 0; step < is_spilling.size(); ++step) {
+      passed_m3 += std::abs(episode_.mean_flows_m3s[step][link]) * kEpisodeStepS;
+      if (is_spilling[step] && (step + 1 == is_spilling.size() || !is_spilling[step + 1])) {
+        sum_m3 += std::min(std::exchange(passed_m3, 0), storage_m3);
+      }
+    }
+    return sum_m3;
+  }
+
+  // By node: the free volume of its reservoir, if it is that one's outlet, and of all upstream. It is
+  // infinite if water that is held back there can take another route.
+  std::vector<double> sum_upstream_storages_m3() const {
+    FullState state = make_full_state(0);
+    std::ranges::fill(state.backwater_levels_m, -std::numeric_limits<double>::infinity());
+    StorageGraph graph = build_storage_graph(sewer_, state);
+    std::vector<double> storages_m3(model_.nodes.size());
+    for (const uint32_t node : tree_.get_root_first_order()) {
+      if (const uint32_t reservoir = graph.reservoir_by_node[node]; reservoir != StorageGraph::kSink) {
+        storages_m3[node] = std::exchange(graph.free_volumes_m3[reservoir], 0);
+      }
+    }
+    for (uint32_t link = 0; link < model_.links.size(); ++link) {
+      const uint32_t node = sewer_.get_upstream_node(link);
+      const uint32_t next = get_other_node(model_.links[link], node);
+      if (next != tree_.get_next_node(node) &&
+          !(sewer_.is_outfall(next) && is_spill(sewer_.city.discharge_classes[next]))) {
+        storages_m3[node] = std::numeric_limits<double>::infinity();
+      }
+    }
+    for (const uint32_t node : tree_.get_root_first_order() | std::views::reverse) {
+      if (const uint32_t next = tree_.get_next_node(node); next != kNoIndex) {
+        storages_m3[next] += storages_m3[node];
+      }
+    }
+    return storages_m3;
+  }
+
+  // By node: whether it spills, or its water can flow to one that does.
+  std::vector<bool> find_nodes_above_spill() const {
+    std::vector<bool> is_found(model_.nodes.size());
+    std::vector<uint32_t> nodes;
+    for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
+      if (episode_.spills_m3[node] > 0) {
+        nodes.push_back(node);
+      }
+    }
+    while (!nodes.empty()) {
+      const uint32_t node = nodes.back();
+      nodes.pop_back();
+      if (!is_found[node]) {
+        is_found[node] = true;
+        for (const uint32_t link : sewer_.city.adjacency.get_links(node)) {
+          nodes.push_back(sewer_.get_upstream_node(link));
+        }
+      }
+    }
+    return is_found;
+  }
+
   // A gravity outlet needs head to pass its capacity. If it discharges freely, no control makes it pass more
   // than `passive` does before the first spill.
   void limit_rising_flows(const std::vector<double>& travel_times_s, StorageGraph& graph) const {
@@ -237,6 +327,10 @@ class SpillEstimator {
 double estimate_minimum_spill_m3(const SewerGeometry& sewer, const PassiveEpisode& episode,
                                  double extra_depth_m) {
   return SpillEstimator(sewer, episode).estimate_spill_m3(extra_depth_m);
+}
+
+double compute_max_gain_m3(const SewerGeometry& sewer, const PassiveEpisode& episode) {
+  return SpillEstimator(sewer, episode).compute_max_gain_m3();
 }
 
 double compute_false_gain_m3(const SewerGeometry& sewer, const PassiveEpisode& episode) {

@@ -14,4 +14,7 @@ double estimate_minimum_spill_m3(const SewerGeometry& sewer, const PassiveEpisod
 // What that estimate saves at the nodes that no actuator can affect, and so no control can.
 double compute_false_gain_m3(const SewerGeometry& sewer, const PassiveEpisode& episode);
 
+// The most spill that the actuators' flows and storage let control save, however short the storm.
+double compute_max_gain_m3(const SewerGeometry& sewer, const PassiveEpisode& episode);
+
 }  // namespace stormmesh

@@ -24,6 +24,11 @@ std::string quote_name(std::string_view name) {
   return fmt::format("{0}{1}{0}", name.find_first_of(" \t") == std::string_view::npos ? "" : "\"", name);
 }
 
+// The line number of the junction that the chamber replaces follows it.
+std::string format_chamber_comment(std::string_view name) {
+  return fmt::format(";~junction \"{}\" of line ", name);
+}
+
 class GateInserter {
  public:
   explicit GateInserter(const Model& model) : model_(model), sections_(model.source_text, model.path) {
@@ -63,10 +68,12 @@ class GateInserter {
     if (model_.options.routing != FlowRouting::kDynamicWave && node.kind == NodeKind::kJunction &&
         !chamber_names_.find_index(node.name)) {
       chamber_names_.insert_name(node.name, node_index);
-      appendix_ += fmt::format(
-          "[STORAGE]\n{} {} {} {} FUNCTIONAL 0 0 {}\n", quote_name(node.name), convert_length(node.invert_m),
-          convert_length(node.max_depth_m + node.surcharge_depth_m), convert_length(node.initial_depth_m),
-          convert_length(convert_length(model_.options.min_surface_area_m2)));
+      appendix_ += fmt::format("[STORAGE]\n{} {} {} {} FUNCTIONAL 0 0 {} {}{}\n", quote_name(node.name),
+                               convert_length(node.invert_m),
+                               convert_length(node.max_depth_m + node.surcharge_depth_m),
+                               convert_length(node.initial_depth_m),
+                               convert_length(convert_length(model_.options.min_surface_area_m2)),
+                               format_chamber_comment(node.name), node.line_number);
     }
   }
 
@@ -194,6 +201,15 @@ std::optional<std::string> insert_conduit_gates(const Model& model, std::span<co
     }
   }
   return inserter ? std::optional(std::move(*inserter).format_model()) : std::nullopt;
+}
+
+std::optional<uint32_t> find_replaced_junction_line(const Model& model, const Node& node) {
+  const std::string comment = format_chamber_comment(node.name);
+  const size_t position = model.source_text.rfind(comment);
+  if (position == std::string::npos) {
+    return std::nullopt;
+  }
+  return std::strtoul(&model.source_text[position + comment.size()], nullptr, 10);
 }
 
 std::vector<ConduitGate> list_conduit_gates(const Model& model) {

@@ -26,5 +26,7 @@ struct ConduitGate {
 
 // In the order of the orifices' rows.
 std::vector<ConduitGate> list_conduit_gates(const Model& model);
+// Without dynamic wave routing, a gate's junction becomes the storage node `node`, at the end of the file.
+std::optional<uint32_t> find_replaced_junction_line(const Model& model, const Node& node);
 
 }  // namespace stormmesh

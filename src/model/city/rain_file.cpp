@@ -255,7 +255,7 @@ class RainReader {
            });
   }
 
-  void refuse_gaps(const GaugeColumn& column, double step_s, double planned_duration_s) const {
+  void refuse_gaps(const GaugeColumn& column, double step_s, double planned_duration_s) {
     const bool has_pair = has_merged_pair(column, step_s);
     for (size_t row = 0; row < times_s_.size(); ++row) {
       const bool may_be_merged =
@@ -264,13 +264,20 @@ class RainReader {
       const double hold_s = get_end_s(row) - times_s_[row];
       const double added_mm =
           compute_depth_mm(column, row, std::max(0.0, times_s_[row] + step_s), planned_duration_s);
-      if (hold_s > max_hold_s && added_mm > kMaxUncertainDepthMm) {
-        throw_row_error(
-            row, fmt::format(
-                     "the rows are {0:g} s apart, but a gap of {1:g} s follows this one, in which its {2:g} "
-                     "mm/h at '{3}' would add {4:.1f} mm; fill the gap, or set rain_hold_s under [storm] to "
-                     "{0:g} if gaps are dry, or above the longest gap if values hold through them",
-                     step_s, hold_s, column.readings[row].y, get_name(column), added_mm));
+      if (hold_s <= kMaxHeldStepCount * step_s || added_mm <= kMaxUncertainDepthMm) {
+        continue;
+      }
+      const std::string message = fmt::format(
+          "the rows are {0:g} s apart, but a gap of {1:g} s follows this one, in which its {2:g} "
+          "mm/h at '{3}' would add {4:.1f} mm; fill the gap, or set rain_hold_s under [storm] to "
+          "{0:g} if gaps are dry, or above the longest gap if values hold through them",
+          step_s, hold_s, column.readings[row].y, get_name(column), added_mm);
+      if (hold_s > max_hold_s) {
+        throw_row_error(row, message);
+      }
+      if (city_.rain_warning.empty()) {
+        city_.rain_warning = fmt::format("{}:{}: {}. This run holds the value.",
+                                         city_.scenario.rain_path.string(), line_numbers_[row], message);
       }
     }
   }

@@ -17,6 +17,7 @@
 #include "model/plant/hydraulics.h"
 #include "model/plant/plant_statistics.h"
 #include "model/plant/site_order.h"
+#include "model/plant/state_layout.h"
 
 namespace stormmesh {
 
@@ -80,9 +81,10 @@ class Actuators {
   void add_statistics(PlantStatistics& statistics) const;
 
   template <typename Self, typename Archive>
-  static void transfer_state(Self& self, Archive& archive) {
+  static void transfer_state(Self& self, Archive& archive, StateLayout layout) {
     archive.transfer(self.drives_);
-    archive.transfer(self.registers_);
+    // In the short layout `dry_sample_count` held a time, which at worst ends the cut-out's delay early once.
+    transfer_extended_elements(archive, self.registers_, layout, offsetof(Registers, reserved));
     archive.transfer(self.change_flags_);
     archive.transfer(self.last_heartbeat_ms_);
     archive.transfer(self.next_heartbeat_check_ms_);

@@ -186,7 +186,7 @@ PlantStatistics Plant::compute_statistics() const {
 }
 
 template <typename Self, typename Archive>
-void Plant::transfer_state(Self& self, Archive& archive) {
+void Plant::transfer_state(Self& self, Archive& archive, StateLayout layout) {
   const auto transfer_batch = [&](auto& batch) {
     archive.transfer(batch.first_index);
     archive.transfer(batch.rows);
@@ -195,11 +195,11 @@ void Plant::transfer_state(Self& self, Archive& archive) {
   archive.transfer(self.boot_counts_);
   archive.transfer(self.synced_keys_);
   Sensors::transfer_state(self.sensors_, archive);
-  Actuators::transfer_state(self.actuators_, archive);
+  Actuators::transfer_state(self.actuators_, archive, layout);
   ReleaseMeter::transfer_state(self.release_meter_, archive);
   RunoffMeter::transfer_state(self.runoff_meter_, archive);
   StormHistory::transfer_state(self.history_, archive);
-  SpillMeter::transfer_state(self.spill_meter_, archive);
+  SpillMeter::transfer_state(self.spill_meter_, archive, layout);
   NodeHistory::transfer_state(self.node_history_, archive);
   transfer_batch(self.evidence_.actuations);
   transfer_batch(self.evidence_.holding_back);
@@ -228,7 +228,18 @@ void Plant::restore_state(std::span<const std::byte> state) {
   hydraulics_->restore_state(hydraulics_state);
   std::vector<SiteIndex> site_order;
   reader.transfer(site_order);
-  transfer_state(*this, reader);
+  const BinaryReader initial_reader = reader;
+  bool is_present_layout = false;
+  try {
+    transfer_state(*this, reader);
+    is_present_layout = reader.is_at_end();
+  } catch (const std::runtime_error&) {
+    is_present_layout = false;
+  }
+  if (!is_present_layout) {
+    reader = initial_reader;
+    transfer_state(*this, reader, StateLayout::kShortElements);
+  }
   if (!reader.is_at_end() || !std::ranges::equal(site_order, get_site_order()) ||
       actuators_.get_drives().size() != actuators_.get_readings().size()) {
     throw std::runtime_error("the saved plant state has other sites or actuators, or another site order");

@@ -114,7 +114,7 @@ class Plant {
   void record_ledger();
 
   template <typename Self, typename Archive>
-  static void transfer_state(Self& self, Archive& archive);
+  static void transfer_state(Self& self, Archive& archive, StateLayout layout = StateLayout::kCurrent);
 
   std::unique_ptr<Hydraulics> hydraulics_;
   int64_t start_unix_ms_;

@@ -8,6 +8,7 @@
 #include "model/plant/hydraulics.h"
 #include "model/plant/plant_statistics.h"
 #include "model/plant/spill_counter.h"
+#include "model/plant/state_layout.h"
 
 namespace stormmesh {
 
@@ -44,9 +45,9 @@ class SpillMeter {
   void add_statistics(PlantStatistics& statistics) const;
 
   template <typename Self, typename Archive>
-  static void transfer_state(Self& self, Archive& archive) {
+  static void transfer_state(Self& self, Archive& archive, StateLayout layout) {
     archive.transfer(self.outflows_ml_);
-    archive.transfer(self.outfalls_);
+    transfer_extended_elements(archive, self.outfalls_, layout, offsetof(Outfall, uncounted_start_ms));
     archive.transfer(self.years_);
     archive.transfer(self.outfall_years_);
     archive.transfer(self.year_index_);

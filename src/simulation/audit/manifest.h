@@ -85,6 +85,7 @@ AuditManifest make_audit_manifest(const City& city, std::span<const SiteConfig> 
 
 // Every machine of a run writes the manifest before the run starts.
 void write_audit_manifest(const std::filesystem::path& run_directory, const AuditManifest& manifest);
+bool holds_audit_manifest(const std::filesystem::path& run_directory, const AuditManifest& manifest);
 
 // Throws InputError if no directory has a manifest, or if two manifests differ.
 AuditManifest read_audit_manifest(std::span<const std::filesystem::path> run_directories);

@@ -33,6 +33,11 @@ std::vector<TraceRow> read_trace(const std::filesystem::path& path) {
   return rows;
 }
 
+RecordKey decode_key(std::span<const TraceRow> rows, size_t index) {
+  const bool has_epoch_row = index > 0 && rows[index - 1].kind == Kind::kEpoch;
+  return {has_epoch_row ? rows[index - 1].value : rows[index].detail, rows[index].value};
+}
+
 bool has_record_from(Disk& disk, const LogConfig& config, RecordKey key) {
   std::array<uint8_t, 1024 * kLogSlotSize> bytes{};
   for (uint64_t offset = get_log_offset(config); offset < get_disk_size(config); offset += bytes.size()) {
@@ -64,18 +69,6 @@ std::string read_kernel_boot_id(const std::filesystem::path& path = "/proc/sys/k
 const std::filesystem::file_time_type kBootIdTime =
     std::chrono::file_clock::from_sys(std::chrono::sys_seconds());
 
-bool is_directory_a_copy(const StatePaths& paths) {
-  const auto is_copied_trace = [&](const std::filesystem::path& path) {
-    struct stat status {};
-    return path.extension() == paths.get_site_trace(0).extension() && stat(path.c_str(), &status) == 0 &&
-           std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) !=
-               std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-  };
-  return last_write_time(paths.get_kernel_boot_id()) != kBootIdTime ||
-         std::ranges::any_of(std::filesystem::directory_iterator(paths.get_sites_directory()),
-                             is_copied_trace);
-}
-
 class EvidenceExporter {
  public:
   explicit EvidenceExporter(const std::filesystem::path& run_directory)
@@ -94,8 +87,8 @@ class EvidenceExporter {
   void export_site(SiteIndex site, std::span<const TraceRow> rows, SiteProgress progress) {
     complete_ms_ = 0;
     progress.has_tracer &= rows.size() >= progress.row_count;
-    for (const TraceRow& row : rows.first(progress.has_tracer ? progress.row_count : rows.size())) {
-      export_row(site, row);
+    for (size_t index = 0; index < (progress.has_tracer ? progress.row_count : rows.size()); ++index) {
+      export_row(site, rows[index], decode_key(rows, index));
     }
     if (progress.has_tracer) {
       progress.history.leases.advance(kEndOfRunMs, *this);
@@ -110,7 +103,7 @@ class EvidenceExporter {
   }
 
  private:
-  void export_row(SiteIndex site, const TraceRow& row) {
+  void export_row(SiteIndex site, const TraceRow& row, RecordKey key) {
     switch (row.kind) {
       case Kind::kOffer:
         offers_.append({row.time_ms, row.value, site});
@@ -122,12 +115,13 @@ class EvidenceExporter {
         overflow_draws_.append({row.time_ms, row.value, site});
         break;
       case Kind::kUnsyncedCommand:
-        unsynced_commands_.append({row.time_ms, {row.detail, row.value}, site});
+        unsynced_commands_.append({row.time_ms, key, site});
         break;
       case Kind::kDiskDamage:
         disk_damage_.append({row.time_ms, site});
         break;
       case Kind::kSync:
+      case Kind::kEpoch:
         break;
       case Kind::kComplete:
         complete_ms_ = row.time_ms;
@@ -167,9 +161,11 @@ SiteTraceWriter::SiteTraceWriter(const StatePaths& paths, const SiteConfig& conf
   const std::vector<TraceRow> rows = read_trace(path_);
   progress_.has_tracer &= rows.size() >= progress_.row_count;
   progress_.row_count = progress_.has_tracer ? progress_.row_count : rows.size();
-  for (const TraceRow& row : std::span(rows).first(progress_.row_count)) {
-    if (row.kind == Kind::kSync || row.kind == Kind::kDiskDamage) {
-      synced_key_ = {row.detail, row.value};
+  for (size_t index = 0; index < progress_.row_count; ++index) {
+    if (rows[index].kind == Kind::kSync) {
+      synced_key_ = decode_key(rows, index);
+    } else if (rows[index].kind == Kind::kDiskDamage) {
+      synced_key_ = {};
     }
   }
   check_system_call(ftruncate(file_.get_file().get(), progress_.row_count * sizeof(TraceRow)),
@@ -204,19 +200,27 @@ void SiteTraceWriter::append(const OverflowDrawRow& row) {
 }
 
 void SiteTraceWriter::append(const UnsyncedCommandRow& row) {
-  pending_rows_.push_back(
-      {row.time_ms, row.key.sequence, static_cast<uint16_t>(row.key.epoch), Kind::kUnsyncedCommand});
+  append_keyed_row(row.time_ms, row.key, Kind::kUnsyncedCommand);
+}
+
+void SiteTraceWriter::append_keyed_row(int64_t time_ms, RecordKey key, Kind kind) {
+  if (key.epoch > UINT16_MAX) {
+    pending_rows_.push_back({time_ms, key.epoch, 0, Kind::kEpoch});
+  }
+  pending_rows_.push_back({time_ms, key.sequence, static_cast<uint16_t>(key.epoch), kind});
 }
 
 void SiteTraceWriter::record_sync(int64_t now_ms, RecordKey key) {
   if (key > synced_key_) {
     synced_key_ = key;
-    pending_rows_.push_back({now_ms, key.sequence, static_cast<uint16_t>(key.epoch), Kind::kSync});
+    append_keyed_row(now_ms, key, Kind::kSync);
   }
 }
 
 void SiteTraceWriter::check_disk(int64_t now_ms, Disk& disk) {
-  if (synced_key_ != RecordKey{} && !has_record_from(disk, config_.log, synced_key_)) {
+  has_checked_disk_ = true;
+  if (page_->is_restored_copy ||
+      (synced_key_ != RecordKey{} && !has_record_from(disk, config_.log, synced_key_))) {
     synced_key_ = {};
     pending_rows_.push_back({.time_ms = now_ms, .kind = Kind::kDiskDamage});
   }
@@ -244,6 +248,9 @@ void SiteTraceWriter::commit(int64_t now_ms) {
   // Should the process die now, the tracer would be ahead of the file.
   page_->copies[next_index].has_tracer = pending_rows_.empty();
   page_->current_index = next_index;
+  if (pending_rows_.empty() && has_checked_disk_) {
+    page_->is_restored_copy = false;
+  }
 }
 
 // On a full disk the rows wait in memory, and the next attempt overwrites any part of them that was written.
@@ -263,21 +270,43 @@ int64_t read_last_traced_ms(const StatePaths& paths, SiteIndex site) {
   return time_ms;
 }
 
+bool is_directory_a_copy(const StatePaths& paths) {
+  const auto is_copied_trace = [&](const std::filesystem::path& path) {
+    struct stat status {};
+    return path.extension() == paths.get_site_trace(0).extension() && stat(path.c_str(), &status) == 0 &&
+           std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) !=
+               std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  };
+  if (!exists(paths.get_kernel_boot_id())) {
+    return false;
+  }
+  return last_write_time(paths.get_kernel_boot_id()) != kBootIdTime ||
+         std::ranges::any_of(std::filesystem::directory_iterator(paths.get_sites_directory()),
+                             is_copied_trace);
+}
+
 bool has_kernel_kept_files(const StatePaths& paths) {
   const std::string id = read_kernel_boot_id();
   return !id.empty() && id == read_kernel_boot_id(paths.get_kernel_boot_id()) && !is_directory_a_copy(paths);
 }
 
-void reset_site_status(SiteStatusPage& page, bool has_kept_files) {
+void reset_site_status(SiteStatusPage& page, bool has_kept_files, bool is_copy) {
+  page.is_restored_copy = page.is_restored_copy || is_copy;
   page.is_ready = false;
   page.get_progress().has_tracer &= has_kept_files;
 }
 
 void record_kernel_boot(const StatePaths& paths) {
-  // If the write fails, the next launcher trusts no tracer.
-  std::ofstream(paths.get_kernel_boot_id()) << read_kernel_boot_id();
+  // The file appears with its time or not at all, since another time would pass for a copy. Without the file,
+  // the next launcher trusts no tracer.
+  const std::filesystem::path partial_path = paths.get_kernel_boot_id() += ".partial";
   std::error_code error;
-  last_write_time(paths.get_kernel_boot_id(), kBootIdTime, error);
+  remove(paths.get_kernel_boot_id(), error);
+  std::ofstream(partial_path) << read_kernel_boot_id();
+  last_write_time(partial_path, kBootIdTime, error);
+  if (!error) {
+    rename(partial_path, paths.get_kernel_boot_id(), error);
+  }
 }
 
 void export_site_traces(const StatePaths& paths, std::span<const SiteIndex> sites) {

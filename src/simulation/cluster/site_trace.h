@@ -33,6 +33,7 @@ struct SiteProgress {
 // A mapped file, which starts as zeros.
 struct SiteStatusPage {
   std::atomic<bool> is_ready;
+  std::atomic<bool> is_restored_copy;  // From the launcher's finding until the trace has a kDiskDamage row.
   std::atomic<int64_t> earliest_boot_ms;  // Keeps a site down after a crash_at_step fault.
   // The process fills the other copy and then switches, so this one is whole whenever the process dies.
   std::atomic<uint32_t> current_index;
@@ -50,7 +51,8 @@ struct TraceRow {
     kMissing,
     kOverflowDraw,
     kSync,
-    kDiskDamage
+    kDiskDamage,
+    kEpoch  // Precedes a row whose epoch does not fit in `detail`, and holds it in `value`.
   };
 
   int64_t time_ms = 0;  // kComplete: every earlier row precedes this one. kMissing: the end of the span.
@@ -78,12 +80,13 @@ class SiteTraceWriter {
   // P2: the disk itself has reported the record of `key` durable.
   void record_sync(int64_t now_ms, RecordKey key);
   // At a boot: records damage if `disk` lacks the last such record, as after a rollback that no fault
-  // scheduled.
+  // scheduled, or if the whole directory is a copy.
   void check_disk(int64_t now_ms, Disk& disk);
   // Every row before `now_ms` has been appended. It cannot fail, so a full disk stops no controller.
   void commit(int64_t now_ms);
 
  private:
+  void append_keyed_row(int64_t time_ms, RecordKey key, TraceRow::Kind kind);
   void write_pending_rows();
 
   const SiteConfig& config_;
@@ -94,6 +97,7 @@ class SiteTraceWriter {
   std::vector<TraceRow> pending_rows_;
   RecordKey synced_key_;
   bool is_first_boot_ = false;
+  bool has_checked_disk_ = false;
   int64_t max_missing_end_ms_ = 0;  // A controller that inherits leases for longer is audited all the same.
   int64_t complete_ms_ = 0;
 };
@@ -104,8 +108,10 @@ int64_t read_last_traced_ms(const StatePaths& paths, SiteIndex site);
 // For a launcher that starts: whether the kernel has run without a break since the last one did, and no
 // copy has been put back. The files then hold every write, synced or not.
 bool has_kernel_kept_files(const StatePaths& paths);
+// For a launcher that starts: whether a copy has replaced the files that the last one left.
+bool is_directory_a_copy(const StatePaths& paths);
 // For a launcher that starts. After a power loss it trusts no tracer.
-void reset_site_status(SiteStatusPage& page, bool has_kept_files);
+void reset_site_status(SiteStatusPage& page, bool has_kept_files, bool is_copy);
 // Once every site's status has been reset.
 void record_kernel_boot(const StatePaths& paths);
 

@@ -3,7 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <numeric>
 #include <optional>
+#include <ranges>
+#include <set>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -44,6 +48,46 @@ std::optional<Header> read_header(const std::string& content) {
   return header;
 }
 
+// Returns the indices of `line_numbers` in their order, which is that of SWMM's records.
+std::vector<uint32_t> sort_by_line(const std::vector<uint32_t>& line_numbers) {
+  std::vector<uint32_t> indices(line_numbers.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::sort(indices, {}, [&](uint32_t index) { return line_numbers[index]; });
+  return indices;
+}
+
+// The records of the nodes or of the links, by their index in the model.
+struct Records {
+  void add_asset(uint32_t line_number, size_t size) {
+    values.emplace_back(size / sizeof(float));
+    line_numbers.push_back(line_number);
+  }
+
+  // Moves them from the end of `content`. False if it is too short.
+  bool take_from(std::string& content) {
+    const std::vector<uint32_t> indices = sort_by_line(line_numbers);
+    for (const uint32_t index : indices | std::views::reverse) {
+      const std::span bytes = std::as_writable_bytes(std::span(values[index]));
+      if (content.size() < kStampSize + sizeof(Header) + bytes.size()) {
+        return false;
+      }
+      std::ranges::copy(std::as_bytes(std::span(content).last(bytes.size())), bytes.begin());
+      content.resize(content.size() - bytes.size());
+    }
+    return true;
+  }
+
+  void append_to(std::string& content) const {
+    for (const uint32_t index : sort_by_line(line_numbers)) {
+      content.append(reinterpret_cast<const char*>(values[index].data()),
+                     values[index].size() * sizeof(float));
+    }
+  }
+
+  std::vector<std::vector<float>> values;
+  std::vector<uint32_t> line_numbers;
+};
+
 }  // namespace
 
 std::string append_empty_assets(std::string content, size_t node_count, size_t link_count) {
@@ -63,58 +107,61 @@ std::string append_empty_assets(std::string content, size_t node_count, size_t l
 
 std::string append_conduit_gates(std::string content, const Model& model) {
   const std::vector<ConduitGate> gates = list_conduit_gates(model);
-  const std::optional<Header> header = read_header(content);
+  std::optional<Header> header = read_header(content);
   if (gates.empty() || !header || header->node_count + gates.size() != model.nodes.size() ||
       header->link_count + gates.size() != model.links.size()) {
     return content;
   }
-  // SWMM orders the records by their assets' rows. From version 4, a storage node has one more value.
-  const size_t node_size = header->get_node_size();
-  const size_t link_size = header->get_link_size();
-  const size_t storage_size = node_size + (content.starts_with("SWMM5-HOTSTART4") ? sizeof(float) : 0);
-  const auto count_link_bytes_from = [&](uint32_t line_number) {
-    return link_size * std::ranges::count_if(
-                           model.links, [&](const Link& link) { return link.line_number >= line_number; });
-  };
-  const auto count_node_bytes_from = [&](uint32_t line_number) {
-    size_t size = 0;
-    for (const Node& node : model.nodes) {
-      if (node.line_number >= line_number) {
-        size += node.kind == NodeKind::kStorage ? storage_size : node_size;
-      }
+  // From version 4, a storage node has one more value before those of the pollutants.
+  const size_t storage_value_count = content.starts_with("SWMM5-HOTSTART4") ? 1 : 0;
+  Records nodes;
+  Records links;
+  for (const Node& node : model.nodes) {
+    nodes.add_asset(node.line_number,
+                    header->get_node_size() +
+                        (node.kind == NodeKind::kStorage ? storage_value_count * sizeof(float) : 0));
+  }
+  for (const Link& link : model.links) {
+    links.add_asset(link.line_number, header->get_link_size());
+  }
+  std::set<uint32_t> chambers;
+  for (const ConduitGate& gate : gates) {
+    const Link& orifice = model.links[gate.orifice];
+    links.values[gate.orifice].clear();
+    nodes.values[orifice.to_node].clear();
+    if (const auto line_number = find_replaced_junction_line(model, model.nodes[orifice.from_node])) {
+      chambers.insert(orifice.from_node);
+      nodes.line_numbers[orifice.from_node] = *line_number;
+      nodes.values[orifice.from_node].resize(header->get_node_size() / sizeof(float));
     }
-    return size;
-  };
-  const Node& first_junction = model.nodes[model.links[gates.front().orifice].to_node];
-  if (count_node_bytes_from(first_junction.line_number) != gates.size() * node_size ||
-      count_node_bytes_from(0) + count_link_bytes_from(0) >
-          content.size() + gates.size() * (node_size + link_size)) {
+  }
+  std::string result = content;
+  if (!links.take_from(result) || !nodes.take_from(result)) {
     return content;
   }
-  content = append_empty_assets(std::move(content), gates.size(), gates.size());
-  const auto find_link_record = [&](const Link& link) {
-    return &content[content.size() - count_link_bytes_from(link.line_number)];
-  };
-  const auto find_node_record = [&](const Node& node) {
-    return &content[content.size() - count_link_bytes_from(0) - count_node_bytes_from(node.line_number)];
-  };
+  for (const uint32_t node : chambers) {
+    nodes.line_numbers[node] = model.nodes[node].line_number;
+    nodes.values[node].insert(nodes.values[node].begin() + kNodeValueCount, storage_value_count, 0);
+  }
   const double foot_m = get_unit_scales(FlowUnits::kCfs).length_m;
   for (const ConduitGate& gate : gates) {
     const Link& orifice = model.links[gate.orifice];
-    const Node& node = model.nodes[orifice.from_node];
-    const Node& junction = model.nodes[orifice.to_node];
-    float depth_ft = 0;
-    std::memcpy(&depth_ft, find_node_record(node), sizeof depth_ft);
-    depth_ft = std::max(0.0, depth_ft - (junction.invert_m - node.invert_m) / foot_m);
-    std::memcpy(find_node_record(junction), &depth_ft, sizeof depth_ft);
+    const double rise_m = model.nodes[orifice.to_node].invert_m - model.nodes[orifice.from_node].invert_m;
+    std::vector<float>& junction = nodes.values[orifice.to_node];
+    junction.resize(header->get_node_size() / sizeof(float));
+    junction[0] = std::max(0.0, nodes.values[orifice.from_node][0] - rise_m / foot_m);
 
-    const Link& pipe = model.links[gate.pipe];
-    float flow_cfs = 0;
-    std::memcpy(&flow_cfs, find_link_record(pipe), sizeof flow_cfs);
-    const float values[kLinkValueCount] = {pipe.from_node == orifice.to_node ? flow_cfs : -flow_cfs, 0, 1};
-    std::memcpy(find_link_record(orifice), values, sizeof values);
+    const float flow_cfs = links.values[gate.pipe][0];
+    links.values[gate.orifice] = {model.links[gate.pipe].from_node == orifice.to_node ? flow_cfs : -flow_cfs,
+                                  0, 1};
+    links.values[gate.orifice].resize(header->get_link_size() / sizeof(float));
   }
-  return content;
+  nodes.append_to(result);
+  links.append_to(result);
+  header->node_count += gates.size();
+  header->link_count += gates.size();
+  std::memcpy(&result[kStampSize], &*header, sizeof(Header));
+  return result;
 }
 
 }  // namespace stormmesh::swmm

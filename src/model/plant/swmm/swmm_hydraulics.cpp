@@ -167,8 +167,7 @@ class SwmmHydraulics final : public Hydraulics {
       drivers_.try_emplace(link, model_, model_.links[link],
                            stand_in == input.stand_in_names.end() ? nullptr : &stand_in->second, *session_);
     }
-    const auto is_gate = [&](uint32_t link) { return model_.links[link].kind != LinkKind::kPump; };
-    if (!runs_ahead_ && std::ranges::any_of(drivable_links_, is_gate)) {
+    if (has_controllable_gate(city_)) {
       step_limiter_.emplace(*session_);
     }
     node_indices_ = find_indices(ObjectType::kNode, model_.nodes);
@@ -205,6 +204,7 @@ class SwmmHydraulics final : public Hydraulics {
       for (size_t gauge = 0; gauge < model_.gauges.size(); ++gauge) {
         session_->set_value(Property::kGaugeRainfall, static_cast<int>(gauge), 0);
       }
+      session_->stop_rdii();
       rain_end_s_.reset();
     }
   }

@@ -16,6 +16,7 @@
 #include "model/plant/native/weather.h"
 #include "model/plant/swmm/hot_start_file.h"
 #include "model/plant/swmm/input_editor.h"
+#include "model/plant/swmm/runoff_file.h"
 #include "model/plant/swmm/warm_up_input.h"
 #include "platform/support/text_file.h"
 
@@ -48,6 +49,14 @@ bool has_rain_that_swmm_skips(const Model& model) {
   };
   return std::ranges::any_of(model.gauges, [&](const RainGauge& gauge) {
     return std::ranges::adjacent_find(gauge.intensities, is_skipped) != gauge.intensities.end();
+  });
+}
+
+// Under EXTRAN its inlet loses water at the short steps that StepLimiter chooses.
+bool has_stepped_pump_at_junction(const Model& model) {
+  return std::ranges::any_of(model.links, [&](const Link& link) {
+    return link.kind == LinkKind::kPump && model.nodes[link.from_node].kind != NodeKind::kStorage &&
+           (link.pump.kind == PumpKind::kVolumeSteps || link.pump.kind == PumpKind::kDepthSteps);
   });
 }
 
@@ -144,7 +153,7 @@ class InputRewriter {
       const Link& link = model_.links[index];
       return link.kind != LinkKind::kPump && model_.nodes[link.from_node].kind == NodeKind::kStorage;
     });
-    if (has_gated_storage) {
+    if (has_gated_storage || (has_controllable_gate(city_) && has_stepped_pump_at_junction(model_))) {
       editor_.append_line("SURCHARGE_METHOD SLOT");
     }
     // A setting from outside does not end a steady state, so SWMM would go on skipping the routing.
@@ -203,6 +212,16 @@ class InputRewriter {
         time_s = std::max<int64_t>(model_.options.start_unix_s + std::llround(point.x), time_s + 1);
         editor_.append_line("{} {:%m/%d/%Y %H:%M:%S} {:.9g}", fields[2], fmt::gmtime(time_s),
                             point.y / unit_m3s);
+      }
+    });
+  }
+
+  void replace_runoff(double end_s, const std::filesystem::path& work_directory) {
+    editor_.edit_rows("FILE", [&](const inp::Row& row, Fields& fields) {
+      if (row.has_keyword(0, "USE") && row.has_keyword(1, "RUNOFF") && fields.size() > 2) {
+        const std::filesystem::path source_path = editor_.resolve_path(fields[2]);
+        fields[2] = work_directory / "RUNOFF";
+        copy_runoff_until(source_path, fields[2], end_s, get_phase_duration_s(city_, phase_));
       }
     });
   }
@@ -364,6 +383,11 @@ std::vector<uint32_t> list_controllable_links(const City& city) {
   return links;
 }
 
+bool has_controllable_gate(const City& city) {
+  return std::ranges::any_of(list_controllable_links(city),
+                             [&](uint32_t link) { return city.model.links[link].kind != LinkKind::kPump; });
+}
+
 int64_t get_phase_duration_s(const City& city, RunPhase phase) {
   if (phase == RunPhase::kWarmUp) {
     return std::llround(city.scenario.warmup_h * 3600);
@@ -384,6 +408,9 @@ RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& driv
   }
   if (city.has_replacement_inflows && phase == RunPhase::kStorm) {
     rewriter.replace_inflows(work_directory);
+  }
+  if (city.unread_rain_end_s && phase == RunPhase::kStorm) {
+    rewriter.replace_runoff(*city.unread_rain_end_s, work_directory);
   }
   if (get_phase_duration_s(city, RunPhase::kWarmUp) > 0) {
     rewriter.remove_unrestorable_quality();

@@ -32,6 +32,7 @@ RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& driv
 
 // The links that some policy can drive: none in a city without treatment, where only `passive` runs.
 std::vector<uint32_t> list_controllable_links(const City& city);
+bool has_controllable_gate(const City& city);
 
 // In whole seconds, as SWMM's calendar is.
 int64_t get_phase_duration_s(const City& city, RunPhase phase);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstdio>
 #include <cstdlib>
 #include <fstream>
 
@@ -21,6 +22,14 @@ namespace {
 // SWMM computes in feet, and converts volumes with this rounded factor.
 constexpr double kCubicMetresPerCubicFoot = 0.02832;
 constexpr int kMaxReportedErrorCount = 5;
+
+// TFile in objects.h.
+struct InterfaceFile {
+  char name[260];
+  char mode;
+  char state;
+  std::FILE* stream;
+};
 
 std::atomic<bool> is_session_open{false};
 
@@ -99,6 +108,7 @@ struct Session::Library {
   // Setting the step through the API would turn VARIABLE_STEP off.
   double* max_step_s = load<double>("RouteStep");
   double* min_step_s = load<double>("MinRouteStep");
+  const InterfaceFile* rdii_file = load<InterfaceFile>("Frdii");
 };
 
 Session::Session(const std::filesystem::path& input_file, const std::filesystem::path& original_file)
@@ -148,6 +158,13 @@ int64_t Session::get_unconverged_step_count() const { return *library_->unconver
 void Session::set_max_step_s(double step_s) {
   *library_->max_step_s = step_s;
   *library_->min_step_s = std::min(*library_->min_step_s, step_s);
+}
+
+void Session::stop_rdii() {
+  if (std::FILE* stream = library_->rdii_file->stream;
+      stream != nullptr && std::fseek(stream, 0, SEEK_END) != 0) {
+    throw std::runtime_error("EPA SWMM's RDII file: seek failed");
+  }
 }
 
 int Session::find_index(ObjectType type, const std::string& name) const {

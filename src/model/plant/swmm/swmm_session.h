@@ -55,6 +55,9 @@ class Session {
   // Replaces ROUTING_STEP, lowers MINIMUM_STEP to at most `step_s`, and keeps VARIABLE_STEP.
   void set_max_step_s(double step_s);
 
+  // Skips the rest of the RDII file, which SWMM computes for the whole run before its first step.
+  void stop_rdii();
+
   // Throws std::runtime_error if the model has no such object.
   int find_index(ObjectType type, const std::string& name) const;
   // In the model's own units.
