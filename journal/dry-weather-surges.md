@@ -18,3 +18,20 @@ so no grant bound the sum, and the last one filled and passed its inflow.
 | all five | 16 | 177 |
 
 The steps are kept: they cost no spill, and gave the two smallest volumes. The scatter is as large as their effect.
+
+## A second attempt
+
+Five more traces had at least three causes: water still on its way through an empty trunk reads as a negative local inflow, and raises the offer; branches release ten times their demand
+as the drain ends; and a pump's run meets a nearly full inlet. Each variant applies only after the storm:
+
+| variant | seeds that overflow | m3 |
+| --- | --: | --: |
+| none | 11 of 48 | 86 |
+| a holder lends no more free volume than its commissioned flow | 11 of 48 | 64 |
+| and a negative local inflow counts as 0, and the crest's pressure starts at 80% of the volume | 11 of 48 | 84 |
+| an overflow demands at least what its branches release | 11 of 36 | 79 |
+| all four | 7 of 36 | 95 |
+
+None is kept. The case's own seed now passes on both plants, by chance, so `test_known_harm` shows the fault.
+
+After a power loss no controller runs, and the PLCs release what is stored. No change of the law was tried for that: it would have to spill the same water sooner, in every large storm.

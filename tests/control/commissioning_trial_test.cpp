@@ -1,5 +1,6 @@
 // What commissioning takes from its trial run.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <initializer_list>
 #include <string>
@@ -436,6 +437,41 @@ TEST(OfflineTank, ASmallDryWeatherFlowDoesNotMakeItAMainStation) {
                 testing::Contains(HasSubstr("to empty its well")))
         << rows;
   }
+}
+
+TEST(OfflineTank, NoGateStartsAPumpOfItsSiteThatIsLeftToTheModel) {
+  const Edit add_pump{"[XSECTIONS]",
+                      "[PUMPS]\nPump Tank Chamber Lift OFF 1.8 1\n[CURVES]\nLift Pump2 9 0.2\n[XSECTIONS]"};
+  ASSERT_THAT(list_notes({add_pump, {"Tank,Gate", "Tank,Gate Pump"}}), IsEmpty());
+  EXPECT_THAT(list_notes({add_pump}), ElementsAre(HasSubstr("would start the pump 'Pump'")));
+}
+
+TEST(SteppedPump, ItsWellFillsToTheStepThatPassesTheDryWeatherFlow) {
+  const Commissioning commissioning =
+      commission_city(make_city({kAddStation,
+                                 kAddStationSite,
+                                 {"Lift Pump2 9 0.5", "Lift Pump2 3 0.06\nLift 9 0.12"},
+                                 {"Upper FLOW 0.01", "Well FLOW 0.07"},
+                                 {"S1 G Upper", "S1 G Well"}}));
+  const SiteConfig& well = commissioning.sites[kWell];
+  EXPECT_GT(ReachConstants(well).saturation_volume_m3, well.reach.volumes_m3.interpolate(3));
+}
+
+// The trial run sees the rules as they are at the model's start.
+TEST(CommissioningKnownBugs, AnOutageAtTheModelsStartLowersNoShare) {
+  const auto compute_share_mlps = [](const std::string& condition) {
+    const std::string sections = "[CONTROLS]\nRULE Outage\nIF SIMULATION TIME " + condition +
+                                 "\nTHEN ORIFICE Throttle SETTING = 0.5\nELSE ORIFICE Throttle SETTING = "
+                                 "1\n[ORIFICES]\nThrottle Inlet Plant SIDE 0 0.6";
+    return commission_city(make_city({{"Throttle Inlet Plant 100 0.013 0 0 0 0.2\n[ORIFICES]", sections},
+                                      {"Throttle CIRCULAR 1 0", "Throttle RECT_CLOSED 0.25 0.25"}}))
+        .sites[kTank]
+        .share_mlps;
+  };
+  const uint32_t expected_mlps = compute_share_mlps("> 1");
+  const uint32_t share_mlps = compute_share_mlps("< 1");
+  EXPECT_GT(share_mlps, 0.45 * expected_mlps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share_mlps, expected_mlps), "expected_mlps");
 }
 
 TEST(OutletGauge, DetectsNoDriftWhereWaterStandsInDryWeather) {

@@ -1,4 +1,8 @@
 """Takes the pilot town from shadow mode into control, in dry weather."""
+from pathlib import Path
+
+import pytest
+
 from sweep import ROOT
 from test_sweep import run_small_sweep
 
@@ -8,3 +12,18 @@ def test_going_live_moves_no_gate_on_sewers_that_differ_from_their_model(tmp_pat
     dry_rows = [row for row in rows if "go-live" in row["case"]]
     assert len(dry_rows) == 15
     assert [(row["gate_moves"], row["failed_checks"]) for row in dry_rows] == [("0.0", "")] * 15
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
+@pytest.mark.parametrize("family, metric, check, max_added_count", [
+    ("standard", "gate_moves", "dry-gate-moves", 50), ("hill-town", "pump_starts", "dry-pump-starts", 3)])
+def test_going_live_adds_no_wear_on_a_dry_day(tmp_path: Path, family: str, metric: str, check: str,
+                                              max_added_count: int) -> None:
+    _, rows = run_small_sweep(
+        tmp_path, f"--families {family} --seeds 8302 --sites 30 --storms small --policies mesh --go-live")
+    dry_rows = [row for row in rows if "go-live" in row["case"]]
+    passive_counts = {row["case"]: float(row[metric]) for row in dry_rows if row["column"] == "passive"}
+    added_count = max(float(row[metric]) - passive_counts[row["case"]] for row in dry_rows)
+    assert {row["failed_checks"] for row in dry_rows} <= {"", check} and added_count <= max_added_count
+    if added_count > 0:
+        pytest.fail(f"{metric} exceeds that of `passive` by {added_count}")
