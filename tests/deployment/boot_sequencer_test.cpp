@@ -6,6 +6,7 @@
 #include <array>
 
 #include "core/protocol/clock_epochs.h"
+#include "log/test_disk.h"
 #include "simulation/harness/site_disk.h"
 
 namespace stormmesh {
@@ -65,6 +66,19 @@ TEST_F(BootSequencerTest, P2ANewDiskExceedsTheEpochsThatItsPlcLacks) {
     plc_count = count;
     EXPECT_EQ(boot_site(count + 1, disk), count + 2);
   }
+}
+
+TEST_F(BootSequencerTest, P2AnUnreadableCountDelaysTheBoot) {
+  test::TestDisk failing_disk;
+  BootSequencer(failing_disk).set_last_epoch(6);
+  failing_disk.unreadable_offset = 0;
+  plc_count = 0;
+  EXPECT_EQ(boot_site(4, failing_disk), 0U);
+  EXPECT_EQ(process->get_blocker(), Blocker::kCounterDisk);
+  failing_disk.unreadable_offset = UINT64_MAX;
+  try_boot(*process, 2 * kDay);
+  process->handle_answer({4});
+  EXPECT_EQ(try_boot(*process, 2 * kDay), 7U);
 }
 
 TEST_F(BootSequencerTest, P2AnUnconfirmedCountGivesWayToTheClock) {

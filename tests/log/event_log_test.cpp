@@ -52,6 +52,20 @@ TEST_F(Log, P2EachBootStartsAnEpochThatNamesThePreviousKey) {
   EXPECT_EQ(record.detail, 0);
 }
 
+TEST_F(Log, AReplayStartsAfterAnUnreadableSlotInTheOlderHalfOfTheRing) {
+  commit_records(kCapacity - 1);
+  disk.unreadable_offset = get_log_offset(config.log) + 100 * kLogSlotSize;
+  LogCursor cursor = log->find_replay_cursor();
+  EXPECT_EQ(log->read_required_record(cursor).value_or(Record{}).key, (RecordKey{1, 102}));
+  EXPECT_FALSE(take_invariant_failure());
+
+  disk.unreadable_offset += 100 * kLogSlotSize;
+  cursor = log->find_replay_cursor();
+  while (log->read_required_record(cursor)) {
+  }
+  EXPECT_TRUE(take_invariant_failure());
+}
+
 TEST_F(Log, P2AnEchoedKeyExposesARollback) {
   boot({1, 2});
   EXPECT_EQ(read_log(*log).back().detail, 1);

@@ -14,6 +14,9 @@ namespace stormmesh::test {
 class TestDisk final : public Disk {
  public:
   bool read(uint64_t offset, std::span<uint8_t> output) override {
+    if (unreadable_offset >= offset && unreadable_offset < offset + output.size()) {
+      return false;
+    }
     std::ranges::fill(output, 0);
     if (offset < bytes.size()) {
       std::copy_n(&bytes[offset], std::min(output.size(), bytes.size() - offset), output.begin());
@@ -58,6 +61,7 @@ class TestDisk final : public Disk {
   }
 
   std::vector<uint8_t> bytes;
+  uint64_t unreadable_offset = UINT64_MAX;
   bool is_failing = false;
   bool is_write_failing = false;
   bool is_sync_failing = false;

@@ -20,17 +20,6 @@ class RebootTest : public StationTest {
     return run_until(timeout, [&] { return plc->pumps[0].is_driven; });
   }
 
-  // Fills and drains the well `cycle_count` times under an override that runs the pump.
-  void request_starts(int cycle_count) {
-    store_override(0, 1);
-    for (int index = 0; index < cycle_count; ++index) {
-      plc->level_m = 0.4F;
-      run_for(100s);
-      plc->level_m = kDryLevelM;
-      run_for(30s);
-    }
-  }
-
   // The controller takes no sample meanwhile.
   void cycle_own_logic(int cycle_count) {
     for (int index = 0; index < 2 * cycle_count; ++index) {
@@ -166,6 +155,18 @@ TEST_F(RebootTest, StartsOutlastAPowerCutThatSetsTheClockBack) {
   request_starts(4);
   plc->set_time_back(1000s);
   plc->restart_program();
+  boot_controller();
+  request_starts(6);
+  EXPECT_EQ(plc->pumps[0].start_count, 6);
+}
+
+TEST_F(RebootTest, StartsOutlastAClockStepAfterAReplacementOfThePlc) {
+  request_starts(6);
+  plc->restart_program(Duration(plc->read_clock_ms()) + 2h);
+  request_starts(1);
+  const Duration plc_time(plc->read_clock_ms());
+  plc->set_time_back(900s);
+  plc->restart_program(plc_time);
   boot_controller();
   request_starts(6);
   EXPECT_EQ(plc->pumps[0].start_count, 6);

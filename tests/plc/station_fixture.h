@@ -8,6 +8,7 @@
 #include "common/small_city.h"
 #include "core/node/site_loop.h"
 #include "core/plc/plc_io.h"
+#include "core/protocol/downlink_frame.h"
 #include "core/protocol/replica_frame.h"
 #include "model/commissioning/commissioning.h"
 #include "platform/drivers/heap_arena.h"
@@ -80,6 +81,15 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
             .registers;
   }
 
+  // Delivers `order` as a neighbour would.
+  void send_order(Order order) {
+    order.site = config.site;
+    std::array<uint8_t, kMaxDownlinkSize> frame;
+    const size_t size = encode_downlink(
+        {.serial = order.id, .hop_limit = 1, .body = SignedOrder{order, sign_order({}, order)}}, frame);
+    loop_->handle_frame({.neighbour_index = 0, .payload = std::span(frame).first(size)});
+  }
+
   // Boots the controller, and runs every pump under an override just above its dry-run depth.
   void start_driven_pumps() {
     plc->level_m = 0.4F;
@@ -89,6 +99,17 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
     boot_controller();
     run_for(60s);
     ASSERT_EQ(count_running_pumps(), actuators.size());
+  }
+
+  // Fills and drains the well `cycle_count` times under an override that runs the pump.
+  void request_starts(int cycle_count) {
+    store_override(0, 1);
+    for (int index = 0; index < cycle_count; ++index) {
+      plc->level_m = 0.4F;
+      run_for(100s);
+      plc->level_m = kDryLevelM;
+      run_for(30s);
+    }
   }
 
   bool needs_reboot() const { return loop_->needs_reboot(); }
@@ -136,6 +157,7 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
   int replica_reply_count = 0;
   int uplink_frame_count = 0;
   bool is_sync_failing = false;
+  std::function<bool(uint64_t offset, size_t size)> is_read_failing;
 
  private:
   const TimedSample* read_sample() override { return io_->read_sample(plc->now_ms); }
@@ -143,7 +165,9 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
   void store_synced_key(RecordKey key) override { io_->store_synced_key(key); }
   void send_heartbeat() override { io_->send_heartbeat(); }
 
-  bool read(uint64_t offset, std::span<uint8_t> bytes) override { return medium.read(offset, bytes); }
+  bool read(uint64_t offset, std::span<uint8_t> bytes) override {
+    return !(is_read_failing && is_read_failing(offset, bytes.size())) && medium.read(offset, bytes);
+  }
   bool write(uint64_t offset, std::span<const uint8_t> bytes) override { return medium.write(offset, bytes); }
   bool reserve(uint64_t size) override { return medium.reserve(size); }
   bool sync() override {

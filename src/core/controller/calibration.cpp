@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/protocol/checksum.h"
 #include "core/protocol/wire.h"
@@ -29,7 +30,7 @@ constexpr float kStoredResolutionM = 0.01F;
 Calibration::Calibration(const SiteConfig& config, Disk& disk, uint32_t epoch)
     : config_(config), disk_(disk), starts_afresh_(epoch == 1 || config.mode == SiteMode::kShadow) {
   std::array<uint8_t, kChecksumSize + sizeof(StoredState)> block{};
-  if (epoch > 1 && disk.read(kCalibrationOffset, block) && is_block_intact(block, kSeed)) {
+  if (epoch > 1 && read_required_state(disk, kCalibrationOffset, block) && is_block_intact(block, kSeed)) {
     state_ = stored_state_ = WireReader(std::span(block).subspan<kChecksumSize>()).read<StoredState>();
   }
   may_have_used_leases_ = state_.shadow_epoch + 1 != epoch;

@@ -32,7 +32,8 @@ inline constinit std::optional<InvariantFailure> pending_failure;
 //   check_invariant(granted_mlps <= offer_mlps, granted_mlps, offer_mlps);
 //   if (!check_invariant(index < size, index, size)) { return; }
 //
-// It is for defects only. No frame, sample or disk content may be able to make a check fail.
+// It is for defects, and for stored state that a boot cannot read. No frame, sample or disk content may be
+// able to make a check fail.
 template <typename First = int, typename Second = int>
 bool check_invariant(bool is_satisfied, First first_value = {}, Second second_value = {},
                      std::source_location location = std::source_location::current()) {

@@ -5,6 +5,7 @@
 #include <bit>
 #include <utility>
 
+#include "core/controller/disk_reads.h"
 #include "core/protocol/clock_epochs.h"
 #include "core/protocol/planted_bug.h"
 
@@ -26,22 +27,30 @@ constexpr uint64_t kCheckedCountOffset = sizeof(uint32_t);
 
 BootSequencer::BootSequencer(Disk& counter_disk, Duration min_answer_timeout)
     : disk_(counter_disk), min_answer_timeout_(min_answer_timeout) {
+  read_count();
+}
+
+bool BootSequencer::read_count() {
   std::array<uint8_t, kCheckedCountOffset + sizeof(CheckedCount)> bytes{};
-  disk_.read(0, bytes);
-  const auto [bare_count, count, complement] = std::bit_cast<std::array<uint32_t, 3>>(bytes);
-  if (complement == ~count) {
-    count_ = count;
-    has_count_ = true;
-  } else if (count == 0 && complement == 0) {
-    count_ = bare_count;
-    has_count_ = bare_count > 0;
+  if (is_count_read_ || !read_with_retries(disk_, 0, bytes)) {
+    return is_count_read_;
   }
+  is_count_read_ = true;
+  const auto [bare_count, count, complement] = std::bit_cast<std::array<uint32_t, 3>>(bytes);
+  const bool is_checked = complement == ~count;
+  if (is_checked || (count == 0 && complement == 0 && bare_count > 0)) {
+    count_ = std::max(count_, is_checked ? count : bare_count);
+    has_count_ = true;
+    is_count_from_operator_ = false;
+  }
+  return true;
 }
 
 bool BootSequencer::raise_count(uint32_t epoch) {
   count_ = std::max(count_, epoch);
   has_count_ = true;
-  return disk_.write(kCheckedCountOffset, std::bit_cast<std::array<uint8_t, sizeof(CheckedCount)>>(
+  return read_count() &&
+         disk_.write(kCheckedCountOffset, std::bit_cast<std::array<uint8_t, sizeof(CheckedCount)>>(
                                               CheckedCount{count_, ~count_})) &&
          disk_.sync();
 }
@@ -60,6 +69,9 @@ std::optional<BootState> BootSequencer::try_boot(Duration uptime, int64_t wall_m
   }
   if (phase_ == Phase::kReadingCounter) {
     boot_ms_ = std::max<int64_t>(wall_ms, 0);
+    if (!read_count() && !io_module.is_counter_permanent()) {
+      return delay_attempt(uptime, Blocker::kCounterDisk);
+    }
     if (!compare_counts(uptime, io_module)) {
       return delay_attempt(uptime, Blocker::kIoModule);
     }

@@ -65,6 +65,8 @@ class BootSequencer {
  private:
   enum class Phase : uint8_t { kReadingCounter, kAwaitingAnswer, kWritingCounter, kRunning };
 
+  // Returns whether the disk has been read, by this call or an earlier one.
+  bool read_count();
   bool compare_counts(Duration uptime, BootCounter& io_module);
   std::optional<BootState> write_counts(Duration uptime, BootCounter& io_module);
   std::nullopt_t delay_attempt(Duration uptime, Blocker blocker);
@@ -78,6 +80,7 @@ class BootSequencer {
   Duration min_answer_timeout_;
   uint32_t count_ = 0;  // The highest epoch that may have been used.
   bool has_count_ = false;
+  bool is_count_read_ = false;
   bool is_count_from_operator_ = false;
   bool is_counter_permanent_ = false;
   Phase phase_ = Phase::kReadingCounter;

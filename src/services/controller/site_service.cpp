@@ -157,7 +157,7 @@ class SiteService {
   void report_blocker() {
     const BootSequencer::Blocker blocker = sequencer_.get_blocker();
     if (blocker == BootSequencer::Blocker::kCounterDisk) {
-      boot_faults_.report_fault("the boot counter cannot be written");
+      boot_faults_.report_fault("the boot counter cannot be written or read");
     } else if (sequencer_.needs_epoch() && boot_->config.program.calendar.read_wall_ms() < 0) {
       boot_faults_.report_fault(
           "neither the disk nor a PLC has a boot count and the date is before the deployment's start, so the "

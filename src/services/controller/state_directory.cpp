@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/uplink/spool.h"
 #include "core/protocol/replica_frame.h"
@@ -121,13 +122,23 @@ void move_replica_behind_ring(FileDisk& log_disk, const SiteConfig& site) {
   const off_t old_offset = lseek(file, 0, SEEK_END) - kReplicaSize;
   const uint64_t new_offset = get_replica_offset(site.log);
   std::array<uint8_t, kReplicaBlockSize> block{};
-  if (old_offset <= 0 || std::cmp_greater_equal(old_offset, new_offset) ||
-      !log_disk.read(old_offset, block) || !is_first_replica_block(block, site.site)) {
+  if (old_offset <= 0 || std::cmp_greater_equal(old_offset, new_offset)) {
+    return;
+  }
+  // The larger ring would overwrite a replica that is left behind.
+  const auto read_replica = [&](std::span<uint8_t> bytes) {
+    if (!read_with_retries(log_disk, old_offset, bytes)) {
+      throw std::system_error(errno, std::generic_category(), "cannot read the replica in the log file");
+    }
+  };
+  read_replica(block);
+  if (!is_first_replica_block(block, site.site)) {
     return;
   }
   std::vector<uint8_t> replica(kReplicaSize);
-  if (!log_disk.read(old_offset, replica) || ftruncate(file, old_offset) != 0 ||
-      !log_disk.reserve(new_offset) || !log_disk.write(new_offset, replica) || !log_disk.sync()) {
+  read_replica(replica);
+  if (ftruncate(file, old_offset) != 0 || !log_disk.reserve(new_offset) ||
+      !log_disk.write(new_offset, replica) || !log_disk.sync()) {
     log_line("warning: the replica could not be moved behind the larger ring");
   }
 }
@@ -135,8 +146,9 @@ void move_replica_behind_ring(FileDisk& log_disk, const SiteConfig& site) {
 void move_older_lap_to_end(const std::filesystem::path& log_path, const LogConfig& config) {
   using Slot = std::array<uint8_t, kLogSlotSize>;
   std::vector<Slot> slots(config.record_capacity);
-  if (!FileDisk(log_path).read(get_log_offset(config),
-                               {reinterpret_cast<uint8_t*>(slots.data()), slots.size() * kLogSlotSize}) ||
+  if (FileDisk disk(log_path);
+      !read_with_retries(disk, get_log_offset(config),
+                         {reinterpret_cast<uint8_t*>(slots.data()), slots.size() * kLogSlotSize}) ||
       slots.back() != Slot{}) {
     return;
   }

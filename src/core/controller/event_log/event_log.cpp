@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/invariant.h"
 #include "core/protocol/planted_bug.h"
@@ -27,7 +28,9 @@ EventLog::EventLog(const SiteConfig& config, Arena& arena, Disk& disk, uint32_t 
 
 void EventLog::open(const Sample& sample) {
   is_recovered_ = is_recovered_ || recover();
-  if (!is_recovered_ || get_free_count() == 0) {
+  std::optional<LogSlot> last_slot;
+  if (!is_recovered_ || get_free_count() == 0 ||
+      (closes_at_final_record_ && !read_slot(ring_.end_position - 1, last_slot))) {
     return;
   }
   // The I/O module is not on the disk, so its keys expose a rollback. A command may have reached it from a
@@ -37,7 +40,7 @@ void EventLog::open(const Sample& sample) {
                                   return actuator.last_key > get_last_key();
                                 });
   is_open_ = true;
-  if (closes_at_final_record_ && !has_lost_records && ends_with_final_record()) {
+  if (!has_lost_records && last_slot && last_slot->record.kind == RecordKind::kFinal) {
     has_final_record_ = true;
     ring_.receipt_key = ring_.released_checkpoint.read_key(ring_.disk);
     return;
@@ -50,11 +53,6 @@ void EventLog::open(const Sample& sample) {
           ring_.meter_fingerprint,
           pack_key(get_last_key())});
   commit();
-}
-
-bool EventLog::ends_with_final_record() const {
-  std::optional<LogSlot> slot;
-  return read_slot(ring_.end_position - 1, slot) && slot && slot->record.kind == RecordKind::kFinal;
 }
 
 bool EventLog::recover() {
@@ -158,7 +156,7 @@ bool EventLog::write_buffer() {
 
 bool EventLog::read_slot(uint64_t position, std::optional<LogSlot>& slot) const {
   std::array<uint8_t, kLogSlotSize> bytes;
-  if (!ring_.disk.read(get_slot_offset(position), bytes)) {
+  if (!read_with_retries(ring_.disk, get_slot_offset(position), bytes)) {
     return false;
   }
   slot = repair_log_slot(bytes);
@@ -209,6 +207,23 @@ LogCursor EventLog::find_cursor_after(RecordKey key) const {
     }
   }
   return cursor;
+}
+
+// Skipping only the unreadable slot could make an outdated record the last of its kind.
+LogCursor EventLog::find_replay_cursor() const {
+  LogCursor cursor = find_cursor_after({});
+  for (uint64_t position = cursor.position; position + ring_.capacity / 2 < ring_.end_position; ++position) {
+    if (std::optional<LogSlot> slot; !read_slot(position, slot)) {
+      cursor.position = position + 1;
+    }
+  }
+  return cursor;
+}
+
+std::optional<Record> EventLog::read_required_record(LogCursor& cursor) const {
+  const std::optional<Record> record = read_next(cursor);
+  check_invariant(record || cursor.position == ring_.end_position, cursor.position, ring_.end_position);
+  return record;
 }
 
 void EventLog::acknowledge(const LogCursor& cursor) {

@@ -72,7 +72,12 @@ class EventLog {
     return cursor.previous_key == last_key_ ? 0 : ring_.end_position - cursor.position;
   }
   // Reads the durable record after `cursor`, skipping damaged slots, and advances `cursor` past it.
+  // After a failed read it returns nullopt, and leaves `cursor` for another attempt.
   std::optional<Record> read_next(LogCursor& cursor) const;
+  // The same for a boot that restores state from its log. A failed read counts as in read_required_state.
+  std::optional<Record> read_required_record(LogCursor& cursor) const;
+  // The point before the oldest record, or after the last unreadable slot in the older half of the ring.
+  LogCursor find_replay_cursor() const;
   // The point before the oldest record in the ring whose key exceeds `key`.
   LogCursor find_cursor_after(RecordKey key) const;
   // Notes that the next hop has reported the records before `cursor` committed, so that a reboot does not
@@ -121,7 +126,6 @@ class EventLog {
   void open(const Sample& sample);
   bool recover();
   bool find_end();
-  bool ends_with_final_record() const;
   uint32_t count_empty_slots(uint32_t first_index);
   bool write_buffer();
   uint64_t get_slot_offset(uint64_t position) const {

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/platform.h"
 #include "core/protocol/checksum.h"
@@ -24,7 +25,7 @@ class KeyCheckpoint {
     RecordKey key;
     for (const unsigned copy : {next_copy_ + 0U, next_copy_ ^ 1U}) {
       Block block;
-      if (disk.read(get_offset(copy), block) && is_block_intact(block, kSeed)) {
+      if (read_required_state(disk, get_offset(copy), block) && is_block_intact(block, kSeed)) {
         key = std::max(key, WireReader(std::span(block).subspan<kChecksumSize>()).read<RecordKey>());
       }
     }

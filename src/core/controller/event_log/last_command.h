@@ -14,7 +14,7 @@ inline std::optional<Record> find_last_command(const EventLog& log, const Actuat
     return std::nullopt;
   }
   LogCursor cursor = log.find_cursor_after({reading.last_key.epoch, reading.last_key.sequence - 1});
-  const std::optional<Record> record = log.read_next(cursor);
+  const std::optional<Record> record = log.read_required_record(cursor);
   return record && record->key == reading.last_key && record->kind == RecordKind::kCommand ? record
                                                                                            : std::nullopt;
 }

@@ -71,8 +71,11 @@ void OrderBook::recall_reports(const EventLog& log) {
   if (epoch_ == 1 || is_shadow_ || actuators_.empty()) {
     return;
   }
-  LogCursor cursor = log.find_cursor_after({});
-  while (const std::optional<Record> record = log.read_next(cursor)) {
+  for (Actuator& actuator : actuators_) {
+    actuator.history = {};
+  }
+  LogCursor cursor = log.find_replay_cursor();
+  while (const std::optional<Record> record = log.read_required_record(cursor)) {
     for (size_t index = 0; index < actuators_.size(); ++index) {
       if (record->asset == index || record->kind == RecordKind::kBoot) {
         actuators_[index].history.recall_record(*record);

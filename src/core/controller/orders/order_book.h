@@ -20,7 +20,7 @@ class OrderBook {
  public:
   OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch);
 
-  // Call once, when `log` has been recovered.
+  // Call it when `log` has been recovered, and again after a failed read, before any sample.
   void recall_reports(const EventLog& log);
 
   // For an authentic order of this site. An override's duration counts from `start_ms` on the I/O clock, when

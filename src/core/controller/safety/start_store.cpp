@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/safety/pump_state.h"
 #include "core/protocol/checksum.h"
@@ -92,7 +93,7 @@ void StartStore::mark_earlier_losses(uint8_t actuator_index, ActuatorReading rea
 std::optional<uint32_t> StartStore::read_state(Disk& disk) {
   static_assert(kChecksumSize + sizeof(State) + sizeof(uint32_t) <= sizeof(Block));
   Block block;
-  if (!disk.read(kStartStoreOffset, block)) {
+  if (!read_required_state(disk, kStartStoreOffset, block)) {
     return std::nullopt;
   }
   const bool has_offset = is_block_intact(block, kSeed);
@@ -132,6 +133,12 @@ void StartStore::store_starts(Disk& disk, const Sample& sample) {
     match_count(index, sample.actuators[index].starts_in_last_hour + (commanded_mask_ >> index & 1));
   }
   commanded_mask_ = 0;
+  // The next boot measures the elapsed time on the module's counter, so the offset must be this counter's.
+  const int64_t step_ms = static_cast<int32_t>(sample.counter_offset_ms - counter_offset_ms_);
+  if (std::abs(step_ms) > kActionPeriod.count()) {
+    counter_offset_ms_ = sample.counter_offset_ms;
+    needs_writing_ |= state_.start_count > 0;
+  }
   if (needs_writing_) {
     needs_writing_ = !(write_state(disk, sample) && disk.sync());
   }

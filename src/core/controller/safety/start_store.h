@@ -22,7 +22,8 @@ class StartStore {
   // Adds a start that is about to be commanded on `sample`. The sync of the command's record makes it
   // durable.
   void write_commanded_start(Disk& disk, const Sample& sample, uint8_t actuator_index);
-  // Follows the counts in `sample`, and writes only after a start. After a failure the next call tries again.
+  // Follows the counts in `sample`, and writes only after a start or a step of the module's counter. After a
+  // failure the next call tries again.
   void store_starts(Disk& disk, const Sample& sample);
 
  private:
@@ -53,6 +54,7 @@ class StartStore {
 
   State state_;
   int64_t power_up_ms_ = kNeverMs;
+  uint32_t counter_offset_ms_ = 0;   // Sample::counter_offset_ms after its last step.
   ActuatorMask commanded_mask_ = 0;  // Pumps with a start that the current sample does not count yet.
   bool needs_writing_ = false;
 };

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/platform.h"
 #include "core/controller/safety/drift_monitor.h"
@@ -21,7 +22,7 @@ class VerdictStore {
  public:
   // The default, if the disk holds no verdict.
   Verdict read_verdict(Disk& disk) {
-    if (Block block; disk.read(DiskOffset, block) && is_block_intact(block, Seed)) {
+    if (Block block; read_required_state(disk, DiskOffset, block) && is_block_intact(block, Seed)) {
       stored_ = WireReader(std::span<const uint8_t>(block).subspan(kChecksumSize)).read<Verdict>();
     }
     return stored_;

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/protocol/checksum.h"
 
@@ -35,7 +36,7 @@ static_assert(sizeof(Slot) < kSpoolSlotSize);
 uint64_t get_slot_offset(uint32_t slot_index) { return kSpoolOffset + slot_index * kSpoolSlotSize; }
 
 bool read_slot(Disk& disk, uint64_t offset, Slot& slot) {
-  return disk.read(offset, {reinterpret_cast<uint8_t*>(&slot), sizeof slot}) &&
+  return read_with_retries(disk, offset, {reinterpret_cast<uint8_t*>(&slot), sizeof slot}) &&
          slot.header.item_size <= kMaxItemSize && is_block_intact(slot.get_block(), kSlotSeed);
 }
 

@@ -27,7 +27,7 @@ class Uplink {
     if (!has_started_) {
       start();
     }
-    if (!sample.actuators.empty()) {
+    if (has_started_ && !sample.actuators.empty()) {
       check_order_registers(sample);
     }
   }

@@ -1,0 +1,123 @@
+// P1: a boot never takes a failed read of its disk for state that was not stored.
+
+#include "core/controller/event_log/disk_layout.h"
+#include "plc/station_fixture.h"
+
+namespace stormmesh::test {
+namespace {
+
+class FailedReadTest : public StationTest {
+ protected:
+  void start_station() {
+    medium.erase();
+    create_station();
+    config.log.record_capacity = 512;
+    config.log.spool_capacity = 4;
+    store_override(0, 0);
+    boot_controller();
+    run_for(60s);
+  }
+
+  // Replaces a boot when a host would.
+  void run_with_reboots(Duration duration) {
+    const Instant end = plc->read_time() + duration;
+    do {
+      boot_controller();
+    } while (run_until(end - plc->read_time(), [&] { return needs_reboot(); }));
+  }
+
+  // Starts a burst of failures at each read of the boot between `prepare_state` and `check_state`.
+  void fail_each_read(const std::function<void()>& prepare_state, const std::function<void()>& check_state) {
+    for (const int failure_count : {1, 3, 12}) {
+      int read_count = 1;
+      for (int first_index = 0; first_index < read_count && !HasFailure(); ++first_index) {
+        SCOPED_TRACE(testing::Message() << failure_count << " failures from read " << first_index);
+        start_station();
+        prepare_state();
+        read_count = 0;
+        is_read_failing = [&](uint64_t, size_t) {
+          const int index = read_count++;
+          return index >= first_index && index < first_index + failure_count;
+        };
+        run_with_reboots(600s);
+        is_read_failing = nullptr;
+        check_state();
+      }
+      EXPECT_GT(read_count, 30);
+    }
+  }
+
+  void give_order(Order order) {
+    const TestPlc::Pump& pump = plc->pumps[0];
+    ActuatorReading reading;
+    reading.is_locked_out = pump.is_locked_out;
+    reading.orders = pump.status.orders;
+    reading.last_key = pump.status.last_key;
+    order.base_version = read_order_set(reading).version;
+    send_order(order);
+    run_for(60s);
+    ASSERT_EQ(pump.is_locked_out, order.action == OrderAction::kLockout);
+  }
+
+  void lose_lockout_with_plc() {
+    give_order({.id = 2, .action = OrderAction::kLockout});
+    plc->pumps[0] = {};
+    plc->restart_program();
+  }
+
+  void fail_sector(uint64_t sector_offset) {
+    is_read_failing = [=](uint64_t offset, size_t size) {
+      return offset < sector_offset + kSectorSize && offset + size > sector_offset;
+    };
+  }
+};
+
+TEST_F(FailedReadTest, ALockoutThatThePlcLostIsRestored) {
+  fail_each_read([&] { lose_lockout_with_plc(); }, [&] { EXPECT_TRUE(plc->pumps[0].is_locked_out); });
+}
+
+TEST_F(FailedReadTest, ALockoutThatHasEndedIsNotRestored) {
+  fail_each_read(
+      [&] {
+        give_order({.id = 2, .action = OrderAction::kLockout});
+        give_order({.id = 3, .action = OrderAction::kRelease, .target_id = 2});
+      },
+      [&] { EXPECT_FALSE(plc->pumps[0].is_locked_out); });
+}
+
+TEST_F(FailedReadTest, StartsThatThePlcLostStillCount) {
+  fail_each_read(
+      [&] {
+        request_starts(4);
+        store_override(0, 0);
+        plc->restart_program();
+      },
+      [&] {
+        request_starts(4);
+        EXPECT_EQ(plc->pumps[0].start_count, 6);
+      });
+}
+
+TEST_F(FailedReadTest, AFrozenLevelStaysSuspect) {
+  RecordKey last_key;
+  fail_each_read(
+      [&] {
+        plc->frozen_level_m = 1;
+        run_for(200s);
+        last_key = plc->pumps[0].status.last_key;
+      },
+      [&] { EXPECT_EQ(plc->pumps[0].status.last_key, last_key); });
+}
+
+TEST_F(FailedReadTest, ABadSectorInTheSpoolOrTheUnusedRingStopsNoControl) {
+  for (const bool is_in_spool : {true, false}) {
+    start_station();
+    lose_lockout_with_plc();
+    fail_sector(is_in_spool ? kSpoolOffset : get_disk_size(config.log) - kSectorSize);
+    run_with_reboots(60s);
+    EXPECT_TRUE(plc->pumps[0].is_locked_out) << is_in_spool;
+  }
+}
+
+}  // namespace
+}  // namespace stormmesh::test
