@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <fstream>
 
 #include "platform/support/input_error.h"
@@ -25,9 +26,11 @@ using testing::Field;
 using testing::IsEmpty;
 
 // While it exists, `failure_count` of SQLite's reads fail with EIO, after `success_count` have succeeded.
+// The failures recur every `period` reads.
 class ReadFault {
  public:
-  ReadFault(int success_count, int failure_count) {
+  ReadFault(int success_count, int failure_count, int period = INT_MAX) {
+    failure_period = period;
     read_index = -success_count;
     failed_read_count = failure_count;
     replace_read(reinterpret_cast<sqlite3_syscall_ptr>(&read_or_fail));
@@ -40,7 +43,7 @@ class ReadFault {
 
  private:
   static ssize_t read_or_fail(int descriptor, void* buffer, size_t size, off_t offset) {
-    if (const int index = read_index++; index >= 0 && index < failed_read_count) {
+    if (const int index = read_index++; index >= 0 && index % failure_period < failed_read_count) {
       errno = EIO;
       return -1;
     }
@@ -56,6 +59,7 @@ class ReadFault {
 
   static inline int read_index = 0;
   static inline int failed_read_count = 0;
+  static inline int failure_period = INT_MAX;
 };
 
 class StoreDamage : public testing::Test {
@@ -171,6 +175,24 @@ TEST_F(StoreDamage, P2NoFailedReadSetsAnIntactStoreAside) {
       ASSERT_EQ(count_levels(), 1) << success_count;
     }
     EXPECT_GT(success_count, 10);
+  }
+}
+
+TEST_F(StoreDamage, P2NoFailedReadOfTheWalSetsAnIntactStoreAside) {
+  for (int period = 2; period < 80; ++period) {
+    {
+      // While this connection is open, its commit is only in the -wal file.
+      Database database(path, StoreAccess::kReadWrite);
+      LevelTable(database).insert_row({0, 5000 * period, 300});
+      try {
+        const ReadFault fault(period - 1, 1, period);
+        store.restart();
+      } catch (const std::runtime_error& error) {
+        ASSERT_THAT(error.what(), testing::Not(testing::HasSubstr("has been moved"))) << period;
+      }
+    }
+    store.historian.reset();
+    ASSERT_EQ(count_levels(), period);
   }
 }
 

@@ -47,6 +47,13 @@ bool has_damage(sqlite3* handle, const char* query) {
 bool has_io_error(sqlite3* handle) {
   int error_number = 0;
   sqlite3_file_control(handle, "main", SQLITE_FCNTL_LAST_ERRNO, &error_number);
+  // The -wal file has its own error number.
+  sqlite3_file* log = nullptr;
+  sqlite3_file_control(handle, "main", SQLITE_FCNTL_JOURNAL_POINTER, &log);
+  if (error_number == 0 && log != nullptr && log->pMethods != nullptr &&
+      log->pMethods->xFileControl != nullptr) {
+    log->pMethods->xFileControl(log, SQLITE_FCNTL_LAST_ERRNO, &error_number);
+  }
   return error_number != 0;
 }
 
