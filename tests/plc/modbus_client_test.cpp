@@ -145,6 +145,35 @@ TEST(ModbusClientTest, ReadsResumeIfAServerIsReplacedByOneThatIgnoresOtherTables
   EXPECT_EQ(count_failures_after_stall(server, client), 1);
 }
 
+TEST(ModbusClientTest, MarkersOutlastAnOutage) {
+  for (const int sample_count : {3, 4, 5, 8, 200}) {
+    SerialServer server;
+    ModbusClient client(server, server, ModbusFraming::kRtu, 1);
+    for (int index = 0; index < sample_count; ++index) {
+      server.stall_bits = 1;
+      uint16_t value = 0;
+      ASSERT_TRUE(client.read_registers(RegisterTable::kHolding, 0, {&value, 1}));
+      server.discard_responses();
+    }
+    ASSERT_EQ(count_shifted_reads(client), 0);
+    server.stall_bits = 0b101;
+    EXPECT_EQ(count_shifted_reads(client), 0) << sample_count;
+  }
+}
+
+TEST(ModbusClientTest, MarkersResumeAnHourAfterAllWereLost) {
+  SerialServer server;
+  server.ignores_other_tables = true;
+  ModbusClient client(server, server, ModbusFraming::kRtu, 1);
+  ASSERT_EQ(count_failures_after_stall(server, client), 5);
+  server.ignores_other_tables = false;
+  for (int cycle = 0; cycle < 720; ++cycle) {
+    client.start_cycle();
+  }
+  server.stall_bits = 0b101;
+  EXPECT_EQ(count_shifted_reads(client), 0);
+}
+
 // An expected failure: no request gets a response of another size or function code.
 TEST(ModbusClientTest, TwoStallsShiftAResponseIfTheServerIgnoresOtherTables) {
   SerialServer server;

@@ -24,6 +24,8 @@ constexpr uint8_t kGatewayTimeoutCode = 11;
 constexpr uint32_t kMaxUnansweredMarkerCount = 4;
 // One that has answered a marker may have been replaced, after this many in a row: 10 minutes of samples.
 constexpr uint32_t kMaxStalledMarkerCount = 120;
+// Noise can cost the last marker too, so one more is allowed each hour.
+constexpr uint16_t kMarkerRetryCycleCount = 720;
 
 // The gap doubles between these two.
 constexpr Duration kFirstLearnedGap{25};
@@ -69,6 +71,11 @@ bool is_direct_unit(uint8_t unit) { return unit == 0 || unit == UINT8_MAX; }
 void ModbusClient::start_cycle() {
   has_response_in_cycle_ = false;
   ++cycles_since_overrun_;
+  if (unanswered_marker_count_ == get_max_marker_count() &&
+      ++cycles_without_markers_ == kMarkerRetryCycleCount) {
+    cycles_without_markers_ = 0;
+    --unanswered_marker_count_;
+  }
   const bool is_required = learned_gap_ <= required_gap_;
   if (++cycles_since_gap_change_ >= (is_required ? kRequiredGapDecayCycleCount : kGapDecayCycleCount) &&
       learned_gap_ > Duration(0)) {
@@ -109,8 +116,7 @@ std::optional<PlcFault> ModbusClient::flush_late_responses(const RequestRange& r
   if (probe.count > 0) {
     return run_mapped_read(probe);
   }
-  const bool may_answer_marker =
-      unanswered_marker_count_ < (has_answered_marker_ ? kMaxStalledMarkerCount : kMaxUnansweredMarkerCount);
+  const bool may_answer_marker = unanswered_marker_count_ < get_max_marker_count();
   for (size_t code = kTablesByFunctionCode.size(); code > 0 && !has_long_read && may_answer_marker; --code) {
     if (!used_function_codes_[code]) {
       return flush_with_marker(request, kTablesByFunctionCode[code - 1]);
@@ -121,13 +127,20 @@ std::optional<PlcFault> ModbusClient::flush_late_responses(const RequestRange& r
   return std::nullopt;
 }
 
+uint32_t ModbusClient::get_max_marker_count() const {
+  return has_answered_marker_ ? kMaxStalledMarkerCount : kMaxUnansweredMarkerCount;
+}
+
 // A marker is a read of a table that the map does not use. Even its refusal has a function code that no late
 // response has.
 std::optional<PlcFault> ModbusClient::flush_with_marker(const RequestRange& request, RegisterTable table) {
   const auto late_sizes = late_sizes_;
+  // An outage must not pass for a server that ignores markers, so the last one follows an answered read.
+  const bool is_last_marker = unanswered_marker_count_ + 1 == get_max_marker_count();
   // The response to an earlier marker would prove nothing. Any response to a mapped read comes after it.
-  std::optional<PlcFault> fault =
-      late_marker_ == LateMarker::kBeforeMappedRead ? run_mapped_read(request) : std::nullopt;
+  std::optional<PlcFault> fault = is_last_marker || late_marker_ == LateMarker::kBeforeMappedRead
+                                      ? run_mapped_read(request)
+                                      : std::nullopt;
   if (!fault) {
     fault = run_request({table, false, request.address, 1}, {}, Instant::max());
     if (!fault || (fault->error == PlcError::kException && fault->value <= kIllegalValueCode)) {

@@ -76,6 +76,7 @@ class ModbusClient {
   enum class LateMarker : uint8_t { kNone, kAfterMappedReads, kBeforeMappedRead };
 
   std::optional<PlcFault> flush_late_responses(const RequestRange& request);
+  uint32_t get_max_marker_count() const;
   std::optional<PlcFault> flush_with_marker(const RequestRange& request, RegisterTable table);
   std::optional<PlcFault> run_mapped_read(const RequestRange& request);
   std::optional<PlcFault> run_request(const RequestRange& request, std::span<const uint16_t> values,
@@ -106,6 +107,7 @@ class ModbusClient {
   RequestRange longest_read_;                                          // Of those that have succeeded.
   std::bitset<kTablesByFunctionCode.size() + 1> used_function_codes_;  // By mapped reads.
   uint32_t unanswered_marker_count_ = 0;
+  uint16_t cycles_without_markers_ = 0;
   bool has_answered_marker_ = false;
   LateMarker late_marker_ = LateMarker::kNone;
   uint32_t cycles_since_overrun_ = UINT32_MAX / 2;
