@@ -87,6 +87,20 @@ TEST_F(HeartbeatTest, AChangeAgeThatStaysAtZeroStopsTheHeartbeat) {
   EXPECT_LE(measure_dry_run_s(), kMaxDryRunS);
 }
 
+TEST_F(HeartbeatTest, ASlowLinkDoesNotDelayTheVerdictOnAFrozenLevel) {
+  create_station();
+  plc->supports_return = false;
+  start_driven_pumps();
+  plc->read_time_per_request = 2100ms;
+  run_for(60s);
+  plc->frozen_level_m = 0.39F;
+  EXPECT_LE(measure_dry_run_s(), 80);
+  run_for(20s);
+  const int start_count = plc->pumps[0].start_count;
+  run_for(300s);
+  EXPECT_EQ(plc->pumps[0].start_count, start_count);
+}
+
 TEST_F(HeartbeatTest, TheWatchdogExpiresWhenAFrozenLevelBecomesSuspect) {
   create_station();
   start_driven_pumps();

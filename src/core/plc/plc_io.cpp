@@ -225,7 +225,11 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
   const int64_t start_ms = read_clock_ms();
   const int64_t time_ms = round_down_to_period(start_ms);
   next_period_ms_ = time_ms + kPeriodMs;
-  sample_ = {{.time_ms = time_ms, .wall_time_ms = wall_ms - (start_ms - time_ms), .has_readings = false},
+  const bool follows_gap = !sample_.sample.has_readings || time_ms > sample_.sample.time_ms + kPeriodMs;
+  sample_ = {{.time_ms = time_ms,
+              .wall_time_ms = wall_ms - (start_ms - time_ms),
+              .has_readings = false,
+              .follows_gap = follows_gap},
              Instant(Duration(time_ms))};
   read_fault_ = read_image(start_ms);
   for (size_t index = 0; index < actuators_.size() && !read_fault_; ++index) {

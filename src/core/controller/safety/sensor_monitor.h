@@ -63,6 +63,10 @@ class SensorMonitor {
     return is_plausible;
   }
 
+  // Before check_reading(depth_m), if the previous period had no reading. A repeat then counts for both
+  // periods, so that a slow link does not delay the verdict.
+  void record_gap(float depth_m) { repeat_count_ += depth_m == previous_m_ ? 1 : 0; }
+
   bool is_in_range(float depth_m) const { return depth_m >= -max_step_m_ && depth_m <= max_reading_m_; }
 
   ReadingFault get_fault() const {
