@@ -101,6 +101,28 @@ TEST_F(HeartbeatTest, ASlowLinkDoesNotDelayTheVerdictOnAFrozenLevel) {
   EXPECT_EQ(plc->pumps[0].start_count, start_count);
 }
 
+TEST_F(HeartbeatTest, NoTakeoverRestartsAPumpThatStoppedInTheTickOfItsSample) {
+  for (int request_index = 0; request_index < 30; ++request_index) {
+    medium.erase();
+    create_station();
+    plc->read_time_per_request = {};
+    plc->level_m = TestPlc::kStartDepthM;
+    plc->advance_time(300s);
+    plc->level_m = TestPlc::kStopDepthM;
+    store_override(0, 1);
+    int request_count = 0;
+    plc->inject_fault = [&](uint16_t) {
+      plc->level_m -= request_count++ == request_index ? 0.01F : 0;
+      plc->run_scan({});
+      return std::nullopt;
+    };
+    plc->pumps[0].feedback_ramp = 8s;
+    boot_controller();
+    run_for(55s);
+    EXPECT_EQ(plc->pumps[0].start_count, 1) << request_index;
+  }
+}
+
 TEST_F(HeartbeatTest, TheWatchdogExpiresWhenAFrozenLevelBecomesSuspect) {
   create_station();
   start_driven_pumps();

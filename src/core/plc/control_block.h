@@ -65,7 +65,7 @@ struct PlcCommand {
   uint16_t kind = 0;  // A CommandKind, or kReturnKind.
   uint16_t reason = 0;
   float setting = 0;
-  uint32_t sample_clock_ms = 0;
+  uint32_t sample_clock_ms = 0;  // Less 1 ms.
   uint32_t not_after_clock_ms = 0;
   OrderRegisters orders;
   float sampled_depth_m = 0;

@@ -367,12 +367,14 @@ uint32_t PlcIo::convert_to_plc_deadline(int64_t not_after_ms) const {
 
 void PlcIo::send_command(const Command& command) {
   const bool is_valid = read_clock_ms() <= command.not_after_ms;
+  // A start or a stop in the same tick of the PLC's clock may have followed the sample.
+  const uint32_t sample_clock_ms = header_.value_or(PlcHeader{}).clock_ms - 1;
   write_control_registers(
       kFirstCommandOffset + command.actuator_index * kCommandRegisterCount,
       PlcCommand{.kind = command.is_return() ? PlcCommand::kReturnKind : static_cast<uint16_t>(command.kind),
                  .reason = static_cast<uint16_t>(command.reason),
                  .setting = command.value,
-                 .sample_clock_ms = header_.value_or(PlcHeader{}).clock_ms,
+                 .sample_clock_ms = sample_clock_ms,
                  .not_after_clock_ms = convert_to_plc_deadline(command.not_after_ms),
                  .orders = command.orders,
                  .sampled_depth_m = command.sampled_depth_m,

@@ -16,7 +16,7 @@ Command convert_command(const PlcCommand& command, size_t actuator_index, int64_
   constexpr int64_t kPeriodMs = kSamplePeriod.count();
   const bool is_return = command.kind == PlcCommand::kReturnKind;
   return {.key = command.key,
-          .sample_time_ms = unwrap_clock(command.sample_clock_ms, now_ms) / kPeriodMs * kPeriodMs,
+          .sample_time_ms = unwrap_clock(command.sample_clock_ms + 1, now_ms) / kPeriodMs * kPeriodMs,
           .not_after_ms = unwrap_clock(command.not_after_clock_ms, now_ms),
           .value = command.setting,
           .sampled_depth_m = command.sampled_depth_m,
