@@ -52,6 +52,18 @@ TEST_F(ExpiredOverrides, TheOverrideThatItMayHaveReplacedIsNotListedInForce) {
   EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::ending_id, id)));
 }
 
+TEST_F(ExpiredOverrides, TheOverrideThatItMayHaveReplacedIsInForceOnlyOnceItsSiteReports) {
+  submit_order(kOverride, 86'400, "alice");
+  network.run_for(600);
+  const uint32_t id = submit_expiring_override("bob");
+  target.is_cut_off = true;
+  network.run_for(600);
+  EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::ending_id, id)));
+  target.is_cut_off = false;
+  network.run_for(1800);
+  EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::ending_id, 0)));
+}
+
 TEST_F(ExpiredOverrides, AReleaseByNameHasNoPartForAnOverrideThatCanNoLongerArrive) {
   target.is_cut_off = true;
   submit_order(kOverride, 86'400, "alice");

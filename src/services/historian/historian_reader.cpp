@@ -105,9 +105,9 @@ std::vector<ActiveOrderStatus> HistorianReader::read_active_orders(int64_t now_m
   const Catalogue catalogue = read_catalogue();
   std::vector<ActiveOrderStatus> orders;
   for (const auto& [actuator, entry] : actuators) {
-    for (ActiveOrderStatus& order : list_active_orders(now_ms, entry)) {
-      const StatusRow& row = rows.at(actuator.site);
-      const SiteStatus status = describe_status_row(row);
+    const StatusRow& row = rows.at(actuator.site);
+    const SiteStatus status = describe_status_row(row);
+    for (ActiveOrderStatus& order : list_active_orders(now_ms, status.time_ms, entry)) {
       // A site that cannot log cannot report a change of its latch.
       const bool is_unreported = order.action == OrderAction::kLockout &&
                                  (status.alarm_bits & get_alarm_bit(AlarmCode::kLogFailure)) != 0;

@@ -62,7 +62,8 @@ bool are_reports_outdated(const std::map<ActuatorId, ActuatorOrders>& actuators,
   return progress.order_digest != 0 && progress.order_digest != digest && progress.last_key >= last_key;
 }
 
-std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, const ActuatorOrders& entry) {
+std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<int64_t> status_ms,
+                                                  const ActuatorOrders& entry) {
   const OrderSet held = entry.get_held_orders();
   const OrderLineage lineage(entry.orders);
   std::vector<ActiveOrderStatus> statuses;
@@ -76,8 +77,10 @@ std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, const Actuator
       return held.is_locked_out ? is_release(successor.action) : successor.state != OrderState::kExpired;
     });
     for (const StoredOrder* other : lineage.get_orders_by_sequence()) {
+      const bool is_unreported = other->state == OrderState::kExpired && now_ms >= other->expires_at_ms &&
+                                 status_ms < other->expires_at_ms;
       if (ending_order == nullptr && !held.is_locked_out && other->sequence > order.sequence &&
-          (other->may_have_arrived(now_ms) || lineage.may_take_effect(*other))) {
+          (is_unreported || other->may_have_arrived(now_ms) || lineage.may_take_effect(*other))) {
         ending_order = other;
       }
     }

@@ -49,7 +49,9 @@ bool are_reports_outdated(const std::map<ActuatorId, ActuatorOrders>& actuators,
                           const UploadProgress& progress);
 
 // By the I/O module's newest report. The results have no obstacle.
-std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, const ActuatorOrders& entry);
+// `status_ms` is the time of the site's last status.
+std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<int64_t> status_ms,
+                                                  const ActuatorOrders& entry);
 // `commands` are the site's newest kCommand and kShadow records, oldest first.
 OrderObstacle find_override_obstacle(const ActiveOrderStatus& order, const SiteStatus& status,
                                      std::span<const StoredRecord> commands);

@@ -1,0 +1,10 @@
+# A replaced override was listed as in force
+
+**Found by** the independent test of the record of orders. A short override replaced a long one, and a relay failed before the site's report
+had passed. The long one was listed as in force for 80 s, until its site showed as unreachable.
+
+**Cause.** An override that expired while pending counted as possibly delivered for a fixed time, which can end before a silent site is noticed.
+
+**Fix.** It counts so until the site has sent a status from after the expiry. That status has the digest of the orders.
+
+**Test.** `TheOverrideThatItMayHaveReplacedIsInForceOnlyOnceItsSiteReports`.
