@@ -13,3 +13,7 @@ tracers continue and there is no span. After a true power loss the audit still c
 
 **Tests.** `SiteTraceTest.PowerLossIsMissingForAsLongAsTheSiteInheritsLeases`, and
 `test_the_audit_checks_every_lease_across_a_restart_of_a_launcher`, whose case of a power loss is an expected failure.
+
+**Failed attempt.** To leave no span after a power loss, the trace and the tracer's page were synced before each send. In one run each of 40 sites at
+`--speed 100` on a loaded machine, missed deadlines rose from 0.2% to 4.8%, and the 99th percentile from sample to actuator from 1.9 to 20 s. The
+observer would then change the control that it checks, so it is not in.

@@ -94,4 +94,4 @@ Behind a shut gate, a conduit that falls five diameters stores 3.8 times what it
 that falls over two diameters a true level pool at its lower node, and kept only flowing water in its middle store. That brought the
 ratio under 1.2, and 27 of the 30 public models still agreed with SWMM. But SWMM has the same error, so Lindmere no longer did:
 `cloudburst`'s summed outfall error rose from 1.9% to 3.5%, and `double-peak` spilled 2.0% less than on SWMM. Both fail
-`LindmereAgreementTest`, so it is not in.
+`LindmereAgreementTest`, so it is not in. Conduits that fall over five diameters hold 13% of the volume of Lindmere's pipes.
