@@ -106,7 +106,7 @@ TEST_F(OverrideEnds, OneStaysInterruptedIfItsCounterPassesTheOldValueBeforeTheRe
   submit_order(kOverride, 7200);
   network.run_for(900);
   const OrderSet held = read_order_set(target.actuator);
-  Sample sample{.time_ms = held.version - 1, .actuators = {&target.actuator, 1}};
+  Sample sample{.time_ms = held.version - 10'001, .actuators = {&target.actuator, 1}};
   const ReceivedOrder repair = find_repair(sample, 0, held).value();
   sample.time_ms += 20'000;
   target.actuator.orders = apply_order(sample, repair).value().registers;

@@ -172,6 +172,38 @@ TEST_F(RebootTest, StartsOutlastAClockStepAfterAReplacementOfThePlc) {
   EXPECT_EQ(plc->pumps[0].start_count, 6);
 }
 
+TEST_F(RebootTest, ARestoredJamEndsWhenTheGateMovesBySixPercent) {
+  for (int percent = 0; percent <= 94; ++percent) {
+    ActuatorReading reading{.position = static_cast<float>(percent) / 100};
+    const Sample sample{.actuators = {&reading, 1}};
+    StuckStore store;
+    store.observe_sample(sample, 1);
+    store.store_positions(medium, sample);
+    store = {};
+    store.read_positions(medium);
+    ASSERT_EQ(store.observe_sample(sample, 0), 0) << percent;
+    reading.position += 0.06F;
+    ASSERT_EQ(store.observe_sample(sample, 0), std::nullopt) << percent;
+  }
+}
+
+TEST(CounterEstimateTest, ABootInTheSamePeriodKeepsAnOverrideAndTheEndOfALatch) {
+  for (const bool is_latch_end : {false, true}) {
+    ActuatorReading reading;
+    Sample sample{.time_ms = 1'000'000, .actuators = {&reading, 1}, .counter_offset_ms = 7'200'000};
+    const Order order{.id = is_latch_end ? 0U : 1U,
+                      .action = OrderAction::kOverride,
+                      .target_id = is_latch_end ? 1 | kSiteLatchFlag : 0};
+    reading.orders = apply_order(sample, {order, sample.time_ms + 60'000}).value_or(OrderUpdate{}).registers;
+    sample.counter_offset_ms -= 3;
+    if (is_latch_end) {
+      EXPECT_EQ(read_site_latch_end_ms(sample, reading), sample.time_ms);
+    } else {
+      EXPECT_EQ(read_override(sample, reading.orders).value_or(StoredOverride{}).remaining_ms, 60'000);
+    }
+  }
+}
+
 TEST_F(RebootTest, TheRestAfterALongRunOutlastsAPowerCut) {
   start_driven_pumps();
   run_for(61min);

@@ -18,6 +18,16 @@ TEST(ActuatorMonitorTest, P1ARebootedSiteWaits20SecondsEvenIfItMissesASample) {
   EXPECT_FALSE(monitor.is_command_pending());
 }
 
+TEST(ActuatorMonitorTest, AGateThatClosesAtTheBootIsNotStuck) {
+  ActuatorMonitor monitor;
+  for (int percent = 90; percent > 5; percent -= 4) {
+    monitor.observe_position(
+        {.position = static_cast<float>(percent) / 100, .target = 0.05F, .is_driven = true},
+        ActuatorKind::kGate);
+    ASSERT_FALSE(monitor.is_stuck()) << percent;
+  }
+}
+
 TEST(ActuatorMonitorTest, NoiseDoesNotHideAStuckPump) {
   ActuatorMonitor monitor;
   for (int index = 0; index < 10; ++index) {

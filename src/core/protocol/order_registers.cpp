@@ -27,6 +27,13 @@ uint32_t read_counter_ms(const Sample& sample) {
          (is_bug_planted("override_ends_by_io_clock") ? 0 : sample.counter_offset_ms);
 }
 
+// Two estimates of the counter can differ by the duration of a request, so one that is slightly below
+// `stored_ms` shows no restart, and counts as `stored_ms`.
+uint32_t read_counter_since(const Sample& sample, uint32_t stored_ms) {
+  const uint32_t counter_ms = read_counter_ms(sample);
+  return stored_ms - counter_ms <= kActionPeriod.count() ? stored_ms : counter_ms;
+}
+
 // A counter that restarts seems to leap ahead by what it lacked to its wrap, which is up to 49 days.
 bool is_override_interrupted(const Sample& sample, const OrderRegisters& registers) {
   constexpr int64_t kMinLeapMs = 86'400'000;
@@ -238,7 +245,7 @@ std::optional<ReceivedOrder> find_repair(const Sample& sample, uint8_t actuator_
 
 int64_t read_site_latch_end_ms(const Sample& sample, const ActuatorReading& reading) {
   const uint32_t end_ms = read_latch_end_word(reading.orders);
-  const uint32_t counter_ms = read_counter_ms(sample);
+  const uint32_t counter_ms = read_counter_since(sample, end_ms);
   // A lower counter has restarted or wrapped since, so at least its own value has elapsed.
   return end_ms == 0 ? kNeverMs : sample.time_ms - (counter_ms >= end_ms ? counter_ms - end_ms : counter_ms);
 }
@@ -248,7 +255,7 @@ std::optional<StoredOverride> read_override(const Sample& sample, const OrderReg
   if (words[kOverrideIdWord] == 0 || !has_unlatched_layout(registers)) {
     return std::nullopt;
   }
-  const uint32_t elapsed_ms = read_counter_ms(sample) - words[kCounterWord];
+  const uint32_t elapsed_ms = read_counter_since(sample, words[kCounterWord]) - words[kCounterWord];
   return StoredOverride{std::bit_cast<float>(words[kSettingWord]),
                         int64_t{words[kDurationWord] & ~kUnlatchedFlag} - elapsed_ms};
 }

@@ -84,7 +84,7 @@ class ActuatorMonitor {
 
   int64_t pending_until_ms_ = kNeverMs;
   RecordKey pending_key_;
-  float previous_position_ = 0;
+  float previous_position_ = NAN;  // Until the first sample, which is therefore no stall.
   float target_ = 0;
   float min_distance_ = 0;  // From `target_`, at the start of the stall.
   uint32_t stall_count_ = 0;

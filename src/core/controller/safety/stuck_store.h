@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstdint>
 #include <optional>
@@ -41,10 +42,9 @@ class StuckStore {
     Verdict verdict;
     for (size_t index = 0; index < sample.actuators.size(); ++index) {
       if (((stuck_mask_ | restored_mask_) >> index & 1U) != 0) {
-        const uint32_t code = is_at_stored_position(sample, index)
-                                  ? get_stored_code(index)
-                                  : encode_position(sample.actuators[index].position);
-        verdict.position_codes |= code << kCodeBitCount * index;
+        verdict.position_codes[index] = is_at_stored_position(sample, index)
+                                            ? get_stored_code(index)
+                                            : encode_position(sample.actuators[index].position);
       }
     }
     store_.store_verdict(disk, verdict);
@@ -52,22 +52,17 @@ class StuckStore {
 
  private:
   struct Verdict {
-    uint32_t position_codes = 0;  // For each actuator: 0, or encode_position if it is stuck.
+    std::array<uint8_t, kMaxActuators> position_codes{};  // 0, or encode_position for a stuck actuator.
 
     bool operator==(const Verdict&) const = default;
   };
 
-  static constexpr size_t kCodeBitCount = 4;
-  static constexpr uint32_t kMaxCode = (1U << kCodeBitCount) - 1;
-  static constexpr float kPositionStep = 1.0F / (kMaxCode - 1);
-  static_assert(kCodeBitCount * kMaxActuators <= 8 * sizeof(Verdict));
+  static constexpr float kPositionStep = 1.0F / (UINT8_MAX - 1);
 
   static uint32_t encode_position(float position) {
     return 1 + std::lround(std::clamp(position, 0.0F, 1.0F) / kPositionStep);
   }
-  uint32_t get_stored_code(size_t index) const {
-    return store_.get_stored_verdict().position_codes >> kCodeBitCount * index & kMaxCode;
-  }
+  uint32_t get_stored_code(size_t index) const { return store_.get_stored_verdict().position_codes[index]; }
   bool is_at_stored_position(const Sample& sample, size_t index) const {
     const uint32_t code = get_stored_code(index);
     return code != 0 &&
@@ -75,7 +70,7 @@ class StuckStore {
                kPositionStep / 2 + kMinRunningPosition;
   }
 
-  VerdictStore<Verdict, kStuckVerdictOffset, 0x53544B01> store_;  // "STK", version 1.
+  VerdictStore<Verdict, kStuckVerdictOffset, 0x53544B02> store_;  // "STK", version 2.
   ActuatorMask stuck_mask_ = 0;
   ActuatorMask restored_mask_ = 0;
 };
