@@ -8,3 +8,6 @@ With the fast gate first, the law instead underestimated the slow gate's running
 **Fix.** The fastest gate stands for all. Its travel counts at the slowest gate's stroke, and the present flow is that of the most open gate.
 
 **Test.** The case `gates-with-unequal-strokes`, on both plants.
+
+**Cost, and still open.** Gates of 360 s already added river spill in some cities. That now also happens at a site with one such gate: 27 m3 in the
+expected failure `slow-gate-adds-spill`, which the next independent test found. The fix stays, because the limits of wear outrank spill.
