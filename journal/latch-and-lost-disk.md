@@ -15,6 +15,7 @@ booted with zeroed words beside a retained key, and has logged no order since it
 **A bug of the fix**, found by the independent test in the field. A site with a new PLC and a new disk that commanded the PLC and booted again
 refused the override too. The site assumed lost records until its log showed an order. Only a `boot` record with `records_lost` counts now, which a
 new PLC, having no key, never causes: `AnOverrideOutlastsASecondBootWithANewPlcAndAnEmptyOrOldDisk`. So does one that could not be written yet:
-`ZeroedOrdersEndAnOverrideAlthoughTheBootRecordIsNotDurableYet`.
+`ZeroedOrdersEndAnOverrideAlthoughTheBootRecordIsNotDurableYet`. To count every unwritten one ended an override after a mere write
+error: `AWriteErrorAtABootEndsNoOverrideAtANewPlc`.
 
 **Tests.** `UnseenLatch.ZeroedOrdersEndAnOverrideAtAControllerWithAnEmptyOrOldDisk` and `UnseenLatch.AnEmptyDiskAloneEndsNoOverride`.

@@ -23,3 +23,5 @@ and that sample, and it expires before it arrives again, it is answered `expired
 
 Such an answer lacked the warning, and so said that the override had not acted. The warning is now left out only if the site's log covers the whole
 duration, has lost nothing, and has no receipt of the order: `OverrideEnds.OneThatNoSampleShowsMayHaveActed`.
+A loss counts by its key, since the independent test in the field hid one behind a wrong clock: `OneWhoseRecordsAreLostMayHaveActed*`. After a restart of the
+historian, any loss in the site's log counts.

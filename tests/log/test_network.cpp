@@ -79,7 +79,8 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
   if (!log) {
     return;
   }
-  const Sample sample{now_ms, now_ms, depth_m, {&actuator, 1}, {&total_ml, 1}, true, counter_offset_ms};
+  const Sample sample{now_ms - clock_lag_ms, now_ms, depth_m,          {&actuator, 1},
+                      {&total_ml, 1},        true,   counter_offset_ms};
   log->handle_sample(sample);
   uplink->restore_orders(sample);
   if (is_final) {

@@ -69,6 +69,7 @@ class TestSite final : public Platform {
   int64_t spill_ml = 0;            // For each sample.
   int64_t total_ml = 0;
   float depth_m = 0;
+  int64_t clock_lag_ms = 0;
   uint32_t counter_offset_ms = 0;
   SiteCondition condition;
   ActuatorReading actuator;

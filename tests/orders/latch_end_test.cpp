@@ -251,5 +251,20 @@ TEST_F(UnseenLatch, ZeroedOrdersEndAnOverrideAlthoughTheBootRecordIsNotDurableYe
   EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
 }
 
+TEST_F(UnseenLatch, AWriteErrorAtABootEndsNoOverrideAtANewPlc) {
+  target.command_probability = 1;
+  const uint32_t id = submit_order(kOverride, 86'400);
+  network.run_for(900);
+  target.is_cut_off = true;
+  target.actuator = {};
+  network.run_for(60);
+  target.disk.is_write_failing = true;
+  target.boot();
+  network.run_for(30);
+  target.disk.is_write_failing = target.is_cut_off = false;
+  network.run_for(3600);
+  EXPECT_TRUE(read_order_set(target.actuator).contains(id));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -219,5 +219,23 @@ TEST_F(OverrideEnds, OneThatNoSampleShowsMayHaveActed) {
   }
 }
 
+TEST_F(OverrideEnds, OneWhoseRecordsAreLostMayHaveActedAlthoughTheGapHasAnEarlierDate) {
+  network.run_for(7200);
+  Client client = start_client(kOverride);
+  repeat_submission(client);
+  ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
+  target.stop();
+  target.actuator = {};
+  target.disk = {};
+  network.run_for(3600);
+  for (const int64_t lag_ms : {7'200'000, 0}) {
+    target.clock_lag_ms = lag_ms;
+    target.boot();
+    network.run_for(60);
+  }
+  network.run_for(3600);
+  EXPECT_THAT(wait_for_final_answer(client).warning, HasSubstr("may have acted"));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -221,33 +221,15 @@ TEST_F(HeartbeatTest, QueuedReplicaWritesDoNotDelayAStop) {
   EXPECT_EQ(replica_reply_count, 100);
 }
 
-TEST_F(HeartbeatTest, RunningPumpsReturnToThePlcBeforeAFrozenLevelIsSuspect) {
-  for (const size_t pump_count : {1, 3}) {
-    medium.erase();
-    create_station(pump_count);
-    start_driven_pumps();
-    run_for(120s);
-    plc->frozen_level_m = 0.4F;
-    EXPECT_LE(measure_dry_run_s(), 45) << pump_count;
-    EXPECT_FALSE(run_until(600s, [&] { return count_running_pumps() > 0; }));
-    plc->frozen_level_m.reset();
-    plc->level_m = 0.4F;
-    EXPECT_TRUE(run_until(60s, [&] { return count_running_pumps() == pump_count; }));
-  }
-}
-
-TEST_F(HeartbeatTest, NoPumpIsStartedOnALevelThatHasFrozen) {
+TEST_F(HeartbeatTest, ALevelThatIsRefreshedOnceAMinuteKeepsAPumpRunning) {
   create_station();
-  plc->level_m = 0.4F;
-  store_override(0, 0);
-  boot_controller();
-  run_for(120s);
-  plc->frozen_level_m = 0.4F;
-  plc->level_m = kDryLevelM;
-  run_for(45s);
-  store_override(0, 1);
-  run_for(300s);
-  EXPECT_EQ(plc->pumps[0].start_count, 0);
+  start_driven_pumps();
+  for (int index = 0; index < 20; ++index) {
+    plc->frozen_level_m = index % 2 == 0 ? 0.4F : 0.41F;
+    run_for(60s);
+  }
+  EXPECT_EQ(plc->pumps[0].start_count, 1);
+  EXPECT_TRUE(plc->pumps[0].is_running);
 }
 
 }  // namespace

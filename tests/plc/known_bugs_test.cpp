@@ -26,6 +26,22 @@ TEST_F(KnownBugTest, WithoutTheCutOutAFrozenLevelKeepsAPumpRunningDryFor75Second
   EXPECT_LE(dry_run_s, 80);
 }
 
+// Any applied command restarts the watchdog, and a lockout must not wait.
+TEST_F(KnownBugTest, WithoutTheCutOutAnotherPumpsLockoutProlongsADryRunOnAFrozenLevel) {
+  create_station(2);
+  start_driven_pumps();
+  plc->frozen_level_m = plc->level_m;
+  plc->level_m = kDryLevelM;
+  run_for(55s);
+  plc->pumps[1].is_locked_out = true;
+  plc->pumps[1].status.orders = {{7}};
+  run_for(6s);
+  plc->pumps[1].is_locked_out = false;  // The controller latches it again.
+  const int64_t dry_run_s = 61 + measure_dry_run_s();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(dry_run_s, 80), "dry_run_s");
+  EXPECT_LE(dry_run_s, 140);
+}
+
 // P2 forbids a stop that is not durable, and P1 one that is over 10 s old.
 TEST_F(KnownBugTest, WithoutTheCutOutASlowDiskKeepsAPumpRunningDryUntilTheWatchdogExpires) {
   create_station();

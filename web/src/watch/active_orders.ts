@@ -15,7 +15,8 @@ const OBSTACLE_EXPLANATIONS = new Map(
     stuck_actuator: "An actuator at this site is stuck.",
     suspect_sensor: "The level sensor is suspect, so the controller sends no command.",
     shadow_mode: "The site is in shadow mode, so it sends no command.",
-    flood_level: "The level is near its limit, so the site lets all water pass until it falls.",
+    flood_level:
+      "The level reached its limit, so the site lets water pass until it has fallen and the drive has rested. A new override skips the rest.",
     pump_protection:
       "Pump protection ranks above it: the well is dry, or the pump must finish its minimum run or rest, or it has used its starts for this hour.",
   }),

@@ -28,19 +28,19 @@ EventLog::EventLog(const SiteConfig& config, Arena& arena, Disk& disk, uint32_t 
 
 void EventLog::open(const Sample& sample) {
   is_recovered_ = is_recovered_ || recover();
+  // The I/O module is not on the disk, so its keys expose a rollback. A command may have reached it from a
+  // cycle that did not live to store the synced key.
+  has_lost_records_ = ring_.synced_key_at_boot > get_last_key() ||
+                      std::ranges::any_of(sample.actuators, [&](const ActuatorReading& actuator) {
+                        return actuator.last_key > get_last_key();
+                      });
   std::optional<LogSlot> last_slot;
   if (!is_recovered_ || get_free_count() == 0 ||
       (closes_at_final_record_ && !read_slot(ring_.end_position - 1, last_slot))) {
     return;
   }
-  // The I/O module is not on the disk, so its keys expose a rollback. A command may have reached it from a
-  // cycle that did not live to store the synced key.
-  const bool has_lost_records = ring_.synced_key_at_boot > get_last_key() ||
-                                std::ranges::any_of(sample.actuators, [&](const ActuatorReading& actuator) {
-                                  return actuator.last_key > get_last_key();
-                                });
   is_open_ = true;
-  if (!has_lost_records && last_slot && last_slot->record.kind == RecordKind::kFinal) {
+  if (!has_lost_records_ && last_slot && last_slot->record.kind == RecordKind::kFinal) {
     has_final_record_ = true;
     ring_.receipt_key = ring_.released_checkpoint.read_key(ring_.disk);
     return;
@@ -48,7 +48,7 @@ void EventLog::open(const Sample& sample) {
   append({{},
           sample.time_ms,
           RecordKind::kBoot,
-          has_lost_records,
+          has_lost_records_,
           0,
           ring_.meter_fingerprint,
           pack_key(get_last_key())});

@@ -55,6 +55,8 @@ class EventLog {
   bool is_healthy() const { return is_open_ && !has_failed_ && !is_full_; }
   // The ring can be read. A full ring is recovered and uploaded before it has space for the boot record.
   bool is_recovered() const { return is_recovered_; }
+  // The `detail` of this boot's kBoot record, from when the ring is_recovered.
+  bool has_lost_records() const { return has_lost_records_; }
   // Every record is acknowledged.
   bool is_drained() const { return is_open_ && get_backlog_count() == 0; }
   uint32_t get_backlog_count() const {
@@ -138,6 +140,7 @@ class EventLog {
   RecordKey last_key_;
   bool is_open_ = false;  // The boot record has been appended.
   bool is_recovered_ = false;
+  bool has_lost_records_ = false;
   bool has_failed_ = false;
   bool is_full_ = false;
   bool has_final_record_ = false;

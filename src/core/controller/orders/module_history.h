@@ -15,7 +15,7 @@ class ModuleHistory {
  public:
   // For each kBoot record in the log and each other record of the actuator, oldest first.
   void recall_record(const Record& record);
-  // For a boot whose own kBoot record is not durable yet, and may report lost records.
+  // For a boot whose own kBoot record reports lost records, and may not be durable yet.
   void assume_lost_records() { may_have_missed_latch_ = true; }
   // For the first sample of a boot.
   void recall_site_latch_end(const Sample& sample, uint8_t actuator_index);

@@ -82,7 +82,7 @@ void OrderBook::recall_reports(const EventLog& log) {
       }
     }
   }
-  if (log.get_last_key().epoch != epoch_) {
+  if (log.has_lost_records()) {
     for (Actuator& actuator : actuators_) {
       actuator.history.assume_lost_records();
     }

@@ -42,11 +42,12 @@ bool was_taken_over(const EventLog& log, const ActuatorReading& reading) {
                                  : reason == Reason::kMesh || reason == Reason::kOverride;
 }
 
-// Whether a driven pump would still run after the runs of `ending_mask` have ended.
-bool leaves_pump_running(const SiteConfig& config, const Sample& sample, ActuatorMask ending_mask) {
+// Whether a driven pump would still run after `request` for the actuator at `actuator_index`.
+bool leaves_pump_running(const SiteConfig& config, const Sample& sample, size_t actuator_index,
+                         const Request& request) {
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
-    const bool is_run_ending = (ending_mask >> index & 1U) != 0;
+    const bool is_run_ending = index == actuator_index && (request.is_for_hardware || request.setting == 0);
     if (config.actuators[index].limits.kind == ActuatorKind::kPump && reading.is_driven &&
         !reading.is_locked_out && is_pump_running(reading) && !is_run_ending) {
       return true;
@@ -165,14 +166,8 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
   ActuatorStatus status{.has_taken_over = !actuators_.front().monitor.is_unknown_command_pending()};
   std::array<Request, kMaxActuators> requests;
   bool needs_heartbeat = false;
-  ActuatorMask ending_mask = 0;  // The pumps whose driven run this decision ends on a frozen level.
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     requests[index] = make_request(index, proposal, basis);
-    const bool is_returned = needs_own_floats(index, requests[index], basis);
-    requests[index].is_for_hardware |= is_returned;
-    const bool is_stopped = basis.is_probably_frozen && !requests[index].is_for_hardware &&
-                            requests[index].setting == 0 && guard_.can_return(index, sample);
-    ending_mask |= is_returned || is_stopped ? 1U << index : 0;
     const ActuatorReading& reading = sample.actuators[index];
     needs_heartbeat |= reading.is_driven && !reading.is_locked_out && !requests[index].is_for_hardware;
   }
@@ -200,9 +195,7 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
     actuator.is_urgent = sets_latch(request, reading) ||
                          (basis.is_plausible && !reading.is_locked_out &&
                           ((unresponsive >> index & 1U) != 0 || guard_.is_outside_limits(index, sample)));
-    const ActuatorMask own_mask = request.is_for_hardware || request.setting == 0 ? 1U << index : 0;
-    const bool may_run_dry =
-        basis.is_sticking && leaves_pump_running(config_, sample, ending_mask | own_mask);
+    const bool may_run_dry = basis.is_sticking && leaves_pump_running(config_, sample, index, request);
     // Any applied command, an order too, would restart the watchdog that an unguarded actuator needs to
     // expire.
     if ((unresponsive != 0 || is_driving_blind || may_run_dry) && !actuator.is_urgent) {
@@ -262,16 +255,6 @@ void CommandIssuer::abandon_lockout(uint8_t index, const Request& request, const
                                     Outcome::kNotApplied, reading.position));
     actuator.lockout_attempt = LockoutAttempt::kNone;
   }
-}
-
-// A pump that is to run on a frozen level may run dry, so it does not wait for the watchdog.
-bool CommandIssuer::needs_own_floats(uint8_t index, const Request& request,
-                                     const DecisionBasis& basis) const {
-  const ActuatorConfig& actuator = config_.actuators[index];
-  const ActuatorReading& reading = basis.sample.actuators[index];
-  return basis.is_probably_frozen && basis.is_plausible && actuator.limits.kind == ActuatorKind::kPump &&
-         actuator.stop_depth_m > 0 && request.setting > 0 &&
-         (!reading.is_driven || (reading.supports_return && guard_.can_return(index, basis.sample)));
 }
 
 // A module without the return command gives an actuator back only when its watchdog expires. That frees all

@@ -28,8 +28,7 @@ struct DecisionBasis {
   Instant sampled_at;
   Duration sample_age;
   bool is_plausible;
-  bool is_sticking;  // See SensorMonitor, as for the next.
-  bool is_probably_frozen;
+  bool is_sticking;  // See SensorMonitor.
   const MeshView& view;
 };
 
@@ -112,7 +111,6 @@ class CommandIssuer {
                        const DecisionBasis& basis);
   // Logs the outcome of a failed LockoutAttempt that `request` does not repeat.
   void abandon_lockout(uint8_t index, const Request& request, const Sample& sample);
-  bool needs_own_floats(uint8_t index, const Request& request, const DecisionBasis& basis) const;
   bool needs_watchdog(const Sample& sample, std::span<const Request> requests) const;
   ActuatorMask find_unresponsive_actuators(const Sample& sample) const;
   // `amount` is that of the record: the packed CommandBasis, or the id of the order.

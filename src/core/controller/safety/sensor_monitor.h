@@ -91,9 +91,6 @@ class SensorMonitor {
   SpikeFilter& get_spike_filter() { return spike_filter_; }
   // The last reading was implausible only as an unconfirmed jump, which a true surge can be.
   bool is_jumping() const { return is_jumping_; }
-  // Enough evidence for a step that costs little if it is wrong: a still level does this once in 10^6
-  // samples.
-  bool is_probably_frozen() const { return can_detect_stuck_ && repeat_count_ >= get_max_repeat_count() / 2; }
   bool is_stuck_at_zero() const {
     return can_detect_stuck_ && previous_m_ == 0 && repeat_count_ >= kMaxZeroRepeatCount;
   }

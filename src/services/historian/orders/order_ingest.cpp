@@ -85,16 +85,15 @@ bool OrderQueue::may_have_acted(const StoredOrder& order, RecordKey stored_key) 
   if (key == expiry_keys_.end() || key->second > stored_key) {
     return true;
   }
-  const auto clock = site_clocks_.find(order.site);
-  const int64_t start_ms =
-      order.submitted_ms + (clock != site_clocks_.end() ? std::min<int64_t>(0, clock->second.offset_ms) : 0);
+  const auto start = submission_keys_.find(key->first);
+  const RecordKey start_key = start != submission_keys_.end() ? start->second : RecordKey{};
   const auto is_receipt_or_loss = [&](const RecordRow& row) {
     const Record& record = row.stored.record;
     if (record.kind == RecordKind::kOrder && !row.is_damaged()) {
       return get_low_half(record.amount) == order.id;
     }
-    const bool is_intact_boot = record.kind == RecordKind::kBoot && record.detail == 0 && record.amount != 0;
-    return !is_intact_boot && record.time_ms > start_ms;
+    const bool is_intact_boot = record.kind == RecordKind::kBoot && record.detail == 0;
+    return !is_intact_boot && record.key > start_key;
   };
   constexpr uint32_t kKindBits = 1U << static_cast<int>(RecordKind::kOrder) |
                                  1U << static_cast<int>(RecordKind::kBoot) |

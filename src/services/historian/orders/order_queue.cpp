@@ -163,6 +163,12 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
     return std::nullopt;
   }
   Transaction transaction(database_);
+  if (request.action == OrderAction::kOverride) {
+    constexpr uint32_t kAllKindBits = (2U << static_cast<int>(kLastRecordKind)) - 1;
+    for (const RecordRow& row : database_.get_records().read_newest_rows(actuator.site, 1, kAllKindBits)) {
+      submission_keys_[{actuator, orders.back().id}] = row.is_damaged() ? RecordKey{} : row.stored.record.key;
+    }
+  }
   for (StoredOrder& order : orders) {
     order.sequence = entry.get_last_sequence() + 1;
     add_new_order(order, given_ms);

@@ -138,6 +138,8 @@ class OrderQueue {
   std::map<std::pair<SiteIndex, OrderReference>, int64_t> restored_expiries_ms_;
   std::map<OrderReference, int64_t> latch_found_times_ms_;  // Of each lockout that a report showed first.
   std::map<SiteIndex, SiteClock> site_clocks_;
+  // Of each override that is_new: the end of its site's stored log at its submission.
+  std::map<OrderReference, RecordKey> submission_keys_;
   // Of each unacknowledged override: the first known end of its site's log after its expiry.
   std::map<OrderReference, RecordKey> expiry_keys_;
   // Of each release by name that was given after this boot, and so follows all that it restores.
