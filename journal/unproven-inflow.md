@@ -11,10 +11,4 @@
 **Cost.** A true sudden surge backs a release 20 s later. Openings for the flood level do not wait.
 In `steep-gates-drain-too-far`, the known overflow of stored water now shows on SWMM, with 18 m3, and is an expected failure. On the native plant it showed with 4 of 10 radio seeds before, and 1 after.
 
-**Open.** Each of these is an expected failure, `KnownBugs.ExcessRelease*`. No cause is confirmed.
-
-| run | what the trace shows |
-| --- | --- |
-| `--orders` seed 70002122 | A gate with a stroke of 180 s is still closing 9 minutes after its last draw. The audit probably rejects the last draws, for too little runoff. |
-| seed 71003596 | A site 1 m above its full depth releases 107 L/s on a holding of 39, with no exempt flow. |
-| `tide-at-a-full-overflow` | The pool's area falls from 1,154 to 262 m2 just under the crest. The site's table has 16 steps and the audit's 12, so they probably derive different inflows. |
+[Three later failures](unproven-exemptions.md) had other causes.

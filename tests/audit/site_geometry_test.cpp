@@ -117,6 +117,16 @@ TEST(SiteGeometry, APoolInASlopingPipeHoldsWhatThePlantStores) {
   EXPECT_NEAR(measure_pool_m3(city, depth_m), stored_m3, 0.03 * stored_m3);
 }
 
+// The volume at a full depth is computed without interpolation, so two full depths give the exact area.
+TEST(SiteGeometry, TheTableResolvesTheAreaUnderTheFullDepth) {
+  const City city = make_two_gates("");
+  const std::vector<double> volumes_m3 =
+      NetworkGeometry(city).measure_site(city.sites.front(), 1.5).pool_volumes_m3;
+  const double step_m = 1.5 / static_cast<double>(volumes_m3.size() - 1);
+  const double expected_m2 = (measure_pool_m3(city, 1.5) - measure_pool_m3(city, 1.49)) / 0.01;
+  EXPECT_NEAR((volumes_m3.back() - volumes_m3.rbegin()[1]) / step_m, expected_m2, 0.002 * expected_m2);
+}
+
 TEST(SiteGeometry, APoolEndsAtAnotherActuatorSiteDespiteABypass) {
   const City bypassed = make_two_gates(
       "[WEIRS]\nBYPASS TANK CHAMBER TRANSVERSE 0.2 1.84\n[XSECTIONS]\nBYPASS RECT_OPEN 1 3 0 0\n");

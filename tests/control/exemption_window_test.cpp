@@ -87,5 +87,33 @@ TEST_F(ExemptionWindowTest, P4TheFlowOfDrownedGatesBacksNoLaterRelease) {
   EXPECT_EQ(get_backed_flow_m3s(), kShareM3s);
 }
 
+// The well has a crest at 2 m, and its level is between that and the band of its safety limit.
+TEST(ExemptionWindow, P4APumpRunAboveACrestIsNotBackedOnceTheOutletIsOverItsLimit) {
+  const std::array pumps{make_pump(0.5F)};
+  SiteConfig config = make_tank_config(pumps);
+  config.reach.full_depth_m = 2;
+  const ReachConstants reach(config);
+  std::array readings{ActuatorReading{.position = 1, .target = 1}};
+  Sample sample{.depth_m = 2.2F, .actuators = readings};
+  const ReachState state{.depth_m = sample.depth_m};
+  InflowMeter meter;
+  ExemptionWindow window(config, 1);
+  const auto record_run = [&](const HoldLevel& hold, float outlet_depth_m) {
+    readings[0].downstream_depth_m = outlet_depth_m;
+    const ReleasePlan plan{.hold = &hold, .allocation_m3s = kShareM3s, .inflow_m3s = 1};
+    for (int index = 0; index < 60; ++index) {
+      sample.time_ms += kActionPeriod.count();
+      const DriveInput input{reach, sample, state, plan, 10, false};
+      meter.update(input, 0.5F);
+      window.record_release(input, {.flow_m3s = 0.5F, .is_pumping = true}, meter);
+    }
+  };
+  record_run(reach.full, 0);
+  EXPECT_NEAR(window.get_backed_flow_m3s(), 0.5F, 0.01F);
+  record_run(reach.limit, config.reach.max_outlet_depth_m + 0.1F);
+  EXPECT_EQ(window.get_backed_flow_m3s(), kShareM3s);
+  EXPECT_FALSE(window.was_full());
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -87,6 +87,14 @@ TEST_F(GateWearReplayTest, OutlastsAStepOfTheClock) {
   }
 }
 
+TEST_F(GateWearReplayTest, AStuckGateWasNotReopenedAfterEachCommand) {
+  for (int64_t minute = 0; minute < 10; ++minute) {
+    log_command(minute, 0.1F);
+    log_record(make_outcome_record(minute * kMinuteMs + 5000, 0, {}, Outcome::kApplied, 0.5F));
+  }
+  EXPECT_TRUE(restore_wear(15, 0.5F).is_rested());
+}
+
 TEST_F(GateWearReplayTest, CountsOpeningsByTheHardware) {
   log_command(0, 0.2F);
   log_command(5, 0.2F, Reason::kHardware);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/test_tank.h"
@@ -106,6 +107,16 @@ TEST(PumpDriver, ARunWhoseStartFloodedTheOutletDrainsTheWell) {
   EXPECT_NEAR(run_once(kRimM, 1), 0.4, 0.1);
   EXPECT_NEAR(run_once(kRimM - 0.1F, 1), 2.2, 0.2);
   EXPECT_NEAR(run_once(kRimM, kRimM), 2.2, 0.2);
+}
+
+TEST(PumpDriverKnownBugs, AWellDemandsNoFlowForTheVolumeUnderItsStartDepth) {
+  TestTank tank({make_pump(0.4F)});
+  tank.depth_m = 0.6F;
+  tank.set_downstream_state(kShareM3s, 0);
+  tank.run(3600, 0);
+  const float demand_m3s = tank.get_publication().flows.demand.interpolate(kHoldingPressure);
+  ASSERT_LT(demand_m3s, 0.025F);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(demand_m3s, 0.005F), "demand_m3s");
 }
 
 }  // namespace

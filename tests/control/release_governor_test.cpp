@@ -105,5 +105,42 @@ TEST(GateGroup, P4OpenGatesAreMeteredUnderADryWeatherDepthOfBackwater) {
 
 TEST(GateGroup, P4AThrottleThatIsSubmergedInDryWeatherIsMetered) { expect_open_gate_metered(1.5F, 1); }
 
+class GateGroupTest : public testing::Test {
+ protected:
+  // Valid until the next call.
+  GateGroup make_group(float depth_m, ActuatorMask mask) {
+    sample_.depth_m = state_.depth_m = depth_m;
+    return {input_, mask};
+  }
+
+  std::array<ActuatorConfig, 2> gates{make_gate(), make_gate()};
+  std::array<ActuatorReading, 2> readings{};
+
+ private:
+  SiteConfig config_ = make_tank_config(gates);
+  ReachConstants reach_{config_};
+  Sample sample_{.actuators = readings};
+  ReachState state_;
+  ReleasePlan plan_{.hold = &reach_.full};
+  DriveInput input_{reach_, sample_, state_, plan_, 10, false};
+};
+
+TEST_F(GateGroupTest, P4GatesAreBackedUpOnlyIfNoneDischarges) {
+  readings[0].downstream_depth_m = 3.5F;
+  EXPECT_FALSE(make_group(1, 0b11).is_backed_up());
+  readings[1].downstream_depth_m = 3.5F;
+  EXPECT_TRUE(make_group(1, 0b11).is_backed_up());
+}
+
+TEST_F(GateGroupTest, P4EachGateIsMeteredAtItsOwnPosition) {
+  readings[1].position = 0.5F;
+  EXPECT_FLOAT_EQ(make_group(2, 0b11).get_present_flow_m3s(), gates[1].rating.compute_flow_m3s(0.5F, 2, 0));
+}
+
+TEST_F(GateGroupTest, P4AnOpenGateUnderAWaiverPassesTheDryWeatherFlowAtItsDepth) {
+  readings[0] = {.position = 1, .target = 1};
+  EXPECT_FLOAT_EQ(make_group(0.1F, 1).get_present_flow_m3s(), 0.02F);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

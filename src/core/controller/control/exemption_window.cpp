@@ -19,6 +19,14 @@ constexpr float kGainFraction = 0.85F;
 // A larger step of the level between two decisions may be a run of spikes.
 constexpr float kMaxStepM = 1;
 
+// Under the band of the safety limit, P4 exempts a site with a lower crest only while the node downstream is
+// under its own limit.
+bool is_crest_exemption_blocked(const DriveInput& input) {
+  const ReachConfig& config = input.reach.config.reach;
+  return config.full_depth_m < input.reach.limit.band_depth_m &&
+         input.sample.actuators[0].downstream_depth_m >= config.max_outlet_depth_m;
+}
+
 }  // namespace
 
 ExemptionWindow::ExemptionWindow(const SiteConfig& config, ActuatorMask actuators) {
@@ -114,8 +122,8 @@ void ExemptionWindow::add_slot(const DriveInput& input, const Slot& slot, float 
                           reach.brim_volume_m3 - minute.volume_m3 + kLevelNoiseFactor * noise_m3 <
                               kGainFraction * (exempt_m3s - minute.allocation_m3s) * opening_delay_s_;
   // A run that began in the band stays exempt until a minute has no inflow, in whichever alignment.
-  const bool is_pumping_down =
-      is_pumping && minute.is_metered && exempt_m3s > 0 && (is_in_band || was_pumping_down_);
+  const bool is_pumping_down = is_pumping && minute.is_metered && exempt_m3s > 0 &&
+                               (is_in_band || (was_pumping_down_ && !is_crest_exemption_blocked(input)));
   was_pumping_down_ = is_pumping_down;
   const bool is_full = is_in_band || is_filling || is_pumping_down;
 

@@ -22,16 +22,14 @@ class GateGroup {
   GateGroup(const DriveInput& input, ActuatorMask gates)
       : input_(input),
         gates_(gates),
-        first_(input.sample.actuators[std::countr_zero(gates)]),
         fastest_(input.sample.actuators[find_fastest_gate(input.reach.config, gates)]),
-        rating_(input.reach.config.actuators[std::countr_zero(gates)].rating),
-        tailwater_m_(first_.downstream_depth_m - input.state.outlet_swing_m + rating_.downstream_invert_m),
+        lowest_index_(find_lowest_outlet_index()),
+        rating_(input.reach.config.actuators[lowest_index_].rating),
+        tailwater_m_(compute_tailwater_m(lowest_index_)),
         resolution_m_(std::max(kResolutionNoiseFactor * input.reach.config.sensor_noise_m, kMinResolutionM)) {
-    float max_position = 0;
-    visit_actuators(gates, [&](size_t index) {
-      max_position = std::max(max_position, input.sample.actuators[index].position);
-    });
-    present_m3s_ = is_resting() ? estimate_open_flow_m3s() : compute_flow_m3s(max_position);
+    present_m3s_ = is_resting() ? estimate_open_flow_m3s()
+                                : sum_flows_m3s(input.state.depth_m,
+                                                [](const ActuatorReading& gate) { return gate.position; });
   }
 
   // The fastest gate stands for all.
@@ -44,8 +42,8 @@ class GateGroup {
   // The estimated head loss is raised to what the sensors resolve, so the true flow is no higher.
   // The level is the present one, or `min_depth_m` if that is higher.
   float compute_flow_m3s(float setting, float min_depth_m = 0) const {
-    return sum_flows_m3s(setting,
-                         std::max({input_.state.depth_m, tailwater_m_ + resolution_m_, min_depth_m}));
+    return sum_flows_m3s(std::max(input_.state.depth_m, min_depth_m),
+                         [=](const ActuatorReading&) { return setting; });
   }
 
   // Open gates lose too little head to show a small flow, but the depth shows it. The flow grows with about
@@ -65,7 +63,9 @@ class GateGroup {
     // the power 1.5.
     const bool has_waiver = input_.plan.allocation_m3s < convert_to_m3s(input_.reach.config.share_mlps);
     const float flow_m3s =
-        root * (has_waiver ? std::sqrt(config.outflows_m3s.interpolate(input_.state.depth_m)) : root);
+        has_waiver ? std::max(root * std::sqrt(config.outflows_m3s.interpolate(input_.state.depth_m)),
+                              estimate_dry_flow_m3s())
+                   : root * root;
     return std::min(std::max(flow_m3s, is_wet ? input_.state.outflow_m3s : 0), compute_flow_m3s(1));
   }
 
@@ -82,13 +82,12 @@ class GateGroup {
     if (flow_m3s <= 0) {
       return 0;
     }
-    const float depth_m = std::max(
-        {input_.state.depth_m, tailwater_m_ + resolution_m_, rating_.crest_m + kMinHeadM, min_depth_m});
+    const float depth_m = std::max(rating_.crest_m + kMinHeadM, min_depth_m);
     float low = 0;
     float high = 1;
     for (int step = 0; step < kBisectionCount; ++step) {
       const float middle = (low + high) / 2;
-      (sum_flows_m3s(middle, depth_m) < flow_m3s ? low : high) = middle;
+      (compute_flow_m3s(middle, depth_m) < flow_m3s ? low : high) = middle;
     }
     return high;
   }
@@ -98,9 +97,9 @@ class GateGroup {
     return input_.state.depth_m > tailwater_m_ + kMinHeadM || tailwater_m_ < rating_.crest_m;
   }
 
-  // Water would enter the reach through the gates.
+  // Water would enter the reach through the gates, and leave through none.
   bool is_backed_up() const {
-    return first_.downstream_depth_m > kMinHeadM &&
+    return input_.sample.actuators[lowest_index_].downstream_depth_m > kMinHeadM &&
            tailwater_m_ > std::max(input_.state.depth_m, rating_.crest_m) + 2 * resolution_m_;
   }
 
@@ -124,17 +123,51 @@ class GateGroup {
   static constexpr float kMinResolutionM = 0.005F;
   static constexpr int kBisectionCount = 14;
 
-  float sum_flows_m3s(float setting, float depth_m) const {
-    return sum_rated_flows_m3s(input_.reach, input_.sample, gates_, depth_m, input_.state.outlet_swing_m,
-                               [=](const ActuatorReading&) { return setting; });
+  // Above the invert of the site's node.
+  float compute_tailwater_m(size_t index) const {
+    return input_.sample.actuators[index].downstream_depth_m - input_.state.outlet_swing_m +
+           input_.reach.config.actuators[index].rating.downstream_invert_m;
+  }
+
+  // The gate that discharges from the lowest level of the reach.
+  size_t find_lowest_outlet_index() const {
+    const auto compute_onset_m = [&](size_t index) {
+      return std::max(compute_tailwater_m(index), input_.reach.config.actuators[index].rating.crest_m);
+    };
+    size_t lowest_index = std::countr_zero(gates_);
+    visit_actuators(gates_ & (gates_ - 1), [&](size_t index) {
+      lowest_index = compute_onset_m(index) < compute_onset_m(lowest_index) ? index : lowest_index;
+    });
+    return lowest_index;
+  }
+
+  // Each gate has its own tailwater, and loses at least `resolution_m_` of head.
+  float sum_flows_m3s(float depth_m, const auto& get_setting) const {
+    float flow_m3s = 0;
+    visit_actuators(gates_, [&](size_t index) {
+      flow_m3s += sum_rated_flows_m3s(input_.reach, input_.sample, 1U << index,
+                                      std::max(depth_m, compute_tailwater_m(index) + resolution_m_),
+                                      input_.state.outlet_swing_m, get_setting);
+    });
+    return flow_m3s;
+  }
+
+  // The first interval of ReachConfig::outflows_m3s can be several times the dry-weather depth, so this
+  // scales the commissioned dry-weather flow instead.
+  float estimate_dry_flow_m3s() const {
+    const ReachConfig& config = input_.reach.config.reach;
+    const float dry_head_m = config.low_depth_m.value_or(config.dry_depth_m) - rating_.crest_m;
+    const float head_fraction = std::clamp(
+        (input_.state.depth_m - rating_.crest_m) / std::max(dry_head_m, resolution_m_), 0.0F, 1.0F);
+    return config.dry_flow_m3s * head_fraction * std::sqrt(head_fraction);
   }
 
   const DriveInput& input_;
   ActuatorMask gates_;
-  const ActuatorReading& first_;
   const ActuatorReading& fastest_;
+  size_t lowest_index_;  // `rating_` and `tailwater_m_` are of this gate.
   const Rating& rating_;
-  float tailwater_m_;  // Above the invert of the site's node.
+  float tailwater_m_;
   float resolution_m_;
   float present_m3s_;
 };
