@@ -1,5 +1,7 @@
 // P1: a boot never takes a failed read of its disk for state that was not stored.
 
+#include <gtest/gtest-spi.h>
+
 #include "core/controller/event_log/disk_layout.h"
 #include "plc/station_fixture.h"
 
@@ -117,6 +119,18 @@ TEST_F(FailedReadTest, ABadSectorInTheSpoolOrTheUnusedRingStopsNoControl) {
     run_with_reboots(60s);
     EXPECT_TRUE(plc->pumps[0].is_locked_out) << is_in_spool;
   }
+}
+
+// An expected failure: the uplink starts only once the log is recovered.
+TEST_F(FailedReadTest, ASiteWithABadSectorAmongItsRecordsStillReports) {
+  start_station();
+  fail_sector(get_log_offset(config.log));
+  uplink_frame_count = 0;
+  run_with_reboots(600s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(uplink_frame_count, 0), "uplink_frame_count");
+  is_read_failing = nullptr;
+  run_for(600s);
+  EXPECT_GT(uplink_frame_count, 0);
 }
 
 }  // namespace
