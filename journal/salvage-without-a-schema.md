@@ -10,7 +10,7 @@
 **Fix.** `PageFile` decodes the pages itself, with the committed frames of the `-wal`. A page belongs to the one tree that leads to it. A page that no tree
 or two trees lead to goes to the one table whose column types its rows have, and the rows' checksums are verified as before. A row without a checksum is left out if the cell after it is invalid.
 The rows also overrule a damaged
-schema version. A `StoreAccessError` ends a restore that has no `--skip-damaged`.
+schema version. A column that has lost its primary key counts as damage: it had cost 73 records without a warning. A `StoreAccessError` ends a restore that has no `--skip-damaged`.
 
 **Test.** `DamagedStore.*` and `StoreMove.ItTriesAgainAfterAFailedRead`.
 

@@ -19,6 +19,7 @@
 #include "services/historian/database.h"
 #include "services/historian/postgres/postgres_session.h"
 #include "services/historian/restore.h"
+#include "services/historian/store_move.h"
 #include "store/test_historian.h"
 
 namespace stormmesh::test {
@@ -49,6 +50,20 @@ void load_postgres_dump(const char* commit, const PostgresServer& server) {
   postgres::Session(server.get_uri(), StoreAccess::kReadWrite).execute({dump.begin(), dump.end()});
 }
 
+void expect_complete_move(const PostgresServer& server, const Catalogue& catalogue) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "new.sqlite";
+  std::vector<std::string> warnings;
+  EXPECT_TRUE(carry_over_history(server.get_uri(), path, catalogue,
+                                 derive_historian_keys({}, catalogue.size()), warnings));
+  EXPECT_THAT(warnings, testing::IsEmpty());
+  const postgres::Result source =
+      postgres::Session(server.get_uri(), StoreAccess::kReadOnly)
+          .query("SELECT count(*), (SELECT version FROM stormmesh_schema) FROM record_rows", {});
+  EXPECT_EQ(Database(path, StoreAccess::kReadOnly).get_records().count_records(), source.get_integer(0, 0));
+  EXPECT_LT(source.get_integer(0, 1), kSchemaVersion);
+}
+
 void migrate_postgres_store(const PostgresServer& server) {
   EXPECT_THAT([&] { HistorianReader{server.get_uri()}; },
               testing::ThrowsMessage<InputError>(testing::HasSubstr("upgrade the historian")));
@@ -59,6 +74,7 @@ void migrate_postgres_store(const PostgresServer& server) {
       database.get_connection().create_schema();
       return read_stored_catalogue(database);
     }();
+    expect_complete_move(server, catalogue);
     Historian historian(server.get_uri(), catalogue,
                         {.keys = derive_historian_keys({}, catalogue.size()),
                          .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}});

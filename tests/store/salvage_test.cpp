@@ -117,6 +117,14 @@ TEST_F(DamagedStore, AFlippedBitInTheHeaderOrTheSchemaCostsNoRow) {
   }
 }
 
+TEST_F(DamagedStore, ASchemaThatHasLostAPrimaryKeyCostsNoRow) {
+  copy_with_damage(0, "");
+  run_sql(path,
+          "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, ' PRIMARY', '0PRIMARY') "
+          "WHERE name = 'runs'");
+  expect_restored_rows();
+}
+
 // An entry of the index has the types of a level without a checksum.
 TEST_F(DamagedStore, ARootPageOfAnotherTreeAddsNoLevel) {
   copy_with_damage(0, "");

@@ -83,6 +83,33 @@ TEST_F(StoreMove, ItTriesAgainAfterAFailedRead) {
   EXPECT_EQ(count_records_after_move(), 5);
 }
 
+TEST_F(StoreMove, ItCopiesALevelFromAClockThatIsDaysBehind) {
+  for (const fs::path& path : {old_path, new_path}) {
+    run_sql(path, "UPDATE heartbeat SET time_ms = 1000000000");
+  }
+  Database source(old_path, StoreAccess::kReadWrite);
+  LevelTable(source).insert_row({1, 1000, 1500});
+  EXPECT_EQ(count_records_after_move(), 5);
+  Database target(new_path, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(target, "SELECT count(*) FROM levels"), 1);
+}
+
+TEST_F(StoreMove, ADamagedRowInPostgresCostsOnlyItself) {
+  const PostgresServer server;
+  TestHistorian{server.get_uri()}.commit_readings(1, 5);
+  Database source(server.get_uri(), StoreAccess::kReadWrite);
+  for (const int64_t time_ms : {1000, 2000, 3000}) {
+    LevelTable(source).insert_row({1, time_ms, 1500});
+  }
+  source.execute("UPDATE level_rows SET depth_mm = 1501 WHERE time_ms = 2000");
+  std::vector<std::string> warnings;
+  EXPECT_TRUE(carry_over_history(server.get_uri(), new_path, settings.catalogue, settings.keys, warnings));
+  EXPECT_THAT(warnings, testing::ElementsAre(testing::HasSubstr("`level_rows` were left out")));
+  EXPECT_EQ(read_all_records(new_path).size(), 5);
+  Database target(new_path, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(target, "SELECT count(*) FROM levels"), 2);
+}
+
 TEST_F(StoreMove, ItCopiesNoRowWhoseEndHasBeenZeroed) {
   {
     Database database(old_path, StoreAccess::kReadWrite);

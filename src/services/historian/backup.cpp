@@ -25,7 +25,7 @@ void check_replaceable(const fs::path& path, Database& snapshot, const VerifiedB
   std::optional<std::string_view> table;
   try {
     Database previous(path, StoreAccess::kReadOnly);
-    hide_damaged_rows(previous);
+    hide_damaged_rows(previous, true);
     check_tables(previous.get_connection());
     check_catalogue(previous, read_stored_catalogue(snapshot));
     check_same_history(previous, snapshot);

@@ -120,14 +120,14 @@ std::string format_row_condition(const CheckedTable& table, std::span<const Dama
   return fmt::format("({}) IN (VALUES {})", columns, fmt::join(tuples, ", "));
 }
 
-// SQLite resolves a name in the schema `temp` first.
-std::vector<std::string_view> hide_damaged_rows(Database& database) {
+// A temporary name takes precedence. PostgreSQL resolves a view's names before it exists, and SQLite after.
+std::vector<std::string_view> hide_damaged_rows(Database& database, bool is_sqlite) {
   std::vector<std::string_view> names;
   for (const CheckedTable& table : kTables) {
     if (const std::vector<DamagedRow> rows = find_damaged_rows(database, table);
         !rows.empty() && !table.is_catalogue()) {
-      database.execute(fmt::format("CREATE TEMP VIEW {0} AS SELECT * FROM main.{0} WHERE NOT {1}", table.name,
-                                   format_row_condition(table, rows)));
+      database.execute(fmt::format("CREATE TEMP VIEW {0} AS SELECT * FROM {2}{0} WHERE NOT {1}", table.name,
+                                   format_row_condition(table, rows), is_sqlite ? "main." : ""));
       names.push_back(table.name);
     }
   }

@@ -77,8 +77,8 @@ std::vector<DamagedRow> find_damaged_rows(Database& database, const CheckedTable
 // An SQL condition that selects `rows`. It uses no index, since a damaged key is not where an index has it.
 std::string format_row_condition(const CheckedTable& table, std::span<const DamagedRow> rows);
 
-// Makes this connection to an SQLite store read it without its damaged rows, except those of the catalogue.
+// Makes this connection read its store without its damaged rows, except those of the catalogue.
 // Returns the tables that have lost a row.
-std::vector<std::string_view> hide_damaged_rows(Database& database);
+std::vector<std::string_view> hide_damaged_rows(Database& database, bool is_sqlite);
 
 }  // namespace stormmesh

@@ -28,7 +28,7 @@ class StoreAccessError : public std::runtime_error {
 
 enum class StoreAccess : uint8_t {
   kReadOnly,
-  kSalvage,    // As kReadOnly, but an SQLite file may be damaged: call bypass_damaged_pages first.
+  kSalvage,    // As kReadOnly, but it may be outdated or damaged: call bypass_damaged_pages first.
   kStandby,    // As kReadOnly, but only to a PostgreSQL server that is a standby.
   kReadWrite,  // To an existing store, beside its historian.
   kHistorian,  // May create the store.

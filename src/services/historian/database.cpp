@@ -19,7 +19,7 @@ void throw_outdated_schema_error(const std::string& store_name, int64_t version)
 
 Database::Database(const StoreLocation& location, Access access) : location_(location) {
   if (const auto* uri = std::get_if<PostgresUri>(&location)) {
-    connection_ = postgres::open_connection(*uri, access == Access::kSalvage ? Access::kReadOnly : access);
+    connection_ = postgres::open_connection(*uri, access);
   } else {
     connection_ =
         std::make_unique<sqlite::SqliteConnection>(std::get<std::filesystem::path>(location), access);

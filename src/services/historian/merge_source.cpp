@@ -32,10 +32,9 @@ Database open_merge_source(const StoreLocation& location, const Catalogue& catal
   }
   // A reference that names this deployment is right, whatever the store holds.
   read_deployment_id(reference) ? check_same_history(store, reference) : check_same_history(reference, store);
-  if (std::holds_alternative<std::filesystem::path>(location)) {
-    for (const std::string_view table : hide_damaged_rows(store)) {
-      warnings.push_back(describe_omitted_rows(table));
-    }
+  for (const std::string_view table :
+       hide_damaged_rows(store, std::holds_alternative<std::filesystem::path>(location))) {
+    warnings.push_back(describe_omitted_rows(table));
   }
   return store;
 }

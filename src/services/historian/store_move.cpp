@@ -23,6 +23,14 @@ std::vector<StoreLocation> list_sources(const StoreLocation& location) {
   return sources;
 }
 
+// By a scan, because `count(*)` of years of levels can exceed PostgreSQL's reply timeout.
+int64_t count_levels_before(Database& database, int64_t time_ms) {
+  int64_t count = 0;
+  database.get_connection().scan_query(fmt::format("SELECT 1 FROM level_rows WHERE time_ms < {}", time_ms),
+                                       [&](const Row&) { ++count; });
+  return count;
+}
+
 void merge_tables(Database& source, Database& target) {
   Transaction transaction(target);
   merge_orders(source, target);
@@ -31,8 +39,11 @@ void merge_tables(Database& source, Database& target) {
   merge_conflicts(source, target);
   // Once the historian has run on `target`, its heartbeat no longer dates the backup.
   const int64_t target_ms = read_heartbeat_ms(target);
-  merge_levels(source, target,
-               target_ms <= read_heartbeat_ms(source) ? target_ms - kMaxStatusDelayMs : INT64_MIN);
+  const int64_t from_ms = target_ms - kMaxStatusDelayMs;
+  // A site's clock may be further behind than that.
+  const bool has_older_levels = target_ms <= read_heartbeat_ms(source) &&
+                                count_levels_before(source, from_ms) == count_levels_before(target, from_ms);
+  merge_levels(source, target, has_older_levels ? from_ms : INT64_MIN);
   transaction.commit();
 }
 

@@ -108,13 +108,18 @@ class PostgresCursor final : public Cursor {
 
 class PostgresConnection final : public Connection {
  public:
-  PostgresConnection(const PostgresUri& uri, StoreAccess access) : session_(uri, access) {
+  PostgresConnection(const PostgresUri& uri, StoreAccess access)
+      : session_(uri, access == StoreAccess::kSalvage ? StoreAccess::kReadOnly : access) {
     session_.execute(kSettings);
     session_.execute(kWaitForStandby);
     if (access >= StoreAccess::kHistorian) {
       session_.execute(kLockHistorian);
     } else if (const int64_t version = read_schema_version(session_); version == 0) {
       throw InputError(fmt::format("{}: no historian has written to this database", session_.get_name()));
+    } else if (access == StoreAccess::kSalvage) {
+      // It is never committed, so the store is unchanged, and a temporary view waits for no standby.
+      session_.execute("BEGIN");
+      migrate_schema(session_);
     } else if (version < kSchemaVersion) {
       throw_outdated_schema_error(get_name(), version);
     }

@@ -67,7 +67,7 @@ sqlite3_file* find_file(sqlite3* handle) {
 std::set<std::string> list_columns(Connection& connection) {
   std::set<std::string> columns;
   for (Statement query(connection,
-                       "SELECT tables.name || '.' || columns.name FROM sqlite_schema AS tables, "
+                       "SELECT tables.name || '.' || columns.name || ' ' || pk FROM sqlite_schema AS tables, "
                        "pragma_table_info(tables.name) AS columns WHERE tables.type = 'table'");
        query.step();) {
     columns.insert(query.get_text(0));
