@@ -132,3 +132,12 @@ def test_known_harm(tmp_path, name, changes, check, bound):
     assert values.keys() <= {check} and values.get(check, 0) <= bound, values
     if values:
         pytest.fail(str(values))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/wrong-gauges-break-p4.md")
+def test_p4_holds_under_a_drifting_gauge(tmp_path: Path) -> None:
+    drift = {"kind": "sensor_drift", "value": -1.0, "sites": ["INLET"], "start_s": 0, "duration_s": 7200}
+    values = find_failed_checks(tmp_path, "standard/20/2/heavy", drift)
+    assert values.keys() <= {"P4"} and values.get("P4", 0) <= 30, values
+    if values:
+        pytest.fail(str(values))
