@@ -1,5 +1,6 @@
 // P2: a move to another store keeps all that a restore would.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -122,6 +123,34 @@ TEST_F(StoreMove, ItCopiesNoRowWhoseEndHasBeenZeroed) {
   EXPECT_EQ(count_records_after_move(), 5);
   Database database(new_path, StoreAccess::kReadOnly);
   EXPECT_EQ(query_integer(database, "SELECT count(*) FROM levels"), 2);
+}
+
+using StoreKnownBugs = StoreMove;
+
+TEST_F(StoreKnownBugs, AnIncompleteMoveRaisesAnAlarm) {
+  remove_database(old_path);
+  HistorianServer server(
+      settings, {},
+      [] { return HistorianOptions{.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}}; },
+      [](const std::runtime_error& error) {
+        EXPECT_THAT(error.what(), testing::HasSubstr("not been copied"));
+      });
+  server.add_previous_store(old_path);
+  server.open_store(1000);
+  server.close_store(60'000);
+  EXPECT_EQ(server.get_previous_stores().size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_store_alarms(new_path), testing::Contains("missing_history")),
+                          "missing_history");
+}
+
+TEST_F(StoreKnownBugs, ADamagedLevelWithoutAChecksumIsLeftOut) {
+  constexpr int kDepthMm = 1500;
+  run_sql(old_path,
+          "INSERT INTO level_rows VALUES(1, 1000, -1, " + std::to_string(kDepthMm ^ 64) + ", NULL, 0)");
+  EXPECT_EQ(count_records_after_move(), 5);
+  Database target(new_path, StoreAccess::kReadOnly);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(query_integer(target, "SELECT sum(depth_mm) FROM level_rows"), 0),
+                          "1436");
 }
 
 }  // namespace
