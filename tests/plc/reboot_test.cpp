@@ -187,6 +187,20 @@ TEST_F(RebootTest, ARestoredJamEndsWhenTheGateMovesBySixPercent) {
   }
 }
 
+TEST_F(RebootTest, ARestoredJamNearTheTargetEndsWhenTheGateReachesIt) {
+  ActuatorReading reading{.position = 0.96F};
+  const Sample sample{.actuators = {&reading, 1}};
+  StuckStore store;
+  store.observe_sample(sample, 1);
+  store.store_positions(medium, sample);
+  store = {};
+  store.read_positions(medium);
+  EXPECT_EQ(store.observe_sample(sample, 0, /*gate_mask=*/1), 0);
+  reading.position = 1;
+  EXPECT_EQ(store.observe_sample(sample, 0, /*gate_mask=*/0), 0);
+  EXPECT_EQ(store.observe_sample(sample, 0, /*gate_mask=*/1), std::nullopt);
+}
+
 TEST(CounterEstimateTest, ABootInTheSamePeriodKeepsAnOverrideAndTheEndOfALatch) {
   for (const bool is_latch_end : {false, true}) {
     ActuatorReading reading;

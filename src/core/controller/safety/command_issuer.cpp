@@ -109,6 +109,7 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
     stuck_store_.read_positions(disk);
   }
   std::optional<uint8_t> stuck_index = jam_monitor_.find_jam(config_, sample, is_plausible);
+  ActuatorMask gate_mask = 0;
   ActuatorMask stuck_mask = stuck_index ? 1U << *stuck_index : 0;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
@@ -138,12 +139,13 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
       }
     }
     monitor.observe_position(reading, config_.actuators[index].limits.kind);
+    gate_mask |= config_.actuators[index].limits.kind == ActuatorKind::kGate ? 1U << index : 0;
     if (monitor.is_stuck()) {
       stuck_index = index;
       stuck_mask |= 1U << index;
     }
   }
-  const std::optional<uint8_t> restored_index = stuck_store_.observe_sample(sample, stuck_mask);
+  const std::optional<uint8_t> restored_index = stuck_store_.observe_sample(sample, stuck_mask, gate_mask);
   stuck_index = stuck_index ? stuck_index : restored_index;
   may_have_earlier_commands_ = false;
   alarms.set_alarm(AlarmCode::kStuckActuator, stuck_index.has_value(), sample.time_ms, log_, 0,

@@ -24,11 +24,13 @@ class StuckStore {
 
   // `stuck_mask` has the actuators that this boot finds stuck. Returns the index of one that an earlier boot
   // found stuck, and that has not moved since.
-  std::optional<uint8_t> observe_sample(const Sample& sample, ActuatorMask stuck_mask) {
+  std::optional<uint8_t> observe_sample(const Sample& sample, ActuatorMask stuck_mask,
+                                        ActuatorMask gate_mask = 0) {
     stuck_mask_ = stuck_mask;
     std::optional<uint8_t> stuck_index;
     for (size_t index = 0; index < sample.actuators.size() && restored_mask_ != 0; ++index) {
-      if ((restored_mask_ >> index & 1U) != 0 && is_at_stored_position(sample, index)) {
+      if ((restored_mask_ >> index & 1U) != 0 && is_at_stored_position(sample, index) &&
+          !((gate_mask >> index & 1U) != 0 && has_gate_reached_target(sample, index))) {
         stuck_index = index;
       } else {
         restored_mask_ &= ~(1U << index);
@@ -58,6 +60,7 @@ class StuckStore {
   };
 
   static constexpr float kPositionStep = 1.0F / (UINT8_MAX - 1);
+  static constexpr uint32_t kMaxTargetErrorSteps = 2;  // Under 1% of the stroke.
 
   static uint32_t encode_position(float position) {
     return 1 + std::lround(std::clamp(position, 0.0F, 1.0F) / kPositionStep);
@@ -68,6 +71,15 @@ class StuckStore {
     return code != 0 &&
            std::fabs(sample.actuators[index].position - static_cast<float>(code - 1) * kPositionStep) <=
                kPositionStep / 2 + kMinRunningPosition;
+  }
+  // A gate can jam so near its target that the remaining travel is within the tolerance above.
+  bool has_gate_reached_target(const Sample& sample, size_t index) const {
+    const ActuatorReading& reading = sample.actuators[index];
+    const auto is_at_target = [&](uint32_t code) {
+      const uint32_t target_code = encode_position(reading.is_driven ? reading.target : 1);
+      return std::max(code, target_code) - std::min(code, target_code) <= kMaxTargetErrorSteps;
+    };
+    return is_at_target(encode_position(reading.position)) && !is_at_target(get_stored_code(index));
   }
 
   VerdictStore<Verdict, kStuckVerdictOffset, 0x53544B02> store_;  // "STK", version 2.
