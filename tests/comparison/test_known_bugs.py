@@ -8,7 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from tank_study import SHUT_GATE, TANK_MODEL, run_program, write_scenario
+from tank_study import SHUT_GATE, TANK_MODEL, compare_mesh, run_program, write_scenario
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -57,3 +57,26 @@ def test_a_healthy_gauge_at_an_off_line_tank_is_not_suspect():
     assert len(sites) <= 1
     if sites:
         pytest.fail(f"suspect_sensor at {sites} without a fault")
+
+
+def test_a_wet_well_that_ends_below_its_start_depth_is_no_harm():
+    model = TANK_MODEL.replace("G1 T1 WWTP", "G1 T2 WWTP").replace("WWTP 8", "WWTP 6").replace(
+        "CIRCULAR 0.15", "CIRCULAR 0.08") + """[STORAGE]
+T2 7 4 0 FUNCTIONAL 0 0 15 0 0
+[OUTFALLS]
+RIVER2 6 FREE
+[WEIRS]
+W2 T2 RIVER2 TRANSVERSE 2 1.8
+[XSECTIONS]
+W2 RECT_OPEN 1 5 0 0
+[PUMPS]
+P1 T1 T2 K OFF 1 0.4
+[CURVES]
+K PUMP2 4 0.034
+"""
+    scenario = write_scenario(model=model, rain="0,0\n120,4\n150,0")
+    Path("sites.csv").write_text("node,actuators\nT1,P1\nT2,\n")
+    check = compare_mesh(scenario, "--duration-h", 12)["policies"]["mesh"]["harm"]["checks"][-1]
+    assert check["name"] == "storage" and check["value"] < 60  # The volume between the two depths.
+    if check["status"] == "harm":
+        pytest.fail(check["text"])

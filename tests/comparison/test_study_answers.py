@@ -284,33 +284,3 @@ def test_an_open_gate_does_not_flood_a_manhole_that_has_no_other_link(flow_m3s):
              f"[XSECTIONS]\nC1 CIRCULAR 2 0 0 0\n[DWF]\nJ1 FLOW {flow_m3s}\n")
     run_program("run", write_scenario(model=model, sites="J1,C1,\n"), "--policy", "passive", "--out", "run")
     assert json.loads(Path("run/summary.json").read_text())["water"]["flood_ml"] == 0
-
-
-def test_a_wet_well_that_ends_below_its_start_depth_is_no_harm():
-    model = TANK_MODEL.replace("G1 T1 WWTP", "G1 T2 WWTP").replace("WWTP 8", "WWTP 6").replace(
-        "CIRCULAR 0.15", "CIRCULAR 0.08") + """[STORAGE]
-T2 7 4 0 FUNCTIONAL 0 0 15 0 0
-[OUTFALLS]
-RIVER2 6 FREE
-[WEIRS]
-W2 T2 RIVER2 TRANSVERSE 2 1.8
-[XSECTIONS]
-W2 RECT_OPEN 1 5 0 0
-[PUMPS]
-P1 T1 T2 K OFF 1 0.4
-[CURVES]
-K PUMP2 4 0.034
-"""
-    scenario = write_scenario(model=model, rain="0,0\n120,4\n150,0")
-    Path("sites.csv").write_text("node,actuators\nT1,P1\nT2,\n")
-    check = compare_mesh(scenario, "--duration-h", 12)["policies"]["mesh"]["harm"]["checks"][-1]
-    assert check["name"] == "storage" and check["status"] == "none" and "72 h longer" in check["text"]
-
-
-def test_a_tank_with_a_gate_below_its_pump_has_no_unused_well_volume():
-    model = TANK_MODEL + "[OUTFALLS]\nO2 20 FREE\n[PUMPS]\nP1 T1 O2 K OFF 1 0.4\n[CURVES]\nK PUMP2 4 0.03\n"
-    for gate_offset_m, expected_ml in (0, 0), (1.5, 60_000_000):
-        scenario = write_scenario(model=model.replace("SIDE 0 ", f"SIDE {gate_offset_m} "), rain="0,0")
-        run_program("run", scenario, "--policy", "passive", "--out", "run", "--force")
-        water = json.loads(Path("run/summary.json").read_text())["water"]
-        assert water["unused_well_volume_ml"] == expected_ml

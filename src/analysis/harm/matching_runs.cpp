@@ -44,8 +44,9 @@ void require_matching_run(const std::string& name, const json& summary, const js
   };
   const auto require_same = [&](bool is_same, const char* subject) {
     if (!is_same) {
-      throw InputError(fmt::format(
-          "{}: its {} differ from those of the other run; expected the same scenario", name, subject));
+      throw InputError(
+          fmt::format("{}: its {} differ from those of the other run; expected the same scenario and release",
+                      name, subject));
     }
   };
   require_value("policy", policy);

@@ -84,18 +84,6 @@ class Judge {
                               kMaxAddedStorageFraction);
   }
 
-  // For runs that have drained: a wet well may end at any point of its pump's own cycle. Summaries of earlier
-  // releases do not say where.
-  HarmCheck check_drained_storage() const {
-    HarmCheck check = check_storage();
-    const char* pointer = "/water/unused_well_volume_ml";
-    if (!run_.contains(json::json_pointer(pointer)) || !passive_.contains(json::json_pointer(pointer))) {
-      return check;
-    }
-    const double cycle_m3 = (get_metric(passive_, pointer) - get_metric(run_, pointer)) / kMlPerM3;
-    return make_volume_check("storage", "final storage", check.value - std::max(cycle_m3, 0.0), check.limit);
-  }
-
   HarmCheck check_dry_overflow() const {
     const char* pointer = "/control/dry_weather_overflow_ml";
     const double passive_ml = get_metric(passive_, pointer);
@@ -263,7 +251,7 @@ HarmVerdict judge_harm(const JudgedRuns& runs) {
     storage.status = HarmStatus::kUndecided;
     verdict.needs_longer_runs = true;
   } else if (storage.status == HarmStatus::kHarm) {
-    storage = Judge(runs.longer_run, runs.longer_passive).check_drained_storage();
+    storage = Judge(runs.longer_run, runs.longer_passive).check_storage();
     storage.text += fmt::format(" in runs that last {} h longer", kExtraDrainHours);
   }
   return verdict;

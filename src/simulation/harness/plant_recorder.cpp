@@ -19,28 +19,6 @@ void store_rows(EvidenceWriter<Row>& writer, const RowBatch<Row>& batch) {
   writer.append(batch.rows);
 }
 
-// What the wet well `index` lacks of its first pump's start depth, within that pump's cycle. 0 for any other
-// node, and for a well that gravity drains below that depth.
-double compute_unused_well_volume_m3(const City& city, uint32_t index, double depth_m) {
-  const Model& model = city.model;
-  const Node& node = model.nodes[index];
-  double start_m = node.max_depth_m;
-  double stop_m = start_m;
-  for (const uint32_t link_index : city.adjacency.get_outgoing_links(index)) {
-    const Link& link = model.links[link_index];
-    const bool is_pump = link.kind == LinkKind::kPump;
-    if (const double outlet_m = is_pump ? link.pump.startup_depth_m : link.from_offset_m;
-        outlet_m < start_m) {
-      start_m = outlet_m;
-      stop_m = is_pump ? link.pump.shutoff_depth_m : outlet_m;
-    }
-  }
-  const double level_m = std::max(depth_m, stop_m);
-  return node.kind == NodeKind::kStorage && level_m < start_m
-             ? get_storage_volume_m3(model, node, start_m) - get_storage_volume_m3(model, node, level_m)
-             : 0;
-}
-
 }  // namespace
 
 std::unique_ptr<Plant> make_plant(const City& city, const RunOptions& options,
@@ -117,8 +95,6 @@ RunSummary summarise_plant(const City& city, const RunOptions& options, const Pl
     } else if (outflows_ml[node] > 0) {
       summary.floods.push_back({city.model.nodes[node].name, DischargeClass::kFlood, outflows_ml[node]});
     }
-    summary.unused_well_volume_ml +=
-        std::llround(1e6 * compute_unused_well_volume_m3(city, node, hydraulics.get_node_depths_m()[node]));
     const double ponded_m3 = compute_ponded_volume_m3(city.model, city.model.nodes[node],
                                                       plant.get_node_history().get_peak_depth_m(node));
     if (ponded_m3 > 0 && city.discharge_classes[node] == DischargeClass::kFlood) {

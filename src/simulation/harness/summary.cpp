@@ -34,7 +34,6 @@ Json make_water_json(const RunSummary& summary) {
              {"other_outflow_ml", ledger.other_outflow_ml},
              {"initial_storage_ml", ledger.initial_storage_ml},
              {"final_storage_ml", ledger.storage_ml},
-             {"unused_well_volume_ml", summary.unused_well_volume_ml},
              {"imbalance_ml", ledger.get_imbalance_ml()},
              {"outfalls_ml", make_volumes_json(summary.outfalls)},
              {"floods_ml", make_volumes_json(summary.floods)},

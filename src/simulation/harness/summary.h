@@ -43,7 +43,6 @@ struct RunSummary {
   std::vector<OutfallVolume> outfalls;     // Every outfall and permitted overflow, in the model's order.
   std::vector<OutfallVolume> floods;       // Every node that flooded a street.
   std::vector<OutfallVolume> ponds;        // The peak of every node at which water has ponded.
-  int64_t unused_well_volume_ml = 0;  // At the end, below the start depths of the wet wells' first pumps.
   std::vector<SpillMeter::CityYear> years;
   PlantStatistics plant_statistics;
   double pump_starts_per_hour_limit = 0;  // The highest that the scenario gives any pump.
