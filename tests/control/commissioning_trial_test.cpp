@@ -357,8 +357,9 @@ TEST(ActuatorSelection, KeepsOver95PercentInGeneratedCitiesWithoutTheStorageTria
 
 // The design storm exceeds this gate's capacity by more than the volume above the tank's limit.
 constexpr Edit kNarrowGate{"Gate RECT_CLOSED 1 1", "Gate RECT_CLOSED 0.4 0.4"};
-// Without a [SUBAREAS] row, S2 sheds the design storm at once, which floods Inlet without control.
-constexpr Edit kAddSubareas{"[DWF]", "[SUBAREAS]\nS2 0.015 0.2 1 5 25 OUTLET\n[DWF]"};
+// Without [SUBAREAS] rows, S1 and S2 shed the design storm at once, which floods Inlet without control.
+constexpr Edit kAddSubareas{"[DWF]",
+                            "[SUBAREAS]\nS1 0.015 0.2 1 5 25 OUTLET\nS2 0.015 0.2 1 5 25 OUTLET\n[DWF]"};
 
 TEST(StorageTrial, KeepsATankWhoseOutletPassesTheDesignStorm) {
   EXPECT_THAT(commission_city(parse_city(make_texts({kAddSubareas}))).notes, IsEmpty());
@@ -374,13 +375,6 @@ TEST(StorageTrial, CountsTheRunoffOfPerviousAreas) {
   EXPECT_THAT(
       commission_city(parse_city(make_texts({kNarrowGate, reduce_paving, add_clay, kAddSubareas}))).notes,
       ElementsAre(HasSubstr("stored water would add flooding")));
-}
-
-TEST(StorageTrial, ReducesTheStorageDepthOfAGateWhereThatSuffices) {
-  const Commissioning commissioning = commission_city(
-      parse_city(make_texts({kNarrowGate, {"S1 G Upper 10", "S1 G Upper 7.5"}, kAddSubareas})));
-  EXPECT_THAT(commissioning.notes, IsEmpty());
-  EXPECT_NEAR(commissioning.sites[kTank].reach.full_depth_m, 0.55 * 3, 1e-3);
 }
 
 TEST(StorageTrial, LeavesATankThatMustBufferTheDesignStormToTheModel) {

@@ -13,6 +13,7 @@ from evaluation.variants import store_csv
 RADIO_FAILURE = {"kind": "radio_loss", "value": 1.0, "fraction": 1.0, "start_s": -2400, "duration_s": 9000}
 POWER_LOSS = {"kind": "power_loss", "fraction": 1.0, "start_s": 0, "duration_s": 300}
 SUDDEN_STORM_MM_PER_H = [8] * 18 + [70] * 4 + [0]
+DELAYED_STORM_MM_PER_H = [8] * 18 + [0] * 24 + [70] * 4 + [0]
 
 
 def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, runs_storage_trial=False):
@@ -96,8 +97,7 @@ def test_a_cloudburst_after_moderate_rain_floods_no_street(tmp_path, name):
 
 @pytest.mark.parametrize("name", ["port-town/60/91043", "series-pumps/60/91012"])
 def test_a_cloudburst_hours_after_moderate_rain_floods_no_street(tmp_path: Path, name: str) -> None:
-    rain_mm_per_h = [8] * 18 + [0] * 24 + [70] * 4 + [0]
-    assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=rain_mm_per_h,
+    assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=DELAYED_STORM_MM_PER_H,
                               runs_storage_trial=True) == {}
 
 
@@ -119,6 +119,8 @@ def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path) -> 
     ("offline-tanks/60/60020/extreme", {}, "flooding", 20),
     ("old-town/60/91039/extreme", {"rain_mm_per_h": [8] * 18 + [100] * 6 + [0], "runs_storage_trial": True},
      "flooding", 450),
+    ("old-town/60/830016/extreme", {"rain_mm_per_h": DELAYED_STORM_MM_PER_H, "runs_storage_trial": True},
+     "float-trips", 3),
     ("mixed/60/91022/heavy",
      {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}, "runs_storage_trial": True},
      "dry-overflow", 2000),

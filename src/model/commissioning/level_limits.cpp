@@ -20,8 +20,6 @@ constexpr double kPartFullFraction = 0.7;
 constexpr double kMinHeldFraction = 0.55;
 // A wet well stores at least this height above its highest start depth.
 constexpr double kMinWellStorageHeightM = 0.1;
-// A gate stores at least this height above its sill and its dry-weather depth.
-constexpr double kMinGateStorageHeightM = 0.45;
 constexpr double kDepthStepM = 0.01;
 constexpr double kTwiceGravityMps2 = 19.62;
 
@@ -170,18 +168,6 @@ double compute_pump_start_limit_m(const SiteConfig& site) {
     depth_m -= kDepthStepM;
   }
   return std::max(depth_m, reach.dry_depth_m + kMinHeldFraction * (site.max_depth_m - reach.dry_depth_m));
-}
-
-double compute_min_gate_storage_depth_m(const SiteConfig& site) {
-  double depth_m = kMinHeldFraction * site.max_depth_m;
-  for (const ActuatorConfig& gate : site.actuators) {
-    if (site.role != SiteRole::kHolder || gate.limits.kind != ActuatorKind::kGate) {
-      return INFINITY;
-    }
-    depth_m =
-        std::max(depth_m, std::max(gate.rating.crest_m, site.reach.dry_depth_m) + kMinGateStorageHeightM);
-  }
-  return depth_m;
 }
 
 double compute_well_storage_limit_m(const SiteConfig& site) {

@@ -35,9 +35,6 @@ double compute_recirculation_limit_m(const City& city, const DrainageTree& tree,
 // over half of the site's limit, or infinity for a site that has an overflow or holds nothing with a gate.
 double compute_pump_start_limit_m(const SiteConfig& site);
 
-// The least full depth at which a gate still stores water within P4; INFINITY at a pump or an overflow.
-double compute_min_gate_storage_depth_m(const SiteConfig& site);
-
 // The highest level at which a wet well with a flood flow stores water; INFINITY at any other site. Runoff
 // above the pumps' capacity can only fill the well, and no forecast leaves the time to empty it.
 double compute_well_storage_limit_m(const SiteConfig& site);

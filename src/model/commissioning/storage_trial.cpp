@@ -1,16 +1,11 @@
 #include "model/commissioning/storage_trial.h"
 
 #include <algorithm>
-#include <map>
 
 #include "model/commissioning/design_storms.h"
-#include "model/commissioning/level_limits.h"
 
 namespace stormmesh {
 namespace {
-
-// A reduction to more than this part of the depth is not worth another round.
-constexpr float kMaxReducedDepthFraction = 0.95F;
 
 using SiteList = std::vector<const SiteConfig*>;
 
@@ -64,21 +59,13 @@ std::vector<StorageLimit> find_storage_limits(const City& city, const DrainageTr
       storage.push_back({config, limits[config->site].depth_m});
     }
     const std::vector<SiteList> upstream_sites = list_upstream_storage(city, tree, storing_sites);
-    std::map<SiteIndex, uint32_t> harmed_node_by_suspect;
-    for (const uint32_t node : storms.find_harmed_nodes(storage)) {
-      for (const SiteConfig* config : select_suspects(tree, storing_sites, upstream_sites, node)) {
-        harmed_node_by_suspect[config->site] = node;
-      }
-    }
-    if (harmed_node_by_suspect.empty()) {
+    const std::vector<uint32_t> harmed_nodes = storms.find_harmed_nodes(storage);
+    if (harmed_nodes.empty()) {
       break;
     }
-    for (const auto& [site, node] : harmed_node_by_suspect) {
-      const auto depth_m = static_cast<float>(compute_min_gate_storage_depth_m(sites[site]));
-      if (depth_m < kMaxReducedDepthFraction * limits[site].depth_m) {
-        limits[site].depth_m = depth_m;
-      } else {
-        limits[site] = {.harmed_node = node};
+    for (const uint32_t node : harmed_nodes) {
+      for (const SiteConfig* config : select_suspects(tree, storing_sites, upstream_sites, node)) {
+        limits[config->site] = {.harmed_node = node};
       }
     }
     std::erase_if(storing_sites,

@@ -1,4 +1,4 @@
-// Finds how deep each site may store water, so that full storage adds no flooding in the design storms.
+// Finds which sites may store water, so that full storage adds no flooding in the design storms.
 #pragma once
 
 #include <cmath>
