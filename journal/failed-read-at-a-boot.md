@@ -16,3 +16,6 @@ after which a replay starts.
 `P2AnUnreadableCountDelaysTheBoot` and `AReplayStartsAfterAnUnreadableSlot` cover the count and the ring.
 
 **Cost.** A site whose header sector stays unreadable is left to its PLC and applies no order, under `internal_error`, until its disk is replaced.
+
+**Open regression.** The next independent test confirmed that a bad first sector now keeps a lockout `pending`, where 262807e latched it
+(`ALockoutLatchesDespiteABadFirstSector`). The fix stays, because one failed read could erase an order or a limit with no alarm.

@@ -11,3 +11,6 @@ The new boot erased it. After the end of a site's latch, the same restart let an
 
 **Cost.** A restarted counter that a boot first sees within those 10 s shows no restart, like one that has passed the stored value.
 `OneStaysInterruptedIfItsCounterPassesTheOldValueBeforeTheRepair` took 1 ms for a restart, and now starts 10,001 ms below.
+
+**Open regression.** The next independent test restarted a PLC twice, so that the stored counter was under 20 s, and an override of 900 s lasted 1,585 s
+(`ARestartIsSeenJustBelowTheStoredCounter`). The fix stays, since the old fault needed only one restart of the controller.

@@ -1,4 +1,6 @@
 // When an override ends, and how it is listed afterwards.
+#include <gtest/gtest-spi.h>
+
 #include "orders/operator_fixture.h"
 
 namespace stormmesh::test {
@@ -111,6 +113,15 @@ TEST_F(OverrideEnds, OneStaysInterruptedIfItsCounterPassesTheOldValueBeforeTheRe
   sample.time_ms += 20'000;
   target.actuator.orders = apply_order(sample, repair).value().registers;
   EXPECT_EQ(read_order_set(target.actuator).version, get_interrupted_version(held.version));
+}
+
+// An expected failure: such a counter looks like the error of an estimate.
+TEST_F(OverrideEnds, ARestartIsSeenJustBelowTheStoredCounter) {
+  submit_order(kOverride, 7200);
+  network.run_for(900);
+  const OrderSet held = read_order_set(target.actuator);
+  const Sample sample{.time_ms = held.version - 5000, .actuators = {&target.actuator, 1}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_repair(sample, 0, held)), "find_repair");
 }
 
 TEST_F(OverrideEnds, OneWhoseCounterRestartsBeforeTheNextSampleKeepsItsTime) {

@@ -121,6 +121,18 @@ TEST_F(FailedReadTest, ABadSectorInTheSpoolOrTheUnusedRingStopsNoControl) {
   }
 }
 
+// An expected failure: a boot applies no order until it has read the first sector.
+TEST_F(FailedReadTest, ALockoutLatchesDespiteABadFirstSector) {
+  start_station();
+  lose_lockout_with_plc();
+  fail_sector(0);
+  run_with_reboots(600s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plc->pumps[0].is_locked_out), "is_locked_out");
+  is_read_failing = nullptr;
+  run_with_reboots(600s);
+  EXPECT_TRUE(plc->pumps[0].is_locked_out);
+}
+
 // An expected failure: the uplink starts only once the log is recovered.
 TEST_F(FailedReadTest, ASiteWithABadSectorAmongItsRecordsStillReports) {
   start_station();
