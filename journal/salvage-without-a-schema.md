@@ -18,3 +18,7 @@ schema version. A column that has lost its primary key counts as damage: it had 
 
 **Limit.** A level from before schema version 6 has no checksum, and the five integers of an entry of `runs_by_key`. A page of them without a path is left out if over half
 of its rows have distinct positions, as only a page of about 200 rows or fewer can.
+
+**Still open**, from the next independent test. No fix has been tried.
+- A lowered cell count hides a page's last rows with no warning, as it did before (`ALoweredCellCountCostsNoRow`). Cells, free blocks and fragments that do not fill the page would show it.
+- A wrong cell pointer also costs the intact row before its target, if that has no checksum (`AWrongCellPointerCostsOnlyItsOwnRow`). This one is new.

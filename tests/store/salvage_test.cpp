@@ -1,6 +1,7 @@
 // P2: a damaged page of a replaced SQLite store costs a restore only the rows of that page.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -87,6 +88,30 @@ TEST_F(DamagedStore, ARestoreKeepsTheRowsOfEveryIntactPage) {
               kRowCount - count_damaged_rows("level_rows"));
     EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM orders"), 1 - count_damaged_rows("orders"));
   }
+}
+
+// An expected failure: nothing checks the count against the page's content.
+TEST_F(DamagedStore, ALoweredCellCountCostsNoRow) {
+  const std::string page = " FROM dbstat WHERE name = 'level_rows' AND pagetype = 'leaf' LIMIT 1";
+  const int64_t cell_count = query_intact("SELECT ncell" + page) - 8;
+  copy_with_damage(query_intact("SELECT pgoffset" + page) + 3,
+                   {static_cast<char>(cell_count >> 8), static_cast<char>(cell_count)});
+  Database restored = restore_backup();
+  const int64_t level_count = query_integer(restored, "SELECT count(*) FROM level_rows");
+  EXPECT_GE(level_count, kRowCount - 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(level_count, kRowCount), "level_count");
+}
+
+// An expected failure: the last cell on the page seems to precede an invalid one.
+TEST_F(DamagedStore, AWrongCellPointerCostsOnlyItsOwnRow) {
+  run_sql(intact_path, "UPDATE level_rows SET checksum = 0; VACUUM");
+  const int64_t page_offset =
+      query_intact("SELECT pgoffset FROM dbstat WHERE name = 'level_rows' AND pagetype = 'leaf' LIMIT 1");
+  copy_with_damage(page_offset + 20, "\x3F\xFF");
+  Database restored = restore_backup();
+  const int64_t level_count = query_integer(restored, "SELECT count(*) FROM level_rows");
+  EXPECT_GE(level_count, kRowCount - 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(level_count, kRowCount - 1), "level_count");
 }
 
 TEST_F(DamagedStore, AnOverwrittenFirstPageCostsNoRow) {
