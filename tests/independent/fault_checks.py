@@ -93,7 +93,15 @@ def check_recovery(run: Run, site: Site, findings: Findings) -> None:
     findings.check("recovery.mode", bool(modes) and (modes[0].reason != "fallback"
                                                      or modes[0].time_ms > start_ms), site.name, modes)
     reasons = {release.reason for release in run.find_releases(site.name, start_ms, run.duration_ms)}
-    findings.check("recovery.control", reasons != {"hardware"}, site.name)
+    if site.name not in run.left_to_model_sites:
+        findings.check("recovery.control", reasons != {"hardware"}, site.name)
+
+
+def check_left_to_model(run: Run, site: Site, findings: Findings) -> None:
+    """The control law never commands a site that commissioning has left to the model."""
+    commands = [record for record in run.find_records(site.name, "command")
+                if record.reason in ("mesh", "local")]
+    findings.check("P1.left_to_model", not commands, commands[:1])
 
 
 def check_fault_responses(scenario: Scenario, run: Run, findings: Findings) -> None:
@@ -102,6 +110,8 @@ def check_fault_responses(scenario: Scenario, run: Run, findings: Findings) -> N
     for site in scenario.sites.values():
         if site.actuators and has_recovered:
             check_recovery(run, site, findings)
+        if site.name in run.left_to_model_sites:
+            check_left_to_model(run, site, findings)
         for fault in scenario.faults:
             is_named = site.name in fault.known_sites
             if (is_named and fault.kind == "sensor_stuck" and scenario.noise_m >= MIN_STUCK_NOISE_M

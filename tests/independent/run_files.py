@@ -178,6 +178,7 @@ class Run:
         for time_ms, site, flow_lps in read_trace(directories, "overflow_draws", findings):
             self.draws_lps[parse_name(site)].append((int(time_ms), float(flow_lps)))
         self.overflow_sites = {site for site, row in limits.items() if int(row["is_overflow"])}
+        self.left_to_model_sites = {site for site, row in limits.items() if int(row["is_left_to_model"])}
         self.acknowledged_keys = {
             (parse_name(site), int(epoch), sequence)
             for _, site, epoch, first, last in read_trace(directories, "acknowledgements", findings)

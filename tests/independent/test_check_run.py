@@ -61,6 +61,15 @@ def test_simulated_run_keeps_every_promise(scenario_path, simulated_directory):
     assert not findings.violation_counts, findings.format_report()
 
 
+def test_sites_left_to_the_model_keep_every_promise(tmp_path):
+    scenario_path, run_directory = tmp_path / "city/scenario.toml", tmp_path / "run"
+    run_program("generate", "--sites", 30, "--seed", 9115, "--out", scenario_path.parent)
+    run_program("run", scenario_path, "--trace", "--duration-h", 4, "--threads", 1, "--out", run_directory)
+    findings = check_run(scenario_path, [run_directory])
+    assert not findings.violation_counts, findings.format_report()
+    assert findings.checked_counts["P1.left_to_model"] > 0
+
+
 def test_real_processes_keep_every_promise(scenario_path, tmp_path):
     run_program("cluster", scenario_path, "--trace", "--duration-h", 2.5, "--speed", 300, "--out", tmp_path)
     findings = check_run(scenario_path, [tmp_path])
@@ -194,6 +203,7 @@ ALTERATIONS = {
     "P4.5.overflow_shares": set_columns("limits", overflow_share_lps=1e6),
     "P4.loan_expiry": edit_trace("holdings", lambda rows: [
         row | {"flow_lps": 1e4} if int(row["time_ms"]) else row for row in rows]),
+    "P1.left_to_model": set_columns("limits", is_left_to_model=1),
     "recovery.control": set_columns("releases", reason="hardware"),
     "recovery.mode": edit_records("UPDATE records SET reason = 'fallback' WHERE kind = 'mode'"),
 }

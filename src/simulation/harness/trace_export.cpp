@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/compile.h>
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -58,11 +59,14 @@ void export_true_state(const std::filesystem::path& run_directory, std::span<con
         fmt::format_to(output, FMT_COMPILE("{},{},{}\n"), row.time_ms, names[row.site], row.flow_lps);
       });
   std::string limits =
-      "site,max_depth_m,full_depth_m,flood_flow_lps,is_overflow,overflow_share_lps,draw_threshold_lps\n";
+      "site,max_depth_m,full_depth_m,flood_flow_lps,is_overflow,overflow_share_lps,draw_threshold_lps,"
+      "is_left_to_model\n";
   for (const AuditedSite& site : read_audit_manifest(std::span(&run_directory, 1)).sites) {
-    limits += fmt::format("{},{},{},{},{:d},{},{}\n", escape_csv_field(site.name), site.max_depth_m,
+    const bool is_left_to_model =
+        !site.actuators.empty() && std::ranges::all_of(site.actuators, &AuditedActuator::is_left_to_model);
+    limits += fmt::format("{},{},{},{},{:d},{},{},{:d}\n", escape_csv_field(site.name), site.max_depth_m,
                           site.full_depth_m, site.flood_flow_lps, site.is_overflow, site.overflow_share_lps,
-                          site.draw_threshold_lps);
+                          site.draw_threshold_lps, is_left_to_model);
   }
   write_text_file(run_directory / kTraceDirectoryName / "limits.csv", limits);
 }
