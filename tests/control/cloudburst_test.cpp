@@ -204,12 +204,20 @@ TEST_F(CloudburstTest, P4StoredWaterAndReliefPipesStartNoReserve) {
 TEST_F(CloudburstTest, P4ReliefFlowThatABranchReportsAsRunoffStartsNoReserve) {
   for (const float relief_m3s : {0.0F, 1.0F}) {
     detector = {};
-    config.reach.regulated_flow_m3s = relief_m3s;
+    config.reach.regulated_flow_m3s = config.reach.branch_regulated_flow_m3s = relief_m3s;
     view.upstream.runoff_m3s = 0.01F;
     plan_at_load(0);
     view.upstream.runoff_m3s = 0.4F * kFloodFlowM3s;
     EXPECT_EQ(find_max_reserve(200, [](float) { return 0.0F; }), relief_m3s == 0 ? 1 : 0);
   }
+}
+
+TEST_F(CloudburstTest, AReliefPipeIntoTheSitesOwnReachHidesNoRunoffOfABranch) {
+  config.reach.regulated_flow_m3s = 1;
+  view.upstream.runoff_m3s = 0.01F;
+  plan_at_load(0);
+  view.upstream.runoff_m3s = 0.4F * kFloodFlowM3s;
+  EXPECT_EQ(find_max_reserve(200, [](float) { return 0.0F; }), 1);
 }
 
 TEST_F(CloudburstTest, P4TheRunoffOfABranchThatReportsAgainIsNoRise) {

@@ -452,6 +452,29 @@ TEST(SteppedPump, ItsWellFillsToTheStepThatPassesTheDryWeatherFlow) {
 }
 
 // The trial run sees the rules as they are at the model's start.
+std::vector<std::string> list_two_gate_notes(const std::string& second_outlet_node, const Edit& edit) {
+  return list_notes({{"[WEIRS]", "Second Tank " + second_outlet_node + " SIDE 0 0.6\n[WEIRS]"},
+                     {"Gate RECT_CLOSED 1 1", "Second CIRCULAR 0.2 0 0 0\nGate CIRCULAR 0.5 0"},
+                     {"Tank,Gate", "Tank,Gate Second"},
+                     edit});
+}
+
+TEST(ActuatorSelection, LeavesGatesThatPassMoreThanTheirMainRoute) {
+  constexpr Edit kNarrowTrunk{"Inlet 200 0.013 0 0", "Inlet 200 0.013 0 0 0 0.15"};
+  EXPECT_THAT(list_two_gate_notes("Inlet", kNarrowTrunk),
+              ElementsAre(HasSubstr("several routes"), HasSubstr("several routes")));
+  EXPECT_THAT(list_two_gate_notes("Chamber", kNarrowTrunk), IsEmpty());
+  EXPECT_THAT(list_two_gate_notes("Inlet", {}), IsEmpty());
+}
+
+TEST(ActuatorSelection, LeavesGatesWithOppositeFlows) {
+  constexpr Edit kLoadChamber{
+      "Inlet 200 0.013 0 0\n",
+      "Inlet 200 0.013 0 0 0 0.2\n[SUBCATCHMENTS]\nS3 G Chamber 8 100 800 1 0\n[CONDUITS]\n"};
+  EXPECT_THAT(list_two_gate_notes("Inlet", kLoadChamber),
+              ElementsAre(HasSubstr("fills through one gate"), HasSubstr("fills through one gate")));
+}
+
 TEST(CommissioningKnownBugs, AnOutageAtTheModelsStartLowersNoShare) {
   const auto compute_share_mlps = [](const std::string& condition) {
     const std::string sections = "[CONTROLS]\nRULE Outage\nIF SIMULATION TIME " + condition +

@@ -120,6 +120,7 @@ Main CIRCULAR 1 0 0 0
 Relief CIRCULAR 0.6 0 0 0
 )"});
   EXPECT_NEAR(commissioning.sites[kTank].reach.regulated_flow_m3s, 0.3, 1e-4);
+  EXPECT_EQ(commissioning.sites[kTank].reach.branch_regulated_flow_m3s, 0);
   EXPECT_EQ(commission_network({}).sites[kTank].reach.regulated_flow_m3s, 0);
 }
 

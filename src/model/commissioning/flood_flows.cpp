@@ -87,6 +87,25 @@ std::vector<double> sum_crossing_flows_m3s(const City& city, const DrainageTree&
   return flows_m3s;
 }
 
+// By node: the most that the sites upstream can report as runoff, of the water that overflows let through and
+// that `crossing_flows_m3s` brings. An overflow reports no runoff.
+std::vector<double> sum_reported_flows_m3s(const City& city, const DrainageTree& tree,
+                                           std::span<const SiteConfig> sites,
+                                           std::span<const StormLoad> loads,
+                                           std::span<const double> crossing_flows_m3s) {
+  std::vector<double> flows_m3s(loads.size());
+  for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
+    const SiteConfig* const site =
+        city.site_by_node[node] == kNoSite ? nullptr : &sites[city.site_by_node[node]];
+    if (const uint32_t next = tree.get_next_node(node); next != kNoIndex && !has_overflow(site)) {
+      flows_m3s[next] += site != nullptr && site->takes_grants()
+                             ? loads[node].regulated_m3s + crossing_flows_m3s[node]
+                             : flows_m3s[node];
+    }
+  }
+  return flows_m3s;
+}
+
 // By node: the trial's rain when it first flooded, or backed up through full pipes to a node that did. The
 // heaviest rain if that never happened.
 std::vector<double> find_flood_rains_mm_per_h(const City& city, const DrainageTree& tree,
@@ -145,7 +164,7 @@ void assign_flood_flows(const City& city, const DrainageTree& tree, const TrialR
     return city.site_by_node[node] == kNoSite ? nullptr : &commissioning.sites[city.site_by_node[node]];
   };
   for (SiteConfig& site : commissioning.sites) {
-    site.reach.flood_flow_m3s = site.reach.regulated_flow_m3s = 0;
+    site.reach.flood_flow_m3s = site.reach.regulated_flow_m3s = site.reach.branch_regulated_flow_m3s = 0;
   }
   std::vector<StormLoad> storm_loads(loads.size());
   for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
@@ -159,6 +178,8 @@ void assign_flood_flows(const City& city, const DrainageTree& tree, const TrialR
   }
   divide_overflows(city, tree, storm_loads, commissioning);
   const std::vector<double> crossing_flows_m3s = sum_crossing_flows_m3s(city, tree);
+  const std::vector<double> reported_flows_m3s =
+      sum_reported_flows_m3s(city, tree, commissioning.sites, storm_loads, crossing_flows_m3s);
   // By node: the least rain that floods a street through its route, as far as the next overflow.
   std::vector<double> rains_mm_per_h = find_flood_rains_mm_per_h(city, tree, trial);
   for (const uint32_t node : tree.get_root_first_order()) {
@@ -188,6 +209,7 @@ void assign_flood_flows(const City& city, const DrainageTree& tree, const TrialR
     if (is_well ||
         reach.volumes_m3.interpolate(reach.full_depth_m) < kMaxDrainTimeS * reach.outlet_flow_m3s) {
       reach.regulated_flow_m3s = load.regulated_m3s + crossing_flows_m3s[node];
+      reach.branch_regulated_flow_m3s = std::min<double>(reach.regulated_flow_m3s, reported_flows_m3s[node]);
       reach.flood_flow_m3s = std::max(std::max(1.0, rain_mm_per_h / kReferenceRainMmPerH) * load.runoff_m3s,
                                       kMinDryFlowFactor * reach.dry_flow_m3s);
     }

@@ -47,7 +47,8 @@ constexpr float kErrorTimeS = 400;
 }  // namespace
 
 // P4 accepts a draw only in true runoff. Stored water passes for the reach's own runoff when it arrives
-// sooner than estimated or swings back, and so does the water of relief pipes, in the branches' reports too.
+// sooner than estimated or swings back, and so does the water of relief pipes. A branch's report
+// contains only the relief flow that enters that branch.
 // A level that has fallen faster than its pool reads as a negative runoff, and rebounds by as much.
 float CloudburstDetector::estimate_load_error(const ReachConstants& reach, const ReachState& state,
                                               const BranchFlows& upstream, float elapsed_s) {
@@ -62,7 +63,9 @@ float CloudburstDetector::estimate_load_error(const ReachConstants& reach, const
   // The error of the outflow enters the load through two filters, so it is taken before and after the second.
   smooth_value(mean_outflow_error_m3s_, state.outflow_error_m3s, elapsed_s, reach.tuning.inflow_time_s);
   smooth_value(lagged_outflow_error_m3s_, mean_outflow_error_m3s_, elapsed_s, reach.tuning.inflow_time_s);
-  return (std::min(own_m3s, error_m3s_) + (had_reports_ ? config.regulated_flow_m3s : 0) +
+  const float reported_m3s = std::clamp(upstream.runoff_m3s, 0.0F, config.branch_regulated_flow_m3s);
+  const float unreported_m3s = had_reports_ ? config.regulated_flow_m3s - reported_m3s : 0;
+  return (std::min(own_m3s, error_m3s_ + unreported_m3s) + reported_m3s +
           std::max(mean_outflow_error_m3s_, lagged_outflow_error_m3s_)) /
          config.flood_flow_m3s;
 }
