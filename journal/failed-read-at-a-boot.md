@@ -15,7 +15,4 @@ after which a replay starts.
 **Tests.** `FailedReadTest` fails 1, 3 and 12 reads from each read of a boot on, under a lockout, a release, lost starts and a frozen level.
 `P2AnUnreadableCountDelaysTheBoot` and `AReplayStartsAfterAnUnreadableSlot` cover the count and the ring.
 
-**Cost.** A site whose header sector stays unreadable is left to its PLC and applies no order, under `internal_error`, until its disk is replaced.
-
-**Open regression.** The next independent test confirmed that a bad first sector now keeps a lockout `pending`, where 262807e latched it
-(`ALockoutLatchesDespiteABadFirstSector`). The fix stays, because one failed read could erase an order or a limit with no alarm.
+**Cost.** A site whose header sector stays unreadable is left to its PLC, and [serves only lockouts](lockouts-despite-a-bad-sector.md), until its disk is replaced.

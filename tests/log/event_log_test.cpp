@@ -66,6 +66,38 @@ TEST_F(Log, AReplayStartsAfterAnUnreadableSlotInTheOlderHalfOfTheRing) {
   EXPECT_TRUE(take_invariant_failure());
 }
 
+TEST_F(Log, P2ABootAppendsAfterUnreadableSlotsAtTheEndAndLosesNoRecord) {
+  constexpr uint32_t kSectorSlotCount = kSectorSize / kLogSlotSize;
+  for (uint32_t record_count = kCapacity - 20; record_count < kCapacity + 40; ++record_count) {
+    SCOPED_TRACE(record_count);
+    disk = {};
+    epoch = 0;
+    boot();
+    commit_records(199);
+    log->acknowledge(log->find_cursor_after({1, 200}));
+    log->release_records({1, 200});
+    commit_records(record_count - 200);
+    disk.unreadable_offset =
+        get_log_offset(config.log) + record_count % kCapacity / kSectorSlotCount * kSectorSize;
+    disk.unreadable_size = kSectorSize;
+    boot();
+    EXPECT_FALSE(log->is_recovered());
+    for (int sample_index = 0; sample_index < 5; ++sample_index) {
+      log->handle_sample({});
+    }
+    EXPECT_TRUE(log->has_lost_records());
+    commit_records(3);
+
+    disk.unreadable_offset = UINT64_MAX;
+    boot();
+    LogCursor cursor = log->get_acknowledged_cursor();
+    for (uint32_t sequence = 201; sequence <= record_count; ++sequence) {
+      ASSERT_EQ(log->read_next(cursor).value_or(Record{}).key, (RecordKey{1, sequence}));
+    }
+    ASSERT_EQ(log->read_next(cursor).value_or(Record{}).key, (RecordKey{2, 1}));
+  }
+}
+
 TEST_F(Log, P2AnEchoedKeyExposesARollback) {
   boot({1, 2});
   EXPECT_EQ(read_log(*log).back().detail, 1);

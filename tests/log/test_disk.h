@@ -14,7 +14,7 @@ namespace stormmesh::test {
 class TestDisk final : public Disk {
  public:
   bool read(uint64_t offset, std::span<uint8_t> output) override {
-    if (unreadable_offset >= offset && unreadable_offset < offset + output.size()) {
+    if (unreadable_offset < offset + output.size() && unreadable_offset + unreadable_size > offset) {
       return false;
     }
     std::ranges::fill(output, 0);
@@ -62,6 +62,7 @@ class TestDisk final : public Disk {
 
   std::vector<uint8_t> bytes;
   uint64_t unreadable_offset = UINT64_MAX;
+  uint64_t unreadable_size = 1;
   bool is_failing = false;
   bool is_write_failing = false;
   bool is_sync_failing = false;

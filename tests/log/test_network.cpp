@@ -63,7 +63,7 @@ void TestSite::boot() {
   config.neighbours = std::span(neighbours).first(std::min(neighbours.size(), kMaxNeighbours));
   ++epoch;
   Arena& arena = storage.reset();
-  log.emplace(config, arena, disk, epoch);
+  log.emplace(config, arena, disk, epoch, synced_key);
   spill_logger.emplace(config, arena);
   uplink.emplace(config, arena, *this, *log, epoch);
 }

@@ -63,6 +63,7 @@ class TestSite final : public Platform {
   TestDisk disk;
   SiteKeyRing keys;
   uint32_t epoch = 0;
+  RecordKey synced_key;  // What its I/O module shows at a boot.
   bool is_cut_off = false;
   bool applies_orders = true;      // Its I/O module stores each due order.
   double command_probability = 0;  // For each sample.

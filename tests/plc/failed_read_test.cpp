@@ -1,7 +1,5 @@
 // P1: a boot never takes a failed read of its disk for state that was not stored.
 
-#include <gtest/gtest-spi.h>
-
 #include "core/controller/event_log/disk_layout.h"
 #include "plc/station_fixture.h"
 
@@ -72,6 +70,32 @@ class FailedReadTest : public StationTest {
       return offset < sector_offset + kSectorSize && offset + size > sector_offset;
     };
   }
+
+  // Boots with the sector unreadable. The site must serve lockouts and nothing else until it is readable.
+  void expect_only_lockouts_are_served(uint64_t sector_offset) {
+    const TestPlc::Pump& pump = plc->pumps[0];
+    std::array<std::array<uint8_t, kSectorSize>, 2> sectors{};
+    medium.read(sector_offset, sectors[0]);
+    fail_sector(sector_offset);
+    uplink_frame_count = 0;
+    boot_controller();
+    EXPECT_FALSE(run_until(600s, [&] { return needs_reboot(); }));
+    EXPECT_GT(uplink_frame_count, 0);
+    give_order({.id = 4, .action = OrderAction::kLockout});
+    give_order({.id = 5, .action = OrderAction::kRelease, .target_id = 4});
+    give_order({.id = 6, .action = OrderAction::kOverride, .duration_ms = 3'600'000});
+    EXPECT_FALSE(pump.is_driven);
+    EXPECT_THAT(pump.status.orders.words, testing::Not(testing::Contains(6)));
+    medium.read(sector_offset, sectors[1]);
+    EXPECT_EQ(sectors[0], sectors[1]);
+
+    is_read_failing = nullptr;
+    EXPECT_THAT(list_alarm_changes(AlarmCode::kInternalError), testing::ElementsAre(1));
+    EXPECT_TRUE(run_until(125s, [&] { return needs_reboot(); }));
+    store_override(0, 0);
+    run_with_reboots(60s);
+    EXPECT_TRUE(pump.is_driven);
+  }
 };
 
 TEST_F(FailedReadTest, ALockoutThatThePlcLostIsRestored) {
@@ -121,28 +145,58 @@ TEST_F(FailedReadTest, ABadSectorInTheSpoolOrTheUnusedRingStopsNoControl) {
   }
 }
 
-// An expected failure: a boot applies no order until it has read the first sector.
 TEST_F(FailedReadTest, ALockoutLatchesDespiteABadFirstSector) {
   start_station();
   lose_lockout_with_plc();
   fail_sector(0);
-  run_with_reboots(600s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plc->pumps[0].is_locked_out), "is_locked_out");
-  is_read_failing = nullptr;
-  run_with_reboots(600s);
+  run_with_reboots(30s);
   EXPECT_TRUE(plc->pumps[0].is_locked_out);
 }
 
-// An expected failure: the uplink starts only once the log is recovered.
-TEST_F(FailedReadTest, ASiteWithABadSectorAmongItsRecordsStillReports) {
+TEST_F(FailedReadTest, ALockoutIsRestoredFromEitherSideOfABadSector) {
+  for (const bool is_lockout_first : {true, false}) {
+    start_station();
+    if (!is_lockout_first) {
+      request_starts(4);
+    }
+    give_order({.id = 2, .action = OrderAction::kLockout});
+    for (int index = 0; index < 8 && is_lockout_first; ++index) {
+      run_with_reboots(30s);
+    }
+    plc->pumps[0] = {};
+    plc->restart_program();
+    fail_sector(get_log_offset(config.log) + (is_lockout_first ? 2 * kSectorSize : 0));
+    run_with_reboots(90s);
+    EXPECT_TRUE(plc->pumps[0].is_locked_out) << is_lockout_first;
+    is_read_failing = nullptr;
+    EXPECT_THAT(list_alarm_changes(AlarmCode::kInternalError), testing::ElementsAre(1));
+  }
+}
+
+TEST_F(FailedReadTest, ASiteWithABadFirstSectorServesOnlyLockouts) {
   start_station();
-  fail_sector(get_log_offset(config.log));
-  uplink_frame_count = 0;
-  run_with_reboots(600s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(uplink_frame_count, 0), "uplink_frame_count");
-  is_read_failing = nullptr;
-  run_for(600s);
-  EXPECT_GT(uplink_frame_count, 0);
+  expect_only_lockouts_are_served(0);
+}
+
+TEST_F(FailedReadTest, ASiteWithABadSectorAmongItsRecordsServesOnlyLockouts) {
+  start_station();
+  request_starts(4);
+  expect_only_lockouts_are_served(get_log_offset(config.log));
+}
+
+TEST_F(FailedReadTest, ASiteWithABadSectorAtTheEndOfItsRecordsServesOnlyLockouts) {
+  start_station();
+  expect_only_lockouts_are_served(get_log_offset(config.log));
+}
+
+TEST_F(FailedReadTest, AFailedInvariantAfterAFailedReadStopsLockoutsToo) {
+  start_station();
+  lose_lockout_with_plc();
+  fail_sector(0);
+  boot_controller();
+  check_invariant(false);
+  EXPECT_TRUE(run_until(125s, [&] { return needs_reboot(); }));
+  EXPECT_FALSE(plc->pumps[0].is_locked_out);
 }
 
 }  // namespace

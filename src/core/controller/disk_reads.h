@@ -10,6 +10,9 @@
 
 namespace stormmesh {
 
+// How often a boot scans its ring before it continues without the slots that stay unreadable.
+inline constexpr uint8_t kMaxRingScanCount = 6;
+
 inline bool read_with_retries(Disk& disk, uint64_t offset, std::span<uint8_t> bytes) {
   constexpr int kMaxAttemptCount = 3;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
@@ -20,11 +23,15 @@ inline bool read_with_retries(Disk& disk, uint64_t offset, std::span<uint8_t> by
   return false;
 }
 
-// For state without which a boot must neither command nor overwrite it. A failure ends the boot's control;
+// For state without which a boot must neither control nor overwrite it. A failure ends the boot's control;
 // see Controller::get_failure.
 inline bool read_required_state(Disk& disk, uint64_t offset, std::span<uint8_t> bytes,
                                 std::source_location location = std::source_location::current()) {
-  return check_invariant(read_with_retries(disk, offset, bytes), offset, bytes.size(), location);
+  const bool is_read = read_with_retries(disk, offset, bytes);
+  if (!is_read) {
+    report_failed_read(offset, bytes.size(), location);
+  }
+  return is_read;
 }
 
 }  // namespace stormmesh

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <source_location>
@@ -15,6 +16,7 @@ namespace stormmesh {
 struct InvariantFailure {
   const char* file_name = nullptr;
   uint32_t line = 0;
+  bool is_failed_read = false;     // No defect; see report_failed_read. `values` are the offset and the size.
   std::array<double, 2> values{};  // The offending values, as given to check_invariant.
 };
 
@@ -32,17 +34,28 @@ inline constinit std::optional<InvariantFailure> pending_failure;
 //   check_invariant(granted_mlps <= offer_mlps, granted_mlps, offer_mlps);
 //   if (!check_invariant(index < size, index, size)) { return; }
 //
-// It is for defects, and for stored state that a boot cannot read. No frame, sample or disk content may be
-// able to make a check fail.
+// It is for defects. No frame, sample or disk content may be able to make a check fail.
 template <typename First = int, typename Second = int>
 bool check_invariant(bool is_satisfied, First first_value = {}, Second second_value = {},
                      std::source_location location = std::source_location::current()) {
-  if (!is_satisfied && !detail::pending_failure) [[unlikely]] {
+  if (!is_satisfied && (!detail::pending_failure || detail::pending_failure->is_failed_read)) [[unlikely]] {
     detail::pending_failure = {location.file_name(),
                                location.line(),
+                               false,
                                {static_cast<double>(first_value), static_cast<double>(second_value)}};
   }
   return is_satisfied;
+}
+
+// For stored state that a boot cannot read. A defect takes precedence over it.
+inline void report_failed_read(uint64_t offset, size_t size,
+                               std::source_location location = std::source_location::current()) {
+  if (!detail::pending_failure) {
+    detail::pending_failure = {location.file_name(),
+                               location.line(),
+                               true,
+                               {static_cast<double>(offset), static_cast<double>(size)}};
+  }
 }
 
 inline bool has_invariant_failure() { return detail::pending_failure.has_value(); }

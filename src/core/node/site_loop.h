@@ -2,6 +2,8 @@
 // simulator and `stormmesh cluster` all run this class, and differ only in the devices.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <optional>
 
 #include "core/controller/controller.h"
@@ -89,7 +91,7 @@ class SiteLoop final : private Platform {
     // P1: a module that has served elsewhere ignores every command of this epoch, a lockout too.
     for (const ActuatorReading& reading : sample.actuators) {
       if (reading.last_key.epoch >= epoch_ && reading.last_key > stored_synced_key_) [[unlikely]] {
-        reboot_time_ = read_time();
+        needs_higher_epoch_ = true;
       }
     }
   }
@@ -105,12 +107,15 @@ class SiteLoop final : private Platform {
   }
 
   // Whether an invariant failed so long ago that the hardware has taken the actuators back, or the I/O
-  // module needs a higher epoch. The host should then replace this node with a new boot.
+  // module needs a higher epoch. The host should then replace this node with a new boot. State that is
+  // still unreadable postpones that, since a boot would only interrupt orders and uploads.
   bool needs_reboot() {
-    if (controller_.get_failure()) {
-      reboot_time_ = std::min(reboot_time_, read_time() + 2 * kHeartbeatTimeout);
+    if (const std::optional<InvariantFailure>& failure = controller_.get_failure()) {
+      if (reboot_time_ == Instant::max() || (read_time() >= reboot_time_ && is_still_unreadable(*failure))) {
+        reboot_time_ = read_time() + 2 * kHeartbeatTimeout;
+      }
     }
-    return read_time() >= reboot_time_;
+    return needs_higher_epoch_ || read_time() >= reboot_time_;
   }
 
   // See Controller.
@@ -126,6 +131,13 @@ class SiteLoop final : private Platform {
   static constexpr Duration kMaxInputTime{250};
 
   Instant read_time() { return devices_.get_clock().read_time(); }
+  bool is_still_unreadable(const InvariantFailure& failure) {
+    std::array<uint8_t, kSectorSize / 4> bytes;  // The largest block of required state.
+    const size_t size =
+        std::min(static_cast<size_t>(failure.is_failed_read ? failure.values[1] : 0), bytes.size());
+    return size > 0 &&
+           !devices_.get_disk().read(static_cast<uint64_t>(failure.values[0]), std::span(bytes).first(size));
+  }
   void poll_sample() {
     if (const TimedSample* sample = devices_.get_field_io().read_sample()) {
       handle_sample(sample->sample, sample->sampled_at);
@@ -167,6 +179,7 @@ class SiteLoop final : private Platform {
   ReplicaBatch* batch_ = nullptr;  // Only while a queued replica write is served.
   uint32_t epoch_;
   RecordKey stored_synced_key_;
+  bool needs_higher_epoch_ = false;
   Controller controller_;
   Instant reboot_time_ = Instant::max();
 };

@@ -23,6 +23,10 @@ void log_line(fmt::format_string<Arguments...> format, Arguments&&... arguments)
 }
 
 inline std::string describe_failure(const InvariantFailure& failure) {
+  if (failure.is_failed_read) {
+    return fmt::format("cannot read {} bytes at offset {} of the log file, so the site serves only lockouts",
+                       failure.values[1], failure.values[0]);
+  }
   return fmt::format("the invariant at {}:{} failed with values {} and {}", failure.file_name, failure.line,
                      failure.values[0], failure.values[1]);
 }

@@ -30,7 +30,7 @@ void EventLog::open(const Sample& sample) {
   is_recovered_ = is_recovered_ || recover();
   // The I/O module is not on the disk, so its keys expose a rollback. A command may have reached it from a
   // cycle that did not live to store the synced key.
-  has_lost_records_ = ring_.synced_key_at_boot > get_last_key() ||
+  has_lost_records_ = ring_.has_skipped_slots || ring_.synced_key_at_boot > get_last_key() ||
                       std::ranges::any_of(sample.actuators, [&](const ActuatorReading& actuator) {
                         return actuator.last_key > get_last_key();
                       });
@@ -42,7 +42,7 @@ void EventLog::open(const Sample& sample) {
   is_open_ = true;
   if (!has_lost_records_ && last_slot && last_slot->record.kind == RecordKind::kFinal) {
     has_final_record_ = true;
-    ring_.receipt_key = ring_.released_checkpoint.read_key(ring_.disk);
+    ring_.receipt_key = ring_.released_checkpoint.read_key(ring_.disk).value_or(ring_.receipt_key);
     return;
   }
   append({{},
@@ -57,13 +57,18 @@ void EventLog::open(const Sample& sample) {
 
 bool EventLog::recover() {
   // A killed process may have left unsynced records, and the boot record will assert that they are durable.
-  if (!ring_.disk.reserve(ring_.offset + ring_.capacity * uint64_t{kLogSlotSize}) || !ring_.disk.sync() ||
-      !find_end()) {
+  if (!ring_.disk.reserve(ring_.offset + ring_.capacity * uint64_t{kLogSlotSize}) || !ring_.disk.sync()) {
     return false;
   }
-  const RecordKey released_key = std::min(ring_.released_checkpoint.read_key(ring_.disk), last_key_);
-  ring_.acknowledged = find_cursor_after(
-      std::clamp(ring_.acknowledged_checkpoint.read_key(ring_.disk), released_key, last_key_));
+  const std::optional<RecordKey> stored_released_key = ring_.released_checkpoint.read_key(ring_.disk);
+  const std::optional<RecordKey> stored_acknowledged_key = ring_.acknowledged_checkpoint.read_key(ring_.disk);
+  const RecordKey acknowledged_key = stored_acknowledged_key.value_or(RecordKey{});
+  if (!find_end(acknowledged_key)) {
+    return false;
+  }
+  ring_.lacks_checkpoint = !stored_released_key || !stored_acknowledged_key;
+  const RecordKey released_key = std::min(stored_released_key.value_or(RecordKey{}), last_key_);
+  ring_.acknowledged = find_cursor_after(std::clamp(acknowledged_key, released_key, last_key_));
   ring_.released_position = std::min(find_cursor_after(released_key).position, ring_.acknowledged.position);
   return true;
 }
@@ -80,8 +85,14 @@ uint32_t EventLog::count_empty_slots(uint32_t first_index) {
 // The newest lap starts at slot 0, and keys rise along it. Damage can have any length, so every slot is read.
 // A record after a hole counts only if it starts a group or the I/O module shows it synced: otherwise it
 // survived a torn write, and neither it nor the hole was ever reported durable.
-bool EventLog::find_end() {
+//
+// Unreadable slots that directly follow the last record may hold later ones. If they stay unreadable, the log
+// continues after them, so that none is overwritten.
+bool EventLog::find_end(RecordKey acknowledged_key) {
   uint32_t end_index = 0;
+  uint32_t leading_unreadable_count = 0;   // From slot 0 on.
+  uint32_t trailing_unreadable_count = 0;  // From `end_index` on.
+  bool is_end_uncertain = false;
   last_key_ = {};
   for (uint32_t index = 0; index < ring_.capacity; ++index) {
     const bool is_near_end = index < end_index + kMaxDamagedSlotCount;
@@ -95,23 +106,56 @@ bool EventLog::find_end() {
       continue;
     }
     std::optional<LogSlot> slot;
-    // A bad sector in the unused part of the ring must not stop the site.
-    if (!read_slot(index, slot) &&
-        (is_near_end || ring_.acknowledged_checkpoint.read_key(ring_.disk) > last_key_)) {
-      return false;
+    const bool is_contiguous = index == end_index + trailing_unreadable_count;
+    if (!read_slot(index, slot)) {
+      leading_unreadable_count += index == leading_unreadable_count ? 1 : 0;
+      trailing_unreadable_count += is_contiguous ? 1 : 0;
+      // A bad sector in the unused part of the ring must not delay the site.
+      is_end_uncertain |= is_near_end || acknowledged_key > last_key_;
     }
     if (!slot || slot->record.key <= last_key_) {
       continue;
     }
     const RecordKey key = slot->record.key;
     const bool is_synced = key.epoch == ring_.synced_key_at_boot.epoch && key <= ring_.synced_key_at_boot;
-    if (slot->starts_group || key == get_next_key(last_key_) || is_synced) {
+    if (slot->starts_group || key == get_next_key(last_key_) || is_synced ||
+        (is_contiguous && trailing_unreadable_count > 0)) {
       end_index = index + 1;
       last_key_ = key;
+      trailing_unreadable_count = 0;
+      is_end_uncertain = false;
     }
   }
-  ring_.end_position = uint64_t{ring_.capacity} + end_index;
+  const bool has_wrapped = end_index + trailing_unreadable_count == ring_.capacity;
+  const uint32_t skipped_count = trailing_unreadable_count + (has_wrapped ? leading_unreadable_count : 0);
+  if (skipped_count > std::min(kMaxDamagedSlotCount, ring_.capacity / 2) ||
+      ((is_end_uncertain || skipped_count > 0) && ++ring_.failed_scan_count < kMaxRingScanCount)) {
+    return false;
+  }
+  ring_.has_skipped_slots = skipped_count > 0;
+  // The boot record names this key, so the historian waits for the records up to it.
+  if (ring_.has_skipped_slots) {
+    last_key_ = std::max({last_key_, acknowledged_key, ring_.synced_key_at_boot});
+  }
+  ring_.end_position = uint64_t{ring_.capacity} + end_index + skipped_count;
   return true;
+}
+
+// Whether the record with `key` at `position` is from an earlier lap, in a slot that find_end has skipped.
+bool EventLog::is_slot_stale(uint64_t position, RecordKey key, const Record& later_record) const {
+  if (later_record.kind != RecordKind::kBoot || later_record.detail == 0 ||
+      is_next_record(key, later_record)) {
+    return false;
+  }
+  for (uint32_t distance = 1; distance <= std::min(kMaxDamagedSlotCount, ring_.capacity / 2) &&
+                              position >= ring_.end_position - ring_.capacity + distance;
+       ++distance) {
+    if (std::optional<LogSlot> slot; read_slot(position - distance, slot) && slot && slot->record.key > key &&
+                                     slot->record.key <= unpack_key(later_record.amount)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::optional<RecordKey> EventLog::append(const Record& record) {
@@ -174,6 +218,7 @@ std::optional<Record> EventLog::read_next(LogCursor& cursor) const {
   for (; position < ring_.end_position; ++position) {
     std::optional<LogSlot> slot;
     if (!read_slot(position, slot)) {
+      cursor.position = position;
       return std::nullopt;
     }
     if (slot && slot->record.key > cursor.previous_key && slot->record.key <= get_last_key()) {
@@ -185,22 +230,35 @@ std::optional<Record> EventLog::read_next(LogCursor& cursor) const {
   return std::nullopt;
 }
 
+bool EventLog::skip_unreadable_slots(LogCursor& cursor) const {
+  LogCursor next = cursor;
+  while (++next.position < ring_.end_position) {
+    if (const std::optional<Record> record = read_next(next)) {
+      cursor = {next.position - 1, {record->key.epoch, record->key.sequence - 1}};
+      return true;
+    }
+  }
+  return false;
+}
+
 LogCursor EventLog::find_cursor_after(RecordKey key) const {
   LogCursor cursor{ring_.end_position, key};
   if (key >= last_key_) {
     return cursor;
   }
-  RecordKey later_key = get_next_key(get_last_key());
+  Record later_record{.key = get_next_key(get_last_key())};
   for (uint64_t position = ring_.end_position; position > ring_.end_position - ring_.capacity;) {
     std::optional<LogSlot> slot;
     // An unreadable slot may hold a record, so the cursor must not be left after it.
     if (!read_slot(--position, slot)) {
       cursor.position = position;
-    } else if (slot && slot->record.key <= key) {
+    } else if (!slot || is_slot_stale(position, slot->record.key, later_record)) {
+      continue;
+    } else if (slot->record.key <= key) {
       break;
-    } else if (slot && slot->record.key < later_key) {
+    } else if (slot->record.key < later_record.key) {
       cursor.position = position;
-      later_key = slot->record.key;
+      later_record = slot->record;
       if (is_next_record(key, slot->record)) {
         break;
       }
@@ -222,7 +280,9 @@ LogCursor EventLog::find_replay_cursor() const {
 
 std::optional<Record> EventLog::read_required_record(LogCursor& cursor) const {
   const std::optional<Record> record = read_next(cursor);
-  check_invariant(record || cursor.position == ring_.end_position, cursor.position, ring_.end_position);
+  if (!record && has_read_failed(cursor)) {
+    report_failed_read(get_slot_offset(cursor.position), kLogSlotSize);
+  }
   return record;
 }
 
@@ -237,6 +297,10 @@ void EventLog::acknowledge(const LogCursor& cursor) {
 
 void EventLog::release_records(RecordKey key) {
   ring_.receipt_key = std::max(ring_.receipt_key, key);
+  if (ring_.lacks_checkpoint) {
+    ring_.lacks_checkpoint = false;
+    acknowledge(find_cursor_after(std::min(key, last_key_)));
+  }
   const LogCursor cursor =
       key < ring_.acknowledged.previous_key ? find_cursor_after(key) : ring_.acknowledged;
   if (cursor.position > ring_.released_position && cursor.position <= ring_.acknowledged.position) {

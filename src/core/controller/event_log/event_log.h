@@ -74,10 +74,15 @@ class EventLog {
     return cursor.previous_key == last_key_ ? 0 : ring_.end_position - cursor.position;
   }
   // Reads the durable record after `cursor`, skipping damaged slots, and advances `cursor` past it.
-  // After a failed read it returns nullopt, and leaves `cursor` for another attempt.
+  // After a failed read it returns nullopt, and leaves `cursor` at that slot for another attempt.
   std::optional<Record> read_next(LogCursor& cursor) const;
   // The same for a boot that restores state from its log. A failed read counts as in read_required_state.
   std::optional<Record> read_required_record(LogCursor& cursor) const;
+  // After a failed read at `cursor`: moves it to the next readable record, as if that record's predecessor
+  // had been read. Returns false, and leaves `cursor`, if there is none.
+  bool skip_unreadable_slots(LogCursor& cursor) const;
+  // Whether the last read_next with `cursor`, which returned nullopt, failed before the end of the log.
+  bool has_read_failed(const LogCursor& cursor) const { return cursor.position != ring_.end_position; }
   // The point before the oldest record, or after the last unreadable slot in the older half of the ring.
   LogCursor find_replay_cursor() const;
   // The point before the oldest record in the ring whose key exceeds `key`.
@@ -89,11 +94,11 @@ class EventLog {
   // readable until the ring wraps.
   void release_records(RecordKey key);
   // Enough acknowledged records wait for their release to be worth a receipt, or the last ones of a closed
-  // log do.
+  // log do, or only a receipt can tell which records are released.
   bool needs_receipt() const {
     return ring_.acknowledged.position - ring_.released_position >=
                std::min(kMaxUnreleasedCount, ring_.capacity / 16) ||
-           (has_final_record_ && is_drained() && !is_delivered());
+           (has_final_record_ && is_drained() && !is_delivered()) || ring_.lacks_checkpoint;
   }
   // The highest key of this boot's receipts.
   RecordKey get_receipt_key() const { return ring_.receipt_key; }
@@ -122,12 +127,16 @@ class EventLog {
     float meter_fingerprint = 0;
     KeyCheckpoint released_checkpoint{0};
     KeyCheckpoint acknowledged_checkpoint{1};
+    uint8_t failed_scan_count = 0;
+    bool lacks_checkpoint : 1 = false;   // One was unreadable, and no receipt has replaced it.
+    bool has_skipped_slots : 1 = false;  // This boot's records follow unreadable slots.
     std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer;
   };
 
   void open(const Sample& sample);
   bool recover();
-  bool find_end();
+  bool find_end(RecordKey acknowledged_key);
+  bool is_slot_stale(uint64_t position, RecordKey key, const Record& later_record) const;
   uint32_t count_empty_slots(uint32_t first_index);
   bool write_buffer();
   uint64_t get_slot_offset(uint64_t position) const {

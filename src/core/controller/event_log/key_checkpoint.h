@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
@@ -20,12 +21,15 @@ class KeyCheckpoint {
   // `index` counts the checkpoints in the header.
   explicit KeyCheckpoint(uint8_t index) : next_copy_(2 * index) {}
 
-  // Zero if neither copy is intact.
-  RecordKey read_key(Disk& disk) const {
+  // Zero if neither copy is intact, and nullopt if one is unreadable.
+  std::optional<RecordKey> read_key(Disk& disk) const {
     RecordKey key;
     for (const unsigned copy : {next_copy_ + 0U, next_copy_ ^ 1U}) {
       Block block;
-      if (read_required_state(disk, get_offset(copy), block) && is_block_intact(block, kSeed)) {
+      if (!read_required_state(disk, get_offset(copy), block)) {
+        return std::nullopt;
+      }
+      if (is_block_intact(block, kSeed)) {
         key = std::max(key, WireReader(std::span(block).subspan<kChecksumSize>()).read<RecordKey>());
       }
     }

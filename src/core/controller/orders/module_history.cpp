@@ -15,10 +15,14 @@ void ModuleHistory::store_orders(const OrderSet& held) {
   }
 }
 
+void ModuleHistory::recall_missing_records() {
+  may_be_released_ |= !is_loss_logged_;
+  may_have_missed_latch_ = true;
+}
+
 void ModuleHistory::recall_record(const Record& record) {
-  if (record.kind == RecordKind::kBoot) {
-    may_be_released_ |= record.detail != 0 && !is_loss_logged_;
-    may_have_missed_latch_ |= record.detail != 0;
+  if (record.kind == RecordKind::kBoot && record.detail != 0) {
+    recall_missing_records();
   } else if (record.kind == RecordKind::kOrderState) {
     recall_report(record);
   } else if (record.kind == RecordKind::kOrder && is_release(OrderAction{record.detail})) {

@@ -15,6 +15,8 @@ class ModuleHistory {
  public:
   // For each kBoot record in the log and each other record of the actuator, oldest first.
   void recall_record(const Record& record);
+  // In that order too, for each range of records that is lost or unreadable.
+  void recall_missing_records();
   // For a boot whose own kBoot record reports lost records, and may not be durable yet.
   void assume_lost_records() { may_have_missed_latch_ = true; }
   // For the first sample of a boot.

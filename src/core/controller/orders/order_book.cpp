@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "core/controller/disk_reads.h"
 #include "core/protocol/order_log.h"
 #include "core/protocol/planted_bug.h"
 
@@ -66,27 +67,37 @@ OrderBook::OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch)
   }
 }
 
-void OrderBook::recall_reports(const EventLog& log) {
+bool OrderBook::recall_reports(const EventLog& log) {
   // A shadow site does not read its PLC's control block, and must not take that for a lost latch.
   if (epoch_ == 1 || is_shadow_ || actuators_.empty()) {
-    return;
+    return true;
   }
   for (Actuator& actuator : actuators_) {
     actuator.history = {};
   }
   LogCursor cursor = log.find_replay_cursor();
-  while (const std::optional<Record> record = log.read_required_record(cursor)) {
-    for (size_t index = 0; index < actuators_.size(); ++index) {
-      if (record->asset == index || record->kind == RecordKind::kBoot) {
-        actuators_[index].history.recall_record(*record);
+  bool is_complete = true;
+  do {
+    while (const std::optional<Record> record = log.read_required_record(cursor)) {
+      for (size_t index = 0; index < actuators_.size(); ++index) {
+        if (record->asset == index || record->kind == RecordKind::kBoot) {
+          actuators_[index].history.recall_record(*record);
+        }
       }
     }
-  }
+    if (log.has_read_failed(cursor)) {
+      is_complete = false;
+      for (Actuator& actuator : actuators_) {
+        actuator.history.recall_missing_records();
+      }
+    }
+  } while (log.skip_unreadable_slots(cursor));
   if (log.has_lost_records()) {
     for (Actuator& actuator : actuators_) {
       actuator.history.assume_lost_records();
     }
   }
+  return is_complete || ++failed_scan_count_ == kMaxRingScanCount;
 }
 
 // Stores each override again with its remaining time if the I/O module's counter has jumped, as at its

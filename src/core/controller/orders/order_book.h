@@ -20,8 +20,8 @@ class OrderBook {
  public:
   OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch);
 
-  // Call it when `log` has been recovered, and again after a failed read, before any sample.
-  void recall_reports(const EventLog& log);
+  // Call it when `log` has been recovered, and again until it returns true, before any sample.
+  bool recall_reports(const EventLog& log);
 
   // For an authentic order of this site. An override's duration counts from `start_ms` on the I/O clock, when
   // the historian took it. The historian repeats an order that is dropped here.
@@ -83,6 +83,7 @@ class OrderBook {
   std::optional<uint32_t> counter_offset_ms_;  // Of the last sample.
   bool is_shadow_;
   uint8_t copy_count_ = 0;
+  uint8_t failed_scan_count_ = 0;
   std::span<Actuator> actuators_;
   std::span<SignedOrder> copies_;
 };

@@ -61,6 +61,11 @@ bool sets_latch(const Request& request, const ActuatorReading& reading) {
          !reading.is_locked_out;
 }
 
+bool is_new_override(const Order& order, const ActuatorReading& reading) {
+  return order.action == OrderAction::kOverride && order.id != 0 &&
+         !read_order_set(reading).contains(order.id);
+}
+
 Record attach_amount(Record record, int64_t amount) {
   record.amount = amount;
   return record;
@@ -343,7 +348,12 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
         basis.view.has_downstream_state ? basis.sample.time_ms + validity.count() : kNeverMs;
     request.downstream_state_tag = basis.view.downstream_state_tag;
   }
-  apply_orders(basis.sample, basis.sample.actuators[index], uplink_.find_due_order(index), request);
+  const ActuatorReading& reading = basis.sample.actuators[index];
+  const ReceivedOrder* due_order = uplink_.find_due_order(index);
+  if (!basis.accepts_overrides && due_order != nullptr && is_new_override(due_order->order, reading)) {
+    due_order = nullptr;
+  }
+  apply_orders(basis.sample, reading, due_order, request);
   return request;
 }
 

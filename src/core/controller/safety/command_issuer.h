@@ -30,6 +30,7 @@ struct DecisionBasis {
   bool is_plausible;
   bool is_sticking;  // See SensorMonitor.
   const MeshView& view;
+  bool accepts_overrides = true;  // Otherwise a new one is not stored, since that would acknowledge it.
 };
 
 // What a decision found at a site's actuators.

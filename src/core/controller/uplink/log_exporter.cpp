@@ -8,6 +8,11 @@ constexpr unsigned kMaxBatchesPerCycle = 32;
 // The historian repeats a request until records arrive, which may take this long.
 constexpr int64_t kMinResendIntervalMs = 600'000;
 
+bool is_next_record_unreadable(const EventLog& log, RecordKey key) {
+  LogCursor cursor = log.find_cursor_after(key);
+  return !log.read_next(cursor) && log.has_read_failed(cursor);
+}
+
 }  // namespace
 
 void LogExporter::export_records(Spool& spool, bool is_urgent) {
@@ -31,6 +36,11 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
   }
   LogCursor next = cursor_;
   std::optional<Record> record = log_.read_next(next);
+  // No absence is sent for unreadable slots, so the historian holds the later records and asks for these.
+  if (!record && log_.has_read_failed(next) && log_.skip_unreadable_slots(next)) {
+    cursor_ = next;
+    record = log_.read_next(next);
+  }
   if (!record) {
     cursor_ = next;
     return false;
@@ -81,14 +91,15 @@ bool LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt, const S
       key > cursor_.previous_key) {
     rewind(log_.find_cursor_after(key));
   }
-  const bool is_repeat = receipt.last_key == resent_key_ && now_ms - resent_ms_ < kMinResendIntervalMs;
+  const bool was_resent = resent_ms_ != kNeverMs && receipt.last_key == resent_key_;
+  has_unreadable_record_ = was_resent && is_next_record_unreadable(log_, receipt.last_key);
+  const bool is_repeat = has_unreadable_record_ || (was_resent && now_ms - resent_ms_ < kMinResendIntervalMs);
   // Behind back-pressure, unacknowledged records are late and not lost, and duplicates would add to it.
   const RecordKey sent_key = spool.is_congested() ? acknowledged_key_ : cursor_.previous_key;
   if (!receipt.is_resend_request || receipt.last_key >= sent_key || is_repeat) {
     return false;
   }
-  const bool has_lost_resend =
-      resent_ms_ != kNeverMs && receipt.last_key == resent_key_ && acknowledged_key_ > resent_key_;
+  const bool has_lost_resend = was_resent && acknowledged_key_ > resent_key_;
   resent_key_ = receipt.last_key;
   resent_ms_ = now_ms;
   rewind(log_.find_cursor_after(receipt.last_key));

@@ -30,10 +30,12 @@ class LogExporter {
   bool handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool);
   // A long resend asks for receipts too, because the historian may get those records from a replica.
   bool needs_receipt() const {
-    return log_.needs_receipt() ||
+    return log_.needs_receipt() || has_unreadable_record_ ||
            cursor_.position + kLongResendCount < log_.get_acknowledged_cursor().position;
   }
 
+  // Whether the historian waits for a record that the disk cannot read, by its last receipt.
+  bool has_unreadable_record() const { return has_unreadable_record_; }
   // Unlike the log's own cursor, this moves backwards on a resend request.
   RecordKey get_acknowledged_key() const { return acknowledged_key_; }
 
@@ -60,6 +62,7 @@ class LogExporter {
   uint32_t committed_item_count_ = 0;
   SiteIndex site_;
   bool has_markers_ = false;  // Spares a relayed commit the cache miss.
+  bool has_unreadable_record_ = false;
 };
 
 }  // namespace stormmesh

@@ -1,0 +1,74 @@
+// P1, P2: an unreadable part of a site's disk neither blocks a lockout's acknowledgement nor loses a record.
+#include "core/controller/invariant.h"
+#include "orders/order_fixture.h"
+
+namespace stormmesh::test {
+namespace {
+
+class BadSector : public OrderFixture {
+ protected:
+  static constexpr uint32_t kCapacity = 1024;
+
+  BadSector() : OrderFixture({kTarget + 1, make_chain_plan(kTarget + 1).links, {0}, 1, 256, kCapacity}) {}
+  ~BadSector() override { take_invariant_failure(); }
+
+  // Fills the ring more than once, and cuts the target off for its last records.
+  void log_unsent_records() {
+    target.command_probability = 0.5;
+    while (target.log->get_last_key().sequence < kCapacity + 100) {
+      network.run_for(600);
+    }
+    target.is_cut_off = true;
+    network.run_for(30);
+    target.command_probability = 0;
+    for (int index = 0; index < 10; ++index) {
+      target.log->append(make_mode_record(network.now_ms, OperatingMode::kMesh));
+    }
+    target.log->commit();
+    target.is_cut_off = false;
+  }
+
+  void expect_acknowledged_lockout(uint64_t unreadable_offset) {
+    const RecordKey last_key = target.log->get_last_key();
+    target.disk.unreadable_offset = unreadable_offset;
+    target.boot();
+    lock_out("crew");
+    network.run_for(900);
+    EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged));
+    target.disk.unreadable_offset = UINT64_MAX;
+    network.run_for(1800);
+    const std::vector<StoredRecord> records = network.read_records(kTarget);
+    EXPECT_EQ(std::ranges::count_if(records,
+                                    [&](const StoredRecord& stored) {
+                                      return stored.record.key <= last_key &&
+                                             stored.record.kind != RecordKind::kGap;
+                                    }),
+              last_key.sequence);
+    EXPECT_EQ(records.back().record.key, target.log->get_last_key());
+  }
+
+  uint64_t get_record_offset(uint32_t sequence) const {
+    return get_log_offset(target.config.log) + (sequence - 1) % kCapacity * kLogSlotSize;
+  }
+};
+
+TEST_F(BadSector, AWrappedRingWithUnreadableCheckpointsIsFreedByAReceipt) {
+  log_unsent_records();
+  target.disk.unreadable_size = kSectorSize;
+  expect_acknowledged_lockout(0);
+}
+
+TEST_F(BadSector, RecordsPassAnUnreadableOneWhichArrivesOnceItIsReadable) {
+  log_unsent_records();
+  expect_acknowledged_lockout(get_record_offset(target.log->get_last_key().sequence - 5));
+}
+
+TEST_F(BadSector, AnUnreadableLastRecordArrivesOnceItIsReadable) {
+  log_unsent_records();
+  target.synced_key = target.log->get_last_key();
+  target.disk.unreadable_size = kSectorSize;  // Also over records of the older lap.
+  expect_acknowledged_lockout(get_record_offset(target.synced_key.sequence - 1));
+}
+
+}  // namespace
+}  // namespace stormmesh::test
