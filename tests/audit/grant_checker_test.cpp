@@ -334,6 +334,25 @@ TEST_F(GrantCheckerTest, TheOverrideLabelExemptsOnlyWhileAnOrderIsInForce) {
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("under override")));
 }
 
+TEST_F(GrantCheckerTest, ASuspendedOverrideExemptsOnlyUntilItsOrderExpires) {
+  const ActuationRow stored{.site = kGate, .kind = CommandKind::kOverride, .reason = Reason::kOverride};
+  const ActuationRow suspended{.value = 1, .site = kGate, .reason = Reason::kSafety};
+  for (const auto& commands : {std::vector{stored, suspended}, std::vector{suspended, stored}}) {
+    actuations = commands;
+    releases.clear();
+    orders.orders = {{.site = kGate, .action = OrderAction::kOverride, .expires_at_ms = 600'000}};
+    for (int minute = 1; minute <= 17; ++minute) {
+      EXPECT_THAT(check().examples, IsEmpty());
+      add_release(minute, kGate, 200, Reason::kSafety);
+      releases.back().has_suspended_override = true;
+      releases.back().uncontrolled_percent = 100;
+    }
+    EXPECT_THAT(check().examples, ElementsAre(HasSubstr("at 1020.000 s, gate released")));
+    orders.orders.clear();
+    EXPECT_THAT(check().examples, Contains(HasSubstr("at 240.000 s, gate released")));
+  }
+}
+
 TEST_F(GrantCheckerTest, ASiteWithoutLeasesOrReleasesIsMissingEvidence) {
   EXPECT_THAT(check().missing_evidence, IsEmpty());
   allocations.pop_back();

@@ -260,6 +260,26 @@ TEST_F(ActuatorsTest, P4MetersEachMinutesReleaseUnderItsHighestReason) {
   EXPECT_TRUE(rows[2].has_sensor_fault);
 }
 
+TEST_F(ActuatorsTest, P4ASuspendedOverrideIsMarkedForTheAudit) {
+  start_plant();
+  for (const CommandKind kind : {CommandKind::kOverride, CommandKind::kSet}) {
+    Command command = make_command(*plant, 1);
+    command.kind = kind;
+    command.reason = kind == CommandKind::kSet ? Reason::kSafety : Reason::kOverride;
+    command.orders = {{1, 7, 0, UINT32_MAX}};  // Override 7.
+    ASSERT_EQ(plant->apply_command(kTankSite, command, plant->get_time_ms()), CommandResult::kApplied);
+    plant->advance();
+  }
+  advance_until(*plant, 60);
+  plant->take_evidence();
+  advance_until(*plant, 120);
+  const std::vector<ReleaseRow> rows = plant->take_evidence().releases.rows;
+  const auto row = std::ranges::find(rows, kTankSite, &ReleaseRow::site);
+  ASSERT_NE(row, rows.end());
+  EXPECT_EQ(row->uncontrolled_percent, 100);
+  EXPECT_TRUE(row->has_suspended_override);
+}
+
 TEST_F(ActuatorsTest, P2EachBootOfASiteGetsANewEpoch) {
   start_plant();
   EXPECT_EQ(plant->increment_boot_count(kWellSite), 1U);

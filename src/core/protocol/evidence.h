@@ -75,7 +75,10 @@ struct ReleaseRow {
   // kOverride or kHardware in that minute.
   uint8_t uncontrolled_percent = 0;
   uint8_t peak_height_cm = 0;        // Of the minute's highest true depth above `depth_m`.
-  uint8_t gate_opening_percent = 0;  // Of the gate that is furthest open.
+  uint8_t gate_opening_percent : 7 = 0;  // Of the gate that is furthest open.
+  // `uncontrolled_percent` includes a gate under kSafety whose I/O module holds an override. Earlier releases
+  // wrote 0 to this bit.
+  bool has_suspended_override : 1 = false;
 };
 
 // A site's true depth at the end of a minute, if it differs from the site's previous row, or at first from 0,

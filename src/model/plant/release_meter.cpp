@@ -132,8 +132,10 @@ ReleaseRow ReleaseMeter::take_release_row(int64_t time_ms, SiteIndex site, const
     const Actuators::Drive& drive = actuators.get_drives()[actuator];
     const int64_t total_ml = hydraulics.get_link_volume_ml(drive.link);
     const int64_t volume_ml = total_ml - std::exchange(start_volumes_ml_[actuator], total_ml);
-    const bool is_controlled = highest_reasons_[actuator] < Reason::kOverride && !is_diversion_[actuator] &&
-                               !has_suspended_override(drive, actuators.get_readings()[drive.reading]);
+    const bool takes_grants = highest_reasons_[actuator] < Reason::kOverride && !is_diversion_[actuator];
+    const bool is_controlled =
+        takes_grants && !has_suspended_override(drive, actuators.get_readings()[drive.reading]);
+    row.has_suspended_override |= takes_grants && !is_controlled;
     released_ml += volume_ml;
     uncontrolled_ml += is_controlled ? 0 : volume_ml;
     is_any_controlled |= is_controlled;
