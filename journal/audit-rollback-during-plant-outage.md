@@ -12,11 +12,15 @@ record before its sync and then loses power leaves the same evidence, so on real
 **Fix.** The site's trace, which is not on the modelled disk, records the key of each sync that the disk completed. A boot whose disk holds no
 record from that key on records the damage. An upload before its sync leaves no such row.
 
-A copy of the whole directory rolls the trace back too. The launcher knows a copy by its files' times, and each site's next boot records that as damage.
-A snapshot of the file system keeps those times. Its files are then exactly those of a site that uploaded before its sync and lost power, so
-no audit can pass one and fail the other, and this one says `BROKEN`.
+A copy or a snapshot of the whole directory rolls the trace back too. So the host also records the highest key on the disk at each boot, and a gap is
+accepted if that key is under a record that the historian has. An upload before its sync no longer hides behind that: the host compares each upload with the
+last sync, and syncs a violation to the trace before anything leaves.
 
-**Tests.** `SiteTraceTest.P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged`, `P2ACopyThatIsPutBackCountsAsDamageOnceAndAPowerLossDoesNot`, `LogCheckerTest.TheSitesTraceShowsARollbackThatTheIoModuleMissed`.
+**Second failed attempt**, found by the review of the checks. A directory whose file times showed a copy counted as damage at every site. A `chmod` or a
+move to another disk then excused every earlier gap, and a snapshot still failed P2.
+
+**Tests.** `P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged`, `P2ACopyOfTheDirectoryIsNoEvidenceOfDamage`, `P2AnUploadBeforeItsSyncIsRecordedOnce`,
+`TheSitesTraceShowsARollbackThatTheIoModuleMissed`, `OnlyALaterBootWithoutAnUploadedRecordShowsARollbackOfTheTrace`.
 `LogCheckerTest.CatchesAnUploadBeforeItsSync` fails with the failed attempt.
 
-**Cost.** 16 bytes of trace for each sync.
+**Cost.** 16 bytes of trace for each sync, and a read of the whole ring at each reboot.

@@ -21,9 +21,10 @@ class LogCheckerTest : public testing::Test {
         visit({.record = record});
       }
     };
-    return check_log(test::TestEvidence(actuations, unsynced_commands, disk_damage, acknowledgements)
-                         .make_input(manifest),
-                     conflicts, scan_records)
+    return check_log(
+               test::TestEvidence(actuations, unsynced_commands, disk_damage, disk_keys, acknowledgements)
+                   .make_input(manifest),
+               conflicts, scan_records)
         .promise;
   }
 
@@ -42,6 +43,7 @@ class LogCheckerTest : public testing::Test {
   std::vector<ActuationRow> actuations{{.key = {1, 2}, .value = 0.5F, .reason = Reason::kMesh}};
   std::vector<UnsyncedCommandRow> unsynced_commands;
   std::vector<DiskDamageRow> disk_damage;
+  std::vector<DiskKeyRow> disk_keys;
   std::vector<AcknowledgementRow> acknowledgements{{.first_key = {1, 1}, .last_sequence = 1, .site = 0}};
   std::vector<RecordConflict> conflicts;
 };
@@ -159,6 +161,16 @@ TEST_F(LogCheckerTest, TheSitesTraceShowsARollbackThatTheIoModuleMissed) {
   EXPECT_EQ(find_violations().size(), 1);
   disk_damage = {{.time_ms = records[3].time_ms}, {.time_ms = -1}};
   EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(LogCheckerTest, OnlyALaterBootWithoutAnUploadedRecordShowsARollbackOfTheTrace) {
+  records.push_back({.key = {1, 4}, .kind = RecordKind::kGap});
+  disk_keys = {{.epoch = 1}, {.key = {1, 3}, .epoch = 2}};
+  EXPECT_THAT(find_violations(), Contains(HasSubstr("not damaged")));
+  disk_keys[1].key = {1, 2};
+  EXPECT_THAT(find_violations(), IsEmpty());
+  unsynced_commands = {{.key = {1, 3}}};
+  EXPECT_THAT(find_violations(), Contains(HasSubstr("uploaded before it was durable")));
 }
 
 TEST_F(LogCheckerTest, AGapThatPredatesARollbackOfTheAcknowledgementsIsUndecided) {

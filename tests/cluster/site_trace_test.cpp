@@ -1,7 +1,6 @@
 #include "simulation/cluster/site_trace.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/files.h"
 #include "core/controller/event_log/disk_layout.h"
@@ -34,8 +33,7 @@ class SiteTraceTest : public testing::Test {
   }
 
   void restart_launcher(bool has_kept_files = false) {
-    reset_site_status(*map_value<SiteStatusPage>(paths.get_site_status(kSite)), has_kept_files,
-                      is_directory_a_copy(paths));
+    reset_site_status(*map_value<SiteStatusPage>(paths.get_site_status(kSite)), has_kept_files);
   }
 
   template <typename Row>
@@ -126,6 +124,12 @@ TEST_F(SiteTraceTest, P2OnlyADiskThatLacksASyncedRecordCountsAsDamaged) {
   boot_site(3000, {});
   boot_site(4000, {});
   EXPECT_THAT(export_rows<DiskDamageRow>(), ElementsAre(Field(&DiskDamageRow::time_ms, 3000)));
+  // A snapshot of the file system rolls the trace back too.
+  resize_file(paths.get_site_trace(kSite), 0);
+  boot_site(5000, {});
+  EXPECT_THAT(
+      export_rows<DiskKeyRow>(),
+      ElementsAre(testing::AllOf(Field(&DiskKeyRow::key, RecordKey{1, 1500}), Field(&DiskKeyRow::epoch, 2))));
 }
 
 TEST_F(SiteTraceTest, P2AnEpochKeepsAllItsBits) {
@@ -150,7 +154,7 @@ TEST_F(SiteTraceTest, P2AnEpochKeepsAllItsBits) {
               ElementsAre(Field(&UnsyncedCommandRow::key, RecordKey{kEpoch, 3})));
 }
 
-TEST_F(SiteTraceTest, P2ACopyThatIsPutBackCountsAsDamageOnceAndAPowerLossDoesNot) {
+TEST_F(SiteTraceTest, P2ACopyOfTheDirectoryIsNoEvidenceOfDamage) {
   const auto boot_machine = [&](int64_t boot_ms) {
     restart_launcher();
     record_kernel_boot(paths);
@@ -164,26 +168,20 @@ TEST_F(SiteTraceTest, P2ACopyThatIsPutBackCountsAsDamageOnceAndAPowerLossDoesNot
   boot_machine(2000);
   last_write_time(paths.get_kernel_boot_id(), std::filesystem::file_time_type::clock::now());
   boot_machine(3000);
-  boot_machine(4000);
-  EXPECT_THAT(export_rows<DiskDamageRow>(), ElementsAre(Field(&DiskDamageRow::time_ms, 3000)));
+  EXPECT_THAT(export_rows<DiskDamageRow>(), IsEmpty());
 }
 
-// An expected failure: a snapshot of the file system keeps the files' times, and with the plant down too, no
-// witness of the sync is left.
-TEST_F(SiteTraceTest, ARollbackOfTheTraceWithItsDiskCountsAsDamage) {
-  config.log.record_capacity = 2000;
-  for (const int64_t boot_ms : {1000, 2000}) {
-    SiteTraceWriter writer(paths, config);
-    MemoryMedium disk;
-    writer.begin_boot(boot_ms, 2);
-    writer.check_disk(boot_ms, disk);
-    writer.record_sync(boot_ms, {1, 1});
-    writer.commit(boot_ms);
-    if (boot_ms == 1000) {
-      resize_file(paths.get_site_trace(kSite), 0);
-    }
+TEST_F(SiteTraceTest, P2AnUploadBeforeItsSyncIsRecordedOnce) {
+  SiteTraceWriter writer(paths, config);
+  writer.begin_boot(1000, 2);
+  writer.check_upload(1000, {1, 9});
+  writer.record_sync(1000, {2, 1});
+  for (const uint32_t sequence : {1, 2, 2}) {
+    writer.check_upload(1000, {2, sequence});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(export_rows<DiskDamageRow>().empty()), "DiskDamageRow");
+  writer.commit(1000);
+  EXPECT_THAT(export_rows<UnsyncedCommandRow>(),
+              ElementsAre(Field(&UnsyncedCommandRow::key, RecordKey{2, 2})));
 }
 
 TEST_F(SiteTraceTest, PowerLossIsMissingFromTheLastCompleteRowUntilOldLeasesHaveEnded) {

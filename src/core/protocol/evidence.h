@@ -33,7 +33,7 @@ struct ActuationRow {
 };
 
 // A command that left a controller while its record was not yet on the durable part of the disk.
-// The host detects this from the writes and syncs that it serves.
+// The host detects this from the writes and syncs that it serves. A cluster also records such an upload.
 struct UnsyncedCommandRow {
   static constexpr const char* kFileStem = "unsynced_commands";
   int64_t time_ms = 0;
@@ -74,7 +74,7 @@ struct ReleaseRow {
   // The part of `flow_lps` that takes no grant: it passed a link to the river, or an actuator that was under
   // kOverride or kHardware in that minute.
   uint8_t uncontrolled_percent = 0;
-  uint8_t peak_height_cm = 0;        // Of the minute's highest true depth above `depth_m`.
+  uint8_t peak_height_cm = 0;            // Of the minute's highest true depth above `depth_m`.
   uint8_t gate_opening_percent : 7 = 0;  // Of the gate that is furthest open.
   // `uncontrolled_percent` includes a gate under kSafety whose I/O module holds an override. Earlier releases
   // wrote 0 to this bit.
@@ -152,6 +152,16 @@ struct DiskDamageRow {
   int64_t time_ms = 0;
   SiteIndex site = 0;
   uint16_t reserved[3] = {};
+};
+
+// The highest key that the host found on the real disk of `site` before the boot of `epoch`.
+struct DiskKeyRow {
+  static constexpr const char* kFileStem = "disk_keys";
+  int64_t time_ms = 0;
+  RecordKey key;
+  uint32_t epoch = 0;
+  SiteIndex site = 0;
+  uint16_t reserved = 0;
 };
 
 // Records of `site`, from `first_key` to `last_sequence` of the same epoch, that the historian has committed.

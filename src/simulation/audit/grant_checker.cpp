@@ -242,7 +242,8 @@ class SiteChecker {
       if (!evidence_.manifest.has_true_state() && row.reason >= Reason::kOverride) {
         row.uncontrolled_percent = 100;
       }
-      if ((row.reason == Reason::kOverride || row.has_suspended_override) && !overlaps_minute(operator_spans_, row.time_ms)) {
+      if ((row.reason == Reason::kOverride || row.has_suspended_override) &&
+          !overlaps_minute(operator_spans_, row.time_ms)) {
         row.uncontrolled_percent = 0;
       }
       const int64_t start_ms = row.time_ms - release_checker_.get_lookback_ms();

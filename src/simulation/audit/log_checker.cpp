@@ -29,6 +29,7 @@ struct SiteLog {
   std::vector<KeyRange> acknowledged_ranges;
   std::multimap<RecordKey, ActuationRow> unmatched_actuations;
   std::map<uint8_t, RecordKey> last_applied_keys;  // By actuator.
+  std::vector<DiskKeyRow> disk_keys;
   int64_t last_damage_ms = INT64_MIN;
   int64_t unwitnessed_outcome_count = 0;  // The outcomes that say `applied`, less the plant's rows.
   uint32_t final_epoch = 0;
@@ -96,12 +97,25 @@ void reject_record(Findings& findings, int64_t time_ms, const AuditedSite& site,
                          site.name, cause);
 }
 
+// Whether a boot after `gap` found its disk without a record from before `gap` that the historian has. That
+// record was synced before its upload, or else it has an UnsyncedCommandRow. `log.runs` must be sorted.
+bool has_lost_uploaded_record(const SiteLog& log, const Record& gap) {
+  RecordKey uploaded_key;
+  for (auto run = log.runs.begin(); run->first.key < gap.key; ++run) {
+    uploaded_key = run->is_gap() ? uploaded_key : run->last_key;
+  }
+  return std::ranges::any_of(log.disk_keys, [&](const DiskKeyRow& row) {
+    return row.key < uploaded_key && gap.key.epoch < row.epoch;
+  });
+}
+
 // What all threads share.
 struct LogEvidence {
   const AuditManifest& manifest;
   EvidenceRows<ActuationRow> actuations;
   EvidenceRows<AcknowledgementRow> acknowledgements;
   std::vector<DiskDamageRow> disk_damage;
+  std::vector<DiskKeyRow> disk_keys;
 };
 
 // Checks a range of sites.
@@ -115,6 +129,11 @@ class LogChecker {
     for (const DiskDamageRow& row : evidence.disk_damage) {
       if (range.contains(row.site)) {
         get_log(row.site).last_damage_ms = std::max(get_log(row.site).last_damage_ms, row.time_ms);
+      }
+    }
+    for (const DiskKeyRow& row : evidence.disk_keys) {
+      if (range.contains(row.site)) {
+        get_log(row.site).disk_keys.push_back(row);
       }
     }
     evidence.acknowledgements.scan_rows([&](const AcknowledgementRow& row) {
@@ -237,7 +256,8 @@ class LogChecker {
     const bool was_rolled_back = manifest_.has_real_disks && next != runs.end() &&
                                  next->first.kind == RecordKind::kBoot && next->first.detail != 0 &&
                                  unpack_key(next->first.amount) < gap.key;
-    if (get_log(site).last_damage_ms < start_ms && !was_rolled_back) {
+    if (get_log(site).last_damage_ms < start_ms && !was_rolled_back &&
+        !has_lost_uploaded_record(get_log(site), gap)) {
       reject(gap.time_ms, site, gap.key,
              "is a gap, but the site's disk was not damaged after its records were written",
              ViolationKind::kLostRecord);
@@ -317,7 +337,7 @@ LogReport check_log(const AuditInput& input, std::span<const RecordConflict> con
   LogFindings total;
   EvidenceRows<UnsyncedCommandRow>(input.directories).scan_rows([&](const UnsyncedCommandRow& row) {
     reject_record(total.findings, row.time_ms, manifest.get_site(row.site), row.key,
-                  "was sent as a command before it was durable");
+                  "was sent as a command or uploaded before it was durable");
   });
   for (const RecordConflict& conflict : conflicts) {
     reject_record(total.findings, manifest.duration_ms, manifest.get_site(conflict.site), conflict.key,
@@ -325,7 +345,8 @@ LogReport check_log(const AuditInput& input, std::span<const RecordConflict> con
   }
   const LogEvidence evidence{manifest, EvidenceRows<ActuationRow>(input.directories),
                              EvidenceRows<AcknowledgementRow>(input.directories),
-                             read_evidence<DiskDamageRow>(input.directories)};
+                             read_evidence<DiskDamageRow>(input.directories),
+                             read_evidence<DiskKeyRow>(input.directories)};
   const auto check_range = [&](SiteRange range) {
     LogChecker checker(evidence, range);
     scan_records(range, [&](const StoredRecord& stored) { checker.add_record(stored); });

@@ -21,7 +21,8 @@ std::optional<int64_t> find_expiry_ms(std::span<const StoredOrder> orders, const
       return INT64_MAX;
     }
     if (row.kind == CommandKind::kSet && order.action == OrderAction::kOverride &&
-        (order.setting == row.value || row.reason == Reason::kSafety) && order.submitted_ms <= expiry_ms.value_or(row.not_after_ms) &&
+        (order.setting == row.value || row.reason == Reason::kSafety) &&
+        order.submitted_ms <= expiry_ms.value_or(row.not_after_ms) &&
         row.time_ms <= order.expires_at_ms + kExpiryToleranceMs) {
       expiry_ms = std::max(expiry_ms.value_or(0), order.expires_at_ms + kExpiryToleranceMs);
     }

@@ -38,23 +38,23 @@ RecordKey decode_key(std::span<const TraceRow> rows, size_t index) {
   return {has_epoch_row ? rows[index - 1].value : rows[index].detail, rows[index].value};
 }
 
-bool has_record_from(Disk& disk, const LogConfig& config, RecordKey key) {
+// Empty if a read fails, which shows no damage.
+std::optional<RecordKey> find_highest_key(Disk& disk, const LogConfig& config) {
+  RecordKey key;
   std::array<uint8_t, 1024 * kLogSlotSize> bytes{};
   for (uint64_t offset = get_log_offset(config); offset < get_disk_size(config); offset += bytes.size()) {
     const std::span chunk =
         std::span(bytes).first(std::min<uint64_t>(bytes.size(), get_disk_size(config) - offset));
-    // A read that fails shows no damage.
     if (!disk.read(offset, chunk)) {
-      return true;
+      return std::nullopt;
     }
     for (size_t index = 0; index < chunk.size(); index += kLogSlotSize) {
-      if (const std::optional<LogSlot> slot = decode_log_slot(chunk.subspan(index).first<kLogSlotSize>());
-          slot && slot->record.key >= key) {
-        return true;
+      if (const std::optional<LogSlot> slot = decode_log_slot(chunk.subspan(index).first<kLogSlotSize>())) {
+        key = std::max(key, slot->record.key);
       }
     }
   }
-  return false;
+  return key;
 }
 
 // Empty if the kernel does not tell.
@@ -69,6 +69,21 @@ std::string read_kernel_boot_id(const std::filesystem::path& path = "/proc/sys/k
 const std::filesystem::file_time_type kBootIdTime =
     std::chrono::file_clock::from_sys(std::chrono::sys_seconds());
 
+bool is_directory_a_copy(const StatePaths& paths) {
+  const auto is_copied_trace = [&](const std::filesystem::path& path) {
+    struct stat status {};
+    return path.extension() == paths.get_site_trace(0).extension() && stat(path.c_str(), &status) == 0 &&
+           std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) !=
+               std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  };
+  if (!exists(paths.get_kernel_boot_id())) {
+    return false;
+  }
+  return last_write_time(paths.get_kernel_boot_id()) != kBootIdTime ||
+         std::ranges::any_of(std::filesystem::directory_iterator(paths.get_sites_directory()),
+                             is_copied_trace);
+}
+
 class EvidenceExporter {
  public:
   explicit EvidenceExporter(const std::filesystem::path& run_directory)
@@ -77,7 +92,8 @@ class EvidenceExporter {
         overflow_draws_(run_directory),
         unsynced_commands_(run_directory),
         missing_(run_directory),
-        disk_damage_(run_directory, "sites") {
+        disk_damage_(run_directory, "sites"),
+        disk_keys_(run_directory) {
     for_each_writer([](auto& writer) { writer.truncate_rows(0); });
   }
 
@@ -120,6 +136,12 @@ class EvidenceExporter {
       case Kind::kDiskDamage:
         disk_damage_.append({row.time_ms, site});
         break;
+      case Kind::kBoot:
+        epoch_ = row.value;
+        break;
+      case Kind::kDiskKey:
+        disk_keys_.append({row.time_ms, key, epoch_, site});
+        break;
       case Kind::kSync:
       case Kind::kEpoch:
         break;
@@ -139,6 +161,7 @@ class EvidenceExporter {
     visit(unsynced_commands_);
     visit(missing_);
     visit(disk_damage_);
+    visit(disk_keys_);
   }
 
   EvidenceWriter<OfferRow> offers_;
@@ -147,7 +170,9 @@ class EvidenceExporter {
   EvidenceWriter<UnsyncedCommandRow> unsynced_commands_;
   EvidenceWriter<MissingLeasesRow> missing_;
   EvidenceWriter<DiskDamageRow> disk_damage_;
+  EvidenceWriter<DiskKeyRow> disk_keys_;
   int64_t complete_ms_ = 0;
+  uint32_t epoch_ = 0;
 };
 
 }  // namespace
@@ -173,6 +198,7 @@ SiteTraceWriter::SiteTraceWriter(const StatePaths& paths, const SiteConfig& conf
 }
 
 void SiteTraceWriter::begin_boot(int64_t now_ms, uint32_t epoch) {
+  epoch_ = epoch;
   is_first_boot_ = epoch == 1;
   max_missing_end_ms_ =
       now_ms + (LeasePeriods::make_for_grantor(config_.mesh).waiver + kMaxDownstreamStateAge).count();
@@ -201,6 +227,7 @@ void SiteTraceWriter::append(const OverflowDrawRow& row) {
 
 void SiteTraceWriter::append(const UnsyncedCommandRow& row) {
   append_keyed_row(row.time_ms, row.key, Kind::kUnsyncedCommand);
+  needs_sync_ = true;
 }
 
 void SiteTraceWriter::append_keyed_row(int64_t time_ms, RecordKey key, Kind kind) {
@@ -217,10 +244,21 @@ void SiteTraceWriter::record_sync(int64_t now_ms, RecordKey key) {
   }
 }
 
+void SiteTraceWriter::check_upload(int64_t now_ms, RecordKey exported_key) {
+  if (exported_key.epoch == epoch_ && exported_key > std::max(synced_key_, exported_key_)) {
+    exported_key_ = exported_key;
+    append(UnsyncedCommandRow{now_ms, exported_key, config_.site});
+  }
+}
+
 void SiteTraceWriter::check_disk(int64_t now_ms, Disk& disk) {
-  has_checked_disk_ = true;
-  if (page_->is_restored_copy ||
-      (synced_key_ != RecordKey{} && !has_record_from(disk, config_.log, synced_key_))) {
+  const std::optional<RecordKey> key = is_first_boot_ ? std::nullopt : find_highest_key(disk, config_.log);
+  if (!key) {
+    return;
+  }
+  pending_rows_.push_back({now_ms, epoch_, 0, Kind::kBoot});
+  append_keyed_row(now_ms, *key, Kind::kDiskKey);
+  if (*key < synced_key_) {
     synced_key_ = {};
     pending_rows_.push_back({.time_ms = now_ms, .kind = Kind::kDiskDamage});
   }
@@ -248,9 +286,6 @@ void SiteTraceWriter::commit(int64_t now_ms) {
   // Should the process die now, the tracer would be ahead of the file.
   page_->copies[next_index].has_tracer = pending_rows_.empty();
   page_->current_index = next_index;
-  if (pending_rows_.empty() && has_checked_disk_) {
-    page_->is_restored_copy = false;
-  }
 }
 
 // On a full disk the rows wait in memory, and the next attempt overwrites any part of them that was written.
@@ -259,6 +294,7 @@ void SiteTraceWriter::write_pending_rows() {
   if (!bytes.empty() && file_.write(progress_.row_count * sizeof(TraceRow), view_as_octets(bytes))) {
     progress_.row_count += pending_rows_.size();
     pending_rows_.clear();
+    needs_sync_ = needs_sync_ && !file_.sync();
   }
 }
 
@@ -270,28 +306,12 @@ int64_t read_last_traced_ms(const StatePaths& paths, SiteIndex site) {
   return time_ms;
 }
 
-bool is_directory_a_copy(const StatePaths& paths) {
-  const auto is_copied_trace = [&](const std::filesystem::path& path) {
-    struct stat status {};
-    return path.extension() == paths.get_site_trace(0).extension() && stat(path.c_str(), &status) == 0 &&
-           std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) !=
-               std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-  };
-  if (!exists(paths.get_kernel_boot_id())) {
-    return false;
-  }
-  return last_write_time(paths.get_kernel_boot_id()) != kBootIdTime ||
-         std::ranges::any_of(std::filesystem::directory_iterator(paths.get_sites_directory()),
-                             is_copied_trace);
-}
-
 bool has_kernel_kept_files(const StatePaths& paths) {
   const std::string id = read_kernel_boot_id();
   return !id.empty() && id == read_kernel_boot_id(paths.get_kernel_boot_id()) && !is_directory_a_copy(paths);
 }
 
-void reset_site_status(SiteStatusPage& page, bool has_kept_files, bool is_copy) {
-  page.is_restored_copy = page.is_restored_copy || is_copy;
+void reset_site_status(SiteStatusPage& page, bool has_kept_files) {
   page.is_ready = false;
   page.get_progress().has_tracer &= has_kept_files;
 }

@@ -33,7 +33,6 @@ struct SiteProgress {
 // A mapped file, which starts as zeros.
 struct SiteStatusPage {
   std::atomic<bool> is_ready;
-  std::atomic<bool> is_restored_copy;  // From the launcher's finding until the trace has a kDiskDamage row.
   std::atomic<int64_t> earliest_boot_ms;  // Keeps a site down after a crash_at_step fault.
   // The process fills the other copy and then switches, so this one is whole whenever the process dies.
   std::atomic<uint32_t> current_index;
@@ -52,7 +51,9 @@ struct TraceRow {
     kOverflowDraw,
     kSync,
     kDiskDamage,
-    kEpoch  // Precedes a row whose epoch does not fit in `detail`, and holds it in `value`.
+    kEpoch,  // Precedes a row whose epoch does not fit in `detail`, and holds it in `value`.
+    kBoot,   // Holds the epoch of the next kDiskKey row's boot in `value`.
+    kDiskKey,
   };
 
   int64_t time_ms = 0;  // kComplete: every earlier row precedes this one. kMissing: the end of the span.
@@ -79,8 +80,11 @@ class SiteTraceWriter {
   void append(const UnsyncedCommandRow& row);
   // P2: the disk itself has reported the record of `key` durable.
   void record_sync(int64_t now_ms, RecordKey key);
-  // At a boot: records damage if `disk` lacks the last such record, as after a rollback that no fault
-  // scheduled, or if the whole directory is a copy.
+  // P2: records a violation if the record of `exported_key` is of this boot and has not been synced. That row
+  // survives a power loss, so without one an uploaded record that a disk lacks proves damage.
+  void check_upload(int64_t now_ms, RecordKey exported_key);
+  // After begin_boot: records the highest key on `disk`, and damage if that is under the last synced key, as
+  // after a rollback that no fault scheduled.
   void check_disk(int64_t now_ms, Disk& disk);
   // Every row before `now_ms` has been appended. It cannot fail, so a full disk stops no controller.
   void commit(int64_t now_ms);
@@ -96,8 +100,10 @@ class SiteTraceWriter {
   SiteProgress progress_;
   std::vector<TraceRow> pending_rows_;
   RecordKey synced_key_;
+  RecordKey exported_key_;
+  uint32_t epoch_ = 0;
   bool is_first_boot_ = false;
-  bool has_checked_disk_ = false;
+  bool needs_sync_ = false;         // The pending rows hold a violation.
   int64_t max_missing_end_ms_ = 0;  // A controller that inherits leases for longer is audited all the same.
   int64_t complete_ms_ = 0;
 };
@@ -108,10 +114,8 @@ int64_t read_last_traced_ms(const StatePaths& paths, SiteIndex site);
 // For a launcher that starts: whether the kernel has run without a break since the last one did, and no
 // copy has been put back. The files then hold every write, synced or not.
 bool has_kernel_kept_files(const StatePaths& paths);
-// For a launcher that starts: whether a copy has replaced the files that the last one left.
-bool is_directory_a_copy(const StatePaths& paths);
 // For a launcher that starts. After a power loss it trusts no tracer.
-void reset_site_status(SiteStatusPage& page, bool has_kept_files, bool is_copy);
+void reset_site_status(SiteStatusPage& page, bool has_kept_files);
 // Once every site's status has been reset.
 void record_kernel_boot(const StatePaths& paths);
 

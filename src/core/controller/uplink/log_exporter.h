@@ -38,6 +38,7 @@ class LogExporter {
   bool has_unreadable_record() const { return has_unreadable_record_; }
   // Unlike the log's own cursor, this moves backwards on a resend request.
   RecordKey get_acknowledged_key() const { return acknowledged_key_; }
+  RecordKey get_exported_key() const { return cursor_.previous_key; }
 
  private:
   static constexpr uint32_t kLongResendCount = 512;

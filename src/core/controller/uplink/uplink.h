@@ -60,6 +60,9 @@ class Uplink {
   Instant get_next_transmit_time() const { return transmit_time_; }
   size_t build_frame(Instant now, std::span<uint8_t, kMaxPayloadSize> payload);
 
+  // Of the site's own last record that has entered the spool.
+  RecordKey get_exported_key() const;
+
   // See OrderBook.
   const ReceivedOrder* find_due_order(uint8_t actuator_index) const {
     return has_orders_ ? get_orders().find_due_order(actuator_index) : nullptr;

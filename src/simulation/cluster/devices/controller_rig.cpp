@@ -168,6 +168,7 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
       throw std::logic_error(fmt::format("site {}: {}", site_, describe_failure(*failure)));
     }
     outside_.trace.record_sync(now_ms_, cold_->disk.get_last_synced_key());
+    outside_.trace.check_upload(now_ms_, controller.get_uplink().get_exported_key());
     const Turn turn = std::exchange(turn_, Turn::kNone);
     if (turn == Turn::kSlot) {
       schedule_transmission(controller, now_ms_ + 1);

@@ -53,13 +53,12 @@ Machine::Machine(const RunPlan& plan, int64_t now_ms)
     historian_status_->is_complete = false;
   }
   const bool has_kept_files = has_kernel_kept_files(plan.paths);
-  const bool is_copy = is_directory_a_copy(plan.paths);
   for (const SiteIndex site : plan.get_local_sites()) {
     sites_.push_back(
         {site, add_field_program("controller", plan.paths.get_site_config(site), {std::to_string(site)}),
          map_value<SiteStatusPage>(plan.paths.get_site_status(site)),
          plan.schedule.collect_site_events(site)});
-    reset_site_status(*sites_.back().status, has_kept_files, is_copy);
+    reset_site_status(*sites_.back().status, has_kept_files);
   }
   record_kernel_boot(plan.paths);
   while (get_next_fault_ms() <= now_ms) {
