@@ -85,6 +85,20 @@ TEST(ConfigurationTest, P2ARingGrowsWithItsSiteAndNeverShrinks) {
   EXPECT_EQ(targets[3].site.log.record_capacity, 9'000'000);
 }
 
+TEST(ConfigurationTest, P2ASpoolGrowsWithItsBranchAndKeepsTheLayoutOfTheLogFile) {
+  const City city = load_city(STORMMESH_SOURCE_DIRECTORY "/examples/pilot/scenario.toml");
+  DeploymentRecord record;
+  std::vector<ControllerConfig> installed = plan_sites(city, {}, {}, {}, record);
+  const uint32_t required_capacity = std::exchange(installed[0].site.log.spool_capacity, 32);
+  installed[1].site.log.spool_capacity -= 4;
+  installed[2].added_spool_capacity = 5000;
+  const std::vector<ControllerConfig> targets = plan_sites(city, {}, {}, installed, record);
+  EXPECT_EQ(targets[0].make_site_config().log.spool_capacity, required_capacity);
+  EXPECT_EQ(installed[0].find_successor_error(targets[0], {}), "");
+  EXPECT_FALSE(targets[1].needs_reboot_from(installed[1]));
+  EXPECT_EQ(targets[2].added_spool_capacity, 5000);
+}
+
 TEST(ConfigurationTest, AMessageThatEndsEarlyIsRefused) {
   const std::vector<uint8_t> bytes = encode_message(ManagementRequest{.offset = 7, .chunk = "text"});
   EXPECT_EQ(decode_message<ManagementRequest>(bytes).value_or(ManagementRequest{}).chunk, "text");

@@ -9,6 +9,7 @@
 #include "core/protocol/replica_frame.h"
 #include "log/test_gateway.h"
 #include "platform/support/text_file.h"
+#include "services/controller/extended_disk.h"
 
 namespace stormmesh::test {
 namespace {
@@ -73,6 +74,57 @@ TEST_F(StateDirectory, P2AReplicaMovesOutOfARingThatHasGrown) {
   EXPECT_EQ(bytes, block_start);
   disk.read(old_offset, bytes);
   EXPECT_EQ(bytes, (std::array<uint8_t, 8>{}));
+}
+
+TEST_F(StateDirectory, P2AWrappedSpoolGrowsWithItsItemsAndLeavesTheRingInPlace) {
+  SiteConfig site = make_config(1).site;
+  site.log.spool_capacity = 33;  // A later slot then lies in both files.
+  const LogConfig file_layout = site.log;
+  ControllerStorage storage;
+  FileDisk log_disk(log_path);
+  const std::array<uint8_t, 4> ring_bytes{1, 2, 3, 4};
+  log_disk.write(get_log_offset(file_layout), ring_bytes);
+  uint8_t first_value = 0;
+  uint8_t next_value = 0;
+  for (const uint32_t capacity : {33, 35, 50, 50, 130, 130}) {
+    SCOPED_TRACE(capacity);
+    site.log.spool_capacity = capacity;
+    ExtendedDisk disk(log_disk, file_layout, site, directory.get_path() / kSpoolFileName);
+    Spool spool(site, storage.reset(), disk);
+    spool.recover();
+    ASSERT_EQ(spool.get_count(), next_value - first_value);
+    for (uint32_t index = 0; index < spool.get_count(); ++index) {
+      SpoolBuffer buffer;
+      ASSERT_TRUE(std::ranges::equal(spool.read(index, buffer),
+                                     std::vector<uint8_t>(kMaxItemSize, first_value + index)));
+    }
+    const auto fill_spool = [&] {
+      while (spool.append(std::vector<uint8_t>(kMaxItemSize, next_value))) {
+        ++next_value;
+      }
+    };
+    fill_spool();
+    spool.release(7);
+    first_value += 7;
+    fill_spool();
+    EXPECT_EQ(spool.get_count(), capacity);
+    std::array<uint8_t, 4> bytes{};
+    disk.read(get_log_offset(site.log), bytes);
+    EXPECT_EQ(bytes, ring_bytes);
+  }
+}
+
+TEST_F(StateDirectory, P2TheRingWorksWithoutTheFileOfTheAddedSpoolSlots) {
+  SiteConfig site = make_config(1).site;
+  const LogConfig file_layout = site.log;
+  site.log.spool_capacity = 100;
+  FileDisk log_disk(log_path);
+  ExtendedDisk disk(log_disk, file_layout, site, directory.get_path() / "missing" / kSpoolFileName);
+  ControllerStorage storage;
+  EventLog log(site, storage.reset(), disk, 1);
+  log.handle_sample({});
+  EXPECT_TRUE(log.append({}) && log.commit());
+  EXPECT_EQ(file_size(log_path), get_disk_size(file_layout));
 }
 
 TEST_F(StateDirectory, P2ARingThatGrowsAfterItsWrapHasTheNewSlotsFree) {

@@ -133,3 +133,15 @@ def test_an_actuator_that_leaves_or_enters_control_is_named_with_the_cause(pilot
     pilot.edit_sites("^N3,G_N3,0.05", "N3,G_N3,2.34")
     assert "warning: G_N3 at N3 enters automatic control" in pilot.apply_scenario("--offline")
     assert "automatic control" not in pilot.apply_scenario("--offline")
+
+
+def test_p2_a_gateways_spool_grows_and_its_log_stays_whole(pilot):
+    pilot.commission()
+    gateway = next(site for site in pilot.list_sites() if pilot.read_config(site)["site"]["is_gateway"])
+    replace_text(pilot.get_config_path(gateway), r"spool_capacity = \d+", "spool_capacity = 32")
+    pilot.start_everything()
+    assert "added_spool_capacity" in pilot.apply_scenario()
+    assert "No changes" in pilot.apply_scenario()
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE site = ? AND epoch = 2", gateway))
+    assert (pilot.path / gateway / "state/spool").stat().st_size > 0
+    assert not pilot.query("SELECT 1 FROM records WHERE kind = 'gap' OR reason = 'records_lost'")

@@ -1,7 +1,6 @@
 // P2: a damaged page of a replaced SQLite store costs a restore only the rows of that page.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -49,13 +48,15 @@ class DamagedStore : public testing::Test {
     std::fstream(path).seekp(offset) << bytes;
   }
 
-  Database restore_backup() const {
-    restore_store({path, store.catalogue, derive_historian_keys({}, store.catalogue.size()), backup_path,
-                   directory.get_path()});
+  Database restore_backup() {
+    warnings = restore_store({path, store.catalogue, derive_historian_keys({}, store.catalogue.size()),
+                              backup_path, directory.get_path()})
+                   .warnings;
+    remove_database(path.string() + ".replaced-1");
     return {path, StoreAccess::kReadOnly};
   }
 
-  void expect_restored_rows(int64_t level_count = kRowCount) const {
+  void expect_restored_rows(int64_t level_count = kRowCount) {
     Database restored = restore_backup();
     EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM records WHERE kind != 'gap'"), kRowCount);
     EXPECT_EQ(query_integer(restored, "SELECT count(*) FROM level_rows"), level_count);
@@ -68,6 +69,7 @@ class DamagedStore : public testing::Test {
   fs::path path = directory.get_path() / "historian.sqlite";
   fs::path backup_path = directory.get_path() / "backup.sqlite";
   TestHistorian store{intact_path};
+  std::vector<std::string> warnings;  // Of the last restore.
 };
 
 TEST_F(DamagedStore, ARestoreKeepsTheRowsOfEveryIntactPage) {
@@ -90,28 +92,51 @@ TEST_F(DamagedStore, ARestoreKeepsTheRowsOfEveryIntactPage) {
   }
 }
 
-// An expected failure: nothing checks the count against the page's content.
 TEST_F(DamagedStore, ALoweredCellCountCostsNoRow) {
-  const std::string page = " FROM dbstat WHERE name = 'level_rows' AND pagetype = 'leaf' LIMIT 1";
-  const int64_t cell_count = query_intact("SELECT ncell" + page) - 8;
-  copy_with_damage(query_intact("SELECT pgoffset" + page) + 3,
-                   {static_cast<char>(cell_count >> 8), static_cast<char>(cell_count)});
-  Database restored = restore_backup();
-  const int64_t level_count = query_integer(restored, "SELECT count(*) FROM level_rows");
-  EXPECT_GE(level_count, kRowCount - 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(level_count, kRowCount), "level_count");
+  for (const std::string table : {"level_rows", "record_rows", "orders"}) {
+    const std::string page = " FROM dbstat WHERE name = '" + table + "' AND pagetype = 'leaf' LIMIT 1";
+    for (const int64_t cell_count :
+         {int64_t{0}, std::max<int64_t>(query_intact("SELECT ncell" + page) - 8, 0)}) {
+      SCOPED_TRACE(fmt::format("{} cells in {}", cell_count, table));
+      copy_with_damage(query_intact("SELECT pgoffset" + page) + 3,
+                       {static_cast<char>(cell_count >> 8), static_cast<char>(cell_count)});
+      expect_restored_rows();
+    }
+  }
 }
 
-// An expected failure: the last cell on the page seems to precede an invalid one.
-TEST_F(DamagedStore, AWrongCellPointerCostsOnlyItsOwnRow) {
+TEST_F(DamagedStore, AWrongCellPointerCostsNoRow) {
   run_sql(intact_path, "UPDATE level_rows SET checksum = 0; VACUUM");
   const int64_t page_offset =
       query_intact("SELECT pgoffset FROM dbstat WHERE name = 'level_rows' AND pagetype = 'leaf' LIMIT 1");
-  copy_with_damage(page_offset + 20, "\x3F\xFF");
-  Database restored = restore_backup();
-  const int64_t level_count = query_integer(restored, "SELECT count(*) FROM level_rows");
-  EXPECT_GE(level_count, kRowCount - 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(level_count, kRowCount - 1), "level_count");
+  for (const std::string& bytes : {std::string("\x3F\xFF"), std::string(1, 0x30), std::string(200, '\0')}) {
+    copy_with_damage(page_offset + 20, bytes);
+    expect_restored_rows();
+  }
+}
+
+TEST_F(DamagedStore, AFlippedBitThatCostsARowGivesAWarning) {
+  const auto read_digests = [](Database database) {
+    return std::array{
+        query_integer(database, "SELECT sum(sequence + time_ms) FROM records WHERE kind != 'gap'"),
+        query_integer(database, "SELECT sum(time_ms + depth_mm) FROM level_rows"),
+        query_integer(database, "SELECT count(*) FROM orders WHERE author = 'crew'")};
+  };
+  const auto expected_digests = read_digests({intact_path, StoreAccess::kReadOnly});
+  for (const std::string table : {"level_rows", "record_rows"}) {
+    const int64_t page_offset =
+        query_intact("SELECT max(pgoffset) FROM dbstat WHERE name = '" + table + "' AND pagetype = 'leaf'");
+    // Each field of the page header, a cell pointer, and a cell.
+    for (const int64_t offset : {2, 3, 4, 5, 6, 7, 11, 16'365, 16'374, 16'383}) {
+      SCOPED_TRACE(fmt::format("{} at offset {}", table, offset));
+      const int byte = std::ifstream(intact_path).seekg(page_offset + offset).get();
+      copy_with_damage(page_offset + offset, std::string(1, static_cast<char>(byte ^ 4)));
+      const auto digests = read_digests(restore_backup());
+      if (warnings.empty() || offset < 12) {
+        EXPECT_EQ(digests, expected_digests);
+      }
+    }
+  }
 }
 
 TEST_F(DamagedStore, AnOverwrittenFirstPageCostsNoRow) {

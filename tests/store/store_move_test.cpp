@@ -125,10 +125,9 @@ TEST_F(StoreMove, ItCopiesNoRowWhoseEndHasBeenZeroed) {
   EXPECT_EQ(query_integer(database, "SELECT count(*) FROM levels"), 2);
 }
 
-using StoreKnownBugs = StoreMove;
-
-TEST_F(StoreKnownBugs, AnIncompleteMoveRaisesAnAlarm) {
-  remove_database(old_path);
+TEST_F(StoreMove, AnIncompleteMoveRaisesAnAlarmUntilItCompletes) {
+  const fs::path unmounted_path = directory.get_path() / "unmounted.sqlite";
+  fs::rename(old_path, unmounted_path);
   HistorianServer server(
       settings, {},
       [] { return HistorianOptions{.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}}; },
@@ -139,9 +138,14 @@ TEST_F(StoreKnownBugs, AnIncompleteMoveRaisesAnAlarm) {
   server.open_store(1000);
   server.close_store(60'000);
   EXPECT_EQ(server.get_previous_stores().size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_store_alarms(new_path), testing::Contains("missing_history")),
-                          "missing_history");
+  EXPECT_THAT(list_store_alarms(new_path), testing::ElementsAre("missing_history"));
+  fs::rename(unmounted_path, old_path);
+  server.open_store(61'000);
+  server.close_store(120'000);
+  EXPECT_THAT(list_store_alarms(new_path), testing::IsEmpty());
 }
+
+using StoreKnownBugs = StoreMove;
 
 TEST_F(StoreKnownBugs, ADamagedLevelWithoutAChecksumIsLeftOut) {
   constexpr int kDepthMm = 1500;

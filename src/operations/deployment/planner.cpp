@@ -42,6 +42,14 @@ void use_standard_map(ControllerConfig& config) {
   }
 }
 
+// A new size reboots the site, and one added sensor must not reboot every gate on its route.
+void grow_spool(ControllerConfig& config, uint32_t required_capacity) {
+  const uint32_t capacity = config.make_site_config().log.spool_capacity;
+  if (required_capacity > capacity + capacity / 4) {
+    config.added_spool_capacity = required_capacity - config.site.log.spool_capacity;
+  }
+}
+
 class SitePlanner {
  public:
   SitePlanner(const City& city, const FieldSettings& settings, const std::filesystem::path& settings_path,
@@ -105,6 +113,7 @@ class SitePlanner {
     if (index < installed_.size()) {
       config.site.log = installed_[index].site.log;
       config.site.log.reports_on_change = commissioned.log.reports_on_change;
+      grow_spool(config, commissioned.log.spool_capacity);
     }
     // Records and orders name an actuator by its index.
     const std::vector<std::string> known_names = config.actuator_names;

@@ -1,5 +1,6 @@
 #include "platform/configuration/controller_config.h"
 
+#include "core/protocol/upload_item.h"
 #include "platform/configuration/plc_settings_fields.h"
 #include "platform/configuration/site_config_fields.h"
 
@@ -7,9 +8,9 @@ namespace stormmesh {
 
 STORMMESH_NAMES(ServiceState, "standby", "active", "retired")
 STORMMESH_FIELDS(TotaliserMeter, index, name, revision)
-STORMMESH_FIELDS(ControllerConfig, format_version, name, state, state_directory, actuator_names,
-                 totaliser_names, river_totalisers, totaliser_meters, program, modbus, site, tuning,
-                 actuators, neighbours, keys, links, revocations)
+STORMMESH_FIELDS(ControllerConfig, format_version, name, state, state_directory, added_spool_capacity,
+                 actuator_names, totaliser_names, river_totalisers, totaliser_meters, program, modbus, site,
+                 tuning, actuators, neighbours, keys, links, revocations)
 
 namespace {
 
@@ -61,6 +62,8 @@ std::string find_config_error(const ControllerConfig& config) {
       {"site.sensor_noise_m", site.sensor_noise_m, 0, 10},
       {"site.log.record_capacity", static_cast<double>(site.log.record_capacity), 1024, 1e8},
       {"site.log.spool_capacity", static_cast<double>(site.log.spool_capacity), 32, 1e6},
+      {"added_spool_capacity", static_cast<double>(config.added_spool_capacity.value_or(0)), 0,
+       std::max(0.0, double{kMaxSpoolCapacity} - site.log.spool_capacity)},
   });
   const bool must_be_owner = !config.actuators.empty() || site.parent_index == kNoNeighbour;
   if (site.is_owner != (site.role != SiteRole::kRelay) || (must_be_owner && !site.is_owner)) {
@@ -98,6 +101,7 @@ void ControllerConfig::set_site_config(const SiteConfig& config) {
 
 SiteConfig ControllerConfig::make_site_config() const {
   SiteConfig config = site;
+  config.log.spool_capacity += added_spool_capacity.value_or(0);
   config.tuning = &tuning;
   config.actuators = actuators;
   config.neighbours = neighbours;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ struct ControllerConfig {
   std::string name;
   ServiceState state = ServiceState::kActive;
   std::string state_directory = "state";  // Relative to the file.
+  // Beyond site.log.spool_capacity, which fixes the layout of the log file.
+  std::optional<uint32_t> added_spool_capacity;
   std::vector<std::string> actuator_names;
   std::vector<std::string> totaliser_names;      // See find_totaliser_index.
   std::bitset<kMaxTotalisers> river_totalisers;  // The others meter street flooding.

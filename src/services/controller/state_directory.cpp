@@ -61,7 +61,7 @@ bool has_foreign_tags(const std::filesystem::path& log_path, const ControllerCon
 void move_state_files(const std::filesystem::path& source, const std::filesystem::path& destination) {
   create_directories(destination);
   sync_parent_directory(destination);
-  for (const char* name : {kLogFileName, kBootCountFileName}) {
+  for (const char* name : {kLogFileName, kSpoolFileName, kBootCountFileName}) {
     if (!exists(source / name)) {
       continue;
     }

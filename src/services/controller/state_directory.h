@@ -9,6 +9,7 @@
 namespace stormmesh {
 
 inline constexpr const char* kLogFileName = "log";
+inline constexpr const char* kSpoolFileName = "spool";  // See ExtendedDisk.
 inline constexpr const char* kBootCountFileName = "boot_count";
 
 // Creates `directory` if it is missing, and makes its files those of the deployment and site of `config`.

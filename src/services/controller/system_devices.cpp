@@ -2,6 +2,7 @@
 
 #include "platform/drivers/file_disk.h"
 #include "platform/drivers/modbus/modbus_io.h"
+#include "services/controller/extended_disk.h"
 #include "services/controller/link_radio.h"
 #include "services/controller/state_directory.h"
 
@@ -81,16 +82,19 @@ class SystemDevices final : public ControllerDevices {
   Disk& get_boot_count_disk() override { return boot_count_disk_; }
   std::unique_ptr<BootDevices> open_boot_devices(const ControllerConfig& config,
                                                  const SiteConfig& site) override {
-    move_replica_behind_ring(log_disk_, site);
-    move_older_lap_to_end(log_path_, site.log);
+    move_replica_behind_ring(log_disk_, config.site);
+    move_older_lap_to_end(log_path_, config.site.log);
     log_disk_ = FileDisk(log_path_);
-    return std::make_unique<SystemBoot>(config, site, port_, log_disk_);
+    Disk& disk =
+        extended_disk_.emplace(log_disk_, config.site.log, site, log_path_.parent_path() / kSpoolFileName);
+    return std::make_unique<SystemBoot>(config, site, port_, disk);
   }
 
  private:
   LinkPort& port_;
   std::filesystem::path log_path_;
   FileDisk log_disk_;
+  std::optional<ExtendedDisk> extended_disk_;
   FileDisk boot_count_disk_;
 };
 

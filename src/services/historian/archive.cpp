@@ -39,7 +39,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
       repaired_sites_(repair_damaged_sites(database_, catalogue.size())),
       repair_end_ms_(repaired_sites_.empty() ? INT64_MIN : options.boot_ms + kRingRepairMs),
       store_(database_, catalogue.size()),
-      monitor_(database_, catalogue.size()),
+      monitor_(database_, catalogue.size(), options.has_unmerged_store),
       statuses_(database_, catalogue),
       meters_(database_),
       moved_meters_(catalogue),

@@ -52,6 +52,7 @@ struct HistorianOptions {
   int64_t clock_step_ms = 0;  // By how much the clock has been set since the last boot, if the host saw it.
   // For a host whose clock runs during a call, so that a slow commit does not prolong an override.
   std::function<int64_t()> read_clock_ms;
+  bool has_unmerged_store = false;  // The old store of a move has not been copied whole yet.
 };
 
 // Every `now_ms` is on the I/O clock.

@@ -36,19 +36,22 @@ void RecordMerger::replay_order_records() {
   archive_.replay_order_records(options_.boot_ms, sites);
 }
 
-void RecordMerger::finish() {
+bool RecordMerger::finish() {
+  bool is_complete = true;
   store_items();
   Database& target = archive_.get_database();
   Transaction transaction(target);
   for (size_t site = 0; site < expected_keys_.size(); ++site) {
     const KeySet keys = expected_keys_[site].subtract(archive_.get_stored_keys(site));
     if (!keys.get_ranges().empty()) {
+      is_complete = false;
       insert_key_rows(target, kDamagedKeyTable, site, keys);
       insert_store_alarm(target,
                          {StoreAlarmKind::kDamagedRecords, static_cast<SiteIndex>(site), options_.boot_ms});
     }
   }
   transaction.commit();
+  return is_complete;
 }
 
 void RecordMerger::store_items() { archive_.store_items(options_.boot_ms, std::exchange(items_, {}), {}); }

@@ -15,8 +15,8 @@ class RecordMerger {
 
   void merge_records(Database& source);
   void replay_order_records();
-  // Leaves the records that no store had intact for the historian to repair.
-  void finish();
+  // Leaves the records that no store had intact for the historian to repair. False if there are any.
+  bool finish();
   uint64_t get_added_count() const { return added_count_; }
 
  private:

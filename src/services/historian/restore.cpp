@@ -138,7 +138,9 @@ RestoreResult build_store(const RestoreRequest& request, CheckedBackup& backup,
   {
     RecordMerger merger(path, request.catalogue, request.keys, heartbeat_ms);
     sources.read_each([&](Database& source) { merger.merge_records(source); });
-    merger.finish();
+    if (!merger.finish()) {
+      result.warnings.push_back(describe_omitted_rows("record_rows"));
+    }
     result.newer_record_count = merger.get_added_count();
     if (find_inconsistent_table(backup.database.get_connection())) {
       merger.replay_order_records();

@@ -9,9 +9,10 @@ constexpr int64_t kUpdatePeriodMs = 10'000;
 
 }  // namespace
 
-StoreMonitor::StoreMonitor(Database& database, size_t site_count)
+StoreMonitor::StoreMonitor(Database& database, size_t site_count, bool has_unmerged_store)
     : database_(database),
       site_count_(site_count),
+      has_unmerged_store_(has_unmerged_store),
       damaged_keys_(read_key_table(database, kDamagedKeyTable, site_count)) {
   for (const StoreAlarm& alarm : read_store_alarms(database)) {
     active_alarms_.emplace(alarm.kind, alarm.site);
@@ -43,7 +44,7 @@ std::set<StoreMonitor::AlarmId> StoreMonitor::list_due_alarms(const RecordStore&
   if (standby == StandbyState::kAbsent) {
     alarms.emplace(StoreAlarmKind::kNoStandby, kNoSite);
   }
-  if (database_.get_connection().has_malformed_predecessor()) {
+  if (has_unmerged_store_ || database_.get_connection().has_malformed_predecessor()) {
     alarms.emplace(StoreAlarmKind::kMissingHistory, kNoSite);
   }
   for (size_t site = 0; site < site_count_; ++site) {

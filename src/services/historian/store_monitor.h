@@ -19,7 +19,7 @@ struct ReplicaState {
 
 class StoreMonitor {
  public:
-  StoreMonitor(Database& database, size_t site_count);
+  StoreMonitor(Database& database, size_t site_count, bool has_unmerged_store);
 
   const KeySet& get_damaged_keys(SiteIndex site) const { return damaged_keys_[site]; }
   void set_replica_state(ReplicaState state) { replica_state_ = std::move(state); }
@@ -35,6 +35,7 @@ class StoreMonitor {
 
   Database& database_;
   size_t site_count_;
+  bool has_unmerged_store_;
   std::vector<KeySet> damaged_keys_;  // By site.
   std::set<AlarmId> active_alarms_;
   int64_t next_update_ms_ = INT64_MIN;

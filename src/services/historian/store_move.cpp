@@ -88,7 +88,9 @@ bool carry_over_history(const StoreLocation& old_location, const StoreLocation& 
       target.reset();
       RecordMerger merger(location, catalogue, keys, heartbeat_ms);
       merger.merge_records(source);
-      merger.finish();
+      if (!merger.finish()) {
+        warnings.push_back(describe_omitted_rows("record_rows"));
+      }
       is_complete &= !source.get_connection().has_failed_read();
     });
   }

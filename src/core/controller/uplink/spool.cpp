@@ -78,6 +78,22 @@ void Spool::recover() {
   }
 }
 
+// From the top down, so that an interrupted call overwrites only slots that it has copied.
+void Spool::relocate_wrapped_items() {
+  recover();
+  for (uint32_t slot_index = capacity_; slot_index-- > 0;) {
+    Slot slot;
+    if (!read_slot(disk_, get_slot_offset(slot_index), slot)) {
+      continue;
+    }
+    if (const uint32_t index = slot.header.serial - (next_serial_ - end_);
+        index < end_ && get_slot_index(index) > slot_index) {
+      needs_flush_ |= disk_.write(get_slot_offset(get_slot_index(index)), slot.get_block());
+    }
+  }
+  flush();
+}
+
 bool Spool::append(std::span<const uint8_t> item) {
   Slot slot;
   slot.header = {0, next_serial_, static_cast<uint16_t>(get_count()), static_cast<uint8_t>(item.size())};

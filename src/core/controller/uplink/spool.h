@@ -28,6 +28,9 @@ class Spool {
 
   // Adopts the items of the previous boot. Call once, before any append.
   void recover();
+  // In place of recover(), for a spool whose capacity may have grown: moves the items from before its wrap
+  // to the end, where recover() expects them.
+  void relocate_wrapped_items();
 
   // False if the spool is full or the disk fails.
   bool append(std::span<const uint8_t> item);

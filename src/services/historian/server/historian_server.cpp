@@ -44,6 +44,7 @@ void HistorianServer::open_store(int64_t now_ms) {
     if (!previous_stores_.empty()) {
       carry_over_previous_stores(now_ms);
     }
+    options.has_unmerged_store = !previous_stores_.empty();
     historian_.emplace(settings_.store, settings_.catalogue, std::move(options));
     clock_step_ms_ = 0;
   } catch (const std::runtime_error& error) {

@@ -8,6 +8,11 @@
 namespace stormmesh::sqlite {
 namespace {
 
+constexpr uint8_t kLeafFlag = 8;
+constexpr uint8_t kIndexType = 2;
+constexpr uint8_t kTableType = 5;
+constexpr size_t kMinExtentSize = 4;  // Less free space is a fragment, which the page header only counts.
+
 // A read beyond the end gives nothing, and sets `has_overrun`.
 struct BigEndianReader {
   std::span<const uint8_t> read_bytes(uint64_t size) {
@@ -144,12 +149,23 @@ std::vector<uint8_t> PageFile::read_page(uint32_t number) {
   return page;
 }
 
-std::optional<PageRow> PageFile::read_row(std::span<const uint8_t> cell, bool has_row_id) {
+std::optional<PageFile::Extent> PageFile::read_cell(std::span<const uint8_t> cell, uint8_t page_type) {
+  const bool has_row_id = (page_type & ~kLeafFlag) == kTableType;
   BigEndianReader reader{cell};
+  std::optional<uint32_t> child_number;
+  if ((page_type & kLeafFlag) == 0) {
+    child_number = static_cast<uint32_t>(reader.read_unsigned(4));
+  }
+  if (page_type == kTableType) {
+    reader.read_varint();
+    return reader.has_overrun ? std::nullopt
+                              : std::optional(Extent{cell.size() - reader.bytes.size(), child_number});
+  }
   const uint64_t size = reader.read_varint();
   PageRow row{.row_id = has_row_id ? static_cast<int64_t>(reader.read_varint()) : 0};
   const std::span<const uint8_t> local = reader.read_bytes(compute_local_size(size, page_size_, has_row_id));
   row.payload.assign(local.begin(), local.end());
+  const size_t cell_size = cell.size() - reader.bytes.size() + (local.size() < size ? 4 : 0);
   std::set<uint32_t> visited;
   for (auto number = static_cast<uint32_t>(reader.read_unsigned(4)); row.payload.size() < size;) {
     if (number == 0 || number > page_count_ || !visited.insert(number).second) {
@@ -162,13 +178,47 @@ std::optional<PageRow> PageFile::read_row(std::span<const uint8_t> cell, bool ha
     number = read_unsigned_at(page, 0, 4);
   }
   row.values = decode_values(row.payload);
-  return row.values.empty() ? std::nullopt : std::optional(std::move(row));
+  if (row.values.empty()) {
+    return std::nullopt;
+  }
+  return Extent{std::max(cell_size, kMinExtentSize), child_number, std::move(row)};
+}
+
+void PageFile::repair_extents(std::span<const uint8_t> bytes, uint8_t page_type, size_t content_offset,
+                              Extents& extents) {
+  for (auto& [offset, extent] : extents) {
+    if (extent.row) {
+      extent.row->may_be_stale = offset < content_offset;
+    }
+  }
+  PageRow* previous_row = nullptr;
+  for (size_t end = content_offset; end < bytes.size();) {
+    auto next = extents.lower_bound(end);
+    const size_t next_offset = next == extents.end() ? bytes.size() : next->first;
+    for (size_t offset = end; offset < std::min(next_offset, end + kMinExtentSize); ++offset) {
+      if (std::optional<Extent> cell = read_cell(bytes.subspan(offset), page_type); cell && cell->row) {
+        cell->row->may_be_stale = true;
+        next = extents.emplace(offset, std::move(*cell)).first;
+        break;
+      }
+    }
+    if (previous_row != nullptr) {
+      previous_row->precedes_damage =
+          (next == extents.end() ? bytes.size() : next->first) >= end + kMinExtentSize;
+    }
+    if (next == extents.end()) {
+      return;
+    }
+    auto& [offset, extent] = *next;
+    end = offset + extent.size;
+    previous_row = extent.row ? &*extent.row : nullptr;
+    if (extent.row) {
+      extents.erase(std::next(next), extents.lower_bound(end));
+    }
+  }
 }
 
 TreePage PageFile::read_tree_page(uint32_t number) {
-  constexpr uint8_t kLeafFlag = 8;
-  constexpr uint8_t kIndexType = 2;
-  constexpr uint8_t kTableType = 5;
   const std::vector<uint8_t> bytes = read_page(number);
   const auto header = std::span(bytes).subspan(number == 1 ? 100 : 0);
   const int type = header[0] & ~kLeafFlag;
@@ -176,36 +226,48 @@ TreePage PageFile::read_tree_page(uint32_t number) {
     return {};
   }
   const bool is_leaf = (header[0] & kLeafFlag) != 0;
-  TreePage page{.has_row_id = type == kTableType};
+  TreePage page{.has_row_id = type == kTableType, .is_damaged = false};
   if (!is_leaf) {
     page.child_numbers.push_back(read_unsigned_at(header, 8, 4));
   }
-  BigEndianReader offsets{header.subspan(is_leaf ? 8 : 12)};
-  const uint32_t cell_count = read_unsigned_at(header, 3, 2);
-  std::set<uint64_t> cell_offsets;
-  for (uint32_t index = 0; index < cell_count; ++index) {
-    cell_offsets.insert(offsets.read_unsigned(2));
+  BigEndianReader pointers{header.subspan(is_leaf ? 8 : 12)};
+  const auto is_in_page = [&, min_offset = bytes.size() - pointers.bytes.size()](size_t offset) {
+    return offset >= min_offset && offset + kMinExtentSize <= bytes.size();
+  };
+  Extents extents;
+  for (uint32_t count = read_unsigned_at(header, 3, 2); count > 0; --count) {
+    const size_t offset = pointers.read_unsigned(2);
+    std::optional<Extent> cell =
+        is_in_page(offset) ? read_cell(std::span(bytes).subspan(offset), header[0]) : std::nullopt;
+    page.is_damaged |= !cell || !extents.emplace(offset, std::move(*cell)).second;
   }
-  page.is_damaged = cell_offsets.size() != cell_count;
-  for (const uint64_t offset : cell_offsets) {
-    if (offset < bytes.size() - offsets.bytes.size() || offset >= bytes.size()) {
+  for (size_t offset = read_unsigned_at(header, 1, 2); offset != 0;
+       offset = read_unsigned_at(bytes, offset, 2)) {
+    const size_t size = is_in_page(offset) ? read_unsigned_at(bytes, offset + 2, 2) : 0;
+    if (size < kMinExtentSize || !extents.emplace(offset, Extent{size}).second) {
       page.is_damaged = true;
-      continue;
+      break;
     }
-    BigEndianReader cell{std::span(bytes).subspan(offset)};
-    if (!is_leaf) {
-      page.child_numbers.push_back(static_cast<uint32_t>(cell.read_unsigned(4)));
+  }
+  // Cells, freeblocks and fragments fill the cell content area of an intact page exactly.
+  const uint32_t stored_offset = read_unsigned_at(header, 5, 2);
+  const size_t content_offset = stored_offset == 0 ? kMaxPageSize : stored_offset;
+  size_t content_size = header[7];
+  for (size_t end = content_offset; const auto& [offset, extent] : extents) {
+    page.is_damaged |= offset < end;
+    end = offset + extent.size;
+    content_size += extent.size;
+  }
+  page.is_damaged |= content_offset + content_size != bytes.size();
+  if (page.is_damaged) {
+    repair_extents(bytes, header[0], content_offset, extents);
+  }
+  for (auto& [offset, extent] : extents) {
+    if (extent.child_number) {
+      page.child_numbers.push_back(*extent.child_number);
     }
-    if (!is_leaf && page.has_row_id) {
-      continue;
-    }
-    if (std::optional<PageRow> row = read_row(cell.bytes, page.has_row_id)) {
-      page.rows.push_back(std::move(*row));
-    } else {
-      page.is_damaged = true;
-      if (!page.rows.empty()) {
-        page.rows.back().precedes_damage = true;
-      }
+    if (extent.row) {
+      page.rows.push_back(std::move(*extent.row));
     }
   }
   return page;

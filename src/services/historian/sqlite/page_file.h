@@ -20,12 +20,13 @@ struct PageRow {
   int64_t row_id = 0;
   std::vector<uint8_t> payload;
   std::vector<SqlValue> values;  // Text and bytes refer to `payload`, so a row must not be copied.
-  bool precedes_damage = false;  // The next cell in the page is invalid, so the damage may begin in this row.
+  bool precedes_damage = false;  // The next bytes are no cell, so the damage may begin in this row.
+  bool may_be_stale = false;     // It has no cell pointer, or is outside the cell content area.
 };
 
 struct TreePage {
   bool has_row_id = false;  // False in an index, and in a table WITHOUT ROWID.
-  bool is_damaged = true;   // It is no b-tree page, or a cell is invalid.
+  bool is_damaged = true;   // It is no b-tree page, or its header, pointers and cells disagree.
   std::vector<uint32_t> child_numbers;
   std::vector<PageRow> rows;
 };
@@ -44,9 +45,20 @@ class PageFile {
   TreePage read_tree_page(uint32_t number);
 
  private:
+  // A cell, or a freeblock, which has neither a child nor a row.
+  struct Extent {
+    size_t size = 0;
+    std::optional<uint32_t> child_number;
+    std::optional<PageRow> row;
+  };
+  using Extents = std::map<size_t, Extent>;  // By offset in the page.
+
   // Zeros if it cannot be read.
   std::vector<uint8_t> read_page(uint32_t number);
-  std::optional<PageRow> read_row(std::span<const uint8_t> cell, bool has_row_id);
+  std::optional<Extent> read_cell(std::span<const uint8_t> cell, uint8_t page_type);
+  // Adds the cells that have lost their pointers, and removes the extents that start inside a cell.
+  void repair_extents(std::span<const uint8_t> bytes, uint8_t page_type, size_t content_offset,
+                      Extents& extents);
 
   sqlite3_file& database_;
   uint32_t page_size_ = 16'384;  // As a historian creates it.

@@ -151,7 +151,9 @@ std::vector<TreePages> assign_pages(PageFile& file, std::span<const TreeLayout> 
       continue;
     }
     if (const TreeLayout* layout = find_only_matching_layout(layouts, file.read_tree_page(number))) {
-      trees[layout - layouts.data()].page_numbers.push_back(number);
+      TreePages& tree = trees[layout - layouts.data()];
+      tree.page_numbers.push_back(number);
+      ++tree.orphan_count;
     }
   }
   return trees;

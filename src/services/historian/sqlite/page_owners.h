@@ -39,6 +39,7 @@ struct TreeLayout {
 struct TreePages {
   // Those with a path from the root come first, because one without may be a free page with outdated rows.
   std::vector<uint32_t> page_numbers;
+  size_t orphan_count = 0;  // Of those without a path.
   bool is_damaged = false;
 };
 

@@ -52,26 +52,40 @@ bool has_checksum(const TreeLayout& layout, const PageRow& row) {
   return checksum != nullptr && *checksum != kNoChecksum;
 }
 
-void copy_tree(PageFile& file, const TreeLayout& layout, const TreePages& pages, SqliteConnection& target) {
+// False if a row with a path from the root is omitted.
+bool copy_tree(PageFile& file, const TreeLayout& layout, const TreePages& pages, SqliteConnection& target) {
   SqliteCursor insert(target, format_insert(layout));
-  for (const uint32_t number : pages.page_numbers) {
+  const auto copy_row = [&](PageRow& row) {
+    row.values.resize(std::min(row.values.size(), layout.columns.size()));
+    if (row.precedes_damage && !has_checksum(layout, row)) {
+      return false;
+    }
+    for (const ColumnLayout& column : std::span(layout.columns).subspan(row.values.size())) {
+      row.values.push_back(column.default_value ? SqlValue(*column.default_value) : SqlValue());
+    }
+    if (layout.has_hidden_row_id()) {
+      row.values.emplace_back(row.row_id);
+    } else if (layout.has_row_id) {
+      row.values[layout.find_row_id_index()] = row.row_id;
+    }
+    insert.bind(row.values);
+    insert.run();
+    return sqlite3_changes(target.get_handle()) > 0;
+  };
+  bool is_complete = true;
+  std::vector<PageRow> deferred_rows;  // The first row with a key is kept.
+  for (size_t remaining_count = pages.page_numbers.size(); const uint32_t number : pages.page_numbers) {
+    const bool is_orphan = remaining_count-- <= pages.orphan_count;
     for (TreePage page = file.read_tree_page(number); PageRow & row : page.rows) {
-      row.values.resize(std::min(row.values.size(), layout.columns.size()));
-      if (row.precedes_damage && !has_checksum(layout, row)) {
-        continue;
+      if (row.may_be_stale) {
+        deferred_rows.push_back(std::move(row));
+      } else {
+        is_complete &= copy_row(row) || is_orphan;
       }
-      for (const ColumnLayout& column : std::span(layout.columns).subspan(row.values.size())) {
-        row.values.push_back(column.default_value ? SqlValue(*column.default_value) : SqlValue());
-      }
-      if (layout.has_hidden_row_id()) {
-        row.values.emplace_back(row.row_id);
-      } else if (layout.has_row_id) {
-        row.values[layout.find_row_id_index()] = row.row_id;
-      }
-      insert.bind(row.values);
-      insert.run();
     }
   }
+  std::ranges::for_each(deferred_rows, copy_row);
+  return is_complete;
 }
 
 // A zeroed sector can take a row's last values with its checksum. The rows that have no checksum yet are
@@ -100,13 +114,14 @@ std::optional<std::vector<std::string>> copy_readable_rows(PageFile& file, Sqlit
   std::vector<std::string> damaged_tables;
   for (size_t index = 0; index < layouts.size(); ++index) {
     const TreeLayout& layout = layouts[index];
-    if (layout.name != kRunIndexName) {
-      target.execute("DELETE FROM " + layout.name);
-      if (trees[index].is_damaged) {
-        damaged_tables.push_back(layout.name);
-      }
+    if (layout.name == kRunIndexName) {
+      copy_tree(file, layout, trees[index], target);
+      continue;
     }
-    copy_tree(file, layout, trees[index], target);
+    target.execute("DELETE FROM " + layout.name);
+    if (!copy_tree(file, layout, trees[index], target) || trees[index].is_damaged) {
+      damaged_tables.push_back(layout.name);
+    }
   }
   if (version == kSchemaVersion) {
     mark_zeroed_rows(target);
