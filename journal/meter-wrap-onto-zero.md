@@ -10,4 +10,5 @@
 
 **Test.** `Metering.AWrapOntoZeroKeepsItsVolume*`, `FaultSearch.WrapOntoZeroRegression*` and the named seeds of `RegisterProperty`.
 
-**Seed 108784** was an error of the test. The count rested on 65,534, which devices use as an error code, and the next boot read a lower one. The manual makes that unknown, but the test's list of causes lacked a pattern's neighbours.
+**Seed 108784** rested on 65,534, which devices use as an error code, and the next boot read a lower count. The retracted step had a row of its own, apart from the outage
+that caused it. They are now one row, and the test does not accept a pattern's neighbours as a cause.

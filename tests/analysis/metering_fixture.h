@@ -48,8 +48,8 @@ class Metering : public testing::Test {
   // One boot on a new disk, until `end_s`. The site's clock is ahead by `clock_error_s`.
   void run_boot(const Script& script, int64_t end_s, int64_t clock_error_s = 0) {
     const MeterConfig meter = make_meter_config(point, 0);
-    SiteConfig config{.totaliser_count = 1, .meters = {&meter, 1}, .overflow_crest = OverflowCrest{0, 2}};
-    config.log.is_river_totaliser[0] = true;
+    SiteConfig config{.totaliser_count = 1, .meters = {&meter, 1}, .overflow_crest = crest};
+    config.log.is_river_totaliser[0] = is_river;
     TestDisk disk;
     ControllerStorage storage;
     Arena& arena = storage.reset();
@@ -110,12 +110,14 @@ class Metering : public testing::Test {
   }
 
   RegisterPoint point{.type = RegisterType::kUint32, .scale = 0.001, .offset = -5000, .max_flow_m3s = 30};
-  Script depth_script = make_steps({{0, 0}});  // The crest is at 2 m.
+  OverflowCrest crest{.depth_m = 2};
+  Script depth_script = make_steps({{0, 0}});
   MeterLedger ledger;
   StepRetractor retractor;
   std::vector<StoredRecord> readings;
   int64_t now_s = 0;
   uint32_t epoch = 0;
+  bool is_river = true;
   bool has_alarm = false;
 };
 

@@ -509,6 +509,93 @@ TEST_F(Metering, BlipsDoNotHideAStall) {
   expect_result(0, 1, true);
 }
 
+TEST_F(Metering, AStepWhileTheLevelIsFarBelowTheCrestIsUnknown) {
+  crest.no_spill_depth_m = 1.5;
+  depth_script = make_steps({{0, 1}, {2990, 2.2}, {3020, 1}});
+  for (const double count : {kInitialLitres, 0.0}) {
+    for (const double error : {65'536, 0}) {  // From 2000 s on.
+      ledger = {}, readings = {}, now_s = 0;
+      point.offset = -count / 1000;
+      run_boot(make_steps(
+                   {{0, count}, {1200, count + 65'536}, {2000, count + error}, {3000, count + error + 7000}}),
+               3300);
+      EXPECT_EQ(ledger.total_ml, 7'000'000);
+      EXPECT_TRUE(has_alarm);
+      expect_unknown(1195, 1200);
+    }
+  }
+}
+
+TEST_F(Metering, AGaugeThatReadsTooLowCostsOnlyTheFirstStepOfASpill) {
+  crest.no_spill_depth_m = 1.5;
+  run_boot(
+      [](double time_s) {
+        return kInitialLitres + 100 * count_spill_seconds(60 * std::floor(time_s / 60) - 1200);
+      },
+      4000);
+  expect_result(174, 1, true);
+}
+
+TEST_F(Metering, TheLevelDisputesNoStepThatItCannotRuleOut) {
+  crest = {.depth_m = 2, .travel_time = ShortDuration(600'000), .no_spill_depth_m = 1.5};
+  for (const Script& level : {make_steps({{0, 1.6}}), make_steps({{0, 1}, {1600, 2.2}, {1605, 1}}),
+                              make_steps({{0, 1}, {1600, NAN}, {1700, 1}})}) {
+    ledger = {}, readings = {}, now_s = 0;
+    depth_script = level;
+    run_boot(make_steps({{0, kInitialLitres}, {3000, kInitialLitres + 7000}, {4000, kInitialLitres + 7100}}),
+             4200);
+    expect_result(7.1, 0, false);
+  }
+}
+
+TEST_F(Metering, AStreetsRiseAcrossABootIsBoundedByTheOutage) {
+  is_river = false;
+  run_boot(make_steps({{0, kInitialLitres}}), 20'000);
+  run_boot(make_steps({{0, kInitialLitres + 1e8}}), 20'100);
+  expect_result(0, 1, false);
+}
+
+TEST_F(Metering, AnEarlierHighValueDoesNotHideAReturnToASavedCount) {
+  const Script script = make_steps(
+      {{0, kInitialLitres}, {100, 2e9}, {200, kInitialLitres}, {300, 0}, {900, kInitialLitres - 1000}});
+  run_boot(script, 400);
+  now_s = 1000;
+  run_boot(script, 1200);
+  EXPECT_EQ(ledger.total_ml, 0);
+  expect_unknown(300, 1000);
+}
+
+TEST_F(Metering, AnUnobservedStepFromOneHighValueToAnotherIsUnknown) {
+  const Script script = make_steps({{0, kInitialLitres}, {100, 2e9}, {500, 2e9 + 376'000}});
+  run_boot(script, 400);
+  now_s = 600;
+  run_boot(script, 900);
+  EXPECT_EQ(ledger.total_ml, 0);
+  expect_unknown(100, 600);
+}
+
+TEST_F(Metering, ASmallMaxFlowBoundsARiseAcrossABoot) {
+  point.max_flow_m3s = 0.05;
+  const Script script =
+      make_steps({{0, kInitialLitres}, {300, kInitialLitres + 30'000}, {900, kInitialLitres + 90'000}});
+  for (const int64_t start_s : {0, 700, 1400}) {
+    now_s = start_s;
+    run_boot(script, start_s + 100);
+  }
+  expect_result(30, 1, false);
+}
+
+TEST_F(Metering, ASmallMaxFlowAllowsOneCoarseCount) {
+  point = {.scale = 100, .offset = 0, .max_flow_m3s = 0.01};
+  run_boot(make_steps({{0, 0}, {100, 1}}), 300);
+  expect_result(100, 0, false);
+}
+
+TEST_F(Metering, AReturnFromZeroThatAResetEndsWithinTheConfirmationIsMarked) {
+  run_boot(make_steps({{0, kInitialLitres}, {100, 0}, {500, kInitialLitres + 6000}, {515, 0}}), 700);
+  expect_unknown(500, 515);
+}
+
 using MeteringKnownBugs = Metering;
 
 // A surge and a restored count give the same readings.
@@ -561,6 +648,24 @@ TEST_F(MeteringKnownBugs, ADeadMeterIsNotFoundWithoutAHeadOverTheCrest) {
   depth_script = make_steps({{0, 1}, {1000, 2}, {3000, 1}});
   run_boot(make_steps({{0, kInitialLitres}}), 4000);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.has_unknown_volume()), "has_unknown_volume");
+}
+
+// The meter shows 0 until it is reset at 1200 s, in a spill with a head of 3 cm.
+TEST_F(MeteringKnownBugs, ADeadMeterIsNotFoundUnderASmallHead) {
+  depth_script = make_steps({{0, 1}, {600, 2.03}, {2400, 1}});
+  run_boot(
+      [](double time_s) {
+        return time_s < 100 ? kInitialLitres : 8 * std::max(0.0, count_spill_seconds(time_s) - 600);
+      },
+      3000);
+  expect_result(9.6, 1, true);
+  EXPECT_NONFATAL_FAILURE(expect_unknown(600, 1200), "unknown_until_ms");
+}
+
+TEST_F(MeteringKnownBugs, ASpillsFirstStepOntoZeroIsAnAlarm) {
+  point = {.offset = -65'531, .max_flow_m3s = 5};
+  run_boot(make_steps({{0, 65'531}, {120, 0}, {135, 5}}), 1000);
+  EXPECT_NONFATAL_FAILURE(expect_result(10, 0, false), "has_alarm");
 }
 
 TEST_F(MeteringKnownBugs, ASpillsFirstStepOntoASentinelIsUnknown) {

@@ -120,7 +120,7 @@ class RegisterProperty : public Metering {
           std::span(steps_).first(end_ms / 1000 / kPeriodS + 1).subspan(start_ms / 1000 / kPeriodS);
       const bool has_cause = std::ranges::any_of(steps, [&](const Step& step) {
         return step.is_faulty || step.raw == 0 ||
-               !meter.can_be_count(std::llround(step.raw * point.scale * 1e6) + meter.zero_ml);
+               meter.is_sentinel(std::llround(step.raw * point.scale * 1e6) + meter.zero_ml);
       });
       // The ledger does not trust a wrap from a count that has not moved since a fault.
       const bool is_first_move =
@@ -149,13 +149,13 @@ TEST_F(RegisterProperty, AStepFromMinusOneToZeroAcrossABootIsNoCounting) { EXPEC
 
 TEST_F(RegisterProperty, AFalseZeroWhenAWrapIsDueIsNotBookedAsThatWrap) {
   for (const uint64_t seed : {12'013, 28'249, 41'814, 56'718}) {
-    EXPECT_EQ(run_seed(seed), "") << seed;
+    EXPECT_EQ(run_seed(seed), "") << seed << '\n' << format_trace();
   }
 }
 
 TEST_F(RegisterProperty, OverlappingFaultsLeaveNoWaterOutsideTheMarkedIntervals) {
   for (const uint64_t seed : {55'973, 59'635, 78'060, 88'461, 98'148, 122'104, 131'782, 108'784, 160'043}) {
-    EXPECT_EQ(run_seed(seed), "") << seed;
+    EXPECT_EQ(run_seed(seed), "") << seed << '\n' << format_trace();
   }
 }
 

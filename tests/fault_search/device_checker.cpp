@@ -174,10 +174,15 @@ class DeviceChecker {
     int64_t rounding_ml = resolution_ml - 1;
     int64_t max_missing_ml = 0;
     for (const MarkedStep& step : meter.marked_steps) {
+      const int64_t unbooked_ml = get_true_total_ml(node, step.interval.end_ms + kMarginMs) -
+                                  get_true_total_ml(node, step.interval.start_ms - kMarginMs, true) -
+                                  step.booked_ml;
       if (!step.is_booked_in_full || has_fault(step.interval, is_lasting_meter_fault)) {
-        max_missing_ml += get_true_total_ml(node, step.interval.end_ms + kMarginMs) -
-                          get_true_total_ml(node, step.interval.start_ms - kMarginMs, true) - step.booked_ml;
+        max_missing_ml += unbooked_ml;
         rounding_ml += resolution_ml - 1;
+      } else if (const int64_t range_ml = std::llround(city_.scenario.meters.range_m3 * 1e6); range_ml > 0) {
+        // A healthy meter's marked step can lack only whole ranges.
+        max_missing_ml += unbooked_ml / range_ml * range_ml;
       }
     }
     const std::vector<UnknownInterval> unknown_rows = meter.finder.finish({}).unknown_intervals;

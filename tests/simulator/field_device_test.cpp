@@ -36,6 +36,14 @@ TEST(FieldDevices, TheLevelExposesAMeterThatNeverCounts) {
               testing::ContainsRegex("with [1-9][0-9]* steps of unknown volume"));
 }
 
+TEST(FieldDevices, TheLevelExposesAPlausibleJumpInDryWeather) {
+  const SimulatedRun run(
+      {.scenario_tables = format_fault("meter_jump", 1500, 0, kAll, "50"), .duration_h = 1});
+  EXPECT_GT(run.count_alarms(AlarmCode::kMeterFault), 0);
+  EXPECT_THAT(format_audit_report(run.summary.audit),
+              testing::ContainsRegex("with [1-9][0-9]* steps of unknown volume"));
+}
+
 TEST(FieldDevices, NoStatusPassesARejectedLevelOffAsADepth) {
   // Each site's true depth is between the two wrong ones, once the storm has begun.
   for (const auto& [kind, value] : {std::pair("plc_invalid_level", "29"), {"sensor_spike", "50"}}) {

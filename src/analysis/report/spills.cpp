@@ -186,8 +186,9 @@ class SpillBuilder {
     std::vector<UnknownInterval>& intervals = outfall_.unknown_intervals;
     // A jump to a high value keeps its own row, and the time until the fall follows it.
     const bool is_taken_back = !last_step_.is_jump && reading_ml == last_step_.old_reading_ml;
+    const bool leaves_placeholder = !last_step_.is_jump && has_placeholder_flags(previous_.record);
     if (last_step_.is_unknown && is_reversal && reading_ml < previous_ml && !is_taken_back &&
-        !intervals.empty()) {
+        !leaves_placeholder && !intervals.empty()) {
       while (intervals.size() > 1 && intervals.back().start_ms > start_ms) {
         intervals.pop_back();
       }

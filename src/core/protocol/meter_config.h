@@ -16,6 +16,8 @@ inline constexpr size_t kMaxMeters = 16;
 inline constexpr float kUnboundedFlowM3s = 1000;
 // The longest time between two updates of a meter, unless its configuration states another.
 inline constexpr ShortDuration kDefaultMeterRefresh{60'000};
+// The longest refresh time that a meter's configuration may state.
+inline constexpr int64_t kMaxRefreshMs = 900'000;
 // A real meter's value that lasts this long is no blip.
 inline constexpr ShortDuration kMeterConfirmation{30'000};
 // The alarm outlasts the last implausible sample by this much, so that an operator sees it.
@@ -61,11 +63,12 @@ struct MeterConfig {
   }
 };
 
-// Where a site's level shows that one of its totalisers must be counting.
+// Where a site's level shows that one of its totalisers must be counting, or cannot be.
 struct OverflowCrest {
   uint16_t totaliser_index = 0;
   float depth_m = 0;             // Above this, water leaves for the outfall at any tide.
   ShortDuration travel_time{0};  // The longest that it takes to arrive there.
+  float no_spill_depth_m = 0;    // Below this, nothing feeds the outfall. 0 if it has another source.
 };
 
 // The volume that `flow_m3s` carries in `duration_ms`.

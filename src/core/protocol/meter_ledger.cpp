@@ -13,14 +13,15 @@ namespace {
 // No controller logs a reading beyond this. The bound keeps a forged one from overflowing the sums.
 constexpr int64_t kMaxReadingMl = int64_t{1} << 53;
 
-// The longest refresh time that a meter's configuration may state.
-constexpr int64_t kMaxRefreshMs = 900'000;
-
 // A saved count is taken to lack at most this part of the count, a quarter.
 constexpr int64_t kUnsavedCountDivisor = 4;
 
 // In `epoch`: records are missing after the last reading, within its boot.
 constexpr uint32_t kLogGapEpoch = UINT32_MAX;
+
+bool can_restore_saved_count(int64_t step_ml, int64_t fall_ml) {
+  return fall_ml > 0 && (step_ml >= fall_ml || step_ml > fall_ml - fall_ml / kUnsavedCountDivisor);
+}
 
 }  // namespace
 
@@ -93,20 +94,24 @@ int64_t MeterLedger::book_step(const Record& record, int64_t next_ml) {
     }
     return is_exact_return ? 0 : encode_lower_bound(0);
   }
+  // No reading since its confirmation shows that the value of an implausible rise has lasted.
+  const bool follows_high_jump =
+      !has_risen && old_readings_ml[0] < reading_ml && drop_ml == 0 && time_ms < unknown_time_ms;
   has_risen = !can_reverse_drop || step_ml != drop_ml;
   bool reaches_old_reading = false;
   for (int64_t& old_ml : old_readings_ml) {
-    reaches_old_reading |= reading_ml < old_ml && old_ml <= next_ml;
+    reaches_old_reading |= old_ml != kNoneMl && can_restore_saved_count(step_ml, old_ml - reading_ml);
     old_ml = old_ml <= next_ml ? old_ml : kNoneMl;  // The meter counts, so it does not merely show 0.
   }
   if (can_reverse_drop && step_ml >= drop_ml) {
     return encode_lower_bound(step_ml - std::exchange(drop_ml, 0));
   }
   // A PLC that showed 0 may also return to a saved count, which lacks only the latest water.
-  if (can_reverse_drop && (reaches_old_reading || step_ml > drop_ml - drop_ml / kUnsavedCountDivisor)) {
+  if (can_reverse_drop && (reaches_old_reading || can_restore_saved_count(step_ml, drop_ml))) {
     return encode_lower_bound(0);
   }
-  return can_hide_fall(record, step_ml) ? encode_lower_bound(step_ml) : step_ml;
+  // Missing samples can also hide the end of one wrong value and the start of another.
+  return can_hide_fall(record, step_ml) ? encode_lower_bound(follows_high_jump ? 0 : step_ml) : step_ml;
 }
 
 bool MeterLedger::is_plausible_rise(const Record& record, int64_t step_ml) const {

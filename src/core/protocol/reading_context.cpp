@@ -8,7 +8,7 @@
 namespace stormmesh {
 namespace {
 
-// The fields, from the lowest bit: the age in periods, the flow in whole m3/s, and the flags. Without flags
+// The fields, from the lowest bit: the age in periods, the flow's code, and the flags. Without flags
 // the value is that integer, which a float holds exactly. With flags the age is shorter, the highest bit is
 // the float's sign, and the rest is added to a bit pattern that keeps the float finite and above all such
 // integers. A slow meter's first reading has the patterns above those, and in place of the age a shorter one
@@ -24,6 +24,33 @@ constexpr uint32_t kSlowAgeCount = 64;
 constexpr uint32_t kRefreshCount = 16;
 constexpr int64_t kMinuteMs = 60'000;
 
+// A flow's code is its whole m3/s, or 0 for no bound. Each code above this one multiplies 1 m3/s by
+// kSmallFlowRatio.
+constexpr auto kLastWholeFlowCode = static_cast<uint32_t>(kUnboundedFlowM3s);
+constexpr uint32_t kLastFlowCode = (1U << kFlowBitCount) - 1;
+constexpr float kSmallFlowRatio = 0.75F;
+
+float decode_flow_m3s(uint32_t code) {
+  if (code <= kLastWholeFlowCode) {
+    return code > 0 ? static_cast<float>(code) : kUnboundedFlowM3s;
+  }
+  float flow_m3s = 1;
+  for (; code > kLastWholeFlowCode; --code) {
+    flow_m3s *= kSmallFlowRatio;
+  }
+  return flow_m3s;
+}
+
+uint32_t encode_flow(float flow_m3s) {
+  uint32_t code = kLastWholeFlowCode;
+  while (code < kLastFlowCode && decode_flow_m3s(code + 1) >= flow_m3s) {
+    ++code;
+  }
+  return code > kLastWholeFlowCode
+             ? code
+             : static_cast<uint32_t>(flow_m3s < kUnboundedFlowM3s ? std::ceil(flow_m3s) : 0);
+}
+
 float encode_pattern(uint32_t first_pattern, uint32_t sign_flag, uint32_t bits) {
   const auto value = std::bit_cast<float>(first_pattern + bits % sign_flag);
   return bits >= sign_flag ? -value : value;
@@ -37,9 +64,7 @@ std::optional<uint32_t> decode_pattern(uint32_t first_pattern, uint32_t sign_fla
 
 // `upper_bits` are those of the flow and the flags.
 ReadingContext make_context(uint32_t age, uint32_t upper_bits) {
-  const uint32_t flow_m3s = upper_bits % (1U << kFlowBitCount);
-  return {int64_t{age} * kSamplePeriod.count(),
-          flow_m3s > 0 ? static_cast<float>(flow_m3s) : kUnboundedFlowM3s,
+  return {int64_t{age} * kSamplePeriod.count(), decode_flow_m3s(upper_bits & kLastFlowCode),
           static_cast<ReadingFlags>(upper_bits >> kFlowBitCount)};
 }
 
@@ -54,9 +79,7 @@ int64_t get_max_encoded_age_ms(ReadingFlags flags) {
 float encode_reading_context(const ReadingContext& context) {
   const auto age = static_cast<uint32_t>(
       std::clamp<int64_t>(context.age_ms, 0, get_max_encoded_age_ms(context.flags)) / kSamplePeriod.count());
-  const auto flow_m3s =
-      static_cast<uint32_t>(context.max_flow_m3s < kUnboundedFlowM3s ? std::ceil(context.max_flow_m3s) : 0);
-  const uint32_t upper_bits = uint32_t{context.flags} << kFlowBitCount | flow_m3s;
+  const uint32_t upper_bits = uint32_t{context.flags} << kFlowBitCount | encode_flow(context.max_flow_m3s);
   if (context.refresh_ms > kDefaultMeterRefresh.count() && age < kSlowAgeCount) {
     const auto refresh_min = static_cast<uint32_t>(
         std::min<int64_t>((context.refresh_ms + kMinuteMs - 1) / kMinuteMs, kRefreshCount));

@@ -15,7 +15,7 @@ enum class ReadingFlag : uint8_t {
   kCanHideWrap,    // The count may have passed through its whole range unobserved.
   kHasWrapped,     // The site has taken a fall for a wrap, and has added the range to this reading.
   kIsStalled,      // The meter was not counting: it showed no count, or stood still during an overflow.
-  kFollowsOutage,  // A river's meter was not read for a while.
+  kFollowsOutage,  // The meter was not read for a while. A street's has it only at a boot.
   kAtOrigin,       // The reading differs from 0 by no more than the rounding of the meter's offset.
   // On a boot's first reading. Adding the old count to the offset after a reset makes it 0 or positive.
   kHasNegativeOffset,
@@ -35,7 +35,7 @@ inline constexpr ReadingFlags kPlaceholderFlags =
 struct ReadingContext {
   // Times in a log never fall, so a record that waited for its confirmation states its age.
   int64_t age_ms = 0;
-  float max_flow_m3s = kUnboundedFlowM3s;  // Encoding rounds it up to a whole number.
+  float max_flow_m3s = kUnboundedFlowM3s;  // Rounded up to an integer or a power of 0.75.
   ReadingFlags flags = 0;
   // Of a boot's first reading: how long the meter may take to show water. Encoding rounds it up to minutes,
   // and keeps a longer one than the default only at an age of up to 5 minutes.

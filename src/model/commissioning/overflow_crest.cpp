@@ -14,6 +14,8 @@ constexpr double kMinVelocityMps = 0.1;
 // Over a crest of 1 m, at the head from which a site expects its meter to count.
 constexpr double kMinFlowM3s = 0.02;
 constexpr double kMaxTravelTimeS = 86'400;
+// For errors of the gauge and of the model's crest. The margin is at most half the crest's depth.
+constexpr double kNoSpillMarginM = 0.5;
 
 double find_highest_stage_m(const Model& model, const Node& node) {
   const Outfall& outfall = node.outfall;
@@ -32,6 +34,19 @@ bool can_stop_flow(const City& city, uint32_t link) {
          has_control_rule(city.model, link);
 }
 
+// Whether `node`, on a route to an outfall, can receive water other than through that route.
+bool has_other_source(const City& city, uint32_t node) {
+  const Model& model = city.model;
+  const auto enters_node = [&](const auto& inflow) { return inflow.node == node; };
+  return city.adjacency.get_links(node).size() > (model.nodes[node].kind == NodeKind::kOutfall ? 1 : 2) ||
+         std::ranges::any_of(model.external_inflows, enters_node) ||
+         std::ranges::any_of(model.dry_weather_inflows, enters_node) ||
+         std::ranges::any_of(model.rdii_inflows, enters_node) ||
+         std::ranges::any_of(model.inlets, enters_node) || std::ranges::any_of(model.aquifers, enters_node) ||
+         std::ranges::count(model.subcatchments, node, &Subcatchment::outlet_node) > 0 ||
+         std::ranges::count(model.lid_units, node, &LidUnit::drain_node) > 0;
+}
+
 }  // namespace
 
 std::optional<OverflowCrest> find_overflow_crest(const City& city, const DrainageTree& tree,
@@ -48,12 +63,14 @@ std::optional<OverflowCrest> find_overflow_crest(const City& city, const Drainag
   }
   double length_m = 0;
   double volume_m3 = 0;
+  bool is_only_source = true;
   for (uint32_t node = site.node, link = overflow->first_link; link != kNoIndex;
        link = tree.get_outlet_link(node)) {
     node = get_other_node(model.links[link], node);
     if (can_stop_flow(city, link) || model.nodes[node].kind == NodeKind::kStorage) {
       return std::nullopt;
     }
+    is_only_source = is_only_source && !has_other_source(city, node);
     if (const Link& pipe = model.links[link]; pipe.kind == LinkKind::kConduit) {
       length_m += pipe.conduit.length_m;
       volume_m3 += pipe.conduit.length_m * SectionGeometry(pipe.section, model).get_full_area_m2() *
@@ -66,9 +83,14 @@ std::optional<OverflowCrest> find_overflow_crest(const City& city, const Drainag
   const Node& outfall = model.nodes[overflow->outfall];
   const bool is_submerged = find_highest_stage_m(model, outfall) > outfall.invert_m;
   const double travel_time_s = length_m / kMinVelocityMps + (is_submerged ? volume_m3 / kMinFlowM3s : 0);
+  // Submerged pipes also discharge as the river falls.
+  const double no_spill_depth_m = is_only_source && !is_submerged
+                                      ? overflow->depth_m - std::min(kNoSpillMarginM, overflow->depth_m / 2)
+                                      : 0;
   return OverflowCrest{static_cast<uint16_t>(totaliser - site.totaliser_nodes.begin()),
                        static_cast<float>(std::max(overflow->depth_m, tide_depth_m)),
-                       ShortDuration(1000 * std::lround(std::min(travel_time_s, kMaxTravelTimeS)))};
+                       ShortDuration(1000 * std::lround(std::min(travel_time_s, kMaxTravelTimeS))),
+                       static_cast<float>(no_spill_depth_m)};
 }
 
 }  // namespace stormmesh

@@ -18,13 +18,12 @@ constexpr uint8_t kMaxBlipSampleCount = kMeterConfirmation / kSamplePeriod;
 
 }  // namespace
 
-bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, int64_t overflow_start_ms,
-                             EventLog& log) {
+bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, LevelEvidence level, EventLog& log) {
   const bool is_idle_reading_due = sample.time_ms >= get_next_reading_ms(now_ms_, kIdleReadingPeriodMs);
   now_ms_ = sample.time_ms;
   const int64_t previous_move_ms = last_move_ms_;
   const bool is_healthy = tracker_.add_sample(sample);
-  const bool has_stall = is_stalled(overflow_start_ms);
+  const bool has_stall = is_stalled(level.overflow_start_ms);
   add_flag(ReadingFlag::kIsStalled, has_stall);
   update_alarm(sample.time_ms, is_healthy && !has_stall, log);
   report_missing_numbers(sample, log);
@@ -40,6 +39,10 @@ bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, int64_t over
     const ReadingFlags gap_flags = classify_gap(previous, *confirmed);
     if (!confirmed->is_continuous) {
       log_new_count(previous, *confirmed, log);
+    } else if (contradicts_level(previous, reading, level.dry_start_ms)) {
+      update_alarm(now_ms_, false, log);
+      log_new_count(previous, {tracker_.get_confirmed()}, log);
+      last_move_ms_ = reading.time_ms;
     } else if (reading.time_ms < final_ms || reading.reading_ml != previous.reading_ml || gap_flags != 0) {
       log_step(previous, reading, gap_flags, log);
     } else {
@@ -86,6 +89,30 @@ bool MeterLogger::is_stalled(int64_t overflow_start_ms) const {
           tracker_.get_confirmed().time_ms - timeout_ms > std::max(overflow_start_ms, last_move_ms_));
 }
 
+// Only the first step of a spill is disputed, so a gauge that reads too low costs no more than that step.
+bool MeterLogger::contradicts_level(MeterReading previous, MeterReading reading, int64_t dry_start_ms) const {
+  const MeterConfig& config = tracker_.get_config();
+  const int64_t max_drainage_ml = config.resolution_ml + kMinFlowMlPerMs * config.refresh.count();
+  return previous.time_ms - kMaxRefreshMs >= dry_start_ms &&
+         reading.reading_ml - previous.reading_ml > max_drainage_ml &&
+         reading.time_ms - last_move_ms_ > 2 * compute_stop_delay_ms();
+}
+
+// The historian bounds a rise across a boot by the time since the meter's last record. So in each
+// kIdleReadingPeriodMs one street meter logs a reading, in rotation, while the log is under half full.
+bool MeterLogger::is_street_reading_due(int64_t time_ms, const EventLog& log) const {
+  if (!is_real_meter() || log.get_free_count() < log.get_capacity() / 2) {
+    return false;
+  }
+  int64_t street_count = 0;
+  int64_t street_index = 0;
+  for (const MeterConfig& meter : site_.meters) {
+    street_index = meter.totaliser_index == get_totaliser_index() ? street_count : street_index;
+    street_count += site_.log.is_river_totaliser[meter.totaliser_index] ? 0 : 1;
+  }
+  return street_count > 0 && time_ms / kIdleReadingPeriodMs % street_count == street_index;
+}
+
 void MeterLogger::update_alarm(int64_t time_ms, bool is_healthy, EventLog& log) {
   last_fault_ms_ = is_healthy || is_bug_planted("no_meter_alarm") ? last_fault_ms_ : time_ms;
   const bool should_raise = time_ms - last_fault_ms_ < kMeterAlarmHoldMs;
@@ -120,7 +147,7 @@ void MeterLogger::log_new_count(MeterReading previous, const ConfirmedReading& c
   if (previous.time_ms == kNeverMs) {
     add_flag(ReadingFlag::kCanHideFall,
              sees_every_sample() && (confirmed.can_hide_fall || !tracker_.has_count()));
-    add_flag(ReadingFlag::kFollowsOutage, reports_outages());
+    add_flag(ReadingFlag::kFollowsOutage, is_real_meter());
     add_flag(ReadingFlag::kAtOrigin, reading.reading_ml != 0 && std::abs(reading.reading_ml) <=
                                                                     tracker_.get_config().offset_error_ml);
     add_flag(ReadingFlag::kHasNegativeOffset, tracker_.get_config().zero_ml < 0);
@@ -168,6 +195,8 @@ void MeterLogger::log_step(MeterReading previous, MeterReading reading, ReadingF
   };
   last_move_ms_ = has_moved ? reading.time_ms : last_move_ms_;
   const bool starts_spill = has_moved && !is_spill_open_;
+  const bool needs_idle_reading =
+      is_due(kIdleReadingPeriodMs) && (logs_when_idle() || is_street_reading_due(reading.time_ms, log));
   bool is_logged = false;
   // A start says that the spill began within one period, which a gap in the samples leaves open.
   const bool follows_gap = gap_flags != 0 || (starts_spill && sees_every_sample() &&
@@ -190,7 +219,7 @@ void MeterLogger::log_step(MeterReading previous, MeterReading reading, ReadingF
     }
   } else if (reading.time_ms >= unread_ms_ ||
              (is_spill_open_ ? is_due(kSpillReadingPeriodMs) || has_wrapped
-                             : has_refused_reading() || (logs_when_idle() && is_due(kIdleReadingPeriodMs)))) {
+                             : has_refused_reading() || needs_idle_reading)) {
     is_logged = log_reading(reading, get_ongoing_phase(), log);
   }
   if (has_wrapped && !(is_logged && log_reading(tracker_.get_confirmed(), SpillPhase::kWrap, log))) {
@@ -219,7 +248,11 @@ bool MeterLogger::log_reading(MeterReading reading, SpillPhase phase, EventLog& 
   }
   Record record = make_overflow_record(now_ms_, get_totaliser_index(), phase, reading.reading_ml);
   const MeterConfig& config = tracker_.get_config();
-  ReadingContext context{now_ms_ - reading.time_ms, config.max_flow_m3s, flags};
+  // The historian does not know `resolution_ml`, so a bound under 1 m3/s includes one count a minute.
+  const float count_flow_m3s = static_cast<float>(config.resolution_ml) / 60e6F;
+  const float max_flow_m3s =
+      std::max(config.max_flow_m3s, std::min(1.0F, config.max_flow_m3s + count_flow_m3s));
+  ReadingContext context{now_ms_ - reading.time_ms, max_flow_m3s, flags};
   if (!has_logged_) {
     const int64_t count_time_ms =
         config.resolution_ml / std::max<int64_t>(1, compute_volume_ml(config.max_flow_m3s, 1));

@@ -9,6 +9,12 @@
 
 namespace stormmesh {
 
+// What the site's level says of one meter's outfall.
+struct LevelEvidence {
+  int64_t overflow_start_ms = INT64_MAX;  // Water has been reaching the meter since then.
+  int64_t dry_start_ms = INT64_MAX;       // No water has reached it since then.
+};
+
 class MeterLogger {
  public:
   // Both configurations outlive the logger. If `site` lists no meters, the caller may omit unchanged samples.
@@ -16,8 +22,7 @@ class MeterLogger {
 
   // The first reading from `final_ms` on is logged as the final one, and ends the logging.
   // Returns whether it has logged, late, the start of a spill after a dry spell.
-  // Water has been reaching the meter since `overflow_start_ms`, by the site's level; INT64_MAX if not.
-  bool add_sample(MeterReading sample, int64_t final_ms, int64_t overflow_start_ms, EventLog& log);
+  bool add_sample(MeterReading sample, int64_t final_ms, LevelEvidence level, EventLog& log);
 
   uint16_t get_totaliser_index() const { return tracker_.get_config().totaliser_index; }
   bool is_spilling(int64_t now_ms) const {
@@ -33,7 +38,8 @@ class MeterLogger {
 
  private:
   bool sees_every_sample() const { return !site_.meters.empty(); }
-  bool reports_outages() const { return sees_every_sample() && logs_when_idle() && !site_.has_exact_meters; }
+  bool is_real_meter() const { return sees_every_sample() && !site_.has_exact_meters; }
+  bool reports_outages() const { return is_real_meter() && logs_when_idle(); }
   bool has_refused_reading() const { return !has_logged_ || has_unlogged_jump_; }
   bool logs_when_idle() const { return site_.log.is_river_totaliser[get_totaliser_index()]; }
   SpillPhase get_ongoing_phase() const { return is_spill_open_ ? SpillPhase::kContinue : SpillPhase::kIdle; }
@@ -43,6 +49,8 @@ class MeterLogger {
   bool can_be_placeholder(const MeterReading& reading) const;
   bool has_small_range() const;
   bool is_stalled(int64_t overflow_start_ms) const;
+  bool contradicts_level(MeterReading previous, MeterReading reading, int64_t dry_start_ms) const;
+  bool is_street_reading_due(int64_t time_ms, const EventLog& log) const;
   void add_flag(ReadingFlag flag, bool is_set) { unlogged_flags_ |= get_flag_bit(flag, is_set); }
   void log_new_count(MeterReading previous, const ConfirmedReading& confirmed, EventLog& log);
   ReadingFlags classify_gap(MeterReading previous, const ConfirmedReading& confirmed) const;

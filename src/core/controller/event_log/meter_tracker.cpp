@@ -111,8 +111,11 @@ bool MeterTracker::can_hide_fall(const MeterReading& sample, bool is_continued) 
                             (pending_count_ == 0 || pending_.front().reading_ml == newest.reading_ml);
   const bool ends_outage =
       sample.time_ms - (is_continued ? last_continuous_ms_ : newest.time_ms) > kMaxObservedGapMs;
-  const bool ends_blip = is_continued && (is_continuous_ ? sample.reading_ml < newest.reading_ml
-                                                         : is_plausible_step(newest, sample));
+  // A meter that showed 0 may have returned to its count, and then have been reset.
+  const bool can_end_return = pending_count_ > 0 && confirmed_.reading_ml == config_.zero_ml;
+  const bool ends_blip =
+      is_continued && (is_continuous_ ? sample.reading_ml < newest.reading_ml
+                                      : can_end_return || is_plausible_step(newest, sample));
   return (ends_outage || ends_blip) && (!is_unchanged || config_.is_near_zero(sample.reading_ml));
 }
 

@@ -78,21 +78,28 @@ bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
   return has_new_spill;
 }
 
-// Returns MeterLogger's `overflow_start_ms` for totaliser `index`.
-int64_t SpillLogger::track_overflow(uint16_t index, int64_t time_ms) {
+LevelEvidence SpillLogger::track_overflow(uint16_t index, int64_t time_ms) {
   const SiteConfig& config = state_.config;
   const std::optional<OverflowCrest>& crest = config.overflow_crest;
   if (config.meters.empty() || config.has_exact_meters || !crest || crest->totaliser_index != index) {
-    return INT64_MAX;
+    return {};
   }
+  const bool follows_outage = time_ms - state_.last_depth_ms > kMaxObservedGapMs;
   const float excess_m = depth_m_ - crest->depth_m - kMinOverflowHeadM;
-  if (excess_m < 0 || time_ms - state_.last_depth_ms > kMaxObservedGapMs) {
+  if (excess_m < 0 || follows_outage) {
     state_.overflow_start_ms = INT64_MAX;
   } else if (excess_m >= 0) {
     state_.overflow_start_ms = std::min(state_.overflow_start_ms, time_ms + crest->travel_time.count());
   }
+  if (follows_outage || crest->no_spill_depth_m <= 0 || depth_m_ >= crest->no_spill_depth_m) {
+    state_.low_sample_count = 0;
+  } else if (state_.low_sample_count < UINT16_MAX) {
+    ++state_.low_sample_count;
+  }
   state_.last_depth_ms = std::isnan(depth_m_) ? state_.last_depth_ms : time_ms;
-  return state_.overflow_start_ms;
+  depth_m_ = NAN;  // A controller that has failed no longer calls set_depth.
+  return {state_.overflow_start_ms,
+          time_ms - int64_t{state_.low_sample_count} * kSamplePeriod.count() + crest->travel_time.count()};
 }
 
 void SpillLogger::scan_totaliser(const Sample& sample, uint16_t index, EventLog& log) {
@@ -135,8 +142,8 @@ void SpillLogger::log_final_readings(const Sample& sample, EventLog& log) {
   state_.final_ms = std::min(state_.final_ms, sample.time_ms);
   bool is_waiting = false;
   for (MeterLogger& meter : state_.meters) {
-    meter.add_sample({sample.time_ms, sample.totalisers_ml[meter.get_totaliser_index()]}, state_.final_ms,
-                     INT64_MAX, log);
+    meter.add_sample({sample.time_ms, sample.totalisers_ml[meter.get_totaliser_index()]}, state_.final_ms, {},
+                     log);
     is_waiting |= !meter.has_final_reading() &&
                   !(meter.has_alarm() && sample.time_ms >= state_.final_ms + kFinalReadingTimeoutMs);
   }

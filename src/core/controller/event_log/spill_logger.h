@@ -2,6 +2,7 @@
 // a volume but neither loses nor doubles it. Nothing here outlasts a boot.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <span>
 
@@ -57,17 +58,18 @@ class SpillLogger {
     int64_t last_depth_ms = kNeverMs;       // Of the last scan with a plausible level.
     int64_t final_ms = INT64_MAX;           // Of the first sample after the decommissioning.
     uint16_t final_count = 0;               // Totalisers finished; one more than all after the kFinal record.
+    uint16_t low_sample_count = 0;          // Consecutive levels below `no_spill_depth_m`. Saturates.
   };
 
   bool scan_totalisers(const Sample& sample, EventLog& log);
-  int64_t track_overflow(uint16_t index, int64_t time_ms);
+  LevelEvidence track_overflow(uint16_t index, int64_t time_ms);
   void scan_totaliser(const Sample& sample, uint16_t index, EventLog& log);
   void raise_spill_alarm(uint16_t index);
 
   ScanState& state_;
   int64_t next_scan_ms_ = 0;
   uint32_t sum_ml_ = 0;  // The low bits, as in Totaliser.
-  float depth_m_ = 0;
+  float depth_m_ = NAN;
   AlarmBits alarm_bits_ = 0;
 };
 
