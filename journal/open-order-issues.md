@@ -9,7 +9,7 @@ Each has an expected failure in `tests/orders/known_issues_test.cpp`.
 | A latch that is cleared unseen supersedes a later override. | It was cleared after that override was given. | A PLC that retains the time. |
 | A pending order or an owner is lost with all its copies. | It was never given, or given by another name. | More copies, which only raises the number of disks. |
 | A clock step during the historian's downtime expires a pending override. | A downtime of that length. | A clock that nobody sets. The host has one only until it reboots; not tried. |
-| An unseen restart of a PLC's counter prolongs an override. | A shorter downtime of the controller, and a step of its clock. | A count of the PLC's restarts. The age of its last command is no proof, since an outranked override needs no command; not tried. |
+| A counter that stands while the controller is down prolongs an override. | A shorter downtime of the controller, and a step of its clock. | Ending the override after every step of the site's clock, which a site without a route could not undo. |
 | An override is taken despite a lockout that only a dead gateway holds. | That gateway holds nothing. The historian receives the same messages. | Refusing every override while any gateway is down after a start. That lockout was never acknowledged, and ends the override once it is restored. |
 | An old disk and a new PLC latch a released lockout. | A current disk and a new PLC, with a crew at the asset. Disk and registers are equal. | Waiting for the historian, which leaves that crew unprotected for minutes. |
 | An override that acted is answered `expired`. | Its site failed just before it arrived. | Another answer for every site that is down, which breaks the programs that wait for `expired`. The answer says that it may have acted. |

@@ -5,12 +5,8 @@ The new boot erased it. After the end of a site's latch, the same restart let an
 
 **Cause.** The new boot's estimate of the PLC's counter was a few milliseconds below the stored one, which passed for a restart of the PLC.
 
-**Fix.** A counter up to 10 s below the stored one counts as equal to it.
+**Fix.** No estimate exceeds the value that the PLC showed, so only that value decides whether the counter has restarted.
 
-**Test.** `ABootInTheSamePeriodKeepsAnOverrideAndTheEndOfALatch`.
+**Failed attempt.** A tolerance of 10 s hid real restarts. The next independent test restarted a PLC twice, and an override of 900 s lasted 1,585 s.
 
-**Cost.** A restarted counter that a boot first sees within those 10 s shows no restart, like one that has passed the stored value.
-`OneStaysInterruptedIfItsCounterPassesTheOldValueBeforeTheRepair` took 1 ms for a restart, and now starts 10,001 ms below.
-
-**Open regression.** The next independent test restarted a PLC twice, so that the stored counter was under 20 s, and an override of 900 s lasted 1,585 s
-(`ARestartIsSeenJustBelowTheStoredCounter`). The fix stays, since the old fault needed only one restart of the controller.
+**Tests.** `ABootInTheSamePeriodKeepsAnOverrideAndTheEndOfALatch`, `OneOutlastsABootInThePeriodInWhichItWasStored` and `ARestartIsSeenJustBelowTheStoredCounter`.

@@ -105,6 +105,7 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
       actuator.is_locked_out = update.kind == CommandKind::kLockout;
     }
     actuator.last_key = log->get_last_key();
+    actuator.last_change_ms = sample.time_ms;  // An override's setting is applied with it.
   }
 }
 

@@ -37,16 +37,18 @@ TEST_F(KnownOrderIssues, ALockoutKeepsItsOwnerAfterTheLossOfEveryRecord) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_orders().at(0).get_owner(), "crew"), "unknown");
 }
 
-TEST_F(KnownOrderIssues, AnOverrideDoesNotGainTimeFromACounterThatRestartsUnseen) {
-  submit_order(OrderAction::kOverride, 7200);
+TEST_F(KnownOrderIssues, ACounterThatStandsUnseenProlongsNoOverride) {
   const int64_t expected_ms = network.now_ms + 7'200'000;
+  submit_order(OrderAction::kOverride, 7200);
   network.run_for(900);
-  const int64_t restart_ms = network.now_ms;
-  const Sample sample{.time_ms = 2 * restart_ms, .counter_offset_ms = static_cast<uint32_t>(-restart_ms)};
-  const int64_t expiry_ms =
-      sample.time_ms + read_override(sample, target.actuator.orders).value().remaining_ms;
+  target.stop();
+  network.run_for(600);
+  target.counter_offset_ms -= 600'000;
+  target.boot();
+  network.run_for(900);
+  const int64_t expiry_ms = network.now_ms + read_held_override().remaining_ms;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expiry_ms, expected_ms), "expiry_ms");
-  EXPECT_LE(expiry_ms, expected_ms + restart_ms);
+  EXPECT_LE(expiry_ms, expected_ms + 600'000);
 }
 
 TEST_F(KnownOrderIssues, AReleaseSparesALatchThatWasClearedAndSetAgainWhileTheControllerWasDown) {

@@ -1,6 +1,4 @@
 // When an override ends, and how it is listed afterwards.
-#include <gtest/gtest-spi.h>
-
 #include "orders/operator_fixture.h"
 
 namespace stormmesh::test {
@@ -108,20 +106,32 @@ TEST_F(OverrideEnds, OneStaysInterruptedIfItsCounterPassesTheOldValueBeforeTheRe
   submit_order(kOverride, 7200);
   network.run_for(900);
   const OrderSet held = read_order_set(target.actuator);
-  Sample sample{.time_ms = held.version - 10'001, .actuators = {&target.actuator, 1}};
+  Sample sample{.time_ms = held.version - 1, .actuators = {&target.actuator, 1}};
   const ReceivedOrder repair = find_repair(sample, 0, held).value();
   sample.time_ms += 20'000;
   target.actuator.orders = apply_order(sample, repair).value().registers;
   EXPECT_EQ(read_order_set(target.actuator).version, get_interrupted_version(held.version));
 }
 
-// An expected failure: such a counter looks like the error of an estimate.
 TEST_F(OverrideEnds, ARestartIsSeenJustBelowTheStoredCounter) {
   submit_order(kOverride, 7200);
   network.run_for(900);
   const OrderSet held = read_order_set(target.actuator);
   const Sample sample{.time_ms = held.version - 5000, .actuators = {&target.actuator, 1}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_repair(sample, 0, held)), "find_repair");
+  EXPECT_TRUE(find_repair(sample, 0, held));
+}
+
+TEST_F(OverrideEnds, AnOverrideDoesNotGainTimeFromACounterThatRestartsUnseen) {
+  const int64_t expected_ms = network.now_ms + 7'200'000;
+  submit_order(kOverride, 7200);
+  network.run_for(900);
+  target.stop();
+  target.counter_offset_ms = -network.now_ms;
+  target.actuator.last_change_ms = kNeverMs;
+  network.run_for(network.now_ms / 1000);
+  target.boot();
+  network.run_for(900);
+  EXPECT_EQ(network.now_ms + read_held_override().remaining_ms, expected_ms);
 }
 
 TEST_F(OverrideEnds, OneWhoseCounterRestartsBeforeTheNextSampleKeepsItsTime) {

@@ -48,15 +48,10 @@ class FailedReadTest : public StationTest {
   }
 
   void give_order(Order order) {
-    const TestPlc::Pump& pump = plc->pumps[0];
-    ActuatorReading reading;
-    reading.is_locked_out = pump.is_locked_out;
-    reading.orders = pump.status.orders;
-    reading.last_key = pump.status.last_key;
-    order.base_version = read_order_set(reading).version;
+    order.base_version = read_held_orders().version;
     send_order(order);
     run_for(60s);
-    ASSERT_EQ(pump.is_locked_out, order.action == OrderAction::kLockout);
+    ASSERT_EQ(plc->pumps[0].is_locked_out, order.action == OrderAction::kLockout);
   }
 
   void lose_lockout_with_plc() {

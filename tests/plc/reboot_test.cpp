@@ -210,6 +210,7 @@ TEST(CounterEstimateTest, ABootInTheSamePeriodKeepsAnOverrideAndTheEndOfALatch) 
                       .target_id = is_latch_end ? 1 | kSiteLatchFlag : 0};
     reading.orders = apply_order(sample, {order, sample.time_ms + 60'000}).value_or(OrderUpdate{}).registers;
     sample.counter_offset_ms -= 3;
+    sample.counter_lead_ms += 3;
     if (is_latch_end) {
       EXPECT_EQ(read_site_latch_end_ms(sample, reading), sample.time_ms);
     } else {

@@ -112,6 +112,13 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
     }
   }
 
+  OrderSet read_held_orders() const {
+    const TestPlc::Pump& pump = plc->pumps[0];
+    return read_order_set({.last_key = pump.status.last_key,
+                           .orders = pump.status.orders,
+                           .is_locked_out = pump.is_locked_out});
+  }
+
   bool needs_reboot() const { return loop_->needs_reboot(); }
   size_t count_running_pumps() const { return std::ranges::count_if(plc->pumps, &TestPlc::Pump::is_running); }
 

@@ -299,6 +299,8 @@ void PlcIo::decode_readings() {
   const double level_m = decode_point(layout_.level);
   Sample& sample = sample_.sample;
   sample.counter_offset_ms = header_ ? counter_offset_ms_ : 0;
+  sample.counter_lead_ms =
+      header_ ? header_->clock_ms - counter_offset_ms_ - static_cast<uint32_t>(sample.time_ms) : 0;
   sample.depth_m =
       level_m >= kMinLevelM ? static_cast<float>(std::clamp(level_m, 0.0, kMaxLevelM)) : kFaultyLevelM;
   sample.actuators = actuators_;

@@ -27,11 +27,11 @@ uint32_t read_counter_ms(const Sample& sample) {
          (is_bug_planted("override_ends_by_io_clock") ? 0 : sample.counter_offset_ms);
 }
 
-// Two estimates of the counter can differ by the duration of a request, so one that is slightly below
-// `stored_ms` shows no restart, and counts as `stored_ms`.
+// Two estimates of the counter can differ by the duration of a request, but none exceeds the value that
+// the module showed. So an estimate below `stored_ms` shows a restart only if that value is below it too.
 uint32_t read_counter_since(const Sample& sample, uint32_t stored_ms) {
   const uint32_t counter_ms = read_counter_ms(sample);
-  return stored_ms - counter_ms <= kActionPeriod.count() ? stored_ms : counter_ms;
+  return stored_ms - counter_ms <= sample.counter_lead_ms ? stored_ms : counter_ms;
 }
 
 // A counter that restarts seems to leap ahead by what it lacked to its wrap, which is up to 49 days.
@@ -199,7 +199,8 @@ std::optional<OrderUpdate> apply_order(const Sample& sample, const ReceivedOrder
 }
 
 std::optional<ReceivedOrder> find_repair(const Sample& sample, uint8_t actuator_index,
-                                         const OrderSet& previous, bool may_be_released) {
+                                         const OrderSet& previous, bool may_be_released,
+                                         bool has_counter_restarted) {
   const ActuatorReading& reading = sample.actuators[actuator_index];
   const OrderSet held = read_order_set(reading);
   Order order{
@@ -223,7 +224,8 @@ std::optional<ReceivedOrder> find_repair(const Sample& sample, uint8_t actuator_
   if (has_site_latch_ended(reading, previous)) {
     erasure.order.target_id = (previous.is_locked_out ? previous.ids[0] : previous.version) | kSiteLatchFlag;
   }
-  if (erasure.ends_site_latch() || is_override_interrupted(sample, reading.orders)) {
+  if (erasure.ends_site_latch() || is_override_interrupted(sample, reading.orders) ||
+      (has_counter_restarted && held.ids[0] != 0)) {
     return erasure;
   }
   if (!has_latched_layout(reading.orders)) {
@@ -241,6 +243,26 @@ std::optional<ReceivedOrder> find_repair(const Sample& sample, uint8_t actuator_
     return ReceivedOrder{order, expires_at_ms};
   }
   return erasure;
+}
+
+bool may_have_restarted_under_override(const Sample& sample, const ActuatorReading& reading) {
+  const std::optional<StoredOverride> stored = read_override(sample, reading.orders);
+  if (!stored || reading.is_driven || reading.is_locked_out) {
+    return false;
+  }
+  const uint32_t counter_ms = read_counter_ms(sample);
+  if (const bool may_have_wrapped = counter_ms + sample.counter_lead_ms < reading.orders.words[kCounterWord];
+      may_have_wrapped) {
+    return reading.last_change_ms == kNeverMs;
+  }
+  // A module may also give its power-up as the time of its last command.
+  return stored->remaining_ms > 0 &&
+         reading.last_change_ms < sample.time_ms - counter_ms + kSamplePeriod.count();
+}
+
+bool has_counter_advanced(const Sample& sample, uint32_t previous_offset_ms) {
+  return read_counter_ms(sample) + sample.counter_lead_ms >
+         static_cast<uint32_t>(sample.time_ms) + previous_offset_ms + sample.counter_lead_ms;
 }
 
 int64_t read_site_latch_end_ms(const Sample& sample, const ActuatorReading& reading) {

@@ -77,8 +77,8 @@ struct ReceivedOrder {
     return order.author[0] == 0 ? std::bit_cast<std::array<OrderRegisters, 2>>(order.author)[1]
                                 : OrderRegisters{};
   }
-  // For an override that has expired after its setting was applied. It is stored all the same, with no time
-  // left, since that acknowledges it.
+  // For an override that has expired after its setting was applied, or before its repair. It is stored all
+  // the same, with no time left, since that acknowledges or ends it.
   void mark_completed() { expires_at_ms = kNeverMs; }
   bool is_completed() const { return expires_at_ms == kNeverMs; }
   // Whether it is a repair that stores the end of a site's latch, which is its target.
@@ -100,7 +100,14 @@ std::optional<OrderUpdate> apply_order(const Sample& sample, const ReceivedOrder
 //   an override in the words of an earlier release      is stored in the present layout
 //   an override whose counter has restarted             is cleared, so that the historian sends it again
 std::optional<ReceivedOrder> find_repair(const Sample& sample, uint8_t actuator_index,
-                                         const OrderSet& previous, bool may_be_released = true);
+                                         const OrderSet& previous, bool may_be_released = true,
+                                         bool has_counter_restarted = false);
+
+// Whether the module holds an override, and has applied no command since its counter started. Either it has
+// restarted, or the override has been outranked throughout.
+bool may_have_restarted_under_override(const Sample& sample, const ActuatorReading& reading);
+// Whether the counter is above the value that `previous_offset_ms` predicts, which no restart explains.
+bool has_counter_advanced(const Sample& sample, uint32_t previous_offset_ms);
 
 // The latest time on the I/O clock at which the site's latch that `reading` records may have ended, or
 // kNeverMs if it records none.

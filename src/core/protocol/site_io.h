@@ -66,6 +66,8 @@ struct Sample {
   uint32_t counter_offset_ms = 0;
   int64_t clock_error_ms = 0;  // Of `time_ms`, where a test host knows it. No decision depends on it.
   bool follows_gap = false;    // The period before this one had no sample with readings.
+  // The counter as the I/O module showed it, less its estimate for `time_ms`.
+  uint32_t counter_lead_ms = 0;
 
   int64_t get_true_time_ms() const { return time_ms - clock_error_ms; }
 };

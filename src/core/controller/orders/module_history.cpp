@@ -1,6 +1,7 @@
 #include "core/controller/orders/module_history.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "core/protocol/order_log.h"
 
@@ -20,11 +21,11 @@ void ModuleHistory::recall_missing_records() {
   may_have_missed_latch_ = true;
 }
 
-void ModuleHistory::recall_record(const Record& record) {
+void ModuleHistory::recall_record(const Record& record, uint32_t counter_offset_ms) {
   if (record.kind == RecordKind::kBoot && record.detail != 0) {
     recall_missing_records();
   } else if (record.kind == RecordKind::kOrderState) {
-    recall_report(record);
+    recall_report(record, counter_offset_ms);
   } else if (record.kind == RecordKind::kOrder && is_release(OrderAction{record.detail})) {
     record_release(get_high_half(record.amount));
     // Up to 12c0ac0, a release had no base version and left the latched layout.
@@ -34,7 +35,7 @@ void ModuleHistory::recall_record(const Record& record) {
   }
 }
 
-void ModuleHistory::recall_report(const Record& record) {
+void ModuleHistory::recall_report(const Record& record, uint32_t counter_offset_ms) {
   const std::optional<OrderStatePart> part = parse_order_state_record(record);
   // Up to 12c0ac0, a report did not tell an operator's latch from a site's.
   if (!part || record.detail < kUnlockedDetail) {
@@ -48,6 +49,11 @@ void ModuleHistory::recall_report(const Record& record) {
   }
   if (part->is_locked_out && part->id == part->version % kMaxOrderId + 1) {
     unflagged_site_latch_id_ = part->id;
+  }
+  // An unlatched version is the counter at its command, which the first report follows within a few samples.
+  if (part->version != previous_.version) {
+    const uint32_t delay_ms = static_cast<uint32_t>(record.time_ms) + counter_offset_ms - part->version;
+    is_counter_continuous_ = std::abs(int64_t{static_cast<int32_t>(delay_ms)}) <= 2 * kActionPeriod.count();
   }
   OrderSet held = part->index > 0 && part->version == previous_.version
                       ? previous_
@@ -66,10 +72,13 @@ void ModuleHistory::recall_site_latch_end(const Sample& sample, uint8_t actuator
   may_have_missed_latch_ &= reading.orders == OrderRegisters{} && reading.last_key != RecordKey{};
 }
 
-std::optional<ReceivedOrder> ModuleHistory::observe_sample(const Sample& sample, uint8_t actuator_index) {
+std::optional<ReceivedOrder> ModuleHistory::observe_sample(const Sample& sample, uint8_t actuator_index,
+                                                           bool has_counter_restarted) {
   OrderSet held = read_order_set(sample.actuators[actuator_index]);
+  has_counter_restarted_ =
+      has_counter_restarted || (has_counter_restarted_ && held.version == previous_.version);
   const std::optional<ReceivedOrder> repair =
-      find_repair(sample, actuator_index, previous_, may_be_released_);
+      find_repair(sample, actuator_index, previous_, may_be_released_, has_counter_restarted_);
   if (repair && repair->ends_site_latch()) {
     site_latch_end_ms_ = sample.time_ms;
     has_unreported_latch_ = !is_latch_logged_ && previous_.version != 0;

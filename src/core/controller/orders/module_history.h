@@ -14,16 +14,24 @@ namespace stormmesh {
 class ModuleHistory {
  public:
   // For each kBoot record in the log and each other record of the actuator, oldest first.
-  void recall_record(const Record& record);
+  // `counter_offset_ms` is that of this boot's Sample.
+  void recall_record(const Record& record, uint32_t counter_offset_ms);
   // In that order too, for each range of records that is lost or unreadable.
   void recall_missing_records();
   // For a boot whose own kBoot record reports lost records, and may not be durable yet.
   void assume_lost_records() { may_have_missed_latch_ = true; }
+  // Whether the counter has not run with the site's clock since the words with `version` were stored, or lost
+  // records leave that open. Call it before recall_site_latch_end.
+  bool may_counter_have_jumped(uint32_t version) const {
+    return version == previous_.version ? !is_counter_continuous_ : may_have_missed_latch_;
+  }
   // For the first sample of a boot.
   void recall_site_latch_end(const Sample& sample, uint8_t actuator_index);
 
   // Returns the repair that `sample` calls for; see find_repair. The end of a latch is returned only once.
-  std::optional<ReceivedOrder> observe_sample(const Sample& sample, uint8_t actuator_index);
+  // `has_counter_restarted` since the previous sample, or since the previous boot.
+  std::optional<ReceivedOrder> observe_sample(const Sample& sample, uint8_t actuator_index,
+                                              bool has_counter_restarted);
   // These two are for what this boot has logged.
   void record_release(uint32_t base_version) { may_be_released_ |= base_version == previous_.version; }
   void record_report(const OrderSet& held) { is_latch_logged_ = held.is_locked_out; }
@@ -39,7 +47,7 @@ class ModuleHistory {
   bool may_have_missed_latch() const { return may_have_missed_latch_; }
 
  private:
-  void recall_report(const Record& record);
+  void recall_report(const Record& record, uint32_t counter_offset_ms);
   void store_orders(const OrderSet& held);
 
   OrderSet previous_;                     // With the lockouts that a repair has yet to restore.
@@ -50,6 +58,8 @@ class ModuleHistory {
   bool is_loss_logged_ : 1 = false;  // An earlier boot has reported that the module lost `previous_`.
   bool is_site_latch_last_logged_ : 1 = false;  // The log has no later report of any order.
   bool may_have_missed_latch_ : 1 = false;
+  bool is_counter_continuous_ : 1 = false;
+  bool has_counter_restarted_ : 1 = false;  // Since the words of `previous_` were stored.
   int64_t site_latch_end_ms_ = kNeverMs;
 };
 

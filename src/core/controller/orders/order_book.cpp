@@ -46,11 +46,10 @@ bool outranks_repair(const Order& order, const ReceivedOrder& repair) {
          !is_release(order.action);
 }
 
-bool has_override_completed(const Sample& sample, const ReceivedOrder& received) {
+bool has_override_acted(const Sample& sample, const ReceivedOrder& received) {
   const Order& order = received.order;
   const ActuatorReading& reading = sample.actuators[order.actuator_index];
-  return order.action == OrderAction::kOverride && sample.time_ms >= received.expires_at_ms &&
-         reading.is_driven && reading.target == order.setting &&
+  return reading.is_driven && reading.target == order.setting &&
          reading.last_change_ms >= received.expires_at_ms - order.duration_ms;
 }
 
@@ -67,7 +66,7 @@ OrderBook::OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch)
   }
 }
 
-bool OrderBook::recall_reports(const EventLog& log) {
+bool OrderBook::recall_reports(const EventLog& log, const Sample& sample) {
   // A shadow site does not read its PLC's control block, and must not take that for a lost latch.
   if (epoch_ == 1 || is_shadow_ || actuators_.empty()) {
     return true;
@@ -81,7 +80,7 @@ bool OrderBook::recall_reports(const EventLog& log) {
     while (const std::optional<Record> record = log.read_required_record(cursor)) {
       for (size_t index = 0; index < actuators_.size(); ++index) {
         if (record->asset == index || record->kind == RecordKind::kBoot) {
-          actuators_[index].history.recall_record(*record);
+          actuators_[index].history.recall_record(*record, sample.counter_offset_ms);
         }
       }
     }
@@ -100,14 +99,23 @@ bool OrderBook::recall_reports(const EventLog& log) {
   return is_complete || ++failed_scan_count_ == kMaxRingScanCount;
 }
 
-// Stores each override again with its remaining time if the I/O module's counter has jumped, as at its
-// restart.
+// Stores each override again with its remaining time if the I/O module's counter has restarted or stood, and
+// returns whether it has.
 bool OrderBook::follow_counter(const Sample& sample) {
   Sample uninterrupted = sample;
   uninterrupted.counter_offset_ms = counter_offset_ms_.value_or(sample.counter_offset_ms);
   counter_offset_ms_ = sample.counter_offset_ms;
   const int64_t jump_ms = static_cast<int32_t>(sample.counter_offset_ms - uninterrupted.counter_offset_ms);
   if (std::abs(jump_ms) < kActionPeriod.count()) {
+    return false;
+  }
+  // The controller's own clock has stood, as in a suspended machine.
+  if (jump_ms > 0 && has_counter_advanced(sample, uninterrupted.counter_offset_ms)) {
+    for (Actuator& actuator : actuators_) {
+      if (!actuator.received.is_completed()) {
+        actuator.received.expires_at_ms -= jump_ms;
+      }
+    }
     return false;
   }
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
@@ -129,16 +137,37 @@ bool OrderBook::follow_counter(const Sample& sample) {
 }
 
 bool OrderBook::check_registers(const Sample& sample) {
-  for (size_t index = 0; index < sample.actuators.size() && !counter_offset_ms_; ++index) {
-    actuators_[index].history.recall_site_latch_end(sample, index);
-  }
-  bool has_changed = follow_counter(sample);
+  const bool is_first_sample = !counter_offset_ms_;
+  const bool has_counter_restarted = follow_counter(sample);
+  bool has_changed = has_counter_restarted;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
-    has_changed |=
-        schedule_repair(actuators_[index], index, sample) ||
-        actuators_[index].read_reported_orders(sample.actuators[index]) != actuators_[index].reported;
+    Actuator& actuator = actuators_[index];
+    const ActuatorReading& reading = sample.actuators[index];
+    const bool has_restarted_unseen =
+        is_first_sample && actuator.history.may_counter_have_jumped(read_order_set(reading).version) &&
+        may_have_restarted_under_override(sample, reading);
+    if (is_first_sample) {
+      actuator.history.recall_site_latch_end(sample, index);
+    }
+    actuator.handle_expiry(sample);
+    has_changed |= schedule_repair(actuator, index, sample, has_counter_restarted || has_restarted_unseen) ||
+                   actuator.read_reported_orders(reading) != actuator.reported;
   }
   return has_changed;
+}
+
+// An expired override must not keep the turn of a repair, without which outdated words would count.
+void OrderBook::Actuator::handle_expiry(const Sample& sample) {
+  if (stage < Stage::kAccepted || received.order.action != OrderAction::kOverride ||
+      received.is_completed() || sample.time_ms < received.expires_at_ms) {
+    return;
+  }
+  if (stage == Stage::kRepair || (stage == Stage::kLogged && has_override_acted(sample, received))) {
+    received.mark_completed();
+  } else {
+    stage = Stage::kNone;
+    request_report();
+  }
 }
 
 bool OrderBook::has_work() const {
@@ -252,9 +281,6 @@ bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog
   if (actuator.stage == Stage::kRefused) {
     return log_refusal(actuator, sample.time_ms, log);
   }
-  if (actuator.stage == Stage::kLogged && has_override_completed(sample, actuator.received)) {
-    actuator.received.mark_completed();
-  }
   if (!apply_order(sample, actuator.received)) {
     actuator.stage = Stage::kNone;
     actuator.request_report();
@@ -283,8 +309,10 @@ bool OrderBook::log_refusal(Actuator& actuator, int64_t time_ms, EventLog& log) 
 }
 
 // A repair has no author, so the record of its command is all that the log needs.
-bool OrderBook::schedule_repair(Actuator& actuator, uint8_t index, const Sample& sample) {
-  const std::optional<ReceivedOrder> repair = actuator.history.observe_sample(sample, index);
+bool OrderBook::schedule_repair(Actuator& actuator, uint8_t index, const Sample& sample,
+                                bool has_counter_restarted) {
+  const std::optional<ReceivedOrder> repair =
+      actuator.history.observe_sample(sample, index, has_counter_restarted);
   if (!repair) {
     return false;
   }

@@ -20,8 +20,8 @@ class OrderBook {
  public:
   OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch);
 
-  // Call it when `log` has been recovered, and again until it returns true, before any sample.
-  bool recall_reports(const EventLog& log);
+  // Call it when `log` has been recovered, and again until it returns true, before check_registers.
+  bool recall_reports(const EventLog& log, const Sample& sample);
 
   // For an authentic order of this site. An override's duration counts from `start_ms` on the I/O clock, when
   // the historian took it. The historian repeats an order that is dropped here.
@@ -50,6 +50,7 @@ class OrderBook {
   struct Actuator {
     // For a historian that has not seen the present registers.
     void request_report();
+    void handle_expiry(const Sample& sample);
     OrderSet read_reported_orders(const ActuatorReading& reading) const;
     // Whether `received` is neither applied nor outdated at a module with `version`.
     bool is_waiting(uint32_t version) const {
@@ -71,7 +72,7 @@ class OrderBook {
   bool advance_order(Actuator& actuator, const Sample& sample, EventLog& log);
   bool log_refusal(Actuator& actuator, int64_t time_ms, EventLog& log);
   // Returns whether the registers need one.
-  bool schedule_repair(Actuator& actuator, uint8_t index, const Sample& sample);
+  bool schedule_repair(Actuator& actuator, uint8_t index, const Sample& sample, bool has_counter_restarted);
   bool is_reportable(const Actuator& actuator, const ActuatorReading& reading, int64_t time_ms) const;
   static bool report_state(Actuator& actuator, uint8_t index, const Sample& sample, EventLog& log);
   void plant_stored_overrides(const Sample& sample, const EventLog& log);

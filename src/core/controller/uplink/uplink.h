@@ -25,7 +25,7 @@ class Uplink {
   // it.
   void restore_orders(const Sample& sample) {
     if (!has_started_) {
-      start();
+      start(sample);
     }
     if (has_started_ && !sample.actuators.empty()) {
       check_order_registers(sample);
@@ -72,7 +72,7 @@ class Uplink {
   // All that a cycle with nothing to send does not touch.
   struct State;
 
-  void start();
+  void start(const Sample& sample);
   const OrderBook& get_orders() const;
   void schedule_batch(const Sample& sample, const EventLog& log);
   void check_order_registers(const Sample& sample);
