@@ -20,5 +20,4 @@ but took 56 m3 off a step that had no fault in seed 6 of `fault_search --devices
 
 A running controller does see the step of its clock. Taking it off the duration was rejected: a machine that boots at its last saved time makes up a true outage by that step.
 
-Seeds 184000137 and 184000204 of `fault_search --devices` are of the first kind. In the second, a street's meter had no record for two hours, so `max_flow_m3s` explained 188,472 m3.
-A bound from the site's last record of any kind would be tighter, and has not been built.
+`meter-against-the-level.md`, `meter-spike.md` and `meter-rise-in-an-outage.md` narrow the first five rows.

@@ -35,11 +35,11 @@ inline void book_record(const Record& record, MeterLedger& ledger, StepRetractor
   const MeterLedger before = ledger;
   const int64_t volume_ml = ledger.add_record(record);
   const std::optional<RecordKey> retracted_key = retractor.add_record(record, volume_ml, before, ledger);
-  for (auto stored = readings.begin(); retracted_key && stored != readings.end(); ++stored) {
-    stored->volume_ml = stored->record.key == retracted_key ? encode_lower_bound(0) : stored->volume_ml;
-  }
   if (record.kind == RecordKind::kOverflow) {
     readings.push_back({0, record, volume_ml});
+  }
+  for (auto stored = readings.begin(); retracted_key && stored != readings.end(); ++stored) {
+    stored->volume_ml = stored->record.key == retracted_key ? encode_lower_bound(0) : stored->volume_ml;
   }
 }
 

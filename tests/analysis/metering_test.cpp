@@ -11,7 +11,7 @@ using testing::HasSubstr;
 
 TEST_F(Metering, ABlipOfAnySizeIsAnAlarmAndNeitherAddsNorHidesWater) {
   for (const double blip : {kAllOnes, 0.0, kInitialLitres + 65'536, kInitialLitres + 1, std::nan("")}) {
-    ledger = {}, readings = {}, now_s = 0, has_alarm = false;
+    ledger = {}, retractor = {}, readings = {}, now_s = 0, has_alarm = false;
     run_boot(
         make_steps({{0, kInitialLitres}, {100, blip}, {130, kInitialLitres}, {200, kInitialLitres + 10'000}}),
         600);
@@ -201,7 +201,7 @@ TEST_F(Metering, AReturnFromAWrongValueNearTheEndOfTheRangeIsNoWrap) {
   point.offset = -1500;
   for (const double wrong_count : {kAllOnes, kAllOnes - 1000}) {
     for (const int64_t reboot_s : {100, 330, 900}) {
-      ledger = {}, readings = {}, now_s = 0;
+      ledger = {}, retractor = {}, readings = {}, now_s = 0;
       const Script script = make_steps({{0, 1.5e6}, {300, wrong_count}, {600, 1.5e6}});
       run_boot(script, reboot_s);
       run_boot(script, 1200);
@@ -214,7 +214,7 @@ TEST_F(Metering, AReturnFromAWrongValueNearTheEndOfTheRangeIsNoWrap) {
 TEST_F(Metering, ASentinelThatWaterCouldExplainIsUnknownWhileItLasts) {
   point = {.scale = 0.001, .offset = -20, .max_flow_m3s = 30};
   for (const double sentinel : {0xFFFF, 0x7FFF, 0x8000}) {
-    ledger = {}, readings = {}, now_s = 0;
+    ledger = {}, retractor = {}, readings = {}, now_s = 0;
     const Script script = make_steps({{0, 20'000}, {300, sentinel}, {4000, 20'000}, {4200, 21'000}});
     run_boot(script, 3700);
     expect_unknown(300, 3600);
@@ -227,7 +227,7 @@ TEST_F(Metering, ASentinelThatWaterCouldExplainIsUnknownWhileItLasts) {
 TEST_F(Metering, AReadingAboveTheRolloverIsUnknown) {
   point = {.type = RegisterType::kUint32, .scale = 0.001, .offset = -40, .max_flow_m3s = 30, .rollover = 1e5};
   for (const double wrong_count : {0x7FFFFFFF, 100'500}) {
-    ledger = {}, readings = {}, now_s = 0;
+    ledger = {}, retractor = {}, readings = {}, now_s = 0;
     run_boot(make_steps({{0, 40'000}, {300, wrong_count}, {900, 40'000}}), 1200);
     expect_unknown(300, 900);
     expect_result(0, 2, true);
@@ -249,7 +249,7 @@ TEST_F(Metering, AnOutageOrBlipThatCanHideAWrapIsMarked) {
   for (const double wrong_count : {std::nan(""), 0.0}) {
     for (int start_s = 700; start_s < 750; start_s += 5) {
       for (int duration_s = 5; duration_s < 120; duration_s += 5) {
-        ledger = {}, readings = {}, now_s = 500;
+        ledger = {}, retractor = {}, readings = {}, now_s = 500;
         run_boot(
             [&](double time_s) {
               return start_s <= time_s && time_s < start_s + duration_s
@@ -267,7 +267,7 @@ TEST_F(Metering, AnOutageOrBlipThatCanHideAWrapIsMarked) {
 
 TEST_F(Metering, TheRoundingOfTheOffsetIsNeitherWaterNorAFault) {
   for (const double initial_m3 : {5312.6, 5312.4, 100.1234, 100.1236}) {
-    ledger = {}, readings = {}, now_s = 0;
+    ledger = {}, retractor = {}, readings = {}, now_s = 0;
     point = {.type = RegisterType::kFloat32, .offset = -std::round(initial_m3 * 1000) / 1000};
     const Script script = make_steps({{0, static_cast<float>(initial_m3)}});
     run_boot(script, 300);
@@ -291,7 +291,7 @@ TEST_F(Metering, AnOutageBetweenTwoUpdatesDoesNotSplitASpill) {
 TEST_F(Metering, ASlowMetersFlowCountsFromOneLitrePerSecond) {
   for (const int update_s : {5, 45, 60, 270}) {
     for (const double flow_lps : {0.2, 0.8, 1.2}) {
-      ledger = {}, readings = {}, now_s = 0;
+      ledger = {}, retractor = {}, readings = {}, now_s = 0;
       point.refresh_s = std::max(60, update_s);
       run_boot(
           [&](double time_s) {
@@ -352,7 +352,7 @@ TEST_F(Metering, AWrongValueAtABootThatTheMeterTakesBackIsUnknown) {
 TEST_F(Metering, ATimeWithoutNumbersIsUnknownAlthoughTheCountIsUnchanged) {
   const Script script = make_steps({{0, kInitialLitres}, {300, std::nan("")}, {1200, kInitialLitres}});
   for (const int64_t stop_s : {100, 600, 1100, 1500}) {
-    ledger = {}, readings = {}, now_s = 0;
+    ledger = {}, retractor = {}, readings = {}, now_s = 0;
     run_boot(script, stop_s);
     now_s += 150;
     run_boot(script, 2000);
@@ -479,7 +479,7 @@ TEST_F(Metering, AReturnAfterSeveralFallsIsNotBooked) {
 
 TEST_F(Metering, AWrongValueAcrossTheRolloverThatEndsIsUnknown) {
   for (const auto& [count, wrong_count] : {std::pair{991'252.0, 7636.0}, {7636, 991'252}}) {
-    ledger = {}, readings = {}, now_s = 0;
+    ledger = {}, retractor = {}, readings = {}, now_s = 0;
     point = {.type = RegisterType::kUint32,
              .scale = 0.001,
              .offset = -count / 1000,
@@ -514,7 +514,7 @@ TEST_F(Metering, AStepWhileTheLevelIsFarBelowTheCrestIsUnknown) {
   depth_script = make_steps({{0, 1}, {2990, 2.2}, {3020, 1}});
   for (const double count : {kInitialLitres, 0.0}) {
     for (const double error : {65'536, 0}) {  // From 2000 s on.
-      ledger = {}, readings = {}, now_s = 0;
+      ledger = {}, retractor = {}, readings = {}, now_s = 0;
       point.offset = -count / 1000;
       run_boot(make_steps(
                    {{0, count}, {1200, count + 65'536}, {2000, count + error}, {3000, count + error + 7000}}),
@@ -540,7 +540,7 @@ TEST_F(Metering, TheLevelDisputesNoStepThatItCannotRuleOut) {
   crest = {.depth_m = 2, .travel_time = ShortDuration(600'000), .no_spill_depth_m = 1.5};
   for (const Script& level : {make_steps({{0, 1.6}}), make_steps({{0, 1}, {1600, 2.2}, {1605, 1}}),
                               make_steps({{0, 1}, {1600, NAN}, {1700, 1}})}) {
-    ledger = {}, readings = {}, now_s = 0;
+    ledger = {}, retractor = {}, readings = {}, now_s = 0;
     depth_script = level;
     run_boot(make_steps({{0, kInitialLitres}, {3000, kInitialLitres + 7000}, {4000, kInitialLitres + 7100}}),
              4200);
@@ -596,16 +596,57 @@ TEST_F(Metering, AReturnFromZeroThatAResetEndsWithinTheConfirmationIsMarked) {
   expect_unknown(500, 515);
 }
 
+TEST_F(Metering, AWrongValueWithinASpillIsRetractedWhenItEnds) {
+  for (const double litres : {65'536, -65'536}) {
+    for (const int start_s : {300, 700, 1000, 1015, 2300}) {
+      for (const int duration_s : {40, 70, 130, 400, 2500}) {
+        SCOPED_TRACE(testing::Message() << litres << " from " << start_s << " for " << duration_s);
+        ledger = {}, retractor = {}, readings = {}, now_s = 0;
+        const Script error = make_steps({{0, 0}, {start_s, litres}, {start_s + duration_s, 0}});
+        run_boot(
+            [&](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s) + error(time_s); },
+            5200);
+        // The spike's record has up to 60 s of water, and the fall discards 35 s of it.
+        EXPECT_THAT(ledger.total_ml, testing::AllOf(testing::Ge(34'100'000), testing::Le(36'000'000)));
+        expect_unknown(start_s - 5, start_s);
+        expect_unknown(start_s + duration_s - 5, start_s + duration_s);
+      }
+    }
+  }
+}
+
+TEST_F(Metering, TheEndOfALowValueThatCountsIsNotBooked) {
+  run_boot(make_steps({{0, kInitialLitres},
+                       {100, kInitialLitres - 65'536},
+                       {200, kInitialLitres - 64'536},
+                       {400, kInitialLitres + 1000}}),
+           600);
+  expect_result(1, 2, true);
+}
+
+TEST_F(Metering, ARestoredCountDoesNotRetractTheLastCountOfASpill) {
+  point = {.scale = 0.1, .offset = -100};
+  run_boot(make_steps({{0, 1000}, {100, 1005}, {130, 1007}, {250, 1008}, {450, 1009}, {700, 1008}}), 900);
+  expect_result(0.9, 1, true);
+}
+
 using MeteringKnownBugs = Metering;
 
 // A surge and a restored count give the same readings.
-TEST_F(MeteringKnownBugs, APlausibleWrongValueWithinASpillStaysBooked) {
+TEST_F(MeteringKnownBugs, APlausibleWrongValueWithinALargeSpillStaysBooked) {
   const Script error = make_steps({{0, 0}, {1000, 65'536}, {1400, 0}});
-  run_boot([&](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s) + error(time_s); },
+  run_boot([&](double time_s) { return kInitialLitres + 1000 * count_spill_seconds(time_s) + error(time_s); },
            3000);
   EXPECT_TRUE(ledger.has_unknown_volume());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ledger.total_ml, 36'000'000), "total_ml");
-  EXPECT_LE(ledger.total_ml, 36'000'000 + 65'536'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ledger.total_ml, 1'800'000'000), "total_ml");
+  EXPECT_LE(ledger.total_ml, 1'865'536'000);
+}
+
+// A wrong value that ends gives the same readings.
+TEST_F(MeteringKnownBugs, ARetractionTakesTrueWaterOfASpillOfOneStep) {
+  run_boot(make_steps({{0, kInitialLitres}, {100, kInitialLitres + 1000}, {400, kInitialLitres}}), 600);
+  expect_unknown(95, 400);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 1'000'000), "total_ml");
 }
 
 // A spill of one step and a reset give the same readings.
@@ -614,17 +655,6 @@ TEST_F(MeteringKnownBugs, APlausibleWrongValueOnACountOfZeroStaysBooked) {
   run_boot(make_steps({{0, 0}, {300, 65'536}, {400, 0}}), 600);
   EXPECT_TRUE(ledger.has_unknown_volume());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "65536000");
-}
-
-// A restored count and two spills give the same readings.
-TEST_F(MeteringKnownBugs, APlausibleWrongValueThatIsLowAndCountsHasItsEndBooked) {
-  run_boot(make_steps({{0, kInitialLitres},
-                       {100, kInitialLitres - 65'536},
-                       {200, kInitialLitres - 64'536},
-                       {400, kInitialLitres + 1000}}),
-           600);
-  EXPECT_TRUE(ledger.has_unknown_volume());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 1'000'000), "66536000");
 }
 
 // A spill of one step gives the same readings.

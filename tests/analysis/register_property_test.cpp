@@ -16,7 +16,7 @@ class RegisterProperty : public Metering {
  protected:
   // Empty if every property holds.
   std::string run_seed(uint64_t seed) {
-    ledger = {}, readings = {}, now_s = 0;
+    ledger = {}, retractor = {}, readings = {}, now_s = 0;
     random_ = Random(seed);
     draw_meter();
     draw_faults();

@@ -301,6 +301,17 @@ TEST_F(MovedMeter, AStepFromBeforeTheHistoriansStartIsTakenBackToo) {
   expect_total(8, true);
 }
 
+TEST_F(MovedMeter, ASpikeIsMatchedWithItsFallAcrossAHistoriansStart) {
+  commit_boot(0, {{0, 0}, {60, 1}, {120, 66}});
+  restart_historian();
+  commit_readings(0, {{180, 67}, {240, 68}, {300, 3}});
+  expect_total(3, true);
+  commit_readings(0, {{360, -97}, {420, -96}});
+  restart_historian();
+  commit_readings(0, {{480, 4}});
+  expect_total(4, true);
+}
+
 TEST_F(MovedMeter, AMeterWithoutNumbersIsUnknownAtOnceAndAcrossAHistoriansStart) {
   commit_boot(0, {{0, 0}, {100, 7}});
   Record alarm = make_alarm_record(200'000, AlarmCode::kMeterFault, true, 30);

@@ -8,6 +8,9 @@
 
 namespace stormmesh {
 
+// A coarse meter's spill lasts while its counts come at least as often as this flow would give them.
+inline constexpr int64_t kMinFlowMlPerMs = 2;
+
 // The first five concern the time since the totaliser's previous record. Stored, so never renumbered.
 enum class ReadingFlag : uint8_t {
   kCanHideFall,    // The count may have fallen unobserved, and have risen to this reading. With kJump: the

@@ -10,8 +10,6 @@ namespace stormmesh {
 namespace {
 
 constexpr int64_t kPeriodMs = kSamplePeriod.count();
-// A coarse meter's spill lasts while its counts come at least as often as this flow would give them.
-constexpr int64_t kMinFlowMlPerMs = 2;
 // A meter that can wrap in this time may have done so any number of times while the controller was down.
 constexpr int64_t kAssumedOutageMs = 3'600'000;
 constexpr uint8_t kMaxBlipSampleCount = kMeterConfirmation / kSamplePeriod;
