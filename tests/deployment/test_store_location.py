@@ -5,6 +5,8 @@ import shutil
 import sqlite3
 import subprocess
 
+import pytest
+
 from analysis.dashboard import start_watcher
 from conftest import PROGRAM, replace_text, run_program, wait_until
 
@@ -72,7 +74,8 @@ def test_a_running_dashboard_follows_a_move_of_the_store(running_pilot):
                                for site in watcher.read_state()["sites"]))
 
 
-def test_a_move_while_the_historian_is_stopped_keeps_the_levels_since_the_backup(running_pilot):
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_a_move_while_the_historian_is_stopped_keeps_the_levels_since_the_backup(running_pilot, is_upgrade):
     pilot = running_pilot
     pilot.run_command("backup", pilot.path / "backup.sqlite")
     [(level_count,)] = pilot.query("SELECT count(*) FROM levels")
@@ -82,7 +85,10 @@ def test_a_move_while_the_historian_is_stopped_keeps_the_levels_since_the_backup
     pilot.run_command("restore", pilot.path / "backup.sqlite", "--store", "new.sqlite")
     replace_text(pilot.deployment / "field.toml", "historian.sqlite", "new.sqlite")
     pilot.apply_scenario("--offline")
+    last_store_path = pilot.deployment / "historian.toml.last-store"
+    if is_upgrade:
+        last_store_path.unlink()  # Release 262807e does not write it.
     pilot.start_program("historian")
-    wait_until(lambda: (pilot.deployment / "historian.toml.last-store").read_text() == "new.sqlite")
+    wait_until(lambda: last_store_path.exists() and last_store_path.read_text() == "new.sqlite")
     with contextlib.closing(sqlite3.connect(pilot.deployment / "new.sqlite")) as database:
         assert levels <= set(database.execute("SELECT * FROM levels"))

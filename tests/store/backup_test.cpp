@@ -7,6 +7,7 @@
 #include "services/historian/level_table.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/restore.h"
+#include "services/historian/restore_lock.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_server.h"
 #include "services/historian/status_rows.h"
@@ -74,6 +75,23 @@ class Backup : public StoreFixture {
 };
 
 STORMMESH_TEST_BOTH_STORES(Backup);
+
+TEST_P(Backup, AnAlarmActionIsRefusedDuringARestore) {
+  {
+    Database database(store.location, StoreAccess::kReadWrite);
+    std::optional<RestoreLock> lock;
+    if (is_sqlite()) {
+      lock.emplace(std::get<fs::path>(store.location));
+    } else {
+      take_restore_lock(database);
+    }
+    EXPECT_THAT([&] { add_history(2000, "during"); }, ThrowsMessage<InputError>(HasSubstr("restore")));
+  }
+  store.historian.reset();
+  restore_to(store.location);
+  store.restart();
+  EXPECT_NO_THROW(add_history(3000, "after"));
+}
 
 TEST_P(Backup, P2RestoresToAnEmptyStoreOfEitherKind) {
   const std::vector<StoredRecord> records = read_all_records(store.location);

@@ -9,6 +9,7 @@
 #include "operations/deployment/upload_routes.h"
 #include "platform/support/input_error.h"
 #include "services/historian/catalogue_table.h"
+#include "services/historian/moved_actuators.h"
 
 namespace stormmesh {
 namespace {
@@ -31,6 +32,7 @@ class ScenarioChange {
     plan();
     refuse_revoked_additions();
     plan_deliveries();
+    refuse_lost_orders();
     if (options_.is_offline) {
       check_offline_catalogue();
     }
@@ -121,6 +123,30 @@ class ScenarioChange {
     const auto* path = std::get_if<std::filesystem::path>(&location);
     return path != nullptr && !exists(*path) ? std::nullopt
                                              : std::make_optional<Database>(location, StoreAccess::kReadOnly);
+  }
+
+  // A running historian does this too, but only after the deployment's directory has changed.
+  void refuse_lost_orders() const {
+    const HistorianConfig installed = editor_.deployment.load_historian();
+    const Catalogue catalogue = make_historian(installed, targets_).make_settings({}).catalogue;
+    const std::vector moved_actuators =
+        list_moved_actuators(installed.make_settings({}).catalogue, catalogue);
+    std::optional<Database> store;
+    try {
+      store = moved_actuators.empty() ? std::nullopt : open_store();
+    } catch (const std::runtime_error&) {
+      if (options_.is_offline) {
+        throw;
+      }
+    }
+    if (store) {
+      check_moved_actuators(*store, catalogue, moved_actuators);
+    } else if (options_.is_offline) {
+      for (const auto [site, index] : moved_actuators) {
+        print_warnings(std::vector{
+            fmt::format("if {} has a lockout or an override, it is lost", catalogue[site].actuators[index])});
+      }
+    }
   }
 
   // A running historian does this itself.
@@ -238,7 +264,21 @@ class ScenarioChange {
         target.sites[site].catalogue.totalisers = installed.sites[site].catalogue.totalisers;
       }
     }
+    for (size_t site = 0; site < target.sites.size(); ++site) {
+      if (targets_[site].state == ServiceState::kActive &&
+          (installed_[site].state != ServiceState::kActive ||
+           (site < installed.sites.size() && installed.sites[site].catalogue.is_log_open))) {
+        target.sites[site].catalogue.is_log_open = true;
+      }
+    }
+    target.previous_store = options_.is_offline && target.store != installed.store
+                                ? installed.previous_store.value_or(installed.store)
+                                : installed.previous_store;
     finish_target(editor_.issuer, installed, record_.version, target);
+    // A running historian has recorded it.
+    if (!options_.is_offline && target.program.version != installed.program.version) {
+      target.previous_store.reset();
+    }
     return target;
   }
 

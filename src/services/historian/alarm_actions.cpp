@@ -8,6 +8,7 @@
 #include "platform/support/input_error.h"
 #include "services/historian/checked_tables.h"
 #include "services/historian/database.h"
+#include "services/historian/restore_lock.h"
 
 namespace stormmesh {
 namespace {
@@ -25,6 +26,7 @@ AlarmActionKind parse_alarm_action(std::string_view name) {
 }
 
 void store_alarm_actions(Database& database, std::span<const AlarmAction> actions) {
+  refuse_write_during_restore(database);
   Transaction transaction(database);
   int64_t action_id = query_integer(database, "SELECT max(action_id) FROM alarm_actions");
   Statement insert(database, kInsertAlarmAction);
@@ -34,6 +36,7 @@ void store_alarm_actions(Database& database, std::span<const AlarmAction> action
                              author, ++action_id);
   }
   transaction.commit();
+  refuse_write_during_restore(database);  // One may have begun meanwhile.
 }
 
 std::vector<AlarmAction> read_latest_alarm_actions(Database& database) {

@@ -56,6 +56,9 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
     sites_.push_back({SiteLog(
         site, store_, std::move(ledgers[site]),
         has_lost_status ? find_final_epoch(database_, site, last_key) : statuses_.get_final_epoch(site))});
+    const bool has_closed_log = sites_[site].log.is_complete();
+    sites_[site].log.set_open(catalogue[site].is_log_open.value_or(false) && !catalogue[site].is_retired);
+    statuses_.set_complete(site, sites_[site].log.is_complete());
     if (has_lost_status) {
       statuses_.update_log(options.boot_ms, site, sites_[site].log.get_final_epoch(),
                            sites_[site].log.is_complete());
@@ -66,8 +69,9 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
                                      !database_.get_records().read_rows_after(site, last_key, 1).empty())) {
       edit_site(site);
     }
-    const bool is_current =
-        is_resumed && statuses_.has_status(site) && statuses_.get_stage(site) == CatchUpStage::kComplete;
+    // Nothing is known yet of a site that returns after its removal.
+    const bool is_current = is_resumed && !has_closed_log && statuses_.has_status(site) &&
+                            statuses_.get_stage(site) == CatchUpStage::kComplete;
     if (options.boot_ms > 0 && !is_current && !catalogue[site].is_retired &&
         !sites_[site].log.is_complete() && !is_bug_planted("answer_before_catch_up")) {
       lacking_sites.push_back(site);

@@ -23,6 +23,9 @@ struct CatalogueSite {
   std::vector<CatalogueTotaliser> totalisers;
   bool is_gateway = false;
   bool is_retired = false;  // Removed or revoked. Its history stays, and nothing waits for it.
+  // It has joined a deployment in service, so a kFinal record is that of an earlier removal. Only the
+  // configuration has this.
+  std::optional<bool> is_log_open;
 
   bool operator==(const CatalogueSite&) const = default;
 };

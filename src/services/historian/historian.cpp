@@ -13,6 +13,7 @@
 #include "services/historian/announced_epochs.h"
 #include "services/historian/archive.h"
 #include "services/historian/gateway_links.h"
+#include "services/historian/moved_actuators.h"
 #include "services/historian/orders/operator_session.h"
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/replicator.h"
@@ -331,6 +332,15 @@ std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRe
   if (request.action == OrderAction::kOverride && state.catalogue[request.site].is_retired) {
     throw InputError(fmt::format("{}: its site has been removed or revoked",
                                  state.catalogue[request.site].actuators[request.actuator_index]));
+  }
+  if (const CatalogueSite* other_site = find_other_driver(state.catalogue, get_actuator(request));
+      other_site != nullptr && request.action != OrderAction::kRelease) {
+    const CatalogueSite& site = state.catalogue[request.site];
+    throw InputError(fmt::format(
+        "{}: the {} is NOT in force, because the actuator is passing between the sites '{}' and '{}'. "
+        "Complete `stormmesh apply` first, or isolate it at the site",
+        site.actuators[request.actuator_index], get_order_action_name(request.action), site.name,
+        other_site->name));
   }
   // A lockout is right whatever the historian has lost, so it never waits.
   if ((!is_current && request.action != OrderAction::kLockout) ||

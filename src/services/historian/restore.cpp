@@ -12,6 +12,7 @@
 #include "services/historian/merge_source.h"
 #include "services/historian/record_merger.h"
 #include "services/historian/record_repair.h"
+#include "services/historian/restore_lock.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/store_copy.h"
 #include "services/historian/store_identity.h"
@@ -159,6 +160,7 @@ RestoreResult restore_sqlite_store(const RestoreRequest& request, CheckedBackup&
   const bool has_store = exists(path);
   const FileDescriptor lock = has_store ? sqlite::lock_database(path) : FileDescriptor();
   const sqlite::PartialDatabase partial(path);
+  const RestoreLock restore_lock(path);
   const std::vector<fs::path> malformed_paths = sqlite::list_malformed_files(path);
   std::vector<fs::path> replaced_paths = malformed_paths;
   if (has_store) {
@@ -184,6 +186,7 @@ RestoreResult restore_sqlite_store(const RestoreRequest& request, CheckedBackup&
 
 RestoreResult restore_postgres_store(const RestoreRequest& request, CheckedBackup& backup) {
   Database store = open_input_store(request.store, StoreAccess::kHistorian);
+  take_restore_lock(store);
   const bool has_store = query_integer(store, "SELECT to_regclass('stormmesh_schema') IS NOT NULL") != 0;
   const fs::path path = request.work_directory / "postgresql.sqlite";
   const sqlite::PartialDatabase replaced(path);

@@ -32,6 +32,8 @@ class SiteLog {
   // A retired site sends nothing more, so gaps stand for its holes and for the end of a log that it did not
   // close. `has_end_gap` says whether the store has that last gap. Returns whether store_records has work.
   bool set_retired(bool is_retired, bool has_end_gap);
+  // See CatalogueSite::is_log_open.
+  void set_open(bool is_open) { is_open_ = is_open; }
   // After a repair has removed or added rows.
   void invalidate_volumes() { has_stale_volumes_ = true; }
   // Those of all totalisers that are linked with `source`, which is of this site, if there are several.
@@ -48,7 +50,9 @@ class SiteLog {
   const std::vector<MeterLedger>& get_ledgers() const { return ledgers_; }
   // The last epoch that has shown its kFinal record.
   uint32_t get_final_epoch() const { return final_epoch_; }
-  bool is_complete() const { return final_epoch_ != 0 && final_epoch_ == last_key_.epoch && held_.empty(); }
+  bool is_complete() const {
+    return !is_open_ && final_epoch_ != 0 && final_epoch_ == last_key_.epoch && held_.empty();
+  }
 
   // These serve the Replicator, which seldom needs a record that is not among the recent ones in memory.
   // `key` is one of the stored keys.
@@ -72,6 +76,7 @@ class SiteLog {
   RecordKey last_key_;
   uint32_t final_epoch_;
   bool is_retired_ = false;
+  bool is_open_ = false;
   bool has_end_gap_ = false;
   bool has_stale_gaps_ = false;
   bool has_stale_volumes_ = false;

@@ -39,6 +39,7 @@ class StatusTable {
   void store_rows(Database& database, int64_t now_ms, const StatusBatch& batch);
   void write_changed_rows(Database& database);
 
+  void set_complete(SiteIndex site, bool is_complete) { edit_row(site).is_complete = is_complete; }
   void set_stage(SiteIndex site, CatchUpStage stage);
   CatchUpStage get_stage(SiteIndex site) const { return rows_.at(site).catch_up_stage; }
   bool is_reachable(SiteIndex site) const { return rows_.at(site).reachability == Reachability::kReachable; }

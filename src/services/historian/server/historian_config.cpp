@@ -2,14 +2,16 @@
 
 #include "platform/configuration/toml_fields.h"
 #include "services/historian/catalogue_table.h"
+#include "services/historian/moved_actuators.h"
 #include "services/historian/store_identity.h"
 
 namespace stormmesh {
 
 STORMMESH_FIELDS(CatalogueTotaliser, node, is_river, meter, revision)
-STORMMESH_FIELDS(CatalogueSite, name, actuators, totalisers, is_gateway, is_retired)
+STORMMESH_FIELDS(CatalogueSite, name, actuators, totalisers, is_gateway, is_retired, is_log_open)
 STORMMESH_FIELDS(HistorianSite, catalogue, is_shadow, keys)
-STORMMESH_FIELDS(HistorianConfig, format_version, store, copy_key, program, sites, links, revocations)
+STORMMESH_FIELDS(HistorianConfig, format_version, store, previous_store, copy_key, program, sites, links,
+                 revocations)
 
 std::string find_config_error(const HistorianConfig& config) {
   if (config.program.id != kHistorianId) {
@@ -41,8 +43,14 @@ std::string HistorianConfig::find_successor_error(const HistorianConfig& next,
                          next.sites[site].catalogue.totalisers != sites[site].catalogue.totalisers;
   }
   try {
+    const ServerSettings installed = make_settings(directory);
+    const ServerSettings settings = next.make_settings(directory);
+    if (const std::vector moved_actuators = list_moved_actuators(installed.catalogue, settings.catalogue);
+        !moved_actuators.empty()) {
+      Database database(installed.store, StoreAccess::kReadOnly);
+      check_moved_actuators(database, settings.catalogue, moved_actuators);
+    }
     if (next.store != store || has_new_catalogue) {
-      const ServerSettings settings = next.make_settings(directory);
       Database database(settings.store,
                         next.store == store ? StoreAccess::kReadOnly : StoreAccess::kReadWrite);
       check_catalogue(database, settings.catalogue);

@@ -19,6 +19,8 @@ struct HistorianSite {
 struct HistorianConfig {
   uint32_t format_version = kConfigFormatVersion;
   std::string store;  // A SQLite file, relative to this one, or a PostgreSQL URI.
+  // Before a change by `apply --offline`, for a historian that has no record of its last store.
+  std::optional<std::string> previous_store;
   SecretKey copy_key{};
   ProgramConfig program;
   std::vector<HistorianSite> sites;  // Indexed by SiteIndex.

@@ -44,9 +44,8 @@ class HistorianService {
         server_(make_settings(), {}, std::bind_front(&HistorianService::make_options, this),
                 std::bind_front(&HistorianService::handle_failure, this)),
         last_store_path_(config_path.string() + ".last-store") {
-    if (exists(last_store_path_)) {
-      last_stores_text_ = read_text_file(last_store_path_, kMaxConfigBytes);
-    }
+    last_stores_text_ = exists(last_store_path_) ? read_text_file(last_store_path_, kMaxConfigBytes)
+                                                 : program_.get_config().previous_store.value_or("") + "\n";
     for (const std::string& store : list_last_stores()) {
       server_.add_previous_store(parse_store_location(store, program_.get_directory()));
     }

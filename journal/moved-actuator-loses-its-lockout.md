@@ -1,0 +1,15 @@
+# An actuator that passed to another site lost its lockout
+
+**Found by.** The independent test of the operator's tools.
+
+**How it showed.** After a site's node was renamed, an override moved its locked-out gate under a new PLC. Under the same PLC the lockout lost its owner.
+
+**Cause.** Orders are keyed by site and actuator index, and a renamed site is a new one.
+
+**Fix.** `apply` and the historian refuse the change while the actuator has an order whose end has not been sent. A pending release suffices, so a dead
+site can be replaced. While both sites are in service, new lockouts and overrides are refused. Copying the orders to the new site was rejected:
+the gateways' copies and the PLC's registers name the old one, so a refill could revive or lose them.
+
+**Test.** `test_a_gate_passes_to_another_site_only_without_a_lockout`.
+
+**Cost.** The actuator takes no order from the first `apply` until the rollout is complete.
