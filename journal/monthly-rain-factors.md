@@ -9,3 +9,8 @@
 **Cost.** For such a model `--plant swmm` differs from EPA SWMM run by itself. Rain that only SWMM reads keeps SWMM's scaling.
 
 **Test.** `test_dry_weather_counts_the_rain_after_its_monthly_factor` and `test_the_monthly_factor_scales_the_first_rain_of_a_rain_file`.
+
+## Across the end of a month
+
+A later independent test of studies started at 22:30 with hourly rain. The hour across midnight got only the first month's factor on SWMM: 9,572 m3
+against 13,569. The series' interval now also divides the time to midnight. `test_rain_across_the_end_of_a_month_gets_both_factors` shows it.

@@ -62,6 +62,27 @@ TEST(OverrideObstacle, ASuspectSensorIsNoneWhileTheActuatorIsHeldAtTheSetting) {
   EXPECT_EQ(find_override_obstacle({.setting = 0.2F}, status, {}), OrderObstacle::kHardwareTrip);
 }
 
+TEST(OverrideObstacle, AStatusThatIsNewerThanTheStoredLogDecides) {
+  const auto find_obstacle = [](float command_value, const SiteStatus& status) {
+    StoredRecord command;
+    command.record.time_ms = 100'000;
+    command.record.kind = RecordKind::kCommand;
+    command.record.value = command_value;
+    command.record.detail = static_cast<uint8_t>(command_value == 0 ? Reason::kOverride : Reason::kSafety);
+    return find_override_obstacle({.setting = 0}, status, {&command, 1});
+  };
+  const AlarmBits high_level = get_alarm_bit(AlarmCode::kHighLevel);
+  EXPECT_EQ(find_obstacle(0, {.time_ms = 900'000, .alarm_bits = high_level, .positions = {1}}),
+            OrderObstacle::kFloodLevel);
+  EXPECT_EQ(find_obstacle(0, {.time_ms = 900'000, .positions = {1}}), OrderObstacle::kUnreachable);
+  EXPECT_EQ(find_obstacle(1, {.time_ms = 900'000, .positions = {0}}), OrderObstacle::kNone);
+  // The actuator has had no time to follow the command.
+  EXPECT_EQ(find_obstacle(0, {.time_ms = 105'000, .positions = {1}}), OrderObstacle::kNone);
+  EXPECT_EQ(find_obstacle(1, {.time_ms = 105'000, .positions = {0}}), OrderObstacle::kFloodLevel);
+  EXPECT_EQ(find_obstacle(0, {.time_ms = 900'000, .positions = {1}, .clock_lead_ms = -795'000}),
+            OrderObstacle::kNone);
+}
+
 TEST_F(LiveOrdersTest, P1ALockoutWhoseReleaseMayBeMissingIsUnknown) {
   state.orders[0].may_lack_release = true;
   EXPECT_EQ(describe_lockout(30'000, 0)["state"], "unknown");

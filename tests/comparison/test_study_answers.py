@@ -115,6 +115,22 @@ def test_a_baseline_with_other_rain_factors_or_inflows_is_refused(rows, message)
     assert message in run_program("harm", "mesh", "base", expected_status=2)
 
 
+@pytest.mark.parametrize("model, expected_status", [
+    *((f"{TANK_MODEL}{rows}\n", 2) for rows in [
+        "[OPTIONS]\nIGNORE_RDII YES", "[OPTIONS]\nINFILTRATION MODIFIED_HORTON",
+        "[ADJUSTMENTS]\nCONDUCTIVITY" + " 3" * 12, "[TEMPERATURE]\nWINDSPEED MONTHLY" + " 3" * 12]),
+    (TANK_MODEL.replace("0:05 1", "0:05 2"), 2),
+    (TANK_MODEL.replace("RIVER 9 FREE", "RIVER 9 FIXED 11"), 2),
+    (TANK_MODEL.replace("RIVER 9 FREE", "RIVER 9 TIDAL C") + "[CURVES]\nC TIDAL 0 9 12 11 24 9\n", 2),
+    (TANK_MODEL + "[OPTIONS]\nIGNORE_RDII NO\nINFILTRATION HORTON\n", 0),
+], ids=["rdii", "infiltration", "conductivity", "wind", "snow", "stage", "tide", "defaults"])
+def test_a_baseline_with_other_options_climate_or_tides_is_refused(model, expected_status):
+    run_program("run", write_scenario(), "--out", "mesh")
+    run_program("run", write_scenario(model=model), "--policy", "passive", "--out", "base")
+    output = run_program("harm", "mesh", "base", expected_status=expected_status)
+    assert ("inflows differ" if expected_status else "Harm: none") in output
+
+
 @pytest.mark.parametrize("daily_factor, tables, expected_status",
                          [("1.00", "", 0), ("9", "", 2), ("1", "warmup_h = 2\n", 2)])
 def test_a_baseline_with_another_pattern_or_warm_up_is_refused(daily_factor, tables, expected_status):

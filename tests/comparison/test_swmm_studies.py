@@ -152,6 +152,67 @@ def test_a_hot_start_is_taken_with_a_gate_on_a_conduit(routing):
         assert gated[key] == pytest.approx(expected[key], rel=0.01)
 
 
+def test_rain_across_the_end_of_a_month_gets_both_factors():
+    model = (TANK_MODEL.replace("START_DATE 06/01/2024", "START_DATE 05/31/2024\nSTART_TIME 22:30")
+             + f"[ADJUSTMENTS]\nRAINFALL{' 1' * 5}{' 2' * 7}\n")
+    scenario = write_scenario(model=model, rain="0,0\n60,10\n120,0")
+    inflow_ml = run_scenario(scenario, "--policy", "passive", "--plant", "swmm")["inflow_ml"]
+    assert inflow_ml == pytest.approx(1500e6, rel=0.04)
+
+
+KINEMATIC_MODEL = (TANK_MODEL.replace("DYNWAVE", "KINWAVE") + "[JUNCTIONS]\nJ1 13 3\nJ2 13 3\n[CONDUITS]\n"
+                   "C1 J1 T1 200 0.013 0 2.5\nC2 J2 WWTP2 200 0.013 0 0\n[OUTFALLS]\nWWTP2 12 FREE\n"
+                   "[XSECTIONS]\nC1 CIRCULAR 1 0 0 0\nC2 CIRCULAR 1 0 0 0\n")
+
+
+def test_saved_rdii_enters_its_own_nodes_with_a_gate_on_a_conduit():
+    model = (KINEMATIC_MODEL.replace("TS 0:00 0", "TS 0:00 30\nTS 0:05 30") + "[HYDROGRAPHS]\nH RG1\n"
+             f'H ALL SHORT 1 1 1\n[RDII]\nJ1 H 10\nJ2 H 1\n[FILES]\nSAVE RDII "{Path.cwd()}/rdii.bin"\n')
+    run_standalone(model)
+    scenario = write_scenario(model=model.replace("SAVE RDII", "USE RDII"), rain="")
+    expected = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
+    Path("sites.csv").write_text("node,actuators\nT1,G1\nJ1,C1\n")
+    gated = run_scenario(scenario, "--plant", "swmm", "--policy", "passive")
+    assert expected["outfalls_ml"]["WWTP2"] > 40e6
+    assert gated["outfalls_ml"] == pytest.approx(expected["outfalls_ml"], rel=0.02)
+
+
+def test_a_gate_that_floods_its_joint_under_kinematic_routing_is_refused():
+    scenario = write_scenario(model=KINEMATIC_MODEL + '[INFLOWS]\nJ1 FLOW "" FLOW 1 1 2\n')
+    Path("sites.csv").write_text("node,actuators\nT1,G1\nJ1,C1\n")
+    assert "FLOW_ROUTING DYNWAVE" in run_program("run", scenario, "--plant", "swmm", "--policy", "passive",
+                                                 "--out", "run", expected_status=2)
+
+
+@pytest.mark.parametrize("response", ["SHORT 0.5 1 1", "0.5 1 1 0 0 0 0 0 0"], ids=["named", "older_format"])
+@pytest.mark.parametrize("warm_up_h", [12, 48])
+def test_the_initial_abstraction_recovers_in_the_warm_up(response, warm_up_h):
+    model = f"{TANK_MODEL}[HYDROGRAPHS]\nH RG1\nH ALL {response} 8 8 8\n[RDII]\nT1 H 100\n"
+    scenario = write_scenario(model=model, tables=f"warmup_h = {warm_up_h}\n")
+    native, swmm = (run_scenario(scenario, "--policy", "passive", "--plant", plant)["inflow_ml"]
+                    for plant in ("native", "swmm"))
+    assert swmm == pytest.approx(native, rel=0.02)
+
+
+@pytest.mark.parametrize("saturation, expected_status", [(0, 0), (60, 2)])
+def test_a_warm_up_is_refused_for_a_lid_unit_that_starts_wet(saturation, expected_status):
+    model = (f"{TANK_MODEL}[LID_CONTROLS]\nB RB\nB STORAGE 1000 0.75 0 0\nB DRAIN 10 0.5 0 0\n"
+             f"[LID_USAGE]\nS1 B 2000 1 0 {saturation} 0 0\n")
+    output = run_program("run", write_scenario(model=model, tables="warmup_h = 2\n"), "--plant", "swmm",
+                         "--policy", "passive", "--out", "run", expected_status=expected_status)
+    assert ("initial saturation" in output) == bool(expected_status)
+
+
+def test_a_storm_in_a_runoff_file_is_no_dry_weather_whatever_the_gauge_holds():
+    files = f'[FILES]\nSAVE RUNOFF "{Path.cwd()}/runoff.bin"\n'
+    run_standalone(TANK_MODEL.replace("TS 0:00 0", "TS 2:00 100") + files)
+    model = TANK_MODEL.replace("TS 0:00 0", "TS 0:00 0.1") + files.replace("SAVE", "USE")
+    run_scenario(write_scenario(model=model, rain=""), "--plant", "swmm")
+    run_program("report", "run", "--no-baselines")
+    with open("run/spills.csv", newline="") as file:
+        assert [row["dry_weather"] for row in csv.DictReader(file)] == [""]
+
+
 def judge_filling_conduit():
     """SWMM takes a conduit's volume from the depths at its ends, which is far off while a long one fills."""
     model = (TANK_MODEL + "[JUNCTIONS]\nJ1 13 3\n[CONDUITS]\nC1 J1 T1 20000 0.013 0 0\n"

@@ -17,6 +17,20 @@ class ExpiredOverrides : public OrderFixture {
   }
 };
 
+TEST_F(OrderFixture, AnOverriddenSiteReportsAtTheFastPeriodBesideALockout) {
+  network.loss = 0;
+  network.max_delay_ms = network.min_delay_ms;
+  target.condition.mode = OperatingMode::kLockout;  // Of another actuator.
+  submit_order(kOverride, 86'400);
+  network.run_for(7200);
+  const auto read_status_time_ms = [&] { return open_reader().read_statuses()[kTarget].time_ms.value_or(0); };
+  for (int period = 0; period < 25; ++period) {
+    const int64_t previous_ms = read_status_time_ms();
+    network.run_for(80);
+    ASSERT_EQ(read_status_time_ms(), previous_ms + 80'000);
+  }
+}
+
 TEST_F(ExpiredOverrides, ItsReleaseEndsNoOtherOverride) {
   const uint32_t id = submit_order(kOverride, 86'400, "alice");
   network.run_for(600);

@@ -27,6 +27,26 @@ TEST_F(PlcIoTest, CommandsApplyAfterABurstOfLostResponses) {
   EXPECT_EQ(plc->last_gap, 0ms);
 }
 
+TEST(LearnedGap, LeavesTimeForAWriteAfterManyReadsOnALossyLine) {
+  constexpr int kReadCount = 26;
+  TestPlc plc(1, 0);
+  ModbusClient client(plc, plc, ModbusFraming::kTcp, 0);
+  int remaining_count = 0;
+  plc.inject_fault = [&](uint16_t) { return make_timeout(--remaining_count == 0); };
+  for (int cycle = 0; cycle < 60; ++cycle) {
+    remaining_count = cycle % 3 == 0 ? 0 : 2 + cycle * 7 % (kReadCount - 1);
+    const Instant start = plc.read_time();
+    client.start_cycle();
+    std::array<uint16_t, 1> registers{};
+    int read_count = 0;
+    while (read_count < kReadCount && !client.read_registers(RegisterTable::kInput, 0, registers)) {
+      ++read_count;
+    }
+    ASSERT_EQ(read_count == kReadCount, cycle % 3 == 0);
+    ASSERT_LT((plc.read_time() - start + plc.last_gap).count(), kActionPeriod.count()) << cycle;
+  }
+}
+
 TEST_F(PlcIoTest, AGapThatThePlcNeedsIsRetriedOnlyHourly) {
   create_station();
   start_driven_pumps();

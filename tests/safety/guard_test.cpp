@@ -196,6 +196,15 @@ TEST_F(GuardTest, PumpDoesNotStartDry) {
   EXPECT_FALSE(validate({.setting = 1, .reason = Reason::kOverride}));
 }
 
+TEST_F(GuardTest, NoiseDoesNotRestartAnOverriddenPumpAtItsDryRunDepth) {
+  config.sensor_noise_m = 0.01F;
+  use_pump(false, 600s);
+  sample.depth_m = 0.27F;
+  EXPECT_FALSE(validate({.setting = 1, .reason = Reason::kOverride}));
+  sample.depth_m = 0.29F;
+  EXPECT_EQ(validate({.setting = 1, .reason = Reason::kOverride}).value_or(Command{}).value, 1);
+}
+
 // In the first 15 s, a pump that has just started and whose feedback lags gives the same reading.
 TEST_F(GuardTest, TakesOverARestingPumpAsItStandsOnceItsFeedbackHasFollowed) {
   reading.is_driven = false;

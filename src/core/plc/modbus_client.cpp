@@ -30,7 +30,9 @@ constexpr uint16_t kMarkerRetryCycleCount = 720;
 // The gap doubles between these two.
 constexpr Duration kFirstLearnedGap{25};
 constexpr Duration kMaxLearnedGap{400};
-// It halves after a minute without an overrun, because lost responses look like overruns. A gap that the
+// The learned gaps of one cycle's reads leave a quarter of a write's validity for the requests themselves.
+constexpr Duration kMaxCycleGapSum = kActionPeriod * 3 / 4;
+// The gap halves after a minute without an overrun, because lost responses look like overruns. A gap that the
 // server has proved to need halves only after an hour.
 constexpr uint32_t kGapDecayCycleCount = 12;
 constexpr uint32_t kRequiredGapDecayCycleCount = 720;
@@ -70,6 +72,7 @@ bool is_direct_unit(uint8_t unit) { return unit == 0 || unit == UINT8_MAX; }
 
 void ModbusClient::start_cycle() {
   has_response_in_cycle_ = false;
+  read_count_ = 0;
   ++cycles_since_overrun_;
   if (unanswered_marker_count_ == get_max_marker_count() &&
       ++cycles_without_markers_ == kMarkerRetryCycleCount) {
@@ -90,6 +93,8 @@ std::optional<PlcFault> ModbusClient::read_registers(RegisterTable table, uint16
                                                      std::span<uint16_t> registers) {
   const RequestRange request{table, false, address, static_cast<uint16_t>(registers.size())};
   used_function_codes_[get_function_code(request)] = true;
+  max_read_count_ = std::max(max_read_count_, ++read_count_);
+  learned_gap_ = std::min(learned_gap_, kMaxCycleGapSum / max_read_count_);
   std::optional<PlcFault> fault = flush_late_responses(request);
   fault = fault ? fault : run_mapped_read(request);
   if (!fault && count_data_bytes(request) > count_data_bytes(longest_read_)) {

@@ -100,6 +100,8 @@ class ModbusClient {
   ModbusFraming framing_;
   uint8_t unit_;
   uint16_t transaction_id_ = 0;
+  uint16_t read_count_ = 0;      // In this cycle.
+  uint16_t max_read_count_ = 1;  // In any cycle.
   bool has_response_in_cycle_ = false;
   bool may_have_late_response_ = true;  // RTU only. The previous process may have left a request unanswered.
   // RTU only. By the number of their data bytes: the responses to reads that may still arrive.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <fstream>
 #include <set>
@@ -45,7 +46,7 @@ std::vector<std::filesystem::path> list_swmm_input_paths(const Model& model) {
   return paths;
 }
 
-// Nodes go by name, since a gate on a conduit changes their indices.
+// With the levels of the outfalls. Nodes go by name, since a gate on a conduit changes their indices.
 uint32_t checksum_inflows(const Model& model) {
   std::set<std::string> lines;
   for (const ExternalInflow& inflow : model.external_inflows) {
@@ -55,6 +56,15 @@ uint32_t checksum_inflows(const Model& model) {
   for (const DryWeatherInflow& flow : model.dry_weather_inflows) {
     lines.insert(fmt::format("{} {}", model.nodes[flow.node].name, flow.average_m3s));
   }
+  for (const Node& node : model.nodes) {
+    if (node.outfall.kind == OutfallKind::kFixed) {
+      lines.insert(fmt::format("{} stage {}", node.name, node.outfall.fixed_stage_m));
+    } else if (node.outfall.kind == OutfallKind::kTidal) {
+      for (const CurvePoint& point : model.curves[node.outfall.stage_table].points) {
+        lines.insert(fmt::format("{} tide {} {}", node.name, point.x, point.y));
+      }
+    }
+  }
   return checksum_lines(lines);
 }
 
@@ -63,16 +73,40 @@ uint32_t checksum_hydrology(const City& city, uint32_t checksum) {
   const Model& model = city.model;
   std::string text = fmt::format("{} {}", model.options.start_unix_s, city.scenario.warmup_h);
   const inp::Sections sections(model.source_text, model.path);
+  const auto append_row = [&](const inp::Row& row) {
+    for (size_t index = 0; index < row.get_field_count(); ++index) {
+      const std::string_view field = row.has_value(index) ? row.get_text(index, "field") : "";
+      const std::optional<double> number = parse_number(field);
+      text += number ? fmt::format(" {}", *number) : fmt::format(" {}", field);
+    }
+  };
   for (const char* prefix : {"SUBCATCHMENT", "SUBAREA", "INFIL", "EVAP", "LID_", "AQUIFER", "GROUNDWATER",
-                             "GWF", "SNOWPACK", "RDII", "HYDROGRAPH", "PATTERN", "DWF", "INFLOW"}) {
-    sections.visit_rows(prefix, "row", [&](const inp::Row& row) {
-      for (size_t index = 0; index < row.get_field_count(); ++index) {
-        const std::string_view field = row.has_value(index) ? row.get_text(index, "field") : "";
-        const std::optional<double> number = parse_number(field);
-        text += number ? fmt::format(" {}", *number) : fmt::format(" {}", field);
-      }
-    });
+                             "GWF", "SNOWPACK", "RDII", "HYDROGRAPH", "PATTERN", "DWF", "INFLOW", "ADJUST"}) {
+    sections.visit_rows(prefix, "row", append_row);
   }
+  sections.visit_rows("TEMPERATURE", "row", [&](const inp::Row& row) {
+    if (!row.has_keyword(0, "FILE")) {
+      append_row(row);
+    }
+  });
+  sections.visit_rows("RAINGAGE", "gauge", [&](const inp::Row& row) {
+    const std::string_view snow_catch_factor = row.has_value(3) ? row.get_text(3, "field") : "";
+    text += fmt::format(" {}", parse_number(snow_catch_factor).value_or(1));
+  });
+  // A later option replaces an earlier one, and one that states its default changes nothing.
+  std::array<bool, 4> is_ignored{};
+  size_t infiltration_method = 0;
+  sections.visit_rows("OPTION", "option", [&](const inp::Row& row) {
+    if (const auto process = row.find_keyword(
+            0, {"IGNORE_RAINFALL", "IGNORE_SNOWMELT", "IGNORE_GROUNDWATER", "IGNORE_RDII"})) {
+      is_ignored.at(*process) = row.has_keyword(1, "YES");
+    } else if (row.has_keyword(0, "INFILTRATION")) {
+      infiltration_method =
+          row.find_keyword(1, {"HORTON", "MODIFIED_HORTON", "GREEN_AMPT", "MODIFIED_GREEN_AMPT", "CURVE_NUMBER"})
+              .value_or(0);
+    }
+  });
+  text += fmt::format(" {} {}", fmt::join(is_ignored, " "), infiltration_method);
   return checksum_bytes(text.data(), text.size(), checksum);
 }
 

@@ -236,7 +236,10 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   if (may_feedback_lag(actuator_index, sample)) {
     return std::nullopt;
   }
-  const bool has_water = !is_dry && (is_running || reading.level_switch != LevelSwitch::kCutOut);
+  // An override has no start depth. The band spans the noise of the stop's reading and of the start's.
+  const float start_band_m = decision.reason == Reason::kOverride ? 8 * config_.sensor_noise_m : 0;
+  const bool has_water = is_running || (sample.depth_m > limits.dry_run_depth_m + start_band_m &&
+                                        reading.level_switch != LevelSwitch::kCutOut);
   if ((decision.setting > 0) == is_running || (has_water && can_switch_pump(actuator_index, sample))) {
     return decision;
   }

@@ -30,6 +30,11 @@ bool is_ordered(OperatingMode mode) {
   return mode == OperatingMode::kOverride || mode == OperatingMode::kLockout;
 }
 
+// The site's mode does not tell, since a lockout of another actuator takes precedence in it.
+bool holds_override(const ActuatorReading& reading) {
+  return !reading.is_locked_out && read_order_set(reading).count_ids() > 0;
+}
+
 Status make_status(const Sample& sample, SiteCondition condition) {
   Status status{std::isnan(sample.depth_m) ? kUnknownDepthMm : round_into(sample.depth_m * 1000, 1e6F),
                 condition};
@@ -107,7 +112,7 @@ bool StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
   const bool has_new_order =
       condition.mode != condition_.mode && (is_ordered(condition.mode) || is_ordered(condition_.mode));
   // An operator watches an overridden gate reach its setting.
-  const bool is_fast = mode.is_fast != 0 || is_awaited || condition.mode == OperatingMode::kOverride;
+  const bool is_fast = mode.is_fast != 0 || is_awaited || condition.mode == OperatingMode::kOverride || (condition.mode == OperatingMode::kLockout && std::ranges::any_of(sample.actuators, holds_override));
   // A change that is undone within a period, as most fallbacks are, costs no status.
   const bool has_changed = condition != condition_ || next_hop != next_hop_;
   const bool is_progress_due = now_ms >= progress_due_ms_;

@@ -10,6 +10,7 @@
 #include <numeric>
 #include <utility>
 
+#include "model/city/conduit_gates.h"
 #include "model/city/cross_section.h"
 #include "model/city/inp/row.h"
 #include "model/city/unit_conversions.h"
@@ -18,6 +19,7 @@
 #include "model/plant/swmm/swmm_input.h"
 #include "model/plant/swmm/swmm_link_driver.h"
 #include "model/plant/swmm/swmm_session.h"
+#include "platform/support/input_error.h"
 #include "platform/support/temporary_directory.h"
 
 namespace stormmesh::swmm {
@@ -57,6 +59,9 @@ class SwmmHydraulics final : public Hydraulics {
         regulators_.push_back(link);
       }
     }
+    if (model_.options.routing != FlowRouting::kDynamicWave) {
+      kinematic_gates_ = list_conduit_gates(model_);
+    }
     classify_nodes();
     start_phase(has_warm_up() ? RunPhase::kWarmUp : RunPhase::kStorm);
   }
@@ -85,6 +90,7 @@ class SwmmHydraulics final : public Hydraulics {
            (is_last || (runs_ahead_ ? elapsed_s_ < time_s : elapsed_s_ + last_step_s_ / 2 <= time_s))) {
       take_step();
     }
+    require_sealed_joints();
     publish_state();
   }
 
@@ -226,6 +232,18 @@ class SwmmHydraulics final : public Hydraulics {
     }
   }
 
+  // Kinematic and steady routing have no backwater, so what a gate passes beyond its pipe's full flow is lost.
+  void require_sealed_joints() const {
+    for (const ConduitGate& gate : kinematic_gates_) {
+      if (const Link& orifice = model_.links[gate.orifice]; outflows_[orifice.to_node].volume_m3 > 0) {
+        throw InputError(fmt::format(
+            "{}: the gate on conduit '{}' passes more than the conduit's full flow, which EPA SWMM can route "
+            "only with FLOW_ROUTING DYNWAVE; set that option, or use the native plant",
+            model_.path.string(), orifice.name));
+      }
+    }
+  }
+
   void integrate_flows() {
     const StepFlows& flows_cfs = session_->get_step_flows_cfs();
     const double m3s_per_cfs =
@@ -327,6 +345,7 @@ class SwmmHydraulics final : public Hydraulics {
   UnitScales units_;
   bool runs_ahead_ = list_controllable_links(city_).empty();
   std::vector<uint32_t> drivable_links_;
+  std::vector<ConduitGate> kinematic_gates_;
   std::vector<uint32_t> regulators_;  // Every link that is not a conduit.
   std::vector<uint32_t> outlet_nodes_;
   std::vector<uint32_t> floodable_nodes_;

@@ -16,6 +16,7 @@
 #include "model/plant/native/weather.h"
 #include "model/plant/swmm/hot_start_file.h"
 #include "model/plant/swmm/input_editor.h"
+#include "model/plant/swmm/rdii_file.h"
 #include "model/plant/swmm/runoff_file.h"
 #include "model/plant/swmm/warm_up_input.h"
 #include "platform/support/text_file.h"
@@ -34,7 +35,8 @@ std::string format_duration(int64_t time_s) {
 // A gauge holds each value for one fixed interval. The result divides every time of change, unless that takes
 // less than kMinRainIntervalS.
 int64_t compute_rain_interval_s(const Model& model) {
-  int64_t interval_s = 3600;
+  // A monthly factor changes at midnight.
+  int64_t interval_s = std::gcd<int64_t>(3600, model.climate.has_rain_factors() ? model.options.start_unix_s : 0);
   for (const RainGauge& gauge : model.gauges) {
     for (const CurvePoint& point : gauge.intensities) {
       interval_s = std::gcd(interval_s, std::llround(point.x));
@@ -285,10 +287,16 @@ class InputRewriter {
   RewrittenInput finish(const std::filesystem::path& work_directory) {
     if (phase_ == RunPhase::kWarmUp) {
       edit_for_warm_up(model_, get_phase_duration_s(city_, phase_), editor_);
+    } else if (const int64_t warm_up_s = get_phase_duration_s(city_, RunPhase::kWarmUp); warm_up_s > 0) {
+      edit_after_warm_up(warm_up_s, editor_);
     }
     std::map<uint32_t, std::string> stand_in_names = redirect_rule_actions();
     if (!stand_in_names.empty() || !list_conduit_gates(model_).empty()) {
       extend_hot_start(stand_in_names.size(), work_directory / "EXTENDED_HOTSTART");
+    }
+    if (model_.options.routing != FlowRouting::kDynamicWave && !list_conduit_gates(model_).empty()) {
+      replace_used_file("RDII", work_directory / "RENUMBERED_RDII",
+                        [&](const std::string& content) { return renumber_rdii_nodes(content, model_); });
     }
     if (phase_ == RunPhase::kWarmUp || !stand_in_names.empty()) {
       // SWMM must have read the links and expressions that a rule names.
@@ -299,15 +307,20 @@ class InputRewriter {
   }
 
  private:
-  // SWMM refuses a file that lacks the assets of a conduit gate, or the two nodes and the link of a stand-in.
-  void extend_hot_start(size_t stand_in_count, const std::filesystem::path& path) {
+  // Makes SWMM use a copy of the interface file of `type`, at `path`, which holds convert(content).
+  void replace_used_file(std::string_view type, const std::filesystem::path& path, const auto& convert) {
     editor_.edit_rows("FILE", [&](const inp::Row& row, Fields& fields) {
-      if (row.has_keyword(0, "USE") && row.has_keyword(1, "HOTSTART") && fields.size() > 2) {
-        const std::string content = read_text_file(editor_.resolve_path(fields[2]), kMaxDataFileBytes);
-        write_text_file(path, append_empty_assets(append_conduit_gates(content, model_), 2 * stand_in_count,
-                                                  stand_in_count));
+      if (row.has_keyword(0, "USE") && row.has_keyword(1, type) && fields.size() > 2) {
+        write_text_file(path, convert(read_text_file(editor_.resolve_path(fields[2]), kMaxDataFileBytes)));
         fields[2] = path;
       }
+    });
+  }
+
+  // SWMM refuses a file that lacks the assets of a conduit gate, or the two nodes and the link of a stand-in.
+  void extend_hot_start(size_t stand_in_count, const std::filesystem::path& path) {
+    replace_used_file("HOTSTART", path, [&](const std::string& content) {
+      return append_empty_assets(append_conduit_gates(content, model_), 2 * stand_in_count, stand_in_count);
     });
   }
 

@@ -126,9 +126,31 @@ void offset_elapsed_time(int64_t warm_up_s, InputEditor& editor) {
   });
 }
 
+void require_dry_lid_units(InputEditor& editor) {
+  editor.edit_rows("LID_USAGE", [](const inp::Row& row, Fields&) {
+    if (row.get_number(2, "number of units", 0) > 0 && row.get_number(5, "initial saturation", 0) > 0) {
+      row.throw_error(
+          "EPA SWMM cannot carry the water of a LID unit across a warm-up; set its initial saturation or "
+          "warmup_h to 0, or use the native plant");
+    }
+  });
+}
+
 }  // namespace
 
+void edit_after_warm_up(int64_t warm_up_s, InputEditor& editor) {
+  editor.edit_rows("HYDROGRAPH", [&](const inp::Row& row, Fields& fields) {
+    // A row of the older format has all three responses, and no name for them.
+    const size_t field = row.find_keyword(2, {"SHORT", "MEDIUM", "LONG"}) ? 8 : 13;
+    if (fields.size() > field) {
+      const double recovery = row.get_number(field - 1, "recovery rate", 0) * warm_up_s / kSecondsPerDay;
+      fields[field] = fmt::to_string(std::max(row.get_number(field, "initial depth", 0) - recovery, 0.0));
+    }
+  });
+}
+
 void edit_for_warm_up(const Model& model, int64_t warm_up_s, InputEditor& editor) {
+  require_dry_lid_units(editor);
   remove_storm(editor);
   SeriesDater dater(model, editor);
   editor.append_line("[TIMESERIES]");

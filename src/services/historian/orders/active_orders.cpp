@@ -1,8 +1,8 @@
 #include "services/historian/orders/active_orders.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
-#include <ranges>
 #include <utility>
 
 #include "core/protocol/command_basis.h"
@@ -116,12 +116,24 @@ OrderObstacle find_override_obstacle(const ActiveOrderStatus& order, const SiteS
       return obstacle;
     }
   }
-  for (const StoredRecord& stored : std::views::reverse(commands)) {
-    if (stored.record.asset == order.actuator_index) {
-      return explain_command(order, stored.record);
-    }
+  const auto newest = std::find_if(commands.rbegin(), commands.rend(), [&](const StoredRecord& stored) {
+    return stored.record.asset == order.actuator_index;
+  });
+  const bool has_command = newest != commands.rend();
+  const OrderObstacle logged = has_command ? explain_command(order, newest->record) : OrderObstacle::kNone;
+  // The stored log can be far behind the status. By this time, an actuator has left its earlier position.
+  constexpr int64_t kResponseTimeMs = 30'000;
+  if (!status.time_ms || status.positions.size() <= order.actuator_index ||
+      *status.time_ms + status.clock_lead_ms <
+          (has_command ? newest->record.time_ms : order.since_ms) + kResponseTimeMs) {
+    return logged;
   }
-  return OrderObstacle::kNone;
+  const bool is_high = (status.alarm_bits & get_alarm_bit(AlarmCode::kHighLevel)) != 0;
+  if (logged == OrderObstacle::kNone && !is_at_setting &&
+      status.positions[order.actuator_index] >= 1 - kPositionTolerance) {
+    return is_high ? OrderObstacle::kFloodLevel : OrderObstacle::kUnreachable;
+  }
+  return logged == OrderObstacle::kFloodLevel && is_at_setting && !is_high ? OrderObstacle::kNone : logged;
 }
 
 }  // namespace stormmesh

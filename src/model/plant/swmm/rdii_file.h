@@ -1,0 +1,14 @@
+// EPA SWMM's binary RDII interface file.
+#pragma once
+
+#include <string>
+
+#include "model/city/model.h"
+
+namespace stormmesh::swmm {
+
+// Returns a file that was saved without the conduit gates of `model`, with the node indices that SWMM assigns
+// in `model`. Any other `content` is returned unchanged, for SWMM to read or refuse.
+std::string renumber_rdii_nodes(std::string content, const Model& model);
+
+}  // namespace stormmesh::swmm
