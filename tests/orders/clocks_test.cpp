@@ -42,6 +42,56 @@ TEST_F(OrderClocks, P1AnOldReleaseFromAReturningGatewayEndsNoLockoutWithAnEarlie
   EXPECT_THAT(list_held_ids(), ElementsAre(id));
 }
 
+TEST_F(OrderClocks, AStepBackRevivesNoExpiredOverrideThatItsModuleHasLost) {
+  network.run_for(3600);
+  for (const bool is_known : {true, false}) {
+    submit_order(OrderAction::kOverride, 600);
+    network.run_for(900);
+    target.actuator = {};
+    target.boot();
+    network.run_for(600);
+    const int64_t submitted_ms = read_orders().back().submitted_ms;
+    step_historian_clock(-3'600'000, is_known);
+    network.run_for(900);
+    EXPECT_THAT(list_held_ids(), IsEmpty()) << describe_orders();
+    step_historian_clock(3'600'000, true);
+    network.run_for(900);
+    EXPECT_THAT(list_held_ids(), IsEmpty()) << describe_orders();
+    EXPECT_EQ(read_orders().back().submitted_ms, submitted_ms);
+  }
+}
+
+TEST_F(OrderClocks, ABootWithAnOldDateChangesNoAcknowledgement) {
+  network.run_for(3600);
+  for (const OrderAction action : {OrderAction::kLockout, OrderAction::kRelease, OrderAction::kLockout}) {
+    submit_order(action);
+    network.run_for(600);
+  }
+  const std::vector<StoredOrder> expected = read_orders();
+  target.clock_lag_ms = 3'600'000;
+  target.boot();
+  network.run_for(900);
+  for (size_t index = 0; index < expected.size(); ++index) {
+    ASSERT_TRUE(expected[index].acknowledged_ms);
+    EXPECT_EQ(read_orders().at(index).acknowledged_ms, expected[index].acknowledged_ms) << index;
+  }
+}
+
+TEST_F(OrderClocks, AGatewaysClockExpiresNoOverrideOfAnIntactStore) {
+  network.run_for(10'800);
+  network.sites[0].clock_lag_ms = 10'800'000;
+  network.sites[0].boot();
+  network.run_for(600);
+  target.stop();
+  submit_order(OrderAction::kOverride, 7200);
+  network.run_for(300);
+  network.start_historian();
+  network.run_for(2400);
+  network.sites[0].clock_lag_ms = 0;
+  network.run_for(600);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kPending));
+}
+
 TEST_F(OrderClocks, AStepBackDelaysNoOrder) {
   for (const bool is_known : {true, false}) {
     step_historian_clock(kMonthMs, is_known);

@@ -19,15 +19,13 @@ class ExpiredOverrides : public OrderFixture {
 
 TEST_F(OrderFixture, AnOverriddenSiteReportsAtTheFastPeriodBesideALockout) {
   network.loss = 0;
-  network.max_delay_ms = network.min_delay_ms;
   target.condition.mode = OperatingMode::kLockout;  // Of another actuator.
   submit_order(kOverride, 86'400);
   network.run_for(7200);
-  const auto read_status_time_ms = [&] { return open_reader().read_statuses()[kTarget].time_ms.value_or(0); };
-  for (int period = 0; period < 25; ++period) {
-    const int64_t previous_ms = read_status_time_ms();
-    network.run_for(80);
-    ASSERT_EQ(read_status_time_ms(), previous_ms + 80'000);
+  const std::vector<StatusSample> history = open_reader().read_status_history(kTarget, 3'600'000);
+  ASSERT_GE(history.size(), 45);
+  for (size_t index = 1; index < history.size(); ++index) {
+    EXPECT_LE(history[index].time_ms - history[index - 1].time_ms, 80'000);
   }
 }
 

@@ -102,7 +102,8 @@ std::optional<RainRecord> make_rain_record(const Model& model) {
   RainRecord record{merge_gauges(scale_gauges(model), model.options.duration_s)};
   const bool has_inflow_series = std::ranges::any_of(
       model.external_inflows, [](const ExternalInflow& inflow) { return inflow.series != kNoIndex; });
-  if (model.gauges.empty() || !model.unread_forcing_paths.empty() || (record.intervals.empty() && has_inflow_series)) {
+  if (model.gauges.empty() || !model.unread_forcing_paths.empty() ||
+      (record.intervals.empty() && has_inflow_series)) {
     return std::nullopt;
   }
   return record;

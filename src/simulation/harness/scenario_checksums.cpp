@@ -101,9 +101,9 @@ uint32_t checksum_hydrology(const City& city, uint32_t checksum) {
             0, {"IGNORE_RAINFALL", "IGNORE_SNOWMELT", "IGNORE_GROUNDWATER", "IGNORE_RDII"})) {
       is_ignored.at(*process) = row.has_keyword(1, "YES");
     } else if (row.has_keyword(0, "INFILTRATION")) {
-      infiltration_method =
-          row.find_keyword(1, {"HORTON", "MODIFIED_HORTON", "GREEN_AMPT", "MODIFIED_GREEN_AMPT", "CURVE_NUMBER"})
-              .value_or(0);
+      infiltration_method = row.find_keyword(1, {"HORTON", "MODIFIED_HORTON", "GREEN_AMPT",
+                                                 "MODIFIED_GREEN_AMPT", "CURVE_NUMBER"})
+                                .value_or(0);
     }
   });
   text += fmt::format(" {} {}", fmt::join(is_ignored, " "), infiltration_method);

@@ -112,7 +112,9 @@ bool StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
   const bool has_new_order =
       condition.mode != condition_.mode && (is_ordered(condition.mode) || is_ordered(condition_.mode));
   // An operator watches an overridden gate reach its setting.
-  const bool is_fast = mode.is_fast != 0 || is_awaited || condition.mode == OperatingMode::kOverride || (condition.mode == OperatingMode::kLockout && std::ranges::any_of(sample.actuators, holds_override));
+  const bool is_fast =
+      mode.is_fast != 0 || is_awaited || condition.mode == OperatingMode::kOverride ||
+      (condition.mode == OperatingMode::kLockout && std::ranges::any_of(sample.actuators, holds_override));
   // A change that is undone within a period, as most fallbacks are, costs no status.
   const bool has_changed = condition != condition_ || next_hop != next_hop_;
   const bool is_progress_due = now_ms >= progress_due_ms_;

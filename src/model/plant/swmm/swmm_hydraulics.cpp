@@ -232,7 +232,8 @@ class SwmmHydraulics final : public Hydraulics {
     }
   }
 
-  // Kinematic and steady routing have no backwater, so what a gate passes beyond its pipe's full flow is lost.
+  // Kinematic and steady routing have no backwater, so what a gate passes beyond its pipe's full flow is
+  // lost.
   void require_sealed_joints() const {
     for (const ConduitGate& gate : kinematic_gates_) {
       if (const Link& orifice = model_.links[gate.orifice]; outflows_[orifice.to_node].volume_m3 > 0) {

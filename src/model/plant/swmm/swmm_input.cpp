@@ -36,7 +36,8 @@ std::string format_duration(int64_t time_s) {
 // less than kMinRainIntervalS.
 int64_t compute_rain_interval_s(const Model& model) {
   // A monthly factor changes at midnight.
-  int64_t interval_s = std::gcd<int64_t>(3600, model.climate.has_rain_factors() ? model.options.start_unix_s : 0);
+  int64_t interval_s =
+      std::gcd<int64_t>(3600, model.climate.has_rain_factors() ? model.options.start_unix_s : 0);
   for (const RainGauge& gauge : model.gauges) {
     for (const CurvePoint& point : gauge.intensities) {
       interval_s = std::gcd(interval_s, std::llround(point.x));

@@ -218,8 +218,8 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
     }
     const auto previous =
         std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms);
-    if (shown_ms < order.acknowledged_ms.value_or(INT64_MAX)) {
-      order.acknowledged_ms = shown_ms;
+    if (shown_ms != INT64_MAX) {
+      order.record_acknowledgement(shown_ms);
     }
     if (is_shown && order.action == OrderAction::kOverride && any_report.key > order.logged_key) {
       order.logged_key = any_report.key;

@@ -215,7 +215,7 @@ void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Reco
         copy_due_ms_.erase(reference);
       }
       if (order.action == OrderAction::kOverride && order.state == OrderState::kPending &&
-          !is_new(reference.first, order.id)) {
+          !is_new(reference.first, order.id) && !copied_orders_.contains(reference)) {
         restored_expiries_ms_.try_emplace({site, reference},
                                           record.time_ms + copy->expires_at_ms - copy->submitted_ms);
       }
@@ -350,8 +350,7 @@ void OrderQueue::acknowledge_lockout(ActuatorId actuator, uint32_t id, int64_t t
                                                               .submitted_ms = time_ms,
                                                               .state = OrderState::kAcknowledged,
                                                               .is_authentic = false});
-  if (StoredOrder& order = insertion.first->second; time_ms < order.acknowledged_ms.value_or(INT64_MAX)) {
-    order.acknowledged_ms = time_ms;
+  if (StoredOrder& order = insertion.first->second; order.record_acknowledgement(time_ms)) {
     write_order_row(database_, order);
   }
 }

@@ -47,15 +47,25 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
   transaction.commit();
 }
 
-// Moves the unexpired overrides onto this boot's clock, so that each keeps its remaining time.
+// Moves the unexpired overrides onto this boot's clock, so that each keeps its remaining time. An expired one
+// keeps its dates, and is cancelled if this clock precedes its expiry.
 void OrderQueue::shift_overrides(int64_t shift_ms, int64_t last_commit_ms) {
+  if (shift_ms == 0 || is_bug_planted("override_ends_by_date")) {
+    return;
+  }
   for (auto& [actuator, entry] : actuators_) {
     for (auto& [id, order] : entry.orders) {
-      if (shift_ms != 0 && order.action == OrderAction::kOverride && order.expires_at_ms > last_commit_ms &&
-          !is_bug_planted("override_ends_by_date")) {
+      if (order.action != OrderAction::kOverride || (order.is_cancelled() && !entry.is_live(order))) {
+        continue;
+      }
+      if (order.expires_at_ms > last_commit_ms) {
         const int64_t own_shift_ms = std::min(shift_ms, options_.boot_ms - order.submitted_ms);
         order.submitted_ms += own_shift_ms;
         order.expires_at_ms += own_shift_ms;
+        write_order_row(database_, order);
+      } else if (order.expires_at_ms > options_.boot_ms) {
+        order.target_id = id;
+        order.state = order.state == OrderState::kPending ? OrderState::kExpired : order.state;
         write_order_row(database_, order);
       }
     }
@@ -358,6 +368,7 @@ std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms,
           unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
           (!may_have_ended || (is_current(order.site) && !suspended_orders_.contains(reference)))) {
         ++unanswered_copy_counts_[reference];
+        copied_orders_.insert(reference);
         due_ms = now_ms + kRetryPeriodMs;
         copies.push_back(make_wire_order(order, order.submitted_ms / 1000 * 1000));
       }

@@ -134,6 +134,7 @@ class OrderQueue {
   std::map<ActuatorId, Delivery> deliveries_;              // Of the actuators with a due order.
   std::map<OrderReference, int64_t> copy_due_ms_;          // Until a gateway has logged the order.
   std::map<OrderReference, int64_t> first_sent_times_ms_;  // By its operator, of each order that is_new.
+  std::set<OrderReference> copied_orders_;                 // Those of which this boot has sent a copy.
   // Of the restored overrides that are pending, by the date of each gateway that holds a copy.
   std::map<std::pair<SiteIndex, OrderReference>, int64_t> restored_expiries_ms_;
   std::map<OrderReference, int64_t> latch_found_times_ms_;  // Of each lockout that a report showed first.

@@ -88,6 +88,15 @@ struct StoredOrder {
   bool may_lack_release = false;
 
   bool is_cancelled() const { return action == OrderAction::kOverride && target_id == id; }
+  // Reports arrive in any order, so the earliest date counts. One before the submission is from a wrong
+  // clock, and replaces no other. Returns whether `acknowledged_ms` has changed.
+  bool record_acknowledgement(int64_t time_ms) {
+    if (acknowledged_ms && (time_ms >= *acknowledged_ms || (is_authentic && time_ms < submitted_ms))) {
+      return false;
+    }
+    acknowledged_ms = time_ms;
+    return true;
+  }
   // Whether it is a release of an override that ends no earlier override of the same author.
   bool is_release_by_id() const { return is_release(action) && setting == kReleaseByIdSetting; }
   // Whether it may have arrived just before its expiry, with its acknowledgement still on the way.
