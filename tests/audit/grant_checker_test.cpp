@@ -1,6 +1,7 @@
-// P4: each of the five parts can fail.
+// P4: each of the six parts can fail.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "audit/test_evidence.h"
 
@@ -18,7 +19,7 @@ class GrantCheckerTest : public testing::Test {
  protected:
   PromiseReport check() const {
     const test::TestEvidence evidence(offers, allocations, releases, missing_leases, depths, actuations,
-                                      runoff, draws);
+                                      runoff, draws, handovers);
     return check_grants(evidence.make_input(manifest), orders);
   }
 
@@ -52,6 +53,7 @@ class GrantCheckerTest : public testing::Test {
   std::vector<ActuationRow> actuations;
   std::vector<RunoffRow> runoff;
   std::vector<OverflowDrawRow> draws;
+  std::vector<HandoverRow> handovers;
   KnownOrders orders;
 };
 
@@ -166,6 +168,27 @@ TEST_F(OverflowShareTest, ADrawCountsOnlyFromItsRunoffThresholdAndForTwentyMinut
   EXPECT_FALSE(is_backed(3, 200));
 }
 
+TEST_F(OverflowShareTest, ADrawUnderTheSteadyThresholdNeedsARecentRise) {
+  manifest.duration_ms = 7'200'000;
+  manifest.sites[kGate].steady_draw_threshold_lps = 100;
+  draws = {{1'200'000, 600'000, kGate}, {2'400'000, 600'000, kGate}};
+  EXPECT_TRUE(is_backed(21, 200));
+  EXPECT_FALSE(is_backed(41, 200));
+  runoff[0].flow_lps = 100;
+  EXPECT_TRUE(is_backed(41, 200));
+}
+
+using ReleaseAuditKnownBugs = OverflowShareTest;
+
+TEST_F(ReleaseAuditKnownBugs, ADrawAtASteadyQuarterOfTheFloodFlowIsRejected) {
+  manifest.duration_ms = 7'200'000;
+  manifest.sites[kGate].flood_flow_lps = 500;
+  manifest.sites[kGate].steady_draw_threshold_lps = 100;
+  runoff[0].flow_lps = 125;
+  draws = {{3'600'000, 600'000, kGate}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_backed(61, 200)), "is_backed");
+}
+
 TEST_F(OverflowShareTest, DrawsWithoutRunoffAreAViolationAfterThirtyMinutes) {
   runoff.clear();
   for (int64_t minute = 1; minute <= 31; ++minute) {
@@ -260,28 +283,33 @@ TEST_F(GrantCheckerTest, PumpMayCycleButNotRunOnAboveItsAllocation) {
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("pump released")));
 }
 
-TEST_F(GrantCheckerTest, OnlyATrueShortfallDrainsTheExcessWhileASensorIsFalsified) {
-  const auto check_with_middle_flow = [&](float middle_flow_lps) {
-    releases.clear();
-    for (int minute = 0; minute < 15; ++minute) {
-      const bool is_middle = minute / 5 == 1;
-      add_release(minute, kPump, is_middle ? middle_flow_lps : 200);
-      releases.back().has_sensor_fault = is_middle;
-    }
-    return check().violation_count;
-  };
-  EXPECT_EQ(check_with_middle_flow(0), 0);
-  EXPECT_EQ(check_with_middle_flow(200), 1);
+TEST_F(GrantCheckerTest, AFalsifiedSensorExcusesNoExcess) {
+  for (int minute = 0; minute < 10; ++minute) {
+    add_release(minute, kPump, 200);
+    releases.back().has_sensor_fault = true;
+  }
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("with a falsified sensor")));
 }
 
-TEST_F(GrantCheckerTest, AShortfallUnderAFalsifiedSensorFirstMakesUpForTheExcusedExcess) {
-  for (int minute = 0; minute < 14; ++minute) {
-    const bool is_falsified = minute >= 5 && minute < 11;
-    const float falsified_flow_lps = minute < 8 ? 240 : 0;
-    add_release(minute, kPump, is_falsified ? falsified_flow_lps : 200);
-    releases.back().has_sensor_fault = is_falsified;
-  }
-  EXPECT_EQ(check().violation_count, 1);
+TEST_F(GrantCheckerTest, AHandoverEndsTenMinutesAfterAMissingInput) {
+  add_release(60, kGate, 0);
+  handovers = {{3'600'000, 600, kGate}};
+  EXPECT_THAT(check().examples, IsEmpty());
+  handovers[0].uninterrupted_s = 601;
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("gate left its actuators to the hardware")));
+  handovers[0].reboot_age_s = 3900;
+  EXPECT_THAT(check().examples, IsEmpty());
+}
+
+TEST_F(GrantCheckerTest, OnlyTheRecentWearOfItsOwnSiteJustifiesALongerHandover) {
+  add_release(1, kGate, 0);
+  releases.back().has_unfit_actuator = true;
+  add_release(70, kGate, 0);
+  add_release(70, kPump, 0);
+  handovers = {{10'000, 3600, kGate}, {3'600'000, 3600, kGate}};
+  EXPECT_THAT(check().examples, IsEmpty());
+  handovers = {{3'600'000, 3600, kPump}, {4'200'000, 4200, kGate}};
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("pump left"), HasSubstr("gate left")));
 }
 
 TEST_F(GrantCheckerTest, AReleaseThatIsNotANumberIsAViolation) {
@@ -380,6 +408,7 @@ TEST_F(GrantCheckerTest, LostEvidenceIsReportedAndNotHeldAgainstASite) {
   add_release(1, kPump, 5000);
   EXPECT_THAT(check().examples, IsEmpty());
   EXPECT_THAT(check().notes, Contains(HasSubstr("not checked: 1 ")));
+  EXPECT_STREQ(AuditReport{.promises = {check()}}.get_verdict(0), "partial");
 }
 
 }  // namespace

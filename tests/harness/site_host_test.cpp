@@ -67,6 +67,7 @@ class HostedSite final : private SiteOutput, private BootCounter {
   void record(const OfferRow& /*row*/) override {}
   void record(const AllocationRow& /*row*/) override {}
   void record(const OverflowDrawRow& /*row*/) override {}
+  void record(const HandoverRow& /*row*/) override {}
   void record(const UnsyncedCommandRow& /*row*/) override {}
   void record(const DiskDamageRow& /*row*/) override {}
 

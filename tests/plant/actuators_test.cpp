@@ -280,6 +280,17 @@ TEST_F(ActuatorsTest, P4ASuspendedOverrideIsMarkedForTheAudit) {
   EXPECT_TRUE(row->has_suspended_override);
 }
 
+TEST_F(ActuatorsTest, P4AGateIsUnfitFromItsSixthReversal) {
+  start_plant();
+  for (int reversal_count = 0; reversal_count <= 6; ++reversal_count) {
+    send_command(kTankSite, reversal_count % 2 == 0 ? 0.9F : 1);
+    advance_until(*plant, 60 * (reversal_count + 1));
+    for (const ReleaseRow& row : std::vector(plant->take_evidence().releases.rows)) {
+      EXPECT_EQ(row.has_unfit_actuator, row.site == kTankSite && reversal_count == 6);
+    }
+  }
+}
+
 TEST_F(ActuatorsTest, P2EachBootOfASiteGetsANewEpoch) {
   start_plant();
   EXPECT_EQ(plant->increment_boot_count(kWellSite), 1U);

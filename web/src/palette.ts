@@ -50,6 +50,7 @@ const STATE_COLOURS = new Map(
     undecided: COLOURS.amber,
     harm: COLOURS.red,
     held: COLOURS.green,
+    partial: COLOURS.amber,
     unproven: COLOURS.amber,
     broken: COLOURS.red,
     running: COLOURS.green,

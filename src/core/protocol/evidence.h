@@ -73,7 +73,9 @@ struct ReleaseRow {
   int8_t downstream_freeboard_cm = 0;
   // The part of `flow_lps` that takes no grant: it passed a link to the river, or an actuator that was under
   // kOverride or kHardware in that minute.
-  uint8_t uncontrolled_percent = 0;
+  uint8_t uncontrolled_percent : 7 = 0;
+  // One is stuck, or near a limit on its wear. Earlier releases wrote 0 to this bit.
+  bool has_unfit_actuator : 1 = false;
   uint8_t peak_height_cm = 0;            // Of the minute's highest true depth above `depth_m`.
   uint8_t gate_opening_percent : 7 = 0;  // Of the gate that is furthest open.
   // `uncontrolled_percent` includes a gate under kSafety whose I/O module holds an override. Earlier releases
@@ -130,6 +132,16 @@ struct OverflowDrawRow {
   uint32_t flow_mlps = 0;
   SiteIndex site = 0;
   uint16_t reserved = 0;
+};
+
+// The first decision of a minute in which the law of a mesh site left its actuators to the hardware.
+struct HandoverRow {
+  static constexpr const char* kFileStem = "handovers";
+  int64_t time_ms = 0;
+  // Since the last boot, gap of over 60 s between decisions, or decision without CycleResult::has_all_inputs.
+  uint32_t uninterrupted_s = 0;
+  SiteIndex site = 0;
+  uint16_t reboot_age_s = UINT16_MAX;  // It saturates, and the first boot does not count.
 };
 
 // The plant's ledger, at time 0, every minute and at the end. `storage_ml` is summed over the stores.

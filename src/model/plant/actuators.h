@@ -78,6 +78,9 @@ class Actuators {
   void observe_links(int64_t time_ms, const Hydraulics& hydraulics);
   void apply_faults(const DeviceFaults& faults);
 
+  // Of the last hour.
+  int32_t get_reversal_count(uint32_t actuator) const { return gate_reversals_.get_sum(actuator); }
+  int32_t get_running_time_ms(uint32_t actuator) const { return gate_running_ms_.get_sum(actuator); }
   void add_statistics(PlantStatistics& statistics) const;
 
   template <typename Self, typename Archive>

@@ -11,6 +11,11 @@ namespace stormmesh {
 namespace {
 
 constexpr Reason kLowestReason = Reason::kMesh;
+// A controller takes over no gate with more than 6 reversals in an hour or 450 s of running in 65 minutes,
+constexpr int32_t kWornReversalCount = 6;
+constexpr double kWornRunningTimeS = 300;
+// and hands over one whose running and full opening would together exceed 840 s.
+constexpr double kExhaustedRunningTimeS = 600;
 
 Reason get_reason_in_force(const Actuators::Drive& drive) {
   if (drive.is_stuck) {
@@ -75,6 +80,7 @@ ReleaseMeter::ReleaseMeter(const City& city, const NodeDepths& depths_m)
     for (const DrivenLink& actuator : site.actuators) {
       const Link& link = city.model.links[actuator.link];
       const uint32_t node = link.to_node == site.node ? link.from_node : link.to_node;
+      limits_.push_back(actuator.limits);
       is_diversion_.push_back(!is_treated[node]);
       depth_indices_.push_back(depths_m.indices[site.node]);
       downstream_gauges_.push_back({depths_m.indices[node], get_depth_limit_m(city, node)});
@@ -145,6 +151,7 @@ ReleaseRow ReleaseMeter::take_release_row(int64_t time_ms, SiteIndex site, const
     freeboard_m = std::max(freeboard_m, gauge.limit_m - depths_m_[gauge.depth_index]);
     gate_opening = std::max(gate_opening, drive.is_pump ? 0 : drive.position);
   }
+  row.has_unfit_actuator = has_unfit_actuator(site, actuators);
   row.downstream_freeboard_cm = convert_to_hundredths<int8_t>(freeboard_m);
   row.peak_height_cm =
       convert_to_hundredths<uint8_t>(std::exchange(peak_depths_m_[first_actuator], 0) - row.depth_m);
@@ -157,6 +164,27 @@ ReleaseRow ReleaseMeter::take_release_row(int64_t time_ms, SiteIndex site, const
   }
   row.flow_lps = static_cast<float>(static_cast<double>(released_ml) / kPeriodMs);  // 1 ml/ms is 1 l/s.
   return row;
+}
+
+// A site's gates move together, so each counts with the slowest stroke.
+bool ReleaseMeter::has_unfit_actuator(SiteIndex site, const Actuators& actuators) const {
+  const std::span<const Actuators::Drive> drives = actuators.get_drives();
+  double stroke_s = 0;
+  for (const uint32_t actuator : actuators.get_site_actuators(site)) {
+    stroke_s = std::max(stroke_s, drives[actuator].is_pump ? 0 : limits_[actuator].gate_stroke_s);
+  }
+  return std::ranges::any_of(actuators.get_site_actuators(site), [&](uint32_t actuator) {
+    const Actuators::Drive& drive = drives[actuator];
+    if (drive.is_pump) {
+      // One start may have left the hour since the pump used its last.
+      const uint32_t start_count = actuators.get_readings()[drive.reading].starts_in_last_hour;
+      return drive.is_stuck || (start_count > 0 && start_count + 1 >= limits_[actuator].pump_starts_per_hour);
+    }
+    const double running_s = actuators.get_running_time_ms(actuator) / 1000.0 * stroke_s /
+                             std::max(limits_[actuator].gate_stroke_s, 0.001);
+    return drive.is_stuck || actuators.get_reversal_count(actuator) >= kWornReversalCount ||
+           running_s > kWornRunningTimeS || running_s + stroke_s * (1 - drive.position) > kExhaustedRunningTimeS;
+  });
 }
 
 void ReleaseMeter::append_depth_rows(int64_t time_ms, std::vector<DepthRow>& rows) {

@@ -45,6 +45,7 @@ class ReleaseMeter {
 
   ReleaseRow take_release_row(int64_t time_ms, SiteIndex site, const Actuators& actuators,
                               const Hydraulics& hydraulics);
+  bool has_unfit_actuator(SiteIndex site, const Actuators& actuators) const;
   void append_depth_rows(int64_t time_ms, std::vector<DepthRow>& rows);
 
   std::span<const float> depths_m_;
@@ -53,6 +54,7 @@ class ReleaseMeter {
   std::vector<uint32_t> depth_indices_;   // By actuator: that of its site.
   std::vector<Gauge> downstream_gauges_;  // By actuator.
   std::vector<bool> is_diversion_;        // By actuator: it does not lead to treatment.
+  std::vector<AssetLimits> limits_;  // By actuator.
   // By actuator, for the current minute.
   std::vector<int64_t> start_volumes_ml_;
   std::vector<Reason> highest_reasons_;

@@ -126,6 +126,9 @@ const char* AuditReport::get_verdict(size_t promise_index) const {
   if (!promise.missing_evidence.empty()) {
     return "incomplete";
   }
+  if (promise.is_partial) {
+    return "partial";
+  }
   return promise.checked_count > 0 ? "held" : "-";
 }
 

@@ -49,6 +49,7 @@ struct PromiseReport {
   std::vector<std::string> missing_evidence;  // Unless it is empty, the promise is not known to have held.
   std::vector<std::string> notes;      // What a fault kept from being checked or does not apply, and totals.
   std::vector<ViolationGroup> groups;  // Every violation, by kind and then by site.
+  bool is_partial = false;  // A machine has declared the evidence of some spans lost, and `notes` counts them.
 };
 
 struct AuditReport {
@@ -60,7 +61,7 @@ struct AuditReport {
   int64_t get_violation_count() const;
   // The run has finished, with no violation and no missing evidence.
   bool has_passed() const;
-  // "held", "BROKEN", "unfinished", "incomplete", or "-" for a promise that does not apply.
+  // "held", "BROKEN", "unfinished", "incomplete", "partial", or "-" for a promise that does not apply.
   const char* get_verdict(size_t promise_index) const;
 };
 

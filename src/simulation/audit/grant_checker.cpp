@@ -1,5 +1,5 @@
-// P4, in five parts: the allocations at a site sum to no more than its offer; a relay's offer is within its
-// own allocation; and those in offer_checker.h and release_checker.h.
+// P4, in six parts: the allocations at a site sum to no more than its offer; a relay's offer is within its
+// own allocation; and those in offer_checker.h, release_checker.h and handover_checker.h.
 
 #include <algorithm>
 #include <vector>
@@ -7,6 +7,7 @@
 #include "simulation/audit/checkers.h"
 #include "simulation/audit/cloudburst_spans.h"
 #include "simulation/audit/findings.h"
+#include "simulation/audit/handover_checker.h"
 #include "simulation/audit/offer_checker.h"
 #include "simulation/audit/operator_spans.h"
 #include "simulation/audit/release_checker.h"
@@ -26,6 +27,7 @@ struct GrantEvidence {
         releases(input.directories),
         depths(input.directories),
         draws(input.directories),
+        handovers(input.directories),
         operator_spans(std::move(site_operator_spans)),
         cloudburst_spans(find_cloudburst_spans(input)),
         draw_spans(find_draw_spans(input)),
@@ -52,6 +54,7 @@ struct GrantEvidence {
   EvidenceRows<ReleaseRow> releases;
   EvidenceRows<DepthRow> depths;
   EvidenceRows<OverflowDrawRow> draws;
+  EvidenceRows<HandoverRow> handovers;
   SiteRows<MissingLeasesRow> missing_leases;
   // By site.
   std::vector<std::vector<TimeSpan>> operator_spans;
@@ -111,6 +114,7 @@ struct Window {
   SiteRows<ReleaseRow> releases;
   SiteRows<DepthRow> depths;
   SiteRows<OverflowDrawRow> draws;
+  SiteRows<HandoverRow> handovers;
 };
 
 class SiteChecker {
@@ -134,6 +138,7 @@ class SiteChecker {
     }
     if (!site_.actuators.empty()) {
       check_releases(window);
+      check_handovers(window);
     }
   }
 
@@ -259,6 +264,19 @@ class SiteChecker {
     consume_rows(draws, INT64_MAX, add_draw);
   }
 
+  // A handover waits for the ReleaseRow of its minute, which may be in the next window.
+  void check_handovers(const Window& window) {
+    std::ranges::copy(window.handovers.get_rows(index_), std::back_inserter(pending_handovers_));
+    std::span<const HandoverRow> handovers = pending_handovers_;
+    for (const ReleaseRow& release : window.releases.get_rows(index_)) {
+      handover_checker_.add_release(site_, release);
+      consume_rows(handovers, release.time_ms, [&](const HandoverRow& row) {
+        handover_checker_.check_handover(site_, row, result_.findings);
+      });
+    }
+    pending_handovers_.erase(pending_handovers_.begin(), pending_handovers_.end() - std::ssize(handovers));
+  }
+
   const GrantEvidence& evidence_;
   const AuditedSite& site_;
   SiteIndex index_;
@@ -271,6 +289,8 @@ class SiteChecker {
   std::span<const TimeSpan> draw_spans_;
   OfferChecker offer_checker_;
   ReleaseChecker release_checker_;
+  HandoverChecker handover_checker_;
+  std::vector<HandoverRow> pending_handovers_;
   int64_t release_count_ = 0;
   bool has_release_allocation_ = false;
   bool has_unbacked_branches_ = false;  // They have held flow while the site's offer was unknown.
@@ -293,16 +313,18 @@ GrantFindings check_range(const GrantEvidence& evidence, SiteRange range) {
   EvidenceRows<ReleaseRow>::Cursor releases(evidence.releases);
   EvidenceRows<DepthRow>::Cursor depths(evidence.depths);
   EvidenceRows<OverflowDrawRow>::Cursor draws(evidence.draws);
+  EvidenceRows<HandoverRow>::Cursor handovers(evidence.handovers);
   Window window;
   for (int64_t end_ms = INT64_MIN; end_ms != INT64_MAX;) {
     end_ms = std::min({offers.get_window_end_ms(), allocations.get_window_end_ms(),
-                       releases.get_window_end_ms(), depths.get_window_end_ms(), draws.get_window_end_ms()});
+                       releases.get_window_end_ms(), depths.get_window_end_ms(), draws.get_window_end_ms(), handovers.get_window_end_ms()});
     window.offers.group_rows(offers.take_rows(end_ms), sites.size(), range);
     window.allocations.group_rows(allocations.take_rows(end_ms), sites.size(),
                                   [&](SiteIndex site) { return needs_allocations[site] != 0; });
     window.releases.group_rows(releases.take_rows(end_ms), sites.size(), range);
     window.depths.group_rows(depths.take_rows(end_ms), sites.size(), range);
     window.draws.group_rows(draws.take_rows(end_ms), sites.size(), range);
+    window.handovers.group_rows(handovers.take_rows(end_ms), sites.size(), range);
     for (SiteChecker& checker : checkers) {
       checker.check_window(window);
     }
@@ -326,9 +348,9 @@ PromiseReport make_report(const GrantFindings& result) {
                                        totals.draw_minute_count, totals.minute_count));
   }
   if (totals.unchecked_count > 0) {
-    report.notes.push_back(
-        fmt::format("not checked: {} offers and releases with missing lease evidence or a falsified sensor",
-                    totals.unchecked_count));
+    report.is_partial = true;
+    report.notes.push_back(fmt::format("not checked: {} offers and releases with missing lease evidence",
+                                       totals.unchecked_count));
   }
   if (result.site_count_without_leases > 0) {
     report.missing_evidence.push_back(

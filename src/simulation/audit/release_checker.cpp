@@ -107,7 +107,7 @@ void ReleaseChecker::add_draw(const OverflowDrawRow& row, bool is_justified) {
 }
 
 void ReleaseChecker::check_unjustified_draws(const ReleaseRow& row, Findings& findings) {
-  const bool is_counted = std::exchange(has_unjustified_draw_, false) && !row.has_sensor_fault;
+  const bool is_counted = std::exchange(has_unjustified_draw_, false);
   unjustified_minute_count_ = std::max(0, unjustified_minute_count_ + (is_counted ? 1 : -1));
   if (unjustified_minute_count_ > kMaxUnjustifiedMinuteCount) {
     findings.add_violation({ViolationKind::kExcessAllocation, site_.name, row.time_ms},
@@ -152,9 +152,7 @@ void ReleaseChecker::check_release(const ReleaseRow& row, ReleaseConditions cond
     check_excess(controlled, allocation_lps, exempt_lps, findings);
   } else if (conditions.is_allocation_known) {
     // An uncontrolled minute adds no excess, and its whole flow counts against a shortfall.
-    const double shortfall_l = std::max(0.0, allocation_lps_ - row.flow_lps) * kMinuteS;
-    excess_l_ = std::max(0.0, excess_l_ - shortfall_l);
-    true_excess_l_ = std::max(0.0, true_excess_l_ - shortfall_l);
+    excess_l_ = std::max(0.0, excess_l_ - std::max(0.0, allocation_lps_ - row.flow_lps) * kMinuteS);
   }
   is_pumping_down_ = has_pump_ && is_controlled && own_exempt_lps > 0;
   previous_ = row;
@@ -186,17 +184,6 @@ double ReleaseChecker::compute_exempt_flow_lps(const ReleaseRow& row) const {
 void ReleaseChecker::check_excess(const ReleaseRow& row, double allocation_lps, double exempt_lps,
                                   Findings& findings) {
   const double surplus_lps = row.flow_lps - add_metering_tolerance(std::max(allocation_lps, exempt_lps));
-  true_excess_l_ = std::max(0.0, true_excess_l_ + surplus_lps * kMinuteS);
-  // A falsified sensor excuses an excess. A shortfall in such a minute first offsets that excess.
-  if (row.has_sensor_fault) {
-    ++totals_.unchecked_count;
-    excess_l_ = std::min(excess_l_, true_excess_l_);
-    if (row.reason == Reason::kSafety) {
-      exempt_flows_lps_.set_value(row.time_ms,
-                                  row.flow_lps);  // A false flood level has opened the actuators.
-    }
-    return;
-  }
   findings.count_checks();
   if (excess_l_ == 0) {
     initial_gate_opening_ = stroke_s_ > 0 ? previous_.gate_opening_percent / 100.0 : 0;
@@ -211,9 +198,9 @@ void ReleaseChecker::check_excess(const ReleaseRow& row, double allocation_lps, 
     findings.add_violation(
         {ViolationKind::kExcessRelease, site_.name, row.time_ms},
         "{} released {:.1f} L/s under {} against a holding of {:.1f} L/s and an exempt flow "
-        "of {:.1f} L/s, at a depth of {:.2f} m (full at {:.2f} m)",
+        "of {:.1f} L/s, at a depth of {:.2f} m (full at {:.2f} m){}",
         site_.name, row.flow_lps, get_reason_name(row.reason), allocation_lps, exempt_lps, row.depth_m,
-        site_.full_depth_m);
+        site_.full_depth_m, row.has_sensor_fault ? ", with a falsified sensor" : "");
     excess_l_ = 0;
   }
 }

@@ -87,7 +87,6 @@ class ReleaseChecker {
   WindowMaximum uncontrolled_flows_lps_;
   bool is_pumping_down_ = false;     // The pumps have run without a stop since the site was full.
   double excess_l_ = 0;              // Released above the limit and not yet offset by a shortfall.
-  double true_excess_l_ = 0;         // The same, with the minutes in which the sensor was falsified.
   double initial_gate_opening_ = 0;  // When `excess_l_` was last 0.
   double peak_surplus_lps_ = 0;      // Since `excess_l_` was last 0.
   ReleaseTotals totals_;

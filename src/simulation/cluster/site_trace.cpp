@@ -90,6 +90,7 @@ class EvidenceExporter {
       : offers_(run_directory),
         allocations_(run_directory),
         overflow_draws_(run_directory),
+        handovers_(run_directory),
         unsynced_commands_(run_directory),
         missing_(run_directory),
         disk_damage_(run_directory, "sites"),
@@ -130,6 +131,9 @@ class EvidenceExporter {
       case Kind::kOverflowDraw:
         overflow_draws_.append({row.time_ms, row.value, site});
         break;
+      case Kind::kHandover:
+        handovers_.append({row.time_ms, row.value, site});
+        break;
       case Kind::kUnsyncedCommand:
         unsynced_commands_.append({row.time_ms, key, site});
         break;
@@ -158,6 +162,7 @@ class EvidenceExporter {
     visit(offers_);
     visit(allocations_);
     visit(overflow_draws_);
+    visit(handovers_);
     visit(unsynced_commands_);
     visit(missing_);
     visit(disk_damage_);
@@ -167,6 +172,7 @@ class EvidenceExporter {
   EvidenceWriter<OfferRow> offers_;
   EvidenceWriter<AllocationRow> allocations_;
   EvidenceWriter<OverflowDrawRow> overflow_draws_;
+  EvidenceWriter<HandoverRow> handovers_;
   EvidenceWriter<UnsyncedCommandRow> unsynced_commands_;
   EvidenceWriter<MissingLeasesRow> missing_;
   EvidenceWriter<DiskDamageRow> disk_damage_;
@@ -223,6 +229,10 @@ void SiteTraceWriter::append(const AllocationRow& row) {
 
 void SiteTraceWriter::append(const OverflowDrawRow& row) {
   pending_rows_.push_back({row.time_ms, row.flow_mlps, 0, Kind::kOverflowDraw});
+}
+
+void SiteTraceWriter::append(const HandoverRow& row) {
+  pending_rows_.push_back({row.time_ms, row.uninterrupted_s, 0, Kind::kHandover});
 }
 
 void SiteTraceWriter::append(const UnsyncedCommandRow& row) {

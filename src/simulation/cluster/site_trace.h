@@ -54,6 +54,7 @@ struct TraceRow {
     kEpoch,  // Precedes a row whose epoch does not fit in `detail`, and holds it in `value`.
     kBoot,   // Holds the epoch of the next kDiskKey row's boot in `value`.
     kDiskKey,
+    kHandover,
   };
 
   int64_t time_ms = 0;  // kComplete: every earlier row precedes this one. kMissing: the end of the span.
@@ -77,6 +78,7 @@ class SiteTraceWriter {
   void append(const OfferRow& row);
   void append(const AllocationRow& row);
   void append(const OverflowDrawRow& row);
+  void append(const HandoverRow& row);
   void append(const UnsyncedCommandRow& row);
   // P2: the disk itself has reported the record of `key` durable.
   void record_sync(int64_t now_ms, RecordKey key);

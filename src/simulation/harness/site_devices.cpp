@@ -38,6 +38,8 @@ void SiteDevices::start_boot(uint32_t epoch) {
   const Instant origin(Duration(derive_seed(cold_->random.draw_bits(), epoch) >> 32));
   clock_.set(now_ms_, origin, cold_->crystal_drift_ppm + cold_->faults.clock_drift_ppm);
   epoch_ = epoch;
+  cold_->last_boot_ms = now_ms_;
+  cold_->last_decision_ms = kNeverMs;
   ++context_.statistics.boot_count;
 }
 
@@ -50,6 +52,7 @@ void SiteDevices::observe_cycle(const Controller& controller, const CycleResult&
   }
   if (result.has_decided && !(has_fault_events_ && cold_->faults.is_paused)) {
     count_decision(controller, result);
+    trace_handover(result);
   }
   observe_traffic(controller);
 }
@@ -89,6 +92,22 @@ void SiteDevices::count_decision(const Controller& controller, const CycleResult
     if (expects_downstream_state_) {
       statistics.news_ages.add(news_age_ms);
     }
+  }
+}
+
+void SiteDevices::trace_handover(const CycleResult& result) {
+  constexpr int64_t kMinuteMs = 60'000;
+  if (cold_->last_decision_ms < now_ms_ - kMinuteMs || !result.has_all_inputs) {
+    cold_->last_interruption_ms = now_ms_;
+  }
+  cold_->last_decision_ms = now_ms_;
+  if (result.is_handed_over && now_ms_ >= cold_->next_handover_row_ms) {
+    cold_->next_handover_row_ms = now_ms_ + kMinuteMs;
+    HandoverRow row{now_ms_, static_cast<uint32_t>((now_ms_ - cold_->last_interruption_ms) / 1000), site_};
+    if (epoch_ > 1) {
+      row.reboot_age_s = std::min<int64_t>((now_ms_ - cold_->last_boot_ms) / 1000, UINT16_MAX);
+    }
+    context_.output.record(row);
   }
 }
 

@@ -55,6 +55,7 @@ class SiteOutput {
   virtual void record(const OfferRow& row) = 0;
   virtual void record(const AllocationRow& row) = 0;
   virtual void record(const OverflowDrawRow& row) = 0;
+  virtual void record(const HandoverRow& row) = 0;
   virtual void record(const UnsyncedCommandRow& row) = 0;
   virtual void record(const DiskDamageRow& row) = 0;
 
@@ -112,6 +113,11 @@ class SiteDevices {
     ControllerFaults faults;
     bool has_crashed_at_step = false;
     std::vector<Command> paused_commands;
+    // For HandoverRow.
+    int64_t last_boot_ms = 0;
+    int64_t last_decision_ms = 0;
+    int64_t last_interruption_ms = 0;
+    int64_t next_handover_row_ms = 0;
   };
 
   // See node/devices.h.
@@ -179,6 +185,7 @@ class SiteDevices {
 
  private:
   void count_decision(const Controller& controller, const CycleResult& result);
+  void trace_handover(const CycleResult& result);
   void update_timer() { timer_ms_ = std::min(history_.leases.get_next_expiry_ms(), fault_event_ms_); }
   // These are in site_faults.cpp.
   void find_next_fault_event();

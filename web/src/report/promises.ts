@@ -31,6 +31,9 @@ function getVerdict({ verdict, violation_count, checked_count }: PromiseResult):
   if (verdict === "unfinished" || verdict === "incomplete") {
     return "unproven";
   }
+  if (verdict === "partial") {
+    return verdict;
+  }
   return checked_count > 0 ? "held" : "not_checked";
 }
 
@@ -97,6 +100,10 @@ export function createPromiseTile(summary: Summary): HTMLElement {
       "explained at the top",
       COLOURS.red,
     );
+  }
+  const partialIds = listPromises(summary, "partial");
+  if (partialIds.length > 0) {
+    return createTile("promises", "none broken", `${partialIds.join(", ")} checked in part`, COLOURS.amber);
   }
   const uncheckedCount = listPromises(summary, "not_checked").length;
   return uncheckedCount > 0
