@@ -3,8 +3,6 @@
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """
 import json
-import sqlite3
-from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -45,18 +43,6 @@ def test_a_short_gap_that_ends_the_rain_in_a_file_without_repeated_rows_does_not
     assert depth_mm < 8 and "This run holds the value" in run_program("check", "city.toml")
     if depth_mm > 4:
         pytest.fail(f"{depth_mm:.1f} mm fell; the four rows have 3.4")
-
-
-def test_a_healthy_gauge_at_an_off_line_tank_is_not_suspect():
-    run_program("generate", "--family", "offline-tanks", "--sites", 60, "--seed", 830013,
-                "--storm-kinds", "cells", "--out", "city")
-    run_program("run", "city/cells.toml", "--out", "run")
-    with closing(sqlite3.connect("run/historian.sqlite")) as database:
-        sites = database.execute(
-            "SELECT site FROM records WHERE reason = 'suspect_sensor' AND is_raised").fetchall()
-    assert len(sites) <= 1
-    if sites:
-        pytest.fail(f"suspect_sensor at {sites} without a fault")
 
 
 def test_a_wet_well_that_ends_below_its_start_depth_is_no_harm():

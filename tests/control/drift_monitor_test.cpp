@@ -73,6 +73,20 @@ TEST(EmptyPipeP1, AConstantZeroInAnEmptyPipeIsNoDrift) {
   EXPECT_FALSE(monitor.has_drifted());
 }
 
+TEST(EmptyPipeP1, APipeThatDrainsBelowAShutGateIsNoDrift) {
+  const ActuatorConfig gate{.low_outlet_depth_m = 0.08F};
+  DriftMonitor monitor;
+  ActuatorReading reading{.target = 0, .is_driven = true};
+  for (int64_t time_s = 0; time_s < kHourS + 6 * kMinuteS; time_s += 5) {
+    reading.downstream_depth_m = time_s == 0 ? 0.004F : 0;
+    reading.target = time_s < kHourS ? 0 : 1;
+    monitor.check_sample({.sensor_noise_m = 0.01F, .actuators = {&gate, 1}},
+                         {.time_ms = 1000 * time_s, .depth_m = 1, .actuators = {&reading, 1}}, true, true);
+    ASSERT_TRUE(time_s >= kHourS + 4 * kMinuteS || !monitor.has_drifted()) << time_s;
+  }
+  EXPECT_TRUE(monitor.has_drifted()) << "zeros below the open gate";
+}
+
 TEST_F(DriftMonitorP1, AGaugeThatShowedItsNoiseInAnEmptyPipeAndLosesItHasDrifted) {
   config_.reach.dry_depth_m = config_.reach.dry_outlet_depth_m = 0;
   EXPECT_FALSE(feed_depths(kHourS, 0, 0));

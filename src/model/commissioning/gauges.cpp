@@ -44,6 +44,25 @@ bool drains_in_dry_weather(const City& city, const DrainageTree& tree, const Tri
                              [&](const auto& each) { return get_flow_m3s(each) > dry_limit_m3s; });
 }
 
+// The first site downstream of `node`, or kNoSite.
+SiteIndex find_next_site(const City& city, const DrainageTree& tree, uint32_t node) {
+  while (tree.get_outlet_link(node) != kNoIndex) {
+    node = tree.get_next_node(node);
+    if (city.site_by_node[node] != kNoSite) {
+      return city.site_by_node[node];
+    }
+  }
+  return kNoSite;
+}
+
+// Backwater at `node` comes from the next site downstream, which `site` can ask only if it is its parent.
+bool is_backwater_observed(const City& city, const DrainageTree& tree, const Site& site, uint32_t node) {
+  const SiteIndex source = node != site.node && city.site_by_node[node] != kNoSite
+                               ? city.site_by_node[node]
+                               : find_next_site(city, tree, node);
+  return source == find_next_site(city, tree, site.node);
+}
+
 }  // namespace
 
 std::optional<float> find_low_depth_m(const City& city, const TrialRun& trial, uint32_t node) {
@@ -70,7 +89,8 @@ void describe_outlet_gauge(const City& city, const DrainageTree& tree, const Tri
   const float noise_m = kReadingNoiseFactor * city.scenario.sensors.noise_m;
   reach.dry_outlet_depth_m = trial.dry_depths_m[node] + noise_m;
   reach.max_outlet_depth_m = std::min<double>(city.depth_limits_m[node], kUnreachableDepthM);
-  reach.can_detect_drift = drains_in_dry_weather(city, tree, trial, node);
+  reach.can_detect_drift =
+      drains_in_dry_weather(city, tree, trial, node) && is_backwater_observed(city, tree, site, node);
 }
 
 }  // namespace stormmesh

@@ -183,7 +183,8 @@ bool ReleaseMeter::has_unfit_actuator(SiteIndex site, const Actuators& actuators
     const double running_s = actuators.get_running_time_ms(actuator) / 1000.0 * stroke_s /
                              std::max(limits_[actuator].gate_stroke_s, 0.001);
     return drive.is_stuck || actuators.get_reversal_count(actuator) >= kWornReversalCount ||
-           running_s > kWornRunningTimeS || running_s + stroke_s * (1 - drive.position) > kExhaustedRunningTimeS;
+           running_s > kWornRunningTimeS ||
+           running_s + stroke_s * (1 - drive.position) > kExhaustedRunningTimeS;
   });
 }
 

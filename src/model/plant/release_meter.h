@@ -54,7 +54,7 @@ class ReleaseMeter {
   std::vector<uint32_t> depth_indices_;   // By actuator: that of its site.
   std::vector<Gauge> downstream_gauges_;  // By actuator.
   std::vector<bool> is_diversion_;        // By actuator: it does not lead to treatment.
-  std::vector<AssetLimits> limits_;  // By actuator.
+  std::vector<AssetLimits> limits_;       // By actuator.
   // By actuator, for the current minute.
   std::vector<int64_t> start_volumes_ml_;
   std::vector<Reason> highest_reasons_;

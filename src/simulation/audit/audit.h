@@ -49,7 +49,8 @@ struct PromiseReport {
   std::vector<std::string> missing_evidence;  // Unless it is empty, the promise is not known to have held.
   std::vector<std::string> notes;      // What a fault kept from being checked or does not apply, and totals.
   std::vector<ViolationGroup> groups;  // Every violation, by kind and then by site.
-  bool is_partial = false;  // A machine has declared the evidence of some spans lost, and `notes` counts them.
+  bool is_partial =
+      false;  // A machine has declared the evidence of some spans lost, and `notes` counts them.
 };
 
 struct AuditReport {

@@ -316,8 +316,9 @@ GrantFindings check_range(const GrantEvidence& evidence, SiteRange range) {
   EvidenceRows<HandoverRow>::Cursor handovers(evidence.handovers);
   Window window;
   for (int64_t end_ms = INT64_MIN; end_ms != INT64_MAX;) {
-    end_ms = std::min({offers.get_window_end_ms(), allocations.get_window_end_ms(),
-                       releases.get_window_end_ms(), depths.get_window_end_ms(), draws.get_window_end_ms(), handovers.get_window_end_ms()});
+    end_ms =
+        std::min({offers.get_window_end_ms(), allocations.get_window_end_ms(), releases.get_window_end_ms(),
+                  depths.get_window_end_ms(), draws.get_window_end_ms(), handovers.get_window_end_ms()});
     window.offers.group_rows(offers.take_rows(end_ms), sites.size(), range);
     window.allocations.group_rows(allocations.take_rows(end_ms), sites.size(),
                                   [&](SiteIndex site) { return needs_allocations[site] != 0; });

@@ -12,7 +12,8 @@ namespace stormmesh::audit {
 // Checks one site. A ReleaseRow comes before the handovers of its minute.
 class HandoverChecker {
  public:
-  // A controller has only an upper estimate of the wear after a reboot, and of gates that an order has parted.
+  // A controller has only an upper estimate of the wear after a reboot, and of gates that an order has
+  // parted.
   void add_release(const AuditedSite& site, const ReleaseRow& row) {
     if (row.has_unfit_actuator || (row.reason == Reason::kOverride && site.actuators.size() > 1)) {
       justified_until_ms_ = row.time_ms + kWearWindowMs;
@@ -21,7 +22,8 @@ class HandoverChecker {
 
   void check_handover(const AuditedSite& site, const HandoverRow& row, Findings& findings) const {
     findings.count_checks();
-    if (row.uninterrupted_s > kMaxTakeoverDelayS && row.time_ms > justified_until_ms_ && int64_t{1000} * row.reboot_age_s > kWearWindowMs) {
+    if (row.uninterrupted_s > kMaxTakeoverDelayS && row.time_ms > justified_until_ms_ &&
+        int64_t{1000} * row.reboot_age_s > kWearWindowMs) {
       findings.add_violation(
           {ViolationKind::kExcessRelease, site.name, row.time_ms},
           "{} left its actuators to the hardware after {} s with all inputs, and with none worn or stuck",

@@ -34,6 +34,7 @@ class ClippingDetector {
   }
 
   void record_clipping() { zero_count_ = SensorMonitor::kMaxZeroRepeatCount; }
+  void restart_count() { zero_count_ = 0; }
   bool is_at_zero() const { return zero_count_ > 0; }
 
  private:
@@ -76,7 +77,7 @@ class DriftMonitor {
     const float outlet_m = sample.actuators.empty() ? sample.depth_m : sample.actuators[0].downstream_depth_m;
     const float noise_m = kNoiseFactor * config.sensor_noise_m;
     if (config.sensor_noise_m >= SensorMonitor::kMinDetectableNoiseM) {
-      detect_clipping(config, sample.depth_m, outlet_m, noise_m);
+      detect_clipping(config, sample, outlet_m, noise_m);
     }
     if (sample.time_ms < next_check_ms_) {
       return std::nullopt;
@@ -144,15 +145,29 @@ class DriftMonitor {
     return false;
   }
 
-  void detect_clipping(const SiteConfig& config, float inlet_m, float outlet_m, float noise_m) {
+  // Whether a command or a lockout keeps the first actuator's flow under that of dry weather.
+  static bool is_outlet_throttled(const SiteConfig& config, const Sample& sample) {
+    if (config.actuators.empty() || sample.actuators.empty()) {
+      return false;
+    }
+    const ActuatorReading& reading = sample.actuators[0];
+    return (reading.is_driven || reading.is_locked_out) && reading.target < 1 &&
+           config.actuators[0].rating.compute_flow_m3s(reading.target, sample.depth_m, 0) <=
+               config.reach.dry_flow_m3s;
+  }
+
+  void detect_clipping(const SiteConfig& config, const Sample& sample, float outlet_m, float noise_m) {
     const ReachConfig& reach = config.reach;
     const std::optional<float> low_outlet_m =
         config.actuators.empty() ? reach.low_depth_m : config.actuators[0].low_outlet_depth_m;
-    const bool is_inlet_clipped =
-        inlet_.check_reading(inlet_m, noise_m, reach.low_depth_m.value_or(reach.dry_depth_m) <= noise_m);
-    if (outlet_.check_reading(outlet_m, noise_m,
-                              low_outlet_m.value_or(reach.dry_outlet_depth_m) <= noise_m) ||
-        is_inlet_clipped) {
+    const bool may_outlet_be_empty = low_outlet_m.value_or(reach.dry_outlet_depth_m) <= noise_m;
+    // The pipe then falls under its commissioned lowest depth, so a zero shows no drift.
+    if (outlet_m == 0 && !may_outlet_be_empty && is_outlet_throttled(config, sample)) {
+      outlet_.restart_count();
+    }
+    const bool is_inlet_clipped = inlet_.check_reading(
+        sample.depth_m, noise_m, reach.low_depth_m.value_or(reach.dry_depth_m) <= noise_m);
+    if (outlet_.check_reading(outlet_m, noise_m, may_outlet_be_empty) || is_inlet_clipped) {
       reads_low_ = true;
       normal_count_ = unclipped_count_ = symptom_free_count_ = 0;
     }
