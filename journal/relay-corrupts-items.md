@@ -9,8 +9,10 @@
 **Fix.** A second authentic request for the same records, after their resend was reported committed, proves that the route loses them. The
 site then avoids its next hop for 6 hours. If that leaves it no route, it takes the old one again: the other routes may lead back to itself.
 
-**Open.** A relay that drops the receipts too gives its branch no evidence: `KnownLogLimits.NoLogPassesARelayThatCorruptsItemsAndReceipts`.
+A relay that drops the receipts too gave its branch no evidence. The historian now sends such a request through every gateway and site. If the
+relay drops the statuses as well, the historian knows of no loss, so the site leaves a route that reports commits and brings no receipt. That
+starts only once 512 records wait, which takes days at a quiet site.
 
-**Tests.** `CorruptingRelay.P2TheSitesBehindItTakeAnotherRouteIfTheyHaveOne`.
+**Tests.** `CorruptingRelay.P2TheSitesBehindItTakeAnotherRouteIfTheyHaveOne` and `P2ALogPassesItAlthoughItDropsTheReceipts`.
 
 **Cost.** A site further up may avoid a healthy next hop, and take a longer route for that time.

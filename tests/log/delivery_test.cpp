@@ -3,6 +3,7 @@
 
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/uplink/upload_link.h"
+#include "core/protocol/status_frame.h"
 #include "log/test_network.h"
 #include "log/test_records.h"
 
@@ -102,6 +103,36 @@ TEST(CorruptingRelay, P2TheSitesBehindItTakeAnotherRouteIfTheyHaveOne) {
     network.alter_packet = nullptr;
     ASSERT_TRUE(network.drain_logs(3600));
     EXPECT_EQ(expect_consistent_logs(network), 0);
+  }
+}
+
+TEST(CorruptingRelay, P2ALogPassesItAlthoughItDropsTheReceipts) {
+  // Without statuses the historian knows of no loss, and the site acts once its ring needs a receipt.
+  for (const bool drops_statuses : {false, true}) {
+    SCOPED_TRACE(drops_statuses);
+    NetworkPlan plan = make_chain_plan(6);
+    plan.gateways = {0, 5};
+    TestNetwork network(plan);
+    network.sites[2].command_probability = drops_statuses ? 0.5 : 0.02;
+    network.run_for(900);
+    network.alter_packet = [&](SiteIndex sender, std::vector<uint8_t>& packet) {
+      if (sender != 1) {
+        return;
+      }
+      LinkFrameReader frame(packet);
+      while (const std::optional<LinkItem> item = frame.read_item()) {
+        std::fill_n(&packet[item->bytes.data() - packet.data()], item->bytes.size(), 0xFF);
+      }
+      if (drops_statuses && packet[0] == kReportFrameTag) {
+        packet.resize(sizeof(ReportHeader));
+      } else if (decode_downlink(packet)) {
+        packet.resize(1);
+      }
+    };
+    network.run_for(600);
+    const RecordKey key = network.sites[2].log->get_last_key();
+    network.run_for(drops_statuses ? 14'400 : 7200);
+    EXPECT_GE(network.historian->get_last_key(2), key);
   }
 }
 

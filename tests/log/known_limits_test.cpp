@@ -87,25 +87,5 @@ TEST_F(KnownLogLimits, AllFourCopiesOfAnAcknowledgedRecordCanBeDestroyedAtOnce) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
 }
 
-TEST_F(KnownLogLimits, NoLogPassesARelayThatCorruptsItemsAndReceipts) {
-  network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& packet) {
-    if (sender != 1) {
-      return;
-    }
-    LinkFrameReader frame(packet);
-    while (const std::optional<LinkItem> item = frame.read_item()) {
-      std::fill_n(&packet[item->bytes.data() - packet.data()], item->bytes.size(), 0xFF);
-    }
-    if ((packet[0] & kFrameTagMask) == kDownlinkFrameTag) {
-      packet.resize(1);
-    }
-  };
-  const RecordKey key = log_commands(600);
-  network.run_for(3600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
-  network.alter_packet = nullptr;
-  EXPECT_TRUE(has_record(key));
-}
-
 }  // namespace
 }  // namespace stormmesh::test

@@ -13,6 +13,10 @@ constexpr int64_t kStallTimeoutMs = 600'000;
 constexpr int64_t kRetryPeriodMs = 120'000;
 // After these the site may be down. Its next progress starts the request again.
 constexpr uint8_t kMaxAttemptCount = 10;
+// Above the interval within which a site ignores a repeated request.
+constexpr int64_t kSiteBroadcastPeriodMs = kStallTimeoutMs + kRetryPeriodMs / 2;
+// Each broadcast costs every site of the city four frames.
+constexpr int64_t kMinBroadcastSpacingMs = 60'000;
 
 }  // namespace
 
@@ -27,6 +31,12 @@ void ReceiptScheduler::update_site(int64_t now_ms, SiteIndex site, RecordKey las
     return;
   }
   Request& request = entry->second;
+  if (request.last_key != last_key) {
+    request.broadcast_ms = INT64_MAX;
+  }
+  if (progress && progress->acknowledged_key > last_key && request.broadcast_ms == INT64_MAX) {
+    request.broadcast_ms = now_ms + kSiteBroadcastPeriodMs;
+  }
   if (request.last_key != last_key || request.resend_ms == INT64_MAX) {
     request.last_key = last_key;
     // A gateway may have sent them to an earlier boot. It must be asked before CatchUp stops waiting for it.
@@ -65,11 +75,21 @@ bool ReceiptScheduler::has_work(int64_t now_ms) const {
 void ReceiptScheduler::send_receipts(int64_t now_ms, const StatusTable& statuses, const HistorianKeys& keys,
                                      GatewayLinks& links) {
   std::map<SiteIndex, Receipts> floods;
+  // A relay on the site's route may discard its items and its receipts. The longest wait goes first.
+  const auto oldest =
+      std::ranges::min_element(requests_, {}, [](const auto& entry) { return entry.second.broadcast_ms; });
+  SiteIndex broadcast_site = kNoSite;
+  if (oldest != requests_.end() && now_ms >= std::max(oldest->second.broadcast_ms, next_broadcast_ms_)) {
+    broadcast_site = oldest->first;
+    oldest->second.resend_ms = now_ms;
+    oldest->second.broadcast_ms = now_ms + kSiteBroadcastPeriodMs;
+    next_broadcast_ms_ = now_ms + kMinBroadcastSpacingMs;
+  }
   for (auto& [site, request] : requests_) {
     if (!request.is_due(now_ms)) {
       continue;
     }
-    const Route route = statuses.trace_route(site);
+    const Route route = site == broadcast_site ? Route{} : statuses.trace_route(site);
     Receipts& flood = floods[route.gateway];
     const auto receipt = std::ranges::find(flood.entries, kNoSite, &Receipt::site);
     if (receipt == flood.entries.end()) {

@@ -30,6 +30,8 @@ class ReceiptScheduler {
     RecordKey last_key;
     RecordKey expected_key;  // Records are asked for until the stored log reaches this.
     int64_t resend_ms = INT64_MAX;
+    // From then on a request for records that the site believes committed takes every route.
+    int64_t broadcast_ms = INT64_MAX;
     bool needs_receipt = false;
     uint8_t attempt_count = 0;
 
@@ -37,6 +39,7 @@ class ReceiptScheduler {
   };
 
   std::map<SiteIndex, Request> requests_;
+  int64_t next_broadcast_ms_ = 0;
 };
 
 }  // namespace stormmesh

@@ -1,5 +1,7 @@
 #include "core/controller/uplink/log_exporter.h"
 
+#include <utility>
+
 namespace stormmesh {
 namespace {
 
@@ -7,6 +9,8 @@ namespace {
 constexpr unsigned kMaxBatchesPerCycle = 32;
 // The historian repeats a request until records arrive, which may take this long.
 constexpr int64_t kMinResendIntervalMs = 600'000;
+// A site asks for a receipt every 80 s, and a commit shows that the historian runs.
+constexpr uint8_t kMaxUnansweredMinuteCount = 45;
 
 bool is_next_record_unreadable(const EventLog& log, RecordKey key) {
   LogCursor cursor = log.find_cursor_after(key);
@@ -69,22 +73,29 @@ bool LogExporter::append_item(Spool& spool, ItemBuffer& buffer, size_t size) {
   return is_appended;
 }
 
-void LogExporter::handle_commit(uint32_t committed_end) {
+bool LogExporter::handle_commit(int64_t now_ms, uint32_t committed_end) {
   if (!has_markers_) {
-    return;
+    return false;
   }
   if (const std::optional<Progress> progress = markers_.take_committed(committed_end)) {
     acknowledged_key_ = progress->cursor.previous_key;
     committed_item_count_ = progress->item_count;
     log_.acknowledge(progress->cursor);
     has_markers_ = !markers_.is_empty();
+    if (const auto minute = static_cast<uint8_t>(now_ms / 60'000);
+        log_.needs_receipt() && std::exchange(last_commit_minute_, minute) != minute) {
+      unanswered_minute_count_ = (unanswered_minute_count_ + 1) % kMaxUnansweredMinuteCount;
+      return unanswered_minute_count_ == 0;
+    }
   }
+  return false;
 }
 
 bool LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool) {
   if (receipt.site != site_ || !authenticator_.verify_receipt_tag(encode_receipt(receipt), receipt.tag)) {
     return false;
   }
+  unanswered_minute_count_ = 0;
   log_.release_records(receipt.last_key);
   // A resend skips what the historian has by now.
   if (const RecordKey key = std::min(receipt.last_key, log_.get_acknowledged_cursor().previous_key);

@@ -24,7 +24,8 @@ class LogExporter {
   uint32_t get_unexported_count() const { return log_.count_records_after(cursor_); }
   bool has_records() const { return get_unexported_count() > 0; }
   void export_records(Spool& spool, bool is_urgent);
-  void handle_commit(uint32_t committed_end);
+  // Returns whether the route has long reported commits while no receipt has answered needs_receipt().
+  bool handle_commit(int64_t now_ms, uint32_t committed_end);
   // Ignores a receipt that is for another site or not authentic. A resend request exports again every later
   // record that the ring still holds. Returns whether an earlier resend of them was reported committed.
   bool handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool);
@@ -62,7 +63,9 @@ class LogExporter {
   uint32_t item_count_ = 0;       // Since the boot.
   uint32_t committed_item_count_ = 0;
   SiteIndex site_;
-  bool has_markers_ = false;  // Spares a relayed commit the cache miss.
+  uint8_t unanswered_minute_count_ = 0;  // The minutes with a commit since a receipt became due.
+  uint8_t last_commit_minute_ = 0;       // Modulo 256.
+  bool has_markers_ = false;             // Spares a relayed commit the cache miss.
   bool has_unreadable_record_ = false;
 };
 
