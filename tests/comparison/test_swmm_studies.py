@@ -160,6 +160,16 @@ def test_rain_across_the_end_of_a_month_gets_both_factors():
     assert inflow_ml == pytest.approx(1500e6, rel=0.04)
 
 
+def test_a_gauge_that_only_a_rule_uses_gets_the_rain_of_the_scenario():
+    scenario = write_scenario(model=TANK_MODEL + "[RAINGAGES]\nRG2 INTENSITY 0:05 1 TIMESERIES TS\n"
+                              "[CONTROLS]\nRULE R\nIF GAGE RG2 INTENSITY > 1\nTHEN ORIFICE G1 SETTING = 0\n"
+                              "ELSE ORIFICE G1 SETTING = 1\n")
+    Path("city.csv").write_text("minute,RG1,RG2\n0,10,10\n60,0,0\n")
+    native, swmm = (run_scenario(scenario, "--policy", "passive", "--plant", plant)["river_spill_ml"]
+                    for plant in ("native", "swmm"))
+    assert swmm == pytest.approx(native, rel=0.02)
+
+
 KINEMATIC_MODEL = (TANK_MODEL.replace("DYNWAVE", "KINWAVE") + "[JUNCTIONS]\nJ1 13 3\nJ2 13 3\n[CONDUITS]\n"
                    "C1 J1 T1 200 0.013 0 2.5\nC2 J2 WWTP2 200 0.013 0 0\n[OUTFALLS]\nWWTP2 12 FREE\n"
                    "[XSECTIONS]\nC1 CIRCULAR 1 0 0 0\nC2 CIRCULAR 1 0 0 0\n")

@@ -24,6 +24,17 @@ def test_a_file_that_the_installed_historian_does_not_use_is_not_backed_up_or_re
         wait_until(lambda: "to another file" in run_program(command, pilot.deployment, *arguments).stderr)
 
 
+def test_the_old_store_of_an_unconfirmed_move_is_not_backed_up_or_reported(running_pilot):
+    pilot = running_pilot
+    pending_path = pilot.deployment / "historian.toml.pending"
+    shutil.copy(pilot.deployment / "historian.toml", pending_path)
+    pilot.run_command("backup", pilot.path / "backup.sqlite")
+    replace_text(pending_path, "historian.sqlite", "new.sqlite")
+    for command, *arguments in [("backup", pilot.path / "backup.sqlite"), ("report",)]:
+        result = run_program(command, pilot.deployment, *arguments)
+        assert result.returncode == 2 and "may have moved" in result.stderr
+
+
 def test_a_stop_that_leaves_commits_in_the_log_says_so(running_pilot):
     pilot = running_pilot
     with contextlib.closing(sqlite3.connect(pilot.deployment / "historian.sqlite")) as database:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "operations/deployment/management_client.h"
+#include "operations/deployment/rollout.h"
 #include "platform/support/input_error.h"
 #include "services/historian/store_identity.h"
 
@@ -48,6 +49,12 @@ bool is_historian_on_other_store(const HistorianConfig& config, Database& store)
 }  // namespace
 
 StoreLocation load_checked_store_location(const Deployment& deployment) {
+  if (const std::filesystem::path path = get_pending_path(deployment.get_historian_path());
+      exists(path) && load_config<HistorianConfig>(path).store != deployment.load_historian().store) {
+    throw InputError(fmt::format(
+        "{}: the historian may have moved to another store; repeat `stormmesh apply` to finish the change",
+        path.string()));
+  }
   StoreLocation location = deployment.load_store_location();
   Database store = open_input_store(location, StoreAccess::kReadOnly);
   check_deployment_id(store, deployment.get_record().deployment_id);

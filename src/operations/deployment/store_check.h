@@ -6,7 +6,8 @@
 namespace stormmesh {
 
 // As Deployment::load_store_location. Throws InputError if the store cannot be opened or is another
-// deployment's, or if it is an SQLite file to which the running historian does not commit.
+// deployment's, if a move is unfinished, or if it is an SQLite file to which the running historian does not
+// commit.
 StoreLocation load_checked_store_location(const Deployment& deployment);
 
 }  // namespace stormmesh

@@ -185,6 +185,14 @@ class InputRewriter {
                 snow_catch_factor, "TIMESERIES", series_name};
       append_rain_series(series_name, model_.gauges[gauge].intensities, interval_s);
     });
+    // SWMM reads a gauge only for a subcatchment or a unit hydrograph, although a rule may use it too.
+    const std::vector<std::string> users = list_gauge_users(model_);
+    for (size_t gauge = 0; gauge < users.size(); ++gauge) {
+      if (users[gauge].empty() && !model_.gauges[gauge].intensities.empty()) {
+        editor_.append_line("[HYDROGRAPHS]");
+        editor_.append_row({fmt::format("stormmesh_gauge_{}", gauge), model_.gauges[gauge].name});
+      }
+    }
   }
 
   void replace_inflows(const std::filesystem::path& work_directory) {
