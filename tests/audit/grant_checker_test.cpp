@@ -168,22 +168,26 @@ TEST_F(OverflowShareTest, ADrawCountsOnlyFromItsRunoffThresholdAndForTwentyMinut
   EXPECT_FALSE(is_backed(3, 200));
 }
 
-TEST_F(OverflowShareTest, ADrawUnderTheSteadyThresholdNeedsARecentRise) {
+TEST_F(OverflowShareTest, DrawsAtASteadyRunoffUnderTheForecastThresholdAreAViolationAfterThirtyMinutes) {
   manifest.duration_ms = 7'200'000;
-  manifest.sites[kGate].steady_draw_threshold_lps = 100;
-  draws = {{1'200'000, 600'000, kGate}, {2'400'000, 600'000, kGate}};
-  EXPECT_TRUE(is_backed(21, 200));
-  EXPECT_FALSE(is_backed(41, 200));
-  runoff[0].flow_lps = 100;
-  EXPECT_TRUE(is_backed(41, 200));
+  manifest.sites[kGate].forecast_threshold_lps = 250;
+  runoff[0].flow_lps = 125;
+  for (int64_t minute = 1; minute <= 70; ++minute) {
+    ASSERT_TRUE(minute > 60 || check().examples.empty()) << "the rise and its tail last 30 minutes";
+    draws.push_back({minute * 60'000, 600'000, kGate});
+    add_release(minute, kGate, 0);
+  }
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("gate drew on its overflow share")));
+  runoff[0].flow_lps = 150;
+  EXPECT_THAT(check().examples, IsEmpty());
 }
 
 using ReleaseAuditKnownBugs = OverflowShareTest;
 
-TEST_F(ReleaseAuditKnownBugs, ADrawAtASteadyQuarterOfTheFloodFlowIsRejected) {
+TEST_F(ReleaseAuditKnownBugs, ABriefDrawAtASteadyQuarterOfTheFloodFlowIsRejected) {
   manifest.duration_ms = 7'200'000;
   manifest.sites[kGate].flood_flow_lps = 500;
-  manifest.sites[kGate].steady_draw_threshold_lps = 100;
+  manifest.sites[kGate].forecast_threshold_lps = 250;
   runoff[0].flow_lps = 125;
   draws = {{3'600'000, 600'000, kGate}};
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_backed(61, 200)), "is_backed");

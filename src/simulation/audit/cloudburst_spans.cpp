@@ -16,8 +16,10 @@ constexpr int64_t kRoutingTimeMs = 480'000;
 constexpr int64_t kReserveTimeMs = 720'000;
 // The time constant of Runoff::lagged_lps.
 constexpr double kRiseTimeMs = 240'000;
-// A draw may anticipate a rise by this time.
-constexpr double kLeadTimeMs = 1'200'000;
+// A controller's forecast extrapolates a rise over this time.
+constexpr double kLeadTimeMs = 4'000'000;
+// It takes a steady runoff as this multiple.
+constexpr double kGustFactor = 1.7;
 
 // Into a site's subtree.
 struct Runoff {
@@ -26,6 +28,10 @@ struct Runoff {
 };
 
 using RunoffPredicate = std::function<bool(const AuditedSite&, const Runoff&)>;
+
+bool reaches_draw_threshold(const AuditedSite& site, const Runoff& runoff) {
+  return site.draw_threshold_lps > 0 && runoff.flow_lps >= site.draw_threshold_lps;
+}
 
 class SpanFinder {
  public:
@@ -116,10 +122,14 @@ std::vector<std::vector<TimeSpan>> find_cloudburst_spans(const AuditInput& input
 }
 
 std::vector<std::vector<TimeSpan>> find_draw_spans(const AuditInput& input) {
+  return find_runoff_spans(input, reaches_draw_threshold, kRoutingTimeMs + kReserveTimeMs);
+}
+
+std::vector<std::vector<TimeSpan>> find_forecast_spans(const AuditInput& input) {
   const auto justifies_draw = [](const AuditedSite& site, const Runoff& runoff) {
     const double rise_lps = std::max(0.0, runoff.flow_lps - runoff.lagged_lps) * kLeadTimeMs / kRiseTimeMs;
-    return site.draw_threshold_lps > 0 && runoff.flow_lps >= site.draw_threshold_lps &&
-           runoff.flow_lps + rise_lps >= site.steady_draw_threshold_lps;
+    return reaches_draw_threshold(site, runoff) &&
+           std::max(runoff.flow_lps + rise_lps, kGustFactor * runoff.flow_lps) >= site.forecast_threshold_lps;
   };
   return find_runoff_spans(input, justifies_draw, kRoutingTimeMs + kReserveTimeMs);
 }

@@ -15,5 +15,8 @@ namespace stormmesh::audit {
 std::vector<std::vector<TimeSpan>> find_cloudburst_spans(const AuditInput& input);
 // Ahead of one, it lets the site draw on its overflow share.
 std::vector<std::vector<TimeSpan>> find_draw_spans(const AuditInput& input);
+// The parts of those spans in which the true runoff also forecasts a cloudburst. Another draw is a false
+// alarm.
+std::vector<std::vector<TimeSpan>> find_forecast_spans(const AuditInput& input);
 
 }  // namespace stormmesh::audit

@@ -31,6 +31,7 @@ struct GrantEvidence {
         operator_spans(std::move(site_operator_spans)),
         cloudburst_spans(find_cloudburst_spans(input)),
         draw_spans(find_draw_spans(input)),
+        forecast_spans(find_forecast_spans(input)),
         branches(manifest.sites.size()) {
     missing_leases.group_rows(read_evidence<MissingLeasesRow>(input.directories), manifest.sites.size(),
                               SiteRange{0, manifest.sites.size()});
@@ -60,6 +61,7 @@ struct GrantEvidence {
   std::vector<std::vector<TimeSpan>> operator_spans;
   std::vector<std::vector<TimeSpan>> cloudburst_spans;
   std::vector<std::vector<TimeSpan>> draw_spans;
+  std::vector<std::vector<TimeSpan>> forecast_spans;
   std::vector<std::vector<SiteIndex>> branches;
   std::vector<int64_t> offer_lookbacks_ms = compute_offer_lookbacks_ms(manifest.sites);
   std::vector<double> upstream_bursts_l = compute_upstream_bursts_l(manifest.sites);
@@ -128,6 +130,7 @@ class SiteChecker {
         operator_spans_(evidence.operator_spans[index]),
         cloudburst_spans_(evidence.cloudburst_spans[index]),
         draw_spans_(evidence.draw_spans[index]),
+        forecast_spans_(evidence.forecast_spans[index]),
         offer_checker_(evidence.manifest, site_, evidence.offer_lookbacks_ms[index]),
         release_checker_(evidence.manifest, site_, evidence.upstream_bursts_l[index]) {}
 
@@ -239,7 +242,8 @@ class SiteChecker {
     };
     std::span<const OverflowDrawRow> draws = window.draws.get_rows(index_);
     const auto add_draw = [&](const OverflowDrawRow& row) {
-      release_checker_.add_draw(row, overlaps_minute(draw_spans_, row.time_ms));
+      release_checker_.add_draw(row, {.has_runoff = overlaps_minute(draw_spans_, row.time_ms),
+                                      .has_forecast = overlaps_minute(forecast_spans_, row.time_ms)});
     };
     for (ReleaseRow row : window.releases.get_rows(index_)) {
       consume_rows(allocations, row.time_ms, set_allocation);
@@ -287,6 +291,7 @@ class SiteChecker {
   std::span<const TimeSpan> operator_spans_;
   std::span<const TimeSpan> cloudburst_spans_;
   std::span<const TimeSpan> draw_spans_;
+  std::span<const TimeSpan> forecast_spans_;
   OfferChecker offer_checker_;
   ReleaseChecker release_checker_;
   HandoverChecker handover_checker_;

@@ -45,8 +45,8 @@ struct AuditedSite {
   double overflow_share_lps = 0;  // As commissioned, for any site.
   // The least runoff into its subtree at which it may draw on that share; 0 if it never may.
   double draw_threshold_lps = 0;
-  // Under this runoff, a draw also needs a rise. It is 0 in the evidence of earlier versions.
-  double steady_draw_threshold_lps = 0;
+  // Under this forecast of the runoff, a draw is a false alarm. It is 0 in the evidence of earlier versions.
+  double forecast_threshold_lps = 0;
   std::vector<float> pool_volumes_l;
   ClockSteps clock_steps;  // Of any site.
 

@@ -97,9 +97,9 @@ void ReleaseChecker::set_allocation(const AllocationRow& row) {
   allocations_lps_.set_value(row.time_ms, allocation_lps_);
 }
 
-void ReleaseChecker::add_draw(const OverflowDrawRow& row, bool is_justified) {
-  if (!is_justified) {
-    has_unjustified_draw_ = true;
+void ReleaseChecker::add_draw(const OverflowDrawRow& row, DrawConditions conditions) {
+  has_unjustified_draw_ |= !conditions.has_forecast;
+  if (!conditions.has_runoff) {
     return;
   }
   draws_lps_.set_value(row.time_ms, std::min(row.flow_mlps / 1000.0, site_.overflow_share_lps));
@@ -110,9 +110,10 @@ void ReleaseChecker::check_unjustified_draws(const ReleaseRow& row, Findings& fi
   const bool is_counted = std::exchange(has_unjustified_draw_, false);
   unjustified_minute_count_ = std::max(0, unjustified_minute_count_ + (is_counted ? 1 : -1));
   if (unjustified_minute_count_ > kMaxUnjustifiedMinuteCount) {
-    findings.add_violation({ViolationKind::kExcessAllocation, site_.name, row.time_ms},
-                           "{} drew on its overflow share for {} minutes at a runoff under {:.1f} L/s",
-                           site_.name, unjustified_minute_count_, site_.draw_threshold_lps);
+    findings.add_violation(
+        {ViolationKind::kExcessAllocation, site_.name, row.time_ms},
+        "{} drew on its overflow share for {} minutes at a runoff that forecast no cloudburst", site_.name,
+        unjustified_minute_count_);
     unjustified_minute_count_ = 0;
   }
 }

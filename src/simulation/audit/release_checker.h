@@ -44,6 +44,12 @@ struct ReleaseConditions {
   bool is_cloudburst = false;
 };
 
+// Whether a draw is within a span of find_draw_spans and of find_forecast_spans.
+struct DrawConditions {
+  bool has_runoff = false;
+  bool has_forecast = false;
+};
+
 // Checks one site. Calls come in order of time.
 class ReleaseChecker {
  public:
@@ -55,9 +61,9 @@ class ReleaseChecker {
   const ReleaseTotals& get_totals() const { return totals_; }
 
   void set_allocation(const AllocationRow& row);
-  // A draw that the true runoff justifies backs a release, up to the site's overflow share. Others back
-  // nothing, and are a violation once they have outlasted a false alarm.
-  void add_draw(const OverflowDrawRow& row, bool is_justified);
+  // A draw with runoff backs a release, up to the site's overflow share. Those without a forecast are a
+  // violation once they have outlasted three false alarms.
+  void add_draw(const OverflowDrawRow& row, DrawConditions conditions);
   void check_release(const ReleaseRow& row, ReleaseConditions conditions, Findings& findings);
 
  private:

@@ -132,7 +132,7 @@ class EvidenceExporter {
         overflow_draws_.append({row.time_ms, row.value, site});
         break;
       case Kind::kHandover:
-        handovers_.append({row.time_ms, row.value, site});
+        handovers_.append({row.time_ms, row.value, site, row.detail});
         break;
       case Kind::kUnsyncedCommand:
         unsynced_commands_.append({row.time_ms, key, site});
@@ -232,7 +232,7 @@ void SiteTraceWriter::append(const OverflowDrawRow& row) {
 }
 
 void SiteTraceWriter::append(const HandoverRow& row) {
-  pending_rows_.push_back({row.time_ms, row.uninterrupted_s, 0, Kind::kHandover});
+  pending_rows_.push_back({row.time_ms, row.uninterrupted_s, row.reboot_age_s, Kind::kHandover});
 }
 
 void SiteTraceWriter::append(const UnsyncedCommandRow& row) {
