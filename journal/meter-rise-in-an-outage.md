@@ -4,8 +4,8 @@
 
 | seed | how it showed | cause | fix |
 | --- | --- | --- | --- |
-| 192000066, 192000293 | 55,931 m3 that never spilled | A meter showed 0 and returned to a saved count. The end of an earlier high value had been added to the fall, so the return seemed too small. | The rule for a saved count applies to each old reading. |
-| 184000137 | 376 m3 | One wrong value replaced another behind missing samples. | An unobserved rise straight after an implausible one is unknown. Doing so for any later first rise lost true water in seeds 1, 34 and 64000096. |
+| 192000066, 192000293, 192001994 | 55,931 m3 that never spilled | A meter showed 0 and returned to a saved count. The end of an earlier high value had been added to the fall, so the return seemed too small. | The rule for a saved count applies to each old reading. |
+| 184000137 | 376 m3 | One wrong value replaced another behind missing samples. | An unobserved rise straight after an implausible one is unknown. Doing so for any later first rise lost true water in seeds 1, 34 and 64000096, and doing so after a return in seed 92000376. |
 | 192001337 | 5 m3 missing | A meter returned from 0, and was reset within 30 s. That passed for a blip. | Any blip on a count of 0 is marked. |
 | 184000121 | 4,800 m3 missing | An error of the checker. One range passed in an outage, and the step was marked. | A healthy meter's marked step may lack whole ranges that spilled within it, and nothing else. |
 | 184000204 | 188,472 m3, unmarked | A dry street logged only at boots, so `max_flow_m3s` explained any rise after a long uptime. | Street meters log in rotation, 96 records a day for each site. The rise is marked. |

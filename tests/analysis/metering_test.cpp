@@ -630,6 +630,41 @@ TEST_F(Metering, ARestoredCountDoesNotRetractTheLastCountOfASpill) {
   expect_result(0.9, 1, true);
 }
 
+TEST_F(Metering, RestartsDoNotSplitTheFirstSpillOfASlowOrCoarseMeter) {
+  for (const RegisterPoint& meter :
+       {RegisterPoint{.scale = 0.001, .offset = 0, .refresh_s = 300}, {.offset = 0}}) {
+    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    point = meter;
+    const Script script = make_steps({{0, 0}, {300, 1}, {570, 2}, {840, 3}});
+    for (const int64_t end_s : {400, 700, 900}) {
+      run_boot(script, end_s);
+    }
+    expect_one_spill(295, 545, 0);
+  }
+}
+
+TEST_F(Metering, ASpillThatTwoSitesLogIsOneRow) {
+  const Script script = [](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s); };
+  run_boot(script, 3000);
+  const std::vector<StoredRecord> old_readings = readings;
+  ledger = {}, retractor = {}, readings = {}, now_s = 200;
+  run_boot(script, 3000);
+  const std::vector<StoredRecord> new_readings = readings;
+  for (const SiteIndex old_site : {0, 2}) {
+    readings.clear();
+    for (const StoredRecord& stored : old_readings) {
+      readings.push_back({old_site, stored.record, stored.volume_ml > 0 ? encode_lower_bound(0) : 0});
+    }
+    for (const StoredRecord& stored : new_readings) {
+      readings.push_back({1, stored.record, stored.volume_ml});
+    }
+    std::ranges::stable_sort(readings, {}, &StoredRecord::site);
+    expect_one_spill(600, 1800, 0);
+    expect_result(36, 1, false);
+    expect_unknown(600, 2400);
+  }
+}
+
 using MeteringKnownBugs = Metering;
 
 // A surge and a restored count give the same readings.

@@ -124,6 +124,7 @@ TEST_F(MovedMeter, AWrongOffsetOfZeroAtAFirstReadingDuringASpillBooksNoWater) {
   const ReadingFlags flags =
       get_flag_bit(ReadingFlag::kHasZeroOffset) | get_flag_bit(ReadingFlag::kCanHideFall);
   commit_boot(0, {{100, 5, 0, flags}}, 7);
+  EXPECT_TRUE(read_total().has_unknown_volume);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_total().total_ml, 0), "5000000");
 }
 
@@ -245,6 +246,34 @@ TEST_F(MovedMeter, ASpillThatBothSitesSeeIsBookedOnce) {
   commit_readings(0, {{290, 40}, {300, 60}, {400, 60}});
   commit_readings(1, {{300, 60}, {500, 61}});
   expect_total(61, true);
+}
+
+TEST_F(MovedMeter, AResetThatBothSitesSeeBooksNoEarlierWaterAgain) {
+  commit_boot(0, {{0, 0}, {100, 500}});
+  commit_boot(1, {{300, 500, 0, get_flag_bit(ReadingFlag::kHasZeroOffset)}});
+  commit_readings(0, {{495, 500}, {500, 0, 0, get_flag_bit(ReadingFlag::kCanHideFall)}, {800, 12}});
+  commit_readings(1, {{495, 500}, {500, 0, 0, get_flag_bit(ReadingFlag::kCanHideFall)}, {800, 12}});
+  commit_boot(1, {{1100, 12}});
+  expect_total(512, true);
+}
+
+TEST_F(MovedMeter, ASharedSpillIsBookedOnceIfAResetRestoresTheNewSitesFirstCount) {
+  commit_boot(0, {{0, 0}});
+  commit_boot(1, {{300, 0}});
+  commit_readings(0, {{500, 10}, {560, 30}, {800, 0}});
+  commit_readings(1, {{500, 10}, {560, 30}, {800, 0}});
+  commit_boot(1, {{1100, 0}});
+  expect_total(30, true);
+}
+
+TEST_F(MovedMeter, ATotalThatAMoveLowersCountsAsRetracted) {
+  commit_boot(0, {{0, 0}, {100, 60}, {160, 120}});
+  commit_boot(1, {{150, 110}, {155, 115}});
+  expect_total(65, true);
+  EXPECT_EQ(read_total().retracted_ml, 60'000'000);
+  restart_historian();
+  commit_boot(1, {{200, 130}});
+  EXPECT_EQ(read_total().retracted_ml, 60'000'000);
 }
 
 TEST_F(MovedMeter, AFailureUnderStoreVersion4StillMakesTheMeterSuspect) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "analysis/report/counted_discharges.h"
 #include "analysis/report/reading_times.h"
@@ -40,19 +41,24 @@ bool is_monitored(const StoredRecord& previous, const StoredRecord& stored) {
 }
 
 // The longest pause between two counts of one spill. A site logs a stop once that time has passed, and dates
-// it back, so the ages of the stops give it.
+// it back, so the ages of the stops give it. Before the first stop, the refresh time and the steps do.
 int64_t estimate_max_pause_ms(std::span<const StoredRecord> readings) {
   std::vector<int64_t> pauses_ms;
   bool is_ideal = true;
+  int64_t refresh_ms = 0;
+  int64_t resolution_ml = 0;
   for (const StoredRecord& stored : readings) {
-    const int64_t age_ms = decode_reading_context(stored.record).age_ms;
+    const ReadingContext context = decode_reading_context(stored.record);
+    const int64_t age_ms = context.age_ms;
+    refresh_ms = std::max(refresh_ms, context.refresh_ms);
+    resolution_ml = std::gcd(resolution_ml, get_booked_volume_ml(stored.volume_ml));
     is_ideal &= age_ms == 0;
     if (get_phase(stored.record) == SpillPhase::kStop && age_ms < kIdleReadingPeriodMs) {
       pauses_ms.push_back(age_ms + kSamplePeriod.count());
     }
   }
   if (pauses_ms.empty()) {
-    return is_ideal ? kSamplePeriod.count() : kDefaultMeterRefresh.count();
+    return is_ideal ? kSamplePeriod.count() : compute_max_pause_ms(refresh_ms, resolution_ml);
   }
   std::ranges::sort(pauses_ms);
   return pauses_ms[pauses_ms.size() / 2];
@@ -80,6 +86,53 @@ std::vector<DatedReading> merge_site_logs(std::span<const StoredRecord> readings
   }
   std::ranges::stable_sort(merged, {}, &DatedReading::order_ms);
   return merged;
+}
+
+// While two sites read a meter, the one that booted last books it. Removes the other's unbooked readings,
+// which would interrupt each spill, and returns the intervals that they mark.
+std::vector<UnknownInterval> remove_shared_readings(std::vector<DatedReading>& readings) {
+  struct Boot {
+    int64_t first_ms;
+    int64_t last_ms;
+  };
+  std::map<SiteIndex, std::map<uint32_t, Boot>> boots;
+  for (const auto& [stored, time_ms, order_ms] : readings) {
+    boots[stored->site].try_emplace(stored->record.key.epoch, Boot{order_ms}).first->second.last_ms =
+        order_ms;
+  }
+  std::map<SiteIndex, DatedReading> previous_readings;
+  std::vector<UnknownInterval> intervals;
+  std::vector<DatedReading> kept;
+  const auto get_boot = [&](const DatedReading& reading) {
+    return boots[reading.stored->site][reading.stored->record.key.epoch];
+  };
+  for (const DatedReading& reading : readings) {
+    const int64_t volume_ml = reading.stored->volume_ml;
+    const bool is_shared =
+        get_booked_volume_ml(volume_ml) == 0 &&
+        std::ranges::any_of(previous_readings, [&](const auto& entry) {
+          const Boot other = get_boot(entry.second);
+          return get_boot(reading).first_ms < other.first_ms && reading.order_ms <= other.last_ms;
+        });
+    const DatedReading previous = std::exchange(previous_readings[reading.stored->site], reading);
+    if (!is_shared) {
+      kept.push_back(reading);
+    } else if (is_lower_bound(volume_ml)) {
+      intervals.push_back({previous.order_ms, reading.order_ms});
+    }
+  }
+  readings = std::move(kept);
+  return intervals;
+}
+
+// Merges `added` with those of the sorted `intervals` that it touches.
+void insert_interval(UnknownInterval added, std::vector<UnknownInterval>& intervals) {
+  const auto first = std::ranges::lower_bound(intervals, added.start_ms, {}, &UnknownInterval::end_ms);
+  auto last = first;
+  for (; last != intervals.end() && last->start_ms <= added.end_ms; ++last) {
+    added = {std::min(added.start_ms, last->start_ms), std::max(added.end_ms, last->end_ms)};
+  }
+  intervals.insert(intervals.erase(first, last), added);
 }
 
 // Takes the readings in the order of time, with their corrected times.
@@ -268,7 +321,8 @@ OutfallSpills SpillFinder::finish_deployment(bool is_current) const {
 
 OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_start) const {
   OutfallSpills outfall{name_};
-  const std::vector<DatedReading> readings = merge_site_logs(readings_, max_time_ms);
+  std::vector<DatedReading> readings = merge_site_logs(readings_, max_time_ms);
+  const std::vector<UnknownInterval> shared_intervals = remove_shared_readings(readings);
   const int64_t first_ms = readings.empty() ? 0 : readings.front().time_ms;
   if (!counts_from_start && first_ms > kMaxMeterSilenceMs) {
     outfall.unknown_intervals.push_back({0, std::min(first_ms, duration_ms_)});
@@ -278,6 +332,10 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
     builder.add_reading(*reading.stored, reading.time_ms, duration_ms_);
   }
   builder.count_last_spill();
+  for (const auto& [start_ms, end_ms] : shared_intervals) {
+    insert_interval({std::min(start_ms, duration_ms_), std::min(end_ms, duration_ms_)},
+                    outfall.unknown_intervals);
+  }
   outfall.coverage_fraction =
       static_cast<double>(builder.get_monitored_ms()) / static_cast<double>(duration_ms_);
   outfall.unknown_from_ms = builder.get_time_ms();

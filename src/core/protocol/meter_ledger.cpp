@@ -94,9 +94,12 @@ int64_t MeterLedger::book_step(const Record& record, int64_t next_ml) {
     }
     return is_exact_return ? 0 : encode_lower_bound(0);
   }
+  // A count that returns from a fall may have gained this much.
+  const int64_t max_gain_ml =
+      compute_volume_ml(decode_reading_context(record).max_flow_m3s, kMaxMeterSilenceMs);
   // No reading since its confirmation shows that the value of an implausible rise has lasted.
-  const bool follows_high_jump =
-      !has_risen && old_readings_ml[0] < reading_ml && drop_ml == 0 && time_ms < unknown_time_ms;
+  const bool follows_high_jump = !has_risen && old_readings_ml[0] < reading_ml - max_gain_ml &&
+                                 drop_ml == 0 && time_ms < unknown_time_ms;
   has_risen = !can_reverse_drop || step_ml != drop_ml;
   bool reaches_old_reading = false;
   for (int64_t& old_ml : old_readings_ml) {

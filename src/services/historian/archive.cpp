@@ -152,6 +152,7 @@ void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, 
   moved_meters_.correct_volumes([&](SiteIndex site) -> SiteLog& { return sites_[site].log; }, store_,
                                 meters_);
   for (const SiteIndex site : changed_sites_) {
+    sites_[site].log.save_booked_totals();
     report_meter_steps(now_ms, site);
   }
   catch_up_.update_stages(orders_);

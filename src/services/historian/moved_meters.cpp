@@ -122,6 +122,7 @@ void MovedMeters::correct_volumes(const LogGetter& get_log, RecordStore& store, 
   const auto has_revised_reading = [&](const Member& member) {
     return member.id.revision != 0 && has_reading(member);
   };
+  std::vector<SiteLog*> corrected_logs;
   for (std::vector<Member>& members : groups_) {
     if (std::ranges::count(members, Change::kNone, &Member::change) == std::ssize(members) ||
         (std::ranges::count_if(members, has_reading) < 2 &&
@@ -141,9 +142,11 @@ void MovedMeters::correct_volumes(const LogGetter& get_log, RecordStore& store, 
         for (const uint16_t index : log.store_records(store).read_totalisers) {
           table.write_ledger(member.id.site, index, log.get_ledgers()[index]);
         }
+        corrected_logs.push_back(&log);
       }
     }
   }
+  std::ranges::for_each(corrected_logs, &SiteLog::save_booked_totals);
 }
 
 // A span's ledger inherits from the span before it, so they are replayed in the order of their starts.

@@ -70,9 +70,13 @@ int64_t take_over_count(const ReadingSource& source, const Record& record, const
       (ledger.reading_ml == other.last_ml
            ? step_ml == 0
            : is_unchanged && is_move && ledger.time_ms - other.last_ms <= kMaxMeterSilenceMs);
-  const int64_t volume_ml = before.has_reading() || !is_move || other.source.revision != source.revision
-                                ? 0
-                                : std::clamp<int64_t>(ledger.reading_ml, 0, get_booked_volume_ml(step_ml));
+  // If the other site has read on through a fall, `other.last_ml` is not the count before this reading.
+  const bool can_precede_fall = std::ranges::any_of(
+      other.fall_times_ms, [&](int64_t fall_ms) { return fall_ms >= ledger.time_ms - kMaxClockOffsetMs; });
+  const int64_t volume_ml =
+      before.has_reading() || can_precede_fall || !is_move || other.source.revision != source.revision
+          ? 0
+          : std::clamp<int64_t>(ledger.reading_ml, 0, get_booked_volume_ml(step_ml));
   ledger.is_suspect = is_suspect;
   return replace_volume(is_exact ? 0 : encode_lower_bound(volume_ml), record, before, ledger);
 }
@@ -125,10 +129,9 @@ int64_t compute_unshared_rise_ml(const ReadingSpan& own, std::span<const Reading
   return rise_ml;
 }
 
-// Whether the site saw a meter's first logged reading rise from 0, or move under an `offset` of 0.
-bool shows_spill_from_zero(const Record& record) {
-  return SpillPhase{record.detail} == SpillPhase::kStart ||
-         (has_flag(record, ReadingFlag::kHasZeroOffset) && has_flag(record, ReadingFlag::kCanHideFall));
+// Whether a meter's first reading is moving or near 0, under an `offset` of 0.
+bool can_be_first_spill(const Record& record) {
+  return has_flag(record, ReadingFlag::kHasZeroOffset) && has_flag(record, ReadingFlag::kCanHideFall);
 }
 
 // As add_shared_record, if the clocks agree. `own` is the span of `record`, or null.
@@ -155,10 +158,12 @@ int64_t add_record_by_time(const ReadingSource& source, const ReadingSpan* own, 
     const bool replaces_meter = find_overlap(source, spans, before, ledger, has_other_meter) != nullptr;
     if (const ReadingSpan* other = find_overlap(source, spans, before, ledger, can_precede)) {
       stored_ml = take_over_count(source, record, *other, stored_ml == 0, before, ledger);
-    } else if ((source.revision != 0 || (has_offset && !shows_spill_from_zero(record))) &&
+    } else if ((source.revision != 0 || (has_offset && SpillPhase{record.detail} != SpillPhase::kStart)) &&
                !before.has_reading() && get_booked_volume_ml(stored_ml) > 0) {
       // Nothing shows that this count started from 0.
-      stored_ml = replace_volume(encode_lower_bound(0), record, before, ledger);
+      const bool is_booked = source.revision == 0 && can_be_first_spill(record);
+      stored_ml = replace_volume(encode_lower_bound(is_booked ? get_booked_volume_ml(stored_ml) : 0), record,
+                                 before, ledger);
     }
     if (is_rise_shared(source, spans, get_booked_volume_ml(stored_ml), ledger.reading_ml)) {
       stored_ml = replace_volume(encode_lower_bound(0), record, before, ledger);
@@ -168,7 +173,9 @@ int64_t add_record_by_time(const ReadingSource& source, const ReadingSpan* own, 
   }
   // While two sites see the meter move, the one that booted last books it.
   const auto has_priority = [&](const ReadingSpan& span) {
-    return has_same_meter(span) && own->starts_before(span) && span.first_ml != span.last_ml;
+    return has_same_meter(span) && own->starts_before(span) &&
+           (span.first_ml != span.last_ml ||
+            (!span.fall_times_ms.empty() && span.fall_times_ms.back() > span.first_ms));
   };
   return get_booked_volume_ml(stored_ml) > 0 && own != nullptr &&
                  find_overlap(source, spans, before, ledger, has_priority) != nullptr

@@ -19,6 +19,7 @@ SiteLog::SiteLog(SiteIndex site, RecordStore& store, std::vector<MeterLedger> le
       held_(store.read_held_records(site)),
       ledgers_(std::move(ledgers)),
       retractors_(ledgers_.size()) {
+  save_booked_totals();
   for (const MeterLedger& ledger : ledgers_) {
     for (const uint32_t epoch : {ledger.epoch, last_key_.epoch}) {
       fingerprints_.read_boot(store, site, epoch);
@@ -187,6 +188,12 @@ Record SiteLog::read_record(RecordKey key, RecordStore& store) const {
   return store.find_record(site_, key).value();
 }
 
+void SiteLog::save_booked_totals() {
+  booked_totals_ml_.resize(ledgers_.size());
+  std::ranges::transform(ledgers_, booked_totals_ml_.begin(),
+                         [](const MeterLedger& ledger) { return ledger.total_ml + ledger.retracted_ml; });
+}
+
 void SiteLog::rotate_recent_records() {
   recent_.erase(recent_.begin(),
                 recent_.end() - static_cast<ptrdiff_t>(std::min(new_count_, recent_.size())));
@@ -230,6 +237,7 @@ int64_t SiteLog::take_volume_ml(const Record& record) {
 
 // A late reading takes its volume from the reading after it.
 void SiteLog::derive_volumes(RecordStore& store, LogChanges& changes) {
+  const std::vector<MeterLedger> old_ledgers = ledgers_;
   std::ranges::fill(ledgers_, MeterLedger{});
   std::ranges::fill(retractors_, StepRetractor{});
   retracted_keys_.clear();
@@ -246,6 +254,11 @@ void SiteLog::derive_volumes(RecordStore& store, LogChanges& changes) {
   });
   for (const StoredRecord& stored : corrected) {
     store.update_volume(site_, stored.record.key, stored.volume_ml);
+  }
+  for (size_t index = 0; MeterLedger & ledger : ledgers_) {
+    ledger.retracted_ml = std::max(
+        {ledger.retracted_ml, old_ledgers[index].retracted_ml, booked_totals_ml_[index] - ledger.total_ml});
+    ++index;
   }
   changes.read_totalisers.resize(ledgers_.size());
   std::iota(changes.read_totalisers.begin(), changes.read_totalisers.end(), 0);

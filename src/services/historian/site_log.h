@@ -43,6 +43,8 @@ class SiteLog {
 
   // Appends to `store` what has been added since the last call. The caller flushes it.
   LogChanges store_records(RecordStore& store);
+  // Call when the ledgers are final for a commit. What a later one takes off a total counts as retracted.
+  void save_booked_totals();
 
   RecordKey get_last_key() const { return last_key_; }
   // Held records count too.
@@ -85,6 +87,7 @@ class SiteLog {
   std::vector<Absence> absences_;
   MeterFingerprints fingerprints_;
   std::vector<MeterLedger> ledgers_;
+  std::vector<int64_t> booked_totals_ml_;  // `total_ml` plus `retracted_ml` of each, at the last commit.
   std::vector<StepRetractor> retractors_;  // Of each ledger.
   std::vector<RecordKey> retracted_keys_;  // Whose volumes the store still has.
   std::map<uint16_t, std::pair<ReadingSource, std::vector<ReadingSpan>>> reading_spans_;

@@ -63,8 +63,7 @@ bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, LevelEvidenc
 // A spill has ended if the reading has not moved for this long.
 int64_t MeterLogger::compute_stop_delay_ms() const {
   const MeterConfig& config = tracker_.get_config();
-  return std::max<int64_t>(config.refresh.count(),
-                           std::min(config.resolution_ml / kMinFlowMlPerMs, kIdleReadingPeriodMs));
+  return compute_max_pause_ms(config.refresh.count(), config.resolution_ml);
 }
 
 bool MeterLogger::can_be_placeholder(const MeterReading& reading) const {

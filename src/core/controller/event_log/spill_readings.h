@@ -1,9 +1,11 @@
 // P3: the periods of spill readings, and how one gets into the log.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "core/controller/event_log/event_log.h"
+#include "core/protocol/reading_context.h"
 
 namespace stormmesh {
 
@@ -11,6 +13,11 @@ namespace stormmesh {
 inline constexpr int64_t kSpillReadingPeriodMs = 60'000;
 // Dry readings at river overflows are the evidence of coverage: they show that the monitor was working.
 inline constexpr int64_t kIdleReadingPeriodMs = 900'000;
+
+// A spill has ended if its meter has not moved for this long.
+constexpr int64_t compute_max_pause_ms(int64_t refresh_ms, int64_t resolution_ml) {
+  return std::max(refresh_ms, std::min(resolution_ml / kMinFlowMlPerMs, kIdleReadingPeriodMs));
+}
 
 // The first multiple of `period_ms` after `time_ms`.
 constexpr int64_t get_next_reading_ms(int64_t time_ms, int64_t period_ms) {
