@@ -8,12 +8,13 @@
 | 184000137 | 376 m3 | One wrong value replaced another behind missing samples. | An unobserved rise straight after an implausible one is unknown. Doing so for any later first rise lost true water in seeds 1, 34 and 64000096, and doing so after a return in seed 92000376. |
 | 192001337 | 5 m3 missing | A meter returned from 0, and was reset within 30 s. That passed for a blip. | Any blip on a count of 0 is marked. |
 | 184000121 | 4,800 m3 missing | An error of the checker. One range passed in an outage, and the step was marked. | A healthy meter's marked step may lack whole ranges that spilled within it, and nothing else. |
-| 184000204 | 188,472 m3, unmarked | A dry street logged only at boots, so `max_flow_m3s` explained any rise after a long uptime. | Street meters log in rotation, 96 records a day for each site. The rise is marked. |
+| 184000204 | 188,472 m3, unmarked | A dry street logged only at boots, so `max_flow_m3s` explained any rise after a long uptime. | Street meters log in rotation, 96 records a day for each site. |
 
 Seed 72001066 was a failure of P4, and has no meter fault.
 
 **Test.** `Metering.AnEarlierHighValue*`, `AnUnobservedStepFromOne*` and `AStreetsRiseAcrossABoot*`.
 
-**Open.** Seed 184000204 still books its volume, as a lower bound: its scenario allows 40 m3/s, and the meter has no record for 79 minutes. No level covers that time.
-To book nothing after a long outage would lose every true spill in one. In seed 192000431 a meter shows 0 under a head of less than 5 cm, and is reset before
+**Open.** Seed 184000204 still books its volume: its scenario allows 40 m3/s, and the meter has no record for 79 minutes. No level covers that time.
+To book nothing after a long outage would lose every true spill in one. Marking a street's rise after 30 minutes without a record was undone: the rotation passed for an outage.
+In seed 192000431 a meter shows 0 under a head of less than 5 cm, and is reset before
 it returns. That gives the readings of a reset and a later spill, and 5 m3 are missed (`ADeadMeterIsNotFoundUnderASmallHead`). Seed 192001737 has a false alarm, and the right volume (`ASpillsFirstStepOntoZero*`).

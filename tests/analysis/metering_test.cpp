@@ -665,6 +665,21 @@ TEST_F(Metering, ASpillThatTwoSitesLogIsOneRow) {
   }
 }
 
+TEST_F(Metering, ASpillAfterAWrongValueKeepsItsStart) {
+  const Script error = make_steps({{0, 0}, {100, 256}, {200, 0}});
+  run_boot([&](double time_s) { return kInitialLitres + 1000 * count_spill_seconds(time_s) + error(time_s); },
+           3000);
+  expect_one_spill(600, 1800, 0);
+}
+
+TEST_F(Metering, TheAgeOfAStreetsLastReadingIsNoOutage) {
+  is_river = false;
+  run_boot(make_steps({{0, kInitialLitres}}), 300);
+  now_s = 7200;  // As if seven other street meters had logged meanwhile.
+  run_boot(make_steps({{0, kInitialLitres + 500}}), 7500);
+  expect_result(0.5, 0, false);
+}
+
 using MeteringKnownBugs = Metering;
 
 // A surge and a restored count give the same readings.

@@ -150,7 +150,8 @@ class SpillBuilder {
     const int64_t volume_ml = get_booked_volume_ml(stored.volume_ml);
     const bool is_watched = is_monitored(previous_, stored) && is_exact;
     // A logger sees a start or a stop within one sample. Without that evidence, the whole interval counts.
-    const bool is_start = get_phase(reading) == SpillPhase::kStart && is_watched;
+    const bool is_start = get_phase(reading) == SpillPhase::kStart && is_monitored(previous_, stored) &&
+                          (is_exact || volume_ml > 0);
     const bool is_stop = get_phase(reading) == SpillPhase::kStop && is_watched;
     const int64_t stop_ms = std::min(time_ms - kSamplePeriod.count(), end_ms);
     // A stop is dated back to the last move, which for a coarse or slow meter may precede other readings.
@@ -175,11 +176,11 @@ class SpillBuilder {
     if (reading.amount != previous_.record.amount) {
       const bool is_wrap = get_phase(reading) == SpillPhase::kWrap;
       const Step step_before = last_step_;
-      last_step_ = {is_start ? start_ms : read_ms_ - (is_wrap ? kSamplePeriod.count() : 0),
+      last_step_ = {is_start && is_exact ? start_ms : read_ms_ - (is_wrap ? kSamplePeriod.count() : 0),
                     monitored_ms_ - (is_watched ? time_ms - start_ms : 0),
                     previous_.record.amount,
                     (!is_exact && volume_ml == 0) || is_wrap,
-                    is_start,
+                    is_start && is_exact,
                     get_phase(reading) == SpillPhase::kJump,
                     has_flag(reading, ReadingFlag::kCanHideFall)};
       // If the 0 was false, the step up to the wrap may have had more water.

@@ -97,9 +97,10 @@ int64_t MeterLedger::book_step(const Record& record, int64_t next_ml) {
   // A count that returns from a fall may have gained this much.
   const int64_t max_gain_ml =
       compute_volume_ml(decode_reading_context(record).max_flow_m3s, kMaxMeterSilenceMs);
+  const int64_t highest_old_ml = old_readings_ml[old_readings_ml[1] == kNoneMl ? 0 : 1];
   // No reading since its confirmation shows that the value of an implausible rise has lasted.
-  const bool follows_high_jump = !has_risen && old_readings_ml[0] < reading_ml - max_gain_ml &&
-                                 drop_ml == 0 && time_ms < unknown_time_ms;
+  const bool follows_high_jump =
+      !has_risen && highest_old_ml < reading_ml - max_gain_ml && drop_ml == 0 && time_ms < unknown_time_ms;
   has_risen = !can_reverse_drop || step_ml != drop_ml;
   bool reaches_old_reading = false;
   for (int64_t& old_ml : old_readings_ml) {

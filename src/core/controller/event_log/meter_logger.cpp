@@ -144,7 +144,7 @@ void MeterLogger::log_new_count(MeterReading previous, const ConfirmedReading& c
   if (previous.time_ms == kNeverMs) {
     add_flag(ReadingFlag::kCanHideFall,
              sees_every_sample() && (confirmed.can_hide_fall || !tracker_.has_count()));
-    add_flag(ReadingFlag::kFollowsOutage, is_real_meter());
+    add_flag(ReadingFlag::kFollowsOutage, reports_outages());
     add_flag(ReadingFlag::kAtOrigin, reading.reading_ml != 0 && std::abs(reading.reading_ml) <=
                                                                     tracker_.get_config().offset_error_ml);
     add_flag(ReadingFlag::kHasNegativeOffset, tracker_.get_config().zero_ml < 0);
