@@ -16,4 +16,4 @@ while the gate's PLC holds the override.
 
 **Tests.** `GuardTest.AnOverrideThatIsSuspendedAgain*` and `test_override_wear.py`.
 
-**Cost.** The site holds back less during the wait. A reboot forgets the wait, which allows one more cycle. Reversals from before the override are not counted.
+**Cost.** The site holds back less during the wait. Reversals from before the override are not counted.

@@ -232,5 +232,41 @@ TEST_F(HeartbeatTest, ALevelThatIsRefreshedOnceAMinuteKeepsAPumpRunning) {
   EXPECT_TRUE(plc->pumps[0].is_running);
 }
 
+TEST_F(HeartbeatTest, AnotherPumpsLockoutDoesNotProlongADryRunOnAFrozenLevel) {
+  for (int index = 0; index < 32; ++index) {
+    SCOPED_TRACE(index);
+    const std::chrono::seconds delay = index / 2 * 5s;
+    medium.erase();
+    create_station(2);
+    start_driven_pumps();
+    run_for(index % 2 * kSamplePeriod);  // Both phases of the decisions.
+    plc->frozen_level_m = plc->level_m;
+    plc->level_m = kDryLevelM;
+    run_for(delay);
+    send_order({.id = 7, .action = OrderAction::kLockout, .base_version = read_held_orders().version});
+    EXPECT_LE(delay.count() + measure_dry_run_s(), 80);
+    run_for(30s);
+    EXPECT_TRUE(plc->pumps[0].is_locked_out);
+    EXPECT_THAT(list_alarm_changes(AlarmCode::kHardwareTrip), testing::ElementsAre(1));
+  }
+}
+
+TEST_F(HeartbeatTest, ALockoutReturnsNoPumpAtALevelThatIsRefreshedOnceAMinute) {
+  for (const Duration phase : {0s, 5s}) {
+    medium.erase();
+    create_station(2);
+    start_driven_pumps();
+    run_for(phase);
+    for (int minute = 1; minute <= 3; ++minute) {
+      plc->frozen_level_m = plc->level_m + static_cast<float>(minute) / 100;
+      run_for(30s);
+      send_order({.id = 7, .action = OrderAction::kLockout, .base_version = read_held_orders().version});
+      EXPECT_FALSE(run_until(30s, [&] { return !plc->pumps[1].is_driven; }));
+    }
+    EXPECT_TRUE(plc->pumps[0].is_locked_out);
+    EXPECT_EQ(plc->pumps[1].start_count, 1);
+  }
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -27,8 +27,9 @@ TEST_F(KnownBugTest, WithoutTheCutOutAFrozenLevelKeepsAPumpRunningDryFor75Second
 }
 
 // Any applied command restarts the watchdog, and a lockout must not wait.
-TEST_F(KnownBugTest, WithoutTheCutOutAnotherPumpsLockoutProlongsADryRunOnAFrozenLevel) {
+TEST_F(KnownBugTest, WithoutTheCutOutAndReturnAnotherPumpsLockoutProlongsADryRunOnAFrozenLevel) {
   create_station(2);
+  plc->supports_return = false;
   start_driven_pumps();
   plc->frozen_level_m = plc->level_m;
   plc->level_m = kDryLevelM;

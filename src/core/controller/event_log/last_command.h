@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdlib>
 #include <optional>
 
 #include "core/controller/event_log/event_log.h"
@@ -17,6 +18,21 @@ inline std::optional<Record> find_last_command(const EventLog& log, const Actuat
   const std::optional<Record> record = log.read_required_record(cursor);
   return record && record->key == reading.last_key && record->kind == RecordKind::kCommand ? record
                                                                                            : std::nullopt;
+}
+
+// How far the site's clock has been set since the actuator's last command, which the I/O module times by
+// itself.
+inline int64_t measure_clock_step_ms(const EventLog& log, const ActuatorReading& reading,
+                                     const Sample& sample) {
+  constexpr int64_t kMaxDelayMs = 2 * kActionPeriod.count();
+  // A module that has restarted may give the time of its power-up.
+  const int64_t uptime_at_change_ms = static_cast<int32_t>(reading.last_change_ms + sample.counter_offset_ms);
+  if (reading.last_change_ms == kNeverMs || std::abs(uptime_at_change_ms) <= kActionPeriod.count()) {
+    return 0;
+  }
+  const std::optional<Record> command = find_last_command(log, reading);
+  const int64_t step_ms = command ? reading.last_change_ms - command->time_ms : 0;
+  return std::abs(step_ms) > kMaxDelayMs ? step_ms : 0;
 }
 
 }  // namespace stormmesh

@@ -125,6 +125,7 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
       if (!reading.is_driven && was_taken_over(log_, reading)) {
         actuator.trip_detector.record_earlier_takeover();
       }
+      recall_suspended_override(index, sample);
     }
     if (const std::optional<Record> outcome = monitor.settle_command(sample.time_ms, index, reading)) {
       const bool is_applied = outcome->detail == static_cast<uint8_t>(Outcome::kApplied);
@@ -157,6 +158,20 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
                    stuck_index.value_or(0));
 }
 
+void CommandIssuer::recall_suspended_override(uint8_t index, const Sample& sample) {
+  const ActuatorReading& reading = sample.actuators[index];
+  if (config_.actuators[index].limits.kind != ActuatorKind::kGate || !read_override(sample, reading.orders)) {
+    return;
+  }
+  const int64_t now_ms = sample.time_ms - measure_clock_step_ms(log_, reading, sample);
+  LogCursor cursor = log_.find_replay_cursor();
+  while (const std::optional<Record> record = log_.read_required_record(cursor)) {
+    if (record->asset == index) {
+      guard_.recall_override_record(*record, Duration(now_ms - record->time_ms));
+    }
+  }
+}
+
 void CommandIssuer::report_trips(const Sample& sample, AlarmLog& alarms) {
   std::optional<uint8_t> tripped_index;
   for (size_t index = 0; index < sample.actuators.size() && config_.mode != SiteMode::kShadow; ++index) {
@@ -179,6 +194,8 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
     needs_heartbeat |= reading.is_driven && !reading.is_locked_out && !requests[index].is_for_hardware;
   }
   awaits_watchdog_ = needs_watchdog(sample, requests);
+  has_delayed_watchdog_ &= basis.is_sticking;
+  const bool replaces_watchdog = must_replace_watchdog(basis, requests);
   const ActuatorMask unresponsive = find_unresponsive_actuators(sample);
   const bool is_driving_blind =
       !basis.is_plausible && std::ranges::any_of(sample.actuators, [](const ActuatorReading& reading) {
@@ -202,6 +219,10 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
     actuator.is_urgent = sets_latch(request, reading) ||
                          (basis.is_plausible && !reading.is_locked_out &&
                           ((unresponsive >> index & 1U) != 0 || guard_.is_outside_limits(index, sample)));
+    if (replaces_watchdog && reading.is_driven && !reading.is_locked_out && !sets_latch(request, reading)) {
+      request = {.is_for_hardware = true, .replaces_watchdog = true};
+      actuator.is_urgent = true;
+    }
     const bool may_run_dry = basis.is_sticking && leaves_pump_running(config_, sample, index, request);
     // Any applied command, an order too, would restart the watchdog that an unguarded actuator needs to
     // expire.
@@ -211,6 +232,7 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
     const bool has_returned = ((unavailable_ & ~status.unavailable) >> index & 1U) != 0;
     const bool is_confirmed = !actuator.monitor.is_command_pending() &&
                               prepare_command(index, request, has_returned, proposal, basis);
+    has_delayed_watchdog_ |= basis.is_sticking && actuator.prepared_command;
     actuator.unconfirmed_count =
         is_confirmed || !reading.is_driven || reading.is_locked_out
             ? 0
@@ -262,6 +284,30 @@ void CommandIssuer::abandon_lockout(uint8_t index, const Request& request, const
                                     Outcome::kNotApplied, reading.position));
     actuator.lockout_attempt = LockoutAttempt::kNone;
   }
+}
+
+bool CommandIssuer::has_running_pump(const Sample& sample) const {
+  return leaves_pump_running(config_, sample, kMaxActuators, {});
+}
+
+// A lockout restarts the watchdog that should end a pump's run on a frozen level. The last decision that may
+// still command then returns every actuator, as the watchdog would have done within one period.
+bool CommandIssuer::must_replace_watchdog(const DecisionBasis& basis,
+                                          std::span<const Request> requests) const {
+  const Sample& sample = basis.sample;
+  if (!basis.is_about_to_freeze || !basis.is_plausible || !has_running_pump(sample)) {
+    return false;
+  }
+  bool is_watchdog_delayed = has_delayed_watchdog_;
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const ActuatorReading& reading = sample.actuators[index];
+    if (reading.is_driven && !reading.is_locked_out &&
+        (!reading.supports_return || guard_.is_outside_limits(index, sample))) {
+      return false;
+    }
+    is_watchdog_delayed |= sets_latch(requests[index], reading);
+  }
+  return is_watchdog_delayed;
 }
 
 // A module without the return command gives an actuator back only when its watchdog expires. That frees all

@@ -30,7 +30,8 @@ struct DecisionBasis {
   bool is_plausible;
   bool is_sticking;  // See SensorMonitor.
   const MeshView& view;
-  bool accepts_overrides = true;  // Otherwise a new one is not stored, since that would acknowledge it.
+  bool is_about_to_freeze = false;  // See SensorMonitor.
+  bool accepts_overrides = true;    // Otherwise a new one is not stored, since that would acknowledge it.
 };
 
 // What a decision found at a site's actuators.
@@ -65,6 +66,9 @@ class CommandIssuer {
 
   // Sends the prepared commands if `are_durable`, and discards them otherwise.
   void finish_commands(bool are_durable, Platform& platform);
+
+  // Whether a pump runs under a command.
+  bool has_running_pump(const Sample& sample) const;
 
   // Whether the outcome of a command is still to be logged.
   bool is_command_pending() const {
@@ -112,6 +116,8 @@ class CommandIssuer {
                        const DecisionBasis& basis);
   // Logs the outcome of a failed LockoutAttempt that `request` does not repeat.
   void abandon_lockout(uint8_t index, const Request& request, const Sample& sample);
+  void recall_suspended_override(uint8_t index, const Sample& sample);
+  bool must_replace_watchdog(const DecisionBasis& basis, std::span<const Request> requests) const;
   bool needs_watchdog(const Sample& sample, std::span<const Request> requests) const;
   ActuatorMask find_unresponsive_actuators(const Sample& sample) const;
   // `amount` is that of the record: the packed CommandBasis, or the id of the order.
@@ -128,7 +134,8 @@ class CommandIssuer {
   [[no_unique_address]] StuckStore stuck_store_;  // The members below take its padding.
   ActuatorMask unavailable_ = 0;                  // At the last decision.
   bool may_have_earlier_commands_ : 1;
-  bool awaits_watchdog_ : 1 = false;  // See needs_watchdog.
+  bool awaits_watchdog_ : 1 = false;       // See needs_watchdog.
+  bool has_delayed_watchdog_ : 1 = false;  // By a command since the level began to stick.
 };
 
 }  // namespace stormmesh

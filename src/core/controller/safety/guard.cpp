@@ -109,8 +109,7 @@ std::optional<Command> Guard::validate_setting(Command command, const Request& r
   const ActuatorReading& reading = sample.actuators[actuator_index];
   std::optional<Decision> decision;
   if (request.is_for_hardware) {
-    decision =
-        reading.is_driven ? plan_return(actuator_index, sample, request.is_watchdog_blocked) : std::nullopt;
+    decision = reading.is_driven ? plan_return(actuator_index, request, sample) : std::nullopt;
   } else if (request.reason == Reason::kOverride || !is_hardware_run(actuator_index, sample)) {
     decision = apply_limits(actuator_index, request, sample);
   }
@@ -158,11 +157,11 @@ bool Guard::can_return(uint8_t actuator_index, const Sample& sample) const {
 
 // P4: an actuator keeps its setting until the hardware has it. The model's setting applies only if the wait
 // for the watchdog has no bound, or the actuator takes no grants anyway.
-std::optional<Guard::Decision> Guard::plan_return(uint8_t actuator_index, const Sample& sample,
-                                                  bool is_watchdog_blocked) {
+std::optional<Guard::Decision> Guard::plan_return(uint8_t actuator_index, const Request& request,
+                                                  const Sample& sample) {
   const ActuatorConfig& actuator = config_.actuators[actuator_index];
   const ActuatorReading& reading = sample.actuators[actuator_index];
-  if (!reading.supports_return && (is_watchdog_blocked || actuator.is_left_to_model)) {
+  if (!reading.supports_return && (request.is_watchdog_blocked || actuator.is_left_to_model)) {
     const float threshold_m = reading.target > 0 ? actuator.stop_depth_m : actuator.start_depth_m;
     return apply_limits(
         actuator_index,
@@ -173,7 +172,7 @@ std::optional<Guard::Decision> Guard::plan_return(uint8_t actuator_index, const 
   }
   const std::optional<Decision> decision = apply_limits(actuator_index, {.setting = reading.target}, sample);
   if (reading.supports_return && decision && decision->setting == reading.target &&
-      can_return(actuator_index, sample)) {
+      (request.replaces_watchdog || can_return(actuator_index, sample))) {
     return Decision{reading.target, Reason::kHardware};
   }
   return decision;
@@ -205,8 +204,7 @@ Guard::Decision Guard::apply_flood_level(uint8_t actuator_index, const Request& 
 Guard::Decision Guard::resume_gate_override(uint8_t actuator_index, Decision decision, const Sample& sample) {
   ActuatorState& state = actuators_[actuator_index];
   const ActuatorReading& reading = sample.actuators[actuator_index];
-  const float stroke_s =
-      convert_to_seconds(std::max(config_.actuators[actuator_index].limits.stroke, kActionPeriod));
+  const float stroke_s = get_stroke_s(actuator_index);
   if (state.resume_delay_count == 0) {
     state.resume_delay_count = compute_resume_delay_count(stroke_s * (reading.position - decision.setting));
     return decision;
@@ -216,6 +214,30 @@ Guard::Decision Guard::resume_gate_override(uint8_t actuator_index, Decision dec
   const float stop_position = reading.position + convert_to_seconds(kActionPeriod) / stroke_s;
   const float setting = reading.is_driven && reading.target < 1 ? reading.target : stop_position;
   return {std::clamp(setting, decision.setting, 1.0F), Reason::kSafety, MoveCause::kFloodLevel};
+}
+
+// The setting before a resume stands for the gate's position, which was at most that.
+void Guard::recall_override_record(const Record& record, Duration age) {
+  ActuatorState& state = actuators_[record.asset];
+  if (record.kind == RecordKind::kLatch) {
+    state.resume_delay_count = 0;
+  }
+  if (record.kind != RecordKind::kCommand) {
+    return;
+  }
+  const Reason reason{record.detail};
+  if (reason == Reason::kOverride && (state.is_override_suspended || state.is_resume_delayed)) {
+    const int64_t delay_count =
+        compute_resume_delay_count(get_stroke_s(record.asset) * (state.position - record.value));
+    state.resume_delay_count = std::clamp<int64_t>(delay_count - age / kActionPeriod, 0, delay_count);
+  }
+  state.is_override_suspended = reason == Reason::kSafety && record.value == 1;
+  state.is_resume_delayed = reason == Reason::kSafety && record.value < 1;
+  state.position = record.value;
+}
+
+float Guard::get_stroke_s(uint8_t actuator_index) const {
+  return convert_to_seconds(std::max(config_.actuators[actuator_index].limits.stroke, kActionPeriod));
 }
 
 std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decision decision,

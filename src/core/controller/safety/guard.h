@@ -11,6 +11,7 @@
 #include "core/controller/safety/start_store.h"
 #include "core/protocol/command_basis.h"
 #include "core/protocol/order_registers.h"
+#include "core/protocol/record.h"
 #include "core/protocol/site_config.h"
 #include "core/protocol/site_io.h"
 
@@ -27,6 +28,7 @@ struct Request {
   std::optional<OrderUpdate> order_update;  // To store in the I/O module.
   bool is_for_hardware = false;             // In place of `setting`: the hardware's own logic is to run it.
   bool is_watchdog_blocked = false;         // Another actuator needs the heartbeat.
+  bool replaces_watchdog = false;           // With `is_for_hardware`: no pump limit delays the return.
 };
 
 class Guard {
@@ -58,6 +60,10 @@ class Guard {
   // Of the last CommandKind::kSet that validate_request returned.
   MoveCause get_last_cause(uint8_t actuator_index) const { return actuators_[actuator_index].last_cause; }
 
+  // At a boot, for each record of an overridden gate, oldest first, and its age. Restores
+  // the suspension of the override, and the delay of its next resume.
+  void recall_override_record(const Record& record, Duration age);
+
   // The last command that validate_request returned was not applied, so it may have to be repeated.
   void forget_last_command(uint8_t actuator_index) { actuators_[actuator_index].last_reason.reset(); }
 
@@ -82,10 +88,11 @@ class Guard {
   std::optional<Command> validate_setting(Command command, const Request& request, const Sample& sample,
                                           Duration sample_age);
   std::optional<Decision> apply_limits(uint8_t actuator_index, const Request& request, const Sample& sample);
-  std::optional<Decision> plan_return(uint8_t actuator_index, const Sample& sample, bool is_watchdog_blocked);
+  std::optional<Decision> plan_return(uint8_t actuator_index, const Request& request, const Sample& sample);
   Decision apply_flood_level(uint8_t actuator_index, const Request& request, const Sample& sample);
   Decision resume_gate_override(uint8_t actuator_index, Decision decision, const Sample& sample);
   std::optional<Decision> protect_pump(uint8_t actuator_index, Decision decision, const Sample& sample) const;
+  float get_stroke_s(uint8_t actuator_index) const;
   bool may_feedback_lag(uint8_t actuator_index, const Sample& sample) const;
   bool is_blocked_by_start_limit(uint8_t actuator_index, const Sample& sample) const;
   bool has_min_time_elapsed(uint8_t actuator_index, const Sample& sample) const;

@@ -98,6 +98,11 @@ class SensorMonitor {
   bool is_sticking() const {
     return can_detect_stuck_ && repeat_count_ + kHeartbeatTimeout / kSamplePeriod > get_max_repeat_count();
   }
+  // The same by the next decision.
+  bool is_about_to_freeze() const { return count_repeats_until_frozen() <= kActionPeriod / kSamplePeriod; }
+  int64_t count_repeats_until_frozen() const {
+    return can_detect_stuck_ ? int64_t{get_max_repeat_count()} - repeat_count_ : INT64_MAX;
+  }
 
  private:
   bool is_stuck() const { return can_detect_stuck_ && repeat_count_ >= get_max_repeat_count(); }

@@ -1,0 +1,11 @@
+# A reboot ended the wait of a suspended override
+
+**Found by** a review of [that wait](override-cycled-a-gate.md). Each boot allowed the gate another cycle, so repeated reboots could exceed its drive's rating.
+
+**Cause.** The guard kept the suspension and the delay only in RAM.
+
+**Fix.** A boot replays the commands of each overridden gate. An `override` command after a `safety` one is a resume. Its age is corrected for a step of the clock.
+
+**Test.** `OverrideResumeTest`.
+
+**Cost.** One more pass over the ring at such a boot. A lost disk still allows one more cycle.

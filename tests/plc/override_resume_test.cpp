@@ -1,0 +1,73 @@
+// A boot does not shorten the wait of an override that the flood level has suspended.
+
+#include "plc/station_fixture.h"
+
+namespace stormmesh::test {
+namespace {
+
+class OverrideResumeTest : public StationTest {
+ protected:
+  // Leaves the override resumed once, a minute ago.
+  void start_resumed_override() {
+    medium.erase();
+    create_station();
+    actuators[0].limits.kind = ActuatorKind::kGate;
+    actuators[0].limits.stroke = 50s;
+    plc->level_m = 2.6F;
+    boot_controller();
+    run_for(30s);
+    send_override(1);
+    pass_flood_level();
+    ASSERT_TRUE(is_shut());
+  }
+
+  void send_override(uint32_t id) {
+    send_order({.id = id,
+                .action = OrderAction::kOverride,
+                .duration_ms = 86'400'000,
+                .base_version = read_held_orders().version});
+    run_for(60s);
+  }
+
+  void pass_flood_level() {
+    plc->level_m = 3.05F;
+    run_for(30s);
+    plc->level_m = 2.6F;
+    run_for(60s);
+  }
+
+  bool is_shut() const { return plc->pumps[0].is_driven && plc->pumps[0].status.target == 0; }
+};
+
+TEST_F(OverrideResumeTest, TheWaitOutlastsBootsAndAStepOfTheClock) {
+  for (const Duration clock_step : {0h, 1h, -1h}) {
+    SCOPED_TRACE(clock_step.count());
+    start_resumed_override();
+    boot_controller();
+    run_for(60s);
+    pass_flood_level();
+    EXPECT_FALSE(is_shut());
+    const Duration counter(plc->read_clock_ms());
+    const int64_t change_ms = plc->pumps[0].change_ms;
+    plc->set_time_back(clock_step);
+    plc->restart_program(counter);
+    plc->pumps[0].change_ms = change_ms - clock_step.count();
+    boot_controller();
+    EXPECT_FALSE(run_until(680s, [&] { return is_shut(); }));
+    EXPECT_TRUE(run_until(60s, [&] { return is_shut(); }));
+  }
+}
+
+TEST_F(OverrideResumeTest, ANewOverrideEndsTheWaitForLaterBootsToo) {
+  start_resumed_override();
+  pass_flood_level();
+  send_override(2);
+  EXPECT_TRUE(is_shut());
+  boot_controller();
+  run_for(60s);
+  pass_flood_level();
+  EXPECT_TRUE(is_shut());
+}
+
+}  // namespace
+}  // namespace stormmesh::test
