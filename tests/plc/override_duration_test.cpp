@@ -1,5 +1,7 @@
 // An override gains no time from a discontinuity of the PLC's counter or of the controller's clock.
 
+#include <gtest/gtest-spi.h>
+
 #include "plc/station_fixture.h"
 
 namespace stormmesh::test {
@@ -72,25 +74,34 @@ TEST_F(OverrideDurationTest, OneRunsOnWhileTheControllersClockStands) {
 }
 
 TEST_F(OverrideDurationTest, ABootFindsARestartOfACounterThatHasPassedItsOldValue) {
-  for (const bool is_disk_lost : {false, true}) {
-    for (const bool has_restarted : {false, true}) {
-      start_override();
-      plc->restart_program(20s);
-      run_for(300s);
-      const uint32_t version = read_held_orders().version;
-      if (has_restarted) {
-        plc->restart_program();
-      }
-      if (is_disk_lost) {
-        medium.erase();
-      }
-      plc->advance_time(120s);
-      boot_controller();
-      run_for(60s);
-      EXPECT_EQ(read_held_orders().version, has_restarted ? get_interrupted_version(version) : version);
-      EXPECT_EQ(read_held_orders().contains(1), !has_restarted);
+  for (const bool has_restarted : {false, true}) {
+    start_override();
+    plc->restart_program(20s);
+    run_for(300s);
+    const uint32_t version = read_held_orders().version;
+    if (has_restarted) {
+      plc->restart_program();
     }
+    plc->advance_time(120s);
+    boot_controller();
+    run_for(60s);
+    EXPECT_EQ(read_held_orders().version, has_restarted ? get_interrupted_version(version) : version);
+    EXPECT_EQ(read_held_orders().contains(1), !has_restarted);
   }
+}
+
+// An expected failure: the registers equal those of OneThatWasNeverCommandedOutlastsABoot.
+TEST_F(OverrideDurationTest, ABootWithAnEmptyDiskFindsSuchARestart) {
+  start_override();
+  plc->restart_program(20s);
+  run_for(300s);
+  plc->restart_program(120s);
+  medium.erase();
+  boot_controller();
+  run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_held_orders().contains(1)), "contains");
+  run_for(900s);
+  EXPECT_FALSE(read_held_orders().contains(1));
 }
 
 // Without a command since its power-up, the PLC looks like one that has restarted.
@@ -100,10 +111,13 @@ TEST_F(OverrideDurationTest, OneThatWasNeverCommandedOutlastsABoot) {
   boot_controller();
   run_for(30s);
   send_override(1, 900s);
-  for (int boot_index = 0; boot_index < 3; ++boot_index) {
+  for (int boot_index = 0; boot_index < 5; ++boot_index) {
     run_for(120s);
     ASSERT_EQ(plc->pumps[0].change_ms, kNeverMs);
     EXPECT_TRUE(read_held_orders().contains(1));
+    if (boot_index == 2) {
+      medium.erase();
+    }
     boot_controller();
   }
 }

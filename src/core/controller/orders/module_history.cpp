@@ -22,6 +22,8 @@ void ModuleHistory::recall_missing_records() {
 }
 
 void ModuleHistory::recall_record(const Record& record, uint32_t counter_offset_ms) {
+  has_boot_stored_words_ = record.kind == RecordKind::kOrder || record.kind == RecordKind::kLatch ||
+                           (has_boot_stored_words_ && record.kind != RecordKind::kBoot);
   if (record.kind == RecordKind::kBoot && record.detail != 0) {
     recall_missing_records();
   } else if (record.kind == RecordKind::kOrderState) {
@@ -53,7 +55,9 @@ void ModuleHistory::recall_report(const Record& record, uint32_t counter_offset_
   // An unlatched version is the counter at its command, which the first report follows within a few samples.
   if (part->version != previous_.version) {
     const uint32_t delay_ms = static_cast<uint32_t>(record.time_ms) + counter_offset_ms - part->version;
-    is_counter_continuous_ = std::abs(int64_t{static_cast<int32_t>(delay_ms)}) <= 2 * kActionPeriod.count();
+    has_counter_offset_changed_ =
+        has_boot_stored_words_ &&
+        std::abs(int64_t{static_cast<int32_t>(delay_ms)}) > 2 * kActionPeriod.count();
   }
   OrderSet held = part->index > 0 && part->version == previous_.version
                       ? previous_

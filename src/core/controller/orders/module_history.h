@@ -20,10 +20,10 @@ class ModuleHistory {
   void recall_missing_records();
   // For a boot whose own kBoot record reports lost records, and may not be durable yet.
   void assume_lost_records() { may_have_missed_latch_ = true; }
-  // Whether the counter has not run with the site's clock since the words with `version` were stored, or lost
-  // records leave that open. Call it before recall_site_latch_end.
+  // Whether the log shows that the counter has not run with the site's clock since the words with `version`
+  // were stored.
   bool may_counter_have_jumped(uint32_t version) const {
-    return version == previous_.version ? !is_counter_continuous_ : may_have_missed_latch_;
+    return version == previous_.version && has_counter_offset_changed_;
   }
   // For the first sample of a boot.
   void recall_site_latch_end(const Sample& sample, uint8_t actuator_index);
@@ -58,7 +58,8 @@ class ModuleHistory {
   bool is_loss_logged_ : 1 = false;  // An earlier boot has reported that the module lost `previous_`.
   bool is_site_latch_last_logged_ : 1 = false;  // The log has no later report of any order.
   bool may_have_missed_latch_ : 1 = false;
-  bool is_counter_continuous_ : 1 = false;
+  bool has_boot_stored_words_ : 1 = false;  // By the replayed records of that boot so far.
+  bool has_counter_offset_changed_ : 1 = false;
   bool has_counter_restarted_ : 1 = false;  // Since the words of `previous_` were stored.
   int64_t site_latch_end_ms_ = kNeverMs;
 };
