@@ -18,3 +18,7 @@ orders were repeated without limit, and the uplink waited for both. The upload a
 **Cost.** A boot behind unreadable slots logs `records_lost`, so the historian shows a gap even if they were empty. Nothing can prove that they were.
 
 **Rejected.** Treating an unreadable slot as damaged is simpler, but turns a passing fault into a permanent gap.
+
+**The next independent test** failed the whole first page, as Linux does. An empty spool started in that page, so nothing was uploaded. It now starts behind
+it: `RecordsPassAnUnreadableStartOfTheSpool`. That test also found a cost of restoring: if a release is unreadable and the PLC's words are zero, the lockout
+is latched again until the historian repeats the release (`AnUnreadableRelease*`). The same bytes are readable without the release, with a crew at the asset, so that stays.

@@ -13,3 +13,6 @@ Each has an expected failure in `tests/orders/known_issues_test.cpp`.
 | An override is taken despite a lockout that only a dead gateway holds. | That gateway holds nothing. The historian receives the same messages. | Refusing every override while any gateway is down after a start. That lockout was never acknowledged, and ends the override once it is restored. |
 | An old disk and a new PLC latch a released lockout. | A current disk and a new PLC, with a crew at the asset. Disk and registers are equal. | Waiting for the historian, which leaves that crew unprotected for minutes. |
 | An override that acted is answered `expired`. | Its site failed just before it arrived. | Another answer for every site that is down, which breaks the programs that wait for `expired`. The answer says that it may have acted. |
+
+`fault_search --orders` found one more, with seed 91000151. A lockout that was taken during a refill learnt only later which one it replaces. A second refill
+restored that link after the site's reports, so its release is dated 195 s early, by a report that still held the replaced lockout. The state is right. No fix was tried.

@@ -1,4 +1,6 @@
 // P1, P2: an unreadable part of a site's disk neither blocks a lockout's acknowledgement nor loses a record.
+#include <gtest/gtest-spi.h>
+
 #include "core/controller/invariant.h"
 #include "orders/order_fixture.h"
 
@@ -68,6 +70,27 @@ TEST_F(BadSector, AnUnreadableLastRecordArrivesOnceItIsReadable) {
   target.synced_key = target.log->get_last_key();
   target.disk.unreadable_size = kSectorSize;  // Also over records of the older lap.
   expect_acknowledged_lockout(get_record_offset(target.synced_key.sequence - 1));
+}
+
+// An expected failure: only a receipt can show that the oldest record may be overwritten.
+TEST_F(BadSector, AWrappedRingWithUnreadableCheckpointsLogsWithoutARoute) {
+  log_unsent_records();
+  target.is_cut_off = true;
+  target.disk.unreadable_offset = 0;
+  target.boot();
+  network.run_for(600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(target.log->is_healthy()), "is_healthy");
+}
+
+TEST_F(BadSector, RecordsPassAnUnreadableStartOfTheSpool) {
+  log_unsent_records();
+  target.disk.unreadable_offset = kSpoolOffset;
+  target.disk.unreadable_size = kSectorSize;
+  target.boot();
+  lock_out("crew");
+  network.run_for(3600);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged));
+  EXPECT_EQ(network.read_records(kTarget).back().record.key, target.log->get_last_key());
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // P1: a boot never takes a failed read of its disk for state that was not stored.
 
+#include <gtest/gtest-spi.h>
+
 #include "core/controller/event_log/disk_layout.h"
 #include "plc/station_fixture.h"
 
@@ -166,6 +168,18 @@ TEST_F(FailedReadTest, ALockoutIsRestoredFromEitherSideOfABadSector) {
     is_read_failing = nullptr;
     EXPECT_THAT(list_alarm_changes(AlarmCode::kInternalError), testing::ElementsAre(1));
   }
+}
+
+// An expected failure: the boot reads what it would if the lockout were still in force.
+TEST_F(FailedReadTest, AnUnreadableReleaseAndANewPlcLatchNoLockout) {
+  start_station();
+  give_order({.id = 2, .action = OrderAction::kLockout});
+  run_with_reboots(30s);
+  give_order({.id = 3, .action = OrderAction::kRelease, .target_id = 2});
+  plc->pumps[0] = {};
+  fail_sector(get_log_offset(config.log) + kSectorSize);
+  run_with_reboots(90s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plc->pumps[0].is_locked_out), "is_locked_out");
 }
 
 TEST_F(FailedReadTest, ASiteWithABadFirstSectorServesOnlyLockouts) {

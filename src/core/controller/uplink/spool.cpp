@@ -35,9 +35,16 @@ static_assert(sizeof(Slot) < kSpoolSlotSize);
 
 uint64_t get_slot_offset(uint32_t slot_index) { return kSpoolOffset + slot_index * kSpoolSlotSize; }
 
+bool read_slot_bytes(Disk& disk, uint64_t offset, Slot& slot) {
+  return read_with_retries(disk, offset, {reinterpret_cast<uint8_t*>(&slot), sizeof slot});
+}
+
+bool is_slot_intact(Slot& slot) {
+  return slot.header.item_size <= kMaxItemSize && is_block_intact(slot.get_block(), kSlotSeed);
+}
+
 bool read_slot(Disk& disk, uint64_t offset, Slot& slot) {
-  return read_with_retries(disk, offset, {reinterpret_cast<uint8_t*>(&slot), sizeof slot}) &&
-         slot.header.item_size <= kMaxItemSize && is_block_intact(slot.get_block(), kSlotSeed);
+  return read_slot_bytes(disk, offset, slot) && is_slot_intact(slot);
 }
 
 // An item ends with its authentication tag, so this byte is uniformly distributed.
@@ -63,10 +70,11 @@ Spool::Spool(const SiteConfig& config, Arena& arena, Disk& disk)
 void Spool::recover() {
   for (uint32_t index = 0; index < capacity_; ++index) {
     Slot slot;
-    if (!read_slot(disk_, get_slot_offset(index), slot)) {
-      continue;
-    }
-    if (end_ == 0 || static_cast<int32_t>(slot.header.serial - next_serial_) >= 0) {
+    if (!read_slot_bytes(disk_, get_slot_offset(index), slot)) {
+      first_slot_ = index < std::min<uint32_t>(capacity_ / 2, UINT16_MAX) ? index + 1 : first_slot_;
+      begin_slot_ = end_ == 0 ? first_slot_ : begin_slot_;
+    } else if (is_slot_intact(slot) &&
+               (end_ == 0 || static_cast<int32_t>(slot.header.serial - next_serial_) >= 0)) {
       next_serial_ = slot.header.serial + 1;
       end_ = std::min<uint32_t>(slot.header.earlier_count + 1, capacity_);
       begin_slot_ = (index + 1 + capacity_ - end_) % capacity_;
@@ -129,8 +137,8 @@ bool Spool::contains(std::span<const uint8_t> item, uint32_t first_index) const 
 }
 
 void Spool::release(uint32_t index) {
-  // An empty spool starts again at slot 0, so a quiet site touches few pages.
-  begin_slot_ = index == end_ ? 0 : (begin_slot_ + (index - begin_)) % capacity_;
+  // An empty spool starts again at its first slot, so a quiet site touches few pages.
+  begin_slot_ = index == end_ ? first_slot_ : (begin_slot_ + (index - begin_)) % capacity_;
   begin_ = index;
 }
 

@@ -67,6 +67,7 @@ class Spool {
   uint32_t begin_slot_ = 0;
   uint32_t next_serial_ = 0;
   uint32_t capacity_;
+  uint16_t first_slot_ = 0;  // Of an empty spool: after the unreadable slots in its first half.
   bool needs_flush_ = false;
   bool has_failed_ = false;
   std::span<uint8_t> fingerprints_;  // A ring whose size is a power of two.
