@@ -117,6 +117,21 @@ TEST(Commissioning, AtAFlowSplitTheRouteFollowsTheTrunkAndNotAShorterReliefPipe)
   EXPECT_NEAR(commissioning.sites[kWell].reach.local_flow_m3s, 0.95 * 0.1, 1e-5);
 }
 
+TEST(Commissioning, TheCrestsOfAMetersChecksBracketTheTrueOne) {
+  // The weir's crest is 2 m above the invert of Inlet, and a conduit follows it.
+  const auto find_crest = [](const char* offsets, const char* section) {
+    std::string model = kModel;
+    model.replace(model.find("River TRANSVERSE"), 5, "Chamber");
+    model +=
+        fmt::format("Tail {} 0 0 0\n[JUNCTIONS]\nChamber 10 6\n[CONDUITS]\nTail Chamber River 30 0.013 {}\n",
+                    section, offsets);
+    const City city = parse_city({.model_inp = model, .scenario_toml = kScenario, .sites_csv = kSites});
+    return commission_city(city).sites[kInlet].overflow_crest.value();
+  };
+  EXPECT_FLOAT_EQ(find_crest("0 4.5", "CIRCULAR 1").depth_m, 3.5);
+  EXPECT_FLOAT_EQ(find_crest("4 0", "DUMMY 0").no_spill_depth_m, 1.5);
+}
+
 TEST_F(CommissioningTest, RolesFollowWhatASiteControls) {
   EXPECT_EQ(sites[kInlet].role, SiteRole::kInlet);
   EXPECT_EQ(sites[kRelay].role, SiteRole::kRelay);

@@ -64,9 +64,19 @@ std::optional<OverflowCrest> find_overflow_crest(const City& city, const Drainag
   double length_m = 0;
   double volume_m3 = 0;
   bool is_only_source = true;
+  const double invert_m = model.nodes[site.node].invert_m;
+  // The true crest lies between these two depths.
+  double min_crest_m = 0;
+  double max_crest_m = overflow->depth_m;
   for (uint32_t node = site.node, link = overflow->first_link; link != kNoIndex;
        link = tree.get_outlet_link(node)) {
-    node = get_other_node(model.links[link], node);
+    const Link& passage = model.links[link];
+    // A dummy conduit passes its inflow whatever its offsets.
+    if (passage.kind != LinkKind::kConduit || passage.section.shape != SectionShape::kDummy) {
+      min_crest_m = std::max(min_crest_m, get_link_elevation_m(model, passage, node) - invert_m);
+    }
+    node = get_other_node(passage, node);
+    max_crest_m = std::max(max_crest_m, get_link_elevation_m(model, passage, node) - invert_m);
     if (can_stop_flow(city, link) || model.nodes[node].kind == NodeKind::kStorage) {
       return std::nullopt;
     }
@@ -77,18 +87,16 @@ std::optional<OverflowCrest> find_overflow_crest(const City& city, const Drainag
                    pipe.section.barrel_count;
     }
   }
-  const double tide_depth_m =
-      find_highest_stage_m(model, model.nodes[overflow->outfall]) - model.nodes[site.node].invert_m;
+  const double tide_depth_m = find_highest_stage_m(model, model.nodes[overflow->outfall]) - invert_m;
   // Behind a flap gate, the pipes must first fill to the river's level.
   const Node& outfall = model.nodes[overflow->outfall];
   const bool is_submerged = find_highest_stage_m(model, outfall) > outfall.invert_m;
   const double travel_time_s = length_m / kMinVelocityMps + (is_submerged ? volume_m3 / kMinFlowM3s : 0);
   // Submerged pipes also discharge as the river falls.
-  const double no_spill_depth_m = is_only_source && !is_submerged
-                                      ? overflow->depth_m - std::min(kNoSpillMarginM, overflow->depth_m / 2)
-                                      : 0;
+  const double no_spill_depth_m =
+      is_only_source && !is_submerged ? min_crest_m - std::min(kNoSpillMarginM, min_crest_m / 2) : 0;
   return OverflowCrest{static_cast<uint16_t>(totaliser - site.totaliser_nodes.begin()),
-                       static_cast<float>(std::max(overflow->depth_m, tide_depth_m)),
+                       static_cast<float>(std::max(max_crest_m, tide_depth_m)),
                        ShortDuration(1000 * std::lround(std::min(travel_time_s, kMaxTravelTimeS))),
                        static_cast<float>(no_spill_depth_m)};
 }
