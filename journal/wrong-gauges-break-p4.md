@@ -1,20 +1,33 @@
-# A wrong gauge breaks P4, and the audit hides most of it
+# A wrong gauge breaks P4
 
-**Found by** running the audit without its excuse for falsified sensors, on generated cities with repeated faults at 60% of the sites.
+**Found by** auditing releases under falsified sensors, on generated cities with repeated faults at 60% of the sites.
 
-| fault | runs that broke P4 |
-| --- | --: |
-| stuck | 0 of 200 |
-| zero | 1 of 200 |
-| spikes of up to 3 m | 10 of 200 |
-| drift of up to 1 m an hour | 46 of 200 |
-| offsets of up to 5 cm, at every gauge | 4 of 30 |
+| fault | runs that broke P4 | after the fix |
+| --- | --: | --: |
+| stuck | 0 of 200 | |
+| zero | 1 of 200 | |
+| upward spikes of 0.6 to 3 m | 15 of 300 | 2 of 300 |
+| spikes of up to 3 m, whose sign and size change | 17 of 400 | 10 of 400 |
+| drift of up to 1 m an hour | 46 of 200 | |
+| offsets of up to 5 cm, at every gauge | 4 of 30 | |
 
-**Cause.** A site cannot tell a plausible wrong level from a true one, and P1 makes it open at a false flood level.
+## Spikes
 
-**Open.** `test_p4_holds_under_a_drifting_gauge` and `ReleaseAuditKnownBugs`. Two stricter rules of the audit were tried, and are not in force:
+**Cause.** Two spikes in a row are a confirmed step, and the guard opens at that false flood level. The true readings then counted as
+unconfirmed jumps, so the gate stayed open for up to 70 s. Only single spikes counted against the gauge, and a true reading between spikes counted for it.
 
-| rule | result |
-| --- | --- |
-| a draw needs half of the controller's forecast, by the true runoff | It broke P4 in 4 of 1,000 storms. In the two that were traced, a site that had just shut its gate overestimated its inflow by about a third. Deducting that error would also delay a true reserve. |
-| a handover needs a missing input in the last 10 minutes, or a worn gate | It rejected 1 of 100 runs with stuck gates and reboots, and `--orders` seed 11. There, the site probably counts wear when an order changes which of its two gates it tracks. |
+**Fix.** A jump of over 0.5 m that one step takes back within a minute is a spike, and that step needs no confirmation.
+
+**Tests.** `TheEndOfARunOfSpikesNeedsNoConfirmation`, `RunsOfLargeSpikesCountAsSpikes`.
+
+**Rejected.** Letting one spike of the other sign reset the count gave 2 of 400. But a true surge under a gauge that spikes downward
+looks the same, and the site would then hold back above its flood level.
+
+## What no fix can reach
+
+- The first two spikes in a row are the readings of a true surge, at which P1 must open.
+- Behind a shut gate, a gauge that drifts by `r` over a pool of area `A` gives exactly the readings of a true inflow that is larger by `r A`. No neighbour
+  measures that inflow. When the reading reaches `max_depth_m`, P1 requires a full opening in one case and P4 forbids it in the other. The float is 0.3 m higher, so it is off in both.
+- An offset of the gauge below a drowned gate gives the readings of another true tailwater, and so of another flow, with an inflow to match.
+
+Each needs a second, independent gauge. `test_p4_holds_under_a_drifting_gauge` is an expected failure.

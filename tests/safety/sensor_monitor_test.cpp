@@ -27,6 +27,41 @@ TEST(SensorMonitor, RejectsASpikeButAcceptsAConfirmedStep) {
   EXPECT_TRUE(monitor.check_reading(3.01F));
 }
 
+TEST(SensorMonitor, TheEndOfARunOfSpikesNeedsNoConfirmation) {
+  SensorMonitor monitor = make_monitor();
+  for (const float depth_m : {1.0F, 1.01F, 3.0F, 3.01F}) {
+    monitor.check_reading(depth_m);
+  }
+  SensorMonitor after_surge = monitor;
+  EXPECT_TRUE(monitor.check_reading(1.0F));
+  for (int index = 0; index < 12; ++index) {
+    EXPECT_TRUE(after_surge.check_reading(3.0F));
+  }
+  EXPECT_FALSE(after_surge.check_reading(1.0F));
+}
+
+TEST(SensorMonitor, RunsOfLargeSpikesCountAsSpikes) {
+  SensorMonitor monitor = make_monitor();
+  for (int run_count = 0; run_count < 4; ++run_count) {
+    for (const float depth_m : {1.0F, 1.01F, 3.0F}) {
+      monitor.check_reading(depth_m);
+    }
+    EXPECT_EQ(monitor.check_reading(3.01F), run_count < 2);
+  }
+}
+
+TEST(SensorMonitor, AFirstReadingThatIsASpikeMakesNoLaterOnePlausible) {
+  SensorMonitor monitor = make_monitor();
+  monitor.check_reading(3.0F);
+  for (int spike_count = 0; spike_count < 10; ++spike_count) {
+    for (const float depth_m : {1.0F, 1.01F, 1.0F, 1.01F}) {
+      monitor.check_reading(depth_m);
+    }
+    EXPECT_FALSE(monitor.check_reading(3.0F));
+  }
+  EXPECT_TRUE(monitor.get_spike_filter().is_spiking());
+}
+
 TEST(SensorMonitor, TellsJumpsFromReadingsThatNoSurgeExplains) {
   SensorMonitor monitor = make_monitor();
   EXPECT_TRUE(monitor.check_reading(1.0F));

@@ -38,6 +38,7 @@ class SensorMonitor {
       is_jumping_ = false;
       return false;
     }
+    const bool is_return = spike_filter_.ends_large_jump(depth_m);
     if (!spike_filter_.check_reading(depth_m)) [[unlikely]] {
       return false;
     }
@@ -47,7 +48,7 @@ class SensorMonitor {
     repeat_count_ = is_repeat ? repeat_count_ + 1 : 0;
     has_dropped_to_zero_ = depth_m == 0 && (has_dropped_to_zero_ || !is_step_small);
 
-    const bool is_continuous = is_step_small || std::fabs(depth_m - accepted_m_) <= max_step_m_;
+    const bool is_continuous = is_step_small || is_return || std::fabs(depth_m - accepted_m_) <= max_step_m_;
     // Of two levels that alternate, the accepted one may be the wrong one.
     alternation_count_ = is_continuous != was_continuous_
                              ? std::min<uint8_t>(alternation_count_ + 1, kMaxAlternationCount)

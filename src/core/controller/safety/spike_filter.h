@@ -1,6 +1,6 @@
 // Rejects the readings of a gauge that returns false echoes. A single jump may be a real surge, so readings
 // are rejected only after the gauge has shown spikes: jumps from a steady level that the next reading took
-// back.
+// back, or a later one within a minute if the jump was large.
 #pragma once
 
 #include <algorithm>
@@ -26,10 +26,9 @@ class SpikeFilter {
   // Returns whether `depth_m` is no spike.
   bool check_reading(float depth_m) {
     const float step_m = depth_m - previous_m_;
-    if (std::fabs(step_m) > min_spike_m_ || spike_count_ != 0) [[unlikely]] {
+    if (std::fabs(step_m) > min_spike_m_ / 2 || spike_count_ != 0 || jump_age_ != 0) [[unlikely]] {
       count_spikes(step_m);
     }
-    earlier_step_m_ = previous_step_m_;
     previous_step_m_ = step_m;
     previous_m_ = depth_m;
     // The more spikes there have been, the longer a jump of their size must last.
@@ -43,6 +42,13 @@ class SpikeFilter {
     rejected_count_ = 0;
     accepted_m_ = depth_m;
     return true;
+  }
+
+  // Before check_reading(depth_m): whether it returns to the steady level from before a large jump.
+  bool ends_large_jump(float depth_m) const {
+    const float step_m = depth_m - previous_m_;
+    return is_jump_large() && was_level_steady_ && undoes_jump(step_m) &&
+           std::fabs(step_m + jump_m_) < kLargeJumpM;
   }
 
   SpikeVerdict get_verdict() const {
@@ -75,15 +81,44 @@ class SpikeFilter {
   // One spike is forgotten after this many readings without another.
   static constexpr uint8_t kForgettingReadingCount = 36;
 
+  // No level rises by this in one step and falls by it in another within a minute.
+  static constexpr float kLargeJumpM = 0.5F;
+  static constexpr uint8_t kMaxJumpAge = 12;
+  // A jump just after another may be the end of a spike. It is followed only so that its own end starts none.
+  static constexpr uint8_t kMaxRepeatedJumpAge = 3;
+
   static uint16_t convert_to_cm(float height_m) {
     return static_cast<uint16_t>(std::min<float>(UINT16_MAX, 100 * height_m));
   }
 
-  // A level that oscillates has no steady reading before its jump, and jumps both ways.
+  bool is_jump_large() const { return jump_age_ != 0 && std::fabs(jump_m_) > kLargeJumpM; }
+  bool undoes_jump(float step_m) const {
+    return jump_age_ != 0 && std::fabs(step_m) > min_spike_m_ &&
+           std::fabs(step_m + jump_m_) < std::fabs(step_m) / 3;
+  }
+
+  // Returns whether `step_m` ends a spike. A level that oscillates has no steady reading before its jump.
+  bool track_jump(float step_m) {
+    const float height_m = std::fabs(step_m);
+    if (undoes_jump(step_m)) {
+      jump_age_ = 0;
+      return was_level_steady_;
+    }
+    if (is_jump_large() && jump_age_ < (was_level_steady_ ? kMaxJumpAge : kMaxRepeatedJumpAge) &&
+        height_m < std::fabs(jump_m_) / 3) {
+      ++jump_age_;
+    } else {
+      jump_m_ = step_m;
+      jump_age_ = height_m > min_spike_m_ / 2 ? 1 : 0;
+      was_level_steady_ = !is_rejecting() && std::fabs(previous_step_m_) < height_m / 3;
+    }
+    return false;
+  }
+
+  // Spikes of opposite signs cancel, since an oscillation jumps both ways.
   void count_spikes(float step_m) {
     const float height_m = std::fabs(step_m);
-    if (height_m > min_spike_m_ && std::fabs(step_m + previous_step_m_) < height_m / 3 &&
-        std::fabs(earlier_step_m_) < height_m / 3) {
+    if (track_jump(step_m)) {
       const int sign = step_m < 0 ? 1 : -1;
       if (sign * spike_count_ >= 0) {
         smallest_m_ = spike_count_ == 0 ? height_m : std::min(smallest_m_, height_m);
@@ -100,7 +135,7 @@ class SpikeFilter {
   float min_spike_m_;
   float previous_m_ = NAN;
   float previous_step_m_ = 0;
-  float earlier_step_m_ = 0;
+  float jump_m_ = 0;
   float accepted_m_ = NAN;
   // The heights of the spikes that are counted.
   float smallest_m_ = 0;
@@ -108,6 +143,8 @@ class SpikeFilter {
   int8_t spike_count_ = 0;  // Recent spikes upward, less those downward.
   uint8_t rejected_count_ = 0;
   uint8_t steady_count_ = 0;
+  uint8_t jump_age_ : 7 = 0;           // In readings, or 0 if no jump can be taken back.
+  bool was_level_steady_ : 1 = false;  // Before that jump.
 };
 
 }  // namespace stormmesh
