@@ -95,6 +95,18 @@ TEST_F(GateWearReplayTest, AStuckGateWasNotReopenedAfterEachCommand) {
   EXPECT_TRUE(restore_wear(15, 0.5F).is_rested());
 }
 
+TEST_F(GateWearReplayTest, ACommandThatStopsAMovingGateIsNoReversal) {
+  log_command(0, 0);
+  for (int64_t step = 1; step <= 5; ++step) {
+    log_command(5 + step, 1);
+    const float rounded_position =
+        static_cast<float>(10 * step) / kStrokeS - 1e-6F * static_cast<float>(step);
+    log_record(
+        make_command_record({.sample_time_ms = (5 + step) * kMinuteMs + 10'000, .value = rounded_position}));
+  }
+  EXPECT_EQ(restore_wear(15, 50 / kStrokeS).get_reversal_count(), 1);
+}
+
 TEST_F(GateWearReplayTest, CountsOpeningsByTheHardware) {
   log_command(0, 0.2F);
   log_command(5, 0.2F, Reason::kHardware);
