@@ -21,4 +21,5 @@ orders were repeated without limit, and the uplink waited for both. The upload a
 
 **The next independent test** failed the whole first page, as Linux does. An empty spool started in that page, so nothing was uploaded. It now starts behind
 it: `RecordsPassAnUnreadableStartOfTheSpool`. That test also found a cost of restoring: if a release is unreadable and the PLC's words are zero, the lockout
-is latched again until the historian repeats the release (`AnUnreadableRelease*`). The same bytes are readable without the release, with a crew at the asset, so that stays.
+is latched again until the historian repeats the release (`AnUnreadableRelease*`). The same bytes are readable without the release, with a crew at the asset, so that stays,
+unless a later command shows that the latch had ended: `ALaterCommandShowsThatALockoutHasEnded`.

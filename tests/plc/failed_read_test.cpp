@@ -68,6 +68,20 @@ class FailedReadTest : public StationTest {
     };
   }
 
+  // Leaves a lockout in the ring's first sector and its release in the second.
+  void log_released_lockout() {
+    start_station();
+    give_order({.id = 2, .action = OrderAction::kLockout});
+    run_with_reboots(30s);
+    give_order({.id = 3, .action = OrderAction::kRelease, .target_id = 2});
+  }
+
+  void boot_without_release_and_registers() {
+    plc->pumps[0] = {};
+    fail_sector(get_log_offset(config.log) + kSectorSize);
+    run_with_reboots(90s);
+  }
+
   // Boots with the sector unreadable. The site must serve lockouts and nothing else until it is readable.
   void expect_only_lockouts_are_served(uint64_t sector_offset) {
     const TestPlc::Pump& pump = plc->pumps[0];
@@ -172,14 +186,19 @@ TEST_F(FailedReadTest, ALockoutIsRestoredFromEitherSideOfABadSector) {
 
 // An expected failure: the boot reads what it would if the lockout were still in force.
 TEST_F(FailedReadTest, AnUnreadableReleaseAndANewPlcLatchNoLockout) {
-  start_station();
-  give_order({.id = 2, .action = OrderAction::kLockout});
-  run_with_reboots(30s);
-  give_order({.id = 3, .action = OrderAction::kRelease, .target_id = 2});
-  plc->pumps[0] = {};
-  fail_sector(get_log_offset(config.log) + kSectorSize);
-  run_with_reboots(90s);
+  log_released_lockout();
+  boot_without_release_and_registers();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plc->pumps[0].is_locked_out), "is_locked_out");
+}
+
+TEST_F(FailedReadTest, ALaterCommandShowsThatALockoutHasEnded) {
+  log_released_lockout();
+  for (const float level_m : {3.1F, kDryLevelM, 3.1F, kDryLevelM}) {
+    plc->level_m = level_m;
+    run_for(150s);
+  }
+  boot_without_release_and_registers();
+  EXPECT_FALSE(plc->pumps[0].is_locked_out);
 }
 
 TEST_F(FailedReadTest, ASiteWithABadFirstSectorServesOnlyLockouts) {

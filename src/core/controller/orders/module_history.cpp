@@ -28,6 +28,10 @@ void ModuleHistory::recall_record(const Record& record, uint32_t counter_offset_
     recall_missing_records();
   } else if (record.kind == RecordKind::kOrderState) {
     recall_report(record, counter_offset_ms);
+  } else if (record.kind == RecordKind::kCommand && previous_.is_locked_out && may_be_released_ &&
+             may_have_missed_latch_) {
+    // No setting is commanded under a latch or before its repair, so the missing records held its end.
+    previous_ = {};
   } else if (record.kind == RecordKind::kOrder && is_release(OrderAction{record.detail})) {
     record_release(get_high_half(record.amount));
     // Up to 12c0ac0, a release had no base version and left the latched layout.
