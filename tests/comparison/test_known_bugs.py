@@ -6,7 +6,7 @@ import json
 from pathlib import Path
 
 import pytest
-from tank_study import SHUT_GATE, TANK_MODEL, compare_mesh, run_program, write_scenario
+from tank_study import SHUT_GATE, TANK_MODEL, run_program, write_scenario
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -43,26 +43,3 @@ def test_a_short_gap_that_ends_the_rain_in_a_file_without_repeated_rows_does_not
     assert depth_mm < 8 and "This run holds the value" in run_program("check", "city.toml")
     if depth_mm > 4:
         pytest.fail(f"{depth_mm:.1f} mm fell; the four rows have 3.4")
-
-
-def test_a_wet_well_that_ends_below_its_start_depth_is_no_harm():
-    model = TANK_MODEL.replace("G1 T1 WWTP", "G1 T2 WWTP").replace("WWTP 8", "WWTP 6").replace(
-        "CIRCULAR 0.15", "CIRCULAR 0.08") + """[STORAGE]
-T2 7 4 0 FUNCTIONAL 0 0 15 0 0
-[OUTFALLS]
-RIVER2 6 FREE
-[WEIRS]
-W2 T2 RIVER2 TRANSVERSE 2 1.8
-[XSECTIONS]
-W2 RECT_OPEN 1 5 0 0
-[PUMPS]
-P1 T1 T2 K OFF 1 0.4
-[CURVES]
-K PUMP2 4 0.034
-"""
-    scenario = write_scenario(model=model, rain="0,0\n120,4\n150,0")
-    Path("sites.csv").write_text("node,actuators\nT1,P1\nT2,\n")
-    check = compare_mesh(scenario, "--duration-h", 12)["policies"]["mesh"]["harm"]["checks"][-1]
-    assert check["name"] == "storage" and check["value"] < 60  # The volume between the two depths.
-    if check["status"] == "harm":
-        pytest.fail(check["text"])

@@ -311,6 +311,40 @@ TEST_F(InletTest, P4AGaugeThatReadsZeroFromTheBootOffersNoFreeVolume) {
   EXPECT_EQ(publish_at_depth(config, 0).offer_mlps, config.share_mlps);
 }
 
+TEST_F(InletTest, P4AnEmptyNodeOffersItsVolumeOnlyWhileItsGaugeShowsNoise) {
+  ControllerStorage storage;
+  ControlLaw law(config, storage.reset());
+  int64_t time_ms = 0;
+  const auto observe_zeros = [&](float first_depth_m, int zero_count) {
+    for (int index = 0; index <= zero_count; ++index, time_ms += kSamplePeriod.count()) {
+      law.observe({.time_ms = time_ms, .depth_m = index == 0 ? first_depth_m : 0}, false, {});
+    }
+  };
+  for (int run = 0; run < 20; ++run) {
+    observe_zeros(config.sensor_noise_m, 6);
+  }
+  EXPECT_GT(law.get_publication().offer_mlps, config.share_mlps);
+  observe_zeros(config.sensor_noise_m, 16);
+  EXPECT_EQ(law.get_publication().offer_mlps, config.share_mlps);
+  for (int index = 0; index < 60; ++index) {
+    observe_zeros(0.2F, 0);
+  }
+  EXPECT_GT(law.get_publication().offer_mlps, config.share_mlps);
+  observe_zeros(0.2F, 4);
+  EXPECT_EQ(law.get_publication().offer_mlps, config.share_mlps) << "a fall from 0.2 m is no noise";
+}
+
+TEST(GateControl, OpenGatesDemandWhatTheyPassAtTheOnsetOfAStorm) {
+  TestTank tank({make_gate()});
+  tank.readings[0].position = tank.readings[0].target = 1;
+  tank.set_downstream_state(2, 0);
+  tank.run(1200, 0.02F);
+  tank.run(60, 1);
+  const BranchFlows& flows = tank.get_publication().flows;
+  ASSERT_GT(flows.release_m3s, 0.3F);
+  EXPECT_GT(flows.demand.get_max_flow_m3s(), 0.9F * flows.release_m3s);
+}
+
 TEST_F(InletTest, P4TheOfferIsWithinTheOutflowAtTheSafetyLimit) {
   config.reach.outlet_flow_m3s = 10 * kShareM3s;  // Reached only with more head.
   EXPECT_LE(publish_at_depth(config, 2.9F).offer_mlps, convert_to_mlps(1.15F * kShareM3s));

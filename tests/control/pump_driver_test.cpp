@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/test_tank.h"
@@ -109,14 +108,37 @@ TEST(PumpDriver, ARunWhoseStartFloodedTheOutletDrainsTheWell) {
   EXPECT_NEAR(run_once(kRimM, kRimM), 2.2, 0.2);
 }
 
-TEST(PumpDriverKnownBugs, AWellDemandsNoFlowForTheVolumeUnderItsStartDepth) {
+TEST(PumpDriver, AWellDemandsNoFlowForTheVolumeUnderItsStartDepth) {
   TestTank tank({make_pump(0.4F)});
   tank.depth_m = 0.6F;
   tank.set_downstream_state(kShareM3s, 0);
   tank.run(3600, 0);
-  const float demand_m3s = tank.get_publication().flows.demand.interpolate(kHoldingPressure);
-  ASSERT_LT(demand_m3s, 0.025F);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(demand_m3s, 0.005F), "demand_m3s");
+  EXPECT_LT(tank.get_publication().flows.demand.get_max_flow_m3s(), 0.005F);
+}
+
+TEST(PumpDriver, AWideWellUsesAnAllocationThatIsSmallAgainstItsUsualRun) {
+  ActuatorConfig pump = make_pump(0.2F);
+  pump.start_depth_m = 2;
+  TestTank tank({pump});
+  tank.depth_m = 2.5F;
+  tank.set_downstream_state(0.04F, convert_to_pressure(0.2F));
+  tank.run(3600, 0);
+  EXPECT_LT(tank.depth_m, 2.1F);
+}
+
+TEST(PumpDriver, AWellWithoutDryWeatherFlowIsDrainedAfterTheLawHasShiftedItsCycle) {
+  const auto compute_final_depth_m = [](float dry_flow_m3s, float initial_depth_m) {
+    TestTank tank({make_pump(0.1F)}, {.dry_flow_m3s = dry_flow_m3s});
+    tank.depth_m = initial_depth_m;
+    tank.set_downstream_state(0.2F, 0);
+    tank.run(3600, 0);
+    tank.run(2500, 0.01F);
+    tank.run(5 * 3600, 0);
+    return tank.depth_m;
+  };
+  EXPECT_NEAR(compute_final_depth_m(0, 2), 0.4, 0.05);
+  EXPECT_NEAR(compute_final_depth_m(0, 0.4F), 0.65, 0.05) << "the law stored nothing";
+  EXPECT_NEAR(compute_final_depth_m(0.02F, 2), 0.65, 0.05) << "dry weather starts the pump";
 }
 
 }  // namespace

@@ -68,6 +68,7 @@ struct TankOptions {
   std::optional<float> crest_m;  // Makes the site a regulator. The pool itself does not spill.
   // If set, 30% of the readings are offset by this height, and all pass through a SensorMonitor.
   std::optional<float> spike_m;
+  std::optional<float> dry_flow_m3s;  // Replaces that of make_tank_config.
 };
 
 class TestTank {
@@ -132,6 +133,7 @@ class TestTank {
     SiteConfig config =
         make_tank_config(actuators_, options_.crest_m ? SiteRole::kOverflow : SiteRole::kHolder);
     config.reach.full_depth_m = options_.crest_m.value_or(kTankLimitM);
+    config.reach.dry_flow_m3s = options_.dry_flow_m3s.value_or(config.reach.dry_flow_m3s);
     config.sensor_range_m = 3 * kTankLimitM;
     config.tuning = &options_.tuning;
     return config;

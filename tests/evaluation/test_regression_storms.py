@@ -89,13 +89,14 @@ def test_a_slow_main_station_causes_no_dry_weather_overflow(tmp_path):
 
 
 @pytest.mark.parametrize("name", ["standard/60/90000", "tides/60/90014", "many-gates/60/90007",
-                                  "steep/60/60010", "retrofit-town/60/91044"])
+                                  "steep/60/60010", "retrofit-town/60/91044", "storage-town/60/91040",
+                                  "lowland-town/60/830042"])
 def test_a_cloudburst_after_moderate_rain_floods_no_street(tmp_path, name):
     assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
                               runs_storage_trial=True) == {}
 
 
-@pytest.mark.parametrize("name", ["port-town/60/91043", "series-pumps/60/91012"])
+@pytest.mark.parametrize("name", ["port-town/60/91043", "series-pumps/60/91012", "old-town/60/830016"])
 def test_a_cloudburst_hours_after_moderate_rain_floods_no_street(tmp_path: Path, name: str) -> None:
     assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=DELAYED_STORM_MM_PER_H,
                               runs_storage_trial=True) == {}
@@ -110,8 +111,9 @@ def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path) 
     assert find_failed_checks(tmp_path, "hill-town/60/70022/patch") == {}
 
 
-def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path) -> None:
-    assert find_failed_checks(tmp_path, "standard/30/8334/small", runs_storage_trial=True) == {}
+@pytest.mark.parametrize("seed", [8301, 8334])
+def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path, seed: int) -> None:
+    assert find_failed_checks(tmp_path, f"standard/30/{seed}/small", runs_storage_trial=True) == {}
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
@@ -119,7 +121,7 @@ def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path) -> 
     ("offline-tanks/60/60020/extreme", {}, "flooding", 20),
     ("old-town/60/91039/extreme", {"rain_mm_per_h": [8] * 18 + [100] * 6 + [0], "runs_storage_trial": True},
      "flooding", 450),
-    ("old-town/60/830016/extreme", {"rain_mm_per_h": DELAYED_STORM_MM_PER_H, "runs_storage_trial": True},
+    ("old-town/60/940016/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "runs_storage_trial": True},
      "float-trips", 3),
     ("mixed/60/91022/heavy",
      {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}, "runs_storage_trial": True},
@@ -127,7 +129,6 @@ def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path) -> 
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      "dry-overflow", 600),
     ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, "river-spill", 250),
-    ("standard/30/8301/small", {"runs_storage_trial": True}, "dry-overflow", 60),
     ("mixed/60/61340/cells", {}, "dry-overflow", 80)])
 def test_known_harm(tmp_path, name, changes, check, bound):
     values = find_failed_checks(tmp_path, name, **changes)

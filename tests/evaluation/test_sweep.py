@@ -20,7 +20,8 @@ def run_small_sweep(tmp_path, options):
 def test_every_variant_runs_and_a_repeated_sweep_reads_the_cache(tmp_path, capsys):
     options = (
         f"--families steep --sites 30 --storms cells --policies mesh --perfect-radio --reversed --faults 1 "
-        f"--outages 1 --drain --reference {os.environ['STORMMESH_PROGRAM']} --reference-policies mesh")
+        f"--outages 1 --drain --reference {os.environ['STORMMESH_PROGRAM']} --reference-policies mesh "
+        "--seeds 2")
     _, rows = run_small_sweep(tmp_path, options)
     assert "error:" not in capsys.readouterr().out
     assert {row["group"] for row in rows} == {

@@ -81,6 +81,19 @@ TEST_P(LoanP4, TheUncontrolledFlowOfASilentBranchIsNotLent) {
   EXPECT_GE(lender().flow_mlps, 1.9 * kShareMlps);
 }
 
+TEST_P(LoanP4, ALoanOutlastsAFewLostReports) {
+  owner().publication.offer_mlps = 20 * kShareMlps;
+  borrower().demand_mlps = 5 * kShareMlps;
+  network_.run_for(6 * kMinuteMs);
+  borrower().is_mute = true;
+  for (int second = 0; second < 80; ++second) {
+    network_.run_for(1000);
+    ASSERT_GE(borrower().flow_mlps, 4.9 * kShareMlps) << "second " << second;
+  }
+  network_.run_for(3 * kMinuteMs);
+  EXPECT_LE(borrower().flow_mlps, 2.01 * kShareMlps);
+}
+
 TEST_P(LoanP4, ALoanEndsIfItsHolderNeverAcknowledgesACut) {
   owner().publication.offer_mlps = borrower().demand_mlps = 10 * kShareMlps;
   network_.run_for(6 * kMinuteMs);

@@ -13,10 +13,13 @@ namespace {
 struct StormShape {
   double intensity_fraction;  // Of `design_storm_mm_per_h`.
   double duration_s;
+  double detection_delay_s = INFINITY;  // From the onset until the sites with a flood flow open fully.
 };
 
-// A cloudburst, and steady rain that saturates the soil.
-constexpr std::array kStormShapes{StormShape{1, 20 * 60}, StormShape{0.6, 90 * 60}};
+// A cloudburst; steady rain that saturates the soil; and a cloudburst that is detected so late that the
+// stored water is released into its peak.
+constexpr std::array kStormShapes{StormShape{1, 20 * 60}, StormShape{0.6, 90 * 60},
+                                  StormShape{1, 20 * 60, 10 * 60}};
 // The reference rain fills the storage. Until the onset, the model's own operation drains it.
 constexpr double kFillingEndS = 90 * 60;
 constexpr double kOnsetS = kFillingEndS + 3 * 3600;
@@ -25,11 +28,14 @@ constexpr double kRecessionS = 30 * 60;
 constexpr double kRampS = 10 * 60;
 // All storms are identical up to this time, so they share one run.
 constexpr double kCheckpointS = kOnsetS - kRampS;
-// A gate opens over this part of the storage depth, and a pump stops this far under it.
-constexpr float kHoldBandFraction = 0.15F;
-// As in the verdict on harm: the added flooding that counts as none, as a part of the inflow and at least.
-constexpr double kToleranceFraction = 1e-4;
-constexpr double kMinToleranceM3 = 1;
+// A gate opens over this part of the storage depth, and a pump stops this far under it. The control law
+// holds a level about as high.
+constexpr float kHoldBandFraction = 0.04F;
+// The added flooding that counts as none, as a part of the inflow and at least. These are half of the limits
+// of the verdict on harm, and the other half covers the difference between hold_storage_depth and the control
+// law.
+constexpr double kToleranceFraction = 0.5e-4;
+constexpr double kMinToleranceM3 = 0.5;
 constexpr double kMmPerHPerMps = 3.6e6;
 
 std::vector<DesignLoad> compute_loads_without_subcatchments(Model model) {
@@ -66,11 +72,14 @@ City make_storm_city(const City& city, std::span<const DesignLoad> other_loads, 
   return storm_city;
 }
 
-// The control law at its worst: it does not detect the storm.
-void hold_storage_depth(const City& city, const StoringSite& storing_site, Hydraulics& hydraulics) {
+// The control law at its worst: it frees no volume until `is_detected`.
+void hold_storage_depth(const City& city, const StoringSite& storing_site, bool is_detected,
+                        Hydraulics& hydraulics) {
   const Site& site = city.sites[storing_site.config->site];
   const float fill = hydraulics.get_node_depths_m()[site.node] / storing_site.depth_m;
-  const float opening = std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
+  const float opening = is_detected && storing_site.config->reach.flood_flow_m3s > 0
+                            ? 1
+                            : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
   for (size_t index = 0; index < site.actuators.size(); ++index) {
     const ActuatorConfig& actuator = storing_site.config->actuators[index];
     const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
@@ -82,11 +91,11 @@ void hold_storage_depth(const City& city, const StoringSite& storing_site, Hydra
 }
 
 void advance_hydraulics(const City& city, std::span<const StoringSite> storing_sites, double duration_s,
-                        Hydraulics& hydraulics) {
+                        double detection_s, Hydraulics& hydraulics) {
   for (int64_t time_ms = 0; static_cast<double>(time_ms) < duration_s * 1000;
        time_ms += Hydraulics::kStepMs) {
     for (const StoringSite& storing_site : storing_sites) {
-      hold_storage_depth(city, storing_site, hydraulics);
+      hold_storage_depth(city, storing_site, static_cast<double>(time_ms) >= detection_s * 1000, hydraulics);
     }
     hydraulics.advance(Hydraulics::kStepMs, nullptr);
   }
@@ -96,7 +105,7 @@ void advance_hydraulics(const City& city, std::span<const StoringSite> storing_s
 std::vector<std::byte> fill_storage(const City& city, std::span<const StoringSite> storing_sites) {
   const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
   hydraulics->warm_up(nullptr);
-  advance_hydraulics(city, storing_sites, kCheckpointS, *hydraulics);
+  advance_hydraulics(city, storing_sites, kCheckpointS, INFINITY, *hydraulics);
   return hydraulics->save_state();
 }
 
@@ -107,13 +116,13 @@ struct Flooding {
 };
 
 Flooding measure_flooding(const City& city, std::span<const std::byte> checkpoint, double end_s,
-                          std::span<const StoringSite> storing_sites) {
+                          double detection_s, std::span<const StoringSite> storing_sites) {
   const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
   hydraulics->restore_state(checkpoint);
   const std::vector initial_outflows_ml(hydraulics->get_node_outflows_ml().begin(),
                                         hydraulics->get_node_outflows_ml().end());
   const int64_t initial_inflow_ml = hydraulics->compute_ledger().inflow_ml;
-  advance_hydraulics(city, storing_sites, end_s - kCheckpointS, *hydraulics);
+  advance_hydraulics(city, storing_sites, end_s - kCheckpointS, detection_s - kCheckpointS, *hydraulics);
   const std::span<const int64_t> outflows_ml = hydraulics->get_node_outflows_ml();
   Flooding flooding{
       .volumes_m3 = std::vector<double>(outflows_ml.size()),
@@ -155,11 +164,12 @@ DesignStorms::DesignStorms(const City& city, double design_storm_mm_per_h) {
     Storm& storm = storms_.emplace_back();
     storm.city =
         make_storm_city(city, other_loads, shape.intensity_fraction * design_storm_mm_per_h, rain_end_s);
+    storm.detection_s = kOnsetS + shape.detection_delay_s;
     storm.end_s = rain_end_s + kRecessionS;
   }
   const std::vector<std::byte> checkpoint = fill_storage(storms_.front().city, {});
   for (Storm& storm : storms_) {
-    Flooding baseline = measure_flooding(storm.city, checkpoint, storm.end_s, {});
+    Flooding baseline = measure_flooding(storm.city, checkpoint, storm.end_s, INFINITY, {});
     storm.baseline_floods_m3 = std::move(baseline.volumes_m3);
     storm.tolerance_m3 = std::max(kMinToleranceM3, kToleranceFraction * baseline.inflow_m3);
   }
@@ -168,9 +178,9 @@ DesignStorms::DesignStorms(const City& city, double design_storm_mm_per_h) {
 std::vector<uint32_t> DesignStorms::find_harmed_nodes(std::span<const StoringSite> storing_sites) const {
   const std::vector<std::byte> checkpoint = fill_storage(storms_.front().city, storing_sites);
   for (const Storm& storm : storms_) {
-    std::vector<uint32_t> nodes =
-        list_harmed_nodes(measure_flooding(storm.city, checkpoint, storm.end_s, storing_sites).volumes_m3,
-                          storm.baseline_floods_m3, storm.tolerance_m3);
+    std::vector<uint32_t> nodes = list_harmed_nodes(
+        measure_flooding(storm.city, checkpoint, storm.end_s, storm.detection_s, storing_sites).volumes_m3,
+        storm.baseline_floods_m3, storm.tolerance_m3);
     if (!nodes.empty()) {
       return nodes;
     }

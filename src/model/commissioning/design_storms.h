@@ -28,6 +28,7 @@ class DesignStorms {
   struct Storm {
     City city;
     double end_s = 0;
+    double detection_s = 0;                  // From this time on, sites with a flood flow store nothing.
     std::vector<double> baseline_floods_m3;  // By node.
     double tolerance_m3 = 0;                 // The added flooding that counts as none.
   };

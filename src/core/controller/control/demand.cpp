@@ -29,7 +29,11 @@ constexpr float kForcedFlowFactor = 1.5F;
 constexpr float kMinOfferedHeightM = 0.2F;
 // One gauge cannot tell that it drifts, so an offer allows for an error of this part of the full depth.
 constexpr float kDriftFraction = 0.3F;
+// In standard deviations of sensor noise: an estimate under these is a zero, and an empty node.
 constexpr float kZeroNoiseFactor = 0.05F;
+constexpr float kEmptyNoiseFactor = 5;
+// In decisions. The last reading above zero is then still younger than kMaxDownstreamStateAge.
+constexpr uint8_t kMaxNoiseZeroCount = 5;
 // An offer rests on the highest depth of at least 2 minutes, which is longer than a spike filter rejects
 // readings.
 constexpr int kDecisionsPerDepth = 4;
@@ -115,6 +119,7 @@ DemandCurve compute_drawdown(const ReachConstants& reach, const ReachState& stat
 
 // P4: a run of sensor spikes can pass for a fall of the level, but not for this long. A gauge that fails to
 // zero at a low level or across a boot is suspect only after minutes, so a zero backs no free volume.
+// The exception is a short run of zeros within the noise of an empty node, half of which is clipped to zero.
 float Market::confirm_depth_m(const ReachConstants& reach, const ReachState& state) {
   const ReachConfig& config = reach.config.reach;
   if (config.full_depth_m < config.dry_depth_m + kMinOfferedHeightM) {
@@ -125,10 +130,17 @@ float Market::confirm_depth_m(const ReachConstants& reach, const ReachState& sta
     std::shift_right(depths_m_.begin(), depths_m_.end(), 1);
     depths_m_[0] = 0;
   }
-  // The noise of a live gauge keeps the estimate above this, even in an empty node.
   const bool reads_zero = state.depth_m < kZeroNoiseFactor * reach.config.sensor_noise_m;
-  depths_m_[0] = std::max(depths_m_[0], reads_zero ? config.full_depth_m : state.depth_m);
-  return std::ranges::max(depths_m_);
+  depths_m_[0] = std::max(depths_m_[0], state.depth_m);
+  const float depth_m = std::ranges::max(depths_m_);
+  if (!reads_zero) {
+    spare_zero_count_ = depth_m < kEmptyNoiseFactor * reach.config.sensor_noise_m ? kMaxNoiseZeroCount : 0;
+  } else if (spare_zero_count_ > 0) {
+    --spare_zero_count_;
+  } else {
+    return config.full_depth_m;
+  }
+  return depth_m;
 }
 
 float Market::get_local_pressure(const ReachConstants& reach, const MeshView& view) const {
@@ -226,6 +238,7 @@ void Market::publish(const ReachConstants& reach, const ReachState& state, const
   DemandCurve& demand = publication.flows.demand;
   if (reach.takes_grants) {
     demand = forecast_releases(state, drawdown, view);
+    demand.flows_m3s[0] = std::max(demand.flows_m3s[0], outlet.open_m3s);
     demand.clamp_flows(outlet.min_m3s, outlet.max_m3s);
   } else {
     // The branches' grants pass through this site, so it demands their least flow in full.

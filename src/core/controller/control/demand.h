@@ -21,6 +21,7 @@ struct OutletRange {
   float min_m3s = 0;      // Through actuators that the law cannot move.
   float max_m3s = 0;      // With the reach full.
   float assured_m3s = 0;  // The same within the site's allocation.
+  float open_m3s = 0;     // What open gates pass in wet weather.
 };
 
 class Market {
@@ -49,7 +50,8 @@ class Market {
 
   // The highest depths of the last periods of kDecisionsPerDepth decisions, the present one first.
   std::array<float, 4> depths_m_{0, 0, 0, INFINITY};
-  uint8_t decision_count_ = 0;  // In the present period.
+  uint8_t decision_count_ = 0;    // In the present period.
+  uint8_t spare_zero_count_ = 0;  // The further estimates of zero that still count as noise.
   uint8_t unused_weight_ =
       0;  // The part of a pressure factor's excess over 1 that the site ignores, in 255ths.
   float expected_release_m3s_ =

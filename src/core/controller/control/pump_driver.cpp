@@ -28,6 +28,24 @@ constexpr float kEarlyStartNoiseFactor = 4;
 constexpr float kStoredHeightM = 0.1F;
 // The longest that the spacing of starts keeps a pump off.
 constexpr float kMaxPacedRestS = 900;
+// A site that stores water starts a pump only for a goal of one usual run within the horizon, or of a run of
+// this length. The usual run of a wide well can exceed all that the sewer below passes in that time.
+constexpr float kWorthwhileRunS = 300;
+// A well demands flow for its volume this long before it reaches the start depth.
+constexpr float kDemandLeadTimeS = 600;
+// Dry weather that needs longer than this to fill a well from its stop depth restores no cycle.
+constexpr float kMaxDryCycleS = 24 * kSecondsPerHour;
+// The inflow of a storm has ended once the pumps of such a well have rested for this long.
+constexpr Duration kFinalRunDelay = std::chrono::hours(4);
+
+bool have_pumps_rested(const Sample& sample, ActuatorMask pumps) {
+  bool have_rested = true;
+  visit_actuators(pumps, [&](size_t index) {
+    const ActuatorReading& pump = sample.actuators[index];
+    have_rested &= pump.target == 0 && Duration(sample.time_ms - pump.run_state_since_ms) >= kFinalRunDelay;
+  });
+  return have_rested;
+}
 
 }  // namespace
 
@@ -38,6 +56,7 @@ struct PumpDriver::Decision {
   float gate_flow_m3s;
   float free_m3;     // Up to the level from which the pumps must run.
   float inflow_m3s;  // The highest of the recent estimates.
+  bool is_final_run_due;
 
   float compute_usable_m3(float dry_depth_m) const {
     return dry_depth_m < 0
@@ -70,7 +89,8 @@ void PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, const Releas
       (plan.is_holding || !plan.can_borrow ? plan.goal_m3s : std::max(plan.goal_m3s, config.local_flow_m3s)) *
       elapsed_s;
   allocation_excess_m3_ -= plan.allocation_m3s * elapsed_s;
-  if (can_stay_idle(input, pumps)) {
+  const bool is_final_run_due = needs_final_run_ && !plan.is_holding && have_pumps_rested(sample, pumps);
+  if (!is_final_run_due && can_stay_idle(input, pumps)) {
     is_safety_ = is_run_inherited_ = has_start_flooded_ = false;
   } else {
     const PumpStation station(input, pumps, starts_);
@@ -80,7 +100,7 @@ void PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, const Releas
     const bool is_run_young = station.running_count > 0 &&
                               station.last_start_age_s < 2 * reach.tuning.inflow_time_s + station.min_run_s;
     switch_pumps({input, governor, station, gate_flow_m3s, plan.free_volume_m3 - reserve_m3,
-                  std::max(plan.inflow_m3s, is_run_young ? start_inflow_m3s_ : 0)},
+                  std::max(plan.inflow_m3s, is_run_young ? start_inflow_m3s_ : 0), is_final_run_due},
                  proposal, result);
   }
   goal_excess_m3_ = std::max(0.0F, goal_excess_m3_);
@@ -93,11 +113,24 @@ void PumpDriver::drive(const DriveInput& input, ActuatorMask pumps, const Releas
   result.mean_flow_m3s += std::min(mean_m3s, config.outlet_flow_m3s);
 }
 
+bool PumpDriver::is_awaiting_start_depth(const Sample& sample, const ReachState& state,
+                                         ActuatorMask pumps) const {
+  bool is_running = false;
+  visit_actuators(pumps, [&](size_t index) { is_running |= sample.actuators[index].target > 0; });
+  return !is_running && state.depth_m < start_depth_m_;
+}
+
+bool PumpDriver::is_start_distant(const ReachConstants& reach, const Sample& sample, const ReachState& state,
+                                  ActuatorMask pumps) const {
+  return is_awaiting_start_depth(sample, state, pumps) &&
+         !(needs_final_run_ && have_pumps_rested(sample, pumps)) &&
+         reach.config.reach.volumes_m3.interpolate(start_depth_m_) - state.volume_m3 >
+             kDemandLeadTimeS * state.inflow_m3s;
+}
+
 // Most of the time no pump runs and none is due, which needs neither ratings nor limits.
 bool PumpDriver::can_stay_idle(const DriveInput& input, ActuatorMask pumps) const {
-  bool is_running = false;
-  visit_actuators(pumps, [&](size_t index) { is_running |= input.sample.actuators[index].target > 0; });
-  return !is_running && input.plan.overshoot_m <= 0 && input.state.depth_m < start_depth_m_ &&
+  return is_awaiting_start_depth(input.sample, input.state, pumps) && input.plan.overshoot_m <= 0 &&
          !input.plan.is_cloudburst() && input.plan.free_volume_m3 > 0;
 }
 
@@ -139,8 +172,14 @@ void PumpDriver::switch_pumps(const Decision& decision, Proposal& proposal, Driv
     if (!pump.is_running) {
       start_inflow_m3s_ = input.plan.inflow_m3s;
       was_start_forced_ = decision.is_limit_imminent();
+      needs_final_run_ &= input.state.depth_m > station.first_start_depth_m || !decision.is_final_run_due;
     }
   }
+  const bool is_cycle_shifted =
+      input.state.depth_m > station.first_start_depth_m + kStoredHeightM ||
+      (flow_m3s < station.flow_m3s && input.state.depth_m > station.stop_depth_m + kStoredHeightM);
+  needs_final_run_ |=
+      is_cycle_shifted && input.reach.config.reach.dry_flow_m3s * kMaxDryCycleS < station.usual_volume_m3;
   const bool is_above_allocation = flow_m3s > input.plan.allocation_m3s + 1e-6F;
   is_safety_ = is_safety_ && is_above_allocation;
   const float demand_m3s = std::max(min_allocation_m3s, has_start_flooded_ ? flow_m3s : 0);
@@ -208,13 +247,17 @@ std::optional<PumpDriver::Switch> PumpDriver::choose_start(const Decision& decis
   const float lead_m = plan.is_cloudburst() ? kEarlyStartNoiseFactor * reach.config.sensor_noise_m +
                                                   std::max(0.0F, state.rise_mps) * kReactionTimeS
                                             : 0;
-  if (pump == nullptr || state.depth_m + lead_m <= station.start_depth_m) {
+  const float start_depth_m =
+      decision.is_final_run_due ? station.stop_depth_m + kEarlyStartNoiseFactor * reach.config.sensor_noise_m
+                                : station.start_depth_m;
+  if (pump == nullptr || state.depth_m + lead_m <= start_depth_m) {
     return std::nullopt;
   }
   const float flow_m3s = station.flow_m3s + pump->flow_m3s;
   const bool is_due =
       (goal_excess_m3_ <= 0 || plan.goal_m3s >= flow_m3s) && pump->paced_wait_s == 0 &&
-      (!plan.is_holding || plan.goal_m3s * reach.tuning.horizon_s > station.usual_volume_m3) &&
+      (!plan.is_holding || plan.goal_m3s * reach.tuning.horizon_s >
+                               std::min(station.usual_volume_m3, kWorthwhileRunS * pump->flow_m3s)) &&
       (station.running_count == 0 || plan.goal_m3s > station.flow_m3s);
   const float free_fraction = 1 - state.depth_m / reach.config.reach.full_depth_m;
   const float excess_inflow_m3s = kInflowGrowthFactor * plan.inflow_m3s - station.flow_m3s;

@@ -14,6 +14,9 @@ class PumpDriver {
   // `gate_flow_m3s` is what the outlet's gates release, which counts against the same governor.
   void drive(const DriveInput& input, ActuatorMask pumps, const ReleaseGovernor& governor,
              float gate_flow_m3s, Proposal& proposal, DriveResult& result);
+  // Whether no pump runs, and the present inflow will start none soon.
+  bool is_start_distant(const ReachConstants& reach, const Sample& sample, const ReachState& state,
+                        ActuatorMask pumps) const;
 
  private:
   struct Decision;
@@ -22,6 +25,7 @@ class PumpDriver {
     MoveCause cause;
   };
 
+  bool is_awaiting_start_depth(const Sample& sample, const ReachState& state, ActuatorMask pumps) const;
   bool can_stay_idle(const DriveInput& input, ActuatorMask pumps) const;
   void switch_pumps(const Decision& decision, Proposal& proposal, DriveResult& result);
   std::optional<Switch> choose_stop(const Decision& decision, DriveResult& result);
@@ -37,6 +41,9 @@ class PumpDriver {
   bool has_start_flooded_ = false;  // The surge of the present run's start flooded the outlet.
   bool was_start_forced_ = false;   // The well was full at the last start.
   bool is_run_inherited_ = false;   // The governor has not seen all of the present run.
+  // The law has shifted the cycle of a well that dry weather does not fill. The storm may leave more water
+  // under the start depth than the model's own operation would, so one more run drains it.
+  bool needs_final_run_ = false;
 };
 
 }  // namespace stormmesh

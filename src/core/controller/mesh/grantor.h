@@ -98,6 +98,7 @@ class Grantor {
 
  private:
   void sum_reports(Instant now);
+  Instant get_silence_start(const Branch& branch) const;
   void estimate_silent_flows(Instant now, Branch& branch);
   uint32_t limit_renewals(Instant now, uint32_t offer_mlps);
   void update_targets(Instant now, Offer offer);
