@@ -10,6 +10,9 @@
 site can be replaced. While both sites are in service, new lockouts and overrides are refused. Copying the orders to the new site was rejected:
 the gateways' copies and the PLC's registers name the old one, so a refill could revive or lose them.
 
-**Test.** `test_a_gate_passes_to_another_site_only_without_a_lockout`.
+The test of this fix found two more faults. A historian that was catching up saw no lockout; it now refuses too. Of two retired sites with one link, a
+release always went to the later, so the refusal could not be lifted; it now goes to the one with the order.
+
+**Tests.** `tests/deployment/test_replaced_sites.py`.
 
 **Cost.** The actuator takes no order from the first `apply` until the rollout is complete.

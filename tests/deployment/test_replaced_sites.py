@@ -4,7 +4,18 @@ import json
 
 import pytest
 
-from conftest import replace_text, wait_until
+from conftest import replace_text, run_program, wait_until
+
+
+def rename_site(pilot, old_name, new_name, port_suffix):
+    for path in (pilot.path / "city.inp", pilot.path / "sites.csv", pilot.deployment / "field.toml"):
+        replace_text(path, rf"\b{old_name}\b", new_name)
+    address = pilot.read_config(old_name)["program"]["address"]
+    replace_text(pilot.deployment / "field.toml", address, f"{address[:-2]}{port_suffix}")
+
+
+def wait_for_catch_up(pilot):
+    wait_until(lambda: not pilot.query("SELECT 1 FROM lacking_sites"))
 
 
 @pytest.mark.parametrize("is_store_local", [True, False])
@@ -15,19 +26,53 @@ def test_a_gate_passes_to_another_site_only_without_a_lockout(running_pilot, is_
         pilot.get_machine_path = lambda name: pilot.path / name / "installed.toml"
         pilot.start_program("historian")
     pilot.send_order("lockout", "G_R6")
-    for path in (pilot.path / "city.inp", pilot.path / "sites.csv", pilot.deployment / "field.toml"):
-        replace_text(path, r"\bR6\b", "R6B")
-    replace_text(pilot.deployment / "field.toml", pilot.read_config("R6")["program"]["address"],
-                 pilot.read_config("R6")["program"]["address"][:-2] + "17")
+    rename_site(pilot, "R6", "R6B", 17)
     assert "G_R6 cannot pass from site 'R6' to 'R6B'" in pilot.apply_scenario(
         expected_status=2 if is_store_local else 1)
     pilot.send_order("release", "G_R6")
+    wait_for_catch_up(pilot)
     pilot.apply_scenario("--wait-s", 2, expected_status=1)
     assert "NOT in force" in pilot.run_command("lockout", "G_R6", "--by", "alice", expected_status=2)
     pilot.start_program("R6B")
     pilot.apply_scenario()
     pilot.kill_program("R6")
     pilot.send_order("lockout", "G_R6")
+
+
+def test_a_gate_does_not_pass_to_another_site_during_a_catch_up(running_pilot):
+    pilot = running_pilot
+    pilot.kill_program("R6")
+    pilot.kill_program("historian")
+    pilot.start_program("historian")
+    wait_until(lambda: ("R6",) in pilot.query("SELECT name FROM lacking_sites JOIN sites USING(site_id)"))
+    rename_site(pilot, "R6", "R6B", 17)
+    assert "may lack its orders" in pilot.apply_scenario("--wait-s", 2, expected_status=2)
+
+
+def test_a_release_reaches_the_retired_site_that_has_the_lockout(running_pilot):
+    pilot = running_pilot
+    pilot.send_order("lockout", "G_N3")
+    for site in ("N3", "R6"):
+        pilot.run_command("revoke", site)
+    pilot.kill_program("historian")
+    # As if the later site had once driven that gate.
+    replace_text(pilot.get_config_path("historian"), r'"G_R6"', '"G_R6", "G_N3"')
+    pilot.start_program("historian")
+    wait_until(lambda: run_program("release", pilot.deployment, "G_N3", "--by", "alice", "--wait-s", 2)
+               and len(pilot.query("SELECT 1 FROM orders")) > 1)
+    assert len(pilot.query("SELECT DISTINCT site_id FROM orders")) == 1
+
+
+def test_a_gap_ends_the_log_of_a_site_that_is_revoked_after_its_return(running_pilot):
+    pilot = running_pilot
+    sites_text = (pilot.path / "sites.csv").read_text()
+    pilot.edit_sites("^N9,.*\n", "")
+    pilot.apply_scenario()
+    pilot.kill_program("N9")
+    (pilot.path / "sites.csv").write_text(sites_text)
+    pilot.apply_scenario("--wait-s", 2, expected_status=1)
+    pilot.run_command("revoke", "N9")
+    wait_until(lambda: "N9" in pilot.list_sites_with("gap"))
 
 
 def test_a_site_that_is_added_again_is_awaited_until_its_next_removal(running_pilot, fetch_dashboard):

@@ -103,3 +103,13 @@ def test_a_move_while_the_historian_is_stopped_keeps_the_levels_since_the_backup
     wait_until(lambda: last_store_path.exists() and last_store_path.read_text() == "new.sqlite")
     with contextlib.closing(sqlite3.connect(pilot.deployment / "new.sqlite")) as database:
         assert levels <= set(database.execute("SELECT * FROM levels"))
+
+
+def test_a_store_that_was_never_used_is_not_awaited(pilot):
+    pilot.commission()
+    replace_text(pilot.deployment / "field.toml", "historian.sqlite", "new.sqlite")
+    pilot.apply_scenario("--offline")
+    pilot.start_program("historian")
+    last_store_path = pilot.deployment / "historian.toml.last-store"
+    wait_until(last_store_path.exists)
+    assert last_store_path.read_text() == "new.sqlite"

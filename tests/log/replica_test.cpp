@@ -340,6 +340,33 @@ TEST_F(Replicas, P2AWindowAndTheBackupsThatItsAlarmAsksForSurviveEveryDisk) {
   EXPECT_THAT(list_alarms(), testing::Not(testing::Contains("missing_history")));
 }
 
+TEST_F(Replicas, P2AFormerGatewaysReplicaRefillsTheStore) {
+  start_network({0});
+  const RecordKey last_key = network->historian->get_last_key(7);
+  lose_site_disk(7);
+  network->former_gateway = 0;
+  for (const SiteIndex site : {0, 1}) {
+    network->sites[site].config.is_gateway = site == 1;
+    network->sites[site].boot();
+  }
+  replace_historian_disk();
+  network->run_for(600);
+  EXPECT_GE(network->read_records(7).size(), last_key.sequence);
+}
+
+TEST_F(Replicas, ARevokedSiteIsMissingUntilTheReplicasHaveBeenRead) {
+  start_network({0});
+  network->sites[7].stop();
+  network->retired_site = 7;
+  const auto read_stage = [&] {
+    return HistorianReader(network->get_database_path()).read_statuses()[7].catch_up_stage;
+  };
+  replace_historian_disk();
+  EXPECT_NE(read_stage(), CatchUpStage::kComplete);
+  network->run_for(600);
+  EXPECT_EQ(read_stage(), CatchUpStage::kComplete);
+}
+
 TEST_F(Replicas, P2AHoleBetweenABackupAndTheWindowRaisesTheAlarm) {
   start_network({0}, kSmallBlockCount);
   back_up_store(network->get_database_path(), get_backup_path());

@@ -141,6 +141,9 @@ Catalogue TestNetwork::make_catalogue() const {
                          {{"outfall_" + name, true}},
                          site.config.is_gateway,
                          site.config.site == retired_site});
+    if (site.config.site == former_gateway) {
+      catalogue.back().is_former_gateway = true;
+    }
   }
   return catalogue;
 }

@@ -113,6 +113,7 @@ class TestNetwork {
   std::function<void(SiteIndex sender, std::vector<uint8_t>& bytes)> alter_packet;
   std::deque<TestSite> sites;
   std::optional<SiteIndex> retired_site;
+  std::optional<SiteIndex> former_gateway;
   std::optional<SiteIndex> site_without_backhaul;
   std::optional<Historian> historian;
 

@@ -253,6 +253,16 @@ class ScenarioChange {
     return !lines.empty();
   }
 
+  // From a site's return until its next removal has delivered its log.
+  bool is_log_open(SiteIndex site, const CatalogueSite& installed_entry) const {
+    if (targets_[site].state != ServiceState::kActive) {
+      return installed_entry.is_log_open && !editor_.has_delivered_log(site);
+    }
+    return installed_entry.is_log_open || installed_[site].state == ServiceState::kRetired ||
+           (installed_[site].state == ServiceState::kStandby &&
+            (installed_entry.is_retired || std::ranges::count(joining_sites_, site) > 0));
+  }
+
   HistorianConfig make_historian(const HistorianConfig& installed,
                                  std::span<const ControllerConfig> running_sites) const {
     HistorianConfig target = plan_historian(record_, settings_.historian, running_sites, targets_);
@@ -264,11 +274,18 @@ class ScenarioChange {
         target.sites[site].catalogue.totalisers = installed.sites[site].catalogue.totalisers;
       }
     }
-    for (size_t site = 0; site < target.sites.size(); ++site) {
-      if (targets_[site].state == ServiceState::kActive &&
-          (installed_[site].state != ServiceState::kActive ||
-           (site < installed.sites.size() && installed.sites[site].catalogue.is_log_open))) {
-        target.sites[site].catalogue.is_log_open = true;
+    for (size_t site = 0; site < std::min(installed.sites.size(), target.sites.size()); ++site) {
+      const CatalogueSite& installed_entry = installed.sites[site].catalogue;
+      CatalogueSite& entry = target.sites[site].catalogue;
+      if (is_log_open(site, installed_entry)) {
+        entry.is_log_open = true;
+      }
+      if (!entry.is_gateway && (installed_entry.is_gateway || installed_entry.is_former_gateway)) {
+        entry.is_former_gateway = true;
+        if (const auto link = std::ranges::find(target.links, site, &LinkPeer::id);
+            link != target.links.end()) {
+          link->address = running_sites[site].program.address;
+        }
       }
     }
     target.previous_store = options_.is_offline && target.store != installed.store
@@ -302,6 +319,7 @@ class ScenarioChange {
   std::vector<std::string> update_sites() const {
     std::vector<std::vector<Prerequisite>> prerequisites = list_prerequisites(installed_, targets_);
     add_delivery_prerequisites(installed_, targets_, delivery_routes_, prerequisites);
+    add_gateway_prerequisites(installed_, targets_, prerequisites);
     for (const ControllerConfig& installed : installed_) {
       hold_neighbours_if_unknown(installed, prerequisites);
     }

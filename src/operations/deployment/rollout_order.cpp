@@ -23,6 +23,22 @@ uint32_t get_share_mlps(const ControllerConfig& config) {
   return is_active(config) ? config.site.share_mlps : 0;
 }
 
+bool depends_on_change(const std::vector<std::vector<Prerequisite>>& prerequisites, EndpointId site,
+                       EndpointId other) {
+  std::vector<bool> is_awaited(prerequisites.size());
+  for (std::vector pending{site}; !pending.empty();) {
+    const EndpointId next = pending.back();
+    pending.pop_back();
+    for (const auto& [program, milestone] : prerequisites[next]) {
+      if (milestone >= Milestone::kInstalled && !is_awaited[program]) {
+        is_awaited[program] = true;
+        pending.push_back(program);
+      }
+    }
+  }
+  return is_awaited[other];
+}
+
 class PrerequisiteFinder {
  public:
   PrerequisiteFinder(std::span<const ControllerConfig> installed, std::span<const ControllerConfig> targets)
@@ -117,6 +133,27 @@ void add_delivery_prerequisites(std::span<const ControllerConfig> installed,
     if (const SiteIndex parent = installed[site].get_parent();
         parent != kNoSite && !is_active(targets[parent])) {
       prerequisites[parent].push_back({site, Milestone::kSettled});
+    }
+  }
+}
+
+void add_gateway_prerequisites(std::span<const ControllerConfig> installed,
+                               std::span<const ControllerConfig> targets,
+                               std::vector<std::vector<Prerequisite>>& prerequisites) {
+  const auto is_gateway = [](const ControllerConfig& config) {
+    return is_active(config) && config.site.is_gateway;
+  };
+  for (EndpointId site = 0; site < targets.size(); ++site) {
+    // A retired gateway is served until the rollout is complete.
+    if (!is_gateway(installed[site]) || targets[site].site.is_gateway) {
+      continue;
+    }
+    for (EndpointId successor = 0; successor < targets.size(); ++successor) {
+      if (is_gateway(targets[successor]) && !is_gateway(installed[successor])) {
+        const bool would_deadlock = depends_on_change(prerequisites, successor, site);
+        prerequisites[site].push_back(
+            {successor, would_deadlock ? Milestone::kAnswering : Milestone::kInstalled});
+      }
     }
   }
 }

@@ -42,6 +42,12 @@ void add_delivery_prerequisites(std::span<const ControllerConfig> installed,
                                 std::span<const ControllerConfig> targets, const DeliveryRoutes& routes,
                                 std::vector<std::vector<Prerequisite>>& prerequisites);
 
+// A gateway gives up its role only once the new gateways run, or answer if they wait for its change. Call it
+// last.
+void add_gateway_prerequisites(std::span<const ControllerConfig> installed,
+                               std::span<const ControllerConfig> targets,
+                               std::vector<std::vector<Prerequisite>>& prerequisites);
+
 // How long `site` must wait once its prerequisites hold. A new site's branches may still have loans from
 // their old parent, which has stopped renewing them by then, and its first offer does not cover those.
 Duration compute_activation_delay(std::span<const ControllerConfig> installed,

@@ -49,6 +49,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
   const bool is_resumed = options.resumed_heartbeat_ms == read_stored_completeness(database_).heartbeat_ms;
   statuses_.follow_clock(options.boot_ms, options.clock_step_ms);
   std::vector<SiteIndex> lacking_sites;
+  std::vector<SiteIndex> retired_sites;
   sites_.reserve(catalogue.size());
   for (size_t site = 0; site < catalogue.size(); ++site) {
     const RecordKey last_key = store_.get_last_key(site);
@@ -57,7 +58,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
         site, store_, std::move(ledgers[site]),
         has_lost_status ? find_final_epoch(database_, site, last_key) : statuses_.get_final_epoch(site))});
     const bool has_closed_log = sites_[site].log.is_complete();
-    sites_[site].log.set_open(catalogue[site].is_log_open.value_or(false) && !catalogue[site].is_retired);
+    sites_[site].log.set_open(catalogue[site].is_log_open.value_or(false));
     statuses_.set_complete(site, sites_[site].log.is_complete());
     if (has_lost_status) {
       statuses_.update_log(options.boot_ms, site, sites_[site].log.get_final_epoch(),
@@ -75,9 +76,11 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
     if (options.boot_ms > 0 && !is_current && !catalogue[site].is_retired &&
         !sites_[site].log.is_complete() && !is_bug_planted("answer_before_catch_up")) {
       lacking_sites.push_back(site);
+    } else if (!is_current && catalogue[site].is_retired && !sites_[site].log.is_complete()) {
+      retired_sites.push_back(site);
     }
   }
-  catch_up_.start(options.boot_ms, lacking_sites);
+  catch_up_.start(options.boot_ms, lacking_sites, std::move(retired_sites));
   for (const SiteIndex site : repaired_sites_) {
     edit_site(site).log.invalidate_volumes();
   }

@@ -26,6 +26,8 @@ struct CatalogueSite {
   // It has joined a deployment in service, so a kFinal record is that of an earlier removal. Only the
   // configuration has this.
   std::optional<bool> is_log_open;
+  std::optional<bool>
+      is_former_gateway;  // Its disk may still hold a replica. Only the configuration has this.
 
   bool operator==(const CatalogueSite&) const = default;
 };

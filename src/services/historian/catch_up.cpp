@@ -14,7 +14,8 @@ constexpr int64_t kHeartbeatPeriodMs = 1000;
 
 }  // namespace
 
-void CatchUp::start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites) {
+void CatchUp::start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites,
+                    std::vector<SiteIndex> retired_sites) {
   Transaction transaction(database_);
   database_.execute("DELETE FROM lacking_sites");
   Statement insert(database_, "INSERT INTO lacking_sites VALUES(?)");
@@ -24,6 +25,10 @@ void CatchUp::start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites
   }
   for (size_t site = 0; site < catalogue_.size(); ++site) {
     statuses_.set_stage(site, sites_.contains(site) ? CatchUpStage::kUnknown : CatchUpStage::kComplete);
+  }
+  retired_sites_ = std::move(retired_sites);
+  for (const SiteIndex site : retired_sites_) {
+    statuses_.set_stage(site, CatchUpStage::kOrdersKnown);
   }
   statuses_.write_changed_rows(database_);
   write_heartbeat(boot_ms);
@@ -55,6 +60,11 @@ void CatchUp::update_site(int64_t now_ms, SiteIndex site, const LogProgress& log
 }
 
 void CatchUp::update_stages(OrderQueue& orders) {
+  if (!lacks_replicas_) {
+    for (const SiteIndex site : std::exchange(retired_sites_, {})) {
+      statuses_.set_stage(site, CatchUpStage::kComplete);
+    }
+  }
   for (auto entry = sites_.begin(); entry != sites_.end();) {
     auto& [site, lacking] = *entry;
     if (lacking.stage == CatchUpStage::kReporting && statuses_.get_order_digest(site) &&

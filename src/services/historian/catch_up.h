@@ -27,8 +27,10 @@ class CatchUp {
   CatchUp(Database& database, const Catalogue& catalogue, StatusTable& statuses)
       : database_(database), catalogue_(catalogue), statuses_(statuses) {}
 
-  // Stores `lacking_sites` in a transaction of its own.
-  void start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites);
+  // Stores `lacking_sites` in a transaction of its own. Only the replicas can add to the logs of
+  // `retired_sites`.
+  void start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites,
+             std::vector<SiteIndex> retired_sites);
   // The gateways' replicas have been read, and the next transaction stores the last of their records.
   void finish_replicas() { lacks_replicas_ = false; }
 
@@ -69,6 +71,7 @@ class CatchUp {
   const Catalogue& catalogue_;
   StatusTable& statuses_;
   std::map<SiteIndex, LackingSite> sites_;
+  std::vector<SiteIndex> retired_sites_;  // Until the replicas have been read.
   bool lacks_replicas_ = true;
   bool is_catching_up_ = false;
   int64_t heartbeat_ms_ = 0;

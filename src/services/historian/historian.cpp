@@ -10,10 +10,12 @@
 #include "core/protocol/planted_bug.h"
 #include "platform/crypto/order_signature.h"
 #include "platform/support/input_error.h"
+#include "platform/support/text_file.h"
 #include "services/historian/announced_epochs.h"
 #include "services/historian/archive.h"
 #include "services/historian/gateway_links.h"
 #include "services/historian/moved_actuators.h"
+#include "services/historian/orders/author_name.h"
 #include "services/historian/orders/operator_session.h"
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/replicator.h"
@@ -112,6 +114,35 @@ class Historian::Implementation {
     }
     replicator.add_commit(now_ms, ranges);
     advance_replicas(now_ms);
+  }
+
+  // Several retired sites may have had one link. A release goes to the one with the order that it names.
+  void redirect_release(OrderRequest& request) {
+    if (request.action != OrderAction::kRelease || !catalogue[request.site].is_retired) {
+      return;
+    }
+    const auto has_named_order = [&](ActuatorId actuator) {
+      const ActuatorOrders& entry = await_archive().get_orders().get_entry(actuator);
+      const OrderLineage lineage(entry.orders);
+      return std::ranges::any_of(entry.orders, [&](const auto& item) {
+        const StoredOrder& order = item.second;
+        return (entry.is_live(order) || lineage.may_take_effect(order)) &&
+               (request.target_id != 0
+                    ? request.target_id == order.id
+                    : is_same_author(order.get_owner(),
+                                     request.owner.empty() ? request.author : request.owner));
+      });
+    };
+    const std::string& link = catalogue[request.site].actuators[request.actuator_index];
+    for (ActuatorId other; other.site < catalogue.size(); ++other.site) {
+      for (other.index = 0; other.index < catalogue[other.site].actuators.size(); ++other.index) {
+        if (equals_ignoring_case(catalogue[other.site].actuators[other.index], link) &&
+            !has_named_order(get_actuator(request)) && has_named_order(other)) {
+          request.site = other.site;
+          request.actuator_index = other.index;
+        }
+      }
+    }
   }
 
   void advance_replicas(int64_t now_ms) {
@@ -366,7 +397,8 @@ OrderAnswer Historian::answer_submission(int64_t now_ms, const OrderSubmission& 
   OrderAnswer answer{.refusal = state.session.get_refusal(submission.nonce)};
   if (answer.refusal.empty()) {
     try {
-      const OrderRequest request = resolve_submission(now, state.catalogue, submission);
+      OrderRequest request = resolve_submission(now, state.catalogue, submission);
+      state.redirect_release(request);
       const bool is_shadow = std::ranges::count(shadow_sites, request.site) > 0;
       state.check_submission(submission, request, is_shadow);
       if (submission.is_replicated || submit_order(now_ms, request)) {

@@ -4,6 +4,7 @@
 
 #include "platform/support/input_error.h"
 #include "platform/support/text_file.h"
+#include "services/historian/catch_up.h"
 #include "services/historian/orders/order_table.h"
 
 namespace stormmesh {
@@ -38,13 +39,13 @@ std::vector<ActuatorId> list_moved_actuators(const Catalogue& installed, const C
 void check_moved_actuators(Database& database, const Catalogue& next,
                            std::span<const ActuatorId> moved_actuators) {
   std::map<ActuatorId, ActuatorOrders> entries = read_actuator_orders(database);
-  const int64_t heartbeat_ms = read_heartbeat_ms(database);
+  const Completeness completeness = read_stored_completeness(database);
   for (const ActuatorId actuator : moved_actuators) {
     const ActuatorOrders& entry = entries[actuator];
     const OrderLineage lineage(entry.orders);
     for (const auto& [id, order] : entry.orders) {
       if (entry.is_live(order) && !lineage.has_successor(id) &&
-          (order.action == OrderAction::kLockout || heartbeat_ms < order.expires_at_ms)) {
+          (order.action == OrderAction::kLockout || completeness.heartbeat_ms < order.expires_at_ms)) {
         throw InputError(
             fmt::format("{} cannot pass from site '{}' to '{}' while it has the {} {} by '{}'; apply again "
                         "after its release",
@@ -52,6 +53,12 @@ void check_moved_actuators(Database& database, const Catalogue& next,
                         find_other_driver(next, actuator)->name, get_order_action_name(order.action), id,
                         order.get_owner()));
       }
+    }
+    if (completeness.is_catching_up || std::ranges::count(completeness.lacking_sites, actuator.site) > 0) {
+      throw InputError(fmt::format(
+          "{} cannot pass to another site while the historian may lack its orders; apply again once it has "
+          "caught up, and `revoke` the site '{}' first if that is dead",
+          next[actuator.site].actuators[actuator.index], next[actuator.site].name));
     }
   }
 }

@@ -88,6 +88,9 @@ Replicator::Replicator(const Catalogue& catalogue, const HistorianOptions& optio
         !is_bug_planted("no_replica")) {
       replicas_.push_back(
           {GatewayReplica(site, options, keys), ReplicaInventory(options.replica_block_count)});
+    } else if (catalogue[site].is_former_gateway.value_or(false) && !catalogue[site].is_retired) {
+      former_replicas_.push_back(
+          {GatewayReplica(site, options, keys), ReplicaInventory(options.replica_block_count)});
     }
   }
 }
@@ -110,6 +113,11 @@ void Replicator::add_commit(int64_t now_ms, std::span<const SiteKeyRange> ranges
 void Replicator::handle_reply(SiteIndex gateway, std::span<const uint8_t> reply) {
   if (Replica* replica = find_replica(gateway)) {
     replica->blocks.handle_reply(reply);
+  }
+  for (Replica& replica : former_replicas_) {
+    if (replica.blocks.get_gateway() == gateway) {
+      replica.blocks.handle_reply(reply);
+    }
   }
 }
 
@@ -176,8 +184,8 @@ bool Replicator::has_gateway_booted(const Replica& replica) const {
 }
 
 bool Replicator::has_work(int64_t now_ms) const {
-  return is_reading_ || now_ms >= next_round_ms_ || links_.has_unacknowledged_commits() ||
-         std::ranges::any_of(replicas_, [&](const Replica& replica) {
+  return is_reading_ || !former_replicas_.empty() || now_ms >= next_round_ms_ ||
+         links_.has_unacknowledged_commits() || std::ranges::any_of(replicas_, [&](const Replica& replica) {
            return has_gateway_booted(replica) || !replica.blocks.is_idle() ||
                   !replica.pending_sites.empty() || !replica.changed_sites.empty() ||
                   !replica.pending_reservations.empty() || !replica.unsynced_reservations.empty();
@@ -207,6 +215,11 @@ void Replicator::advance(int64_t now_ms, const ArchiveGetter& get_archive,
     read_blocks(replica, get_archive, restore_item);
     replica.has_been_read |= !replica.blocks.is_reading();
   }
+  for (Replica& replica : former_replicas_) {
+    read_blocks(replica, get_archive, restore_item);
+    replica.blocks.send_requests(now_ms);
+  }
+  former_replicas_.remove_if([](const Replica& replica) { return !replica.blocks.is_reading(); });
   if (std::exchange(needs_assignment_, false)) {
     assign_sites(get_archive());
   }
@@ -215,7 +228,9 @@ void Replicator::advance(int64_t now_ms, const ArchiveGetter& get_archive,
   if (is_round_due) {
     start_round(now_ms, get_archive());
   }
-  bool is_any_reading = false;
+  bool is_any_reading = std::ranges::any_of(former_replicas_, [&](const Replica& replica) {
+    return replica.blocks.get_silence_ms(now_ms) < kReadTimeoutMs;
+  });
   for (Replica& replica : replicas_) {
     advance_batch(now_ms, replica);
     write_blocks(now_ms, replica, get_archive);

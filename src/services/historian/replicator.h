@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <set>
 #include <span>
 #include <vector>
@@ -94,9 +95,12 @@ class Replicator {
 
   const Catalogue& catalogue_;
   GatewayLinks& links_;
-  uint64_t window_record_count_;         // Of one replica.
-  std::vector<uint32_t> last_epochs_;    // By site, from the blocks that have been read.
-  std::vector<Replica> replicas_;        // In the order of their gateways.
+  uint64_t window_record_count_;       // Of one replica.
+  std::vector<uint32_t> last_epochs_;  // By site, from the blocks that have been read.
+  std::vector<Replica> replicas_;      // In the order of their gateways.
+  // Of former gateways, until they have been read. They may have no backhaul, so no commit or epoch waits for
+  // them.
+  std::list<Replica> former_replicas_;
   std::set<SiteIndex> reserved_sites_;   // Their epoch 1 is reserved, and the store has no record of theirs.
   std::set<SiteIndex> unclaimed_sites_;  // Those that this boot has reserved and not yet answered.
   std::set<std::pair<SiteIndex, int64_t>> first_boots_;  // Those that it has answered, with `boot_ms`.

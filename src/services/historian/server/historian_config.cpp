@@ -8,7 +8,8 @@
 namespace stormmesh {
 
 STORMMESH_FIELDS(CatalogueTotaliser, node, is_river, meter, revision)
-STORMMESH_FIELDS(CatalogueSite, name, actuators, totalisers, is_gateway, is_retired, is_log_open)
+STORMMESH_FIELDS(CatalogueSite, name, actuators, totalisers, is_gateway, is_retired, is_log_open,
+                 is_former_gateway)
 STORMMESH_FIELDS(HistorianSite, catalogue, is_shadow, keys)
 STORMMESH_FIELDS(HistorianConfig, format_version, store, previous_store, copy_key, program, sites, links,
                  revocations)

@@ -150,7 +150,8 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
   std::vector<uint8_t> reply;
   use_store([&](Historian& historian) {
     const bool is_site = peer < settings_.catalogue.size();
-    if (is_site && channel == Channel::kBackhaul && settings_.catalogue[peer].is_gateway) {
+    if (is_site && channel == Channel::kBackhaul &&
+        (settings_.catalogue[peer].is_gateway || (!payload.empty() && payload[0] == kReplicaFrameTag))) {
       historian.handle_message(now_ms, peer, payload);
     } else if (is_site && channel == Channel::kEpoch) {
       // The first release sent no bytes.

@@ -3,9 +3,11 @@
 #include <sstream>
 
 #include "platform/configuration/managed_program.h"
+#include "services/historian/catalogue_table.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_devices.h"
 #include "services/historian/sqlite/sqlite_files.h"
+#include "services/historian/store_identity.h"
 
 namespace stormmesh {
 namespace {
@@ -45,7 +47,7 @@ class HistorianService {
                 std::bind_front(&HistorianService::handle_failure, this)),
         last_store_path_(config_path.string() + ".last-store") {
     last_stores_text_ = exists(last_store_path_) ? read_text_file(last_store_path_, kMaxConfigBytes)
-                                                 : program_.get_config().previous_store.value_or("") + "\n";
+                                                 : find_configured_previous_store() + "\n";
     for (const std::string& store : list_last_stores()) {
       server_.add_previous_store(parse_store_location(store, program_.get_directory()));
     }
@@ -89,6 +91,24 @@ class HistorianService {
  private:
   ServerSettings make_settings() const {
     return program_.get_config().make_settings(program_.get_directory());
+  }
+
+  // Empty unless `previous_store` has this deployment's history. It may never have been used, or be long
+  // gone.
+  std::string find_configured_previous_store() const {
+    const std::optional<std::string>& store = program_.get_config().previous_store;
+    if (!store) {
+      return {};
+    }
+    try {
+      Database database(parse_store_location(*store, program_.get_directory()), StoreAccess::kReadOnly);
+      check_deployment_id(database, program_.get_config().program.deployment_id);
+      check_catalogue(database, make_settings().catalogue);
+      return *store;
+    } catch (const std::runtime_error& error) {
+      log_line("warning: nothing is copied from `previous_store`: {}", error.what());
+      return {};
+    }
   }
 
   std::vector<std::string> list_last_stores() const {

@@ -1,0 +1,16 @@
+# A move of the gateway role lost records, and could cut off the city
+
+**Found by.** The independent test of the operator's tools.
+
+**How it showed.** The historian lost its disk just after the move, or just before, and acknowledged records stayed missing. While the new gateway's
+controller was not installed, no order or log passed. After a restore, a revoked site's old total showed as complete.
+
+**Cause.** The historian read only the present gateways' replicas. The rollout had no rule for gateways. A retired site counted as caught up at once.
+
+**Fix.** A former gateway still serves reads of its replica, and the historian reads it at each start. A gateway keeps its role until its successors run,
+or answer if the order of the shares makes them wait for it. A revoked site is missing until the replicas are read.
+
+**Tests.** `Replicas.P2AFormerGatewaysReplicaRefillsTheStore`, `Replicas.ARevokedSiteIsMissingUntilTheReplicasHaveBeenRead` and
+`RolloutOrder.AGatewayWaitsForItsSuccessorWithoutADeadlock`.
+
+**Limit.** Removing a gateway is the loss of its disk: until its successor's replica is written, those records have one copy fewer.
