@@ -276,6 +276,14 @@ TEST_F(MovedMeter, ATotalThatAMoveLowersCountsAsRetracted) {
   EXPECT_EQ(read_total().retracted_ml, 60'000'000);
 }
 
+// An expected failure: the counts from 60 to 110 were seen only by the old site.
+TEST_F(MovedMeter, AnIncompleteMeterMoveKeepsTheWaterBeforeTheNewSitesBoot) {
+  commit_boot(0, {{0, 0}, {100, 60}, {160, 120}});
+  commit_boot(1, {{150, 110}, {160, 120}});
+  EXPECT_TRUE(read_total().has_unknown_volume);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_total().total_ml, 120'000'000), "70000000");
+}
+
 TEST_F(MovedMeter, AFailureUnderStoreVersion4StillMakesTheMeterSuspect) {
   commit_boot(0, {{0, 0}, {100, 40}, {200, 0}});
   historian.reset();
