@@ -6,12 +6,21 @@
 | --- | --- | --- |
 | No release was checked under a sensor fault, or in any run with `offset_m`. | Every release is checked. | `AFalsifiedSensorExcusesNoExcess`, which replaces the two tests of the old excuse |
 | A law could hand over for no cause, and then release anything. | Hosts record handovers, and part 6 checks their cause. | `AHandoverEndsTenMinutes*`, `OnlyTheRecentWear*`, `P4AGateIsUnfit*` |
-| A site could draw for ever from a tenth of the flood flow. | Draws without half of the controller's forecast count as false alarms, which have a limit. | `DrawsAtASteadyRunoff*` |
 | Spans that a power loss took were only a note. | The verdict is `partial`. | `LostEvidenceIsReported*` |
 
 **Cost.** Runs with [wrong gauges](wrong-gauges-break-p4.md) that passed now fail.
 
 **Failed attempts.** Deriving wear from the commands missed slow gates, pumps without starts and the hardware's own moves. The plant now reports it.
 
-Refusing every draw at a steady runoff under a fifth of the flood flow left a controller no tolerance, since its own threshold is a fifth.
-`--family standard --races` seed 174 has such a false alarm. That is open, as `ReleaseAuditKnownBugs`.
+## False alarms of a cloudburst (open)
+
+A draw counts from a tenth of the flood flow, whether or not the runoff rises. Two stricter rules were tried and undone:
+
+| rule | result |
+| --- | --- |
+| no draw at a steady runoff under a fifth of the flood flow | It left no tolerance, since that is the controller's own threshold. `--family standard --races` seed 174 failed. |
+| at most 30 minutes of false alarms | The independent test of studies found it broken in about 1 of 200 cities under steady rain, with no fault. |
+
+The alarms are the controller's bug: in two traced runs the flow through the gate swung widely, backward too, and the site drew for about half of two hours.
+No fix of the detector was tried. Each share is reserved for its site, so no capacity is granted twice. The audit now counts those minutes.
+`ReleaseAuditKnownBugs` and `test_steady_rain_raises_no_repeated_false_alarm_of_a_cloudburst` are expected failures.

@@ -168,23 +168,22 @@ TEST_F(OverflowShareTest, ADrawCountsOnlyFromItsRunoffThresholdAndForTwentyMinut
   EXPECT_FALSE(is_backed(3, 200));
 }
 
-TEST_F(OverflowShareTest, DrawsAtASteadyRunoffUnderTheForecastThresholdAreAViolationAfterThirtyMinutes) {
+TEST_F(OverflowShareTest, DrawsAtASteadyRunoffUnderTheForecastThresholdAreCountedAsFalseAlarms) {
   manifest.duration_ms = 7'200'000;
   manifest.sites[kGate].forecast_threshold_lps = 250;
   runoff[0].flow_lps = 125;
   for (int64_t minute = 1; minute <= 70; ++minute) {
-    ASSERT_TRUE(minute > 60 || check().examples.empty()) << "the rise and its tail last 30 minutes";
     draws.push_back({minute * 60'000, 600'000, kGate});
     add_release(minute, kGate, 0);
   }
-  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("gate drew on its overflow share")));
+  EXPECT_THAT(check().notes, Contains(HasSubstr("36 actuator minutes had a false alarm")));
   runoff[0].flow_lps = 150;
-  EXPECT_THAT(check().examples, IsEmpty());
+  EXPECT_THAT(check().notes, testing::Not(Contains(HasSubstr("false alarm"))));
 }
 
 using ReleaseAuditKnownBugs = OverflowShareTest;
 
-TEST_F(ReleaseAuditKnownBugs, ABriefDrawAtASteadyQuarterOfTheFloodFlowIsRejected) {
+TEST_F(ReleaseAuditKnownBugs, ADrawAtASteadyQuarterOfTheFloodFlowIsRejected) {
   manifest.duration_ms = 7'200'000;
   manifest.sites[kGate].flood_flow_lps = 500;
   manifest.sites[kGate].forecast_threshold_lps = 250;

@@ -3,6 +3,7 @@
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """
 import json
+import re
 from pathlib import Path
 
 import pytest
@@ -43,3 +44,18 @@ def test_a_short_gap_that_ends_the_rain_in_a_file_without_repeated_rows_does_not
     assert depth_mm < 8 and "This run holds the value" in run_program("check", "city.toml")
     if depth_mm > 4:
         pytest.fail(f"{depth_mm:.1f} mm fell; the four rows have 3.4")
+
+
+def test_steady_rain_raises_no_repeated_false_alarm_of_a_cloudburst() -> None:
+    run_program("generate", "--family", "flat", "--sites", 40, "--seed", 600050,
+                "--storm-kinds", "cloudburst", "--out", "city")
+    rain_path = Path("city/rain/cloudburst.csv")
+    header = rain_path.read_text().splitlines()[0]
+    rows = [f"{5 * index}" + f",{rate}" * header.count(",") for index, rate in enumerate([12.5] * 80 + [0])]
+    rain_path.write_text("\n".join([header, *rows, ""]))
+    output = "".join(run_program("run", "city/cloudburst.toml", "--out", "run", "--force", "--duration-h", 7,
+                                 "--seed", seed) for seed in range(1, 6))
+    minute_count = max(map(int, re.findall(r"(\d+) actuator minutes had a false alarm", output)), default=0)
+    assert minute_count < 400
+    if minute_count > 30:
+        pytest.fail(f"{minute_count} actuator minutes")

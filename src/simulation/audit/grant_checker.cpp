@@ -353,6 +353,10 @@ PromiseReport make_report(const GrantFindings& result) {
     report.notes.push_back(fmt::format("overflow shares were drawn in {} of {} actuator minutes",
                                        totals.draw_minute_count, totals.minute_count));
   }
+  if (totals.false_alarm_minute_count > 0) {
+    report.notes.push_back(fmt::format("{} actuator minutes had a false alarm of a cloudburst",
+                                       totals.false_alarm_minute_count));
+  }
   if (totals.unchecked_count > 0) {
     report.is_partial = true;
     report.notes.push_back(fmt::format("not checked: {} offers and releases with missing lease evidence",

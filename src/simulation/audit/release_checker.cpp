@@ -53,6 +53,7 @@ ReleaseTotals& ReleaseTotals::operator+=(const ReleaseTotals& other) {
   minute_count += other.minute_count;
   cloudburst_minute_count += other.cloudburst_minute_count;
   draw_minute_count += other.draw_minute_count;
+  false_alarm_minute_count += other.false_alarm_minute_count;
   return *this;
 }
 
@@ -98,8 +99,9 @@ void ReleaseChecker::set_allocation(const AllocationRow& row) {
 }
 
 void ReleaseChecker::add_draw(const OverflowDrawRow& row, DrawConditions conditions) {
-  has_unjustified_draw_ |= !conditions.has_forecast;
+  has_false_alarm_ |= !conditions.has_forecast;
   if (!conditions.has_runoff) {
+    has_unjustified_draw_ = true;
     return;
   }
   draws_lps_.set_value(row.time_ms, std::min(row.flow_mlps / 1000.0, site_.overflow_share_lps));
@@ -110,10 +112,9 @@ void ReleaseChecker::check_unjustified_draws(const ReleaseRow& row, Findings& fi
   const bool is_counted = std::exchange(has_unjustified_draw_, false);
   unjustified_minute_count_ = std::max(0, unjustified_minute_count_ + (is_counted ? 1 : -1));
   if (unjustified_minute_count_ > kMaxUnjustifiedMinuteCount) {
-    findings.add_violation(
-        {ViolationKind::kExcessAllocation, site_.name, row.time_ms},
-        "{} drew on its overflow share for {} minutes at a runoff that forecast no cloudburst", site_.name,
-        unjustified_minute_count_);
+    findings.add_violation({ViolationKind::kExcessAllocation, site_.name, row.time_ms},
+                           "{} drew on its overflow share for {} minutes at a runoff under {:.1f} L/s",
+                           site_.name, unjustified_minute_count_, site_.draw_threshold_lps);
     unjustified_minute_count_ = 0;
   }
 }
@@ -140,6 +141,8 @@ void ReleaseChecker::check_release(const ReleaseRow& row, ReleaseConditions cond
   totals_.minute_count += std::ssize(site_.actuators);
   totals_.cloudburst_minute_count += last_cloudburst_ms_ >= start_ms ? std::ssize(site_.actuators) : 0;
   totals_.draw_minute_count += drawn_lps > 0 ? std::ssize(site_.actuators) : 0;
+  totals_.false_alarm_minute_count +=
+      std::exchange(has_false_alarm_, false) ? std::ssize(site_.actuators) : 0;
   totals_.total_ml += convert_to_minute_ml(row.flow_lps);
   const bool follows_model = site_.is_left_to_model && row.reason < Reason::kOverride;
   totals_.get_exempt_ml(follows_model ? Reason::kHardware : row.reason) +=

@@ -22,9 +22,10 @@ struct ReleaseTotals {
   int64_t override_ml = 0;
   int64_t hardware_ml = 0;
   int64_t unchecked_count = 0;
-  int64_t minute_count = 0;             // Summed over actuators.
-  int64_t cloudburst_minute_count = 0;  // Those with a cloudburst in their lookback.
-  int64_t draw_minute_count = 0;        // Those with an accepted draw in it.
+  int64_t minute_count = 0;              // Summed over actuators.
+  int64_t cloudburst_minute_count = 0;   // Those with a cloudburst in their lookback.
+  int64_t draw_minute_count = 0;         // Those with an accepted draw in it.
+  int64_t false_alarm_minute_count = 0;  // Those with a draw that the true runoff did not forecast.
 
   int64_t& get_exempt_ml(Reason reason) {
     if (reason == Reason::kHardware) {
@@ -61,7 +62,7 @@ class ReleaseChecker {
   const ReleaseTotals& get_totals() const { return totals_; }
 
   void set_allocation(const AllocationRow& row);
-  // A draw with runoff backs a release, up to the site's overflow share. Those without a forecast are a
+  // A draw with runoff backs a release, up to the site's overflow share. Others back nothing, and are a
   // violation once they have outlasted three false alarms.
   void add_draw(const OverflowDrawRow& row, DrawConditions conditions);
   void check_release(const ReleaseRow& row, ReleaseConditions conditions, Findings& findings);
@@ -83,6 +84,7 @@ class ReleaseChecker {
   bool has_pump_ = false;
 
   int64_t last_cloudburst_ms_ = INT64_MIN;
+  bool has_false_alarm_ = false;       // In the present minute.
   bool has_unjustified_draw_ = false;  // In the present minute.
   int unjustified_minute_count_ = 0;   // Less the minutes without such a draw.
   ReleaseRow previous_{.gate_opening_percent = 100};
