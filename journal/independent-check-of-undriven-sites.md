@@ -11,3 +11,7 @@ hardware on purpose, and the trace did not say which. The check's own tests turn
 commands them. So the column cannot excuse a site that was driven and did not recover.
 
 **Tests.** `test_sites_left_to_the_model_keep_every_promise`, and the alteration `P1.left_to_model`.
+
+A second independent test found two more false alarms of the check. The new rule took the guard's hold of a pump after an override for the law, and an
+egg-shaped pipe had no width. Both are corrected. It also saw, and did not trace, false alarms of `P3.reading_period` under `plc_outage` and of
+`recovery.control` with slow gates. The check refuses a city with outlets.

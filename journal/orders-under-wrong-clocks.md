@@ -9,3 +9,7 @@
 | After a restart of the historian, a gateway's clock that was 3 h ahead expired a pending override. | The historian took its own renewal of a copy for the evidence of a lost disk, for which the gateways' dates count. | They do not count for an order that this boot has copied. | `AGatewaysClockExpiresNoOverrideOfAnIntactStore` |
 
 A wrong date between an order's submission and its acknowledgement still moves the acknowledgement within that interval.
+
+**Regression.** A second independent test booted the historian once with a clock 2 h ahead. The correction cancelled an override that was in force, and the
+next power cut ended it. One that its module still holds is now cancelled only if the clock precedes its submission (`ABootWithAClockThatIsAheadCancelsNoHeldOverride`).
+So a step back into the duration of an override that expired while its site is still down revives it. The store cannot tell those two histories apart.

@@ -213,11 +213,29 @@ def test_a_warm_up_is_refused_for_a_lid_unit_that_starts_wet(saturation, expecte
     assert ("initial saturation" in output) == bool(expected_status)
 
 
-def test_a_storm_in_a_runoff_file_is_no_dry_weather_whatever_the_gauge_holds():
+def run_saved_storm(network=TANK_MODEL):
+    """The gauge holds a placeholder. Returns the overflow in dry weather, in ml."""
     files = f'[FILES]\nSAVE RUNOFF "{Path.cwd()}/runoff.bin"\n'
-    run_standalone(TANK_MODEL.replace("TS 0:00 0", "TS 2:00 100") + files)
-    model = TANK_MODEL.replace("TS 0:00 0", "TS 0:00 0.1") + files.replace("SAVE", "USE")
-    run_scenario(write_scenario(model=model, rain=""), "--plant", "swmm")
+    run_standalone(network.replace("TS 0:00 0", "TS 10:00 100") + files)
+    model = network.replace("TS 0:00 0", "TS 0:00 0.1") + files.replace("SAVE", "USE")
+    run_scenario(write_scenario(model=model, rain=""), "--plant", "swmm", "--duration-h", 12)
+    return json.loads(Path("run/summary.json").read_text())["control"]["dry_weather_overflow_ml"]
+
+
+def test_an_overflow_in_dry_weather_counts_beside_a_saved_storm():
+    assert run_saved_storm(TANK_MODEL + "[DWF]\nT1 FLOW 0.2\n") > 1000e6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the summary takes dry weather from the gauges")
+def test_a_saved_storm_is_no_dry_weather_overflow():
+    overflow_ml = run_saved_storm()
+    if overflow_ml > 850e6:
+        pytest.fail(f"{overflow_ml} ml exceed the storm's runoff")
+    assert overflow_ml == 0
+
+
+def test_a_storm_in_a_runoff_file_is_no_dry_weather_whatever_the_gauge_holds():
+    run_saved_storm()
     run_program("report", "run", "--no-baselines")
     with open("run/spills.csv", newline="") as file:
         assert [row["dry_weather"] for row in csv.DictReader(file)] == [""]

@@ -1,5 +1,7 @@
 """What a site must do during a fault that the scenario names it in, and after the last fault."""
 
+import math
+
 from findings import Findings
 from order_checks import is_locked_out
 from run_files import Run
@@ -98,9 +100,14 @@ def check_recovery(run: Run, site: Site, findings: Findings) -> None:
 
 
 def check_left_to_model(run: Run, site: Site, findings: Findings) -> None:
-    """The control law never commands a site that commissioning has left to the model."""
+    """The control law never commands a site that commissioning has left to the model.
+
+    After an order, the guard may hold a pump under the reason `local` until it can return it.
+    """
+    first_order_ms = min((record.time_ms for record in run.find_records(site.name, "order")),
+                         default=math.inf)
     commands = [record for record in run.find_records(site.name, "command")
-                if record.reason in ("mesh", "local")]
+                if record.reason == "mesh" or (record.reason == "local" and record.time_ms < first_order_ms)]
     findings.check("P1.left_to_model", not commands, commands[:1])
 
 

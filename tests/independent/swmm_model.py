@@ -89,7 +89,8 @@ class Model:
     def get_opening_m(self, link: Link) -> tuple[float, float]:
         """Returns the height and width of the link's cross-section."""
         _, shape, height, width, *_ = self.cross_sections[link.name]
-        width = height if shape == "CIRCULAR" else width
+        # Shapes such as EGG have no width of their own, and are about as wide as they are high at most.
+        width = height if shape == "CIRCULAR" or float(width) == 0 else width
         return float(height) * self.length_unit_m, float(width) * self.length_unit_m
 
     def compute_area_m2(self, link: Link) -> float:

@@ -1,4 +1,6 @@
 // No wall clock decides the precedence, validity or length of an order.
+#include <gtest/gtest-spi.h>
+
 #include "orders/order_fixture.h"
 
 namespace stormmesh::test {
@@ -59,6 +61,33 @@ TEST_F(OrderClocks, AStepBackRevivesNoExpiredOverrideThatItsModuleHasLost) {
     EXPECT_THAT(list_held_ids(), IsEmpty()) << describe_orders();
     EXPECT_EQ(read_orders().back().submitted_ms, submitted_ms);
   }
+}
+
+TEST_F(OrderClocks, ABootWithAClockThatIsAheadCancelsNoHeldOverride) {
+  const uint32_t id = submit_order(OrderAction::kOverride, 3600);
+  network.run_for(300);
+  step_historian_clock(7'200'000, false);
+  network.run_for(100);
+  step_historian_clock(-7'200'000, true);
+  network.run_for(200);
+  target.actuator = {};
+  target.boot();
+  network.run_for(900);
+  EXPECT_THAT(list_held_ids(), ElementsAre(id)) << describe_orders();
+}
+
+// The store looks as it does in the test above.
+TEST_F(OrderClocks, KnownBugAStepBackRevivesNoOverrideThatExpiredWhileItsSiteIsDown) {
+  submit_order(OrderAction::kOverride, 3600);
+  network.run_for(300);
+  target.stop();
+  network.run_for(3600);
+  step_historian_clock(-3'000'000, true);
+  target.actuator = {};
+  target.boot();
+  network.run_for(900);
+  EXPECT_LE(read_held_override().remaining_ms, 1'900'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_held_ids(), IsEmpty()), "empty");
 }
 
 TEST_F(OrderClocks, ABootWithAnOldDateChangesNoAcknowledgement) {

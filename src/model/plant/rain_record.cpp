@@ -102,15 +102,17 @@ std::optional<RainRecord> make_rain_record(const Model& model) {
   RainRecord record{merge_gauges(scale_gauges(model), model.options.duration_s)};
   const bool has_inflow_series = std::ranges::any_of(
       model.external_inflows, [](const ExternalInflow& inflow) { return inflow.series != kNoIndex; });
-  if (model.gauges.empty() || !model.unread_forcing_paths.empty() ||
-      (record.intervals.empty() && has_inflow_series)) {
+  if (model.gauges.empty() || std::ranges::any_of(model.gauges, &RainGauge::has_unread_file) ||
+      (record.intervals.empty() && (has_inflow_series || !model.unread_forcing_paths.empty()))) {
     return std::nullopt;
   }
   return record;
 }
 
 std::optional<RainRecord> make_rain_record_by_gauge(const Model& model) {
-  std::optional<RainRecord> record = make_rain_record(model);
+  // A spill is in dry weather only if the gauges are known to hold all the rain.
+  std::optional<RainRecord> record =
+      model.unread_forcing_paths.empty() ? make_rain_record(model) : std::nullopt;
   if (record && model.gauges.size() > 1) {
     for (const RainGauge& gauge : scale_gauges(model)) {
       record->gauge_intervals.push_back(merge_gauges({&gauge, 1}, model.options.duration_s));

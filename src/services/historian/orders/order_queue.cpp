@@ -48,7 +48,8 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
 }
 
 // Moves the unexpired overrides onto this boot's clock, so that each keeps its remaining time. An expired one
-// keeps its dates, and is cancelled if this clock precedes its expiry.
+// keeps its dates, and is cancelled if this clock precedes its expiry. But one that its module still holds
+// may have expired only by a clock that was ahead, unless this clock precedes its submission too.
 void OrderQueue::shift_overrides(int64_t shift_ms, int64_t last_commit_ms) {
   if (shift_ms == 0 || is_bug_planted("override_ends_by_date")) {
     return;
@@ -63,7 +64,8 @@ void OrderQueue::shift_overrides(int64_t shift_ms, int64_t last_commit_ms) {
         order.submitted_ms += own_shift_ms;
         order.expires_at_ms += own_shift_ms;
         write_order_row(database_, order);
-      } else if (order.expires_at_ms > options_.boot_ms) {
+      } else if (order.expires_at_ms > options_.boot_ms &&
+                 (!entry.get_held_orders().contains(id) || order.submitted_ms > options_.boot_ms)) {
         order.target_id = id;
         order.state = order.state == OrderState::kPending ? OrderState::kExpired : order.state;
         write_order_row(database_, order);
