@@ -16,3 +16,6 @@ Each has an expected failure in `tests/orders/known_issues_test.cpp`.
 
 `fault_search --orders` found one more, with seed 91000151. A lockout that was taken during a refill learnt only later which one it replaces. A second refill
 restored that link after the site's reports, so its release is dated 195 s early, by a report that still held the replaced lockout. The state is right. No fix was tried.
+
+The independent test of the record of orders refilled a historian with 1,733 overrides of one gate, and a lockout waited 31 s. Each restored order derives
+the states of all its actuator's orders again. No fix was tried.

@@ -1,6 +1,8 @@
 // Open bugs. Each expectation states the right behaviour, and the test fails once that holds.
 #include <gtest/gtest-spi.h>
 
+#include <ctime>
+
 #include "orders/operator_fixture.h"
 
 namespace stormmesh::test {
@@ -139,6 +141,23 @@ TEST_F(KnownOrderIssues, ALatchThatWasClearedUnseenEndsNoLaterOverride) {
   target.boot();
   const bool is_held = run_until([&] { return read_order_set(target.actuator).contains(id); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_held), "is_held");
+}
+
+// A refill pays that cost for each restored order, on the thread that answers operators.
+TEST_F(KnownOrderIssues, AnOrdersCostIsIndependentOfItsHistory) {
+  const auto measure_min_cpu_time = [&](int order_count) {
+    std::clock_t min_time = CLOCKS_PER_SEC;
+    for (int index = 0; index < order_count; ++index) {
+      const std::clock_t start_time = std::clock();
+      submit_order(OrderAction::kOverride, 3600);
+      min_time = std::min(min_time, std::clock() - start_time);
+    }
+    return min_time;
+  };
+  const std::clock_t early_time = measure_min_cpu_time(10);
+  measure_min_cpu_time(400);
+  const std::clock_t late_time = measure_min_cpu_time(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(late_time, 2 * early_time), "late_time");
 }
 
 using KnownOrderIssuesWithTwoGateways = TwoGatewayFixture;
