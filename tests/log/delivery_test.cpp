@@ -3,7 +3,6 @@
 
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/uplink/upload_link.h"
-#include "core/protocol/status_frame.h"
 #include "log/test_network.h"
 #include "log/test_records.h"
 
@@ -116,17 +115,8 @@ TEST(CorruptingRelay, P2ALogPassesItAlthoughItDropsTheReceipts) {
     network.sites[2].command_probability = drops_statuses ? 0.5 : 0.02;
     network.run_for(900);
     network.alter_packet = [&](SiteIndex sender, std::vector<uint8_t>& packet) {
-      if (sender != 1) {
-        return;
-      }
-      LinkFrameReader frame(packet);
-      while (const std::optional<LinkItem> item = frame.read_item()) {
-        std::fill_n(&packet[item->bytes.data() - packet.data()], item->bytes.size(), 0xFF);
-      }
-      if (drops_statuses && packet[0] == kReportFrameTag) {
-        packet.resize(sizeof(ReportHeader));
-      } else if (decode_downlink(packet)) {
-        packet.resize(1);
+      if (sender == 1) {
+        corrupt_relayed_packet(packet, drops_statuses);
       }
     };
     network.run_for(600);

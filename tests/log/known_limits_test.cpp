@@ -87,5 +87,31 @@ TEST_F(KnownLogLimits, AllFourCopiesOfAnAcknowledgedRecordCanBeDestroyedAtOnce) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
 }
 
+TEST_F(KnownLogLimits, ARemovedGatewaysReplicaIsNotRead) {
+  const RecordKey key = site.log->get_acknowledged_cursor().previous_key;
+  ASSERT_TRUE(has_record(key));
+  replace_disk(2);
+  replace_disk(5);
+  network.retired_site = 0;
+  network.historian.reset();
+  remove_database(network.get_database_path());
+  network.start_historian();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
+}
+
+// Its ring needs no receipt yet, and the historian knows of no loss.
+TEST_F(KnownLogLimits, AQuietSiteWaitsBehindARelayThatDiscardsItemsAndStatuses) {
+  site.command_probability = 0.01;
+  network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& packet) {
+    if (sender == 1) {
+      corrupt_relayed_packet(packet, true);
+    }
+  };
+  const RecordKey key = log_commands(3600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
+  network.alter_packet = nullptr;
+  EXPECT_TRUE(has_record(key));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

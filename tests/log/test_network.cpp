@@ -8,6 +8,8 @@
 #include "core/protocol/link_frame.h"
 #include "log/test_records.h"
 
+#include "core/protocol/status_frame.h"
+
 namespace stormmesh::test {
 namespace {
 
@@ -51,6 +53,18 @@ NetworkPlan make_chain_plan(SiteIndex site_count) {
     plan.links.emplace_back(site - 1, site);
   }
   return plan;
+}
+
+void corrupt_relayed_packet(std::vector<uint8_t>& packet, bool drops_statuses) {
+  LinkFrameReader frame(packet);
+  while (const std::optional<LinkItem> item = frame.read_item()) {
+    std::fill_n(&packet[item->bytes.data() - packet.data()], item->bytes.size(), 0xFF);
+  }
+  if (drops_statuses && packet[0] == kReportFrameTag) {
+    packet.resize(sizeof(ReportHeader));
+  } else if (decode_downlink(packet)) {
+    packet.resize(1);
+  }
 }
 
 void TestSite::send_backhaul(std::span<const uint8_t> message) {

@@ -137,6 +137,9 @@ class TestNetwork {
   std::multimap<int64_t, Packet> packets_;  // By time of arrival.
 };
 
+// Overwrites the items of a link frame, and truncates a downlink frame.
+void corrupt_relayed_packet(std::vector<uint8_t>& packet, bool drops_statuses);
+
 // Makes every site log commands, and every second one a spill.
 void start_storm(TestNetwork& network, double command_probability = 0.1);
 
