@@ -3,7 +3,9 @@
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """
 import json
+import os
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -59,3 +61,20 @@ def test_steady_rain_raises_no_repeated_false_alarm_of_a_cloudburst() -> None:
     assert minute_count < 400
     if minute_count > 30:
         pytest.fail(f"{minute_count} actuator minutes")
+
+
+def test_a_gate_closes_in_time_after_a_cloudburst_reserve() -> None:
+    run_program("generate", "--family", "mixed", "--sites", 42, "--seed", 192001532,
+                "--storm-kinds", "cells", "--out", "city")
+    scenario = Path("city/cells.toml")
+    scenario.write_text("control.design_storm_mm_per_h = 0\n" + scenario.read_text())
+    violations = []
+    for seed in range(1, 41):
+        result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "run", scenario, "--out=run", "--force",
+                                 "--duration-h=4", "--threads=1", f"--seed={seed}"],
+                                capture_output=True, text=True)
+        assert "P4 exclusive grants" in result.stdout, result.stderr
+        violations += re.findall(r"^ +at \d.*", result.stdout, re.MULTILINE)
+    assert len(violations) <= 15 and all("N4 released" in line for line in violations), violations
+    if violations:
+        pytest.fail(violations[0])
