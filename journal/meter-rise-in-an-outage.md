@@ -18,3 +18,6 @@ Seed 72001066 was a failure of P4, and has no meter fault.
 To book nothing after a long outage would lose every true spill in one. Marking a street's rise after 30 minutes without a record was undone: the rotation passed for an outage.
 In seed 192000431 a meter shows 0 under a head of less than 5 cm, and is reset before
 it returns. That gives the readings of a reset and a later spill, and 5 m3 are missed (`ADeadMeterIsNotFoundUnderASmallHead`). Seed 192001737 has a false alarm, and the right volume (`ASpillsFirstStepOntoZero*`).
+
+**The search afterwards.** None of 2,400 seeds from 92000000 has a false or unmarked volume. Two fail for a mark that lies over 120 s from its fault.
+In 92001756 the rule for seed 184000137 makes 4.8 m3 of true water unknown (`ASpillStraightAfterAJump*`). In 92001763 a disk loss takes a record, and a suspect street meter's next reading is marked, as intended.

@@ -692,6 +692,16 @@ TEST_F(MeteringKnownBugs, APlausibleWrongValueWithinALargeSpillStaysBooked) {
   EXPECT_LE(ledger.total_ml, 1'865'536'000);
 }
 
+// Two wrong values in a row give the same readings.
+TEST_F(MeteringKnownBugs, ASpillStraightAfterAJumpIsUnknownInAnOutage) {
+  const Script script = make_steps({{0, kInitialLitres}, {100, 2e9}, {200, 2e9 + 4800}});
+  run_boot(script, 140);
+  now_s = 240;
+  run_boot(script, 400);
+  expect_unknown(100, 240);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 4'800'000), "total_ml");
+}
+
 // A wrong value that ends gives the same readings.
 TEST_F(MeteringKnownBugs, ARetractionTakesTrueWaterOfASpillOfOneStep) {
   run_boot(make_steps({{0, kInitialLitres}, {100, kInitialLitres + 1000}, {400, kInitialLitres}}), 600);

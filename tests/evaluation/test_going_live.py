@@ -23,3 +23,11 @@ def run_going_live(tmp_path: Path, family: str, seed: int) -> list[dict[str, str
 @pytest.mark.parametrize("family, seed", [("standard", 8302), ("standard", 8309), ("hill-town", 8302)])
 def test_going_live_fails_no_check(tmp_path: Path, family: str, seed: int) -> None:
     assert {row["failed_checks"] for row in run_going_live(tmp_path, family, seed)} == {""}
+
+
+@pytest.mark.parametrize("family, seed, metric",
+                         [("standard", 8309, "gate_moves"), ("hill-town", 8302, "pump_starts")])
+def test_going_live_wears_no_more_than_passive(tmp_path: Path, family: str, seed: int, metric: str) -> None:
+    rows = run_going_live(tmp_path, family, seed)
+    passive_counts = {row["case"]: float(row[metric]) for row in rows if row["column"] == "passive"}
+    assert max(float(row[metric]) - passive_counts[row["case"]] for row in rows) == 0
