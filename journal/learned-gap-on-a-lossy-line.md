@@ -6,9 +6,10 @@
 
 **Cause.** Random losses look like overruns, and raised the pause to 400 ms. The reads then took longer than the 10 s for which a write is valid.
 
-**Fix.** The learned pauses of the longest sample add up to at most 7.5 s.
+**Fix.** A learned pause does not stretch the longest sample beyond 7.5 s. The first fix counted only the pauses, and a second independent test
+blocked a lockout again with responses that took 0.14 s.
 
-**Tests.** `LearnedGap.LeavesTimeForAWriteAfterManyReadsOnALossyLine`.
+**Tests.** `LeavesTimeForAWriteAfterManyReadsOnALossyLine`.
 
 **Rejected by reasoning.** Counting only failures at the same request as overruns: a PLC whose busy time varies also fails at random.
 

@@ -27,9 +27,13 @@ TEST_F(PlcIoTest, CommandsApplyAfterABurstOfLostResponses) {
   EXPECT_EQ(plc->last_gap, 0ms);
 }
 
-TEST(LearnedGap, LeavesTimeForAWriteAfterManyReadsOnALossyLine) {
+using LearnedGap = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(ResponseTimeMs, LearnedGap, testing::Values(10, 140));
+
+TEST_P(LearnedGap, LeavesTimeForAWriteAfterManyReadsOnALossyLine) {
   constexpr int kReadCount = 26;
   TestPlc plc(1, 0);
+  plc.read_time_per_request = Duration(GetParam());
   ModbusClient client(plc, plc, ModbusFraming::kTcp, 0);
   int remaining_count = 0;
   plc.inject_fault = [&](uint16_t) { return make_timeout(--remaining_count == 0); };

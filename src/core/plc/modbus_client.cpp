@@ -30,8 +30,8 @@ constexpr uint16_t kMarkerRetryCycleCount = 720;
 // The gap doubles between these two.
 constexpr Duration kFirstLearnedGap{25};
 constexpr Duration kMaxLearnedGap{400};
-// The learned gaps of one cycle's reads leave a quarter of a write's validity for the requests themselves.
-constexpr Duration kMaxCycleGapSum = kActionPeriod * 3 / 4;
+// With their learned gaps, one cycle's reads leave a quarter of a write's validity for the write.
+constexpr Duration kMaxCycleReadTime = kActionPeriod * 3 / 4;
 // The gap halves after a minute without an overrun, because lost responses look like overruns. A gap that the
 // server has proved to need halves only after an hour.
 constexpr uint32_t kGapDecayCycleCount = 12;
@@ -94,7 +94,6 @@ std::optional<PlcFault> ModbusClient::read_registers(RegisterTable table, uint16
   const RequestRange request{table, false, address, static_cast<uint16_t>(registers.size())};
   used_function_codes_[get_function_code(request)] = true;
   max_read_count_ = std::max(max_read_count_, ++read_count_);
-  learned_gap_ = std::min(learned_gap_, kMaxCycleGapSum / max_read_count_);
   std::optional<PlcFault> fault = flush_late_responses(request);
   fault = fault ? fault : run_mapped_read(request);
   if (!fault && count_data_bytes(request) > count_data_bytes(longest_read_)) {
@@ -203,11 +202,16 @@ std::optional<PlcFault> ModbusClient::exchange_frames(const RequestRange& reques
   if (!fault && clock_.read_time() > deadline) {
     return PlcFault{PlcError::kExpiredWrite};
   }
+  const Instant start = clock_.read_time();
   if (!fault) {
     fault = link_.send_request(encode_request(request, values), compute_response_size(request, false));
   }
   if (!fault) {
     fault = receive_response(request);
+  }
+  if (!fault && !request.is_write) {
+    const Duration spare_time = kMaxCycleReadTime / max_read_count_ - (clock_.read_time() - start);
+    learned_gap_ = std::min(learned_gap_, std::max(spare_time, kFirstLearnedGap));
   }
   if (framing_ == ModbusFraming::kRtu) {
     const bool is_answered = !fault || fault->error == PlcError::kException;
