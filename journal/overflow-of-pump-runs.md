@@ -4,8 +4,8 @@
 
 **Cause.** The runs of pumps overflow there without control too. Controlled sites upstream change when those runs start.
 
-**Fix.** Commissioning leaves every site upstream of such an overflow to the model. Leaving only the nearest stations changed nothing.
+**Failed attempts.** Leaving only the nearest stations to the model changed nothing. Leaving every site upstream of such an overflow to the model ended the harm,
+but its formula also matched overflows that never run in dry weather. The independent test of the law showed two cities in which `check` gave that false reason, and
+river spill rose from 0 to 539 and 1,119 m3. It was undone.
 
-**Cost.** That district stores nothing.
-
-**Test.** `test_a_regulator_that_pump_runs_fill_adds_no_river_spill`.
+**Open.** `test_known_harm` has the storm.
