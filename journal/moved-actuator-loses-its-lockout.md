@@ -10,7 +10,8 @@
 site can be replaced. While both sites are in service, new lockouts and overrides are refused. Copying the orders to the new site was rejected:
 the gateways' copies and the PLC's registers name the old one, so a refill could revive or lose them.
 
-The test of this fix found two more faults. A historian that was catching up saw no lockout; it now refuses too. Of two retired sites with one link, a
+The test of this fix found two more faults. A historian that was catching up saw no lockout; it now refuses too, unless it has no gateway
+in service: that catch-up never ends, and blocked the only gateway's replacement. Of two retired sites with one link, a
 release always went to the later, so the refusal could not be lifted; it now goes to the one with the order.
 
 **Tests.** `tests/deployment/test_replaced_sites.py`.

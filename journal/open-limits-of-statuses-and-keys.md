@@ -5,7 +5,8 @@
 **A hole in `levels`** (`TheLevelsOfASiteBehind`). A sender keeps 32 reports, but a relay that has booted asks for only the newest two.
 Raising `kInitialReportCount` to 32 filled the test's hole of 800 s. It was not kept. Every new link then asks for 32 frames, most of them
 empty after a boot of the whole city, and the cost in radio time is unmeasured. One other of the 183 log tests changed: `ADestroyedDisk`
-had two gaps, not one. The next attempt should ask only for reports that the sender has. A longer outage needs statuses on disk.
+had two gaps, not one. In a second attempt, a sender that saw its next hop's new epoch queued up to 15 reports again. After an outage of 800 s the historian
+then had 7 of 10 statuses in a chain of 3 sites, and 4 of 10 in one of 12; after an hour, 9 and 4 of 45. It was not kept either. A fix needs statuses on disk.
 
 **A crash behind another** (`ACrashBehindAnother`). No fix is possible. If every route of a site passes a dead one, the historian receives the
 same frames whether that site runs or not. `cut_off` says just that.

@@ -49,6 +49,19 @@ def test_a_gate_does_not_pass_to_another_site_during_a_catch_up(running_pilot):
     assert "may lack its orders" in pilot.apply_scenario("--wait-s", 2, expected_status=2)
 
 
+def test_a_gate_passes_to_another_site_once_every_gateway_is_revoked(pilot):
+    pilot.edit_sites("true", "false")
+    pilot.edit_sites("^(R6,.*)false", r"\1true")
+    pilot.commission()
+    pilot.start_everything()
+    pilot.run_command("revoke", "R6")
+    pilot.kill_program("historian")
+    pilot.start_program("historian")
+    wait_until(lambda: pilot.query("SELECT 1 FROM heartbeat WHERE is_catching_up"))
+    rename_site(pilot, "R6", "R6B", 17)
+    assert "R6B: new site" in pilot.apply_scenario("--dry-run")
+
+
 def test_a_release_reaches_the_retired_site_that_has_the_lockout(running_pilot):
     pilot = running_pilot
     pilot.send_order("lockout", "G_N3")

@@ -40,6 +40,9 @@ void check_moved_actuators(Database& database, const Catalogue& next,
                            std::span<const ActuatorId> moved_actuators) {
   std::map<ActuatorId, ActuatorOrders> entries = read_actuator_orders(database);
   const Completeness completeness = read_stored_completeness(database);
+  // Without a gateway in service, a catch-up never ends.
+  const bool has_gateway =
+      query_integer(database, "SELECT count(*) FROM sites WHERE is_gateway <> 0 AND is_retired = 0") > 0;
   for (const ActuatorId actuator : moved_actuators) {
     const ActuatorOrders& entry = entries[actuator];
     const OrderLineage lineage(entry.orders);
@@ -54,7 +57,8 @@ void check_moved_actuators(Database& database, const Catalogue& next,
                         order.get_owner()));
       }
     }
-    if (completeness.is_catching_up || std::ranges::count(completeness.lacking_sites, actuator.site) > 0) {
+    if ((completeness.is_catching_up && has_gateway) ||
+        std::ranges::count(completeness.lacking_sites, actuator.site) > 0) {
       throw InputError(fmt::format(
           "{} cannot pass to another site while the historian may lack its orders; apply again once it has "
           "caught up, and `revoke` the site '{}' first if that is dead",
