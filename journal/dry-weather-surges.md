@@ -35,3 +35,9 @@ as the drain ends; and a pump's run meets a nearly full inlet. Each variant appl
 None is kept. The case's own seed now passes on both plants, by chance, so `test_known_harm` shows the fault.
 
 After a power loss no controller runs, and the PLCs release what is stored. No change of the law was tried for that: it would have to spill the same water sooner, in every large storm.
+
+## The case's own seed fails again
+
+After [the fixes of throttling](throttled-beside-free-volume.md) it adds 1.1 m3 on the native plant and 4.7 on SWMM. A review saw harm in 5 of 14 runs, and in none on b596f85.
+With radio seeds from 101 on, the rate is unchanged: 14 of 48 (88 m3) on b596f85 and 13 of 47 (112 m3) since, and on SWMM 1 of 5 each.
+So the case is a strict expected failure of at most 20 m3.

@@ -13,6 +13,6 @@
 
 **Cost.** 60 other cities, in which two thirds of the sites have such gates, spill 18,343 m3 for 16,171.
 
-**Open.** Two of the nine cities still add spill, 6 and 129 m3. In the second, a grantor's pressure also throttles a gate whose water never reaches it.
+**Open.** Two of the nine cities still add spill, 6 and 129 m3 at that commit. In the second, a grantor's pressure also throttles a gate whose water never reaches it.
 
 **Tests.** `LeavesGatesThatPassMoreThanTheirMainRoute`, `LeavesGatesWithOppositeFlows`.

@@ -17,8 +17,13 @@
 
 The second column includes the other fixes of the law in that commit. The first two changes leave 2 of the 10 runs, and all 6 small cities pass.
 
+One city became worse, for a cause that is not traced: `old-town/60/940016` trips a float, and adds 7 m3 in the delayed storm. It is in `test_known_harm`.
+
 **Failed attempts.** A quarter of the tolerance alone left 6 of 276, one with 98 m3. A decision only every 20 s in the trial fixed 2 of the 10.
 
 **No trial can cover every storm.** A site has no forecast, and cannot empty in the minutes that a cloudburst takes to arrive. So any stored volume floods in the storm that just fills the empty pipes.
 
 **Tests.** `test_a_cloudburst_after_moderate_rain_floods_no_street`, `test_a_cloudburst_that_an_overflow_upstream_masks`.
+
+**Open regression.** The independent test of the law found a well that the old trial rejected and the new one admits. A much larger pump overfills it, and control adds 13 to 23 m3 of dry-weather overflow.
+`test_a_small_city_has_no_harm` has that city, and two with older harm whose causes are not traced.

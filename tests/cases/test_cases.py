@@ -53,8 +53,7 @@ def check_no_harm(case, runner):
     for policy in ("local", "mesh"):
         runner.compute_water(policy)
         verdict = run_program("harm", runner.output_directory / policy, runner.output_directory / "passive")
-        bounds = case.get("known_harm", {}).get(f"{policy}/{runner.plant}")
-        if bounds and not (case.get("harm_depends_on_seed") and verdict.returncode == 0):
+        if bounds := case.get("known_harm", {}).get(f"{policy}/{runner.plant}"):
             checks = json.loads(run_program(*verdict.args[1:], "--json").stdout)["checks"]
             values = {check["name"]: check["value"] for check in checks if check["status"] != "none"}
             assert values.keys() == bounds.keys(), f"{policy} fails other checks than known_harm lists"

@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from tank_study import SHUT_GATE, TANK_MODEL, run_program, write_scenario
+from tank_study import SHUT_GATE, TANK_MODEL, compare_mesh, run_program, write_scenario
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -78,3 +78,24 @@ def test_a_gate_closes_in_time_after_a_cloudburst_reserve() -> None:
     assert len(violations) <= 15 and all("N4 released" in line for line in violations), violations
     if violations:
         pytest.fail(violations[0])
+
+
+def test_no_gate_moves_on_a_dry_day_beside_a_large_pump():
+    run_scenario(Path(__file__).parent / "wide-well-on-a-dry-day/scenario.toml")
+    move_count = json.loads(Path("run/summary.json").read_text())["control"]["gate_move_count"]
+    assert move_count <= 100
+    if move_count > 0:
+        pytest.fail(f"{move_count} gate moves without rain")
+
+
+@pytest.mark.parametrize("name, bounds_m3", [
+    ("pump-into-a-small-well", {"river-spill": 30, "dry-overflow": 30}),
+    ("storage-left-after-a-storm", {"storage": 3200}),
+    ("station-adds-spill", {"river-spill": 40})])
+def test_a_small_city_has_no_harm(name, bounds_m3):
+    scenario_path = Path(__file__).parent / name / "scenario.toml"
+    checks = compare_mesh(scenario_path)["policies"]["mesh"]["harm"]["checks"]
+    values_m3 = {check["name"]: check["value"] for check in checks if check["status"] == "harm"}
+    assert all(value <= bounds_m3.get(check, 0) for check, value in values_m3.items()), values_m3
+    if values_m3:
+        pytest.fail(str(values_m3))
