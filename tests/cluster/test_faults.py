@@ -34,14 +34,11 @@ def test_power_loss_of_every_controller_at_once(workspace):
 
 
 def test_crash_at_each_step_between_deciding_and_acting(workspace):
-    # Only a command reaches every step, so an override causes one even while the law rests.
+    # Only a command reaches every step, and the gates rest until the storm's second hour.
     start_times_s = range(3600, 6400, 700)
-    gates = [name for name in workspace.actuator_sites.values() if name.startswith("G_")]
     for step, start_s in enumerate(start_times_s):
         workspace.add_table("fault", kind="crash_at_step", start_s=start_s, duration_s=400,
                             value=step, sites=list(workspace.actuator_sites))
-        workspace.add_table("operator", action="override", time_s=start_s, for_s=600, setting=0.5, by="shift",
-                            asset=gates[step])
     launcher = run_storm(workspace, duration_h=2)
     for start_s in start_times_s:
         assert launcher.query("SELECT site FROM records WHERE kind = 'boot' "
