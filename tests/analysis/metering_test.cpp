@@ -692,6 +692,16 @@ TEST_F(MeteringKnownBugs, APlausibleWrongValueWithinALargeSpillStaysBooked) {
   EXPECT_LE(ledger.total_ml, 1'865'536'000);
 }
 
+// A jump and then a spill give the same readings.
+TEST_F(MeteringKnownBugs, APlausibleWrongValueInAnOutageAfterASmallJumpIsBooked) {
+  const Script script = make_steps({{0, kInitialLitres}, {100, 9e6}, {200, 9e6 + 262'144}});
+  run_boot(script, 140);
+  now_s = 260;
+  run_boot(script, 400);
+  EXPECT_TRUE(ledger.has_unknown_volume());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "262144000");
+}
+
 // Two wrong values in a row give the same readings.
 TEST_F(MeteringKnownBugs, ASpillStraightAfterAJumpIsUnknownInAnOutage) {
   const Script script = make_steps({{0, kInitialLitres}, {100, 2e9}, {200, 2e9 + 4800}});
