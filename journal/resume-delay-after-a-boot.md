@@ -9,3 +9,6 @@
 **Test.** `OverrideResumeTest`.
 
 **Cost.** One more pass over the ring at such a boot. A lost disk still allows one more cycle.
+
+**Regression, repaired.** The next independent test found that the suspension of an expired override passed to the next one, at a gate that is left to the
+hardware. Every request without an override now ends it: `TheSuspensionOfAnExpiredOverrideDoesNotPassToTheNext`.

@@ -93,5 +93,20 @@ TEST_F(BadSector, RecordsPassAnUnreadableStartOfTheSpool) {
   EXPECT_EQ(network.read_records(kTarget).back().record.key, target.log->get_last_key());
 }
 
+// An expected failure: only a boot moves the start of an empty spool.
+TEST_F(BadSector, ASpoolSectorThatFailsInServiceDelaysNoAcknowledgement) {
+  network.loss = 0;
+  network.run_for(1800);
+  target.disk.unreadable_offset = kSpoolOffset;
+  target.disk.unreadable_size = 7 * kSectorSize;
+  lock_out("crew");
+  network.run_for(600);
+  EXPECT_TRUE(target.actuator.is_locked_out);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_states().at(0), OrderState::kAcknowledged), "kAcknowledged");
+  target.boot();
+  network.run_for(1800);
+  EXPECT_EQ(read_states().at(0), OrderState::kAcknowledged);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

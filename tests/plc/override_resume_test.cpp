@@ -69,5 +69,18 @@ TEST_F(OverrideResumeTest, ANewOverrideEndsTheWaitForLaterBootsToo) {
   EXPECT_TRUE(is_shut());
 }
 
+TEST_F(OverrideResumeTest, TheSuspensionOfAnExpiredOverrideDoesNotPassToTheNext) {
+  start_resumed_override();
+  plc->level_m = 3.05F;
+  run_for(30s);
+  plc->advance_time(25h);
+  plc->level_m = 2.8F;
+  actuators[0].is_left_to_model = true;
+  boot_controller();
+  run_for(120s);
+  send_override(2);
+  EXPECT_TRUE(is_shut());
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -47,6 +47,9 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   state.has_position_changed = std::fabs(reading.position - state.position) >= kMinRunningPosition;
   state.position = reading.position;
   state.resume_delay_count = request.order_update ? 0 : std::max(state.resume_delay_count - 1, 0);
+  if (request.reason != Reason::kOverride) {
+    state.is_override_suspended = state.is_resume_delayed = false;
+  }
   if (is_sample_plausible && sample.time_ms != sample_time_ms_) {
     rise_m_ = sample_time_ms_ == kNeverMs ? 0 : std::max(0.0F, sample.depth_m - depth_m_);
     sample_time_ms_ = sample.time_ms;
