@@ -1,10 +1,12 @@
 """A site that replaces another, or returns after its removal."""
 
+import contextlib
 import json
+import sqlite3
 
 import pytest
 
-from conftest import replace_text, run_program, wait_until
+from conftest import TIMEOUT_S, replace_text, run_program, wait_until
 
 
 def rename_site(pilot, old_name, new_name, port_suffix):
@@ -15,7 +17,10 @@ def rename_site(pilot, old_name, new_name, port_suffix):
 
 
 def wait_for_catch_up(pilot):
-    wait_until(lambda: not pilot.query("SELECT 1 FROM lacking_sites"))
+    """Reads the store of the running historian, which may be installed outside the deployment."""
+    uri = f"file:{pilot.get_machine_path('historian').parent}/historian.sqlite?mode=ro"
+    with contextlib.closing(sqlite3.connect(uri, uri=True, timeout=TIMEOUT_S)) as database:
+        wait_until(lambda: not database.execute("SELECT 1 FROM lacking_sites").fetchall())
 
 
 @pytest.mark.parametrize("is_store_local", [True, False])
@@ -23,6 +28,8 @@ def test_a_gate_passes_to_another_site_only_without_a_lockout(running_pilot, is_
     pilot = running_pilot
     if not is_store_local:
         pilot.kill_program("historian")
+        for path in list(pilot.deployment.glob("historian.sqlite*")):
+            path.unlink()
         pilot.get_machine_path = lambda name: pilot.path / name / "installed.toml"
         pilot.start_program("historian")
     pilot.send_order("lockout", "G_R6")
@@ -57,7 +64,7 @@ def test_a_gate_passes_to_another_site_once_every_gateway_is_revoked(pilot):
     pilot.run_command("revoke", "R6")
     pilot.kill_program("historian")
     pilot.start_program("historian")
-    wait_until(lambda: pilot.query("SELECT 1 FROM heartbeat WHERE is_catching_up"))
+    wait_until(lambda: pilot.query("SELECT 1 FROM heartbeat, sites WHERE is_catching_up AND is_retired"))
     rename_site(pilot, "R6", "R6B", 17)
     assert "R6B: new site" in pilot.apply_scenario("--dry-run")
 
