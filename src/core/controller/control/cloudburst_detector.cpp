@@ -59,7 +59,10 @@ float CloudburstDetector::estimate_load_error(const ReachConstants& reach, const
   error_m3s_ =
       std::max({error_m3s_, kReleaseErrorFraction * released_m3s,
                 kDrawdownErrorFraction * (state.outflow_m3s - state.inflow_m3s), -state.local_inflow_m3s});
-  const float own_m3s = std::max(0.0F, load_ * config.flood_flow_m3s - upstream.runoff_m3s);
+  // Branches that drain with this pool report part of that water, and the own runoff then reads negative.
+  const float own_m3s =
+      std::max(load_ * config.flood_flow_m3s - upstream.runoff_m3s,
+               std::clamp(-state.local_inflow_m3s, 0.0F, std::max(0.0F, upstream.runoff_m3s)));
   // The error of the outflow enters the load through two filters, so it is taken before and after the second.
   smooth_value(mean_outflow_error_m3s_, state.outflow_error_m3s, elapsed_s, reach.tuning.inflow_time_s);
   smooth_value(lagged_outflow_error_m3s_, mean_outflow_error_m3s_, elapsed_s, reach.tuning.inflow_time_s);
