@@ -13,3 +13,5 @@ A wrong date between an order's submission and its acknowledgement still moves t
 **Regression.** A second independent test booted the historian once with a clock 2 h ahead. The correction cancelled an override that was in force, and the
 next power cut ended it. One that its module still holds is now cancelled only if the clock precedes its submission (`ABootWithAClockThatIsAheadCancelsNoHeldOverride`).
 So a step back into the duration of an override that expired while its site is still down revives it. The store cannot tell those two histories apart.
+A third test cut the site's power together with the historian's. So the site must also have reported since the expiry (`ABootWithAClockThatIsAheadCancelsNoInterruptedOverride`).
+An override that outlasts such an error of the clock loses that time, as it did before: the historian sees the step back, but not the step forward. No fix was tried.

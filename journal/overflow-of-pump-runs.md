@@ -8,4 +8,5 @@
 but its formula also matched overflows that never run in dry weather. The independent test of the law showed two cities in which `check` gave that false reason, and
 river spill rose from 0 to 539 and 1,119 m3. It was undone.
 
-**Open.** `test_known_harm` has the storm.
+**Open.** That storm now passes at its own radio seed, which shows no fix. `test_going_live_adds_no_wear` has a city whose gates make 164 more moves on a dry day.
+It now also fails the check of dry-weather overflow, which it passed at `b596f85`.

@@ -111,8 +111,9 @@ def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path) 
     assert find_failed_checks(tmp_path, "hill-town/60/70022/patch") == {}
 
 
-def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path) -> None:
-    assert find_failed_checks(tmp_path, "standard/30/8334/small", runs_storage_trial=True) == {}
+@pytest.mark.parametrize("seed", [8301, 8334])
+def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path, seed: int) -> None:
+    assert find_failed_checks(tmp_path, f"standard/30/{seed}/small", runs_storage_trial=True) == {}
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
@@ -128,7 +129,6 @@ def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path) -> 
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      "dry-overflow", 600),
     ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, "river-spill", 250),
-    ("standard/30/8301/small", {"runs_storage_trial": True}, "dry-overflow", 60),
     ("mixed/60/61340/cells", {}, "dry-overflow", 80)])
 def test_known_harm(tmp_path, name, changes, check, bound):
     values = find_failed_checks(tmp_path, name, **changes)

@@ -76,7 +76,33 @@ TEST_F(OrderClocks, ABootWithAClockThatIsAheadCancelsNoHeldOverride) {
   EXPECT_THAT(list_held_ids(), ElementsAre(id)) << describe_orders();
 }
 
-// The store looks as it does in the test above.
+TEST_F(OrderClocks, ABootWithAClockThatIsAheadCancelsNoInterruptedOverride) {
+  const uint32_t id = submit_order(OrderAction::kOverride, 3600);
+  network.run_for(300);
+  target.actuator = {};
+  target.boot();
+  step_historian_clock(7'200'000, false);
+  network.run_for(600);
+  step_historian_clock(-7'200'000, true);
+  network.run_for(900);
+  EXPECT_THAT(list_held_ids(), ElementsAre(id)) << describe_orders();
+}
+
+TEST_F(OrderClocks, KnownBugABootWithAClockThatIsAheadShortensNoLongerOverride) {
+  const uint32_t id = submit_order(OrderAction::kOverride, 7900);
+  network.run_for(300);
+  step_historian_clock(7'200'000, false);
+  network.run_for(100);
+  step_historian_clock(-7'200'000, true);
+  network.run_for(900);
+  EXPECT_THAT(list_held_ids(), ElementsAre(id));
+  target.actuator = {};
+  target.boot();
+  network.run_for(900);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_held_ids(), ElementsAre(id)), "list_held_ids");
+}
+
+// The store looks as it does after a boot with a clock that is ahead.
 TEST_F(OrderClocks, KnownBugAStepBackRevivesNoOverrideThatExpiredWhileItsSiteIsDown) {
   submit_order(OrderAction::kOverride, 3600);
   network.run_for(300);

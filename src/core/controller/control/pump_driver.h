@@ -38,12 +38,12 @@ class PumpDriver {
   float start_depth_m_ = 0;     // Of the first pump, as of the last call of switch_pumps.
   float start_inflow_m3s_ = 0;  // At the last start. A running pump draws on the pipes, and hides part of it.
   bool is_safety_ = false;
-  bool has_start_flooded_ = false;  // The surge of the present run's start flooded the outlet.
-  bool was_start_forced_ = false;   // The well was full at the last start.
-  bool is_run_inherited_ = false;   // The governor has not seen all of the present run.
+  bool has_start_flooded_ = false;     // The surge of the present run's start flooded the outlet.
+  bool was_start_forced_ = false;      // The well was full at the last start.
+  bool is_run_inherited_ : 1 = false;  // The governor has not seen all of the present run.
   // The law has shifted the cycle of a well that dry weather does not fill. The storm may leave more water
   // under the start depth than the model's own operation would, so one more run drains it.
-  bool needs_final_run_ = false;
+  bool needs_final_run_ : 1 = false;
 };
 
 }  // namespace stormmesh

@@ -48,8 +48,8 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
 }
 
 // Moves the unexpired overrides onto this boot's clock, so that each keeps its remaining time. An expired one
-// keeps its dates, and is cancelled if this clock precedes its expiry. But one that its module still holds
-// may have expired only by a clock that was ahead, unless this clock precedes its submission too.
+// keeps its dates, and is cancelled if this clock precedes its expiry. But it may have expired only by a
+// clock that was ahead, unless its site has reported since, or this clock precedes its submission too.
 void OrderQueue::shift_overrides(int64_t shift_ms, int64_t last_commit_ms) {
   if (shift_ms == 0 || is_bug_planted("override_ends_by_date")) {
     return;
@@ -65,7 +65,9 @@ void OrderQueue::shift_overrides(int64_t shift_ms, int64_t last_commit_ms) {
         order.expires_at_ms += own_shift_ms;
         write_order_row(database_, order);
       } else if (order.expires_at_ms > options_.boot_ms &&
-                 (!entry.get_held_orders().contains(id) || order.submitted_ms > options_.boot_ms)) {
+                 (order.submitted_ms > options_.boot_ms || !order.acknowledged_ms ||
+                  (entry.report && entry.report->time_ms >= order.expires_at_ms &&
+                   !entry.report->held.contains(id)))) {
         order.target_id = id;
         order.state = order.state == OrderState::kPending ? OrderState::kExpired : order.state;
         write_order_row(database_, order);
