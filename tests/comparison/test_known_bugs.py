@@ -63,18 +63,30 @@ def test_steady_rain_raises_no_repeated_false_alarm_of_a_cloudburst() -> None:
         pytest.fail(f"{minute_count} actuator minutes")
 
 
-def test_a_gate_closes_in_time_after_a_cloudburst_reserve() -> None:
-    run_program("generate", "--family", "mixed", "--sites", 42, "--seed", 192001532,
-                "--storm-kinds", "cells", "--out", "city")
-    scenario = Path("city/cells.toml")
-    scenario.write_text("control.design_storm_mm_per_h = 0\n" + scenario.read_text())
+def list_violations(scenario: Path, seed_count: int) -> list[str]:
     violations = []
-    for seed in range(1, 41):
+    for seed in range(1, seed_count + 1):
         result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "run", scenario, "--out=run", "--force",
                                  "--duration-h=4", "--threads=1", f"--seed={seed}"],
                                 capture_output=True, text=True)
         assert "P4 exclusive grants" in result.stdout, result.stderr
         violations += re.findall(r"^ +at \d.*", result.stdout, re.MULTILINE)
+    return violations
+
+
+def test_a_small_open_gate_closes_when_its_grant_ends() -> None:
+    violations = list_violations(Path(__file__).parent / "small-gate-without-a-grant/scenario.toml", 6)
+    assert len(violations) <= 6 and all("T1 released" in line for line in violations), violations
+    if violations:
+        pytest.fail(violations[0])
+
+
+def test_a_gate_closes_in_time_after_a_cloudburst_reserve() -> None:
+    run_program("generate", "--family", "mixed", "--sites", 42, "--seed", 192001532,
+                "--storm-kinds", "cells", "--out", "city")
+    scenario = Path("city/cells.toml")
+    scenario.write_text("control.design_storm_mm_per_h = 0\n" + scenario.read_text())
+    violations = list_violations(scenario, 40)
     assert len(violations) <= 15 and all("N4 released" in line for line in violations), violations
     if violations:
         pytest.fail(violations[0])
