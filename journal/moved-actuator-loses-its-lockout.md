@@ -13,6 +13,7 @@ the gateways' copies and the PLC's registers name the old one, so a refill could
 The test of this fix found two more faults. A historian that was catching up saw no lockout; it now refuses too, unless it has no gateway
 in service: that catch-up never ends, and blocked the only gateway's replacement. Of two retired sites with one link, a
 release always went to the later, so the refusal could not be lifted; it now goes to the one with the order.
+`apply` also trusted a leftover store in the deployment's directory; it now leaves the check to a historian that uses another.
 
 **Tests.** `tests/deployment/test_replaced_sites.py`.
 

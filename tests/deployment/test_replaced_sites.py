@@ -69,6 +69,17 @@ def test_a_gate_passes_to_another_site_once_every_gateway_is_revoked(pilot):
     assert "R6B: new site" in pilot.apply_scenario("--dry-run")
 
 
+def test_a_store_that_the_historian_does_not_use_blocks_no_change(running_pilot):
+    pilot = running_pilot
+    pilot.kill_program("historian")
+    with contextlib.closing(sqlite3.connect(pilot.deployment / "historian.sqlite")) as database, database:
+        database.execute("UPDATE heartbeat SET is_catching_up = 1")
+    pilot.get_machine_path = lambda name: pilot.path / name / "installed.toml"
+    pilot.start_program("historian")
+    rename_site(pilot, "R6", "R6B", 17)
+    wait_until(lambda: run_program("apply", pilot.deployment, pilot.scenario, "--dry-run").returncode == 0)
+
+
 def test_a_release_reaches_the_retired_site_that_has_the_lockout(running_pilot):
     pilot = running_pilot
     pilot.send_order("lockout", "G_N3")

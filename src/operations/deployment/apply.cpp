@@ -6,6 +6,7 @@
 #include "operations/deployment/network_file.h"
 #include "operations/deployment/operations.h"
 #include "operations/deployment/planner.h"
+#include "operations/deployment/store_check.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/support/input_error.h"
 #include "services/historian/catalogue_table.h"
@@ -133,6 +134,10 @@ class ScenarioChange {
         list_moved_actuators(installed.make_settings({}).catalogue, catalogue);
     std::optional<Database> store;
     try {
+      if (!moved_actuators.empty() && !options_.is_offline) {
+        load_checked_store_location(
+            editor_.deployment);  // Throws for a file that the historian does not use.
+      }
       store = moved_actuators.empty() ? std::nullopt : open_store();
     } catch (const std::runtime_error&) {
       if (options_.is_offline) {
