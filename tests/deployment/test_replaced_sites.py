@@ -122,3 +122,25 @@ def test_a_site_that_is_added_again_is_awaited_until_its_next_removal(running_pi
     pilot.apply_scenario()
     wait_until(lambda: json.loads(fetch_dashboard("/api/state"))["sites"][site_index]["mode"] == "retired")
     assert not pilot.query("SELECT 1 FROM records WHERE site = 'R6' AND kind = 'gap'")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a gateway does not wait for its successor's other prerequisites")
+def test_a_gateway_stays_while_its_successor_is_blocked(pilot):
+    pilot.edit_sites("true", "false")
+    sites_text = (pilot.path / "sites.csv").read_text()
+    pilot.edit_sites("^(R2,.*)false", r"\1true")
+    pilot.edit_sites("^I1,.*\n", "")
+    pilot.commission()
+    pilot.start_everything()
+    (pilot.path / "sites.csv").write_text(sites_text)
+    pilot.edit_sites("^(I1,.*)false", r"\1true")
+    pilot.kill_program("R6")
+    pilot.apply_scenario("--wait-s", 1, expected_status=1)
+    pilot.start_plc("I1")
+    pilot.start_program("I1")
+    for _ in range(10):
+        pilot.apply_scenario("--wait-s", 3, expected_status=1)
+        if not pilot.read_running_config("R2")["site"]["is_gateway"]:
+            assert pilot.read_running_config("I1")["state"] == "standby"
+            pytest.fail("no gateway runs")
