@@ -1,6 +1,7 @@
 """Today's programs continue a deployment that a release commissioned and ran."""
 
 import contextlib
+import re
 import shutil
 import struct
 import tarfile
@@ -24,7 +25,7 @@ def install_released_pilot(pilot, archive_directory, commit="12c0ac0"):
     shutil.copytree(archive_directory / commit / "pilot", pilot.path, dirs_exist_ok=True)
     start_unix_s = int(time.time() - RESUME_TIMES_S[commit] / SPEED)
     for path in pilot.path.rglob("*.toml"):
-        path.write_text(path.read_text().replace("127.0.0.1", HOST))
+        path.write_text(re.sub(r"127\.0\.0\.\d+", HOST, path.read_text()))
         if "start_unix_s" in path.read_text():
             replace_text(path, "^start_unix_s = .*", f"start_unix_s = {start_unix_s}")
             replace_text(path, "^clock_speed = .*", f"clock_speed = {SPEED}")

@@ -184,6 +184,27 @@ TEST_F(FailedReadTest, ALockoutIsRestoredFromEitherSideOfABadSector) {
   }
 }
 
+TEST_F(FailedReadTest, ALockoutThatWasClearedByHandReturnsOnceItsSectorIsReadable) {
+  // The boots move the lockout's records across the sectors.
+  for (int boot_count = 0; boot_count < 8; ++boot_count) {
+    for (uint64_t sector = 0; sector < 4; ++sector) {
+      start_station();
+      give_order({.id = 2, .action = OrderAction::kOverride, .duration_ms = 3'600'000});
+      for (int index = 0; index < boot_count; ++index) {
+        run_with_reboots(30s);
+      }
+      give_order({.id = 3, .action = OrderAction::kLockout});
+      plc->pumps[0].is_locked_out = false;
+      plc->pumps[0].status.orders = {};
+      fail_sector(get_log_offset(config.log) + sector * kSectorSize);
+      run_with_reboots(70s);
+      is_read_failing = nullptr;
+      run_with_reboots(90s);
+      EXPECT_TRUE(plc->pumps[0].is_locked_out) << boot_count << " boots, sector " << sector;
+    }
+  }
+}
+
 // An expected failure: the boot reads what it would if the lockout were still in force.
 TEST_F(FailedReadTest, AnUnreadableReleaseAndANewPlcLatchNoLockout) {
   log_released_lockout();

@@ -21,6 +21,14 @@ void ModuleHistory::recall_missing_records() {
   may_have_missed_latch_ = true;
 }
 
+void ModuleHistory::recall_unreadable_records() {
+  recall_missing_records();
+  const auto is_operator_lockout = [](uint32_t id) { return id != 0 && !is_site_latch(id); };
+  if (!previous_.is_locked_out || std::ranges::none_of(previous_.ids, is_operator_lockout)) {
+    previous_ = {};
+  }
+}
+
 void ModuleHistory::recall_record(const Record& record, uint32_t counter_offset_ms) {
   has_boot_stored_words_ = record.kind == RecordKind::kOrder || record.kind == RecordKind::kLatch ||
                            (has_boot_stored_words_ && record.kind != RecordKind::kBoot);

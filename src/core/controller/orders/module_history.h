@@ -16,8 +16,11 @@ class ModuleHistory {
   // For each kBoot record in the log and each other record of the actuator, oldest first.
   // `counter_offset_ms` is that of this boot's Sample.
   void recall_record(const Record& record, uint32_t counter_offset_ms);
-  // In that order too, for each range of records that is lost or unreadable.
+  // In that order too, for each range of records that is lost.
   void recall_missing_records();
+  // In its place for unreadable ones. They may hold a lockout, which a repair of the earlier words would hide
+  // from a later boot that can read it.
+  void recall_unreadable_records();
   // For a boot whose own kBoot record reports lost records, and may not be durable yet.
   void assume_lost_records() { may_have_missed_latch_ = true; }
   // Whether the log shows that the counter has not run with the site's clock since the words with `version`

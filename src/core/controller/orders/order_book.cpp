@@ -87,7 +87,7 @@ bool OrderBook::recall_reports(const EventLog& log, const Sample& sample) {
     if (log.has_read_failed(cursor)) {
       is_complete = false;
       for (Actuator& actuator : actuators_) {
-        actuator.history.recall_missing_records();
+        actuator.history.recall_unreadable_records();
       }
     }
   } while (log.skip_unreadable_slots(cursor));
