@@ -25,9 +25,10 @@ Value draw_integer(Random& random) {
 
 Record draw_record(Random& random, RecordKey key) {
   const int64_t time_ms = draw_integer<int64_t>(random) & kMaxRecordTimeMs;
+  const auto kind = static_cast<RecordKind>(random.draw_index(static_cast<uint32_t>(kLastRecordKind) + 1));
   return {key,
           random.draw_bool(0.5) ? time_ms : time_ms / 5000 * 5000,
-          static_cast<RecordKind>(random.draw_index(static_cast<uint32_t>(RecordKind::kGap))),
+          kind == RecordKind::kGap ? kLastRecordKind : kind,
           draw_integer<uint8_t>(random),
           static_cast<uint16_t>(draw_integer(random) & kMaxRecordAsset),
           std::bit_cast<float>(draw_integer(random) * 2),
@@ -35,6 +36,11 @@ Record draw_record(Random& random, RecordKey key) {
 }
 
 RecordKey draw_key(Random& random) { return {draw_integer(random) + 1, draw_integer(random) + 1}; }
+
+// Leaves sequences for the rest of a batch.
+RecordKey draw_record_key(Random& random) {
+  return {draw_integer(random) + 1, draw_integer(random) % (kMaxRecordSequence - uint32_t{kMaxItemSize}) + 1};
+}
 
 TEST(Codec, TheChecksumIsCrc32c) {
   constexpr std::string_view kCheckInput = "123456789";
@@ -45,7 +51,7 @@ TEST(Codec, TheChecksumIsCrc32c) {
 TEST(Codec, P2ALogSlotRoundTripsAndTwoFlippedBitsAreDetected) {
   Random random(1);
   for (int round = 0; round < kRoundCount; ++round) {
-    const LogSlot slot{draw_record(random, draw_key(random)), random.draw_bool(0.5)};
+    const LogSlot slot{draw_record(random, draw_record_key(random)), random.draw_bool(0.5)};
     std::array<uint8_t, kLogSlotSize> bytes{};
     encode_log_slot(slot, bytes);
     ASSERT_EQ(decode_log_slot(bytes).value().record, slot.record);
@@ -58,13 +64,23 @@ TEST(Codec, P2ALogSlotRoundTripsAndTwoFlippedBitsAreDetected) {
   }
 }
 
+TEST(Codec, ALogSlotHolds64KindsBesideTheWidestFields) {
+  for (uint8_t kind = 0; kind < 64; ++kind) {
+    const Record record{
+        {UINT32_MAX, kMaxRecordSequence}, kMaxRecordTimeMs, RecordKind{kind}, 255, kMaxRecordAsset, -1, -1};
+    std::array<uint8_t, kLogSlotSize> bytes{};
+    encode_log_slot({record, true}, bytes);
+    EXPECT_TRUE(decode_log_slot(bytes).value().record == record) << int{kind};
+  }
+}
+
 TEST(Codec, ARecordBatchRoundTrips) {
   Random random(2);
   for (int round = 0; round < kRoundCount; ++round) {
     ItemBuffer buffer;
     RecordBatchWriter writer(7, buffer);
     std::vector<Record> expected;
-    for (Record record = draw_record(random, draw_key(random)); writer.add_record(record);
+    for (Record record = draw_record(random, draw_record_key(random)); writer.add_record(record);
          record = draw_record(random, get_next_key(record.key))) {
       expected.push_back(record);
     }

@@ -37,6 +37,19 @@ std::vector<std::string> read_view(const StoreLocation& location) {
   return rows;
 }
 
+TEST_P(Stores, AKindAbove15KeepsItsFieldsAndIsSelectedAlone) {
+  const std::vector<Record> records{{{1, 1}, 0, RecordKind::kBoot},
+                                    {{1, 2}, 5000, RecordKind::kRain, 255, kMaxRecordAsset, 1.5F, 7}};
+  store.gateway.send_records(*store.historian, 1, records);
+  store.commit();
+  const HistorianReader reader(store.location);
+  for (const Record& record : records) {
+    EXPECT_THAT(reader.read_newest_records(1, 9, std::array{record.kind}),
+                ElementsAre(StoredRecord{1, record}));
+  }
+  EXPECT_THAT(read_view(store.location).at(1), testing::HasSubstr(" 1 2 5000 rain "));
+}
+
 // Among few keys, so that copies, conflicts, holes, gaps and late copies all occur.
 void send_random_items(TestHistorian& store) {
   Random random(7);

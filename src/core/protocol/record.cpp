@@ -19,6 +19,10 @@ constexpr unsigned kDetailShift = 40;
 constexpr unsigned kAssetShift = 48;
 constexpr unsigned kKindShift = 59;
 constexpr unsigned kGroupShift = 63;
+// That word holds the low 4 bits of the kind. The high 2 are above the sequence.
+constexpr unsigned kLowKindBitCount = 4;
+constexpr unsigned kLowKindMask = (1U << kLowKindBitCount) - 1;
+constexpr unsigned kHighKindShift = std::bit_width(kMaxRecordSequence);
 
 template <size_t kCount>
 const char* find_name(const std::array<const char*, kCount>& names, size_t index) {
@@ -34,9 +38,11 @@ bool Record::operator==(const Record& other) const {
 }
 
 const char* get_record_kind_name(RecordKind kind) {
-  static constexpr std::array kNames{"boot",  "command", "outcome",    "overflow",   "mode",
-                                     "alarm", "order",   "author",     "shadow",     "latch",
-                                     "final", "gap",     "order_copy", "order_state"};
+  static constexpr std::array kNames{"boot",          "command", "outcome",    "overflow",    "mode",
+                                     "alarm",         "order",   "author",     "shadow",      "latch",
+                                     "final",         "gap",     "order_copy", "order_state", "order_outcome",
+                                     "meter_reading", "rain",    "permit",     "shutdown"};
+  static_assert(kNames.size() == static_cast<size_t>(kLastRecordKind) + 1);
   return find_name(kNames, static_cast<size_t>(kind));
 }
 
@@ -77,23 +83,22 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
                        detail <= kLastLockedDetail ? std::min(detail, kFirstLockedDetail) : detail);
     case RecordKind::kGap:
       return find_name(std::array{"lost", "empty_epoch"}, detail);
-    case RecordKind::kAuthor:
-    case RecordKind::kFinal:
-    case RecordKind::kOrderCopy:
-      break;
+    default:
+      return nullptr;
   }
-  return nullptr;
 }
 
 void encode_log_slot(const LogSlot& slot, std::span<uint8_t, kLogSlotSize> bytes) {
   const Record& record = slot.record;
   WireWriter writer(bytes.subspan<kChecksumSize>());
   writer.write(record.value);
-  writer.write(record.key);
+  const auto kind = static_cast<uint32_t>(record.kind);
+  writer.write(RecordKey{record.key.epoch, (record.key.sequence & kMaxRecordSequence) |
+                                               (kind >> kLowKindBitCount) << kHighKindShift});
   writer.write(static_cast<uint64_t>(record.time_ms & kMaxRecordTimeMs) |
                uint64_t{record.detail} << kDetailShift |
                static_cast<uint64_t>(record.asset & kMaxRecordAsset) << kAssetShift |
-               static_cast<uint64_t>(record.kind) << kKindShift | uint64_t{slot.starts_group} << kGroupShift);
+               uint64_t{kind & kLowKindMask} << kKindShift | uint64_t{slot.starts_group} << kGroupShift);
   writer.write(record.amount);
   seal_block(bytes, kLogSlotSeed);
 }
@@ -105,12 +110,14 @@ std::optional<LogSlot> decode_log_slot(std::span<const uint8_t, kLogSlotSize> by
   WireReader reader(bytes.subspan<kChecksumSize>());
   Record record;
   record.value = reader.read<float>();
-  record.key = reader.read<RecordKey>();
+  const auto key = reader.read<RecordKey>();
+  record.key = {key.epoch, key.sequence & kMaxRecordSequence};
   const auto fields = reader.read<uint64_t>();
   record.time_ms = static_cast<int64_t>(fields & kMaxRecordTimeMs);
   record.detail = static_cast<uint8_t>(fields >> kDetailShift);
   record.asset = (fields >> kAssetShift) & kMaxRecordAsset;
-  record.kind = static_cast<RecordKind>((fields >> kKindShift) & 0xF);
+  record.kind = static_cast<RecordKind>(((fields >> kKindShift) & kLowKindMask) |
+                                        (key.sequence >> kHighKindShift) << kLowKindBitCount);
   record.amount = reader.read<int64_t>();
   return LogSlot{record, (fields >> kGroupShift) != 0};
 }

@@ -27,9 +27,26 @@ enum class RecordKind : uint8_t {
   kGap,     // Never on a site's disk: the historian writes one in place of lost records.
   kOrderCopy,   // At a gateway. amount: one word of an OrderCopy. detail: see order_log.h.
   kOrderState,  // The I/O module's orders. asset: actuator. See make_order_state_record.
+
+  kOrderOutcome,  // What became of an order at its site.
+
+  kMeterReading,  // A reading of a meter.
+
+  kRain,  // amount: the gauge's cumulative rain in micrometres.
+
+  kPermit,  // A change of the site's rain permit.
+
+  kShutdown,  // The controller has stopped cleanly: no record of this epoch follows.
 };
 
-inline constexpr RecordKind kLastRecordKind = RecordKind::kOrderState;
+inline constexpr RecordKind kLastRecordKind = RecordKind::kShutdown;
+
+// A set of kinds.
+using RecordKindBits = uint64_t;
+constexpr RecordKindBits get_kind_bit(RecordKind kind) {
+  return RecordKindBits{1} << static_cast<unsigned>(kind);
+}
+inline constexpr RecordKindBits kAllRecordKindBits = ~RecordKindBits{0};
 
 enum class Outcome : uint8_t { kApplied, kNotApplied };
 enum class SpillPhase : uint8_t {
@@ -61,7 +78,11 @@ inline constexpr size_t kAlarmCodeCount = static_cast<size_t>(AlarmCode::kMeterF
 using AlarmBits = uint16_t;
 constexpr AlarmBits get_alarm_bit(AlarmCode code) { return 1U << static_cast<unsigned>(code); }
 
-// The widths of two fields on the disk. 40 bits of milliseconds last 34 years.
+// The widths of fields on the disk. 40 bits of milliseconds last 34 years, and so do 30 bits of sequence at
+// one record a second.
+inline constexpr unsigned kMaxRecordKindCount = 64;
+static_assert(static_cast<unsigned>(kLastRecordKind) < kMaxRecordKindCount);
+inline constexpr uint32_t kMaxRecordSequence = (1U << 30) - 1;
 inline constexpr int64_t kMaxRecordTimeMs = (int64_t{1} << 40) - 1;
 inline constexpr uint16_t kMaxRecordAsset = (1U << 11) - 1;
 

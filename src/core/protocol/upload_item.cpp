@@ -1,5 +1,6 @@
 #include "core/protocol/upload_item.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace stormmesh {
@@ -7,8 +8,10 @@ namespace {
 
 constexpr uint8_t kUrgentBit = 0x80;
 
-// A record's first byte holds its kind and says which fields follow.
+// A record's first byte holds its kind and says which fields follow. A kind from kKindEscape on is in
+// the second byte.
 constexpr uint8_t kKindMask = 0x0F;
+constexpr uint8_t kKindEscape = kKindMask;
 constexpr uint8_t kHasTime = 0x10;
 constexpr uint8_t kHasAssetOrDetail = 0x20;
 constexpr uint8_t kHasValue = 0x40;
@@ -54,9 +57,13 @@ bool RecordBatchWriter::add_record(const Record& record) {
   const bool has_time = record.time_ms != time_ms_;
   const bool has_asset_or_detail = record.asset != 0 || record.detail != 0;
   const bool has_value = std::bit_cast<uint32_t>(record.value) != 0;
-  writer_.write<uint8_t>(static_cast<uint8_t>(record.kind) | (has_time ? kHasTime : 0) |
+  const auto kind = static_cast<uint8_t>(record.kind);
+  writer_.write<uint8_t>(std::min(kind, kKindEscape) | (has_time ? kHasTime : 0) |
                          (has_asset_or_detail ? kHasAssetOrDetail : 0) | (has_value ? kHasValue : 0) |
                          (record.amount != 0 ? kHasAmount : 0));
+  if (kind >= kKindEscape) {
+    writer_.write(kind);
+  }
   if (has_time) {
     writer_.write_varint(encode_time(record.time_ms, time_ms_));
   }
@@ -93,10 +100,12 @@ std::optional<Record> RecordBatchReader::read_record() {
     return std::nullopt;
   }
   const auto flags = reader_.read<uint8_t>();
+  const uint8_t short_kind = flags & kKindMask;
+  const RecordKind kind{short_kind == kKindEscape ? reader_.read<uint8_t>() : short_kind};
   if ((flags & kHasTime) != 0) {
     time_ms_ = decode_time(reader_.read_varint(2 * kMaxRecordTimeMs + 1), time_ms_);
   }
-  Record record{next_key_, time_ms_, static_cast<RecordKind>(flags & kKindMask)};
+  Record record{next_key_, time_ms_, kind};
   if ((flags & kHasAssetOrDetail) != 0) {
     const uint64_t fields = reader_.read_varint(uint32_t{kMaxRecordAsset} << 8 | 0xFF);
     record.asset = fields >> 8;
@@ -109,7 +118,7 @@ std::optional<Record> RecordBatchReader::read_record() {
     record.amount = static_cast<int64_t>(reader_.read_varint(UINT64_MAX));
   }
   if (record.kind == RecordKind::kGap || record.kind > kLastRecordKind || time_ms_ > kMaxRecordTimeMs ||
-      record.key.epoch == 0 || record.key.sequence == 0) {
+      record.key.epoch == 0 || record.key.sequence == 0 || record.key.sequence > kMaxRecordSequence) {
     reader_.invalidate();
   }
   next_key_ = get_next_key(next_key_);

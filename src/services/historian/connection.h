@@ -16,7 +16,9 @@
 namespace stormmesh {
 
 // Both stores have the tables of this version. docs/historian.md describes them.
-inline constexpr int kSchemaVersion = 6;
+inline constexpr int kSchemaVersion = 7;
+// The first in which every table has checksums, and SQLite's commits have a marker.
+inline constexpr int kFirstCheckedSchemaVersion = 6;
 
 [[noreturn]] void throw_outdated_schema_error(const std::string& store_name, int64_t version);
 

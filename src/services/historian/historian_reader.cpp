@@ -39,9 +39,9 @@ void HistorianReader::scan_records_by_arrival(SiteIndex first_site, SiteIndex la
 
 std::vector<StoredRecord> HistorianReader::read_newest_records(SiteIndex site, size_t count,
                                                                std::span<const RecordKind> kinds) const {
-  uint32_t kind_bits = 0;
+  RecordKindBits kind_bits = 0;
   for (const RecordKind kind : kinds) {
-    kind_bits |= 1U << static_cast<int>(kind);
+    kind_bits |= get_kind_bit(kind);
   }
   std::vector<StoredRecord> records;
   for (const RecordRow& row : database_->get_records().read_newest_rows(site, count, kind_bits)) {

@@ -45,7 +45,7 @@ class RecordTable {
   // Visits one committed state, in bounded memory. `visit` must not use the connection.
   virtual void scan_rows(const RecordFilter& filter, const RowVisitor& visit) = 0;
   // The site's last `count` rows whose kinds have a bit in `kind_bits`, newest first.
-  virtual std::vector<RecordRow> read_newest_rows(SiteIndex site, size_t count, uint32_t kind_bits) = 0;
+  virtual std::vector<RecordRow> read_newest_rows(SiteIndex site, size_t count, RecordKindBits kind_bits) = 0;
   virtual uint64_t count_records() = 0;
 };
 

@@ -166,8 +166,8 @@ std::optional<RecordKey> EventLog::append(const Record& record) {
   const bool is_group_full =
       buffered_count_ == kMaxGroupCount ||
       (buffered_count_ > 0 && (ring_.end_position + buffered_count_) % ring_.capacity == 0);
-  if (!is_open_ || is_full_ || (closes_at_final_record_ && has_final_record_) ||
-      (is_group_full && !write_buffer())) {
+  if (!is_open_ || is_full_ || !check_invariant(ring_.next_key.sequence <= kMaxRecordSequence) ||
+      (closes_at_final_record_ && has_final_record_) || (is_group_full && !write_buffer())) {
     return std::nullopt;
   }
   LogSlot slot{record, buffered_count_ == 0};

@@ -145,7 +145,7 @@ SELECT * FROM ranges WHERE site_id >= 0)sql",
 
   // The row comparison rules out the primary key, with which a rare kind would take a scan of the site's
   // history.
-  std::vector<RecordRow> read_newest_rows(SiteIndex site, size_t count, uint32_t kind_bits) override {
+  std::vector<RecordRow> read_newest_rows(SiteIndex site, size_t count, RecordKindBits kind_bits) override {
     const Result rows = query(R"sql(
 SELECT newest.* FROM (SELECT kind_id FROM kinds WHERE ($2::BIGINT >> kind_id) & 1 = 1) AS kind, LATERAL (
   SELECT * FROM record_rows

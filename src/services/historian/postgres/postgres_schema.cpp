@@ -6,6 +6,7 @@
 #include "services/historian/orders/order_migration.h"
 #include "services/historian/version5_migration.h"
 #include "services/historian/version6_migration.h"
+#include "services/historian/version7_migration.h"
 
 namespace stormmesh::postgres {
 namespace {
@@ -134,7 +135,8 @@ void migrate_schema(Session& session) {
                                             {4, kVersion4Migration},
                                             {4, kVersion4OrderMigration},
                                             {5, kVersion5Migration},
-                                            {6, kVersion6Migration}}) {
+                                            {6, kVersion6Migration},
+                                            {7, kVersion7Migration}}) {
     if (version < target_version) {
       session.execute(sql);
     }

@@ -28,7 +28,7 @@ struct TreeLayout {
     return std::ranges::find(columns, ColumnLayout::Type::kRowId, &ColumnLayout::type) - columns.begin();
   }
   bool has_hidden_row_id() const { return has_row_id && find_row_id_index() == columns.size(); }
-  // Its rows from the previous schema version lack the last column.
+  // Its rows from schema version 5 lack the last column.
   bool is_migrated_lazily() const { return name == "record_rows" || name == "level_rows"; }
 
   std::string name;

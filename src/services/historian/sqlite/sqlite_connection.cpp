@@ -136,7 +136,7 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
   if (access == StoreAccess::kHistorian) {
     check_structure();
     // With a damaged name in the schema, every start would fail at the first statement that uses it.
-    if (version == kSchemaVersion && !has_columns_of_version(version)) {
+    if (version >= kFirstCheckedSchemaVersion && !has_columns_of_version(version)) {
       replace_malformed_file();
     }
   }
@@ -276,7 +276,7 @@ void SqliteConnection::commit_transaction() {
         fmt::format("{}: the file was deleted or replaced while it was open", get_name()));
   }
   // A simulation's file must not depend on chance, and leaves WAL mode when it closes.
-  if (!is_simulation_ && query_integer(*this, "PRAGMA user_version") == kSchemaVersion) {
+  if (!is_simulation_ && query_integer(*this, "PRAGMA user_version") >= kFirstCheckedSchemaVersion) {
     execute(kWriteCommitMarker);
   }
   execute("COMMIT");

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "services/historian/database.h"
+#include "services/historian/sqlite/sqlite_schema.h"
 
 namespace stormmesh::sqlite {
 namespace {
@@ -10,7 +11,6 @@ namespace {
 // Look-ups without the index may scan the table this many times over, which costs about as much as the index.
 constexpr int64_t kMaxScanCount = 16;
 
-// The `records` view unpacks `code` in the same way.
 constexpr const char* kSelectRecords =
     "SELECT site_id, epoch, first_sequence + row_id - first_row_id, time_ms, code, value, amount, volume_ml, "
     "checksum, row_id FROM runs {} CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < "
@@ -72,16 +72,20 @@ class BulkInsert {
   SqliteCursor insert_many_;
 };
 
+// From bit 0 on: 4 low bits of the kind, 8 of detail, 11 of asset and the kind's high bits. kKindOfCode and
+// the `records` view unpack it.
 int64_t pack_code(const Record& record) {
-  return int64_t{record.asset} << 12 | record.detail << 4 | static_cast<int>(record.kind);
+  const auto kind = static_cast<int64_t>(record.kind);
+  return (kind >> 4) << 23 | int64_t{record.asset} << 12 | record.detail << 4 | (kind & 15);
 }
 
 // The columns are those of kSelectRecords.
 RecordRow read_row(const Statement& row) {
   const int64_t code = row.get(4);
-  return verify_row({row.get(0), row.get(1), row.get(2), row.get(3), code & 15, (code >> 4) & 255, code >> 12,
-                     row.get_real(5), row.get(6), row.get(7)},
-                    row.get_optional(8));
+  return verify_row(
+      {row.get(0), row.get(1), row.get(2), row.get(3), (code & 15) | (code >> 23) * 16, (code >> 4) & 255,
+       (code >> 12) & kMaxRecordAsset, row.get_real(5), row.get(6), row.get(7)},
+      row.get_optional(8));
 }
 
 std::vector<RecordRow> read_rows(Statement& query) {
@@ -131,8 +135,9 @@ class SqliteRecords final : public RecordTable {
   void delete_gaps(SiteIndex site) override {
     // `is_gap` has no checksum, so it alone deletes nothing.
     Statement(connection_,
-              "DELETE FROM record_rows WHERE row_id IN (SELECT first_row_id FROM runs INDEXED BY "
-              "gaps_by_site WHERE site_id = ? AND is_gap) AND code & 15 = ?")
+              fmt::format("DELETE FROM record_rows WHERE row_id IN (SELECT first_row_id FROM runs INDEXED BY "
+                          "gaps_by_site WHERE site_id = ? AND is_gap) AND {} = ?",
+                          kKindOfCode))
         .run(site, RecordKind::kGap);
     Statement(connection_,
               "DELETE FROM runs INDEXED BY gaps_by_site WHERE site_id = ? AND is_gap AND NOT EXISTS (SELECT "
@@ -198,21 +203,22 @@ ORDER BY epoch, first_sequence LIMIT ?4)sql",
 
   void scan_rows(const RecordFilter& filter, const RowVisitor& visit) override {
     // The rows of a run come in order without being sorted, since CROSS JOIN fixes the order of the loops.
-    Statement query(connection_,
-                    fmt::format("{} WHERE site_id BETWEEN ? AND ? AND (? >> (code & 15)) & 1 ORDER BY {}",
-                                fmt::format(kSelectRecords, filter.is_by_arrival ? "NOT INDEXED" : ""),
-                                filter.is_by_arrival ? "first_row_id" : "site_id, epoch, first_sequence"));
+    Statement query(
+        connection_,
+        fmt::format("{} WHERE site_id BETWEEN ? AND ? AND (? >> {}) & 1 ORDER BY {}",
+                    fmt::format(kSelectRecords, filter.is_by_arrival ? "NOT INDEXED" : ""), kKindOfCode,
+                    filter.is_by_arrival ? "first_row_id" : "site_id, epoch, first_sequence"));
     for (query.bind(filter.first_site, filter.last_site,
-                    filter.kind ? 1U << static_cast<int>(*filter.kind) : UINT32_MAX);
+                    filter.kind ? get_kind_bit(*filter.kind) : kAllRecordKindBits);
          query.step();) {
       visit(read_row(query));
     }
   }
 
-  std::vector<RecordRow> read_newest_rows(SiteIndex site, size_t count, uint32_t kind_bits) override {
-    Statement query(connection_, fmt::format("{} WHERE site_id = ? AND (? >> (code & 15)) & 1 "
+  std::vector<RecordRow> read_newest_rows(SiteIndex site, size_t count, RecordKindBits kind_bits) override {
+    Statement query(connection_, fmt::format("{} WHERE site_id = ? AND (? >> {}) & 1 "
                                              "ORDER BY epoch DESC, first_sequence DESC, row_id DESC LIMIT ?",
-                                             fmt::format(kSelectRecords, "")));
+                                             fmt::format(kSelectRecords, ""), kKindOfCode));
     return read_rows(query.bind(site, kind_bits, count));
   }
 
@@ -313,7 +319,8 @@ void repair_runs_and_indexes(SqliteConnection& connection) {
     Statement remove(connection, "DELETE FROM runs WHERE (site_id, epoch, first_sequence) = (?, ?, ?)");
     Statement replace(
         connection,
-        "REPLACE INTO runs SELECT ?1, ?2, ?3, ?4, ?5, code & 15 = ?6 FROM record_rows WHERE row_id = ?1");
+        fmt::format("REPLACE INTO runs SELECT ?1, ?2, ?3, ?4, ?5, {} = ?6 FROM record_rows WHERE row_id = ?1",
+                    kKindOfCode));
     for (const RecordRun& run : originals) {
       remove.run(run.site, run.first_key.epoch, run.first_key.sequence);
       replace.run(run.first_row_id, run.row_count, run.site, run.first_key.epoch, run.first_key.sequence,

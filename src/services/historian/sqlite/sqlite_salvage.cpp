@@ -10,31 +10,49 @@
 namespace stormmesh::sqlite {
 namespace {
 
-// The header may be damaged, so rows with the columns of kSchemaVersion overrule it.
-int64_t infer_schema_version(PageFile& file, SqliteConnection& empty_database) {
+std::vector<TreeLayout> list_layouts_of_version(SqliteConnection& empty_database, int64_t version) {
   empty_database.begin_transaction();
-  migrate_schema(empty_database);
-  const std::vector<TreeLayout> layouts = list_tree_layouts(empty_database);
+  migrate_schema(empty_database, version);
+  std::vector<TreeLayout> layouts = list_tree_layouts(empty_database);
   empty_database.abort_transaction();
+  return layouts;
+}
+
+// Whether a page of `file` has complete rows of one of the `layouts` that satisfies `is_selected`.
+bool has_rows_of_layout(PageFile& file, std::span<const TreeLayout> layouts, const auto& is_selected) {
   for (uint32_t number = 2; number <= file.get_page_count(); ++number) {
     const TreePage page = file.read_tree_page(number);
     const TreeLayout* layout = find_only_matching_layout(layouts, page);
     if (layout != nullptr && page.rows.front().values.size() == layout->columns.size() &&
-        (layout->name == "sites" || layout->name == "store_state" || layout->is_migrated_lazily())) {
-      return kSchemaVersion;
+        is_selected(*layout)) {
+      return true;
     }
   }
+  return false;
+}
+
+// The header may be damaged, so rows with the columns of kFirstCheckedSchemaVersion overrule an earlier one.
+int64_t infer_schema_version(PageFile& file, SqliteConnection& empty_database) {
+  const bool has_checked_rows = has_rows_of_layout(
+      file, list_layouts_of_version(empty_database, kFirstCheckedSchemaVersion),
+      [](const TreeLayout& layout) {
+        return layout.name == "sites" || layout.name == "store_state" || layout.is_migrated_lazily();
+      });
   const int64_t version = file.read_user_version();
-  return version >= kFirstSchemaVersion && version <= kSchemaVersion ? version : kSchemaVersion - 1;
+  if (version >= (has_checked_rows ? kFirstCheckedSchemaVersion : kFirstSchemaVersion) &&
+      version <= kSchemaVersion) {
+    return version;
+  }
+  return has_checked_rows ? kSchemaVersion : kFirstCheckedSchemaVersion - 1;
 }
 
 std::string format_insert(const TreeLayout& layout) {
   // The index has every column of `runs` but `is_gap`.
   if (layout.name == kRunIndexName) {
     return fmt::format(
-        "INSERT OR IGNORE INTO runs SELECT row_id, ?4, ?1, ?2, ?3, code & 15 = {} FROM record_rows WHERE "
+        "INSERT OR IGNORE INTO runs SELECT row_id, ?4, ?1, ?2, ?3, {} = {} FROM record_rows WHERE "
         "row_id = ?5",
-        static_cast<int>(RecordKind::kGap));
+        kKindOfCode, static_cast<int>(RecordKind::kGap));
   }
   std::vector<std::string> names;
   std::ranges::transform(layout.columns, std::back_inserter(names), &ColumnLayout::name);
@@ -123,7 +141,7 @@ std::optional<std::vector<std::string>> copy_readable_rows(PageFile& file, Sqlit
       damaged_tables.push_back(layout.name);
     }
   }
-  if (version == kSchemaVersion) {
+  if (version >= kFirstCheckedSchemaVersion) {
     mark_zeroed_rows(target);
   }
   migrate_schema(target);

@@ -7,6 +7,7 @@
 #include "services/historian/orders/order_migration.h"
 #include "services/historian/version5_migration.h"
 #include "services/historian/version6_migration.h"
+#include "services/historian/version7_migration.h"
 
 namespace stormmesh::sqlite {
 namespace {
@@ -40,10 +41,10 @@ CREATE VIEW records AS
 SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequence, time_ms,
        kinds.name AS kind,
        CASE WHEN kinds.name = 'overflow' OR details.name = 'meter_fault'
-            THEN (SELECT name FROM totalisers WHERE site_id = runs.site_id AND asset_id = code >> 12)
+            THEN (SELECT name FROM totalisers WHERE site_id = runs.site_id AND asset_id = (code >> 12) & 2047)
             WHEN kinds.name IN ('command', 'outcome', 'order', 'author', 'shadow', 'latch', 'order_state')
                  OR details.name IN ('stuck_actuator', 'hardware_trip')
-            THEN (SELECT name FROM actuators WHERE site_id = runs.site_id AND asset_id = code >> 12)
+            THEN (SELECT name FROM actuators WHERE site_id = runs.site_id AND asset_id = (code >> 12) & 2047)
        END AS asset,
        CASE WHEN kinds.name IN ('command', 'outcome', 'order', 'shadow', 'alarm') THEN value END AS value,
        CASE WHEN kinds.name = 'overflow' AND volume_ml >= 0 THEN volume_ml
@@ -60,8 +61,8 @@ SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequ
 FROM sites
 CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
-LEFT JOIN kinds ON kinds.kind_id = code & 15
-LEFT JOIN details ON details.kind_id = code & 15 AND detail = (code >> 4) & 255
+LEFT JOIN kinds ON kinds.kind_id = {0}
+LEFT JOIN details ON details.kind_id = {0} AND detail = (code >> 4) & 255
 ORDER BY sites.site_id, epoch, first_sequence, row_id;
 
 CREATE VIEW levels AS
@@ -155,13 +156,14 @@ void migrate_schema(Connection& connection, int64_t last_version) {
                                             {4, kVersion4OrderMigration},
                                             {5, kVersion5Migration},
                                             {6, kVersion6Migration},
-                                            {6, kVersion6RecordMigration}}) {
+                                            {6, kVersion6RecordMigration},
+                                            {7, kVersion7Migration}}) {
     if (version < target_version && target_version <= last_version) {
       connection.execute(sql);
     }
   }
   if (last_version == kSchemaVersion) {
-    connection.execute(kViews);
+    connection.execute(fmt::format(kViews, kKindOfCode));
   }
   connection.execute(
       fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}", kApplicationId, last_version));

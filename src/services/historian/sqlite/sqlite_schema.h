@@ -5,6 +5,9 @@
 
 namespace stormmesh::sqlite {
 
+// The RecordKind in `record_rows.code`, as an SQL expression.
+inline constexpr const char* kKindOfCode = "((code & 15) | ((code >> 19) & 48))";
+
 inline constexpr int kFirstSchemaVersion = 2;
 inline constexpr int kApplicationId = 0x53544D48;  // "STMH".
 

@@ -61,14 +61,14 @@ bool is_without_log(sqlite3_file& database) {
   return read_file_size(database) == 0 || read_value<uint8_t>(database, 18) == 1;
 }
 
-// A database of kSchemaVersion has a marker. If no page has one, a checkpoint has torn the page that ends at
-// `page_end`, and the log repairs it.
+// From kFirstCheckedSchemaVersion on, a database has a marker. If no page has one, a checkpoint has torn the
+// page that ends at `page_end`, and the log repairs it.
 bool is_marker_destroyed(sqlite3_file& database, int64_t page_end, int64_t page_size) {
   constexpr int64_t kUserVersionOffset = 60;
   const int64_t size = read_file_size(database);
   // A torn first page has no valid version.
   const uint32_t version = be32toh(read_value<uint32_t>(database, kUserVersionOffset).value_or(0));
-  if (size < page_end || (version != 0 && version < kSchemaVersion)) {
+  if (size < page_end || (version != 0 && version < kFirstCheckedSchemaVersion)) {
     return false;
   }
   for (int64_t end = page_size; end <= size; end += page_size) {
