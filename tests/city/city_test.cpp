@@ -282,11 +282,12 @@ TEST(City, NamesTheLineOfAnUnknownAsset) {
 
 TEST(SiteDefaults, ChooseSitesActuatorsLimitsAndGateways) {
   const City city = parse_city({kModel, kNetwork});
-  EXPECT_EQ(format_sites_csv(city), kSitesHeader +
-                                        "Inlet,,2,true,mesh\n"        // The weir's crest.
-                                        "Ruled,,2.5,true,mesh\n"      // The overflow's sill.
-                                        "Tank,Gate,2.2,false,mesh\n"  // 0.3 m under the rim of Low.
-                                        "Well,Pump,2.7,false,mesh\n");
+  EXPECT_EQ(format_sites_csv(city),
+            "node,actuators,max_depth_m,gateway,mode,rain_gauge\n"
+            "Inlet,,2,true,mesh,\n"         // The weir's crest.
+            "Ruled,,2.5,true,mesh,\n"       // The overflow's sill.
+            "Tank,Gate,2.2,false,mesh,G\n"  // 0.3 m under the rim of Low.
+            "Well,Pump,2.7,false,mesh,\n");
   EXPECT_THAT(describe_city(city), testing::AllOf(HasSubstr("'Valve': the model's control rules drive it"),
                                                   HasSubstr("'Flap': it leads only to a river"),
                                                   HasSubstr("under the rim of 'Low'")));

@@ -119,7 +119,7 @@ TEST(SiteDefaults, DoNotDependOnTheDirectionInWhichConduitsAreDrawn) {
                                             "MID BANK 100 0.013 3 0", "BANK MID 100 0.013 0 3");
   for (const std::string& model : {kLineModel, reversed}) {
     EXPECT_THAT(format_sites_csv(parse_line_city("", "", model)),
-                testing::EndsWith("mode\nMID,,3,true,mesh\nLOW,,4,true,mesh\n"));
+                testing::EndsWith("rain_gauge\nMID,,3,true,mesh,\nLOW,,4,true,mesh,\n"));
   }
 }
 

@@ -23,6 +23,9 @@ inline constexpr int64_t kNeverMs = INT64_MIN / 2;
 // In place of a totaliser's reading that is not a number. The sum of a site's readings still fits.
 inline constexpr int64_t kNoReadingMl = INT64_MIN / 4096;
 
+// In place of the count of a site that has no rain gauge, or a dead one.
+inline constexpr int64_t kNoRainReading = -1;
+
 // The operators' orders that are in force at one actuator; see order_registers.h. The I/O module stores them
 // without reading them.
 struct OrderRegisters {
@@ -68,6 +71,9 @@ struct Sample {
   bool follows_gap = false;    // The period before this one had no sample with readings.
   // The counter as the I/O module showed it, less its estimate for `time_ms`.
   uint32_t counter_lead_ms = 0;
+  // The cumulative depth of the rain gauge's whole tips. The counter may restart or wrap, so only a small
+  // positive step is rain.
+  int64_t rain_um = kNoRainReading;
 
   int64_t get_true_time_ms() const { return time_ms - clock_error_ms; }
 };

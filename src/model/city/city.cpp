@@ -9,6 +9,7 @@
 #include "model/city/model_reader.h"
 #include "model/city/node_limits.h"
 #include "model/city/rain_file.h"
+#include "model/city/rain_gauge_sites.h"
 #include "model/city/site_defaults.h"
 #include "model/city/site_graph.h"
 #include "model/city/sites_file.h"
@@ -166,10 +167,12 @@ void index_sites(City& city) {
 void build_sites(const std::optional<std::string>& sites_csv, City& city) {
   SiteDefaults defaults(city);
   bool has_gateways = false;
+  bool has_rain_gauge_column = false;
   if (sites_csv) {
     SiteList list = parse_sites_csv(*sites_csv, city.scenario.sites_path, city.model);
     city.sites = std::move(list.sites);
     has_gateways = list.has_gateways;
+    has_rain_gauge_column = list.has_rain_gauge_column;
   } else {
     defaults.choose_sites();
   }
@@ -179,6 +182,9 @@ void build_sites(const std::optional<std::string>& sites_csv, City& city) {
   defaults.choose_max_depths();
   if (!has_gateways) {
     defaults.choose_gateways();
+  }
+  if (!has_rain_gauge_column) {
+    place_rain_gauges(city);
   }
 }
 
@@ -364,8 +370,10 @@ City load_city(const std::filesystem::path& path, const CityOverrides& overrides
   };
   City city = load_model(scenario.model_path);
   if (!scenario.commissioning_model_path.empty()) {
-    city.commissioning_city = std::make_shared<City>(load_model(scenario.commissioning_model_path));
-    check_same_assets(city, *city.commissioning_city);
+    City commissioning_city = load_model(scenario.commissioning_model_path);
+    check_same_assets(city, commissioning_city);
+    copy_rain_gauges(city, commissioning_city);
+    city.commissioning_city = std::make_shared<City>(std::move(commissioning_city));
   }
   return city;
 }

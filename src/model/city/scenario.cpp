@@ -248,6 +248,7 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   reader.read_table("sensors", [&](TomlTableReader& table) {
     table.read_number("noise_m", kUnitRange, scenario.sensors.noise_m);
     table.read_range("offset_m", {-1, 1}, scenario.sensors.offset_m);
+    table.read_number("rain_tip_mm", {0.01, 1}, scenario.sensors.rain_tip_mm);
   });
   reader.read_table("meters", [&](TomlTableReader& table) { read_meters(table, scenario.meters); });
   reader.read_table("plc", [&](TomlTableReader& table) { read_plc(table, scenario.plc); });

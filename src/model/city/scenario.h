@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -45,6 +46,9 @@ struct RadioSettings {
 struct SensorSettings {
   double noise_m = 0.01;
   std::array<double, 2> offset_m{0, 0};  // Each gauge draws its constant error from this range.
+  double rain_tip_mm = 0.2;
+
+  int64_t get_rain_tip_um() const { return std::llround(1000 * rain_tip_mm); }
 };
 
 // The meters of `stormmesh run`. The defaults are ideal.

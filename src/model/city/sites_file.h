@@ -12,6 +12,7 @@ namespace stormmesh {
 struct SiteList {
   std::vector<Site> sites;    // Without neighbours, totalisers or limits; max_depth_m is 0 where not given.
   bool has_gateways = false;  // False if no row says whether its site is a gateway.
+  bool has_rain_gauge_column = false;
 };
 
 SiteList parse_sites_csv(std::string_view text, const std::filesystem::path& path, const Model& model);

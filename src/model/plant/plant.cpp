@@ -18,6 +18,7 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
       order_(city, site_order),
       faults_(city),
       sensors_(city, hydraulics_->get_node_depths_m(), order_, faults_),
+      tipping_buckets_(city, order_),
       high_sites_(city, hydraulics_->get_node_depths_m()),
       totalisers_(city, order_),
       actuators_(city, order_),

@@ -29,6 +29,7 @@
 #include "model/plant/site_order.h"
 #include "model/plant/spill_meter.h"
 #include "model/plant/storm_history.h"
+#include "model/plant/tipping_buckets.h"
 #include "model/plant/totalisers.h"
 
 namespace stormmesh {
@@ -72,7 +73,8 @@ class Plant {
             .depth_m = get_depth_readings_m()[position],
             .actuators = {readings + order_.get_first_reading(position),
                           readings + order_.get_first_reading(position + 1)},
-            .totalisers_ml = totalisers_.get_readings_ml(position)};
+            .totalisers_ml = totalisers_.get_readings_ml(position),
+            .rain_um = tipping_buckets_.read_um(position, time_ms_)};
   }
   // The site must have actuators.
   void record_heartbeat_at(uint32_t position) {
@@ -123,6 +125,7 @@ class Plant {
   SiteOrder order_;
   DeviceFaults faults_;
   Sensors sensors_;
+  TippingBuckets tipping_buckets_;
   HighSites high_sites_;
   Totalisers totalisers_;
   Actuators actuators_;

@@ -77,13 +77,17 @@ double sum_depth_mm(const std::vector<RainInterval>& intervals, int64_t start_ms
   double depth_mm = 0;
   for (auto interval = std::ranges::upper_bound(intervals, start_ms, {}, &RainInterval::end_ms);
        interval != intervals.end() && interval->start_ms < end_ms; ++interval) {
-    const int64_t overlap_ms = std::min(interval->end_ms, end_ms) - std::max(interval->start_ms, start_ms);
-    depth_mm += interval->intensity_mm_per_h * static_cast<double>(overlap_ms) / kMsPerHour;
+    depth_mm += interval->compute_depth_mm(start_ms, end_ms);
   }
   return depth_mm;
 }
 
 }  // namespace
+
+double RainInterval::compute_depth_mm(int64_t from_ms, int64_t to_ms) const {
+  const int64_t overlap_ms = std::min(end_ms, to_ms) - std::max(start_ms, from_ms);
+  return intensity_mm_per_h * static_cast<double>(overlap_ms) / kMsPerHour;
+}
 
 double RainRecord::compute_depth_mm(int64_t start_ms, int64_t end_ms) const {
   double depth_mm = gauge_intervals.empty() ? sum_depth_mm(intervals, start_ms, end_ms) : 0;
@@ -96,6 +100,14 @@ double RainRecord::compute_depth_mm(int64_t start_ms, int64_t end_ms) const {
 std::optional<int64_t> RainRecord::find_last_rain_ms(int64_t time_ms) const {
   const auto next = std::ranges::upper_bound(intervals, time_ms, {}, &RainInterval::start_ms);
   return next == intervals.begin() ? std::nullopt : std::optional(std::min(next[-1].end_ms, time_ms));
+}
+
+std::vector<std::vector<RainInterval>> list_gauge_intervals(const Model& model) {
+  std::vector<std::vector<RainInterval>> intervals;
+  for (const RainGauge& gauge : scale_gauges(model)) {
+    intervals.push_back(merge_gauges({&gauge, 1}, model.options.duration_s));
+  }
+  return intervals;
 }
 
 std::optional<RainRecord> make_rain_record(const Model& model) {
@@ -114,9 +126,7 @@ std::optional<RainRecord> make_rain_record_by_gauge(const Model& model) {
   std::optional<RainRecord> record =
       model.unread_forcing_paths.empty() ? make_rain_record(model) : std::nullopt;
   if (record && model.gauges.size() > 1) {
-    for (const RainGauge& gauge : scale_gauges(model)) {
-      record->gauge_intervals.push_back(merge_gauges({&gauge, 1}, model.options.duration_s));
-    }
+    record->gauge_intervals = list_gauge_intervals(model);
   }
   return record;
 }

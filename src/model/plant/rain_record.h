@@ -1,5 +1,4 @@
-// When it rained during a run, at the resolution of the gauges. Only statistics use this; controllers never
-// do.
+// When it rained during a run, at the resolution of the gauges. A controller knows only its tipping bucket.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +15,8 @@ struct RainInterval {
   int64_t end_ms = 0;
   double intensity_mm_per_h = 0;
 
+  // The rain of this interval between the two times, which must overlap it.
+  double compute_depth_mm(int64_t from_ms, int64_t to_ms) const;
   bool operator==(const RainInterval&) const = default;
 };
 
@@ -30,6 +31,9 @@ struct RainRecord {
   // The last time with rain, up to `time_ms`.
   std::optional<int64_t> find_last_rain_ms(int64_t time_ms) const;
 };
+
+// By gauge: its rain within the run, with the monthly factors of [ADJUSTMENTS].
+std::vector<std::vector<RainInterval>> list_gauge_intervals(const Model& model);
 
 // Returns nothing if the gauges do not describe the weather: the model has none, one has an unread file, or
 // they stay dry while it has inflow time series or interface files, which may hold its storm.

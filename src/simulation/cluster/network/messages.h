@@ -51,7 +51,7 @@ struct SampleMessage {
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.sample.time_ms, self.sample.wall_time_ms, self.sample.depth_m,
-                    self.actuators, self.totalisers_ml, self.synced_key);
+                    self.sample.rain_um, self.actuators, self.totalisers_ml, self.synced_key);
   }
 };
 

@@ -1,0 +1,82 @@
+#include "model/city/rain_gauge_sites.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <tuple>
+
+#include "model/city/text.h"
+
+namespace stormmesh {
+namespace {
+
+// By subcatchment: the node that its runoff reaches, or kNoIndex.
+std::vector<uint32_t> find_runoff_nodes(const Model& model) {
+  const std::vector<Subcatchment>& subcatchments = model.subcatchments;
+  std::vector<uint32_t> nodes(subcatchments.size(), kNoIndex);
+  std::vector<bool> is_visited(subcatchments.size());
+  for (uint32_t first = 0; first < subcatchments.size(); ++first) {
+    std::vector<uint32_t> path;
+    uint32_t current = first;
+    for (; current != kNoIndex && !is_visited[current];
+         current = subcatchments[current].outlet_subcatchment) {
+      is_visited[current] = true;
+      path.push_back(current);
+    }
+    const uint32_t node = current == kNoIndex ? subcatchments[path.back()].outlet_node : nodes[current];
+    for (const uint32_t subcatchment : path) {
+      nodes[subcatchment] = node;
+    }
+  }
+  return nodes;
+}
+
+// By gauge: the area under it whose water enters the network nearest to each site.
+std::vector<std::map<uint16_t, double>> sum_catchment_areas_m2(const City& city) {
+  const Model& model = city.model;
+  std::vector<std::map<uint16_t, double>> areas_m2(model.gauges.size());
+  const auto add_area = [&](uint32_t gauge, uint32_t node, double area_m2) {
+    if (gauge != kNoIndex && node != kNoIndex && city.logger_by_node[node] != kNoSiteIndex) {
+      areas_m2[gauge][city.logger_by_node[node]] += area_m2;
+    }
+  };
+  const std::vector<uint32_t> runoff_nodes = find_runoff_nodes(model);
+  for (size_t index = 0; index < runoff_nodes.size(); ++index) {
+    add_area(model.subcatchments[index].gauge, runoff_nodes[index], model.subcatchments[index].area_m2);
+  }
+  for (const RdiiInflow& inflow : model.rdii_inflows) {
+    add_area(model.hydrographs[inflow.hydrograph].gauge, inflow.node, inflow.area_m2);
+  }
+  return areas_m2;
+}
+
+}  // namespace
+
+void place_rain_gauges(City& city) {
+  const std::vector<std::map<uint16_t, double>> areas_m2 = sum_catchment_areas_m2(city);
+  // A gauge with few candidate sites chooses first, so that one with many does not take its only site.
+  std::vector<uint32_t> gauges(areas_m2.size());
+  std::iota(gauges.begin(), gauges.end(), 0);
+  std::ranges::stable_sort(gauges, {}, [&](uint32_t gauge) { return areas_m2[gauge].size(); });
+  for (const uint32_t gauge : gauges) {
+    const auto best = std::ranges::max_element(areas_m2[gauge], {}, [&](const auto& candidate) {
+      const Site& site = city.sites[candidate.first];
+      return std::tuple(site.rain_gauge == kNoIndex, !site.actuators.empty(), candidate.second);
+    });
+    if (best != areas_m2[gauge].end() && city.sites[best->first].rain_gauge == kNoIndex) {
+      city.sites[best->first].rain_gauge = gauge;
+    }
+  }
+}
+
+void copy_rain_gauges(const City& source, City& target) {
+  const NameIndex gauge_names(target.model.gauges);
+  for (size_t site = 0; site < source.sites.size(); ++site) {
+    const uint32_t gauge = source.sites[site].rain_gauge;
+    target.sites[site].rain_gauge =
+        gauge == kNoIndex ? kNoIndex
+                          : gauge_names.find_index(source.model.gauges[gauge].name).value_or(kNoIndex);
+  }
+}
+
+}  // namespace stormmesh

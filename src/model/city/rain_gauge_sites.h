@@ -1,0 +1,16 @@
+// Which of the model's rain gauges stands at which site; see Site::rain_gauge.
+#pragma once
+
+#include "model/city/city.h"
+
+namespace stormmesh {
+
+// Puts each gauge that feeds a subcatchment or RDII at a site in its catchment that has none yet, if there is
+// one. It prefers a site with an actuator, and then the site nearest to most of the gauge's area. The result
+// does not depend on the rain. Needs City::logger_by_node.
+void place_rain_gauges(City& city);
+
+// Gives each site of `target` the gauge that has the same name as the one at that site of `source`, if any.
+void copy_rain_gauges(const City& source, City& target);
+
+}  // namespace stormmesh

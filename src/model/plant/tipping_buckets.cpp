@@ -1,0 +1,62 @@
+#include "model/plant/tipping_buckets.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "platform/support/random.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr uint64_t kInitialFillStream = 0x6275636B6574;  // "bucket"
+constexpr double kUmPerMm = 1000;
+
+// By gauge: whether RainGauge::intensities is the rain that falls there in the run.
+std::vector<bool> find_readable_gauges(const Model& model) {
+  const bool has_interface_file = std::ssize(model.unread_forcing_paths) >
+                                  std::ranges::count_if(model.gauges, &RainGauge::has_unread_file);
+  const std::vector<std::string> users = list_gauge_users(model);
+  std::vector<bool> is_readable;
+  for (const RainGauge& gauge : model.gauges) {
+    // The source of a gauge that nothing uses is not opened, but rain.csv may have a column for it.
+    const bool is_unopened = users[is_readable.size()].empty() && gauge.intensities.empty();
+    is_readable.push_back(!has_interface_file && !gauge.has_unread_file && !is_unopened);
+  }
+  return is_readable;
+}
+
+}  // namespace
+
+TippingBuckets::TippingBuckets(const City& city, const SiteOrder& order)
+    : tip_um_(city.scenario.sensors.get_rain_tip_um()), bucket_by_position_(city.sites.size(), kNoIndex) {
+  for (std::vector<RainInterval>& intervals : list_gauge_intervals(city.model)) {
+    RainCurve& curve = curves_.emplace_back(RainCurve{.intervals = std::move(intervals)});
+    double depth_mm = 0;
+    for (const RainInterval& interval : curve.intervals) {
+      curve.start_depths_mm.push_back(depth_mm);
+      depth_mm += interval.compute_depth_mm(interval.start_ms, interval.end_ms);
+    }
+  }
+  const std::vector<bool> is_readable = find_readable_gauges(city.model);
+  for (SiteIndex site = 0; site < city.sites.size(); ++site) {
+    if (const uint32_t gauge = city.sites[site].rain_gauge; gauge != kNoIndex && is_readable[gauge]) {
+      Random random(derive_seed(derive_seed(city.scenario.seed, kInitialFillStream), site));
+      bucket_by_position_[order.get_position(site)] = buckets_.size();
+      buckets_.push_back({gauge, random.draw_unit() * static_cast<double>(tip_um_) / kUmPerMm});
+    }
+  }
+}
+
+double TippingBuckets::RainCurve::compute_depth_mm(int64_t time_ms) const {
+  const auto next = std::ranges::upper_bound(intervals, time_ms, {}, &RainInterval::start_ms);
+  return next == intervals.begin()
+             ? 0
+             : start_depths_mm[next - intervals.begin() - 1] + next[-1].compute_depth_mm(0, time_ms);
+}
+
+int64_t TippingBuckets::read_bucket_um(const Bucket& bucket, int64_t time_ms) const {
+  const double depth_mm = bucket.initial_fill_mm + curves_[bucket.gauge].compute_depth_mm(time_ms);
+  return static_cast<int64_t>(depth_mm * kUmPerMm) / tip_um_ * tip_um_;
+}
+
+}  // namespace stormmesh
