@@ -13,17 +13,23 @@ RTU has no transaction id, and responses of equal size look alike.
 After a request without a valid response, and after a start, the next response counts only if the line then stays silent for
 `timeout_ms`.
 
-A second stall between those two responses still passed. So the client also remembers the sizes of the responses that may be late. Before a read of such a size it
-repeats part of its longest read, with another size. A server answers in order, so that response ends all doubt. A map of only one- and two-register reads can run out of sizes.
-The client then reads a table that the map does not use, since even a refusal has another function code. If a server ignores that, against the standard,
-all its responses look alike, and no client can tell a late one from a prompt one. A long outage uses up the sizes, or passes for such a server.
-The diagnostic echo, function code 8, would number each probe, but many PLCs and gateways lack it.
+A second stall between those two responses still passed.
+
+The first fix remembered the sizes of the responses that may be late, and probed with another size, or with a read of an unused table, before each read of such a size.
+It gave up when the sizes ran out or the server seemed to ignore the probe, and a long outage caused both: two stalls then shifted a sample.
+Four counters and three limits decided when to give up.
+
+Now a sample that follows an unanswered request lies between two delimiters, whose size or function code no other read has. A server answers in order, so
+a shifted series hands the closing delimiter the response to another read. Nothing is counted, and nothing gives up: a server that answers no possible delimiter gives no sample.
+
+- Refusing every map without a read of unique size was simpler, but refuses maps that work with any server that follows the standard.
+- A mapped read can be the delimiter only if it is not also read in between. With the series `F a F b F`, two late responses `F a` give `b` the value of `a`.
+- The diagnostic echo, function code 8, would number each probe, but many PLCs and gateways lack it.
 
 ## Tests
 
-`ModbusClientTest.ALateRtuResponseIsNotTakenForTheNext` and `NoSequenceOfRtuStallsShiftsAResponse*`. `TwoStallsShift*` is an expected failure.
+`ModbusClientTest.ALateRtuResponseIsNotTakenForTheNext`, and `NoSequenceOfRtuStallsShiftsASample*`, which try all 4,096 patterns of 12 stalls on five maps.
 
 ## Cost
 
-One more `timeout_ms`, and at most two more reads, after each failure on a serial line. A server that ignores unused tables costs four samples in each boot,
-or 10 minutes once if it replaces one that answered.
+One more `timeout_ms`, and at most two more reads, after each failure on a serial line.

@@ -179,9 +179,17 @@ def server_end(pilot):
 
 def test_the_rtu_timeout_excludes_the_transmission_time(pilot, server_end):
     replace_text(pilot.get_config_path("R2"), "^timeout_ms = .*", "timeout_ms = 1")
-    start_s = time.monotonic()
-    assert "1000 to 1031: Connection timed out" in check_site(pilot, expected_status=1)
-    assert time.monotonic() - start_s >= 2 * 32 * CHARACTER_TIME_S
+    with ThreadPoolExecutor(1) as executor:
+        check = executor.submit(check_site, pilot, expected_status=1)
+        idle_s = time.monotonic()  # The request is sent after this time.
+        while not check.done():
+            poll_s = time.monotonic()
+            if select.select([server_end], [], [], 0.002)[0]:
+                break
+            idle_s = poll_s
+        assert "1000 to 1001: Connection timed out" in check.result()
+    # The request has 8 bytes, and the response to that delimiter 9.
+    assert time.monotonic() - idle_s >= (8 + 9) * CHARACTER_TIME_S
 
 
 def test_rtu_keeps_the_frame_gap(pilot, server_end):

@@ -1,11 +1,16 @@
 #include "core/plc/modbus_client.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <boost/crc.hpp>
+#include <cmath>
 #include <deque>
+#include <numeric>
 #include <vector>
+
+#include "core/plc/plc_io.h"
+#include "platform/drivers/heap_arena.h"
+#include "platform/drivers/modbus/register_map.h"
 
 namespace stormmesh {
 namespace {
@@ -79,110 +84,105 @@ TEST(ModbusClientTest, ALateRtuResponseIsNotTakenForTheNext) {
   EXPECT_EQ(read_register(30), std::nullopt);
 }
 
-TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsAResponse) {
-  for (uint32_t stall_bits = 0; stall_bits < 64; ++stall_bits) {
-    SerialServer server;
-    ModbusClient client(server, server, ModbusFraming::kRtu, 1);
-    std::array<uint16_t, 32> block{};
-    ASSERT_FALSE(client.read_registers(RegisterTable::kHolding, 100, block));
-    server.stall_bits = stall_bits;
-    for (uint16_t address = 0; address < 16; address += 2) {
-      std::array<uint16_t, 2> registers{};
-      if (!client.read_registers(RegisterTable::kHolding, address, registers)) {
-        EXPECT_EQ(registers[0], address) << "stall_bits " << stall_bits;
+// A site in shadow mode whose totalisers have the given types, with gaps between them.
+class SerialSite {
+ public:
+  explicit SerialSite(const std::vector<RegisterType>& types)
+      : map_(make_map(types)),
+        io_(ModbusClient(server, server, ModbusFraming::kRtu, 1), map_.get_layout(), server, arena_.reset()) {
+  }
+
+  // Returns whether the sample has readings, and expects each to be that of its own register.
+  bool read_sample() {
+    const Sample& sample = io_.poll_sample(0).sample;
+    if (sample.has_readings) {
+      EXPECT_EQ(sample.depth_m, map_.level.address);
+      for (size_t index = 0; index < sample.totalisers_ml.size(); ++index) {
+        const RegisterPoint point = map_.totalisers[index].value_or(RegisterPoint{});
+        std::vector<uint16_t> registers(point.get_register_count());
+        std::iota(registers.begin(), registers.end(), point.address);
+        EXPECT_EQ(sample.totalisers_ml[index], std::llround(point.decode_value(registers, {}) * 1e6));
       }
     }
-    server.discard_responses();
-    EXPECT_FALSE(client.read_registers(RegisterTable::kHolding, 0, std::span(block).first(2)));
+    return sample.has_readings;
   }
-}
+  PlcError get_error() const { return io_.get_read_fault().value_or(PlcFault{}).error; }
 
-// Reads 24 single registers, and returns how many reads gave another register's value.
-int count_shifted_reads(ModbusClient& client) {
-  int shifted_count = 0;
-  for (uint16_t address = 0; address < 24; ++address) {
-    uint16_t value = 0;
-    shifted_count +=
-        !client.read_registers(RegisterTable::kHolding, address, {&value, 1}) && value != address ? 1 : 0;
-  }
-  return shifted_count;
-}
-
-TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsAResponseIfEveryReadHasOneRegister) {
-  for (uint32_t stall_bits = 0; stall_bits < 4096; ++stall_bits) {
-    SerialServer server;
-    ModbusClient client(server, server, ModbusFraming::kRtu, 1);
-    server.stall_bits = 0b101;
-    ASSERT_EQ(count_shifted_reads(client), 0);
-    server.stall_bits = stall_bits;
-    ASSERT_EQ(count_shifted_reads(client), 0) << "stall_bits " << stall_bits;
-    server.discard_responses();
-    uint16_t value = 0;
-    ASSERT_FALSE(client.read_registers(RegisterTable::kHolding, 30, {&value, 1}));
-    ASSERT_EQ(value, 30);
-  }
-}
-
-// Stalls one read, and returns how many samples fail, up to 1,000.
-int count_failures_after_stall(SerialServer& server, ModbusClient& client) {
-  server.stall_bits = 1;
-  int failure_count = 0;
-  uint16_t value = 0;
-  while (failure_count < 1000 && client.read_registers(RegisterTable::kHolding, 0, {&value, 1})) {
-    ++failure_count;
-    server.discard_responses();
-  }
-  return failure_count;
-}
-
-TEST(ModbusClientTest, ReadsResumeIfAServerIsReplacedByOneThatIgnoresOtherTables) {
   SerialServer server;
-  ModbusClient client(server, server, ModbusFraming::kRtu, 1);
-  EXPECT_EQ(count_failures_after_stall(server, client), 1);
-  server.ignores_other_tables = true;
-  EXPECT_EQ(count_failures_after_stall(server, client), 121);
-  EXPECT_EQ(count_failures_after_stall(server, client), 5);
-  EXPECT_EQ(count_failures_after_stall(server, client), 1);
-}
 
-TEST(ModbusClientTest, MarkersOutlastAnOutage) {
-  for (const int sample_count : {3, 4, 5, 8, 200}) {
-    SerialServer server;
-    ModbusClient client(server, server, ModbusFraming::kRtu, 1);
-    for (int index = 0; index < sample_count; ++index) {
-      server.stall_bits = 1;
-      uint16_t value = 0;
-      ASSERT_TRUE(client.read_registers(RegisterTable::kHolding, 0, {&value, 1}));
-      server.discard_responses();
+ private:
+  static RegisterMap make_map(const std::vector<RegisterType>& types) {
+    RegisterMap map{.level = {.address = 1}};
+    for (const RegisterType type : types) {
+      map.totalisers.emplace_back(
+          RegisterPoint{.address = static_cast<uint16_t>(10 + 10 * map.totalisers.size()),
+                        .type = type,
+                        .scale = type == RegisterType::kUint64 ? 1e-12 : 1});
     }
-    ASSERT_EQ(count_shifted_reads(client), 0);
-    server.stall_bits = 0b101;
-    EXPECT_EQ(count_shifted_reads(client), 0) << sample_count;
+    return map;
+  }
+
+  RegisterMap map_;
+  HeapArena arena_{4096};
+  PlcIo io_;
+};
+
+using enum RegisterType;
+
+void expect_no_shifted_sample(const std::vector<RegisterType>& types, bool ignores_other_tables) {
+  for (uint32_t stall_bits = 0; stall_bits < 4096 && !testing::Test::HasFailure(); ++stall_bits) {
+    SCOPED_TRACE(stall_bits);
+    SerialSite site(types);
+    site.server.ignores_other_tables = ignores_other_tables;
+    EXPECT_TRUE(site.read_sample());
+    site.server.stall_bits = stall_bits;
+    for (int index = 0; index < 16; ++index) {
+      site.read_sample();
+    }
+    site.server.discard_responses();
+    EXPECT_TRUE(site.read_sample());
   }
 }
 
-TEST(ModbusClientTest, MarkersResumeAnHourAfterAllWereLost) {
-  SerialServer server;
-  server.ignores_other_tables = true;
-  ModbusClient client(server, server, ModbusFraming::kRtu, 1);
-  ASSERT_EQ(count_failures_after_stall(server, client), 5);
-  server.ignores_other_tables = false;
-  for (int cycle = 0; cycle < 720; ++cycle) {
-    client.start_cycle();
-  }
-  server.stall_bits = 0b101;
-  EXPECT_EQ(count_shifted_reads(client), 0);
+TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsPartOfARange) {
+  expect_no_shifted_sample({kUint64, kUint64, kUint16}, true);
 }
 
-// An expected failure: no request gets a response of another size or function code.
-TEST(ModbusClientTest, TwoStallsShiftAResponseIfTheServerIgnoresOtherTables) {
-  SerialServer server;
-  server.ignores_other_tables = true;
-  ModbusClient client(server, server, ModbusFraming::kRtu, 1);
-  server.stall_bits = 1;
-  ASSERT_EQ(count_shifted_reads(client), 0);
-  server.stall_bits = 0b101;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_shifted_reads(client), 0), "count_shifted_reads");
+TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsARange) {
+  expect_no_shifted_sample({kUint32, kUint16}, true);
+  expect_no_shifted_sample({kUint16, kUint16, kUint32}, true);
+}
+
+TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsAnUnusedTable) {
+  expect_no_shifted_sample({kUint16, kUint16}, false);
+  expect_no_shifted_sample({kUint32, kUint16, kUint32}, false);
+}
+
+TEST(ModbusClientTest, AnOutageOfAnyLengthShiftsNoSample) {
+  for (const int sample_count : {3, 4, 5, 8, 200}) {
+    SerialSite site({kUint16, kUint16});
+    for (int index = 0; index < sample_count; ++index) {
+      site.server.stall_bits = 1;
+      ASSERT_FALSE(site.read_sample());
+      site.server.discard_responses();
+    }
+    site.server.stall_bits = 0b101;
+    for (int index = 0; index < 8; ++index) {
+      site.read_sample();
+    }
+    site.server.discard_responses();
+    EXPECT_TRUE(site.read_sample()) << sample_count;
+  }
+}
+
+// No response of such a server can be told from a late one.
+TEST(ModbusClientTest, AServerThatIgnoresTheOnlyPossibleDelimiterGivesNoSample) {
+  SerialSite site({kUint16, kUint16});
+  site.server.ignores_other_tables = true;
+  for (int index = 0; index < 1000; ++index) {
+    ASSERT_FALSE(site.read_sample());
+  }
+  EXPECT_EQ(site.get_error(), PlcError::kUnansweredDelimiter);
 }
 
 }  // namespace

@@ -19,14 +19,6 @@ constexpr uint8_t kIllegalValueCode = 3;
 constexpr uint8_t kServerBusyCode = 6;
 constexpr uint8_t kGatewayTimeoutCode = 11;
 
-// A server that has answered none of this many markers is taken to ignore them. Each costs a sample, and
-// together they stay under the 30 s of AlarmCode::kPlcFailure.
-constexpr uint32_t kMaxUnansweredMarkerCount = 4;
-// One that has answered a marker may have been replaced, after this many in a row: 10 minutes of samples.
-constexpr uint32_t kMaxStalledMarkerCount = 120;
-// Noise can cost the last marker too, so one more is allowed each hour.
-constexpr uint16_t kMarkerRetryCycleCount = 720;
-
 // The gap doubles between these two.
 constexpr Duration kFirstLearnedGap{25};
 constexpr Duration kMaxLearnedGap{400};
@@ -61,10 +53,6 @@ uint8_t get_function_code(const RequestRange& request) {
              : std::ranges::find(kTablesByFunctionCode, request.table) - kTablesByFunctionCode.begin() + 1;
 }
 
-size_t count_data_bytes(const RequestRange& request) {
-  return is_bit_table(request.table) ? (request.count + 7) / 8 : 2 * request.count;
-}
-
 // Over TCP, both address the server itself, and some servers answer one with the other.
 bool is_direct_unit(uint8_t unit) { return unit == 0 || unit == UINT8_MAX; }
 
@@ -74,11 +62,6 @@ void ModbusClient::start_cycle() {
   has_response_in_cycle_ = false;
   read_count_ = 0;
   ++cycles_since_overrun_;
-  if (unanswered_marker_count_ == get_max_marker_count() &&
-      ++cycles_without_markers_ == kMarkerRetryCycleCount) {
-    cycles_without_markers_ = 0;
-    --unanswered_marker_count_;
-  }
   const bool is_required = learned_gap_ <= required_gap_;
   if (++cycles_since_gap_change_ >= (is_required ? kRequiredGapDecayCycleCount : kGapDecayCycleCount) &&
       learned_gap_ > Duration(0)) {
@@ -92,13 +75,8 @@ void ModbusClient::start_cycle() {
 std::optional<PlcFault> ModbusClient::read_registers(RegisterTable table, uint16_t address,
                                                      std::span<uint16_t> registers) {
   const RequestRange request{table, false, address, static_cast<uint16_t>(registers.size())};
-  used_function_codes_[get_function_code(request)] = true;
   max_read_count_ = std::max(max_read_count_, ++read_count_);
-  std::optional<PlcFault> fault = flush_late_responses(request);
-  fault = fault ? fault : run_mapped_read(request);
-  if (!fault && count_data_bytes(request) > count_data_bytes(longest_read_)) {
-    longest_read_ = request;
-  }
+  const std::optional<PlcFault> fault = run_request(request, {}, Instant::max());
   const std::span<const uint8_t> data = get_response().subspan(kResponseHeadSize);
   for (size_t index = 0; index < registers.size() && !fault; ++index) {
     registers[index] =
@@ -107,67 +85,13 @@ std::optional<PlcFault> ModbusClient::read_registers(RegisterTable table, uint16
   return fault;
 }
 
-// A server answers in order. So once it has answered a read whose size no late response has, none is left.
-std::optional<PlcFault> ModbusClient::flush_late_responses(const RequestRange& request) {
-  if (!late_sizes_[count_data_bytes(request)]) {
-    return std::nullopt;
+std::optional<PlcFault> ModbusClient::read_delimiter(const RequestRange& delimiter) {
+  std::optional<PlcFault> fault = run_request(delimiter, {}, Instant::max());
+  if (fault && fault->error == PlcError::kException && fault->value <= kIllegalValueCode) {
+    fault.reset();
+  } else if (fault && fault->error == PlcError::kTimeout) {
+    fault->error = PlcError::kUnansweredDelimiter;
   }
-  RequestRange probe = count_data_bytes(request) > count_data_bytes(longest_read_) ? request : longest_read_;
-  const bool has_long_read = probe.count > 2;
-  while (probe.count > 0 && late_sizes_[count_data_bytes(probe)]) {
-    probe.count -= probe.count > 2 ? 2 : 1;  // Some servers refuse half of a 32-bit value.
-  }
-  if (probe.count > 0) {
-    return run_mapped_read(probe);
-  }
-  const bool may_answer_marker = unanswered_marker_count_ < get_max_marker_count();
-  for (size_t code = kTablesByFunctionCode.size(); code > 0 && !has_long_read && may_answer_marker; --code) {
-    if (!used_function_codes_[code]) {
-      return flush_with_marker(request, kTablesByFunctionCode[code - 1]);
-    }
-  }
-  // Only the check for silence remains.
-  late_sizes_.reset();
-  return std::nullopt;
-}
-
-uint32_t ModbusClient::get_max_marker_count() const {
-  return has_answered_marker_ ? kMaxStalledMarkerCount : kMaxUnansweredMarkerCount;
-}
-
-// A marker is a read of a table that the map does not use. Even its refusal has a function code that no late
-// response has.
-std::optional<PlcFault> ModbusClient::flush_with_marker(const RequestRange& request, RegisterTable table) {
-  const auto late_sizes = late_sizes_;
-  // An outage must not pass for a server that ignores markers, so the last one follows an answered read.
-  const bool is_last_marker = unanswered_marker_count_ + 1 == get_max_marker_count();
-  // The response to an earlier marker would prove nothing. Any response to a mapped read comes after it.
-  std::optional<PlcFault> fault = is_last_marker || late_marker_ == LateMarker::kBeforeMappedRead
-                                      ? run_mapped_read(request)
-                                      : std::nullopt;
-  if (!fault) {
-    fault = run_request({table, false, request.address, 1}, {}, Instant::max());
-    if (!fault || (fault->error == PlcError::kException && fault->value <= kIllegalValueCode)) {
-      has_answered_marker_ = true;
-      unanswered_marker_count_ = 0;
-      late_sizes_.reset();
-      return std::nullopt;
-    }
-    late_marker_ = LateMarker::kAfterMappedReads;
-    unanswered_marker_count_ += fault->error == PlcError::kLateResponse ? 0 : 1;
-  }
-  late_sizes_ = late_sizes;
-  return fault;
-}
-
-std::optional<PlcFault> ModbusClient::run_mapped_read(const RequestRange& request) {
-  const std::optional<PlcFault> fault = run_request(request, {}, Instant::max());
-  if (!fault && unanswered_marker_count_ == kMaxStalledMarkerCount) {
-    has_answered_marker_ = false;
-    unanswered_marker_count_ = 0;
-  }
-  late_marker_ =
-      fault && late_marker_ != LateMarker::kNone ? LateMarker::kBeforeMappedRead : LateMarker::kNone;
   return fault;
 }
 
@@ -193,7 +117,8 @@ std::optional<PlcFault> ModbusClient::run_request(const RequestRange& request,
 }
 
 // A failure ends a TCP connection, so that a late response is never taken for that of the next request. RTU
-// has neither connections nor transaction ids, so there the next response counts only if no other follows it.
+// has neither connections nor transaction ids, so there the next response counts only if no other follows it,
+// and see needs_delimiters.
 std::optional<PlcFault> ModbusClient::exchange_frames(const RequestRange& request,
                                                       std::span<const uint16_t> values, Instant deadline) {
   std::optional<PlcFault> fault = link_.prepare_request(std::max(min_gap_, learned_gap_));
@@ -219,12 +144,7 @@ std::optional<PlcFault> ModbusClient::exchange_frames(const RequestRange& reques
       fault = PlcFault{PlcError::kLateResponse};
       may_have_late_response_ = true;
     }
-    if (!request.is_write && !fault) {
-      late_sizes_.reset();
-    } else if (!request.is_write && fault->error != PlcError::kConnectionFailure &&
-               (fault->error != PlcError::kException || late_sizes_.any())) {
-      late_sizes_[count_data_bytes(request)] = true;
-    }
+    needs_delimiters_ |= may_have_late_response_;
   }
   if (fault) {
     link_.disconnect();
@@ -257,8 +177,9 @@ std::span<const uint8_t> ModbusClient::encode_request(const RequestRange& reques
 }
 
 size_t ModbusClient::compute_response_size(const RequestRange& request, bool is_exception) const {
-  const size_t normal_size =
-      request.is_write ? kWriteResponseSize : kResponseHeadSize + count_data_bytes(request);
+  const size_t normal_size = request.is_write
+                                 ? kWriteResponseSize
+                                 : kResponseHeadSize + count_data_bytes(request.table, request.count);
   return get_unit_offset() + 1 + (is_exception ? kResponseHeadSize : normal_size) +
          (framing_ == ModbusFraming::kRtu ? kChecksumByteCount : 0);
 }
@@ -272,7 +193,7 @@ std::optional<PlcFault> ModbusClient::receive_response(const RequestRange& reque
   const std::span<const uint8_t> response = get_response();
   const bool is_exception = (response[0] & kModbusExceptionBit) != 0;
   if ((response[0] & ~kModbusExceptionBit) != get_function_code(request) ||
-      !(is_exception || request.is_write || response[1] == count_data_bytes(request))) {
+      !(is_exception || request.is_write || response[1] == count_data_bytes(request.table, request.count))) {
     return PlcFault{PlcError::kMalformedResponse};
   }
   const size_t frame_size = compute_response_size(request, is_exception);

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -30,6 +29,11 @@ inline constexpr std::array kTablesByFunctionCode{RegisterTable::kCoil, Register
 
 constexpr uint16_t read_big_endian(std::span<const uint8_t> bytes, size_t offset) {
   return bytes[offset] << 8 | bytes[offset + 1];
+}
+
+// Of the response to a read.
+constexpr size_t count_data_bytes(RegisterTable table, size_t register_count) {
+  return is_bit_table(table) ? (register_count + 7) / 8 : 2 * register_count;
 }
 
 // A TCP connection or a serial line. Each call blocks until it succeeds or fails.
@@ -57,13 +61,26 @@ class ModbusClient {
   // `link` and `clock` outlive the client. `min_gap` is the least pause between a response and the next
   // request.
   ModbusClient(ModbusLink& link, Clock& clock, ModbusFraming framing, uint8_t unit, Duration min_gap = {})
-      : link_(link), clock_(clock), min_gap_(min_gap), framing_(framing), unit_(unit) {}
+      : link_(link),
+        clock_(clock),
+        min_gap_(min_gap),
+        framing_(framing),
+        unit_(unit),
+        needs_delimiters_(framing == ModbusFraming::kRtu) {}
 
   // Call before each burst of requests.
   void start_cycle();
   // `registers` has 1 to kMaxReadCount elements, and changes only on success.
   std::optional<PlcFault> read_registers(RegisterTable table, uint16_t address,
                                          std::span<uint16_t> registers);
+  // RTU only: whether the response to an earlier request may still arrive, and pass for that of a later one.
+  // A series of reads then counts only between two delimiters: requests whose function code or size no other
+  // read has. A server answers in order, so a shifted series gives the closing delimiter another response.
+  bool needs_delimiters() const { return needs_delimiters_; }
+  // Discards the values. A refusal of the function, the address or the count is a response too.
+  std::optional<PlcFault> read_delimiter(const RequestRange& delimiter);
+  // For a series whose closing delimiter has been answered.
+  void confirm_sequence() { needs_delimiters_ = false; }
   // One request with function code 16. It may take effect twice, or although it fails. It is neither sent nor
   // repeated after `deadline`.
   std::optional<PlcFault> write_registers(uint16_t address, std::span<const uint16_t> registers,
@@ -72,13 +89,6 @@ class ModbusClient {
   bool has_overrun_server() const { return cycles_since_overrun_ == 0; }
 
  private:
-  // Where the response to a marker may still arrive, among those to mapped reads.
-  enum class LateMarker : uint8_t { kNone, kAfterMappedReads, kBeforeMappedRead };
-
-  std::optional<PlcFault> flush_late_responses(const RequestRange& request);
-  uint32_t get_max_marker_count() const;
-  std::optional<PlcFault> flush_with_marker(const RequestRange& request, RegisterTable table);
-  std::optional<PlcFault> run_mapped_read(const RequestRange& request);
   std::optional<PlcFault> run_request(const RequestRange& request, std::span<const uint16_t> values,
                                       Instant deadline);
   std::optional<PlcFault> exchange_frames(const RequestRange& request, std::span<const uint16_t> values,
@@ -104,14 +114,7 @@ class ModbusClient {
   uint16_t max_read_count_ = 1;  // In any cycle.
   bool has_response_in_cycle_ = false;
   bool may_have_late_response_ = true;  // RTU only. The previous process may have left a request unanswered.
-  // RTU only. By the number of their data bytes: the responses to reads that may still arrive.
-  std::bitset<2 * kMaxReadCount + 1> late_sizes_;
-  RequestRange longest_read_;                                          // Of those that have succeeded.
-  std::bitset<kTablesByFunctionCode.size() + 1> used_function_codes_;  // By mapped reads.
-  uint32_t unanswered_marker_count_ = 0;
-  uint16_t cycles_without_markers_ = 0;
-  bool has_answered_marker_ = false;
-  LateMarker late_marker_ = LateMarker::kNone;
+  bool needs_delimiters_;
   uint32_t cycles_since_overrun_ = UINT32_MAX / 2;
   uint32_t cycles_since_gap_change_ = 0;
   bool has_gap_decreased_ = false;  // At its last change.

@@ -18,6 +18,8 @@ enum class PlcError : uint8_t {
   kWrongChecksum,
   kMalformedResponse,
   kLateResponse,
+  kUnansweredDelimiter,  // See ModbusClient::needs_delimiters.
+  kNoDelimiter,          // The map leaves none.
   kExpiredWrite,
   // The registers hold something that they must not.
   kWrongVersion,        // The control block's.

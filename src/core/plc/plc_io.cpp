@@ -114,19 +114,43 @@ PlcActuatorStatus PlcIo::decode_status(size_t index) {
                                                      kStatusRegisterCount);
 }
 
-std::optional<PlcFault> PlcIo::read_control_block() {
-  header_.reset();
+// Reads either the control block's ranges or the others. After a fault, none of their registers count.
+std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
+  const std::optional<RequestRange> delimiter =
+      client_.needs_delimiters() ? image_.find_delimiter() : std::nullopt;
+  if (client_.needs_delimiters() && !delimiter) {
+    return PlcFault{PlcError::kNoDelimiter};
+  }
+  std::optional<PlcFault> fault = delimiter ? client_.read_delimiter(*delimiter) : std::nullopt;
+  std::span<uint16_t> delimiter_registers;
   for (const RegisterImage::Range& range : image_.get_ranges()) {
-    if (!range.is_control_block) {
-      break;
+    if (fault || range.is_control_block != is_control_block) {
+      continue;
     }
-    if (const std::optional<PlcFault> fault =
-            client_.read_registers(range.table, range.address, range.registers)) {
-      return fault;
+    if (delimiter && range.table == delimiter->table && range.registers.size() == delimiter->count) {
+      delimiter_registers = range.registers;
+      continue;
     }
-    if (range.address == layout_.control_block) {
+    fault = client_.read_registers(range.table, range.address, range.registers);
+    if (range.is_control_block && range.address == layout_.control_block) {
       header_received_ms_ = read_clock_ms() + 1;  // Rounded up.
     }
+  }
+  if (delimiter && !fault) {
+    fault = delimiter_registers.empty()
+                ? client_.read_delimiter(*delimiter)
+                : client_.read_registers(delimiter->table, delimiter->address, delimiter_registers);
+  }
+  if (!fault) {
+    client_.confirm_sequence();
+  }
+  return fault;
+}
+
+std::optional<PlcFault> PlcIo::read_control_block() {
+  header_.reset();
+  if (const std::optional<PlcFault> fault = read_ranges(true)) {
+    return fault;
   }
   const auto header = decode_control_registers<PlcHeader>(0, kFirstStatusOffset);
   const std::optional<PlcFault> fault = check_header(header);
@@ -253,14 +277,8 @@ std::optional<PlcFault> PlcIo::read_image(int64_t start_ms) {
       return fault;
     }
   }
-  for (const RegisterImage::Range& range : image_.get_ranges()) {
-    if (range.is_control_block) {
-      continue;
-    }
-    if (const std::optional<PlcFault> fault =
-            client_.read_registers(range.table, range.address, range.registers)) {
-      return fault;
-    }
+  if (const std::optional<PlcFault> fault = read_ranges(false)) {
+    return fault;
   }
   received_ms_ = read_clock_ms() + 1;  // Rounded up.
   return std::nullopt;

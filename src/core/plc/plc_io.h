@@ -59,6 +59,7 @@ class PlcIo {
   std::optional<PlcFault> check_header(const PlcHeader& header) const;
   PlcActuatorStatus decode_status(size_t index);
   RecordKey decode_synced_key(const PlcHeader& header);
+  std::optional<PlcFault> read_ranges(bool is_control_block);
   std::optional<PlcFault> read_control_block();
   std::optional<PlcFault> check_plc_clock(int64_t start_ms);
   std::optional<PlcFault> read_image(int64_t start_ms);

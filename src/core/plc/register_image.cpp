@@ -1,6 +1,7 @@
 #include "core/plc/register_image.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "core/plc/control_block.h"
@@ -87,6 +88,39 @@ RegisterImage::RegisterImage(const RegisterLayout& layout, Arena& arena) {
     range.registers = free_registers.first(range.registers.size());
     free_registers = free_registers.subspan(range.registers.size());
   }
+}
+
+// In the order of the chance that a server answers it: the start of a range, a range of readings, a table
+// that the map does not use.
+std::optional<RequestRange> RegisterImage::find_delimiter() const {
+  const auto count_ranges = [&](RegisterTable table, size_t register_count) {
+    return std::ranges::count_if(ranges_, [&](const Range& range) {
+      return range.table == table &&
+             count_data_bytes(table, range.registers.size()) == count_data_bytes(table, register_count);
+    });
+  };
+  const auto make_request = [](RegisterTable table, size_t address, size_t count) {
+    return RequestRange{table, false, static_cast<uint16_t>(address), static_cast<uint16_t>(count)};
+  };
+  for (const Range& range : ranges_) {
+    // Some servers ignore a read of half of a 32-bit value.
+    for (size_t count = 2; count < range.registers.size(); count += 2) {
+      if (count_ranges(range.table, count) == 0) {
+        return make_request(range.table, range.address, count);
+      }
+    }
+  }
+  for (const Range& range : ranges_) {
+    if (!range.is_control_block && count_ranges(range.table, range.registers.size()) == 1) {
+      return make_request(range.table, range.address, range.registers.size());
+    }
+  }
+  for (const RegisterTable table : std::views::reverse(kTablesByFunctionCode)) {
+    if (std::ranges::find(ranges_, table, &Range::table) == ranges_.end()) {
+      return make_request(table, ranges_.front().address, 1);
+    }
+  }
+  return std::nullopt;
 }
 
 std::span<uint16_t> RegisterImage::find_registers(RegisterTable table, size_t address, size_t count) {

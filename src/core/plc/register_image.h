@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "core/controller/arena.h"
+#include "core/plc/plc_fault.h"
 #include "core/plc/register_point.h"
 
 namespace stormmesh {
@@ -32,6 +34,8 @@ class RegisterImage {
   std::span<uint16_t> find_registers(const RegisterPoint& point) {
     return find_registers(point.table, point.address, point.get_register_count());
   }
+  // See ModbusClient::needs_delimiters. It may be a whole range, whose response size no other range has.
+  std::optional<RequestRange> find_delimiter() const;
 
  private:
   std::span<Range> ranges_;

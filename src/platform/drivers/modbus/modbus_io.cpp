@@ -8,6 +8,7 @@ namespace {
 
 // Enough for the gap between requests to reach its maximum.
 constexpr int kMaxPollCount = 7;
+constexpr const char* kDelimiterAdvice = "map adjacent registers, so that one read has a size of its own";
 
 // The names of the Modbus application protocol specification.
 const char* get_exception_name(uint32_t code) {
@@ -49,6 +50,11 @@ std::string describe_error(const PlcFault& fault) {
       return "the response's function code, size or address does not match the request";
     case PlcError::kLateResponse:
       return "more than one response arrived, so the first belongs to an earlier request";
+    case PlcError::kUnansweredDelimiter:
+      return fmt::format("{}; if the PLC answers only its mapped reads, {}",
+                         std::generic_category().message(ETIMEDOUT), kDelimiterAdvice);
+    case PlcError::kNoDelimiter:
+      return fmt::format("a late response could not be told from the next; {}", kDelimiterAdvice);
     case PlcError::kExpiredWrite:
       return "not sent, because its deadline had passed; the controller's disk or the PLC is too slow";
     case PlcError::kWrongVersion:
