@@ -1,6 +1,7 @@
 // Orders and the I/O module's state as log records. docs/log.md describes them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -34,6 +35,67 @@ constexpr Record make_order_record(int64_t time_ms, const ReceivedOrder& receive
           order.actuator_index,
           order.setting,
           pack_halves(high_half, order.id)};
+}
+
+// What became of an order at its site. Stored, so never renumbered. docs/order-protocol.md says which are
+// final.
+enum class OrderOutcome : uint8_t {
+  kApplied,  // The PLC holds the lockout or the override, or has executed the release.
+  // The order was never applied.
+  kRefusedLocked,      // An override, under a lockout or older than the last change of the local latch.
+  kRefusedOutdated,    // An override for another version.
+  kRefusedExpired,     // An override with no time left.
+  kRefusedUntested,    // An override for a site in shadow mode.
+  kRefusedLocalLatch,  // A release of the local latch.
+  // The order has been in force.
+  kReleased,
+  kReplaced,
+  kExpired,
+  kEndedByLocalLatch,
+  kEndedByPlcRestart,
+  kEndedUnknown,
+  kRestored,  // The PLC had lost the lockout, and holds it again from the site's log.
+};
+
+inline constexpr std::array kOrderOutcomeNames{"applied",
+                                               "refused_locked",
+                                               "refused_outdated",
+                                               "refused_expired",
+                                               "refused_untested",
+                                               "refused_local_latch",
+                                               "released",
+                                               "replaced",
+                                               "expired",
+                                               "ended_by_local_latch",
+                                               "ended_by_plc_restart",
+                                               "ended_unknown",
+                                               "restored"};
+static_assert(kOrderOutcomeNames.size() == static_cast<size_t>(OrderOutcome::kRestored) + 1);
+
+// The content of a kOrderOutcome record.
+struct OrderEvent {
+  uint32_t order_id = 0;
+  OrderOutcome outcome = OrderOutcome::kApplied;
+  uint32_t cause_id = 0;  // With kReleased and kReplaced: the order that ended it, if an order did.
+
+  bool operator==(const OrderEvent&) const = default;
+};
+
+constexpr Record make_order_outcome_record(int64_t time_ms, uint8_t actuator_index, const OrderEvent& event) {
+  return {{},
+          time_ms,
+          RecordKind::kOrderOutcome,
+          static_cast<uint8_t>(event.outcome),
+          actuator_index,
+          0,
+          pack_halves(event.cause_id, event.order_id)};
+}
+
+constexpr std::optional<OrderEvent> parse_order_outcome_record(const Record& record) {
+  if (record.detail >= kOrderOutcomeNames.size() || get_low_half(record.amount) == 0) {
+    return std::nullopt;
+  }
+  return OrderEvent{get_low_half(record.amount), OrderOutcome{record.detail}, get_high_half(record.amount)};
 }
 
 // An OrderSet takes one kOrderState record for each id, and at least one. Each holds the version and that id
