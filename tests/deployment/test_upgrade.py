@@ -15,7 +15,7 @@ from plcs import CONTROL_BLOCK
 RECORD_QUERY = ("SELECT site, epoch, sequence, time_ms, kind, asset, value, volume_ml, reason FROM records "
                 "WHERE epoch = 1 ORDER BY 1, 2, 3")
 # On the deployment's clock, shortly after its last record.
-RESUME_TIMES_S = {"12c0ac0": 24_000, "262807e": 64_000}
+RESUME_TIMES_S = {"12c0ac0": 24_000, "262807e": 64_000, "839d36b": 66_000}
 
 
 def install_released_pilot(pilot, archive_directory, commit="12c0ac0"):
@@ -50,7 +50,7 @@ def test_a_latch_from_a_release_holds_until_its_own_crew_releases_it(tmp_path):
         assert not gate.is_locked_out
 
 
-@pytest.mark.parametrize("commit, author", [("12c0ac0", "crew"), ("262807e", "crew 2")])
+@pytest.mark.parametrize("commit, author", [("12c0ac0", "crew"), ("262807e", "crew 2"), ("839d36b", "crew")])
 def test_a_released_deployment_keeps_its_history_and_its_lockout(tmp_path, commit, author):
     with contextlib.closing(Pilot(tmp_path / "pilot")) as pilot:
         install_released_pilot(pilot, tmp_path, commit)

@@ -287,29 +287,69 @@ TEST(Release12c0ac0, EveryLockoutWithNoReleaseAfterItStaysAndNoOther) {
       ElementsAre(AllOf(Field(&ActiveOrderStatus::id, 237'493), Field(&ActiveOrderStatus::ending_id, 0))));
 }
 
-class Release262807e : public testing::Test {
+// A deployment with a lockout and an override in force, and a backup.
+class ReleasedPilot : public testing::Test {
  protected:
+  struct Contents {
+    const char* commit;
+    size_t record_count;
+    size_t order_count;
+    int64_t end_ms;
+    const char* lockout_author;
+    uint64_t deployment_id = 0;
+  };
+
+  explicit ReleasedPilot(const Contents& contents) : expected(contents) {}
+
   void SetUp() override {
-    extract_release("262807e", directory.get_path());
+    extract_release(expected.commit, directory.get_path());
     catalogue = HistorianReader(path).read_catalogue();
+    keys = derive_historian_keys({}, catalogue.size());
+    keys.deployment_id = expected.deployment_id;
     records = read_all_records(path);
-    ASSERT_EQ(records.size(), 227);
+    ASSERT_EQ(records.size(), expected.record_count);
   }
 
   void expect_whole_store(const StoreLocation& location, int64_t level_count) const {
     EXPECT_EQ(read_all_records(location), records);
-    EXPECT_THAT(HistorianReader(location).read_orders(), testing::SizeIs(4));
-    EXPECT_THAT(
-        HistorianReader(location).read_active_orders(64'000'000),
-        ElementsAre(Field(&ActiveOrderStatus::author, "crew 2"), Field(&ActiveOrderStatus::author, "shift")));
+    EXPECT_THAT(HistorianReader(location).read_orders(), testing::SizeIs(expected.order_count));
+    EXPECT_THAT(HistorianReader(location).read_active_orders(expected.end_ms),
+                ElementsAre(Field(&ActiveOrderStatus::author, expected.lockout_author),
+                            Field(&ActiveOrderStatus::author, "shift")));
     Database database(location, StoreAccess::kReadOnly);
     EXPECT_EQ(query_integer(database, "SELECT count(*) FROM levels"), level_count);
   }
 
+  void expect_whole_store_for_reader_and_historian(int64_t level_count) const {
+    const std::vector<uint8_t> bytes = read_file_bytes(path);
+    expect_whole_store(path, level_count);
+    EXPECT_EQ(read_file_bytes(path), bytes);
+    { const Historian historian(path, catalogue, {.keys = keys}); }
+    expect_whole_store(path, level_count);
+  }
+
+  void expect_whole_backups(int64_t store_level_count, int64_t backup_level_count) const {
+    const std::filesystem::path backup_path = directory.get_path() / "pilot/backup.sqlite";
+    for (const auto& [target_path, level_count] :
+         {std::pair{path, store_level_count}, {directory.get_path() / "new.sqlite", backup_level_count}}) {
+      EXPECT_THAT(restore_store({target_path, catalogue, keys, backup_path}).warnings, testing::IsEmpty());
+      expect_whole_store(target_path, level_count);
+    }
+    back_up_store(path, backup_path);
+    expect_whole_store(backup_path, store_level_count);
+  }
+
+  Contents expected;
   TemporaryDirectory directory;
   std::filesystem::path path = directory.get_path() / "pilot/deployment/historian.sqlite";
   Catalogue catalogue;
+  HistorianKeys keys;
   std::vector<StoredRecord> records;
+};
+
+class Release262807e : public ReleasedPilot {
+ protected:
+  Release262807e() : ReleasedPilot({"262807e", 227, 4, 64'000'000, "crew 2"}) {}
 };
 
 TEST_F(Release262807e, ASupersededOverrideStaysSupersededAfterItsSuccessorHasExpired) {
@@ -324,29 +364,15 @@ TEST_F(Release262807e, ASupersededOverrideStaysSupersededAfterItsSuccessorHasExp
                          nullptr, nullptr, nullptr),
             SQLITE_OK);
   sqlite3_close(connection);
-  { const Historian historian(path, catalogue, {.keys = derive_historian_keys({}, catalogue.size())}); }
+  { const Historian historian(path, catalogue, {.keys = keys}); }
   EXPECT_EQ(HistorianReader(path).read_orders().at(0).state, OrderState::kSuperseded);
 }
 
 TEST_F(Release262807e, AReaderAndAHistorianKeepEveryRecordLevelAndOrder) {
-  const std::vector<uint8_t> bytes = read_file_bytes(path);
-  expect_whole_store(path, 61);
-  EXPECT_EQ(read_file_bytes(path), bytes);
-  { const Historian historian(path, catalogue, {.keys = derive_historian_keys({}, catalogue.size())}); }
-  expect_whole_store(path, 61);
+  expect_whole_store_for_reader_and_historian(61);
 }
 
-TEST_F(Release262807e, ItsBackupRestoresAndIsReplacedByTheNext) {
-  const std::filesystem::path backup_path = directory.get_path() / "pilot/backup.sqlite";
-  for (const auto& [target_path, level_count] :
-       {std::pair{path, 61}, {directory.get_path() / "new.sqlite", 31}}) {
-    const HistorianKeys keys = derive_historian_keys({}, catalogue.size());
-    EXPECT_THAT(restore_store({target_path, catalogue, keys, backup_path}).warnings, testing::IsEmpty());
-    expect_whole_store(target_path, level_count);
-  }
-  back_up_store(path, backup_path);
-  expect_whole_store(backup_path, 61);
-}
+TEST_F(Release262807e, ItsBackupRestoresAndIsReplacedByTheNext) { expect_whole_backups(61, 31); }
 
 TEST_F(Release262807e, AHistorianMigratesAPostgresStore) {
   const PostgresServer server;
@@ -364,6 +390,24 @@ TEST_F(Release262807e, AHistorianMigratesAPromotedServerThatHasNoStandbyYet) {
   server.start();
   migrate_postgres_store(server);
   expect_whole_store(server.get_uri(), 31);
+}
+
+class Release839d36b : public ReleasedPilot {
+ protected:
+  Release839d36b() : ReleasedPilot({"839d36b", 134, 2, 66'000'000, "crew", 2'833'200'575}) {}
+};
+
+TEST_F(Release839d36b, AReaderAndAHistorianKeepEveryRecordLevelAndOrder) {
+  expect_whole_store_for_reader_and_historian(42);
+}
+
+TEST_F(Release839d36b, ItsBackupRestoresAndIsReplacedByTheNext) { expect_whole_backups(42, 42); }
+
+TEST_F(Release839d36b, AHistorianKeepsEverythingInAPostgresStore) {
+  const PostgresServer server;
+  load_postgres_dump("839d36b", server);
+  { const Historian historian(server.get_uri(), catalogue, {.keys = keys}); }
+  expect_whole_store(server.get_uri(), 42);
 }
 
 }  // namespace
