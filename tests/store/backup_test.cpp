@@ -114,6 +114,19 @@ TEST_P(Backup, P2RestoresToAnEmptyStoreOfEitherKind) {
   }
 }
 
+TEST_P(Backup, ATableOfTheOperatorsIsNamedIfARestoreLeavesItOut) {
+  const std::string sql =
+      "CREATE TABLE permits(outfall TEXT, max_count INTEGER); INSERT INTO permits VALUES('RIVER', 10)";
+  run_sql(path, sql);
+  run_sql(store.location, sql + ", ('BROOK', 2)");
+  const std::vector<StoredRecord> records = read_all_records(store.location);
+  store.historian.reset();
+  EXPECT_THAT(restore_to(store.location).warnings, ElementsAre(HasSubstr("`permits`")));
+  EXPECT_EQ(read_all_records(store.location), records);
+  Database database(store.location, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM permits"), is_sqlite() ? 1 : 2);
+}
+
 TEST_P(Backup, P2ARestoreKeepsWhatTheStoreHasGainedSince) {
   store.commit_readings(51, 60);
   store.send_record(0, {{3, 1}, 0, RecordKind::kBoot, 1});

@@ -92,6 +92,16 @@ TEST_F(DamagedStore, ARestoreKeepsTheRowsOfEveryIntactPage) {
   }
 }
 
+TEST_F(DamagedStore, ATableOfTheOperatorsWithTheColumnsOfLevelsAddsNoLevel) {
+  run_sql(intact_path, R"sql(
+CREATE TABLE forecast(time_ms, site_id, asset_id, depth_mm, position_percent, checksum,
+                      PRIMARY KEY(time_ms, site_id, asset_id)) WITHOUT ROWID;
+INSERT INTO forecast SELECT time_ms + 1, site_id, asset_id, 9, 9, 0 FROM level_rows)sql");
+  copy_with_damage(query_intact("SELECT pgoffset FROM dbstat WHERE name = 'conflicts'"),
+                   std::string(512, '\0'));
+  expect_restored_rows();
+}
+
 TEST_F(DamagedStore, ALoweredCellCountCostsNoRow) {
   for (const std::string table : {"level_rows", "record_rows", "orders"}) {
     const std::string page = " FROM dbstat WHERE name = '" + table + "' AND pagetype = 'leaf' LIMIT 1";

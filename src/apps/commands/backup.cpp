@@ -40,7 +40,7 @@ void run_restore(const BackupArguments& arguments) {
   print_warnings(result.warnings);
   fmt::print("Restored {} records from {}.\n", result.backup_record_count, arguments.backup_path.string());
   if (const auto* path = std::get_if<std::filesystem::path>(&settings.store)) {
-    fmt::print("The store is {}.\n", absolute(*path).lexically_normal().string());
+    fmt::print("The store is {}.\n", canonical(*path).string());
   }
   if (!result.replaced_path.empty()) {
     fmt::print("Kept {} more from the replaced store, which is now {}.\n", result.newer_record_count,

@@ -53,6 +53,18 @@ std::vector<std::byte> read_file_bytes(const std::filesystem::path& path) {
   return bytes;
 }
 
+std::filesystem::path follow_links(std::filesystem::path path) {
+  constexpr int kMaxLinkCount = 40;  // As in Linux; see path_resolution(7).
+  std::error_code error;
+  for (int count = 0; is_symlink(path, error); ++count) {
+    if (count == kMaxLinkCount) {
+      throw std::system_error(ELOOP, std::generic_category(), path.native());
+    }
+    path = path.parent_path() / read_symlink(path);
+  }
+  return path;
+}
+
 void sync_parent_directory(const std::filesystem::path& path) {
   sync_path(std::filesystem::absolute(path).parent_path());
 }

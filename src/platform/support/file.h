@@ -37,6 +37,11 @@ void write_all(const FileDescriptor& file, std::span<const std::byte> bytes,
                const std::filesystem::path& path);
 std::vector<std::byte> read_file_bytes(const std::filesystem::path& path);
 
+// The file that opening `path` uses or creates: `path` itself, unless it is a symbolic link. Unlike
+// std::filesystem::weakly_canonical, it follows a dangling link too. Files beside it, and a file that
+// replaces it, must be named from the result.
+std::filesystem::path follow_links(std::filesystem::path path);
+
 // Makes the entry of `path` in its directory durable, which fdatasync on a new file does not.
 void sync_parent_directory(const std::filesystem::path& path);
 // After a power loss, `path` holds either all of `bytes` or what it held before.

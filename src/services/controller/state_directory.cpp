@@ -165,7 +165,7 @@ void move_older_lap_to_end(const std::filesystem::path& log_path, const LogConfi
     std::vector<std::byte> bytes = read_file_bytes(log_path);
     bytes.resize(std::max(bytes.size(), get_disk_size(config)));
     std::ranges::copy(std::as_bytes(std::span(slots)), &bytes[get_log_offset(config)]);
-    replace_file_durably(log_path, bytes);
+    replace_file_durably(follow_links(log_path), bytes);
   } catch (const std::system_error& error) {
     log_line("warning: {}", error.what());
   }

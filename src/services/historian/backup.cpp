@@ -126,13 +126,18 @@ void record_backup(Database& store, const fs::path& path, const VerifiedBackup& 
   for (size_t site = 0; site < backup.keys.size(); ++site) {
     insert_key_rows(store, kBackupKeyTable, site, backup.keys[site]);
   }
-  Statement(store, "UPDATE store_state SET backup_path = ?").run(absolute(path).string());
+  Statement(store, "UPDATE store_state SET backup_path = ?").run(weakly_canonical(absolute(path)).string());
 }
 
 void check_backup_path(const StoreLocation& location, const fs::path& path) {
   const auto* store_path = std::get_if<fs::path>(&location);
-  if (std::error_code error; store_path != nullptr && equivalent(*store_path, path, error)) {
+  if (is_same_store(location, path)) {
     throw InputError(fmt::format("{}: this is the store itself", path.string()));
+  }
+  for (const char* suffix : {"-wal", "-shm", "-journal"}) {
+    if (store_path != nullptr && is_same_store(fs::path(follow_links(*store_path).string() + suffix), path)) {
+      throw InputError(fmt::format("{}: this file is a part of the store", path.string()));
+    }
   }
   if (exists(path) && !is_regular_file(path)) {
     throw InputError(fmt::format("{}: not a regular file", path.string()));
@@ -142,7 +147,7 @@ void check_backup_path(const StoreLocation& location, const fs::path& path) {
 BackupResult back_up_store(const StoreLocation& location, const fs::path& path) {
   const auto* store_path = std::get_if<fs::path>(&location);
   check_backup_path(location, path);
-  const VerifiedBackup verified = write_backup(location, path);
+  const VerifiedBackup verified = write_backup(location, follow_links(path));
   BackupResult result{verified.record_count};
   if (store_path != nullptr && is_on_same_file_system(*store_path, path)) {
     result.warnings.push_back(

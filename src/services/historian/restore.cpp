@@ -127,6 +127,14 @@ RestoreResult build_store(const RestoreRequest& request, CheckedBackup& backup,
   sources.read_each([&](Database& source) {
     heartbeat_ms = std::max(heartbeat_ms, read_stored_completeness(source).heartbeat_ms);
   });
+  sources.read_each([&](Database& source) {
+    for (const std::string& table : list_user_tables(source)) {
+      result.warnings.push_back(
+          fmt::format("the table `{}` is not the historian's, and was not merged; its rows since the backup "
+                      "are only in the replaced store",
+                      table));
+    }
+  });
   save_snapshot(backup.database, path);
   for (const SiteIndex site : backup.verified.damaged_sites) {
     report_damaged_site(path, site, heartbeat_ms);
@@ -207,6 +215,11 @@ RestoreResult restore_postgres_store(const RestoreRequest& request, CheckedBacku
     result.replaced_path = sqlite::rename_database_files(path, "replaced", {""});
   }
   Database source(restored.get_path(), StoreAccess::kReadOnly);
+  for (const std::string& table : list_user_tables(source)) {
+    result.warnings.push_back(
+        fmt::format("the table `{}` is not the historian's, and was left out; {} still has it", table,
+                    request.backup_path.string()));
+  }
   load_snapshot(source, store);
   return result;
 }
@@ -217,7 +230,7 @@ RestoreResult restore_store(const RestoreRequest& request) {
   const auto* path = std::get_if<fs::path>(&request.store);
   check_backup_path(request.store, request.backup_path);
   CheckedBackup backup(request);
-  return path != nullptr ? restore_sqlite_store(request, backup, *path)
+  return path != nullptr ? restore_sqlite_store(request, backup, follow_links(*path))
                          : restore_postgres_store(request, backup);
 }
 

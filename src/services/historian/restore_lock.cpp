@@ -17,7 +17,8 @@ constexpr const char* kAdvisoryKey = "1398033736, 3";  // PostgresConnection use
 bool is_being_restored(Database& database) {
   const StoreLocation& location = database.get_location();
   if (const auto* path = std::get_if<std::filesystem::path>(&location)) {
-    const FileDescriptor file(open((path->string() + kLockSuffix).c_str(), O_RDONLY | O_CLOEXEC));
+    const FileDescriptor file(
+        open((follow_links(*path).string() + kLockSuffix).c_str(), O_RDONLY | O_CLOEXEC));
     return file.get() >= 0 && flock(file.get(), LOCK_SH | LOCK_NB) < 0;
   }
   return query_integer(database, fmt::format("SELECT pg_try_advisory_xact_lock_shared({})", kAdvisoryKey)) ==
@@ -27,7 +28,7 @@ bool is_being_restored(Database& database) {
 }  // namespace
 
 RestoreLock::RestoreLock(const std::filesystem::path& store_path)
-    : path_(store_path.string() + kLockSuffix), file_(open_file(path_, O_RDONLY | O_CREAT)) {
+    : path_(follow_links(store_path).string() + kLockSuffix), file_(open_file(path_, O_RDONLY | O_CREAT)) {
   fchmod(file_.get(), 0644);  // `watch` may run as another user.
   check_system_call(flock(file_.get(), LOCK_EX), path_.string());
 }

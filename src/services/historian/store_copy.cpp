@@ -6,6 +6,7 @@
 #include "services/historian/historian.h"
 #include "services/historian/key_table.h"
 #include "services/historian/sqlite/sqlite_connection.h"
+#include "services/historian/sqlite/sqlite_schema.h"
 
 namespace stormmesh {
 namespace {
@@ -19,7 +20,8 @@ struct Table {
   std::vector<std::string> types;  // As SQLite declares them.
 };
 
-std::vector<Table> list_common_tables(Database& sqlite_database) {
+// Of an SQLite database, without those whose columns differ in PostgreSQL.
+std::vector<Table> list_tables(Connection& sqlite_database) {
   std::vector<Table> tables;
   for (Statement query(
            sqlite_database,
@@ -34,6 +36,13 @@ std::vector<Table> list_common_tables(Database& sqlite_database) {
     tables.back().types.push_back(query.get_text(2));
   }
   return tables;
+}
+
+// From the schema alone, since a store may also have tables of its users.
+std::vector<Table> list_common_tables() {
+  sqlite::SqliteConnection reference("a reference schema");
+  sqlite::migrate_schema(reference);
+  return list_tables(reference);
 }
 
 SqlValue read_value(const Row& row, int column, std::string_view type) {
@@ -99,6 +108,17 @@ void store_omitted_keys(Database& source, Database& target) {
 
 }  // namespace
 
+std::vector<std::string> list_user_tables(Database& sqlite_database) {
+  const std::vector<Table> common_tables = list_common_tables();
+  std::vector<std::string> names;
+  for (Table& table : list_tables(sqlite_database.get_connection())) {
+    if (std::ranges::count(common_tables, table.name, &Table::name) == 0) {
+      names.push_back(std::move(table.name));
+    }
+  }
+  return names;
+}
+
 std::vector<SiteIndex> save_snapshot(Database& source, const std::filesystem::path& path) {
   remove_database(path);
   if (dynamic_cast<sqlite::SqliteConnection*>(&source.get_connection()) != nullptr) {
@@ -109,7 +129,7 @@ std::vector<SiteIndex> save_snapshot(Database& source, const std::filesystem::pa
   Transaction transaction(target);
   target.get_connection().create_schema();
   source.get_connection().begin_snapshot();
-  for (const Table& table : list_common_tables(target)) {
+  for (const Table& table : list_common_tables()) {
     target.execute(fmt::format("DELETE FROM \"{}\"", table.name));
     copy_table(table, source, target);
   }
@@ -126,7 +146,7 @@ std::vector<SiteIndex> save_snapshot(Database& source, const std::filesystem::pa
 void load_snapshot(Database& source, Database& target) {
   Transaction transaction(target);
   target.get_connection().create_schema();
-  for (const Table& table : list_common_tables(source)) {
+  for (const Table& table : list_common_tables()) {
     target.execute(fmt::format("DELETE FROM \"{}\"", table.name));
     copy_table(table, source, target);
   }

@@ -26,4 +26,7 @@ inline StoreLocation parse_store_location(std::string text, const std::filesyste
   return directory / text;
 }
 
+// Also if they are two paths of one file, which need not exist.
+bool is_same_store(const StoreLocation& first, const StoreLocation& second);
+
 }  // namespace stormmesh

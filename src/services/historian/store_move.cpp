@@ -17,7 +17,7 @@ constexpr int64_t kMaxStatusDelayMs = 86'400'000;
 std::vector<StoreLocation> list_sources(const StoreLocation& location) {
   std::vector<StoreLocation> sources;
   if (const auto* path = std::get_if<std::filesystem::path>(&location)) {
-    std::ranges::copy(sqlite::list_malformed_files(*path), std::back_inserter(sources));
+    std::ranges::copy(sqlite::list_malformed_files(follow_links(*path)), std::back_inserter(sources));
   }
   sources.push_back(location);
   return sources;

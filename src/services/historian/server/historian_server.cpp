@@ -40,7 +40,7 @@ void HistorianServer::open_store(int64_t now_ms) {
   options.resumed_heartbeat_ms = std::exchange(resumed_heartbeat_ms_, std::nullopt);
   options.clock_step_ms = clock_step_ms_;
   try {
-    std::erase(previous_stores_, settings_.store);
+    std::erase_if(previous_stores_, std::bind_front(is_same_store, settings_.store));
     if (!previous_stores_.empty()) {
       carry_over_previous_stores(now_ms);
     }

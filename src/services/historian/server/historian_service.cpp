@@ -75,11 +75,11 @@ class HistorianService {
     server_.close_store(devices_->read_ms());
     const StoreLocation store = make_settings().store;
     if (const auto* path = std::get_if<std::filesystem::path>(&store);
-        path != nullptr && sqlite::has_nonempty_log(*path)) {
+        path != nullptr && sqlite::has_nonempty_log(follow_links(*path))) {
       throw std::runtime_error(fmt::format(
           "{0}-wal holds commits that {0} lacks, because the disk is full or a query is open; copy "
           "or move the two only together",
-          path->string()));
+          follow_links(*path).string()));
     }
   }
 

@@ -136,8 +136,17 @@ std::vector<TreePages> assign_pages(PageFile& file, std::span<const TreeLayout> 
   for (const TreeLayout& layout : layouts) {
     trees.push_back(count_paths(walk_tree(file, root_numbers[layout.name], layout.has_row_id)));
   }
-  for (const char* index_name : {"gaps_by_site", "sites_by_name", "status_history_by_time"}) {
-    count_paths(walk_tree(file, root_numbers[index_name], false));
+  // The pages of an index or of a user's table are no orphans. While a layout lacks its root, an unknown name
+  // may be that layout's, damaged.
+  const bool has_all_roots = std::ranges::all_of(layouts, [&](const TreeLayout& layout) {
+    return root_numbers[layout.name] != 0 || layout.name == kRunIndexName;
+  });
+  for (const auto& [name, root_number] : root_numbers) {
+    if (name == "gaps_by_site" || name == "sites_by_name" || name == "status_history_by_time") {
+      count_paths(walk_tree(file, root_number, false));
+    } else if (has_all_roots && std::ranges::count(layouts, name, &TreeLayout::name) == 0) {
+      count_paths(walk_tree(file, root_number, file.read_tree_page(root_number).has_row_id));
+    }
   }
   // A damaged page number leads into another tree.
   for (TreePages& tree : trees) {

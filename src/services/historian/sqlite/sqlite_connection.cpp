@@ -99,27 +99,28 @@ int bind_value(sqlite3_stmt* statement, int index, const SqlValue& value) {
 
 SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess access)
     : path_(std::move(path)),
+      file_path_(follow_links(path_)),
       access_(access == StoreAccess::kSalvage ? StoreAccess::kReadOnly : access),
       is_simulation_(access == StoreAccess::kSimulation) {
   const bool is_salvage = std::exchange(access, access_) == StoreAccess::kSalvage;
   const bool is_historian = access >= StoreAccess::kHistorian;
-  open_file(absolute(path_), access == StoreAccess::kReadOnly
-                                 ? SQLITE_OPEN_READONLY
-                                 : SQLITE_OPEN_READWRITE | (is_historian ? SQLITE_OPEN_CREATE : 0));
+  open_file(absolute(file_path_), access == StoreAccess::kReadOnly
+                                      ? SQLITE_OPEN_READONLY
+                                      : SQLITE_OPEN_READWRITE | (is_historian ? SQLITE_OPEN_CREATE : 0));
   if (access == StoreAccess::kHistorian) {
-    lock_ = lock_database(path_);
-    remove_unwritable_empty_log(path_);
+    lock_ = lock_database(file_path_);
+    remove_unwritable_empty_log(file_path_);
     // While the -wal and -shm exist, a reader needs no write access.
     int is_persistent = 1;
     sqlite3_file_control(get_handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
   }
   if (has_stale_log() && !is_historian) {
     throw std::runtime_error(fmt::format(
-        "{0}: {0}-wal belongs to a file that this one has replaced; start the historian, which sets it aside",
-        path_.string()));
+        "{}: {}-wal belongs to a file that this one has replaced; start the historian, which sets it aside",
+        path_.string(), file_path_.string()));
   }
   if (has_stale_log()) {
-    rename_database_files(path_, "stale", {"-wal", "-shm"});
+    rename_database_files(file_path_, "stale", {"-wal", "-shm"});
   }
   if (access == StoreAccess::kReadOnly) {
     reopen_without_write_access();
@@ -156,7 +157,7 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
 }
 
 SqliteConnection::SqliteConnection(std::filesystem::path name)
-    : path_(std::move(name)), access_(StoreAccess::kReadOnly), is_simulation_(false) {
+    : path_(std::move(name)), file_path_(path_), access_(StoreAccess::kReadOnly), is_simulation_(false) {
   open_file("", SQLITE_OPEN_READWRITE);
 }
 
@@ -200,7 +201,7 @@ void SqliteConnection::open_file(const std::string& name, int flags) {
 // A file in WAL mode opens only if its -wal file exists or can be created, or if it is declared immutable
 // (https://sqlite.org/wal.html#readonly). Without a -wal file it has no writer, and holds every commit.
 void SqliteConnection::reopen_without_write_access() {
-  const std::string path = absolute(path_);
+  const std::string path = absolute(file_path_);
   const int result = sqlite3_exec(get_handle(), "PRAGMA schema_version", nullptr, nullptr, nullptr);
   if ((result == SQLITE_CANTOPEN || result == SQLITE_READONLY) && !std::filesystem::exists(path + "-wal")) {
     const std::span octets(reinterpret_cast<const uint8_t*>(path.data()), path.size());
@@ -254,7 +255,7 @@ void SqliteConnection::scan_query(const std::string& sql, const RowHandler& hand
 
 bool SqliteConnection::has_stale_log() const {
   sqlite3_file* file = find_file(get_handle());
-  return file != nullptr && lineage_.is_log_foreign(*file, path_);
+  return file != nullptr && lineage_.is_log_foreign(*file, file_path_);
 }
 
 void SqliteConnection::disable_final_checkpoint() const {
@@ -269,9 +270,11 @@ bool SqliteConnection::is_replaced() const {
   return result != 0 || (access_ != StoreAccess::kReadOnly && !is_simulation_ && has_stale_log());
 }
 
-// In WAL mode SQLite goes on writing to a file that has been deleted or replaced.
+// In WAL mode SQLite goes on writing to a file that has been deleted or replaced, or that its link no longer
+// names.
 void SqliteConnection::commit_transaction() {
-  if (is_replaced()) {
+  if (std::error_code error; is_replaced() || (file_path_ != path_ && !is_temporary_copy() &&
+                                               !equivalent(path_, file_path_, error))) {
     throw std::runtime_error(
         fmt::format("{}: the file was deleted or replaced while it was open", get_name()));
   }
@@ -317,7 +320,7 @@ std::vector<std::string> SqliteConnection::bypass_damaged_pages() {
     return {};
   }
   SqliteConnection copy(fmt::format("a temporary copy of {}", get_name()));
-  PageFile file(*find_file(get_handle()), path_);
+  PageFile file(*find_file(get_handle()), file_path_);
   std::optional<std::vector<std::string>> damaged_tables = copy_readable_rows(file, copy);
   has_failed_read_ = file.has_failed_read();
   if (!damaged_tables && has_failed_read_) {
@@ -379,7 +382,7 @@ bool SqliteConnection::has_columns_of_version(int64_t version) {
 // and its verdict counts only if every read has succeeded.
 bool SqliteConnection::is_malformed() const {
   sqlite3* handle = nullptr;
-  sqlite3_open_v2(absolute(path_).c_str(), &handle, SQLITE_OPEN_READONLY, nullptr);
+  sqlite3_open_v2(absolute(file_path_).c_str(), &handle, SQLITE_OPEN_READONLY, nullptr);
   const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> connection(handle, sqlite3_close);
   return has_damage(handle, kFindDamage) && !has_io_error(handle);
 }
@@ -404,16 +407,16 @@ void SqliteConnection::repair_or_replace_file() {
 }
 
 bool SqliteConnection::has_malformed_predecessor() const {
-  return !is_simulation_ && !list_malformed_files(path_).empty();
+  return !is_simulation_ && !list_malformed_files(file_path_).empty();
 }
 
 // A historian would fail on the file at every start. Without it, it refills as after a disk loss.
 void SqliteConnection::replace_malformed_file() const {
   disable_final_checkpoint();
-  throw std::runtime_error(
-      fmt::format("{}: the database is malformed and has been moved to {}; a new one will be filled from the "
-                  "gateways' replicas",
-                  path_.string(), rename_database_files(path_, "malformed", {"", "-wal", "-shm"}).string()));
+  throw std::runtime_error(fmt::format(
+      "{}: the database is malformed and has been moved to {}; a new one will be filled from the "
+      "gateways' replicas",
+      path_.string(), rename_database_files(file_path_, "malformed", {"", "-wal", "-shm"}).string()));
 }
 
 void SqliteConnection::throw_error() const {

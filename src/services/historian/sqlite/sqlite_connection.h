@@ -16,6 +16,8 @@ namespace stormmesh::sqlite {
 class SqliteConnection final : public Connection {
  public:
   SqliteConnection(std::filesystem::path path, StoreAccess access);
+  // An empty temporary database, whose errors start with `name`.
+  explicit SqliteConnection(std::filesystem::path name);
   ~SqliteConnection() override;
 
   std::string get_name() const override { return path_.string(); }
@@ -50,9 +52,6 @@ class SqliteConnection final : public Connection {
   void leave_wal_mode() const noexcept;
 
  private:
-  // An empty temporary database, whose errors start with `name`.
-  explicit SqliteConnection(std::filesystem::path name);
-
   void open_file(const std::string& name, int flags);
   void reopen_without_write_access();
   void open_temporary_copy();
@@ -69,6 +68,7 @@ class SqliteConnection final : public Connection {
   [[noreturn]] void throw_error() const;
 
   std::filesystem::path path_;
+  std::filesystem::path file_path_;  // follow_links of `path_`. SQLite keeps the -wal beside this one.
   StoreAccess access_;
   bool is_simulation_;
   bool needs_salvage_ = false;  // No query is valid before bypass_damaged_pages.

@@ -1,4 +1,5 @@
-// The files of an SQLite store: the database, and its -wal, -shm and -journal.
+// The files of an SQLite store: the database, and its -wal, -shm and -journal. No database's path here may be
+// a symbolic link; see follow_links.
 #pragma once
 
 #include <filesystem>
