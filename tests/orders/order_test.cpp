@@ -262,5 +262,21 @@ TEST_F(ManyPendingLockouts, AnOverrideIsStillRetried) {
   EXPECT_THAT(list_held_ids(), ElementsAre(id));
 }
 
+TEST_F(ManyPendingLockouts, ALockoutsRetryDoesNotWaitForLaterOverrides) {
+  network.loss = 0;
+  target.is_cut_off = true;
+  lock_out("crew");
+  network.run_for(85);
+  target.is_cut_off = false;
+  const int64_t start_ms = network.now_ms;
+  EXPECT_TRUE(run_until([&] {
+    for (size_t site = kTarget + 1; site < network.sites.size(); ++site) {
+      try_request({static_cast<SiteIndex>(site), 0, OrderAction::kOverride, 0.25F, 600'000, "shift"});
+    }
+    return target.actuator.is_locked_out || network.now_ms > start_ms + 60'000;
+  }));
+  EXPECT_TRUE(target.actuator.is_locked_out);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -306,12 +306,12 @@ void OrderQueue::handle_timers(int64_t now_ms) {
   }
 }
 
-// First attempts go before retries, which may be for sites that are dead, and then lockouts first. Retries
-// alternate between lockouts and other orders, so that neither kind starves the other.
+// A lockout's first attempt goes first. Its retries, which may be for a dead site, alternate with the other
+// orders, so that neither kind starves the other. Among those, first attempts precede retries.
 std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms,
                                                        const std::function<bool(SiteIndex)>& is_current) {
   std::optional<OrderAttempt> next;
-  std::tuple<bool, bool, int64_t> next_rank;
+  std::tuple<bool, bool, bool, int64_t> next_rank;
   for (const auto& item : deliveries_) {
     const auto& [actuator, delivery] = item;
     const auto due = std::ranges::find_if(delivery.due_orders, [&](const DueOrder& order) {
@@ -337,7 +337,8 @@ std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms,
     }
     const bool is_retry = order.id == delivery.order_id && order.base_version == delivery.base_version;
     const bool is_lockout = order.action == OrderAction::kLockout;
-    const std::tuple rank(is_retry, is_lockout == (is_retry && was_last_retry_lockout_), delivery.retry_ms);
+    const std::tuple rank(!is_lockout || is_retry, is_lockout == was_last_lockout_, is_retry,
+                          delivery.retry_ms);
     if ((!is_retry || delivery.retry_ms <= now_ms) && (!next || rank < next_rank)) {
       next = {order, is_retry ? delivery.attempt_count : 0, now_ms - start_ms};
       next_rank = rank;
@@ -349,9 +350,7 @@ std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms,
     delivery.base_version = next->order.base_version;
     delivery.attempt_count = next->index + 1;
     delivery.retry_ms = now_ms + kRetryPeriodMs;
-    if (next->index > 0) {
-      was_last_retry_lockout_ = next->order.action == OrderAction::kLockout;
-    }
+    was_last_lockout_ = next->order.action == OrderAction::kLockout;
   }
   return next;
 }

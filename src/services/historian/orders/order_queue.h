@@ -154,7 +154,7 @@ class OrderQueue {
   uint64_t anonymous_request_count_ = 0;
   int64_t next_expiry_ms_ = INT64_MAX;
   int64_t next_renewal_ms_ = 0;
-  bool was_last_retry_lockout_ = false;
+  bool was_last_lockout_ = false;
   bool has_lost_commits_ = false;  // The store is known to be older than an earlier boot left it.
 };
 
