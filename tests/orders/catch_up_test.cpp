@@ -251,12 +251,14 @@ TEST_F(CatchingUp, AnOrderThatWasTakenDuringCatchUpStaysTheLaterAfterASecondLoss
 
 using CatchingUpWithTwoGateways = TwoGatewayFixture;
 
-TEST_F(CatchingUpWithTwoGateways, AnOverrideDoesNotWaitForADeadGateway) {
+TEST_F(CatchingUpWithTwoGateways, AnOverrideIsRefusedUntilADeadGatewayHasBeenRead) {
   network.sites[0].stop();
   replace_historian_disk();
-  const int64_t boot_ms = network.now_ms;
-  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
-  EXPECT_LE(network.now_ms - boot_ms, 125'000);
+  EXPECT_THAT([&] { repeat_order(OrderAction::kOverride, 7200); },
+              testing::ThrowsMessage<InputError>(HasSubstr(network.make_catalogue()[0].name)));
+  network.sites[0].boot();
+  network.run_for(900);
+  EXPECT_TRUE(try_order(OrderAction::kOverride, 7200));
 }
 
 TEST_F(CatchingUp, P1AnOverrideWaitsForAGatewayThatStillUploadsAPendingLockout) {
@@ -273,7 +275,7 @@ TEST_F(CatchingUp, P1AnOverrideWaitsForAGatewayThatStillUploadsAPendingLockout) 
   EXPECT_THROW(repeat_order(OrderAction::kOverride, 7200), InputError);
 }
 
-TEST_F(CatchingUpWithTwoGateways, P1ALockoutThatIsRestoredLateEndsANewerOverride) {
+TEST_F(CatchingUpWithTwoGateways, P1ALockoutThatOnlyADeadGatewayHoldsRefusesAnOverride) {
   target.stop();
   network.sites[kFarGateway].stop();
   submit_order(OrderAction::kLockout);
@@ -283,11 +285,9 @@ TEST_F(CatchingUpWithTwoGateways, P1ALockoutThatIsRestoredLateEndsANewerOverride
   replace_historian_disk();
   target.boot();
   network.sites[kFarGateway].boot();
-  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 86'400));
-  ASSERT_TRUE(run_until([&] { return read_held_override().remaining_ms > 0; }));
+  EXPECT_THROW(repeat_order(OrderAction::kOverride, 86'400), InputError);
   network.sites[0].boot();
   EXPECT_TRUE(run_until([&] { return target.actuator.is_locked_out; }));
-  EXPECT_EQ(read_held_override().remaining_ms, 0);
 }
 
 TEST_F(CatchingUpWithTwoGateways, AReleaseDoesNotWaitForAGatewayThatReportsButCannotUpload) {

@@ -240,9 +240,11 @@ TEST_F(OrderClocks, AnOverrideThatIsRestoredLateDoesNotReplaceALaterOne) {
   replace_historian_disk();
   target.boot();
   network.sites[kFarGateway].boot();
+  network.run_for(900);
+  network.sites[0].boot();
+  network.run_for(300);
   ASSERT_TRUE(repeat_order(OrderAction::kOverride, 86'400));
   const uint32_t id = read_orders().back().id;
-  network.sites[0].boot();
   network.run_for(3600);
   EXPECT_EQ(read_orders().size(), 4);
   EXPECT_THAT(list_held_ids(), ElementsAre(id));

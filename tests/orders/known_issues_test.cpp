@@ -160,21 +160,5 @@ TEST_F(KnownOrderIssues, AnOrdersCostIsIndependentOfItsHistory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(late_time, 2 * early_time), "late_time");
 }
 
-using KnownOrderIssuesWithTwoGateways = TwoGatewayFixture;
-
-TEST_F(KnownOrderIssuesWithTwoGateways, ALockoutThatOnlyADeadGatewayHoldsRefusesAnOverride) {
-  target.stop();
-  network.sites[kFarGateway].stop();
-  lock_out("crew");
-  network.run_for(300);
-  network.sites[0].stop();
-  network.run_for(300);
-  replace_historian_disk();
-  target.boot();
-  network.sites[kFarGateway].boot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(repeat_order(OrderAction::kOverride, 3600), InputError),
-                          "throws nothing");
-}
-
 }  // namespace
 }  // namespace stormmesh::test

@@ -121,24 +121,6 @@ bool CatchUp::awaits_gateways(int64_t now_ms) const {
   });
 }
 
-bool CatchUp::awaits_only_silent_gateways(int64_t now_ms) const {
-  bool has_complete_log = false;
-  for (size_t site = 0; site < catalogue_.size(); ++site) {
-    if (catalogue_[site].is_gateway && !catalogue_[site].is_retired) {
-      // get_stage would also wait for the other gateways, if this one has had orders.
-      const auto entry = sites_.find(site);
-      if (entry == sites_.end() ||
-          (entry->second.stage == CatchUpStage::kComplete && !(entry->second.has_gap && lacks_replicas_))) {
-        has_complete_log = true;
-      } else if (entry->second.stage != CatchUpStage::kUnknown &&
-                 is_awaited(now_ms, site, kMinGatewayWaitMs)) {
-        return false;
-      }
-    }
-  }
-  return has_complete_log;
-}
-
 Completeness read_stored_completeness(Database& database) {
   Completeness completeness;
   for (Statement query(

@@ -56,8 +56,6 @@ class CatchUp {
   bool awaits_site(int64_t now_ms, SiteIndex site, CatchUpStage stage = CatchUpStage::kComplete) const;
   // The same for the log of any gateway, which holds the copies of all orders.
   bool awaits_gateways(int64_t now_ms) const;
-  // Whether a gateway's log is complete, and every gateway that is still awaited has yet to answer.
-  bool awaits_only_silent_gateways(int64_t now_ms) const;
 
  private:
   struct LackingSite {

@@ -174,9 +174,7 @@ class Historian::Implementation {
   }
 
   // An override needs the orders in force at its own site, and the pending lockouts in the gateways' logs.
-  // Every gateway is asked for each copy, so one that does not answer has a short timeout if another has.
   bool can_judge_override(int64_t now_ms, ActuatorId actuator) {
-    constexpr int64_t kMaxGatewayWaitMs = 120'000;
     Archive& archive = await_archive();
     const CatchUp& catch_up = archive.get_catch_up();
     const ActuatorOrders& entry = archive.get_orders().get_entry(actuator);
@@ -190,8 +188,19 @@ class Historian::Implementation {
       return has_site_orders(now_ms, actuator.site);
     }
     return !catch_up.awaits_site(now_ms, actuator.site, CatchUpStage::kOrdersKnown) &&
-           (!catch_up.awaits_gateways(now_ms) ||
-            (now_ms >= options.boot_ms + kMaxGatewayWaitMs && catch_up.awaits_only_silent_gateways(now_ms)));
+           !catch_up.awaits_gateways(now_ms);
+  }
+
+  // Throws InputError while a gateway whose log this boot has not read may hold the only copy of a lockout.
+  void check_gateway_logs(ActuatorId actuator) {
+    for (size_t site = 0; site < catalogue.size(); ++site) {
+      if (await_archive().get_catch_up().lacks_gateway_log(site)) {
+        throw InputError(fmt::format(
+            "{}: the historian has not read the log of gateway '{}' since its start, and that log may hold a "
+            "pending lockout. Repair or revoke the gateway, or operate the actuator at the site",
+            catalogue[actuator.site].actuators[actuator.index], catalogue[site].name));
+      }
+    }
   }
 
   // A log that is still arriving may show an order from before the boot in force, and not yet its end.
@@ -378,6 +387,9 @@ std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRe
       (is_bug_planted("orders_wait_for_clock") &&
        now_ms < state.options.boot_ms - state.options.clock_step_ms)) {
     return std::nullopt;
+  }
+  if (request.action == OrderAction::kOverride && !is_bug_planted("override_supersedes_lockout")) {
+    state.check_gateway_logs(get_actuator(request));
   }
   std::optional<StoredOrder> order = orders.submit(now_ms, request, is_current);
   state.has_downlink_work = state.has_open_orders = true;
