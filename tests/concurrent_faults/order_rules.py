@@ -7,7 +7,7 @@ from typing import Any
 from machine import Event
 from recording import Recording, Verdicts, get_record_key
 
-STATE_NAMES = ("pending", "acknowledged", "superseded", "expired")
+STATE_NAMES = ("pending", "acknowledged", "superseded", "expired", "refused", "unknown")
 SETTING_TOLERANCE = 1e-6
 MAX_LOCKOUT_COUNT = 4
 # A command may be applied this long after the sample that it was decided from.

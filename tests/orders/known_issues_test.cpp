@@ -102,27 +102,6 @@ TEST_F(KnownOrderIssues, AnOldDiskAndANewPlcLatchNoReleasedLockout) {
   EXPECT_FALSE(target.actuator.is_locked_out);
 }
 
-TEST_F(KnownOrderIssues, AnOverrideThatArrivedJustBeforeACutOffIsNotAnsweredAsExpired) {
-  Client client = start_client(OrderAction::kOverride);
-  repeat_submission(client);
-  ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
-  target.is_cut_off = true;
-  const OrderState state = wait_for_final_answer(client).state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, OrderState::kExpired), "kExpired");
-}
-
-TEST_F(KnownOrderIssues, AnOverrideThatNoSampleShowsIsNotAnsweredAsExpired) {
-  Client client = start_client(OrderAction::kOverride);
-  repeat_submission(client);
-  ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
-  target.stop();
-  target.actuator = {};
-  network.run_for(3600);
-  target.boot();
-  const OrderState state = wait_for_final_answer(client).state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, OrderState::kExpired), "kExpired");
-}
-
 // The controller and the historian receive what they do in
 // LatchEnd.ALatchThatIsClearedWhileTheControllerIsDownEndsAtTheBoot, where the override must not act.
 TEST_F(KnownOrderIssues, ALatchThatWasClearedUnseenEndsNoLaterOverride) {

@@ -209,23 +209,26 @@ TEST_F(OverrideEnds, ItsReleaseIsPendingWhileItIsOnItsWayToANewModule) {
   EXPECT_EQ(submit_release("crew", "").state, OrderState::kPending);
 }
 
-TEST_F(OverrideEnds, OneThatArrivedJustBeforeACutOffHasAWarningUntilItsSiteReports) {
+TEST_F(OverrideEnds, OneThatArrivedJustBeforeACutOffIsUnknownUntilItsSiteReports) {
   Client client = start_client(kOverride);
   repeat_submission(client);
   ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
   target.is_cut_off = true;
   EXPECT_THAT(wait_for_final_answer(client).warning, HasSubstr("may have acted"));
+  EXPECT_EQ(client.get_answer().state, OrderState::kUnknown);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kUnknown));
   target.is_cut_off = false;
   network.run_for(3600);
   EXPECT_EQ(deliver_submission(make_submission(client)).state, OrderState::kAcknowledged);
 }
 
-TEST_F(OverrideEnds, OneThatNeverArrivedIsAnsweredAsExpiredWhileItsSiteIsCutOff) {
+TEST_F(OverrideEnds, OneThatNeverArrivedIsUnknownUntilItsSitesLogShowsThat) {
   target.is_cut_off = true;
   Client client = start_client(kOverride);
-  EXPECT_EQ(wait_for_final_answer(client).state, OrderState::kExpired);
+  EXPECT_EQ(wait_for_final_answer(client).state, OrderState::kUnknown);
   target.is_cut_off = false;
   network.run_for(3600);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kExpired));
   EXPECT_THAT(deliver_submission(make_submission(client)).warning, IsEmpty());
 }
 
@@ -249,6 +252,7 @@ TEST_F(OverrideEnds, OneThatNoSampleShowsMayHaveActed) {
     target.boot();
     network.run_for(3600);
     EXPECT_THAT(wait_for_final_answer(client).warning, HasSubstr("may have acted")) << is_disk_lost;
+    EXPECT_EQ(client.get_answer().state, OrderState::kUnknown) << is_disk_lost;
   }
 }
 

@@ -21,7 +21,12 @@ export function isRelease({ action }: Pick<Order, "action">): boolean {
 
 /** Whether it is, may be or is about to be in force. */
 export function isOrderOpen(order: Order): boolean {
-  return isOrderInForce(order) || order.is_ending === true || ["pending", "unknown"].includes(order.state);
+  return (
+    isOrderInForce(order) ||
+    order.is_ending === true ||
+    order.state === "pending" ||
+    order.last_known_state !== undefined
+  );
 }
 
 export function isOrderInForce(order: Order, timeS = Infinity): boolean {
@@ -66,6 +71,9 @@ export function createOrderBadge(order: Order, orders: Order[]): HTMLElement {
     return order.obstacle
       ? createBadge("pending", "in force, no effect")
       : createBadge(order.action, "in force");
+  }
+  if (order.state === "unknown" && order.last_known_state === undefined) {
+    return createBadge("ended", "unknown: no longer sent, and may have acted");
   }
   if (order.state === "unknown") {
     return createBadge(

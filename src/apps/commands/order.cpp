@@ -37,7 +37,7 @@ void run_order(const OrderArguments& arguments) {
                "warning: {} is not {} yet. The historian sends the order until it arrives or ends; follow it "
                "in `stormmesh watch`, or raise --wait-s\n",
                arguments.order.asset, describe_effect(arguments.order.action));
-  } else if (receipt.state != OrderState::kAcknowledged) {
+  } else if (receipt.state != OrderState::kAcknowledged && receipt.state != OrderState::kUnknown) {
     fmt::print(stderr, "warning: {} is not {} by this order, which is no longer sent\n",
                arguments.order.asset, describe_effect(arguments.order.action));
   }

@@ -42,7 +42,7 @@ Counts make_zero_counts(Enum last, const char* (*get_name)(Enum)) {
 
 std::string format_site_metrics(const LiveState& state) {
   Counts modes = make_zero_counts(OperatingMode::kShadow, get_mode_name);
-  Counts orders = make_zero_counts(OrderState::kRefused, get_order_state_name);
+  Counts orders = make_zero_counts(OrderState::kUnknown, get_order_state_name);
   modes["unknown"] = modes["down"] = modes["cut_off"] = modes["silent"] = modes["plc_failure"] =
       modes["retired"] = 0;
   Counts alarms;

@@ -94,6 +94,8 @@ class Historian::Implementation {
   void update_downlink_work(int64_t now_ms) {
     Archive& archive = await_archive();
     archive.get_orders().handle_timers(now_ms);
+    archive.get_orders().resolve_unknown_overrides(
+        [&](SiteIndex site) { return archive.get_log(site).get_last_key(); });
     has_open_orders = archive.get_orders().has_orders_to_send();
     has_downlink_work =
         has_open_orders || archive.get_receipts().has_work(now_ms) || archive.get_catch_up().is_catching_up();
@@ -252,9 +254,7 @@ class Historian::Implementation {
                        .is_replicated = submission.is_replicated || order->is_replicated(),
                        .target_id = is_release(order->action) && !may_end_several ? order->target_id : 0,
                        .warning = compose_warning(catalogue, orders.get_entry(actuator), *order)};
-    if (order->state == OrderState::kExpired &&
-        (answer.state == OrderState::kPending ||
-         orders.may_have_acted(*order, await_archive().get_log(request.site).get_last_key()))) {
+    if (order->state == OrderState::kUnknown) {
       answer.warning = fmt::format(
           "the override's duration has passed, so it is no longer sent. It may have acted: the records of "
           "site {} do not rule that out",

@@ -74,11 +74,11 @@ std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<
     }
     const StoredOrder& order = found->second;
     const StoredOrder* ending_order = lineage.find_successor(id, [&](const StoredOrder& successor) {
-      return held.is_locked_out ? is_release(successor.action) : successor.state != OrderState::kExpired;
+      return held.is_locked_out ? is_release(successor.action) : !successor.has_timed_out();
     });
     for (const StoredOrder* other : lineage.get_orders_by_sequence()) {
-      const bool is_unreported = other->state == OrderState::kExpired && now_ms >= other->expires_at_ms &&
-                                 status_ms < other->expires_at_ms;
+      const bool is_unreported =
+          other->has_timed_out() && now_ms >= other->expires_at_ms && status_ms < other->expires_at_ms;
       if (ending_order == nullptr && !held.is_locked_out && other->sequence > order.sequence &&
           (is_unreported || other->may_have_arrived(now_ms) || lineage.may_take_effect(*other))) {
         ending_order = other;

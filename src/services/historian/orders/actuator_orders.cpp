@@ -52,7 +52,7 @@ bool is_override_replaced(const OrderLineage& lineage, const StoredOrder& order)
          std::ranges::any_of(lineage.get_orders_by_sequence(), is_later_blind_release) ||
          lineage.find_successor(order.id, [](const StoredOrder& successor) {
            return successor.action != OrderAction::kOverride ||
-                  (successor.state != OrderState::kPending && successor.state != OrderState::kExpired);
+                  (successor.state != OrderState::kPending && !successor.has_timed_out());
          }) != nullptr;
 }
 
@@ -85,15 +85,18 @@ bool is_override_lost(const StoredOrder& order, const OrderSet& held) {
 // The site ends an override by its own clock, so only a module that has lost it gets one again.
 OrderState derive_override_state(const StoredOrder& order, const OrderSet& held, bool is_outranked,
                                  int64_t now_ms) {
-  const bool has_expired = order.state == OrderState::kExpired || now_ms >= order.expires_at_ms;
+  const bool has_expired = order.has_timed_out() || now_ms >= order.expires_at_ms;
   const bool was_lost = order.logged_key != RecordKey{} && order.logged_base_version == 0;
   if (order.acknowledged_ms && (has_expired || !(was_lost || is_override_lost(order, held)))) {
     return OrderState::kAcknowledged;
   }
-  if ((is_outranked || !order.is_authentic) && order.state != OrderState::kExpired) {
+  if (order.has_timed_out()) {
+    return order.state;
+  }
+  if (is_outranked || !order.is_authentic) {
     return get_ended_state(order);
   }
-  return has_expired ? OrderState::kExpired : OrderState::kPending;
+  return has_expired ? OrderState::kUnknown : OrderState::kPending;
 }
 
 OrderState derive_release_state(const StoredOrder& order, bool has_held_target) {

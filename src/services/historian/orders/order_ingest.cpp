@@ -79,13 +79,25 @@ void OrderQueue::record_expiry_keys(int64_t time_ms, SiteIndex site, RecordKey l
   }
 }
 
-// A site makes an order's receipt durable before it commands the setting.
-bool OrderQueue::may_have_acted(const StoredOrder& order, RecordKey stored_key) const {
-  const auto key = expiry_keys_.find({get_actuator(order), order.id});
-  if (key == expiry_keys_.end() || key->second > stored_key) {
-    return true;
+void OrderQueue::resolve_unknown_overrides(const std::function<RecordKey(SiteIndex)>& get_stored_key) {
+  for (auto& [reference, key] : expiry_keys_) {
+    StoredOrder& order = actuators_.at(reference.first).orders.at(reference.second);
+    if (!key || order.state != OrderState::kUnknown || *key > get_stored_key(order.site)) {
+      continue;
+    }
+    key.reset();
+    if (!may_have_acted(order)) {
+      Transaction transaction(database_);
+      order.state = OrderState::kExpired;
+      write_order_row(database_, order);
+      transaction.commit();
+    }
   }
-  const auto start = submission_keys_.find(key->first);
+}
+
+// A site makes an order's receipt durable before it commands the setting.
+bool OrderQueue::may_have_acted(const StoredOrder& order) const {
+  const auto start = submission_keys_.find({get_actuator(order), order.id});
   const RecordKey start_key = start != submission_keys_.end() ? start->second : RecordKey{};
   const auto is_receipt_or_loss = [&](const RecordRow& row) {
     const Record& record = row.stored.record;
@@ -302,7 +314,7 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
   has_lost_commits_ |= order.is_authentic;
   // The age of an override from a clock that was ahead is unknown, so it is not sent again.
   if (order.action == OrderAction::kOverride && order.is_authentic && order.submitted_ms > now_ms) {
-    order.state = OrderState::kExpired;
+    order.state = OrderState::kUnknown;
   }
   // This boot's orders are later than any that it restores.
   const auto first_new = first_sent_times_ms_.lower_bound({actuator, 0});

@@ -16,7 +16,7 @@ namespace {
 // Whether `order` is an override that expired while pending, and so replaced nothing. One that was released
 // in time can look the same after it has been restored.
 bool has_no_effect(const OrdersById& orders, const StoredOrder& order) {
-  return order.state == OrderState::kExpired && std::ranges::none_of(orders, [&](const auto& entry) {
+  return order.has_timed_out() && std::ranges::none_of(orders, [&](const auto& entry) {
            const StoredOrder& other = entry.second;
            return is_release(other.action) && other.target_id == order.id &&
                   other.submitted_ms < order.expires_at_ms;

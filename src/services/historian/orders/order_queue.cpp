@@ -69,7 +69,7 @@ void OrderQueue::shift_overrides(int64_t shift_ms, int64_t last_commit_ms) {
                   (entry.report && entry.report->time_ms >= order.expires_at_ms &&
                    !entry.report->held.contains(id)))) {
         order.target_id = id;
-        order.state = order.state == OrderState::kPending ? OrderState::kExpired : order.state;
+        order.state = order.state == OrderState::kPending ? OrderState::kUnknown : order.state;
         write_order_row(database_, order);
       }
     }
@@ -282,7 +282,7 @@ void OrderQueue::expire_restored_overrides(int64_t now_ms) {
     entry = restored_expiries_ms_.erase(entry);
     if (StoredOrder& order = actuators_.at(actuator).orders.at(id); order.state == OrderState::kPending) {
       Transaction transaction(database_);
-      order.state = OrderState::kExpired;
+      order.state = OrderState::kUnknown;
       write_order_row(database_, order);
       update_states(now_ms, actuator);
       transaction.commit();

@@ -50,9 +50,6 @@ class OrderQueue {
   std::optional<uint32_t> compute_digest(SiteIndex site) const;
   // Whether the site has had orders, and the store has lost commits.
   bool may_have_lost_orders(SiteIndex site) const;
-  // For an override that expired unacknowledged. False only if its site's log up to `stored_key` covers its
-  // whole duration without a loss, and has no receipt of it.
-  bool may_have_acted(const StoredOrder& order, RecordKey stored_key) const;
   bool has_orders_to_send() const { return !deliveries_.empty() || !copy_due_ms_.empty(); }
 
   // These two store a valid `request` in a transaction of their own. See admit_request for the exception, and
@@ -61,6 +58,9 @@ class OrderQueue {
   StoredOrder store_refusal(int64_t now_ms, const OrderRequest& request, const std::string& refusal);
   // Stores the expiries up to `now_ms`, and schedules the renewal of copies.
   void handle_timers(int64_t now_ms);
+  // An unknown override becomes kExpired if its site's stored log covers its whole duration without a loss,
+  // and has no receipt of it.
+  void resolve_unknown_overrides(const std::function<RecordKey(SiteIndex)>& get_stored_key);
   // The pending order that is next due to be sent, which counts as sent. One that is not new waits until its
   // site `is_current`.
   std::optional<OrderAttempt> take_due_order(int64_t now_ms,
@@ -110,6 +110,7 @@ class OrderQueue {
                         const std::function<bool(const StoredOrder&)>& precedes_latch);
   void replace_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report, bool is_same_boot);
   void record_expiry_keys(int64_t time_ms, SiteIndex site, RecordKey last_key);
+  bool may_have_acted(const StoredOrder& order) const;
   void extend_releases(int64_t now_ms, const StoredOrder& restored);
   bool has_actuator(SiteIndex site, size_t index) const;
   uint32_t select_id(const OrderRequest& request);
@@ -141,8 +142,9 @@ class OrderQueue {
   std::map<SiteIndex, SiteClock> site_clocks_;
   // Of each override that is_new: the end of its site's stored log at its submission.
   std::map<OrderReference, RecordKey> submission_keys_;
-  // Of each unacknowledged override: the first known end of its site's log after its expiry.
-  std::map<OrderReference, RecordKey> expiry_keys_;
+  // Of each unacknowledged override: the first known end of its site's log after its expiry. Empty once
+  // the log has been searched up to there.
+  std::map<OrderReference, std::optional<RecordKey>> expiry_keys_;
   // Of each release by name that was given after this boot, and so follows all that it restores.
   std::map<OrderReference, std::string> release_owners_;
   OrderCopyIndex copy_index_{database_, catalogue_, options_};

@@ -39,8 +39,9 @@ enum class OrderState : uint8_t {
   kPending,       // It is not known to be in force.
   kAcknowledged,  // The actuator's I/O module has shown it in force. For a lockout, that is the latch.
   kSuperseded,    // A later order ended it while it was pending.
-  kExpired,       // An override that was still pending at its expiry.
+  kExpired,       // An override that never reached its site, as that site's complete log shows.
   kRefused,       // A scheduled order that the historian did not take.
+  kUnknown,       // An override that is no longer sent, and that may have acted.
 };
 
 constexpr const char* get_order_state_name(OrderState state) {
@@ -55,6 +56,8 @@ constexpr const char* get_order_state_name(OrderState state) {
       return "expired";
     case OrderState::kRefused:
       return "refused";
+    case OrderState::kUnknown:
+      break;
   }
   return "unknown";
 }
@@ -99,9 +102,11 @@ struct StoredOrder {
   }
   // Whether it is a release of an override that ends no earlier override of the same author.
   bool is_release_by_id() const { return is_release(action) && setting == kReleaseByIdSetting; }
+  // Whether it is an override that was still pending at its expiry.
+  bool has_timed_out() const { return state == OrderState::kExpired || state == OrderState::kUnknown; }
   // Whether it may have arrived just before its expiry, with its acknowledgement still on the way.
   bool may_have_arrived(int64_t now_ms) const {
-    return state == OrderState::kExpired && now_ms >= expires_at_ms &&
+    return state == OrderState::kUnknown && now_ms >= expires_at_ms &&
            now_ms < expires_at_ms + kMaxAcknowledgementDelayMs;
   }
   // Whether the loss of the historian's disk would not lose it.
