@@ -11,17 +11,13 @@
 | A pump's override showed "in force" while the PLC's cut-out had stopped the pump. | The obstacle came from the last command, and the cut-out needs none. | A status that shows the pump stopped counts as pump protection. | `LiveOrdersTest.AnOverrideHasNoEffectWhileTheCutOutStopsItsPump` |
 | An override was acknowledged with no command. A review of the guard found one way to that. | It expired between the sample and the decision, so the guard dropped its setting and still stored it. | The guard stores no such override. | `GuardTest.AnOverrideIsNotStoredWhileItsSettingMissesItsDeadline` |
 
-**Still open.** An override that is answered `expired` may have acted before its site was cut off, and the answer now warns of that. The
-historian receives exactly what it does from a site that was down, for which `expired` is the documented answer:
-`AnOverrideThatArrivedJustBeforeACutOffIsNotAnsweredAsExpired`.
+**`expired` claimed too much.** An override may have acted just before its site was cut off, crashed or got a new PLC. The historian then receives
+exactly what it does from a site that was down. Three answers were tried:
 
-**Failed attempt.** The answer stayed `pending` until the site's log covered the expiry. That broke two programs that wait for `expired` from a
-site that is down, and `pending` promises that the order is still sent.
+1. `pending` until the site's log covers the expiry. That never ends for a dead site, and `pending` promises that the order is still sent.
+2. `expired` with a warning. A program that reads only the state, and the dashboard, still took it for an override that had not acted.
+3. `unknown`, which is kept. It becomes `expired` only if the site's log covers the whole duration, has lost nothing, and has no receipt of the
+   order: `OverrideEnds.OneThatNoSampleShowsMayHaveActed`, `OneThatNeverArrivedIsUnknownUntilItsSitesLogShowsThat`.
 
-**Still open.** Only a sample that shows an override in the PLC acknowledges it. If a crash, a latch or a new PLC comes between its setting
-and that sample, and it expires before it arrives again, it is answered `expired`: `AnOverrideThatNoSampleShowsIsNotAnsweredAsExpired`.
-
-Such an answer lacked the warning, and so said that the override had not acted. The warning is now left out only if the site's log covers the whole
-duration, has lost nothing, and has no receipt of the order: `OverrideEnds.OneThatNoSampleShowsMayHaveActed`.
 A loss counts by its key, since the independent test in the field hid one behind a wrong clock: `OneWhoseRecordsAreLostMayHaveActed*`. After a restart of the
 historian, any loss in the site's log counts.

@@ -9,6 +9,9 @@
 
 **Cost.** After a start, an override waits for the gateways' logs, as a release does. A lockout at a full module can take one more round trip.
 
-**Still open.** If every gateway with the copy is down, the historian receives exactly what it would without the lockout. Only refusing all
-overrides for as long as any gateway is down would avoid taking one. The lockout ends it when a gateway returns:
-`ALockoutThatOnlyADeadGatewayHoldsRefusesAnOverride`.
+**A dead gateway.** If every gateway with the copy is down, the historian receives exactly what it would without the lockout. So after a start it
+refuses overrides, naming the gateway, until it has read every gateway's log or the gateway is revoked:
+`P1ALockoutThatOnlyADeadGatewayHoldsRefusesAnOverride`. That replaced the timeout of 120 s, and costs availability.
+
+**Not built.** Quorums would tolerate dead gateways: confirm `pending` on W copies, and read all but W - 1 gateways. But a lockout would then
+exit 1 whenever fewer than W gateways run, and with two gateways there is no gain. Lockouts matter more than overrides.

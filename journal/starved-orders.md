@@ -16,6 +16,9 @@ timeout for the log of a gateway that still reported.
 Each operator's process has a link session of its own. Retries alternate between lockouts and other orders. A gateway whose log
 makes no progress is awaited as long as a dead one.
 
+First attempts of any kind still preceded every retry. So a lockout whose first attempt was lost waited for each later override in the city:
+over 70 minutes behind 600 of them. Now only a new lockout precedes a lockout's retry, which alternates with the other orders.
+
 ## Tests
 
 `OperatorLinks.*`, `ManyPendingLockouts.*` and

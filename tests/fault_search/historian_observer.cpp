@@ -29,6 +29,7 @@ void HistorianObserver::read_historian(int64_t now_ms) {
         is_first_answer || order.state == OrderState::kPending ? now_ms : history.last_pending_ms;
     history.is_stored = true;
     history.state = order.state;
+    history.refused_ms = history.was_refused ? history.refused_ms : now_ms;
     history.was_refused |= order.state == OrderState::kRefused;
     history.was_anonymous |= order.author.empty();
     history.was_confirmed |= order.is_replicated();

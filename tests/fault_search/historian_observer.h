@@ -20,6 +20,7 @@ struct OrderHistory {
   int64_t earliest_expiry_ms = INT64_MAX;
   int64_t latest_expiry_ms = 0;
   int64_t last_pending_ms = 0;  // The last answer that had it for the first time, or as pending.
+  int64_t refused_ms = 0;       // The first answer that had it as refused.
   bool was_refused = false;
   bool was_anonymous = false;  // Only the I/O module knew of it.
   bool was_confirmed = false;  // A second machine held it.

@@ -80,10 +80,25 @@ OrderedState make_override_state(const Scenario& scenario, const OperatorEvent& 
   return state;
 }
 
+// Whether a fault may have kept a gateway's log from the historian between its last start and `time_ms`.
+bool may_lack_gateway_log(const City& city, int64_t time_ms) {
+  std::optional<int64_t> start_ms;
+  for (const Fault& fault : city.scenario.faults) {
+    if (kills_historian(fault.kind) && convert_to_ms(fault.start_s) <= time_ms) {
+      start_ms = std::max(start_ms.value_or(0), convert_to_ms(fault.start_s + fault.duration_s));
+    }
+  }
+  return start_ms && std::ranges::any_of(city.scenario.faults, [&](const Fault& fault) {
+           return is_fault_between(fault, *start_ms, time_ms) &&
+                  std::ranges::any_of(fault.sites,
+                                      [&](SiteIndex site) { return city.sites[site].is_gateway; });
+         });
+}
+
 class ActuatorChecker {
  public:
   ActuatorChecker(const City& city, SiteIndex site, uint8_t actuator_index)
-      : scenario_(city.scenario),
+      : city_(city),
         link_(city.model.links[city.sites[site].actuators[actuator_index].link]),
         may_lose_orders_(std::ranges::any_of(list_sites_without_copies(city), [&](SiteIndex other) {
           return other == site || city.sites[other].is_gateway;
@@ -94,8 +109,9 @@ class ActuatorChecker {
     const std::string& owner = event.owner.empty() ? event.by : event.owner;
     if (event.action == OperatorAction::kOverride) {
       override_author_ = event.by;
-      if (check_answer(event, history, is_ordered_locked(), is_ordered_locked())) {
-        overrides_.add_state(make_override_state(scenario_, event, history), history.acknowledged_ms);
+      const bool lacks_gateway = history.was_refused && may_lack_gateway_log(city_, history.refused_ms);
+      if (check_answer(event, history, is_ordered_locked() || lacks_gateway, is_ordered_locked())) {
+        overrides_.add_state(make_override_state(city_.scenario, event, history), history.acknowledged_ms);
       }
     } else if (owner == override_author_) {
       // It is refused if the override has ended, and others hold the actuator.
@@ -246,7 +262,7 @@ class ActuatorChecker {
     }
   }
 
-  const Scenario& scenario_;
+  const City& city_;
   const Link& link_;
   bool may_lose_orders_;
   std::map<std::string, Crew> crews_;

@@ -192,7 +192,7 @@ TEST_F(Orders, PendingOrdersAreSupersededOrExpire) {
   EXPECT_THAT(read_orders(),
               testing::ElementsAre(testing::Field(&StoredOrder::state, OrderState::kSuperseded),
                                    testing::Field(&StoredOrder::state, OrderState::kPending),
-                                   testing::Field(&StoredOrder::state, OrderState::kExpired)));
+                                   testing::Field(&StoredOrder::state, OrderState::kUnknown)));
 }
 
 TEST_F(Orders, AnOverrideWaitsUntilTheLatchIsReleased) {
