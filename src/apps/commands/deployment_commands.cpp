@@ -6,6 +6,8 @@
 #include "apps/commands/commands.h"
 #include "model/commissioning/commissioning.h"
 #include "model/plant/warnings.h"
+#include "operations/deployment/deployment.h"
+#include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/operations.h"
 
 namespace stormmesh {
@@ -65,7 +67,10 @@ void add_commission_command(CLI::App& app, const std::shared_ptr<DeploymentArgum
   command.callback([arguments] {
     const City city = load_city(arguments->scenario_path, arguments->overrides);
     commission_deployment(city, arguments->directory, arguments->settings_path, arguments->speed);
-    print_warnings(commission_city(city).notes);
+    const auto settings =
+        load_config<FieldSettings>(Deployment(arguments->directory).get_field_settings_path());
+    print_warnings(commission_city(keep_mapped_rain_gauges(city, settings)).notes);
+    fmt::print("{}\n", describe_mapped_rain_gauges(city, settings));
     fmt::print(
         "Commissioned {0} sites. Start them in any order:\n  stormmesh-historian --config {1}\n  "
         "stormmesh-controller --config {2}\nKeep {3} away from the sites, and back it up.\n",

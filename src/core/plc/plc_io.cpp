@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/plc/rain_counter.h"
 #include "core/protocol/planted_bug.h"
 
 namespace stormmesh {
@@ -321,6 +322,9 @@ void PlcIo::decode_readings() {
       header_ ? header_->clock_ms - counter_offset_ms_ - static_cast<uint32_t>(sample.time_ms) : 0;
   sample.depth_m =
       level_m >= kMinLevelM ? static_cast<float>(std::clamp(level_m, 0.0, kMaxLevelM)) : kFaultyLevelM;
+  if (const RainGaugePoints* gauge = layout_.rain_gauge) {
+    sample.rain_um = decode_rain_um(*gauge, image_.find_registers(gauge->counter), layout_.order);
+  }
   sample.actuators = actuators_;
   sample.totalisers_ml = totalisers_ml_;
   sample.has_readings = true;

@@ -33,6 +33,9 @@ void visit_values(const RegisterLayout& layout, const auto& visit) {
     visit_control_registers(kFirstStatusOffset + index * kStatusRegisterCount, kStatusRegisterCount);
   }
   std::ranges::for_each(layout.totalisers, visit_point);
+  if (layout.rain_gauge != nullptr) {
+    visit_point(layout.rain_gauge->counter);
+  }
 }
 
 struct ImageSize {

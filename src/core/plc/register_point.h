@@ -59,6 +59,11 @@ struct ActuatorPoints {
   std::optional<RegisterPoint> downstream_level;  // Control needs it, and shadow mode does not.
 };
 
+struct RainGaugePoints {
+  RegisterPoint counter;  // Of the tips.
+  double tip_mm = 0;
+};
+
 // In the order of the commissioning record. The spans point into storage that outlives its users.
 struct RegisterLayout {
   RegisterOrder order;
@@ -67,6 +72,7 @@ struct RegisterLayout {
   std::span<const std::optional<RegisterPoint>> totalisers;  // Empty for a node without a meter.
   // The first holding register of the control block. Without one, nothing is ever written.
   std::optional<uint16_t> control_block;
+  const RainGaugePoints* rain_gauge = nullptr;
 };
 
 }  // namespace stormmesh

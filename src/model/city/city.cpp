@@ -238,35 +238,26 @@ void resolve_actuators(City& city) {
   }
 }
 
-// Any fraction above 0 selects at least one site.
-std::vector<uint16_t> draw_sites(size_t site_count, double fraction, Random random) {
-  const size_t drawn_count = std::max<size_t>(1, std::lround(fraction * site_count));
-  std::vector<uint16_t> sites(site_count);
-  std::iota(sites.begin(), sites.end(), 0);
+// Any fraction above 0 selects at least one of `sites`, unless it is empty.
+std::vector<uint16_t> draw_sites(std::vector<uint16_t> sites, double fraction, Random random) {
+  const size_t drawn_count =
+      std::min(sites.size(), std::max<size_t>(1, std::lround(fraction * sites.size())));
   for (size_t index = 0; index < drawn_count; ++index) {
-    std::swap(sites[index], sites[index + random.draw_index(site_count - index)]);
+    std::swap(sites[index], sites[index + random.draw_index(sites.size() - index)]);
   }
-  return {sites.begin(), sites.begin() + drawn_count};
+  sites.resize(drawn_count);
+  return sites;
 }
 
-void resolve_fault_sites(City& city) {
-  Scenario& scenario = city.scenario;
-  const NameIndex site_names = scenario.faults.empty() ? NameIndex() : NameIndex(city.sites);
-  for (size_t index = 0; index < scenario.faults.size(); ++index) {
-    Fault& fault = scenario.faults[index];
-    if (fault.fraction > 0) {
-      fault.sites = draw_sites(city.sites.size(), fault.fraction,
-                               Random(derive_seed(derive_seed(scenario.seed, kFaultSiteStream), index)));
-    }
-    for (const NameReference& reference : fault.site_names) {
-      const std::optional<uint32_t> site = site_names.find_index(reference.name);
-      if (!site) {
-        throw_reference_error(scenario, reference, "fault site", "is not a site");
-      }
-      fault.sites.push_back(*site);
-    }
-    sort_unique(fault.sites);
-  }
+bool can_have_fault(const Site& site, FaultKind kind) {
+  return !is_rain_gauge_fault(kind) || site.rain_gauge != kNoIndex;
+}
+
+std::vector<uint16_t> list_fault_candidates(const City& city, FaultKind kind) {
+  std::vector<uint16_t> sites(city.sites.size());
+  std::iota(sites.begin(), sites.end(), 0);
+  std::erase_if(sites, [&](uint16_t site) { return !can_have_fault(city.sites[site], kind); });
+  return sites;
 }
 
 // Reads a model, with a gate on each conduit that `sites_csv` lists as an actuator.
@@ -364,6 +355,9 @@ City load_city(const std::filesystem::path& path, const CityOverrides& overrides
   const auto load_model = [&](const std::filesystem::path& model_path) {
     Scenario variant = scenario;
     variant.model_path = model_path;
+    if (model_path != scenario.model_path) {
+      variant.faults.clear();  // Its rain gauges may stand elsewhere, and commissioning reads no fault.
+    }
     return build_city(std::move(variant), overrides, read_text_file(model_path, kMaxDataFileBytes),
                       overrides.sites_csv ? overrides.sites_csv : read_optional(scenario.sites_path),
                       read_optional(scenario.rain_path), read_optional(scenario.node_limits_path));
@@ -389,6 +383,28 @@ City parse_city(const CityTexts& texts, const CityOverrides& overrides) {
   };
   return build_city(std::move(scenario), overrides, texts.model_inp, get_optional(texts.sites_csv),
                     get_optional(texts.rain_csv), get_optional(texts.node_limits_csv));
+}
+
+void resolve_fault_sites(City& city) {
+  Scenario& scenario = city.scenario;
+  const NameIndex site_names = scenario.faults.empty() ? NameIndex() : NameIndex(city.sites);
+  for (size_t index = 0; index < scenario.faults.size(); ++index) {
+    Fault& fault = scenario.faults[index];
+    fault.sites.clear();
+    if (fault.fraction > 0) {
+      fault.sites = draw_sites(list_fault_candidates(city, fault.kind), fault.fraction,
+                               Random(derive_seed(derive_seed(scenario.seed, kFaultSiteStream), index)));
+    }
+    for (const NameReference& reference : fault.site_names) {
+      const std::optional<uint32_t> site = site_names.find_index(reference.name);
+      if (!site || !can_have_fault(city.sites[*site], fault.kind)) {
+        throw_reference_error(scenario, reference, "fault site",
+                              site ? "has no rain gauge" : "is not a site");
+      }
+      fault.sites.push_back(*site);
+    }
+    sort_unique(fault.sites);
+  }
 }
 
 void require_treatment(const City& city) {

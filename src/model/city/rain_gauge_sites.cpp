@@ -50,6 +50,36 @@ std::vector<std::map<uint16_t, double>> sum_catchment_areas_m2(const City& city)
   return areas_m2;
 }
 
+// By site; see move_rain_gauges.
+std::vector<uint32_t> find_local_gauges(const City& city) {
+  std::vector<uint32_t> gauges(city.sites.size(), kNoIndex);
+  std::vector<double> max_areas_m2(city.sites.size(), -1);
+  for (uint32_t gauge = 0; const std::map<uint16_t, double>& areas_m2 : sum_catchment_areas_m2(city)) {
+    for (const auto& [site, area_m2] : areas_m2) {
+      if (area_m2 > max_areas_m2[site]) {
+        max_areas_m2[site] = area_m2;
+        gauges[site] = gauge;
+      }
+    }
+    ++gauge;
+  }
+  std::vector<uint16_t> queue;
+  for (size_t site = 0; site < gauges.size(); ++site) {
+    if (gauges[site] != kNoIndex) {
+      queue.push_back(site);
+    }
+  }
+  for (size_t index = 0; index < queue.size(); ++index) {
+    for (const uint16_t neighbour : city.sites[queue[index]].neighbours) {
+      if (gauges[neighbour] == kNoIndex) {
+        gauges[neighbour] = gauges[queue[index]];
+        queue.push_back(neighbour);
+      }
+    }
+  }
+  return gauges;
+}
+
 }  // namespace
 
 void place_rain_gauges(City& city) {
@@ -66,6 +96,21 @@ void place_rain_gauges(City& city) {
     if (best != areas_m2[gauge].end() && city.sites[best->first].rain_gauge == kNoIndex) {
       city.sites[best->first].rain_gauge = gauge;
     }
+  }
+}
+
+void move_rain_gauges(const std::vector<bool>& has_gauge, City& city) {
+  const std::vector<uint32_t> local_gauges = find_local_gauges(city);
+  for (size_t site = 0; site < city.sites.size(); ++site) {
+    uint32_t& gauge = city.sites[site].rain_gauge;
+    if (has_gauge[site] != (gauge != kNoIndex)) {
+      gauge = has_gauge[site] ? local_gauges[site] : kNoIndex;
+    }
+  }
+  if (city.commissioning_city) {
+    City commissioning_city = *city.commissioning_city;
+    copy_rain_gauges(city, commissioning_city);
+    city.commissioning_city = std::make_shared<City>(std::move(commissioning_city));
   }
 }
 

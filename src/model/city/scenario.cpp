@@ -67,6 +67,9 @@ constexpr std::array<FaultSyntax, kFaultKindCount> kFaultSyntaxes = {{
     {"meter_zero", FaultTarget::kSites, true},
     {"meter_reset", FaultTarget::kSites, false},
     {"meter_jump", FaultTarget::kSites, false, NumberRange{-kMaxMeterM3, kMaxMeterM3}},
+    {"rain_gauge_dead", FaultTarget::kSites, true},
+    {"rain_gauge_blocked", FaultTarget::kSites, true},
+    {"rain_gauge_miscount", FaultTarget::kSites, true, NumberRange{0, 10}},
 }};
 
 void read_seed(TomlTableReader& table, uint64_t& seed) {

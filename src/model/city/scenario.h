@@ -117,7 +117,7 @@ enum class FaultKind : uint8_t {
   kHistorianClockJump,   // value: s
   kHistorianClockDrift,  // value: parts per million
   kCrashAtStep,          // value: 0 before the write, 1 before the sync, 2 before sending, 3 after sending
-  kPlcOutage,            // This kind and all later ones are those of a site's PLC and meters.
+  kPlcOutage,            // The kinds from here to kMeterJump are those of a site's PLC and meters.
   kPlcBadResponse,       // value: probability for each response
   kPlcInvalidLevel,      // value: the samples from one invalid level to the next
   kPlcLostCommands,
@@ -126,11 +126,21 @@ enum class FaultKind : uint8_t {
   kMeterZero,
   kMeterReset,
   kMeterJump,  // value: m3, added to the count for good
+  kRainGaugeDead,
+  kRainGaugeBlocked,
+  kRainGaugeMiscount,  // value: the factor on the tips
 };
-inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kMeterJump) + 1;
+inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kRainGaugeMiscount) + 1;
 
-constexpr bool is_field_device_fault(FaultKind kind) { return kind >= FaultKind::kPlcOutage; }
-constexpr bool is_meter_fault(FaultKind kind) { return kind >= FaultKind::kMeterBlip; }
+constexpr bool is_field_device_fault(FaultKind kind) {
+  return kind >= FaultKind::kPlcOutage && kind <= FaultKind::kMeterJump;
+}
+constexpr bool is_meter_fault(FaultKind kind) {
+  return kind >= FaultKind::kMeterBlip && kind <= FaultKind::kMeterJump;
+}
+constexpr bool is_rain_gauge_fault(FaultKind kind) {
+  return kind >= FaultKind::kRainGaugeDead && kind <= FaultKind::kRainGaugeMiscount;
+}
 
 // The name in scenario files, such as "power_loss".
 std::string_view get_fault_kind_name(FaultKind kind);
@@ -144,7 +154,7 @@ struct Fault {
   double duration_s = 0;
   double value = 0;
   std::vector<NameReference> site_names;
-  double fraction = 0;          // Of all sites, drawn from the seed; an alternative to site_names.
+  double fraction = 0;          // Of the sites that can have it, drawn from the seed; or else site_names.
   std::vector<uint16_t> sites;  // Resolved, ascending.
 };
 

@@ -99,6 +99,21 @@ Lines describe_storm(const City& city) {
                       city.scenario.faults.size(), city.scenario.operator_events.size())};
 }
 
+std::string describe_rain_gauges(const City& city) {
+  std::vector<std::string> users = list_gauge_users(city.model);
+  size_t site_count = 0;
+  for (const Site& site : city.sites) {
+    if (site.rain_gauge != kNoIndex) {
+      users[site.rain_gauge].clear();
+      ++site_count;
+    }
+  }
+  return fmt::format(
+      "rain gauges: at {} sites; {} that the model uses stand at none. A deployment has only those that "
+      "field.toml maps",
+      site_count, std::ranges::count_if(users, [](const std::string& user) { return !user.empty(); }));
+}
+
 Lines describe_sites(const City& city) {
   size_t actuator_count = 0;
   size_t max_neighbour_count = 0;
@@ -113,7 +128,8 @@ Lines describe_sites(const City& city) {
           fmt::format("modes: {} mesh, {} local, {} shadow", count_mode(SiteMode::kMesh),
                       count_mode(SiteMode::kLocal), count_mode(SiteMode::kShadow)),
           fmt::format("max_depth_m: {} to {}", lowest->max_depth_m, highest->max_depth_m),
-          fmt::format("radio: at most {} neighbours at a site", max_neighbour_count)};
+          fmt::format("radio: at most {} neighbours at a site", max_neighbour_count),
+          describe_rain_gauges(city)};
 }
 
 std::string format_section(std::string_view heading, const Lines& lines) {

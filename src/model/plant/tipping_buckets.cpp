@@ -4,12 +4,16 @@
 #include <cmath>
 
 #include "platform/support/random.h"
+#include "platform/support/sort_unique.h"
 
 namespace stormmesh {
 namespace {
 
 constexpr uint64_t kInitialFillStream = 0x6275636B6574;  // "bucket"
 constexpr double kUmPerMm = 1000;
+
+int64_t get_start_ms(const Fault& fault) { return std::llround(1000 * fault.start_s); }
+int64_t get_end_ms(const Fault& fault) { return std::llround(1000 * (fault.start_s + fault.duration_s)); }
 
 // By gauge: whether RainGauge::intensities is the rain that falls there in the run.
 std::vector<bool> find_readable_gauges(const Model& model) {
@@ -42,9 +46,39 @@ TippingBuckets::TippingBuckets(const City& city, const SiteOrder& order)
     if (const uint32_t gauge = city.sites[site].rain_gauge; gauge != kNoIndex && is_readable[gauge]) {
       Random random(derive_seed(derive_seed(city.scenario.seed, kInitialFillStream), site));
       bucket_by_position_[order.get_position(site)] = buckets_.size();
-      buckets_.push_back({gauge, random.draw_unit() * static_cast<double>(tip_um_) / kUmPerMm});
+      const double initial_fill_mm = random.draw_unit() * static_cast<double>(tip_um_) / kUmPerMm;
+      buckets_.push_back({gauge, list_fault_spans(city.scenario, site, curves_[gauge], initial_fill_mm)});
     }
   }
+}
+
+std::vector<TippingBuckets::FaultSpan> TippingBuckets::list_fault_spans(const Scenario& scenario,
+                                                                        SiteIndex site,
+                                                                        const RainCurve& curve,
+                                                                        double initial_fill_mm) {
+  std::vector<const Fault*> faults;
+  std::vector<int64_t> changes_ms;
+  for (const Fault& fault : scenario.faults) {
+    if (is_rain_gauge_fault(fault.kind) && std::ranges::binary_search(fault.sites, site)) {
+      faults.push_back(&fault);
+      changes_ms.insert(changes_ms.end(), {get_start_ms(fault), get_end_ms(fault)});
+    }
+  }
+  sort_unique(changes_ms);
+  std::vector<FaultSpan> spans{{.offset_mm = initial_fill_mm}};
+  for (const int64_t time_ms : changes_ms) {
+    FaultSpan span{.start_ms = time_ms};
+    for (const Fault* fault : faults) {
+      if (get_start_ms(*fault) <= time_ms && time_ms < get_end_ms(*fault)) {
+        span.factor *= fault->kind == FaultKind::kRainGaugeMiscount ? fault->value : 0;
+        span.is_dead |= fault->kind == FaultKind::kRainGaugeDead;
+      }
+    }
+    span.offset_mm =
+        spans.back().offset_mm + (spans.back().factor - span.factor) * curve.compute_depth_mm(time_ms);
+    spans.push_back(span);
+  }
+  return spans;
 }
 
 double TippingBuckets::RainCurve::compute_depth_mm(int64_t time_ms) const {
@@ -55,8 +89,9 @@ double TippingBuckets::RainCurve::compute_depth_mm(int64_t time_ms) const {
 }
 
 int64_t TippingBuckets::read_bucket_um(const Bucket& bucket, int64_t time_ms) const {
-  const double depth_mm = bucket.initial_fill_mm + curves_[bucket.gauge].compute_depth_mm(time_ms);
-  return static_cast<int64_t>(depth_mm * kUmPerMm) / tip_um_ * tip_um_;
+  const FaultSpan& span = std::ranges::upper_bound(bucket.spans, time_ms, {}, &FaultSpan::start_ms)[-1];
+  const double depth_mm = span.offset_mm + span.factor * curves_[bucket.gauge].compute_depth_mm(time_ms);
+  return span.is_dead ? kNoRainReading : static_cast<int64_t>(depth_mm * kUmPerMm) / tip_um_ * tip_um_;
 }
 
 }  // namespace stormmesh

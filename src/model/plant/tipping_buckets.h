@@ -1,5 +1,5 @@
-// The rain gauges at the sites. A reading is a pure function of the seed and of the rain up to its time, so a
-// checkpoint holds nothing of them.
+// The rain gauges at the sites. A reading is a pure function of the seed, the faults and the rain up to its
+// time, so a checkpoint holds nothing of them.
 #pragma once
 
 #include <cstdint>
@@ -31,11 +31,21 @@ class TippingBuckets {
     double compute_depth_mm(int64_t time_ms) const;
   };
 
-  struct Bucket {
-    uint32_t gauge;
-    double initial_fill_mm;
+  // The time from one change of a bucket's faults to the next.
+  struct FaultSpan {
+    int64_t start_ms = 0;
+    double factor = 1;  // The bucket collects `offset_mm` plus this many times the true cumulative rain.
+    double offset_mm = 0;
+    bool is_dead = false;
   };
 
+  struct Bucket {
+    uint32_t gauge;
+    std::vector<FaultSpan> spans;  // The first starts at 0.
+  };
+
+  static std::vector<FaultSpan> list_fault_spans(const Scenario& scenario, SiteIndex site,
+                                                 const RainCurve& curve, double initial_fill_mm);
   int64_t read_bucket_um(const Bucket& bucket, int64_t time_ms) const;
 
   int64_t tip_um_;

@@ -3,6 +3,7 @@
 #include "model/plant/warnings.h"
 #include "operations/deployment/control_changes.h"
 #include "operations/deployment/deployment_editor.h"
+#include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/network_file.h"
 #include "operations/deployment/operations.h"
 #include "operations/deployment/planner.h"
@@ -38,7 +39,8 @@ class ScenarioChange {
       check_offline_catalogue();
     }
     const bool has_changes = show_changes();
-    print_warnings(describe_control_changes(city_, installed_, targets_));
+    options_.report_progress(describe_mapped_rain_gauges(city_, settings_));
+    print_warnings(describe_control_changes(keep_mapped_rain_gauges(city_, settings_), installed_, targets_));
     if (apply_.is_dry_run) {
       return {};
     }
@@ -79,8 +81,8 @@ class ScenarioChange {
     }
     ++record_.version;
     record_.set_scenario(city_);
-    targets_ =
-        plan_sites(city_, settings_, editor_.deployment.get_field_settings_path(), installed_, record_);
+    targets_ = plan_sites(keep_mapped_rain_gauges(city_, settings_), settings_,
+                          editor_.deployment.get_field_settings_path(), installed_, record_);
     installed_.resize(targets_.size(), {.state = ServiceState::kRetired});
     for (ControllerConfig& target : targets_) {
       ControllerConfig& installed = installed_[target.site.site];

@@ -17,6 +17,8 @@ constexpr uint8_t kMaxUnit = 247;
 constexpr uint16_t kMaxRequestGapMs = 1000;
 constexpr uint16_t kMinRefreshS = kSamplePeriod.count() / 1000;
 constexpr uint16_t kMaxRefreshS = 900;
+constexpr double kMinTipMm = 0.001;
+constexpr double kMaxTipMm = 1;
 constexpr double kMinRollover = 100;
 constexpr double kMaxOffsetM3 = 1e9;
 
@@ -34,6 +36,9 @@ std::vector<std::pair<std::string, RegisterPoint>> list_points(const PlcSettings
   }
   for (const auto& [name, point] : settings.totalisers) {
     add_point("totalisers." + name, point);
+  }
+  if (settings.rain_gauge) {
+    add_point("rain_gauge.counter", settings.rain_gauge->counter);
   }
   return points;
 }
@@ -71,7 +76,8 @@ RegisterMap PlcSettings::make_map(std::span<const std::string> actuator_names,
                                   std::span<const std::string> totaliser_names) const {
   RegisterMap map{.order = {word_order, byte_order.value_or(Endianness::kHighFirst)},
                   .level = level.value_or(RegisterPoint{}),
-                  .control_block = control_block};
+                  .control_block = control_block,
+                  .rain_gauge = rain_gauge};
   for (const std::string& name : actuator_names) {
     map.actuators.push_back(actuators.at(name));
   }
@@ -114,6 +120,18 @@ std::string find_config_error(const RegisterPoint& point) {
     return fmt::format("rollover is {}; expected {} or more", rollover, kMinRollover);
   }
   return point.scale == 0 ? "scale is 0" : "";
+}
+
+std::string find_config_error(const RainGaugePoints& gauge) {
+  if (gauge.counter.bit || is_bit_table(gauge.counter.table)) {
+    return "counter is a single bit; expected a register in which the PLC counts the tips";
+  }
+  if (gauge.counter.scale < 0 || gauge.counter.offset) {
+    return "counter has an offset or a negative scale; only the steps of a rising count are rain";
+  }
+  return gauge.tip_mm >= kMinTipMm && gauge.tip_mm <= kMaxTipMm
+             ? ""
+             : fmt::format("tip_mm is {}; expected {} to {}", gauge.tip_mm, kMinTipMm, kMaxTipMm);
 }
 
 std::string find_config_error(const SerialLine& line) {

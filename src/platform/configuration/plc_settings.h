@@ -23,6 +23,7 @@ struct PlcSettings {
   std::optional<RegisterPoint> level;
   std::map<std::string, ActuatorPoints> actuators;  // By link.
   std::map<std::string, RegisterPoint> totalisers;  // By node.
+  std::optional<RainGaugePoints> rain_gauge;
 
   ModbusConnection get_connection() const {
     return {tcp, serial, unit, timeout_ms, request_gap_ms.value_or(0)};
@@ -38,6 +39,7 @@ std::optional<size_t> find_totaliser_index(std::span<const std::string> totalise
 
 // Each returns an empty string, or a message that starts with the offending key.
 std::string find_config_error(const RegisterPoint& point);
+std::string find_config_error(const RainGaugePoints& gauge);
 std::string find_config_error(const SerialLine& line);
 std::string find_config_error(const PlcSettings& settings);
 // Whether `settings` serve a site with these assets. `is_commanding` is false in shadow mode.

@@ -13,9 +13,10 @@ STORMMESH_NAMES(Parity, "even", "odd", "none")
 STORMMESH_FIELDS(RegisterPoint, address, table, type, word_order, byte_order, bit, scale, offset,
                  max_flow_m3s, refresh_s, rollover, starts_at_first_reading)
 STORMMESH_FIELDS(ActuatorPoints, position, downstream_level)
+STORMMESH_FIELDS(RainGaugePoints, counter, tip_mm)
 STORMMESH_FIELDS(SerialLine, device, baud, parity, stop_bits)
 STORMMESH_FIELDS(PlcSettings, tcp, serial, unit, timeout_ms, request_gap_ms, word_order, byte_order,
-                 control_block, level, actuators, totalisers)
+                 control_block, level, actuators, totalisers, rain_gauge)
 
 template <>
 inline constexpr bool kHasDefaults<PlcSettings> = true;

@@ -128,6 +128,11 @@ std::string check_site(const std::filesystem::path& config_path) {
                     : fmt::format("{}: total {:.3f} m3\n", name, static_cast<double>(total_ml) / 1e6);
       }
     }
+    if (config.modbus.rain_gauge) {
+      text += sample.rain_um == kNoRainReading
+                  ? "rain gauge: no reading; the counter is negative, not a number or all ones\n"
+                  : fmt::format("rain gauge: total {:.3f} mm\n", static_cast<double>(sample.rain_um) / 1000);
+    }
     return text;
   } catch (const ModbusError& error) {
     throw std::runtime_error(

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "model/commissioning/commissioning.h"
+#include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/planner.h"
 #include "platform/support/input_error.h"
 #include "platform/support/progress_bar.h"
@@ -28,11 +29,11 @@ constexpr int64_t kPlantLeadMs = 1500;
 constexpr int64_t kEpilogueMs = 600'000;
 constexpr std::chrono::milliseconds kPollPeriod{10};
 
-std::vector<ModelledPlc> describe_plcs(Deployment& deployment, const City& city) {
+std::vector<ModelledPlc> describe_plcs(Deployment& deployment, const City& city,
+                                       const FieldSettings& settings) {
   const std::filesystem::path settings_path = deployment.get_field_settings_path();
   const std::vector<ControllerConfig> configs =
-      plan_sites(city, load_config<FieldSettings>(settings_path), settings_path, deployment.load_sites(),
-                 deployment.get_record());
+      plan_sites(city, settings, settings_path, deployment.load_sites(), deployment.get_record());
   std::map<std::string, TotaliserSource> sources;
   for (SiteIndex site = 0; const Site& city_site : city.sites) {
     for (uint16_t index = 0; const uint32_t node : city_site.totaliser_nodes) {
@@ -72,11 +73,14 @@ int64_t start_clock(ClockPage& page, const Calendar& calendar) {
 
 }  // namespace
 
-RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, const City& city,
+RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, const City& scenario_city,
                           const RunOptions& options) {
   Deployment deployment(deployment_directory);
   const Calendar calendar = deployment.get_record().calendar;
-  const std::vector<ModelledPlc> plcs = describe_plcs(deployment, city);
+  const auto settings = load_config<FieldSettings>(deployment.get_field_settings_path());
+  City city = keep_mapped_rain_gauges(scenario_city, settings);
+  resolve_fault_sites(city);
+  const std::vector<ModelledPlc> plcs = describe_plcs(deployment, city, settings);
   const StatePaths paths(options.output_directory);
   const RunDirectory directory(options.output_directory, describe_run("rehearse", city, options),
                                options.replaces_output);

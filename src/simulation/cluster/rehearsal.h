@@ -12,7 +12,7 @@ namespace stormmesh::cluster {
 // Serves the register map of each site of `city` on the TCP port that the deployment's settings give its PLC.
 // Returns the plant's part of a summary. Throws InputError for a site on a serial line, or two on one port
 // and unit.
-RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, const City& city,
+RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, const City& scenario_city,
                           const RunOptions& options);
 
 }  // namespace stormmesh::cluster

@@ -46,7 +46,7 @@ SimulatedPlc::SimulatedPlc(SimulatedPlant& plant, const SiteConfig& config, uint
 
 // The totalisers that the controller checks get a modelled meter, and the others stay ideal.
 RegisterMap SimulatedPlc::install_meters(const SiteConfig& config) {
-  RegisterMap map = make_standard_map(config.actuators.size(), config.totaliser_count);
+  RegisterMap map = make_standard_map(config.actuators.size(), config.totaliser_count, config.has_rain_gauge);
   if (config.mode == SiteMode::kShadow) {
     map.control_block.reset();  // As in a deployment.
   }

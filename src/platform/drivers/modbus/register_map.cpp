@@ -44,7 +44,7 @@ float RegisterMap::compute_meter_fingerprint(std::string_view plc_name) const {
   return static_cast<float>(1 + checksum % kMaxExactInteger);
 }
 
-RegisterMap make_standard_map(size_t actuator_count, size_t totaliser_count) {
+RegisterMap make_standard_map(size_t actuator_count, size_t totaliser_count, bool has_rain_gauge) {
   constexpr size_t kFirstTotaliserAddress = 100;
   constexpr uint16_t kControlBlockAddress = 5000;  // Above the last of 1,024 totalisers.
   const auto make_float = [](size_t address) {
@@ -60,6 +60,9 @@ RegisterMap make_standard_map(size_t actuator_count, size_t totaliser_count) {
                       .type = RegisterType::kUint64,
                       .scale = 1e-6,
                       .offset = 0});
+  }
+  if (has_rain_gauge) {
+    map.rain_gauge = kStandardRainGauge;
   }
   return map;
 }

@@ -20,8 +20,11 @@ struct RegisterMap {
   std::vector<ActuatorPoints> actuators;
   std::vector<std::optional<RegisterPoint>> totalisers;
   std::optional<uint16_t> control_block;
+  std::optional<RainGaugePoints> rain_gauge;
 
-  RegisterLayout get_layout() const { return {order, level, actuators, totalisers, control_block}; }
+  RegisterLayout get_layout() const {
+    return {order, level, actuators, totalisers, control_block, rain_gauge ? &*rain_gauge : nullptr};
+  }
   // For SiteConfig::meters: the first `max_count` totalisers that have a point, those at rivers first.
   std::vector<MeterConfig> list_meters(const std::bitset<kMaxTotalisers>& is_river,
                                        size_t max_count = kMaxMeters) const;
@@ -30,7 +33,10 @@ struct RegisterMap {
   float compute_meter_fingerprint(std::string_view plc_name) const;
 };
 
+// Micrometres, so that it suits any bucket. It follows the last of kMaxActuators in the standard map.
+inline constexpr RainGaugePoints kStandardRainGauge{{.address = 40, .type = RegisterType::kUint32}, 0.001};
+
 // The map of a site whose settings give none.
-RegisterMap make_standard_map(size_t actuator_count, size_t totaliser_count);
+RegisterMap make_standard_map(size_t actuator_count, size_t totaliser_count, bool has_rain_gauge = false);
 
 }  // namespace stormmesh

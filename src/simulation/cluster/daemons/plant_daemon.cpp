@@ -114,8 +114,9 @@ std::vector<ModelledPlc> make_standard_plcs(const City& city, const SocketAddres
   std::vector<ModelledPlc> plcs;
   for (const Site& site : city.sites) {
     const auto index = static_cast<SiteIndex>(plcs.size());
-    plcs.push_back({index, get_plc_address(first_address, index), get_plc_unit(index),
-                    make_standard_map(site.actuators.size(), site.totaliser_nodes.size())});
+    plcs.push_back(
+        {index, get_plc_address(first_address, index), get_plc_unit(index),
+         make_standard_map(site.actuators.size(), site.totaliser_nodes.size(), site.rain_gauge != kNoIndex)});
     for (size_t totaliser = 0; totaliser < site.totaliser_nodes.size(); ++totaliser) {
       plcs.back().totalisers.push_back({index, static_cast<uint16_t>(totaliser)});
     }

@@ -15,9 +15,11 @@ constexpr int64_t kMaxBootRetryUs = 500'000;
 PlantIo::PlantIo(const ControllerConfig& config, bool uses_modbus, LinkPort& port, const RunClock& clock)
     : site_(config.site.site), port_(port), clock_(clock), boot_nonce_(draw_nonce()) {
   if (uses_modbus) {
-    modbus_io_.emplace(ModbusConnection{.tcp = config.modbus.tcp, .unit = config.modbus.unit},
-                       make_standard_map(config.actuators.size(), config.site.totaliser_count), clock_,
-                       /*logs_faults=*/false);
+    modbus_io_.emplace(
+        ModbusConnection{.tcp = config.modbus.tcp, .unit = config.modbus.unit},
+        make_standard_map(config.actuators.size(), config.site.totaliser_count, config.site.has_rain_gauge),
+        clock_,
+        /*logs_faults=*/false);
   }
 }
 

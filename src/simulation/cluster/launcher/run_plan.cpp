@@ -90,8 +90,11 @@ void write_program_configs(const RunPlan& plan, uint64_t run_id, std::span<const
     for (const SiteIndex site : group.sites) {
       shard_addresses[site] = layout.get_shard_address(group.shard_index);
       settings.sites[plan.city.sites[site].name] = {
-          layout.get_io_address(site),
-          PlcSettings{.tcp = get_plc_address(layout.get_shard_address(0), site), .unit = get_plc_unit(site)}};
+          layout.get_io_address(site), PlcSettings{.tcp = get_plc_address(layout.get_shard_address(0), site),
+                                                   .unit = get_plc_unit(site),
+                                                   .rain_gauge = plan.commissioning.sites[site].has_rain_gauge
+                                                                     ? std::optional(kStandardRainGauge)
+                                                                     : std::nullopt}};
     }
   }
   DeploymentRecord record{.deployment_id = static_cast<uint32_t>(run_id)};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/plc/control_block.h"
+#include "core/plc/rain_counter.h"
 
 namespace stormmesh {
 namespace {
@@ -44,6 +45,9 @@ void PlcRegisters::encode_readings(const Sample& sample) {
     encode_point(map_.totalisers[index], static_cast<double>(sample.totalisers_ml[index]) / 1e6);
   }
   encode_point(map_.level, sample.depth_m);
+  if (const std::optional<RainGaugePoints>& gauge = map_.rain_gauge) {
+    encode_rain_um(*gauge, sample.rain_um, map_.order, image_.find_registers(gauge->counter));
+  }
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     encode_point(map_.actuators[index].position, sample.actuators[index].position);
     encode_point(map_.actuators[index].downstream_level, sample.actuators[index].downstream_depth_m);
