@@ -1,6 +1,12 @@
 JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
-CTEST = scripts/run_tests.sh --parallel $(JOBS) --test-dir
+CONFIGURE_FAST = $(CONFIGURE) -DSTORMMESH_FAST_COMPILE=ON
+# Reports the errors of all files.
+BUILD = ninja -j $(JOBS) -k 0 -C
+# CTEST_FLAGS selects tests, as in `make test CTEST_FLAGS='-L audit'`.
+CTEST = scripts/run_tests.sh --parallel $(JOBS) $(CTEST_FLAGS) --test-dir
+# Without these, CMAKE_CXX_COMPILER_LAUNCHER=ccache would skip the files that use a precompiled header.
+export CCACHE_SLOPPINESS ?= pch_defines,time_macros
 SWMM_PREFIX = $(CURDIR)/build-swmm
 STORMMESH_SWMM_LIBRARY ?= $(firstword $(wildcard $(SWMM_PREFIX)/lib/python3*/site-packages/swmm/toolkit/libswmm5.so))
 ifneq ($(STORMMESH_SWMM_LIBRARY),)
@@ -9,7 +15,7 @@ endif
 GECKODRIVER_PREFIX = $(CURDIR)/build-geckodriver
 export STORMMESH_GECKODRIVER ?= $(wildcard $(GECKODRIVER_PREFIX)/bin/geckodriver)
 
-.PHONY: packages programs build demo package test build-tests check-tools lint sanitize fuzz firmware bench swmm geckodriver clean
+.PHONY: packages programs build demo package test test-packages build-tests check-tools lint sanitize planted-bugs spec fuzz firmware bench swmm geckodriver clean
 
 packages:
 	scripts/install_packages.sh scripts/packages.txt
@@ -17,8 +23,8 @@ packages:
 # The compiler optimises the simulator from a profile of one storm on a small generated city.
 # Status 1 is the audit's verdict, which is for the tests to check; the profile is complete either way.
 build/profile.stamp: $(shell find src cmake CMakeLists.txt -type f) | packages
-	$(CONFIGURE) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=generate
-	cmake --build build --parallel $(JOBS) --target stormmesh
+	$(CONFIGURE_FAST) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=generate
+	$(BUILD) build stormmesh
 	rm -rf build/training
 	find build -name '*.gcda' -delete
 	build/bin/stormmesh generate --sites 400 --seed 1 --out build/training/city
@@ -26,12 +32,12 @@ build/profile.stamp: $(shell find src cmake CMakeLists.txt -type f) | packages
 	touch $@
 
 programs: build/profile.stamp
-	$(CONFIGURE) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=use
-	cmake --build build --parallel $(JOBS) --target stormmesh
+	$(CONFIGURE_FAST) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=use
+	$(BUILD) build stormmesh
 
 # The programs and the Python module.
 build: programs
-	cmake --build build --parallel $(JOBS)
+	$(BUILD) build
 
 demo: programs
 	build/bin/stormmesh run examples/lindmere/cells.toml --out out/demo --force
@@ -41,10 +47,12 @@ package: build
 	printf '%s\n' dpkg-dev file | scripts/install_packages.sh -
 	cpack --config build/CPackConfig.cmake -B dist
 
-build-tests: build/profile.stamp
+test-packages:
 	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt
-	$(CONFIGURE) -B build -DSTORMMESH_TESTS=ON -DSTORMMESH_PROFILE=use
-	cmake --build build --parallel $(JOBS)
+
+build-tests: build/profile.stamp test-packages
+	$(CONFIGURE_FAST) -B build -DSTORMMESH_TESTS=ON -DSTORMMESH_PROFILE=use
+	$(BUILD) build
 
 test: build-tests
 	$(CTEST) build
@@ -52,21 +60,30 @@ test: build-tests
 check-tools:
 	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt scripts/check_packages.txt
 
+# With LINT_BASE=COMMIT, clang-tidy checks only the files that differ from COMMIT.
 lint: check-tools
 	$(CONFIGURE) -B build-lint
-	scripts/lint.sh
+	scripts/lint.sh $(JOBS) $(LINT_BASE)
 
-# The tests under ASan and UBSan. This build also holds the planted bugs and the tests that catch them.
-sanitize: check-tools
-	$(CONFIGURE) -B build-sanitize -DSTORMMESH_SANITIZE=ON -DSTORMMESH_PLANTED_BUGS=ON \
-	  -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O2 -g1"
-	cmake --build build-sanitize --parallel $(JOBS)
+# The tests under ASan and UBSan.
+sanitize: test-packages
+	$(CONFIGURE_FAST) -B build-sanitize -DSTORMMESH_SANITIZE=ON -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O2 -g1"
+	nice -n 5 $(BUILD) build-sanitize
 	$(CTEST) build-sanitize
+
+# Each planted bug must make a checker fail.
+planted-bugs: test-packages
+	$(CONFIGURE_FAST) -B build-planted -DSTORMMESH_PLANTED_BUGS=ON -DCMAKE_CXX_FLAGS_RELEASE=-O2
+	$(BUILD) build-planted fault_search analysis_test
+	$(CTEST) build-planted --label-regex '^planted_bugs$$'
+
+spec: test-packages
+	$(MAKE) -C spec check
 
 fuzz: check-tools
 	$(CONFIGURE) -B build-fuzz -DSTORMMESH_SANITIZE=ON -DSTORMMESH_FUZZ=ON -DCMAKE_CXX_COMPILER=clang++-16 \
 	  -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -g1 -fsanitize=fuzzer-no-link"
-	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
+	$(BUILD) build-fuzz fuzzers
 	$(CTEST) build-fuzz --label-regex '^fuzz$$'
 
 firmware: check-tools
@@ -86,4 +103,4 @@ geckodriver:
 	micromamba create --quiet --yes --prefix $(GECKODRIVER_PREFIX) --channel conda-forge geckodriver
 
 clean:
-	rm -rf build build-lint build-sanitize build-fuzz build-firmware
+	rm -rf build build-lint build-sanitize build-planted build-fuzz build-firmware build-ci

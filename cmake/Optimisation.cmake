@@ -20,15 +20,17 @@ function(optimise_from_profile layer)
   set_property(SOURCE ${sources} TARGET_DIRECTORY stormmesh_${layer} APPEND PROPERTY COMPILE_OPTIONS ${options})
 endfunction()
 
-# Shortens `make build`; journal/build-time.md has the gains. The other builds compile each file by itself, as
-# clang-tidy needs, and so they find a missing #include.
+# The Makefile turns this on; journal/build-time.md and journal/ci-time.md have the gains. It is off by default
+# because clang-tidy must compile each file by itself, which also finds a missing #include.
+option(STORMMESH_FAST_COMPILE "Precompile headers, and optimise less where no inner loop runs" OFF)
+set(precompiled_headers <algorithm> <array> <chrono> <cmath> <filesystem> <functional> <map> <memory> <numeric>
+    <optional> <ranges> <set> <span> <string> <thread> <unordered_map> <variant> <vector> <fmt/format.h>)
+
 function(reduce_compile_time)
-  if(NOT STORMMESH_PROFILE)
+  if(NOT STORMMESH_FAST_COMPILE)
     return()
   endif()
-  target_precompile_headers(stormmesh_support PRIVATE <algorithm> <array> <chrono> <cmath> <filesystem>
-                            <functional> <map> <memory> <numeric> <optional> <ranges> <set> <span> <string>
-                            <thread> <unordered_map> <variant> <vector> <fmt/format.h>)
+  target_precompile_headers(stormmesh_support PRIVATE ${precompiled_headers})
   # No inner loop runs in these.
   set(setup_layers configuration controller_service deployment order_client)
   set(analysis_layers page dashboard harm comparison report export)
@@ -45,4 +47,21 @@ function(reduce_compile_time)
   endforeach()
   # Each command would compile CLI11 again.
   set_target_properties(stormmesh PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+endfunction()
+
+# `target` is a GoogleTest program. The first call adds the program whose precompiled header they all share.
+function(reduce_test_compile_time target)
+  if(NOT STORMMESH_FAST_COMPILE)
+    return()
+  endif()
+  if(NOT TARGET test_headers)
+    file(CONFIGURE OUTPUT test_headers.cpp CONTENT "")
+    add_executable(test_headers ${CMAKE_CURRENT_BINARY_DIR}/test_headers.cpp)
+    set_target_properties(test_headers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+    target_link_libraries(test_headers PRIVATE stormmesh_test_support)
+    target_compile_options(test_headers PRIVATE -O1)
+    target_precompile_headers(test_headers PRIVATE ${precompiled_headers} <gmock/gmock.h> <gtest/gtest.h>)
+  endif()
+  target_compile_options(${target} PRIVATE -O1)
+  target_precompile_headers(${target} REUSE_FROM test_headers)
 endfunction()

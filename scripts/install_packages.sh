@@ -10,6 +10,9 @@ while read -r package; do
 done < <(cat "$@")
 ((${#missing[@]} > 0)) || exit 0
 
+# The stages of .ci/run start together, and apt-get fails if another one is running.
+exec 9<"$0"
+flock 9
 privileged=(env DEBIAN_FRONTEND=noninteractive)
 ((EUID == 0)) || privileged=(sudo "${privileged[@]}")
 "${privileged[@]}" apt-get update -qq
