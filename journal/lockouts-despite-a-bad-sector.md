@@ -23,3 +23,6 @@ orders were repeated without limit, and the uplink waited for both. The upload a
 it: `RecordsPassAnUnreadableStartOfTheSpool`. That test also found a cost of restoring: if a release is unreadable and the PLC's words are zero, the lockout
 is latched again until the historian repeats the release (`AnUnreadableRelease*`). The same bytes are readable without the release, with a crew at the asset, so that stays,
 unless a later command shows that the latch had ended: `ALaterCommandShowsThatALockoutHasEnded`.
+
+The first sector and the spool's start remained single points of failure, and an unreadable record held back the view for good, until
+[one-bad-page.md](one-bad-page.md).

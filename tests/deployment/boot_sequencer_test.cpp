@@ -72,6 +72,7 @@ TEST_F(BootSequencerTest, P2AnUnreadableCountDelaysTheBoot) {
   test::TestDisk failing_disk;
   BootSequencer(failing_disk).set_last_epoch(6);
   failing_disk.unreadable_offset = 0;
+  failing_disk.unreadable_size = failing_disk.bytes.size();
   plc_count = 0;
   EXPECT_EQ(boot_site(4, failing_disk), 0U);
   EXPECT_EQ(process->get_blocker(), Blocker::kCounterDisk);
@@ -79,6 +80,18 @@ TEST_F(BootSequencerTest, P2AnUnreadableCountDelaysTheBoot) {
   try_boot(*process, 2 * kDay);
   process->handle_answer({4});
   EXPECT_EQ(try_boot(*process, 2 * kDay), 7U);
+}
+
+TEST_F(BootSequencerTest, P2OneBadPageNeitherDelaysABootNorRepeatsAnEpoch) {
+  for (const uint64_t offset : {0, 4096}) {
+    test::TestDisk failing_disk;
+    BootSequencer(failing_disk).set_last_epoch(6);
+    failing_disk.fail_page(offset);
+    for (const uint32_t expected_epoch : {7, 8}) {
+      plc_count = 0;
+      EXPECT_EQ(boot_site(4, failing_disk), expected_epoch);
+    }
+  }
 }
 
 TEST_F(BootSequencerTest, P2AnUnconfirmedCountGivesWayToTheClock) {
@@ -127,7 +140,7 @@ TEST_F(BootSequencerTest, NoLostTornFlippedOrOldCountRepeatsAnEpoch) {
   Random random(1);
   uint32_t highest_epoch = 0;
   int boot_count = 0;
-  std::array<uint8_t, 12> old_bytes{};
+  std::vector<uint8_t> old_bytes(4096 + 12);
   for (int round = 0; round < 20'000; ++round) {
     wall_ms += 10'000;
     SiteDisk cached_disk(disk);

@@ -107,7 +107,7 @@ TEST_F(StateDirectory, P2AWrappedSpoolGrowsWithItsItemsAndLeavesTheRingInPlace) 
     spool.release(7);
     first_value += 7;
     fill_spool();
-    EXPECT_EQ(spool.get_count(), capacity);
+    EXPECT_EQ(spool.get_count(), count_spool_slots(site.log));
     std::array<uint8_t, 4> bytes{};
     disk.read(get_log_offset(site.log), bytes);
     EXPECT_EQ(bytes, ring_bytes);

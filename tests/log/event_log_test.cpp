@@ -98,6 +98,35 @@ TEST_F(Log, P2ABootAppendsAfterUnreadableSlotsAtTheEndAndLosesNoRecord) {
   }
 }
 
+TEST_F(Log, P2ACommitPassesOverBadSlotsWhoseOlderRecordsHideNoLaterOne) {
+  for (uint32_t record_count = kCapacity - 40; record_count < kCapacity + 40; ++record_count) {
+    SCOPED_TRACE(record_count);
+    disk = {};
+    epoch = 0;
+    boot();
+    commit_records(199);
+    log->acknowledge(log->find_cursor_after({1, 200}));
+    log->release_records({1, 200});
+    commit_records(record_count - 200);
+    disk.unreadable_offset = get_log_offset(config.log) + (record_count + 5) % kCapacity * kLogSlotSize;
+    disk.unreadable_size = kSectorSize;
+    disk.fails_unreadable_writes = true;
+    for (int count = 0; count < 10; ++count) {
+      ASSERT_TRUE(log->append({}));
+    }
+    ASSERT_TRUE(log->commit());
+    EXPECT_TRUE(log->has_bad_sector());
+
+    disk.unreadable_offset = UINT64_MAX;
+    boot();
+    EXPECT_FALSE(log->has_lost_records());
+    LogCursor cursor = log->get_acknowledged_cursor();
+    for (uint32_t sequence = 201; sequence <= record_count + 10; ++sequence) {
+      ASSERT_EQ(log->read_next(cursor).value_or(Record{}).key, (RecordKey{1, sequence}));
+    }
+  }
+}
+
 TEST_F(Log, P2AnEchoedKeyExposesARollback) {
   boot({1, 2});
   EXPECT_EQ(read_log(*log).back().detail, 1);

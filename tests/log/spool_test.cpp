@@ -55,6 +55,29 @@ TEST_F(SpoolRecovery, P2KeepsTheItemsAfterAHoleOfAnyLength) {
   EXPECT_EQ(std::ranges::count(read_items(), 7), 100);
 }
 
+TEST_F(SpoolRecovery, P2ItemsPassOverAnyBadPageAndAreFoundAfterABoot) {
+  config.log.spool_capacity = 256;
+  for (uint64_t offset = 0; offset < get_log_offset(config.log); offset += kDiskPageSize) {
+    SCOPED_TRACE(offset);
+    disk = {};
+    boot();
+    disk.fail_page(offset);
+    bool has_shown_bad_slot = false;
+    for (int round = 0; round < 100; ++round) {
+      spool->release(spool->get_end());
+      append_items({1, 2, 3});
+      has_shown_bad_slot |= spool->has_bad_slot();
+      if (round % 10 == 9) {
+        boot();
+      }
+      std::vector<uint8_t> values = read_items();
+      std::erase(values, 0);
+      ASSERT_THAT(values, ElementsAre(1, 2, 3));
+    }
+    EXPECT_TRUE(has_shown_bad_slot);
+  }
+}
+
 TEST_F(SpoolRecovery, P2KeepsTheOrderOfItemsThatWrapAround) {
   append_items({1, 2, 3});
   spool->release(2);

@@ -14,7 +14,7 @@ namespace stormmesh::test {
 class TestDisk final : public Disk {
  public:
   bool read(uint64_t offset, std::span<uint8_t> output) override {
-    if (unreadable_offset < offset + output.size() && unreadable_offset + unreadable_size > offset) {
+    if (is_unreadable(offset, output.size())) {
       return false;
     }
     std::ranges::fill(output, 0);
@@ -25,7 +25,8 @@ class TestDisk final : public Disk {
   }
 
   bool write(uint64_t offset, std::span<const uint8_t> input) override {
-    if (is_failing || is_write_failing || !reserve(offset + input.size())) {
+    if (is_failing || is_write_failing || (fails_unreadable_writes && is_unreadable(offset, input.size())) ||
+        !reserve(offset + input.size())) {
       return false;
     }
     undo_log_.push_back({offset, {&bytes[offset], &bytes[offset] + input.size()}});
@@ -60,9 +61,17 @@ class TestDisk final : public Disk {
     }
   }
 
+  // As in Linux, which reads a page before it writes a part of it.
+  void fail_page(uint64_t offset) {
+    unreadable_offset = offset / 4096 * 4096;
+    unreadable_size = 4096;
+    fails_unreadable_writes = true;
+  }
+
   std::vector<uint8_t> bytes;
   uint64_t unreadable_offset = UINT64_MAX;
   uint64_t unreadable_size = 1;
+  bool fails_unreadable_writes = false;
   bool is_failing = false;
   bool is_write_failing = false;
   bool is_sync_failing = false;
@@ -70,6 +79,10 @@ class TestDisk final : public Disk {
   uint32_t sync_count = 0;
 
  private:
+  bool is_unreadable(uint64_t offset, size_t size) const {
+    return unreadable_offset < offset + size && unreadable_offset + unreadable_size > offset;
+  }
+
   std::vector<std::pair<uint64_t, std::vector<uint8_t>>> undo_log_;
 };
 

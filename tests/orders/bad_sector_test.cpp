@@ -1,6 +1,4 @@
 // P1, P2: an unreadable part of a site's disk neither blocks a lockout's acknowledgement nor loses a record.
-#include <gtest/gtest-spi.h>
-
 #include "core/controller/invariant.h"
 #include "orders/order_fixture.h"
 
@@ -49,6 +47,11 @@ class BadSector : public OrderFixture {
     EXPECT_EQ(records.back().record.key, target.log->get_last_key());
   }
 
+  bool has_log_failure() {
+    const SiteStatus status = HistorianReader(network.get_database_path()).read_statuses().at(kTarget);
+    return (status.alarm_bits & get_alarm_bit(AlarmCode::kLogFailure)) != 0;
+  }
+
   uint64_t get_record_offset(uint32_t sequence) const {
     return get_log_offset(target.config.log) + (sequence - 1) % kCapacity * kLogSlotSize;
   }
@@ -57,6 +60,7 @@ class BadSector : public OrderFixture {
 TEST_F(BadSector, AWrappedRingWithUnreadableCheckpointsIsFreedByAReceipt) {
   log_unsent_records();
   target.disk.unreadable_size = kSectorSize;
+  std::fill_n(&target.disk.bytes[kSecondSuperblockOffset], kSectorSize, 0);
   expect_acknowledged_lockout(0);
 }
 
@@ -72,14 +76,13 @@ TEST_F(BadSector, AnUnreadableLastRecordArrivesOnceItIsReadable) {
   expect_acknowledged_lockout(get_record_offset(target.synced_key.sequence - 1));
 }
 
-// An expected failure: only a receipt can show that the oldest record may be overwritten.
 TEST_F(BadSector, AWrappedRingWithUnreadableCheckpointsLogsWithoutARoute) {
   log_unsent_records();
   target.is_cut_off = true;
   target.disk.unreadable_offset = 0;
   target.boot();
   network.run_for(600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(target.log->is_healthy()), "is_healthy");
+  EXPECT_TRUE(target.log->is_healthy());
 }
 
 TEST_F(BadSector, RecordsPassAnUnreadableStartOfTheSpool) {
@@ -93,7 +96,6 @@ TEST_F(BadSector, RecordsPassAnUnreadableStartOfTheSpool) {
   EXPECT_EQ(network.read_records(kTarget).back().record.key, target.log->get_last_key());
 }
 
-// An expected failure: only a boot moves the start of an empty spool.
 TEST_F(BadSector, ASpoolSectorThatFailsInServiceDelaysNoAcknowledgement) {
   network.loss = 0;
   network.run_for(1800);
@@ -102,10 +104,47 @@ TEST_F(BadSector, ASpoolSectorThatFailsInServiceDelaysNoAcknowledgement) {
   lock_out("crew");
   network.run_for(600);
   EXPECT_TRUE(target.actuator.is_locked_out);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_states().at(0), OrderState::kAcknowledged), "kAcknowledged");
-  target.boot();
-  network.run_for(1800);
   EXPECT_EQ(read_states().at(0), OrderState::kAcknowledged);
+  EXPECT_TRUE(has_log_failure());
+}
+
+TEST_F(BadSector, ARecordThatStaysUnreadableBecomesAGapAndTheLaterOnesArrive) {
+  log_unsent_records();
+  const uint32_t lost_sequence = target.log->get_last_key().sequence - 5;
+  target.disk.unreadable_offset = get_record_offset(lost_sequence);
+  network.run_for(2 * 3600);
+  const std::vector<StoredRecord> records = network.read_records(kTarget);
+  ASSERT_EQ(records.size(), target.log->get_last_key().sequence);
+  for (const StoredRecord& stored : records) {
+    EXPECT_EQ(stored.record.kind == RecordKind::kGap, stored.record.key.sequence == lost_sequence);
+  }
+}
+
+// The parameter is the index of the page.
+class BadPage : public BadSector, public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, BadPage, testing::Range<uint64_t>(0, 15));
+
+TEST_P(BadPage, ItFailsInServiceAndTheLogStillLapsItsRingAndItsSpool) {
+  ASSERT_LT(get_disk_size(target.config.log), 15 * kDiskPageSize);
+  network.run_for(900);
+  target.disk.fail_page(GetParam() * kDiskPageSize);
+  target.command_probability = 1;
+  for (int round = 0; round < 30 && target.log->get_last_key().sequence < 2 * kCapacity; ++round) {
+    network.run_for(600);
+  }
+  target.command_probability = 0;
+  target.boot();
+  lock_out("crew");
+  network.run_for(1800);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged));
+  const std::vector<StoredRecord> records = network.read_records(kTarget);
+  EXPECT_GT(records.size(), 2 * kCapacity);
+  EXPECT_EQ(records.back().record.key, target.log->get_last_key());
+  for (size_t index = 0; index < 2 * kCapacity; ++index) {
+    ASSERT_EQ(records.at(index).record.key, (RecordKey{1, static_cast<uint32_t>(index + 1)}));
+    ASSERT_NE(records[index].record.kind, RecordKind::kGap);
+  }
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
+#include "core/controller/event_log/superblock.h"
 #include "core/protocol/checksum.h"
 #include "core/protocol/wire.h"
 
@@ -30,7 +30,7 @@ constexpr float kStoredResolutionM = 0.01F;
 Calibration::Calibration(const SiteConfig& config, Disk& disk, uint32_t epoch)
     : config_(config), disk_(disk), starts_afresh_(epoch == 1 || config.mode == SiteMode::kShadow) {
   std::array<uint8_t, kChecksumSize + sizeof(StoredState)> block{};
-  if (epoch > 1 && read_required_state(disk, kCalibrationOffset, block) && is_block_intact(block, kSeed)) {
+  if (epoch > 1 && read_superblock_entry(disk, kCalibrationOffset, block, kSeed) == EntryState::kIntact) {
     state_ = stored_state_ = WireReader(std::span(block).subspan<kChecksumSize>()).read<StoredState>();
   }
   may_have_used_leases_ = state_.shadow_epoch + 1 != epoch;
@@ -92,8 +92,7 @@ void Calibration::store_state() {
   }
   std::array<uint8_t, kChecksumSize + sizeof(StoredState)> block{};
   WireWriter{std::span(block).subspan<kChecksumSize>()}.write(state);
-  seal_block(block, kSeed);
-  if (disk_.write(kCalibrationOffset, block)) {
+  if (write_superblock_entry(disk_, kCalibrationOffset, block, kSeed)) {
     stored_state_ = state;
   }
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/controller/disk_reads.h"
+#include "core/controller/event_log/disk_layout.h"
 #include "core/protocol/clock_epochs.h"
 #include "core/protocol/planted_bug.h"
 
@@ -22,6 +23,8 @@ constexpr Duration kAnnouncementPeriod{25'000};
 // The file starts with the bare count of its first format, which stands until the checked one is written.
 using CheckedCount = std::array<uint32_t, 2>;  // The count and its complement.
 constexpr uint64_t kCheckedCountOffset = sizeof(uint32_t);
+// The file holds all that twice, in different pages.
+constexpr std::array<uint64_t, 2> kCopyOffsets{0, kDiskPageSize};
 
 }  // namespace
 
@@ -31,28 +34,36 @@ BootSequencer::BootSequencer(Disk& counter_disk, Duration min_answer_timeout)
 }
 
 bool BootSequencer::read_count() {
-  std::array<uint8_t, kCheckedCountOffset + sizeof(CheckedCount)> bytes{};
-  if (is_count_read_ || !read_with_retries(disk_, 0, bytes)) {
-    return is_count_read_;
+  if (is_count_read_) {
+    return true;
   }
-  is_count_read_ = true;
-  const auto [bare_count, count, complement] = std::bit_cast<std::array<uint32_t, 3>>(bytes);
-  const bool is_checked = complement == ~count;
-  if (is_checked || (count == 0 && complement == 0 && bare_count > 0)) {
-    count_ = std::max(count_, is_checked ? count : bare_count);
-    has_count_ = true;
-    is_count_from_operator_ = false;
+  bool has_failed_read = false;
+  for (const uint64_t offset : kCopyOffsets) {
+    std::array<uint8_t, kCheckedCountOffset + sizeof(CheckedCount)> bytes{};
+    if (!read_with_retries(disk_, offset, bytes)) {
+      has_failed_read = true;
+      continue;
+    }
+    const auto [bare_count, count, complement] = std::bit_cast<std::array<uint32_t, 3>>(bytes);
+    const bool is_checked = complement == ~count;
+    if (is_checked || (offset == 0 && count == 0 && complement == 0 && bare_count > 0)) {
+      count_ = std::max(count_, is_checked ? count : bare_count);
+      has_count_ = is_count_read_ = true;
+      is_count_from_operator_ = false;
+    }
   }
-  return true;
+  is_count_read_ = is_count_read_ || !has_failed_read;
+  return is_count_read_;
 }
 
 bool BootSequencer::raise_count(uint32_t epoch) {
   count_ = std::max(count_, epoch);
   has_count_ = true;
-  return read_count() &&
-         disk_.write(kCheckedCountOffset, std::bit_cast<std::array<uint8_t, sizeof(CheckedCount)>>(
-                                              CheckedCount{count_, ~count_})) &&
-         disk_.sync();
+  const auto write_copy = [&](uint64_t offset) {
+    return disk_.write(offset + kCheckedCountOffset, std::bit_cast<std::array<uint8_t, sizeof(CheckedCount)>>(
+                                                         CheckedCount{count_, ~count_}));
+  };
+  return read_count() && std::ranges::count_if(kCopyOffsets, write_copy) > 0 && disk_.sync();
 }
 
 void BootSequencer::set_last_epoch(uint32_t epoch) {

@@ -28,7 +28,7 @@ struct ItemHeader {
   SiteIndex origin = kNoSite;
 };
 
-// The origin's disk holds no record with a key strictly between these two.
+// The origin's disk holds no readable record with a key strictly between these two.
 struct Absence {
   RecordKey after;
   RecordKey before;

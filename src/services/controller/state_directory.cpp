@@ -45,7 +45,7 @@ bool has_foreign_tags(const std::filesystem::path& log_path, const ControllerCon
   }
   FileDisk disk(log_path);
   bool has_own_item = false;
-  for (uint32_t index = 0; index < config.site.log.spool_capacity; ++index) {
+  for (uint32_t index = 0; index < count_spool_slots(config.site.log); ++index) {
     SpoolBuffer buffer;
     const std::span<const uint8_t> item = read_spool_slot(disk, index, buffer);
     if (WireReader reader(item); read_item_header(reader).origin == config.site.site && reader.is_valid()) {

@@ -11,14 +11,22 @@ namespace stormmesh {
 inline constexpr uint64_t kSectorSize = 512;
 inline constexpr uint64_t kSpoolSlotSize = 96;
 
+inline constexpr uint64_t kDiskPageSize = 4096;  // A host fails reads and writes in these units.
+
+// The entries of the superblock, from the start of either copy. The first copy is the first sector.
 inline constexpr uint64_t kLogHeaderOffset = 0;
+inline constexpr uint64_t kGenerationOffset = 48;
 inline constexpr uint64_t kCalibrationOffset = kSectorSize / 2;
 inline constexpr uint64_t kStartStoreOffset = kSectorSize * 5 / 8;
 inline constexpr uint64_t kDriftVerdictOffset = kSectorSize * 7 / 8;
 inline constexpr uint64_t kSensorVerdictOffset = kDriftVerdictOffset + 16;
 inline constexpr uint64_t kSpikeVerdictOffset = kSensorVerdictOffset + 16;
 inline constexpr uint64_t kStuckVerdictOffset = kSpikeVerdictOffset + 16;
+
 inline constexpr uint64_t kSpoolOffset = kSectorSize;
+// The last sector of the smallest spool that commissioning makes. The spool leaves out the slots that overlap
+// it, so a disk from before the second copy needs no more space, and none of its regions moves.
+inline constexpr uint64_t kSecondSuperblockOffset = 3 * kDiskPageSize;
 
 constexpr uint64_t round_up_to_sector(uint64_t size) {
   return (size + kSectorSize - 1) / kSectorSize * kSectorSize;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
@@ -13,6 +14,8 @@ namespace {
 
 // A damaged 4 KiB page and one torn group.
 constexpr uint32_t kMaxDamagedSlotCount = 160;
+// Those, and the slots before the ring's end that are too few for a group.
+constexpr uint32_t kMaxSkippedSlotCount = 192;
 
 }  // namespace
 
@@ -66,6 +69,7 @@ bool EventLog::recover() {
   if (!find_end(acknowledged_key)) {
     return false;
   }
+  ring_.has_bad_sector = !repair_superblock(ring_.disk, ring_.offset) || ring_.has_skipped_slots;
   ring_.lacks_checkpoint = !stored_released_key || !stored_acknowledged_key;
   const RecordKey released_key = std::min(stored_released_key.value_or(RecordKey{}), last_key_);
   ring_.acknowledged = find_cursor_after(std::clamp(acknowledged_key, released_key, last_key_));
@@ -141,17 +145,18 @@ bool EventLog::find_end(RecordKey acknowledged_key) {
   return true;
 }
 
-// Whether the record with `key` at `position` is from an earlier lap, in a slot that find_end has skipped.
+// Whether the record with `key` at `position` is from an earlier lap, in a slot that the writer has skipped.
 bool EventLog::is_slot_stale(uint64_t position, RecordKey key, const Record& later_record) const {
-  if (later_record.kind != RecordKind::kBoot || later_record.detail == 0 ||
-      is_next_record(key, later_record)) {
+  if (is_next_record(key, later_record)) {
     return false;
   }
-  for (uint32_t distance = 1; distance <= std::min(kMaxDamagedSlotCount, ring_.capacity / 2) &&
+  const RecordKey previous_key =
+      later_record.kind == RecordKind::kBoot ? unpack_key(later_record.amount) : later_record.key;
+  for (uint32_t distance = 1; distance <= std::min(kMaxSkippedSlotCount, ring_.capacity / 2) &&
                               position >= ring_.end_position - ring_.capacity + distance;
        ++distance) {
     if (std::optional<LogSlot> slot; read_slot(position - distance, slot) && slot && slot->record.key > key &&
-                                     slot->record.key <= unpack_key(later_record.amount)) {
+                                     slot->record.key <= previous_key) {
       return true;
     }
   }
@@ -181,12 +186,39 @@ std::optional<RecordKey> EventLog::append(const Record& record) {
   return slot.record.key;
 }
 
+// Moves the end of the log to where the buffered group's slots are readable. A host cannot write to a part of
+// a page that it cannot read, and a record that is unreadable would be lost.
+void EventLog::skip_bad_slots() {
+  const uint32_t max_skipped_count = std::min({kMaxSkippedSlotCount, ring_.capacity / 2, get_free_count()});
+  uint32_t skipped_count = 0;
+  for (uint32_t usable_count = 0; usable_count < buffered_count_;) {
+    const uint64_t position = ring_.end_position + skipped_count + usable_count;
+    if (std::array<uint8_t, kLogSlotSize> bytes;
+        !read_with_retries(ring_.disk, get_slot_offset(position), bytes)) {
+      skipped_count += std::exchange(usable_count, 0) + 1;
+    } else if (usable_count > 0 && position % ring_.capacity == 0) {
+      skipped_count += std::exchange(usable_count, 0);
+    } else {
+      ++usable_count;
+    }
+    if (skipped_count > max_skipped_count) {
+      return;
+    }
+  }
+  if (skipped_count > 0) {
+    ring_.end_position += skipped_count;
+    ring_.has_bad_sector = true;
+    is_full_ = get_free_count() == 0;
+  }
+}
+
 // A failed sync may have dropped the written pages, so each attempt writes the whole group again.
 bool EventLog::write_buffer() {
   // P2: no unacknowledged record is overwritten.
   if (!check_invariant(get_backlog_count() <= ring_.capacity, get_backlog_count(), ring_.capacity)) {
     return false;
   }
+  skip_bad_slots();
   has_failed_ = !ring_.disk.write(get_slot_offset(ring_.end_position),
                                   std::span(ring_.buffer).first(buffered_count_ * kLogSlotSize)) ||
                 !(is_bug_planted("skip_sync") || ring_.disk.sync());

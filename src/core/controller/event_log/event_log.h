@@ -53,6 +53,8 @@ class EventLog {
 
   // False if a command could not be logged now. The controller then stops its heartbeat.
   bool is_healthy() const { return is_open_ && !has_failed_ && !is_full_; }
+  // This boot has had to do without a part of the ring, or a copy of the superblock.
+  bool has_bad_sector() const { return ring_.has_bad_sector; }
   // The ring can be read. A full ring is recovered and uploaded before it has space for the boot record.
   bool is_recovered() const { return is_recovered_; }
   // The `detail` of this boot's kBoot record, from when the ring is_recovered.
@@ -130,6 +132,7 @@ class EventLog {
     uint8_t failed_scan_count = 0;
     bool lacks_checkpoint : 1 = false;   // One was unreadable, and no receipt has replaced it.
     bool has_skipped_slots : 1 = false;  // This boot's records follow unreadable slots.
+    bool has_bad_sector : 1 = false;
     std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer;
   };
 
@@ -138,6 +141,7 @@ class EventLog {
   bool find_end(RecordKey acknowledged_key);
   bool is_slot_stale(uint64_t position, RecordKey key, const Record& later_record) const;
   uint32_t count_empty_slots(uint32_t first_index);
+  void skip_bad_slots();
   bool write_buffer();
   uint64_t get_slot_offset(uint64_t position) const {
     return ring_.offset + position % ring_.capacity * kLogSlotSize;

@@ -1,4 +1,4 @@
-// A record key in the header of a site's disk. It is held twice and written in turn, so that a torn write
+// A record key in a site's superblock. It is held twice and written in turn, so that a torn write
 // leaves an older one. An older key only uploads some records twice, so a write needs neither a sync nor
 // success.
 #pragma once
@@ -8,9 +8,8 @@
 #include <cstdint>
 #include <optional>
 
-#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
-#include "core/controller/platform.h"
+#include "core/controller/event_log/superblock.h"
 #include "core/protocol/checksum.h"
 #include "core/protocol/wire.h"
 
@@ -18,7 +17,7 @@ namespace stormmesh {
 
 class KeyCheckpoint {
  public:
-  // `index` counts the checkpoints in the header.
+  // `index` counts the checkpoints in the superblock.
   explicit KeyCheckpoint(uint8_t index) : next_copy_(2 * index) {}
 
   // Zero if neither copy is intact, and nullopt if one is unreadable.
@@ -26,10 +25,11 @@ class KeyCheckpoint {
     RecordKey key;
     for (const unsigned copy : {next_copy_ + 0U, next_copy_ ^ 1U}) {
       Block block;
-      if (!read_required_state(disk, get_offset(copy), block)) {
+      const EntryState state = read_superblock_entry(disk, get_offset(copy), block, kSeed);
+      if (state == EntryState::kUnreadable) {
         return std::nullopt;
       }
-      if (is_block_intact(block, kSeed)) {
+      if (state == EntryState::kIntact) {
         key = std::max(key, WireReader(std::span(block).subspan<kChecksumSize>()).read<RecordKey>());
       }
     }
@@ -39,8 +39,7 @@ class KeyCheckpoint {
   void write_key(Disk& disk, RecordKey key) {
     Block block;
     WireWriter{std::span(block).subspan<kChecksumSize>()}.write(key);
-    seal_block(block, kSeed);
-    disk.write(get_offset(next_copy_), block);
+    write_superblock_entry(disk, get_offset(next_copy_), block, kSeed);
     next_copy_ ^= 1U;
   }
 

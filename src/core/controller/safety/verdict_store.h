@@ -5,9 +5,8 @@
 #include <array>
 #include <cstdint>
 
-#include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
-#include "core/controller/platform.h"
+#include "core/controller/event_log/superblock.h"
 #include "core/controller/safety/drift_monitor.h"
 #include "core/controller/safety/spike_filter.h"
 #include "core/controller/safety/switch_check.h"
@@ -16,13 +15,13 @@
 
 namespace stormmesh {
 
-// `Verdict` is stored as it is, at `DiskOffset`, under a checksum from `Seed`.
+// `Verdict` is stored as it is, at `DiskOffset` in the superblock, under a checksum from `Seed`.
 template <typename Verdict, uint64_t DiskOffset, uint32_t Seed>
 class VerdictStore {
  public:
   // The default, if the disk holds no verdict.
   Verdict read_verdict(Disk& disk) {
-    if (Block block; read_required_state(disk, DiskOffset, block) && is_block_intact(block, Seed)) {
+    if (Block block; read_superblock_entry(disk, DiskOffset, block, Seed) == EntryState::kIntact) {
       stored_ = WireReader(std::span<const uint8_t>(block).subspan(kChecksumSize)).read<Verdict>();
     }
     return stored_;
@@ -37,8 +36,7 @@ class VerdictStore {
     }
     Block block{};
     WireWriter(std::span<uint8_t>(block).subspan(kChecksumSize)).write(verdict);
-    seal_block(block, Seed);
-    if (disk.write(DiskOffset, block) && disk.sync()) {
+    if (write_superblock_entry(disk, DiskOffset, block, Seed) && disk.sync()) {
       stored_ = verdict;
     }
   }

@@ -9,6 +9,9 @@ namespace {
 constexpr unsigned kMaxBatchesPerCycle = 32;
 // The historian repeats a request until records arrive, which may take this long.
 constexpr int64_t kMinResendIntervalMs = 600'000;
+// A record that stays unreadable for this long is given up, so that the later ones can enter the historian's
+// view and the ring can be freed.
+constexpr int64_t kUnreadableRecordTimeoutMs = 3'600'000;
 // A site asks for a receipt every 80 s, and a commit shows that the historian runs.
 constexpr uint8_t kMaxUnansweredMinuteCount = 45;
 
@@ -40,9 +43,11 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
   }
   LogCursor next = cursor_;
   std::optional<Record> record = log_.read_next(next);
-  // No absence is sent for unreadable slots, so the historian holds the later records and asks for these.
+  // No absence is sent for unreadable slots until they are given up, so the historian holds the later records
+  // and asks for these.
   if (!record && log_.has_read_failed(next) && log_.skip_unreadable_slots(next)) {
-    cursor_ = next;
+    cursor_ = {next.position,
+               has_given_up_record_ && cursor_.previous_key == resent_key_ ? resent_key_ : next.previous_key};
     record = log_.read_next(next);
   }
   if (!record) {
@@ -104,7 +109,10 @@ bool LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt, const S
   }
   const bool was_resent = resent_ms_ != kNeverMs && receipt.last_key == resent_key_;
   has_unreadable_record_ = was_resent && is_next_record_unreadable(log_, receipt.last_key);
-  const bool is_repeat = has_unreadable_record_ || (was_resent && now_ms - resent_ms_ < kMinResendIntervalMs);
+  has_given_up_record_ =
+      has_unreadable_record_ && (has_given_up_record_ || now_ms - resent_ms_ >= kUnreadableRecordTimeoutMs);
+  const bool is_repeat = (has_unreadable_record_ && !has_given_up_record_) ||
+                         (was_resent && now_ms - resent_ms_ < kMinResendIntervalMs);
   // Behind back-pressure, unacknowledged records are late and not lost, and duplicates would add to it.
   const RecordKey sent_key = spool.is_congested() ? acknowledged_key_ : cursor_.previous_key;
   if (!receipt.is_resend_request || receipt.last_key >= sent_key || is_repeat) {

@@ -67,6 +67,7 @@ class LogExporter {
   uint8_t last_commit_minute_ = 0;       // Modulo 256.
   bool has_markers_ = false;             // Spares a relayed commit the cache miss.
   bool has_unreadable_record_ = false;
+  bool has_given_up_record_ = false;  // The unreadable one after `resent_key_`.
 };
 
 }  // namespace stormmesh

@@ -33,7 +33,18 @@ struct [[gnu::packed]] Slot {
 };
 static_assert(sizeof(Slot) < kSpoolSlotSize);
 
-uint64_t get_slot_offset(uint32_t slot_index) { return kSpoolOffset + slot_index * kSpoolSlotSize; }
+// The slots that overlap the second copy of the superblock have no index.
+constexpr uint32_t kFirstOmittedSlot = (kSecondSuperblockOffset - kSpoolOffset) / kSpoolSlotSize;
+constexpr uint32_t kOmittedSlotCount =
+    (kSecondSuperblockOffset + kSectorSize - kSpoolOffset + kSpoolSlotSize - 1) / kSpoolSlotSize -
+    kFirstOmittedSlot;
+// The slots that overlap one page, and the next one.
+constexpr uint32_t kMaxAttemptedSlotCount = kDiskPageSize / kSpoolSlotSize + 3;
+
+uint64_t get_slot_offset(uint32_t slot_index) {
+  return kSpoolOffset +
+         (slot_index + (slot_index < kFirstOmittedSlot ? 0 : kOmittedSlotCount)) * kSpoolSlotSize;
+}
 
 bool read_slot_bytes(Disk& disk, uint64_t offset, Slot& slot) {
   return read_with_retries(disk, offset, {reinterpret_cast<uint8_t*>(&slot), sizeof slot});
@@ -52,6 +63,12 @@ uint8_t get_fingerprint(std::span<const uint8_t> item) { return item.empty() ? 0
 
 }  // namespace
 
+uint32_t count_spool_slots(const LogConfig& config) {
+  return config.spool_capacity -
+         (std::clamp(config.spool_capacity, kFirstOmittedSlot, kFirstOmittedSlot + kOmittedSlotCount) -
+          kFirstOmittedSlot);
+}
+
 std::span<const uint8_t> read_spool_slot(Disk& disk, uint32_t slot_index, SpoolBuffer& buffer) {
   Slot slot;
   if (!read_slot(disk, get_slot_offset(slot_index), slot)) {
@@ -62,7 +79,7 @@ std::span<const uint8_t> read_spool_slot(Disk& disk, uint32_t slot_index, SpoolB
 }
 
 Spool::Spool(const SiteConfig& config, Arena& arena, Disk& disk)
-    : capacity_(config.log.spool_capacity),
+    : capacity_(count_spool_slots(config.log)),
       fingerprints_(arena.create_array<uint8_t>(std::min(std::bit_ceil(capacity_), kMaxFingerprintCount))),
       disk_(disk) {}
 
@@ -71,8 +88,7 @@ void Spool::recover() {
   for (uint32_t index = 0; index < capacity_; ++index) {
     Slot slot;
     if (!read_slot_bytes(disk_, get_slot_offset(index), slot)) {
-      first_slot_ = index < std::min<uint32_t>(capacity_ / 2, UINT16_MAX) ? index + 1 : first_slot_;
-      begin_slot_ = end_ == 0 ? first_slot_ : begin_slot_;
+      bad_slot_index_ = index;
     } else if (is_slot_intact(slot) &&
                (end_ == 0 || static_cast<int32_t>(slot.header.serial - next_serial_) >= 0)) {
       next_serial_ = slot.header.serial + 1;
@@ -102,22 +118,40 @@ void Spool::relocate_wrapped_items() {
   flush();
 }
 
+// A slot that fails keeps its index, so that the newest slot's count still spans the items before it. It is
+// uploaded as an empty item, or as the older item that it holds.
 bool Spool::append(std::span<const uint8_t> item) {
+  const uint32_t attempt_count = std::min(get_free_count(), has_failed_ ? 1 : kMaxAttemptedSlotCount);
+  for (uint32_t skipped_count = 0; skipped_count < attempt_count; ++skipped_count) {
+    if (write_slot(skipped_count, item)) {
+      end_ += skipped_count;
+      get_fingerprint_entry(end_++) = get_fingerprint(item);
+      next_serial_ += skipped_count + 1;
+      needs_flush_ = true;
+      return true;
+    }
+  }
+  has_failed_ = has_failed_ || attempt_count > 0;
+  return false;
+}
+
+// Writes the slot that is `skipped_count` after the end, and returns whether it can be read back.
+bool Spool::write_slot(uint32_t skipped_count, std::span<const uint8_t> item) {
   Slot slot;
-  slot.header = {0, next_serial_, static_cast<uint16_t>(get_count()), static_cast<uint8_t>(item.size())};
+  slot.header = {0, next_serial_ + skipped_count, static_cast<uint16_t>(get_count() + skipped_count),
+                 static_cast<uint8_t>(item.size())};
   std::ranges::copy(item, slot.item.begin());
-  const std::span<uint8_t> block = slot.get_block();
-  seal_block(block, kSlotSeed);
-  if (get_free_count() == 0) {
+  seal_block(slot.get_block(), kSlotSeed);
+  const uint32_t slot_index = get_slot_index(end_ + skipped_count);
+  const uint64_t offset = get_slot_offset(slot_index);
+  if (!disk_.write(offset, slot.get_block()) || !read_slot_bytes(disk_, offset, slot)) {
     return false;
   }
-  if (!disk_.write(get_slot_offset(get_slot_index(end_)), block)) {
-    has_failed_ = true;
-    return false;
+  if (skipped_count > 0) {
+    bad_slot_index_ = get_slot_index(end_);
+  } else if (slot_index == bad_slot_index_) {
+    bad_slot_index_ = kNoSlot;
   }
-  get_fingerprint_entry(end_++) = get_fingerprint(item);
-  ++next_serial_;
-  needs_flush_ = true;
   return true;
 }
 
@@ -137,13 +171,14 @@ bool Spool::contains(std::span<const uint8_t> item, uint32_t first_index) const 
 }
 
 void Spool::release(uint32_t index) {
-  // An empty spool starts again at its first slot, so a quiet site touches few pages.
-  begin_slot_ = index == end_ ? first_slot_ : (begin_slot_ + (index - begin_)) % capacity_;
+  begin_slot_ = get_slot_index(index);
   begin_ = index;
 }
 
 void Spool::probe_disk() {
-  has_failed_ = !disk_.write(get_slot_offset(get_slot_index(end_)) + sizeof(Slot), std::array<uint8_t, 1>{});
+  has_failed_ = std::ranges::none_of(std::array{end_, end_ + capacity_ / 2}, [&](uint32_t index) {
+    return disk_.write(get_slot_offset(get_slot_index(index)) + sizeof(Slot), std::array<uint8_t, 1>{});
+  });
 }
 
 void Spool::flush() {

@@ -1,5 +1,6 @@
-// The items that a site is uploading, its own and relayed ones: a FIFO on its disk. An item stays until the
-// historian has committed it, so a record that has left its site survives the loss of that site's disk.
+// The items that a site is uploading, its own and relayed ones: a circular FIFO on its disk. An item stays
+// until the historian has committed it, so a record that has left its site survives the loss of that site's
+// disk.
 #pragma once
 
 #include <algorithm>
@@ -18,6 +19,8 @@ namespace stormmesh {
 using SpoolBuffer = std::array<uint8_t, 84>;
 static_assert(kMaxItemSize <= sizeof(SpoolBuffer));
 
+// Fewer than `config.spool_capacity` if the second copy of the superblock lies among them.
+uint32_t count_spool_slots(const LogConfig& config);
 // The item in a slot of the disk, whether or not it is still in use. Empty if the slot holds none.
 std::span<const uint8_t> read_spool_slot(Disk& disk, uint32_t slot_index, SpoolBuffer& buffer);
 
@@ -32,7 +35,7 @@ class Spool {
   // to the end, where recover() expects them.
   void relocate_wrapped_items();
 
-  // False if the spool is full or the disk fails.
+  // Passes over the slots of a bad page. False if the spool is full or the disk fails.
   bool append(std::span<const uint8_t> item);
   // Empty if the copy is unreadable. The historian then asks the origin for the records again.
   std::span<const uint8_t> read(uint32_t index, SpoolBuffer& buffer) const;
@@ -46,6 +49,8 @@ class Spool {
   // After a failed append: writes a byte that no slot uses, to see whether the disk has recovered.
   void probe_disk();
   bool has_failed() const { return has_failed_; }
+  // The disk has failed, or a slot has and has not been used since.
+  bool has_bad_slot() const { return has_failed_ || bad_slot_index_ != kNoSlot; }
 
   uint32_t get_begin() const { return begin_; }
   uint32_t get_end() const { return end_; }
@@ -55,7 +60,9 @@ class Spool {
 
  private:
   static constexpr uint32_t kMaxFingerprintCount = 2048;
+  static constexpr uint16_t kNoSlot = UINT16_MAX;
 
+  bool write_slot(uint32_t skipped_count, std::span<const uint8_t> item);
   uint32_t get_slot_index(uint32_t index) const { return (begin_slot_ + (index - begin_)) % capacity_; }
   uint32_t get_fingerprinted_begin() const { return end_ - std::min(get_count(), kMaxFingerprintCount); }
   uint8_t& get_fingerprint_entry(uint32_t index) const {
@@ -67,7 +74,7 @@ class Spool {
   uint32_t begin_slot_ = 0;
   uint32_t next_serial_ = 0;
   uint32_t capacity_;
-  uint16_t first_slot_ = 0;  // Of an empty spool: after the unreadable slots in its first half.
+  uint16_t bad_slot_index_ = kNoSlot;
   bool needs_flush_ = false;
   bool has_failed_ = false;
   std::span<uint8_t> fingerprints_;  // A ring whose size is a power of two.
