@@ -48,4 +48,5 @@ each 10 s wherever the record is finer. That keeps the depth exactly, also for t
 ## An ambiguous gap
 
 One file stands for both a gap and a design storm, so no reader is right for both, and a refusal would stop files that follow the manual.
-The value holds, as the manual says, and every command now warns of the first such row with the depth that it adds.
+The value held, as the manual said, with a warning. That was the wrong call: the file is now refused
+([ambiguous-rain.md](ambiguous-rain.md)).

@@ -84,6 +84,12 @@ def check_value(case, runner):
     assert case.get("min_m3", case["m3"]) - tolerance_m3 <= actual_m3 <= case["m3"] + tolerance_m3
 
 
+def check_capture(case, runner):
+    runner.compute_water("passive")
+    summary = json.loads((runner.output_directory / "passive/summary.json").read_text())
+    assert summary["years"][0]["captured_fraction"] == pytest.approx(case["fraction"], abs=0.01)
+
+
 def check_same_as_passive(case, runner):
     passive, mesh = runner.compute_water("passive"), runner.compute_water("mesh")
     tolerance_ml = 0.005 * passive["inflow_ml"]
@@ -109,7 +115,7 @@ def check_outfalls_add_up(case, runner):
 
 
 CHECKS = {"no_harm": check_no_harm, "value": check_value, "same_as_passive": check_same_as_passive,
-          "refused": check_refused, "outfalls_add_up": check_outfalls_add_up}
+          "refused": check_refused, "capture": check_capture, "outfalls_add_up": check_outfalls_add_up}
 
 
 RUNS = [(name, plant) for name, case in CASES.items() for plant in ("native", "swmm")

@@ -396,9 +396,9 @@ TEST(RainFile, HoldsAValueOnlyAsLongAsTheScenarioSays) {
               ElementsAre(is_step(0, 36), is_step(60, 0)));
 }
 
-TEST(RainFile, AcceptsMergedRowsDryGapsAndARealDownpour) {
-  for (const char* record : {"minute,G\n0,10\n5,20\n10,30\n15,40\n45,0",
-                             "minute,G\n0,9\n5,9\n10,9\n15,0\n90,0", "minute,G\n0,60\n5,99.9\n10,0"}) {
+TEST(RainFile, AcceptsADesignStormDryGapsAndARealDownpour) {
+  for (const char* record : {"minute,G\n0,10\n5,20\n10,30\n45,0", "minute,G\n0,9\n5,9\n10,9\n15,0\n90,0",
+                             "minute,G\n0,60\n5,99.9\n10,0"}) {
     EXPECT_NO_THROW(parse_rain(record)) << record;
   }
 }
@@ -417,7 +417,7 @@ TEST(RainGauge, RefusesFalseRainInTheModel) {
   EXPECT_THAT([&] { parse_gauge("VOLUME", "1 999.9"); },
               throws_input_error("'G'", "T01:00:00 is 999.9", "missing"));
   EXPECT_THAT([&] { parse_gauge("CUMULATIVE", "1 98.9"); }, throws_input_error("T01:00:00 is 98.9", "dip"));
-  EXPECT_NO_THROW(parse_gauge("CUMULATIVE", "1 999.9 2 0.2"));
+  EXPECT_NO_THROW(parse_gauge("CUMULATIVE", "1 99.9 2 0.2"));
 }
 
 TEST(RainFile, NamesLineAndGaugeOfBadInput) {
@@ -434,16 +434,17 @@ TEST(RainFile, NamesLineAndGaugeOfBadInput) {
            {"minute,G\n0,9\n5,9\n10,9\n25,0", ":4: the rows are 300 s apart, but a gap of 900 s"},
            {"minute,G\n0,7\n5,8\n10,9\n100,0", ":4: the rows are 300 s apart, but a gap of 5400 s"},
            {"minute,G\n60,9\n65,9\n70,9", ":4: the rows are 300 s apart, but a gap of 3000 s"},
-           {"minute,G\n0,80\n5,999.9\n10,0", ":3: G is 999.9, which looks like a flag"},
-           {"minute,G\n0,2\n5,99.99\n10,0", ":3: G is 99.99, which looks like a flag"},
+           {"minute,G\n0,80\n5,999.9\n10,0",
+            ":3: G at 2004-01-01T00:05:00 is 999.9, which looks like a flag"},
+           {"minute,G\n0,2\n5,99.99\n10,0", ":3: G at 2004-01-01T00:05:00 is 99.99, which looks like a flag"},
            {"time,G\n2004-01-01T00:30+02:00,9\n2004-01-01T01:00+02:00,0", ":2: this rain is outside the run"},
            {"time,G\n2004-01-01T00:30-05:00,9\n2004-01-01T01:00-05:00,0", ":2: this rain is outside the run"},
            {"time,G\n2004-01-01T02:00+02:00,9\n2004-01-01T02:05,0",
             "an offset from UTC in every row or in none"},
            {"minute,G\n", "no rows"},
            {"minute,G\n0,1\n0,2", ":3: minute is '0'; expected more than"},
-           {"minute,G\n0,-1", ":2: minute '0': G is '-1'"},
-           {"minute,G\n0,", ":2: minute '0': G is ''"}}) {
+           {"minute,G\n0,-1", ":2: G at 2004-01-01T00:00:00 is -1"},
+           {"minute,G\n0,", ":2: G at 2004-01-01T00:00:00 is marked as missing"}}) {
     EXPECT_THAT([csv = text] { parse_rain(csv); }, throws_input_error("rain.csv", expected));
   }
 }

@@ -224,7 +224,7 @@ G VOLUME 0:15 1 FILE )";
 
   const auto missing = directory.write_file("b.inp", text + "absent.dat Y IN");
   EXPECT_THAT([&] { read_model(missing); }, throws_input_error("b.inp:19", "absent.dat"));
-  EXPECT_TRUE(read_model(missing, ModelRain::kSkip).gauges[0].intensities.empty());
+  EXPECT_TRUE(read_model(missing, {.is_skipped = true}).gauges[0].intensities.empty());
   EXPECT_THAT([&] { read_model(directory.write_file("c.inp", text + "rain.dat W IN")); },
               throws_input_error("no rows for station 'W'"));
 }
@@ -238,13 +238,15 @@ TEST(ModelReader, ReadsARainRowWithTextAfterItsValue) {
               is_point(0, 0.1 * kInchM / 900));
 }
 
-TEST(ModelReader, LeavesAWeatherServiceRainFileToSwmm) {
+TEST(ModelReader, ReadsAWeatherServiceRainFile) {
   const TemporaryDirectory directory;
   directory.write_file("rain.dat",
-                       "HPD01234500HPCPHI20040100010040100 00002 0200 00001 0300 00001 2500 00004\n");
+                       "HPD01234500HPCPHI20040100010040100 00002  0200 00001  0300 00001  2500 00004\n");
   const std::string text =
       kSmallModel + "[SUBCATCHMENTS]\nS G A 1 50 10 1 0\n[RAINGAGES]\nG VOLUME 1 1 FILE rain.dat 012345 IN";
-  EXPECT_EQ(read_model(directory.write_file("a.inp", text)).unsupported_features.size(), 1);
+  EXPECT_THAT(read_model(directory.write_file("a.inp", text)).gauges[0].intensities,
+              ElementsAre(is_point(0, 0.02 * kInchM / 3600), is_point(3600, 0.01 * kInchM / 3600),
+                          is_point(7200, 0.01 * kInchM / 3600), is_point(10800, 0)));
 }
 
 TEST(ModelReader, SkipsRainBeforeTheStartDateOfAGauge) {

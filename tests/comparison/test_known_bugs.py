@@ -40,14 +40,6 @@ def test_a_steep_conduit_stores_what_it_does_when_it_is_split():
         pytest.fail(f"one conduit stores {ratio:.2f} times as much")
 
 
-def test_a_short_gap_that_ends_the_rain_in_a_file_without_repeated_rows_does_not_fall_as_rain():
-    rain = "".join(f"{minute},{10 + minute / 100}\n" for minute in (0, 5, 10, 15)) + "45,0"
-    depth_mm = run_scenario(write_scenario(rain=rain), "--policy", "passive")["inflow_ml"] / 1e8
-    assert depth_mm < 8 and "This run holds the value" in run_program("check", "city.toml")
-    if depth_mm > 4:
-        pytest.fail(f"{depth_mm:.1f} mm fell; the four rows have 3.4")
-
-
 def test_steady_rain_raises_no_repeated_false_alarm_of_a_cloudburst() -> None:
     run_program("generate", "--family", "flat", "--sites", 40, "--seed", 600050,
                 "--storm-kinds", "cloudburst", "--out", "city")

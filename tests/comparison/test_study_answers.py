@@ -50,12 +50,6 @@ def test_a_negative_reading_in_a_gauge_file_is_refused(rain_format):
     assert "is -999" in run_program("check", scenario, expected_status=2)
 
 
-def test_a_short_gap_in_mid_rain_is_refused_unless_the_file_shows_that_it_merges_rows():
-    rain = "".join(f"{minute},{10 + minute / 100}\n" for minute in (0, 5, 10, 15, 45, 50, 55))
-    assert "a gap of 1800 s" in run_program("check", write_scenario(rain=rain + "60,0"), expected_status=2)
-    run_program("check", write_scenario(rain=rain + "65,0"))
-
-
 def test_rain_after_the_run_is_no_stored_water():
     scenario = write_scenario(model=THROTTLED_MODEL, rain="0,0\n180,1\n220,0\n4500,1.5\n4540,0",
                               sites=THROTTLE_SITE)

@@ -83,7 +83,7 @@ def test_rain_in_a_weather_service_format_is_not_dry_weather():
     assert json.loads(Path("run/summary.json").read_text())["control"]["dry_weather_overflow_ml"] == 0
     run_program("report", "run", "--no-baselines")
     with open("run/spills.csv") as file:
-        assert {row["dry_weather"] for row in csv.DictReader(file)} == {""}
+        assert {row["dry_weather"] for row in csv.DictReader(file)} == {"false"}
 
 
 def test_a_changed_file_in_a_weather_service_format_is_detected():

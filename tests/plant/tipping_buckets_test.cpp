@@ -53,12 +53,9 @@ TEST_F(TippingBucketsTest, AReadingDoesNotDependOnLaterRain) {
 }
 
 TEST_F(TippingBucketsTest, AGaugeWhoseRainIsUnreadGivesNoReading) {
-  for (const bool is_gauge_file : {false, true}) {
-    city = parse_city(make_small_city_texts());
-    city.model.unread_forcing_paths.emplace_back("unread.dat");
-    city.model.gauges[0].has_unread_file = is_gauge_file;
-    EXPECT_EQ(TippingBuckets(city, SiteOrder(city, {})).read_um(kTankSite, 0), kNoRainReading);
-  }
+  city = parse_city(make_small_city_texts());
+  city.model.unread_forcing_paths.emplace_back("runoff.bin");
+  EXPECT_EQ(TippingBuckets(city, SiteOrder(city, {})).read_um(kTankSite, 0), kNoRainReading);
 }
 
 // It rains 1 mm a minute from 600 s to 2,400 s.

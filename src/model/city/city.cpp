@@ -262,7 +262,7 @@ std::vector<uint16_t> list_fault_candidates(const City& city, FaultKind kind) {
 
 // Reads a model, with a gate on each conduit that `sites_csv` lists as an actuator.
 Model parse_gated_model(std::string model_inp, const std::optional<std::string>& sites_csv,
-                        const Scenario& scenario, ModelRain rain) {
+                        const Scenario& scenario, const ModelRain& rain) {
   Model model = parse_model(std::move(model_inp), scenario.model_path, rain);
   if (sites_csv) {
     if (auto text =
@@ -279,8 +279,11 @@ City build_city(Scenario scenario, const CityOverrides& overrides, std::string m
   const std::optional<double> planned_duration_h = scenario.duration_h;
   apply_overrides(overrides, scenario);
   City city{.scenario = std::move(scenario), .has_replacement_rain = rain_csv.has_value()};
-  city.model = parse_gated_model(std::move(model_inp), sites_csv, city.scenario,
-                                 rain_csv ? ModelRain::kSkip : ModelRain::kRead);
+  ModelRain rain{.is_skipped = rain_csv.has_value(), .settings = city.scenario.rain};
+  if (city.scenario.duration_h) {
+    rain.duration_s = std::clamp(*city.scenario.duration_h, kMinDurationHours, kMaxDurationHours) * 3600;
+  }
+  city.model = parse_gated_model(std::move(model_inp), sites_csv, city.scenario, rain);
   city.node_limits_m =
       node_limits_csv ? parse_node_limits_csv(*node_limits_csv, city.scenario.node_limits_path, city.model)
                       : std::vector(city.model.nodes.size(), std::numeric_limits<double>::infinity());

@@ -26,6 +26,7 @@ class CsvReader {
   // A column with an empty name holds only empty cells.
   const std::vector<std::string>& get_column_names() const { return column_names_; }
   size_t get_key_column() const { return key_column_; }
+  char get_separator() const { return separator_; }
 
   // Moves to the next row that has a value. Returns false at the end.
   bool read_row();

@@ -274,6 +274,7 @@ struct ModelOptions {
   double routing_step_s = 20;
   double lengthening_step_s = 0;
   double rule_step_s = 0;
+  double dry_step_s = 3600;  // Of SWMM's runoff.
 };
 
 struct ModelRemark {
@@ -310,9 +311,12 @@ struct Model {
   std::vector<Expression> rule_expressions;  // Of rule_variables.
   // Features that move water and that Model cannot express. Only `--plant swmm` can run them.
   std::vector<ModelRemark> unsupported_features;
-  std::vector<std::filesystem::path> unread_forcing_paths;  // Rain, runoff and RDII that only SWMM reads.
-  std::vector<ModelRemark> swmm_differences;                // Rows that SWMM refuses or reads otherwise.
-  std::vector<ModelRemark> skipped_sections;                // Those of other programs, by their header.
+  std::vector<std::filesystem::path> unread_forcing_paths;  // Runoff and RDII that only SWMM reads.
+  // The gauges' rain comes from a file, or has lost a flag, so SWMM must get it from `gauges`.
+  bool has_converted_rain = false;
+  std::vector<std::string> rain_warnings;
+  std::vector<ModelRemark> swmm_differences;   // Rows that SWMM refuses or reads otherwise.
+  std::vector<ModelRemark> skipped_sections;   // Those of other programs, by their header.
   std::vector<uint32_t> ignored_line_numbers;  // All lines of those sections, which SWMM would refuse.
 };
 

@@ -21,7 +21,6 @@ struct RainGauge {
   std::vector<CurvePoint> intensities;
   double snow_factor = 1;
   std::optional<MapPoint> position;
-  bool has_unread_file = false;  // Only SWMM reads its format, so `intensities` is empty even if it rains.
 };
 
 enum class InfiltrationKind : uint8_t {

@@ -104,12 +104,12 @@ void list_unsupported_sections(Reader& reader) {
   };
   list_section("EVENT", "routing events", [](const Row&) { return true; });
   list_section("FILE", "interface and hot start files", [](const Row& row) {
-    return row.has_keyword(0, "USE") && !row.has_keyword(1, "INFLOWS") && row.has_value(2);
+    return row.has_keyword(0, "USE") && !row.find_keyword(1, {"INFLOWS", "RAINFALL"}) && row.has_value(2);
   });
   std::ranges::stable_sort(reader.model.unsupported_features, {}, &ModelRemark::line_number);
 }
 
-void read_sections(const Sections& sections, Model& model, ModelRain rain) {
+void read_sections(const Sections& sections, Model& model, const ModelRain& rain) {
   Reader reader(sections, model);
   declare_assets(reader, kNodeSections, model.nodes, reader.node_names);
   declare_assets(reader, kLinkSections, model.links, reader.link_names);
@@ -145,13 +145,13 @@ void read_sections(const Sections& sections, Model& model, ModelRain rain) {
 }  // namespace
 }  // namespace inp
 
-Model parse_model(std::string text, const std::filesystem::path& path, ModelRain rain) {
+Model parse_model(std::string text, const std::filesystem::path& path, const ModelRain& rain) {
   Model model{.path = path, .source_text = convert_to_utf8(std::move(text))};
   inp::read_sections(inp::Sections(model.source_text, path), model, rain);
   return model;
 }
 
-Model read_model(const std::filesystem::path& path, ModelRain rain) {
+Model read_model(const std::filesystem::path& path, const ModelRain& rain) {
   return parse_model(read_text_file(path, kMaxDataFileBytes), path, rain);
 }
 

@@ -1,14 +1,15 @@
 #include "model/city/rain_file.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "model/city/csv_reader.h"
 #include "model/city/input_limits.h"
 #include "model/city/iso_time.h"
 #include "model/city/rain_checks.h"
+#include "model/city/rain_gaps.h"
 #include "model/city/text.h"
 #include "model/city/unit_conversions.h"
 #include "platform/support/input_error.h"
@@ -19,24 +20,33 @@ namespace {
 constexpr std::array<std::string_view, 2> kTimeColumns = {"minute", "time"};
 // Without `rain_hold_s`, the last row's rain may fall this long, to the end of the run.
 constexpr double kMaxFinalHoldS = 3600;
-// In a regular record, a row that holds for more steps than this precedes a gap. The first limit is for a
-// record that repeats unchanged rows, and the second for one that may have merged them.
-constexpr double kMaxHeldStepCount = 1.5;
-constexpr double kMaxMergedStepCount = 12;
-constexpr double kMaxPairStepCount = 2.5;  // Of a row that two equal ones were merged into.
-constexpr size_t kMinRepeatedRowCount = 2;
-// About a bucket tip. A gap or an offset that changes the rain by less is accepted.
-constexpr double kMaxUncertainDepthMm = 0.25;
+// A column that never falls, and rises this often, is a counter.
+constexpr int kMinCounterRiseCount = 10;
+constexpr double kMmPerInch = 25.4;
 
 // A spreadsheet's serial dates from 1954 to 2119, with rows less than a day apart.
 bool are_serial_dates(double first_s, double second_s) {
   return first_s > 60 * 20'000 && first_s < 60 * 80'000 && second_s - first_s < 60;
 }
 
+// Whether `cell` is one to three digits, a point or a comma, and three digits.
+bool may_have_thousands_separator(std::string_view cell) {
+  const size_t offset = cell.find_first_of(".,");
+  return offset >= 1 && offset <= 3 && offset + 4 == cell.size() && !cell.starts_with('0');
+}
+
 class RainReader {
  public:
   RainReader(std::string_view text, City& city)
-      : city_(city), model_(city.model), csv_(text, city.scenario.rain_path, kTimeColumns) {
+      : city_(city),
+        model_(city.model),
+        settings_(city.scenario.rain),
+        csv_(text, city.scenario.rain_path, kTimeColumns) {
+    if (has_depths() && !settings_.hold_s) {
+      csv_.throw_error(
+          "rain_unit makes the values depths, so rain_hold_s under [storm] must give the time in which each "
+          "falls");
+    }
     match_gauge_columns();
     while (csv_.read_row()) {
       read_row();
@@ -44,6 +54,7 @@ class RainReader {
     if (times_s_.empty()) {
       csv_.throw_error("the file has a header and no rows");
     }
+    set_intensities();
   }
 
   void apply_rain(double planned_duration_s) {
@@ -55,34 +66,55 @@ class RainReader {
     for (RainGauge& gauge : model_.gauges) {
       gauge.intensities.clear();
     }
-    const std::optional<double> step_s =
-        city_.scenario.rain_hold_s ? std::nullopt : find_regular_step_s(times_s_);
-    for (const GaugeColumn& column : columns_) {
-      refuse_flags(column);
-      refuse_endless_rain(column);
-      if (step_s) {
-        refuse_gaps(column, *step_s, planned_duration_s);
-      }
-      model_.gauges[column.gauge].intensities = convert_to_steps(column);
-    }
     model_.options.ignores_rainfall = false;
+    if (columns_.empty()) {
+      return;
+    }
+    for (size_t column = 0; column < columns_.size(); ++column) {
+      refuse_counter(column);
+      report_remark(clear_missing_value_flags(readings_[column], model_.options, settings_.missing),
+                    get_name(column) + " ");
+    }
+    const RainGapFinder gap_finder(readings_);
+    for (size_t column = 0; column < columns_.size(); ++column) {
+      if (!settings_.hold_s) {
+        refuse_endless_rain(column);
+        report_remark(gap_finder.find_gap(readings_[column], planned_duration_s), "",
+                      fmt::format(" (gauge '{}')", get_name(column)));
+      }
+      model_.gauges[columns_[column].gauge].intensities = convert_to_steps(readings_[column]);
+    }
+    // With rain_hold_s, the scenario has said what a gap is.
+    report_remark(
+        find_uncovered_period(readings_.front(), model_.options, settings_.missing, !settings_.hold_s));
   }
 
  private:
   struct GaugeColumn {
     size_t index;
     uint32_t gauge;
-    std::vector<CurvePoint> readings;  // For each row, its time in s and its intensity in mm/h.
   };
 
   const std::string& get_time_name() const { return csv_.get_column_names()[csv_.get_key_column()]; }
   bool has_minutes() const { return equals_ignoring_case(get_time_name(), "minute"); }
-  const std::string& get_name(const GaugeColumn& column) const {
-    return csv_.get_column_names()[column.index];
-  }
+  bool has_depths() const { return settings_.unit && is_depth(*settings_.unit); }
+  const std::string& get_name(size_t column) const { return csv_.get_column_names()[columns_[column].index]; }
 
   [[noreturn]] void throw_row_error(size_t row, std::string_view message) const {
     throw InputError(city_.scenario.rain_path, line_numbers_[row], message);
+  }
+
+  void report_remark(const std::optional<RainRemark>& remark, const std::string& prefix = "",
+                     const std::string& suffix = "") {
+    if (!remark) {
+      return;
+    }
+    const std::string message = prefix + remark->message + suffix;
+    if (remark->is_error) {
+      throw_row_error(remark->reading, message);
+    }
+    model_.rain_warnings.push_back(fmt::format("{}:{}: {}.", city_.scenario.rain_path.string(),
+                                               line_numbers_[remark->reading], message));
   }
 
   void match_gauge_columns() {
@@ -96,6 +128,7 @@ class RainReader {
       if (const std::optional<uint32_t> gauge = gauge_names.find_index(names[index])) {
         has_column[*gauge] = true;
         columns_.push_back({index, *gauge});
+        readings_.emplace_back();
       } else {
         extra_columns_.push_back(index);
       }
@@ -109,7 +142,38 @@ class RainReader {
     }
   }
 
-  double read_minute_s() const {
+  // Where commas do not separate the cells, 1,440 and 1.440 may each be a fraction or over a thousand.
+  void refuse_thousands_separator(size_t column) {
+    const std::string_view cell = csv_.get_cell(column);
+    const size_t offset = cell.find_first_of(".,");
+    if (csv_.get_separator() == ',' || offset == std::string_view::npos) {
+      return;
+    }
+    const bool is_minute = column == csv_.get_key_column();
+    has_fractional_minutes_ |= is_minute && !may_have_thousands_separator(cell);
+    if (cell[offset] != decimal_mark_.value_or(cell[offset]) || cell.find_last_of(".,") != offset ||
+        (is_minute && !has_fractional_minutes_)) {
+      csv_.throw_unexpected(column,
+                            "a number without a thousands separator, and one decimal mark in the whole file");
+    }
+    decimal_mark_ = cell[offset];
+  }
+
+  // An empty cell, or text without a digit such as NaN, marks a missing value.
+  double read_value(size_t column) {
+    if (csv_.get_cell(column).find_first_of("0123456789") == std::string_view::npos) {
+      return NAN;
+    }
+    refuse_thousands_separator(column);
+    const std::optional<double> value = csv_.find_number(column);
+    if (!value) {
+      csv_.throw_unexpected(column, "a number, without a unit or a thousands separator");
+    }
+    return *value;
+  }
+
+  double read_minute_s() {
+    refuse_thousands_separator(csv_.get_key_column());
     const std::optional<double> minute = csv_.find_number(csv_.get_key_column());
     if (!minute || *minute < 0 || *minute > kMaxDurationHours * 60) {
       csv_.throw_unexpected(csv_.get_key_column(),
@@ -137,7 +201,9 @@ class RainReader {
 
   void read_row() {
     const double time_s = has_minutes() ? read_minute_s() : read_date_s();
-    if (!times_s_.empty() && time_s <= times_s_.back()) {
+    // A log of tips has a row for each, so two may have one time.
+    const bool adds_to_previous_row = has_depths() && !times_s_.empty() && time_s == times_s_.back();
+    if (!times_s_.empty() && time_s <= times_s_.back() && !adds_to_previous_row) {
       csv_.throw_unexpected(csv_.get_key_column(), "more than the previous row's");
     }
     // A column of remarks is harmless, but rain for a gauge that the model lacks would be lost.
@@ -147,29 +213,44 @@ class RainReader {
                                      csv_.get_column_names()[index]));
       }
     }
-    bool is_repeated = !times_s_.empty();
-    for (GaugeColumn& column : columns_) {
-      const double intensity = csv_.get_number(column.index, 0, kMaxRainMmPerHour);
-      is_repeated = is_repeated && intensity == column.readings.back().y;
-      column.readings.push_back({time_s, intensity});
+    for (size_t column = 0; column < columns_.size(); ++column) {
+      const double value = read_value(columns_[column].index);
+      if (adds_to_previous_row) {
+        readings_[column].back().value += value;
+      } else {
+        readings_[column].push_back({.start_s = time_s, .value = value});
+      }
     }
-    repeated_row_count_ += is_repeated ? 1 : 0;
-    times_s_.push_back(time_s);
-    line_numbers_.push_back(csv_.get_line_number());
+    if (!adds_to_previous_row) {
+      times_s_.push_back(time_s);
+      line_numbers_.push_back(csv_.get_line_number());
+    }
   }
 
   // When the value of `row` stops falling.
   double get_end_s(size_t row) const {
-    const std::optional<double>& hold_s = city_.scenario.rain_hold_s;
-    const double next_s = row + 1 < times_s_.size() ? times_s_[row + 1]
-                                                    : std::max(model_.options.duration_s, times_s_[row] + 1);
-    return hold_s ? std::min(next_s, times_s_[row] + *hold_s) : next_s;
+    const std::optional<double>& hold_s = settings_.hold_s;
+    if (row + 1 < times_s_.size()) {
+      return hold_s ? std::min(times_s_[row + 1], times_s_[row] + *hold_s) : times_s_[row + 1];
+    }
+    const double run_end_s = std::max(model_.options.duration_s, times_s_[row] + 1);
+    if (has_depths()) {
+      return times_s_[row] + hold_s.value_or(1);
+    }
+    return hold_s ? std::min(run_end_s, times_s_[row] + *hold_s) : run_end_s;
   }
 
-  // The rain of `row` between two times.
-  double compute_depth_mm(const GaugeColumn& column, size_t row, double start_s, double end_s) const {
-    return column.readings[row].y *
-           std::max(0.0, std::min(end_s, get_end_s(row)) - std::max(start_s, times_s_[row])) / 3600;
+  void set_intensities() {
+    const RainUnit unit = settings_.unit.value_or(RainUnit::kMillimetresPerHour);
+    for (size_t row = 0; row < times_s_.size(); ++row) {
+      const double end_s = get_end_s(row);
+      const double scale_mps = kMillimetresPerHourMps * (is_metric(unit) ? 1 : kMmPerInch) *
+                               (is_depth(unit) ? 3600 / (end_s - times_s_[row]) : 1);
+      for (std::vector<RainReading>& column : readings_) {
+        column[row].end_s = end_s;
+        column[row].intensity_mps = column[row].value >= 0 ? column[row].value * scale_mps : 0;
+      }
+    }
   }
 
   // A model states no time zone. Its clock counts as UTC, unless the run would then lose rain that it has if
@@ -180,11 +261,11 @@ class RainReader {
       return;
     }
     const double edge_s = offset_s > 0 ? 0 : model_.options.duration_s;
-    for (const GaugeColumn& column : columns_) {
+    for (const std::vector<RainReading>& column : readings_) {
       double lost_mm = 0;
       for (size_t row = 0; row < times_s_.size(); ++row) {
-        lost_mm += compute_depth_mm(column, row, std::min(edge_s, edge_s - offset_s),
-                                    std::max(edge_s, edge_s - offset_s));
+        lost_mm += column[row].compute_depth_mm(std::min(edge_s, edge_s - offset_s),
+                                                std::max(edge_s, edge_s - offset_s));
         if (lost_mm > kMaxUncertainDepthMm) {
           throw_row_error(
               row, fmt::format("this rain is outside the run if the model's clock is UTC, and inside if it "
@@ -206,83 +287,43 @@ class RainReader {
           is_late ? 0 : times_s_.size() - 1,
           fmt::format(
               "by its '{}' column the rain {}, so none would fall; the run lasts {:g} h from the model's "
-              "START_DATE and START_TIME, {:%Y-%m-%dT%H:%M:%S}",
+              "START_DATE and START_TIME, {}",
               get_time_name(),
               is_late ? "begins after the end of the run" : "ends before the start of the run",
-              planned_duration_s / 3600, fmt::gmtime(model_.options.start_unix_s)));
+              planned_duration_s / 3600, format_model_time(model_.options, 0)));
     }
   }
 
-  void refuse_flags(const GaugeColumn& column) const {
-    if (const std::optional<size_t> row = find_missing_value_flag(column.readings)) {
+  void refuse_counter(size_t column) const {
+    const std::vector<RainReading>& readings = readings_[column];
+    int rise_count = 0;
+    for (size_t row = 1; row < readings.size(); ++row) {
+      if (readings[row].value < readings[row - 1].value) {
+        return;
+      }
+      rise_count += readings[row].value > readings[row - 1].value ? 1 : 0;
+    }
+    if (rise_count >= kMinCounterRiseCount && !settings_.unit) {
       throw_row_error(
-          *row, fmt::format(
-                    "{} is {:g}, which looks like a flag for missing data; replace it with an estimate or 0",
-                    get_name(column), column.readings[*row].y));
+          readings.size() - 1,
+          fmt::format("{} never falls, so it looks like a cumulative depth; write the difference "
+                      "between rows, or set rain_unit = \"mm/h\" under [storm] if it is an intensity",
+                      get_name(column)));
     }
   }
 
-  void refuse_endless_rain(const GaugeColumn& column) const {
-    const size_t row = times_s_.size() - 1;
-    const double hold_s = get_end_s(row) - times_s_[row];
-    if (column.readings[row].y > 0 && hold_s > kMaxFinalHoldS && !city_.scenario.rain_hold_s) {
-      throw_row_error(row, fmt::format("the last row's {:g} mm/h at '{}' would fall for the remaining {:g} h "
-                                       "of the run; end the rain with a row of zeros",
-                                       column.readings[row].y, get_name(column), hold_s / 3600));
+  void refuse_endless_rain(size_t column) const {
+    const RainReading& last = readings_[column].back();
+    if (const double hold_s = last.end_s - last.start_s; last.intensity_mps > 0 && hold_s > kMaxFinalHoldS) {
+      throw_row_error(
+          times_s_.size() - 1,
+          fmt::format("the last row's {:g} mm/h at '{}' would fall for the remaining {:g} h of the "
+                      "run; end the rain with a row of zeros, or set rain_hold_s under [storm]",
+                      last.intensity_mps / kMillimetresPerHourMps, get_name(column), hold_s / 3600));
     }
   }
 
-  bool is_wet_for(const GaugeColumn& column, size_t row, double min_hold_s, double max_hold_s) const {
-    return row + 1 < times_s_.size() && column.readings[row].y > 0 &&
-           get_end_s(row) - times_s_[row] > min_hold_s && get_end_s(row) - times_s_[row] <= max_hold_s;
-  }
-
-  // Two equal readings are the commonest run, so a measured record that merges equal rows has such a pair.
-  bool has_merged_pair(const GaugeColumn& column, double step_s) const {
-    for (size_t row = 0; row < times_s_.size(); ++row) {
-      if (is_wet_for(column, row, kMaxHeldStepCount * step_s, kMaxPairStepCount * step_s)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  // Whether regular readings of rain precede `row`, and resume after it.
-  bool is_in_mid_rain(const GaugeColumn& column, size_t row, double step_s) const {
-    return row >= 2 &&
-           std::ranges::all_of(std::array{row - 2, row - 1, row + 1, row + 2}, [&](size_t other_row) {
-             return is_wet_for(column, other_row, 0, kMaxHeldStepCount * step_s);
-           });
-  }
-
-  void refuse_gaps(const GaugeColumn& column, double step_s, double planned_duration_s) {
-    const bool has_pair = has_merged_pair(column, step_s);
-    for (size_t row = 0; row < times_s_.size(); ++row) {
-      const bool may_be_merged =
-          repeated_row_count_ < kMinRepeatedRowCount && (has_pair || !is_in_mid_rain(column, row, step_s));
-      const double max_hold_s = step_s * (may_be_merged ? kMaxMergedStepCount : kMaxHeldStepCount);
-      const double hold_s = get_end_s(row) - times_s_[row];
-      const double added_mm =
-          compute_depth_mm(column, row, std::max(0.0, times_s_[row] + step_s), planned_duration_s);
-      if (hold_s <= kMaxHeldStepCount * step_s || added_mm <= kMaxUncertainDepthMm) {
-        continue;
-      }
-      const std::string message = fmt::format(
-          "the rows are {0:g} s apart, but a gap of {1:g} s follows this one, in which its {2:g} "
-          "mm/h at '{3}' would add {4:.1f} mm; fill the gap, or set rain_hold_s under [storm] to "
-          "{0:g} if gaps are dry, or above the longest gap if values hold through them",
-          step_s, hold_s, column.readings[row].y, get_name(column), added_mm);
-      if (hold_s > max_hold_s) {
-        throw_row_error(row, message);
-      }
-      if (city_.rain_warning.empty()) {
-        city_.rain_warning = fmt::format("{}:{}: {}. This run holds the value.",
-                                         city_.scenario.rain_path.string(), line_numbers_[row], message);
-      }
-    }
-  }
-
-  std::vector<CurvePoint> convert_to_steps(const GaugeColumn& column) const {
+  static std::vector<CurvePoint> convert_to_steps(std::span<const RainReading> readings) {
     std::vector<CurvePoint> steps;
     const auto add_step = [&](double time_s, double intensity_mps) {
       if (time_s <= 0) {
@@ -292,10 +333,10 @@ class RainReader {
         steps.push_back({std::max(time_s, 0.0), intensity_mps});
       }
     };
-    for (size_t row = 0; row < times_s_.size(); ++row) {
-      add_step(times_s_[row], column.readings[row].y * kMillimetresPerHourMps);
-      if (row + 1 == times_s_.size() || get_end_s(row) < times_s_[row + 1]) {
-        add_step(get_end_s(row), 0);
+    for (size_t row = 0; row < readings.size(); ++row) {
+      add_step(readings[row].start_s, readings[row].intensity_mps);
+      if (row + 1 == readings.size() || readings[row].end_s < readings[row + 1].start_s) {
+        add_step(readings[row].end_s, 0);
       }
     }
     return steps;
@@ -303,13 +344,16 @@ class RainReader {
 
   City& city_;
   Model& model_;
+  const RainSettings& settings_;
   CsvReader csv_;
   std::vector<GaugeColumn> columns_;
+  std::vector<std::vector<RainReading>> readings_;  // By index in columns_, and then by row.
   std::vector<size_t> extra_columns_;
   std::vector<double> times_s_;  // By row, from the model's start.
   std::vector<uint32_t> line_numbers_;
   std::optional<double> first_offset_s_;
-  size_t repeated_row_count_ = 0;
+  std::optional<char> decimal_mark_;
+  bool has_fractional_minutes_ = false;
 };
 
 }  // namespace

@@ -99,11 +99,15 @@ void read_storm(TomlTableReader& table, Scenario& scenario) {
     table.read_number("duration_h", {kMinDurationHours, kMaxDurationHours}, scenario.duration_h.emplace());
   }
   if (table.find_node("rain_hold_s") != nullptr) {
-    table.read_number("rain_hold_s", {1, kMaxDurationHours * 3600}, scenario.rain_hold_s.emplace());
+    table.read_number("rain_hold_s", {1, kMaxDurationHours * 3600}, scenario.rain.hold_s.emplace());
   }
   if (table.find_node("utc_offset_h") != nullptr) {
     table.read_number("utc_offset_h", {-14, 14}, scenario.utc_offset_h.emplace());
   }
+  if (table.find_node("rain_unit") != nullptr) {
+    table.read_choice("rain_unit", {"mm/h", "in/h", "mm", "in"}, scenario.rain.unit.emplace());
+  }
+  table.read_choice("missing_rain", {"refused", "dry", "none"}, scenario.rain.missing);
   table.read_number("warmup_h", {0, kMaxDurationHours}, scenario.warmup_h);
 }
 

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "model/city/rain_settings.h"
+
 // A scenario file as written; docs/input.md describes the keys. The fields marked "resolved" are filled
 // in when a City is built.
 namespace stormmesh {
@@ -198,7 +200,7 @@ struct Scenario {
 
   std::optional<double> duration_h;
   double warmup_h = 0;
-  std::optional<double> rain_hold_s;   // The longest that a value of rain.csv holds.
+  RainSettings rain;
   std::optional<double> utc_offset_h;  // Of the model clock, for the times in rain.csv that state an offset.
 
   RadioSettings radio;

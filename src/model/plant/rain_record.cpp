@@ -114,7 +114,7 @@ std::optional<RainRecord> make_rain_record(const Model& model) {
   RainRecord record{merge_gauges(scale_gauges(model), model.options.duration_s)};
   const bool has_inflow_series = std::ranges::any_of(
       model.external_inflows, [](const ExternalInflow& inflow) { return inflow.series != kNoIndex; });
-  if (model.gauges.empty() || std::ranges::any_of(model.gauges, &RainGauge::has_unread_file) ||
+  if (model.gauges.empty() ||
       (record.intervals.empty() && (has_inflow_series || !model.unread_forcing_paths.empty()))) {
     return std::nullopt;
   }

@@ -35,7 +35,7 @@ struct RainRecord {
 // By gauge: its rain within the run, with the monthly factors of [ADJUSTMENTS].
 std::vector<std::vector<RainInterval>> list_gauge_intervals(const Model& model);
 
-// Returns nothing if the gauges do not describe the weather: the model has none, one has an unread file, or
+// Returns nothing if the gauges do not describe the weather: the model has none, or
 // they stay dry while it has inflow time series or interface files, which may hold its storm.
 std::optional<RainRecord> make_rain_record(const Model& model);
 // The same with `gauge_intervals`.

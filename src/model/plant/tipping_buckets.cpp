@@ -17,14 +17,12 @@ int64_t get_end_ms(const Fault& fault) { return std::llround(1000 * (fault.start
 
 // By gauge: whether RainGauge::intensities is the rain that falls there in the run.
 std::vector<bool> find_readable_gauges(const Model& model) {
-  const bool has_interface_file = std::ssize(model.unread_forcing_paths) >
-                                  std::ranges::count_if(model.gauges, &RainGauge::has_unread_file);
   const std::vector<std::string> users = list_gauge_users(model);
   std::vector<bool> is_readable;
   for (const RainGauge& gauge : model.gauges) {
     // The source of a gauge that nothing uses is not opened, but rain.csv may have a column for it.
     const bool is_unopened = users[is_readable.size()].empty() && gauge.intensities.empty();
-    is_readable.push_back(!has_interface_file && !gauge.has_unread_file && !is_unopened);
+    is_readable.push_back(model.unread_forcing_paths.empty() && !is_unopened);
   }
   return is_readable;
 }

@@ -46,9 +46,7 @@ std::vector<std::string> list_input_warnings(const City& city, PlantBackend back
     append_remarks(model, model.unsupported_features, "only --plant swmm supports ", warnings);
     append_remarks(model, native::list_swmm_differences(model), "", warnings);
   }
-  if (!city.rain_warning.empty()) {
-    warnings.push_back(city.rain_warning);
-  }
+  warnings.insert(warnings.end(), model.rain_warnings.begin(), model.rain_warnings.end());
   if (is_all_rain_after_run(model)) {
     warnings.emplace_back("The rain begins after the end of the run.");
   }

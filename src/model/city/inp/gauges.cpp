@@ -1,92 +1,20 @@
-#include <fmt/chrono.h>
-
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
+#include "model/city/inp/rain_formats.h"
 #include "model/city/inp/reader.h"
+#include "model/city/input_limits.h"
 #include "model/city/rain_checks.h"
 #include "platform/support/input_error.h"
+#include "platform/support/text_file.h"
 
 namespace stormmesh::inp {
 namespace {
 
 enum class RainFormat : uint8_t { kIntensity, kVolume, kCumulative };
 
-// Each reading applies for `interval_s` from its time, or until the next reading of a rain file if that is
-// sooner.
-std::vector<CurvePoint> convert_to_intensities(const std::vector<CurvePoint>& readings, RainFormat format,
-                                               double interval_s, double depth_scale_m) {
-  const double scale_mps = depth_scale_m / (format == RainFormat::kIntensity ? kSecondsPerHour : interval_s);
-  std::vector<CurvePoint> intensities;
-  double total = 0;
-  for (const CurvePoint& reading : readings) {
-    // A cumulative reading below the previous one starts a new total.
-    const double amount =
-        format == RainFormat::kCumulative && reading.y >= total ? reading.y - total : reading.y;
-    total = reading.y;
-    if (amount <= 0) {
-      continue;
-    }
-    const double start_s = std::round(reading.x);
-    while (!intensities.empty() && intensities.back().x >= start_s) {
-      intensities.pop_back();
-    }
-    intensities.push_back({start_s, amount * scale_mps});
-    intensities.push_back({start_s + interval_s, 0});
-  }
-  return intensities;
-}
-
-// As in SWMM, anything may follow the value. A bad value still counts, so that its row is refused and not
-// skipped.
-bool is_standard_rain_row(const Row& row) {
-  constexpr size_t kFieldCount = 7;
-  if (row.get_field_count() < kFieldCount) {
-    return false;
-  }
-  for (size_t field = 1; field < kFieldCount - 1; ++field) {
-    if (!parse_number(row.get_text(field, "number"))) {
-      return false;
-    }
-  }
-  return get_day_number(row.get_number(1, "year"), row.get_number(2, "month"), row.get_number(3, "day")) &&
-         row.get_number(4, "hour") <= 24 && row.get_number(5, "minute") <= 60;
-}
-
-// Reads SWMM's standard rain format: station, year, month, day, hour, minute and value. Returns nothing
-// for a file in another format.
-std::optional<std::vector<CurvePoint>> read_rain_file(const Row& gauge_row, const Reader& reader) {
-  const auto [path, text] = reader.tables.read_named_file(gauge_row, 5);
-  const std::string_view station = gauge_row.get_text(6, "station");
-  const int64_t first_day = gauge_row.has_value(8) ? gauge_row.get_day(8, "start date") : INT64_MIN;
-  std::optional<std::vector<CurvePoint>> readings;
-  Row row(path, "station");
-  for (const Line& line : split_lines(text, path)) {
-    row.split_line(line);
-    if (!readings && !is_standard_rain_row(row)) {
-      continue;
-    }
-    if (!readings) {
-      readings.emplace();
-    }
-    if (!equals_ignoring_case(row.get_text(0, "station"), station)) {
-      continue;
-    }
-    const double unix_s = row.get_unix_time_s(1);
-    if (unix_s < first_day * kSecondsPerDay) {
-      continue;
-    }
-    const double time_s = unix_s - reader.model.options.start_unix_s;
-    if (!readings->empty() && time_s <= readings->back().x) {
-      row.throw_error("the time is not after the previous row's");
-    }
-    readings->push_back({time_s, row.get_number(6, "value")});
-  }
-  if (readings && readings->empty()) {
-    gauge_row.throw_error(fmt::format("{} has no rows for station '{}'", path.string(), station));
-  }
-  return readings;
-}
+constexpr double kMinDipFraction = 0.9;  // Of the previous cumulative reading.
 
 void check_interval(const Row& row, const std::vector<CurvePoint>& series, double interval_s,
                     Reader& reader) {
@@ -106,80 +34,225 @@ void check_interval(const Row& row, const std::vector<CurvePoint>& series, doubl
   }
 }
 
-// SWMM lets a flag fall as rain, and after a dip counts the whole total again.
-void refuse_false_rain(const Row& row, const Model& model, const std::vector<CurvePoint>& readings,
-                       RainFormat format) {
-  const auto refuse_reading = [&](const CurvePoint& reading, const std::string& explanation) {
-    row.throw_error(fmt::format("its reading at {:%Y-%m-%dT%H:%M:%S} is {:g}, {}",
-                                fmt::gmtime(model.options.start_unix_s + std::llround(reading.x)), reading.y,
-                                explanation));
+// A gauge that counts hundredths of an inch gives only multiples of 0.254 mm.
+bool has_converted_inches(std::span<const RainReading> readings) {
+  constexpr int kMinWetCount = 5;
+  constexpr double kTipMm = 0.254;
+  constexpr double kRoundingMm = 0.006;
+  const auto is_other_depth = [](const RainReading& reading) {
+    return reading.value > 0 &&
+           std::abs(reading.value - kTipMm * std::max(1.0, std::round(reading.value / kTipMm))) > kRoundingMm;
   };
-  const std::string flag_explanation =
-      "which looks like a flag for missing data; replace it with an estimate or 0";
-  for (const CurvePoint& reading : readings) {
-    // A long record may have flags in years that the run does not use.
-    if (reading.y < 0 && reading.x >= -kSecondsPerDay) {
-      refuse_reading(reading, flag_explanation);
-    }
-  }
-  if (format != RainFormat::kCumulative) {
-    if (const std::optional<size_t> index = find_missing_value_flag(readings)) {
-      refuse_reading(readings[*index], flag_explanation);
-    }
-  } else if (const std::optional<size_t> index = find_cumulative_dip(readings)) {
-    refuse_reading(readings[*index], fmt::format("a dip from the cumulative {:g} that would all fall again; "
-                                                 "correct it, or start a new total with 0",
-                                                 readings[*index - 1].y));
-  }
+  return std::ranges::none_of(readings, is_other_depth) &&
+         std::ranges::count_if(readings, [](const RainReading& reading) { return reading.value > 0; }) >=
+             kMinWetCount;
 }
 
-void read_gauge(const Row& row, Reader& reader, bool is_used, RainGauge& gauge) {
-  const auto format = row.get_choice<RainFormat>(1, "format", {"INTENSITY", "VOLUME", "CUMULATIVE"});
-  const double interval_s = std::round(row.get_time_s(2, "interval"));
-  if (interval_s <= 0) {
-    row.throw_unexpected(2, "interval", "1 s or more");
+// Reads the rain of one gauge that something uses.
+class GaugeReader {
+ public:
+  GaugeReader(const Row& row, Reader& reader, const ModelRain& rain)
+      : row_(row), reader_(reader), options_(reader.model.options), settings_(rain.settings) {
+    options_.duration_s = rain.duration_s.value_or(options_.duration_s);
   }
-  gauge.snow_factor = row.is_non_finite(3) ? 1 : std::max(row.get_number(3, "snow catch factor"), 0.0);
-  const bool has_file = row.get_choice<bool>(4, "source", {"TIMESERIES", "FILE"});
-  row.require_field_count(has_file ? 8 : 6);
-  if (!is_used) {
-    return;
+
+  void read_series(RainFormat format, double interval_s) {
+    const std::vector<CurvePoint> series = reader_.tables.read_series(row_, 5);
+    check_interval(row_, series, interval_s, reader_);
+    for (const CurvePoint& point : series) {
+      readings_.push_back({.start_s = std::round(point.x), .value = point.y});
+    }
+    set_intensities(format, interval_s, reader_.units.rain_depth_m);
   }
-  if (!has_file) {
-    const std::vector<CurvePoint> series = reader.tables.read_series(row, 5);
-    check_interval(row, series, interval_s, reader);
-    refuse_false_rain(row, reader.model, series, format);
-    gauge.intensities = convert_to_intensities(series, format, interval_s, reader.units.rain_depth_m);
-  } else if (const auto readings = read_rain_file(row, reader)) {
-    refuse_false_rain(row, reader.model, *readings, format);
-    const FlowUnits units =
-        row.get_choice<bool>(7, "units", {"IN", "MM"}) ? FlowUnits::kCms : FlowUnits::kCfs;
-    gauge.intensities =
-        convert_to_intensities(*readings, format, interval_s, get_unit_scales(units).rain_depth_m);
-  } else {
-    reader.add_unsupported_feature(row, fmt::format("the format of the rain file of gauge '{}'", gauge.name));
-    gauge.has_unread_file = true;
-    reader.model.unread_forcing_paths.push_back(absolute(reader.tables.resolve_path(row, 5)));
+
+  // As in SWMM, the file of USE RAINFALL replaces the gauge's own, if `interface_path` names one.
+  void read_file(RainFormat format, double interval_s, const std::filesystem::path& interface_path) {
+    const std::string_view station = row_.get_text(6, "station");
+    const bool is_metric_gauge = row_.get_choice<bool>(7, "units", {"IN", "MM"});
+    RainFile file;
+    if (interface_path.empty()) {
+      const auto [path, text] = reader_.tables.read_named_file(row_, 5);
+      file = parse_rain_file(text, path_ = path, station, options_.start_unix_s);
+    } else {
+      file =
+          parse_rain_interface_file(read_text_file(interface_path, kMaxDataFileBytes), path_ = interface_path,
+                                    station, options_.start_unix_s, get_unit_m(is_metric_gauge));
+    }
+    readings_ = std::move(file.readings);
+    if (row_.has_value(8) && interface_path.empty()) {
+      const double first_s = row_.get_day(8, "start date") * kSecondsPerDay - options_.start_unix_s;
+      std::erase_if(readings_, [&](const RainReading& reading) { return reading.start_s < first_s; });
+    }
+    if (readings_.empty()) {
+      row_.throw_error(fmt::format("{} has no rows for station '{}'", path_.string(), station));
+    }
+    reader_.model.has_converted_rain = true;
+    if (file.format == RainFile::Format::kStandard) {
+      return set_intensities(format, interval_s, get_unit_m(is_metric_gauge));
+    }
+    const double unit_m = file.format == RainFile::Format::kFixedUnit
+                              ? file.unit_m
+                              : get_unit_m(is_noaa_metric(is_metric_gauge));
+    for (RainReading& reading : readings_) {
+      reading.intensity_mps = reading.value * unit_m / (reading.end_s - reading.start_s);
+    }
   }
-}
+
+  // Each reading applies until its end, or until the next wet reading if that is sooner.
+  std::vector<CurvePoint> convert_to_steps() {
+    const auto count_wet_readings = [&] {
+      return std::ranges::count_if(readings_, [](const RainReading& row) { return row.intensity_mps != 0; });
+    };
+    const auto wet_count = count_wet_readings();
+    report_remark(clear_missing_value_flags(readings_, options_, settings_.missing), "its reading ");
+    reader_.model.has_converted_rain |= count_wet_readings() != wet_count;
+    report_remark(find_uncovered_period(readings_, options_, settings_.missing));
+    std::vector<CurvePoint> steps;
+    double cut_mm = 0;
+    for (size_t index = 0, previous = 0; index < readings_.size(); ++index) {
+      const RainReading& reading = readings_[index];
+      if (reading.intensity_mps <= 0) {
+        continue;
+      }
+      if (!steps.empty() && has_depths_) {
+        cut_mm += readings_[previous].compute_depth_mm(std::max(0.0, reading.start_s), options_.duration_s);
+        refuse_cut_rain(cut_mm, previous, index);
+      }
+      while (!steps.empty() && steps.back().x >= reading.start_s) {
+        steps.pop_back();
+      }
+      steps.push_back({reading.start_s, reading.intensity_mps});
+      steps.push_back({reading.end_s, 0});
+      previous = index;
+    }
+    return steps;
+  }
+
+ private:
+  static double get_unit_m(bool is_metric_unit) {
+    return get_unit_scales(is_metric_unit ? FlowUnits::kCms : FlowUnits::kCfs).rain_depth_m;
+  }
+
+  // NOAA exports either unit and states neither. SWMM ignores the gauge's unit, so that may be wrong too.
+  bool is_noaa_metric(bool is_metric_gauge) const {
+    if (!settings_.unit && (is_metric_gauge || has_converted_inches(readings_))) {
+      row_.throw_error(fmt::format(
+          "EPA SWMM reads NOAA's file {} as inches, but {}; set rain_unit under [storm] to \"mm\" or \"in\"",
+          path_.string(), is_metric_gauge ? "the gauge states MM" : "its values are multiples of 0.254 mm"));
+    }
+    return settings_.unit && is_metric(*settings_.unit);
+  }
+
+  void report_remark(const std::optional<RainRemark>& remark, std::string_view prefix = "") const {
+    if (!remark) {
+      return;
+    }
+    const uint32_t line_number = readings_[remark->reading].line_number;
+    const std::string message =
+        fmt::format("{}{}{}", line_number == 0 ? "" : fmt::format("{}:{}: ", path_.string(), line_number),
+                    prefix, remark->message);
+    if (remark->is_error) {
+      row_.throw_error(message);
+    }
+    reader_.model.rain_warnings.push_back(fmt::format("{}:{}: rain gauge '{}': {}.",
+                                                      reader_.model.path.string(), row_.get_line_number(),
+                                                      row_.get_text(0, "name"), message));
+  }
+
+  void set_intensities(RainFormat format, double interval_s, double unit_m) {
+    has_depths_ = format != RainFormat::kIntensity;
+    const double scale_mps = unit_m / (has_depths_ ? interval_s : kSecondsPerHour);
+    for (RainReading& reading : readings_) {
+      reading.end_s = reading.start_s + interval_s;
+      reading.intensity_mps = reading.value * scale_mps;
+    }
+    if (format == RainFormat::kCumulative) {
+      convert_to_increments(scale_mps);
+    }
+  }
+
+  // A reading below the previous one starts a new total. A flag keeps its value, and is no total.
+  void convert_to_increments(double scale_mps) {
+    double total = 0;
+    for (size_t index = 0; index < readings_.size(); ++index) {
+      RainReading& reading = readings_[index];
+      if (!(reading.value >= 0) || (reading.value > 2 * total && settings_.missing != MissingRain::kNone &&
+                                    is_missing_value_flag(reading, HUGE_VAL))) {
+        continue;
+      }
+      if (reading.value < total && reading.value >= kMinDipFraction * total && reading.end_s > 0 &&
+          reading.start_s < options_.duration_s) {
+        report_remark(RainRemark{
+            index,
+            fmt::format("its reading at {} is {:g}, a dip from the cumulative {:g} that would all fall "
+                        "again; correct it, or start a new total with 0",
+                        format_model_time(options_, reading.start_s), reading.value, total)});
+      }
+      const double previous_total = std::exchange(total, reading.value);
+      reading.value -= total >= previous_total ? previous_total : 0;
+      reading.intensity_mps = reading.value * scale_mps;
+    }
+  }
+
+  // SWMM drops what is left of a depth when the next reading begins.
+  void refuse_cut_rain(double cut_mm, size_t previous, size_t index) const {
+    if (const RainReading& reading = readings_[previous]; cut_mm > kMaxUncertainDepthMm) {
+      report_remark(RainRemark{
+          index, fmt::format("its reading at {} follows the previous one after {:g} s, so part of that depth "
+                             "would be lost; the gauge's interval is {:g} s, and must be that of the file",
+                             format_model_time(options_, readings_[index].start_s),
+                             readings_[index].start_s - reading.start_s, reading.end_s - reading.start_s)});
+    }
+  }
+
+  const Row& row_;
+  Reader& reader_;
+  ModelOptions options_;  // With the run's duration.
+  const RainSettings& settings_;
+  std::filesystem::path path_;  // Of a rain file.
+  std::vector<RainReading> readings_;
+  bool has_depths_ = false;
+};
 
 }  // namespace
 
-void read_gauges(Reader& reader, ModelRain rain) {
+void read_gauges(Reader& reader, const ModelRain& rain) {
   Model& model = reader.model;
-  const bool has_rain = rain == ModelRain::kRead && !model.options.ignores_rainfall;
-  // SWMM does not open the source of a gauge that nothing uses.
-  const std::vector<std::string> users = list_gauge_users(model);
-  size_t gauge = 0;
-  reader.sections.visit_rows(kGaugeSection.prefix, kGaugeSection.asset_kind, [&](const Row& row) {
-    read_gauge(row, reader, has_rain && !users[gauge].empty(), model.gauges[gauge]);
-    ++gauge;
-  });
+  std::filesystem::path interface_path;
   reader.sections.visit_rows("FILE", "file row", [&](const Row& row) {
-    if (rain == ModelRain::kRead && row.has_keyword(0, "USE") &&
-        row.find_keyword(1, {"RAINFALL", "RUNOFF", "RDII"}) && row.has_value(2)) {
+    if (rain.is_skipped || !row.has_keyword(0, "USE") || !row.has_value(2)) {
+      return;
+    }
+    if (row.has_keyword(1, "RAINFALL")) {
+      interface_path = reader.tables.resolve_path(row, 2);
+    } else if (row.find_keyword(1, {"RUNOFF", "RDII"})) {
       model.unread_forcing_paths.push_back(absolute(reader.tables.resolve_path(row, 2)));
     }
+  });
+  // SWMM does not open the source of a gauge that nothing uses.
+  const std::vector<std::string> users = list_gauge_users(model);
+  size_t next_gauge = 0;
+  reader.sections.visit_rows(kGaugeSection.prefix, kGaugeSection.asset_kind, [&](const Row& row) {
+    const size_t gauge = next_gauge++;
+    const auto format = row.get_choice<RainFormat>(1, "format", {"INTENSITY", "VOLUME", "CUMULATIVE"});
+    const double interval_s = std::round(row.get_time_s(2, "interval"));
+    if (interval_s <= 0) {
+      row.throw_unexpected(2, "interval", "1 s or more");
+    }
+    model.gauges[gauge].snow_factor =
+        row.is_non_finite(3) ? 1 : std::max(row.get_number(3, "snow catch factor"), 0.0);
+    const bool has_file = row.get_choice<bool>(4, "source", {"TIMESERIES", "FILE"});
+    row.require_field_count(has_file ? 8 : 6);
+    if (rain.is_skipped || model.options.ignores_rainfall || users[gauge].empty()) {
+      return;
+    }
+    GaugeReader gauge_reader(row, reader, rain);
+    if (has_file) {
+      gauge_reader.read_file(format, interval_s, interface_path);
+    } else {
+      gauge_reader.read_series(format, interval_s);
+    }
+    model.gauges[gauge].intensities = gauge_reader.convert_to_steps();
   });
 }
 

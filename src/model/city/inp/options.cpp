@@ -43,6 +43,8 @@ void read_step_option(const Row& row, ModelOptions& options) {
     options.lengthening_step_s = get_short_step_s(row);
   } else if (row.has_keyword(0, "RULE_STEP")) {
     options.rule_step_s = row.get_time_s(1, "value");
+  } else if (row.has_keyword(0, "DRY_STEP")) {
+    options.dry_step_s = row.get_time_s(1, "value");
   }
 }
 

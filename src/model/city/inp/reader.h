@@ -79,7 +79,7 @@ void check_layout(Reader& reader);
 void read_inlets(Reader& reader);
 void read_subcatchments(Reader& reader);
 void read_inflows(Reader& reader);
-void read_gauges(Reader& reader, ModelRain rain);
+void read_gauges(Reader& reader, const ModelRain& rain);
 void read_climate(Reader& reader);
 void read_lids(Reader& reader);
 void read_aquifers(Reader& reader);

@@ -32,11 +32,13 @@ bool has_large_slot(const Model& model, const Link& link) {
 }
 
 // Under SURCHARGE_METHOD EXTRAN, SWMM gives a storage node the surface of each conduit at 96% of its depth,
-// however far above the crown the water stands. That matters where manholes are storage nodes, and it is a
-// large part of the network's volume.
+// however far above the crown the water stands. That matters where it is a large part of the network's
+// volume.
 void note_undrawn_storage(const Model& model, std::vector<ModelRemark>& differences) {
   constexpr double kMaxUndrawnFraction = 0.25;
+  // The volume is that at the rim, which manholes reach more often than a few tanks with overflows do.
   constexpr int kMinManholeCount = 10;
+  constexpr double kMaxUndrawnTankFraction = 0.75;
   if (model.options.routing != FlowRouting::kDynamicWave || model.options.uses_slot) {
     return;
   }
@@ -63,15 +65,43 @@ void note_undrawn_storage(const Model& model, std::vector<ModelRemark>& differen
   for (const Node& node : model.nodes) {
     drawn_m3 += node.kind == NodeKind::kStorage ? get_storage_volume_m3(model, node, node.max_depth_m) : 0;
   }
+  const bool has_manholes =
+      std::ranges::count_if(undrawn_m3, [](double volume_m3) { return volume_m3 > 0; }) >= kMinManholeCount;
   if (const double sum_m3 = std::accumulate(undrawn_m3.begin(), undrawn_m3.end(), 0.0);
-      sum_m3 > kMaxUndrawnFraction * drawn_m3 &&
-      std::ranges::count_if(undrawn_m3, [](double volume_m3) { return volume_m3 > 0; }) >= kMinManholeCount) {
+      sum_m3 > (has_manholes ? kMaxUndrawnFraction : kMaxUndrawnTankFraction) * drawn_m3) {
     differences.push_back(
         {fmt::format(
              "without SURCHARGE_METHOD SLOT, EPA SWMM stores up to {:.0f} m3 above the crowns of conduits at "
              "storage nodes, beside {:.0f} m3 in pipes and tanks; the native plant does not",
              sum_m3, drawn_m3),
          model.nodes[std::ranges::max_element(undrawn_m3) - undrawn_m3.begin()].line_number});
+  }
+}
+
+// Curve-number soil takes ponded water down to 0.05 in, and all of it if that fits in one step. Without
+// evaporation, SWMM's long step in dry weather therefore empties depressions that otherwise stay wet.
+void note_curve_number_drying(const Model& model, std::vector<ModelRemark>& differences) {
+  constexpr double kMaxAgreeingDryStepS = 60;
+  const auto has_rain_after_dry_spell = [&](const RainGauge& gauge) {
+    return std::ranges::adjacent_find(gauge.intensities, [&](const CurvePoint& dry, const CurvePoint& wet) {
+             return dry.y == 0 && dry.x > 0 && wet.x - dry.x > model.options.dry_step_s &&
+                    wet.x < model.options.duration_s;
+           }) != gauge.intensities.end();
+  };
+  if (model.options.dry_step_s <= kMaxAgreeingDryStepS || model.evaporation.series != kNoIndex ||
+      std::ranges::min(model.evaporation.monthly_mps) > 0) {
+    return;
+  }
+  std::vector<uint8_t> has_second_storm(model.gauges.size());
+  std::ranges::transform(model.gauges, has_second_storm.begin(), has_rain_after_dry_spell);
+  for (const Subcatchment& subcatchment : model.subcatchments) {
+    if (subcatchment.infiltration.kind == InfiltrationKind::kCurveNumber &&
+        subcatchment.get_pervious_area_m2() > 0 && has_second_storm[subcatchment.gauge] != 0) {
+      differences.push_back(
+          {"without evaporation, EPA SWMM's CURVE_NUMBER runoff after a dry spell depends on DRY_STEP; the "
+           "native plant gives that of a DRY_STEP of one minute",
+           subcatchment.line_number});
+    }
   }
 }
 
@@ -113,6 +143,7 @@ std::vector<ModelRemark> list_swmm_differences(const Model& model) {
     }
   }
   note_undrawn_storage(model, differences);
+  note_curve_number_drying(model, differences);
   return differences;
 }
 

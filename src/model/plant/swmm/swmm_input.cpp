@@ -97,7 +97,6 @@ class InputRewriter {
   // Makes the paths of input files absolute, and removes the model's own output files.
   void redirect_files(const std::filesystem::path& work_directory) {
     resolve_paths("RAINGAGE", 4, "FILE", 5);
-    terminate_gauge_files(work_directory);
     resolve_paths("TIMESERIES", 1, "FILE", 2);
     resolve_paths("TEMPERATURE", 0, "FILE", 1);
     resolve_paths("FILE", 0, "USE", 2);
@@ -111,9 +110,9 @@ class InputRewriter {
     std::map<std::string, bool> is_used{{"RAINFALL", false}, {"RDII", false}};
     editor_.edit_rows("FILE", [&](const inp::Row& row, Fields& fields) {
       // An interface file replays the storm that it was saved from.
-      const bool is_other_storm =
-          (phase_ == RunPhase::kWarmUp && !row.has_keyword(1, "HOTSTART")) ||
-          (city_.has_replacement_rain && row.find_keyword(1, {"RAINFALL", "RUNOFF", "RDII"}));
+      const bool is_other_storm = (phase_ == RunPhase::kWarmUp && !row.has_keyword(1, "HOTSTART")) ||
+                                  (city_.has_replacement_rain && row.find_keyword(1, {"RUNOFF", "RDII"})) ||
+                                  row.has_keyword(1, "RAINFALL");  // The gauges have its rain.
       if (!row.has_keyword(0, "USE") || is_other_storm) {
         return fields.clear();
       }
@@ -333,25 +332,6 @@ class InputRewriter {
     });
   }
 
-  // SWMM drops the last row of a weather service's file unless a line feed ends it.
-  void terminate_gauge_files(const std::filesystem::path& work_directory) {
-    constexpr size_t kPathField = 5;
-    const NameIndex gauge_names(model_.gauges);
-    std::map<std::string, std::string> copy_paths;  // Gauges of one station must name one file.
-    editor_.edit_rows("RAINGAGE", [&](const inp::Row& row, Fields& fields) {
-      if (!model_.gauges[row.get_reference(0, "gauge", gauge_names)].has_unread_file) {
-        return;
-      }
-      if (const std::string text =
-              read_text_file(editor_.resolve_path(fields[kPathField]), kMaxDataFileBytes);
-          !text.ends_with('\n')) {
-        const std::filesystem::path copy_path = work_directory / fmt::format("GAUGE{}", copy_paths.size());
-        fields[kPathField] = copy_paths.try_emplace(fields[kPathField], copy_path).first->second;
-        write_text_file(fields[kPathField], text + '\n');
-      }
-    });
-  }
-
   void resolve_paths(std::string_view section_prefix, size_t keyword_field, std::string_view keyword,
                      size_t path_field) {
     editor_.edit_rows(section_prefix, [&](const inp::Row& row, Fields& fields) {
@@ -425,7 +405,7 @@ RewrittenInput rewrite_input(const City& city, const std::vector<uint32_t>& driv
   const Model& model = city.model;
   const bool misreads_rain = has_rain_that_swmm_skips(model) ||
                              (model.climate.has_rain_factors() && !model.options.ignores_rainfall);
-  if (city.has_replacement_rain || (misreads_rain && model.unread_forcing_paths.empty())) {
+  if (city.has_replacement_rain || model.has_converted_rain || misreads_rain) {
     rewriter.replace_rain();
   }
   if (city.has_replacement_inflows && phase == RunPhase::kStorm) {

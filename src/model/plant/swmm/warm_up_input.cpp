@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <cmath>
+#include <set>
 
 #include "model/city/input_limits.h"
 #include "platform/support/text_file.h"
@@ -126,6 +128,46 @@ void offset_elapsed_time(int64_t warm_up_s, InputEditor& editor) {
   });
 }
 
+// SWMM takes a tide by the elapsed time, so the warm-up gets a curve that starts `warm_up_s` earlier.
+void shift_tides(const Model& model, int64_t warm_up_s, InputEditor& editor) {
+  constexpr double kJumpS = 1;  // A curve's x must increase where one day's tide meets the next.
+  const double shift_s = std::fmod(warm_up_s, kSecondsPerDay);
+  const double unit_m = get_unit_scales(model.options.flow_units).length_m;
+  const NameIndex node_names(model.nodes);
+  editor.append_line("[CURVES]");
+  editor.edit_rows("OUTFALL", [&](const inp::Row& row, Fields& fields) {
+    const Outfall& outfall = model.nodes[row.get_reference(0, "outfall", node_names)].outfall;
+    if (outfall.kind != OutfallKind::kTidal) {
+      return;
+    }
+    const Curve& tide = model.curves[outfall.stage_table];
+    std::set<double> times_s{0, std::max(shift_s - kJumpS, 0.0), shift_s, kSecondsPerDay - kJumpS};
+    for (const CurvePoint& point : tide.points) {
+      times_s.insert(std::fmod(std::round(point.x - tide.points.front().x) + shift_s, kSecondsPerDay));
+    }
+    fields.at(3) = fmt::format("stormmesh_tide_{}", row.get_line_number());
+    for (const double time_s : times_s) {
+      const double phase_s = std::fmod(time_s - shift_s + kSecondsPerDay, kSecondsPerDay);
+      editor.append_line("{} {} {} {}", fields[3], time_s == 0 ? "TIDAL" : "", time_s / inp::kSecondsPerHour,
+                         tide.interpolate(tide.points.front().x + phase_s) / unit_m);
+    }
+  });
+}
+
+// A climate file need not have the days before the run, so the warm-up reads it from the run's first day.
+void pin_climate_file(const Model& model, InputEditor& editor) {
+  editor.edit_rows("TEMPERATURE", [&](const inp::Row& row, Fields& fields) {
+    if (!row.has_keyword(0, "FILE") || fields.size() < 2) {
+      return;
+    }
+    fields[1] = editor.resolve_path(fields[1]);
+    fields.resize(std::max<size_t>(fields.size(), 3), "*");
+    if (fields[2].starts_with('*')) {
+      fields[2] = fmt::format("{:%m/%d/%Y}", fmt::gmtime(model.options.start_unix_s));
+    }
+  });
+}
+
 void require_dry_lid_units(InputEditor& editor) {
   editor.edit_rows("LID_USAGE", [](const inp::Row& row, Fields&) {
     if (row.get_number(2, "number of units", 0) > 0 && row.get_number(5, "initial saturation", 0) > 0) {
@@ -152,6 +194,8 @@ void edit_after_warm_up(int64_t warm_up_s, InputEditor& editor) {
 void edit_for_warm_up(const Model& model, int64_t warm_up_s, InputEditor& editor) {
   require_dry_lid_units(editor);
   remove_storm(editor);
+  shift_tides(model, warm_up_s, editor);
+  pin_climate_file(model, editor);
   SeriesDater dater(model, editor);
   editor.append_line("[TIMESERIES]");
   editor.edit_rows("TIMESERIES", [&](const inp::Row& row, Fields& fields) { dater.edit_row(row, fields); });
