@@ -33,6 +33,7 @@ CityTexts make_texts(const std::string& scenario_tables = "") {
 
 std::vector<std::string> list_gauge_names(const City& city) {
   std::vector<std::string> names;
+  names.reserve(city.sites.size());
   for (const Site& site : city.sites) {
     names.push_back(site.rain_gauge == kNoIndex ? "" : city.model.gauges[site.rain_gauge].name);
   }

@@ -40,7 +40,7 @@ TippingBuckets::TippingBuckets(const City& city, const SiteOrder& order)
     }
   }
   const std::vector<bool> is_readable = find_readable_gauges(city.model);
-  for (SiteIndex site = 0; site < city.sites.size(); ++site) {
+  for (size_t site = 0; site < city.sites.size(); ++site) {
     if (const uint32_t gauge = city.sites[site].rain_gauge; gauge != kNoIndex && is_readable[gauge]) {
       Random random(derive_seed(derive_seed(city.scenario.seed, kInitialFillStream), site));
       bucket_by_position_[order.get_position(site)] = buckets_.size();
