@@ -11,3 +11,5 @@ The third means that the controller keeps what it finds.
 **Fix.** The page words each by the pressure in the same record, which corrects stored logs too.
 
 **Tests.** `test_no_cause_contradicts_the_downstream_pressure_beside_it`.
+
+**Since replaced.** That wording still contradicted the figures between 15% and 85%, so [the controller logs finer causes](causes-that-agree-with-their-figures.md).

@@ -29,7 +29,7 @@ TEST(CommandBasisTest, SaturatesValuesOutOfRange) {
 }
 
 TEST(CommandBasisTest, KeepsEveryCauseBesideSaturatedFields) {
-  for (uint8_t cause = 0; cause < 16; ++cause) {
+  for (uint8_t cause = 0; cause < 64; ++cause) {
     const CommandBasis basis = repack_basis({INFINITY, 255, 255, UINT32_MAX, MoveCause{cause}});
     EXPECT_EQ(basis.cause, MoveCause{cause});
     EXPECT_EQ(basis.depth_m, 160);

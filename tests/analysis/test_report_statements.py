@@ -7,13 +7,13 @@ from pathlib import Path
 
 import pytest
 from cluster.conftest import run_program
-from conftest import (SITE_NAME, append_table, edit_json, edit_model, find_pump_station, open_report,
-                      query_historian, read_rows, run_storm, write_rows)
+from conftest import (GATE_NAME, SITE_NAME, append_table, edit_json, edit_model, find_pump_station,
+                      open_report, query_historian, read_rows, run_storm, write_rows)
 from selenium.webdriver.common.keys import Keys
 
 ROOT = Path(__file__).parents[2]
 CLOSING_CAUSES = ("Storing", "Reducing", "Keeping the release within")
-OPENING_CAUSES = ("Releasing", "Passing the inflow", "Flood level", "Returning to rest")
+OPENING_CAUSES = ("Raising", "Draining", "Passing more", "Flood level", "Returning to rest")
 
 
 def list_commands(page, site, selector="time, .event, .cause"):
@@ -50,7 +50,7 @@ def test_no_closing_is_explained_as_a_release_and_no_opening_as_storing(page, me
         if site["actuators"].startswith("G") and " " not in site["actuators"]:
             commands = [(time, re.sub("returned to its own operation$", "to 100%", text), cause)
                         for time, text, cause in list_commands(page, site["node"])]
-            percents = [100] + [int(re.search(r"to (\d+)%$", text)[1]) for _, text, _ in commands]
+            percents = [100] + [float(re.search(r" ([\d.]+)%$", text)[1]) for _, text, _ in commands]
             for previous, percent, (_, _, cause) in zip(percents, percents[1:], commands):
                 causes = (closing_causes if percent < previous else
                           opening_causes if percent > previous else other_causes)
@@ -69,9 +69,27 @@ def test_no_cause_contradicts_the_downstream_pressure_beside_it(page, mesh_run, 
             texts += [f"{cause} {note}" for _, cause, note
                       in list_commands(page, site["node"], "time, .cause, .cause + *")]
     pressures = {text: int(match[1]) for text in texts if (match := re.search(r"downstream (\d+)%", text))}
-    assert [text for text, percent in pressures.items()
-            if ("too full" in text and percent < 15) or ("has free volume" in text and percent > 85)] == []
-    assert any("own demand" in text for text in pressures)
+    storing_percents = [percent for text, percent in pressures.items() if text.startswith("Storing")]
+    assert len(storing_percents) > 10 and min(storing_percents) >= 14
+    assert not any("too full" in text or "has free volume" in text for text in texts)
+
+
+def test_no_move_repeats_the_previous_setting(page, mesh_run, city_directory):
+    page.open((mesh_run / "report.html").as_uri())
+    for site in read_rows(city_directory / "sites.csv"):
+        if site["actuators"].startswith("G") and " " not in site["actuators"]:
+            texts = [text for _, text, _ in list_commands(page, site["node"])]
+            assert [text for previous, text in zip(texts, texts[1:])
+                    if text == previous and text.endswith("%") and "stays at" not in text] == []
+
+
+def test_a_closing_under_a_suspended_override_has_that_cause(page, city_copy, tmp_path):
+    append_table(city_copy / "heavy.toml", "operator", action="override", time_s=600, asset=GATE_NAME,
+                 by="crew", setting=0, for_s=20_000)
+    open_report(page, run_storm(city_copy, tmp_path / "run"), "--no-baselines")
+    commands = list_commands(page, SITE_NAME)
+    causes = {cause for _, text, cause in commands if re.search(r"to (?!0%|100%)[\d.]+%$", text)}
+    assert [cause.partition(" since")[0] for cause in causes] == ["The override is suspended"]
 
 
 @pytest.mark.parametrize("release", ["723307f", "12c0ac0"])

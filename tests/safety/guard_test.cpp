@@ -71,7 +71,7 @@ TEST_F(GuardTest, NamesTheCauseOfTheAuthorityThatDecided) {
   EXPECT_EQ(find_cause({.setting = 0.3F, .cause = MoveCause::kStore}), MoveCause::kFloodLevel);
   use_pump(true, 300s);
   sample.depth_m = 0.1F;
-  EXPECT_EQ(find_cause({.setting = 1, .cause = MoveCause::kRelease}), MoveCause::kEquipmentProtection);
+  EXPECT_EQ(find_cause({.setting = 1, .cause = MoveCause::kDrain}), MoveCause::kEquipmentProtection);
 }
 
 TEST_F(GuardTest, AllowsOneChangeInTenSeconds) {

@@ -10,24 +10,25 @@ import { formatTime } from "./time";
 const CAUSES = [
   "The version that wrote this record logged no cause.",
   "Taking over: the authority that the label names keeps the last setting, or the position that the hardware had reached.",
-  "Flood level: the water is at its limit, so nothing is held back.",
+  "Flood level: the water has reached its limit, which ranks above control and overrides.",
   "Equipment protection: dry running, the limits on starts and run times, or wear.",
   "An operator's order.",
-  "Passing the inflow: the sewer here is full, or about to be.",
+  "Passing more water: the level is at the highest that the site holds, or its rise or the inflow is forecast to take it there.",
   "Keeping the release within the allowed flow.",
-  "Storing: the sewer downstream is too full for the present release.",
-  "Releasing: the sewer downstream has free volume.",
+  "Reducing the release to the flow that the site plans for its level, its inflow and the pressure downstream.",
+  "Raising the release to the flow that the site plans for its level, its inflow and the pressure downstream.",
   "Following the local rule's flow, with no data from downstream.",
   "Keeping free volume for a cloudburst.",
   "Returning to rest: nothing needs to be held back.",
   "The pump's usual cycle between its start and stop levels.",
+  "The override is suspended since the level reached its limit. It resumes once the level has fallen and the drive has rested.",
+  "Passing more water: the level is at a crest or a backwater limit below the site's limit, or is forecast to reach it.",
+  "Keeping free volume for the start of a pump upstream.",
+  "Storing: at this pressure downstream, the site plans to release less than flows in.",
+  "Draining: at this pressure downstream, the site plans to release more than flows in.",
 ];
 const HANDOVER_CAUSE = "Handing over: the equipment follows its own logic, as it does without control.";
-const STORE_CAUSE = 7;
-const RELEASE_CAUSE = 8;
-/** `kHoldingPressure` and `kSpillPressure` in src/core/controller/control. */
-const HOLDING_PRESSURE_PERCENT = 100 / 7;
-const SPILL_PRESSURE_PERCENT = 85;
+const SETTING_KEPT_CAUSE = 1;
 
 interface CommandBasis {
   cause: number;
@@ -42,6 +43,7 @@ export interface SiteEvent {
   kind: string;
   detail: string;
   actuator: number;
+  /** A setting in percent; for an alarm, not 0 if raised. */
   value: number;
   basis?: CommandBasis;
 }
@@ -88,7 +90,7 @@ export async function decodeSiteEvents(columns: EventColumns, siteCount: number)
       kind,
       detail,
       actuator: actuators[index],
-      value: values[index],
+      value: values[index] / 100,
       basis: depthsMm[index] < 0 ? undefined : getBasis(index),
     });
   });
@@ -101,22 +103,17 @@ function describeCommand(event: SiteEvent, site: Site): string {
     return `${actuator.name} returned to its own operation`;
   }
   const isSwitch = actuator.is_pump && event.value % 100 === 0;
-  return `${actuator.name} ${isSwitch ? (event.value > 0 ? "on" : "off") : `to ${event.value}%`}`;
-}
-
-/** The planned release depends on the site's own demand too, so the pressure downstream may not explain a move. */
-function describeCause(basis: CommandBasis | undefined): string {
-  if (basis?.cause === STORE_CAUSE && basis.downstreamPressurePercent <= HOLDING_PRESSURE_PERCENT) {
-    return "Reducing the release to this site's own demand. The sewer downstream asks for no storing.";
-  }
-  if (basis?.cause === RELEASE_CAUSE && basis.downstreamPressurePercent > SPILL_PRESSURE_PERCENT) {
-    return "Releasing this site's own demand, although the sewer downstream is full or nearly so.";
-  }
-  return CAUSES[basis?.cause ?? 0] ?? CAUSES[0];
+  const setting = isSwitch ? (event.value > 0 ? "on" : "off") : `${event.value}%`;
+  const verb =
+    event.basis?.cause === SETTING_KEPT_CAUSE ? (isSwitch ? "stays " : "stays at ") : isSwitch ? "" : "to ";
+  return `${actuator.name} ${verb}${setting}`;
 }
 
 function createCommandNotes({ detail: reason, basis }: SiteEvent, site: Site): HTMLElement[] {
-  const text = reason === "hardware" ? HANDOVER_CAUSE : describeCause(basis);
+  const text =
+    reason === "hardware"
+      ? HANDOVER_CAUSE
+      : (CAUSES[basis?.cause ?? 0] ?? "A later version logged a cause that this one does not know.");
   const cause = createElement("p", { class: "cause" }, text);
   if (!basis) {
     return [cause];

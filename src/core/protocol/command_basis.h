@@ -10,21 +10,27 @@
 
 namespace stormmesh {
 
-// The rule that decided a command's setting. Stored in 4 bits, so never renumbered.
+// The rule that decided a command's setting. Stored in 6 bits, so never renumbered.
 enum class MoveCause : uint8_t {
   kNotLogged,            // In the records of versions that logged no cause.
   kSettingKept,          // The setting stays, and only the authority behind it changes.
   kFloodLevel,           // The guard: the level is above the safety limit.
   kEquipmentProtection,  // Dry running, minimum run or rest, starts an hour, or a drive's wear.
   kOperator,
-  kPassInflow,         // The reach is full, or about to be, and passes its inflow.
+  kPassInflow,         // The level is at the safety limit, or is forecast to reach it.
   kAllocation,         // The release would exceed the allocation.
-  kStore,              // Downstream is fuller.
-  kRelease,            // Downstream has free volume.
+  kLowerGoal,          // The release exceeds ReleasePlan::goal_m3s.
+  kHigherGoal,         // It is below that.
   kLocalFlow,          // The local rule's flow.
   kCloudburstReserve,  // Keeps free volume for a peak of runoff.
   kReturnToRest,       // Nothing is held back any longer.
   kPumpCycle,          // The model's own start and stop depths.
+  kOverrideSuspended,  // The guard, after kFloodLevel: the level has yet to fall further, or the drive to
+                       // rest.
+  kHoldLevel,          // As kPassInflow, for a crest or a backwater limit below the safety limit.
+  kPumpReserve,        // Keeps free volume for the start of a pump upstream.
+  kStore,              // As kLowerGoal, and the pressure downstream puts the goal below the inflow.
+  kDrain,              // As kHigherGoal, and the goal is above the inflow.
 };
 
 struct CommandBasis {
@@ -36,7 +42,7 @@ struct CommandBasis {
 };
 
 // From the lowest bit: the two pressures in 8 bits each, the allocation's mantissa in 10 and its decimal
-// exponent in 2, the depth in cm plus 1 in 14, and the cause in 4. The result is never 0, and takes at most 7
+// exponent in 2, the depth in cm plus 1 in 14, and the cause in 6. The result is never 0, and takes at most 7
 // bytes as a varint.
 constexpr int64_t pack_command_basis(const CommandBasis& basis) {
   int64_t mantissa = (int64_t{basis.allocation_mlps} + 50) / 100;
@@ -61,7 +67,7 @@ constexpr std::optional<CommandBasis> unpack_command_basis(int64_t amount) {
   }
   return CommandBasis{static_cast<float>((amount >> 28 & 0x3FFF) - 1) / 100, static_cast<Pressure>(amount),
                       static_cast<Pressure>(amount >> 8), allocation_mlps,
-                      static_cast<MoveCause>(amount >> 42 & 15)};
+                      static_cast<MoveCause>(amount >> 42 & 63)};
 }
 
 }  // namespace stormmesh

@@ -19,7 +19,7 @@ std::string encode_field(std::span<const StoredRecord> events, auto get_field) {
 int32_t get_event_value(const StoredRecord& event) {
   const Record& record = event.record;
   return record.kind == RecordKind::kAlarm ? static_cast<int32_t>(record.amount)
-                                           : static_cast<int32_t>(std::lround(100 * record.value));
+                                           : static_cast<int32_t>(std::lround(10'000 * record.value));
 }
 
 std::string encode_basis_field(std::span<const StoredRecord> events, auto get_field) {

@@ -128,7 +128,8 @@ GateDriver::Move GateDriver::choose_move(const DriveInput& input, const GateGrou
   move = move || !(has_settled || input.plan.is_cloudburst()) ? move : open_for_goal(decision);
   move = move || !has_settled ? move : close_for_floor(decision);
   // An opening that ends short of the previous target restricts the gates, and is logged as that.
-  if (move && move->setting > decision.setting && move->setting < gate.target) {
+  if (move && move->setting >= decision.setting && move->setting < gate.target &&
+      move->cause != MoveCause::kAllocation) {
     move->cause = input.plan.get_closing_cause();
   }
   return move.value_or(Move{decision.setting, MoveCause::kAllocation});
@@ -167,13 +168,14 @@ std::optional<GateDriver::Move> GateDriver::open_for_ceiling(const Decision& dec
   const ReachModel& model = decision.model;
   const float ceiling_m = decision.get_depth_m(decision.is_under_limit ? 0 : kCeilingFraction);
   const bool can_reverse = wear_.can_afford_reversal(1, MovePriority::kProtective);
+  const float pump_m3s = (1 - input.reach.tuning.gate_deadband) * model.compute_pump_flow_m3s();
   // The pool stays under the ceiling, and surges may use the height from there to the hold depth.
   const auto compute_opening_m3s = [&](float margin_m) {
     float flow_m3s = model.compute_pool_flow_m3s(ceiling_m - margin_m, decision.inflow_m3s);
     if (!governor.is_full()) {
       flow_m3s = std::min(flow_m3s, group.scale_flow_m3s(plan.allocation_m3s, ceiling_m - margin_m));
     }
-    flow_m3s = std::max(flow_m3s, (1 - input.reach.tuning.gate_deadband) * model.compute_pump_flow_m3s());
+    flow_m3s = std::max(flow_m3s, pump_m3s);
     flow_m3s =
         std::max(can_reverse ? flow_m3s : 0, model.compute_surge_flow_m3s(plan.hold->depth_m - margin_m));
     if (!decision.is_under_limit) {
@@ -198,9 +200,10 @@ std::optional<GateDriver::Move> GateDriver::open_for_ceiling(const Decision& dec
     return Move{1, MoveCause::kPassInflow};
   }
   const float margin_m = kCeilingFraction * decision.span_m;
+  const float opening_m3s = compute_opening_m3s(margin_m);
   return Move{std::max({decision.setting, decision.find_goal_setting(),
-                        group.find_setting(compute_opening_m3s(margin_m), ceiling_m - margin_m)}),
-              MoveCause::kPassInflow};
+                        group.find_setting(opening_m3s, ceiling_m - margin_m)}),
+              opening_m3s == pump_m3s ? MoveCause::kPumpReserve : input.get_level_cause()};
 }
 
 // Whatever the wear. Above the floor a surge may be under way, so the gates close only as far as the level

@@ -157,7 +157,7 @@ void PumpDriver::switch_pumps(const Decision& decision, Proposal& proposal, Driv
     // The estimated rise lags, so the last start gets time to show its effect.
     const bool can_start = station.next_to_start != nullptr && station.last_start_age_s > kReactionTimeS &&
                            decision.compute_usable_m3(station.next_to_start->dry_depth_m) > 0;
-    choice = can_start ? std::optional(Switch{station.next_to_start, MoveCause::kPassInflow}) : std::nullopt;
+    choice = can_start ? std::optional(Switch{station.next_to_start, input.get_level_cause()}) : std::nullopt;
     is_safety_ = true;
   } else if (!choice && !is_safety_) {
     choice = choose_start(decision, min_allocation_m3s);

@@ -24,14 +24,16 @@ struct ReleasePlan {
   bool is_cloudburst() const { return emptying_m3s > 0; }
   // The causes of moves towards `goal_m3s`.
   MoveCause get_opening_cause() const {
-    return is_cloudburst() ? MoveCause::kCloudburstReserve
-           : can_borrow    ? MoveCause::kRelease
-                           : MoveCause::kLocalFlow;
+    return is_cloudburst()         ? MoveCause::kCloudburstReserve
+           : !can_borrow           ? MoveCause::kLocalFlow
+           : goal_m3s > inflow_m3s ? MoveCause::kDrain
+                                   : MoveCause::kHigherGoal;
   }
   MoveCause get_closing_cause() const {
-    return !can_borrow                 ? MoveCause::kLocalFlow
-           : goal_m3s < allocation_m3s ? MoveCause::kStore
-                                       : MoveCause::kAllocation;
+    return !can_borrow                           ? MoveCause::kLocalFlow
+           : goal_m3s >= allocation_m3s          ? MoveCause::kAllocation
+           : is_holding && goal_m3s < inflow_m3s ? MoveCause::kStore
+                                                 : MoveCause::kLowerGoal;
   }
 
   // Leaves the plan for the remaining actuators once others release `flow_m3s`.
@@ -53,6 +55,11 @@ struct DriveInput {
   const ReleasePlan& plan;
   float elapsed_s;      // Since the previous decision.
   bool is_taking_over;  // The hardware, an operator or an earlier boot left the actuators as they are.
+
+  // The cause of a move that keeps the level under `plan.hold`.
+  MoveCause get_level_cause() const {
+    return plan.hold->depth_m < reach.limit.depth_m ? MoveCause::kHoldLevel : MoveCause::kPassInflow;
+  }
 };
 
 }  // namespace stormmesh

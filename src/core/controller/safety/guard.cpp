@@ -191,7 +191,9 @@ Guard::Decision Guard::apply_flood_level(uint8_t actuator_index, const Request& 
   state.is_override_suspended = is_override && is_above_limit;
   state.is_resume_delayed = false;
   if (is_above_limit && !is_bug_planted("ignore_flood_level")) {
-    return {1.0F, Reason::kSafety, MoveCause::kFloodLevel};
+    return {1.0F, Reason::kSafety,
+            sample.depth_m > config_.get_flood_reading_m() ? MoveCause::kFloodLevel
+                                                           : MoveCause::kOverrideSuspended};
   }
   const Decision decision{std::clamp(request.setting, 0.0F, 1.0F), request.reason,
                           is_override ? MoveCause::kOperator : request.cause};
@@ -216,7 +218,7 @@ Guard::Decision Guard::resume_gate_override(uint8_t actuator_index, Decision dec
   // The gate opens further until the command arrives, and must not reverse then.
   const float stop_position = reading.position + convert_to_seconds(kActionPeriod) / stroke_s;
   const float setting = reading.is_driven && reading.target < 1 ? reading.target : stop_position;
-  return {std::clamp(setting, decision.setting, 1.0F), Reason::kSafety, MoveCause::kFloodLevel};
+  return {std::clamp(setting, decision.setting, 1.0F), Reason::kSafety, MoveCause::kOverrideSuspended};
 }
 
 // The setting before a resume stands for the gate's position, which was at most that.

@@ -30,8 +30,9 @@ OrderObstacle explain_command(const ActiveOrderStatus& order, const Record& comm
   }
   // A running pump is taken over with the same command as at the flood level.
   const MoveCause cause = unpack_command_basis(command.amount).value_or(CommandBasis{}).cause;
-  return cause == MoveCause::kFloodLevel || (Reason{command.detail} == Reason::kSafety &&
-                                             command.value == 1 && cause != MoveCause::kEquipmentProtection)
+  return cause == MoveCause::kFloodLevel || cause == MoveCause::kOverrideSuspended ||
+                 (Reason{command.detail} == Reason::kSafety && command.value == 1 &&
+                  cause != MoveCause::kEquipmentProtection)
              ? OrderObstacle::kFloodLevel
              : OrderObstacle::kPumpProtection;
 }
