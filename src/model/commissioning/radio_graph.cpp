@@ -1,6 +1,9 @@
 #include "model/commissioning/radio_graph.h"
 
 #include <algorithm>
+#include <map>
+
+#include "platform/support/input_error.h"
 
 namespace stormmesh {
 namespace {
@@ -40,18 +43,32 @@ std::vector<uint8_t> connect_gateways(const City& city, BoundedGraph& graph) {
     hop_counts[site] = 0;
     queue.push_back(site);
   }
+  std::map<SiteIndex, SiteIndex> full_relays;  // By a site for which that relay had no monitor left.
   for (size_t head = 0; head < queue.size(); ++head) {
     const SiteIndex site = queue[head];
+    size_t sender_count = kMaxNeighbours;  // Once its table is full.
     for (const SiteIndex other : city.sites[site].neighbours) {
       if (hop_counts[other] <= hop_counts[site] + 1) {
         continue;
       }
       // The control tree leaves one entry of each table free, and a full next hop serves unlisted senders.
       if (!graph.add_edge(site, other)) {
+        if (++sender_count > kMaxUploadSenders) {
+          full_relays.emplace(other, site);
+          continue;
+        }
         graph.get_neighbours(other).push_back(site);
       }
       hop_counts[other] = hop_counts[site] + 1;
       queue.push_back(other);
+    }
+  }
+  for (const auto& [site, relay] : full_relays) {
+    if (hop_counts[site] == UINT8_MAX) {
+      throw InputError(fmt::format(
+          "site '{}' reaches a gateway only through site '{}', which already watches the most sites that it "
+          "can, {}; make '{}' or a site near it a gateway",
+          city.sites[site].name, city.sites[relay].name, kMaxUploadSenders, city.sites[site].name));
     }
   }
   return hop_counts;
