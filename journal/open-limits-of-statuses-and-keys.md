@@ -1,6 +1,6 @@
 # Limits of statuses and keys that remain
 
-**Found by.** The README has them as known issues.
+**Found by.** The README had them as known issues. The two that no program can fix are now in the fault model, and [commissioning limits the senders](unknown-on-the-dashboard.md).
 
 **A hole in `levels`** (`TheLevelsOfASiteBehind`). A sender keeps 32 reports, but a relay that has booted asks for only the newest two.
 Raising `kInitialReportCount` to 32 filled the test's hole of 800 s. It was not kept. Every new link then asks for 32 frames, most of them
@@ -14,8 +14,7 @@ same frames whether that site runs or not. `cut_off` says just that.
 **A loss burst as a crash** (`ALossBurst`). Until the burst ends, the frames are those of a crash. A detector that reports every crash within
 a time must also report every burst that lasts that long. Withdrawing the cleared alarm when the site returns in the same epoch was not tried.
 
-**More than 64 senders at a relay** (`ARelayReportsEveryCrash`). Not attempted. A fix must give each site its number of senders at
-commissioning, and refuse a city that exceeds the controller's memory.
+**More than 64 senders at a relay** (`ARelayReportsEveryCrash`). Fixed since.
 
 **A clock that is behind** (`AStatusFromAClock`). A single status cannot tell it from a delay. A fix needs a round trip or an age that each relay adds to.
 Neither was attempted.

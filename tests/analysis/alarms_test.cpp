@@ -142,6 +142,31 @@ TEST_F(AlarmsTest, AShelvingCoversLaterOccurrencesUntilItEnds) {
   EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged));
 }
 
+TEST_F(AlarmsTest, AShelvingStaysListedWhileItsAlarmIsNotRaised) {
+  state_.statuses[1].cleared_alarms = {{"spill", 100, 200}};
+  state_.store_alarms = {{StoreAlarmKind::kBackupNeeded, kNoSite, 100, 300}};
+  state_.alarm_actions = {{AlarmActionKind::kShelve, {"spill", 1, 100}, "a", 150, 1000},
+                          {AlarmActionKind::kShelve, {"backup_needed", kNoSite, 100}, "a", 150, 1000}};
+  ASSERT_THAT(list_states(), ElementsAre(AlarmState::kShelved, AlarmState::kShelved));
+  EXPECT_EQ(list_alarms(state_, city_)[0].cleared_ms, 200);
+  EXPECT_EQ(list_alarms(state_, city_)[1].cleared_ms, 300);
+  raise_alarm(1, AlarmCode::kSpill, 400);
+  ASSERT_THAT(list_states(), ElementsAre(AlarmState::kShelved, AlarmState::kShelved));
+  EXPECT_EQ(list_alarms(state_, city_)[0].cleared_ms, std::nullopt);
+  state_.time_ms = 1000;
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged, AlarmState::kReturned));
+}
+
+TEST_F(AlarmsTest, NoShelvingIsListedUnderAnother) {
+  raise_alarm(1, AlarmCode::kFlood, 100);
+  raise_alarm(2, AlarmCode::kFlood, 100);
+  raise_alarm(2, AlarmCode::kHighLevel, 100);
+  state_.alarm_actions = {{AlarmActionKind::kShelve, {"flood", 1}, "a", 0, 9000},
+                          {AlarmActionKind::kShelve, {"flood", 2}, "b", 0, 1000},
+                          {AlarmActionKind::kShelve, {"high_level", 2}, "b", 0, 9000}};
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kShelved, AlarmState::kShelved, AlarmState::kShelved));
+}
+
 TEST_F(AlarmsTest, AShelvingHidesNeitherTheConsequencesNorAnotherSite) {
   raise_alarm(1, AlarmCode::kFlood, 300);
   for (SiteIndex site = 1; site <= 124; ++site) {

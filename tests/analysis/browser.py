@@ -143,6 +143,14 @@ class Page:
     def has_horizontal_overflow(self) -> Any:
         return self.run_script("return document.documentElement.scrollWidth > innerWidth")
 
+    def assert_usable_by_touch(self) -> None:
+        """Every button is large enough for a finger, and no table is wider than its card."""
+        for selector, min_height_px in ("button:not(.link)", 44), ("button.link", 30):
+            assert min(box["height"] for box in self.list_boxes(selector) if box["height"]) >= min_height_px
+        assert self.run_script("return [...document.querySelectorAll('.table-scroller')]"
+                               ".filter((node) => node.scrollWidth > node.clientWidth + 1)"
+                               ".map((node) => node.querySelector('thead').textContent)") == []
+
     def list_tab_stops(self, count: int) -> list[str]:
         """Presses Tab `count` times, and returns the id of each element that gets the focus."""
         ids = []

@@ -48,7 +48,17 @@ TEST(HeartbeatMonitor, AHeartbeatThatGoesBackIsAnOldCopyUntilItAdvances) {
   monitor.add_reading(1, 5000, {kNowMs});
   EXPECT_TRUE(monitor.assess_liveness(1, {kNowMs}).is_old_copy);
   monitor.add_reading(2, 6000, {kNowMs});
-  EXPECT_THAT(monitor.assess_liveness(2, {kNowMs}), testing::FieldsAre(false, false, 6000));
+  EXPECT_THAT(monitor.assess_liveness(2, {kNowMs}), testing::FieldsAre(false, false, 6000, 0));
+}
+
+TEST(HeartbeatMonitor, ThePresentGoesOnAfterTheHeartbeatHasStopped) {
+  HeartbeatMonitor monitor;
+  monitor.add_reading(0, kNowMs, {kNowMs, 10});
+  // The clock of `watch` has been set back meanwhile.
+  EXPECT_THAT(monitor.assess_liveness(60, {0, 10}), testing::FieldsAre(true, false, kNowMs, 600'000));
+  HeartbeatMonitor late_monitor;
+  late_monitor.add_reading(0, kNowMs, {kNowMs + 900'000});
+  EXPECT_EQ(late_monitor.assess_liveness(60, {kNowMs + 960'000}).stalled_ms, 960'000);
 }
 
 struct TestSource final : WatchSource {

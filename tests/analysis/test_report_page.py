@@ -91,7 +91,7 @@ def test_a_command_is_explained_by_its_level_pressures_and_grant(report, mesh_ru
     report.open(f"{(mesh_run / 'report.html').as_uri()}?time_s={math.ceil(time_ms / 120_000) * 120}")
     report.search_asset(SITE_NAME)
     time = str(datetime.timedelta(seconds=time_ms // 1000))
-    pattern = (rf"{time} UTCmesh{re.escape(GATE_NAME)} to (\d+)%.*Level ([\d.]+) m.* "
+    pattern = (rf"{time} UTCmesh{re.escape(GATE_NAME)} (?:to|stays at) ([\d.]+)%.*Level ([\d.]+) m.* "
                r"Pressure here (\d+)%, downstream (\d+)%. Grant ([\d.,]+) L/s")
     match = next(filter(None, (re.search(pattern, text) for text in report.list_texts(".events li"))))
     percent, depth_m, own, downstream, grant_lps = (float(text.replace(",", "")) for text in match.groups())
@@ -100,7 +100,7 @@ def test_a_command_is_explained_by_its_level_pressures_and_grant(report, mesh_ru
         with open(mesh_run / "trace" / name, newline="", errors="replace") as file:
             return [float(row[column]) for row in csv.DictReader(file)
                     if row[key] == SITE_NAME and int(row["time_ms"]) <= time_ms][-1]
-    assert percent == pytest.approx(100 * value, abs=0.51) and own + downstream > 0
+    assert percent == pytest.approx(100 * value, abs=0.0051) and own + downstream > 0
     assert depth_m == pytest.approx(read_trace("actuations.csv", "site", "true_depth_m"), abs=0.06)
     assert grant_lps == pytest.approx(read_trace("holdings.csv", "branch", "flow_lps"), rel=0.01, abs=0.6)
 
@@ -132,6 +132,33 @@ def test_a_small_screen_shows_the_slider_the_promises_and_the_selected_site(page
     [slider], [panel] = page.list_boxes("#time"), page.list_boxes("#asset-panel")
     assert slider["width"] >= 200 and slider["bottom"] < panel["top"] < size[1] - 200
     assert [box["right"] < size[0] for box in page.list_boxes(".promises .badge")] == [True] * 4
+
+
+def test_a_phone_has_large_buttons_and_whole_tables(page, mesh_run):
+    page.open((mesh_run / "report.html").as_uri(), PHONE_SIZE)
+    page.assert_usable_by_touch()
+
+
+def test_a_link_to_a_gate_opens_at_its_panel(report):
+    report.find("nav [href='#spills']").click()
+    report.search_asset(GATE_NAME)
+    url = report.driver.current_url
+    report.driver.get("about:blank")
+    for load_page in (lambda: report.open(url)), report.reload:
+        load_page()
+        assert 0 < report.list_boxes("#asset-name")[0]["top"] < 400
+
+
+def test_back_from_a_spill_returns_to_its_row_and_the_earlier_selection(report):
+    report.search_asset(SITE_NAME)
+    report.find("#time").send_keys(Keys.HOME)
+    selection = report.read_text("#asset-name, #clock")
+    report.find("nav [href='#spills']").click()
+    report.find(".single-spills td button").click()
+    assert report.read_text("#asset-name") != SITE_NAME
+    report.driver.back()
+    report.wait_until(lambda: report.read_text("#asset-name, #clock") == selection)
+    report.wait_until(lambda: 0 < report.list_boxes(".single-spills td button")[0]["top"] < 800)
 
 
 def test_a_printout_has_the_rows_that_the_screen_scrolls_to_and_no_overlapping_charts(report, tmp_path):

@@ -16,9 +16,9 @@ def test_a_crashed_site_is_named_and_its_alarm_is_acknowledged_and_shelved_in_th
     with start_control_room(city_copy, "--speed", 100) as (launcher, watcher):
         page.open(watcher.url)
         page.search_asset(SITE_NAME)
-        page.wait_for_text(f"#active-alarms {alarm}", "Controller down")
+        page.wait_for_text(f"#active-alarms {alarm}", "Unreachable")
         mode, level, position = page.read_table("#asset-status")[:3]
-        assert mode[1] == "down" and "Reported by" in page.read_text("#asset-status .notice")
+        assert mode[1] == "unreachable" and "Reported by" in page.read_text("#asset-status .notice")
         assert re.fullmatch(r"unknown; was [\d.]+ m, .* ago", level[1])
         assert re.fullmatch(r"unknown; was \d+%, .* ago", position[1])
         assert "24 of 24" not in page.read_text("#tiles")

@@ -54,7 +54,7 @@ def test_each_crew_releases_only_its_own_lockout(page, city_copy):
             lock_out(second_page, watcher, "divers")
             assert review_order(second_page, "release") == ""  # Neither lockout is preselected.
             assert review_release(second_page, "release", "fitters").startswith("Release fitters's lockout")
-            assert "name that author" in confirm_dialog(second_page, "divers", watcher.key)
+            assert 'choose the order "remove"' in confirm_dialog(second_page, "divers", watcher.key)
             second_page.find("dialog .secondary").click()
             review_release(second_page, "release", "divers")
             assert confirm_dialog(second_page, "divers", watcher.key) == ""

@@ -30,7 +30,7 @@ def test_orders_go_to_the_pump_that_was_searched_and_show_until_they_end(page, c
 
         review_order(page, "release")
         assert "ends the lockout by crew" in page.read_text("dialog")
-        assert "name that author" in confirm_dialog(page, "foreman", watcher.key)
+        assert 'choose the order "remove"' in confirm_dialog(page, "foreman", watcher.key)
         page.find("dialog .secondary").click()
         review_order(page, "remove")
         assert confirm_dialog(page, "foreman", watcher.key) == ""

@@ -21,6 +21,8 @@ class StubHandler(http.server.BaseHTTPRequestHandler):
     """Serves `server.state`, passes other GET requests to `server.watcher`, and drops POST requests."""
 
     def do_GET(self):
+        if self.server.is_stopped:
+            return
         if self.path == "/api/state":
             self.server.state["time_s"] += 1
             status, body = 200, json.dumps(self.server.state)
@@ -38,7 +40,12 @@ class StubHandler(http.server.BaseHTTPRequestHandler):
 
 def make_alarm(name, site):
     return {"alarm": name, "priority": "medium", "state": "unacknowledged", "consequences": [],
-            "is_current": True, "occurrences": [{"alarm": name, "site": site, "raised_ms": 0}]}
+            "is_current": True, "start_s": 0, "occurrences": [{"alarm": name, "site": site, "raised_ms": 0}]}
+
+
+def make_lockout(order_id, site, **fields):
+    return {"id": order_id, "site": site, "actuator": 0, "action": "lockout", "author": f"crew {order_id}",
+            "submitted_s": 0, "acknowledged_s": 0, "state": "acknowledged"} | fields
 
 
 @pytest.fixture
@@ -47,6 +54,7 @@ def server(mesh_run):
             http.server.ThreadingHTTPServer(("127.0.0.1", 0), StubHandler) as server:
         server.watcher = watcher
         server.history_changes = {}
+        server.is_stopped = False
         server.url = f"http://127.0.0.1:{server.server_port}/"
         alarms = [make_alarm(name, site) for name in ALARM_NAMES for site in range(24)]
         server.state = watcher.read_state() | {"phase": "running", "alarms": alarms}
@@ -190,6 +198,77 @@ def test_a_complete_log_without_events_says_so(page, server, city_directory):
     page.open(server.url)
     page.search_asset(sensor)
     page.wait_for_text(".site-log", "It has logged no command, mode or alarm.")
+
+
+def test_unconfirmed_lockouts_are_counted_apart(page, server, city_directory):
+    site = find_site_index(city_directory, SITE_NAME)
+    override = make_lockout(3, site, action="override", setting=0, expires_s=10**6)
+    server.state["orders"] = [make_lockout(1, site), make_lockout(2, site), override]
+    page.open(server.url)
+    assert page.list_texts(".tile:last-child div")[1:] == ["3", "1 locked out · 0 pending"]
+    server.state["orders"] = [order | {"obstacle": "unreachable"} for order in server.state["orders"]]
+    page.wait_for_text(".tile:last-child", "at least 02 lockouts unconfirmed · 1 override unconfirmed")
+    server.state["orders"] = [make_lockout(1, site, obstacle="pump_running")]
+    page.wait_for_text(".tile:last-child", "1 latched pump NOT stopped")
+    server.is_stopped = True
+    page.wait_for_text(".tile:last-child", "at least 01 lockout unconfirmed")
+
+
+def test_a_disconnected_page_shows_no_reading_as_current_and_its_ages_go_on(page, server, city_directory):
+    server.state["clock_speed"] = 3600
+    server.state["sites"][find_site_index(city_directory, SITE_NAME)]["sampled_s"] = server.state["time_s"]
+    page.open(server.url, PHONE_SIZE)
+    page.search_asset(SITE_NAME)
+    server.is_stopped = True
+    page.wait_for_text("#asset-status", " h ago")
+    assert all(text.startswith("unknown; was") for _, text in page.read_table("#asset-status")[:3])
+    assert "0 of 24" in page.read_text("#tiles") and "are unknown" in page.read_text("#active-orders")
+    assert {row[1] for row in page.read_table("#spills")} == {"unknown"}
+    assert page.find("#asset-panel").value_of_css_property("filter") == "grayscale(1)"
+    page.run_script("scrollTo(0, 600)")
+    [header], [notice] = page.list_boxes("header"), page.list_boxes("#notices")
+    assert header["bottom"] <= notice["top"] < header["bottom"] + 20
+
+
+def test_the_ages_go_on_while_the_historian_has_stopped(page, server):
+    server.state |= {"phase": "stalled", "problem": "It has stopped.", "time_s": 0, "stalled_s": 36_000}
+    page.open(server.url)
+    assert page.read_text("#active-alarms li:first-child time").startswith("10.")
+
+
+def test_a_spill_keeps_its_outfall_and_is_unknown_while_its_site_is_unreachable(page, server):
+    spill = max(server.state["spills"], key=lambda spill: spill["total_ml"])
+    server.state["spills"] = [spill | {"is_spilling": True}]
+    server.state["sites"][spill["site"]]["mode"] = "down"
+    server.state["alarms"] = [make_alarm("spill", spill["site"])]
+    page.open(server.url)
+    [(outfall, now, _, _, site, _)] = page.read_table("#spills")
+    assert now == "unknown" and "1 unreachable" in page.read_text("#tiles")
+    assert "down" not in page.read_text("#tiles, .legend")
+    server.state["spills"] = [spill | {"is_spilling": False}]
+    server.state["alarms"] = [make_alarm("spill", spill["site"]) | {"state": "returned", "cleared_s": 60}]
+    page.wait_for_text("#returned-alarms .alarm-assets", f"{outfall}, logged by {site}")
+
+
+def test_a_duration_or_a_name_that_is_too_long_is_refused_in_the_words_of_the_form(page, server):
+    page.open(server.url)
+    page.search_asset(SITE_NAME)
+    page.wait_until(page.find("#order-form").is_displayed)
+    page.fill_field("[name=minutes]", "20000")
+    assert review_order(page, "override", 50) == ""
+    assert "at most 10,080 minutes" in page.find("[name=minutes]").get_attribute("validationMessage")
+    page.fill_field("[name=minutes]", "10080")
+    assert review_order(page, "override", 50).startswith("Override")
+    for name, expected_count in ("Ж" * 27, 16), ("x" * 40, 32):
+        assert f'only "{name[:expected_count]}" fits' in confirm_dialog(page, name, "key")
+
+
+def test_a_phone_has_large_buttons_and_whole_tables(page, server, city_directory):
+    site = find_site_index(city_directory, SITE_NAME)
+    server.state["orders"] = [make_lockout(1, site, obstacle="unreachable")]
+    server.state["alarms"] = server.state["alarms"][:2]
+    page.open(server.url, PHONE_SIZE)
+    page.assert_usable_by_touch()
 
 
 @pytest.mark.parametrize("gap_indices", [[], [2]])

@@ -191,3 +191,13 @@ def test_p1_a_controller_that_cannot_write_its_disk_hands_over_to_the_plc_and_re
     resource.prlimit(pilot.processes["R2"].pid, resource.RLIMIT_FSIZE, limits)
     wait_until(lambda: plc.gates[0].is_driven)
     assert plc.gates[0].last_key[0] == 1
+
+
+def test_the_report_shows_a_failed_plc(running_pilot, fetch_dashboard):
+    running_pilot.stop_plc("R2")
+    wait_until(lambda: 'stormmesh_sites{mode="plc_failure"} 1' in fetch_dashboard("/metrics"))
+    running_pilot.run_command("report")
+    page_text = (running_pilot.deployment / "report.html").read_text()
+    sites = json.loads(re.search(r'id="data"[^>]*>(.*?)</script>', page_text, re.DOTALL)[1])["sites"]
+    [site] = [site for site in sites if site["mode"] == "plc_failure"]
+    assert site["name"] == "R2" and "plc_failure" in site["alarms"]

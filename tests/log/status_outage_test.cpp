@@ -126,7 +126,7 @@ TEST(StatusOutage, TheLogAddsNoOccurrenceToOneThatStatusesHaveShown) {
 }
 
 // Nothing tells a link that loses every frame from a crash before the burst ends.
-TEST(ExpectedFailure, ALossBurstIsNotReportedAsACrash) {
+TEST(StatusOutage, ALossBurstShowsAsUnreachableUntilItEnds) {
   TestNetwork network(make_chain_plan(2));
   network.sites[0].condition.is_storm = true;
   network.run_for(1800);
@@ -136,7 +136,7 @@ TEST(ExpectedFailure, ALossBurstIsNotReportedAsACrash) {
   network.run_for(300);
   const SiteStatus status = read_status(network, 1);
   EXPECT_EQ(status.reachability, Reachability::kReachable);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(status.cleared_alarms, IsEmpty()), "cleared_alarms");
+  EXPECT_THAT(status.cleared_alarms, ElementsAre(FieldsAre("down", testing::_, testing::_)));
 }
 
 // Statuses stay in RAM, and levels are in no log.
@@ -154,10 +154,10 @@ TEST(ExpectedFailure, TheLevelsOfASiteBehindADeadRelayArriveLater) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(sample_count, 10), "sample_count");
 }
 
-// The fixed memory of a relay has 64 monitors.
-TEST(ExpectedFailure, ARelayReportsEveryCrashOfItsSeventySites) {
-  NetworkPlan plan{71};
-  for (SiteIndex site = 1; site <= 70; ++site) {
+// Commissioning refuses a relay with more senders.
+TEST(StatusOutage, ARelayReportsEveryCrashOfTheMostSendersThatItMayHave) {
+  NetworkPlan plan{kMaxUploadSenders + 1};
+  for (SiteIndex site = 1; site <= kMaxUploadSenders; ++site) {
     plan.links.emplace_back(0, site);
   }
   TestNetwork network(plan);
@@ -166,20 +166,19 @@ TEST(ExpectedFailure, ARelayReportsEveryCrashOfItsSeventySites) {
   network.run_for(300);
   const auto down_count = std::ranges::count(HistorianReader(network.get_database_path()).read_statuses(),
                                              Reachability::kDown, &SiteStatus::reachability);
-  EXPECT_GE(down_count, 64);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(down_count, 70), "down_count");
+  EXPECT_EQ(down_count, kMaxUploadSenders);
 }
 
 // Every neighbour of the second site is cut off, so no report of it can arrive.
-TEST(ExpectedFailure, ACrashBehindAnotherShowsAsDown) {
+TEST(StatusOutage, ACrashBehindAnotherShowsAsCutOff) {
   TestNetwork network(make_chain_plan(3));
   network.run_for(300);
   network.sites[1].stop();
   network.sites[2].stop();
   network.run_for(600);
-  const Reachability reachability = read_status(network, 2).reachability;
-  EXPECT_EQ(reachability, Reachability::kCutOff);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reachability, Reachability::kDown), "reachability");
+  EXPECT_EQ(read_status(network, 1).reachability, Reachability::kDown);
+  EXPECT_EQ(read_status(network, 2).reachability, Reachability::kCutOff);
+  EXPECT_EQ(read_status(network, 2).blocking_site, 1);
 }
 
 // Without the new epoch it discards the statuses of a clock that was set back at the boot.

@@ -137,6 +137,29 @@ TEST_P(StatusTableTest, AnOutageStartsNoEarlierThanTheLastStatus) {
   EXPECT_EQ(read_status().unreachable_since_ms, status_ms);
 }
 
+TEST_P(StatusTableTest, AnAlarmThatReturnsSoonAfterABootOrAFreezeIsTheSameOccurrence) {
+  const auto get_raised_ms = [&] {
+    return read_status().alarm_raised_ms[static_cast<size_t>(AlarmCode::kHighLevel)];
+  };
+  const auto interrupt_alarm = [&](int64_t outage_s, uint32_t epoch, int64_t pause_s) {
+    now_s += outage_s;
+    add_status(kSite, GetParam(), 100, epoch);
+    now_s += pause_s;
+    add_status(kSite, GetParam(), 100, epoch, kHighLevel);
+  };
+  const int64_t raised_ms = 1000 * now_s;
+  add_status(kSite, GetParam(), 100, 1, kHighLevel);
+  interrupt_alarm(300, 1, 10);
+  EXPECT_EQ(get_raised_ms(), raised_ms);
+  interrupt_alarm(20, 2, 10);
+  EXPECT_EQ(get_raised_ms(), raised_ms);
+  EXPECT_THAT(read_status().cleared_alarms, testing::IsEmpty());
+  interrupt_alarm(80, 2, 10);
+  EXPECT_EQ(get_raised_ms(), 1000 * now_s) << "the site has observed this pause";
+  interrupt_alarm(300, 3, 600);
+  EXPECT_EQ(get_raised_ms(), 1000 * now_s) << "this pause is longer than a boot explains";
+}
+
 TEST_P(StatusTableTest, CorrectingAClockRepeatsNoMeterFault) {
   add_status(kSite, GetParam(), 100, 1);
   const int64_t step_ms = 1000 * now_s;

@@ -56,7 +56,7 @@ export interface EventColumns {
   /** An index into `types`. */
   type: Column;
   actuator: Column;
-  /** A setting in percent; for an alarm, 1 if raised and 0 if cleared. */
+  /** A setting in hundredths of a percent; for an alarm, 1 if raised and 0 if cleared. */
   value: Column;
   /** The basis of a command; `depth_mm` is -1 for an event without one. The pressures are in percent. */
   depth_mm: Column;
@@ -254,6 +254,7 @@ export interface SpillData {
 export interface DeployedSite {
   name: string;
   mode: string;
+  alarms: string[];
   actuators: { is_left_to_model: boolean }[];
   last_record_s: number | null;
   boot_count: number;
@@ -292,11 +293,16 @@ export interface WatchData {
   network: Network;
   /** /api/state has the same one while its indices are those of `network`. */
   network_id: string;
+  max_override_s: number;
+  /** In UTF-8. */
+  max_author_bytes: number;
 }
 
 export interface SiteStatus {
   /** As last reported, or else "down", "cut_off", "silent", "plc_failure", "retired" or "unknown". */
   mode: string;
+  /** Set by the page while it is out of date: every field is then only the last known value. */
+  is_out_of_date?: boolean;
   /** What a restarted historian knows of the site. Absent once it has caught up with the site's log. */
   catch_up?: "unknown" | "reporting" | "orders_known";
   /** The neighbours that report it as down. */
@@ -327,9 +333,9 @@ export interface Alarm {
   consequences: { alarm: string; sites: number[] }[];
   /** False if it is only the last word of sites that do not report now. */
   is_current: boolean;
-  /** Of a returned alarm. */
   /** By the earliest status or record that shows it. */
   start_s: number;
+  /** Of a returned alarm, or of a shelved one that is not raised now. */
   cleared_s?: number;
   /** The action that acknowledged or shelved it. */
   action?: { author: string; time_s: number; until_s: number };
@@ -341,6 +347,10 @@ export interface LiveState {
   /** The sites whose records the historian may still lack. */
   missing_sites: number[];
   time_s: number;
+  /** How far the present is past `time_s`, which stops with the historian. */
+  stalled_s: number;
+  /** Seconds of `time_s` for each real second; 0 once a run has ended. */
+  clock_speed: number;
   /** This and the arrays below are empty in the phase "waiting". */
   sites: SiteStatus[];
   spills: {

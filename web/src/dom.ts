@@ -6,6 +6,9 @@ import { formatTime } from "./time";
 
 export type Child = Node | string;
 
+/** A phone shows each row of a table with more columns as a block. */
+const MAX_PHONE_COLUMN_COUNT = 4;
+
 export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   tag: Tag,
   attributes: Record<string, string> = {},
@@ -42,8 +45,14 @@ export function createSection(id: string, title: string, ...children: Child[]): 
 
 /** With `className` "figures", every column but the first is aligned as numbers. */
 export function createTable(className: string, header: Child[], rows: Child[][]): HTMLElement {
+  const isWide = header.length > MAX_PHONE_COLUMN_COUNT;
+  const titles = header.map((title) => (typeof title === "string" ? title : title.textContent!));
   const createRow = (tag: "th" | "td", cells: Child[]) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+    createElement(
+      "tr",
+      {},
+      ...cells.map((cell, index) => createElement(tag, isWide ? { "data-title": titles[index] } : {}, cell)),
+    );
   const head = createElement("thead", {}, createRow("th", header));
   const body = createElement("tbody");
   rows.forEach((cells) => body.append(createRow("td", cells)));
@@ -51,7 +60,7 @@ export function createTable(className: string, header: Child[], rows: Child[][])
   return createElement(
     "div",
     { class: "table-scroller", tabindex: "0" },
-    createElement("table", { class: className }, head, body),
+    createElement("table", { class: className + (isWide ? " many-columns" : "") }, head, body),
   );
 }
 
@@ -103,5 +112,9 @@ export function mountPage(subtitle: string, ...headerItems: Child[]): HTMLElemen
     ...headerItems,
   );
   document.body.append(header, main);
+  // The header wraps on a narrow screen, and what is sticky or scrolled to must stay below it.
+  new ResizeObserver(() =>
+    document.documentElement.style.setProperty("--header-height", `${header.offsetHeight}px`),
+  ).observe(header);
   return main;
 }

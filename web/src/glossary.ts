@@ -21,10 +21,13 @@ const DEFINITIONS = {
   Site: "A node with a controller. It measures the level, and may drive gates or pumps.",
   Limit: "The level above which a site must not hold water back.",
   Pressure:
-    "How full a stretch of sewer is: 0% when empty, 100% at its limit. The higher the pressure downstream, the less a site releases.",
+    "How scarce capacity is downstream, from 0% to 100%. The higher it is, the less a site releases. The pressure here is the one at which this site would release nothing, and rises with its level and inflow.",
   Grant: "The flow that the next site downstream allows a site to send.",
   Fallback: "A mesh site without fresh data from downstream. It soon returns to the city's own operation.",
   Down: "A controller that has stopped. After 60 s its gates and pumps return to their own operation.",
+  Unreachable:
+    "A site that does not answer. Its controller may have stopped, or only its radio: the two look alike from here.",
+  Unconfirmed: "An order that its site has acknowledged, with no current report that it still holds.",
   "Left to the model":
     "A gate or pump that control cannot help. It keeps its own operation; stormmesh check says why.",
   "Cut off": "A site whose messages have no path to the historian. It may well be working.",

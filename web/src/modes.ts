@@ -25,6 +25,11 @@ export function resolveSiteMode({ actuators }: SiteEquipment, mode: string): str
   return actuators.every(({ is_left_to_model }) => is_left_to_model) ? "left_to_model" : mode;
 }
 
+/** The dashboard cannot tell a stopped controller from a failed radio, whereas a run's report knows its faults. */
+export function resolveLiveMode(mode: string): string {
+  return mode === "down" ? "unreachable" : mode;
+}
+
 export function createModeBadge(site: SiteEquipment, mode: string): HTMLElement {
   const resolvedMode = resolveSiteMode(site, mode);
   return createBadge(resolvedMode, MODE_LABELS.get(resolvedMode));

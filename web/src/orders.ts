@@ -38,6 +38,20 @@ export function isOrderInForce(order: Order, timeS = Infinity): boolean {
   );
 }
 
+/** Whether it has been in force and may still be, although nothing shows that now. */
+export function isOrderUnconfirmed(order: Order): boolean {
+  return (
+    !isRelease(order) &&
+    (order.last_known_state !== undefined ||
+      order.is_ending === true ||
+      (isOrderInForce(order) && order.obstacle === "unreachable"))
+  );
+}
+
+export function isOrderConfirmed(order: Order): boolean {
+  return isOrderInForce(order) && !isOrderUnconfirmed(order);
+}
+
 /** As in "Lockout of pump P2". */
 export function describeOrder({ action, setting }: Pick<Order, "action" | "setting">, asset: Asset): string {
   return `${ACTION_NOUNS[action]} of ${describeAsset(asset)}${action === "override" ? ` to ${formatPercent(setting)}` : ""}`;

@@ -1,4 +1,4 @@
-// The selected asset. It lives in the page's URL, so a reload or a copied link keeps it.
+// The selected asset. It lives in the page's URL, so a reload, a copied link and Back keep it.
 import type { Asset, AssetIndex } from "./assets";
 import { type Child, createButton, createElement, joinChildren } from "./dom";
 import { formatNumber } from "./format";
@@ -9,8 +9,10 @@ export function readUrlParameter(name: string): string | null {
   return new URL(location.href).searchParams.get(name);
 }
 
+/** The address then names no section, since the reader is at the map. */
 export function writeUrlParameter(name: string, value: string | undefined): void {
   const url = new URL(location.href);
+  url.hash = "";
   if (value === undefined) {
     url.searchParams.delete(name);
   } else {
@@ -25,7 +27,14 @@ export class Selection extends EventTarget {
 
   constructor(readonly assets: AssetIndex) {
     super();
-    this.asset = assets.findById(readUrlParameter("asset") ?? "");
+    const readAsset = () => assets.findById(readUrlParameter("asset") ?? "");
+    this.asset = readAsset();
+    addEventListener("popstate", () => {
+      if (readAsset() !== this.asset) {
+        this.asset = readAsset();
+        this.dispatchEvent(new Event("change"));
+      }
+    });
   }
 
   selectAsset(asset: Asset | undefined): void {
@@ -34,7 +43,9 @@ export class Selection extends EventTarget {
     this.dispatchEvent(new Event("change"));
   }
 
+  /** Adds an entry to the browser's history, so that Back returns to the link. */
   revealAsset(asset: Asset): void {
+    history.pushState(null, "");
     this.selectAsset(asset);
     this.dispatchEvent(new Event("reveal"));
   }

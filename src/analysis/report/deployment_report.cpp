@@ -7,6 +7,7 @@
 #include "core/controller/event_log/spill_readings.h"
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/store_check.h"
+#include "operations/page/site_mode.h"
 #include "platform/support/input_error.h"
 #include "services/historian/historian_reader.h"
 #include "services/historian/spill_totals.h"
@@ -50,17 +51,18 @@ bool is_historian_running(const HistorianReader& reader, const Deployment& deplo
 }
 
 // `DeployedSite` in web/src/data.ts.
-PageJson describe_site(const CatalogueSite& site, const SiteStatus& status, SiteCounts counts,
+PageJson describe_site(const CatalogueSite& site, SiteStatus status, SiteCounts counts,
                        const Period& period) {
+  // Only a site that is being removed closes its log.
+  status.is_retired = site.is_retired || status.is_complete;
   PageJson actuators = PageJson::array();
   for (size_t index = 0; index < site.actuators.size(); ++index) {
     actuators.push_back({{"is_left_to_model", (status.left_to_model_bits >> index & 1) != 0}});
   }
   return {{"name", site.name},
           {"actuators", actuators},
-          {"mode", site.is_retired  ? "retired"
-                   : status.time_ms ? get_mode_name(status.mode)
-                                    : "silent"},
+          {"mode", get_displayed_mode(status)},
+          {"alarms", list_site_alarms(status)},
           {"last_record_s",
            counts.last_record_ms ? PageJson((*counts.last_record_ms - period.start_ms) / 1000) : PageJson()},
           {"boot_count", counts.by_kind[RecordKind::kBoot]},

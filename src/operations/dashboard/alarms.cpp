@@ -45,25 +45,13 @@ constexpr AlarmRule kAlarmRules[] = {
     {"clock_jump", AlarmPriority::kLow, true},
 };
 
+AlarmPriority get_priority(std::string_view name) {
+  const auto* const rule = std::ranges::find(kAlarmRules, name, &AlarmRule::name);
+  return rule == std::end(kAlarmRules) ? AlarmPriority::kLow : rule->priority;
+}
+
 // By site. Grouping takes them out one by one.
 using OccurrencePool = std::vector<std::vector<AlarmOccurrence>>;
-
-std::vector<AlarmOccurrence> list_active_occurrences(SiteIndex site, const SiteStatus& status) {
-  std::vector<AlarmOccurrence> occurrences;
-  for (size_t index = 0; index < kAlarmCodeCount; ++index) {
-    if (const auto code = static_cast<AlarmCode>(index); has_alarm(status, code)) {
-      occurrences.push_back(
-          {get_alarm_name(code), site, status.alarm_raised_ms[index].value_or(status.time_ms.value_or(0))});
-    }
-  }
-  if (const std::optional<std::string_view> outage = find_outage_name(status)) {
-    occurrences.push_back({std::string(*outage), site, status.unreachable_since_ms.value_or(0)});
-  }
-  if (status.backlog_since_ms && !status.is_complete && !status.is_retired) {
-    occurrences.push_back({"log_backlog", site, *status.backlog_since_ms});
-  }
-  return occurrences;
-}
 
 // Moves to `members` every occurrence that `is_related` accepts at a member's site or its neighbours, until
 // none is left.
@@ -78,6 +66,12 @@ void take_connected_occurrences(const City& city, const auto& is_related, Occurr
     take_from_site(site);
     std::ranges::for_each(city.sites[site].neighbours, take_from_site);
   }
+}
+
+void sort_occurrences(Alarm& alarm) {
+  std::ranges::sort(alarm.occurrences, {}, [](const AlarmOccurrence& occurrence) {
+    return std::pair(occurrence.raised_ms, occurrence.site);
+  });
 }
 
 Alarm take_group(const AlarmRule& rule, const AlarmOccurrence& first, const LiveState& state,
@@ -102,9 +96,7 @@ Alarm take_group(const AlarmRule& rule, const AlarmOccurrence& first, const Live
   if (members.size() >= kWidespreadOccurrenceCount) {
     alarm.priority = rule.priority == AlarmPriority::kLow ? AlarmPriority::kMedium : AlarmPriority::kHigh;
   }
-  std::ranges::sort(alarm.occurrences, {}, [](const AlarmOccurrence& occurrence) {
-    return std::pair(occurrence.raised_ms, occurrence.site);
-  });
+  sort_occurrences(alarm);
   return alarm;
 }
 
@@ -170,16 +162,15 @@ class ActionIndex {
   std::map<Key, const AlarmAction*> actions_;
 };
 
-// Each is grouped by itself. So a shelved cause hides none of its consequences, and none of its neighbours.
+// Neither holds a shelved occurrence, so that hides none of its consequences, and none of its neighbours.
 struct OccurrencePools {
   OccurrencePool active;
-  OccurrencePool shelved;
   OccurrencePool returned;
 };
 
 OccurrencePools collect_occurrences(const LiveState& state, const ActionIndex& actions) {
   const OccurrencePool empty_pool(state.statuses.size());
-  OccurrencePools pools{empty_pool, empty_pool, empty_pool};
+  OccurrencePools pools{empty_pool, empty_pool};
   for (size_t index = 0; index < state.statuses.size(); ++index) {
     const auto site = static_cast<SiteIndex>(index);
     const SiteStatus& status = state.statuses[site];
@@ -189,8 +180,9 @@ OccurrencePools collect_occurrences(const LiveState& state, const ActionIndex& a
       if (status.is_retired && actions.find_action(AlarmActionKind::kAcknowledge, occurrence) != nullptr) {
         continue;
       }
-      const bool is_shelved = actions.find_action(AlarmActionKind::kShelve, occurrence) != nullptr;
-      (is_shelved ? pools.shelved : pools.active)[site].push_back(occurrence);
+      if (actions.find_action(AlarmActionKind::kShelve, occurrence) == nullptr) {
+        pools.active[site].push_back(occurrence);
+      }
     }
     if (status.mode == OperatingMode::kFallback && !find_outage_name(status) && !status.is_retired) {
       pools.active[site].push_back({"fallback", site});  // It has no rule, so it is only ever a consequence.
@@ -207,11 +199,9 @@ OccurrencePools collect_occurrences(const LiveState& state, const ActionIndex& a
 }
 
 void set_active_state(Alarm& alarm, const ActionIndex& actions) {
-  for (const AlarmActionKind kind : {AlarmActionKind::kAcknowledge, AlarmActionKind::kShelve}) {
-    if (const AlarmAction* action = actions.find_common_action(kind, alarm)) {
-      alarm.state = kind == AlarmActionKind::kShelve ? AlarmState::kShelved : AlarmState::kAcknowledged;
-      alarm.action = *action;
-    }
+  if (const AlarmAction* action = actions.find_common_action(AlarmActionKind::kAcknowledge, alarm)) {
+    alarm.state = AlarmState::kAcknowledged;
+    alarm.action = *action;
   }
 }
 
@@ -219,6 +209,9 @@ bool is_current(const Alarm& alarm, const LiveState& state) {
   static constexpr std::array<std::string_view, 4> kAlarmsWithoutReadings{"plc_failure", "log_failure",
                                                                           "internal_error", "log_backlog"};
   return std::ranges::any_of(alarm.occurrences, [&](const AlarmOccurrence& occurrence) {
+    if (occurrence.site >= state.statuses.size()) {
+      return true;  // An alarm of the whole store.
+    }
     const SiteStatus& status = state.statuses[occurrence.site];
     const bool lacks_readings = has_alarm(status, AlarmCode::kPlcFailure) &&
                                 std::ranges::count(kAlarmsWithoutReadings, occurrence.alarm) == 0;
@@ -230,6 +223,9 @@ bool is_current(const Alarm& alarm, const LiveState& state) {
 std::optional<int64_t> find_logged_start_ms(const Alarm& alarm, const LiveState& state) {
   std::optional<int64_t> earliest_ms;
   for (const AlarmOccurrence& occurrence : alarm.occurrences) {
+    if (occurrence.site >= state.statuses.size()) {
+      continue;
+    }
     for (size_t code = 0;
          const std::optional<int64_t> start_ms : state.statuses[occurrence.site].logged_start_ms) {
       if (occurrence.alarm == get_alarm_name(static_cast<AlarmCode>(code++)) && start_ms) {
@@ -257,15 +253,69 @@ void append_store_alarms(const LiveState& state, const ActionIndex& actions, std
     // The gateway's own alarm says more.
     const bool is_explained =
         kind == StoreAlarmKind::kReplicaFailed && find_outage_name(state.statuses.at(site));
-    if (is_explained || (cleared_ms && actions.covers(occurrence))) {
+    if (is_explained || (cleared_ms && actions.covers(occurrence)) ||
+        actions.find_action(AlarmActionKind::kShelve, occurrence) != nullptr) {
       continue;
     }
-    Alarm& alarm = alarms.emplace_back(
-        Alarm{.priority = std::ranges::find(kAlarmRules, occurrence.alarm, &AlarmRule::name)->priority,
-              .state = cleared_ms ? AlarmState::kReturned : AlarmState::kUnacknowledged,
-              .occurrences = {occurrence},
-              .cleared_ms = cleared_ms});
+    Alarm& alarm =
+        alarms.emplace_back(Alarm{.priority = get_priority(occurrence.alarm),
+                                  .state = cleared_ms ? AlarmState::kReturned : AlarmState::kUnacknowledged,
+                                  .occurrences = {occurrence},
+                                  .cleared_ms = cleared_ms});
     set_active_state(alarm, actions);
+  }
+}
+
+struct LastOccurrence {
+  int64_t raised_ms = 0;
+  std::optional<int64_t> cleared_ms;
+};
+
+// Of the alarm and the site of `action`. Without one, it counts as cleared at the action's time.
+LastOccurrence find_last_occurrence(const LiveState& state, const AlarmAction& action) {
+  const AlarmOccurrence& shelved = action.occurrence;
+  LastOccurrence last{shelved.raised_ms, action.time_ms};
+  for (const StoreAlarm& alarm : state.store_alarms) {
+    if (alarm.site == shelved.site && get_store_alarm_name(alarm.kind) == shelved.alarm) {
+      last = {alarm.raised_ms, alarm.cleared_ms};
+    }
+  }
+  if (shelved.site >= state.statuses.size()) {
+    return last;
+  }
+  const SiteStatus& status = state.statuses[shelved.site];
+  for (const ClearedAlarm& cleared : status.cleared_alarms) {
+    last = cleared.alarm == shelved.alarm ? LastOccurrence{cleared.raised_ms, cleared.cleared_ms} : last;
+  }
+  for (const AlarmOccurrence& active : list_active_occurrences(shelved.site, status)) {
+    last = active.alarm == shelved.alarm ? LastOccurrence{active.raised_ms} : last;
+  }
+  return last;
+}
+
+// One for each shelving that is in effect, whether or not its alarm is raised: it silences the next
+// occurrence.
+void append_shelved_alarms(const LiveState& state, const ActionIndex& actions, std::vector<Alarm>& alarms) {
+  std::map<std::tuple<std::string_view, std::string_view, int64_t, int64_t>, Alarm> shelvings;
+  for (const AlarmAction& action : state.alarm_actions) {
+    if (actions.find_action(AlarmActionKind::kShelve, action.occurrence) != &action) {
+      continue;
+    }
+    const std::string& name = action.occurrence.alarm;
+    const auto [raised_ms, cleared_ms] = find_last_occurrence(state, action);
+    Alarm& alarm = shelvings
+                       .try_emplace({name, action.author, action.time_ms, action.until_ms},
+                                    Alarm{.priority = get_priority(name),
+                                          .state = AlarmState::kShelved,
+                                          .action = action,
+                                          .cleared_ms = cleared_ms})
+                       .first->second;
+    alarm.occurrences.push_back({name, action.occurrence.site, raised_ms});
+    alarm.cleared_ms = alarm.cleared_ms && cleared_ms ? std::max(alarm.cleared_ms, cleared_ms) : std::nullopt;
+  }
+  for (auto& [key, alarm] : shelvings) {
+    sort_occurrences(alarm);
+    alarms.push_back(std::move(alarm));
   }
 }
 
@@ -281,23 +331,15 @@ std::vector<std::string_view> list_alarm_names() {
   return names;
 }
 
-std::vector<std::string> list_site_alarms(const SiteStatus& status) {
-  if (status.is_retired) {
-    return {};
-  }
-  std::vector<std::string> names;
-  std::ranges::transform(list_active_occurrences(0, status), std::back_inserter(names),
-                         &AlarmOccurrence::alarm);
-  return names;
-}
-
 std::vector<Alarm> list_alarms(const LiveState& state, const City& city) {
   const ActionIndex actions(state);
   OccurrencePools pools = collect_occurrences(state, actions);
   std::vector<Alarm> alarms = group_by_cause(std::move(pools.active), state, city);
-  std::ranges::move(group_by_cause(std::move(pools.shelved), state, city), std::back_inserter(alarms));
   for (Alarm& alarm : alarms) {
     set_active_state(alarm, actions);
+  }
+  append_shelved_alarms(state, actions, alarms);
+  for (Alarm& alarm : alarms) {
     alarm.is_current = is_current(alarm, state);
     alarm.logged_start_ms = find_logged_start_ms(alarm, state);
   }

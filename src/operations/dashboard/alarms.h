@@ -27,7 +27,7 @@ struct Alarm {
   std::vector<AlarmOccurrence> occurrences;  // Of one alarm at neighbouring sites; oldest first, never empty.
   std::map<std::string, std::vector<SiteIndex>> consequences;  // What the cause explains at other sites.
   std::optional<AlarmAction> action;                           // For kAcknowledged and kShelved.
-  std::optional<int64_t> cleared_ms;  // For kReturned: of the last occurrence to clear.
+  std::optional<int64_t> cleared_ms;  // Of the last occurrence to clear, if all have.
   bool is_current = true;             // False if it is only the last word of sites that do not report now.
   std::optional<int64_t> logged_start_ms;  // Of an active alarm, by its sites' logs.
 };
@@ -35,9 +35,6 @@ struct Alarm {
 bool is_alarm_name(std::string_view name);
 
 std::vector<std::string_view> list_alarm_names();
-
-// The alarms that a site last reported, and those that only the control room can raise for it.
-std::vector<std::string> list_site_alarms(const SiteStatus& status);
 
 // By priority, and then newest first. Acknowledging an alarm does not move it.
 std::vector<Alarm> list_alarms(const LiveState& state, const City& city);

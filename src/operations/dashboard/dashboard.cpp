@@ -54,7 +54,10 @@ Dashboard::Page Dashboard::obtain_page() {
     }
   }
   if (heading != page_.heading) {
-    PageJson data{{"run", heading}, {"network", describe_network(city_)}};
+    PageJson data{{"run", heading},
+                  {"network", describe_network(city_)},
+                  {"max_override_s", kMaxOverrideMs / 1000},
+                  {"max_author_bytes", kMaxAuthorSize}};
     // An open page reloads when it changes, as it does whenever an index changes its meaning.
     const std::string network_id = fmt::format("{:016x}", std::hash<std::string>()(format_json(data)));
     data["network_id"] = network_id;

@@ -31,6 +31,7 @@ bool HeartbeatMonitor::add_reading(double now_s, int64_t heartbeat_ms, const Liv
   if (heartbeat_ms == previous_ms) {
     return true;
   }
+  first_read_s_ = now_s;
   is_old_copy_ = heartbeat_ms < previous_ms;
   const std::optional<double> age_s = find_age_s(heartbeat_ms, clock);
   do_clocks_agree_ = age_s.has_value();
@@ -47,7 +48,12 @@ Liveness HeartbeatMonitor::assess_liveness(double now_s, const LiveClock& clock)
   const int64_t heartbeat_ms = heartbeat_ms_.value_or(0);
   const bool has_stopped = !written_s_ || now_s - *written_s_ > get_timeout_s(clock);
   const bool uses_clock = !has_stopped && do_clocks_agree_ && find_age_s(heartbeat_ms, clock);
-  return {has_stopped, is_old_copy_, uses_clock ? std::max(clock.time_ms, heartbeat_ms) : heartbeat_ms};
+  const auto silence_ms =
+      static_cast<int64_t>(1000 * clock.speed * (now_s - written_s_.value_or(first_read_s_)));
+  // Of a heartbeat that had stopped before the first reading, only `clock` tells the age.
+  const int64_t stalled_ms = written_s_ ? silence_ms : std::max(silence_ms, clock.time_ms - heartbeat_ms);
+  return {has_stopped, is_old_copy_, uses_clock ? std::max(clock.time_ms, heartbeat_ms) : heartbeat_ms,
+          has_stopped ? stalled_ms : 0};
 }
 
 }  // namespace stormmesh

@@ -22,7 +22,8 @@ struct Liveness {
   bool has_stopped = false;
   // The heartbeat has gone back, and no historian has advanced it since.
   bool is_old_copy = false;
-  int64_t time_ms = 0;  // On the historian's clock. It stops with the historian.
+  int64_t time_ms = 0;     // On the historian's clock. It stops with the historian.
+  int64_t stalled_ms = 0;  // How far the present is past `time_ms`. 0 unless `has_stopped`.
 };
 
 // Every `now_s` is on a monotonic clock, in real time.
@@ -39,6 +40,7 @@ class HeartbeatMonitor {
  private:
   std::optional<int64_t> heartbeat_ms_;
   double read_s_ = 0;
+  double first_read_s_ = 0;          // Of `heartbeat_ms_`.
   std::optional<double> written_s_;  // When the historian wrote `heartbeat_ms_`.
   bool do_clocks_agree_ = false;
   bool is_old_copy_ = false;

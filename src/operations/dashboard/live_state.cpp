@@ -107,7 +107,10 @@ void read_data(const HistorianReader& reader, const City& city, bool is_deployme
 }
 
 LiveState assess_phase(const LiveClock& clock, const Liveness& liveness) {
-  LiveState state{.phase = RunPhase::kStalled, .time_ms = liveness.time_ms};
+  LiveState state{.phase = RunPhase::kStalled,
+                  .time_ms = liveness.time_ms,
+                  .stalled_ms = liveness.stalled_ms,
+                  .clock_speed = clock.speed};
   if (!clock.has_started) {
     state.problem =
         "The launcher waits for the cluster's other machines, so no new alarm or spill can show. Start the "
@@ -157,26 +160,6 @@ LiveState read_live_state(const HistorianReader& reader, const City& city,
     state.phase = RunPhase::kCatchingUp;
   }
   return state;
-}
-
-std::optional<std::string_view> find_outage_name(const SiteStatus& status) {
-  static constexpr std::array<std::optional<std::string_view>, 4> kNames{std::nullopt, "down", "cut_off",
-                                                                         "silent"};
-  return status.is_complete || status.is_retired ? std::nullopt
-                                                 : kNames.at(static_cast<size_t>(status.reachability));
-}
-
-bool is_reporting(const SiteStatus& status) {
-  return status.time_ms && status.catch_up_stage >= CatchUpStage::kReporting && !find_outage_name(status) &&
-         !status.is_retired;
-}
-
-std::string_view get_displayed_mode(const SiteStatus& status) {
-  if (!is_reporting(status)) {
-    return find_outage_name(status).value_or(status.is_retired ? "retired" : "unknown");
-  }
-  return has_alarm(status, AlarmCode::kPlcFailure) ? get_alarm_name(AlarmCode::kPlcFailure)
-                                                   : get_mode_name(status.mode);
 }
 
 }  // namespace stormmesh

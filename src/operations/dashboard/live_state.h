@@ -9,6 +9,7 @@
 
 #include "model/city/city.h"
 #include "operations/dashboard/heartbeat_monitor.h"
+#include "operations/page/site_mode.h"
 #include "services/historian/alarm_actions.h"
 #include "services/historian/historian_reader.h"
 
@@ -36,8 +37,10 @@ struct LoggedSpill {
 
 struct LiveState {
   RunPhase phase = RunPhase::kWaiting;
-  int64_t time_ms = 0;  // It stops with the historian.
-  std::string problem;  // What has failed, and what to do.
+  int64_t time_ms = 0;     // It stops with the historian.
+  int64_t stalled_ms = 0;  // How far the present is past `time_ms`.
+  double clock_speed = 0;  // As in LiveClock; 0 once a run has ended.
+  std::string problem;     // What has failed, and what to do.
   // The rest is empty in kWaiting.
   std::vector<SiteStatus> statuses;
   std::vector<LoggedSpill> spills;         // One for each node.
@@ -54,18 +57,5 @@ struct LiveState {
 LiveState read_live_state(const HistorianReader& reader, const City& city,
                           const std::optional<LiveClock>& clock, const Liveness& liveness,
                           bool is_deployment);
-
-inline bool has_alarm(const SiteStatus& status, AlarmCode code) {
-  return (status.alarm_bits & get_alarm_bit(code)) != 0;
-}
-
-// "down", "cut_off" or "silent"; nullopt for a site that reports or is retired, or whose log is complete.
-std::optional<std::string_view> find_outage_name(const SiteStatus& status);
-
-// Whether the site's status is current. If not, its readings and alarms are only the last known ones.
-bool is_reporting(const SiteStatus& status);
-
-// The reported mode if it still holds. Otherwise the outage's name, "retired", "plc_failure" or "unknown".
-std::string_view get_displayed_mode(const SiteStatus& status);
 
 }  // namespace stormmesh

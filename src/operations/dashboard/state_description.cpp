@@ -105,6 +105,8 @@ PageJson describe_live_state(const LiveState& state, const City& city) {
           {"missing_site_names",
            describe_each(missing_sites, [&](SiteIndex site) { return city.sites.at(site).name; })},
           {"time_s", state.time_ms / 1000},
+          {"stalled_s", state.stalled_ms / 1000},
+          {"clock_speed", state.clock_speed},
           {"sites", describe_each(state.statuses, describe_status)},
           {"spills", describe_each(state.spills, describe_spill)},
           {"orders", describe_live_orders(state, city)},

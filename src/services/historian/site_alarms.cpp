@@ -48,7 +48,17 @@ void update_alarm(StatusRow& row, const char* alarm, std::optional<int64_t>& rai
   }
 }
 
-void update_alarms(StatusRow& row, AlarmBits alarm_bits, int64_t sampled_ms) {
+void ReportedAlarms::add_status(AlarmBits alarm_bits, int64_t sampled_ms, bool follows_outage,
+                                StatusRow& row) {
+  visit_alarms(alarm_bits & interrupted_bits_, [&](AlarmCode code) {
+    const auto last = std::ranges::find(row.cleared_alarms, get_alarm_name(code), &ClearedAlarm::alarm);
+    if (last != row.cleared_alarms.end() && sampled_ms - last->cleared_ms <= kMinPauseMs) {
+      row.alarm_raised_ms[static_cast<size_t>(code)] = last->raised_ms;
+      row.cleared_alarms.erase(last);
+    }
+  });
+  interrupted_bits_ =
+      (interrupted_bits_ | (follows_outage ? row.status.condition.alarm_bits : 0)) & ~alarm_bits;
   visit_alarms(alarm_bits | row.status.condition.alarm_bits, [&](AlarmCode code) {
     const bool is_raised = (alarm_bits & get_alarm_bit(code)) != 0;
     update_alarm(row, get_alarm_name(code), row.alarm_raised_ms[static_cast<size_t>(code)], is_raised,

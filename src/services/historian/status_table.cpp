@@ -18,6 +18,14 @@ constexpr AlarmBits kAlarmsWithoutReadings =
 constexpr int64_t kHistoryLengthMs = int64_t{48} * 3'600'000;
 constexpr int64_t kPruningPeriodMs = 3'600'000;
 
+// Whether the site has booted, has regained its readings or has missed a period since the status of `row`.
+bool follows_outage(const StatusRow& row, const Status& status, int64_t sampled_ms) {
+  const std::optional<UploadProgress>& progress = row.status.progress;
+  return (status.progress && progress && status.progress->last_key.epoch != progress->last_key.epoch) ||
+         (row.status.condition.alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) != 0 ||
+         sampled_ms - row.sampled_ms.value_or(sampled_ms) >= 2 * kFastStatusPeriodMs;
+}
+
 }  // namespace
 
 StatusTable::StatusTable(Database& database, const Catalogue& catalogue)
@@ -199,6 +207,7 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
     add_overtaken_alarms(row, alarm_bits, sampled_ms);
     return;
   }
+  const bool is_after_outage = follows_outage(row, status, sampled_ms);
   // A relay can replay a status, so only a newer one is a sign of life.
   if (order == SiteTimeline::Order::kNewer) {
     record_sign_of_life(received, status);
@@ -208,7 +217,7 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
   }
   // A controller that boots without readings knows nothing of the alarms that need them.
   const AlarmBits kept_bits = has_readings ? 0 : row.status.condition.alarm_bits & ~kAlarmsWithoutReadings;
-  update_alarms(row, alarm_bits | kept_bits, sampled_ms);
+  state.reported_alarms.add_status(alarm_bits | kept_bits, sampled_ms, is_after_outage, row);
   const std::optional<UploadProgress> progress = status.progress ? status.progress : row.status.progress;
   row.status = status;
   row.status.condition.alarm_bits |= kept_bits;

@@ -57,6 +57,7 @@ class StatusTable {
  private:
   struct SiteState {
     SiteTimeline timeline;
+    ReportedAlarms reported_alarms;
     LoggedAlarms logged_alarms;
     // Of the row's status, by SiteTimeline::estimate_arrival_ms. Empty if it is of an earlier boot.
     std::optional<int64_t> arrival_ms;

@@ -1,7 +1,7 @@
 import { createDiv, createElement } from "../dom";
 import { formatIdentifier } from "../format";
 import { COLOURS, FILL_CLASSES, getStateColour } from "../palette";
-import { getActuatorColour } from "./painter";
+import { getActuatorColour, isDrawnAsCross } from "./painter";
 
 function createKey(
   shape: "line" | "square" | "triangle" | "dot" | "ring" | "cross",
@@ -30,7 +30,7 @@ export function createLegend(highlights: string[]): HTMLElement {
     createKey("ring", [COLOURS.red], "river spill"),
     createKey("ring", [COLOURS.purple], "street flooding"),
     ...highlights.map((state) =>
-      state === "down"
+      isDrawnAsCross(state)
         ? createKey("cross", [COLOURS.ink], state)
         : createKey(
             "dot",

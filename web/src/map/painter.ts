@@ -10,7 +10,7 @@ export interface MapState {
   getSetting(site: number, actuator: number): number;
   /** The mode or alarm that sets the site apart, if any. */
   getHighlight(site: number): string | undefined;
-  /** The lockouts and overrides in force. */
+  /** The lockouts and overrides in force, and those that may be, whose `action` is "unconfirmed_order". */
   orders: { site: number; actuator: number; action: string }[];
   /** The nodes that are spilling, largest first. `size` is from 0 to 1. */
   spills: { node: number; size: number }[];
@@ -31,6 +31,8 @@ const MAX_LABELLED_SPILL_COUNT = 30;
 const clamp = (value: number, min: number, max: number) => Math.min(Math.max(value, min), max);
 
 const getSymbolRadius = ({ spacing }: Viewport) => clamp(spacing / 6, 1.5, 6);
+
+export const isDrawnAsCross = (highlight?: string) => highlight === "down" || highlight === "unreachable";
 
 export const getRingRadius = (size: number) => 8 + 20 * Math.sqrt(size);
 
@@ -194,7 +196,7 @@ export class Painter {
     this.network.sites.forEach((site, index) => {
       const point = this.points[site.node];
       const highlight = this.state.getHighlight(index);
-      if (highlight === "down") {
+      if (isDrawnAsCross(highlight)) {
         addCross(crosses, point, this.symbolRadius + 3);
       } else if (highlight !== undefined) {
         addCircle(halos.obtainPath(getStateColour(highlight)), point, this.symbolRadius + 3.5);

@@ -1,17 +1,26 @@
 // The report of a deployment, which has only what its sites have logged.
 import type { DeployedSite, DeploymentReportData } from "../data";
-import { createCard, createNote, createSection, createTable, mountPage } from "../dom";
+import {
+  createBadge,
+  createCard,
+  createDiv,
+  createNote,
+  createSection,
+  createTable,
+  mountPage,
+} from "../dom";
 import { formatNumber } from "../format";
 import { createGlossary } from "../glossary";
 import { formatAsText } from "../links";
-import { createModeBadge } from "../modes";
+import { createModeBadge, resolveLiveMode } from "../modes";
 import { formatTime, setTimeOrigin } from "../time";
 import { createSpillSection } from "./spills";
 
 function createSiteSection(sites: DeployedSite[]): HTMLElement {
   const rows = sites.map((site) => [
     site.name,
-    createModeBadge(site, site.mode),
+    createModeBadge(site, resolveLiveMode(site.mode)),
+    createDiv("", ...site.alarms.map((alarm) => createBadge(resolveLiveMode(alarm)))),
     site.last_record_s === null ? "none" : formatTime(site.last_record_s),
     ...[site.boot_count, site.shadow_count, site.command_count, site.order_count, site.gap_count].map(
       (count) => formatNumber(count),
@@ -20,6 +29,7 @@ function createSiteSection(sites: DeployedSite[]): HTMLElement {
   const header = [
     "Site",
     "Last mode",
+    "Alarms",
     "Last record, UTC",
     "Boots",
     "Proposals",

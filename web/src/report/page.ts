@@ -91,4 +91,9 @@ export async function mountReport(data: ReportData): Promise<void> {
       "Promises",
     ]),
   );
+  // The browser has looked for the address's section before the sections existed.
+  const target = location.hash
+    ? document.getElementById(location.hash.slice(1))
+    : replay?.selection.asset && document.querySelector(".map-card");
+  target?.scrollIntoView();
 }

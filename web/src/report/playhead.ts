@@ -23,6 +23,7 @@ export class Playhead extends EventTarget {
   constructor(private readonly timeline: Timeline) {
     super();
     this.frame = chooseFirstFrame(timeline);
+    addEventListener("popstate", () => this.moveToFrame(chooseFirstFrame(timeline)));
   }
 
   moveToFrame(frame: number): void {
@@ -49,10 +50,10 @@ export function createReplayLinker(selection: Selection, playhead: Playhead): No
     const asset = selection.assets.findById(`node:${name}`);
     return asset
       ? createButton("link", text, () => {
+          selection.revealAsset(asset);
           if (timeS !== undefined) {
             playhead.moveToTime(timeS);
           }
-          selection.revealAsset(asset);
         })
       : text;
   };

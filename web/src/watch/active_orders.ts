@@ -2,6 +2,7 @@
 import type { LiveState, Order } from "../data";
 import { createElement, createNote } from "../dom";
 import { formatIdentifier, formatPercent } from "../format";
+import { resolveLiveMode } from "../modes";
 import { createOrderBadge, describeAction, isOrderOpen } from "../orders";
 import type { Selection } from "../selection";
 import { formatRecentTime } from "../time";
@@ -25,18 +26,13 @@ const OBSTACLE_EXPLANATIONS = new Map(
 function explainObstacle(order: Order, state: LiveState): string {
   const status = state.sites[order.site];
   if (order.state === "pending") {
-    return isReporting(status)
+    return isReporting(status) || status.is_out_of_date
       ? ""
-      : `The site is ${formatIdentifier(status.mode)}, so the order cannot reach it yet.`;
+      : `The site is ${formatIdentifier(resolveLiveMode(status.mode))}, so the order cannot reach it yet.`;
   }
   return order.obstacle && !order.is_ending
     ? (OBSTACLE_EXPLANATIONS.get(order.obstacle) ?? formatIdentifier(order.obstacle))
     : "";
-}
-
-/** For a page that is out of date: nothing then shows that an order still holds. */
-export function markOrdersUnconfirmed(state: LiveState): LiveState {
-  return { ...state, orders: state.orders.map((order) => ({ ...order, obstacle: "unreachable" })) };
 }
 
 /** Lists those of `site`, or of every site. */
@@ -73,5 +69,9 @@ export function createActiveOrderList(selection: Selection, state: LiveState, si
   }
   return items.length > 0
     ? createElement("ul", { class: "active-orders" }, ...items)
-    : createNote("No lockout or override is in force.");
+    : createNote(
+        state.sites.some((status) => status.is_out_of_date)
+          ? "The orders in force are unknown. There was none at the last update."
+          : "No lockout or override is in force.",
+      );
 }

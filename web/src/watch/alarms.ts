@@ -20,7 +20,7 @@ const ALARM_TITLES = new Map(
   Object.entries({
     flood: "Street flooding",
     spill: "River spill",
-    down: "Controller down",
+    down: "Unreachable",
     cut_off: "Cut off",
     silent: "No recent status",
     plc_failure: "PLC failure",
@@ -140,17 +140,18 @@ export class AlarmList {
       return ["The historian"];
     }
     const discharge = alarm.alarm === "spill" ? "river" : alarm.alarm;
-    const nodeLinks = spills
-      .filter(
-        ({ site, node, is_spilling }) =>
-          is_spilling &&
-          assets.network.nodes[node].discharge === discharge &&
-          sites.includes(site) &&
-          assets.getNode(node).site !== site,
-      )
-      .map(({ node }) => this.selection.createLink(assets.getNode(node)));
+    const candidates = spills.filter(
+      ({ site, node }) => assets.network.nodes[node].discharge === discharge && sites.includes(site),
+    );
+    // Once a spill has ended, the state does not say at which of a site's nodes it was.
+    const spilling = candidates.filter(({ is_spilling }) => is_spilling && alarm.cleared_s === undefined);
+    const nodes = (spilling.length > 0 ? spilling : candidates).map(({ node }) => assets.getNode(node));
     const siteLinks = this.selection.createSiteLinks(sites);
-    return nodeLinks.length > 0 ? [...joinChildren(nodeLinks), ", logged by ", ...siteLinks] : siteLinks;
+    if (nodes.every(({ site }) => site !== undefined && sites.includes(site))) {
+      return siteLinks;
+    }
+    const nodeLinks = nodes.map((node) => this.selection.createLink(node));
+    return [...joinChildren(nodeLinks, spilling.length > 0 ? ", " : " or "), ", logged by ", ...siteLinks];
   }
 
   private createActionButtons(
@@ -216,6 +217,6 @@ function describeAction({ time_s }: LiveState, { action, state, cleared_s }: Ala
     return cleared_s === undefined ? "" : `Cleared at ${formatRecentTime(cleared_s, time_s)} UTC`;
   }
   return state === "shelved"
-    ? `Shelved by ${action.author} until ${formatRecentTime(action.until_s, time_s)} UTC`
+    ? `${cleared_s === undefined ? "" : "Not raised now. "}Shelved by ${action.author} until ${formatRecentTime(action.until_s, time_s)} UTC`
     : `Acknowledged by ${action.author} at ${formatRecentTime(action.time_s, time_s)} UTC`;
 }

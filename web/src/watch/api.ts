@@ -5,6 +5,9 @@ const READ_TIMEOUT_S = 10;
 /** Longer than the server's own wait for the historian, so that its explanation arrives. */
 const WRITE_TIMEOUT_S = 30;
 
+/** The server has understood a request, and refused it. */
+export class RefusalError extends Error {}
+
 async function sendRequest<Result>(
   path: string,
   options: RequestInit,
@@ -22,7 +25,8 @@ async function sendRequest<Result>(
     throw new Error(`The dashboard's server ${cause}. ${advice}`);
   }
   if (!response.ok) {
-    throw new Error(`${text.charAt(0).toUpperCase()}${text.slice(1).trim()}.`);
+    const message = `${text.charAt(0).toUpperCase()}${text.slice(1).trim()}.`;
+    throw response.status === 400 ? new RefusalError(message) : new Error(message);
   }
   return JSON.parse(text) as Result;
 }

@@ -3,27 +3,27 @@ import type { LiveState, SiteHistory } from "../data";
 import { type Child, createBadge, createDiv, createElement, createNote, createTable } from "../dom";
 import { updateChildren } from "../dom_update";
 import { formatLevel, formatNumber } from "../format";
+import { resolveLiveMode } from "../modes";
 import { isOrderInForce } from "../orders";
 import type { Selection } from "../selection";
 import { SiteCharts } from "../site_charts";
 import { createEventList, decodeSiteEvents, type SiteEvent } from "../site_events";
 import { createActiveOrderList } from "./active_orders";
 import { fetchJson, getErrorMessage } from "./api";
-import type { ConfirmationDialog } from "./confirmation";
-import { OrderForm } from "./order_form";
+import type { OrderForm } from "./order_form";
 import {
+  createSpillingBadge,
   createStatusBadge,
   formatAge,
   formatSpillTotal,
   hasSuspectSensor,
   isLogIncomplete,
   isReporting,
-  isSpillingNow,
 } from "./overview";
 
 const OUTAGE_EXPLANATIONS = new Map(
   Object.entries({
-    down: "This controller is down. After 60 s its gates and pumps return to their own operation, unless they are locked out.",
+    down: "This site is unreachable: its controller or its radio has failed. If it is the controller, its gates and pumps return to their own operation after 60 s, unless they are locked out.",
     cut_off: "This site is cut off: its path to the historian is broken. It may well be working.",
     silent: "This site's status is overdue, and no neighbour says why.",
     plc_failure: "The controller gets no answer from this site's PLC, so it can neither measure nor command.",
@@ -37,7 +37,6 @@ export class LiveAssetDetails {
   private readonly status = createElement("div", { id: "asset-status" });
   private readonly charts = new SiteCharts();
   private readonly log = createDiv("site-log");
-  private readonly form: OrderForm;
   readonly elements: HTMLElement[];
   /** Of the selected site. */
   private events: SiteEvent[] = [];
@@ -45,10 +44,9 @@ export class LiveAssetDetails {
 
   constructor(
     private readonly selection: Selection,
-    dialog: ConfirmationDialog,
+    private readonly form: OrderForm,
     private state: LiveState,
   ) {
-    this.form = new OrderForm(selection.assets, dialog);
     this.elements = [this.form.element, this.status, this.charts.element, this.log];
   }
 
@@ -115,8 +113,9 @@ export class LiveAssetDetails {
         "Mode",
         createDiv(
           "",
+          ...(status.is_out_of_date ? [createElement("strong", {}, "unknown"), "; was "] : []),
           createStatusBadge(this.selection.assets.network.sites[site], status),
-          isReporting(status) ? ` ${formatAge(state, status.sampled_s)}` : "",
+          isReporting(status) || status.is_out_of_date ? ` ${formatAge(state, status.sampled_s)}` : "",
         ),
       ],
       ["Level", levelReading],
@@ -125,7 +124,7 @@ export class LiveAssetDetails {
         "Alarms",
         createDiv(
           "",
-          ...(status.alarms?.map((alarm) => createBadge(alarm)) ?? [
+          ...(status.alarms?.map((alarm) => createBadge(resolveLiveMode(alarm))) ?? [
             isReporting(status) ? "none" : "unknown",
           ]),
         ),
@@ -154,7 +153,7 @@ export class LiveAssetDetails {
     }
     const command = this.events.findLast((event) => event.kind === "command" && event.actuator === actuator);
     // A log that is behind lacks the last command.
-    return command && command.value !== percent && !isLogIncomplete(state.sites[site])
+    return command && Math.round(command.value) !== percent && !isLogIncomplete(state.sites[site])
       ? `newest command received: ${command.value}%, ${formatAge(state, command.timeS)}`
       : "";
   }
@@ -178,7 +177,7 @@ export class LiveAssetDetails {
       createDiv(
         "",
         createElement("strong", {}, `${formatSpillTotal(state, spill)} m³ `),
-        isSpillingNow(state, spill) ? createBadge("spill", "spilling") : "",
+        createSpillingBadge(state, spill),
         createNote(`site last heard: ${formatAge(state, state.sites[spill.site].heard_s)}`),
       ),
     ]);
@@ -218,7 +217,7 @@ export class LiveAssetDetails {
       depthsMm: insertGaps(statuses.depth_mm.map((depthMm) => depthMm ?? NaN)),
       positionPercents: statuses.position_percents.map((percents) => insertGaps(percents)),
       hasPoints: true,
-      endS: this.state.time_s,
+      endS: this.state.time_s + this.state.stalled_s,
     });
     updateChildren(this.log, [
       createElement("h4", {}, "Commands and events"),

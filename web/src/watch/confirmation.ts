@@ -16,11 +16,21 @@ export function createField(label: string, control: HTMLElement): HTMLLabelEleme
   return createElement("label", {}, label, control);
 }
 
+function findAuthorProblem(author: string, maxBytes: number): string {
+  if (!/[\p{L}\p{N}\p{P}\p{S}]/u.test(author)) {
+    return "Enter your name, which the historian keeps with this.";
+  }
+  const { read } = new TextEncoder().encodeInto(author, new Uint8Array(maxBytes));
+  return read < author.length
+    ? `Your name is too long: only "${author.slice(0, read)}" fits. Shorten it, for example to initials.`
+    : "";
+}
+
 /** The operator's name and key stay filled in until the page is closed. They are never stored. */
 export class ConfirmationDialog {
   private readonly title = createElement("h2", { id: "confirmation-title" });
   private readonly content = createDiv("wide");
-  private readonly author = createElement("input", { name: "author", maxlength: "32" });
+  private readonly author = createElement("input", { name: "author" });
   private readonly key = createElement("input", { name: "key", type: "password", autocomplete: "off" });
   private readonly error = createElement("p", { class: "error wide", role: "alert" });
   private readonly cancelButton = createButton("secondary", "Cancel", () => this.element.close());
@@ -42,6 +52,8 @@ export class ConfirmationDialog {
     this.form,
   );
 
+  constructor(private readonly maxAuthorBytes: number) {}
+
   open(confirmation: Confirmation): void {
     // While a request is in flight the dialog stays with it, so that its result shows under its own title.
     if (!this.confirmButton.disabled) {
@@ -61,8 +73,9 @@ export class ConfirmationDialog {
 
   private async submit(confirmation: Confirmation): Promise<void> {
     const author = this.author.value.trim();
-    if (author === "") {
-      this.error.textContent = "Nothing was sent. Enter your name, which the historian keeps with this.";
+    const problem = findAuthorProblem(author, this.maxAuthorBytes);
+    if (problem) {
+      this.error.textContent = `Nothing was sent. ${problem}`;
       this.author.focus();
       return;
     }

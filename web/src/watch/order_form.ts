@@ -2,9 +2,9 @@ import { type Asset, type AssetIndex, describeAsset } from "../assets";
 import type { LiveState, Order } from "../data";
 import { createElement } from "../dom";
 import { updateChildren } from "../dom_update";
-import { formatDuration, formatPercent } from "../format";
+import { formatDuration, formatNumber, formatPercent } from "../format";
 import { createOrderBadge, describeOrder, isOrderInForce, isOrderOpen, isRelease } from "../orders";
-import { postJson } from "./api";
+import { postJson, RefusalError } from "./api";
 import { type ConfirmationDialog, createField } from "./confirmation";
 
 interface OrderRequest extends Pick<Order, "action" | "setting"> {
@@ -37,6 +37,20 @@ function describeEffect(request: OrderRequest, asset: Asset, target?: Order): st
     return `It will ${effect} until it is released, at any water level. Let nobody work on it until this page shows your lockout as in force.`;
   }
   return `It will go to ${formatPercent(request.setting)} for ${formatDuration(request.duration_s)}, unless the flood level or pump protection prevents it.`;
+}
+
+/** The historian decides whose order it is. Its refusal names the API's fields, which the form does not have. */
+function explainRefusal(error: unknown, { action }: OrderRequest, author: string, target?: Order): unknown {
+  const isForeignRelease =
+    action === "release" &&
+    target?.action === "lockout" &&
+    target.author.localeCompare(author, "en", { sensitivity: "accent" }) !== 0;
+  return error instanceof RefusalError && isForeignRelease
+    ? new Error(
+        `Nothing was released. This lockout is by "${target.author}", and only they can release it. ` +
+          'If they cannot, make sure that their crew is clear, and choose the order "remove".',
+      )
+    : error;
 }
 
 /** The historian's warning dates from the submission, so the present orders replace it once `order` has arrived. */
@@ -103,7 +117,16 @@ export class OrderForm {
   constructor(
     private readonly assets: AssetIndex,
     private readonly dialog: ConfirmationDialog,
+    maxOverrideS: number,
   ) {
+    this.minutes.max = String(maxOverrideS / 60);
+    this.minutes.addEventListener("input", () =>
+      this.minutes.setCustomValidity(
+        this.minutes.validity.rangeOverflow
+          ? `An override lasts at most ${formatNumber(maxOverrideS / 60)} minutes. To hold longer, send it again before it ends.`
+          : "",
+      ),
+    );
     this.action.addEventListener("change", () => this.showFields());
     this.actuator.addEventListener("change", () => this.showFields());
     this.element.addEventListener("input", () => this.clearReceipt());
@@ -121,6 +144,7 @@ export class OrderForm {
     );
     this.actuator.replaceChildren(...(options.length > 1 ? [new Option("Choose…", "")] : []), ...options);
     this.element.reset();
+    this.minutes.setCustomValidity("");
     this.showFields();
     this.clearReceipt();
   }
@@ -218,6 +242,8 @@ export class OrderForm {
           author,
           ...(target && { action: "release", order: target.id }),
           ...(request.action === "remove" && { owner: target?.author }),
+        }).catch((error: unknown) => {
+          throw explainRefusal(error, request, author, target);
         });
         this.receipt = {
           id,

@@ -1,15 +1,15 @@
 // The whole city in the dashboard: the map's state and the tiles.
-import type { LiveState, Network, Site, SiteStatus } from "../data";
+import type { LiveState, Network, Order, Site, SiteStatus } from "../data";
 import { createBadge, createTile } from "../dom";
 import { formatCount, formatDuration, formatIdentifier, formatM3, formatNumber } from "../format";
 import type { MapState } from "../map/painter";
-import { createModeBadge, resolveSiteMode } from "../modes";
-import { isOrderInForce } from "../orders";
+import { createModeBadge, resolveLiveMode, resolveSiteMode } from "../modes";
+import { isOrderConfirmed, isOrderUnconfirmed } from "../orders";
 import { COLOURS } from "../palette";
 
 /** Most urgent first. */
 export const SITE_HIGHLIGHTS = [
-  "down",
+  "unreachable",
   "cut_off",
   "silent",
   "plc_failure",
@@ -20,8 +20,19 @@ export const SITE_HIGHLIGHTS = [
 const UNREPORTED_MODES = ["down", "cut_off", "silent", "plc_failure", "retired", "unknown"];
 const SPILL_SYMBOL_SIZE = 0.2;
 
-export function formatAge(state: LiveState, timeS: number | undefined): string {
-  return timeS === undefined ? "never" : `${formatDuration(Math.max(0, state.time_s - timeS))} ago`;
+export function formatAge({ time_s, stalled_s }: LiveState, timeS: number | undefined): string {
+  return timeS === undefined ? "never" : `${formatDuration(Math.max(0, time_s + stalled_s - timeS))} ago`;
+}
+
+/** For a page that is out of date: nothing then shows that a status, an alarm or an order still holds. */
+export function markStateOutOfDate(state: LiveState, disconnectedS: number): LiveState {
+  return {
+    ...state,
+    stalled_s: state.stalled_s + disconnectedS * state.clock_speed,
+    sites: state.sites.map((status) => ({ ...status, is_out_of_date: true })),
+    alarms: state.alarms.map((alarm) => ({ ...alarm, is_current: false })),
+    orders: state.orders.map((order) => ({ ...order, obstacle: "unreachable" })),
+  };
 }
 
 /** The mode of a site's decisions does not apply if it takes none. */
@@ -30,7 +41,7 @@ function resolveStatusMode(site: Site, { mode, are_left_to_model }: SiteStatus):
     ...actuator,
     is_left_to_model: are_left_to_model?.[index],
   }));
-  return resolveSiteMode({ ...site, actuators }, mode);
+  return resolveSiteMode({ ...site, actuators }, resolveLiveMode(mode));
 }
 
 export function createStatusBadge(site: Site, status: SiteStatus): HTMLElement {
@@ -39,8 +50,8 @@ export function createStatusBadge(site: Site, status: SiteStatus): HTMLElement {
     : createModeBadge(site, resolveStatusMode(site, status));
 }
 
-export function isReporting({ mode }: SiteStatus): boolean {
-  return !UNREPORTED_MODES.includes(mode);
+export function isReporting({ mode, is_out_of_date }: SiteStatus): boolean {
+  return !UNREPORTED_MODES.includes(mode) && !is_out_of_date;
 }
 
 export function hasSuspectSensor({ alarms }: SiteStatus): boolean {
@@ -77,6 +88,15 @@ export function isSpillingNow(
   return is_spilling && isReporting(sites[site]);
 }
 
+/** Empty only if the node is known not to spill. */
+export function createSpillingBadge(state: LiveState, spill: LiveState["spills"][number]): HTMLElement | "" {
+  const status = state.sites[spill.site];
+  if (isSpillingNow(state, spill)) {
+    return createBadge("spill", "spilling");
+  }
+  return isReporting(status) && !status.alarms?.includes("meter_fault") ? "" : createBadge("unknown");
+}
+
 export function createMapState(network: Network, state: LiveState): MapState {
   // The last level and positions of a site that no longer reports are not drawn, since they may have changed.
   const statuses = state.sites.map((status) => (isReporting(status) ? status : undefined));
@@ -93,7 +113,10 @@ export function createMapState(network: Network, state: LiveState): MapState {
           (state.sites[site] && resolveStatusMode(network.sites[site], state.sites[site]) === name) ||
           state.sites[site]?.alarms?.includes(name),
       ),
-    orders: state.orders.filter((order) => isOrderInForce(order)),
+    orders: [
+      ...state.orders.filter(isOrderConfirmed),
+      ...state.orders.filter(isOrderUnconfirmed).map((order) => ({ ...order, action: "unconfirmed_order" })),
+    ],
     spills: state.spills
       .filter((spill) => isSpillingNow(state, spill))
       .map(({ node }) => ({ node, size: SPILL_SYMBOL_SIZE })),
@@ -121,7 +144,7 @@ function createSpillTile({ nodes }: Network, state: LiveState): HTMLElement {
   const river = summarise("river");
   const streets = summarise("flood");
   const details = [
-    `${river.spillingCount} spilling now`,
+    `${river.spillingCount} ${river.unknownCount > 0 ? "known to be " : ""}spilling now`,
     ...(river.unknownCount > 0 ? [`${formatCount(river.unknownCount, "outfall")} unknown`] : []),
     `streets ${streets.total}${streets.spillingCount > 0 ? `, ${streets.spillingCount} flooding now` : ""}`,
   ];
@@ -129,45 +152,70 @@ function createSpillTile({ nodes }: Network, state: LiveState): HTMLElement {
   return createTile("logged river spill", river.total, details.join(" · "), colour);
 }
 
+function getTileColour(count: number, colour: string): string {
+  return count > 0 ? colour : COLOURS.grey;
+}
+
+/** A crew may be at work under any lockout that is not known to have ended, so each kind has its own count. */
+function createOrderTile(network: Network, state: LiveState): HTMLElement {
+  const { orders } = state;
+  const listLockouts = (candidates: Order[]) => candidates.filter(({ action }) => action === "lockout");
+  const countAssets = (lockouts: Order[]) =>
+    new Set(lockouts.map(({ site, actuator }) => `${site}/${actuator}`)).size;
+  const confirmed = orders.filter(isOrderConfirmed);
+  const unconfirmed = orders.filter(isOrderUnconfirmed);
+  const unconfirmedLockoutCount = listLockouts(unconfirmed).length;
+  const pendingCount = orders.filter((order) => order.state === "pending").length;
+  const unknownSiteCount = listSitesWithUnknownOrders(network, state).length;
+  const exceptions: [count: number, noun: string, predicate: string][] = [
+    [unconfirmedLockoutCount, "lockout", "unconfirmed"],
+    [unconfirmed.length - unconfirmedLockoutCount, "override", "unconfirmed"],
+    [countAssets(listLockouts(confirmed).filter(({ obstacle }) => obstacle)), "latched pump", "NOT stopped"],
+    [unknownSiteCount, "site", "unknown"],
+  ];
+  const isLowerBound = unconfirmed.length + unknownSiteCount > 0;
+  const lockedCount = countAssets(listLockouts(confirmed).filter(({ obstacle }) => !obstacle));
+  const details = [
+    ...exceptions
+      .filter(([count]) => count > 0)
+      .map(([count, noun, predicate]) => `${formatCount(count, noun)} ${predicate}`),
+    `${lockedCount} ${isLowerBound ? "known to be " : ""}locked out`,
+    `${pendingCount} pending`,
+  ];
+  return createTile(
+    "orders in force",
+    (isLowerBound ? "at least " : "") + formatNumber(confirmed.length),
+    details.join(" · "),
+    isLowerBound ? COLOURS.amber : getTileColour(confirmed.length + pendingCount, COLOURS.purple),
+  );
+}
+
 export function createLiveTiles(network: Network, state: LiveState): HTMLElement[] {
-  const { sites, orders, alarms } = state;
-  const unknownOrderSiteCount = listSitesWithUnknownOrders(network, state).length;
+  const { sites, alarms } = state;
   const countAlarms = (state: string) => alarms.filter((alarm) => alarm.state === state).length;
   const reportingCount = sites.filter(isReporting).length;
   const siteCount = sites.filter(({ mode }) => mode !== "retired").length;
-  const modes = sites.map((status, site) => resolveStatusMode(network.sites[site], status));
+  const modes = sites.map((status, site) =>
+    status.is_out_of_date ? "unknown" : resolveStatusMode(network.sites[site], status),
+  );
   const modeCounts = [...new Set(modes)]
     .sort()
     .map((name) => `${formatNumber(modes.filter((mode) => mode === name).length)} ${formatIdentifier(name)}`);
-  const inForce = orders.filter((order) => isOrderInForce(order));
-  const lockedAssets = new Set(
-    inForce
-      .filter(({ action, obstacle }) => action === "lockout" && !obstacle)
-      .map(({ site, actuator }) => `${site}/${actuator}`),
-  );
-  const pendingCount = orders.filter(({ state }) => state === "pending").length;
-  const getColour = (count: number, colour: string) => (count > 0 ? colour : COLOURS.grey);
   return [
     createSpillTile(network, state),
     createTile(
       "active alarms",
-      (sites.some(({ mode }) => mode === "unknown") ? "at least " : "") +
+      (modes.includes("unknown") ? "at least " : "") +
         formatNumber(countAlarms("unacknowledged") + countAlarms("acknowledged")),
       `${countAlarms("unacknowledged")} unacknowledged · ${countAlarms("returned")} returned · ${countAlarms("shelved")} shelved`,
-      getColour(countAlarms("unacknowledged"), COLOURS.red),
+      getTileColour(countAlarms("unacknowledged"), COLOURS.red),
     ),
     createTile(
       "sites reporting",
       `${formatNumber(reportingCount)} of ${formatNumber(siteCount)}`,
       modeCounts.join(" · "),
-      getColour(siteCount - reportingCount, COLOURS.amber),
+      getTileColour(siteCount - reportingCount, COLOURS.amber),
     ),
-    createTile(
-      "orders in force",
-      (unknownOrderSiteCount > 0 ? "at least " : "") + formatNumber(inForce.length),
-      `${lockedAssets.size} locked out · ${pendingCount} pending` +
-        (unknownOrderSiteCount > 0 ? ` · ${formatCount(unknownOrderSiteCount, "site")} unknown` : ""),
-      getColour(inForce.length + pendingCount, COLOURS.purple),
-    ),
+    createOrderTile(network, state),
   ];
 }

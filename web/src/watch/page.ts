@@ -18,12 +18,13 @@ import { createOrderTable } from "../orders";
 import { Selection } from "../selection";
 import { formatTime, setTimeOrigin } from "../time";
 import { Workspace } from "../workspace";
-import { createActiveOrderList, markOrdersUnconfirmed } from "./active_orders";
+import { createActiveOrderList } from "./active_orders";
 import { AlarmList } from "./alarms";
 import { fetchJson, getErrorMessage } from "./api";
 import { LiveAssetDetails } from "./asset_details";
 import { ConfirmationDialog } from "./confirmation";
-import { createLiveTiles, createMapState, SITE_HIGHLIGHTS } from "./overview";
+import { OrderForm } from "./order_form";
+import { createLiveTiles, createMapState, markStateOutOfDate, SITE_HIGHLIGHTS } from "./overview";
 import { createSpillTable } from "./spill_table";
 
 const POLL_PERIOD_MS = 1000;
@@ -48,25 +49,30 @@ class DashboardPage {
     problem: "",
     missing_sites: [],
     time_s: 0,
+    stalled_s: 0,
+    clock_speed: 0,
     sites: [],
     spills: [],
     orders: [],
     alarms: [],
   };
   private connectionError = "";
+  /** By the wall clock, which also runs while the device sleeps. */
+  private receivedAtMs = 0;
   private pressedAtMs = -Infinity;
 
-  constructor({ run, network, network_id }: WatchData) {
+  constructor({ run, network, network_id, max_override_s, max_author_bytes }: WatchData) {
     this.networkId = network_id;
-    const dialog = new ConfirmationDialog();
+    const dialog = new ConfirmationDialog(max_author_bytes);
     const section = createElement("section", {}, this.notices, this.tiles);
     const glossary = createGlossary([
-      "Down",
+      "Unreachable",
       "Cut off",
       "Fallback",
       "Hardware trip",
       "Lockout",
       "Override",
+      "Unconfirmed",
       "Shelved",
       "Limit",
       "Pressure",
@@ -74,10 +80,19 @@ class DashboardPage {
     ]);
     mountPage(describeRun(run), this.clock).append(section, glossary, dialog.element);
     this.selection = new Selection(new AssetIndex(network));
-    this.workspace = new Workspace(section, this.selection, [...SITE_HIGHLIGHTS, "lockout", "override"]);
+    this.workspace = new Workspace(section, this.selection, [
+      ...SITE_HIGHLIGHTS,
+      "lockout",
+      "override",
+      "unconfirmed_order",
+    ]);
     this.spills = createSpillTable(this.selection);
     this.alarmList = new AlarmList(this.selection, dialog);
-    this.details = new LiveAssetDetails(this.selection, dialog, this.state);
+    this.details = new LiveAssetDetails(
+      this.selection,
+      new OrderForm(this.selection.assets, dialog, max_override_s),
+      this.state,
+    );
     this.workspace.details.append(...this.details.elements);
     section.append(
       createDiv(
@@ -104,6 +119,7 @@ class DashboardPage {
         throw new Error("The list of sites has changed. Reload this page.");
       }
       this.state = state;
+      this.receivedAtMs = Date.now();
       this.connectionError = "";
     } catch (error) {
       this.connectionError = getErrorMessage(error);
@@ -126,12 +142,15 @@ class DashboardPage {
     const { network } = selection.assets;
     const phase = this.connectionError ? "disconnected" : this.state.phase;
     const isCurrent = ["catching_up", "running", "ended"].includes(phase);
-    const state = isCurrent ? this.state : markOrdersUnconfirmed(this.state);
+    const state = isCurrent
+      ? this.state
+      : markStateOutOfDate(this.state, (Date.now() - this.receivedAtMs) / 1000);
     const time = state.phase === "waiting" ? "" : `${formatTime(state.time_s)} UTC`;
     document.body.classList.toggle("out-of-date", !isCurrent);
     updateChildren(this.clock, [createElement("strong", {}, time), createBadge(phase)]);
     updateChildren(this.notices, this.createNotices());
-    this.workspace.map.showState(createMapState(network, state));
+    // The map keeps the last levels, in grey.
+    this.workspace.map.showState(createMapState(network, { ...state, sites: this.state.sites }));
     updateChildren(this.workspace.list, this.alarmList.createElements(state, isCurrent));
     const parts: [HTMLElement, () => Child[]][] = [
       [this.tiles, () => createLiveTiles(network, state)],

@@ -1,9 +1,8 @@
 // The newest logged total of each outfall and manhole that has spilled.
 import type { LiveState } from "../data";
-import { createBadge } from "../dom";
 import type { Selection } from "../selection";
 import { SortableTable } from "../sortable_table";
-import { formatAge, formatSpillTotal, isSpillingNow } from "./overview";
+import { createSpillingBadge, formatAge, formatSpillTotal, isSpillingNow } from "./overview";
 
 type SpillRow = LiveState["spills"][number] & { state: LiveState };
 
@@ -24,8 +23,9 @@ export function createSpillTable(selection: Selection): SortableTable<SpillRow> 
       },
       {
         title: "Now",
-        createCell: (row) => (isSpillingNow(row.state, row) ? createBadge("spill", "spilling") : ""),
-        getSortKey: (row) => Number(isSpillingNow(row.state, row)),
+        createCell: (row) => createSpillingBadge(row.state, row),
+        getSortKey: (row) =>
+          Number(isSpillingNow(row.state, row)) + Number(createSpillingBadge(row.state, row) !== ""),
       },
       { title: "To", createCell: getDestination, getSortKey: getDestination },
       {
