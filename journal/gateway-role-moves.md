@@ -14,3 +14,7 @@ or answer if the order of the shares makes them wait for it. A revoked site is m
 `RolloutOrder.AGatewayWaitsForItsSuccessorWithoutADeadlock`.
 
 **Limit.** Removing a gateway is the loss of its disk: until its successor's replica is written, those records have one copy fewer.
+
+**A successor that waits for the old gateway.** Letting the old one go once its successor merely answered left the city without a gateway for as long as a third
+site was dead. No order of one version can avoid that, so `apply` refuses the plan and names the two steps that do. Staging both versions automatically was rejected:
+the gateway flags change the hop counts of every site, so it is a second whole rollout hidden in one command.

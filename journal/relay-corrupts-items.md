@@ -11,7 +11,7 @@ site then avoids its next hop for 6 hours. If that leaves it no route, it takes 
 
 A relay that drops the receipts too gave its branch no evidence. The historian now sends such a request through every gateway and site. If the
 relay drops the statuses as well, the historian knows of no loss, so the site leaves a route that reports commits and brings no receipt. That
-starts only once 512 records wait, which takes days at a quiet site.
+started only once 512 records waited, which took days at a quiet site, until [receipts-by-age.md](receipts-by-age.md).
 
 **Tests.** `CorruptingRelay.P2TheSitesBehindItTakeAnotherRouteIfTheyHaveOne` and `P2ALogPassesItAlthoughItDropsTheReceipts`.
 

@@ -2,6 +2,7 @@
 #include "core/node/boot_sequencer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 
@@ -103,6 +104,17 @@ TEST_F(BootSequencerTest, P2AnUnconfirmedCountGivesWayToTheClock) {
   disk.erase();
   BootSequencer(disk).set_last_epoch(6);
   EXPECT_GE(boot_site(std::nullopt, disk), kFirstClockEpoch) << "a disk that may be old";
+}
+
+// An expected failure: nothing but the clock tells the two installations apart.
+TEST_F(BootSequencerTest, KnownBugAClockThatIsSetBackRepeatsAnEpoch) {
+  const int64_t first_wall_ms = wall_ms;
+  const uint32_t first_epoch = boot_site(std::nullopt, disk);
+  disk.erase();
+  plc_count = 0;
+  wall_ms = first_wall_ms;
+  const uint32_t second_epoch = boot_site(std::nullopt, disk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(second_epoch, first_epoch), "second_epoch");
 }
 
 TEST_F(BootSequencerTest, P2ANewDiskWithoutADateWaitsForTheHistorian) {

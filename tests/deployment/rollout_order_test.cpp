@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "platform/support/input_error.h"
+
 #include <algorithm>
 
 #include "platform/support/random.h"
@@ -104,18 +106,16 @@ TEST(RolloutOrderTest, P4NoPipeCarriesMoreThanUnderEitherVersionWhileSitesComeAn
   }
 }
 
-TEST(RolloutOrder, AGatewayWaitsForItsSuccessorWithoutADeadlock) {
+TEST(RolloutOrder, AGatewayWaitsForItsSuccessorAndADeadlockIsRefused) {
   std::vector<ControllerConfig> installed(3);
   std::vector<ControllerConfig> targets(3);
   installed[0].site.is_gateway = targets[2].site.is_gateway = true;
-  for (const bool successor_waits : {false, true}) {
-    std::vector<std::vector<Prerequisite>> prerequisites(3);
-    prerequisites[2] = {{1, Milestone::kInstalled}};
-    prerequisites[1] = {{0, successor_waits ? Milestone::kSettled : Milestone::kAnswering}};
-    add_gateway_prerequisites(installed, targets, prerequisites);
-    const Prerequisite expected{2, successor_waits ? Milestone::kAnswering : Milestone::kInstalled};
-    EXPECT_EQ(prerequisites[0], std::vector{expected});
-  }
+  std::vector<std::vector<Prerequisite>> prerequisites{
+      {}, {{0, Milestone::kSettled}}, {{1, Milestone::kInstalled}}};
+  EXPECT_THROW(add_gateway_prerequisites(installed, targets, prerequisites), InputError);
+  prerequisites[1] = {{0, Milestone::kAnswering}};
+  add_gateway_prerequisites(installed, targets, prerequisites);
+  EXPECT_EQ(prerequisites[0], (std::vector<Prerequisite>{{2, Milestone::kInstalled}}));
 }
 
 }  // namespace

@@ -124,9 +124,7 @@ def test_a_site_that_is_added_again_is_awaited_until_its_next_removal(running_pi
     assert not pilot.query("SELECT 1 FROM records WHERE site = 'R6' AND kind = 'gap'")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a gateway does not wait for its successor's other prerequisites")
-def test_a_gateway_stays_while_its_successor_is_blocked(pilot):
+def test_a_gateway_stays_until_a_successor_that_waits_for_it_runs(pilot):
     pilot.edit_sites("true", "false")
     sites_text = (pilot.path / "sites.csv").read_text()
     pilot.edit_sites("^(R2,.*)false", r"\1true")
@@ -135,12 +133,14 @@ def test_a_gateway_stays_while_its_successor_is_blocked(pilot):
     pilot.start_everything()
     (pilot.path / "sites.csv").write_text(sites_text)
     pilot.edit_sites("^(I1,.*)false", r"\1true")
-    pilot.kill_program("R6")
+    for options in (["--dry-run"], []):
+        assert "Keep `gateway` true for 'R2'" in pilot.apply_scenario(*options, expected_status=2)
+    assert not pilot.get_config_path("I1").exists()
+    pilot.edit_sites("^(R2,.*)false", r"\1true")
     pilot.apply_scenario("--wait-s", 1, expected_status=1)
     pilot.start_plc("I1")
     pilot.start_program("I1")
-    for _ in range(10):
-        pilot.apply_scenario("--wait-s", 3, expected_status=1)
-        if not pilot.read_running_config("R2")["site"]["is_gateway"]:
-            assert pilot.read_running_config("I1")["state"] == "standby"
-            pytest.fail("no gateway runs")
+    pilot.apply_scenario()
+    pilot.edit_sites("^(R2,.*)true", r"\1false")
+    pilot.apply_scenario()
+    assert [pilot.read_running_config(name)["site"]["is_gateway"] for name in ("I1", "R2")] == [True, False]

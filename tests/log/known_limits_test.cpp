@@ -99,8 +99,7 @@ TEST_F(KnownLogLimits, ARemovedGatewaysReplicaIsNotRead) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
 }
 
-// Its ring needs no receipt yet, and the historian knows of no loss.
-TEST_F(KnownLogLimits, AQuietSiteWaitsBehindARelayThatDiscardsItemsAndStatuses) {
+TEST_F(KnownLogLimits, P2AQuietSiteGetsPastARelayThatDiscardsItemsAndStatuses) {
   site.command_probability = 0.01;
   network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& packet) {
     if (sender == 1) {
@@ -108,8 +107,8 @@ TEST_F(KnownLogLimits, AQuietSiteWaitsBehindARelayThatDiscardsItemsAndStatuses) 
     }
   };
   const RecordKey key = log_commands(3600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
-  network.alter_packet = nullptr;
+  site.command_probability = 0;
+  network.run_for(12 * 3600);
   EXPECT_TRUE(has_record(key));
 }
 

@@ -77,6 +77,7 @@ class SiteLoop final : private Platform {
   }
 
   void handle_sample(const Sample& sample, Instant sampled_at) {
+    last_sample_ms_ = sample.time_ms;
     const CycleResult result = controller_.handle_sample(read_time(), sampled_at, sample);
     if (sample.has_readings) {
       devices_.get_observer().observe_cycle(controller_, result);
@@ -117,6 +118,9 @@ class SiteLoop final : private Platform {
     }
     return needs_higher_epoch_ || read_time() >= reboot_time_;
   }
+
+  // P2: call it last, when the host stops or replaces this boot in an orderly way.
+  void shut_down() { controller_.log_shutdown(last_sample_ms_); }
 
   // See Controller.
   void decommission() { controller_.decommission(); }
@@ -179,6 +183,7 @@ class SiteLoop final : private Platform {
   ReplicaBatch* batch_ = nullptr;  // Only while a queued replica write is served.
   uint32_t epoch_;
   RecordKey stored_synced_key_;
+  int64_t last_sample_ms_ = 0;
   bool needs_higher_epoch_ = false;
   Controller controller_;
   Instant reboot_time_ = Instant::max();

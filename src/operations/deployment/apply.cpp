@@ -34,6 +34,7 @@ class ScenarioChange {
     plan();
     refuse_revoked_additions();
     plan_deliveries();
+    plan_order();
     refuse_lost_orders();
     if (options_.is_offline) {
       check_offline_catalogue();
@@ -205,6 +206,15 @@ class ScenarioChange {
     }
   }
 
+  // Offline, no program runs while the files change.
+  void plan_order() {
+    prerequisites_ = list_prerequisites(installed_, targets_);
+    add_delivery_prerequisites(installed_, targets_, delivery_routes_, prerequisites_);
+    if (!options_.is_offline) {
+      add_gateway_prerequisites(installed_, targets_, prerequisites_);
+    }
+  }
+
   // A site on standby has nothing to deliver.
   void update_delivered_files() const {
     for (size_t site = 0; site < targets_.size(); ++site) {
@@ -272,7 +282,13 @@ class ScenarioChange {
 
   HistorianConfig make_historian(const HistorianConfig& installed,
                                  std::span<const ControllerConfig> running_sites) const {
-    HistorianConfig target = plan_historian(record_, settings_.historian, running_sites, targets_);
+    return make_historian(installed, running_sites, targets_);
+  }
+
+  HistorianConfig make_historian(const HistorianConfig& installed,
+                                 std::span<const ControllerConfig> running_sites,
+                                 std::span<const ControllerConfig> next_sites) const {
+    HistorianConfig target = plan_historian(record_, settings_.historian, running_sites, next_sites);
     target.revocations = installed.revocations;
     // A site that may run its pending text may have the assets of that text.
     for (size_t site = 0; site < std::min(installed.sites.size(), target.sites.size()); ++site) {
@@ -324,9 +340,7 @@ class ScenarioChange {
   }
 
   std::vector<std::string> update_sites() const {
-    std::vector<std::vector<Prerequisite>> prerequisites = list_prerequisites(installed_, targets_);
-    add_delivery_prerequisites(installed_, targets_, delivery_routes_, prerequisites);
-    add_gateway_prerequisites(installed_, targets_, prerequisites);
+    std::vector<std::vector<Prerequisite>> prerequisites = prerequisites_;
     for (const ControllerConfig& installed : installed_) {
       hold_neighbours_if_unknown(installed, prerequisites);
     }
@@ -367,6 +381,7 @@ class ScenarioChange {
   std::vector<ControllerConfig> installed_;
   std::vector<ControllerConfig> targets_;
   DeliveryRoutes delivery_routes_;
+  std::vector<std::vector<Prerequisite>> prerequisites_;
   std::vector<SiteIndex> joining_sites_;  // They get a file on standby before anything else changes.
 };
 

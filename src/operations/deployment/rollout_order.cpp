@@ -1,8 +1,11 @@
 #include "operations/deployment/rollout_order.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "core/controller/mesh/timing.h"
+#include "platform/support/input_error.h"
 
 namespace stormmesh {
 namespace {
@@ -150,9 +153,13 @@ void add_gateway_prerequisites(std::span<const ControllerConfig> installed,
     }
     for (EndpointId successor = 0; successor < targets.size(); ++successor) {
       if (is_gateway(targets[successor]) && !is_gateway(installed[successor])) {
-        const bool would_deadlock = depends_on_change(prerequisites, successor, site);
-        prerequisites[site].push_back(
-            {successor, would_deadlock ? Milestone::kAnswering : Milestone::kInstalled});
+        if (depends_on_change(prerequisites, successor, site)) {
+          throw InputError(fmt::format(
+              "the new gateway '{1}' can change only after the gateway '{0}', so no order or log might pass "
+              "in between. Keep `gateway` true for '{0}' in this `apply`, and set it to false in the next",
+              targets[site].name, targets[successor].name));
+        }
+        prerequisites[site].push_back({successor, Milestone::kInstalled});
       }
     }
   }

@@ -42,8 +42,8 @@ void add_delivery_prerequisites(std::span<const ControllerConfig> installed,
                                 std::span<const ControllerConfig> targets, const DeliveryRoutes& routes,
                                 std::vector<std::vector<Prerequisite>>& prerequisites);
 
-// A gateway gives up its role only once the new gateways run, or answer if they wait for its change. Call it
-// last.
+// A gateway gives up its role only once the new gateways run. Throws InputError if one of them waits for its
+// change. Call it last.
 void add_gateway_prerequisites(std::span<const ControllerConfig> installed,
                                std::span<const ControllerConfig> targets,
                                std::vector<std::vector<Prerequisite>>& prerequisites);

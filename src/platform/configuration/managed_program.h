@@ -53,6 +53,11 @@ class ManagedProgram {
     status_.acknowledged_key = acknowledged_key;
   }
 
+  // `prepare_restart` is called just before the process replaces itself, which may fail.
+  void set_restart_handler(std::function<void()> prepare_restart) {
+    prepare_restart_ = std::move(prepare_restart);
+  }
+
   // One turn of the program's links. `devices.exchange_datagrams` does the waiting, for up to `timeout` on
   // the port's clock. The messages of the other channels go to `handle_message`.
   void serve(auto& devices, Duration timeout, Readiness readiness, const LinkPort::Handler& handle_message) {
@@ -72,6 +77,7 @@ class ManagedProgram {
       try_change([this] { activate(parse_successor(read_text_file(path_, kMaxConfigBytes))); });
     }
     if (std::exchange(must_restart_, false)) {
+      prepare_restart_();
       process_.restart();
     }
   }
@@ -191,6 +197,7 @@ class ManagedProgram {
   std::filesystem::path path_;
   ProcessControl& process_;
   ChangeHandler handle_change_;
+  std::function<void()> prepare_restart_ = [] {};
   Config config_;
   LinkPort port_;
   ProgramStatus status_;

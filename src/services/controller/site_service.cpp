@@ -67,6 +67,7 @@ class SiteService {
         trace_file_(options.lease_trace_path.empty()
                         ? FileDescriptor()
                         : open_file(options.lease_trace_path, O_WRONLY | O_CREAT | O_APPEND)) {
+    program_.set_restart_handler([this] { shut_down_node(); });
     if (options.last_epoch) {
       sequencer_.set_last_epoch(*options.last_epoch);
     }
@@ -74,7 +75,9 @@ class SiteService {
 
   void run() {
     while (!ProcessControl::is_stop_requested()) {
-      if (std::exchange(needs_reboot_, false)) {
+      if (needs_reboot_) {
+        shut_down_node();
+        needs_reboot_ = false;
         boot_.reset();  // A serial line can be open only once.
         boot_ = std::make_unique<Boot>(program_.get_config(), *devices_, program_.get_port());
         cycle_count_at_change_ = 0;
@@ -92,9 +95,18 @@ class SiteService {
       program_.serve(*boot_, sequencer_.get_timeout(uptime, boot_->node.has_value()), get_readiness(),
                      std::bind_front(&SiteService::handle_message, this));
     }
+    shut_down_node();
   }
 
  private:
+  void shut_down_node() {
+    if (boot_ && boot_->node) {
+      boot_->node->shut_down();
+      boot_->node.reset();
+      needs_reboot_ = true;
+    }
+  }
+
   void handle_change(const ControllerConfig& previous) {
     keys_ = RingKeyStore(program_.get_config().keys);
     if (program_.get_config().needs_reboot_from(previous)) {

@@ -51,6 +51,14 @@ class EventLog {
   // buffered and the next call tries again.
   bool commit() { return buffered_count_ == 0 ? is_open_ : write_buffer(); }
 
+  // Ends this epoch with a durable kShutdown record, unless it has a kFinal one. Append nothing afterwards.
+  void log_shutdown(int64_t time_ms) {
+    if (!has_final_record_) {
+      append({{}, time_ms, RecordKind::kShutdown});
+    }
+    commit();
+  }
+
   // False if a command could not be logged now. The controller then stops its heartbeat.
   bool is_healthy() const { return is_open_ && !has_failed_ && !is_full_; }
   // This boot has had to do without a part of the ring, or a copy of the superblock.

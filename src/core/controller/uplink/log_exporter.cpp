@@ -12,6 +12,12 @@ constexpr int64_t kMinResendIntervalMs = 600'000;
 // A record that stays unreadable for this long is given up, so that the later ones can enter the historian's
 // view and the ring can be freed.
 constexpr int64_t kUnreadableRecordTimeoutMs = 3'600'000;
+// Records that a relay has reported committed wait one to two times this long for a receipt, by their site,
+// so that a city does not ask at once.
+constexpr int64_t kMinReceiptAgeMs = 6 * 3'600'000LL;
+constexpr int64_t kReceiptStaggerCount = 8;
+// A receipt that takes longer than this may have been discarded.
+constexpr int64_t kReceiptTimeoutMs = 600'000;
 // A site asks for a receipt every 80 s, and a commit shows that the historian runs.
 constexpr uint8_t kMaxUnansweredMinuteCount = 45;
 
@@ -78,6 +84,21 @@ bool LogExporter::append_item(Spool& spool, ItemBuffer& buffer, size_t size) {
   return is_appended;
 }
 
+// The probe is an absence of no keys. Its commit counts like any other, and an outage leaves only one
+// waiting.
+bool LogExporter::check_receipt_age(int64_t now_ms, Spool& spool) {
+  is_receipt_due_ = now_ms >= receipt_due_ms_;
+  ItemBuffer buffer;
+  if (now_ms - kReceiptTimeoutMs < receipt_due_ms_ || !markers_.is_empty() || has_records() ||
+      !append_item(spool, buffer,
+                   encode_absence(site_, {cursor_.previous_key, cursor_.previous_key}, buffer).size())) {
+    return false;
+  }
+  markers_.add(spool.get_end(), {cursor_, item_count_});
+  has_markers_ = true;
+  return true;
+}
+
 bool LogExporter::handle_commit(int64_t now_ms, uint32_t committed_end) {
   if (!has_markers_) {
     return false;
@@ -87,8 +108,12 @@ bool LogExporter::handle_commit(int64_t now_ms, uint32_t committed_end) {
     committed_item_count_ = progress->item_count;
     log_.acknowledge(progress->cursor);
     has_markers_ = !markers_.is_empty();
+    if (receipt_due_ms_ == INT64_MAX && acknowledged_key_ > log_.get_receipt_key()) {
+      receipt_due_ms_ =
+          now_ms + kMinReceiptAgeMs + site_ % kReceiptStaggerCount * kMinReceiptAgeMs / kReceiptStaggerCount;
+    }
     if (const auto minute = static_cast<uint8_t>(now_ms / 60'000);
-        log_.needs_receipt() && std::exchange(last_commit_minute_, minute) != minute) {
+        (log_.needs_receipt() || is_receipt_due_) && std::exchange(last_commit_minute_, minute) != minute) {
       unanswered_minute_count_ = (unanswered_minute_count_ + 1) % kMaxUnansweredMinuteCount;
       return unanswered_minute_count_ == 0;
     }
@@ -101,6 +126,8 @@ bool LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt, const S
     return false;
   }
   unanswered_minute_count_ = 0;
+  is_receipt_due_ = false;
+  receipt_due_ms_ = INT64_MAX;
   log_.release_records(receipt.last_key);
   // A resend skips what the historian has by now.
   if (const RecordKey key = std::min(receipt.last_key, log_.get_acknowledged_cursor().previous_key);

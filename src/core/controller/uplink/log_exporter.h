@@ -24,6 +24,9 @@ class LogExporter {
   uint32_t get_unexported_count() const { return log_.count_records_after(cursor_); }
   bool has_records() const { return get_unexported_count() > 0; }
   void export_records(Spool& spool, bool is_urgent);
+  // A quiet site asks for a receipt by the age of its records. While none comes, it keeps a probe in `spool`,
+  // whose commits show handle_commit that the historian runs. Returns whether it has added one.
+  bool check_receipt_age(int64_t now_ms, Spool& spool);
   // Returns whether the route has long reported commits while no receipt has answered needs_receipt().
   bool handle_commit(int64_t now_ms, uint32_t committed_end);
   // Ignores a receipt that is for another site or not authentic. A resend request exports again every later
@@ -31,7 +34,7 @@ class LogExporter {
   bool handle_receipt(int64_t now_ms, const Receipt& receipt, const Spool& spool);
   // A long resend asks for receipts too, because the historian may get those records from a replica.
   bool needs_receipt() const {
-    return log_.needs_receipt() || has_unreadable_record_ ||
+    return log_.needs_receipt() || is_receipt_due_ || has_unreadable_record_ ||
            cursor_.position + kLongResendCount < log_.get_acknowledged_cursor().position;
   }
 
@@ -60,12 +63,14 @@ class LogExporter {
   RecordKey acknowledged_key_;
   RecordKey resent_key_;          // Of the last resend request that was obeyed,
   int64_t resent_ms_ = kNeverMs;  // and its time.
-  uint32_t item_count_ = 0;       // Since the boot.
+  int64_t receipt_due_ms_ = INT64_MAX;
+  uint32_t item_count_ = 0;  // Since the boot.
   uint32_t committed_item_count_ = 0;
   SiteIndex site_;
   uint8_t unanswered_minute_count_ = 0;  // The minutes with a commit since a receipt became due.
   uint8_t last_commit_minute_ = 0;       // Modulo 256.
   bool has_markers_ = false;             // Spares a relayed commit the cache miss.
+  bool is_receipt_due_ = false;
   bool has_unreadable_record_ = false;
   bool has_given_up_record_ = false;  // The unreadable one after `resent_key_`.
 };
