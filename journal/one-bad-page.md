@@ -51,3 +51,8 @@ An unreadable record is given up after an hour. At once would make a passing fau
 
 **Tests.** `BadPage` fails each of a disk's 15 pages in service, laps the ring twice, reboots and gives a lockout. `Superblock`, `BadSector`,
 `SpoolRecovery.P2ItemsPassOverAnyBadPage*`, `Log.P2ACommitPassesOverBadSlots*` and `BootSequencerTest.P2OneBadPage*` cover the parts.
+
+**In the host.** `FileDisk::read` took a short count for the end of the file and returned zeros, but Linux also gives one before a page that fails. It now reads on.
+An unreadable `owner` file ended the process, and now counts as a damaged one.
+
+**Still open.** A lockout whose only record lies in the bad page is not restored to a PLC that has lost it as well, until the historian sends it again.

@@ -2,6 +2,8 @@
 #include "services/controller/state_directory.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include "common/files.h"
 #include "core/controller/controller.h"
@@ -58,6 +60,25 @@ TEST_F(StateDirectory, P2ALogWithoutAnOwnerIsJudgedByItsTags) {
   remove(directory.get_path() / "owner");
   claim_state_directory(directory.get_path(), make_config(2));
   EXPECT_FALSE(exists(log_path));
+}
+
+TEST_F(StateDirectory, P2AnUnreadableOwnerStopsNoBoot) {
+  FileDisk(log_path).reserve(kSectorSize);
+  create_directory(directory.get_path() / "owner");
+  claim_state_directory(directory.get_path(), make_config(1));
+  EXPECT_TRUE(exists(log_path));
+}
+
+// A buffer whose second page is inaccessible makes the kernel return a short count, as a bad page of the file
+// does.
+TEST_F(StateDirectory, P2AReadThatFailsAfterItsFirstPageIsNoEndOfTheFile) {
+  const size_t page_size = getpagesize();
+  FileDisk disk(log_path);
+  ASSERT_TRUE(disk.reserve(2 * page_size));
+  const std::shared_ptr<void> mapping = map_file(directory.get_path() / "buffer", 2 * page_size, true);
+  const std::span buffer(static_cast<uint8_t*>(mapping.get()), 2 * page_size);
+  ASSERT_EQ(mprotect(&buffer[page_size], page_size, PROT_NONE), 0);
+  EXPECT_FALSE(disk.read(0, buffer));
 }
 
 TEST_F(StateDirectory, P2AReplicaMovesOutOfARingThatHasGrown) {

@@ -542,5 +542,18 @@ TEST(KeySet, AgreesWithASetOfSingleKeys) {
   }
 }
 
+TEST(BadReplicaPage, P2ItStopsNoLogBehindTheOnlyGateway) {
+  TestNetwork network(make_chain_plan(3));
+  start_storm(network);
+  network.run_for(900);
+  TestSite& gateway = network.sites[0];
+  gateway.disk.fail_page(get_replica_offset(gateway.config.log) + kDiskPageSize);
+  network.run_for(3600);
+  network.start_historian();
+  network.run_for(900);
+  ASSERT_TRUE(network.drain_logs(1800));
+  EXPECT_EQ(expect_consistent_logs(network), 0);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

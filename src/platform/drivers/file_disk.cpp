@@ -16,12 +16,19 @@ FileDisk::FileDisk(const std::filesystem::path& path) : file_(open_file(path, O_
 }
 
 bool FileDisk::read(uint64_t offset, std::span<uint8_t> bytes) {
-  // A regular file gives a short read only at its end.
-  const ssize_t count = pread(file_.get(), bytes.data(), bytes.size(), offset);
-  if (count < 0) {
-    return false;
+  // A read is short at the end of the file, but also before a page that fails.
+  while (!bytes.empty()) {
+    const ssize_t count = pread(file_.get(), bytes.data(), bytes.size(), offset);
+    if (count < 0) {
+      return false;
+    }
+    if (count == 0) {
+      break;
+    }
+    bytes = bytes.subspan(count);
+    offset += count;
   }
-  std::ranges::fill(bytes.subspan(count), 0);
+  std::ranges::fill(bytes, 0);
   return true;
 }
 

@@ -27,12 +27,17 @@ std::string format_owner_file(const std::string& owner) {
                      compute_fingerprint({reinterpret_cast<const uint8_t*>(owner.data()), owner.size()}));
 }
 
-// Empty if the file is missing, as in release 262807e and before, or damaged.
+// Empty if the file is missing, as in release 262807e and before, damaged or unreadable.
 std::string read_owner(const std::filesystem::path& directory) {
   if (!exists(directory / kOwnerFileName)) {
     return {};
   }
-  const std::string text = read_text_file(directory / kOwnerFileName, kMaxConfigBytes);
+  std::string text;
+  try {
+    text = read_text_file(directory / kOwnerFileName, kMaxConfigBytes);
+  } catch (const std::runtime_error& error) {
+    log_line("warning: {}", error.what());
+  }
   const std::string owner = text.substr(0, text.find(' '));
   return text == format_owner_file(owner) ? owner : "";
 }
