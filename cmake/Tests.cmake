@@ -27,11 +27,19 @@ function(add_layer_test name)
                        PROPERTIES LABELS ${name} TIMEOUT 3000)
 endfunction()
 
-# The remaining arguments are pytest's.
+# The remaining arguments are pytest's. CTest starts the highest COST first: the cases, which take minutes on SWMM,
+# and then the tests in real time. GoogleTest's tests take seconds, and come last.
 function(add_pytest suite name)
   get_test_launcher(launcher ${suite})
+  if(suite STREQUAL cases)
+    set(cost 300)
+  elseif(launcher)
+    set(cost 100)
+  else()
+    set(cost 200)
+  endif()
   add_test(NAME ${suite}.${name} COMMAND ${launcher} /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${ARGN})
-  set_tests_properties(${suite}.${name} PROPERTIES LABELS ${suite} TIMEOUT 3000
+  set_tests_properties(${suite}.${name} PROPERTIES LABELS ${suite} TIMEOUT 3000 COST ${cost}
                        ENVIRONMENT STORMMESH_PROGRAM=$<TARGET_FILE:stormmesh>)
 endfunction()
 

@@ -20,5 +20,5 @@ They were made together, on a machine too loaded to time them apart, so only the
 On a quiet 32-core Zen 3, one run each, `make demo` took 18.9 CPU-minutes against the 27.7 of 723307f. That misses the target of 10.
 
 Unity builds of every layer would also share template instantiations, and are the next step. They were not tried, because the files'
-anonymous namespaces reuse names such as `kPeriodMs`. The lint and sanitizer builds still compile each file alone, so a missing
-`#include` cannot hide behind the precompiled header.
+anonymous namespaces reuse names such as `kPeriodMs`. clang-tidy still compiles each file alone, so a missing
+`#include` cannot hide behind the precompiled header. [ci-time.md](ci-time.md) covers the other builds.

@@ -1,6 +1,6 @@
 function(add_chaos_test name)
   add_test(NAME chaos.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_chaos.py ${ARGN})
-  set_tests_properties(chaos.${name} PROPERTIES LABELS chaos TIMEOUT 3000 SKIP_RETURN_CODE 77
+  set_tests_properties(chaos.${name} PROPERTIES LABELS chaos TIMEOUT 3000 COST 200 SKIP_RETURN_CODE 77
                        ENVIRONMENT STORMMESH_PROGRAM=$<TARGET_FILE:stormmesh>)
 endfunction()
 

@@ -1,0 +1,66 @@
+# The time of CI
+
+## Problem
+
+`.ci/run` took 39 to 52 minutes on 32 cores, of which the optimised suite took 5. The target is 20, with every test and seed.
+Its stages ran in sequence, so each one's serial tail left 31 cores idle, and the first failure hid all later ones.
+
+## Method
+
+The machine had a load of 80 to 150, so these are CPU minutes, and wall times meant nothing. 20 minutes on 32 cores are 640.
+"Sampled" is 8 source files and 4 test files, or 40% of the C++ tests and most pytest files, scaled to the whole. CPU time leaves out
+daemons and browsers that a test never waits for. **The whole run was not timed here**; `.ci/run` now prints each stage's figures.
+
+| work | before | after |
+| --- | --- | --- |
+| optimised build with its profile and tests | 55, sampled | 41 |
+| its tests | 70, sampled: 28 fault seeds, 7 GoogleTest, 35 pytest | the same |
+| sanitizer build | 147, sampled | 91 |
+| its tests | 180, at the 2.4 to 2.7 times of two fault seeds | the same |
+| planted bugs | serial searches under ASan, not measured | 19 to build, 20 to search |
+| clang-tidy 16 | 133, sampled | the same |
+| spin, firmware | 2, 1 | the same |
+| sum | over 600, with idle cores in between | 557, or 17.4 minutes if no core idles |
+
+The wrong guess was that the tests dominate. Compiling and linting are half of the work, and the 2,000 GoogleTest tests are 1%.
+Most process tests sleep: `test_service.py` took 150 s and 12 CPU seconds.
+
+## Options
+
+Seconds for a source file and a test file, means of the sample, without a precompiled header:
+
+| options | source | test | verdict |
+| --- | --- | --- | --- |
+| g++, parsing only | 2.3 | 5.2 | what a precompiled header can save |
+| g++ -O3 | 4.5 | 11.3 | with the header, and tests at -O1, the whole build's mean for a test file is 4.6 |
+| g++ -O2, sanitized | 9.0 | 23.9 | with the header, and tests at -O1, the whole build's means are 6.9 and 11.6 |
+| g++ -O1, sanitized | 6.7 | 18.4 | used for tests and for the layers with no inner loop |
+| g++ -Og, sanitized | 5.3 | 13.8 | would save up to 15 minutes more in the tests; its run time was not measured |
+| clang++ 16 -O1, sanitized | 5.4 | 12.6 | not used: it is not the product's compiler, and its order of evaluation may draw other scenarios from a seed |
+| clang-tidy 16 | 10.0 | 16.8 | in use |
+| clang-tidy 22 | 3.8 | 8.0 | **the next step**, worth 78 minutes |
+
+Debian 12 has clang-tidy 22, which no longer matches its checks against system headers. Limited to the checks of version 16 it
+still had three new findings in the first 58 of 684 files (`bugprone-too-small-loop-variable`, `performance-no-automatic-move`), and it reports a
+deprecated call inside libstdc++ 12. The code must be cleaned first.
+
+`ASAN_OPTIONS=malloc_context_size=2:quarantine_size_mb=64` changed two seeds by +9% and -6%, which is noise. Sanitizing only 50 seeds
+would save about 70 minutes, but drops a check.
+
+## Decisions
+
+- **All stages run at once, by priority.** Tests in real time are at nice 0, the sanitizer build at 5, suites that only compute at 10,
+  and clang-tidy at 19. Its 680 short jobs fill every gap. The first version put all of lint and the firmware at a low priority; by the
+  scheduler's weights their serial steps would have had a few percent of a core, and clang-tidy would have started last.
+- **One test for each pytest function.** Browser files, and files with a shared fixture, stay whole, because each process would
+  repeat seconds of set-up. A comparison with `pytest --collect-only` found all 958 items registered.
+- **Order by kind, not by a table of durations**, which would go stale.
+- **Planted bugs have an optimised build.** Each searches 1,000 seeds with four jobs, and stops at the first that shows it. A wider search could
+  mistake a true failure for the planted one (P4 broke in 5 of 2,000 new seeds), so the seed must not fail in that way without the bug.
+  All 40 were caught. The rarest were `release_ends_by_date`, `orders_wait_for_clock` and `always_draw_overflow_share`.
+
+## Open
+
+`test_a_reset_outlasts_a_replaced_disk_and_a_restart_of_the_historian` once counted two unknown volumes for one, under ASan with
+about a tenth of a core. It then passed 16 times of 16. A guess, that it depends on the meter moving before the new controller's first
+reading, was wrong: it passes with a pause there.
