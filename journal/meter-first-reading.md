@@ -12,4 +12,4 @@
 
 **Cost.** A true spill before the first reading that the historian has, or across that upgrade, is unknown.
 
-**Open.** Marking every first reading broke P3 in the rehearsal, where a site joins during its new meter's first spill. So a moving count under an `offset` of 0 is still booked, but marked, with an alarm at the historian. Its flag also covers a count under 64 steps (`AWrongOffsetOfZero*`).
+**Left at that time,** and since settled by the [suspect class](meter-interval-classes.md). Marking every first reading broke P3 in the rehearsal, where a site joins during its new meter's first spill. So a moving count under an `offset` of 0 is still booked, but marked, with an alarm at the historian. Its flag also covers a count under 64 steps (`AWrongOffsetOfZero*`).

@@ -24,5 +24,5 @@ first 24 hours of a boot, and is marked. The rule is off where counts can repeat
 
 **Cost.** A reset or a wrap that happens between the two sites' readings makes true water unknown. Under a wrong clock both sites can yield the same step: 35 m3 of those 95 were left, as a lower bound.
 
-**Open.** A new site that starts at 0 after the old one has counted has the records of a PLC that counts from 0, which is plain use
+**Left at that time,** and since settled by the [suspect class](meter-interval-classes.md). A new site that starts at 0 after the old one has counted has the records of a PLC that counts from 0, which is plain use
 (`AFirstSpillThatBothSitesSeeIsBookedOnceUnderAClockThatIsAhead`). Only a clock's offset in the log could tell them apart.

@@ -14,7 +14,7 @@ Seed 72001066 was a failure of P4, and has no meter fault.
 
 **Test.** `Metering.AnEarlierHighValue*`, `AnUnobservedStepFromOne*` and `AStreetsRiseAcrossABoot*`.
 
-**Open.** Seed 184000204 still books its volume: its scenario allows 40 m3/s, and the meter has no record for 79 minutes. No level covers that time.
+**Left at that time,** and since settled by the [suspect class](meter-interval-classes.md). Seed 184000204 still books its volume: its scenario allows 40 m3/s, and the meter has no record for 79 minutes. No level covers that time.
 To book nothing after a long outage would lose every true spill in one. Marking a street's rise after 30 minutes without a record was undone: the rotation passed for an outage.
 In seed 192000431 a meter shows 0 under a head of less than 5 cm, and is reset before
 it returns. That gives the readings of a reset and a later spill, and 5 m3 are missed (`ADeadMeterIsNotFoundUnderASmallHead`). Seed 192001737 has a false alarm, and the right volume (`ASpillsFirstStepOntoZero*`).

@@ -14,4 +14,4 @@
 
 **Failed attempt.** A ratio of four, with any fall and a tolerance of half the step, marked true water in 13 of 20,000 seeds.
 
-**Open.** A spill of one step that a restored count takes off, as in seed 192001257, stays unknown: to keep it would count a flickering last digit as a spill.
+**Left at that time,** and since settled by the [suspect class](meter-interval-classes.md). A spill of one step that a restored count takes off, as in seed 192001257, stays unknown: to keep it would count a flickering last digit as a spill.

@@ -9,7 +9,7 @@
 #include "log/test_gateway.h"
 #include "operations/deployment/city_catalogue.h"
 #include "services/historian/historian.h"
-#include "services/historian/meter_table.h"
+#include "services/historian/meters/meter_table.h"
 #include "services/historian/site_alarms.h"
 #include "services/historian/status_rows.h"
 
@@ -136,14 +136,14 @@ TEST_F(DashboardTest, ATimeOfArrivalFromBeforeAClockStepIsNotThePresent) {
 }
 
 TEST_F(DashboardTest, FollowsATotaliserThatIsAppendedAfterItsStart) {
-  append_river_totaliser({.total_ml = 7'000'000, .epoch = 1});
+  append_river_totaliser({.total_ml = 7'000'000, .state = {.epoch = 1}});
   ASSERT_EQ(read_state()["spills"].size(), 1);
   EXPECT_EQ(read_state()["spills"][0]["total_ml"], 7'000'000);
   EXPECT_THAT(read_metrics(), testing::ContainsRegex(R"(node="[0-9]+"\} 7)"));
 }
 
 TEST_F(DashboardTest, ARetractionStartsAnotherSeriesOfTheCounter) {
-  append_river_totaliser({.total_ml = 7'000'000, .epoch = 1, .retracted_ml = 65});
+  append_river_totaliser({.total_ml = 7'000'000, .retracted_ml = 65, .state = {.epoch = 1}});
   EXPECT_THAT(read_metrics(), HasSubstr(R"(",retracted_ml="65"} 7)"));
 }
 

@@ -6,17 +6,19 @@
 #include <cmath>
 #include <functional>
 #include <map>
+#include <random>
 
 #include "analysis/report/spills.h"
 #include "core/controller/event_log/spill_logger.h"
 #include "core/plc/meter_points.h"
-#include "core/protocol/step_retractor.h"
 #include "log/test_disk.h"
 #include "log/test_records.h"
+#include "services/historian/meters/meter_replay.h"
 
 namespace stormmesh::test {
 
 inline constexpr double kInitialLitres = 5e6;
+inline constexpr float kSensorNoiseM = 0.01F;
 inline constexpr double kAllOnes = UINT32_MAX;
 
 // The raw count after so many seconds.
@@ -29,18 +31,42 @@ inline Script make_steps(std::map<double, double> steps) {
 
 inline double count_spill_seconds(double time_s) { return std::clamp(time_s - 600, 0.0, 1800.0); }
 
-// As the historian does. `readings` has the overflow records so far.
-inline void book_record(const Record& record, MeterLedger& ledger, StepRetractor& retractor,
-                        std::vector<StoredRecord>& readings) {
-  const MeterLedger before = ledger;
-  const int64_t volume_ml = ledger.add_record(record);
-  const std::optional<RecordKey> retracted_key = retractor.add_record(record, volume_ml, before, ledger);
-  if (record.kind == RecordKind::kOverflow) {
-    readings.push_back({0, record, volume_ml});
+inline void replay_records(MeterLedger& ledger, std::vector<LoggedMeterRecord>& records) {
+  TotaliserLog log{.records = std::move(records), .ledger = ledger};
+  replay_meter({&log, 1});
+  ledger = log.ledger;
+  records = std::move(log.records);
+}
+
+// As the historian does. `records` has the meter's records so far.
+inline void book_record(const Record& record, MeterLedger& ledger, std::vector<LoggedMeterRecord>& records) {
+  const auto [stored_ml, needs_replay] = ledger.add_record({record});
+  records.push_back({.entry = {record}, .stored_ml = stored_ml});
+  if (needs_replay) {
+    replay_records(ledger, records);
   }
-  for (auto stored = readings.begin(); retracted_key && stored != readings.end(); ++stored) {
-    stored->volume_ml = stored->record.key == retracted_key ? encode_lower_bound(0) : stored->volume_ml;
+}
+
+inline std::vector<StoredRecord> list_readings(std::span<const LoggedMeterRecord> records) {
+  std::vector<StoredRecord> readings;
+  for (const LoggedMeterRecord& logged : records) {
+    if (logged.entry.record.kind == RecordKind::kOverflow) {
+      readings.push_back({0, logged.entry.record, logged.stored_ml});
+    }
   }
+  return readings;
+}
+
+// Each fall may make one rise suspect, at any time. A meter that has wrapped can fall by jumping up.
+inline int count_falls(std::span<const StoredRecord> readings) {
+  int count = 0;
+  bool has_wrapped = false;
+  for (int64_t previous_ml = 0; const auto& [site, record, volume_ml] : readings) {
+    const int64_t step_ml = record.amount - std::exchange(previous_ml, record.amount);
+    has_wrapped |= SpillPhase{record.detail} == SpillPhase::kWrap;
+    count += volume_ml == kUnknownVolume && (step_ml < 0 || (step_ml > 0 && has_wrapped)) ? 1 : 0;
+  }
+  return count;
 }
 
 class Metering : public testing::Test {
@@ -48,8 +74,11 @@ class Metering : public testing::Test {
   // One boot on a new disk, until `end_s`. The site's clock is ahead by `clock_error_s`.
   void run_boot(const Script& script, int64_t end_s, int64_t clock_error_s = 0) {
     const MeterConfig meter = make_meter_config(point, 0);
-    SiteConfig config{.totaliser_count = 1, .meters = {&meter, 1}, .overflow_crest = crest};
-    config.log.is_river_totaliser[0] = is_river;
+    SiteConfig config{.totaliser_count = 1,
+                      .sensor_noise_m = kSensorNoiseM,
+                      .meters = {&meter, crest.has_meter ? 1U : 0U},
+                      .overflow_crest = crest};
+    config.log.is_river_totaliser[0] = is_river && crest.has_meter;
     TestDisk disk;
     ControllerStorage storage;
     Arena& arena = storage.reset();
@@ -63,15 +92,17 @@ class Metering : public testing::Test {
       logger.observe(sample, log);
       logger.set_depth(static_cast<float>(depth_script(static_cast<double>(now_s))));
       log.commit();
+      spill_alarm_s += (logger.get_alarm_bits() & get_alarm_bit(AlarmCode::kSpill)) != 0 ? 5 : 0;
     }
-    const std::vector<Record> records = read_log(log);
-    EXPECT_TRUE(std::ranges::is_sorted(records, {}, &Record::time_ms));
-    for (const Record& record : records) {
+    const std::vector<Record> boot_records = read_log(log);
+    EXPECT_TRUE(std::ranges::is_sorted(boot_records, {}, &Record::time_ms));
+    for (const Record& record : boot_records) {
       has_alarm |= record.kind == RecordKind::kAlarm && AlarmCode{record.detail} == AlarmCode::kMeterFault;
       if (is_meter_record(record)) {
-        book_record(record, ledger, retractor, readings);
+        book_record(record, ledger, records);
       }
     }
+    readings = list_readings(records);
   }
 
   OutfallSpills find_spills() const {
@@ -94,6 +125,15 @@ class Metering : public testing::Test {
     EXPECT_EQ(has_alarm, expects_alarm);
   }
 
+  void expect_suspect(double volume_m3) const {
+    int64_t table_ml = 0;
+    for (const UnknownInterval& interval : find_spills().unknown_intervals) {
+      table_ml += interval.suspect_ml;
+    }
+    EXPECT_EQ(ledger.suspect_ml, std::llround(volume_m3 * 1e6));
+    EXPECT_EQ(table_ml, ledger.suspect_ml);
+  }
+
   void expect_one_spill(double start_s, double duration_s, double tolerance_s) const {
     const OutfallSpills outfall = find_spills();
     ASSERT_EQ(outfall.spills.size(), 1);
@@ -103,7 +143,7 @@ class Metering : public testing::Test {
 
   void expect_unknown(int64_t start_s, int64_t end_s) const {
     int64_t unknown_until_ms = start_s * 1000;
-    for (const auto& [start_ms, end_ms] : find_spills().unknown_intervals) {
+    for (const auto& [start_ms, end_ms, suspect_ml] : find_spills().unknown_intervals) {
       unknown_until_ms = start_ms <= unknown_until_ms ? std::max(unknown_until_ms, end_ms) : unknown_until_ms;
     }
     EXPECT_GE(unknown_until_ms, end_s * 1000);
@@ -113,9 +153,10 @@ class Metering : public testing::Test {
   OverflowCrest crest{.depth_m = 2};
   Script depth_script = make_steps({{0, 0}});
   MeterLedger ledger;
-  StepRetractor retractor;
+  std::vector<LoggedMeterRecord> records;
   std::vector<StoredRecord> readings;
   int64_t now_s = 0;
+  int64_t spill_alarm_s = 0;
   uint32_t epoch = 0;
   bool is_river = true;
   bool has_alarm = false;

@@ -158,7 +158,7 @@ class MeteringCheck {
     for (int index = 0; index < kSampleCount;) {
       index = steps_[index].is_down ? index + 1 : run_boot(index);
     }
-    for (const StoredRecord& stored : readings_) {
+    for (const StoredRecord& stored : list_readings(records_)) {
       finder_.add_reading(stored);
       lower_bound_ml_ += is_lower_bound(stored.volume_ml) ? get_booked_volume_ml(stored.volume_ml) : 0;
     }
@@ -174,6 +174,13 @@ class MeteringCheck {
     if (table_ml != ledger_.total_ml) {
       return fmt::format("the table has {} ml and the ledger {} ml", table_ml, ledger_.total_ml);
     }
+    MeterLedger replayed = ledger_;
+    std::vector<LoggedMeterRecord> replayed_records = records_;
+    replay_records(replayed, replayed_records);
+    const std::vector<StoredRecord> stored_readings = list_readings(records_);
+    if (list_readings(replayed_records) != stored_readings) {
+      return "a replay changes a volume";
+    }
     // Each fault can shift the count by a part of the resolution.
     int64_t rounding_ml = history_.meter.resolution_ml - 1;
     int64_t max_missing_ml = 0;
@@ -184,10 +191,14 @@ class MeteringCheck {
                          : 0;
       max_missing_ml += steps_[index].erased_ml > 0 && is_undetectable(index) ? steps_[index].erased_ml : 0;
     }
+    int unmatched_fall_count = count_falls(stored_readings);
     for (const UnknownInterval& interval : outfall_.unknown_intervals) {
       const auto start = static_cast<int>(interval.start_ms / kPeriodMs);
       const auto end = static_cast<int>(interval.end_ms / kPeriodMs);
-      if (!has_cause(start, end)) {
+      const bool is_unchecked_rise = interval.suspect_ml > compute_volume_ml(kMaxFlowM3s, 60'000) &&
+                                     !std::ranges::all_of(get_steps(start, end), &Step::is_observed);
+      if (!has_cause(start, end) && !is_unchecked_rise &&
+          (interval.suspect_ml == 0 || --unmatched_fall_count < 0)) {
         return fmt::format("the volume from sample {} to {} is unknown without a cause", start, end);
       }
       // A high blip that water then reaches dates that water early.
@@ -262,12 +273,12 @@ class MeteringCheck {
   }
 
   void store_record(const Record& record) {
-    book_record(record, ledger_, retractor_, readings_);
+    book_record(record, ledger_, records_);
     if (record.kind == RecordKind::kOverflow) {
       counts_ml_[static_cast<int>(get_reading_time_ms(record) / kPeriodMs)] =
           record.amount - history_.meter.zero_ml;
     }
-    stored_.push_back(record.kind == RecordKind::kOverflow ? readings_.back() : StoredRecord{0, record});
+    stored_.push_back({0, record, records_.back().stored_ml});
   }
 
   // The reading at `index` includes all water until the returned index. A meter whose last reading is 0 can
@@ -322,13 +333,17 @@ class MeteringCheck {
   }
 
   // A fault is one, except for a blip, in dry weather, on a count that is not near 0. So are a wrap onto 0,
-  // and an outage of a meter that wraps or has had a fault.
+  // and an outage of a meter that wraps, or has had a fault or a suspect rise.
   bool has_cause(int start, int end) const {
     const auto is_faulty = [](const Step& step) { return step.fault != MeterFault::kNone; };
     const bool is_constant =
         steps_[end].register_ml >= 64 * history_.meter.resolution_ml &&
         steps_[end].water_ml ==
             steps_[std::max(0, start - kConfirmationLength - history_.get_refresh_length())].water_ml;
+    const bool follows_suspect_rise = std::ranges::any_of(stored_, [&](const StoredRecord& stored) {
+      return get_suspect_volume_ml(stored.volume_ml) > 0 &&
+             get_reading_time_ms(stored.record) <= int64_t{start} * kPeriodMs;
+    });
     const bool wraps = history_.meter.range_ml > 0;
     return std::ranges::any_of(get_steps(start, end),
                                [&](const Step& step) {
@@ -336,7 +351,8 @@ class MeteringCheck {
                                }) ||
            (wraps && (start == 0 || std::ranges::count(get_steps(start, end), 0, &Step::register_ml) > 0)) ||
            (!std::ranges::all_of(get_steps(start, end), &Step::is_observed) &&
-            (wraps || std::ranges::any_of(get_steps(0, end + kConfirmationLength), is_faulty)));
+            (wraps || follows_suspect_rise ||
+             std::ranges::any_of(get_steps(0, end + kConfirmationLength), is_faulty)));
   }
 
   std::span<const Step> get_steps(int first, int last) const {
@@ -347,8 +363,7 @@ class MeteringCheck {
   std::array<Step, kSampleCount>& steps_ = history_.steps;
   uint32_t epoch_ = 0;
   MeterLedger ledger_;
-  StepRetractor retractor_;
-  std::vector<StoredRecord> readings_;
+  std::vector<LoggedMeterRecord> records_;
   std::vector<StoredRecord> stored_;  // With the alarms, and the volumes as they were first booked.
   std::map<int, int64_t> counts_ml_{{0, -history_.meter.zero_ml}};  // The logged ones, by sample index.
   int64_t lower_bound_ml_ = 0;

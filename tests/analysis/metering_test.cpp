@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "analysis/metering_fixture.h"
-#include "services/historian/spill_totals.h"
+#include "services/historian/meters/spill_totals.h"
 
 namespace stormmesh::test {
 namespace {
@@ -11,7 +11,7 @@ using testing::HasSubstr;
 
 TEST_F(Metering, ABlipOfAnySizeIsAnAlarmAndNeitherAddsNorHidesWater) {
   for (const double blip : {kAllOnes, 0.0, kInitialLitres + 65'536, kInitialLitres + 1, std::nan("")}) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0, has_alarm = false;
+    ledger = {}, records = {}, readings = {}, now_s = 0, has_alarm = false;
     run_boot(
         make_steps({{0, kInitialLitres}, {100, blip}, {130, kInitialLitres}, {200, kInitialLitres + 10'000}}),
         600);
@@ -55,10 +55,10 @@ TEST_F(Metering, ACountThatReturnsAfterALongZeroIsNotAddedAgain) {
   expect_result(6, 1, true);
 }
 
-TEST_F(Metering, AnExactReturnByAnImplausibleStepHasZeroVolume) {
+TEST_F(Metering, AnExactReturnByAnImplausibleStepIsUnknownSinceTheFall) {
   run_boot(make_steps({{0, kInitialLitres}, {200, 0}, {2000, kInitialLitres}}), 3600);
   expect_result(0, 1, true);
-  EXPECT_GT(find_spills().coverage_fraction, 0.7);
+  expect_unknown(200, 2000);
 }
 
 TEST_F(Metering, AnImplausibleStepToJustAboveTheOldCountIsUnknownSinceTheFall) {
@@ -69,7 +69,7 @@ TEST_F(Metering, AnImplausibleStepToJustAboveTheOldCountIsUnknownSinceTheFall) {
            3700);
   expect_result(10, 1, true);
   const OutfallSpills outfall = find_spills();
-  EXPECT_THAT(outfall.unknown_intervals, testing::ElementsAre(testing::FieldsAre(195'000, 2'000'000)));
+  EXPECT_THAT(outfall.unknown_intervals, testing::ElementsAre(testing::FieldsAre(195'000, 2'000'000, 0)));
   EXPECT_LT(outfall.coverage_fraction, 0.52);
 }
 
@@ -111,7 +111,7 @@ TEST_F(Metering, ASignedWrapLosesNothing) {
 TEST_F(Metering, ManyWrapsAtADecimalRolloverLoseNothing) {
   point = {.type = RegisterType::kUint32, .scale = 0.001, .offset = 0, .rollover = 100'000};
   run_boot([](double time_s) { return std::fmod(500 * count_spill_seconds(time_s), 100'000); }, 2380);
-  EXPECT_FALSE(ledger.has_unknown_volume());
+  EXPECT_FALSE(ledger.has_unknown_volume);
   EXPECT_EQ(ledger.total_ml, 500'000 * count_spill_seconds(2340));
 }
 
@@ -131,9 +131,10 @@ TEST_F(Metering, AResetAndThenANewDiskLoseNothing) {
 TEST_F(Metering, AStepWhileTheControllerIsDownCountsOnlyIfWaterCanExplainIt) {
   run_boot(make_steps({{0, kInitialLitres}}), 300);
   now_s += 600;
-  run_boot(make_steps({{0, 2 * kInitialLitres}}), 1200);
+  run_boot(make_steps({{0, kInitialLitres + 1'800'000}}), 1200);
   run_boot(make_steps({{0, 200 * kInitialLitres}}), 1500);
-  expect_result(5000, 1, false);
+  expect_result(1800, 1, false);
+  expect_suspect(0);
 }
 
 TEST_F(Metering, AResetThatASpillMakesUpForWhileTheControllerIsDownIsMarked) {
@@ -201,7 +202,7 @@ TEST_F(Metering, AReturnFromAWrongValueNearTheEndOfTheRangeIsNoWrap) {
   point.offset = -1500;
   for (const double wrong_count : {kAllOnes, kAllOnes - 1000}) {
     for (const int64_t reboot_s : {100, 330, 900}) {
-      ledger = {}, retractor = {}, readings = {}, now_s = 0;
+      ledger = {}, records = {}, readings = {}, now_s = 0;
       const Script script = make_steps({{0, 1.5e6}, {300, wrong_count}, {600, 1.5e6}});
       run_boot(script, reboot_s);
       run_boot(script, 1200);
@@ -214,7 +215,7 @@ TEST_F(Metering, AReturnFromAWrongValueNearTheEndOfTheRangeIsNoWrap) {
 TEST_F(Metering, ASentinelThatWaterCouldExplainIsUnknownWhileItLasts) {
   point = {.scale = 0.001, .offset = -20, .max_flow_m3s = 30};
   for (const double sentinel : {0xFFFF, 0x7FFF, 0x8000}) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    ledger = {}, records = {}, readings = {}, now_s = 0;
     const Script script = make_steps({{0, 20'000}, {300, sentinel}, {4000, 20'000}, {4200, 21'000}});
     run_boot(script, 3700);
     expect_unknown(300, 3600);
@@ -227,7 +228,7 @@ TEST_F(Metering, ASentinelThatWaterCouldExplainIsUnknownWhileItLasts) {
 TEST_F(Metering, AReadingAboveTheRolloverIsUnknown) {
   point = {.type = RegisterType::kUint32, .scale = 0.001, .offset = -40, .max_flow_m3s = 30, .rollover = 1e5};
   for (const double wrong_count : {0x7FFFFFFF, 100'500}) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    ledger = {}, records = {}, readings = {}, now_s = 0;
     run_boot(make_steps({{0, 40'000}, {300, wrong_count}, {900, 40'000}}), 1200);
     expect_unknown(300, 900);
     expect_result(0, 2, true);
@@ -241,7 +242,9 @@ TEST_F(Metering, ARestartInASpillAfterAResetLosesNothing) {
   run_boot(script, 700);
   now_s += 120;
   run_boot(script, 2700);
-  EXPECT_EQ(ledger.total_ml, 1'930'000'000);
+  // The reset takes off exactly the step before it.
+  EXPECT_EQ(ledger.total_ml, 1'830'000'000);
+  expect_suspect(100);
 }
 
 TEST_F(Metering, AnOutageOrBlipThatCanHideAWrapIsMarked) {
@@ -249,7 +252,7 @@ TEST_F(Metering, AnOutageOrBlipThatCanHideAWrapIsMarked) {
   for (const double wrong_count : {std::nan(""), 0.0}) {
     for (int start_s = 700; start_s < 750; start_s += 5) {
       for (int duration_s = 5; duration_s < 120; duration_s += 5) {
-        ledger = {}, retractor = {}, readings = {}, now_s = 500;
+        ledger = {}, records = {}, readings = {}, now_s = 500;
         run_boot(
             [&](double time_s) {
               return start_s <= time_s && time_s < start_s + duration_s
@@ -257,8 +260,8 @@ TEST_F(Metering, AnOutageOrBlipThatCanHideAWrapIsMarked) {
                          : std::fmod(1300 * count_spill_seconds(std::min(time_s, 1000.0)), 65'536);
             },
             1200);
-        EXPECT_TRUE(ledger.has_unknown_volume() ? ledger.total_ml <= 520'000'000
-                                                : ledger.total_ml == 520'000'000)
+        EXPECT_TRUE(ledger.has_unknown_volume ? ledger.total_ml <= 520'000'000
+                                              : ledger.total_ml == 520'000'000)
             << ledger.total_ml << " ml with " << wrong_count << " from " << start_s << " for " << duration_s;
       }
     }
@@ -267,7 +270,7 @@ TEST_F(Metering, AnOutageOrBlipThatCanHideAWrapIsMarked) {
 
 TEST_F(Metering, TheRoundingOfTheOffsetIsNeitherWaterNorAFault) {
   for (const double initial_m3 : {5312.6, 5312.4, 100.1234, 100.1236}) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    ledger = {}, records = {}, readings = {}, now_s = 0;
     point = {.type = RegisterType::kFloat32, .offset = -std::round(initial_m3 * 1000) / 1000};
     const Script script = make_steps({{0, static_cast<float>(initial_m3)}});
     run_boot(script, 300);
@@ -291,7 +294,7 @@ TEST_F(Metering, AnOutageBetweenTwoUpdatesDoesNotSplitASpill) {
 TEST_F(Metering, ASlowMetersFlowCountsFromOneLitrePerSecond) {
   for (const int update_s : {5, 45, 60, 270}) {
     for (const double flow_lps : {0.2, 0.8, 1.2}) {
-      ledger = {}, retractor = {}, readings = {}, now_s = 0;
+      ledger = {}, records = {}, readings = {}, now_s = 0;
       point.refresh_s = std::max(60, update_s);
       run_boot(
           [&](double time_s) {
@@ -328,7 +331,7 @@ TEST_F(Metering, ASingleStepThatTheMeterTakesBackIsUnknown) {
   expect_result(0, 1, true);
 }
 
-TEST_F(Metering, AWrapOntoZeroKeepsItsVolumeIfTheNextBootReadsAHigherCount) {
+TEST_F(Metering, AWrapOntoZeroIsSuspectIfTheNextStepIsNotMeasured) {
   point = {.scale = 0.001, .offset = -55.536, .max_flow_m3s = 5};
   const Script script = [](double time_s) {
     return std::fmod(55'536 + 200 * std::clamp(time_s - 100, 0.0, 50.0) + (time_s > 400 ? 900 : 0), 65'536);
@@ -336,7 +339,8 @@ TEST_F(Metering, AWrapOntoZeroKeepsItsVolumeIfTheNextBootReadsAHigherCount) {
   run_boot(script, 300);
   now_s = 500;
   run_boot(script, 600);
-  EXPECT_EQ(ledger.total_ml, 10'000'000);
+  EXPECT_EQ(ledger.total_ml, 4'000'000);
+  expect_suspect(6);
 }
 
 TEST_F(Metering, AWrongValueAtABootThatTheMeterTakesBackIsUnknown) {
@@ -352,7 +356,7 @@ TEST_F(Metering, AWrongValueAtABootThatTheMeterTakesBackIsUnknown) {
 TEST_F(Metering, ATimeWithoutNumbersIsUnknownAlthoughTheCountIsUnchanged) {
   const Script script = make_steps({{0, kInitialLitres}, {300, std::nan("")}, {1200, kInitialLitres}});
   for (const int64_t stop_s : {100, 600, 1100, 1500}) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    ledger = {}, records = {}, readings = {}, now_s = 0;
     run_boot(script, stop_s);
     now_s += 150;
     run_boot(script, 2000);
@@ -394,7 +398,7 @@ TEST_F(Metering, AMeterWhoseCountTakesLongerThanItsPauseIsNotStalled) {
 
 TEST_F(Metering, ACoarseMeterThatCountsAboveTheCrestIsExact) {
   point = {.offset = 0};
-  depth_script = make_steps({{0, 2.04}, {600, 2.2}, {2400, 2.04}});
+  depth_script = make_steps({{0, 1.98}, {600, 2.2}, {2400, 1.98}});
   run_boot([](double time_s) { return std::floor(count_spill_seconds(time_s) / 450); }, 5000);
   expect_result(4, 0, false);
 }
@@ -432,7 +436,7 @@ TEST_F(Metering, AnInvalidValueThatVariesIsUnknownWhileItLasts) {
     return time_s < 300 ? kInitialLitres : kAllOnes * std::floor(std::fmod(time_s, 40) / 20);
   };
   run_boot(script, 400);
-  EXPECT_TRUE(ledger.is_unread());
+  EXPECT_TRUE(ledger.state.is_unread());
 }
 
 TEST_F(Metering, AnInvalidValueThatVariesStaysUnknownAfterAnExactReturn) {
@@ -443,7 +447,7 @@ TEST_F(Metering, AnInvalidValueThatVariesStaysUnknownAfterAnExactReturn) {
   run_boot(script, 1300);
   expect_unknown(300, 1200);
   expect_result(0, 1, true);
-  EXPECT_FALSE(ledger.is_unread());
+  EXPECT_FALSE(ledger.state.is_unread());
 }
 
 TEST_F(Metering, ASentinelIsUnknownWhileItLasts) {
@@ -458,7 +462,7 @@ TEST_F(Metering, ASentinelBelowTheCountStaysUnknownAfterAnExactReturn) {
   run_boot(make_steps({{0, kInitialLitres}, {100, -1}, {820, kInitialLitres}}), 1000);
   expect_unknown(100, 815);
   EXPECT_EQ(ledger.total_ml, 0);
-  EXPECT_FALSE(ledger.is_stalled);
+  EXPECT_FALSE(ledger.state.is_stalled);
 }
 
 TEST_F(Metering, AWrongValueAfterMissingSamplesIsRetracted) {
@@ -479,7 +483,7 @@ TEST_F(Metering, AReturnAfterSeveralFallsIsNotBooked) {
 
 TEST_F(Metering, AWrongValueAcrossTheRolloverThatEndsIsUnknown) {
   for (const auto& [count, wrong_count] : {std::pair{991'252.0, 7636.0}, {7636, 991'252}}) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    ledger = {}, records = {}, readings = {}, now_s = 0;
     point = {.type = RegisterType::kUint32,
              .scale = 0.001,
              .offset = -count / 1000,
@@ -514,7 +518,7 @@ TEST_F(Metering, AStepWhileTheLevelIsFarBelowTheCrestIsUnknown) {
   depth_script = make_steps({{0, 1}, {2990, 2.2}, {3020, 1}});
   for (const double count : {kInitialLitres, 0.0}) {
     for (const double error : {65'536, 0}) {  // From 2000 s on.
-      ledger = {}, retractor = {}, readings = {}, now_s = 0;
+      ledger = {}, records = {}, readings = {}, now_s = 0;
       point.offset = -count / 1000;
       run_boot(make_steps(
                    {{0, count}, {1200, count + 65'536}, {2000, count + error}, {3000, count + error + 7000}}),
@@ -540,19 +544,12 @@ TEST_F(Metering, TheLevelDisputesNoStepThatItCannotRuleOut) {
   crest = {.depth_m = 2, .travel_time = ShortDuration(600'000), .no_spill_depth_m = 1.5};
   for (const Script& level : {make_steps({{0, 1.6}}), make_steps({{0, 1}, {1600, 2.2}, {1605, 1}}),
                               make_steps({{0, 1}, {1600, NAN}, {1700, 1}})}) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    ledger = {}, records = {}, readings = {}, now_s = 0;
     depth_script = level;
     run_boot(make_steps({{0, kInitialLitres}, {3000, kInitialLitres + 7000}, {4000, kInitialLitres + 7100}}),
              4200);
     expect_result(7.1, 0, false);
   }
-}
-
-TEST_F(Metering, AStreetsRiseAcrossABootIsBoundedByTheOutage) {
-  is_river = false;
-  run_boot(make_steps({{0, kInitialLitres}}), 20'000);
-  run_boot(make_steps({{0, kInitialLitres + 1e8}}), 20'100);
-  expect_result(0, 1, false);
 }
 
 TEST_F(Metering, AnEarlierHighValueDoesNotHideAReturnToASavedCount) {
@@ -582,7 +579,8 @@ TEST_F(Metering, ASmallMaxFlowBoundsARiseAcrossABoot) {
     now_s = start_s;
     run_boot(script, start_s + 100);
   }
-  expect_result(30, 1, false);
+  expect_result(0, 1, false);
+  expect_suspect(30);
 }
 
 TEST_F(Metering, ASmallMaxFlowAllowsOneCoarseCount) {
@@ -601,7 +599,7 @@ TEST_F(Metering, AWrongValueWithinASpillIsRetractedWhenItEnds) {
     for (const int start_s : {300, 700, 1000, 1015, 2300}) {
       for (const int duration_s : {40, 70, 130, 400, 2500}) {
         SCOPED_TRACE(testing::Message() << litres << " from " << start_s << " for " << duration_s);
-        ledger = {}, retractor = {}, readings = {}, now_s = 0;
+        ledger = {}, records = {}, readings = {}, now_s = 0;
         const Script error = make_steps({{0, 0}, {start_s, litres}, {start_s + duration_s, 0}});
         run_boot(
             [&](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s) + error(time_s); },
@@ -624,16 +622,17 @@ TEST_F(Metering, TheEndOfALowValueThatCountsIsNotBooked) {
   expect_result(1, 2, true);
 }
 
-TEST_F(Metering, ARestoredCountDoesNotRetractTheLastCountOfASpill) {
+TEST_F(Metering, ARestoredCountMakesOnlyTheStepOfItsSizeSuspect) {
   point = {.scale = 0.1, .offset = -100};
   run_boot(make_steps({{0, 1000}, {100, 1005}, {130, 1007}, {250, 1008}, {450, 1009}, {700, 1008}}), 900);
-  expect_result(0.9, 1, true);
+  expect_result(0.8, 1, true);
+  expect_suspect(0.1);
 }
 
 TEST_F(Metering, RestartsDoNotSplitTheFirstSpillOfASlowOrCoarseMeter) {
   for (const RegisterPoint& meter :
        {RegisterPoint{.scale = 0.001, .offset = 0, .refresh_s = 300}, {.offset = 0}}) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    ledger = {}, records = {}, readings = {}, now_s = 0;
     point = meter;
     const Script script = make_steps({{0, 0}, {300, 1}, {570, 2}, {840, 3}});
     for (const int64_t end_s : {400, 700, 900}) {
@@ -647,7 +646,7 @@ TEST_F(Metering, ASpillThatTwoSitesLogIsOneRow) {
   const Script script = [](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s); };
   run_boot(script, 3000);
   const std::vector<StoredRecord> old_readings = readings;
-  ledger = {}, retractor = {}, readings = {}, now_s = 200;
+  ledger = {}, records = {}, readings = {}, now_s = 200;
   run_boot(script, 3000);
   const std::vector<StoredRecord> new_readings = readings;
   for (const SiteIndex old_site : {0, 2}) {
@@ -680,52 +679,140 @@ TEST_F(Metering, TheAgeOfAStreetsLastReadingIsNoOutage) {
   expect_result(0.5, 0, false);
 }
 
-using MeteringKnownBugs = Metering;
+TEST_F(Metering, ALargeRiseThatNoSiteObservedIsSuspect) {
+  is_river = false;
+  run_boot(make_steps({{0, kInitialLitres}}), 5000);
+  run_boot(make_steps({{0, kInitialLitres + 1e8}}), 5100);
+  expect_result(0, 1, false);
+  expect_suspect(100'000);
+  const std::array outfalls{find_spills()};
+  EXPECT_THAT(format_spills_csv(outfalls, 0, 5'100'000), HasSubstr("T01:23:20Z,,,,,0.0,100000.000000\n"));
+}
 
-// A surge and a restored count give the same readings.
-TEST_F(MeteringKnownBugs, APlausibleWrongValueWithinALargeSpillStaysBooked) {
+// Each of these has the readings of another history too, and its result is true of both.
+using AmbiguousReadings = Metering;
+
+// Or a surge, and a restored count.
+TEST_F(AmbiguousReadings, AWrongValueWithinALargeSpillLeavesTheTotalALowerBound) {
   const Script error = make_steps({{0, 0}, {1000, 65'536}, {1400, 0}});
   run_boot([&](double time_s) { return kInitialLitres + 1000 * count_spill_seconds(time_s) + error(time_s); },
            3000);
-  EXPECT_TRUE(ledger.has_unknown_volume());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ledger.total_ml, 1'800'000'000), "total_ml");
-  EXPECT_LE(ledger.total_ml, 1'865'536'000);
+  EXPECT_TRUE(ledger.has_unknown_volume);
+  EXPECT_THAT(ledger.total_ml, testing::AllOf(testing::Ge(1'700'000'000), testing::Le(1'800'000'000)));
+  EXPECT_GE(ledger.total_ml + ledger.suspect_ml, 1'800'000'000);
 }
 
-// A jump and then a spill give the same readings.
-TEST_F(MeteringKnownBugs, APlausibleWrongValueInAnOutageAfterASmallJumpIsBooked) {
-  const Script script = make_steps({{0, kInitialLitres}, {100, 9e6}, {200, 9e6 + 262'144}});
-  run_boot(script, 140);
-  now_s = 260;
-  run_boot(script, 400);
-  EXPECT_TRUE(ledger.has_unknown_volume());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "262144000");
+// Or a second wrong value.
+TEST_F(AmbiguousReadings, ASpillInAnOutageStraightAfterAJumpIsSuspect) {
+  for (const auto& [jump, litres] : {std::pair{9e6, 262'144}, {2e9, 4800}}) {
+    ledger = {}, records = {}, now_s = 0;
+    const Script script = make_steps({{0, kInitialLitres}, {100, jump}, {200, jump + litres}});
+    run_boot(script, 140);
+    now_s = 260;
+    run_boot(script, 400);
+    expect_unknown(100, 260);
+    EXPECT_EQ(ledger.total_ml, 0);
+    expect_suspect(litres / 1000.0);
+  }
 }
 
-// Two wrong values in a row give the same readings.
-TEST_F(MeteringKnownBugs, ASpillStraightAfterAJumpIsUnknownInAnOutage) {
-  const Script script = make_steps({{0, kInitialLitres}, {100, 2e9}, {200, 2e9 + 4800}});
-  run_boot(script, 140);
-  now_s = 240;
-  run_boot(script, 400);
-  expect_unknown(100, 240);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 4'800'000), "total_ml");
-}
-
-// A wrong value that ends gives the same readings.
-TEST_F(MeteringKnownBugs, ARetractionTakesTrueWaterOfASpillOfOneStep) {
+// Or a wrong value that ends.
+TEST_F(AmbiguousReadings, ASpillOfOneStepThatAFallTakesOffIsSuspect) {
   run_boot(make_steps({{0, kInitialLitres}, {100, kInitialLitres + 1000}, {400, kInitialLitres}}), 600);
   expect_unknown(95, 400);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 1'000'000), "total_ml");
+  expect_result(0, 1, true);
+  expect_suspect(1);
 }
 
-// A spill of one step and a reset give the same readings.
-TEST_F(MeteringKnownBugs, APlausibleWrongValueOnACountOfZeroStaysBooked) {
+// Or a spill of one step, and a reset.
+TEST_F(AmbiguousReadings, AWrongValueOnACountOfZeroIsSuspect) {
   point.offset = 0;
   run_boot(make_steps({{0, 0}, {300, 65'536}, {400, 0}}), 600);
-  EXPECT_TRUE(ledger.has_unknown_volume());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "65536000");
+  expect_result(0, 1, true);
+  expect_suspect(65.536);
 }
+
+// Or a reset, and later a spill of the same volume.
+TEST_F(AmbiguousReadings, AReturnFromZeroIsSuspectAndTheEarlierSpillKeepsItsTime) {
+  point.offset = 0;
+  run_boot(make_steps({{0, 0}, {60, 5000}, {1000, 0}, {2000, 5000}}), 2200);
+  expect_one_spill(55, 5, 0);
+  expect_result(5, 1, true);
+  expect_suspect(5);
+}
+
+TEST_F(AmbiguousReadings, AResetPutsNoSpillOfALaterDayInDoubt) {
+  point.offset = -1;
+  run_boot(make_steps({{0, 1000}, {100, 0}, {1000, 10}, {90'000, 5010}}), 90'200);
+  expect_result(5.01, 1, true);
+}
+
+// Or a level just under the crest. A tank that spills over its rim never stands above it.
+TEST_F(AmbiguousReadings, ACountThatStandsWhileTheLevelIsWithinNoiseOfTheCrestIsUnknown) {
+  std::mt19937 random(1);
+  std::normal_distribution<double> normal;
+  depth_script = [&](double time_s) {
+    return (time_s < 1000 || time_s >= 3000 ? 1 : 2) + kSensorNoiseM * normal(random);
+  };
+  run_boot(make_steps({{0, kInitialLitres}}), 4000);
+  expect_unknown(1000, 3000);
+  expect_result(0, 1, false);
+  EXPECT_LT(ledger.fault_time_ms, 0);
+}
+
+TEST_F(AmbiguousReadings, ALevelClearlyUnderTheCrestLeavesNoDoubt) {
+  std::mt19937 random(1);
+  std::normal_distribution<double> normal;
+  depth_script = [&](double) { return 2 + kSensorNoiseM * (normal(random) - 3); };
+  run_boot(make_steps({{0, kInitialLitres}}), 40'000);
+  expect_result(0, 0, false);
+}
+
+TEST_F(AmbiguousReadings, ACountThatStandsUnderATidalCrestIsUnknown) {
+  crest.uncertain_range_m = 0.5;
+  depth_script = make_steps({{0, 1}, {1000, 1.7}, {3000, 1}});
+  run_boot(make_steps({{0, kInitialLitres}}), 4000);
+  expect_unknown(1000, 3000);
+}
+
+// The meter shows 0 until it is reset at 1200 s, in a spill with a head of 3 cm.
+TEST_F(AmbiguousReadings, ADeadMeterUnderASmallHeadIsUnknownUntilItCounts) {
+  depth_script = make_steps({{0, 1}, {600, 2.03}, {2400, 1}});
+  run_boot(
+      [](double time_s) {
+        return time_s < 100 ? kInitialLitres : 8 * std::max(0.0, count_spill_seconds(time_s) - 600);
+      },
+      3000);
+  expect_result(9.6, 1, true);
+  expect_unknown(600, 1200);
+}
+
+// Or a reset.
+TEST_F(AmbiguousReadings, ASpillsFirstStepOntoZeroIsUnknown) {
+  point = {.offset = -65'531, .max_flow_m3s = 5};
+  run_boot(make_steps({{0, 65'531}, {120, 0}, {135, 5}}), 1000);
+  EXPECT_TRUE(has_alarm);
+  EXPECT_TRUE(ledger.total_ml == 10'000'000 || (ledger.total_ml < 10'000'000 && ledger.has_unknown_volume));
+}
+
+// Or a device that says "no value".
+TEST_F(AmbiguousReadings, ASpillsFirstStepOntoASentinelIsUnknown) {
+  point = {.offset = -32'762, .max_flow_m3s = 5};
+  run_boot(make_steps({{0, 32'762}, {120, 32'767}, {180, 32'772}, {240, 32'777}}), 1000);
+  expect_unknown(115, 180);
+  EXPECT_EQ(ledger.total_ml, 5'000'000);
+}
+
+// A controller of 12c0ac0 logged 60 m3 for a meter that had counted 40, been reset and counted 20.
+TEST_F(AmbiguousReadings, AnUpgradeAfterAResetLeavesItsOwnIntervalUnknown) {
+  point.offset = 0;
+  ledger = {.total_ml = 60'000'000, .state = {.reading_ml = 60'000'000}};
+  run_boot(make_steps({{0, 25'000}}), 300);
+  EXPECT_TRUE(ledger.has_unknown_volume);
+  EXPECT_EQ(ledger.total_ml, 60'000'000);
+}
+
+using MeteringKnownBugs = Metering;
 
 // A spill of one step gives the same readings.
 TEST_F(MeteringKnownBugs, APlausibleWrongValueThatNeverEndsIsBooked) {
@@ -740,39 +827,7 @@ TEST_F(MeteringKnownBugs, AFirstResetThatASpillMakesUpForInAShortOutageIsNotMark
   now_s = 600;
   run_boot(script, 900);
   EXPECT_EQ(ledger.total_ml, 25'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.has_unknown_volume()), "has_unknown_volume");
-}
-
-// A tank that spills over its rim never stands above it.
-TEST_F(MeteringKnownBugs, ADeadMeterIsNotFoundWithoutAHeadOverTheCrest) {
-  depth_script = make_steps({{0, 1}, {1000, 2}, {3000, 1}});
-  run_boot(make_steps({{0, kInitialLitres}}), 4000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.has_unknown_volume()), "has_unknown_volume");
-}
-
-// The meter shows 0 until it is reset at 1200 s, in a spill with a head of 3 cm.
-TEST_F(MeteringKnownBugs, ADeadMeterIsNotFoundUnderASmallHead) {
-  depth_script = make_steps({{0, 1}, {600, 2.03}, {2400, 1}});
-  run_boot(
-      [](double time_s) {
-        return time_s < 100 ? kInitialLitres : 8 * std::max(0.0, count_spill_seconds(time_s) - 600);
-      },
-      3000);
-  expect_result(9.6, 1, true);
-  EXPECT_NONFATAL_FAILURE(expect_unknown(600, 1200), "unknown_until_ms");
-}
-
-TEST_F(MeteringKnownBugs, ASpillsFirstStepOntoZeroIsAnAlarm) {
-  point = {.offset = -65'531, .max_flow_m3s = 5};
-  run_boot(make_steps({{0, 65'531}, {120, 0}, {135, 5}}), 1000);
-  EXPECT_NONFATAL_FAILURE(expect_result(10, 0, false), "has_alarm");
-}
-
-TEST_F(MeteringKnownBugs, ASpillsFirstStepOntoASentinelIsUnknown) {
-  point = {.offset = -32'762, .max_flow_m3s = 5};
-  run_boot(make_steps({{0, 32'762}, {120, 32'767}, {180, 32'772}, {240, 32'777}}), 1000);
-  EXPECT_TRUE(ledger.has_unknown_volume());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 15'000'000), ": 5000000");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.has_unknown_volume), "has_unknown_volume");
 }
 
 TEST_F(MeteringKnownBugs, AClockThatIsSetForwardLengthensASpill) {
@@ -782,15 +837,6 @@ TEST_F(MeteringKnownBugs, AClockThatIsSetForwardLengthensASpill) {
   now_s += 600;
   const Spill spill = find_spills().spills.at(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spill.end_ms - spill.start_ms, 1'800'000), "2400000");
-}
-
-// A controller of 12c0ac0 logged 60 m3 for a meter that had counted 40, been reset and counted 20.
-TEST_F(MeteringKnownBugs, AnUpgradeAfterAResetLeavesItsOwnIntervalUnknown) {
-  point.offset = 0;
-  ledger = {.total_ml = 60'000'000, .reading_ml = 60'000'000};
-  run_boot(make_steps({{0, 25'000}}), 300);
-  EXPECT_TRUE(ledger.has_unknown_volume());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 65'000'000), "60000000");
 }
 
 // The spill falls before, within or after the boot whose clock is wrong.

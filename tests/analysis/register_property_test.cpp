@@ -16,7 +16,7 @@ class RegisterProperty : public Metering {
  protected:
   // Empty if every property holds.
   std::string run_seed(uint64_t seed) {
-    ledger = {}, retractor = {}, readings = {}, now_s = 0;
+    ledger = {}, records = {}, readings = {}, now_s = 0;
     random_ = Random(seed);
     draw_meter();
     draw_faults();
@@ -115,7 +115,8 @@ class RegisterProperty : public Metering {
     const int64_t rounding_ml = std::max<int64_t>(meter.resolution_ml, 3000);
     int64_t previous_water_ml = -1;  // At the end of the last unknown interval.
     int64_t max_missing_ml = rounding_ml;
-    for (const auto& [start_ms, end_ms] : find_spills().unknown_intervals) {
+    int unmatched_fall_count = count_falls(readings);
+    for (const auto& [start_ms, end_ms, suspect_ml] : find_spills().unknown_intervals) {
       const std::span steps =
           std::span(steps_).first(end_ms / 1000 / kPeriodS + 1).subspan(start_ms / 1000 / kPeriodS);
       const bool has_cause = std::ranges::any_of(steps, [&](const Step& step) {
@@ -126,7 +127,7 @@ class RegisterProperty : public Metering {
       const bool is_first_move =
           previous_water_ml == steps.front().water_ml && steps.back().raw < steps.front().raw;
       previous_water_ml = steps.back().water_ml;
-      if (!has_cause && !is_first_move) {
+      if (!has_cause && !is_first_move && (suspect_ml == 0 || --unmatched_fall_count < 0)) {
         return fmt::format("the volume until sample {} is unknown without a cause", end_ms / 1000 / kPeriodS);
       }
       max_missing_ml += steps.back().water_ml - steps.front().water_ml + rounding_ml;

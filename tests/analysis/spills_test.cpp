@@ -7,7 +7,7 @@
 #include <array>
 #include <utility>
 
-#include "core/protocol/meter_ledger.h"
+#include "services/historian/meters/meter_ledger.h"
 
 namespace stormmesh {
 namespace {
@@ -35,7 +35,7 @@ OutfallSpills find_spills(const OutfallLog& log, const std::optional<RainRecord>
   SpillFinder finder(log.name, duration_ms);
   MeterLedger ledger;
   for (const Record& reading : log.readings) {
-    finder.add_reading({0, reading, ledger.add_record(reading)});
+    finder.add_reading({0, reading, ledger.add_record({reading}).stored_ml});
   }
   return finder.finish(rain);
 }
@@ -84,9 +84,9 @@ TEST(SpillsTest, FindsExactTimesAndVolumesWithFullCoverage) {
   const OutfallLog log =
       make_log({{610'000, 1'345'000}, {2'000'000, 2'005'000}, {3'500'000, kHourMs}}, kHourMs);
   const OutfallSpills outfall = find_spills(log, {}, kHourMs);
-  EXPECT_THAT(outfall.spills, ElementsAre(FieldsAre(610'000, 1'345'000, 735'000, 1, std::nullopt),
-                                          FieldsAre(2'000'000, 2'005'000, 5000, 0, std::nullopt),
-                                          FieldsAre(3'500'000, kHourMs, 100'000, 0, std::nullopt)));
+  EXPECT_THAT(outfall.spills, ElementsAre(FieldsAre(610'000, 1'345'000, 735'000, 1, std::nullopt, true),
+                                          FieldsAre(2'000'000, 2'005'000, 5000, 0, std::nullopt, true),
+                                          FieldsAre(3'500'000, kHourMs, 100'000, 0, std::nullopt, true)));
   EXPECT_EQ(outfall.coverage_fraction, 1);
   EXPECT_EQ(outfall.unknown_from_ms, std::nullopt);
 }
@@ -117,7 +117,7 @@ TEST(SpillsTest, AttributesASpillDuringAnOutageToTheWholeOutage) {
   OutfallLog log = make_log({{40 * kMinuteMs, 50 * kMinuteMs}}, 2 * kHourMs);
   erase_readings(log, 30 * kMinuteMs, kHourMs);
   const OutfallSpills outfall = find_spills(log, {}, 2 * kHourMs);
-  EXPECT_THAT(outfall.spills, ElementsAre(FieldsAre(30 * kMinuteMs, kHourMs, 600'000, 1, _)));
+  EXPECT_THAT(outfall.spills, ElementsAre(FieldsAre(30 * kMinuteMs, kHourMs, 600'000, 1, _, true)));
   EXPECT_EQ(outfall.coverage_fraction, 0.75);
 }
 
@@ -136,9 +136,10 @@ TEST(SpillsTest, AMissingFinalReadingGivesARowOfUnknowns) {
   erase_readings(log, 30 * kMinuteMs, INT64_MAX);
   const std::array outfalls{find_spills(log, {}, kHourMs), find_spills({"silent"}, {}, kHourMs)};
   EXPECT_EQ(format_spills_csv(outfalls, 86'400, kHourMs),
-            "outfall,start_utc,end_utc,duration_s,volume_m3,count_12_24,dry_weather,coverage_percent\n"
-            "CSO,1970-01-02T00:30:00Z,1970-01-02T01:00:00Z,,,,,50.0\n"
-            "silent,1970-01-02T00:00:00Z,1970-01-02T01:00:00Z,,,,,0.0\n");
+            "outfall,start_utc,end_utc,duration_s,volume_m3,count_12_24,dry_weather,coverage_percent,suspect_"
+            "volume_m3\n"
+            "CSO,1970-01-02T00:30:00Z,1970-01-02T01:00:00Z,,,,,50.0,\n"
+            "silent,1970-01-02T00:00:00Z,1970-01-02T01:00:00Z,,,,,0.0,\n");
 }
 
 TEST(SpillsTest, ADeploymentsOutfallIsUnknownBeforeItsFirstReadingAndAfterItsFinalOne) {
@@ -149,7 +150,7 @@ TEST(SpillsTest, ADeploymentsOutfallIsUnknownBeforeItsFirstReadingAndAfterItsFin
     finder.add_reading({0, reading, 0});
   }
   const OutfallSpills outfall = finder.finish_deployment(false);
-  EXPECT_THAT(outfall.unknown_intervals, ElementsAre(FieldsAre(0, kHourMs)));
+  EXPECT_THAT(outfall.unknown_intervals, ElementsAre(FieldsAre(0, kHourMs, 0)));
   EXPECT_EQ(outfall.unknown_from_ms, 2 * kHourMs + 5000);
 }
 
@@ -159,7 +160,7 @@ TEST(SpillsTest, ATrickleDoesNotCountAcrossARestart) {
     reading.amount /= 10;
     reading.key.epoch = reading.time_ms > 15 * kMinuteMs ? 2 : 1;
   }
-  EXPECT_THAT(find_spills(log, {}, kHourMs).spills, ElementsAre(FieldsAre(0, kHourMs, 360'000, 0, _)));
+  EXPECT_THAT(find_spills(log, {}, kHourMs).spills, ElementsAre(FieldsAre(0, kHourMs, 360'000, 0, _, true)));
 }
 
 TEST(SpillsTest, FlagsSpillsWithoutRainDuringThemOrInThe24HoursBefore) {
@@ -170,8 +171,8 @@ TEST(SpillsTest, FlagsSpillsWithoutRainDuringThemOrInThe24HoursBefore) {
                                   32 * kHourMs);
   const RainRecord rain{{{0, kHourMs, 0.2}, {4 * kHourMs, 5 * kHourMs, 3}}};
   EXPECT_THAT(find_spills(log, rain, 32 * kHourMs).spills,
-              ElementsAre(FieldsAre(_, _, _, _, true), FieldsAre(_, _, _, _, false),
-                          FieldsAre(_, _, _, _, false), FieldsAre(_, _, _, _, true)));
+              ElementsAre(FieldsAre(_, _, _, _, true, _), FieldsAre(_, _, _, _, false, _),
+                          FieldsAre(_, _, _, _, false, _), FieldsAre(_, _, _, _, true, _)));
 }
 
 TEST(SpillsTest, WritesMillilitresExactlyAndNamesAsText) {
@@ -179,7 +180,7 @@ TEST(SpillsTest, WritesMillilitresExactlyAndNamesAsText) {
   EXPECT_THAT(
       format_spills_csv(outfalls, 0, kHourMs),
       HasSubstr(
-          "\n\"'=A1,\"\"x\"\"\",1970-01-01T00:00:05Z,1970-01-01T00:01:05Z,60,123456.789012,1,false,99.9\n"));
+          "\n\"'=A1,\"\"x\"\"\",1970-01-01T00:00:05Z,1970-01-01T00:01:05Z,60,123456.789012,1,false,99.9,\n"));
 }
 
 }  // namespace

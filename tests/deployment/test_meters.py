@@ -65,9 +65,63 @@ def test_metrics_have_no_counter_for_an_outfall_without_a_meter(pilot, fetch_das
     assert 'outfall="CSO_R6"' not in metrics and "flood_cubic_meters_total" not in metrics
 
 
+def read_spill_rows(pilot, outfall):
+    pilot.run_command("report")
+    with open(pilot.deployment / "spills.csv") as file:
+        return [row for row in csv.DictReader(file) if row["outfall"] == outfall]
+
+
+def test_a_wrong_value_on_a_count_of_zero_is_suspect_everywhere(pilot, fetch_dashboard):
+    plc = start_site(pilot)
+    pilot.add_spill("R2", 65_536)
+    set_meter(plc, 0)
+    wait_until(lambda: pilot.sum_spill_ml("R2") == 0)
+    assert pilot.query("SELECT total(suspect_volume_ml) FROM records") == [(65_536_000,)]
+    assert [(row["volume_m3"], row["suspect_volume_m3"]) for row in read_spill_rows(pilot, "CSO_R2")] == [
+        ("", "65.536000")]
+    assert '"suspect_ml":65536000' in (pilot.deployment / "report.html").read_text()
+    wait_until(lambda: "stormmesh_suspect_spill_cubic_meters 65.536" in fetch_dashboard("/metrics"))
+    assert [(spill["total_ml"], spill["suspect_ml"])
+            for spill in json.loads(fetch_dashboard("/api/state"))["spills"] if spill["suspect_ml"]] == [
+        (0, 65_536_000)]
+
+
+def test_an_overflow_without_a_meter_has_an_alarm_a_duration_and_a_count(pilot, fetch_dashboard):
+    def read_state():
+        return json.loads(fetch_dashboard("/api/state"))
+
+    def list_level_spills():
+        return [spill for spill in read_state()["spills"] if spill["level_spill_s"] > 0]
+
+    replace_text(pilot.path / "field.toml", r"^totalisers\.CSO_R2 = .*", "")
+    pilot.commission()
+    pilot.start_everything()
+    wait_until(lambda: "R2" in pilot.list_sites_with("overflow"))
+    pilot.plcs["R2"].level_m = pilot.read_config("R2")["site"]["overflow_crest"]["depth_m"] + 0.2
+    wait_until(lambda: any(spill["is_spilling"] and spill["level_spill_s"] >= 60
+                           for spill in list_level_spills()))
+    assert "spill" in [alarm["alarm"] for alarm in read_state()["alarms"]]
+
+    pilot.plcs["R2"].level_m = 0.3
+    wait_until(lambda: not list_level_spills()[0]["is_spilling"])
+    wait_until(lambda: pilot.query("SELECT reason FROM records WHERE site = 'R2' AND kind = 'overflow' "
+                                   "ORDER BY epoch DESC, sequence DESC LIMIT 1") == [("below_crest",)])
+    # A controller that the machine pauses logs that time as unknown, which splits the spill.
+    rows = [row for row in read_spill_rows(pilot, "CSO_R2") if row["duration_s"]]
+    assert {row["volume_m3"] for row in rows} == {""}
+    assert sum(int(row["count_12_24"]) for row in rows) == 1
+    duration_s = sum(int(row["duration_s"]) for row in rows)
+    wait_until(lambda: abs(list_level_spills()[0]["level_spill_s"] - duration_s) < len(rows))
+    spill, = list_level_spills()
+    assert (spill["total_ml"], spill["has_unknown_volume"], spill["level_count_12_24"]) == (0, True, 1)
+    assert "meter_fault" not in [alarm["alarm"] for alarm in read_state()["alarms"]]
+    assert 'outfall="CSO_R2"' not in fetch_dashboard("/metrics")
+
+
 def test_a_meter_that_is_reset_or_reads_zero_for_a_while_loses_and_doubles_nothing(pilot):
     plc = start_site(pilot)
-    pilot.add_spill("R2", 5000)
+    for litres in (2000, 3000):  # A single step that a reset takes off would be suspect.
+        pilot.add_spill("R2", litres)
     set_meter(plc, 0)
     set_meter(plc, 5000)
     pilot.kill_program("R2")
@@ -81,7 +135,8 @@ def test_a_meter_that_is_reset_or_reads_zero_for_a_while_loses_and_doubles_nothi
 
 def test_a_reset_outlasts_a_replaced_disk_and_a_restart_of_the_historian(pilot):
     plc = start_site(pilot)
-    pilot.add_spill("R2", 5000)
+    for litres in (2000, 3000):  # A single step that a reset takes off would be suspect.
+        pilot.add_spill("R2", litres)
     set_meter(plc, 0)
     pilot.add_spill("R2", 300)
     for name in ("R2", "historian"):

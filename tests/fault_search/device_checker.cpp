@@ -7,9 +7,10 @@
 #include <map>
 
 #include "analysis/report/spills.h"
-#include "core/protocol/meter_ledger.h"
 #include "core/protocol/reading_context.h"
+#include "model/commissioning/overflow_crest.h"
 #include "services/historian/historian_reader.h"
+#include "services/historian/meters/stored_volume.h"
 #include "simulation/harness/fault_schedule.h"
 #include "simulation/harness/run_directory.h"
 #include "simulation/harness/time_series.h"
@@ -32,8 +33,11 @@ struct MarkedStep {
   int64_t change_ml = 0;
   int64_t booked_ml = 0;
   bool is_booked_in_full = false;
-  bool can_be_return = false;  // A rise that is booked less the last fall, or the first since that fall.
+  bool can_be_return = false;         // The first rise since a fall.
   bool follows_unknown_step = false;  // The count that it starts from may be wrong, so a wrap is not trusted.
+  bool is_suspect = false;
+  bool is_at_crest = false;
+  bool follows_suspect_step = false;
 };
 
 struct LoggedMeter {
@@ -43,7 +47,6 @@ struct LoggedMeter {
   bool has_fallen = false;   // The last change of the reading was a fall of unknown volume.
   bool has_jumped = false;   // The same for a rise or a fall.
   int64_t fall_time_ms = 0;  // Of the last such fall.
-  int64_t fall_ml = 0;
   std::vector<MarkedStep> marked_steps;
   // From such a fall to a rise of unknown volume, without a change between. The report must mark these too.
   std::vector<TimeInterval> stalled_intervals;
@@ -64,7 +67,7 @@ bool is_lasting_meter_fault(const Fault& fault) {
 class DeviceChecker {
  public:
   DeviceChecker(const City& city, const std::filesystem::path& directory)
-      : city_(city), frames_(read_time_series(directory)), logs_(city.sites.size()) {
+      : city_(city), tree_(city), frames_(read_time_series(directory)), logs_(city.sites.size()) {
     HistorianReader(directory / kHistorianFileName).scan_records([&](const StoredRecord& stored) {
       add_record(stored);
     });
@@ -76,7 +79,7 @@ class DeviceChecker {
       std::ranges::copy_if(city_.scenario.faults, std::back_inserter(faults_),
                            [&](const Fault& fault) { return std::ranges::binary_search(fault.sites, site); });
       for (uint16_t index = 0; const uint32_t node : city_.sites[site].totaliser_nodes) {
-        check_volume(node, logs_[site].meters[index++]);
+        check_volume(city_.sites[site], node, logs_[site].meters[index++]);
       }
       check_alarms(site);
     }
@@ -110,8 +113,11 @@ class DeviceChecker {
                                     step_ml,
                                     booked_ml,
                                     step_ml == booked_ml,
-                                    ends_stall || (meter.fall_ml > 0 && step_ml - booked_ml == meter.fall_ml),
-                                    meter.has_jumped});
+                                    ends_stall,
+                                    meter.has_jumped,
+                                    step_ml > 0 && get_suspect_volume_ml(stored.volume_ml) == step_ml,
+                                    SpillPhase{record.detail} == SpillPhase::kAtCrest,
+                                    std::ranges::any_of(meter.marked_steps, &MarkedStep::is_suspect)});
     }
     if (!is_marked) {
       meter.exact_intervals.push_back({meter.time_ms, get_reading_time_ms(record)});
@@ -123,7 +129,6 @@ class DeviceChecker {
     }
     if (is_marked && step_ml < 0) {
       meter.fall_time_ms = record.time_ms;
-      meter.fall_ml = -step_ml;
     }
     meter.reading_ml = record.amount;
     meter.total_ml += booked_ml;
@@ -168,7 +173,7 @@ class DeviceChecker {
   }
 
   // Water may be missing only from the intervals that are marked unknown, and by hidden falls.
-  void check_volume(uint32_t node, const LoggedMeter& meter) {
+  void check_volume(const Site& site, uint32_t node, const LoggedMeter& meter) {
     const std::string& name = city_.model.nodes[node].name;
     const int64_t resolution_ml = std::llround(city_.scenario.meters.resolution_m3 * 1e6);
     int64_t rounding_ml = resolution_ml - 1;
@@ -204,7 +209,7 @@ class DeviceChecker {
                                         missing_ml, max_missing_ml));
     }
     for (const MarkedStep& step : meter.marked_steps) {
-      if (!has_cause(step)) {
+      if (step.is_at_crest ? !is_near_crest(site, step.interval) : !has_cause(step)) {
         violations_.push_back(fmt::format("{} has an unknown volume at {} s without a cause", name,
                                           step.interval.end_ms / 1000));
         break;
@@ -219,12 +224,27 @@ class DeviceChecker {
     });
   }
 
+  // Whether the true level came within 5 cm of the lowest at which `site` can spill.
+  bool is_near_crest(const Site& site, const TimeInterval& interval) const {
+    const OverflowCrest crest = find_overflow_crest(city_, tree_, site).value();
+    return std::ranges::any_of(frames_, [&](const TimeSeriesFrame& frame) {
+      return interval.start_ms - kMarginMs <= frame.time_ms && frame.time_ms <= interval.end_ms + kMarginMs &&
+             frame.node_depths_mm[site.node] >= 1000 * (crest.depth_m - crest.uncertain_range_m) - 50;
+    });
+  }
+
   // A brief blip or an outage never loses a step's volume. It may mark a step that is booked in full, if the
   // meter has had a fault. A meter that wraps can do so any number of times in an outage, and a wrap onto 0
   // gives the readings of a reset. A rest there gives those of a meter that shows 0.
   bool has_cause(const MarkedStep& step) const {
     const MeterSettings& meters = city_.scenario.meters;
     const bool has_any_fault = has_fault(step.interval, [](const Fault&) { return true; });
+    // A lasting fault can put any rise in doubt, and an outage one that exceeds the step of one refresh.
+    if (step.is_suspect &&
+        (has_fault({0, kMaxRecordTimeMs}, is_lasting_meter_fault) ||
+         (has_any_fault && static_cast<double>(step.change_ml) > meters.max_flow_m3s * 60e6))) {
+      return true;
+    }
     if (meters.range_m3 > 0) {
       const auto round_down_ml = [&](double volume_m3) {
         const int64_t resolution_ml = std::llround(meters.resolution_m3 * 1e6);
@@ -241,6 +261,7 @@ class DeviceChecker {
     const bool ends_silence = has_any_fault && step.is_booked_in_full && step.booked_ml > 0 &&
                               step.interval.end_ms - step.interval.start_ms > kMaxSilenceMs;
     return ends_silence || has_fault(step.interval, is_lasting_meter_fault) || step.can_be_return ||
+           (step.is_booked_in_full && has_any_fault && step.follows_suspect_step) ||
            (step.is_booked_in_full && has_any_fault &&
             has_fault({0, step.interval.end_ms},
                       [](const Fault& fault) { return is_meter_fault(fault.kind); }));
@@ -294,6 +315,7 @@ class DeviceChecker {
   }
 
   const City& city_;
+  DrainageTree tree_;
   std::vector<TimeSeriesFrame> frames_;
   std::vector<LoggedSite> logs_;
   std::vector<Fault> faults_;  // Of the site that is being checked.

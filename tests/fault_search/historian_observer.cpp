@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 
 namespace stormmesh::test {
 
@@ -57,10 +56,13 @@ void HistorianObserver::read_historian(int64_t now_ms) {
                             states.contains(id) ? get_order_state_name(states[id]) : "missing"));
     }
   }
-  const std::vector<std::vector<int64_t>> totals_ml = historian.read_spill_totals();
-  spills_ml_.resize(totals_ml.size());
-  for (size_t site = 0; site < totals_ml.size(); ++site) {
-    const int64_t spill_ml = std::reduce(totals_ml[site].begin(), totals_ml[site].end());
+  const std::vector<std::vector<MeterLedger>> ledgers = historian.read_ledgers();
+  spills_ml_.resize(ledgers.size());
+  for (size_t site = 0; site < ledgers.size(); ++site) {
+    int64_t spill_ml = 0;
+    for (const MeterLedger& ledger : ledgers[site]) {
+      spill_ml += ledger.total_ml + ledger.suspect_ml;  // A volume may become suspect, but never vanish.
+    }
     if (claims_complete(site) && spill_ml < spills_ml_[site]) {
       stale_answers_.emplace_back(
           site, fmt::format("at {} s, the spill of site {} had fallen from {} ml to {} ml", now_ms / 1000,

@@ -166,10 +166,11 @@ TEST_F(HistorianView, P3AFaultyMetersRiseAcrossAHoleOrABootIsALowerBound) {
   restart();
   commit_records({make_reading({2, 4}, 103), make_reading({2, 6}, 110), make_boot(3, {})});
   EXPECT_THAT(select_rows(columns), ElementsAre("1 - -", "2 10 0", "3 - -", "1 - -", "2 90 1", "3 - 1",
-                                                "4 3 1", "5 - -", "6 7 1", "7 - -", "1 - -"));
+                                                "4 - 1", "5 - -", "6 7 1", "7 - -", "1 - -"));
   commit_records({make_command({2, 5})});
   EXPECT_EQ(select_rows(columns).at(8), "6 7 0");
-  EXPECT_EQ(HistorianReader(path).read_spill_totals()[0], std::vector<int64_t>{110});
+  EXPECT_EQ(HistorianReader(path).read_spill_totals()[0], std::vector<int64_t>{107});
+  EXPECT_EQ(select_rows({"suspect_volume_ml"}).at(6), "63");
 }
 
 TEST_F(HistorianView, P2ALateCopyExposesAnUndetectedRollback) {

@@ -1,12 +1,11 @@
 // P3: a node's total when several sites have its totaliser, and when that total is complete.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/files.h"
 #include "core/protocol/reading_context.h"
 #include "log/test_gateway.h"
 #include "services/historian/database.h"
-#include "services/historian/spill_totals.h"
+#include "services/historian/meters/spill_totals.h"
 
 namespace stormmesh::test {
 namespace {
@@ -26,6 +25,12 @@ class MovedMeter : public testing::Test {
     historian.emplace(path, catalogue,
                       HistorianOptions{++boot_id, derive_historian_keys({}, catalogue.size()),
                                        [](SiteIndex, std::span<const uint8_t>) {}});
+  }
+
+  // As `apply` does for a move from site 0 to site 1.
+  void commission_move() {
+    catalogue[1].totalisers[0].generation = 2;
+    restart_historian();
   }
 
   void commit_boot(SiteIndex site, const std::vector<Reading>& readings, float fingerprint = 0) {
@@ -58,7 +63,8 @@ class MovedMeter : public testing::Test {
     return totals.at(0);
   }
 
-  void expect_total(int64_t total_m3, bool has_unknown_volume) const {
+  void expect_total(int64_t total_m3, bool has_unknown_volume, int64_t suspect_m3 = 0) const {
+    EXPECT_EQ(read_total().suspect_ml, suspect_m3 * 1'000'000);
     EXPECT_EQ(read_total().total_ml, total_m3 * 1'000'000);
     EXPECT_EQ(read_total().has_unknown_volume, has_unknown_volume);
   }
@@ -114,22 +120,26 @@ TEST_F(MovedMeter, AnOffsetThatIsTooHighAtTheFirstReadingBooksNoWater) {
   commit_boot(0, {}, 7);
   restart_historian();
   commit_readings(0, {{100, 5}, {200, 6}});
-  expect_total(1, true);
-  commit_boot(1, {{300, 8}}, 9);
-  expect_total(3, true);
+  expect_total(1, true, 5);
 }
 
-// An expected failure: a site that joins during its meter's first spill logs the same.
+// A site that joins during its meter's first spill logs the same.
 TEST_F(MovedMeter, AWrongOffsetOfZeroAtAFirstReadingDuringASpillBooksNoWater) {
   const ReadingFlags flags =
       get_flag_bit(ReadingFlag::kHasZeroOffset) | get_flag_bit(ReadingFlag::kCanHideFall);
   commit_boot(0, {{100, 5, 0, flags}}, 7);
-  EXPECT_TRUE(read_total().has_unknown_volume);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_total().total_ml, 0), "5000000");
+  expect_total(0, true, 5);
+}
+
+TEST_F(MovedMeter, AnEditAtTheNewSiteBeforeItsFirstReadingBooksNoWater) {
+  commission_move();
+  commit_boot(0, {{0, 0}, {100, 40}}, 7);
+  commit_boot(1, {{300, 48}, {400, 50}}, 9);
+  expect_total(42, true, 8);
 }
 
 TEST_F(MovedMeter, ARiseAcrossAGapWithinABootKeepsItsVolumeAsALowerBound) {
-  commit_boot(0, {{0, 0}, {100, 40}, {200, 3}, {300, 4}}, 7);
+  commit_boot(0, {{0, 0}, {50, 20}, {100, 40}, {200, 3}, {300, 4}}, 7);
   const RecordKey last_key = keys[0];
   keys[0].sequence += 2;
   ItemBuffer buffer;
@@ -139,19 +149,20 @@ TEST_F(MovedMeter, ARiseAcrossAGapWithinABootKeepsItsVolumeAsALowerBound) {
 }
 
 TEST_F(MovedMeter, AClockThatIsAheadAtTheOldSiteDoublesNothing) {
+  commission_move();
   commit_boot(0, {{0, 0}});
   commit_boot(0, {{1900, 0}, {2000, 60}});
   commit_boot(1, {{300, 60}});
-  expect_total(60, true);
+  expect_total(60, false);
   commit_readings(1, {{400, 90}});
-  expect_total(90, true);
+  expect_total(90, false);
 }
 
 TEST_F(MovedMeter, LateRecordsFromAClockThatIsAheadDoubleNothing) {
   commit_boot(0, {{0, 0}, {100, 40}});
   commit_boot(0, {{500, 50}, {600, 51}});
   commit_boot(1, {{2200, 40}, {2300, 45}, {2400, 48}});
-  expect_total(51, true);
+  expect_total(51, true, 8);
 }
 
 TEST_F(MovedMeter, NoErrorOfAClockDoublesASpillThatBothSitesSee) {
@@ -178,41 +189,44 @@ TEST_F(MovedMeter, NoErrorOfAClockDoublesASpillThatBothSitesSee) {
   }
 }
 
-TEST_F(MovedMeter, CountsThatRepeatAfterAFallOrAfterADayAreNoSharedWater) {
-  commit_boot(0, {{0, 0}, {100, 60}, {200, 3}, {300, 10}});
-  commit_boot(1, {{400, 10}, {500, 50}});
-  expect_total(107, true);
-  commit_boot(0, {{200'000, 20}, {200'050, 21}, {200'100, 70}});
-  expect_total(157, true);
+TEST_F(MovedMeter, CountsThatRepeatWithinADayOfAResetAndAMoveAreSuspect) {
+  commission_move();
+  commit_boot(0, {{0, 0}, {50, 30}, {100, 60}, {200, 3}, {300, 10}});
+  commit_boot(1, {{400, 10}, {500, 20}});
+  expect_total(67, true, 10);
+  commit_readings(1, {{90'000, 50}});
+  expect_total(97, true, 10);
 }
 
-TEST_F(MovedMeter, ANewCountFromZeroKeepsItsWaterWhereItPassesAnOldBoot) {
-  commit_boot(0, {{0, 0}, {100, 50}});
-  commit_boot(0, {{200, 50}, {300, 60}});
-  commit_boot(1, {{400, 0}, {450, 1}, {500, 55}, {600, 70}});
-  expect_total(130, false);
+TEST_F(MovedMeter, CountsThatRepeatAfterAResetAtTheNewSiteAreMeasured) {
+  commission_move();
+  commit_boot(0, {{0, 0}, {50, 30}, {100, 60}});
+  commit_boot(1, {{400, 60}, {450, 0}, {500, 20}});
+  expect_total(80, true);
 }
 
-TEST_F(MovedMeter, AFirstSpillThatBothSitesSeeIsBookedOnceUnderAClockThatIsAhead) {
+// A reset during the move, under right clocks, gives the same records.
+TEST_F(MovedMeter, AFirstSpillThatBothSitesSeeIsBookedOnceUnderAnyClock) {
+  commission_move();
   commit_boot(0, {{0, 0}, {100, 40}});
   commit_boot(1, {{1850, 0}, {1860, 8}, {1950, 45}});
-  // An expected failure: the next test has counts of the same pattern, and right clocks.
-  EXPECT_GE(read_total().total_ml, 45'000'000);
-  EXPECT_LE(read_total().total_ml, 85'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(read_total().total_ml, 45'000'000), "total_ml");
+  expect_total(45, true, 8);
 }
 
-TEST_F(MovedMeter, ACountThatRepeatsAtTheNewSiteErasesNoEarlierSpill) {
-  commit_boot(0, {{0, 0}});
-  commit_boot(0, {{500, 60}});
-  commit_boot(1, {{900, 0}, {1000, 40}});
-  expect_total(100, false);
+TEST_F(MovedMeter, AnOldSiteThatReturnsWithItsOldConfigurationTakesNoVolumeAway) {
+  commission_move();
+  commit_boot(0, {{0, 0}, {100, 40}});
+  commit_boot(1, {{200, 40}, {300, 500}});
+  commit_boot(0, {{400, 500}});
+  commit_readings(1, {{500, 510}});
+  commit_readings(0, {{500, 510}});
+  EXPECT_EQ(read_total().total_ml, 510'000'000);
 }
 
 TEST_F(MovedMeter, TheOldSitesRecordsMayArriveLast) {
   commit_boot(1, {{200, 40}, {300, 42}});
   commit_boot(0, {{0, 0}});
-  expect_total(42, true);
+  expect_total(2, true, 40);
   commit_readings(0, {{100, 40}});
   expect_total(42, false);
 }
@@ -220,8 +234,8 @@ TEST_F(MovedMeter, TheOldSitesRecordsMayArriveLast) {
 TEST_F(MovedMeter, TheNewSiteInheritsTheOldOnesFallAndSuspicion) {
   commit_boot(0, {{0, 0}, {100, 100}, {200, 0}});
   commit_boot(1, {{400, 100}});
-  expect_total(100, true);
-  EXPECT_TRUE(HistorianReader(path).read_ledgers()[1][0].is_suspect);
+  expect_total(100, true, 100);
+  EXPECT_TRUE(HistorianReader(path).read_ledgers()[1][0].state.has_failed);
 }
 
 TEST_F(MovedMeter, TwoSpellingsOfANodeHaveOneTotal) {
@@ -233,11 +247,11 @@ TEST_F(MovedMeter, TwoSpellingsOfANodeHaveOneTotal) {
 }
 
 TEST_F(MovedMeter, ANewOffsetStartsAnotherCount) {
+  catalogue[1].totalisers[0].revision = 2;
+  commission_move();
   commit_boot(0, {{0, 0}, {100, 40}});
   commit_boot(1, {{200, 0}, {300, 2}});
-  expect_total(42, false);
-  commit_boot(0, {{400, 42}, {500, 43}});
-  expect_total(43, true);
+  expect_total(42, true);
 }
 
 TEST_F(MovedMeter, ASpillThatBothSitesSeeIsBookedOnce) {
@@ -245,16 +259,16 @@ TEST_F(MovedMeter, ASpillThatBothSitesSeeIsBookedOnce) {
   commit_boot(1, {{200, 40}});
   commit_readings(0, {{290, 40}, {300, 60}, {400, 60}});
   commit_readings(1, {{300, 60}, {500, 61}});
-  expect_total(61, true);
+  expect_total(61, true, 20);
 }
 
 TEST_F(MovedMeter, AResetThatBothSitesSeeBooksNoEarlierWaterAgain) {
-  commit_boot(0, {{0, 0}, {100, 500}});
+  commit_boot(0, {{0, 0}, {50, 250}, {100, 500}});
   commit_boot(1, {{300, 500, 0, get_flag_bit(ReadingFlag::kHasZeroOffset)}});
   commit_readings(0, {{495, 500}, {500, 0, 0, get_flag_bit(ReadingFlag::kCanHideFall)}, {800, 12}});
   commit_readings(1, {{495, 500}, {500, 0, 0, get_flag_bit(ReadingFlag::kCanHideFall)}, {800, 12}});
   commit_boot(1, {{1100, 12}});
-  expect_total(512, true);
+  EXPECT_EQ(read_total().total_ml, 512'000'000);
 }
 
 TEST_F(MovedMeter, ASharedSpillIsBookedOnceIfAResetRestoresTheNewSitesFirstCount) {
@@ -263,32 +277,39 @@ TEST_F(MovedMeter, ASharedSpillIsBookedOnceIfAResetRestoresTheNewSitesFirstCount
   commit_readings(0, {{500, 10}, {560, 30}, {800, 0}});
   commit_readings(1, {{500, 10}, {560, 30}, {800, 0}});
   commit_boot(1, {{1100, 0}});
-  expect_total(30, true);
+  EXPECT_EQ(read_total().total_ml, 30'000'000);
 }
 
 TEST_F(MovedMeter, ATotalThatAMoveLowersCountsAsRetracted) {
-  commit_boot(0, {{0, 0}, {100, 60}, {160, 120}});
-  commit_boot(1, {{150, 110}, {155, 115}});
-  expect_total(65, true);
+  commission_move();
+  commit_boot(0, {{0, 0}, {100, 60}});
+  commit_boot(1, {{150, 60}, {160, 120}});
+  commit_readings(0, {{160, 120}});
+  EXPECT_EQ(read_total().total_ml, 120'000'000);
   EXPECT_EQ(read_total().retracted_ml, 60'000'000);
   restart_historian();
   commit_boot(1, {{200, 130}});
   EXPECT_EQ(read_total().retracted_ml, 60'000'000);
 }
 
-// An expected failure: the counts from 60 to 110 were seen only by the old site.
 TEST_F(MovedMeter, AnIncompleteMeterMoveKeepsTheWaterBeforeTheNewSitesBoot) {
+  commission_move();
   commit_boot(0, {{0, 0}, {100, 60}, {160, 120}});
-  commit_boot(1, {{150, 110}, {160, 120}});
-  EXPECT_TRUE(read_total().has_unknown_volume);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_total().total_ml, 120'000'000), "70000000");
+  commit_boot(1, {{150, 110}, {160, 120}, {220, 125}});
+  expect_total(125, true, 10);
 }
 
-TEST_F(MovedMeter, AFailureUnderStoreVersion4StillMakesTheMeterSuspect) {
-  commit_boot(0, {{0, 0}, {100, 40}, {200, 0}});
+// The rules of schema 6 kept a spill of one step that a reset took off.
+TEST_F(MovedMeter, AVolumeThatAnEarlierReleaseBookedStays) {
+  commit_boot(0, {{0, 0}, {100, 40}});
   historian.reset();
-  Database(path, StoreAccess::kHistorian).execute("UPDATE meter_ledgers SET is_suspect = NULL, checksum = 0");
-  EXPECT_TRUE(HistorianReader(path).read_ledgers()[0][0].is_suspect);
+  Database(path, StoreAccess::kHistorian).execute("UPDATE meter_ledgers SET frozen_key = -1, checksum = 0");
+  restart_historian();
+  commit_readings(0, {{200, 0}});
+  expect_total(40, true);
+  restart_historian();
+  commit_readings(0, {{300, 3}, {400, 0}});
+  expect_total(40, true, 3);
 }
 
 TEST_F(MovedMeter, AnUnreadTotaliserDoesNotMakeTheOutfallUnmetered) {
@@ -326,7 +347,7 @@ TEST_F(MovedMeter, AStepThatTheMeterTakesBackLeavesTheStore) {
   commit_boot(0, {{100, 72}, {200, 72}});
   expect_total(72, false);
   commit_readings(0, {{300, 7}, {400, 8}});
-  expect_total(8, true);
+  expect_total(8, true, 65);
   EXPECT_EQ(read_total().retracted_ml, 65'000'000);
 }
 
@@ -335,18 +356,18 @@ TEST_F(MovedMeter, AStepFromBeforeTheHistoriansStartIsTakenBackToo) {
   commit_boot(0, {{100, 72}});
   restart_historian();
   commit_readings(0, {{300, 7}, {400, 8}});
-  expect_total(8, true);
+  expect_total(8, true, 65);
 }
 
 TEST_F(MovedMeter, ASpikeIsMatchedWithItsFallAcrossAHistoriansStart) {
   commit_boot(0, {{0, 0}, {60, 1}, {120, 66}});
   restart_historian();
   commit_readings(0, {{180, 67}, {240, 68}, {300, 3}});
-  expect_total(3, true);
+  expect_total(3, true, 65);
   commit_readings(0, {{360, -97}, {420, -96}});
   restart_historian();
   commit_readings(0, {{480, 4}});
-  expect_total(4, true);
+  expect_total(4, true, 165);
 }
 
 TEST_F(MovedMeter, AMeterWithoutNumbersIsUnknownAtOnceAndAcrossAHistoriansStart) {
@@ -397,8 +418,8 @@ class RenamedOutfall : public MovedMeter {
  protected:
   RenamedOutfall() {
     catalogue[0].totalisers = {
-        {"CSO", true}, {"NEW", true, "CSO"}, {"THIRD", true, "CSO"}, {"OTHER", true, "CSO"}};
-    catalogue[1].totalisers = {{"OTHER", true}, {"CSO", true, "OTHER"}, {"NEW", true, "CSO"}};
+        {"CSO", true}, {"NEW", true, "CSO"}, {"THIRD", true, "CSO"}, {"OTHER", true, "CSO", {}, 2}};
+    catalogue[1].totalisers = {{"OTHER", true}, {"CSO", true, "OTHER", {}, 2}, {"NEW", true, "CSO"}};
     restart_historian();
   }
 

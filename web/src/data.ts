@@ -179,6 +179,10 @@ export interface Summary {
 export interface LoggedSpills {
   name: string;
   volume_ml: number;
+  /** What the meter counted that may not be water. `volume_ml` leaves it out. */
+  suspect_ml: number;
+  /** False if only a level shows one of the spills. */
+  has_every_volume: boolean;
   duration_s: number;
   count_12_24: number;
   dry_weather_count: number | null;
@@ -191,7 +195,8 @@ export interface SingleSpill {
   outfall: number;
   start_s: number;
   end_s: number;
-  volume_ml: number;
+  /** Null if only a level shows the spill. */
+  volume_ml: number | null;
   is_dry_weather: boolean | null;
 }
 
@@ -359,6 +364,11 @@ export interface LiveState {
     total_ml: number;
     is_spilling: boolean;
     has_unknown_volume: boolean;
+    /** What the meter counted that may not be water. `total_ml` leaves it out. */
+    suspect_ml?: number;
+    /** These two are of the spills that only a level has shown. */
+    level_spill_s?: number;
+    level_count_12_24?: number;
   }[];
   orders: Order[];
   /** Most urgent first. */

@@ -56,3 +56,9 @@ export function formatCount(count: number, noun: string): string {
 export function formatIdentifier(identifier: string): string {
   return identifier.replaceAll("_", " ");
 }
+
+/** A meter's total in m³. A suspect volume stands apart from it, since it may not be water. */
+export function formatLoggedVolume(totalMl: number, isLowerBound: boolean, suspectMl: number): string {
+  const total = !isLowerBound ? formatM3(totalMl) : totalMl > 0 ? `at least ${formatM3(totalMl)}` : "unknown";
+  return suspectMl > 0 ? `${total}, and a suspect ${formatM3(suspectMl)}` : total;
+}

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "model/plant/spill_counter.h"
+#include "core/protocol/spill_counter.h"
 
 namespace stormmesh {
 

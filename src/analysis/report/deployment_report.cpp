@@ -10,7 +10,7 @@
 #include "operations/page/site_mode.h"
 #include "platform/support/input_error.h"
 #include "services/historian/historian_reader.h"
-#include "services/historian/spill_totals.h"
+#include "services/historian/meters/spill_totals.h"
 #include "simulation/harness/run_directory.h"
 
 namespace stormmesh {
@@ -111,7 +111,7 @@ void write_deployment_report(const std::filesystem::path& directory) {
   std::vector<OutfallSpills> outfalls;
   outfalls.reserve(river_finders.size());
   for (const auto& [total, finder] : river_finders) {
-    const int64_t age_ms = period.end_ms - ledgers[total->newest.site][total->newest.index].time_ms;
+    const int64_t age_ms = period.end_ms - ledgers[total->newest.site][total->newest.index].state.time_ms;
     outfalls.push_back(finder.finish_deployment((is_running && total->is_current()) || total->has_ended ||
                                                 (total->has_reading && age_ms <= kReportingDelayMs)));
   }

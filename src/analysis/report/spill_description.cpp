@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "model/plant/spill_counter.h"
+#include "core/protocol/spill_counter.h"
 
 namespace stormmesh {
 namespace {
@@ -15,6 +15,10 @@ PageJson describe_logged_spills(const OutfallSpills& outfall) {
   int count_12_24 = 0;
   int dry_weather_count = 0;
   bool is_weather_known = true;
+  int64_t suspect_ml = 0;
+  for (const UnknownInterval& interval : outfall.unknown_intervals) {
+    suspect_ml += interval.suspect_ml;
+  }
   for (const Spill& spill : outfall.spills) {
     volume_ml += spill.volume_ml;
     duration_ms += spill.end_ms - spill.start_ms;
@@ -24,6 +28,8 @@ PageJson describe_logged_spills(const OutfallSpills& outfall) {
   }
   return {{"name", outfall.name},
           {"volume_ml", volume_ml},
+          {"suspect_ml", suspect_ml},
+          {"has_every_volume", std::ranges::all_of(outfall.spills, &Spill::has_volume)},
           {"duration_s", duration_ms / 1000},
           {"count_12_24", count_12_24},
           {"dry_weather_count", is_weather_known ? PageJson(dry_weather_count) : PageJson()},
@@ -48,7 +54,7 @@ PageJson describe_largest_spills(std::span<const OutfallSpills> outfalls) {
     return {{"outfall", entry.first},
             {"start_s", spill.start_ms / 1000},
             {"end_s", spill.end_ms / 1000},
-            {"volume_ml", spill.volume_ml},
+            {"volume_ml", spill.has_volume ? PageJson(spill.volume_ml) : PageJson()},
             {"is_dry_weather", spill.is_dry_weather ? PageJson(*spill.is_dry_weather) : PageJson()}};
   };
   return {{"spills", describe_each(largest, describe_entry)}, {"spill_count", entries.size()}};

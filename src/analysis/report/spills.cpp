@@ -10,10 +10,10 @@
 #include "analysis/report/counted_discharges.h"
 #include "analysis/report/reading_times.h"
 #include "core/controller/event_log/spill_readings.h"
-#include "core/protocol/meter_ledger.h"
 #include "core/protocol/reading_context.h"
-#include "model/plant/spill_counter.h"
+#include "core/protocol/spill_counter.h"
 #include "platform/support/csv_field.h"
+#include "services/historian/meters/interval.h"
 
 namespace stormmesh {
 namespace {
@@ -88,17 +88,19 @@ std::vector<DatedReading> merge_site_logs(std::span<const StoredRecord> readings
   return merged;
 }
 
-// While two sites read a meter, the one that booted last books it. Removes the other's unbooked readings,
-// which would interrupt each spill, and returns the intervals that they mark.
+// While two sites read a meter, one of them books it. Removes the other's unbooked readings, which would
+// interrupt each spill, and returns the intervals that they mark.
 std::vector<UnknownInterval> remove_shared_readings(std::vector<DatedReading>& readings) {
   struct Boot {
     int64_t first_ms;
     int64_t last_ms;
+    int64_t booked_ml;
   };
   std::map<SiteIndex, std::map<uint32_t, Boot>> boots;
   for (const auto& [stored, time_ms, order_ms] : readings) {
-    boots[stored->site].try_emplace(stored->record.key.epoch, Boot{order_ms}).first->second.last_ms =
-        order_ms;
+    Boot& boot = boots[stored->site].try_emplace(stored->record.key.epoch, Boot{order_ms}).first->second;
+    boot.last_ms = order_ms;
+    boot.booked_ml += get_booked_volume_ml(stored->volume_ml);
   }
   std::map<SiteIndex, DatedReading> previous_readings;
   std::vector<UnknownInterval> intervals;
@@ -112,9 +114,12 @@ std::vector<UnknownInterval> remove_shared_readings(std::vector<DatedReading>& r
         get_booked_volume_ml(volume_ml) == 0 &&
         std::ranges::any_of(previous_readings, [&](const auto& entry) {
           const Boot other = get_boot(entry.second);
-          return get_boot(reading).first_ms < other.first_ms && reading.order_ms <= other.last_ms;
+          const Boot own = get_boot(reading);
+          return entry.first != reading.stored->site && reading.order_ms <= other.last_ms &&
+                 std::pair(own.booked_ml, other.first_ms) < std::pair(other.booked_ml, own.first_ms);
         });
-    const DatedReading previous = std::exchange(previous_readings[reading.stored->site], reading);
+    const DatedReading previous =
+        std::exchange(previous_readings.try_emplace(reading.stored->site, reading).first->second, reading);
     if (!is_shared) {
       kept.push_back(reading);
     } else if (is_lower_bound(volume_ml)) {
@@ -135,6 +140,18 @@ void insert_interval(UnknownInterval added, std::vector<UnknownInterval>& interv
   intervals.insert(intervals.erase(first, last), added);
 }
 
+// Adds each suspect volume to the first of `intervals` that does not end before its reading.
+void add_suspect_volumes(std::span<const DatedReading> readings, std::span<UnknownInterval> intervals) {
+  for (const DatedReading& reading : readings) {
+    if (const int64_t suspect_ml = get_suspect_volume_ml(reading.stored->volume_ml);
+        suspect_ml > 0 && !intervals.empty()) {
+      std::ranges::lower_bound(intervals.first(intervals.size() - 1), reading.time_ms, {},
+                               &UnknownInterval::end_ms)
+          ->suspect_ml += suspect_ml;
+    }
+  }
+}
+
 // Takes the readings in the order of time, with their corrected times.
 class SpillBuilder {
  public:
@@ -146,6 +163,10 @@ class SpillBuilder {
 
   void add_reading(const StoredRecord& stored, int64_t time_ms, int64_t end_ms) {
     const Record& reading = stored.record;
+    if (is_level_reading(reading)) {
+      add_level_reading(stored, std::max(previous_ms_, std::min(time_ms, end_ms)));
+      return;
+    }
     const bool is_exact = !is_lower_bound(stored.volume_ml);
     const int64_t volume_ml = get_booked_volume_ml(stored.volume_ml);
     const bool is_watched = is_monitored(previous_, stored) && is_exact;
@@ -218,6 +239,31 @@ class SpillBuilder {
     bool can_be_placeholder = false;  // Of a jump.
   };
 
+  // The level over the crest gives a spill its times and its count, but no volume.
+  void add_level_reading(const StoredRecord& stored, int64_t time_ms) {
+    const bool is_watched = is_same_boot(previous_, stored) &&
+                            covers_interval(stored.record, stored.record.time_ms - previous_.record.time_ms);
+    const bool is_spill = is_watched && get_phase(stored.record) == SpillPhase::kOverCrest;
+    if (is_spill) {
+      if (!is_open_ || outfall_.spills.back().has_volume) {
+        count_last_spill();
+        outfall_.spills.push_back({.start_ms = previous_ms_, .has_volume = false});
+      }
+      outfall_.spills.back().end_ms = time_ms;
+      outfall_.spills.back().count_12_24 += counter_.count_discharge(previous_ms_, time_ms);
+    } else if (is_lower_bound(stored.volume_ml)) {
+      insert_interval({previous_ms_, time_ms}, outfall_.unknown_intervals);
+    }
+    if (is_spill || (is_watched && !is_lower_bound(stored.volume_ml))) {
+      monitored_ms_ += std::max<int64_t>(0, time_ms) - std::max<int64_t>(0, previous_ms_);
+    }
+    is_open_ = is_spill;
+    has_stopped_ = true;
+    last_step_ = {time_ms, monitored_ms_};
+    previous_ = stored;
+    read_ms_ = previous_ms_ = time_ms;
+  }
+
   // A reading that is constant between two steps of which neither is exact, unless both are falls, may not
   // have been counting. One that rises once and falls back exactly may have been wrong. In both cases, and up
   // to the end of a stall, the whole interval is unknown.
@@ -259,7 +305,8 @@ class SpillBuilder {
   void add_discharge(const Discharge& discharge) {
     std::vector<Spill>& spills = outfall_.spills;
     const int64_t max_gap_ms = has_stopped_ ? 0 : max_pause_ms_ - kSamplePeriod.count();
-    if (!is_open_ && (spills.empty() || discharge.start_ms > spills.back().end_ms + max_gap_ms)) {
+    if (!is_open_ && (spills.empty() || !spills.back().has_volume ||
+                      discharge.start_ms > spills.back().end_ms + max_gap_ms)) {
       count_last_spill();
       spills.push_back({discharge.start_ms});
     }
@@ -282,6 +329,8 @@ class SpillBuilder {
   bool is_open_ = false;      // The site holds the last spill open, even if the latest readings are equal.
   bool has_stopped_ = false;  // A site has logged the stop of the last spill.
 };
+
+std::string format_volume(int64_t volume_ml) { return fmt::format("{:.6f}", volume_ml / 1e6); }
 
 std::string format_interval(int64_t start_unix_s, int64_t start_ms, int64_t end_ms) {
   return fmt::format("{:%FT%TZ},{:%FT%TZ}", fmt::gmtime(start_unix_s + start_ms / 1000),
@@ -322,7 +371,8 @@ OutfallSpills SpillFinder::finish_deployment(bool is_current) const {
 
 OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_start) const {
   OutfallSpills outfall{name_};
-  std::vector<DatedReading> readings = merge_site_logs(readings_, max_time_ms);
+  const std::vector<DatedReading> all_readings = merge_site_logs(readings_, max_time_ms);
+  std::vector<DatedReading> readings = all_readings;
   const std::vector<UnknownInterval> shared_intervals = remove_shared_readings(readings);
   const int64_t first_ms = readings.empty() ? 0 : readings.front().time_ms;
   if (!counts_from_start && first_ms > kMaxMeterSilenceMs) {
@@ -333,10 +383,11 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
     builder.add_reading(*reading.stored, reading.time_ms, duration_ms_);
   }
   builder.count_last_spill();
-  for (const auto& [start_ms, end_ms] : shared_intervals) {
+  for (const auto& [start_ms, end_ms, suspect_ml] : shared_intervals) {
     insert_interval({std::min(start_ms, duration_ms_), std::min(end_ms, duration_ms_)},
                     outfall.unknown_intervals);
   }
+  add_suspect_volumes(all_readings, outfall.unknown_intervals);
   outfall.coverage_fraction =
       static_cast<double>(builder.get_monitored_ms()) / static_cast<double>(duration_ms_);
   outfall.unknown_from_ms = builder.get_time_ms();
@@ -346,25 +397,27 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
 std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t start_unix_s,
                               int64_t duration_ms) {
   std::string text =
-      "outfall,start_utc,end_utc,duration_s,volume_m3,count_12_24,dry_weather,coverage_percent\n";
+      "outfall,start_utc,end_utc,duration_s,volume_m3,count_12_24,dry_weather,coverage_percent,suspect_"
+      "volume_m3\n";
   for (const OutfallSpills& outfall : outfalls) {
     const std::string name = escape_csv_field(outfall.name);
     // Rounded down, so that 100.0 means no gap at all.
     const double coverage_percent = std::floor(1000 * outfall.coverage_fraction) / 10;
     std::multimap<int64_t, std::string> rows;
-    const auto add_row = [&](int64_t start_ms, int64_t end_ms, const std::string& fields) {
+    const auto add_row = [&](int64_t start_ms, int64_t end_ms, const std::string& fields,
+                             int64_t suspect_ml = 0) {
       rows.emplace(start_ms,
-                   fmt::format("{},{},{},{:.1f}\n", name, format_interval(start_unix_s, start_ms, end_ms),
-                               fields, coverage_percent));
+                   fmt::format("{},{},{},{:.1f},{}\n", name, format_interval(start_unix_s, start_ms, end_ms),
+                               fields, coverage_percent, suspect_ml > 0 ? format_volume(suspect_ml) : ""));
     };
     for (const Spill& spill : outfall.spills) {
-      add_row(
-          spill.start_ms, spill.end_ms,
-          fmt::format("{},{:.6f},{},{}", (spill.end_ms - spill.start_ms) / 1000, spill.volume_ml / 1e6,
-                      spill.count_12_24, spill.is_dry_weather ? fmt::to_string(*spill.is_dry_weather) : ""));
+      add_row(spill.start_ms, spill.end_ms,
+              fmt::format("{},{},{},{}", (spill.end_ms - spill.start_ms) / 1000,
+                          spill.has_volume ? format_volume(spill.volume_ml) : "", spill.count_12_24,
+                          spill.is_dry_weather ? fmt::to_string(*spill.is_dry_weather) : ""));
     }
     for (const UnknownInterval& interval : outfall.unknown_intervals) {
-      add_row(interval.start_ms, interval.end_ms, ",,,");
+      add_row(interval.start_ms, interval.end_ms, ",,,", interval.suspect_ml);
     }
     if (outfall.unknown_from_ms) {
       add_row(*outfall.unknown_from_ms, duration_ms, ",,,");

@@ -20,12 +20,14 @@ struct Spill {
   int64_t volume_ml = 0;
   int count_12_24 = 0;                 // What this spill adds to its outfall's count.
   std::optional<bool> is_dry_weather;  // Empty without a record of rain.
+  bool has_volume = true;              // False if only a level shows it.
 };
 
 // More may have spilled than the meter shows.
 struct UnknownInterval {
   int64_t start_ms = 0;
   int64_t end_ms = 0;
+  int64_t suspect_ml = 0;  // What the meter counted that may not be water.
 };
 
 struct OutfallSpills {

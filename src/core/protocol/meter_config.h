@@ -69,6 +69,10 @@ struct OverflowCrest {
   float depth_m = 0;             // Above this, water leaves for the outfall at any tide.
   ShortDuration travel_time{0};  // The longest that it takes to arrive there.
   float no_spill_depth_m = 0;    // Below this, nothing feeds the outfall. 0 if it has another source.
+  float uncertain_range_m =
+      0;  // At a low tide, or over a lower sill, water may leave this far under `depth_m`.
+  bool has_other_source = false;  // The outfall can spill at any level of the site.
+  bool has_meter = true;          // If not, at any site, this one logs the outfall's spills by its level.
 };
 
 // The volume that `flow_m3s` carries in `duration_ms`.

@@ -69,7 +69,9 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
     case RecordKind::kOutcome:
       return find_name(std::array{"applied", "not_applied"}, detail);
     case RecordKind::kOverflow:
-      return find_name(std::array{"start", "continue", "stop", "idle", "final", "wrap", "jump"}, detail);
+      return find_name(std::array{"start", "continue", "stop", "idle", "final", "wrap", "jump", "at_crest",
+                                  "below_crest", "over_crest", "no_level"},
+                       detail);
     case RecordKind::kMode:
       return get_mode_name(OperatingMode{detail});
     case RecordKind::kAlarm:

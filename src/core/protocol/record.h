@@ -55,8 +55,14 @@ enum class SpillPhase : uint8_t {
   kStop,
   kIdle,
   kFinal,
-  kWrap,  // The previous reading again, less the meter's range.
-  kJump,  // Water may not explain the step from the previous reading.
+  kWrap,     // The previous reading again, less the meter's range.
+  kJump,     // Water may not explain the step from the previous reading.
+  kAtCrest,  // Since the previous reading the count has stood still, and the level may have been spilling.
+  // An outfall without a meter has only these, with an `amount` of 0. Each describes the level since the
+  // previous reading.
+  kBelowCrest,
+  kOverCrest,
+  kNoLevel,  // There was no plausible level, or it can neither show a spill nor rule one out.
 };
 enum class OperatingMode : uint8_t { kMesh, kLocal, kFallback, kSafety, kOverride, kLockout, kShadow };
 enum class AlarmCode : uint8_t {

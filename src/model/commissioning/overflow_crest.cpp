@@ -57,8 +57,14 @@ std::optional<OverflowCrest> find_overflow_crest(const City& city, const Drainag
     return std::nullopt;
   }
   const auto totaliser = std::ranges::find(site.totaliser_nodes, overflow->outfall);
-  if (overflow->first_link == kNoIndex || totaliser == site.totaliser_nodes.end() ||
-      model.nodes[overflow->outfall].kind != NodeKind::kOutfall) {
+  if (totaliser == site.totaliser_nodes.end()) {
+    return std::nullopt;
+  }
+  const auto totaliser_index = static_cast<uint16_t>(totaliser - site.totaliser_nodes.begin());
+  if (overflow->first_link == kNoIndex) {
+    return OverflowCrest{totaliser_index, static_cast<float>(overflow->depth_m)};  // The node's own rim.
+  }
+  if (model.nodes[overflow->outfall].kind != NodeKind::kOutfall) {
     return std::nullopt;
   }
   double length_m = 0;
@@ -95,10 +101,13 @@ std::optional<OverflowCrest> find_overflow_crest(const City& city, const Drainag
   // Submerged pipes also discharge as the river falls.
   const double no_spill_depth_m =
       is_only_source && !is_submerged ? min_crest_m - std::min(kNoSpillMarginM, min_crest_m / 2) : 0;
-  return OverflowCrest{static_cast<uint16_t>(totaliser - site.totaliser_nodes.begin()),
-                       static_cast<float>(std::max(max_crest_m, tide_depth_m)),
+  const double depth_m = std::max(max_crest_m, tide_depth_m);
+  return OverflowCrest{totaliser_index,
+                       static_cast<float>(depth_m),
                        ShortDuration(1000 * std::lround(std::min(travel_time_s, kMaxTravelTimeS))),
-                       static_cast<float>(no_spill_depth_m)};
+                       static_cast<float>(no_spill_depth_m),
+                       static_cast<float>(std::max(0.0, depth_m - min_crest_m)),
+                       !is_only_source};
 }
 
 }  // namespace stormmesh

@@ -4,10 +4,10 @@
 #include <span>
 #include <vector>
 
+#include "core/protocol/spill_counter.h"
 #include "model/city/city.h"
 #include "model/plant/hydraulics.h"
 #include "model/plant/plant_statistics.h"
-#include "model/plant/spill_counter.h"
 #include "model/plant/state_layout.h"
 
 namespace stormmesh {

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "platform/support/input_error.h"
-#include "services/historian/spill_totals.h"
+#include "services/historian/meters/spill_totals.h"
 
 namespace stormmesh {
 namespace {
@@ -33,7 +33,8 @@ std::vector<bool> find_spilling_totalisers(const HistorianReader& reader, const 
   };
   std::vector<bool> are_spilling(ledgers.size());
   for (size_t index = 0; index < ledgers.size(); ++index) {
-    are_spilling[index] = ledgers[index].total_ml > 0 && has_spill_alarm(index);
+    are_spilling[index] =
+        (ledgers[index].total_ml > 0 || ledgers[index].state.is_level_only) && has_spill_alarm(index);
   }
   if (std::ranges::count(are_spilling, true) > 1) {
     are_spilling.assign(ledgers.size(), false);
@@ -41,8 +42,7 @@ std::vector<bool> find_spilling_totalisers(const HistorianReader& reader, const 
          reader.read_newest_records(site, 4 * ledgers.size(), std::array{RecordKind::kOverflow})) {
       const Record& record = stored.record;
       if (record.asset < ledgers.size()) {
-        are_spilling[record.asset] =
-            has_spill_alarm(record.asset) && SpillPhase{record.detail} <= SpillPhase::kContinue;
+        are_spilling[record.asset] = has_spill_alarm(record.asset) && is_spilling(record);
       }
     }
   }
@@ -63,12 +63,15 @@ void append_spill(const SpillTotal& total, uint32_t node, bool is_spilling, bool
   const bool lacks_volume = !total.is_current() &&
                             (total.is_river ? total.has_reading || expects_reading : total.total_ml > 0) &&
                             state.statuses[site].catch_up_stage == CatchUpStage::kComplete;
-  if (total.total_ml > 0 || total.has_unknown_volume || lacks_volume) {
-    state.spills.push_back({site, node, total.total_ml, is_spilling, total.has_unknown_volume || lacks_volume,
-                            total.retracted_ml});
+  const bool has_unknown_volume =
+      total.has_unknown_volume || lacks_volume || (is_spilling && total.is_level_only);
+  if (total.total_ml > 0 || has_unknown_volume) {
+    state.spills.push_back({site, node, total.total_ml, is_spilling, has_unknown_volume, total.retracted_ml,
+                            total.suspect_ml, total.level_spill_ms, total.level_spill_count});
   }
   if (total.is_behind ||
-      (total.is_river && (!total.has_reading || (total.is_retired && total.total_ml == 0)))) {
+      (total.is_river &&
+       (!total.has_reading || ((total.is_retired || total.is_level_only) && total.total_ml == 0)))) {
     state.nodes_without_counter.push_back(node);
   }
 }

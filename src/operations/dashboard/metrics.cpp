@@ -148,6 +148,13 @@ std::string format_spill_metrics(const LiveState& state, const City& city) {
     totals += format_metric_header(kFloodName, "counter", "Logged flooding at the metered manholes.") +
               format_spill_series(kFloodName, "", *flood);
   }
+  int64_t suspect_ml = 0;
+  for (const LoggedSpill& spill : state.spills) {
+    suspect_ml += spill.suspect_ml;
+  }
+  totals += format_metric("suspect_spill_cubic_meters", "gauge",
+                          "What meters have counted that may not be water. No counter includes it.",
+                          suspect_ml / 1e6);
   return totals + format_metric("unknown_spill_totalisers", "gauge",
                                 "Totalisers whose counters leave out a volume that is unknown.",
                                 std::ranges::count(state.spills, true, &LoggedSpill::has_unknown_volume));

@@ -81,7 +81,10 @@ PageJson describe_spill(const LoggedSpill& spill) {
           {"node", spill.node},
           {"total_ml", spill.total_ml},
           {"is_spilling", spill.is_spilling},
-          {"has_unknown_volume", spill.has_unknown_volume}};
+          {"has_unknown_volume", spill.has_unknown_volume},
+          {"suspect_ml", spill.suspect_ml},
+          {"level_spill_s", spill.level_spill_ms / 1000},
+          {"level_count_12_24", spill.level_spill_count}};
 }
 
 // Whether statuses are missing between two that follow each other in the history.

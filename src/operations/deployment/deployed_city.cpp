@@ -4,7 +4,7 @@
 
 #include "model/city/text.h"
 #include "operations/deployment/network_file.h"
-#include "services/historian/spill_totals.h"
+#include "services/historian/meters/spill_totals.h"
 
 namespace stormmesh {
 namespace {

@@ -15,7 +15,7 @@ struct RootFile {
 
 STORMMESH_FIELDS(RootFile, root_secret)
 STORMMESH_FIELDS(DeployedSite, name, revocation_count, is_revoked)
-STORMMESH_FIELDS(MeterBinding, meter, revision, site, node, point, plc)
+STORMMESH_FIELDS(MeterBinding, meter, revision, site, node, point, plc, generation)
 STORMMESH_FIELDS(DeploymentRecord, format_version, version, deployment_id, scenario, treatment,
                  key_generation, alternate_key_generation, calendar, sites, former_meters)
 

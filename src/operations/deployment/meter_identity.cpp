@@ -21,7 +21,7 @@ std::vector<MeterBinding> list_bindings(std::span<const ControllerConfig> config
       const std::optional<size_t> index = find_totaliser_index(config.totaliser_names, node);
       const TotaliserMeter meter = index ? config.get_meter(*index) : TotaliserMeter{.name = node};
       bindings.push_back({meter.name, meter.revision, config.site.site, node, point,
-                          config.modbus.get_connection().format_name()});
+                          config.modbus.get_connection().format_name(), meter.generation});
     }
   }
   return bindings;
@@ -79,6 +79,7 @@ void match_meters(std::span<const MeterBinding> known, const NodePredicate& is_i
   std::ranges::for_each(bindings, [](MeterBinding& binding) {
     binding.meter.clear();
     binding.revision = 0;
+    binding.generation.reset();
   });
   std::set<std::string> matched_meters;
   for (const Evidence evidence : {Evidence::kNodeAndRegister, Evidence::kRegisterAndOffset, Evidence::kNode,
@@ -89,6 +90,8 @@ void match_meters(std::span<const MeterBinding> known, const NodePredicate& is_i
             matched_meters.insert(other->meter).second) {
           binding.meter = other->meter;
           binding.revision = has_same_decoding(*other, binding) ? other->revision : version;
+          const bool has_moved = other->site != binding.site || other->node != binding.node;
+          binding.generation = has_moved ? version : other->generation;
         }
       }
     }
@@ -104,16 +107,18 @@ std::string make_meter_name(const std::string& node, std::span<const MeterBindin
   return meter;
 }
 
-// Records name a totaliser by its index, so its node, its meter and its revision never change.
+// Records name a totaliser by its index, so its node, its meter, its revision and its generation never
+// change.
 void add_totaliser(const MeterBinding& binding, ControllerConfig& config) {
   const std::optional<size_t> index = find_totaliser_index(config.totaliser_names, binding.node);
   if (index && config.get_meter(*index).name == binding.meter &&
-      config.get_meter(*index).revision == binding.revision) {
+      config.get_meter(*index).revision == binding.revision &&
+      config.get_meter(*index).generation == binding.generation) {
     return;
   }
-  if (binding.meter != binding.node || binding.revision != 0) {
-    config.totaliser_meters.push_back(
-        {static_cast<uint16_t>(config.totaliser_names.size()), binding.meter, binding.revision});
+  if (binding.meter != binding.node || binding.revision != 0 || binding.generation) {
+    config.totaliser_meters.push_back({static_cast<uint16_t>(config.totaliser_names.size()), binding.meter,
+                                       binding.revision, binding.generation});
   }
   config.totaliser_names.push_back(binding.node);
 }
@@ -147,6 +152,9 @@ void assign_meters(std::span<const ControllerConfig> installed, const NodePredic
         return other.point.offset == binding.point.offset && !is_kept(other);
       });
       binding.revision = can_be_moved_meter ? version : 0;
+      if (std::ranges::count(known, binding.node, &MeterBinding::node) > 0) {
+        binding.generation = version;
+      }
     }
     add_totaliser(binding, targets[binding.site]);
   }

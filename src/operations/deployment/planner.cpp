@@ -223,9 +223,10 @@ class SitePlanner {
         config.river_totalisers[index] = is_river_node;
       } else if (config.river_totalisers[index] != is_river_node && node_index_.find_index(name) &&
                  find_totaliser_index(names, name) == index) {
-        if (const TotaliserMeter meter = config.get_meter(index); meter.name != name || meter.revision != 0) {
+        if (const TotaliserMeter meter = config.get_meter(index);
+            meter.name != name || meter.revision != 0 || meter.generation) {
           config.totaliser_meters.push_back(
-              {static_cast<uint16_t>(names.size()), meter.name, meter.revision});
+              {static_cast<uint16_t>(names.size()), meter.name, meter.revision, meter.generation});
         }
         names.push_back(name);
       }
@@ -285,6 +286,10 @@ class SitePlanner {
       }
     }
     config.site.totaliser_count = config.totaliser_names.size();
+    if (std::optional<OverflowCrest>& crest = config.site.overflow_crest) {
+      const std::string& name = config.totaliser_names[crest->totaliser_index];
+      crest->has_meter = metered_nodes_.contains(name) || config.modbus.totalisers.contains(name);
+    }
     for (size_t index = 0; index < std::min(config.totaliser_names.size(), kMaxTotalisers); ++index) {
       const std::string& name = config.totaliser_names[index];
       // Dry readings are evidence that an overflow was monitored, so there are none without a meter.
@@ -413,10 +418,10 @@ HistorianConfig plan_historian(const DeploymentRecord& record, const HistorianSe
     for (size_t index = 0; index < target.totaliser_names.size(); ++index) {
       const std::string& node = target.totaliser_names[index];
       const TotaliserMeter meter = target.get_meter(index);
-      site.catalogue.totalisers.push_back(
-          {node, target.river_totalisers[index],
-           meter.name == node ? std::nullopt : std::optional(meter.name),
-           meter.revision == 0 ? std::nullopt : std::optional(meter.revision)});
+      site.catalogue.totalisers.push_back({node, target.river_totalisers[index],
+                                           meter.name == node ? std::nullopt : std::optional(meter.name),
+                                           meter.revision == 0 ? std::nullopt : std::optional(meter.revision),
+                                           meter.generation});
     }
     if (!site.catalogue.is_retired) {
       // Other sites only ask for their last epoch, so they need no address. A gateway that moves is found by

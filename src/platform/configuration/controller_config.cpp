@@ -7,7 +7,7 @@
 namespace stormmesh {
 
 STORMMESH_NAMES(ServiceState, "standby", "active", "retired")
-STORMMESH_FIELDS(TotaliserMeter, index, name, revision)
+STORMMESH_FIELDS(TotaliserMeter, index, name, revision, generation)
 STORMMESH_FIELDS(ControllerConfig, format_version, name, state, state_directory, added_spool_capacity,
                  actuator_names, totaliser_names, river_totalisers, totaliser_meters, program, modbus, site,
                  tuning, actuators, neighbours, keys, links, revocations)

@@ -18,11 +18,13 @@ enum class ServiceState : uint8_t {
   kRetired,  // It closes and delivers its log; see Controller::decommission.
 };
 
-// Listed for a totaliser unless its meter has the name of its node and the revision 0.
+// Listed for a totaliser unless its meter has the name of its node, the revision 0 and no generation.
 struct TotaliserMeter {
   uint16_t index = 0;
   std::string name;
   uint32_t revision = 0;  // The deployment's version that last changed how the meter's count is decoded.
+  // The version that gave the meter to this totaliser from another one, or in place of another meter.
+  std::optional<uint32_t> generation;
 };
 
 struct ControllerConfig {

@@ -42,7 +42,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
       monitor_(database_, catalogue.size(), options.has_unmerged_store),
       statuses_(database_, catalogue),
       meters_(database_),
-      moved_meters_(catalogue),
+      meter_registry_(catalogue),
       orders_(database_, catalogue, options),
       catch_up_(database_, catalogue, statuses_) {
   std::vector<std::vector<MeterLedger>> ledgers = read_meter_ledgers(database_);
@@ -82,7 +82,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
   }
   catch_up_.start(options.boot_ms, lacking_sites, std::move(retired_sites));
   for (const SiteIndex site : repaired_sites_) {
-    edit_site(site).log.invalidate_volumes();
+    edit_site(site).log.get_meters().invalidate_volumes();
   }
   if (awaits_derived_rows(database_)) {
     std::vector<SiteIndex> sites;
@@ -152,10 +152,10 @@ void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, 
   for (const SiteIndex site : changed_sites_) {
     store_site(now_ms, site);
   }
-  moved_meters_.correct_volumes([&](SiteIndex site) -> SiteLog& { return sites_[site].log; }, store_,
-                                meters_);
+  meter_registry_.correct_volumes(
+      [&](SiteIndex site) -> SiteMeters& { return sites_[site].log.get_meters(); }, store_, meters_);
   for (const SiteIndex site : changed_sites_) {
-    sites_[site].log.save_booked_totals();
+    sites_[site].log.get_meters().save_booked_totals();
     report_meter_steps(now_ms, site);
   }
   catch_up_.update_stages(orders_);
@@ -240,8 +240,8 @@ RecordKey Archive::get_receipt_key(int64_t now_ms, SiteIndex site) const {
 void Archive::report_meter_steps(int64_t now_ms, SiteIndex index) {
   const SiteState& site = sites_[index];
   for (size_t totaliser = 0; const MeterLedger& ledger : site.log.get_ledgers()) {
-    if (ledger.unknown_time_ms != site.unknown_times_ms[totaliser++] && ledger.has_unknown_volume()) {
-      statuses_.add_meter_step(now_ms, index, ledger.unknown_time_ms);
+    if (ledger.fault_time_ms != site.fault_times_ms[totaliser++] && ledger.fault_time_ms >= 0) {
+      statuses_.add_meter_step(now_ms, index, ledger.fault_time_ms);
     }
   }
 }
@@ -249,9 +249,9 @@ void Archive::report_meter_steps(int64_t now_ms, SiteIndex index) {
 void Archive::store_site(int64_t now_ms, SiteIndex index) {
   SiteState& site = sites_[index];
   const RecordKey previous_key = site.log.get_last_key();
-  site.unknown_times_ms.clear();
-  std::ranges::transform(site.log.get_ledgers(), std::back_inserter(site.unknown_times_ms),
-                         &MeterLedger::unknown_time_ms);
+  site.fault_times_ms.clear();
+  std::ranges::transform(site.log.get_ledgers(), std::back_inserter(site.fault_times_ms),
+                         &MeterLedger::fault_time_ms);
   const LogChanges changes = site.log.store_records(store_);
   for (const KeyRange& keys : changes.stored_ranges) {
     stored_ranges_.push_back({index, keys});
@@ -261,7 +261,7 @@ void Archive::store_site(int64_t now_ms, SiteIndex index) {
       statuses_.add_record(now_ms, index, site.log.read_record(key, store_));
     }
   }
-  moved_meters_.record_changes(index, changes);
+  meter_registry_.record_changes(index, site.log.get_meters(), changes.read_totalisers);
   for (const uint16_t totaliser : changes.read_totalisers) {
     meters_.write_ledger(index, totaliser, site.log.get_ledgers()[totaliser]);
   }

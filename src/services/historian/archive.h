@@ -9,8 +9,8 @@
 #include "services/historian/catalogue.h"
 #include "services/historian/catch_up.h"
 #include "services/historian/level_table.h"
-#include "services/historian/meter_table.h"
-#include "services/historian/moved_meters.h"
+#include "services/historian/meters/meter_registry.h"
+#include "services/historian/meters/meter_table.h"
 #include "services/historian/orders/order_queue.h"
 #include "services/historian/receipt_scheduler.h"
 #include "services/historian/record_scrubber.h"
@@ -65,7 +65,7 @@ class Archive {
     SiteLog log;
     std::optional<UploadProgress> progress;  // From a status in the batch.
     bool is_changed = false;
-    std::vector<int64_t> unknown_times_ms;  // Of each ledger, before this commit.
+    std::vector<int64_t> fault_times_ms;  // Of each ledger, before this commit.
   };
 
   void commit_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses);
@@ -88,7 +88,7 @@ class Archive {
   std::optional<LevelTable> levels_;
   StatusTable statuses_;
   MeterTable meters_;
-  MovedMeters moved_meters_;
+  MeterRegistry meter_registry_;
   OrderQueue orders_;
   CatchUp catch_up_;
   ReceiptScheduler receipts_;

@@ -13,6 +13,7 @@ struct CatalogueTotaliser {
   // Only the configuration has these, not the store; see TotaliserMeter.
   std::optional<std::string> meter;
   std::optional<uint32_t> revision;
+  std::optional<uint32_t> generation;
 
   bool operator==(const CatalogueTotaliser&) const = default;
 };

@@ -5,7 +5,7 @@
 #include "services/historian/catalogue_table.h"
 #include "services/historian/catch_up.h"
 #include "services/historian/checked_tables.h"
-#include "services/historian/meter_table.h"
+#include "services/historian/meters/meter_table.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/row_repair.h"
 #include "services/historian/status_rows.h"

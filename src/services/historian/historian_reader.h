@@ -12,9 +12,9 @@
 #include <string>
 #include <vector>
 
-#include "core/protocol/meter_ledger.h"
 #include "services/historian/alarm_actions.h"
 #include "services/historian/catalogue.h"
+#include "services/historian/meters/meter_ledger.h"
 #include "services/historian/orders/active_orders.h"
 #include "services/historian/orders/stored_order.h"
 #include "services/historian/record_table.h"

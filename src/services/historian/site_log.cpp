@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <numeric>
 #include <utility>
 
-#include "core/protocol/planted_bug.h"
 #include "services/historian/gaps.h"
 #include "services/historian/orders/order_records.h"
 
@@ -17,14 +15,7 @@ SiteLog::SiteLog(SiteIndex site, RecordStore& store, std::vector<MeterLedger> le
       last_key_(store.get_last_key(site)),
       final_epoch_(final_epoch),
       held_(store.read_held_records(site)),
-      ledgers_(std::move(ledgers)),
-      retractors_(ledgers_.size()) {
-  save_booked_totals();
-  for (const MeterLedger& ledger : ledgers_) {
-    for (const uint32_t epoch : {ledger.epoch, last_key_.epoch}) {
-      fingerprints_.read_boot(store, site, epoch);
-    }
-  }
+      meters_(site, store, std::move(ledgers)) {
   for (const Record& record : held_) {
     if (record.kind == RecordKind::kBoot) {
       add_absence({unpack_key(record.amount), record.key});
@@ -74,13 +65,7 @@ LogChanges SiteLog::store_records(RecordStore& store) {
     changes.has_changed_gaps = true;
     insert_gaps(store, site_);
   }
-  if (has_stale_volumes_) {
-    derive_volumes(store, changes);
-  }
-  for (const RecordKey key : std::exchange(retracted_keys_, {})) {
-    store.update_volume(site_, key, encode_lower_bound(0));
-  }
-  has_stale_gaps_ = has_stale_volumes_ = false;
+  has_stale_gaps_ = false;
   return changes;
 }
 
@@ -113,9 +98,8 @@ void SiteLog::store_late_copies(RecordStore& store, LogChanges& changes) {
   const auto late_end = std::ranges::upper_bound(added_, last_key_, {}, &Record::key);
   for (const Record& record : std::span(added_.begin(), late_end)) {
     invalidate_gaps(store);
-    has_stale_volumes_ = has_stale_volumes_ || is_meter_record(record) || record.kind == RecordKind::kBoot ||
-                         has_suspect_meter();
-    store_record(record, store, changes);
+    meters_.add_late_record(record);
+    store_record(record, 0, store, changes);
   }
   added_.erase(added_.begin(), late_end);
 }
@@ -134,9 +118,8 @@ void SiteLog::store_in_order(RecordStore& store, LogChanges& changes) {
       if (has_lost_records || next->key != RecordKey{last_key_.epoch + 1, 1}) {
         invalidate_gaps(store);
       }
-      has_stale_volumes_ = has_stale_volumes_ || (next->key.epoch == last_key_.epoch && has_suspect_meter());
     }
-    store_record(*next, store, changes);
+    store_record(*next, meters_.add_record(last_key_, *next), store, changes);
     last_key_ = next->key;
     ++next;
   }
@@ -159,8 +142,7 @@ void SiteLog::invalidate_gaps(RecordStore& store) {
   }
 }
 
-void SiteLog::store_record(const Record& record, RecordStore& store, LogChanges& changes) {
-  const int64_t volume_ml = take_volume_ml(record);
+void SiteLog::store_record(const Record& record, int64_t volume_ml, RecordStore& store, LogChanges& changes) {
   store.append({site_, record, volume_ml});
   if (changes.stored_ranges.empty() || record.key != get_next_key(changes.stored_ranges.back().last)) {
     changes.stored_ranges.push_back({record.key});
@@ -171,7 +153,7 @@ void SiteLog::store_record(const Record& record, RecordStore& store, LogChanges&
   }
   recent_.push_back(record);
   ++new_count_;
-  if (is_meter_record(record) && record.asset < ledgers_.size() &&
+  if (is_meter_record(record) && record.asset < get_ledgers().size() &&
       std::ranges::find(changes.read_totalisers, record.asset) == changes.read_totalisers.end()) {
     changes.read_totalisers.push_back(record.asset);
   } else if (is_order_record(record)) {
@@ -188,12 +170,6 @@ Record SiteLog::read_record(RecordKey key, RecordStore& store) const {
   return store.find_record(site_, key).value();
 }
 
-void SiteLog::save_booked_totals() {
-  booked_totals_ml_.resize(ledgers_.size());
-  std::ranges::transform(ledgers_, booked_totals_ml_.begin(),
-                         [](const MeterLedger& ledger) { return ledger.total_ml + ledger.retracted_ml; });
-}
-
 void SiteLog::rotate_recent_records() {
   recent_.erase(recent_.begin(),
                 recent_.end() - static_cast<ptrdiff_t>(std::min(new_count_, recent_.size())));
@@ -205,63 +181,6 @@ bool SiteLog::is_absent_before(RecordKey key) const {
   return is_retired_ || std::ranges::any_of(absences_, [&](const Absence& absence) {
            return absence.after <= last_key_ && key <= absence.before;
          });
-}
-
-// The volumes of such a meter depend on the holes in the log.
-bool SiteLog::has_suspect_meter() const { return std::ranges::any_of(ledgers_, &MeterLedger::is_suspect); }
-
-int64_t SiteLog::take_volume_ml(const Record& record) {
-  if (is_bug_planted("log_spill_increments") && record.kind == RecordKind::kBoot) {
-    std::ranges::fill(ledgers_, MeterLedger{});
-  }
-  fingerprints_.add_record(record);
-  if (!is_meter_record(record) || record.asset >= ledgers_.size()) {
-    return 0;
-  }
-  const auto spans = reading_spans_.find(record.asset);
-  MeterLedger& ledger = ledgers_[record.asset];
-  const MeterLedger before = ledger;
-  const Record marked = fingerprints_.mark_rescaled_reading(record, ledger);
-  const bool has_offset = fingerprints_.has_configured_offset(record);
-  const int64_t volume_ml =
-      spans == reading_spans_.end()
-          ? add_shared_record({}, marked, has_offset, {}, ledger)
-          : add_shared_record(spans->second.first, marked, has_offset, spans->second.second, ledger);
-  StepRetractor& retractor = retractors_[record.asset];
-  if (const std::optional<RecordKey> key = retractor.add_record(record, volume_ml, before, ledger)) {
-    retracted_keys_.push_back(*key);
-  }
-  has_stale_volumes_ |= retractor.needs_replay();
-  return volume_ml;
-}
-
-// A late reading takes its volume from the reading after it.
-void SiteLog::derive_volumes(RecordStore& store, LogChanges& changes) {
-  const std::vector<MeterLedger> old_ledgers = ledgers_;
-  std::ranges::fill(ledgers_, MeterLedger{});
-  std::ranges::fill(retractors_, StepRetractor{});
-  retracted_keys_.clear();
-  std::vector<StoredRecord> corrected;
-  store.scan_records(site_, [&](const StoredRecord& stored) {
-    if (stored.record.kind == RecordKind::kGap) {
-      for (MeterLedger& ledger : ledgers_) {
-        ledger.add_log_gap(stored.record);
-      }
-    }
-    if (const int64_t volume_ml = take_volume_ml(stored.record); volume_ml != stored.volume_ml) {
-      corrected.push_back({site_, stored.record, volume_ml});
-    }
-  });
-  for (const StoredRecord& stored : corrected) {
-    store.update_volume(site_, stored.record.key, stored.volume_ml);
-  }
-  for (size_t index = 0; MeterLedger & ledger : ledgers_) {
-    ledger.retracted_ml = std::max(
-        {ledger.retracted_ml, old_ledgers[index].retracted_ml, booked_totals_ml_[index] - ledger.total_ml});
-    ++index;
-  }
-  changes.read_totalisers.resize(ledgers_.size());
-  std::iota(changes.read_totalisers.begin(), changes.read_totalisers.end(), 0);
 }
 
 }  // namespace stormmesh

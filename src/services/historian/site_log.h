@@ -2,14 +2,10 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <vector>
 
-#include "core/protocol/meter_ledger.h"
-#include "core/protocol/step_retractor.h"
 #include "core/protocol/upload_item.h"
-#include "services/historian/meter_fingerprints.h"
-#include "services/historian/reading_spans.h"
+#include "services/historian/meters/site_meters.h"
 #include "services/historian/record_store.h"
 
 namespace stormmesh {
@@ -34,22 +30,15 @@ class SiteLog {
   bool set_retired(bool is_retired, bool has_end_gap);
   // See CatalogueSite::is_log_open.
   void set_open(bool is_open) { is_open_ = is_open; }
-  // After a repair has removed or added rows.
-  void invalidate_volumes() { has_stale_volumes_ = true; }
-  // Those of all totalisers that are linked with `source`, which is of this site, if there are several.
-  void set_reading_spans(const ReadingSource& source, const std::vector<ReadingSpan>& spans) {
-    reading_spans_[source.index] = {source, spans};
-  }
 
   // Appends to `store` what has been added since the last call. The caller flushes it.
   LogChanges store_records(RecordStore& store);
-  // Call when the ledgers are final for a commit. What a later one takes off a total counts as retracted.
-  void save_booked_totals();
 
   RecordKey get_last_key() const { return last_key_; }
   // Held records count too.
   uint32_t get_last_epoch() const { return held_.empty() ? last_key_.epoch : held_.back().key.epoch; }
-  const std::vector<MeterLedger>& get_ledgers() const { return ledgers_; }
+  SiteMeters& get_meters() { return meters_; }
+  const std::vector<MeterLedger>& get_ledgers() const { return meters_.get_ledgers(); }
   // The last epoch that has shown its kFinal record.
   uint32_t get_final_epoch() const { return final_epoch_; }
   bool is_complete() const {
@@ -67,12 +56,9 @@ class SiteLog {
   void store_late_copies(RecordStore& store, LogChanges& changes);
   void store_in_order(RecordStore& store, LogChanges& changes);
   void invalidate_gaps(RecordStore& store);
-  void store_record(const Record& record, RecordStore& store, LogChanges& changes);
+  void store_record(const Record& record, int64_t volume_ml, RecordStore& store, LogChanges& changes);
   bool needs_end_gap() const;
   bool is_absent_before(RecordKey key) const;
-  bool has_suspect_meter() const;
-  int64_t take_volume_ml(const Record& record);
-  void derive_volumes(RecordStore& store, LogChanges& changes);
 
   SiteIndex site_;
   RecordKey last_key_;
@@ -81,16 +67,10 @@ class SiteLog {
   bool is_open_ = false;
   bool has_end_gap_ = false;
   bool has_stale_gaps_ = false;
-  bool has_stale_volumes_ = false;
   std::vector<Record> added_;
   std::vector<Record> held_;  // Durable, sorted, and after a hole that may yet be filled.
   std::vector<Absence> absences_;
-  MeterFingerprints fingerprints_;
-  std::vector<MeterLedger> ledgers_;
-  std::vector<int64_t> booked_totals_ml_;  // `total_ml` plus `retracted_ml` of each, at the last commit.
-  std::vector<StepRetractor> retractors_;  // Of each ledger.
-  std::vector<RecordKey> retracted_keys_;  // Whose volumes the store still has.
-  std::map<uint16_t, std::pair<ReadingSource, std::vector<ReadingSpan>>> reading_spans_;
+  SiteMeters meters_;
   std::vector<Record> recent_;  // With consecutive keys.
   size_t new_count_ = 0;        // Of the records stored since the last rotation.
 };

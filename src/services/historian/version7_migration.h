@@ -4,8 +4,30 @@
 namespace stormmesh {
 
 // Records may have kinds above 15, which a program of version 6 would misread.
+// A `frozen_key` of -1 is FrozenTotal::kUnsetKey. Before version 4, a totaliser's total was its reading.
 inline constexpr const char* kVersion7Migration = R"sql(
-SELECT 1;
+ALTER TABLE meter_ledgers DROP COLUMN lowest_old_reading_ml;
+ALTER TABLE meter_ledgers DROP COLUMN second_old_reading_ml;
+ALTER TABLE meter_ledgers DROP COLUMN checksum;
+ALTER TABLE meter_ledgers RENAME COLUMN drop_ml TO open_fall_ml;
+ALTER TABLE meter_ledgers RENAME COLUMN unknown_time_ms TO fault_time_ms;
+ALTER TABLE meter_ledgers RENAME COLUMN is_suspect TO has_failed;
+ALTER TABLE meter_ledgers ADD COLUMN suspect_ml BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN has_unknown_volume BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN fingerprint BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN has_log_gap BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN is_level_only BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN rise_time_ms BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN frozen_key BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN frozen_ml BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN level_spill_ms BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN level_spill_count BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN counted_until_ms BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN checksum INTEGER;
+UPDATE meter_ledgers SET has_unknown_volume = CAST(fault_time_ms >= 0 AS INTEGER), frozen_key = -1, checksum = 0;
+INSERT INTO meter_ledgers(site_id, asset_id, reading_ml, frozen_key, checksum)
+SELECT site_id, asset_id, total_ml, -1, 0 FROM totalisers
+WHERE total_ml != 0 AND (site_id, asset_id) NOT IN (SELECT site_id, asset_id FROM meter_ledgers);
 )sql";
 
 }  // namespace stormmesh

@@ -4,8 +4,8 @@
 #include <iterator>
 #include <optional>
 
-#include "core/protocol/meter_ledger.h"
 #include "platform/support/input_error.h"
+#include "services/historian/meters/stored_volume.h"
 #include "simulation/audit/checkers.h"
 #include "simulation/audit/evidence_seal.h"
 

@@ -2,7 +2,7 @@
 import { describeCountedFlow } from "../annual";
 import type { SingleSpill, SpillData } from "../data";
 import { type Child, createCard, createDiv, createNote, createSection, createTable } from "../dom";
-import { formatDuration, formatM3, formatNumber, formatPercent } from "../format";
+import { formatDuration, formatLoggedVolume, formatM3, formatNumber, formatPercent } from "../format";
 import type { NodeLinker } from "../links";
 import { SortableTable } from "../sortable_table";
 import { formatTime } from "../time";
@@ -12,17 +12,22 @@ function createLoggedSpillCard(
   linkNode: NodeLinker,
 ): HTMLElement {
   const rows = logged_spills.map((outfall) => {
-    const values = [
-      formatM3(outfall.volume_ml),
-      formatDuration(outfall.duration_s),
-      formatNumber(outfall.count_12_24),
-    ];
     // Without the final reading, the logged values are only lower bounds.
     const qualifyValue = (value: string) =>
-      outfall.is_complete ? value : outfall.volume_ml > 0 ? `at least ${value}` : "unknown";
+      outfall.is_complete
+        ? value
+        : outfall.volume_ml > 0 || outfall.duration_s > 0
+          ? `at least ${value}`
+          : "unknown";
     return [
       linkNode(outfall.name),
-      ...values.map(qualifyValue),
+      formatLoggedVolume(
+        outfall.volume_ml,
+        !outfall.is_complete || !outfall.has_every_volume,
+        outfall.suspect_ml,
+      ),
+      qualifyValue(formatDuration(outfall.duration_s)),
+      qualifyValue(formatNumber(outfall.count_12_24)),
       outfall.dry_weather_count === null ? "unknown" : qualifyValue(formatNumber(outfall.dry_weather_count)),
       formatPercent(Math.floor(1000 * outfall.coverage_fraction) / 1000, 1),
     ];
@@ -71,8 +76,8 @@ function createSingleSpillCard(
       },
       {
         title: "Volume, m³",
-        createCell: (spill) => formatM3(spill.volume_ml),
-        getSortKey: (spill) => spill.volume_ml,
+        createCell: (spill) => (spill.volume_ml === null ? "unknown" : formatM3(spill.volume_ml)),
+        getSortKey: (spill) => spill.volume_ml ?? -1,
       },
       { title: "Weather", createCell: describeWeather, getSortKey: describeWeather },
     ],

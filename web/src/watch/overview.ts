@@ -1,7 +1,14 @@
 // The whole city in the dashboard: the map's state and the tiles.
 import type { LiveState, Network, Order, Site, SiteStatus } from "../data";
 import { createBadge, createTile } from "../dom";
-import { formatCount, formatDuration, formatIdentifier, formatM3, formatNumber } from "../format";
+import {
+  formatCount,
+  formatDuration,
+  formatIdentifier,
+  formatLoggedVolume,
+  formatM3,
+  formatNumber,
+} from "../format";
 import type { MapState } from "../map/painter";
 import { createModeBadge, resolveLiveMode, resolveSiteMode } from "../modes";
 import { isOrderConfirmed, isOrderUnconfirmed } from "../orders";
@@ -68,7 +75,7 @@ export function isLogIncomplete(status: SiteStatus): boolean {
 /** A spill's total in m³, as a lower bound if its log is behind or its meter has made an implausible step. */
 export function formatSpillTotal({ sites }: LiveState, spill: LiveState["spills"][number]): string {
   if (spill.has_unknown_volume) {
-    return spill.total_ml > 0 ? `at least ${formatM3(spill.total_ml)}` : "unknown";
+    return formatLoggedVolume(spill.total_ml, true, spill.suspect_ml ?? 0);
   }
   return (isLogIncomplete(sites[spill.site]) ? "at least " : "") + formatM3(spill.total_ml);
 }

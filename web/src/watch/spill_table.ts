@@ -1,5 +1,6 @@
 // The newest logged total of each outfall and manhole that has spilled.
 import type { LiveState } from "../data";
+import { formatDuration, formatNumber } from "../format";
 import type { Selection } from "../selection";
 import { SortableTable } from "../sortable_table";
 import { createSpillingBadge, formatAge, formatSpillTotal, isSpillingNow } from "./overview";
@@ -32,6 +33,14 @@ export function createSpillTable(selection: Selection): SortableTable<SpillRow> 
         title: "m³",
         createCell: (row) => formatSpillTotal(row.state, row),
         getSortKey: ({ total_ml }) => total_ml,
+      },
+      {
+        title: "By level",
+        createCell: ({ level_spill_s = 0, level_count_12_24 = 0 }) =>
+          level_spill_s > 0
+            ? `${formatDuration(level_spill_s)}, 12/24 count ${formatNumber(level_count_12_24)}`
+            : "",
+        getSortKey: ({ level_spill_s = 0 }) => level_spill_s,
       },
       {
         title: "Site",

@@ -21,13 +21,18 @@ bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, LevelEvidenc
   now_ms_ = sample.time_ms;
   const int64_t previous_move_ms = last_move_ms_;
   const bool is_healthy = tracker_.add_sample(sample);
-  const bool has_stall = is_stalled(level.overflow_start_ms);
+  const bool has_stall = !tracker_.has_count() || has_stood_still(level.overflow_start_ms);
   add_flag(ReadingFlag::kIsStalled, has_stall);
   update_alarm(sample.time_ms, is_healthy && !has_stall, log);
   report_missing_numbers(sample, log);
-  if (!std::exchange(has_stall_, has_stall) && has_stall && !has_final_reading_) {
+  const bool is_at_crest = has_stood_still(level.crest_start_ms);
+  if (!has_final_reading_ && has_stall && !has_stall_) {
     log_reading(tracker_.get_confirmed(), get_ongoing_phase(), log);
+  } else if (!has_final_reading_ && is_at_crest != is_at_crest_) {
+    log_reading(tracker_.get_confirmed(), SpillPhase::kAtCrest, log);
   }
+  has_stall_ = has_stall;
+  is_at_crest_ = is_at_crest;
   for (MeterReading previous = tracker_.get_confirmed(); const auto confirmed = tracker_.take_reading();
        previous = tracker_.get_confirmed()) {
     const MeterReading& reading = confirmed->reading;
@@ -53,7 +58,7 @@ bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, LevelEvidenc
   // A rise that awaits its confirmation must not delay the evidence of coverage.
   if (is_idle_reading_due && logs_when_idle() && has_logged_ && !is_spill_open_ && !has_final_reading_ &&
       tracker_.has_pending_samples()) {
-    log_reading(tracker_.get_confirmed(), SpillPhase::kIdle, log);
+    log_reading(tracker_.get_confirmed(), get_ongoing_phase(), log);
   }
   missing_count_ =
       tracker_.get_last_continuous_ms() == now_ms_ ? 0 : std::min(missing_count_, kMaxBlipSampleCount) + 1;
@@ -77,13 +82,12 @@ bool MeterLogger::has_small_range() const {
 }
 
 // The time for one count and the confirmation, with a refresh at either end, is ample for any working meter.
-bool MeterLogger::is_stalled(int64_t overflow_start_ms) const {
+bool MeterLogger::has_stood_still(int64_t start_ms) const {
   const MeterConfig& config = tracker_.get_config();
   const int64_t timeout_ms = std::max(compute_stop_delay_ms(), config.resolution_ml / kMinFlowMlPerMs) +
                              config.refresh.count() + config.confirmation.count();
-  return !tracker_.has_count() ||
-         (!tracker_.has_pending_rise() &&
-          tracker_.get_confirmed().time_ms - timeout_ms > std::max(overflow_start_ms, last_move_ms_));
+  return !tracker_.has_pending_rise() &&
+         tracker_.get_confirmed().time_ms - timeout_ms > std::max(start_ms, last_move_ms_);
 }
 
 // Only the first step of a spill is disputed, so a gauge that reads too low costs no more than that step.
@@ -93,21 +97,6 @@ bool MeterLogger::contradicts_level(MeterReading previous, MeterReading reading,
   return previous.time_ms - kMaxRefreshMs >= dry_start_ms &&
          reading.reading_ml - previous.reading_ml > max_drainage_ml &&
          reading.time_ms - last_move_ms_ > 2 * compute_stop_delay_ms();
-}
-
-// The historian bounds a rise across a boot by the time since the meter's last record. So in each
-// kIdleReadingPeriodMs one street meter logs a reading, in rotation, while the log is under half full.
-bool MeterLogger::is_street_reading_due(int64_t time_ms, const EventLog& log) const {
-  if (!is_real_meter() || log.get_free_count() < log.get_capacity() / 2) {
-    return false;
-  }
-  int64_t street_count = 0;
-  int64_t street_index = 0;
-  for (const MeterConfig& meter : site_.meters) {
-    street_index = meter.totaliser_index == get_totaliser_index() ? street_count : street_index;
-    street_count += site_.log.is_river_totaliser[meter.totaliser_index] ? 0 : 1;
-  }
-  return street_count > 0 && time_ms / kIdleReadingPeriodMs % street_count == street_index;
 }
 
 void MeterLogger::update_alarm(int64_t time_ms, bool is_healthy, EventLog& log) {
@@ -192,8 +181,7 @@ void MeterLogger::log_step(MeterReading previous, MeterReading reading, ReadingF
   };
   last_move_ms_ = has_moved ? reading.time_ms : last_move_ms_;
   const bool starts_spill = has_moved && !is_spill_open_;
-  const bool needs_idle_reading =
-      is_due(kIdleReadingPeriodMs) && (logs_when_idle() || is_street_reading_due(reading.time_ms, log));
+  const bool needs_idle_reading = is_due(kIdleReadingPeriodMs) && logs_when_idle();
   bool is_logged = false;
   // A start says that the spill began within one period, which a gap in the samples leaves open.
   const bool follows_gap = gap_flags != 0 || (starts_spill && sees_every_sample() &&
@@ -249,7 +237,8 @@ bool MeterLogger::log_reading(MeterReading reading, SpillPhase phase, EventLog& 
   const float count_flow_m3s = static_cast<float>(config.resolution_ml) / 60e6F;
   const float max_flow_m3s =
       std::max(config.max_flow_m3s, std::min(1.0F, config.max_flow_m3s + count_flow_m3s));
-  ReadingContext context{now_ms_ - reading.time_ms, max_flow_m3s, flags};
+  ReadingContext context{now_ms_ - reading.time_ms, site_.has_exact_meters ? kUnboundedFlowM3s : max_flow_m3s,
+                         flags};
   if (!has_logged_) {
     const int64_t count_time_ms =
         config.resolution_ml / std::max<int64_t>(1, compute_volume_ml(config.max_flow_m3s, 1));

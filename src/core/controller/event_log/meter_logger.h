@@ -3,17 +3,12 @@
 
 #include <cstdint>
 
+#include "core/controller/event_log/crest_monitor.h"
 #include "core/controller/event_log/meter_tracker.h"
 #include "core/controller/event_log/spill_readings.h"
 #include "core/protocol/reading_context.h"
 
 namespace stormmesh {
-
-// What the site's level says of one meter's outfall.
-struct LevelEvidence {
-  int64_t overflow_start_ms = INT64_MAX;  // Water has been reaching the meter since then.
-  int64_t dry_start_ms = INT64_MAX;       // No water has reached it since then.
-};
 
 class MeterLogger {
  public:
@@ -42,15 +37,16 @@ class MeterLogger {
   bool reports_outages() const { return is_real_meter() && logs_when_idle(); }
   bool has_refused_reading() const { return !has_logged_ || has_unlogged_jump_; }
   bool logs_when_idle() const { return site_.log.is_river_totaliser[get_totaliser_index()]; }
-  SpillPhase get_ongoing_phase() const { return is_spill_open_ ? SpillPhase::kContinue : SpillPhase::kIdle; }
+  SpillPhase get_ongoing_phase() const {
+    return is_spill_open_ ? SpillPhase::kContinue : is_at_crest_ ? SpillPhase::kAtCrest : SpillPhase::kIdle;
+  }
   int64_t compute_stop_delay_ms() const;
   void update_alarm(int64_t time_ms, bool is_healthy, EventLog& log);
   void report_missing_numbers(MeterReading sample, EventLog& log);
   bool can_be_placeholder(const MeterReading& reading) const;
   bool has_small_range() const;
-  bool is_stalled(int64_t overflow_start_ms) const;
+  bool has_stood_still(int64_t start_ms) const;
   bool contradicts_level(MeterReading previous, MeterReading reading, int64_t dry_start_ms) const;
-  bool is_street_reading_due(int64_t time_ms, const EventLog& log) const;
   void add_flag(ReadingFlag flag, bool is_set) { unlogged_flags_ |= get_flag_bit(flag, is_set); }
   void log_new_count(MeterReading previous, const ConfirmedReading& confirmed, EventLog& log);
   ReadingFlags classify_gap(MeterReading previous, const ConfirmedReading& confirmed) const;
@@ -68,7 +64,8 @@ class MeterLogger {
   uint8_t missing_count_ = 0;        // Samples in a row without a usable number, up to one more than a blip.
   bool is_spill_open_ = false;
   bool has_alarm_ = false;
-  bool has_stall_ = false;
+  bool has_stall_ : 1 = false;
+  bool is_at_crest_ : 1 = false;    // The count stands still, and the level cannot rule a spill out.
   bool has_logged_ = false;         // In this boot.
   bool has_unlogged_jump_ = false;  // The next record must not be taken for a continuation of the last.
   bool has_final_reading_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <utility>
 
 namespace stormmesh {
 namespace {
@@ -10,8 +11,6 @@ namespace {
 constexpr uint32_t kReadingMask = (1U << 30) - 1;
 // A meter that confirms no reading in this time gets no final one.
 constexpr int64_t kFinalReadingTimeoutMs = 4 * kMeterConfirmation.count();
-// Over a crest by this much, even a round pipe passes more than the 2 L/s that keep a meter's spill open.
-constexpr float kMinOverflowHeadM = 0.05F;
 
 // Without a list of meters, the river totalisers count as ideal ones.
 std::span<const MeterConfig> list_meters(const SiteConfig& config, Arena& arena) {
@@ -46,16 +45,31 @@ SpillLogger::SpillLogger(const SiteConfig& config, Arena& arena)
     state_.totalisers[meter.totaliser_index].has_meter_logger = 1;
     std::construct_at(&state_.meters[index++], meter, config);
   }
+  if (const std::optional<OverflowCrest>& crest = config.overflow_crest;
+      crest && (!crest->has_meter || (!config.meters.empty() && !config.has_exact_meters))) {
+    state_.crest = &arena.create<CrestMonitor>(*crest, config.sensor_noise_m);
+    state_.level = crest->has_meter ? nullptr : &arena.create<LevelLogger>();
+  }
 }
 
 bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
   alarm_bits_ = 0;
-  bool is_settled = true;
+  bool is_settled = state_.crest == nullptr;
   bool has_new_spill = false;
+  if (state_.crest != nullptr) {
+    // A controller that has failed no longer calls set_depth.
+    state_.crest->add_sample(sample.time_ms, std::exchange(depth_m_, NAN));
+  }
+  if (state_.level != nullptr) {
+    has_new_spill = state_.level->log_level(*state_.crest, sample.time_ms, log);
+    alarm_bits_ |= state_.crest->get_level() == CrestLevel::kOver ? get_alarm_bit(AlarmCode::kSpill) : 0;
+  }
   for (MeterLogger& meter : state_.meters) {
     const uint16_t index = meter.get_totaliser_index();
-    has_new_spill |= meter.add_sample({sample.time_ms, sample.totalisers_ml[index]}, INT64_MAX,
-                                      track_overflow(index, sample.time_ms), log);
+    const bool has_level = state_.crest != nullptr && state_.crest->get_crest().totaliser_index == index;
+    has_new_spill |=
+        meter.add_sample({sample.time_ms, sample.totalisers_ml[index]}, INT64_MAX,
+                         has_level ? state_.crest->get_evidence(sample.time_ms) : LevelEvidence{}, log);
     if (meter.is_spilling(sample.time_ms)) {
       raise_spill_alarm(index);
     }
@@ -76,30 +90,6 @@ bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
         state_.meters.empty() ? INT64_MAX : get_next_reading_ms(sample.time_ms, kIdleReadingPeriodMs);
   }
   return has_new_spill;
-}
-
-LevelEvidence SpillLogger::track_overflow(uint16_t index, int64_t time_ms) {
-  const SiteConfig& config = state_.config;
-  const std::optional<OverflowCrest>& crest = config.overflow_crest;
-  if (config.meters.empty() || config.has_exact_meters || !crest || crest->totaliser_index != index) {
-    return {};
-  }
-  const bool follows_outage = time_ms - state_.last_depth_ms > kMaxObservedGapMs;
-  const float excess_m = depth_m_ - crest->depth_m - kMinOverflowHeadM;
-  if (excess_m < 0 || follows_outage) {
-    state_.overflow_start_ms = INT64_MAX;
-  } else if (excess_m >= 0) {
-    state_.overflow_start_ms = std::min(state_.overflow_start_ms, time_ms + crest->travel_time.count());
-  }
-  if (follows_outage || crest->no_spill_depth_m <= 0 || depth_m_ >= crest->no_spill_depth_m) {
-    state_.low_sample_count = 0;
-  } else if (state_.low_sample_count < UINT16_MAX) {
-    ++state_.low_sample_count;
-  }
-  state_.last_depth_ms = std::isnan(depth_m_) ? state_.last_depth_ms : time_ms;
-  depth_m_ = NAN;  // A controller that has failed no longer calls set_depth.
-  return {state_.overflow_start_ms,
-          time_ms - int64_t{state_.low_sample_count} * kSamplePeriod.count() + crest->travel_time.count()};
 }
 
 void SpillLogger::scan_totaliser(const Sample& sample, uint16_t index, EventLog& log) {

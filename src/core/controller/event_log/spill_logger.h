@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "core/controller/event_log/level_logger.h"
 #include "core/controller/event_log/meter_logger.h"
 #include "core/protocol/site_config.h"
 #include "core/protocol/site_io.h"
@@ -54,15 +55,13 @@ class SpillLogger {
     std::span<Totaliser> totalisers;
     std::span<MeterLogger> meters;
     int64_t previous_scan_ms = kNeverMs;
-    int64_t overflow_start_ms = INT64_MAX;  // When water from over the crest began to reach its meter.
-    int64_t last_depth_ms = kNeverMs;       // Of the last scan with a plausible level.
-    int64_t final_ms = INT64_MAX;           // Of the first sample after the decommissioning.
-    uint16_t final_count = 0;               // Totalisers finished; one more than all after the kFinal record.
-    uint16_t low_sample_count = 0;          // Consecutive levels below `no_spill_depth_m`. Saturates.
+    CrestMonitor* crest = nullptr;  // Only at a site with real meters, or without one for its outfall.
+    LevelLogger* level = nullptr;   // Only at the latter.
+    int64_t final_ms = INT64_MAX;   // Of the first sample after the decommissioning.
+    uint16_t final_count = 0;       // Totalisers finished; one more than all after the kFinal record.
   };
 
   bool scan_totalisers(const Sample& sample, EventLog& log);
-  LevelEvidence track_overflow(uint16_t index, int64_t time_ms);
   void scan_totaliser(const Sample& sample, uint16_t index, EventLog& log);
   void raise_spill_alarm(uint16_t index);
 

@@ -89,7 +89,8 @@ SELECT sites.label AS site, epoch, sequence, time_ms, kinds.name AS kind,
        CASE WHEN kinds.name IN ('command', 'outcome', 'order', 'shadow', 'alarm')
             THEN nullif(value, 'NaN') END AS value,
        CASE WHEN kinds.name = 'overflow' AND volume_ml >= 0 THEN volume_ml
-            WHEN kinds.name = 'overflow' AND volume_ml < -1 THEN -1 - volume_ml END AS volume_ml,
+            WHEN kinds.name = 'overflow' AND volume_ml < -1 AND volume_ml > -4000000000000000000
+            THEN -1 - volume_ml END AS volume_ml,
        details.name AS reason,
        CASE WHEN kinds.name = 'overflow' THEN amount END AS total_ml,
        CASE WHEN kinds.name = 'outcome' THEN amount END AS command_sequence,
@@ -98,7 +99,9 @@ SELECT sites.label AS site, epoch, sequence, time_ms, kinds.name AS kind,
             THEN (SELECT decode_name(author) FROM orders
                   WHERE order_id = amount & 4294967295 AND orders.site_id = sites.site_id) END AS author,
        CASE WHEN kinds.name = 'gap' AND amount > 0 THEN sequence + amount - 1 END AS gap_last_sequence,
-       CASE WHEN kinds.name = 'overflow' THEN CAST(volume_ml < 0 AS INTEGER) END AS is_lower_bound
+       CASE WHEN kinds.name = 'overflow' THEN CAST(volume_ml < 0 AS INTEGER) END AS is_lower_bound,
+       CASE WHEN kinds.name = 'overflow' AND volume_ml <= -4000000000000000000
+            THEN -4000000000000000000 - volume_ml END AS suspect_volume_ml
 FROM record_rows
 JOIN sites USING (site_id)
 LEFT JOIN kinds USING (kind_id)

@@ -7,7 +7,7 @@
 
 namespace stormmesh {
 
-STORMMESH_FIELDS(CatalogueTotaliser, node, is_river, meter, revision)
+STORMMESH_FIELDS(CatalogueTotaliser, node, is_river, meter, revision, generation)
 STORMMESH_FIELDS(CatalogueSite, name, actuators, totalisers, is_gateway, is_retired, is_log_open,
                  is_former_gateway)
 STORMMESH_FIELDS(HistorianSite, catalogue, is_shadow, keys)

@@ -48,7 +48,8 @@ SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequ
        END AS asset,
        CASE WHEN kinds.name IN ('command', 'outcome', 'order', 'shadow', 'alarm') THEN value END AS value,
        CASE WHEN kinds.name = 'overflow' AND volume_ml >= 0 THEN volume_ml
-            WHEN kinds.name = 'overflow' AND volume_ml < -1 THEN -1 - volume_ml END AS volume_ml,
+            WHEN kinds.name = 'overflow' AND volume_ml < -1 AND volume_ml > -4000000000000000000
+            THEN -1 - volume_ml END AS volume_ml,
        details.name AS reason,
        CASE WHEN kinds.name = 'overflow' THEN amount END AS total_ml,
        CASE WHEN kinds.name = 'outcome' THEN amount END AS command_sequence,
@@ -57,7 +58,9 @@ SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequ
             THEN (SELECT author FROM orders
                   WHERE order_id = amount & 0xFFFFFFFF AND site_id = runs.site_id) END AS author,
        CASE WHEN kinds.name = 'gap' AND amount > 0 THEN first_sequence + amount - 1 END AS gap_last_sequence,
-       CASE WHEN kinds.name = 'overflow' THEN CAST(volume_ml < 0 AS INTEGER) END AS is_lower_bound
+       CASE WHEN kinds.name = 'overflow' THEN CAST(volume_ml < 0 AS INTEGER) END AS is_lower_bound,
+       CASE WHEN kinds.name = 'overflow' AND volume_ml <= -4000000000000000000
+            THEN -4000000000000000000 - volume_ml END AS suspect_volume_ml
 FROM sites
 CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count

@@ -3,9 +3,9 @@
 
 #include <vector>
 
-#include "core/protocol/meter_ledger.h"
 #include "services/historian/catalogue.h"
 #include "services/historian/database.h"
+#include "services/historian/meters/meter_ledger.h"
 
 namespace stormmesh {
 

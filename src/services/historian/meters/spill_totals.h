@@ -38,7 +38,11 @@ struct SpillTotal {
   TotaliserId newest;  // The one with the latest reading, at a site in service if there is one.
   bool is_river = false;
   int64_t total_ml = 0;
+  int64_t suspect_ml = 0;  // Not in `total_ml`.
   int64_t retracted_ml = 0;
+  int64_t level_spill_ms = 0;  // These two are of the spills that only a level has shown; see LevelSpills.
+  int64_t level_spill_count = 0;
+  bool is_level_only = false;  // The latest reading is of a level.
   bool has_reading = false;
   bool has_unknown_volume = false;  // Before the latest reading.
   bool is_behind = false;           // The historian may once have had more of the records.

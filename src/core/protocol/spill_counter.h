@@ -21,6 +21,11 @@ inline bool is_counted_flow(int64_t volume_ml, int64_t duration_ms) {
 // follow. Each block with a discharge counts once, and the first block without one ends the sequence.
 class SpillCounter {
  public:
+  SpillCounter() = default;
+  explicit SpillCounter(int64_t counted_until_ms) : counted_until_ms_(counted_until_ms) {}
+
+  // The end of the last block that has counted.
+  int64_t get_counted_until_ms() const { return counted_until_ms_; }
   // Returns what the discharge adds to the count. Discharges must come in the order of time.
   int count_discharge(int64_t start_ms, int64_t end_ms) {
     int count = 0;

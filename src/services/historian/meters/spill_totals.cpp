@@ -1,4 +1,4 @@
-#include "services/historian/spill_totals.h"
+#include "services/historian/meters/spill_totals.h"
 
 #include <algorithm>
 #include <array>
@@ -17,12 +17,12 @@ namespace {
 
 // Only a river's meter has readings while it is dry.
 bool is_meter_silent(const SiteStatus& status, const MeterLedger& ledger, bool is_river, int64_t now_ms) {
-  if ((is_river && !ledger.has_reading()) || ledger.is_unread() || ledger.is_stalled) {
+  if ((is_river && !ledger.has_reading()) || ledger.state.is_unread() || ledger.state.is_stalled) {
     return true;
   }
   return !status.is_complete && (status.reachability != Reachability::kReachable ||
                                  (status.alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) != 0 ||
-                                 (is_river && now_ms - ledger.time_ms > kMaxMeterSilenceMs));
+                                 (is_river && now_ms - ledger.state.time_ms > kMaxMeterSilenceMs));
 }
 
 // The gateways' replicas are the only source of what the store may lack of a retired site's log.
@@ -104,8 +104,8 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
   // unreadable.
   const auto lacks_boot_reading = [&](TotaliserId id) {
     const auto boot = boots.find(id.site);
-    return boot != boots.end() && boot->second.key.epoch > get_ledger(id).epoch &&
-           (catalogue[id.site].totalisers[id.index].is_river || get_ledger(id).reading_ml != 0) &&
+    return boot != boots.end() && boot->second.key.epoch > get_ledger(id).state.epoch &&
+           (catalogue[id.site].totalisers[id.index].is_river || get_ledger(id).state.reading_ml != 0) &&
            now_ms + statuses[id.site].clock_lead_ms - boot->second.time_ms > kReportingDelayMs;
   };
   const auto present_classes = find_present_classes(catalogue);
@@ -113,7 +113,7 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
   for (std::vector<TotaliserId>& group : group_totalisers_by_node(catalogue)) {
     SpillTotal total{.newest = std::ranges::max(group, {}, [&](TotaliserId id) {
                        return std::tuple(get_ledger(id).has_reading(), !catalogue[id.site].is_retired,
-                                         !lacks_boot_reading(id), get_ledger(id).time_ms);
+                                         !lacks_boot_reading(id), get_ledger(id).state.time_ms);
                      })};
     for (const TotaliserId id : group) {
       const MeterLedger& ledger = get_ledger(id);
@@ -121,13 +121,17 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
       total.total_ml += ledger.total_ml;
       total.retracted_ml += ledger.retracted_ml;
       total.has_reading |= ledger.has_reading();
-      total.has_unknown_volume |= ledger.has_unknown_volume() || ledger.is_unread();
+      total.has_unknown_volume |= ledger.has_unknown_volume || ledger.state.is_unread();
+      total.suspect_ml += ledger.suspect_ml;
+      total.level_spill_ms += ledger.level_spills.duration_ms;
+      total.level_spill_count += ledger.level_spills.count_12_24;
       total.is_behind |= status.catch_up_stage != CatchUpStage::kComplete ||
                          (catalogue[id.site].is_retired && !status.is_complete && lacks_replica);
     }
     const CatalogueSite& site = catalogue[total.newest.site];
     total.is_river = site.totalisers[total.newest.index].is_river;
     total.is_retired = site.is_retired;
+    total.is_level_only = get_ledger(total.newest).state.is_level_only;
     total.is_former_class =
         total.is_river != present_classes.at(make_node_key(site.totalisers[total.newest.index].node));
     total.has_ended = total.is_former_class && lacks_boot_reading(total.newest);
