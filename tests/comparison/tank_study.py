@@ -26,10 +26,10 @@ W2 RECT_OPEN 1 5 0 0
 THROTTLE_SITE = "T2,,\n"
 
 
-def run_program(*arguments: object, expected_status: int = 0) -> str:
+def run_program(*arguments: object, expected_status: int | None = 0) -> str:
     result = subprocess.run([os.environ["STORMMESH_PROGRAM"], *map(str, arguments)], capture_output=True,
                             text=True)
-    assert result.returncode == expected_status, result.stdout + result.stderr
+    assert expected_status in (None, result.returncode), result.stdout + result.stderr
     return result.stdout + result.stderr
 
 

@@ -180,6 +180,30 @@ TEST(HarmVerdictTest, AMissingMetricIsRefused) {
       testing::ThrowsMessage<InputError>(HasSubstr("max_gate_duty_fraction")));
 }
 
+json make_storms(const char* policy, const std::vector<std::pair<double, double>>& floods_and_spills_m3) {
+  json summary = make_summary(policy);
+  for (const auto& [flood_m3, spill_m3] : floods_and_spills_m3) {
+    const size_t index = summary["storms"].size();
+    summary["storms"].push_back({{"start_s", 86'400 * index},
+                                 {"inflow_ml", 20'000e6},
+                                 {"river_spill_ml", 1e6 * spill_m3},
+                                 {"floods_ml", {{"A", 1e6 * flood_m3}}}});
+  }
+  return summary;
+}
+
+TEST(HarmVerdictTest, AGainInOneStormOffsetsNoHarmInAnother) {
+  const json run = make_storms("mesh", {{0, 0}, {13, 601}, {14, 500}});
+  const json passive = make_storms("passive", {{80, 500}, {10, 500}, {10, 500}});
+  EXPECT_EQ(
+      judge_harm({run, passive}).format_text(),
+      "adds 4 m3 of flooding, most at A (limit 2 m3) in the storm at 48.0 h, the worst of 2 such storms; "
+      "adds 101 m3 of river spill (limit 100 m3) in the storm at 24.0 h");
+  HarmTally tally;
+  tally.add_nodes(run, passive);
+  EXPECT_EQ(tally.compute_added_flood_m3(), 7);
+}
+
 TEST(HarmTally, AnOutfallIsJudgedOverAllYearsOfARun) {
   HarmTally tally;
   tally.add_outfalls(

@@ -115,7 +115,7 @@ def simulate_storms(study: Study, gates: GateSet, storms: list[Storm]) -> list[O
         del summary["water"]["outfalls_ml"]
         violation_count = sum(promise["violation_count"] for promise in summary["promises"].values())
         outcomes.append(Outcome(
-            {"water": summary["water"], "control": summary["control"],
+            {"water": summary["water"], "storms": summary["storms"], "control": summary["control"],
              "run": {"policy": summary["run"]["policy"]}, "violation_count": violation_count},
             [round(depth_m, 3) for _, depth_m, _ in simulation.list_node_results()] if gates is None else []))
     return outcomes

@@ -46,9 +46,11 @@ RunTables combine_seeds(const PolicyRuns& runs, const PolicyRuns& passive_runs, 
   RunTables mean(runs.directories.front());
   for (size_t index = 0; index < runs.directories.size(); ++index) {
     const RunTables run(runs.directories[index]);
-    const RunTables passive(passive_runs.directories[std::min(index, passive_runs.directories.size() - 1)]);
+    const size_t passive_index = std::min(index, passive_runs.directories.size() - 1);
+    const RunTables passive(passive_runs.directories[passive_index]);
     for (HarmTally* tally : {&storm_tally, &total_tally}) {
-      tally->add_nodes(run.nodes, passive.nodes, 1.0 / runs.directories.size());
+      tally->add_nodes(runs.summaries[index], passive_runs.summaries[passive_index],
+                       1.0 / runs.directories.size());
       tally->add_outfalls(run.annual, passive.annual, 1.0 / runs.directories.size());
     }
     mean.add_to_mean(run, index + 1);

@@ -3,17 +3,15 @@
 #include <algorithm>
 #include <vector>
 
+#include "analysis/harm/storm_pairs.h"
+
 namespace stormmesh {
-namespace {
 
-constexpr double kMinListedExcessM3 = 0.5;
-
-}  // namespace
-
-void HarmTally::add_nodes(std::span<const NodeResult> nodes, std::span<const NodeResult> passive,
-                          double weight) {
-  for (size_t index = 0; index < std::min(nodes.size(), passive.size()); ++index) {
-    add_if_worse(nodes[index].node, {nodes[index].flood_m3, passive[index].flood_m3}, weight, nodes_);
+void HarmTally::add_nodes(const nlohmann::json& summary, const nlohmann::json& passive, double weight) {
+  for (const StormPair& storm : pair_storms(summary, passive)) {
+    for (const auto& [node, volume_ml] : storm.run.street_ml) {
+      add_if_worse(node, {volume_ml / 1e6, storm.passive.get_street_ml(node) / 1e6}, weight, nodes_);
+    }
   }
 }
 

@@ -10,11 +10,13 @@
 
 namespace stormmesh {
 
-// Sums, for each asset, the runs in which it is worse. A run in which it is better offsets nothing.
+inline constexpr double kMinListedExcessM3 = 0.5;
+
+// Sums the storms in which a node is worse, and the runs in which an outfall is. The others offset nothing.
 class HarmTally {
  public:
-  // Each pair of tables is of one city and storm. `weight` multiplies the volumes.
-  void add_nodes(std::span<const NodeResult> nodes, std::span<const NodeResult> passive, double weight = 1);
+  // Each pair of summaries or tables is of one scenario. `weight` multiplies the volumes.
+  void add_nodes(const nlohmann::json& summary, const nlohmann::json& passive, double weight = 1);
   void add_outfalls(std::span<const AnnualSpill> spills, std::span<const AnnualSpill> passive,
                     double weight = 1);
 

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <map>
+#include <functional>
 #include <utility>
 
+#include "analysis/harm/harm.h"
 #include "analysis/harm/matching_runs.h"
+#include "analysis/harm/storm_pairs.h"
 #include "model/plant/swmm/swmm_hydraulics.h"
 #include "platform/support/input_error.h"
 
@@ -17,7 +19,7 @@ namespace {
 
 using nlohmann::json;
 
-// These three are fractions of the inflow under `passive`.
+// These three are fractions of a storm's inflow under `passive`.
 constexpr double kMaxAddedRiverFraction = 0.005;
 constexpr double kMaxAddedFloodFraction = 0.0001;
 constexpr double kMaxAddedStorageFraction = 0.02;
@@ -31,20 +33,12 @@ constexpr double kMaxGateDutyFraction = 0.25;
 
 constexpr const char* kConservingRuns = "runs that conserve water";
 constexpr const char* kRunsWithoutOrders = "runs that have no orders";
+constexpr const char* kRunsWithStorms = "runs of this release, which records each storm";
+constexpr double kMaxSingleStormS = 24 * 3600;
+// Longer than a storm and the time that it may take to drain.
+constexpr double kMinYearlyRunS = kMaxSingleStormS + kExtraDrainHours * 3600;
 constexpr double kMlPerM3 = 1e6;
 constexpr std::array<std::string_view, 3> kStatusNames = {"none", "undecided", "harm"};
-
-// A missing run counts as 0 in every metric, which can only overstate the harm.
-double get_metric(const json& summary, const char* pointer) {
-  if (summary.is_null()) {
-    return 0;
-  }
-  const json::json_pointer path(pointer);
-  if (!summary.contains(path) || !summary[path].is_number()) {
-    throw InputError(fmt::format("a summary has no number at {}; repeat the run with this release", pointer));
-  }
-  return summary[path];
-}
 
 std::string format_volume(double volume_m3) {
   if (volume_m3 > 0 && volume_m3 < 0.1) {
@@ -54,34 +48,88 @@ std::string format_volume(double volume_m3) {
                          : fmt::format("{} m3", fmt::group_digits(std::llround(volume_m3)));
 }
 
-// By node: the water that has left over its rim, and the most that has stood above it.
-std::map<std::string, double> sum_street_volumes_ml(const json& summary) {
-  std::map<std::string, double> volumes_ml;
-  if (!summary.is_null()) {
-    volumes_ml = summary.at("water").at("floods_ml").get<decltype(volumes_ml)>();
-    for (const auto& [node, volume_ml] : summary["water"].value("peak_ponds_ml", decltype(volumes_ml)())) {
-      volumes_ml[node] += volume_ml;
+// By outfall and year, from the summary of a release that lists them.
+std::vector<OutfallRise> list_outfall_rises(const json& run, const json& passive) {
+  std::vector<OutfallRise> rises;
+  if (passive.is_null() || !run.contains("years") || !passive.contains("years")) {
+    return rises;
+  }
+  for (size_t index = 0; index < std::min(run["years"].size(), passive["years"].size()); ++index) {
+    const json& year = run["years"][index];
+    const json& passive_year = passive["years"][index];
+    if (!year.contains("outfalls") || !passive_year.contains("outfalls")) {
+      continue;
+    }
+    for (const auto& [name, spill] : year["outfalls"].items()) {
+      const json passive_spill = passive_year["outfalls"].value(name, json());
+      const OutfallRise rise{name,
+                             year.at("year"),
+                             get_metric(spill, "/volume_ml") / kMlPerM3,
+                             get_metric(passive_spill, "/volume_ml") / kMlPerM3,
+                             std::llround(get_metric(spill, "/count_12_24")),
+                             std::llround(get_metric(passive_spill, "/count_12_24"))};
+      if (rise.volume_m3 - rise.passive_volume_m3 >= kMinListedExcessM3 || rise.count > rise.passive_count) {
+        rises.push_back(rise);
+      }
     }
   }
-  return volumes_ml;
+  return rises;
 }
 
+double get_duration_s(const json& summary) { return summary.at("run").value("simulated_s", 0.0); }
+
+auto get_rank(const HarmCheck& check) { return std::pair(check.status, check.value - check.limit); }
+
+// A missing `passive` counts as 0 in every metric, which can only overstate the harm.
 class Judge {
  public:
   Judge(const json& run, const json& passive)
-      : run_(run),
-        passive_(passive),
-        inflow_m3_(get_metric(passive.is_null() ? run : passive, "/water/inflow_ml") / kMlPerM3) {}
+      : run_(run), passive_(passive), storms_(pair_storms(run, passive)) {}
 
-  HarmCheck check_added_volume(const char* name, const char* noun, const char* pointer,
-                               double fraction) const {
-    const double added_m3 = (get_metric(run_, pointer) - get_metric(passive_, pointer)) / kMlPerM3;
-    return make_volume_check(name, noun, added_m3, fraction * inflow_m3_);
+  // A fall at one node, or in another storm, offsets no rise.
+  HarmCheck check_flooding() const {
+    HarmCheck result = check_each_storm([&](const StormPair& storm) {
+      double added_ml = 0;
+      std::pair<double, std::string> worst;
+      for (const auto& [node, volume_ml] : storm.run.street_ml) {
+        const double rise_ml = volume_ml - storm.passive.get_street_ml(node);
+        added_ml += std::max(0.0, rise_ml);
+        worst = rise_ml > worst.first ? std::pair(rise_ml, node) : worst;
+      }
+      HarmCheck check = make_volume_check(
+          "flooding", worst.first > 0 ? "flooding, most at " + worst.second : "flooding", added_ml / kMlPerM3,
+          std::max(kMaxAddedFloodFraction * storm.inflow_ml / kMlPerM3, kMinFloodLimitM3));
+      check.node = worst.second;
+      return check;
+    });
+    double run_ml = 0;
+    for (const auto& [node, volume_ml] : storms_.front().run.street_ml) {
+      run_ml += volume_ml;
+    }
+    require_storms(result, run_ml / kMlPerM3 > kMinFloodLimitM3);
+    return result;
   }
 
-  HarmCheck check_storage() const {
-    return check_added_volume("storage", "final storage", "/water/final_storage_ml",
-                              kMaxAddedStorageFraction);
+  HarmCheck check_river_spill() const {
+    HarmCheck result = check_each_storm([&](const StormPair& storm) {
+      return make_volume_check("river-spill", "river spill",
+                               (storm.run.river_spill_ml - storm.passive.river_spill_ml) / kMlPerM3,
+                               kMaxAddedRiverFraction * storm.inflow_ml / kMlPerM3);
+    });
+    require_storms(result, storms_.front().run.river_spill_ml > 0);
+    return result;
+  }
+
+  // Compares the ends of these two runs, which are this judge's or continue them. Any storm may have left the
+  // water, so the limit is that of the largest, and of the time that the runs continue.
+  HarmCheck check_storage(const json& run, const json& passive) const {
+    const double inflow_ml = std::ranges::max(storms_, {}, &StormPair::inflow_ml).inflow_ml +
+                             get_metric(passive, "/water/inflow_ml") -
+                             get_metric(passive_, "/water/inflow_ml");
+    const char* pointer = "/water/final_storage_ml";
+    return make_volume_check("storage", "final storage",
+                             (get_metric(run, pointer) - get_metric(passive, pointer)) / kMlPerM3,
+                             kMaxAddedStorageFraction * inflow_ml / kMlPerM3);
   }
 
   HarmCheck check_dry_overflow() const {
@@ -91,23 +139,6 @@ class Judge {
                              (get_metric(run_, pointer) - passive_ml) / kMlPerM3,
                              std::clamp(kMaxAddedDryOverflowFraction * passive_ml / kMlPerM3,
                                         kMinDryOverflowLimitM3, kMinFloodLimitM3));
-  }
-
-  // A fall at one node offsets no rise at another.
-  HarmCheck check_flooding() const {
-    double added_ml = 0;
-    std::pair<double, std::string> worst;
-    std::map<std::string, double> passive_ml = sum_street_volumes_ml(passive_);
-    for (const auto& [node, volume_ml] : sum_street_volumes_ml(run_)) {
-      const double rise_ml = volume_ml - passive_ml[node];
-      added_ml += std::max(0.0, rise_ml);
-      worst = rise_ml > worst.first ? std::pair(rise_ml, node) : worst;
-    }
-    HarmCheck check = make_volume_check(
-        "flooding", worst.first > 0 ? "flooding, most at " + worst.second : "flooding", added_ml / kMlPerM3,
-        std::max(kMaxAddedFloodFraction * inflow_m3_, kMinFloodLimitM3));
-    check.node = worst.second;
-    return check;
   }
 
   // Where the model's own operation exceeds `limit`, its wear is the limit. By P1, no order does.
@@ -132,6 +163,35 @@ class Judge {
   }
 
  private:
+  // Returns the check of the worst storm.
+  HarmCheck check_each_storm(const std::function<HarmCheck(const StormPair&)>& check_storm) const {
+    std::vector<HarmCheck> checks;
+    for (const StormPair& storm : storms_) {
+      checks.push_back(check_storm(storm));
+      checks.back().storm_start_s = storm.start_s;
+    }
+    HarmCheck worst = std::ranges::max(checks, {}, get_rank);
+    worst.failed_storm_count = std::ranges::count_if(
+        checks, [](const HarmCheck& check) { return check.status != HarmStatus::kNone; });
+    if (storms_.size() > 1) {
+      worst.text += fmt::format(" in the storm at {:.1f} h", worst.storm_start_s / 3600);
+    }
+    if (worst.failed_storm_count > 1) {
+      worst.text += fmt::format(", the worst of {} such storms", worst.failed_storm_count);
+    }
+    return worst;
+  }
+
+  // The totals of a long run can hide a storm's excess, unless they are too small to hold one.
+  void require_storms(HarmCheck& check, bool may_hide_excess) const {
+    if (check.status == HarmStatus::kNone && may_hide_excess && !has_same_storms(run_, passive_) &&
+        get_duration_s(run_) > kMaxSingleStormS) {
+      check.status = HarmStatus::kUndecided;
+      check.missing_runs = kRunsWithStorms;
+      check.text += " over all storms";
+    }
+  }
+
   HarmCheck make_wear_check(const char* name, const char* noun, const char* pointer, double limit,
                             double text_scale) const {
     HarmCheck check = make_check(name, get_metric(run_, pointer), limit);
@@ -158,7 +218,7 @@ class Judge {
 
   const json& run_;
   const json& passive_;
-  double inflow_m3_;
+  std::vector<StormPair> storms_;
 };
 
 // Water that the solver loses is missing from the spill, so such runs cannot show that there is no harm.
@@ -199,16 +259,20 @@ std::string HarmVerdict::format_text() const {
   };
   append_undecided(
       needs_longer_runs ? fmt::format("runs that last {} h longer", kExtraDrainHours) : "a passive run", {});
-  for (const char* missing_runs : {kConservingRuns, kRunsWithoutOrders}) {
+  for (const char* missing_runs : {kConservingRuns, kRunsWithoutOrders, kRunsWithStorms}) {
     append_undecided(missing_runs, missing_runs);
   }
-  return text.empty() ? "none" : text;
+  std::vector<std::string> rises;
+  for (const OutfallRise& rise : outfall_rises) {
+    rises.push_back(fmt::format("{} ({}: {} to {} spills, {} to {})", rise.outfall, rise.year,
+                                rise.passive_count, rise.count, format_volume(rise.passive_volume_m3),
+                                format_volume(rise.volume_m3)));
+  }
+  return (text.empty() ? "none" : text) +
+         (is_yearly && !rises.empty() ? fmt::format("; more spill at {}", fmt::join(rises, ", ")) : "");
 }
 
 void HarmVerdict::merge(const HarmVerdict& other, const std::string& storm) {
-  const auto get_rank = [](const HarmCheck& check) {
-    return std::pair(check.status, check.value - check.limit);
-  };
   for (HarmCheck check : other.checks) {
     check.storm = storm;
     const auto own = std::ranges::find(checks, check.name, &HarmCheck::name);
@@ -218,6 +282,17 @@ void HarmVerdict::merge(const HarmVerdict& other, const std::string& storm) {
       *own = std::move(check);
     }
   }
+  for (const OutfallRise& rise : other.outfall_rises) {
+    const auto own = std::ranges::find_if(outfall_rises, [&](const OutfallRise& candidate) {
+      return candidate.outfall == rise.outfall && candidate.year == rise.year;
+    });
+    if (own == outfall_rises.end()) {
+      outfall_rises.push_back(rise);
+    } else if (rise.get_rank() > own->get_rank()) {
+      *own = rise;
+    }
+  }
+  is_yearly |= other.is_yearly;
   needs_longer_runs |= other.needs_longer_runs;
 }
 
@@ -232,26 +307,26 @@ HarmVerdict judge_harm(const JudgedRuns& runs) {
         "only one of the summaries has water.peak_ponds_ml; repeat the other run with this release");
   }
   HarmVerdict verdict{
-      {judge.check_flooding(),
-       judge.check_added_volume("river-spill", "river spill", "/water/river_spill_ml",
-                                kMaxAddedRiverFraction),
-       judge.check_dry_overflow(), judge.check_pump_starts(start_limit),
+      {judge.check_flooding(), judge.check_river_spill(), judge.check_dry_overflow(),
+       judge.check_pump_starts(start_limit),
        judge.check_gate_wear("gate-reversals", " gate reversals", "/control/max_gate_reversals_per_hour",
                              kMaxGateReversalsPerHour),
        judge.check_gate_wear("gate-duty", "% gate duty", "/control/max_gate_duty_fraction",
                              kMaxGateDutyFraction, 100)}};
+  verdict.outfall_rises = list_outfall_rises(runs.run, runs.passive);
+  verdict.is_yearly = get_duration_s(runs.run) > kMinYearlyRunS;
   if (runs.run.at("water").contains("continuity_error_percent")) {
     verdict.checks.push_back(check_continuity(runs));
   }
   if (runs.run.at("run").at("policy") != "mesh") {
     return verdict;
   }
-  HarmCheck& storage = verdict.checks.emplace_back(judge.check_storage());
+  HarmCheck& storage = verdict.checks.emplace_back(judge.check_storage(runs.run, runs.passive));
   if (storage.status == HarmStatus::kHarm && runs.longer_run.is_null()) {
     storage.status = HarmStatus::kUndecided;
     verdict.needs_longer_runs = true;
   } else if (storage.status == HarmStatus::kHarm) {
-    storage = Judge(runs.longer_run, runs.longer_passive).check_storage();
+    storage = judge.check_storage(runs.longer_run, runs.longer_passive);
     storage.text += fmt::format(" in runs that last {} h longer", kExtraDrainHours);
   }
   return verdict;
@@ -262,7 +337,16 @@ void to_json(nlohmann::ordered_json& json, const HarmVerdict& verdict) {
   json = {{"status", get_name(verdict.get_status())},
           {"text", verdict.format_text()},
           {"extra_drain_h", verdict.needs_longer_runs ? kExtraDrainHours : 0},
-          {"checks", nlohmann::ordered_json::array()}};
+          {"checks", nlohmann::ordered_json::array()},
+          {"outfall_rises", nlohmann::ordered_json::array()}};
+  for (const OutfallRise& rise : verdict.outfall_rises) {
+    json["outfall_rises"].push_back({{"outfall", rise.outfall},
+                                     {"year", rise.year},
+                                     {"volume_m3", rise.volume_m3},
+                                     {"passive_volume_m3", rise.passive_volume_m3},
+                                     {"count_12_24", rise.count},
+                                     {"passive_count_12_24", rise.passive_count}});
+  }
   for (const HarmCheck& check : verdict.checks) {
     json["checks"].push_back({{"name", check.name},
                               {"status", get_name(check.status)},
@@ -270,6 +354,8 @@ void to_json(nlohmann::ordered_json& json, const HarmVerdict& verdict) {
                               {"limit", check.limit},
                               {"node", check.node},
                               {"storm", check.storm},
+                              {"storm_start_s", check.storm_start_s},
+                              {"failed_storm_count", check.failed_storm_count},
                               {"text", check.text}});
   }
 }

@@ -27,6 +27,7 @@ Plant::Plant(const City& city, std::unique_ptr<Hydraulics> hydraulics, std::span
       history_(city.model),
       node_history_(city, *hydraulics_),
       spill_meter_(city),
+      storm_meter_(city, *hydraulics_),
       boot_counts_(city.sites.size()),
       synced_keys_(city.sites.size()) {
   for (const Site& site : city.sites) {
@@ -66,6 +67,7 @@ void Plant::advance(WorkerPool* pool) {
   }
   history_.add_over_limit_time(high_sites_.get_over_limit_count(), step_ms);
   node_history_.record_period();
+  storm_meter_.record_period();
   spill_meter_.record_period(time_ms_ - Hydraulics::kStepMs, std::min(time_ms_, duration_ms_), *hydraulics_);
   const bool is_minute_end = time_ms_ % ReleaseMeter::kPeriodMs == 0;
   if (is_minute_end) {
@@ -161,6 +163,7 @@ void Plant::record_holding_back_at(SiteIndex site) {
 void Plant::record_ledger() {
   const WaterLedger ledger = hydraulics_->compute_ledger();
   spill_meter_.add_wet_weather_inflow(history_.add_snapshot(time_ms_, ledger, *hydraulics_, actuators_));
+  storm_meter_.record_ledger(time_ms_, ledger);
   evidence_.ledger.rows.push_back(
       {.time_ms = time_ms_,
        .inflow_ml = ledger.inflow_ml,
@@ -219,6 +222,7 @@ std::vector<std::byte> Plant::save_state() const {
   writer.transfer(hydraulics_state);
   writer.transfer(std::vector(get_site_order().begin(), get_site_order().end()));
   transfer_state(*this, writer);
+  writer.transfer(storm_meter_.get_state());
   return writer.take_bytes();
 }
 
@@ -233,6 +237,10 @@ void Plant::restore_state(std::span<const std::byte> state) {
   bool is_present_layout = false;
   try {
     transfer_state(*this, reader);
+    // The state of an earlier release ends here.
+    if (!reader.is_at_end()) {
+      storm_meter_.set_state(reader.read_value<StormMeter::State>());
+    }
     is_present_layout = reader.is_at_end();
   } catch (const std::runtime_error&) {
     is_present_layout = false;

@@ -29,6 +29,7 @@
 #include "model/plant/site_order.h"
 #include "model/plant/spill_meter.h"
 #include "model/plant/storm_history.h"
+#include "model/plant/storm_meter.h"
 #include "model/plant/tipping_buckets.h"
 #include "model/plant/totalisers.h"
 
@@ -100,6 +101,7 @@ class Plant {
   PlantStatistics compute_statistics() const;
   const NodeHistory& get_node_history() const { return node_history_; }
   const SpillMeter& get_spill_meter() const { return spill_meter_; }
+  const StormMeter& get_storm_meter() const { return storm_meter_; }
   // True depths, the ledger and each outfall's volume: for summaries and yardsticks, never controllers.
   const Hydraulics& get_hydraulics() const { return *hydraulics_; }
 
@@ -134,6 +136,7 @@ class Plant {
   StormHistory history_;
   NodeHistory node_history_;
   SpillMeter spill_meter_;
+  StormMeter storm_meter_;
   std::vector<uint32_t> site_nodes_;
   std::vector<uint32_t> boot_counts_;
   std::vector<RecordKey> synced_keys_;

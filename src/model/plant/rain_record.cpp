@@ -110,6 +110,26 @@ std::vector<std::vector<RainInterval>> list_gauge_intervals(const Model& model) 
   return intervals;
 }
 
+RainInterval make_wet_interval(double start_s, double end_s, double duration_s) {
+  return {std::llround(1000 * std::clamp(start_s, 0.0, duration_s)),
+          std::llround(1000 * std::clamp(end_s, 0.0, duration_s)), HUGE_VAL};
+}
+
+RainRecord unite_intervals(std::vector<RainInterval> intervals) {
+  std::erase_if(intervals, [](const RainInterval& interval) { return interval.end_ms <= interval.start_ms; });
+  std::ranges::sort(intervals, {}, &RainInterval::start_ms);
+  RainRecord record;
+  for (const RainInterval& interval : intervals) {
+    if (record.intervals.empty() || interval.start_ms >= record.intervals.back().end_ms) {
+      record.intervals.push_back(interval);
+    }
+    RainInterval& last = record.intervals.back();
+    last.end_ms = std::max(last.end_ms, interval.end_ms);
+    last.intensity_mm_per_h = std::max(last.intensity_mm_per_h, interval.intensity_mm_per_h);
+  }
+  return record;
+}
+
 std::optional<RainRecord> make_rain_record(const Model& model) {
   RainRecord record{merge_gauges(scale_gauges(model), model.options.duration_s)};
   const bool has_inflow_series = std::ranges::any_of(

@@ -32,6 +32,11 @@ struct RainRecord {
   std::optional<int64_t> find_last_rain_ms(int64_t time_ms) const;
 };
 
+// Wet weather whose rain is unknown, within a run of `duration_s`. Its intensity is infinite.
+RainInterval make_wet_interval(double start_s, double end_s, double duration_s);
+// Joins the `intervals` that overlap, at the higher intensity, and drops the empty ones.
+RainRecord unite_intervals(std::vector<RainInterval> intervals);
+
 // By gauge: its rain within the run, with the monthly factors of [ADJUSTMENTS].
 std::vector<std::vector<RainInterval>> list_gauge_intervals(const Model& model);
 

@@ -93,6 +93,12 @@ struct PlantResult {
                     summary.continuity_error, summary.plant_statistics, summary.simulated_s,
                     summary.pump_starts_per_hour_limit, summary.outfalls, summary.floods, summary.ponds,
                     summary.years);
+    if constexpr (requires { archive.is_at_end(); }) {
+      if (archive.is_at_end()) {
+        return;  // The result of an earlier release.
+      }
+    }
+    transfer_values(archive, summary.outfall_years, summary.storms);
     // The file of release 8a19843 ends here.
     if constexpr (requires { archive.is_at_end(); }) {
       if (archive.is_at_end()) {

@@ -19,6 +19,20 @@ void store_rows(EvidenceWriter<Row>& writer, const RowBatch<Row>& batch) {
   writer.append(batch.rows);
 }
 
+StormSummary summarise_storm(const Model& model, const StormTotals& storm) {
+  StormSummary summary{storm.start_ms, storm.inflow_ml, storm.river_spill_ml};
+  for (const NodeFlood& flood : storm.floods) {
+    const std::string& name = model.nodes.at(flood.node).name;
+    if (flood.flood_ml > 0) {
+      summary.floods.push_back({name, DischargeClass::kFlood, flood.flood_ml});
+    }
+    if (flood.peak_pond_ml > 0) {
+      summary.ponds.push_back({name, DischargeClass::kFlood, flood.peak_pond_ml});
+    }
+  }
+  return summary;
+}
+
 }  // namespace
 
 std::unique_ptr<Plant> make_plant(const City& city, const RunOptions& options,
@@ -100,6 +114,15 @@ RunSummary summarise_plant(const City& city, const RunOptions& options, const Pl
     if (ponded_m3 > 0 && city.discharge_classes[node] == DischargeClass::kFlood) {
       summary.ponds.push_back(
           {city.model.nodes[node].name, DischargeClass::kFlood, std::llround(1e6 * ponded_m3)});
+    }
+  }
+  for (const StormTotals& storm : plant.get_storm_meter().list_storms()) {
+    summary.storms.push_back(summarise_storm(city.model, storm));
+  }
+  for (const SpillMeter::OutfallYear& year : plant.get_spill_meter().get_outfall_years()) {
+    if (year.volume_ml > 0) {
+      summary.outfall_years.push_back(
+          {year.year, city.model.nodes[year.node].name, year.volume_ml, year.count_12_24});
     }
   }
   summary.pump_starts_per_hour_limit = city.scenario.limits.pump_starts_per_hour;

@@ -47,13 +47,32 @@ Json make_water_json(const RunSummary& summary) {
 Json make_years_json(const RunSummary& summary) {
   Json years = Json::array();
   for (const SpillMeter::CityYear& year : summary.years) {
+    nlohmann::json outfalls = nlohmann::json::object();
+    for (const OutfallYearSummary& outfall : summary.outfall_years) {
+      if (outfall.year == year.year) {
+        outfalls[outfall.name] = {{"volume_ml", outfall.volume_ml}, {"count_12_24", outfall.count_12_24}};
+      }
+    }
     years.push_back(
         {{"year", year.year},
          {"wet_weather_inflow_ml", year.wet_weather_inflow_ml},
          {"spill_ml", year.spill_ml},
-         {"captured_fraction", compute_captured_fraction(year.spill_ml, year.wet_weather_inflow_ml)}});
+         {"captured_fraction", compute_captured_fraction(year.spill_ml, year.wet_weather_inflow_ml)},
+         {"outfalls", outfalls}});
   }
   return years;
+}
+
+Json make_storms_json(const RunSummary& summary) {
+  Json storms = Json::array();
+  for (const StormSummary& storm : summary.storms) {
+    storms.push_back({{"start_s", storm.start_ms / 1000},
+                      {"inflow_ml", storm.inflow_ml},
+                      {"river_spill_ml", storm.river_spill_ml},
+                      {"floods_ml", make_volumes_json(storm.floods)},
+                      {"peak_ponds_ml", make_volumes_json(storm.ponds)}});
+  }
+  return storms;
 }
 
 Json make_control_json(const RunSummary& summary) {
@@ -223,6 +242,7 @@ std::string format_summary_json(const RunSummary& summary) {
   const Json json{{"format_version", kSummaryFormatVersion},
                   {"water", make_water_json(summary)},
                   {"years", make_years_json(summary)},
+                  {"storms", make_storms_json(summary)},
                   {"control", make_control_json(summary)},
                   {"radio", make_radio_json(summary.sites)},
                   {"log",

@@ -30,6 +30,31 @@ struct OutfallVolume {
   }
 };
 
+// StormTotals with the nodes' names.
+struct StormSummary {
+  int64_t start_ms = 0;
+  int64_t inflow_ml = 0;
+  int64_t river_spill_ml = 0;
+  std::vector<OutfallVolume> floods;
+  std::vector<OutfallVolume> ponds;
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.start_ms, self.inflow_ml, self.river_spill_ml, self.floods, self.ponds);
+  }
+};
+
+// A row of annual.csv that has a spill.
+struct OutfallYearSummary {
+  int64_t year = 0;
+  std::string name;
+  int64_t volume_ml = 0;
+  int64_t count_12_24 = 0;
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.year, self.name, self.volume_ml, self.count_12_24);
+  }
+};
+
 struct RunSummary {
   Policy policy = Policy::kMesh;
   PlantBackend plant = PlantBackend::kNative;
@@ -44,6 +69,8 @@ struct RunSummary {
   std::vector<OutfallVolume> floods;       // Every node that flooded a street.
   std::vector<OutfallVolume> ponds;        // The peak of every node at which water has ponded.
   std::vector<SpillMeter::CityYear> years;
+  std::vector<OutfallYearSummary> outfall_years;
+  std::vector<StormSummary> storms;  // Empty if the run began under a release that did not record them.
   PlantStatistics plant_statistics;
   double pump_starts_per_hour_limit = 0;  // The highest that the scenario gives any pump.
 
