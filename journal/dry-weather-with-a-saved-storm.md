@@ -9,7 +9,11 @@
 **Fix.** For the flag of a spill, it always does.
 
 **Failed attempt.** Making the rain unknown for the summary too. A second independent test showed that the verdict then missed 1,565 m3 of true
-dry-weather overflow. So `dry_weather_overflow_ml` still follows the gauges, which errs toward harm: `test_a_saved_storm_is_no_dry_weather_overflow`.
+dry-weather overflow. So `dry_weather_overflow_ml` followed the gauges for one release, which erred toward harm.
+
+**Second fix.** The files hold the missing fact. A runoff file has each subcatchment's rain, and an RDII file has rows only while there is a flow, so
+`make_wet_record` reads them before the run. Taking wet weather from the running plant's inflows was the other option. It lost because SWMM's steps
+differ between policies, so two runs could disagree on where a storm begins, and because runoff has a tail of days.
 
 **Tests.** `test_a_storm_in_a_runoff_file_is_no_dry_weather_whatever_the_gauge_holds`.
 

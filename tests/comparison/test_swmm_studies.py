@@ -226,12 +226,25 @@ def test_an_overflow_in_dry_weather_counts_beside_a_saved_storm():
     assert run_saved_storm(TANK_MODEL + "[DWF]\nT1 FLOW 0.2\n") > 1000e6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the summary takes dry weather from the gauges")
 def test_a_saved_storm_is_no_dry_weather_overflow():
-    overflow_ml = run_saved_storm()
-    if overflow_ml > 850e6:
-        pytest.fail(f"{overflow_ml} ml exceed the storm's runoff")
-    assert overflow_ml == 0
+    assert run_saved_storm() == 0
+    assert json.loads(Path("run/summary.json").read_text())["water"]["river_spill_ml"] > 100e6
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_a_storm_in_an_rdii_file_is_no_dry_weather_overflow(is_binary):
+    model = (TANK_MODEL.replace("T1 10 100", "T1 0.001 100")
+             + "[HYDROGRAPHS]\nH RG1\nH ALL SHORT 1 0.2 1\n[RDII]\nT1 H 10\n")
+    files = f'[FILES]\nSAVE RDII "{Path.cwd()}/rdii"\n'
+    if is_binary:
+        run_standalone(model.replace("TS 0:00 0", "TS 10:00 100") + files)
+    else:
+        Path("rdii").write_text("SWMM5\n\n3600\n1\nFLOW CMS\n1\nT1\nNode Year Mon Day Hr Min Sec FLOW\n"
+                                "T1 2024 06 01 10 00 00 0.3\n")
+    scenario = write_scenario(model=model.replace("TS 0:00 0", "TS 0:00 0.1") + files.replace("SAVE", "USE"),
+                              rain="")
+    assert run_scenario(scenario, "--plant", "swmm", "--duration-h", 12)["river_spill_ml"] > 100e6
+    assert json.loads(Path("run/summary.json").read_text())["control"]["dry_weather_overflow_ml"] == 0
 
 
 def test_a_storm_in_a_runoff_file_is_no_dry_weather_whatever_the_gauge_holds():
@@ -249,10 +262,12 @@ def judge_filling_conduit():
                        "--duration-h", 1, "--judge-harm", "--out", "run")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_a_model_with_its_own_continuity_error_gets_a_verdict():
-    if "Harm: none" not in judge_filling_conduit():
-        pytest.fail("`local` moves nothing, and its verdict is undecided")
+def test_a_model_with_its_own_continuity_error_is_undecided_and_says_why():
+    judge_filling_conduit()
+    run_program("run", "city.toml", "--plant=swmm", "--policy=passive", "--duration-h=1", "--out=passive")
+    verdict = json.loads(run_program("harm", "run", "passive", "--json", expected_status=1))
+    assert verdict["status"] == "undecided" and "continuity error is" in verdict["text"]
+    assert [check["name"] for check in verdict["checks"] if check["status"] != "none"] == ["continuity"]
 
 
 def test_a_run_with_a_large_continuity_error_is_not_presented_as_good():

@@ -7,14 +7,14 @@
 #include "model/plant/actuators.h"
 #include "model/plant/hydraulics.h"
 #include "model/plant/plant_statistics.h"
-#include "model/plant/rain_record.h"
+#include "model/plant/wet_record.h"
 
 namespace stormmesh {
 
 // The statistics of the city-wide water balance over time, in memory that does not grow with the run.
 class StormHistory {
  public:
-  explicit StormHistory(const Model& model) : rain_(make_rain_record(model)) {}
+  explicit StormHistory(const Model& model) : rain_(make_wet_record(model)) {}
 
   // After each sample period.
   void add_over_limit_time(int32_t site_count, int64_t duration_ms) {

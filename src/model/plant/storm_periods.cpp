@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "model/plant/rain_record.h"
+#include "model/plant/wet_record.h"
 
 namespace stormmesh {
 namespace {
@@ -62,7 +62,7 @@ RainRecord find_inflow_peaks(const Model& model) {
 }  // namespace
 
 std::vector<StormPeriod> list_storm_periods(const Model& model) {
-  std::optional<RainRecord> rain = make_rain_record(model);
+  std::optional<RainRecord> rain = make_wet_record(model);
   if (!rain) {
     rain = find_inflow_peaks(model);
   }

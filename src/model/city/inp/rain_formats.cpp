@@ -275,8 +275,7 @@ RainFile parse_rain_interface_file(std::string_view content, const std::filesyst
                                    std::string_view station, int64_t start_unix_s, double unit_m) {
   constexpr std::string_view kStamp = "SWMM5-RAIN";
   constexpr size_t kStationSize = 1025;
-  constexpr double kUnixEpochDay = 25'569;  // SWMM counts days from 1899-12-30.
-  constexpr double kMaxDay = 3e6;           // In the year 10113.
+  constexpr double kMaxDay = 3e6;  // In the year 10113.
   if (!content.starts_with(kStamp)) {
     throw InputError(fmt::format("{}: not a rainfall interface file of EPA SWMM 5", path.string()));
   }

@@ -16,6 +16,7 @@
 namespace stormmesh::inp {
 
 inline constexpr double kSecondsPerHour = 3600;
+inline constexpr double kUnixEpochDay = 25'569;  // SWMM's binary files count days from 1899-12-30.
 
 // A line without its comment and surrounding whitespace; never empty.
 struct Line {

@@ -1,6 +1,7 @@
 #include "model/plant/swmm/rdii_file.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <cstring>
 #include <string_view>
@@ -8,6 +9,10 @@
 #include <vector>
 
 #include "model/city/conduit_gates.h"
+#include "model/city/inp/row.h"
+#include "model/city/input_limits.h"
+#include "platform/support/serialiser.h"
+#include "platform/support/text_file.h"
 
 namespace stormmesh::swmm {
 namespace {
@@ -36,7 +41,64 @@ std::vector<uint32_t> list_new_indices(const Model& model) {
   return indices;
 }
 
+// After the nodes' indices, each step has its date as a double and a float for each node.
+void visit_binary_flows(std::string_view content, const auto& visit) {
+  if (content.size() < kFirstIndexOffset) {
+    return;
+  }
+  BinaryReader header(std::as_bytes(std::span(content)).subspan(kStamp.size()));
+  const auto step_s = header.read_value<uint32_t>();
+  const size_t node_count = header.read_value<uint32_t>();
+  const size_t step_size = sizeof(double) + node_count * sizeof(float);
+  // As in SWMM, a step that is cut short ends the file.
+  for (size_t offset = kFirstIndexOffset + node_count * sizeof(uint32_t);
+       offset + step_size <= content.size(); offset += step_size) {
+    BinaryReader reader(std::as_bytes(std::span(content)).subspan(offset));
+    const double unix_s = (reader.read_value<double>() - inp::kUnixEpochDay) * kSecondsPerDay;
+    for (size_t node = 0; node < node_count; ++node) {
+      visit(unix_s, step_s, reader.read_value<float>());
+    }
+  }
+}
+
+// The third line has the step. A row of data has a node, six fields of time and a flow.
+void visit_text_flows(std::string_view content, const std::filesystem::path& path, const auto& visit) {
+  constexpr uint32_t kStepLineNumber = 3;
+  constexpr size_t kFlowField = 7;
+  inp::Row row(path, "RDII row");
+  double step_s = 0;
+  for (const inp::Line& line : inp::split_lines(content, path)) {
+    row.split_line(line);
+    if (line.number == kStepLineNumber) {
+      step_s = row.get_positive(0, "time step");
+    } else if (step_s > 0 && row.get_field_count() > kFlowField && parse_number(row.get_text(1, "year"))) {
+      visit(row.get_unix_time_s(1) + row.get_number(6, "second"), step_s, row.get_number(kFlowField, "flow"));
+    }
+  }
+}
+
 }  // namespace
+
+std::vector<RainInterval> read_wet_rdii_steps(const std::filesystem::path& path,
+                                              const ModelOptions& options) {
+  std::vector<RainInterval> intervals;
+  const auto add_flow = [&](double unix_s, double step_s, double flow) {
+    const double start_s = std::round(unix_s) - options.start_unix_s;
+    if (!(flow > 0) || std::isnan(start_s)) {
+      return;
+    }
+    const RainInterval interval = make_wet_interval(start_s, start_s + step_s, options.duration_s);
+    if (intervals.empty() || intervals.back() != interval) {
+      intervals.push_back(interval);
+    }
+  };
+  if (const std::string content = read_text_file(path, kMaxDataFileBytes); content.starts_with(kStamp)) {
+    visit_binary_flows(content, add_flow);
+  } else {
+    visit_text_flows(content, path, add_flow);
+  }
+  return intervals;
+}
 
 std::string renumber_rdii_nodes(std::string content, const Model& model) {
   if (!content.starts_with(kStamp) || content.size() < kFirstIndexOffset) {
