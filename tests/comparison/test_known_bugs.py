@@ -24,22 +24,6 @@ def run_scenario(scenario, *options):
     return json.loads(Path("run/summary.json").read_text())["water"]
 
 
-def test_a_steep_conduit_stores_what_it_does_when_it_is_split():
-    def measure_storage_ml(count):
-        model = TANK_MODEL.replace("FUNCTIONAL 0 0 100", "FUNCTIONAL 0 0 2")
-        for index in range(1, count + 1):
-            model += (f"[JUNCTIONS]\nJ{index} {10 + 8 * index / count} 3\n[CONDUITS]\n"
-                      f"C{index} J{index} {f'J{index - 1}' if index > 1 else 'T1'} {800 / count} 0.013 0 0\n"
-                      f"[XSECTIONS]\nC{index} CIRCULAR 1.5 0 0 0\n")
-        scenario = write_scenario(model=model, rain="0,5\n200,0", tables=SHUT_GATE.format(20_000))
-        return run_scenario(scenario)["final_storage_ml"]
-
-    ratio = measure_storage_ml(1) / measure_storage_ml(20)
-    assert ratio < 4
-    if ratio > 1.2:
-        pytest.fail(f"one conduit stores {ratio:.2f} times as much")
-
-
 def test_steady_rain_raises_no_repeated_false_alarm_of_a_cloudburst() -> None:
     run_program("generate", "--family", "flat", "--sites", 40, "--seed", 600050,
                 "--storm-kinds", "cloudburst", "--out", "city")

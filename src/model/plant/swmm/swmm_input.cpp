@@ -18,6 +18,7 @@
 #include "model/plant/swmm/input_editor.h"
 #include "model/plant/swmm/rdii_file.h"
 #include "model/plant/swmm/runoff_file.h"
+#include "model/plant/swmm/split_input.h"
 #include "model/plant/swmm/warm_up_input.h"
 #include "platform/support/text_file.h"
 
@@ -299,8 +300,10 @@ class InputRewriter {
       edit_after_warm_up(warm_up_s, editor_);
     }
     std::map<uint32_t, std::string> stand_in_names = redirect_rule_actions();
-    if (!stand_in_names.empty() || !list_conduit_gates(model_).empty()) {
-      extend_hot_start(stand_in_names.size(), work_directory / "EXTENDED_HOTSTART");
+    const size_t joint_count = split_steep_conduits(city_, editor_);
+    if (!stand_in_names.empty() || joint_count > 0 || !list_conduit_gates(model_).empty()) {
+      extend_hot_start(2 * stand_in_names.size() + joint_count, stand_in_names.size() + joint_count,
+                       work_directory / "EXTENDED_HOTSTART");
     }
     if (model_.options.routing != FlowRouting::kDynamicWave && !list_conduit_gates(model_).empty()) {
       replace_used_file("RDII", work_directory / "RENUMBERED_RDII",
@@ -325,10 +328,10 @@ class InputRewriter {
     });
   }
 
-  // SWMM refuses a file that lacks the assets of a conduit gate, or the two nodes and the link of a stand-in.
-  void extend_hot_start(size_t stand_in_count, const std::filesystem::path& path) {
+  // SWMM refuses a file that lacks the assets of a conduit gate, a split conduit or a stand-in.
+  void extend_hot_start(size_t added_node_count, size_t added_link_count, const std::filesystem::path& path) {
     replace_used_file("HOTSTART", path, [&](const std::string& content) {
-      return append_empty_assets(append_conduit_gates(content, model_), 2 * stand_in_count, stand_in_count);
+      return append_empty_assets(append_conduit_gates(content, model_), added_node_count, added_link_count);
     });
   }
 
