@@ -61,6 +61,8 @@ class Simulation:
     def get_true_flows_m3s(self) -> dict[str, float]: ...
     def list_node_results(self) -> list[tuple[str, float, float]]:
         """(node, peak_depth_m, flood_m3)."""
+    def list_moved_actuators(self) -> list[str]:
+        """The gates that have moved and the pumps that have started, so far."""
     def step(self, actions: object) -> bool: ...
     def finish(self) -> str:
         """Runs to the end, and returns the text of summary.json."""

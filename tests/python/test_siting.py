@@ -1,4 +1,5 @@
 """`python3 -m stormmesh.siting`."""
+import dataclasses
 import json
 import re
 import signal
@@ -13,7 +14,7 @@ from stormmesh import _core
 from stormmesh.siting.results import describe_search, format_scenario
 from stormmesh.siting.scoring import find_storm_harm
 from stormmesh.siting.search import Search
-from stormmesh.siting.trials import Outcome, Storm
+from stormmesh.siting.trials import Gate, Outcome, Storm, Study, simulate_storms
 
 
 def make_command(scenario, directory, *options):
@@ -122,7 +123,7 @@ def make_outcome(river_m3, floods_m3, reversal_count=0):
                "spill_event_count": 1, "max_pump_starts_per_hour": 0, "pump_starts_per_hour_limit": 6,
                "max_gate_reversals_per_hour": reversal_count, "max_gate_duty_fraction": 0}
     summary = {"water": water, "control": control, "run": {"policy": "mesh"}, "violation_count": 0}
-    return Outcome(summary, [0] * 10)
+    return Outcome(summary, [0] * 10, [])
 
 
 def test_flooding_that_moves_to_another_node_is_harm():
@@ -177,6 +178,28 @@ def test_a_gate_that_harms_anywhere_in_the_record_is_replaced(scenario, is_affec
     evaluator = FakeEvaluator(lambda pipes, storm: "A-lower" in pipes and is_affected(storm) and harm)
     _, plan = Search(_core.City(scenario, None, 48, []), evaluator, 10, 1).find_plans([2])
     assert [gate.pipe for gate in plan.gates] == ["B-lower"]
+
+
+@pytest.mark.parametrize("is_idle", [
+    lambda pipes, storm: True, lambda pipes, storm: len(pipes) > 1, lambda pipes, storm: is_unbroken_run(storm)
+], ids=["always", "beside-another-gate", "unbroken-run"])
+def test_no_plan_has_a_gate_that_never_moves(scenario, is_idle):
+    class IdleEvaluator(FakeEvaluator):
+        def predict_outcome(self, gates, storm):
+            pipes = {gate.pipe for gate in gates or ()}
+            idle_pipes = ["B-lower"] if "B-lower" in pipes and is_idle(pipes, storm) else []
+            return super().predict_outcome(gates, storm)._replace(idle_pipes=idle_pipes)
+
+    search = Search(_core.City(scenario, None, 48, []), IdleEvaluator(lambda pipes, storm: None), 10, 1)
+    assert [gate.pipe for gate in search.find_plans([2])[-1].gates] == ["A-lower"]
+
+
+def test_a_trial_knows_which_of_its_gates_moved(scenario):
+    study = Study(str(scenario), None, None, ())
+    study = dataclasses.replace(study, input_checksum=study.load_city().compute_input_checksum())
+    gates = (Gate("A-lower", "A1"),)
+    outcomes = simulate_storms(study, gates, [Storm(0, 1800, 0), Storm(0, 6 * 3600, 16)])
+    assert [outcome.idle_pipes for outcome in outcomes] == [["A-lower"], []]
 
 
 def test_no_plan_says_none_if_the_existing_equipment_harms_in_the_unbroken_run(scenario):

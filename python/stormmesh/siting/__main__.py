@@ -21,6 +21,7 @@ from .search import Search
 from .trials import Study, add_gates, find_record_s
 
 STUDY_NAME = "study.json"
+OUTCOME_VERSION = 2  # Of the rows of outcomes.sqlite.
 MAX_RECORD_H = 24 * 366 * 30
 OUTPUT_NAMES = re.compile(
     r"siting\.(json|html)|candidates\.csv|outcomes\.sqlite(-journal)?|gates-\d+\.(csv|toml)")
@@ -78,7 +79,8 @@ def claim_directory(directory: Path, study: Study, city: _core.City, replaces_ou
         raise InputError(f"--out {directory}: {error.strerror}") from None
     # The rain is included because a model may keep it in a file of its own.
     rain = city.cut_time_window(0, find_record_s(city, None), 0).list_rain()
-    identity = json.dumps({"siting_version": _core.VERSION, **dataclasses.asdict(study),
+    identity = json.dumps({"siting_version": _core.VERSION, "outcome_version": OUTCOME_VERSION,
+                           **dataclasses.asdict(study),
                            "rain_checksum": zlib.crc32(repr(rain).encode())})
     study_path = directory / STUDY_NAME
     earlier = study_path.read_text(errors="replace") if study_path.exists() else None

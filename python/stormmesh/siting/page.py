@@ -64,7 +64,7 @@ Harm is judged in each storm of the whole record, and in one unbroken run of it.
 <h2>Map</h2><p>{legend}</p>
 {draw_map(city, gates, colours)}
 {format_table([GATE_HEADER, *gate_rows])}
-<h2>Rejected for harm</h2>
-{format_table([["Pipe", "Harm"], *harm_rows]) if harm_rows else "<p>None.</p>"}
+<h2>Rejected</h2>
+{format_table([["Pipe", "Reason"], *harm_rows]) if harm_rows else "<p>None.</p>"}
 </html>
 """

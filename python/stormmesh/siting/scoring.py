@@ -17,6 +17,17 @@ def compute_spill_m3(outcomes: Outcomes, passive: Outcomes) -> float:
                for storm, outcome in outcomes.items())
 
 
+def describe_idle_gates(outcomes: Iterable[Outcome]) -> str | None:
+    """Names the new gates that move in none of `outcomes`.
+
+    Commissioning may leave a gate to the model, or its reach may never be asked to store. What such a gate
+    seems to save is the loss at its opening, or the scatter of the other controllers.
+    """
+    idle_sets = [set(outcome.idle_pipes) for outcome in outcomes]
+    pipes = sorted(set.intersection(*idle_sets)) if idle_sets else []
+    return f"control never moves the gate on {', '.join(pipes)}" if pipes else None
+
+
 def list_harms(verdict: Verdict) -> dict[str, str]:
     """The text of each failed check, by its name."""
     return {check["name"]: check["text"] for check in verdict["checks"] if check["status"] == "harm"}

@@ -9,7 +9,8 @@ from typing import NamedTuple
 from .. import _core
 from ..harm import Verdict, judge_summaries
 from .evaluator import Evaluator
-from .scoring import NEGLIGIBLE_M3, Outcomes, compute_spill_m3, find_storm_harm, list_harms, select_own_harms
+from .scoring import (NEGLIGIBLE_M3, Outcomes, compute_spill_m3, describe_idle_gates, find_storm_harm,
+                      list_harms, select_own_harms)
 from .trials import HOUR_S, Gate, GateSet, Outcome, Storm, find_record_s, split_storms
 
 # Both counts leave few workers idle in the last wave of tasks, for most numbers of workers up to 16.
@@ -97,6 +98,10 @@ class Search:
         effect = self.effects.get(gate)
         return effect is not None and (effect.harm is not None or effect.saved_m3 < NEGLIGIBLE_M3)
 
+    def find_rejection(self, outcomes: Outcomes) -> str | None:
+        """Why the gates of `outcomes` are no plan, whatever they save."""
+        return describe_idle_gates(outcomes.values()) or find_storm_harm(outcomes, self.passive, self.ungated)
+
     def run_round(self, plan: Plan, pool: list[Gate]) -> list[Trial]:
         """Returns the single pipes that help, and their best combination, with the least spill first."""
         current, *singles = self.try_additions("single pipes", plan, [(), *((gate,) for gate in pool)])
@@ -116,7 +121,7 @@ class Search:
                                                      self.storms)
             saved_m3 = (compute_spill_m3(plan.outcomes, self.passive)
                         - compute_spill_m3(outcomes, self.passive))
-            harm = find_storm_harm(outcomes, self.passive, self.ungated)
+            harm = self.find_rejection(outcomes)
             if harm is None and saved_m3 >= NEGLIGIBLE_M3:
                 harm = self.find_own_record_harm(gates)
                 if harm is None:
@@ -153,12 +158,12 @@ class Search:
         gated, ungated = self.confirm_gates(gates), self.confirm_gates(())
         harms = select_own_harms(list_harms(gated.verdict), list_harms(ungated.verdict), gated.outcome,
                                  ungated.outcome)
-        return f"{'; '.join(harms.values())} in the whole record" if harms else None
+        reason = describe_idle_gates([gated.outcome]) or "; ".join(harms.values())
+        return f"{reason} in the whole record" if reason else None
 
     def try_additions(self, kind: str, plan: Plan, additions: list[tuple[Gate, ...]]) -> list[Trial]:
         results = self.evaluator.evaluate_sets(f"Adding {kind} to {len(plan.gates)} gates",
                                                [tuple(sorted(plan.gates + added)) for added in additions],
                                                self.search_storms)
-        return [Trial(compute_spill_m3(outcomes, self.passive), added,
-                      find_storm_harm(outcomes, self.passive, self.ungated))
+        return [Trial(compute_spill_m3(outcomes, self.passive), added, self.find_rejection(outcomes))
                 for added, outcomes in zip(additions, results)]

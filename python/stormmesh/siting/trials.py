@@ -32,6 +32,7 @@ class Outcome(NamedTuple):
     """The result of one storm."""
     summary: Summary  # The parts of summary.json that are scored or judged.
     peak_depths_m: list[float]  # By node; only for the city without control.
+    idle_pipes: list[str]  # Those whose new gate never moved.
 
     def get_volume_m3(self, name: str) -> float:
         """`name` is a key under "water" or "control", without its unit."""
@@ -114,8 +115,10 @@ def simulate_storms(study: Study, gates: GateSet, storms: list[Storm]) -> list[O
         summary = json.loads(simulation.finish())
         del summary["water"]["outfalls_ml"]
         violation_count = sum(promise["violation_count"] for promise in summary["promises"].values())
+        moved_names = set(simulation.list_moved_actuators())
         outcomes.append(Outcome(
             {"water": summary["water"], "storms": summary["storms"], "control": summary["control"],
              "run": {"policy": summary["run"]["policy"]}, "violation_count": violation_count},
-            [round(depth_m, 3) for _, depth_m, _ in simulation.list_node_results()] if gates is None else []))
+            [round(depth_m, 3) for _, depth_m, _ in simulation.list_node_results()] if gates is None else [],
+            [gate.pipe for gate in gates or () if gate.pipe not in moved_names]))
     return outcomes

@@ -81,6 +81,8 @@ class Actuators {
   // Of the last hour.
   int32_t get_reversal_count(uint32_t actuator) const { return gate_reversals_.get_sum(actuator); }
   int32_t get_running_time_ms(uint32_t actuator) const { return gate_running_ms_.get_sum(actuator); }
+  // Of a pump, or of a gate's drive.
+  int64_t get_start_count(uint32_t actuator) const { return registers_[actuator].start_count; }
   void add_statistics(PlantStatistics& statistics) const;
 
   template <typename Self, typename Archive>

@@ -99,6 +99,7 @@ class Plant {
   // The rows of the sample periods that have ended since the last call.
   PlantEvidence take_evidence();
   PlantStatistics compute_statistics() const;
+  const Actuators& get_actuators() const { return actuators_; }
   const NodeHistory& get_node_history() const { return node_history_; }
   const SpillMeter& get_spill_meter() const { return spill_meter_; }
   const StormMeter& get_storm_meter() const { return storm_meter_; }
