@@ -88,10 +88,11 @@ from 3.2% to 3.6%. It gives up the storage of steep pipes that the middle store 
 As recorded at `5f3d362`, from SWMM's own report, and not repeated: 83% of its steps do not converge, and it floods 3,900 m3 at
 nodes that stay under their rims on the native plant, mostly J56, J145 and J146.
 
-## Long, steep conduits (open)
+## Long, steep conduits
 
 Behind a shut gate, a conduit that falls five diameters stores 3.8 times what it does when split in twenty. A prototype gave each conduit
 that falls over two diameters a true level pool at its lower node, and kept only flowing water in its middle store. That brought the
 ratio under 1.2, and 27 of the 30 public models still agreed with SWMM. But SWMM has the same error, so Lindmere no longer did:
 `cloudburst`'s summed outfall error rose from 1.9% to 3.5%, and `double-peak` spilled 2.0% less than on SWMM. Both fail
 `LindmereAgreementTest`, so it is not in. Conduits that fall over five diameters hold 13% of the volume of Lindmere's pipes.
+[steep-conduits.md](steep-conduits.md) has the fix that went in.

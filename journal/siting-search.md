@@ -44,3 +44,10 @@ workers whose heartbeat is late, and it takes 19 s.
 
 The two loosening steps above are undone: each storm is judged by the limits of its own inflow, and the plan also in one unbroken run.
 `test_each_storm_has_the_limits_of_its_own_inflow` fails under either of the looser rules.
+
+## Gates that never move
+
+On Bellinge a plan had five gates that commissioning left to the model, and on Astlingen two of five got no command in a year. An open gate loses a
+velocity head, and a new site changes the other controllers' draws, so either could "save" the 1 m3 that a candidate needs. Asking commissioning would
+catch only the first kind, and would tie siting to its rules. The plant's count of each gate's moves catches both, so a trial is rejected if one of its
+gates moves in no storm, and a plan if one never moves in the unbroken run.

@@ -14,4 +14,4 @@
 So no setting of the solver's accuracy helps. `SLOT` is other physics than the model was calibrated with, and is left to its owner. Accepting two runs with
 equal errors was rejected: the verdict allows 0.5% of the inflow as added spill, and nothing shows where either run lost 2.3%.
 
-**Test.** `test_a_model_with_its_own_continuity_error_gets_a_verdict`, an expected failure.
+**Test.** `test_a_model_with_its_own_continuity_error_is_undecided_and_says_why`. An error of 2.3% can hide an excess of 0.5%, so `undecided` is the right answer.

@@ -99,11 +99,19 @@ TEST(ComparisonTablesTest, AGainAtOneAssetOrInOneStormHidesNoLossAtAnother) {
                                                      AnnualSpill::kHeader, first_m3, second_m3, run_count));
     return path;
   };
+  const auto make_runs = [&](const char* policy, const std::vector<std::pair<double, double>>& volumes_m3) {
+    PolicyRuns runs{policy};
+    for (const auto& [first_m3, second_m3] : volumes_m3) {
+      const json floods_ml{{"A", 1e6 * first_m3}, {"=B", 1e6 * second_m3}};
+      runs.summaries.push_back(
+          {{"water", {{"inflow_ml", 0}, {"river_spill_ml", 0}, {"floods_ml", floods_ml}}}});
+      runs.directories.push_back(write_run(first_m3, second_m3));
+    }
+    return runs;
+  };
   const std::vector<StormResults> storms{
-      {"first",
-       "",
-       {{"passive", {}, {write_run(100, 10)}}, {"mesh", {}, {write_run(0, 50), write_run(0, 0)}}}},
-      {"second", "", {{"passive", {}, {write_run(0, 500)}}, {"mesh", {}, {write_run(0.25, 0)}}}}};
+      {"first", "", {make_runs("passive", {{100, 10}}), make_runs("mesh", {{0, 50}, {0, 0}})}},
+      {"second", "", {make_runs("passive", {{0, 500}}), make_runs("mesh", {{0.25, 0}})}}};
   nlohmann::ordered_json comparison;
   const ComparisonTables tables = compare_assets(storms, comparison);
   const json total = comparison["total"]["policies"]["mesh"];

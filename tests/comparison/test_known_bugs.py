@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from tank_study import SHUT_GATE, TANK_MODEL, compare_mesh, run_program, write_scenario
+from tank_study import compare_mesh, run_program
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 

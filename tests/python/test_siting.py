@@ -123,7 +123,7 @@ def make_outcome(river_m3, floods_m3, reversal_count=0):
                "spill_event_count": 1, "max_pump_starts_per_hour": 0, "pump_starts_per_hour_limit": 6,
                "max_gate_reversals_per_hour": reversal_count, "max_gate_duty_fraction": 0}
     summary = {"water": water, "control": control, "run": {"policy": "mesh"}, "violation_count": 0}
-    return Outcome(summary, [0] * 10, [])
+    return Outcome(summary, [0] * 10)
 
 
 def test_flooding_that_moves_to_another_node_is_harm():
@@ -181,7 +181,8 @@ def test_a_gate_that_harms_anywhere_in_the_record_is_replaced(scenario, is_affec
 
 
 @pytest.mark.parametrize("is_idle", [
-    lambda pipes, storm: True, lambda pipes, storm: len(pipes) > 1, lambda pipes, storm: is_unbroken_run(storm)
+    lambda pipes, storm: True, lambda pipes, storm: len(pipes) > 1,
+    lambda pipes, storm: is_unbroken_run(storm)
 ], ids=["always", "beside-another-gate", "unbroken-run"])
 def test_no_plan_has_a_gate_that_never_moves(scenario, is_idle):
     class IdleEvaluator(FakeEvaluator):

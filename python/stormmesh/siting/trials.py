@@ -3,6 +3,7 @@ import csv
 import functools
 import io
 import json
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -32,7 +33,7 @@ class Outcome(NamedTuple):
     """The result of one storm."""
     summary: Summary  # The parts of summary.json that are scored or judged.
     peak_depths_m: list[float]  # By node; only for the city without control.
-    idle_pipes: list[str]  # Those whose new gate never moved.
+    idle_pipes: Sequence[str] = ()  # Those whose new gate never moved.
 
     def get_volume_m3(self, name: str) -> float:
         """`name` is a key under "water" or "control", without its unit."""

@@ -263,6 +263,7 @@ std::string HarmVerdict::format_text() const {
     append_undecided(missing_runs, missing_runs);
   }
   std::vector<std::string> rises;
+  rises.reserve(outfall_rises.size());
   for (const OutfallRise& rise : outfall_rises) {
     rises.push_back(fmt::format("{} ({}: {} to {} spills, {} to {})", rise.outfall, rise.year,
                                 rise.passive_count, rise.count, format_volume(rise.passive_volume_m3),
