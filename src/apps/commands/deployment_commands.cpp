@@ -84,6 +84,7 @@ void add_commission_command(CLI::App& app, const std::shared_ptr<DeploymentArgum
 
 void add_deployment_commands(CLI::App& app) {
   const auto arguments = std::make_shared<DeploymentArguments>();
+  arguments->overrides.skips_rain = true;
   add_commission_command(app, arguments);
 
   CLI::App& apply = add_change_command(

@@ -279,7 +279,7 @@ City build_city(Scenario scenario, const CityOverrides& overrides, std::string m
   const std::optional<double> planned_duration_h = scenario.duration_h;
   apply_overrides(overrides, scenario);
   City city{.scenario = std::move(scenario), .has_replacement_rain = rain_csv.has_value()};
-  ModelRain rain{.is_skipped = rain_csv.has_value(), .settings = city.scenario.rain};
+  ModelRain rain{.is_skipped = rain_csv.has_value() || overrides.skips_rain, .settings = city.scenario.rain};
   if (city.scenario.duration_h) {
     rain.duration_s = std::clamp(*city.scenario.duration_h, kMinDurationHours, kMaxDurationHours) * 3600;
   }
@@ -290,7 +290,7 @@ City build_city(Scenario scenario, const CityOverrides& overrides, std::string m
   const double planned_duration_s =
       planned_duration_h ? *planned_duration_h * 3600 : city.model.options.duration_s;
   set_duration(city);
-  if (rain_csv) {
+  if (rain_csv && !overrides.skips_rain) {
     apply_rain_csv(*rain_csv, std::max(planned_duration_s, city.model.options.duration_s), city);
   }
   city.adjacency = NodeAdjacency(city.model);
