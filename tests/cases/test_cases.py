@@ -127,17 +127,14 @@ def test_case(name, plant, tmp_path):
     case = CASES[name]
     directory = shutil.copytree(CASE_DIRECTORY, tmp_path / "cases",
                                 ignore=shutil.ignore_patterns("__pycache__")) / name
-    if case["expect"] != "refused":
+    if case["expect"] != "refused" and not case.get("needs_permits"):
         disable_storage_trial(directory)
     CHECKS[case["expect"]](case, CaseRunner(directory, plant, tmp_path))
 
 
 @pytest.mark.parametrize("name, plant", [run for run in RUNS if CASES[run[0]]["expect"] == "no_harm"])
 def test_case_does_no_harm_with_the_storage_trial(name, plant, tmp_path):
-    runner = CaseRunner(CASE_DIRECTORY / name, plant, tmp_path)
-    # If the trial excludes no site, this is the run of test_case, with its known_harm.
-    excludes_site = "stored water would add flooding" in run_program("check", runner.scenario_path).stdout
-    check_no_harm({} if excludes_site else CASES[name], runner)
+    check_no_harm(CASES[name], CaseRunner(CASE_DIRECTORY / name, plant, tmp_path))
 
 
 @pytest.mark.parametrize("name", [name for name, case in CASES.items() if case["expect"] != "refused"],

@@ -1,6 +1,7 @@
 """Scenarios of one tank, written to the working directory."""
 import json
 import os
+import re
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -68,3 +69,14 @@ def write_interface_file(path: str) -> None:
                    for hour in range(80))
     Path(path).write_text("SWMM5 Interface File\nTwo storms\n3600\n1\nFLOW CMS\n1\nT1\n"
                           f"Node Year Mon Day Hr Min Sec FLOW\n{rows}")
+
+
+def list_violations(scenario: Path, seed_count: int) -> list[str]:
+    violations = []
+    for seed in range(1, seed_count + 1):
+        result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "run", scenario, "--out=run", "--force",
+                                 "--duration-h=4", "--threads=1", f"--seed={seed}"],
+                                capture_output=True, text=True)
+        assert "P4 exclusive grants" in result.stdout, result.stderr
+        violations += re.findall(r"^ +at \d.*", result.stdout, re.MULTILINE)
+    return violations

@@ -3,13 +3,10 @@
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """
 import json
-import os
-import re
-import subprocess
 from pathlib import Path
 
 import pytest
-from tank_study import compare_mesh, run_program
+from tank_study import compare_mesh, list_violations, run_program
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -24,46 +21,9 @@ def run_scenario(scenario, *options):
     return json.loads(Path("run/summary.json").read_text())["water"]
 
 
-def test_steady_rain_raises_no_repeated_false_alarm_of_a_cloudburst() -> None:
-    run_program("generate", "--family", "flat", "--sites", 40, "--seed", 600050,
-                "--storm-kinds", "cloudburst", "--out", "city")
-    rain_path = Path("city/rain/cloudburst.csv")
-    header = rain_path.read_text().splitlines()[0]
-    rows = [f"{5 * index}" + f",{rate}" * header.count(",") for index, rate in enumerate([12.5] * 80 + [0])]
-    rain_path.write_text("\n".join([header, *rows, ""]))
-    output = "".join(run_program("run", "city/cloudburst.toml", "--out", "run", "--force", "--duration-h", 7,
-                                 "--seed", seed) for seed in range(1, 6))
-    minute_count = max(map(int, re.findall(r"(\d+) actuator minutes had a false alarm", output)), default=0)
-    assert minute_count < 400
-    if minute_count > 30:
-        pytest.fail(f"{minute_count} actuator minutes")
-
-
-def list_violations(scenario: Path, seed_count: int) -> list[str]:
-    violations = []
-    for seed in range(1, seed_count + 1):
-        result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "run", scenario, "--out=run", "--force",
-                                 "--duration-h=4", "--threads=1", f"--seed={seed}"],
-                                capture_output=True, text=True)
-        assert "P4 exclusive grants" in result.stdout, result.stderr
-        violations += re.findall(r"^ +at \d.*", result.stdout, re.MULTILINE)
-    return violations
-
-
 def test_a_small_open_gate_closes_when_its_grant_ends() -> None:
     violations = list_violations(Path(__file__).parent / "small-gate-without-a-grant/scenario.toml", 6)
     assert len(violations) <= 6 and all("T1 released" in line for line in violations), violations
-    if violations:
-        pytest.fail(violations[0])
-
-
-def test_a_gate_closes_in_time_after_a_cloudburst_reserve() -> None:
-    run_program("generate", "--family", "mixed", "--sites", 42, "--seed", 192001532,
-                "--storm-kinds", "cells", "--out", "city")
-    scenario = Path("city/cells.toml")
-    scenario.write_text("control.design_storm_mm_per_h = 0\n" + scenario.read_text())
-    violations = list_violations(scenario, 40)
-    assert len(violations) <= 15 and all("N4 released" in line for line in violations), violations
     if violations:
         pytest.fail(violations[0])
 

@@ -257,10 +257,9 @@ TEST(LevelLimits, ThePipeBelowALargePumpStaysPartFull) {
   EXPECT_LT(commission_reach(kTank, {kAddStation, kAddStationSite}).full_depth_m, 1.5 + 0.8);
 }
 
-// A cycle of the well lifts 160 m3 into the tank's 300 m2.
-TEST(LevelLimits, AGateBelowASmallPumpLeavesOnlyTheVolumeOfARun) {
-  EXPECT_NEAR(commission_reach(kTank, {kAddStation, kAddStationSite, {"9 0.5", "9 0.05"}}).full_depth_m,
-              3 - 160.0 / 300, 0.01);
+TEST(LevelLimits, AGateBelowASmallPumpHoldsUpToItsLimit) {
+  EXPECT_FLOAT_EQ(commission_reach(kTank, {kAddStation, kAddStationSite, {"9 0.5", "9 0.05"}}).full_depth_m,
+                  3);
 }
 
 // 10 s of 0.5 m3/s lift a chamber of 5 m2 by 1 m, and the float is at 3.3 m. A basin upstream takes the
@@ -361,8 +360,14 @@ constexpr Edit kNarrowGate{"Gate RECT_CLOSED 1 1", "Gate RECT_CLOSED 0.4 0.4"};
 constexpr Edit kAddSubareas{"[DWF]",
                             "[SUBAREAS]\nS1 0.015 0.2 1 5 25 OUTLET\nS2 0.015 0.2 1 5 25 OUTLET\n[DWF]"};
 
+CityTexts make_texts_without_permits(std::initializer_list<Edit> edits) {
+  CityTexts texts = make_texts(edits);
+  texts.scenario_toml += "[control]\nrain_permits = false\n";
+  return texts;
+}
+
 TEST(StorageTrial, KeepsATankWhoseOutletPassesTheDesignStorm) {
-  EXPECT_THAT(commission_city(parse_city(make_texts({kAddSubareas}))).notes, IsEmpty());
+  EXPECT_THAT(commission_city(parse_city(make_texts_without_permits({kAddSubareas}))).notes, IsEmpty());
 }
 
 TEST(StorageTrial, CountsTheRunoffOfPerviousAreas) {
@@ -370,16 +375,19 @@ TEST(StorageTrial, CountsTheRunoffOfPerviousAreas) {
                       "S3 G Upper 30 0 3000 1 0\n[SUBAREAS]\nS3 0.01 0.05 0 0 0 OUTLET\n[INFILTRATION]\nS3 "
                       "12 12 4 7 0\n[DWF]"};
   const Edit reduce_paving{"S1 G Upper 10", "S1 G Upper 3"};
-  ASSERT_THAT(commission_city(parse_city(make_texts({kNarrowGate, reduce_paving, kAddSubareas}))).notes,
-              IsEmpty());
-  EXPECT_THAT(
-      commission_city(parse_city(make_texts({kNarrowGate, reduce_paving, add_clay, kAddSubareas}))).notes,
-      ElementsAre(HasSubstr("stored water would add flooding")));
+  ASSERT_THAT(
+      commission_city(parse_city(make_texts_without_permits({kNarrowGate, reduce_paving, kAddSubareas})))
+          .notes,
+      IsEmpty());
+  EXPECT_THAT(commission_city(parse_city(make_texts_without_permits(
+                                  {kNarrowGate, reduce_paving, add_clay, kAddSubareas})))
+                  .notes,
+              ElementsAre(HasSubstr("stored water would add flooding")));
 }
 
 TEST(StorageTrial, LeavesATankThatMustBufferTheDesignStormToTheModel) {
   ASSERT_THAT(list_notes({kNarrowGate}), IsEmpty());
-  const Commissioning commissioning = commission_city(parse_city(make_texts({kNarrowGate})));
+  const Commissioning commissioning = commission_city(parse_city(make_texts_without_permits({kNarrowGate})));
   EXPECT_THAT(commissioning.notes, ElementsAre(HasSubstr("stored water would add flooding")));
   EXPECT_EQ(commissioning.sites[kTank].share_mlps, 0U);
   EXPECT_EQ(commissioning.sites[kTank].reach.flood_flow_m3s, 0);
@@ -387,19 +395,20 @@ TEST(StorageTrial, LeavesATankThatMustBufferTheDesignStormToTheModel) {
 }
 
 TEST(StorageTrial, CountsPondedWaterAsFlooding) {
-  const City city = parse_city(make_texts(
+  const City city = parse_city(make_texts_without_permits(
       {kNarrowGate, {"END_TIME", "ALLOW_PONDING YES\nEND_TIME"}, {"Upper 14.2 5", "Upper 14.2 4 0 0 5000"}}));
   EXPECT_THAT(commission_city(city).notes, ElementsAre(HasSubstr("would add flooding at 'Upper'")));
 }
 
 TEST(StorageTrial, KeepsThatTankForALighterDesignStorm) {
-  CityTexts texts = make_texts({kNarrowGate});
-  texts.scenario_toml += "[control]\ndesign_storm_mm_per_h = 30\n";
+  CityTexts texts = make_texts_without_permits({kNarrowGate});
+  texts.scenario_toml += "design_storm_mm_per_h = 30\n";
   EXPECT_THAT(commission_city(parse_city(texts)).notes, IsEmpty());
 }
 
 TEST(StorageTrial, LeavesAWellToTheModelAndKeepsTheTankBelowIt) {
-  const City city = parse_city(make_texts({kAddStation, kAddStationSite, {"S1 G Upper 10", "S1 G Well 6"}}));
+  const City city = parse_city(
+      make_texts_without_permits({kAddStation, kAddStationSite, {"S1 G Upper 10", "S1 G Well 6"}}));
   EXPECT_THAT(
       commission_city(city).notes,
       ElementsAre(HasSubstr("'Pump' is left to the model: stored water would add flooding at 'Well'")));

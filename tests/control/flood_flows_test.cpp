@@ -109,7 +109,7 @@ TEST(FloodFlows, AreZeroWithoutRunoffAndForATankThatDrainsTooSlowly) {
   EXPECT_EQ(compute_flood_flow_m3s({.tank_area_m2 = 1000}), 0);
 }
 
-TEST(FloodFlows, P4WaterOverAReliefPipeFromAnotherSubtreeIsNoRunoff) {
+TEST(FloodFlows, WaterOverAReliefPipeFromAnotherSubtreeIsNoRunoff) {
   const Commissioning commissioning = commission_network({.extra_sections = R"([JUNCTIONS]
 Fork 14 4
 [CONDUITS]
@@ -120,42 +120,7 @@ Main CIRCULAR 1 0 0 0
 Relief CIRCULAR 0.6 0 0 0
 )"});
   EXPECT_NEAR(commissioning.sites[kTank].reach.regulated_flow_m3s, 0.3, 1e-4);
-  EXPECT_EQ(commissioning.sites[kTank].reach.branch_regulated_flow_m3s, 0);
   EXPECT_EQ(commission_network({}).sites[kTank].reach.regulated_flow_m3s, 0);
-}
-
-TEST(FloodFlows, P4CatchmentsShareTheWeirFlowAtTheFreeboardInProportionToTheirRunoff) {
-  for (const double width_m : {2.0, 5.0}) {
-    const Commissioning commissioning =
-        commission_network({.manhole_catchment_ha = 4, .weir_width_m = width_m});
-    const double expected_m3s = 0.75 * 1.84 * width_m * std::pow(5 - 0.3 - 2, 1.5);
-    EXPECT_NEAR(commissioning.sites[kTank].reach.overflow_share_m3s, expected_m3s, 0.02 * expected_m3s);
-    EXPECT_EQ(commissioning.sites[kInlet].reach.flood_flow_m3s, 0);
-    EXPECT_EQ(commissioning.sites[kInlet].reach.overflow_share_m3s, 0);
-  }
-}
-
-TEST(FloodFlows, P4AWeirUnderTheSillOfTheRouteToTreatmentIsNotShared) {
-  EXPECT_EQ(commission_network({.works_offset_m = 2.1}).sites[kTank].reach.overflow_share_m3s, 0);
-}
-
-// The pump takes the street's water to the river, so its sewer could carry the inlet's backwards.
-TEST(FloodFlows, P4AnInletPipeIsNotShared) {
-  const Commissioning commissioning = commission_network({.extra_sections = R"([JUNCTIONS]
-Street 11 4
-[OUTFALLS]
-Canal 12 FREE
-[CONDUITS]
-Sewer Street Inlet 100 0.013 0.5 0.5
-[PUMPS]
-Lift Street Canal * ON 0 0
-[XSECTIONS]
-Sewer CIRCULAR 2 0 0 0
-[DWF]
-Street FLOW 0.01
-)"});
-  EXPECT_EQ(commissioning.sites[kTank].reach.overflow_share_m3s,
-            commission_network({}).sites[kTank].reach.overflow_share_m3s);
 }
 
 }  // namespace

@@ -58,8 +58,55 @@ TEST_F(HandoverPolicyTest, IntermittentStateDoesNotRestartTheTimeout) {
   EXPECT_TRUE(is_handed_over_after(100));
 }
 
-TEST_F(HandoverPolicyTest, HoldsNoHighInflowWithoutAForecast) {
-  conditions.may_miss_cloudburst = true;
+TEST_F(HandoverPolicyTest, AnIslandRootKeepsControlUntilItsLastReportExpires) {
+  view.has_any_report = true;
+  lose_downstream_state();
+  EXPECT_FALSE(is_handed_over_after(3600));
+  view.has_any_report = false;
+  EXPECT_TRUE(is_handed_over_after(10));
+}
+
+TEST_F(HandoverPolicyTest, ARevocationHandsOverAtOnceEvenAtARootOrWhileDraining) {
+  has_low_inflow = true;
+  for (const uint8_t parent_index : {uint8_t{0}, kNoNeighbour}) {
+    config.parent_index = parent_index;
+    conditions.permit = PermitState::kHeld;
+    EXPECT_FALSE(is_handed_over_after(10));
+    conditions.permit = PermitState::kRevokedByRain;
+    EXPECT_TRUE(is_handed_over_after(10));
+  }
+}
+
+TEST_F(HandoverPolicyTest, AnExpiredPermitHandsOverInAStormButLetsStoredWaterDrain) {
+  conditions.permit = PermitState::kExpired;
+  has_low_inflow = true;
+  EXPECT_FALSE(is_handed_over_after(3600));
+  view.is_storm = true;
+  EXPECT_TRUE(is_handed_over_after(10));
+  EXPECT_TRUE(is_handed_over_after(3600));
+  conditions.permit = PermitState::kHeld;
+  EXPECT_TRUE(is_handed_over_after(280));
+  EXPECT_FALSE(is_handed_over_after(30));
+}
+
+TEST_F(HandoverPolicyTest, RestsInDryWeatherOnceItHasDrainedAndUntilItRains) {
+  conditions.permit = PermitState::kDry;
+  EXPECT_FALSE(is_handed_over_after(7200));
+  gate.target = view.pressure = 1;
+  EXPECT_FALSE(is_handed_over_after(7200));
+  view.pressure = 0;
+  EXPECT_FALSE(is_handed_over_after(1790));
+  EXPECT_TRUE(is_handed_over_after(10));
+  view.pressure = kFullPressure;
+  EXPECT_TRUE(is_handed_over_after(3600));
+  conditions.permit = PermitState::kHeld;
+  EXPECT_FALSE(is_handed_over_after(10));
+}
+
+TEST_F(HandoverPolicyTest, APendingPermitKeepsTheActuatorsButTakesNoneOver) {
+  conditions.permit = PermitState::kPending;
+  EXPECT_FALSE(is_handed_over_after(60));
+  gate.is_driven = false;
   EXPECT_TRUE(is_handed_over_after(10));
 }
 

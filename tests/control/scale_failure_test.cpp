@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <sstream>
 
 #include "common/files.h"
 #include "core/controller/safety/guard.h"
@@ -70,33 +69,6 @@ TEST(StaleDownstreamState, WithoutPredictionTheSurgeOverflows) {
     EXPECT_GT(naive.ledger.river_spill_ml, naive.ledger.inflow_ml / 20) << "seed " << seed;
     EXPECT_EQ(naive.plant_statistics.over_limit_site_s, 0) << "the tank was never full";
   }
-}
-
-// One of its weirs leads to a flushing tank that drains back to the sewer.
-TEST(OverflowShares, P4OnlyLinksToTheRiverAreShared) {
-  const std::filesystem::path path = get_shared_directory() / "scenarios/bellinge/scenario.toml";
-  if (!std::filesystem::exists(path)) {
-    GTEST_SKIP() << path << " is absent";
-  }
-  City city = load_city(path);
-  city.scenario.duration_h = 0.1;
-  const RunSummary summary = run_city(city);
-  EXPECT_EQ(summary.audit.get_violation_count(), 0) << format_audit_report(summary.audit);
-}
-
-// Above its runoff threshold the audit accepts a draw whether or not the runoff rises.
-TEST(OverflowShares, P4AnOrdinaryStormSeldomDraws) {
-  const std::string report =
-      format_audit_report(run_city(load_scenario("tests/cases/flat-gates-cycle/scenario.toml")).audit);
-  const std::string prefix = "overflow shares were drawn in ";
-  const size_t offset = report.find(prefix);
-  ASSERT_NE(offset, std::string::npos) << report;
-  std::istringstream text(report.substr(offset + prefix.size()));
-  int drawn_count = 0;
-  int minute_count = 0;
-  std::string separator;
-  text >> drawn_count >> separator >> minute_count;
-  EXPECT_LT(drawn_count, minute_count / 100) << report;
 }
 
 TEST(TwoBranches, P4ShareTheInterceptorWithoutOverflowOrOscillation) {

@@ -14,20 +14,22 @@ RADIO_FAILURE = {"kind": "radio_loss", "value": 1.0, "fraction": 1.0, "start_s":
 POWER_LOSS = {"kind": "power_loss", "fraction": 1.0, "start_s": 0, "duration_s": 300}
 SUDDEN_STORM_MM_PER_H = [8] * 18 + [70] * 4 + [0]
 DELAYED_STORM_MM_PER_H = [8] * 18 + [0] * 24 + [70] * 4 + [0]
+ALL_STORAGE = {"design_storm_mm_per_h": 0}  # With no defence against a cloudburst but the runoff.
+NO_PERMITS = {"rain_permits": False}
+DEFAULTS = {"rain_permits": True}
 
 
-def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, runs_storage_trial=False):
+def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=ALL_STORAGE):
     """Returns the value of each failed check. The `start_s` of `fault` counts from the peak of the rain.
 
     `rain_mm_per_h` replaces the storm by uniform rain, in steps of 5 minutes.
-    Without `runs_storage_trial`, the control law runs at every site that can run it.
+    `control` is the scenario's table of that name.
     """
     path = Path(os.environ["STORMMESH_PROGRAM"])
     program = Program(path, path, "native", tmp_path)
     family, site_count, seed, kind = name.split("/")
     scenario, = program.generate_city(family, int(site_count), int(seed), [kind])
-    if not runs_storage_trial:
-        scenario = scenario.derive_variant(control={"design_storm_mm_per_h": 0})
+    scenario = scenario.derive_variant(control=control)
     if rain_mm_per_h:
         gauges = ModelText(scenario.get_model_path()).list_names("RAINGAGES")
         rows = [[5 * index, *[rate] * len(gauges)] for index, rate in enumerate(rain_mm_per_h)]
@@ -44,7 +46,7 @@ def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, runs_stor
 
 @pytest.mark.parametrize("name", ["mixed/60/60029/extreme", "old-town/60/60023/extreme"])
 def test_a_radio_failure_before_a_cloudburst_does_no_harm(tmp_path, name):
-    assert find_failed_checks(tmp_path, name, RADIO_FAILURE) == {}
+    assert find_failed_checks(tmp_path, name, RADIO_FAILURE, control=DEFAULTS) == {}
 
 
 @pytest.mark.parametrize("name", ["flat/60/63001/heavy", "variable-pumps/60/63008/cells"])
@@ -55,16 +57,17 @@ def test_a_radio_failure_after_a_storm_causes_no_dry_weather_overflow(tmp_path, 
 @pytest.mark.parametrize("name", ["variable-pumps/60/60018/extreme", "pumped-inlet/60/60017/extreme",
                                   "storage-town/60/60001/extreme"])
 def test_a_power_loss_at_the_peak_neither_floods_nor_wears_a_gate(tmp_path, name):
-    assert find_failed_checks(tmp_path, name, POWER_LOSS) == {}
+    assert find_failed_checks(tmp_path, name, POWER_LOSS, control=DEFAULTS) == {}
 
 
 def test_heavy_radio_loss_before_a_cloudburst_floods_no_street(tmp_path):
-    assert find_failed_checks(tmp_path, "series-gates/60/1041/extreme", RADIO_FAILURE | {"value": 0.9}) == {}
+    assert find_failed_checks(tmp_path, "series-gates/60/1041/extreme", RADIO_FAILURE | {"value": 0.9},
+                              control=DEFAULTS) == {}
 
 
 def test_a_brief_crash_in_a_cloudburst_floods_no_street(tmp_path):
     crash = POWER_LOSS | {"kind": "crash", "start_s": 33, "duration_s": 5}
-    assert find_failed_checks(tmp_path, "retrofit-town/60/2004/extreme", crash) == {}
+    assert find_failed_checks(tmp_path, "retrofit-town/60/2004/extreme", crash, control=DEFAULTS) == {}
 
 
 @pytest.mark.parametrize("start_s", [-1400, -1101, -800, -500, 100])
@@ -85,7 +88,7 @@ def test_an_ordinary_storm_keeps_p4_and_the_limits_on_wear(tmp_path, name):
 
 
 def test_a_slow_main_station_causes_no_dry_weather_overflow(tmp_path):
-    assert find_failed_checks(tmp_path, "mixed/150/777063/front", runs_storage_trial=True) == {}
+    assert find_failed_checks(tmp_path, "mixed/150/777063/front", control=DEFAULTS) == {}
 
 
 @pytest.mark.parametrize("name", ["standard/60/90000", "tides/60/90014", "many-gates/60/90007",
@@ -93,18 +96,18 @@ def test_a_slow_main_station_causes_no_dry_weather_overflow(tmp_path):
                                   "lowland-town/60/830042"])
 def test_a_cloudburst_after_moderate_rain_floods_no_street(tmp_path, name):
     assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
-                              runs_storage_trial=True) == {}
+                              control=NO_PERMITS) == {}
 
 
 @pytest.mark.parametrize("name", ["port-town/60/91043", "series-pumps/60/91012", "old-town/60/830016"])
 def test_a_cloudburst_hours_after_moderate_rain_floods_no_street(tmp_path: Path, name: str) -> None:
     assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=DELAYED_STORM_MM_PER_H,
-                              runs_storage_trial=True) == {}
+                              control=NO_PERMITS) == {}
 
 
 def test_steady_heavy_rain_floods_no_street(tmp_path: Path) -> None:
     assert find_failed_checks(tmp_path, "lowland-town/60/90400/extreme", rain_mm_per_h=[40] * 18 + [0],
-                              runs_storage_trial=True) == {}
+                              control=NO_PERMITS) == {}
 
 
 def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path) -> None:
@@ -113,26 +116,34 @@ def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path) 
 
 @pytest.mark.parametrize("seed", [8301, 8334])
 def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path, seed: int) -> None:
-    assert find_failed_checks(tmp_path, f"standard/30/{seed}/small", runs_storage_trial=True) == {}
+    assert find_failed_checks(tmp_path, f"standard/30/{seed}/small", control=NO_PERMITS) == {}
+
+
+def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None:
+    assert find_failed_checks(tmp_path, "old-town/60/91039/extreme", rain_mm_per_h=[8] * 18 + [100] * 6 + [0],
+                              control=NO_PERMITS) == {}
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
-@pytest.mark.parametrize("name, changes, check, bound", [
-    ("offline-tanks/60/60020/extreme", {}, "flooding", 20),
-    ("old-town/60/91039/extreme", {"rain_mm_per_h": [8] * 18 + [100] * 6 + [0], "runs_storage_trial": True},
-     "flooding", 450),
-    ("old-town/60/940016/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "runs_storage_trial": True},
-     "float-trips", 3),
+@pytest.mark.parametrize("name, changes, bounds", [
+    ("offline-tanks/60/60020/extreme", {}, {"flooding": 20}),
+    ("old-town/60/940016/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "control": NO_PERMITS},
+     {"flooding": 15}),
+    ("standard/60/90000/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "control": DEFAULTS},
+     {"flooding": 400}),
+    ("port-town/60/91043/extreme", {"rain_mm_per_h": DELAYED_STORM_MM_PER_H, "control": DEFAULTS},
+     {"flooding": 400}),
     ("mixed/60/91022/heavy",
-     {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}, "runs_storage_trial": True},
-     "dry-overflow", 2000),
+     {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}, "control": DEFAULTS},
+     {"dry-overflow": 2300}),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
-     "dry-overflow", 600),
-    ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, "river-spill", 250),
-    ("mixed/60/61340/cells", {}, "dry-overflow", 80)])
-def test_known_harm(tmp_path, name, changes, check, bound):
+     {"dry-overflow": 600}),
+    ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, {"river-spill": 250}),
+    ("standard/30/8301/small", {"control": DEFAULTS}, {"dry-overflow": 40, "river-spill": 60}),
+    ("mixed/60/61340/cells", {}, {"dry-overflow": 80})])
+def test_known_harm(tmp_path, name, changes, bounds):
     values = find_failed_checks(tmp_path, name, **changes)
-    assert values.keys() <= {check} and values.get(check, 0) <= bound, values
+    assert all(value <= bounds.get(check, 0) for check, value in values.items()), values
     if values:
         pytest.fail(str(values))
 

@@ -66,7 +66,6 @@ class HostedSite final : private SiteOutput, private BootCounter {
   }
   void record(const OfferRow& /*row*/) override {}
   void record(const AllocationRow& /*row*/) override {}
-  void record(const OverflowDrawRow& /*row*/) override {}
   void record(const HandoverRow& /*row*/) override {}
   void record(const UnsyncedCommandRow& /*row*/) override {}
   void record(const DiskDamageRow& /*row*/) override {}
@@ -138,7 +137,7 @@ TEST(SiteHost, TheLargestSiteFitsInControllerStorage) {
   const std::vector<ActuatorConfig> gates(kMaxActuators, {.limits = {.stroke = Duration(60'000)}});
   std::vector<NeighbourConfig> branches;
   for (SiteIndex site = 1; site <= kMaxNeighbours; ++site) {
-    branches.push_back({site, true, true, 1000, 1});
+    branches.push_back({site, true, true, 1000, 1, site <= kMaxRainBranches});
   }
   SiteConfig config{.site = 0,
                     .role = SiteRole::kInlet,
@@ -151,11 +150,15 @@ TEST(SiteHost, TheLargestSiteFitsInControllerStorage) {
                     .actuators = gates,
                     .neighbours = branches};
   config.log.is_river_totaliser.set();
-  ControllerStorage storage;
+  config.has_rain_gauge = true;
+  config.rain = {.zone = 0, .urgent_level = kMaxRainLevel};
+  alignas(kArenaAlignment) std::array<std::byte, 2 * ControllerStorage::kSize> bytes{};
+  Arena arena(bytes);
   SampleFilter filter(config);
   IdlePlatform platform;
-  const Controller controller(config, platform, filter, storage.reset(), Instant(), 1);
-  EXPECT_LT(sizeof storage + sizeof filter + sizeof controller, 32 * 1024);
+  const Controller controller(config, platform, filter, arena, Instant(), 1);
+  EXPECT_LE(arena.get_used_size(), ControllerStorage::kSize);
+  EXPECT_LT(sizeof(ControllerStorage) + sizeof filter + sizeof controller, 32 * 1024);
   HostedSite site(config);
   EXPECT_GT(site.run_until_transmission().size, 0);
   EXPECT_TRUE(site.get_controller().get_log().is_healthy());

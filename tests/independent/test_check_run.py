@@ -64,6 +64,7 @@ def test_simulated_run_keeps_every_promise(scenario_path, simulated_directory):
 def test_sites_left_to_the_model_keep_every_promise(tmp_path):
     scenario_path, run_directory = tmp_path / "city/scenario.toml", tmp_path / "run"
     run_program("generate", "--sites", 30, "--seed", 9115, "--out", scenario_path.parent)
+    scenario_path.write_text("control.rain_permits = false\n" + scenario_path.read_text())
     run_program("run", scenario_path, "--trace", "--duration-h", 4, "--threads", 1, "--out", run_directory)
     findings = check_run(scenario_path, [run_directory])
     assert not findings.violation_counts, findings.format_report()

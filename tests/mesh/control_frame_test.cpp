@@ -18,6 +18,14 @@ void randomise(Random& random, Fields&... fields) {
    ...);
 }
 
+RainMap draw_rain_map(Random& random) {
+  RainMap map;
+  for (size_t zone = 0; zone < kRainZoneCount; ++zone) {
+    map.raise_level(zone, random.draw_index(kMaxRainLevel + 1));
+  }
+  return map;
+}
+
 FrameDownstreamState draw_downstream_state(Random& random) {
   FrameDownstreamState state{.urgency = static_cast<Urgency>(random.draw_index(3)),
                              .requests_acknowledgement = random.draw_bool(0.5)};
@@ -25,6 +33,7 @@ FrameDownstreamState draw_downstream_state(Random& random) {
   if (random.draw_bool(0.5)) {
     randomise(random, state.inlet_tag.emplace());
   }
+  state.rain = random.draw_bool(0.5) ? draw_rain_map(random) : RainMap{};
   return state;
 }
 
@@ -38,7 +47,7 @@ FrameReport draw_report(Random& random) {
   std::ranges::generate(report.flows.demand.flows_m3s, draw_flow);
   report.flows.release_m3s = draw_flow();
   report.flows.mean_release_m3s = draw_flow();
-  report.flows.runoff_revision = static_cast<uint8_t>(random.draw_index(BranchFlows::kRevisionCount));
+  report.flows.runoff_m3s = draw_flow();
   if (FrameAcknowledgement& fields = report.acknowledgement; report.has_acknowledgement) {
     randomise(random, fields.ceiling_mlps, fields.waiver_s, fields.sequence, fields.grantor_epoch);
   }
@@ -50,18 +59,23 @@ const std::vector<SiteIndex> kBranches{7, 0, 65'534, 256, 1, 2, 3, 40'000};
 WholeFrame draw_frame(Random& random) {
   WholeFrame frame;
   randomise(random, frame.header.sequence, frame.header.epoch);
-  if (random.draw_bool(0.7)) {
-    frame.downstream_state = draw_downstream_state(random);
-    for (const SiteIndex branch : std::span(kBranches).first(random.draw_index(kMaxFrameGrants + 1))) {
-      FrameGrant& grant = frame.grants.emplace_back(FrameGrant{.branch = branch});
-      randomise(random, grant.flow_mlps, grant.branch_epoch);
-    }
-  }
   if (random.draw_bool(0.5)) {
     frame.sensor_check = {{random.draw_bool(0.5), random.draw_bool(0.5)}, random.draw_bool(0.5)};
   }
+  if (random.draw_bool(0.5)) {
+    frame.subtree_rain = draw_rain_map(random);
+  }
   if (random.draw_bool(0.7)) {
     frame.report = draw_report(random);
+  }
+  if (random.draw_bool(0.7)) {
+    frame.downstream_state = draw_downstream_state(random);
+    const size_t free_count = (kMaxPayloadSize - encode_frame(frame).size()) / control_frame::kGrantSize;
+    const size_t count = random.draw_index(std::min(free_count, kBranches.size()) + 1);
+    for (const SiteIndex branch : std::span(kBranches).first(count)) {
+      FrameGrant& grant = frame.grants.emplace_back(FrameGrant{.branch = branch});
+      randomise(random, grant.flow_mlps, grant.branch_epoch);
+    }
   }
   return frame;
 }
@@ -84,12 +98,17 @@ TEST(ControlFrame, AnyFlagsAndSizeAreRejectedOrEncodeToTheSameFlagsAndSize) {
   size_t accepted_count = 0;
   for (int trial = 0; trial < 200'000; ++trial) {
     std::vector<uint8_t> payload = encode_frame(draw_frame(random));
+    const uint8_t original_flags = payload[0];
     payload[random.draw_index(2)] ^= 1U << random.draw_index(8);
-    payload.resize(random.draw_index(kMaxFrameSize + 10));
+    payload.resize(random.draw_index(kMaxFrameSize + 10), 1);  // A map of zeros would be left out.
     if (std::optional<WholeFrame> frame = decode_frame(payload)) {
+      // A reader drops an unknown extension, so such a frame is not encoded again.
+      if (((payload[0] ^ original_flags) & kHasExtensionsBit) != 0) {
+        continue;
+      }
       ++accepted_count;
       frame->grants.resize((payload.size() - encode_frame(*frame).size()) / control_frame::kGrantSize);
-      ASSERT_LE(frame->grants.size(), frame->downstream_state ? kMaxFrameGrants : 0);
+      ASSERT_TRUE(frame->grants.empty() || frame->downstream_state);
       const std::vector<uint8_t> encoded = encode_frame(*frame);
       ASSERT_EQ(encoded.size(), payload.size());
       ASSERT_EQ(encoded[0], payload[0]);
@@ -112,6 +131,18 @@ TEST(ControlFrame, RejectsAMissingByteAnExtraByteAndAnotherVersion) {
   }
 }
 
+TEST(ControlFrame, SkipsAnUnknownExtensionAndTheFieldsThatALaterVersionAppends) {
+  Random random(4);
+  const WholeFrame frame{.sensor_check = FrameSensorCheck{.is_request = true}, .report = draw_report(random)};
+  std::vector<uint8_t> payload = encode_frame(frame);
+  ASSERT_THAT(std::span(payload).subspan(4, 4), testing::ElementsAre(3, 0, 1, 4));
+  payload.erase(payload.begin() + 4, payload.begin() + 8);
+  payload.insert(payload.begin() + 4, {9, 200, 3, 0, 1, 1, 0, 2, 4, 77});
+  EXPECT_EQ(decode_frame(payload), frame);
+  payload[11] = 3;  // The sensor check now ends past the extensions.
+  EXPECT_EQ(decode_frame(payload), (WholeFrame{.report = frame.report}));
+}
+
 TEST(ControlFrame, ReportHasTheDocumentedLayout) {
   const WholeFrame frame{
       .header = {.sequence = 0x0302, .epoch = 0x01},
@@ -125,7 +156,7 @@ TEST(ControlFrame, ReportHasTheDocumentedLayout) {
               .ceiling_mlps = 0x13121110, .waiver_s = 0x1514, .sequence = 0x0F0E, .grantor_epoch = 0x0D}}};
   EXPECT_THAT(
       encode_frame(frame),
-      testing::ElementsAreArray({0x4A, 1, 2, 3, 0x82, 4, 5, 0,  0,  0,  0,  0,  0,  0,  0,  0,  0,  0,
+      testing::ElementsAreArray({0x5A, 1, 2, 3, 0x82, 4, 5, 0,  0,  0,  0,  0,  0,  0,  0,  0,  0,  0,
                                  0,    0, 0, 6, 7,    8, 9, 10, 11, 13, 14, 15, 16, 17, 18, 19, 20, 21}));
 }
 

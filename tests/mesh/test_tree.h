@@ -38,6 +38,21 @@ class TestTree {
   const SiteConfig& get_config(size_t site) const { return configs_[site]; }
   SiteConfig& get_config(size_t site) { return configs_[site]; }
 
+  // Every gate is revoked by it from `revoking_level`.
+  void add_rain_gauge(size_t gauge, uint8_t zone, RainLevel revoking_level) {
+    for (SiteConfig& config : configs_) {
+      config.rain.urgent_level = revoking_level;
+      config.rain.revoking_level = config.takes_grants() ? revoking_level : kUnknownRain;
+      config.rain.covering_zones |= 1U << zone;
+    }
+    configs_[gauge].rain.zone = zone;
+    for (size_t site = gauge; site != 0; site = configs_[site].neighbours[0].site) {
+      for (NeighbourConfig& neighbour : neighbours_) {
+        neighbour.reports_rain |= neighbour.is_child && neighbour.site == site;
+      }
+    }
+  }
+
  private:
   void add_site(const std::vector<TestSite>& sites, size_t index) {
     const TestSite& site = sites[index];

@@ -12,6 +12,7 @@ namespace stormmesh {
 struct WholeFrame {
   FrameHeader header;
   std::optional<FrameSensorCheck> sensor_check;
+  std::optional<RainMap> subtree_rain;
   std::optional<FrameReport> report;
   std::optional<FrameDownstreamState> downstream_state;
 
@@ -25,6 +26,9 @@ inline std::vector<uint8_t> encode_frame(const WholeFrame& frame) {
   ControlFrameWriter writer(payload, frame.header);
   if (frame.sensor_check) {
     writer.write_sensor_check(*frame.sensor_check);
+  }
+  if (frame.subtree_rain) {
+    writer.write_subtree_rain(*frame.subtree_rain);
   }
   if (frame.report) {
     writer.write_report(*frame.report);
@@ -45,10 +49,9 @@ inline std::optional<WholeFrame> decode_frame(std::span<const uint8_t> payload,
   if (!reader) {
     return std::nullopt;
   }
-  WholeFrame frame{.header = reader->read_header()};
-  if (reader->has_sensor_check()) {
-    frame.sensor_check = reader->read_sensor_check();
-  }
+  WholeFrame frame{.header = reader->read_header(),
+                   .sensor_check = reader->find_sensor_check(),
+                   .subtree_rain = reader->find_subtree_rain()};
   if (reader->has_report()) {
     frame.report = reader->read_report();
   }

@@ -1,5 +1,6 @@
 // The payload of a control frame; docs/mesh.md has the layout. One broadcast carries downstream state for the
-// sender's children, a report for its parent, both or neither.
+// sender's children, a report for its parent, and extensions, in any combination. An extension has a type and
+// a size, and a receiver skips a type that it does not know.
 //
 // Fields go straight between the payload and their users, with no decoded copy of the whole frame.
 #pragma once
@@ -15,6 +16,7 @@
 #include "core/protocol/demand_curve.h"
 #include "core/protocol/fields.h"
 #include "core/protocol/frame_size.h"
+#include "core/protocol/rain_map.h"
 #include "core/protocol/units.h"
 
 namespace stormmesh {
@@ -25,16 +27,13 @@ inline constexpr FrameAge kUnknownAge = UINT16_MAX;  // There is no such sample.
 inline constexpr FrameAge kSaturatedAge = kUnknownAge - 1;
 static_assert(Duration(kSaturatedAge) > kMaxDownstreamStateAge);
 
-// What remains of the payload beside a report. A site with more branches sends several frames.
-inline constexpr size_t kMaxFrameGrants = 8;
-
 inline constexpr uint8_t kMaxStormSiteCount = 31;
 
 // Bits of the first byte, which lets a receiver discard a frame without decoding it.
 inline constexpr uint8_t kUplinkFrameBit = 0x80;  // Never set in a control frame.
 inline constexpr uint8_t kHasDownstreamStateBit = 0x01;
 inline constexpr uint8_t kHasReportBit = 0x02;
-inline constexpr uint8_t kHasSensorCheckBit = 0x04;  // For the parent and for every child.
+inline constexpr uint8_t kHasExtensionsBit = 0x04;  // For the parent and for every child.
 
 // The frame's sequence number is also the number of its grants.
 struct FrameHeader {
@@ -68,6 +67,7 @@ struct FrameDownstreamState {
   Pressure pressure = 0;
   Urgency urgency = Urgency::kDryWeather;
   bool requests_acknowledgement = false;  // A raise is waiting for a cut to be acknowledged.
+  RainMap rain;                           // Of every gauge that the sender knows of.
 
   bool operator==(const FrameDownstreamState&) const = default;
 };
@@ -100,59 +100,42 @@ static_assert(std::endian::native == std::endian::little, "fields are copied in 
 // The rest of the first byte.
 inline constexpr uint8_t kAcknowledgementBit = 0x08;  // Only with a report.
 inline constexpr uint8_t kPartBits =
-    kHasDownstreamStateBit | kHasReportBit | kHasSensorCheckBit | kAcknowledgementBit;
-inline constexpr uint8_t kVersionBits = 4 << 4;
+    kHasDownstreamStateBit | kHasReportBit | kHasExtensionsBit | kAcknowledgementBit;
+inline constexpr uint8_t kVersionBits = 5 << 4;
+
+// On the air, so never renumbered.
+enum class ExtensionType : uint8_t { kSensorCheck, kSubtreeRain };
 
 // The first byte of a sensor check, of a report, and of downstream state.
 inline constexpr uint8_t kInletDryBit = 0x01;
 inline constexpr uint8_t kOutletDryBit = 0x02;
 inline constexpr uint8_t kRequestBit = 0x04;
 inline constexpr uint8_t kAlertBit = 0x80;
-inline constexpr int kRevisionShift = 5;
 inline constexpr uint8_t kUrgencyBits = 0x03;
 inline constexpr uint8_t kInletTagBit = 0x08;
+inline constexpr uint8_t kRainBit = 0x10;
 
 inline constexpr size_t kHeaderSize = 4;
-inline constexpr size_t kSensorCheckSize = 1;
+inline constexpr size_t kExtensionHeaderSize = 2;
+// With the byte that holds the size of all extensions.
+inline constexpr size_t kMaxExtensionsSize = 1 + 2 * kExtensionHeaderSize + 1 + sizeof(RainMap);
 inline constexpr size_t kReportSize = 1 + (DemandCurve::kPointCount + 3) * sizeof(FlowCode);
 inline constexpr size_t kAcknowledgementSize = 9;
 inline constexpr size_t kDownstreamStateSize = 10;
 inline constexpr size_t kGrantSize = 7;
-static_assert(kHeaderSize + kSensorCheckSize + kReportSize + kAcknowledgementSize + kDownstreamStateSize +
-                  kMaxFrameGrants * kGrantSize <=
+// Every frame has space for a grant.
+static_assert(kHeaderSize + kMaxExtensionsSize + kReportSize + kAcknowledgementSize + kDownstreamStateSize +
+                  sizeof(RainMap) + kGrantSize <=
               kMaxPayloadSize);
 
 using DemandCodes = std::array<FlowCode, DemandCurve::kPointCount>;
 
-// What a combination of the part flags implies.
+// Where the parts of one frame start.
 struct Layout {
-  uint8_t report_offset = 0;
-  uint8_t downstream_state_offset = 0;
-  uint8_t fixed_size = UINT8_MAX;  // Without grants. No payload has the default, which marks invalid flags.
-  uint8_t max_grants_size = 0;
+  uint16_t report_offset = 0;
+  uint16_t downstream_state_offset = 0;
+  uint16_t grants_offset = 0;
 };
-
-constexpr Layout make_layout(unsigned flags) {
-  const auto get_size = [=](uint8_t bit, size_t size) { return (flags & bit) != 0 ? size : 0; };
-  if ((flags & (kAcknowledgementBit | kHasReportBit)) == kAcknowledgementBit) {
-    return {};
-  }
-  Layout layout;
-  layout.report_offset = kHeaderSize + get_size(kHasSensorCheckBit, kSensorCheckSize);
-  layout.downstream_state_offset = layout.report_offset + get_size(kHasReportBit, kReportSize) +
-                                   get_size(kAcknowledgementBit, kAcknowledgementSize);
-  layout.fixed_size = layout.downstream_state_offset + get_size(kHasDownstreamStateBit, kDownstreamStateSize);
-  layout.max_grants_size = get_size(kHasDownstreamStateBit, kMaxFrameGrants * kGrantSize);
-  return layout;
-}
-
-inline constexpr auto kLayouts = [] {
-  std::array<Layout, kPartBits + 1> layouts;
-  for (unsigned flags = 0; flags < layouts.size(); ++flags) {
-    layouts[flags] = make_layout(flags);
-  }
-  return layouts;
-}();
 
 // Reads one field and moves `position` past it.
 template <typename Field>
@@ -165,8 +148,8 @@ Field read_field(const uint8_t*& position) {
 
 }  // namespace control_frame
 
-// The parts are optional. They must come in the order of the functions, with at most kMaxFrameGrants
-// grants, and those only after downstream state.
+// The parts are optional. They must come in the order of the functions, and grants only after downstream
+// state.
 class ControlFrameWriter {
  public:
   ControlFrameWriter(std::span<uint8_t, kMaxPayloadSize> payload, FrameHeader header)
@@ -176,17 +159,20 @@ class ControlFrameWriter {
 
   void write_sensor_check(const FrameSensorCheck& check) {
     using namespace control_frame;
-    flags_ |= kHasSensorCheckBit;
-    write_fields<uint8_t>((check.dryness.is_inlet_dry ? kInletDryBit : 0) |
-                          (check.dryness.is_outlet_dry ? kOutletDryBit : 0) |
-                          (check.is_request ? kRequestBit : 0));
+    write_extension<uint8_t>(ExtensionType::kSensorCheck,
+                             (check.dryness.is_inlet_dry ? kInletDryBit : 0) |
+                                 (check.dryness.is_outlet_dry ? kOutletDryBit : 0) |
+                                 (check.is_request ? kRequestBit : 0));
+  }
+
+  void write_subtree_rain(const RainMap& map) {
+    write_extension(control_frame::ExtensionType::kSubtreeRain, map);
   }
 
   void write_report(const FrameReport& report) {
     using namespace control_frame;
     flags_ |= kHasReportBit;
-    write_fields<uint8_t>((report.has_alert ? kAlertBit : 0) |
-                          (report.flows.runoff_revision << kRevisionShift) | report.storm_site_count);
+    write_fields<uint8_t>((report.has_alert ? kAlertBit : 0) | report.storm_site_count);
     DemandCodes codes;
     std::ranges::transform(report.flows.demand.flows_m3s, codes.begin(), encode_flow);
     write_fields(codes, encode_flow(report.flows.release_m3s), encode_flow(report.flows.mean_release_m3s),
@@ -201,9 +187,19 @@ class ControlFrameWriter {
   void write_downstream_state(const FrameDownstreamState& state) {
     using namespace control_frame;
     flags_ |= kHasDownstreamStateBit;
-    write_fields<uint8_t>(static_cast<uint8_t>(state.urgency) | (state.inlet_tag ? kInletTagBit : 0) |
+    const bool has_rain = !state.rain.is_empty();
+    write_fields<uint8_t>(static_cast<uint8_t>(state.urgency) | (has_rain ? kRainBit : 0) |
+                          (state.inlet_tag ? kInletTagBit : 0) |
                           (state.requests_acknowledgement ? kRequestBit : 0));
     write_fields(state.pressure, state.loan_s, state.age_ms, state.tag, state.inlet_tag.value_or(0));
+    if (has_rain) {
+      write_fields(state.rain);
+    }
+  }
+
+  // How many more grants fit. A site with more branches sends several frames.
+  size_t count_free_grants() const {
+    return (start_ + kMaxPayloadSize - position_) / control_frame::kGrantSize;
   }
 
   void write_grant(const FrameGrant& grant) {
@@ -217,6 +213,17 @@ class ControlFrameWriter {
   }
 
  private:
+  template <typename Value>
+  void write_extension(control_frame::ExtensionType type, Value value) {
+    using namespace control_frame;
+    if ((flags_ & kHasExtensionsBit) == 0) {
+      flags_ |= kHasExtensionsBit;
+      write_fields<uint8_t>(0);
+    }
+    write_fields(type, uint8_t{sizeof value}, value);
+    start_[kHeaderSize] += kExtensionHeaderSize + sizeof value;
+  }
+
   template <typename... Fields>
   void write_fields(Fields... fields) {
     ((std::memcpy(position_, &fields, sizeof fields), position_ += sizeof fields), ...);
@@ -237,16 +244,27 @@ class ControlFrameReader {
         (payload[0] & ~kPartBits) != kVersionBits) {
       return std::nullopt;
     }
-    const Layout& layout = kLayouts[payload[0] & kPartBits];
-    // A payload that is too short gives a huge difference.
-    const uint32_t grants_size = payload.size() - layout.fixed_size;
-    if (grants_size > layout.max_grants_size || grants_size % kGrantSize != 0) {
+    const auto has_part = [&](uint8_t bit) { return (payload[0] & bit) != 0; };
+    const auto get_byte = [&](size_t offset) { return offset < payload.size() ? payload[offset] : 0; };
+    Layout layout;
+    layout.report_offset = kHeaderSize + (has_part(kHasExtensionsBit) ? 1 + get_byte(kHeaderSize) : 0);
+    layout.downstream_state_offset = layout.report_offset + (has_part(kHasReportBit) ? kReportSize : 0) +
+                                     (has_part(kAcknowledgementBit) ? kAcknowledgementSize : 0);
+    layout.grants_offset = layout.downstream_state_offset;
+    if (has_part(kHasDownstreamStateBit)) {
+      const bool has_rain = (get_byte(layout.downstream_state_offset) & kRainBit) != 0;
+      layout.grants_offset += kDownstreamStateSize + (has_rain ? sizeof(RainMap) : 0);
+    }
+    const size_t grants_size = payload.size() - layout.grants_offset;
+    if (layout.grants_offset > payload.size() ||
+        (has_part(kAcknowledgementBit) && !has_part(kHasReportBit)) ||
+        (has_part(kHasDownstreamStateBit) ? grants_size % kGrantSize : grants_size) != 0) {
       return std::nullopt;
     }
     return ControlFrameReader(payload, layout);
   }
 
-  bool has_sensor_check() const { return (payload_[0] & kHasSensorCheckBit) != 0; }
+  bool has_extensions() const { return (payload_[0] & kHasExtensionsBit) != 0; }
   bool has_report() const { return (payload_[0] & kHasReportBit) != 0; }
   bool has_downstream_state() const { return (payload_[0] & kHasDownstreamStateBit) != 0; }
 
@@ -255,11 +273,19 @@ class ControlFrameReader {
     return {control_frame::read_field<uint16_t>(position), payload_[1]};
   }
 
-  // Requires has_sensor_check().
-  FrameSensorCheck read_sensor_check() const {
+  std::optional<FrameSensorCheck> find_sensor_check() const {
     using namespace control_frame;
-    const uint8_t bits = payload_[kHeaderSize];
-    return {{(bits & kInletDryBit) != 0, (bits & kOutletDryBit) != 0}, (bits & kRequestBit) != 0};
+    const std::optional<uint8_t> bits = find_extension<uint8_t>(ExtensionType::kSensorCheck);
+    if (!bits) {
+      return std::nullopt;
+    }
+    return FrameSensorCheck{{(*bits & kInletDryBit) != 0, (*bits & kOutletDryBit) != 0},
+                            (*bits & kRequestBit) != 0};
+  }
+
+  // Of the gauges at the sender and upstream of it.
+  std::optional<RainMap> find_subtree_rain() const {
+    return find_extension<RainMap>(control_frame::ExtensionType::kSubtreeRain);
   }
 
   // Requires has_report().
@@ -275,7 +301,6 @@ class ControlFrameReader {
     report.flows.release_m3s = decode_flow(read_field<FlowCode>(position));
     report.flows.mean_release_m3s = decode_flow(read_field<FlowCode>(position));
     report.flows.runoff_m3s = decode_flow(read_field<FlowCode>(position));
-    report.flows.runoff_revision = (bits >> kRevisionShift) % BranchFlows::kRevisionCount;
     if (report.has_acknowledgement) {
       report.acknowledgement.grantor_epoch = read_field<uint8_t>(position);
       report.acknowledgement.sequence = read_field<uint16_t>(position);
@@ -292,21 +317,23 @@ class ControlFrameReader {
     const auto bits = read_field<uint8_t>(position);
     const auto pressure = read_field<Pressure>(position);
     const auto loan_s = read_field<uint16_t>(position);
-    return {.age_ms = read_field<FrameAge>(position),
-            .tag = read_field<SampleTag>(position),
-            .inlet_tag =
-                (bits & kInletTagBit) != 0 ? std::optional(read_field<SampleTag>(position)) : std::nullopt,
+    const auto age_ms = read_field<FrameAge>(position);
+    const auto tag = read_field<SampleTag>(position);
+    const auto inlet_tag = read_field<SampleTag>(position);
+    return {.age_ms = age_ms,
+            .tag = tag,
+            .inlet_tag = (bits & kInletTagBit) != 0 ? std::optional(inlet_tag) : std::nullopt,
             .loan_s = loan_s,
             .pressure = pressure,
             .urgency = std::min(static_cast<Urgency>(bits & kUrgencyBits), Urgency::kStorm),
-            .requests_acknowledgement = (bits & kRequestBit) != 0};
+            .requests_acknowledgement = (bits & kRequestBit) != 0,
+            .rain = (bits & kRainBit) != 0 ? read_field<RainMap>(position) : RainMap{}};
   }
 
   std::optional<FrameGrant> find_grant(SiteIndex branch) const {
     using namespace control_frame;
     const uint8_t* const end = payload_.data() + payload_.size();
-    for (const uint8_t* position = payload_.data() + layout_.downstream_state_offset + kDownstreamStateSize;
-         position < end;) {
+    for (const uint8_t* position = payload_.data() + layout_.grants_offset; position < end;) {
       const FrameGrant grant{read_field<uint32_t>(position), read_field<SiteIndex>(position),
                              read_field<uint8_t>(position)};
       if (grant.branch == branch) {
@@ -319,6 +346,22 @@ class ControlFrameReader {
  private:
   ControlFrameReader(std::span<const uint8_t> payload, control_frame::Layout layout)
       : payload_(payload), layout_(layout) {}
+
+  // A later version may append fields to an extension.
+  template <typename Value>
+  std::optional<Value> find_extension(control_frame::ExtensionType type) const {
+    using namespace control_frame;
+    for (size_t offset = kHeaderSize + 1; offset + kExtensionHeaderSize <= layout_.report_offset;) {
+      const uint8_t* position = payload_.data() + offset + kExtensionHeaderSize;
+      const bool is_match =
+          static_cast<ExtensionType>(payload_[offset]) == type && payload_[offset + 1] >= sizeof(Value);
+      offset += kExtensionHeaderSize + payload_[offset + 1];
+      if (is_match && offset <= layout_.report_offset) {
+        return read_field<Value>(position);
+      }
+    }
+    return std::nullopt;
+  }
 
   std::span<const uint8_t> payload_;
   control_frame::Layout layout_;

@@ -69,9 +69,6 @@ struct BranchFlows {
   float release_m3s = 0;       // At this moment.
   float mean_release_m3s = 0;  // With pumps averaged over their cycles.
   float runoff_m3s = 0;  // What enters the subtree, whether it is stored or passed, and passes no overflow.
-  // Changes when `runoff_m3s` rises because a silent branch reports again. It is no part of a sum.
-  uint8_t runoff_revision = 0;
-  static constexpr uint8_t kRevisionCount = 4;
 
   bool operator==(const BranchFlows&) const = default;
 

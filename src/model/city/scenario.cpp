@@ -158,10 +158,14 @@ void read_all_limits(TomlTableReader& table, Scenario& scenario) {
   }
 }
 
-void read_control(TomlTableReader& table, std::map<std::string, double>& control) {
+void read_control(TomlTableReader& table, Scenario& scenario) {
   for (const auto& [key, node] : table.get_table()) {
-    table.read_number(key.str(), {-kMaxNumberMagnitude, kMaxNumberMagnitude},
-                      control[std::string(key.str())]);
+    if (key.str() == "rain_permits") {
+      table.read_flag(key.str(), scenario.uses_rain_permits);
+    } else {
+      table.read_number(key.str(), {-kMaxNumberMagnitude, kMaxNumberMagnitude},
+                        scenario.control[std::string(key.str())]);
+    }
   }
 }
 
@@ -260,7 +264,7 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   reader.read_table("meters", [&](TomlTableReader& table) { read_meters(table, scenario.meters); });
   reader.read_table("plc", [&](TomlTableReader& table) { read_plc(table, scenario.plc); });
   reader.read_table("limits", [&](TomlTableReader& table) { read_all_limits(table, scenario); });
-  reader.read_table("control", [&](TomlTableReader& table) { read_control(table, scenario.control); });
+  reader.read_table("control", [&](TomlTableReader& table) { read_control(table, scenario); });
   reader.read_table("outfall_weights",
                     [&](TomlTableReader& table) { read_outfall_weights(table, scenario.outfall_weights); });
   reader.read_tables("fault", [&](TomlTableReader& table) { scenario.faults.push_back(read_fault(table)); });

@@ -210,6 +210,7 @@ struct Scenario {
   AssetLimits limits;
   std::vector<AssetLimitsOverride> asset_limits;
   std::map<std::string, double> control;  // Commissioning validates the names.
+  bool uses_rain_permits = true;
   std::vector<Fault> faults;
   std::vector<OperatorEvent> operator_events;
 };

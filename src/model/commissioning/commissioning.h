@@ -28,6 +28,8 @@ struct Commissioning {
   std::vector<ActuatorConfig> actuators;
   std::vector<NeighbourConfig> neighbours;
   std::vector<std::string> notes;  // A sentence for each actuator that is left to the model.
+  // By site: a node that its full storage would flood more in the design storm, or else kNoIndex.
+  std::vector<uint32_t> harmed_nodes;
 
   Commissioning() = default;
   Commissioning(Commissioning&&) = default;

@@ -147,10 +147,6 @@ Overflow DrainageTree::trace_route(uint32_t node, uint32_t first_link) const {
   return route;
 }
 
-bool DrainageTree::is_above_outlet(uint32_t node, uint32_t link) const {
-  return trace_route(node, link).depth_m > trace_route(node, outlet_links_[node]).depth_m;
-}
-
 std::optional<Overflow> DrainageTree::find_overflow(uint32_t node) const {
   const Model& model = city_.model;
   const Node& origin = model.nodes[node];

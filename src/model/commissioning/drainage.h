@@ -33,8 +33,6 @@ class DrainageTree {
 
   // Whether water that enters `link` from `node` leaves the route to treatment for good.
   bool is_diversion(uint32_t node, uint32_t link) const;
-  // Whether water from `node` needs a higher level to pass `link` to an outfall than to follow its own route.
-  bool is_above_outlet(uint32_t node, uint32_t link) const;
   // How `node` spills to the river with no controller acting, if it ever does.
   std::optional<Overflow> find_overflow(uint32_t node) const;
   std::optional<double> find_overflow_depth_m(uint32_t node) const {

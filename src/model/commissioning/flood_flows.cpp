@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
-#include <set>
 
 #include "model/commissioning/link_ratings.h"
 
@@ -15,7 +14,6 @@ namespace {
 constexpr double kMaxDrainTimeS = 1200;
 // A street that floods at less than this, or in less than the reference rain, does so in ordinary weather.
 constexpr double kMinDryFlowFactor = 6;
-constexpr double kFreeboardM = 0.3;
 
 // What reaches one node.
 struct StormLoad {
@@ -25,42 +23,8 @@ struct StormLoad {
 
 bool has_overflow(const SiteConfig* site) { return site != nullptr && site->role >= SiteRole::kOverflow; }
 
-// Whether links lead from `start` to treatment in their drawn direction, without passing `origin`.
-bool rejoins_sewer(const City& city, uint32_t origin, uint32_t start) {
-  std::set<uint32_t> visited{origin, start};
-  for (std::vector<uint32_t> pending{start}; !pending.empty();) {
-    const uint32_t node = pending.back();
-    pending.pop_back();
-    if (city.discharge_classes[node] == DischargeClass::kTreatment) {
-      return true;
-    }
-    for (const uint32_t index : city.adjacency.get_links(node)) {
-      if (const uint32_t next = city.model.links[index].to_node; visited.insert(next).second) {
-        pending.push_back(next);
-      }
-    }
-  }
-  return false;
-}
-
 uint32_t get_source_node(const Model& model, const Link& link) {
   return is_drawn_uphill(model, link) ? link.to_node : link.from_node;
-}
-
-// Of the weirs and pipes to the river that no controller drives, with the water just under the rim. An inlet
-// is none of them, and nor is a link that takes the node's water before its route to treatment does.
-double estimate_overflow_capacity_m3s(const City& city, const DrainageTree& tree, uint32_t node) {
-  double flow_m3s = 0;
-  for (const uint32_t index : city.adjacency.get_links(node)) {
-    const Link& link = city.model.links[index];
-    if (tree.is_diversion(node, index) && get_source_node(city.model, link) == node &&
-        tree.is_above_outlet(node, index) && city.driver_by_link[index] == kNoSiteIndex &&
-        !rejoins_sewer(city, node, get_other_node(link, node))) {
-      flow_m3s += estimate_link_capacity_m3s(city.model, link, node,
-                                             city.model.nodes[node].max_depth_m - kFreeboardM);
-    }
-  }
-  return flow_m3s;
 }
 
 // By node: the most that relief pipes and weirs can bring it from outside its subtree. That water is no
@@ -82,25 +46,6 @@ std::vector<double> sum_crossing_flows_m3s(const City& city, const DrainageTree&
     for (uint32_t node = target; node != kNoIndex && route_marks[node] != &link;
          node = tree.get_next_node(node)) {
       flows_m3s[node] += flow_m3s;
-    }
-  }
-  return flows_m3s;
-}
-
-// By node: the most that the sites upstream can report as runoff, of the water that overflows let through and
-// that `crossing_flows_m3s` brings. An overflow reports no runoff.
-std::vector<double> sum_reported_flows_m3s(const City& city, const DrainageTree& tree,
-                                           std::span<const SiteConfig> sites,
-                                           std::span<const StormLoad> loads,
-                                           std::span<const double> crossing_flows_m3s) {
-  std::vector<double> flows_m3s(loads.size());
-  for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
-    const SiteConfig* const site =
-        city.site_by_node[node] == kNoSite ? nullptr : &sites[city.site_by_node[node]];
-    if (const uint32_t next = tree.get_next_node(node); next != kNoIndex && !has_overflow(site)) {
-      flows_m3s[next] += site != nullptr && site->takes_grants()
-                             ? loads[node].regulated_m3s + crossing_flows_m3s[node]
-                             : flows_m3s[node];
     }
   }
   return flows_m3s;
@@ -137,35 +82,18 @@ std::vector<double> find_flood_rains_mm_per_h(const City& city, const DrainageTr
   return rains_mm_per_h;
 }
 
-// In proportion to runoff, so the catchments that pass no actuator keep their part too.
-void divide_overflows(const City& city, const DrainageTree& tree, std::span<const StormLoad> loads,
-                      Commissioning& commissioning) {
-  // By site: the capacity of its own overflow or the next one, for each unit of the runoff that gets there.
-  std::vector<double> factors(commissioning.sites.size());
-  for (const SiteIndex index : commissioning.root_first_order) {
-    SiteConfig& site = commissioning.sites[index];
-    const uint32_t node = city.sites[index].node;
-    const double runoff_m3s = loads[node].runoff_m3s;
-    if (const SiteIndex parent = commissioning.topology[index].parent; !has_overflow(&site)) {
-      factors[index] = parent == kNoSite ? 0 : factors[parent];
-      site.reach.overflow_share_m3s = factors[index] * runoff_m3s;
-    } else if (runoff_m3s > 0) {
-      factors[index] = estimate_overflow_capacity_m3s(city, tree, node) / runoff_m3s;
-    }
-  }
-}
-
 }  // namespace
 
-void assign_flood_flows(const City& city, const DrainageTree& tree, const TrialRun& trial,
-                        const Capacities& capacities, std::span<const DesignLoad> loads,
-                        Commissioning& commissioning) {
+std::vector<double> assign_flood_flows(const City& city, const DrainageTree& tree, const TrialRun& trial,
+                                       const Capacities& capacities, std::span<const DesignLoad> loads,
+                                       Commissioning& commissioning) {
   const auto find_site = [&](uint32_t node) {
     return city.site_by_node[node] == kNoSite ? nullptr : &commissioning.sites[city.site_by_node[node]];
   };
   for (SiteConfig& site : commissioning.sites) {
-    site.reach.flood_flow_m3s = site.reach.regulated_flow_m3s = site.reach.branch_regulated_flow_m3s = 0;
+    site.reach.flood_flow_m3s = site.reach.regulated_flow_m3s = 0;
   }
+  std::vector<double> site_rains_mm_per_h(commissioning.sites.size(), INFINITY);
   std::vector<StormLoad> storm_loads(loads.size());
   for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
     StormLoad& load = storm_loads[node];
@@ -176,12 +104,10 @@ void assign_flood_flows(const City& city, const DrainageTree& tree, const TrialR
       storm_loads[next].regulated_m3s += is_relieved ? capacities.get_capacity_m3s(node) : load.regulated_m3s;
     }
   }
-  divide_overflows(city, tree, storm_loads, commissioning);
   const std::vector<double> crossing_flows_m3s = sum_crossing_flows_m3s(city, tree);
-  const std::vector<double> reported_flows_m3s =
-      sum_reported_flows_m3s(city, tree, commissioning.sites, storm_loads, crossing_flows_m3s);
   // By node: the least rain that floods a street through its route, as far as the next overflow.
   std::vector<double> rains_mm_per_h = find_flood_rains_mm_per_h(city, tree, trial);
+  const double max_rain_mm_per_h = get_trial_rain_mm_per_h(trial.samples.size() + trial.later_samples.size());
   for (const uint32_t node : tree.get_root_first_order()) {
     SiteConfig* const site = find_site(node);
     const uint32_t next = tree.get_next_node(node);
@@ -202,18 +128,22 @@ void assign_flood_flows(const City& city, const DrainageTree& tree, const TrialR
       rain_mm_per_h = std::min(rain_mm_per_h,
                                kReferenceRainMmPerH * (capacity_m3s - load.regulated_m3s) / load.runoff_m3s);
     }
-    if (site == nullptr || !site->takes_grants()) {
+    if (site == nullptr) {
+      continue;
+    }
+    site_rains_mm_per_h[site->site] = is_well || rain_mm_per_h < max_rain_mm_per_h ? rain_mm_per_h : INFINITY;
+    if (!site->takes_grants()) {
       continue;
     }
     ReachConfig& reach = site->reach;
     if (is_well ||
         reach.volumes_m3.interpolate(reach.full_depth_m) < kMaxDrainTimeS * reach.outlet_flow_m3s) {
       reach.regulated_flow_m3s = load.regulated_m3s + crossing_flows_m3s[node];
-      reach.branch_regulated_flow_m3s = std::min<double>(reach.regulated_flow_m3s, reported_flows_m3s[node]);
       reach.flood_flow_m3s = std::max(std::max(1.0, rain_mm_per_h / kReferenceRainMmPerH) * load.runoff_m3s,
                                       kMinDryFlowFactor * reach.dry_flow_m3s);
     }
   }
+  return site_rains_mm_per_h;
 }
 
 }  // namespace stormmesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "model/commissioning/capacities.h"
 #include "model/commissioning/commissioning.h"
@@ -8,10 +9,10 @@
 
 namespace stormmesh {
 
-// Sets what each site must know of cloudbursts: the flood flow of those that hold water, and each one's share
-// of the overflow that relieves it.
-void assign_flood_flows(const City& city, const DrainageTree& tree, const TrialRun& trial,
-                        const Capacities& capacities, std::span<const DesignLoad> loads,
-                        Commissioning& commissioning);
+// Sets the flood flow of each site that holds water. Returns, by site, the least rain in mm/h that floods a
+// street on its route to the next overflow; infinite if the trial run had none, and at an overflow.
+std::vector<double> assign_flood_flows(const City& city, const DrainageTree& tree, const TrialRun& trial,
+                                       const Capacities& capacities, std::span<const DesignLoad> loads,
+                                       Commissioning& commissioning);
 
 }  // namespace stormmesh

@@ -7,8 +7,6 @@
 #include "model/city/cross_section.h"
 #include "model/commissioning/link_ratings.h"
 
-#include "model/commissioning/actuator_selection.h"
-
 namespace stormmesh {
 namespace {
 
@@ -18,9 +16,6 @@ constexpr double kSurgeDampingFactor = 0.8;
 constexpr double kPartFullFraction = 0.7;
 // P4 accepts no full depth under half of the limit.
 constexpr double kMinHeldFraction = 0.55;
-// A wet well stores at least this height above its highest start depth.
-constexpr double kMinWellStorageHeightM = 0.1;
-constexpr double kDepthStepM = 0.01;
 constexpr double kTwiceGravityMps2 = 19.62;
 
 // A pump that starts against a full pipe must accelerate all of its water, and the manhole at `index` rises
@@ -162,28 +157,8 @@ double compute_pump_start_limit_m(const SiteConfig& site) {
   }
   const ReachConfig& reach = site.reach;
   const double rise_m = reach.pump_flow_m3s * convert_to_seconds(kActionPeriod) / reach.chamber_area_m2;
-  const double max_volume_m3 = reach.volumes_m3.interpolate(site.max_depth_m) - reach.pulse_volume_m3;
-  double depth_m = site.max_depth_m + kFloatMarginM - rise_m;
-  while (depth_m > 0 && reach.volumes_m3.interpolate(depth_m) > max_volume_m3) {
-    depth_m -= kDepthStepM;
-  }
-  return std::max(depth_m, reach.dry_depth_m + kMinHeldFraction * (site.max_depth_m - reach.dry_depth_m));
-}
-
-double compute_well_storage_limit_m(const SiteConfig& site) {
-  if (site.reach.flood_flow_m3s == 0 || site.actuators[0].limits.kind != ActuatorKind::kPump) {
-    return INFINITY;
-  }
-  double depth_m = kMinHeldFraction * site.max_depth_m;
-  for (const ActuatorConfig& pump : site.actuators) {
-    depth_m =
-        std::max(depth_m, std::max(pump.start_depth_m, site.reach.dry_depth_m) + kMinWellStorageHeightM);
-    while (pump.limits.kind == ActuatorKind::kPump && depth_m < site.max_depth_m &&
-           estimate_starts_per_hour(site, pump, depth_m) > sum_allowed_starts_per_hour(site, pump)) {
-      depth_m += kDepthStepM;
-    }
-  }
-  return depth_m;
+  return std::max(site.max_depth_m + kFloatMarginM - rise_m,
+                  reach.dry_depth_m + kMinHeldFraction * (site.max_depth_m - reach.dry_depth_m));
 }
 
 }  // namespace stormmesh

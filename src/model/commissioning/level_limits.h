@@ -31,12 +31,8 @@ double compute_free_surface_limit_m(const City& city, const Site& site);
 double compute_recirculation_limit_m(const City& city, const DrainageTree& tree, const Site& site);
 
 // A pump that starts upstream lifts a sealed chamber for a whole decision period before the gate can answer.
-// Returns the depth from which that rise stays under the float, and the volume of a run under the limit, but
-// over half of the site's limit, or infinity for a site that has an overflow or holds nothing with a gate.
+// Returns the depth from which that rise stays under the float, but over half of the site's limit, or
+// infinity for a site that has an overflow or holds nothing with a gate.
 double compute_pump_start_limit_m(const SiteConfig& site);
-
-// The highest level at which a wet well with a flood flow stores water; INFINITY at any other site. Runoff
-// above the pumps' capacity can only fill the well, and no forecast leaves the time to empty it.
-double compute_well_storage_limit_m(const SiteConfig& site);
 
 }  // namespace stormmesh

@@ -38,25 +38,23 @@ SiteList select_suspects(const DrainageTree& tree, const SiteList& storing_sites
 
 }  // namespace
 
-std::vector<StorageLimit> find_storage_limits(const City& city, const DrainageTree& tree,
-                                              std::span<const SiteConfig> sites,
-                                              double design_storm_mm_per_h) {
-  std::vector<StorageLimit> limits(sites.size());
+std::vector<uint32_t> find_harmed_nodes(const City& city, const DrainageTree& tree,
+                                        std::span<const SiteConfig> sites, double design_storm_mm_per_h) {
+  std::vector<uint32_t> nodes_by_site(sites.size(), kNoIndex);
   if (design_storm_mm_per_h == 0 || std::ranges::none_of(sites, &SiteConfig::takes_grants)) {
-    return limits;
+    return nodes_by_site;
   }
   SiteList storing_sites;
   for (const SiteConfig& config : sites) {
     if (config.takes_grants()) {
       storing_sites.push_back(&config);
-      limits[config.site].depth_m = config.reach.full_depth_m;
     }
   }
   const DesignStorms storms(city, design_storm_mm_per_h);
   while (!storing_sites.empty()) {
     std::vector<StoringSite> storage;
     for (const SiteConfig* config : storing_sites) {
-      storage.push_back({config, limits[config->site].depth_m});
+      storage.push_back({config, config->reach.full_depth_m});
     }
     const std::vector<SiteList> upstream_sites = list_upstream_storage(city, tree, storing_sites);
     const std::vector<uint32_t> harmed_nodes = storms.find_harmed_nodes(storage);
@@ -65,13 +63,13 @@ std::vector<StorageLimit> find_storage_limits(const City& city, const DrainageTr
     }
     for (const uint32_t node : harmed_nodes) {
       for (const SiteConfig* config : select_suspects(tree, storing_sites, upstream_sites, node)) {
-        limits[config->site] = {.harmed_node = node};
+        nodes_by_site[config->site] = node;
       }
     }
     std::erase_if(storing_sites,
-                  [&](const SiteConfig* config) { return limits[config->site].harmed_node != kNoIndex; });
+                  [&](const SiteConfig* config) { return nodes_by_site[config->site] != kNoIndex; });
   }
-  return limits;
+  return nodes_by_site;
 }
 
 }  // namespace stormmesh

@@ -65,7 +65,7 @@ bool has_shared_slot(SiteIndex site, std::span<const SiteIndex> neighbours, std:
 
 uint8_t make_address_mask(const SiteConfig& site, uint8_t neighbour_index) {
   const bool uses_downstream_state = neighbour_index == site.parent_index && site.mesh.takes_leases;
-  return kUplinkFrameBit | kHasSensorCheckBit | (uses_downstream_state ? kHasDownstreamStateBit : 0) |
+  return kUplinkFrameBit | kHasExtensionsBit | (uses_downstream_state ? kHasDownstreamStateBit : 0) |
          (site.neighbours[neighbour_index].is_child ? kHasReportBit : 0);
 }
 

@@ -227,10 +227,6 @@ void SiteTraceWriter::append(const AllocationRow& row) {
   pending_rows_.push_back({row.time_ms, row.flow_mlps, row.site, Kind::kAllocation});
 }
 
-void SiteTraceWriter::append(const OverflowDrawRow& row) {
-  pending_rows_.push_back({row.time_ms, row.flow_mlps, 0, Kind::kOverflowDraw});
-}
-
 void SiteTraceWriter::append(const HandoverRow& row) {
   pending_rows_.push_back({row.time_ms, row.uninterrupted_s, row.reboot_age_s, Kind::kHandover});
 }

@@ -48,7 +48,7 @@ struct TraceRow {
     kUnsyncedCommand,
     kComplete,
     kMissing,
-    kOverflowDraw,
+    kOverflowDraw,  // Only in the traces of earlier releases.
     kSync,
     kDiskDamage,
     kEpoch,  // Precedes a row whose epoch does not fit in `detail`, and holds it in `value`.
@@ -77,7 +77,6 @@ class SiteTraceWriter {
   void begin_boot(int64_t now_ms, uint32_t epoch);
   void append(const OfferRow& row);
   void append(const AllocationRow& row);
-  void append(const OverflowDrawRow& row);
   void append(const HandoverRow& row);
   void append(const UnsyncedCommandRow& row);
   // P2: the disk itself has reported the record of `key` durable.

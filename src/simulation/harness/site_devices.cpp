@@ -47,9 +47,6 @@ void SiteDevices::observe_cycle(const Controller& controller, const CycleResult&
   if (has_fault_events_ && cold_->disk.has_crashed()) {
     return;
   }
-  if (result.overflow_draw_mlps > 0) [[unlikely]] {
-    context_.output.record(OverflowDrawRow{now_ms_, result.overflow_draw_mlps, site_});
-  }
   if (result.has_decided && !(has_fault_events_ && cold_->faults.is_paused)) {
     count_decision(controller, result);
     trace_handover(result);

@@ -54,7 +54,6 @@ class SiteOutput {
   virtual void send_backhaul(SiteIndex site, Channel channel, std::span<const uint8_t> message) = 0;
   virtual void record(const OfferRow& row) = 0;
   virtual void record(const AllocationRow& row) = 0;
-  virtual void record(const OverflowDrawRow& row) = 0;
   virtual void record(const HandoverRow& row) = 0;
   virtual void record(const UnsyncedCommandRow& row) = 0;
   virtual void record(const DiskDamageRow& row) = 0;

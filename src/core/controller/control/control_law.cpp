@@ -51,6 +51,7 @@ ControlLaw::ControlLaw(const SiteConfig& config, Arena& arena)
     : publication_(make_blind_publication(config, /*is_suspect=*/false)),
       quiet_band_m_(std::max(kQuietNoiseFactor * config.sensor_noise_m, kMinQuietBandM)),
       owner_(config.is_owner ? &arena.create<OwnerLaw>(config, arena) : nullptr),
+      rain_intensity_(config.rain.zone ? &arena.create<RainIntensity>() : nullptr),
       config_(config) {}
 
 // A relay sleeps below its onset. An actuator site sleeps between decisions while the level is steady.
@@ -108,6 +109,7 @@ Proposal ControlLaw::decide(const Sample& sample, bool is_suspect, const MeshVie
     run_owner_law(sample, view, proposal);
     set_quiet_depth(owner_->get_state().depth_m);
   }
+  publish_rain(sample);
   proposal.to_hardware = owner_->get_handover_mask();
   return proposal;
 }

@@ -5,6 +5,7 @@
 
 #include "core/controller/arena.h"
 #include "core/controller/control/owner_law.h"
+#include "core/controller/control/rain_intensity.h"
 #include "core/controller/exchange.h"
 #include "core/protocol/site_config.h"
 
@@ -21,6 +22,7 @@ class ControlLaw {
     if (is_suspect || !is_quiet(sample)) {
       update_fields(sample, is_suspect, view);
     }
+    publish_rain(sample);
   }
   // Whether observe() would read its `view`.
   bool needs_view(const Sample& sample) const { return !is_quiet(sample) && owner_ != nullptr; }
@@ -37,12 +39,18 @@ class ControlLaw {
   // After each decide(): the actuators that are locked out, overridden or stuck.
   void set_unavailable(ActuatorMask actuators) { owner_->set_unavailable(actuators); }
 
+  PermitState get_permit_state() const { return owner_->get_permit_state(); }
   bool has_dry_inflow() const { return owner_ == nullptr || owner_->has_dry_inflow(); }
   const Publication& get_publication() const { return publication_; }
 
  private:
   bool is_quiet(const Sample& sample) const {
     return sample.depth_m < quiet_high_m_ && sample.depth_m > quiet_low_m_;
+  }
+  void publish_rain(const Sample& sample) {
+    if (rain_intensity_ != nullptr) {
+      publication_.rain_level = rain_intensity_->update_level(sample);
+    }
   }
   void update_fields(const Sample& sample, bool is_suspect, const MeshView& view);
   void run_owner_law(const Sample& sample, const MeshView& view, Proposal& proposal);
@@ -52,7 +60,8 @@ class ControlLaw {
   float quiet_low_m_ = INFINITY;
   float quiet_high_m_ = -INFINITY;
   float quiet_band_m_;
-  OwnerLaw* owner_;  // Null at a relay.
+  OwnerLaw* owner_;                // Null at a relay.
+  RainIntensity* rain_intensity_;  // Null unless the site publishes a gauge.
   const SiteConfig& config_;
 };
 

@@ -18,7 +18,7 @@ constexpr float kBufferTimeS = 300;
 // For each reversal of the last hour: how long a peak of the required setting delays closing. Twice that
 // below pumps.
 constexpr float kPeakTimePerReversalS = 20;
-// Worn gates expect another pulse for this long after a full reach or a cloudburst.
+// Worn gates expect another pulse for this long after a full reach.
 constexpr float kPulseMemoryS = 1800;
 // No move toward the goal corrects less than this part of the reach's volume within the horizon.
 constexpr float kFillDeadband = 0.05F;
@@ -94,8 +94,7 @@ void GateDriver::drive(const DriveInput& input, const GateGroup& group, const Re
   });
 
   // Worn gates keep the flow of their pulses, so that P4 need not close them in between.
-  time_since_pulse_s_ =
-      governor.is_in_band() || plan.is_cloudburst() ? 0 : time_since_pulse_s_ + input.elapsed_s;
+  time_since_pulse_s_ = governor.is_in_band() ? 0 : time_since_pulse_s_ + input.elapsed_s;
   if (time_since_pulse_s_ < kPulseMemoryS && wear_.is_worn() && flow_m3s > 0) {
     result.min_allocation_m3s = result.flow_m3s + flow_m3s;
   }
@@ -125,7 +124,7 @@ GateDriver::Move GateDriver::choose_move(const DriveInput& input, const GateGrou
   const bool has_settled = gate.target == 1 ? gate.position == 1 : dwell_time_s_ >= surge_time_s;
   std::optional<Move> move = open_for_ceiling(decision);
   move = move ? move : close_for_governor(decision);
-  move = move || !(has_settled || input.plan.is_cloudburst()) ? move : open_for_goal(decision);
+  move = move || !has_settled ? move : open_for_goal(decision);
   move = move || !has_settled ? move : close_for_floor(decision);
   // An opening that ends short of the previous target restricts the gates, and is logged as that.
   if (move && move->setting >= decision.setting && move->setting < gate.target &&
@@ -228,24 +227,21 @@ std::optional<GateDriver::Move> GateDriver::close_for_governor(const Decision& d
   return Move{std::min(decision.setting, setting), MoveCause::kAllocation};
 }
 
-// Ahead of a cloudburst, the opening uses the travel that is reserved for the flood level. Otherwise it goes
-// in steps, so that the pressure can answer: the goal of a gate that has waited for a reversal can be several
-// times what the next overflow passes.
+// The opening goes in steps, so that the pressure can answer: the goal of a gate that has waited for a
+// reversal can be several times what the next overflow passes.
 std::optional<GateDriver::Move> GateDriver::open_for_goal(const Decision& decision) const {
   const ReleasePlan& plan = decision.input.plan;
   if (decision.flow_m3s >=
       (1 - compute_deadband(decision, 1)) * plan.goal_m3s - decision.compute_negligible_flow_m3s()) {
     return std::nullopt;
   }
-  const float step_m3s = plan.is_cloudburst() || !plan.can_borrow
+  const float step_m3s = !plan.can_borrow
                              ? INFINITY
                              : std::max(decision.input.reach.config.reach.local_flow_m3s + kNegligibleFlowM3s,
                                         kOpeningStepFraction * decision.flow_m3s);
   const float setting = std::max(
       decision.setting, decision.group.find_setting(std::min(plan.goal_m3s, decision.flow_m3s + step_m3s)));
-  const bool can_open = plan.is_cloudburst()
-                            ? wear_.can_afford_reversal(1, MovePriority::kProtective)
-                            : wear_.can_afford_move(decision.setting, setting, MovePriority::kReleasing);
+  const bool can_open = wear_.can_afford_move(decision.setting, setting, MovePriority::kReleasing);
   return Move{can_open ? setting : decision.setting, plan.get_opening_cause()};
 }
 

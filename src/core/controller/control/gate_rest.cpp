@@ -23,7 +23,7 @@ bool GateRest::can_stay(const DriveInput& input, const GateGroup& group, const R
   const ReachConfig& config = input.reach.config.reach;
   const float surge_time_s = input.reach.tuning.surge_time_s;
   const float flow_m3s = group.get_present_flow_m3s();
-  const bool follows_goal = plan.is_holding || (!plan.can_borrow && !plan.is_cloudburst());
+  const bool follows_goal = plan.is_holding || !plan.can_borrow;
   const float limit_m3s = ReleaseGovernor::add_tolerance(follows_goal ? plan.goal_m3s : plan.allocation_m3s);
   const float tolerance_m3 = surge_time_s * (config.local_flow_m3s + kNegligibleFlowM3s) +
                              (plan.is_holding ? 0 : kPulseToleranceFactor * config.pulse_volume_m3);

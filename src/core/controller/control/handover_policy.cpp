@@ -34,34 +34,49 @@ bool are_actuators_at_default(const SiteConfig& config, const Sample& sample) {
 
 void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample, const MeshView& view,
                                   HandoverConditions conditions) {
-  if (config.mode == SiteMode::kLocal || config.parent_index == kNoNeighbour || !config.takes_grants()) {
+  if (config.mode == SiteMode::kLocal || !config.takes_grants()) {
     is_handed_over_ = config.mode == SiteMode::kLocal;
     return;
   }
+  const bool is_root = config.parent_index == kNoNeighbour;
+  const bool has_state = view.has_downstream_state || is_root;
+  // An island keeps coordinating its branches, within the share that its parent reserves anyway (P4).
+  const bool is_connected = has_state || view.has_any_report;
   const bool is_first_decision = updated_at_ms_ == kNeverMs;
   const Duration elapsed(is_first_decision ? 0 : sample.time_ms - updated_at_ms_);
   updated_at_ms_ = sample.time_ms;
   if (is_first_decision) {
     holding_since_ms_ = sample.time_ms;
+    // The site may have held water until its boot.
+    last_pressure_ms_ = sample.time_ms;
   }
-  if (view.has_downstream_state || is_first_decision) {
+  if (is_connected || is_first_decision) {
     is_draining_ = !view.is_storm || Duration(sample.time_ms - holding_since_ms_) >= kMaxFillingTime;
-  } else if (sample.time_ms < takeover_at_ms_) {
+  }
+  const bool has_expired = conditions.permit == PermitState::kExpired;
+  if ((!is_connected || has_expired) && sample.time_ms < takeover_at_ms_) {
     hand_over(sample.time_ms, kTakeoverDelay);
   }
   const Duration timeout = get_handover_timeout(config);
   outage_time_ =
-      std::clamp(outage_time_ + (view.has_downstream_state ? -elapsed / kRecoveryDivisor : elapsed),
-                 Duration(0), timeout);
-  lacks_data_ = outage_time_ == timeout || conditions.may_miss_cloudburst;
-  const bool needs_takeover = is_handed_over_ || conditions.is_gate_exhausted ||
+      std::clamp(outage_time_ + (has_state ? -elapsed / kRecoveryDivisor : elapsed), Duration(0), timeout);
+  lacks_data_ = (outage_time_ == timeout && !view.has_any_report) || has_expired;
+  const bool is_gate_exhausted = conditions.is_gate_exhausted && !is_root;
+  last_pressure_ms_ = view.pressure > 0 ? sample.time_ms : last_pressure_ms_;
+  // The city's own operation is the rest state.
+  const bool is_resting =
+      conditions.permit == PermitState::kDry &&
+      Duration(sample.time_ms - std::max(last_holding_ms_, last_pressure_ms_)) >= kDrainedTime;
+  const bool needs_takeover = is_handed_over_ || is_resting || is_gate_exhausted ||
                               (is_first_decision && are_actuators_at_default(config, sample)) ||
                               std::ranges::none_of(sample.actuators, &ActuatorReading::is_driven);
   // A site that holds nothing after a boot (P4, rule 5) would shut its gates on any flow.
   const bool can_take_over =
-      config.mode == SiteMode::kShadow ||
-      (!view.is_awaiting_first_grant && !conditions.defers_takeover && !conditions.is_gate_exhausted);
-  is_handed_over_ = sample.time_ms < takeover_at_ms_ || (needs_takeover && !can_take_over);
+      allows_storage(conditions.permit) &&
+      (config.mode == SiteMode::kShadow ||
+       (!view.is_awaiting_first_grant && !conditions.defers_takeover && !is_gate_exhausted));
+  is_handed_over_ =
+      is_revoked(conditions.permit) || sample.time_ms < takeover_at_ms_ || (needs_takeover && !can_take_over);
 }
 
 // A handover releases the stored water at once, which after a storm would overflow in dry weather.

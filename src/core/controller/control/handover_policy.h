@@ -1,5 +1,5 @@
-// P1: when a site leaves its actuators to the city's own operation. Without downstream state it cannot tell
-// whether storing helps, or detect a cloudburst in time. docs/control.md explains it.
+// P1: when a site leaves its actuators to the city's own operation. Without a rain permit it must not be
+// full, and without any neighbour it cannot tell whether storing helps. docs/control.md explains it.
 #pragma once
 
 #include <cstdint>
@@ -10,9 +10,9 @@
 namespace stormmesh {
 
 struct HandoverConditions {
-  bool is_gate_exhausted = false;    // Control would take a gate past its limits on wear.
-  bool defers_takeover = false;      // The site may go on controlling, but must not start to.
-  bool may_miss_cloudburst = false;  // The inflow is high, and the site has no forecast yet.
+  bool is_gate_exhausted = false;  // Control would take a gate past its limits on wear.
+  bool defers_takeover = false;    // The site may go on controlling, but must not start to.
+  PermitState permit = PermitState::kNotNeeded;
 };
 
 class HandoverPolicy {
@@ -20,8 +20,8 @@ class HandoverPolicy {
   // Before each decision.
   void update_state(const SiteConfig& config, const Sample& sample, const MeshView& view,
                     HandoverConditions conditions);
-  // After each decision. Past the timeout for downstream state, the site hands over in place of holding water
-  // back, unless it only drains what an earlier storm has left.
+  // After each decision. Past the timeout for downstream state or its permit, the site hands over in place of
+  // holding water back, unless it only drains what an earlier storm has left.
   void record_decision(int64_t time_ms, bool is_holding, bool has_low_inflow);
   void hand_over(int64_t time_ms, Duration min_duration);
   // Whether the hardware is to have every actuator.
@@ -33,6 +33,7 @@ class HandoverPolicy {
   int64_t takeover_at_ms_ = kNeverMs;  // The earliest end of a handover.
   int64_t holding_since_ms_ = kNeverMs;
   int64_t last_holding_ms_ = kNeverMs;
+  int64_t last_pressure_ms_ = kNeverMs;
   bool is_draining_ = true;  // At the last downstream state, and the site has not drained since.
   bool lacks_data_ = false;
   bool is_handed_over_ = false;

@@ -4,12 +4,12 @@
 #include <cstdint>
 
 #include "core/controller/arena.h"
-#include "core/controller/control/cloudburst_detector.h"
 #include "core/controller/control/demand.h"
 #include "core/controller/control/gate_driver.h"
 #include "core/controller/control/handover_policy.h"
 #include "core/controller/control/outlet_gauges.h"
 #include "core/controller/control/pump_driver.h"
+#include "core/controller/control/rain_permit.h"
 #include "core/controller/control/reach_estimator.h"
 #include "core/controller/exchange.h"
 #include "core/protocol/site_config.h"
@@ -31,6 +31,7 @@ class OwnerLaw {
   void decide(const Sample& raw_sample, const MeshView& view, Proposal& proposal, Publication& publication);
 
   const ReachState& get_state() const { return estimator_.get_state(); }
+  PermitState get_permit_state() const { return permit_.get_state(); }
   bool has_dry_inflow() const;
   int64_t get_next_decision_ms() const { return decided_at_ms_ + kActionPeriod.count(); }
 
@@ -60,7 +61,7 @@ class OwnerLaw {
   OutletGauges outlet_gauges_;
   ReachEstimator estimator_;
   Market market_;
-  CloudburstDetector cloudburst_detector_;
+  RainPermit permit_;
   HandoverPolicy handover_policy_;
   int64_t decided_at_ms_ = kNeverMs;
 

@@ -131,7 +131,7 @@ bool PumpDriver::is_start_distant(const ReachConstants& reach, const Sample& sam
 // Most of the time no pump runs and none is due, which needs neither ratings nor limits.
 bool PumpDriver::can_stay_idle(const DriveInput& input, ActuatorMask pumps) const {
   return is_awaiting_start_depth(input.sample, input.state, pumps) && input.plan.overshoot_m <= 0 &&
-         !input.plan.is_cloudburst() && input.plan.free_volume_m3 > 0;
+         input.plan.free_volume_m3 > 0;
 }
 
 void PumpDriver::switch_pumps(const Decision& decision, Proposal& proposal, DriveResult& result) {
@@ -243,14 +243,10 @@ std::optional<PumpDriver::Switch> PumpDriver::choose_start(const Decision& decis
   const auto& [reach, sample, state, plan, elapsed_s, is_taking_over] = decision.input;
   const PumpStation& station = decision.station;
   const Pump* const pump = station.next_to_start;
-  // In a cloudburst, a start any later than the model's leaves water in the well that adds to the flood.
-  const float lead_m = plan.is_cloudburst() ? kEarlyStartNoiseFactor * reach.config.sensor_noise_m +
-                                                  std::max(0.0F, state.rise_mps) * kReactionTimeS
-                                            : 0;
   const float start_depth_m =
       decision.is_final_run_due ? station.stop_depth_m + kEarlyStartNoiseFactor * reach.config.sensor_noise_m
                                 : station.start_depth_m;
-  if (pump == nullptr || state.depth_m + lead_m <= start_depth_m) {
+  if (pump == nullptr || state.depth_m <= start_depth_m) {
     return std::nullopt;
   }
   const float flow_m3s = station.flow_m3s + pump->flow_m3s;
@@ -267,11 +263,7 @@ std::optional<PumpDriver::Switch> PumpDriver::choose_start(const Decision& decis
        excess_inflow_m3s * pump->following_wait_s < decision.free_m3);
   const bool has_water = decision.compute_usable_m3(pump->dry_depth_m) >
                          std::max(0.0F, flow_m3s - plan.inflow_m3s) * station.min_run_s;
-  // A reserve that comes and goes would use up the hour's starts, so it keeps their spacing unless it needs
-  // the whole flow.
-  const bool is_emptying = plan.is_cloudburst() && pump->spare_start_count > 1 &&
-                           (pump->paced_wait_s == 0 || plan.emptying_m3s >= flow_m3s);
-  if (!(is_emptying || (is_due && can_spare_start)) || !has_water || allocation_excess_m3_ > 0 ||
+  if (!is_due || !can_spare_start || !has_water || allocation_excess_m3_ > 0 ||
       decision.governor.has_excess()) {
     return std::nullopt;
   }

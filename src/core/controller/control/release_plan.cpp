@@ -12,8 +12,6 @@ namespace {
 // The noise of an extrapolated level, in standard deviations of sensor noise.
 constexpr float kSurgeNoiseFactor = 4;
 constexpr float kSpillPressure = 0.85F;
-// Ahead of a cloudburst, a reach empties with this time constant.
-constexpr float kEmptyingTimeS = 180;
 // An inflow up to this multiple of the local rule's flow may be the draining of the reaches upstream.
 constexpr float kDrainFlowFactor = 2;
 // The trend of the inflow spreads a pump's run over about this time.
@@ -43,7 +41,7 @@ void ReleasePlan::subtract_flow(float flow_m3s) {
 }
 
 ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, const ReachState& state,
-                         DemandCurve releases, const MeshView& view, float pressure, Cloudburst cloudburst) {
+                         DemandCurve releases, const MeshView& view, float pressure) {
   const SiteConfig& config = reach.config;
   const float passed_fraction = compute_passed_fraction(pressure);
   // A site stops short of its crest only as far as the sewer below can take its inflow, and spilling there
@@ -71,19 +69,6 @@ ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, cons
     // Clamped point by point as in the report, so that the parent gets the flow that it expects.
     releases.clamp_flows(0, config.reach.outlet_flow_m3s);
     plan.goal_m3s = passed_fraction * releases.interpolate(pressure);
-  }
-  const float surplus_m3 = state.volume_m3 - (1 - cloudburst.reserve_fraction) * reach.full.volume_m3;
-  if (const float flow_m3s = state.inflow_m3s + surplus_m3 / kEmptyingTimeS;
-      cloudburst.reserve_fraction > 0 && flow_m3s > 0) {
-    plan.emptying_m3s = flow_m3s;
-    // With a whole reserve the outlet opens fully, as without control.
-    plan.goal_m3s = cloudburst.reserve_fraction == 1 ? INFINITY : std::max(plan.goal_m3s, flow_m3s);
-    plan.is_holding = plan.is_spill_near = false;
-    plan.overflow_draw_m3s = config.reach.overflow_share_m3s;
-    plan.allocation_m3s += plan.overflow_draw_m3s;
-    if (cloudburst.is_exempt) {
-      plan.allocation_m3s = std::max({plan.allocation_m3s, flow_m3s, config.reach.outlet_flow_m3s});
-    }
   }
   plan.goal_m3s = std::min(plan.goal_m3s, plan.allocation_m3s);
   if (is_bug_planted("release_ignores_holding")) {

@@ -1,31 +1,25 @@
 // How much a site may, should and must release at one decision. docs/control.md explains it.
 #pragma once
 
-#include "core/controller/control/cloudburst_detector.h"
 #include "core/controller/control/demand.h"
 
 namespace stormmesh {
 
 struct ReleasePlan {
   const HoldLevel* hold = nullptr;
-  float allocation_m3s = 0;     // Only a full reach justifies more.
-  float overflow_draw_m3s = 0;  // The part of that from ReachConfig::overflow_share_m3s.
-  float goal_m3s = 0;           // What the pressure or the local rule asks for, within the allocation.
+  float allocation_m3s = 0;  // Only a full reach justifies more.
+  float goal_m3s = 0;        // What the pressure or the local rule asks for, within the allocation.
   float inflow_m3s = 0;
   float free_volume_m3 = 0;  // Up to the level that the site holds; negative above it.
   // How far the level is about to rise past HoldLevel::threshold_m; negative if short of it.
   float overshoot_m = 0;
-  // In a cloudburst: the flow that empties the reach, which the site demands at any pressure. Otherwise 0.
-  float emptying_m3s = 0;
   bool is_holding = false;     // The pressure downstream asks the site to store water.
   bool is_spill_near = false;  // Whatever the site releases is likely to spill further down.
   bool can_borrow = false;     // The site has downstream state, so a higher demand can raise its allocation.
 
-  bool is_cloudburst() const { return emptying_m3s > 0; }
   // The causes of moves towards `goal_m3s`.
   MoveCause get_opening_cause() const {
-    return is_cloudburst()         ? MoveCause::kCloudburstReserve
-           : !can_borrow           ? MoveCause::kLocalFlow
+    return !can_borrow             ? MoveCause::kLocalFlow
            : goal_m3s > inflow_m3s ? MoveCause::kDrain
                                    : MoveCause::kHigherGoal;
   }
@@ -45,7 +39,7 @@ bool has_low_inflow(const ReachConfig& config, const ReachState& state);
 
 // `pressure` is Market::get_local_pressure.
 ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, const ReachState& state,
-                         DemandCurve releases, const MeshView& view, float pressure, Cloudburst cloudburst);
+                         DemandCurve releases, const MeshView& view, float pressure);
 
 // All that a driver needs for one decision.
 struct DriveInput {

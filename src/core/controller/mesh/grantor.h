@@ -27,8 +27,8 @@ inline bool is_lease_relay(const SiteConfig& config) {
 // A child that takes leases, with its newest report.
 struct Branch {
   Instant reported_at = kDistantPast;
-  BranchAccount account;
-  BranchFlows flows;                      // Without a report: see Grantor::estimate_silent_flows.
+  [[no_unique_address]] BranchAccount account;  // The next member uses its padding.
+  BranchFlows flows;                            // Without a report: see Grantor::estimate_silent_flows.
   float uncontrolled_m3s = 0;             // What it would release under the hardware, by its last report.
   uint32_t target_mlps = 0;               // From the last allocation.
   FrameHeader report_header{.epoch = 1};  // Grants echo its epoch.
@@ -70,6 +70,7 @@ class Grantor {
     }
   }
   const BranchFlows& get_total_flows() const { return total_flows_; }
+  bool has_any_report() const { return has_any_report_; }
   unsigned get_storm_site_count() const { return storm_site_count_; }
 
   // `last_sequence` numbers the last frame that this boot has built.
@@ -111,17 +112,16 @@ class Grantor {
   uint32_t branch_mask_ = 0;  // A bit for each of those neighbours.
   static_assert(kMaxNeighbours <= 32);
   uint8_t branch_count_ = 0;
+  bool has_any_report_ = false;  // A branch has a fresh one.
   bool is_relay_;
   bool do_shares_fit_ = true;  // Those of the children, in the default offer.
   bool awaits_acknowledgement_ = false;
   bool is_default_ = false;           // As of the last grants.
   bool are_targets_current_ = false;  // For `allocated_offer_`.
-  uint8_t runoff_revision_ = 0;
   uint16_t storm_site_count_ = 0;
   uint32_t reserved_mlps_ = 0;  // The shares of the children that take no leases.
   Offer allocated_offer_;
-  Instant next_expiry_ = Instant::max();         // Of a report.
-  Instant reports_overdue_at_ = Instant::max();  // From then on, a branch without a report has an outage.
+  Instant next_expiry_ = Instant::max();  // Of a report.
   BranchFlows total_flows_;
   FlowSchedule offer_;
   LeasePeriods periods_;

@@ -25,7 +25,8 @@ class Mesh {
   // After each cycle's commands. A site without branches may leave out samples between its decisions.
   void publish(Instant now, Instant sampled_at, const Publication& publication) {
     const bool has_new_pressure = is_in_lease_tree_ && publication.pressure != pressure_;
-    if (!is_idle_ || has_new_pressure || publication.urgency != Urgency::kDryWeather) {
+    if (!is_idle_ || has_new_pressure || publication.urgency != Urgency::kDryWeather ||
+        publication.rain_level != kUnknownRain) {
       pressure_ = publication.pressure;
       node_.publish(now, sampled_at, publication);
       copy_node_state();

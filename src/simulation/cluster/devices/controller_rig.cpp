@@ -68,7 +68,6 @@ struct SiteSurroundings final : SiteOutput {
   }
   void record(const OfferRow& row) override { trace.append(row); }
   void record(const AllocationRow& row) override { trace.append(row); }
-  void record(const OverflowDrawRow& row) override { trace.append(row); }
   void record(const HandoverRow& row) override { trace.append(row); }
   void record(const UnsyncedCommandRow& row) override { trace.append(row); }
   // The launcher applies the faults that damage a disk, and records them.

@@ -1,0 +1,28 @@
+// Turns the count of a tipping bucket into the level that its site publishes: the intensity of the last
+// minute, plus its rise over that of the last five. A cloudburst starts abruptly, so the rise tells it from
+// steady rain of the same intensity.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+
+#include "core/protocol/rain_map.h"
+#include "core/protocol/site_io.h"
+
+namespace stormmesh {
+
+class RainIntensity {
+ public:
+  // For every sample. Returns kUnknownRain for a dead gauge, and in the first minute of its readings.
+  RainLevel update_level(const Sample& sample);
+
+ private:
+  int64_t last_reading_ms_ = kNeverMs;
+  int64_t rain_um_ = 0;
+  float age_s_ = 0;  // Of the readings without a gap.
+  float dry_time_s_ = INFINITY;
+  float recent_mm_per_h_ = 0;
+  float earlier_mm_per_h_ = 0;
+};
+
+}  // namespace stormmesh

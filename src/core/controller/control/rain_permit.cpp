@@ -1,0 +1,96 @@
+#include "core/controller/control/rain_permit.h"
+
+#include <algorithm>
+#include <utility>
+
+// journal/rain-permits.md has what each of these costs in spill, and gains in flooding.
+namespace stormmesh {
+namespace {
+
+// Most rain at a site's revoking level is a false alarm, and a short revocation loses little of the stored
+// water. Heavier rain comes in groups of cells, so each further level doubles the time.
+constexpr Duration kMinRevocationTime = std::chrono::seconds(75);
+constexpr Duration kMaxRevocationTime = std::chrono::hours(2);
+// A permit outlasts its evidence by this, which bridges bursts of loss.
+constexpr Duration kExpiryTime = std::chrono::minutes(4);
+// A site that has booted waits this long for its first map.
+constexpr Duration kFirstMapTimeout = 2 * kMaxDownstreamStateAge;
+
+// Parts of the flood flow: the runoff that revokes a permit, and the runoff that a dry gauge cannot explain.
+constexpr float kRevokingLoad = 0.5F;
+constexpr float kRainLoad = 0.2F;
+constexpr Duration kRunoffRevocationTime = std::chrono::minutes(10);
+// The filter on the runoff averages the surges of gates upstream away, and at a well the rebound of its level
+// after a pump has stopped.
+constexpr float kRunoffTimeS = 30;
+constexpr float kWellRunoffTimeS = 120;
+// The run of a pump behind open gates is spread over this time in the estimate of the inflow.
+constexpr float kPulseTimeS = 300;
+// This part of what the branches release from storage may pass for runoff.
+constexpr float kReleaseErrorFraction = 0.5F;
+
+}  // namespace
+
+// It errs low. Without the branches' reports, what they release counts as the reach's own runoff.
+void RainPermit::estimate_load(const SiteConfig& config, const ReachState& state, const BranchFlows& upstream,
+                               float elapsed_s) {
+  const ReachConfig& reach = config.reach;
+  if (reach.flood_flow_m3s == 0 || state.is_settling) {
+    load_ = 0;
+    return;
+  }
+  const float error_m3s =
+      upstream.runoff_m3s > 0
+          ? kReleaseErrorFraction * std::max(0.0F, upstream.release_m3s - upstream.runoff_m3s)
+          : std::max(reach.pump_flow_m3s, reach.pulse_volume_m3 / kPulseTimeS);
+  const float runoff_m3s = state.local_inflow_m3s + upstream.runoff_m3s - reach.regulated_flow_m3s -
+                           state.outflow_error_m3s - error_m3s;
+  const bool is_well = config.actuators[0].limits.kind == ActuatorKind::kPump;
+  smooth_value(load_, runoff_m3s / reach.flood_flow_m3s, elapsed_s,
+               is_well ? kWellRunoffTimeS : kRunoffTimeS);
+}
+
+void RainPermit::revoke(PermitState cause, int64_t until_ms) {
+  if (until_ms > revoked_until_ms_) {
+    revoked_until_ms_ = until_ms;
+    revocation_ = cause;
+  }
+}
+
+void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const ReachState& state,
+                              const MeshView& view) {
+  const RainConfig& rain = config.rain;
+  if (updated_at_ms_ == kNeverMs) {
+    updated_at_ms_ = time_ms;
+    expires_at_ms_ = time_ms + kFirstMapTimeout.count();
+  }
+  estimate_load(config, state, view.upstream,
+                convert_to_seconds(Duration(time_ms - std::exchange(updated_at_ms_, time_ms))));
+  if (load_ > kRevokingLoad) {
+    revoke(PermitState::kRevokedByRunoff, time_ms + kRunoffRevocationTime.count());
+  }
+
+  // Dry gauges may be blocked, so the rest of the city then decides.
+  const RainLevel covering_level = view.rain.find_max_level(rain.covering_zones);
+  const RainLevel level = covering_level > kNoRain ? covering_level : view.rain.find_max_level(kAllRainZones);
+  if (rain.is_revocable() && level >= rain.revoking_level) {
+    const Duration duration =
+        std::min(kMinRevocationTime * (1 << (level - rain.revoking_level)), kMaxRevocationTime);
+    revoke(PermitState::kRevokedByRain, time_ms + duration.count());
+  }
+  if (covering_level == kNoRain && load_ > kRainLoad) {
+    expires_at_ms_ = time_ms;
+  } else if (covering_level != kUnknownRain) {
+    expires_at_ms_ = time_ms + kExpiryTime.count();
+    last_level_ = covering_level;
+  }
+
+  state_ = time_ms < revoked_until_ms_   ? revocation_
+           : !rain.needs_permit          ? PermitState::kNotNeeded
+           : time_ms >= expires_at_ms_   ? PermitState::kExpired
+           : last_level_ == kUnknownRain ? PermitState::kPending
+           : last_level_ == kNoRain      ? PermitState::kDry
+                                         : PermitState::kHeld;
+}
+
+}  // namespace stormmesh

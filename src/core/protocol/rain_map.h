@@ -1,0 +1,91 @@
+// The rain over a city, as its gauges measure it. Commissioning puts each gauge into one of a fixed number of
+// zones, and a map holds each zone's highest level. Maps merge at each hop, so their size does not grow with
+// the city.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+namespace stormmesh {
+
+// An intensity in 4 bits. A higher level always outranks a lower one, so kUnknownRain is the lowest.
+using RainLevel = uint8_t;
+inline constexpr RainLevel kUnknownRain = 0;  // No gauge reports.
+inline constexpr RainLevel kNoRain = 1;       // For hours.
+inline constexpr RainLevel kRecentRain = 2;
+inline constexpr RainLevel kMaxRainLevel = 15;
+
+// By level: the intensity from which it applies.
+inline constexpr std::array<float, kMaxRainLevel + 1> kRainLevelsMmPerH{0,  0,  0,  5,  10, 15, 20, 25,
+                                                                        30, 35, 40, 45, 50, 60, 70, 80};
+
+// Never below kRecentRain.
+constexpr RainLevel convert_to_rain_level(float intensity_mm_per_h) {
+  const auto* const next = std::ranges::upper_bound(kRainLevelsMmPerH, std::max(0.0F, intensity_mm_per_h));
+  return static_cast<RainLevel>(next - kRainLevelsMmPerH.begin() - 1);
+}
+
+// Whether the rain lets a site hold water.
+enum class PermitState : uint8_t {
+  kNotNeeded,  // The site passes the design storm, and nothing has revoked it.
+  kHeld,
+  kPending,  // The site has just booted, and awaits its first map.
+  kDry,      // The gauges that cover the site have been dry for hours. It drains, and takes nothing over.
+  kExpired,  // No gauge that covers the site reports, or they are dry while its runoff shows rain.
+  kRevokedByRain,
+  kRevokedByRunoff,
+};
+
+constexpr bool allows_storage(PermitState state) { return state <= PermitState::kHeld; }
+constexpr bool is_revoked(PermitState state) { return state >= PermitState::kRevokedByRain; }
+
+inline constexpr size_t kRainZoneCount = 32;
+// Bit i stands for zone i.
+using RainZoneMask = uint32_t;
+inline constexpr RainZoneMask kAllRainZones = UINT32_MAX;
+
+class RainMap {
+ public:
+  bool operator==(const RainMap&) const = default;
+
+  constexpr RainLevel get_level(size_t zone) const { return bytes_[zone / 2] >> (zone % 2 * 4) & 0x0F; }
+  constexpr bool is_empty() const { return *this == RainMap{}; }
+
+  constexpr void raise_level(size_t zone, RainLevel level) {
+    const unsigned shift = zone % 2 * 4;
+    bytes_[zone / 2] = (bytes_[zone / 2] & ~(0x0F << shift)) | std::max(level, get_level(zone)) << shift;
+  }
+
+  constexpr void merge(const RainMap& other) {
+    for (size_t index = 0; index < bytes_.size(); ++index) {
+      bytes_[index] = std::max<uint8_t>(bytes_[index] & 0xF0, other.bytes_[index] & 0xF0) |
+                      std::max<uint8_t>(bytes_[index] & 0x0F, other.bytes_[index] & 0x0F);
+    }
+  }
+
+  constexpr RainLevel find_max_level(RainZoneMask zones) const {
+    RainLevel level = kUnknownRain;
+    for (; zones != 0; zones &= zones - 1) {
+      level = std::max(level, get_level(std::countr_zero(zones)));
+    }
+    return level;
+  }
+
+  // Whether a zone is higher than in `previous`, and at `min_level` or more.
+  constexpr bool has_risen(const RainMap& previous, RainLevel min_level) const {
+    for (size_t zone = 0; zone < kRainZoneCount; ++zone) {
+      if (get_level(zone) >= min_level && get_level(zone) > previous.get_level(zone)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  std::array<uint8_t, kRainZoneCount / 2> bytes_{};
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,136 @@
+#include "model/commissioning/rain_plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+// journal/rain-permits.md has the measurements behind these constants.
+namespace stormmesh {
+namespace {
+
+// The gauges nearest to each of its sites cover a district.
+constexpr size_t kNearestGaugeCount = 2;
+// A site's permit is revoked from this part of the rain that floods its route, within these bounds.
+constexpr double kFloodRainFraction = 0.75;
+constexpr double kMinRevokingMmPerH = 10;
+constexpr double kMaxRevokingMmPerH = 25;
+// The upper bound for a site that passes the design storm.
+constexpr double kMaxPassingRevokingMmPerH = 45;
+
+// Infinite unless the model has coordinates for both.
+double measure_distance(const City& city, SiteIndex first, SiteIndex second) {
+  const std::optional<MapPoint>& start = city.model.nodes[city.sites[first].node].position;
+  const std::optional<MapPoint>& end = city.model.nodes[city.sites[second].node].position;
+  return start && end ? std::hypot(start->x - end->x, start->y - end->y) : INFINITY;
+}
+
+}  // namespace
+
+RainPlan::RainPlan(const City& city, const Commissioning& commissioning, bool uses_gauges)
+    : districts_(city.sites.size()),
+      zones_(city.sites.size()),
+      reports_rain_(city.sites.size()),
+      covering_zones_(city.sites.size()) {
+  for (const SiteIndex site : commissioning.root_first_order) {
+    const SiteIndex parent = commissioning.topology[site].parent;
+    districts_[site] = parent == kNoSite || commissioning.sites[site].role >= SiteRole::kOverflow
+                           ? site
+                           : districts_[parent];
+  }
+  if (!uses_gauges) {
+    return;
+  }
+  // With more gauges than zones, those of one district share a zone.
+  std::vector<SiteIndex> gauges = select_gauges(city, commissioning);
+  std::ranges::stable_sort(gauges, {}, [&](SiteIndex site) { return districts_[site]; });
+  for (size_t index = 0; index < gauges.size(); ++index) {
+    zones_[gauges[index]] = index * kRainZoneCount / std::max(gauges.size(), kRainZoneCount);
+  }
+  cover_districts(city, commissioning, gauges);
+}
+
+// All gauges, but for those behind a site whose kMaxRainBranches are taken.
+std::vector<SiteIndex> RainPlan::select_gauges(const City& city, const Commissioning& commissioning) {
+  std::vector<SiteIndex> gauges;
+  std::vector<size_t> branch_counts(city.sites.size());
+  for (const SiteIndex gauge : commissioning.root_first_order) {
+    if (!commissioning.sites[gauge].has_rain_gauge) {
+      continue;
+    }
+    SiteIndex junction = gauge;
+    while (junction != kNoSite && !reports_rain_[junction]) {
+      junction = commissioning.topology[junction].parent;
+    }
+    if (junction != kNoSite && junction != gauge && branch_counts[junction] == kMaxRainBranches) {
+      continue;
+    }
+    gauges.push_back(gauge);
+    for (SiteIndex site = gauge; site != junction; site = commissioning.topology[site].parent) {
+      reports_rain_[site] = true;
+      if (const SiteIndex parent = commissioning.topology[site].parent; parent != kNoSite) {
+        ++branch_counts[parent];
+      }
+    }
+  }
+  return gauges;
+}
+
+// Water that is stored anywhere in a district can add to the flooding anywhere in it. Where the model has no
+// coordinates, every gauge is the nearest.
+void RainPlan::cover_districts(const City& city, const Commissioning& commissioning,
+                               std::span<const SiteIndex> gauges) {
+  std::vector<std::pair<double, SiteIndex>> distances;
+  for (const SiteIndex site : commissioning.root_first_order) {
+    distances.clear();
+    for (const SiteIndex gauge : gauges) {
+      if (commissioning.topology[gauge].root == commissioning.topology[site].root) {
+        distances.emplace_back(measure_distance(city, site, gauge), gauge);
+      }
+    }
+    std::ranges::sort(distances);
+    for (size_t index = 0; const auto& [distance, gauge] : distances) {
+      if (index++ < kNearestGaugeCount || std::isinf(distance)) {
+        covering_zones_[districts_[site]] |= RainZoneMask{1} << zones_[gauge].value_or(0);
+      }
+    }
+  }
+  for (const SiteIndex site : commissioning.root_first_order) {
+    covering_zones_[site] = covering_zones_[districts_[site]];
+  }
+}
+
+// A site that passed the design storm is revoked too, by heavier rain, if its district can flood.
+void RainPlan::configure_sites(std::span<const double> flood_rains_mm_per_h,
+                               Commissioning& commissioning) const {
+  std::vector<double> district_rains_mm_per_h(districts_.size(), INFINITY);
+  for (const SiteConfig& config : commissioning.sites) {
+    double& rain_mm_per_h = district_rains_mm_per_h[districts_[config.site]];
+    rain_mm_per_h = std::min(rain_mm_per_h, flood_rains_mm_per_h[config.site]);
+  }
+  RainLevel urgent_level = kUnknownRain;
+  for (SiteConfig& config : commissioning.sites) {
+    const double rain_mm_per_h = (districts_[config.site] == config.site ? district_rains_mm_per_h
+                                                                         : flood_rains_mm_per_h)[config.site];
+    if (config.takes_grants() && is_covered(config.site) &&
+        (config.rain.needs_permit || std::isfinite(rain_mm_per_h))) {
+      const RainLevel level = convert_to_rain_level(static_cast<float>(
+          std::clamp(kFloodRainFraction * rain_mm_per_h, kMinRevokingMmPerH,
+                     config.rain.needs_permit ? kMaxRevokingMmPerH : kMaxPassingRevokingMmPerH)));
+      config.rain.revoking_level = level;
+      config.rain.covering_zones = covering_zones_[config.site];
+      urgent_level = urgent_level == kUnknownRain ? level : std::min(urgent_level, level);
+    }
+  }
+  if (urgent_level == kUnknownRain) {
+    return;
+  }
+  for (SiteConfig& config : commissioning.sites) {
+    config.rain.zone = zones_[config.site];
+    config.rain.urgent_level = urgent_level;
+  }
+  for (NeighbourConfig& neighbour : commissioning.neighbours) {
+    neighbour.reports_rain = neighbour.is_child && reports_rain_[neighbour.site];
+  }
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,97 @@
+"""Whole storms at the default settings: what permits save, and what they keep off the streets."""
+import csv
+import json
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from tank_study import list_violations, run_program
+
+ALL_STORAGE = "control.design_storm_mm_per_h = 0\n"
+NO_PERMITS = "control.rain_permits = false\n"
+# In steps of 5 minutes. The cloudburst builds up in 25 minutes.
+SHOWER_MM_PER_H = [6] * 24
+CLOUDBURST_MM_PER_H = SHOWER_MM_PER_H + [12, 20, 28, 35, 50, 90, 90, 60, 30]
+
+
+@pytest.fixture(autouse=True)
+def working_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def write_town(rain_mm_per_h: list[float], family: str = "standard", seed: int = 90000) -> None:
+    run_program("generate", "--family", family, "--sites", 60, "--seed", seed, "--storm-kinds", "cells",
+                "--out", "city")
+    rain_path = Path("city/rain/cells.csv")
+    header = rain_path.read_text().splitlines()[0]
+    rows = [f"{5 * index}" + f",{rate}" * header.count(",") for index, rate in enumerate([*rain_mm_per_h, 0])]
+    rain_path.write_text("\n".join([header, *rows, ""]))
+
+
+def run_town(control: str = "", fault: str = "", policy: str = "mesh") -> tuple[float, dict[str, float]]:
+    """Returns the river spill and each node's flooding, in m3. The run must keep every promise."""
+    Path("city/run.toml").write_text(control + Path("city/cells.toml").read_text() + fault)
+    run_program("run", "city/run.toml", "--policy", policy, "--duration-h", 7, "--threads", 1, "--out", "run",
+                "--force")
+    with open("run/nodes.csv", newline="") as file:
+        floods_m3 = {row["node"]: float(row["flood_m3"]) for row in csv.DictReader(file)}
+    return json.loads(Path("run/summary.json").read_text())["water"]["river_spill_ml"] / 1e6, floods_m3
+
+
+def measure_added_flooding_m3(control: str = "", fault: str = "") -> float:
+    passive_m3, mesh_m3 = run_town(policy="passive")[1], run_town(control, fault)[1]
+    return sum(max(0, mesh_m3[node] - passive_m3[node]) for node in passive_m3)
+
+
+def make_gauge_fault(kind: str, fraction: float) -> str:
+    return f'\n[[fault]]\nkind = "{kind}"\nstart_s = 0\nduration_s = 25200\nfraction = {fraction}\n'
+
+
+def test_permits_keep_the_saving_of_unrestricted_storage_in_ordinary_rain() -> None:
+    write_town(SHOWER_MM_PER_H)
+    passive_m3 = run_town(policy="passive")[0]
+    all_m3, default_m3, limited_m3 = (passive_m3 - run_town(control)[0]
+                                      for control in (ALL_STORAGE, "", NO_PERMITS))
+    assert all_m3 > passive_m3 / 2
+    assert default_m3 > 0.95 * all_m3
+    assert limited_m3 < all_m3 / 2
+
+
+def test_permits_keep_a_cloudburst_on_full_storage_off_the_streets() -> None:
+    write_town(CLOUDBURST_MM_PER_H)
+    unrestricted_m3 = measure_added_flooding_m3(ALL_STORAGE)
+    assert unrestricted_m3 > 50
+    assert measure_added_flooding_m3() < unrestricted_m3 / 5
+
+
+@pytest.mark.parametrize("kind", ["rain_gauge_dead", "rain_gauge_blocked"])
+def test_without_a_working_gauge_no_site_that_needs_a_permit_stores(kind: str) -> None:
+    write_town(CLOUDBURST_MM_PER_H)
+    added_m3 = measure_added_flooding_m3(fault=make_gauge_fault(kind, 1))
+    assert added_m3 <= measure_added_flooding_m3(NO_PERMITS) + 1
+
+
+@pytest.mark.parametrize("kind", ["rain_gauge_dead", "rain_gauge_blocked"])
+def test_one_failed_gauge_keeps_the_saving(kind: str) -> None:
+    write_town(SHOWER_MM_PER_H)
+    passive_m3 = run_town(policy="passive")[0]
+    assert passive_m3 - run_town(fault=make_gauge_fault(kind, 0.25))[0] > 0.95 * (passive_m3 - run_town()[0])
+
+
+def test_steady_rain_revokes_no_permit() -> None:
+    write_town([5] + [10] * 80, "flat", 600050)
+    run_town()
+    with closing(sqlite3.connect("run/historian.sqlite")) as store:
+        reasons = dict(store.execute(
+            "SELECT reason, count(*) FROM records WHERE kind = 'command' GROUP BY reason"))
+    assert reasons["mesh"] > 100
+    assert "hardware" not in reasons
+
+
+def test_a_gate_in_a_steep_sewer_closes_when_its_allocation_ends() -> None:
+    run_program("generate", "--family", "mixed", "--sites", 42, "--seed", 192001532,
+                "--storm-kinds", "cells", "--out", "city")
+    scenario = Path("city/cells.toml")
+    scenario.write_text(ALL_STORAGE + scenario.read_text())
+    assert list_violations(scenario, 40) == []

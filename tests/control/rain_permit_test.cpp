@@ -1,0 +1,168 @@
+// From a gauge's tips to its level, and from the levels and the runoff to a site's permit.
+#include "core/controller/control/rain_permit.h"
+
+#include <gtest/gtest.h>
+
+#include "control/test_tank.h"
+#include "core/controller/control/rain_intensity.h"
+
+namespace stormmesh::test {
+namespace {
+
+constexpr int64_t kTipUm = 200;
+
+class RainIntensityTest : public testing::Test {
+ protected:
+  // Returns the highest level of `duration_s`, over which the intensity changes linearly.
+  RainLevel run_rain(int duration_s, double start_mm_per_h, double end_mm_per_h) {
+    RainLevel max_level = kUnknownRain;
+    for (int time_s = 0; time_s < duration_s; time_s += 5) {
+      depth_um += std::lerp(start_mm_per_h, end_mm_per_h, static_cast<double>(time_s) / duration_s) * 5 / 3.6;
+      max_level = std::max(max_level, take_sample(static_cast<int64_t>(depth_um) / kTipUm * kTipUm));
+    }
+    return max_level;
+  }
+  RainLevel take_sample(int64_t rain_um) {
+    time_ms += kSamplePeriod.count();
+    return intensity.update_level({.time_ms = time_ms, .rain_um = rain_um});
+  }
+
+  RainIntensity intensity;
+  int64_t time_ms = 0;
+  double depth_um = 5'000'000;
+};
+
+TEST_F(RainIntensityTest, VouchesForNothingInItsFirstMinuteOrWhileDead) {
+  EXPECT_EQ(run_rain(55, 0, 0), kUnknownRain);
+  EXPECT_EQ(run_rain(20, 0, 0), kNoRain);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(take_sample(kNoRainReading), kUnknownRain);
+  }
+  EXPECT_EQ(run_rain(55, 0, 0), kUnknownRain);
+}
+
+TEST_F(RainIntensityTest, AnAbruptOnsetCountsMoreThanASlowRiseToTheSameIntensity) {
+  run_rain(120, 0, 0);
+  EXPECT_GE(run_rain(150, 24, 24), convert_to_rain_level(30));
+  run_rain(3600, 0, 0);
+  EXPECT_LT(run_rain(3600, 0, 18), convert_to_rain_level(30));
+}
+
+TEST_F(RainIntensityTest, SeesACloudburstWithinHalfAMinute) {
+  run_rain(3600, 8, 8);
+  EXPECT_GE(run_rain(30, 70, 70), convert_to_rain_level(30));
+}
+
+TEST_F(RainIntensityTest, IsDryThreeHoursAfterItsLastTip) {
+  run_rain(600, 5, 5);
+  run_rain(3 * 3600 - 300, 0, 0);
+  EXPECT_EQ(run_rain(10, 0, 0), kRecentRain);
+  run_rain(300, 0, 0);
+  EXPECT_EQ(run_rain(10, 0, 0), kNoRain);
+}
+
+TEST_F(RainIntensityTest, ACounterThatRestartsOrIsSetShowsNoRain) {
+  run_rain(120, 0, 0);
+  for (const double count_um : {0.0, 9e8}) {
+    depth_um = count_um;
+    EXPECT_EQ(run_rain(60, 0, 0), kNoRain);
+  }
+}
+
+constexpr float kFloodFlowM3s = 2;
+constexpr size_t kNearZone = 3;
+constexpr size_t kFarZone = 20;
+
+class RainPermitTest : public testing::Test {
+ protected:
+  RainPermitTest() {
+    config.reach.flood_flow_m3s = kFloodFlowM3s;
+    config.rain = {.revoking_level = convert_to_rain_level(30),
+                   .covering_zones = 1U << kNearZone | 1U << (kNearZone + 1),
+                   .needs_permit = true};
+    set_levels(kRecentRain);
+  }
+
+  void set_levels(RainLevel near_level, RainLevel far_level = kUnknownRain) {
+    view.rain = {};
+    view.rain.raise_level(kNearZone, near_level);
+    view.rain.raise_level(kFarZone, far_level);
+  }
+  PermitState get_state_after(int duration_s) {
+    for (int time_s = 0; time_s < duration_s; time_s += 10) {
+      permit.update_state(config, time_ms += kActionPeriod.count(), state, view);
+    }
+    return permit.get_state();
+  }
+
+  std::array<ActuatorConfig, 1> actuators{make_gate()};
+  SiteConfig config = make_tank_config(actuators);
+  ReachState state{.is_settling = false};
+  MeshView view;
+  RainPermit permit;
+  int64_t time_ms = 0;
+};
+
+TEST_F(RainPermitTest, IsRevokedAtOnceAndForLongerByHeavierRain) {
+  set_levels(config.rain.revoking_level - 1);
+  EXPECT_EQ(get_state_after(600), PermitState::kHeld);
+  for (const auto& [mm_per_h, duration_s] : {std::pair(30.0F, 80), {40, 300}, {200, 7200}}) {
+    set_levels(convert_to_rain_level(mm_per_h));
+    EXPECT_EQ(get_state_after(10), PermitState::kRevokedByRain);
+    set_levels(kRecentRain);
+    EXPECT_EQ(get_state_after(duration_s - 10), PermitState::kRevokedByRain) << mm_per_h;
+    EXPECT_EQ(get_state_after(10), PermitState::kHeld) << mm_per_h;
+  }
+}
+
+TEST_F(RainPermitTest, AFarGaugeRevokesOnlyWhileTheNearOnesAreDryOrSilentAndNeverVouches) {
+  set_levels(kRecentRain, kMaxRainLevel);
+  EXPECT_EQ(get_state_after(600), PermitState::kHeld);
+  set_levels(kUnknownRain, kRecentRain);
+  EXPECT_EQ(get_state_after(230), PermitState::kHeld);
+  EXPECT_EQ(get_state_after(10), PermitState::kExpired);
+  set_levels(kNoRain, kMaxRainLevel);
+  EXPECT_EQ(get_state_after(10), PermitState::kRevokedByRain);
+}
+
+TEST_F(RainPermitTest, ABootWaitsTwoMinutesForItsFirstMap) {
+  set_levels(kUnknownRain);
+  EXPECT_EQ(get_state_after(120), PermitState::kPending);
+  EXPECT_EQ(get_state_after(10), PermitState::kExpired);
+}
+
+TEST_F(RainPermitTest, ADryGaugeDoesNotVouchWhileTheRunoffShowsRain) {
+  state.local_inflow_m3s = 0.3F * kFloodFlowM3s;
+  EXPECT_EQ(get_state_after(600), PermitState::kHeld);
+  set_levels(kNoRain);
+  EXPECT_EQ(get_state_after(10), PermitState::kExpired);
+  state.local_inflow_m3s = config.reach.dry_flow_m3s;
+  EXPECT_EQ(get_state_after(60), PermitState::kDry);
+}
+
+TEST_F(RainPermitTest, TheRunoffRevokesEvenASiteThatNeedsNoPermit) {
+  config.rain = {};
+  view = {.upstream = {.release_m3s = 0.3F * kFloodFlowM3s, .runoff_m3s = 0.3F * kFloodFlowM3s}};
+  EXPECT_EQ(get_state_after(600), PermitState::kNotNeeded);
+  state.local_inflow_m3s = 0.3F * kFloodFlowM3s;
+  EXPECT_EQ(get_state_after(60), PermitState::kRevokedByRunoff);
+  state.local_inflow_m3s = 0;
+  EXPECT_EQ(get_state_after(590), PermitState::kRevokedByRunoff);
+  EXPECT_EQ(get_state_after(60), PermitState::kNotNeeded);
+}
+
+TEST_F(RainPermitTest, StoredWaterPumpsAndReliefPipesAreNoRunoff) {
+  state.local_inflow_m3s = 0.8F * kFloodFlowM3s;
+  view.upstream = {.release_m3s = kFloodFlowM3s, .runoff_m3s = 0.01F};
+  EXPECT_EQ(get_state_after(600), PermitState::kHeld);
+  view.upstream = {};
+  config.reach.pump_flow_m3s = kFloodFlowM3s / 2;
+  EXPECT_EQ(get_state_after(600), PermitState::kHeld);
+  config.reach.regulated_flow_m3s = std::exchange(config.reach.pump_flow_m3s, 0);
+  EXPECT_EQ(get_state_after(600), PermitState::kHeld);
+  config.reach.regulated_flow_m3s = 0;
+  EXPECT_EQ(get_state_after(60), PermitState::kRevokedByRunoff);
+}
+
+}  // namespace
+}  // namespace stormmesh::test

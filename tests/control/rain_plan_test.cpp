@@ -1,0 +1,86 @@
+// Which sites need a permit, and which gauges cover them.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <bit>
+
+#include "model/city/generator.h"
+#include "model/city/rain_gauge_sites.h"
+#include "model/commissioning/commissioning.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+City make_city(const std::string& control = "") {
+  CityTexts texts = generate_city({.site_count = 150, .seed = 3}).texts;
+  texts.scenario_toml.insert(0, control);
+  return parse_city(texts);
+}
+
+size_t count_storing_sites(const Commissioning& commissioning) {
+  return std::ranges::count_if(commissioning.sites, &SiteConfig::takes_grants);
+}
+
+TEST(RainPlan, KeepsEverySiteOfUnrestrictedStorageAndCoversEachWithSeveralGauges) {
+  const Commissioning commissioning = commission_city(make_city());
+  EXPECT_EQ(count_storing_sites(commissioning),
+            count_storing_sites(commission_city(make_city("control.design_storm_mm_per_h = 0\n"))));
+  RainZoneMask zones = 0;
+  for (const SiteConfig& config : commissioning.sites) {
+    zones |= config.rain.zone ? 1U << *config.rain.zone : 0;
+  }
+  size_t permit_count = 0;
+  for (const SiteConfig& config : commissioning.sites) {
+    EXPECT_EQ(config.rain.needs_permit, commissioning.harmed_nodes[config.site] != kNoIndex);
+    if (config.rain.needs_permit) {
+      ++permit_count;
+      EXPECT_GE(std::popcount(config.rain.covering_zones & zones), 2);
+      EXPECT_GE(config.rain.revoking_level, config.rain.urgent_level);
+      EXPECT_LE(config.rain.revoking_level, convert_to_rain_level(25));
+    }
+  }
+  EXPECT_GT(permit_count, 10);
+}
+
+TEST(RainPlan, WithoutGaugesOrPermitsOnlyTheSitesThatPassTheDesignStormStore) {
+  City city = make_city();
+  const size_t permitted_count = count_storing_sites(commission_city(city));
+  move_rain_gauges(std::vector<bool>(city.sites.size()), city);
+  const Commissioning without_gauges = commission_city(city);
+  const Commissioning without_permits = commission_city(make_city("control.rain_permits = false\n"));
+  EXPECT_THAT(without_gauges.notes, Contains(HasSubstr("no rain gauge can warn it")));
+  EXPECT_THAT(without_permits.notes, Contains(HasSubstr("rain_permits is false")));
+  EXPECT_LT(count_storing_sites(without_gauges), permitted_count - 10);
+  EXPECT_EQ(count_storing_sites(without_permits), count_storing_sites(without_gauges));
+  for (const SiteConfig& config : without_permits.sites) {
+    EXPECT_FALSE(config.rain.needs_permit || config.rain.is_revocable() || config.rain.zone);
+  }
+}
+
+TEST(RainPlan, AGaugeAtEverySiteFitsTheZonesAndTheBranches) {
+  City city = make_city();
+  move_rain_gauges(std::vector<bool>(city.sites.size(), true), city);
+  const Commissioning commissioning = commission_city(city);
+  for (const SiteConfig& config : commissioning.sites) {
+    EXPECT_LT(config.rain.zone.value_or(kRainZoneCount), kRainZoneCount);
+    EXPECT_LE(std::ranges::count_if(config.neighbours, &NeighbourConfig::reports_rain), kMaxRainBranches);
+  }
+}
+
+TEST(RainPlan, WithoutCoordinatesEveryGaugeCoversEverySite) {
+  City city = make_city();
+  for (Node& node : city.model.nodes) {
+    node.position.reset();
+  }
+  const Commissioning commissioning = commission_city(city);
+  const auto gauge_count = std::ranges::count_if(commissioning.sites, &SiteConfig::has_rain_gauge);
+  for (const SiteConfig& config : commissioning.sites) {
+    EXPECT_EQ(std::popcount(config.rain.covering_zones), config.rain.is_revocable() ? gauge_count : 0);
+  }
+}
+
+}  // namespace
+}  // namespace stormmesh::test

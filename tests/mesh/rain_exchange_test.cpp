@@ -1,0 +1,87 @@
+// A gauge's level travels down its own branch and up the others, and ends with its gauge or its route.
+#include <gtest/gtest.h>
+
+#include "mesh/test_network.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr size_t kRelayCount = 4;
+// The sites of make_two_branches().
+constexpr size_t kInlet = 0;
+constexpr size_t kGauge = 2 * kRelayCount + 1;
+constexpr size_t kFarGate = kGauge + 1;
+constexpr size_t kGaugeRelay = 3;
+constexpr uint8_t kZone = 17;
+constexpr int64_t kHopCount = 2 * (kRelayCount + 1);
+
+class RainExchangeTest : public testing::Test {
+ protected:
+  RainExchangeTest() {
+    tree.add_rain_gauge(kGauge, kZone, convert_to_rain_level(30));
+    start_network(1, {});
+  }
+
+  void start_network(uint64_t seed, TestChannel channel) {
+    network = std::make_unique<TestNetwork>(tree, seed, channel);
+    set_level(kRecentRain);
+    network->run_for(300'000);
+  }
+  void set_level(RainLevel level) { network->get_site(kGauge).publication.rain_level = level; }
+  RainLevel get_level(size_t site) { return network->get_site(site).view.rain.get_level(kZone); }
+  // Gives up after 20 minutes.
+  int64_t measure_delay_ms(size_t site, RainLevel level) {
+    const int64_t start_ms = network->get_time_ms();
+    while (get_level(site) != level && network->get_time_ms() < start_ms + 1'200'000) {
+      network->run_for(1000);
+    }
+    return network->get_time_ms() - start_ms;
+  }
+
+  TestTree tree{make_two_branches(kRelayCount, 100'000)};
+  std::unique_ptr<TestNetwork> network;
+};
+
+// The gauge and the gate each wait for a sample.
+TEST_F(RainExchangeTest, ARevocationTakesOnlyTheDelayOfItsHops) {
+  ASSERT_EQ(get_level(kFarGate), kRecentRain);
+  set_level(kMaxRainLevel);
+  EXPECT_LE(measure_delay_ms(kFarGate, kMaxRainLevel), kHopCount * 5'000 + 10'000);
+}
+
+TEST_F(RainExchangeTest, ARevocationCrossesTenLossyHopsInAMinuteAndAHalf) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    start_network(seed, {.loss = 0.3, .duplication = 0.1, .straggler_probability = 0.02});
+    set_level(kMaxRainLevel);
+    EXPECT_LE(measure_delay_ms(kFarGate, kMaxRainLevel), 90'000) << "seed " << seed;
+    EXPECT_EQ(network->get_violation(), "");
+  }
+}
+
+TEST_F(RainExchangeTest, ALevelFallsAgain) {
+  set_level(kMaxRainLevel);
+  network->run_for(120'000);
+  set_level(kRecentRain);
+  EXPECT_LE(measure_delay_ms(kFarGate, kRecentRain), 180'000);
+  EXPECT_EQ(get_level(kGauge), kRecentRain);
+}
+
+TEST_F(RainExchangeTest, P1ADeadGaugeOrRelayEndsTheLevelEverywhere) {
+  set_level(kUnknownRain);
+  EXPECT_LE(measure_delay_ms(kFarGate, kUnknownRain), 240'000);
+  EXPECT_LE(measure_delay_ms(kGauge, kUnknownRain), 60'000);
+  set_level(kRecentRain);
+  EXPECT_LE(measure_delay_ms(kFarGate, kRecentRain), 120'000);
+  network->kill(kGaugeRelay);
+  EXPECT_LE(measure_delay_ms(kFarGate, kUnknownRain), 180'000);
+}
+
+TEST_F(RainExchangeTest, AnIslandKeepsItsOwnGauge) {
+  network->kill(kInlet);
+  network->run_for(600'000);
+  EXPECT_EQ(get_level(kFarGate), kUnknownRain);
+  EXPECT_EQ(get_level(kGauge), kRecentRain);
+}
+
+}  // namespace
+}  // namespace stormmesh
