@@ -39,3 +39,11 @@ a new site's rises under the old site's highest count for a day. An exact return
 
 **Booked totals.** The migration marks each ledger, and the historian then notes the site's last key and the total. A replay keeps the stored volumes up to that key while they add up to that total.
 That check needs no hook in repair or merge: a late record is stored with 0, and a deleted row changes the sum. Keeping the old ledger for old rows was the alternative, and would have deleted nothing.
+
+**A clock that is set forward** in a spill added the step to its duration. The historian's measured offset for each epoch was the first plan, but it lives only in its store and is late by seconds.
+The controller sees the step itself, because that is why it boots again, so its `shutdown` record now has it. Shifting that boot's dates was rejected: a right clock that is set wrong would move a year of right dates.
+Only the duration of the spill across the step changes. With real processes under libfaketime, a spill of 500 s with a step of 600 s got 504 s, between dates 1,105 s apart.
+A step while the controller is down still needs the measured offsets.
+
+**Idle readings at rivers stay** at 96 a day. Within a boot, the absence of a flag proves coverage at any period. But a crash loses the coverage since the last reading, and for an outfall without a meter also the knowledge that it was dry.
+A longer period needs the time of each boot's last status in the store first.

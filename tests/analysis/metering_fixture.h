@@ -110,6 +110,9 @@ class Metering : public testing::Test {
     for (const StoredRecord& reading : readings) {
       finder.add_reading(reading);
     }
+    for (const Record& shutdown : shutdowns) {
+      finder.add_shutdown({0, shutdown});
+    }
     return finder.finish({});
   }
 
@@ -155,6 +158,7 @@ class Metering : public testing::Test {
   MeterLedger ledger;
   std::vector<LoggedMeterRecord> records;
   std::vector<StoredRecord> readings;
+  std::vector<Record> shutdowns;
   int64_t now_s = 0;
   int64_t spill_alarm_s = 0;
   uint32_t epoch = 0;

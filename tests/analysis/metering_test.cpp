@@ -812,31 +812,48 @@ TEST_F(AmbiguousReadings, AnUpgradeAfterAResetLeavesItsOwnIntervalUnknown) {
   EXPECT_EQ(ledger.total_ml, 60'000'000);
 }
 
-using MeteringKnownBugs = Metering;
-
-// A spill of one step gives the same readings.
-TEST_F(MeteringKnownBugs, APlausibleWrongValueThatNeverEndsIsBooked) {
-  run_boot(make_steps({{0, kInitialLitres}, {300, kInitialLitres + 65'536}}), 600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.total_ml, 0), "65536000");
+// These two lie outside the fault model of docs/promises.md.
+TEST_F(AmbiguousReadings, AWrongValueThatNeverEndsIsUnknownOnlyIfTheLevelRulesItOut) {
+  for (const float no_spill_depth_m : {0.0F, 1.5F}) {
+    ledger = {}, records = {}, now_s = 0;
+    crest.no_spill_depth_m = no_spill_depth_m;
+    run_boot(make_steps({{0, kInitialLitres}, {1200, kInitialLitres + 65'536}}), 1500);
+    EXPECT_EQ(ledger.total_ml, no_spill_depth_m > 0 ? 0 : 65'536'000);
+    EXPECT_EQ(ledger.has_unknown_volume, no_spill_depth_m > 0);
+  }
 }
 
-TEST_F(MeteringKnownBugs, AFirstResetThatASpillMakesUpForInAShortOutageIsNotMarked) {
+TEST_F(AmbiguousReadings, AFirstResetThatASpillMakesUpForInAShortOutageAddsNoWater) {
   point.offset = 0;
   const Script script = make_steps({{0, 0}, {100, 5000}, {400, 0}, {500, 25'000}});
   run_boot(script, 300);
   now_s = 600;
   run_boot(script, 900);
-  EXPECT_EQ(ledger.total_ml, 25'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.has_unknown_volume), "has_unknown_volume");
+  EXPECT_EQ(ledger.total_ml, 25'000'000);  // Of 30 m3.
 }
 
-TEST_F(MeteringKnownBugs, AClockThatIsSetForwardLengthensASpill) {
+TEST_F(Metering, AClockThatIsSetForwardUnderARunningControllerDoesNotLengthenASpill) {
+  const Script script = [](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s); };
+  for (const int64_t step_s : {600, 7200}) {
+    ledger = {}, records = {}, now_s = 0;
+    run_boot(script, 1000);
+    shutdowns = {{{epoch, 99}, 1'000'000, RecordKind::kShutdown, 0, 0, 0, step_s * 1000}};
+    run_boot(script, 3000, step_s);
+    now_s += step_s;
+    const std::array outfalls{find_spills()};
+    EXPECT_THAT(format_spills_csv(outfalls, 0, now_s * 1000), HasSubstr("Z,1800,36.000000,1,")) << step_s;
+  }
+}
+
+using MeteringKnownBugs = Metering;
+
+TEST_F(MeteringKnownBugs, AClockThatIsSetForwardWhileTheControllerIsDownLengthensASpill) {
   const Script script = [](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s); };
   run_boot(script, 1000);
   run_boot(script, 3000, 600);
   now_s += 600;
   const Spill spill = find_spills().spills.at(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spill.end_ms - spill.start_ms, 1'800'000), "2400000");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spill.get_duration_ms(), 1'800'000), "2400000");
 }
 
 // The spill falls before, within or after the boot whose clock is wrong.

@@ -105,6 +105,11 @@ void write_deployment_report(const std::filesystem::path& directory) {
         stored.record.kind == RecordKind::kOverflow && finder != finders.end()) {
       stored.record.time_ms -= period.start_ms;
       finder->second->add_reading(stored);
+    } else if (stored.record.kind == RecordKind::kShutdown) {
+      for (auto entry = finders.lower_bound({stored.site, 0});
+           entry != finders.end() && entry->first.site == stored.site; ++entry) {
+        entry->second->add_shutdown(stored);
+      }
     }
   });
   const bool is_running = is_historian_running(reader, deployment, period.end_ms);

@@ -21,7 +21,7 @@ PageJson describe_logged_spills(const OutfallSpills& outfall) {
   }
   for (const Spill& spill : outfall.spills) {
     volume_ml += spill.volume_ml;
-    duration_ms += spill.end_ms - spill.start_ms;
+    duration_ms += spill.get_duration_ms();
     count_12_24 += spill.count_12_24;
     dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
     is_weather_known &= spill.is_dry_weather.has_value();
@@ -54,6 +54,7 @@ PageJson describe_largest_spills(std::span<const OutfallSpills> outfalls) {
     return {{"outfall", entry.first},
             {"start_s", spill.start_ms / 1000},
             {"end_s", spill.end_ms / 1000},
+            {"duration_s", spill.get_duration_ms() / 1000},
             {"volume_ml", spill.has_volume ? PageJson(spill.volume_ml) : PageJson()},
             {"is_dry_weather", spill.is_dry_weather ? PageJson(*spill.is_dry_weather) : PageJson()}};
   };

@@ -155,8 +155,12 @@ void add_suspect_volumes(std::span<const DatedReading> readings, std::span<Unkno
 // Takes the readings in the order of time, with their corrected times.
 class SpillBuilder {
  public:
-  SpillBuilder(OutfallSpills& outfall, int64_t first_ms, int64_t max_pause_ms)
-      : outfall_(outfall), max_pause_ms_(max_pause_ms), previous_ms_(std::min<int64_t>(0, first_ms)) {}
+  SpillBuilder(OutfallSpills& outfall, int64_t first_ms, int64_t max_pause_ms,
+               const BootClockSteps& clock_steps_ms)
+      : outfall_(outfall),
+        clock_steps_ms_(clock_steps_ms),
+        max_pause_ms_(max_pause_ms),
+        previous_ms_(std::min<int64_t>(0, first_ms)) {}
 
   int64_t get_time_ms() const { return previous_ms_; }
   int64_t get_monitored_ms() const { return monitored_ms_; }
@@ -186,6 +190,7 @@ class SpillBuilder {
     }
     if (volume_ml > 0) {
       add_discharge({start_ms, time_ms, volume_ml, is_watched});
+      outfall_.spills.back().skipped_ms += sum_skipped_ms(stored, time_ms - start_ms);
     }
     if (is_stop && is_open_) {
       outfall_.spills.back().end_ms = std::max(outfall_.spills.back().start_ms, stop_ms);
@@ -238,6 +243,19 @@ class SpillBuilder {
     bool is_jump = false;
     bool can_be_placeholder = false;  // Of a jump.
   };
+
+  // By how much the clock was set forward since the previous reading. An interval that is shorter than that
+  // has been corrected already, by compute_time_corrections.
+  int64_t sum_skipped_ms(const StoredRecord& stored, int64_t interval_ms) const {
+    int64_t sum_ms = 0;
+    for (auto step = clock_steps_ms_.lower_bound({previous_.site, previous_.record.key.epoch});
+         stored.site == previous_.site && step != clock_steps_ms_.end() &&
+         step->first < std::pair(stored.site, stored.record.key.epoch);
+         ++step) {
+      sum_ms += step->second;
+    }
+    return sum_ms > 0 && sum_ms <= interval_ms ? sum_ms : 0;
+  }
 
   // The level over the crest gives a spill its times and its count, but no volume.
   void add_level_reading(const StoredRecord& stored, int64_t time_ms) {
@@ -318,6 +336,7 @@ class SpillBuilder {
   }
 
   OutfallSpills& outfall_;
+  const BootClockSteps& clock_steps_ms_;
   int64_t max_pause_ms_;
   SpillCounter counter_;
   std::vector<Discharge> discharges_;                                           // Of the last spill.
@@ -341,6 +360,11 @@ std::string format_interval(int64_t start_unix_s, int64_t start_ms, int64_t end_
 
 void SpillFinder::add_reading(const StoredRecord& reading) {
   readings_.emplace_back(reading).record.time_ms = get_reading_time_ms(reading.record);
+}
+
+void SpillFinder::add_shutdown(const StoredRecord& shutdown) {
+  clock_steps_ms_[{shutdown.site, shutdown.record.key.epoch}] =
+      std::clamp(shutdown.record.amount, -kMaxRecordTimeMs, kMaxRecordTimeMs);
 }
 
 OutfallSpills SpillFinder::finish(const std::optional<RainRecord>& rain) const {
@@ -378,7 +402,7 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
   if (!counts_from_start && first_ms > kMaxMeterSilenceMs) {
     outfall.unknown_intervals.push_back({0, std::min(first_ms, duration_ms_)});
   }
-  SpillBuilder builder(outfall, first_ms, estimate_max_pause_ms(readings_));
+  SpillBuilder builder(outfall, first_ms, estimate_max_pause_ms(readings_), clock_steps_ms_);
   for (const DatedReading& reading : readings) {
     builder.add_reading(*reading.stored, reading.time_ms, duration_ms_);
   }
@@ -412,7 +436,7 @@ std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t s
     };
     for (const Spill& spill : outfall.spills) {
       add_row(spill.start_ms, spill.end_ms,
-              fmt::format("{},{},{},{}", (spill.end_ms - spill.start_ms) / 1000,
+              fmt::format("{},{},{},{}", spill.get_duration_ms() / 1000,
                           spill.has_volume ? format_volume(spill.volume_ml) : "", spill.count_12_24,
                           spill.is_dry_weather ? fmt::to_string(*spill.is_dry_weather) : ""));
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -21,6 +22,9 @@ struct Spill {
   int count_12_24 = 0;                 // What this spill adds to its outfall's count.
   std::optional<bool> is_dry_weather;  // Empty without a record of rain.
   bool has_volume = true;              // False if only a level shows it.
+  int64_t skipped_ms = 0;  // By which its site's clock was set forward between its start and its end.
+
+  int64_t get_duration_ms() const { return end_ms - start_ms - skipped_ms; }
 };
 
 // More may have spilled than the meter shows.
@@ -39,6 +43,9 @@ struct OutfallSpills {
   std::vector<UnknownInterval> unknown_intervals;
 };
 
+// By site and epoch.
+using BootClockSteps = std::map<std::pair<SiteIndex, uint32_t>, int64_t>;
+
 // Turns the readings of one outfall into spills.
 class SpillFinder {
  public:
@@ -47,6 +54,8 @@ class SpillFinder {
   const std::string& get_name() const { return name_; }
   // Site by site, in the order of each log. There are several sites if the meter has been moved.
   void add_reading(const StoredRecord& reading);
+  // Takes a kShutdown record of one of those sites, which says by how much its clock was set.
+  void add_shutdown(const StoredRecord& shutdown);
   // For a run, in which the meter counts from the start and a final reading ends the record.
   OutfallSpills finish(const std::optional<RainRecord>& rain) const;
   // For a deployment, in which an outfall can spill before its first reading and after its last. `is_current`
@@ -59,6 +68,7 @@ class SpillFinder {
   std::string name_;
   int64_t duration_ms_;
   std::vector<StoredRecord> readings_;
+  BootClockSteps clock_steps_ms_;
 };
 
 std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t start_unix_s,

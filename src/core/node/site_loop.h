@@ -120,7 +120,7 @@ class SiteLoop final : private Platform {
   }
 
   // P2: call it last, when the host stops or replaces this boot in an orderly way.
-  void shut_down() { controller_.log_shutdown(last_sample_ms_); }
+  void shut_down(int64_t clock_step_ms = 0) { controller_.log_shutdown(last_sample_ms_, clock_step_ms); }
 
   // See Controller.
   void decommission() { controller_.decommission(); }

@@ -21,8 +21,8 @@ class BootDevices : public BootCounter {
   // The rate of get_clock(), as a multiple of that of the program's port. Valid before start_boot too.
   virtual double get_clock_ratio() { return 1; }
 
-  // Whether a new boot must replace this one, because the machine's date has been set.
-  virtual bool has_wrong_date() { return false; }
+  // By how much the machine's date has been set since this boot, if a new boot must replace it. Otherwise 0.
+  virtual int64_t read_clock_step_ms() { return 0; }
   // Whether the water has stopped for good, so that the site should close and deliver its log.
   virtual bool is_run_over() { return false; }
 

@@ -82,7 +82,7 @@ class SiteService {
         boot_ = std::make_unique<Boot>(program_.get_config(), *devices_, program_.get_port());
         cycle_count_at_change_ = 0;
       }
-      if (boot_->devices->has_wrong_date()) {
+      if (boot_->devices->read_clock_step_ms() != 0) {
         log_line("the wall clock has been set; booting again to date records by it");
         needs_reboot_ = true;
         continue;
@@ -101,7 +101,7 @@ class SiteService {
  private:
   void shut_down_node() {
     if (boot_ && boot_->node) {
-      boot_->node->shut_down();
+      boot_->node->shut_down(boot_->devices->read_clock_step_ms());
       boot_->node.reset();
       needs_reboot_ = true;
     }

@@ -27,7 +27,9 @@ class SystemBoot final : public BootDevices, private FieldIo {
   FieldIo& get_field_io() override { return *this; }
   Radio& get_radio() override { return radio_; }
   Disk& get_disk() override { return log_disk_; }
-  bool has_wrong_date() override { return io_clock_.has_wrong_date(); }
+  int64_t read_clock_step_ms() override {
+    return io_clock_.has_wrong_date() ? io_clock_.read_wall_ms() - io_clock_.read_ms() : 0;
+  }
 
   void wait_for_input(const Controller* controller, Duration timeout,
                       const LinkPort::Handler& handle_message) override {

@@ -52,9 +52,10 @@ class EventLog {
   bool commit() { return buffered_count_ == 0 ? is_open_ : write_buffer(); }
 
   // Ends this epoch with a durable kShutdown record, unless it has a kFinal one. Append nothing afterwards.
-  void log_shutdown(int64_t time_ms) {
+  // Its `amount` is `clock_step_ms`: by how much the wall clock was set during this boot.
+  void log_shutdown(int64_t time_ms, int64_t clock_step_ms = 0) {
     if (!has_final_record_) {
-      append({{}, time_ms, RecordKind::kShutdown});
+      append({{}, time_ms, RecordKind::kShutdown, 0, 0, 0, clock_step_ms});
     }
     commit();
   }
