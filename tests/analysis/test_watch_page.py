@@ -86,6 +86,15 @@ def test_every_alarm_is_listed_and_updates_keep_the_focus_and_clicks(page, serve
     assert page.read_text("dialog[open] h2") == f'Acknowledge "Street flooding" at {link.text}?'
 
 
+def test_a_suspect_volume_and_a_spill_without_a_meter_stand_apart_from_the_total(page, server):
+    first, second = server.state["spills"][:2]
+    first.update(total_ml=30_000_000, suspect_ml=66_000_000, has_unknown_volume=True)
+    second.update(total_ml=0, has_unknown_volume=True, level_spill_s=1800, level_count_12_24=1)
+    page.open(server.url)
+    volumes = {row[3] for row in page.read_table("#spills")}
+    assert {"at least 30, and a suspect 66", "unknown; 30 min over the crest, 12/24 count 1"} <= volumes
+
+
 def test_a_ring_and_a_search_select_the_outfall_and_a_reload_keeps_it(page, server):
     spill = max(server.state["spills"], key=lambda spill: spill["total_ml"])
     spill["is_spilling"] = True

@@ -9,6 +9,13 @@ type SpillRow = LiveState["spills"][number] & { state: LiveState };
 
 const VOLUME_COLUMN_INDEX = 3;
 
+/** Empty unless the outfall has spilled without a meter. */
+function describeLevelSpills({ level_spill_s = 0, level_count_12_24 = 0 }: SpillRow): string {
+  return level_spill_s > 0
+    ? `; ${formatDuration(level_spill_s)} over the crest, 12/24 count ${formatNumber(level_count_12_24)}`
+    : "";
+}
+
 export function createSpillTable(selection: Selection): SortableTable<SpillRow> {
   const { assets } = selection;
   const getDestination = ({ node }: SpillRow) =>
@@ -31,16 +38,8 @@ export function createSpillTable(selection: Selection): SortableTable<SpillRow> 
       { title: "To", createCell: getDestination, getSortKey: getDestination },
       {
         title: "m³",
-        createCell: (row) => formatSpillTotal(row.state, row),
+        createCell: (row) => formatSpillTotal(row.state, row) + describeLevelSpills(row),
         getSortKey: ({ total_ml }) => total_ml,
-      },
-      {
-        title: "By level",
-        createCell: ({ level_spill_s = 0, level_count_12_24 = 0 }) =>
-          level_spill_s > 0
-            ? `${formatDuration(level_spill_s)}, 12/24 count ${formatNumber(level_count_12_24)}`
-            : "",
-        getSortKey: ({ level_spill_s = 0 }) => level_spill_s,
       },
       {
         title: "Site",
