@@ -43,6 +43,9 @@ equal rows has many rows of two steps.
 
 The cost is that a typed storm of three equal blocks and a longer one, or one short storm with merged rows, needs `rain_hold_s`.
 
+A first version still accepted one storm's tips written as depths: at 0.2 mm/h no gap adds 0.25 mm, and the storm nearly vanished. So small gaps now add up,
+and values that are all whole tips need `rain_unit`. Depths of a 0.1 mm bucket in regular rows look like rounded intensities, and are still read as mm/h.
+
 ## Flags
 
 A list of values misses every flag that was converted, such as 99.9 mm in 5 minutes as 1,198.8 mm/h. A limit on intensity alone refuses a tip that

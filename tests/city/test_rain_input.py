@@ -102,6 +102,19 @@ def test_the_depths_of_tips_add_up_however_close_they_are() -> None:
     assert read_depth_mm() == 1.27
 
 
+def test_small_gaps_that_hold_most_of_the_rain_are_refused() -> None:
+    write_rain_csv([*((minute, 0.1) for minute in (0, 1, 3, 8, 9, 15, 27)), (28, 0)])
+    assert "log of tips" in read_refusal()
+
+
+def test_regular_depths_of_a_bucket_are_no_intensities() -> None:
+    rows = [*((5 * index, f"{0.2 * (1 + index % 3):.1f}") for index in range(12)), (60, "0")]
+    write_rain_csv(rows)
+    assert "set rain_unit" in read_refusal()
+    write_rain_csv(rows, 'rain_unit = "mm"\nrain_hold_s = 300')
+    assert read_depth_mm() == 4.8
+
+
 def test_a_cumulative_column_is_no_intensity() -> None:
     write_rain_csv([(60 * hour, hour // 3) for hour in range(73)])
     assert "cumulative" in read_refusal()

@@ -215,6 +215,19 @@ std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> rea
       is_refused && is_record && excess_s > std::max(limits.edge_error_s, max_dry_s));
 }
 
+bool counts_whole_tips(std::span<const RainReading> readings, double tip, size_t min_wet_count) {
+  constexpr double kRounding = 0.006;  // To two decimals.
+  size_t wet_count = 0;
+  for (const RainReading& reading : readings) {
+    if (reading.value > 0 &&
+        std::abs(reading.value - tip * std::max(1.0, std::round(reading.value / tip))) > kRounding) {
+      return false;
+    }
+    wet_count += reading.value > 0 ? 1 : 0;
+  }
+  return wet_count >= min_wet_count;
+}
+
 std::optional<RegularStep> find_regular_step(std::vector<double> spacings_s) {
   if (spacings_s.size() < 2) {
     return std::nullopt;

@@ -14,6 +14,7 @@ namespace stormmesh {
 
 // About a bucket tip. An ambiguity that changes the rain by less is accepted.
 inline constexpr double kMaxUncertainDepthMm = 0.25;
+inline constexpr double kInchTipMm = 0.254;  // Of a gauge that counts hundredths of an inch.
 
 // Times count from the model's start.
 struct RainReading {
@@ -44,6 +45,9 @@ std::optional<RainRemark> clear_missing_value_flags(std::span<RainReading> readi
 std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> readings,
                                                 const ModelOptions& options, MissingRain missing,
                                                 bool checks_interior = true);
+
+// Whether every wet value is a whole number of `tip`, and there are at least `min_wet_count`.
+bool counts_whole_tips(std::span<const RainReading> readings, double tip, size_t min_wet_count);
 
 struct RegularStep {
   double step_s = 0;

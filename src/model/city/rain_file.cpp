@@ -82,6 +82,7 @@ class RainReader {
         report_remark(gap_finder.find_gap(readings_[column], planned_duration_s), "",
                       fmt::format(" (gauge '{}')", get_name(column)));
       }
+      refuse_tip_depths(column);
       model_.gauges[columns_[column].gauge].intensities = convert_to_steps(readings_[column]);
     }
     // With rain_hold_s, the scenario has said what a gap is.
@@ -309,6 +310,29 @@ class RainReader {
           fmt::format("{} never falls, so it looks like a cumulative depth; write the difference "
                       "between rows, or set rain_unit = \"mm/h\" under [storm] if it is an intensity",
                       get_name(column)));
+    }
+  }
+
+  // In rows that are shorter than an hour, one tip is an intensity of several times its depth.
+  void refuse_tip_depths(size_t column) const {
+    constexpr double kMetricTipMm = 0.2;
+    constexpr size_t kMinWetCount = 10;
+    const std::vector<RainReading>& readings = readings_[column];
+    const auto wet_count =
+        std::ranges::count_if(readings, [](const RainReading& row) { return row.value > 0; });
+    for (const double tip_mm : {kMetricTipMm, kInchTipMm}) {
+      const auto is_one_tip = [&](const RainReading& reading) {
+        return reading.value > 0 && reading.value < 1.5 * tip_mm && reading.end_s - reading.start_s <= 1800;
+      };
+      // A typed storm of whole numbers may have a tail of 0.2 mm/h, but single tips are a bucket's usual row.
+      if (!settings_.unit && 4 * std::ranges::count_if(readings, is_one_tip) >= wet_count &&
+          counts_whole_tips(readings, tip_mm, kMinWetCount)) {
+        throw_row_error(
+            std::ranges::find_if(readings, is_one_tip) - readings.begin(),
+            fmt::format("every value of {} is a multiple of {:g}, so they look like a bucket's depths "
+                        "and not mm/h; set rain_unit under [storm] to \"mm\" or \"mm/h\"",
+                        get_name(column), tip_mm));
+      }
     }
   }
 

@@ -20,6 +20,9 @@ constexpr size_t kMinMergedPairCount = 10;
 // irregular, drizzle is as long, so a gap must also have this many times the median row's rain.
 constexpr double kMaxMedianMultiple = 12;
 
+// Gaps between readings that are each too small to count may still hold this much of all the rain.
+constexpr double kMaxHeldFraction = 0.1;
+
 double compute_median(std::vector<double> values) {
   const auto median = values.begin() + (std::ssize(values) - 1) / 2;
   std::ranges::nth_element(values, median);
@@ -73,7 +76,8 @@ RainGapFinder::RainGapFinder(std::span<const std::vector<RainReading>> columns) 
     max_depth_mm_ = max_depth_mm;
   };
   is_regular_ = wet_step.has_value();
-  if (rows.repeated_wet_count >= kMinRepeatedRowCount) {
+  lists_wet_readings_ = rows.repeated_wet_count >= kMinRepeatedRowCount;
+  if (lists_wet_readings_) {
     // A log of a bucket's tips has no row for the steps between them.
     set_limits(std::min(wet_step ? wet_step->step_s : std::ranges::min(rows.wet_spacings_s),
                         all_step ? all_step->step_s : HUGE_VAL),
@@ -95,15 +99,28 @@ RainGapFinder::RainGapFinder(std::span<const std::vector<RainReading>> columns) 
 
 std::optional<RainRemark> RainGapFinder::find_gap(std::span<const RainReading> readings,
                                                   double duration_s) const {
+  const auto compute_added_mm = [&](const RainReading& reading) {
+    return reading.end_s - reading.start_s > max_hold_s_
+               ? reading.compute_depth_mm(std::max(0.0, reading.start_s + step_s_), duration_s)
+               : 0;
+  };
+  double total_mm = 0;
+  double total_added_mm = 0;
+  for (const RainReading& reading : readings) {
+    total_mm += reading.compute_depth_mm(0, duration_s);
+    total_added_mm += compute_added_mm(reading);
+  }
+  const double max_added_mm = lists_wet_readings_ && total_added_mm > kMaxHeldFraction * total_mm
+                                  ? 0
+                                  : std::max(kMaxUncertainDepthMm, max_depth_mm_);
   for (size_t row = 0; row < readings.size() && max_hold_s_ > 0; ++row) {
     const RainReading& reading = readings[row];
     const double hold_s = reading.end_s - reading.start_s;
-    const double added_mm = reading.compute_depth_mm(std::max(0.0, reading.start_s + step_s_), duration_s);
-    if (hold_s > max_hold_s_ && added_mm > std::max(kMaxUncertainDepthMm, max_depth_mm_)) {
+    if (const double added_mm = compute_added_mm(reading); added_mm > max_added_mm) {
       return RainRemark{
           row,
           fmt::format("{0} {1:g} s apart, but a gap of {2:g} s follows this one, in which its value of "
-                      "{3:g} would add {4:.1f} mm; fill the gap, or set rain_hold_s under [storm]: to the "
+                      "{3:g} would add {4:.3g} mm; fill the gap, or set rain_hold_s under [storm]: to the "
                       "length of a reading, such as {1:g}, if gaps are dry, or above the longest gap if "
                       "values hold through them. If a value is a depth, such as a tip's, also set "
                       "rain_unit = \"mm\"",

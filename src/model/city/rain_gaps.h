@@ -24,6 +24,7 @@ class RainGapFinder {
   double max_hold_s_ = 0;    // 0 for a design storm, whose values may hold for any time.
   double max_depth_mm_ = 0;  // A row with no more rain may hold for longer.
   bool is_regular_ = false;
+  bool lists_wet_readings_ = false;
 };
 
 }  // namespace stormmesh

@@ -34,20 +34,6 @@ void check_interval(const Row& row, const std::vector<CurvePoint>& series, doubl
   }
 }
 
-// A gauge that counts hundredths of an inch gives only multiples of 0.254 mm.
-bool has_converted_inches(std::span<const RainReading> readings) {
-  constexpr int kMinWetCount = 5;
-  constexpr double kTipMm = 0.254;
-  constexpr double kRoundingMm = 0.006;
-  const auto is_other_depth = [](const RainReading& reading) {
-    return reading.value > 0 &&
-           std::abs(reading.value - kTipMm * std::max(1.0, std::round(reading.value / kTipMm))) > kRoundingMm;
-  };
-  return std::ranges::none_of(readings, is_other_depth) &&
-         std::ranges::count_if(readings, [](const RainReading& reading) { return reading.value > 0; }) >=
-             kMinWetCount;
-}
-
 // Reads the rain of one gauge that something uses.
 class GaugeReader {
  public:
@@ -135,7 +121,8 @@ class GaugeReader {
 
   // NOAA exports either unit and states neither. SWMM ignores the gauge's unit, so that may be wrong too.
   bool is_noaa_metric(bool is_metric_gauge) const {
-    if (!settings_.unit && (is_metric_gauge || has_converted_inches(readings_))) {
+    constexpr size_t kMinWetCount = 5;
+    if (!settings_.unit && (is_metric_gauge || counts_whole_tips(readings_, kInchTipMm, kMinWetCount))) {
       row_.throw_error(fmt::format(
           "EPA SWMM reads NOAA's file {} as inches, but {}; set rain_unit under [storm] to \"mm\" or \"in\"",
           path_.string(), is_metric_gauge ? "the gauge states MM" : "its values are multiples of 0.254 mm"));
