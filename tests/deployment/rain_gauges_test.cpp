@@ -20,7 +20,7 @@ TEST(RainGauges, ADeploymentHasOnlyThoseThatItsSettingsMap) {
   const FieldSettings settings = parse_gauge_settings("counter = { address = 50 }\ntip_mm = 0.1\n");
   DeploymentRecord record;
   const City mapped_city = keep_mapped_rain_gauges(city, settings);
-  for (const ControllerConfig& planned : plan_sites(mapped_city, settings, {}, {}, record)) {
+  for (const ControllerConfig& planned : plan_sites(city, settings, {}, {}, record)) {
     const auto config = ControllerConfig::parse_text(format_entries(planned.list_entries()), "site.toml");
     const bool is_mapped = config.name == "R2";
     EXPECT_EQ(config.site.has_rain_gauge, is_mapped) << config.name;

@@ -11,6 +11,7 @@
 
 #include "fault_search/device_scenario.h"
 #include "fault_search/plc_program_mix.h"
+#include "fault_search/rain_gauge_mix.h"
 #include "model/city/generator.h"
 #include "platform/support/random.h"
 
@@ -380,6 +381,9 @@ CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& fa
   } else {
     texts.scenario_toml += draw_faults(city, random);
     texts.scenario_toml += draw_orders(city, random);
+  }
+  if (mix == FaultMix::kRainGauges) {
+    texts.scenario_toml += draw_rain_gauge_faults(kLastFaultEndS, random);
   }
   return texts;
 }

@@ -20,6 +20,7 @@ enum class FaultMix : uint8_t {
   kDevices,      // Imperfect meters and PLCs, and their faults, which no other mix has.
   kEpochs,       // Sites without a boot counter lose their disks while the historian has faults.
   kPlcPrograms,  // PLCs that restart, lose commands or show invalid levels.
+  kRainGauges,   // kBroad, and rain gauges that die, block and miscount.
 };
 
 // Every fault has ended 20 minutes before the run does, which leaves time for recovery.

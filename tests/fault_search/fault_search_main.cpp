@@ -16,6 +16,7 @@
 #include "fault_search/fault_scenario.h"
 #include "fault_search/order_checker.h"
 #include "fault_search/plc_program_mix.h"
+#include "fault_search/rain_gauge_mix.h"
 #include "fault_search/recovery.h"
 #include "platform/support/file.h"
 #include "platform/support/process_jobs.h"
@@ -113,6 +114,9 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
   }
   if (mix == FaultMix::kPlcPrograms) {
     add_failures("guard", list_missing_guard_alarms(city, directory));
+  }
+  if (!models_field_devices(city.scenario)) {
+    add_failures("rain gauges", list_rain_violations(city, directory));
   }
   add_failures("logs not drained", summary.undrained_sites);
   add_failures("not back on the mesh", recovery.list_unrecovered_sites());
@@ -222,6 +226,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--plc-programs", [&] { options.mix = stormmesh::test::FaultMix::kPlcPrograms; },
       "PLCs that restart, lose commands or show invalid levels");
+  app.add_flag_callback(
+      "--rain-gauges", [&] { options.mix = stormmesh::test::FaultMix::kRainGauges; },
+      "Faults of any kind, and rain gauges that die, block and miscount");
   app.add_option("--jobs", options.job_count);
   app.add_option("--out", options.output_directory, "Keep each seed's scenario, results and traces here");
   app.add_option("--expect-failure", options.expected_failure,

@@ -321,6 +321,15 @@ export interface SiteStatus {
   alarms?: string[];
 }
 
+export interface RainGauge {
+  site: number;
+  state: "counting" | "dead" | "unknown";
+  /** These three are absent until the gauge's first record has arrived. */
+  logged_s?: number;
+  last_hour_mm?: number;
+  is_lower_bound?: boolean;
+}
+
 export interface AlarmOccurrence {
   alarm: string;
   /** Null for an alarm of the whole store. */
@@ -370,6 +379,7 @@ export interface LiveState {
     level_spill_s?: number;
     level_count_12_24?: number;
   }[];
+  rain_gauges: RainGauge[];
   orders: Order[];
   /** Most urgent first. */
   alarms: Alarm[];

@@ -52,9 +52,9 @@ const char* get_mode_name(OperatingMode mode) {
 }
 
 const char* get_alarm_name(AlarmCode code) {
-  static constexpr std::array kNames{"suspect_sensor", "stuck_actuator", "high_level", "clock_jump",
-                                     "log_failure",    "hardware_trip",  "spill",      "internal_error",
-                                     "flood",          "plc_failure",    "meter_fault"};
+  static constexpr std::array kNames{"suspect_sensor", "stuck_actuator", "high_level",  "clock_jump",
+                                     "log_failure",    "hardware_trip",  "spill",       "internal_error",
+                                     "flood",          "plc_failure",    "meter_fault", "rain_gauge_fault"};
   static_assert(kNames.size() == kAlarmCodeCount);
   return find_name(kNames, static_cast<size_t>(code));
 }
@@ -83,6 +83,8 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
     case RecordKind::kOrderState:
       return find_name(std::array{"unlocked", "locked_out", "unlocked", "locked_out"},
                        detail <= kLastLockedDetail ? std::min(detail, kFirstLockedDetail) : detail);
+    case RecordKind::kRain:
+      return find_name(std::array{"complete", "partial", "no_reading"}, detail);
     case RecordKind::kGap:
       return find_name(std::array{"lost", "empty_epoch"}, detail);
     default:

@@ -32,7 +32,7 @@ enum class RecordKind : uint8_t {
 
   kMeterReading,  // A reading of a meter.
 
-  kRain,  // amount: the gauge's cumulative rain in micrometres.
+  kRain,  // detail: RainCoverage. value: the counter in mm. amount: see rain_log.h.
 
   kPermit,  // A change of the site's rain permit.
 
@@ -75,11 +75,12 @@ enum class AlarmCode : uint8_t {
   kSpill,          // To a river. In statuses only, as is kFlood; overflow records carry the details.
   kInternalError,  // An invariant of the controller failed. The measurement is the source line.
   kFlood,
-  kPlcFailure,  // The I/O module does not answer, so the status holds no current reading.
-  kMeterFault,  // The record's asset is the totaliser.
+  kPlcFailure,      // The I/O module does not answer, so the status holds no current reading.
+  kMeterFault,      // The record's asset is the totaliser.
+  kRainGaugeFault,  // The rain gauge gives no reading.
 };
 
-inline constexpr size_t kAlarmCodeCount = static_cast<size_t>(AlarmCode::kMeterFault) + 1;
+inline constexpr size_t kAlarmCodeCount = static_cast<size_t>(AlarmCode::kRainGaugeFault) + 1;
 
 using AlarmBits = uint16_t;
 constexpr AlarmBits get_alarm_bit(AlarmCode code) { return 1U << static_cast<unsigned>(code); }

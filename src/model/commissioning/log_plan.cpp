@@ -21,6 +21,7 @@ constexpr uint32_t kBaseRecordCount = 1024;
 constexpr uint32_t kMinRecordsPerActuator = kWeekMinutes;     // A command and its outcome every 2 minutes.
 constexpr uint32_t kRecordsPerRiverTotaliser = kWeekMinutes;  // Spilling without a break.
 constexpr uint32_t kRecordsPerFloodTotaliser = 7 * 60;        // Flooding for an hour a day.
+constexpr uint32_t kRecordsPerRainGauge = kWeekMinutes;       // Raining without a break.
 
 // A spool holds about half an hour of the batches that pass through it in a storm.
 constexpr uint32_t kBaseItemCount = 128;
@@ -42,7 +43,7 @@ void size_ring(const City& city, SiteConfig& config) {
     config.log.is_river_totaliser[index] = city.discharge_classes[nodes[index]] != DischargeClass::kFlood;
   }
   config.log.record_capacity = compute_record_capacity(city, config.actuators.size(), nodes.size(),
-                                                       config.log.is_river_totaliser.count());
+                                                       config.log.is_river_totaliser.count(), false);
 }
 
 void size_spools(std::vector<SiteConfig>& sites) {
@@ -66,10 +67,11 @@ void size_spools(std::vector<SiteConfig>& sites) {
 }  // namespace
 
 uint32_t compute_record_capacity(const City& city, size_t actuator_count, size_t totaliser_count,
-                                 size_t river_count) {
+                                 size_t river_count, bool has_rain_gauge) {
   const uint32_t count = kBaseRecordCount + count_records_per_actuator(city) * actuator_count +
                          kRecordsPerRiverTotaliser * river_count +
-                         kRecordsPerFloodTotaliser * (totaliser_count - river_count);
+                         kRecordsPerFloodTotaliser * (totaliser_count - river_count) +
+                         (has_rain_gauge ? kRecordsPerRainGauge : 0);
   return count + count / (LogConfig::kReserveDivisor - 1);
 }
 

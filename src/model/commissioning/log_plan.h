@@ -8,7 +8,7 @@ namespace stormmesh {
 
 // `river_count` of the totalisers meter a river overflow.
 uint32_t compute_record_capacity(const City& city, size_t actuator_count, size_t totaliser_count,
-                                 size_t river_count);
+                                 size_t river_count, bool has_rain_gauge);
 
 // Needs the sites' actuators, neighbours and hop counts.
 void plan_logs(const City& city, Commissioning& commissioning);

@@ -32,6 +32,7 @@ constexpr AlarmRule kAlarmRules[] = {
     {"high_level", AlarmPriority::kMedium, true},
     {"stuck_actuator", AlarmPriority::kMedium},
     {"meter_fault", AlarmPriority::kMedium},
+    {"rain_gauge_fault", AlarmPriority::kMedium},
     {"log_failure", AlarmPriority::kMedium},
     {"cut_off", AlarmPriority::kMedium, true, {"silent", "log_backlog"}},
     {"silent", AlarmPriority::kMedium, true, {"log_backlog"}},

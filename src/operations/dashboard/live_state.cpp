@@ -95,6 +95,9 @@ void read_data(const HistorianReader& reader, const City& city, bool is_deployme
     are_spilling.push_back(find_spilling_totalisers(reader, catalogue, static_cast<SiteIndex>(site),
                                                     ledgers[site], state.statuses[site]));
     raise_meter_alarm(state.time_ms, state.statuses[site]);
+    if (site < city.sites.size() && city.sites[site].rain_gauge != kNoIndex) {
+      state.rain_gauges.push_back(read_recent_rain(reader, site, state.statuses[site], state.time_ms));
+    }
   }
   for (const SpillTotal& total : list_spill_totals(catalogue, ledgers, state.statuses, state.time_ms,
                                                    read_latest_boots(reader, ledgers))) {

@@ -9,6 +9,7 @@
 
 #include "model/city/city.h"
 #include "operations/dashboard/heartbeat_monitor.h"
+#include "operations/dashboard/recent_rain.h"
 #include "operations/page/site_mode.h"
 #include "services/historian/alarm_actions.h"
 #include "services/historian/historian_reader.h"
@@ -51,6 +52,7 @@ struct LiveState {
   std::vector<LoggedSpill> former_floods;  // Of the nodes that have since become river outfalls.
   std::vector<uint32_t>
       nodes_without_counter;  // The total may be behind, or is the 0 of an outfall that nothing meters.
+  std::vector<RecentRain> rain_gauges;
   std::vector<StoredOrder> orders;
   std::vector<ActiveOrderStatus> active_orders;
   std::vector<AlarmAction> alarm_actions;

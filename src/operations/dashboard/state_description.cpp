@@ -112,6 +112,10 @@ PageJson describe_live_state(const LiveState& state, const City& city) {
           {"clock_speed", state.clock_speed},
           {"sites", describe_each(state.statuses, describe_status)},
           {"spills", describe_each(state.spills, describe_spill)},
+          {"rain_gauges", describe_each(state.rain_gauges,
+                                        [&](const RecentRain& rain) {
+                                          return describe_recent_rain(rain, state.statuses[rain.site]);
+                                        })},
           {"orders", describe_live_orders(state, city)},
           {"alarms", describe_each(list_alarms(state, city), describe_alarm)}};
 }

@@ -82,8 +82,8 @@ class ScenarioChange {
     }
     ++record_.version;
     record_.set_scenario(city_);
-    targets_ = plan_sites(keep_mapped_rain_gauges(city_, settings_), settings_,
-                          editor_.deployment.get_field_settings_path(), installed_, record_);
+    targets_ =
+        plan_sites(city_, settings_, editor_.deployment.get_field_settings_path(), installed_, record_);
     installed_.resize(targets_.size(), {.state = ServiceState::kRetired});
     for (ControllerConfig& target : targets_) {
       ControllerConfig& installed = installed_[target.site.site];

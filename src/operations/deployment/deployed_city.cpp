@@ -79,6 +79,10 @@ City load_deployed_city(const Deployment& deployment) {
               .max_depth_m = config.site.max_depth_m,
               .is_gateway = config.site.is_gateway,
               .mode = config.site.mode};
+    if (config.site.has_rain_gauge && config.state != ServiceState::kRetired) {
+      site.rain_gauge = city.model.gauges.size();
+      city.model.gauges.push_back({.name = config.name});
+    }
     for (const std::string& name : entry.actuators) {
       site.actuators.push_back({resolver.resolve_link(name, site.node)});
     }

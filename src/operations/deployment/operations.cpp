@@ -3,7 +3,6 @@
 #include <ctime>
 
 #include "operations/deployment/deployment_editor.h"
-#include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/network_file.h"
 #include "operations/deployment/planner.h"
 #include "operations/deployment/upload_routes.h"
@@ -78,8 +77,8 @@ void commission_deployment(const City& city, const std::filesystem::path& direct
   if (!settings_path.empty() && settings.sites.empty()) {
     throw InputError(settings_path, 1, "sites is missing");
   }
-  std::vector<ControllerConfig> sites = plan_sites(keep_mapped_rain_gauges(city, settings), settings,
-                                                   settings_path, {}, deployment.get_record());
+  std::vector<ControllerConfig> sites =
+      plan_sites(city, settings, settings_path, {}, deployment.get_record());
   HistorianConfig historian = plan_historian(deployment.get_record(), settings.historian, sites, sites);
 
   deployment.create_root_secret();

@@ -7,6 +7,7 @@
 #include "model/city/text.h"
 #include "model/commissioning/commissioning.h"
 #include "model/commissioning/log_plan.h"
+#include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/meter_limits.h"
 #include "platform/support/input_error.h"
 
@@ -285,6 +286,7 @@ class SitePlanner {
         point.starts_at_first_reading = true;
       }
     }
+    config.site.has_rain_gauge = config.modbus.rain_gauge.has_value();
     config.site.totaliser_count = config.totaliser_names.size();
     if (std::optional<OverflowCrest>& crest = config.site.overflow_crest) {
       const std::string& name = config.totaliser_names[crest->totaliser_index];
@@ -303,7 +305,7 @@ class SitePlanner {
     config.site.log.record_capacity =
         std::max(config.site.log.record_capacity,
                  compute_record_capacity(city_, config.actuators.size(), config.totaliser_names.size(),
-                                         config.river_totalisers.count()));
+                                         config.river_totalisers.count(), config.site.has_rain_gauge));
   }
 
   // Two sites are linked if either lists the other; see kUnlistedNeighbour.
@@ -381,6 +383,7 @@ std::vector<ControllerConfig> plan_sites(City city, const FieldSettings& setting
                                          const std::filesystem::path& settings_path,
                                          std::span<const ControllerConfig> installed,
                                          DeploymentRecord& record) {
+  city = keep_mapped_rain_gauges(std::move(city), settings);
   city.model.options.duration_s = kLogDurationS;
   keep_installed_spellings(installed, city.model);
   std::vector<ControllerConfig> configs =

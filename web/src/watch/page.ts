@@ -25,6 +25,7 @@ import { LiveAssetDetails } from "./asset_details";
 import { ConfirmationDialog } from "./confirmation";
 import { OrderForm } from "./order_form";
 import { createLiveTiles, createMapState, markStateOutOfDate, SITE_HIGHLIGHTS } from "./overview";
+import { createRainTable } from "./rain_table";
 import { createSpillTable } from "./spill_table";
 
 const POLL_PERIOD_MS = 1000;
@@ -39,6 +40,8 @@ class DashboardPage {
   private readonly orders = createElement("div", { id: "orders" });
   private readonly spillNote = createNote("");
   private readonly spills: ReturnType<typeof createSpillTable>;
+  private readonly rainGauges: ReturnType<typeof createRainTable>;
+  private readonly rainCard: HTMLElement;
   private readonly networkId: string;
   private readonly selection: Selection;
   private readonly workspace: Workspace;
@@ -53,6 +56,7 @@ class DashboardPage {
     clock_speed: 0,
     sites: [],
     spills: [],
+    rain_gauges: [],
     orders: [],
     alarms: [],
   };
@@ -87,6 +91,11 @@ class DashboardPage {
       "unconfirmed_order",
     ]);
     this.spills = createSpillTable(this.selection);
+    this.rainGauges = createRainTable(this.selection);
+    this.rainCard = createCard(
+      "Rain gauges",
+      createElement("div", { id: "rain-gauges" }, this.rainGauges.element),
+    );
     this.alarmList = new AlarmList(this.selection, dialog);
     this.details = new LiveAssetDetails(
       this.selection,
@@ -103,6 +112,7 @@ class DashboardPage {
           createElement("div", { id: "spills" }, this.spillNote, this.spills.element),
         ),
       ),
+      this.rainCard,
       createCard("History of orders", this.orders),
     );
     this.selection.addEventListener("change", () => this.showSelection());
@@ -162,6 +172,8 @@ class DashboardPage {
     parts.forEach(([element, create]) => updateChildren(element, state.sites.length > 0 ? create() : []));
     this.spills.showRows(state.spills.map((spill) => ({ ...spill, state })));
     this.spills.element.hidden = state.spills.length === 0;
+    this.rainGauges.showRows(state.rain_gauges.map((gauge) => ({ ...gauge, live: state })));
+    this.rainCard.hidden = state.rain_gauges.length === 0;
     if (selection.asset) {
       this.details.showState(selection.asset, state);
     }

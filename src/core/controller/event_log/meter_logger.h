@@ -54,21 +54,22 @@ class MeterLogger {
   void close_spill(int64_t reading_ml, EventLog& log);
   bool log_reading(MeterReading reading, SpillPhase phase, EventLog& log);
 
-  MeterTracker tracker_;
+  // The three bytes of flags that follow fill its padding, because a site has up to kMaxMeters of these.
+  [[no_unique_address]] MeterTracker tracker_;
+  ReadingFlags unlogged_flags_ = 0;  // For the next record.
+  uint8_t missing_count_ = 0;        // Samples in a row without a usable number, up to one more than a blip.
+  bool is_spill_open_ : 1 = false;
+  bool has_alarm_ : 1 = false;
+  bool has_stall_ : 1 = false;
+  bool is_at_crest_ : 1 = false;        // The count stands still, and the level cannot rule a spill out.
+  bool has_logged_ : 1 = false;         // In this boot.
+  bool has_unlogged_jump_ : 1 = false;  // The next record must not be taken for a continuation of the last.
+  bool has_final_reading_ : 1 = false;
   const SiteConfig& site_;
   int64_t now_ms_ = 0;
   int64_t last_move_ms_ = kNeverMs;  // Among the confirmed readings.
   int64_t last_fault_ms_ = kNeverMs;
-  int64_t unread_ms_ = INT64_MAX;    // Of the report of missing numbers, until a later reading is logged.
-  ReadingFlags unlogged_flags_ = 0;  // For the next record.
-  uint8_t missing_count_ = 0;        // Samples in a row without a usable number, up to one more than a blip.
-  bool is_spill_open_ = false;
-  bool has_alarm_ = false;
-  bool has_stall_ : 1 = false;
-  bool is_at_crest_ : 1 = false;    // The count stands still, and the level cannot rule a spill out.
-  bool has_logged_ = false;         // In this boot.
-  bool has_unlogged_jump_ = false;  // The next record must not be taken for a continuation of the last.
-  bool has_final_reading_ = false;
+  int64_t unread_ms_ = INT64_MAX;  // Of the report of missing numbers, until a later reading is logged.
 };
 
 }  // namespace stormmesh

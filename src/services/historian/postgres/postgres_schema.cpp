@@ -109,6 +109,17 @@ LEFT JOIN details USING (kind_id, detail)
 LEFT JOIN actuators USING (site_id, asset_id)
 LEFT JOIN totalisers USING (site_id, asset_id);
 
+CREATE OR REPLACE VIEW rain AS
+SELECT sites.label AS site, lag(time_ms) OVER boot AS start_ms, time_ms,
+       (amount - coalesce(lag(amount) OVER boot, 0)) / 1000::FLOAT8 AS rain_mm, details.name AS coverage,
+       CASE WHEN details.name != 'no_reading' THEN round(value::FLOAT8 * 1000) / 1000 END AS counter_mm
+FROM record_rows
+JOIN sites USING (site_id)
+JOIN kinds USING (kind_id)
+LEFT JOIN details USING (kind_id, detail)
+WHERE kinds.name = 'rain'
+WINDOW boot AS (PARTITION BY sites.label, site_id, epoch ORDER BY sequence);
+
 CREATE OR REPLACE VIEW levels AS
 SELECT sites.label AS site, time_ms, depth_mm / 1000::FLOAT8 AS depth_m, actuators.label AS asset,
        position_percent / 100::FLOAT8 AS position

@@ -35,7 +35,8 @@ CREATE TABLE orders(order_id INTEGER PRIMARY KEY, site_id INTEGER, asset_id INTE
                     acknowledged_ms INTEGER, has_copy INTEGER, request_id INTEGER UNIQUE);
 )sql";
 
-constexpr const char* kDropViews = "DROP VIEW IF EXISTS records; DROP VIEW IF EXISTS levels";
+constexpr const char* kDropViews =
+    "DROP VIEW IF EXISTS records; DROP VIEW IF EXISTS levels; DROP VIEW IF EXISTS rain";
 constexpr const char* kViews = R"sql(
 CREATE VIEW records AS
 SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequence, time_ms,
@@ -67,6 +68,17 @@ CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row
 LEFT JOIN kinds ON kinds.kind_id = {0}
 LEFT JOIN details ON details.kind_id = {0} AND detail = (code >> 4) & 255
 ORDER BY sites.site_id, epoch, first_sequence, row_id;
+
+CREATE VIEW rain AS
+SELECT sites.name AS site, lag(time_ms) OVER boot AS start_ms, time_ms,
+       (amount - lag(amount, 1, 0) OVER boot) / 1000.0 AS rain_mm, details.name AS coverage,
+       CASE WHEN details.name != 'no_reading' THEN round(value, 3) END AS counter_mm
+FROM sites
+CROSS JOIN runs ON runs.site_id = sites.site_id
+CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
+LEFT JOIN details ON details.kind_id = {0} AND detail = (code >> 4) & 255
+WHERE {0} = (SELECT kind_id FROM kinds WHERE name = 'rain')
+WINDOW boot AS (PARTITION BY sites.name, epoch ORDER BY first_sequence, row_id);
 
 CREATE VIEW levels AS
 SELECT sites.name AS site, time_ms, depth_mm / 1000.0 AS depth_m, actuators.name AS asset,

@@ -1,0 +1,91 @@
+#include "core/controller/event_log/rain_logger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/controller/event_log/spill_readings.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr int64_t kRainReadingPeriodMs = 60'000;
+// Dry records are the evidence that the gauge was read.
+constexpr int64_t kDryReadingPeriodMs = 3'600'000;
+// 600 mm/h, which is far above any design storm.
+constexpr int64_t kMaxRainUmPerPeriod = 10'000;
+// After a longer silence, a larger step may as well come from another counter.
+constexpr int64_t kMaxStepPeriodCount = 10;
+
+// One period more than has passed, for a PLC that refreshes its register once a minute.
+int64_t compute_max_step_um(int64_t elapsed_ms) {
+  return kMaxRainUmPerPeriod * std::min(1 + elapsed_ms / kRainReadingPeriodMs, kMaxStepPeriodCount);
+}
+
+}  // namespace
+
+void RainLogger::observe(const Sample& sample, EventLog& log) {
+  count_rain(sample);
+  const auto is_due = [&](int64_t period_ms) {
+    return sample.time_ms >= get_next_reading_ms(checked_ms_, period_ms);
+  };
+  if (!is_due(kRainReadingPeriodMs) || (missing_count_ > 0 && !is_dead())) {
+    return;
+  }
+  if (has_new_rain_ || (is_dead() ? !has_logged_death_ : !is_complete_) || is_due(kDryReadingPeriodMs)) {
+    append_record(sample, log);
+  }
+  checked_ms_ = sample.time_ms;
+}
+
+void RainLogger::log_final_reading(const Sample& sample, EventLog& log) {
+  if (!std::exchange(is_closed_, true) && reading_um_ != kNoRainReading) {
+    count_rain(sample);
+    append_record(sample, log);
+  }
+}
+
+void RainLogger::count_rain(const Sample& sample) {
+  if (sample.rain_um == kNoRainReading) {
+    missing_count_ += is_dead() ? 0 : 1;
+    is_complete_ = is_complete_ && !is_dead();
+    return;
+  }
+  missing_count_ = 0;
+  const int64_t elapsed_ms = sample.time_ms - std::exchange(reading_ms_, sample.time_ms);
+  int64_t base_um = std::exchange(reading_um_, sample.rain_um);
+  if (base_um == kNoRainReading) {
+    return;
+  }
+  is_complete_ = is_complete_ && elapsed_ms <= kRainReadingPeriodMs;
+  if (sample.rain_um < base_um) {
+    before_fall_um_ = std::max(before_fall_um_, base_um);
+    is_complete_ = false;
+  } else if (sample.rain_um > base_um) {
+    // A counter that returns to its earlier reading has not counted that rain again.
+    if (const int64_t earlier_um = std::exchange(before_fall_um_, kNoRainReading);
+        earlier_um != kNoRainReading && sample.rain_um >= earlier_um) {
+      base_um = earlier_um;
+      is_complete_ = false;
+    }
+    if (const int64_t step_um = sample.rain_um - base_um; step_um > compute_max_step_um(elapsed_ms)) {
+      is_complete_ = false;
+    } else if (step_um > 0) {
+      counted_um_ += step_um;
+      has_new_rain_ = true;
+    }
+  }
+}
+
+void RainLogger::append_record(const Sample& sample, EventLog& log) {
+  const RainCoverage live_coverage = is_complete_ ? RainCoverage::kComplete : RainCoverage::kPartial;
+  if (append_reading(
+          make_rain_reading_record(sample.time_ms, is_dead() ? RainCoverage::kNoReading : live_coverage,
+                                   counted_um_, is_dead() ? kNoRainReading : reading_um_),
+          log)) {
+    has_new_rain_ = false;
+    has_logged_death_ = is_dead();
+    is_complete_ = !is_dead();
+  }
+}
+
+}  // namespace stormmesh
