@@ -1,10 +1,12 @@
-// How soon a lockout is acknowledged during a storm, in simulated time. See docs/orders.md.
+// How soon lockouts are latched and acknowledged in a storm, in simulated time. See docs/order-protocol.md.
 //
-// Usage: lockout_benchmark SCENARIO DEAD_FRACTION [SEED]
+// Usage: lockout_benchmark SCENARIO single|all DEAD_FRACTION [SEED]
 //
-// The dead sites crash an hour before the first lockout. Then every 20 s a lockout goes to another actuator
-// whose site has a path of live sites to a live gateway, and is released 10 minutes later. A lockout counts
-// as acknowledged when a reader of the historian's store sees it so. Exits with status 1 if one never is.
+// The dead sites crash an hour before the first lockout, which is given at 2 h. Lockouts go to the actuators
+// whose site has a path of live sites to a live gateway. With `single`, one is given every 20 s and released
+// 10 minutes later. With `all`, each of those actuators gets one at once. A lockout counts as latched at the
+// first sample that shows it, and as acknowledged when a reader of the historian's store sees it so. Exits
+// with status 1 if one never is.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -49,7 +51,7 @@ std::vector<SiteIndex> list_reachable_sites(const City& city, const std::vector<
   return sites;
 }
 
-void add_faults_and_orders(City& city, double dead_fraction) {
+void add_faults_and_orders(City& city, bool is_burst, double dead_fraction) {
   Random random(city.scenario.seed);
   Fault crash{.kind = FaultKind::kCrash, .start_s = kCrashS, .duration_s = kEndS};
   for (size_t site = 0; site < city.sites.size(); ++site) {
@@ -64,6 +66,18 @@ void add_faults_and_orders(City& city, double dead_fraction) {
     std::swap(sites[count - 1], sites[random.draw_index(count)]);
   }
   city.scenario.operator_events.clear();
+  if (is_burst) {
+    for (const SiteIndex site : sites) {
+      for (size_t index = 0; index < city.sites[site].actuators.size(); ++index) {
+        city.scenario.operator_events.push_back({.action = OperatorAction::kLockout,
+                                                 .time_s = kFirstOrderS,
+                                                 .by = "crew",
+                                                 .site = site,
+                                                 .actuator_index = static_cast<uint8_t>(index)});
+      }
+    }
+    return;
+  }
   for (int64_t index = 0; index < kLockoutCount; ++index) {
     OperatorEvent event{.action = OperatorAction::kLockout,
                         .time_s = static_cast<double>(kFirstOrderS + index * kOrderPeriodS),
@@ -98,7 +112,7 @@ bool run_benchmark(const City& city) {
   std::vector<int64_t> latch_delays_s;
   std::vector<int64_t> delays_s;
   // A step covers the period that starts at `time_s`.
-  for (int64_t time_s = 0; time_s < kEndS; time_s += kSamplePeriod.count() / 1000) {
+  for (int64_t time_s = 0; time_s < kEndS && !sent_s.empty(); time_s += kSamplePeriod.count() / 1000) {
     simulation.step();
     Database database(output_directory / kHistorianFileName, StoreAccess::kReadOnly);
     for (Statement query(database, "SELECT order_id, acknowledged_ms FROM orders WHERE state = 1");
@@ -120,11 +134,12 @@ bool run_benchmark(const City& city) {
 
 int main(int argument_count, char** arguments) {
   using namespace stormmesh;
-  if (argument_count < 3) {
-    fmt::print(stderr, "usage: lockout_benchmark SCENARIO DEAD_FRACTION [SEED]\n");
+  const std::string_view mode = argument_count > 3 ? arguments[2] : "";
+  if (mode != "single" && mode != "all") {
+    fmt::print(stderr, "usage: lockout_benchmark SCENARIO single|all DEAD_FRACTION [SEED]\n");
     return 2;
   }
-  City city = load_city(arguments[1], {.seed = argument_count > 3 ? std::stoull(arguments[3]) : 1});
-  add_faults_and_orders(city, std::stod(arguments[2]));
+  City city = load_city(arguments[1], {.seed = argument_count > 4 ? std::stoull(arguments[4]) : 1});
+  add_faults_and_orders(city, mode == "all", std::stod(arguments[3]));
   return run_benchmark(city) ? 0 : 1;
 }

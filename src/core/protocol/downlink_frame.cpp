@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint8_t kOrderBit = 0x01;
 constexpr uint8_t kTreeOnlyBit = 0x02;
+// The order ends with its relay bits. A site of 839d36b or earlier drops it, and takes the city-wide retry.
+constexpr uint8_t kRoutedBit = 0x04;
 
 Order read_order(WireReader& reader) {
   const Order order{reader.read<uint32_t>(),
@@ -92,15 +94,19 @@ std::optional<SignedOrder> decode_order_copy(const OrderCopy& copy) {
 
 size_t encode_downlink(const Downlink& downlink, std::span<uint8_t> frame) {
   const auto* signed_order = std::get_if<SignedOrder>(&downlink.body);
+  const bool is_routed = signed_order != nullptr && downlink.order_relay_bits != kAllRelayBits;
   WireWriter writer(frame);
   writer.write<uint8_t>(kDownlinkFrameTag | (signed_order != nullptr ? kOrderBit : 0) |
-                        (downlink.is_tree_only ? kTreeOnlyBit : 0));
+                        (downlink.is_tree_only ? kTreeOnlyBit : 0) | (is_routed ? kRoutedBit : 0));
   writer.write(downlink.serial);
   writer.write(downlink.hop_limit);
   if (signed_order != nullptr) {
     write_order(writer, signed_order->order);
     writer.write(signed_order->tag);
     writer.write(downlink.age_ms);
+    if (is_routed) {
+      writer.write(downlink.order_relay_bits);
+    }
   } else {
     write_receipts(writer, *std::get_if<Receipts>(&downlink.body));
   }
@@ -114,6 +120,7 @@ std::optional<Downlink> decode_downlink(std::span<const uint8_t> frame) {
   if ((flags & kOrderBit) != 0) {
     downlink.body = SignedOrder{read_order(reader), reader.read<OrderTag>()};
     downlink.age_ms = reader.read<uint32_t>();
+    downlink.order_relay_bits = (flags & kRoutedBit) != 0 ? reader.read<RelayBits>() : kAllRelayBits;
   } else {
     downlink.body = read_receipts(reader);
   }

@@ -1,4 +1,5 @@
-// The historian's rare messages to sites. They are flooded, so relays keep no routes toward the leaves.
+// The historian's messages to sites. Each is a flood, which may name its relays, so no site keeps routes
+// toward the leaves.
 #pragma once
 
 #include <array>
@@ -44,6 +45,7 @@ std::array<uint8_t, 11> encode_receipt(const Receipt& receipt);
 
 // A hash filter of sites, as AddressBits is.
 using RelayBits = uint64_t;
+inline constexpr RelayBits kAllRelayBits = UINT64_MAX;
 constexpr RelayBits get_relay_bit(SiteIndex site) { return RelayBits{1} << (site % (8 * sizeof(RelayBits))); }
 
 struct Receipts {
@@ -61,7 +63,12 @@ struct Downlink {
   // Orders only: the time until the frame was built, from when the historian took an override or sent
   // another.
   uint32_t age_ms = 0;
+  RelayBits order_relay_bits = kAllRelayBits;  // Orders only; see Receipts::relay_bits.
 
+  RelayBits get_relay_bits() const {
+    const auto* receipts = std::get_if<Receipts>(&body);
+    return receipts != nullptr ? receipts->relay_bits : order_relay_bits;
+  }
   // On the backhaul, an order that may take no hop asks the gateway to log a copy for the historian.
   bool is_copy_request() const { return hop_limit == 0 && std::holds_alternative<SignedOrder>(body); }
   bool operator==(const Downlink&) const = default;

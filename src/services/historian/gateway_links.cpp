@@ -88,8 +88,17 @@ void GatewayLinks::send_acknowledgement(SiteIndex gateway, const Link& link) con
   options_.send_to_gateway(gateway, frame.get_frame());
 }
 
-void GatewayLinks::send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body, uint32_t age_ms) {
-  send_to_gateways(gateway, {next_serial_++, kNoRoute, gateway != kNoSite, body, age_ms});
+void GatewayLinks::send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body) {
+  send_to_gateways(gateway, {next_serial_++, kNoRoute, gateway != kNoSite, body});
+}
+
+void GatewayLinks::send_order(SiteIndex gateway, RelayBits relay_bits, const SignedOrder& order,
+                              uint32_t age_ms) {
+  // The backhaul acknowledges no downlink, and a lost one would wait for the retry. A gateway drops the
+  // duplicate.
+  const Downlink downlink{next_serial_++, kNoRoute, gateway != kNoSite, order, age_ms, relay_bits};
+  send_to_gateways(gateway, downlink);
+  send_to_gateways(gateway, downlink);
 }
 
 void GatewayLinks::send_copy_request(const SignedOrder& order) {

@@ -39,7 +39,9 @@ class GatewayLinks {
   void acknowledge_commits(const std::function<bool(uint64_t commit, int64_t commit_ms)>& is_replicated);
 
   // Floods the sites that route through `gateway`, or the whole city if it is kNoSite.
-  void send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body, uint32_t age_ms = 0);
+  void send_downlink(SiteIndex gateway, const decltype(Downlink::body)& body);
+  // As send_downlink, but only the sites in `relay_bits` relay it.
+  void send_order(SiteIndex gateway, RelayBits relay_bits, const SignedOrder& order, uint32_t age_ms);
   // Asks every gateway to log a copy.
   void send_copy_request(const SignedOrder& order);
 

@@ -263,28 +263,27 @@ class Historian::Implementation {
     return answer;
   }
 
-  // The sites' flood queues hold one order a cycle.
   void send_due_orders(int64_t now_ms) {
-    if (now_ms < next_order_ms) {
-      return;
-    }
     Archive& archive = await_archive();
-    archive.get_orders().handle_timers(now_ms);
+    OrderQueue& orders = archive.get_orders();
+    orders.handle_timers(now_ms);
     const auto is_current = [&](SiteIndex site) { return has_site_orders(now_ms, site); };
-    for (const Order& order : archive.get_orders().take_due_copies(now_ms, is_current)) {
-      links.send_copy_request({order, sign_order(options.keys.copy_key, order)});
-      next_order_ms = now_ms + kSamplePeriod.count();
+    // A gateway takes kMaxOrderCopyCount requests in one cycle.
+    if (now_ms >= next_copy_ms) {
+      for (const Order& order : orders.take_due_copies(now_ms, is_current)) {
+        links.send_copy_request({order, sign_order(options.keys.copy_key, order)});
+        next_copy_ms = (now_ms / kSamplePeriod.count() + 1) * kSamplePeriod.count();
+      }
     }
-    // A copy that has yet to arrive may end an order from an earlier boot.
-    if (std::optional<OrderAttempt> attempt = archive.get_orders().take_due_order(now_ms, is_current)) {
+    const auto trace_route = [&](SiteIndex site) { return archive.get_statuses().trace_route(site); };
+    for (const auto& [outgoing, route] :
+         dispatcher.take_due_attempts(now_ms, orders.list_outgoing_orders(now_ms, is_current), trace_route)) {
       const int64_t elapsed_ms = options.read_clock_ms ? options.read_clock_ms() - now_ms : 0;
       const int64_t age_ms =
-          std::min<int64_t>(attempt->age_ms + std::max<int64_t>(elapsed_ms, 0), UINT32_MAX);
-      const SecretKey& key = options.keys.sites.at(attempt->order.site).current.order_key;
-      // A retry floods the whole city, which finds any path that is left.
-      links.send_downlink(attempt->index == 0 ? archive.get_gateway(attempt->order.site) : kNoSite,
-                          SignedOrder{attempt->order, sign_order(key, attempt->order)}, age_ms);
-      next_order_ms = now_ms + kSamplePeriod.count();
+          std::min<int64_t>(outgoing.age_ms + std::max<int64_t>(elapsed_ms, 0), UINT32_MAX);
+      const SecretKey& key = options.keys.sites.at(outgoing.order.site).current.order_key;
+      links.send_order(route.gateway, route.relay_bits, {outgoing.order, sign_order(key, outgoing.order)},
+                       age_ms);
     }
   }
 
@@ -294,12 +293,13 @@ class Historian::Implementation {
   StatusCollector collector{catalogue, options};
   Replicator replicator{catalogue, options, links};
   OperatorSession session{options.boot_id};
+  OrderDispatcher dispatcher;
   std::vector<ReceivedItem> received_items;
   bool has_downlink_work = false;  // As of the last finished commit or order, so that a tick need not wait.
   bool has_open_orders = false;    // Likewise.
   bool has_urgent_items = false;   // In `received_items`.
   int64_t backlog_end_ms = 0;
-  int64_t next_order_ms = 0;
+  int64_t next_copy_ms = 0;
   int64_t next_resend_ms = 0;
 
  private:

@@ -11,32 +11,36 @@ namespace stormmesh {
 
 class DownlinkRelay {
  public:
-  // Queues `downlink`, which the historian sent at `sent_at`, for broadcast if `site` is to relay it. False
-  // if it has been seen before.
-  bool accept(const Downlink& downlink, Instant sent_at, SiteIndex site);
-  // Makes each queued message due once more.
-  void start_cycle();
+  // Queues `downlink`, which the historian sent at `sent_at`, for broadcast from `now` on if `site` is to
+  // relay it. False if it has been seen before.
+  bool accept(Instant now, const Downlink& downlink, Instant sent_at, SiteIndex site);
 
-  bool is_idle() const { return queued_count_ == 0; }
-  bool has_due_frame() const { return due_count_ > 0; }
+  // Instant::max() with an empty queue.
+  Instant get_transmit_time() const;
+  // Requires `now >= get_transmit_time()`.
   size_t build_frame(Instant now, std::span<uint8_t> payload);
 
  private:
   struct Entry {
-    Downlink downlink;
+    std::array<uint8_t, kMaxDownlinkSize> frame;  // Smaller than a Downlink.
     Instant sent_at;
-    uint8_t remaining_count = 0;
+    uint32_t due_age_ms = 0;  // Of the next broadcast, from `sent_at`.
+    uint8_t frame_size = 0;
+    uint8_t repetition_index = 0;
+    uint8_t broadcast_count = 0;
+
+    Instant get_due_time() const { return sent_at + Duration(due_age_ms); }
   };
 
-  // The historian starts at most one flood of each kind a cycle at each site, queued for 8 and 4 cycles.
+  // Holds the three orders a cycle that the historian sends through one gateway, for 8 broadcasts each.
   static constexpr uint8_t kQueueCapacity = 12;
-  // Enough to outlast the echo of a flood at 30 s a hop.
+  // Enough to outlast the echo of a city-wide flood at 30 s a hop.
   static constexpr uint8_t kSerialCapacity = 64;
 
   uint8_t queued_count_ = 0;
-  uint8_t due_count_ = 0;  // The first entries of `queue_`, sent last to first.
   uint8_t next_serial_index_ = 0;
   std::array<uint32_t, kSerialCapacity> serials_{};
+  Instant earliest_frame_time_;
   std::array<Entry, kQueueCapacity> queue_;
 };
 

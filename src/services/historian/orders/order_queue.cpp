@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "core/protocol/downlink_frame.h"
 #include "core/protocol/planted_bug.h"
@@ -18,8 +17,7 @@
 namespace stormmesh {
 namespace {
 
-// An order and its acknowledgement take about 15 s for each hop there and back.
-constexpr int64_t kRetryPeriodMs = 90'000;
+constexpr int64_t kCopyRetryPeriodMs = 90'000;
 // A gateway's ring holds a copy for a week.
 constexpr int64_t kCopyRenewalPeriodMs = 86'400'000;
 
@@ -253,9 +251,9 @@ void OrderQueue::schedule_delivery(ActuatorId actuator) {
   }
   if (std::vector<DueOrder> due_orders = entry.list_due_orders();
       due_orders.empty() || catalogue_.at(actuator.site).is_retired) {
-    deliveries_.erase(actuator);
+    due_orders_.erase(actuator);
   } else {
-    deliveries_[actuator].due_orders = std::move(due_orders);
+    due_orders_[actuator] = std::move(due_orders);
   }
 }
 
@@ -306,19 +304,16 @@ void OrderQueue::handle_timers(int64_t now_ms) {
   }
 }
 
-// A lockout's first attempt goes first. Its retries, which may be for a dead site, alternate with the other
-// orders, so that neither kind starves the other. Among those, first attempts precede retries.
-std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms,
-                                                       const std::function<bool(SiteIndex)>& is_current) {
-  std::optional<OrderAttempt> next;
-  std::tuple<bool, bool, bool, int64_t> next_rank;
-  for (const auto& item : deliveries_) {
-    const auto& [actuator, delivery] = item;
-    const auto due = std::ranges::find_if(delivery.due_orders, [&](const DueOrder& order) {
+std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(
+    int64_t now_ms, const std::function<bool(SiteIndex)>& is_current) const {
+  std::vector<OutgoingOrder> orders;
+  for (const auto& item : due_orders_) {
+    const auto& [actuator, due_orders] = item;
+    const auto due = std::ranges::find_if(due_orders, [&](const DueOrder& order) {
       return is_new(item.first, order.id) ||
              (is_current(item.first.site) && !suspended_orders_.contains({item.first, order.id}));
     });
-    if (due == delivery.due_orders.end()) {
+    if (due == due_orders.end()) {
       continue;
     }
     const ActuatorOrders& entry = actuators_.at(actuator);
@@ -335,24 +330,9 @@ std::optional<OrderAttempt> OrderQueue::take_due_order(int64_t now_ms,
     if (is_bug_planted("override_ends_by_date")) {
       order.duration_ms = make_wire_order(stored, order.submitted_s * 1000LL).duration_ms;
     }
-    const bool is_retry = order.id == delivery.order_id && order.base_version == delivery.base_version;
-    const bool is_lockout = order.action == OrderAction::kLockout;
-    const std::tuple rank(!is_lockout || is_retry, is_lockout == was_last_lockout_, is_retry,
-                          delivery.retry_ms);
-    if ((!is_retry || delivery.retry_ms <= now_ms) && (!next || rank < next_rank)) {
-      next = {order, is_retry ? delivery.attempt_count : 0, now_ms - start_ms};
-      next_rank = rank;
-    }
+    orders.push_back({order, now_ms - start_ms});
   }
-  if (next) {
-    Delivery& delivery = deliveries_.at(get_actuator(next->order));
-    delivery.order_id = next->order.id;
-    delivery.base_version = next->order.base_version;
-    delivery.attempt_count = next->index + 1;
-    delivery.retry_ms = now_ms + kRetryPeriodMs;
-    was_last_lockout_ = next->order.action == OrderAction::kLockout;
-  }
-  return next;
+  return orders;
 }
 
 // Those of new orders first, so that an operator's confirmation does not wait for renewals.
@@ -372,7 +352,7 @@ std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms,
           (!may_have_ended || (is_current(order.site) && !suspended_orders_.contains(reference)))) {
         ++unanswered_copy_counts_[reference];
         copied_orders_.insert(reference);
-        due_ms = now_ms + kRetryPeriodMs;
+        due_ms = now_ms + kCopyRetryPeriodMs;
         copies.push_back(make_wire_order(order, order.submitted_ms / 1000 * 1000));
       }
     }

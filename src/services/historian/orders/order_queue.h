@@ -21,16 +21,11 @@
 #include "services/historian/orders/actuator_orders.h"
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/orders/order_copy_index.h"
+#include "services/historian/orders/order_dispatcher.h"
 #include "services/historian/orders/report_assembler.h"
 #include "services/historian/record_store.h"
 
 namespace stormmesh {
-
-struct OrderAttempt {
-  Order order;
-  uint32_t index = 0;  // Counts the attempts with this order and base version from 0.
-  int64_t age_ms = 0;  // Overrides only: how much of the duration has passed.
-};
 
 class OrderQueue {
  public:
@@ -50,7 +45,7 @@ class OrderQueue {
   std::optional<uint32_t> compute_digest(SiteIndex site) const;
   // Whether the site has had orders, and the store has lost commits.
   bool may_have_lost_orders(SiteIndex site) const;
-  bool has_orders_to_send() const { return !deliveries_.empty() || !copy_due_ms_.empty(); }
+  bool has_orders_to_send() const { return !due_orders_.empty() || !copy_due_ms_.empty(); }
 
   // These two store a valid `request` in a transaction of their own. See admit_request for the exception, and
   // for the empty result, which is also that of a request that another order may have overtaken.
@@ -61,10 +56,9 @@ class OrderQueue {
   // An unknown override becomes kExpired if its site's stored log covers its whole duration without a loss,
   // and has no receipt of it.
   void resolve_unknown_overrides(const std::function<RecordKey(SiteIndex)>& get_stored_key);
-  // The pending order that is next due to be sent, which counts as sent. One that is not new waits until its
-  // site `is_current`.
-  std::optional<OrderAttempt> take_due_order(int64_t now_ms,
-                                             const std::function<bool(SiteIndex)>& is_current);
+  // The order that each actuator is to be sent next. One that is not new waits until its site `is_current`.
+  std::vector<OutgoingOrder> list_outgoing_orders(int64_t now_ms,
+                                                  const std::function<bool(SiteIndex)>& is_current) const;
   // The orders of which the gateways are due to be asked for a copy, which count as asked for. One
   // from an earlier boot waits until its site `is_current`, since it may have ended.
   std::vector<Order> take_due_copies(int64_t now_ms, const std::function<bool(SiteIndex)>& is_current);
@@ -87,15 +81,6 @@ class OrderQueue {
 
  private:
   using OrderReference = std::pair<ActuatorId, uint32_t>;
-
-  struct Delivery {
-    std::vector<DueOrder> due_orders;
-    // Of the last attempt.
-    uint32_t order_id = 0;
-    uint32_t base_version = 0;
-    uint32_t attempt_count = 0;
-    int64_t retry_ms = 0;
-  };
 
   // The site's clock in `epoch` reads at least this boot's plus `offset_ms`.
   struct SiteClock {
@@ -132,10 +117,10 @@ class OrderQueue {
   const Catalogue& catalogue_;
   const HistorianOptions& options_;
   std::map<ActuatorId, ActuatorOrders> actuators_;
-  std::map<ActuatorId, Delivery> deliveries_;              // Of the actuators with a due order.
-  std::map<OrderReference, int64_t> copy_due_ms_;          // Until a gateway has logged the order.
-  std::map<OrderReference, int64_t> first_sent_times_ms_;  // By its operator, of each order that is_new.
-  std::set<OrderReference> copied_orders_;                 // Those of which this boot has sent a copy.
+  std::map<ActuatorId, std::vector<DueOrder>> due_orders_;  // None is empty.
+  std::map<OrderReference, int64_t> copy_due_ms_;           // Until a gateway has logged the order.
+  std::map<OrderReference, int64_t> first_sent_times_ms_;   // By its operator, of each order that is_new.
+  std::set<OrderReference> copied_orders_;                  // Those of which this boot has sent a copy.
   // Of the restored overrides that are pending, by the date of each gateway that holds a copy.
   std::map<std::pair<SiteIndex, OrderReference>, int64_t> restored_expiries_ms_;
   std::map<OrderReference, int64_t> latch_found_times_ms_;  // Of each lockout that a report showed first.
@@ -156,7 +141,6 @@ class OrderQueue {
   uint64_t anonymous_request_count_ = 0;
   int64_t next_expiry_ms_ = INT64_MAX;
   int64_t next_renewal_ms_ = 0;
-  bool was_last_lockout_ = false;
   bool has_lost_commits_ = false;  // The store is known to be older than an earlier boot left it.
 };
 
