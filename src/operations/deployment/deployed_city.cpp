@@ -48,8 +48,9 @@ class AssetResolver {
 // A directory of an earlier release has no network file until the next `apply`.
 City load_applied_network(const Deployment& deployment) {
   const DeploymentRecord& record = deployment.get_record();
-  return exists(deployment.get_network_path()) ? load_network(deployment.get_network_path())
-                                               : load_city(record.scenario, {.treatment = record.treatment});
+  return exists(deployment.get_network_path())
+             ? load_network(deployment.get_network_path())
+             : load_city(record.scenario, {.treatment = record.treatment, .skips_rain = true});
 }
 
 // A node counts as the historian books it, which is not as the network has it before a rollout has begun.
