@@ -14,4 +14,4 @@ A rollback of records that neither the PLC nor a neighbour saw leaves every devi
 only a gap after every crash could mark it.
 
 **Tests.** `Delivery.P2AGapMarksTheEndOfALogThatARetiredSiteDidNotClose`,
-`Replicas.P2AHoleBetweenABackupAndTheWindowRaisesTheAlarm`, and `KnownLogLimits` for the two without a fix.
+`Replicas.P2AHoleBetweenABackupAndTheWindowRaisesTheAlarm`, and `LogLimits` for the two that no program can find; see [unverified-ends-and-rows.md](unverified-ends-and-rows.md).

@@ -89,6 +89,24 @@ def test_p2_a_removal_completes_beside_a_new_gateway_and_new_addresses(running_p
     assert pilot.list_sites_with("final") == ["N4", "N9"]
 
 
+def test_p2_only_an_orderly_stop_makes_the_end_of_an_epoch_clean(running_pilot):
+    pilot = running_pilot
+
+    def list_states():
+        rows = pilot.query("SELECT state FROM epoch_ends WHERE site = 'N9' ORDER BY epoch")
+        return [state for state, in rows]
+    wait_until(lambda: list_states() == ["open"])
+    pilot.kill_program("N9")
+    pilot.start_program("N9")
+    wait_until(lambda: list_states() == ["unverified", "open"])
+    pilot.processes["N9"].terminate()
+    pilot.processes["N9"].wait()
+    pilot.start_program("N9")
+    wait_until(lambda: list_states() == ["unverified", "clean", "open"])
+    pilot.run_command("restart")
+    wait_until(lambda: list_states() == ["unverified", "clean", "clean", "open"])
+
+
 def test_p2_a_removal_that_was_reverted_and_repeated_still_waits_for_the_log(running_pilot):
     pilot = running_pilot
     sites_text = (pilot.path / "sites.csv").read_text()

@@ -401,6 +401,17 @@ TEST_F(Release839d36b, AReaderAndAHistorianKeepEveryRecordLevelAndOrder) {
   expect_whole_store_for_reader_and_historian(42);
 }
 
+TEST_F(Release839d36b, AViewOfTheOperatorsSurvivesTheMigration) {
+  sqlite3* handle = nullptr;
+  sqlite3_open(path.c_str(), &handle);
+  EXPECT_EQ(sqlite3_exec(handle, "CREATE VIEW own AS SELECT site FROM records", nullptr, nullptr, nullptr),
+            SQLITE_OK);
+  sqlite3_close(handle);
+  expect_whole_store_for_reader_and_historian(42);
+  Database database(path, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM own"), records.size());
+}
+
 TEST_F(Release839d36b, ItsBackupRestoresAndIsReplacedByTheNext) { expect_whole_backups(42, 42); }
 
 TEST_F(Release839d36b, AHistorianKeepsEverythingInAPostgresStore) {

@@ -11,6 +11,7 @@
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_server.h"
 #include "services/historian/status_rows.h"
+#include "services/historian/store_move.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {
@@ -125,6 +126,41 @@ TEST_P(Backup, ATableOfTheOperatorsIsNamedIfARestoreLeavesItOut) {
   EXPECT_EQ(read_all_records(store.location), records);
   Database database(store.location, StoreAccess::kReadOnly);
   EXPECT_EQ(query_integer(database, "SELECT count(*) FROM permits"), is_sqlite() ? 1 : 2);
+}
+
+TEST_P(Backup, ARowThatHadNoChecksumStaysUnverifiedInEveryCopy) {
+  const auto expect_marks = [](const StoreLocation& location) {
+    Database database(location, StoreAccess::kReadOnly);
+    EXPECT_EQ(
+        query_integer(database, "SELECT CAST(sum(time_ms) AS BIGINT) FROM levels WHERE is_verified = 0"),
+        2000);
+    EXPECT_EQ(query_integer(database, "SELECT count(*) FROM records WHERE is_verified = 0"), 1);
+    EXPECT_EQ(query_integer(database, "SELECT total_ml FROM records WHERE is_verified = 0"), 54);
+  };
+  store.commit_readings(51, 60);
+  add_history(2000, "after");
+  run_sql(store.location,
+          "UPDATE record_rows SET checksum = NULL WHERE amount = 54;"
+          "UPDATE level_rows SET depth_mm = 1186, checksum = 0 WHERE time_ms = 2000");
+  for (const bool is_scrubbed : {false, true}) {
+    SCOPED_TRACE(is_scrubbed);
+    expect_marks(store.location);
+    const fs::path copy_path = directory.get_path() / fmt::format("copy-{}", is_scrubbed);
+    back_up_store(store.location, copy_path);
+    expect_marks(copy_path);
+    restore_to(copy_path);
+    expect_marks(copy_path);
+    const fs::path moved_path = directory.get_path() / fmt::format("moved-{}", is_scrubbed);
+    restore_to(moved_path);
+    std::vector<std::string> warnings;
+    carry_over_history(store.location, moved_path, store.catalogue,
+                       derive_historian_keys({}, store.catalogue.size()), warnings);
+    expect_marks(moved_path);
+    store.commit_full_scrub();
+  }
+  Database database(store.location, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM record_rows WHERE checksum IS NULL"), 0);
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM epoch_ends"), 3);
 }
 
 TEST_P(Backup, P2ARestoreKeepsWhatTheStoreHasGainedSince) {

@@ -1,6 +1,5 @@
 // P2: a move to another store keeps all that a restore would.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -143,18 +142,6 @@ TEST_F(StoreMove, AnIncompleteMoveRaisesAnAlarmUntilItCompletes) {
   server.open_store(61'000);
   server.close_store(120'000);
   EXPECT_THAT(list_store_alarms(new_path), testing::IsEmpty());
-}
-
-using StoreKnownBugs = StoreMove;
-
-TEST_F(StoreKnownBugs, ADamagedLevelWithoutAChecksumIsLeftOut) {
-  constexpr int kDepthMm = 1500;
-  run_sql(old_path,
-          "INSERT INTO level_rows VALUES(1, 1000, -1, " + std::to_string(kDepthMm ^ 64) + ", NULL, 0)");
-  EXPECT_EQ(count_records_after_move(), 5);
-  Database target(new_path, StoreAccess::kReadOnly);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(query_integer(target, "SELECT sum(depth_mm) FROM level_rows"), 0),
-                          "1436");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "services/historian/record_scrubber.h"
 
+#include "services/historian/unverified_rows.h"
+
 namespace stormmesh {
 namespace {
 
@@ -35,6 +37,7 @@ void RecordScrubber::verify_row(const RecordRow& row, const KeySet& expected_key
     throw_error(expected_key.value_or(record.key));
   }
   if (row.state == RowState::kWithoutChecksum) {
+    UnverifiedRows(database_).mark_record(site_, record.key);
     database_.get_records().update_row(row.stored);
   }
   last_key_ = record.key;

@@ -17,6 +17,7 @@
 #include "services/historian/store_copy.h"
 #include "services/historian/store_identity.h"
 #include "services/historian/table_checks.h"
+#include "services/historian/unverified_rows.h"
 
 namespace stormmesh {
 namespace {
@@ -111,7 +112,10 @@ void merge_history(ReplacedStores& sources, const fs::path& path, const RestoreR
   for (const auto merge_table : {merge_orders, merge_alarm_actions, merge_statuses, merge_conflicts}) {
     sources.read_each([&](Database& source) { merge_table(source, target); });
   }
-  sources.read_each([&](Database& source) { merge_levels(source, target); });
+  sources.read_each([&](Database& source) {
+    merge_levels(source, target);
+    UnverifiedRows(target).merge_marks(source);
+  });
   for (const std::string_view table : delete_inconsistent_rows(target.get_connection())) {
     warnings.push_back(describe_omitted_rows(table));
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "services/historian/unverified_rows.h"
+
 namespace stormmesh {
 namespace {
 
@@ -51,9 +53,14 @@ size_t RowScrubber::verify_rows(const CheckedTable& table, size_t max_row_count)
     const std::unique_ptr<Cursor> update =
         connection.prepare(fmt::format("UPDATE {} SET checksum = ? WHERE ({}) = ({})", table.name,
                                        table.key_columns, format_parameters(last_key_.size())));
+    UnverifiedRows unverified_rows(database_);
     for (const std::vector<SqlValue>& values : updates) {
       update->bind(values);
       update->run();
+      if (table.name == "level_rows") {
+        unverified_rows.mark_level(std::get<int64_t>(values[1]), std::get<int64_t>(values[2]),
+                                   std::get<int64_t>(values[3]));
+      }
     }
   }
   return row_count;

@@ -7,6 +7,7 @@
 #include "services/historian/key_table.h"
 #include "services/historian/sqlite/sqlite_connection.h"
 #include "services/historian/sqlite/sqlite_schema.h"
+#include "services/historian/unverified_rows.h"
 
 namespace stormmesh {
 namespace {
@@ -80,7 +81,11 @@ void copy_table(const Table& table, Database& source, Database& target) {
 std::vector<SiteIndex> copy_records(Database& source, Database& target) {
   std::vector<SiteIndex> damaged_sites;
   std::vector<StoredRecord> batch;
+  UnverifiedRows unverified_rows(target);
   source.get_records().scan_rows({}, [&](const RecordRow& row) {
+    if (row.state == RowState::kWithoutChecksum) {
+      unverified_rows.mark_record(row.stored.site, row.stored.record.key);
+    }
     if (row.is_damaged()) {
       damaged_sites.push_back(row.stored.site);
     } else {

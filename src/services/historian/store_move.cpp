@@ -7,6 +7,7 @@
 #include "services/historian/orders/order_table.h"
 #include "services/historian/record_merger.h"
 #include "services/historian/sqlite/sqlite_files.h"
+#include "services/historian/unverified_rows.h"
 
 namespace stormmesh {
 namespace {
@@ -37,6 +38,7 @@ void merge_tables(Database& source, Database& target) {
   merge_alarm_actions(source, target);
   merge_statuses(source, target);
   merge_conflicts(source, target);
+  UnverifiedRows(target).merge_marks(source);
   // Once the historian has run on `target`, its heartbeat no longer dates the backup.
   const int64_t target_ms = read_heartbeat_ms(target);
   const int64_t from_ms = target_ms - kMaxStatusDelayMs;

@@ -6,6 +6,8 @@ namespace stormmesh {
 // Records may have kinds above 15, which a program of version 6 would misread.
 // A `frozen_key` of -1 is FrozenTotal::kUnsetKey. Before version 4, a totaliser's total was its reading.
 inline constexpr const char* kVersion7Migration = R"sql(
+CREATE TABLE unverified_rows(site_id BIGINT, major_key BIGINT, minor_key BIGINT, view_name TEXT,
+                             PRIMARY KEY(site_id, major_key, minor_key, view_name));
 ALTER TABLE meter_ledgers DROP COLUMN lowest_old_reading_ml;
 ALTER TABLE meter_ledgers DROP COLUMN second_old_reading_ml;
 ALTER TABLE meter_ledgers DROP COLUMN checksum;

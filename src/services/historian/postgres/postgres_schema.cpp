@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "platform/support/input_error.h"
+#include "services/historian/common_views.h"
 #include "services/historian/orders/order_migration.h"
 #include "services/historian/version5_migration.h"
 #include "services/historian/version6_migration.h"
@@ -101,7 +102,10 @@ SELECT sites.label AS site, epoch, sequence, time_ms, kinds.name AS kind,
        CASE WHEN kinds.name = 'gap' AND amount > 0 THEN sequence + amount - 1 END AS gap_last_sequence,
        CASE WHEN kinds.name = 'overflow' THEN CAST(volume_ml < 0 AS INTEGER) END AS is_lower_bound,
        CASE WHEN kinds.name = 'overflow' AND volume_ml <= -4000000000000000000
-            THEN -4000000000000000000 - volume_ml END AS suspect_volume_ml
+            THEN -4000000000000000000 - volume_ml END AS suspect_volume_ml,
+       CAST(record_rows.checksum IS NOT NULL AND NOT EXISTS (
+         SELECT * FROM unverified_rows AS marks WHERE (marks.site_id, major_key, minor_key, view_name) =
+           (record_rows.site_id, epoch, sequence, 'records')) AS INTEGER) AS is_verified
 FROM record_rows
 JOIN sites USING (site_id)
 LEFT JOIN kinds USING (kind_id)
@@ -122,7 +126,10 @@ WINDOW boot AS (PARTITION BY sites.label, site_id, epoch ORDER BY sequence);
 
 CREATE OR REPLACE VIEW levels AS
 SELECT sites.label AS site, time_ms, depth_mm / 1000::FLOAT8 AS depth_m, actuators.label AS asset,
-       position_percent / 100::FLOAT8 AS position
+       position_percent / 100::FLOAT8 AS position,
+       CAST(level_rows.checksum != 0 AND NOT EXISTS (
+         SELECT * FROM unverified_rows AS marks WHERE (marks.site_id, major_key, minor_key, view_name) =
+           (level_rows.site_id, time_ms, level_rows.asset_id, 'levels')) AS INTEGER) AS is_verified
 FROM sites JOIN level_rows USING (site_id) LEFT JOIN actuators USING (site_id, asset_id);
 )sql";
 
@@ -155,7 +162,9 @@ void migrate_schema(Session& session) {
       session.execute(sql);
     }
   }
-  session.execute(fmt::format("{} UPDATE stormmesh_schema SET version = {}", kViews, kSchemaVersion));
+  session.execute(
+      fmt::format("{} CREATE OR REPLACE VIEW epoch_ends AS {}; UPDATE stormmesh_schema SET version = {}",
+                  kViews, fmt::format(kEpochEndsQuery, "records"), kSchemaVersion));
 }
 
 }  // namespace stormmesh::postgres

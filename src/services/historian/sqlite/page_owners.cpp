@@ -76,6 +76,8 @@ TreePages walk_tree(PageFile& file, uint32_t root_number, bool has_row_id) {
   return tree;
 }
 
+}  // namespace
+
 // The columns of `sqlite_schema` are type, name, tbl_name, rootpage and sql.
 std::map<std::string, uint32_t> read_root_numbers(PageFile& file) {
   std::map<std::string, uint32_t> root_numbers;
@@ -92,8 +94,6 @@ std::map<std::string, uint32_t> read_root_numbers(PageFile& file) {
   }
   return root_numbers;
 }
-
-}  // namespace
 
 std::vector<TreeLayout> list_tree_layouts(Connection& database) {
   std::vector<TreeLayout> layouts;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -43,6 +44,8 @@ struct TreePages {
   bool is_damaged = false;
 };
 
+// By the name of each table, index and view that the file's schema still shows. A view's is 0.
+std::map<std::string, uint32_t> read_root_numbers(PageFile& file);
 // The tables of the intact `database`, and then kRunIndexName.
 std::vector<TreeLayout> list_tree_layouts(Connection& database);
 // Null unless exactly one layout matches most rows of `page`.

@@ -31,8 +31,14 @@ bool has_rows_of_layout(PageFile& file, std::span<const TreeLayout> layouts, con
   return false;
 }
 
-// The header may be damaged, so rows with the columns of kFirstCheckedSchemaVersion overrule an earlier one.
+// The header may be damaged, so the names of version 7 and the rows of version 6 overrule it.
 int64_t infer_schema_version(PageFile& file, SqliteConnection& empty_database) {
+  const std::map<std::string, uint32_t> names = read_root_numbers(file);
+  if (names.contains("unverified_rows") || names.contains("epoch_ends")) {
+    return 7;
+  }
+  // That view precedes `epoch_ends`.
+  const int64_t max_version = names.contains("levels") ? kFirstCheckedSchemaVersion : kSchemaVersion;
   const bool has_checked_rows = has_rows_of_layout(
       file, list_layouts_of_version(empty_database, kFirstCheckedSchemaVersion),
       [](const TreeLayout& layout) {
@@ -40,10 +46,10 @@ int64_t infer_schema_version(PageFile& file, SqliteConnection& empty_database) {
       });
   const int64_t version = file.read_user_version();
   if (version >= (has_checked_rows ? kFirstCheckedSchemaVersion : kFirstSchemaVersion) &&
-      version <= kSchemaVersion) {
+      version <= max_version) {
     return version;
   }
-  return has_checked_rows ? kSchemaVersion : kFirstCheckedSchemaVersion - 1;
+  return has_checked_rows ? max_version : kFirstCheckedSchemaVersion - 1;
 }
 
 std::string format_insert(const TreeLayout& layout) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "platform/support/input_error.h"
+#include "services/historian/common_views.h"
 #include "services/historian/database.h"
 #include "services/historian/orders/order_migration.h"
 #include "services/historian/version5_migration.h"
@@ -36,7 +37,8 @@ CREATE TABLE orders(order_id INTEGER PRIMARY KEY, site_id INTEGER, asset_id INTE
 )sql";
 
 constexpr const char* kDropViews =
-    "DROP VIEW IF EXISTS records; DROP VIEW IF EXISTS levels; DROP VIEW IF EXISTS rain";
+    "DROP VIEW IF EXISTS records; DROP VIEW IF EXISTS levels; DROP VIEW IF EXISTS rain; "
+    "DROP VIEW IF EXISTS epoch_ends";
 constexpr const char* kViews = R"sql(
 CREATE VIEW records AS
 SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequence, time_ms,
@@ -61,7 +63,10 @@ SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequ
        CASE WHEN kinds.name = 'gap' AND amount > 0 THEN first_sequence + amount - 1 END AS gap_last_sequence,
        CASE WHEN kinds.name = 'overflow' THEN CAST(volume_ml < 0 AS INTEGER) END AS is_lower_bound,
        CASE WHEN kinds.name = 'overflow' AND volume_ml <= -4000000000000000000
-            THEN -4000000000000000000 - volume_ml END AS suspect_volume_ml
+            THEN -4000000000000000000 - volume_ml END AS suspect_volume_ml,
+       record_rows.checksum IS NOT NULL AND NOT EXISTS (
+         SELECT * FROM unverified_rows AS marks WHERE (marks.site_id, major_key, minor_key, view_name) =
+           (runs.site_id, epoch, first_sequence + row_id - first_row_id, 'records')) AS is_verified
 FROM sites
 CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
@@ -82,8 +87,21 @@ WINDOW boot AS (PARTITION BY sites.name, epoch ORDER BY first_sequence, row_id);
 
 CREATE VIEW levels AS
 SELECT sites.name AS site, time_ms, depth_mm / 1000.0 AS depth_m, actuators.name AS asset,
-       position_percent / 100.0 AS position
+       position_percent / 100.0 AS position,
+       level_rows.checksum IS NOT 0 AND NOT EXISTS (
+         SELECT * FROM unverified_rows AS marks WHERE (marks.site_id, major_key, minor_key, view_name) =
+           (level_rows.site_id, time_ms, level_rows.asset_id, 'levels')) AS is_verified
 FROM sites JOIN level_rows USING (site_id) LEFT JOIN actuators USING (site_id, asset_id);
+)sql";
+
+constexpr const char* kLastRecordsOfRuns = R"sql(
+(SELECT sites.name AS site, epoch, first_sequence + row_count - 1 AS sequence, time_ms, kinds.name AS kind,
+        details.name AS reason
+ FROM sites
+ CROSS JOIN runs ON runs.site_id = sites.site_id
+ CROSS JOIN record_rows ON row_id = first_row_id + row_count - 1
+ LEFT JOIN kinds ON kinds.kind_id = {0}
+ LEFT JOIN details ON details.kind_id = {0} AND detail = (code >> 4) & 255)
 )sql";
 
 constexpr const char* kVersion3Migration = R"sql(
@@ -174,11 +192,15 @@ void migrate_schema(Connection& connection, int64_t last_version) {
                                             {6, kVersion6RecordMigration},
                                             {7, kVersion7Migration}}) {
     if (version < target_version && target_version <= last_version) {
-      connection.execute(sql);
+      // ALTER TABLE would otherwise fail on a user's view that selects from a dropped one.
+      connection.execute(fmt::format("PRAGMA writable_schema = ON; {}; PRAGMA writable_schema = OFF", sql));
     }
   }
   if (last_version == kSchemaVersion) {
     connection.execute(fmt::format(kViews, kKindOfCode));
+    connection.execute(
+        fmt::format("CREATE VIEW epoch_ends AS {}",
+                    fmt::format(kEpochEndsQuery, fmt::format(kLastRecordsOfRuns, kKindOfCode))));
   }
   connection.execute(
       fmt::format("PRAGMA application_id = {}; PRAGMA user_version = {}", kApplicationId, last_version));

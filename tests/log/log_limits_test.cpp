@@ -1,18 +1,20 @@
-// The limits of P2 in docs/log.md. Each test expects one check to fail, and fails itself once that check
-// passes.
+// P2 at the limits of its fault model: where records cannot be kept, the historian says so.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
 
 #include "log/test_network.h"
 #include "log/test_records.h"
+#include "services/historian/database.h"
 
 namespace stormmesh::test {
 namespace {
 
+using testing::ElementsAre;
+
 // Site 2 routes through site 1 and gateway 0, and could route through gateway 5.
-class KnownLogLimits : public testing::Test {
+class LogLimits : public testing::Test {
  protected:
-  KnownLogLimits() {
+  LogLimits() {
     site.command_probability = 0.5;
     network.run_for(900);
   }
@@ -44,62 +46,79 @@ class KnownLogLimits : public testing::Test {
     });
   }
 
-  bool has_gap() const {
-    return std::ranges::any_of(network.read_records(2), [](const StoredRecord& stored) {
-      return stored.record.kind == RecordKind::kGap;
-    });
+  std::vector<std::string> list_epoch_ends() const {
+    Database database(network.get_database_path(), StoreAccess::kReadOnly);
+    std::vector<std::string> states;
+    for (Statement query(database,
+                         "SELECT state FROM epoch_ends WHERE site = (SELECT name FROM sites WHERE site_id = "
+                         "2) ORDER BY epoch");
+         query.step();) {
+      states.push_back(query.get_text(0));
+    }
+    return states;
+  }
+
+  void replace_historian_disk() {
+    network.historian.reset();
+    remove_database(network.get_database_path());
+    network.start_historian();
   }
 
   TestNetwork network{make_plan()};
   TestSite& site = network.sites[2];
 };
 
-TEST_F(KnownLogLimits, ADestroyedDiskLosesTheRecordsThatNeverLeftIt) {
+TEST_F(LogLimits, AGapCoversTheRecordsThatNeverLeftADestroyedDisk) {
   site.is_cut_off = true;
   const RecordKey key = log_commands(600);
   replace_disk(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
+  EXPECT_FALSE(has_record(key));
+  EXPECT_THAT(list_epoch_ends(), ElementsAre("lost", "open"));
   ASSERT_TRUE(network.drain_logs(1800));
   EXPECT_EQ(expect_consistent_logs(network), 1) << "a gap covers them all";
+  EXPECT_THAT(list_epoch_ends(), ElementsAre("lost", "clean"));
 }
 
-TEST_F(KnownLogLimits, ARollbackThatNothingWitnessedLeavesNoGap) {
+TEST_F(LogLimits, ARollbackThatNothingWitnessedLeavesAnUnverifiedEnd) {
   site.command_probability = 0;
+  site.log->log_shutdown(network.now_ms);
+  site.boot();
   network.run_for(600);
   site.is_cut_off = true;
   const TestDisk old_disk = site.disk;
   site.log->append(make_alarm_record(network.now_ms, AlarmCode::kHighLevel, true));
-  ASSERT_TRUE(site.log->commit());
+  site.log->log_shutdown(network.now_ms);
   const RecordKey key = site.log->get_last_key();
   replace_disk(2, old_disk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key) || has_gap()), "has_gap");
+  EXPECT_FALSE(has_record(key));
+  EXPECT_THAT(list_epoch_ends(), ElementsAre("clean", "unverified", "open"));
 }
 
-TEST_F(KnownLogLimits, AllFourCopiesOfAnAcknowledgedRecordCanBeDestroyedAtOnce) {
+TEST_F(LogLimits, AGapCoversARecordWhoseFourCopiesAreDestroyedAtOnce) {
   const RecordKey key = site.log->get_acknowledged_cursor().previous_key;
   ASSERT_TRUE(has_record(key));
   for (const SiteIndex index : {0, 2, 5}) {
     replace_disk(index);
   }
-  network.historian.reset();
-  remove_database(network.get_database_path());
-  network.start_historian();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
+  replace_historian_disk();
+  EXPECT_FALSE(has_record(key));
+  const Record first = network.read_records(2).at(0).record;
+  EXPECT_EQ(first.kind, RecordKind::kGap);
+  EXPECT_EQ(first.key, (RecordKey{key.epoch, 1}));
 }
 
-TEST_F(KnownLogLimits, ARemovedGatewaysReplicaIsNotRead) {
+// An expected failure: `apply` retires a gateway without waiting for the other replicas.
+TEST_F(LogLimits, ARemovedGatewaysReplicaIsNotRead) {
   const RecordKey key = site.log->get_acknowledged_cursor().previous_key;
   ASSERT_TRUE(has_record(key));
   replace_disk(2);
   replace_disk(5);
   network.retired_site = 0;
-  network.historian.reset();
-  remove_database(network.get_database_path());
-  network.start_historian();
+  replace_historian_disk();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
 }
 
-TEST_F(KnownLogLimits, P2AQuietSiteGetsPastARelayThatDiscardsItemsAndStatuses) {
+TEST_F(LogLimits, P2AQuietSiteGetsPastARelayThatDiscardsItemsAndStatuses) {
   site.command_probability = 0.01;
   network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& packet) {
     if (sender == 1) {
