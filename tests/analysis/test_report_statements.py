@@ -85,7 +85,7 @@ def test_no_move_repeats_the_previous_setting(page, mesh_run, city_directory):
 
 def test_a_closing_under_a_suspended_override_has_that_cause(page, city_copy, tmp_path):
     append_table(city_copy / "heavy.toml", "operator", action="override", time_s=600, asset=GATE_NAME,
-                 by="crew", setting=0, for_s=20_000)
+                 by="crew", setting=0, for_s=30_000)
     open_report(page, run_storm(city_copy, tmp_path / "run"), "--no-baselines")
     commands = list_commands(page, SITE_NAME)
     causes = {cause for _, text, cause in commands if re.search(r"to (?!0%|100%)[\d.]+%$", text)}

@@ -46,6 +46,8 @@ export interface SiteEvent {
   /** A setting in percent; for an alarm, not 0 if raised. */
   value: number;
   basis?: CommandBasis;
+  /** The actuator's previous command had the same setting, whatever its cause. */
+  repeatsSetting: boolean;
 }
 
 /** Returns the events of each site, oldest first. */
@@ -83,8 +85,14 @@ export async function decodeSiteEvents(columns: EventColumns, siteCount: number)
     allocationLps: allocationsMlps[index] / 1000,
   });
   const events = Array.from({ length: siteCount }, (): SiteEvent[] => []);
+  const settings = new Map<string, number>();
   sites.forEach((site, index) => {
     const { kind, detail } = columns.types[types[index]];
+    const actuatorKey = `${site} ${actuators[index]}`;
+    const repeatsSetting = kind === "command" && settings.get(actuatorKey) === values[index];
+    if (kind === "command") {
+      settings.set(actuatorKey, detail === "hardware" ? NaN : values[index]);
+    }
     events[site].push({
       timeS: columns.origin_s + timesS[index],
       kind,
@@ -92,6 +100,7 @@ export async function decodeSiteEvents(columns: EventColumns, siteCount: number)
       actuator: actuators[index],
       value: values[index] / 100,
       basis: depthsMm[index] < 0 ? undefined : getBasis(index),
+      repeatsSetting,
     });
   });
   return events;
@@ -104,8 +113,8 @@ function describeCommand(event: SiteEvent, site: Site): string {
   }
   const isSwitch = actuator.is_pump && event.value % 100 === 0;
   const setting = isSwitch ? (event.value > 0 ? "on" : "off") : `${event.value}%`;
-  const verb =
-    event.basis?.cause === SETTING_KEPT_CAUSE ? (isSwitch ? "stays " : "stays at ") : isSwitch ? "" : "to ";
+  const isKept = event.basis?.cause === SETTING_KEPT_CAUSE || (event.repeatsSetting && !isSwitch);
+  const verb = isKept ? (isSwitch ? "stays " : "stays at ") : isSwitch ? "" : "to ";
   return `${actuator.name} ${verb}${setting}`;
 }
 
