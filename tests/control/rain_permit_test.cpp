@@ -106,7 +106,7 @@ class RainPermitTest : public testing::Test {
 TEST_F(RainPermitTest, IsRevokedAtOnceAndForLongerByHeavierRain) {
   set_levels(config.rain.revoking_level - 1);
   EXPECT_EQ(get_state_after(600), PermitState::kHeld);
-  for (const auto& [mm_per_h, duration_s] : {std::pair(30.0F, 80), {40, 300}, {200, 7200}}) {
+  for (const auto& [mm_per_h, duration_s] : {std::pair(30.0F, 80), {40, 300}, {200, 1800}}) {
     set_levels(convert_to_rain_level(mm_per_h));
     EXPECT_EQ(get_state_after(10), PermitState::kRevokedByRain);
     set_levels(kRecentRain);

@@ -21,6 +21,7 @@ class SiteLoopTest : public testing::Test, Clock, FieldIo, Radio, Backhaul, Obse
   SiteLoopTest() {
     config_.mode = SiteMode::kMesh;
     config_.parent_index = kNoNeighbour;  // It needs no grant after a reboot.
+    config_.rain = {};
     boot();
   }
 

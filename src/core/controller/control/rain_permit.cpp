@@ -10,7 +10,7 @@ namespace {
 // Most rain at a site's revoking level is a false alarm, and a short revocation loses little of the stored
 // water. Heavier rain comes in groups of cells, so each further level doubles the time.
 constexpr Duration kMinRevocationTime = std::chrono::seconds(75);
-constexpr Duration kMaxRevocationTime = std::chrono::hours(2);
+constexpr Duration kMaxRevocationTime = std::chrono::minutes(30);
 // A permit outlasts its evidence by this, which bridges bursts of loss.
 constexpr Duration kExpiryTime = std::chrono::minutes(4);
 // A site that has booted waits this long for its first map.
