@@ -62,6 +62,15 @@ def has_cause_for_refusal(orders: list[Event], order: Event) -> bool:
     return len(list_possible(orders, "lockout", *span_s)) >= min_count
 
 
+def may_lack_gateway_log(recording: Recording, order: Event) -> bool:
+    """An override is refused while a gateway that a fault has hit is unread since the historian's start."""
+    hit_names = {name for fault in recording.list_events("fault") if fault["start_s"] <= order["end_s"]
+                 for name in fault["processes"]}
+    return order["action"] == "override" and "historian" in hit_names and any(
+        f"gateway '{recording.sites[int(name)]['node']}'" in order["stderr"]
+        for name in hit_names if name.isdigit())
+
+
 def check_answers(recording: Recording, orders: list[Event]) -> Verdicts:
     for order in orders:
         answer, span_s = order["answer"], (order["start_s"], order["end_s"])
@@ -71,7 +80,8 @@ def check_answers(recording: Recording, orders: list[Event]) -> Verdicts:
         yield "order.settled_after_recovery", "pending" not in states.values(), order
         if answer == "refused":
             yield "order.refused_is_not_stored", not states, (states, order)
-            yield "order.refused_only_with_cause", has_cause_for_refusal(orders, order), order
+            yield ("order.refused_only_with_cause",
+                   has_cause_for_refusal(orders, order) or may_lack_gateway_log(recording, order), order)
         elif answer != "failed":
             state = states.get(order["id"])
             yield "order.confirmed_is_stored", state, order

@@ -4,6 +4,7 @@
 #include "core/protocol/command_basis.h"
 #include "orders/order_fixture.h"
 #include "services/historian/database.h"
+#include "services/historian/orders/order_table.h"
 
 namespace stormmesh::test {
 namespace {
@@ -242,6 +243,30 @@ TEST_F(Orders, AGatewayThatCannotUploadLogsFewCopies) {
   EXPECT_LT(network.sites[0].log->get_backlog_count(), 100);
   network.alter_packet = {};
   EXPECT_TRUE(run_until([&] { return read_orders().at(0).has_copy; }));
+}
+
+TEST_F(Orders, TheCurrentOrdersOmitOldOnesThatHaveEnded) {
+  const uint32_t released_id = lock_out("divers");
+  network.run_for(300);
+  submit_release("divers", "");
+  const uint32_t held_id = lock_out("crew");
+  network.run_for(900);
+  target.stop();
+  for (int count = 0; count < 4; ++count) {
+    lock_out("crew");
+  }
+  const uint32_t release_id = submit_release("crew", "").id;
+  network.run_for(5);
+  for (int count = 0; count < 2 * kRecentOrderCount; ++count) {
+    try_request({.site = 1, .author = "shift"});
+  }
+  const std::vector<StoredOrder> orders = open_reader().read_current_orders();
+  EXPECT_EQ(std::ranges::count(orders, released_id, &StoredOrder::id), 0);
+  EXPECT_EQ(std::ranges::count(orders, kTarget, &StoredOrder::site), 6);
+  EXPECT_THAT(read_active_orders(),
+              ElementsAre(AllOf(testing::Field(&ActiveOrderStatus::id, held_id),
+                                testing::Field(&ActiveOrderStatus::ending_id, release_id))));
+  EXPECT_EQ(open_reader().count_orders().at(OrderState::kAcknowledged), 3);
 }
 
 class ManyPendingLockouts : public OrderFixture {

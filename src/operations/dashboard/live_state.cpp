@@ -107,7 +107,8 @@ void read_data(const HistorianReader& reader, const City& city, bool is_deployme
                  is_deployment && city.logger_by_node[node] != kNoSiteIndex, state);
   }
   state.active_orders = reader.read_active_orders(state.time_ms);
-  state.orders = reader.read_orders();
+  state.orders = reader.read_current_orders();
+  state.order_counts = reader.count_orders();
   state.alarm_actions = reader.read_alarm_actions();
   state.store_alarms = reader.read_store_alarms();
 }

@@ -53,7 +53,8 @@ struct LiveState {
   std::vector<uint32_t>
       nodes_without_counter;  // The total may be behind, or is the 0 of an outfall that nothing meters.
   std::vector<RecentRain> rain_gauges;
-  std::vector<StoredOrder> orders;
+  std::vector<StoredOrder> orders;             // See HistorianReader::read_current_orders.
+  std::map<OrderState, int64_t> order_counts;  // Of all orders.
   std::vector<ActiveOrderStatus> active_orders;
   std::vector<AlarmAction> alarm_actions;
   std::vector<StoreAlarm> store_alarms;  // Active and cleared.

@@ -62,8 +62,8 @@ std::string format_site_metrics(const LiveState& state) {
   for (const StoreAlarm& alarm : state.store_alarms) {
     alarms.at(get_store_alarm_name(alarm.kind)) += alarm.cleared_ms ? 0 : 1;
   }
-  for (const StoredOrder& order : state.orders) {
-    ++orders[get_order_state_name(order.state)];
+  for (const auto& [order_state, count] : state.order_counts) {
+    orders[get_order_state_name(order_state)] += count;
   }
   return format_counts("sites", "Sites by their last reported mode.", "mode", modes) +
          format_counts("alarms", "Sites with each alarm raised.", "alarm", alarms) +

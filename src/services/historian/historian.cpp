@@ -195,6 +195,9 @@ class Historian::Implementation {
 
   // Throws InputError while a gateway whose log this boot has not read may hold the only copy of a lockout.
   void check_gateway_logs(ActuatorId actuator) {
+    if (!await_archive().get_orders().get_entry(actuator).list_lockouts().empty()) {
+      return;  // A known lockout gives the better refusal.
+    }
     for (size_t site = 0; site < catalogue.size(); ++site) {
       if (await_archive().get_catch_up().lacks_gateway_log(site)) {
         throw InputError(fmt::format(

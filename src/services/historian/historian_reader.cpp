@@ -97,11 +97,20 @@ std::vector<StatusSample> HistorianReader::read_status_history(SiteIndex site, i
 
 std::vector<StoredOrder> HistorianReader::read_orders() const { return read_stored_orders(*database_); }
 
+std::vector<StoredOrder> HistorianReader::read_current_orders() const {
+  return read_stored_orders(*database_, format_current_order_condition(*database_));
+}
+
+std::map<OrderState, int64_t> HistorianReader::count_orders() const {
+  return stormmesh::count_orders(*database_);
+}
+
 std::vector<ActiveOrderStatus> HistorianReader::read_active_orders(int64_t now_ms) const {
   // Enough to find the last command of an actuator whose neighbours at the site keep moving.
   constexpr size_t kCommandCount = 256;
   const std::vector<StatusRow> rows = read_status_rows(*database_);
-  const std::map<ActuatorId, ActuatorOrders> actuators = read_actuator_orders(*database_);
+  const std::map<ActuatorId, ActuatorOrders> actuators =
+      read_actuator_orders(*database_, format_current_order_condition(*database_));
   const Catalogue catalogue = read_catalogue();
   std::vector<ActiveOrderStatus> orders;
   for (const auto& [actuator, entry] : actuators) {

@@ -140,6 +140,9 @@ class HistorianReader {
   std::vector<StatusSample> read_status_history(SiteIndex site, int64_t from_ms) const;
   // In order of id.
   std::vector<StoredOrder> read_orders() const;
+  // Without the older ones that have ended; see format_current_order_condition.
+  std::vector<StoredOrder> read_current_orders() const;
+  std::map<OrderState, int64_t> count_orders() const;
   // By site and actuator.
   std::vector<ActiveOrderStatus> read_active_orders(int64_t now_ms) const;
   std::vector<AlarmAction> read_alarm_actions() const { return read_latest_alarm_actions(*database_); }

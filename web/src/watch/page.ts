@@ -113,7 +113,7 @@ class DashboardPage {
         ),
       ),
       this.rainCard,
-      createCard("History of orders", this.orders),
+      createCard("Latest orders", this.orders),
     );
     this.selection.addEventListener("change", () => this.showSelection());
     this.showSelection();

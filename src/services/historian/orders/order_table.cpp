@@ -1,5 +1,8 @@
 #include "services/historian/orders/order_table.h"
 
+#include <fmt/format.h>
+
+#include <set>
 #include <utility>
 
 #include "services/historian/checked_tables.h"
@@ -26,10 +29,13 @@ void write_order_report(Database& database, ActuatorId actuator, const OrderRepo
                          held.ids[3]);
 }
 
-std::vector<StoredOrder> read_stored_orders(Database& database) {
-  verify_table(database, "orders");
+std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition) {
+  verify_table(database, "orders", condition);
   std::vector<StoredOrder> orders;
-  for (Statement query(database, "SELECT * FROM orders ORDER BY submitted_ms, sequence, order_id, site_id");
+  for (Statement query(
+           database,
+           fmt::format("SELECT * FROM orders WHERE {} ORDER BY submitted_ms, sequence, order_id, site_id",
+                       condition));
        query.step();) {
     orders.push_back({query.get<uint32_t>(0), query.get<SiteIndex>(1), query.get<uint8_t>(2),
                       query.get<OrderAction>(3), query.get_float(4), query.get(5), query.get_text(6),
@@ -41,7 +47,45 @@ std::vector<StoredOrder> read_stored_orders(Database& database) {
   return orders;
 }
 
-std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database) {
+std::string format_current_order_condition(Database& database) {
+  // A site that returns within a day may still report an override that is unknown.
+  constexpr int64_t kUnknownOverrideAgeMs = 86'400'000;
+  std::string condition = fmt::format(
+      "state = {} OR (state = {} AND expires_at_ms > {}) OR order_id IN (SELECT order_id FROM orders ORDER "
+      "BY "
+      "submitted_ms DESC, sequence DESC LIMIT {}) OR order_id IN (SELECT order_id_1 FROM order_reports UNION "
+      "SELECT order_id_2 FROM order_reports UNION SELECT order_id_3 FROM order_reports UNION SELECT "
+      "order_id_4 "
+      "FROM order_reports)",
+      static_cast<int>(OrderState::kPending), static_cast<int>(OrderState::kUnknown),
+      read_heartbeat_ms(database) - kUnknownOverrideAgeMs, kRecentOrderCount);
+  std::set<int64_t> ids{0};
+  std::set<int64_t> target_ids;
+  // Each further pass adds the orders that name one of the last pass as their target.
+  for (std::vector<int64_t> new_ids{0}; !new_ids.empty();
+       condition = fmt::format("target_id IN ({})", fmt::join(new_ids, ", "))) {
+    new_ids.clear();
+    for (Statement query(database, "SELECT order_id, target_id FROM orders WHERE " + condition);
+         query.step();) {
+      target_ids.insert(query.get(1));
+      if (ids.insert(query.get(0)).second) {
+        new_ids.push_back(query.get(0));
+      }
+    }
+  }
+  ids.merge(target_ids);
+  return fmt::format("order_id IN ({})", fmt::join(ids, ", "));
+}
+
+std::map<OrderState, int64_t> count_orders(Database& database) {
+  std::map<OrderState, int64_t> counts;
+  for (Statement query(database, "SELECT state, count(*) FROM orders GROUP BY state"); query.step();) {
+    counts[query.get<OrderState>(0)] = query.get(1);
+  }
+  return counts;
+}
+
+std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database, const std::string& condition) {
   verify_table(database, "order_reports");
   std::map<ActuatorId, ActuatorOrders> actuators;
   for (Statement query(database, "SELECT * FROM order_reports"); query.step();) {
@@ -52,7 +96,7 @@ std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database) {
          {query.get<uint32_t>(6), query.get<uint32_t>(8), query.get<uint32_t>(9), query.get<uint32_t>(10)},
          query.get<bool>(7)}};
   }
-  for (StoredOrder& order : read_stored_orders(database)) {
+  for (StoredOrder& order : read_stored_orders(database, condition)) {
     StoredOrder& entry = actuators[{order.site, order.actuator_index}].orders[order.id];
     entry = std::move(order);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <string>
 #include <vector>
 
 #include "services/historian/database.h"
@@ -13,10 +14,17 @@ namespace stormmesh {
 void write_order_row(Database& database, const StoredOrder& order);
 void write_order_report(Database& database, ActuatorId actuator, const OrderReport& report);
 
-// In order of submission.
-std::vector<StoredOrder> read_stored_orders(Database& database);
+inline constexpr int kRecentOrderCount = 100;
+// Selects the orders that are or may be in force or pending, the newest kRecentOrderCount, and those that end
+// or are ended by any of them.
+std::string format_current_order_condition(Database& database);
+std::map<OrderState, int64_t> count_orders(Database& database);
+
+// Those that satisfy the SQL `condition`, in order of submission.
+std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition = "TRUE");
 // Of the actuators that have an order or a report.
-std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database);
+std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database,
+                                                          const std::string& condition = "TRUE");
 // The time of the last commit, on the clock of the boot that made it.
 int64_t read_heartbeat_ms(Database& database);
 
