@@ -13,7 +13,9 @@ or answer if the order of the shares makes them wait for it. A revoked site is m
 **Tests.** `Replicas.P2AFormerGatewaysReplicaRefillsTheStore`, `Replicas.ARevokedSiteIsMissingUntilTheReplicasHaveBeenRead` and
 `RolloutOrder.AGatewayWaitsForItsSuccessorWithoutADeadlock`.
 
-**Limit.** Removing a gateway is the loss of its disk: until its successor's replica is written, those records have one copy fewer.
+**Removing a gateway** was the loss of its disk until its successor's replica was written. Waiting while it is still a gateway does not help, since with three or more
+the others take over its sites only once it has left the list. So `apply` makes it a former gateway, which is read and not written, and retires it once the historian
+reports every site's replicas complete. That report is the existing readiness `kSettled`, so no message changed.
 
 **A successor that waits for the old gateway.** Letting the old one go once its successor merely answered left the city without a gateway for as long as a third
 site was dead. No order of one version can avoid that, so `apply` refuses the plan and names the two steps that do. Staging both versions automatically was rejected:

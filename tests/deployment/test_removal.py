@@ -89,6 +89,22 @@ def test_p2_a_removal_completes_beside_a_new_gateway_and_new_addresses(running_p
     assert pilot.list_sites_with("final") == ["N4", "N9"]
 
 
+def test_p2_a_removed_gateway_is_retired_once_its_successor_has_its_replica(pilot):
+    pilot.edit_sites("true", "false")
+    pilot.edit_sites("^(N9,.*)false", r"\1true")
+    pilot.commission()
+    pilot.start_everything()
+    pilot.edit_sites("^N9,.*\n", "")
+    pilot.edit_sites("^(N3,.*)false", r"\1true")
+    assert "the other gateways copy the replica of N9" in pilot.apply_scenario()
+    for name in ("historian", "N9"):
+        pilot.kill_program(name)
+    for path in pilot.deployment.glob("historian.sqlite*"):
+        path.unlink()
+    pilot.start_program("historian")
+    wait_until(lambda: pilot.list_sites_with("final") == ["N9"])
+
+
 def test_p2_only_an_orderly_stop_makes_the_end_of_an_epoch_clean(running_pilot):
     pilot = running_pilot
 

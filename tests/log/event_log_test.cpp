@@ -32,6 +32,17 @@ class Log : public testing::Test {
     }
   }
 
+  // The first 200 records are released.
+  void fill_new_disk(uint32_t record_count) {
+    disk = {};
+    epoch = 0;
+    boot();
+    commit_records(199);
+    log->acknowledge(log->find_cursor_after({1, 200}));
+    log->release_records({1, 200});
+    commit_records(record_count - 200);
+  }
+
   uint8_t* get_slot(uint32_t index) { return &disk.bytes[get_log_offset(config.log) + index * kLogSlotSize]; }
 
   SiteConfig config;
@@ -70,13 +81,7 @@ TEST_F(Log, P2ABootAppendsAfterUnreadableSlotsAtTheEndAndLosesNoRecord) {
   constexpr uint32_t kSectorSlotCount = kSectorSize / kLogSlotSize;
   for (uint32_t record_count = kCapacity - 20; record_count < kCapacity + 40; ++record_count) {
     SCOPED_TRACE(record_count);
-    disk = {};
-    epoch = 0;
-    boot();
-    commit_records(199);
-    log->acknowledge(log->find_cursor_after({1, 200}));
-    log->release_records({1, 200});
-    commit_records(record_count - 200);
+    fill_new_disk(record_count);
     disk.unreadable_offset =
         get_log_offset(config.log) + record_count % kCapacity / kSectorSlotCount * kSectorSize;
     disk.unreadable_size = kSectorSize;
@@ -101,13 +106,7 @@ TEST_F(Log, P2ABootAppendsAfterUnreadableSlotsAtTheEndAndLosesNoRecord) {
 TEST_F(Log, P2ACommitPassesOverBadSlotsWhoseOlderRecordsHideNoLaterOne) {
   for (uint32_t record_count = kCapacity - 40; record_count < kCapacity + 40; ++record_count) {
     SCOPED_TRACE(record_count);
-    disk = {};
-    epoch = 0;
-    boot();
-    commit_records(199);
-    log->acknowledge(log->find_cursor_after({1, 200}));
-    log->release_records({1, 200});
-    commit_records(record_count - 200);
+    fill_new_disk(record_count);
     disk.unreadable_offset = get_log_offset(config.log) + (record_count + 5) % kCapacity * kLogSlotSize;
     disk.unreadable_size = kSectorSize;
     disk.fails_unreadable_writes = true;

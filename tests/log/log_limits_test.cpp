@@ -1,6 +1,5 @@
 // P2 at the limits of its fault model: where records cannot be kept, the historian says so.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "log/test_network.h"
 #include "log/test_records.h"
@@ -58,6 +57,12 @@ class LogLimits : public testing::Test {
     return states;
   }
 
+  void demote_first_gateway() {
+    network.former_gateway = 0;
+    network.sites[0].config.is_gateway = false;
+    network.sites[0].boot();
+  }
+
   void replace_historian_disk() {
     network.historian.reset();
     remove_database(network.get_database_path());
@@ -107,15 +112,31 @@ TEST_F(LogLimits, AGapCoversARecordWhoseFourCopiesAreDestroyedAtOnce) {
   EXPECT_EQ(first.key, (RecordKey{key.epoch, 1}));
 }
 
-// An expected failure: `apply` retires a gateway without waiting for the other replicas.
-TEST_F(LogLimits, ARemovedGatewaysReplicaIsNotRead) {
+// As `apply` does for a removed gateway.
+TEST_F(LogLimits, P2AGatewayThatIsRetiredOnceTheReplicasAreCompleteTakesNoRecordWithIt) {
   const RecordKey key = site.log->get_acknowledged_cursor().previous_key;
   ASSERT_TRUE(has_record(key));
   replace_disk(2);
   replace_disk(5);
+  demote_first_gateway();
+  replace_historian_disk();
+  for (int step = 0; !network.historian->has_complete_replicas(); ++step) {
+    ASSERT_LT(step, 1800);
+    network.run_for(1);
+  }
   network.retired_site = 0;
   replace_historian_disk();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_record(key)), "has_record");
+  EXPECT_TRUE(has_record(key));
+}
+
+TEST_F(LogLimits, TheReplicasAreNotCompleteWhileTheOnlySuccessorIsDown) {
+  network.sites[5].stop();
+  demote_first_gateway();
+  network.start_historian();
+  for (int step = 0; step < 180; ++step) {
+    network.run_for(10);
+    ASSERT_FALSE(network.historian->has_complete_replicas());
+  }
 }
 
 TEST_F(LogLimits, P2AQuietSiteGetsPastARelayThatDiscardsItemsAndStatuses) {

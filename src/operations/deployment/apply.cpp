@@ -60,6 +60,9 @@ class ScenarioChange {
     if (problems.empty()) {
       problems = update_sites();
     }
+    if (problems.empty()) {
+      problems = move_replicas();
+    }
     return problems.empty() ? update_historian(targets_) : problems;
   }
 
@@ -337,6 +340,41 @@ class ScenarioChange {
     RolloutTask task = make_rollout_task("historian", editor_.deployment.get_historian_path(), installed,
                                          make_historian(installed, running_sites));
     return run_rollout({&task, 1}, record_.calendar, options_);
+  }
+
+  // P2: a removed site that may hold a replica stays with the historian, as a former gateway, until the other
+  // gateways' replicas are complete.
+  std::vector<std::string> move_replicas() const {
+    const HistorianConfig installed = editor_.deployment.load_historian();
+    std::vector<ControllerConfig> configs = targets_;
+    std::vector<std::string> names;
+    for (ControllerConfig& config : configs) {
+      const CatalogueSite& entry = installed.sites[config.site.site].catalogue;
+      if (config.state == ServiceState::kRetired && !entry.is_retired &&
+          !editor_.is_revoked(config.site.site) &&
+          installed_[config.site.site].state != ServiceState::kStandby &&
+          (entry.is_gateway || entry.is_former_gateway)) {
+        config.state = ServiceState::kActive;
+        config.site.is_gateway = false;
+        names.push_back(config.name);
+      }
+    }
+    if (names.empty() || options_.is_offline) {
+      return {};
+    }
+    RolloutTask task = make_rollout_task("historian", editor_.deployment.get_historian_path(), installed,
+                                         make_historian(installed, configs, configs));
+    std::vector<std::string> problems = run_rollout({&task, 1}, record_.calendar, options_);
+    if (problems.empty()) {
+      options_.report_progress(
+          fmt::format("the other gateways copy the replica of {}", fmt::join(names, ", ")));
+      if (!wait_until_settled(task, record_.calendar, options_)) {
+        problems.push_back(fmt::format(
+            "the other gateways' replicas are not complete, so keep {} running; `revoke` gives up a replica",
+            fmt::join(names, ", ")));
+      }
+    }
+    return problems;
   }
 
   std::vector<std::string> update_sites() const {

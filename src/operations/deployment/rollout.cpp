@@ -362,6 +362,14 @@ std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, co
   return problems;
 }
 
+bool wait_until_settled(const RolloutTask& task, const Calendar& calendar, const RolloutOptions& options) {
+  ManagementClient client = make_client({&task, 1}, calendar);
+  const auto is_settled = [](const RolloutTask& polled, const ProgramStatus& status) {
+    return polled.digest.is_running(status) && status.readiness == Readiness::kSettled;
+  };
+  return poll_programs(client, {&task, 1}, get_settling_timeout_us(calendar, options), is_settled).empty();
+}
+
 std::filesystem::path get_delivered_path(const std::filesystem::path& path) {
   return path.native() + ".delivered";
 }

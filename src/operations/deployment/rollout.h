@@ -105,6 +105,9 @@ void refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& c
 std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, const Calendar& calendar,
                                           const RolloutOptions& options);
 
+// Returns whether the program runs the configuration of `task` and reaches Readiness::kSettled in time.
+bool wait_until_settled(const RolloutTask& task, const Calendar& calendar, const RolloutOptions& options);
+
 // Sets `is_confirmed` of each task that succeeds, and returns a line for each other one that says why.
 std::vector<std::string> run_rollout(std::span<RolloutTask> tasks, const Calendar& calendar,
                                      const RolloutOptions& options);

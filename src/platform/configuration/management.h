@@ -34,7 +34,9 @@ struct ManagementRequest {
 enum class Readiness : uint8_t {
   kStarting,
   kWorking,  // A controller has handled a sample since its boot; a historian has opened its store.
-  kSettled,  // No flow that an earlier configuration allowed remains. A retired site has delivered its log.
+  // No flow that an earlier configuration allowed remains. A retired site has delivered its log. A
+  // historian's replicas are complete.
+  kSettled,
 };
 
 // The answer to every request.

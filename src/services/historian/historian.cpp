@@ -342,6 +342,8 @@ bool Historian::is_commit_awaited(int64_t now_ms) const {
   return implementation_->has_downlink_work || now_ms < implementation_->backlog_end_ms;
 }
 
+bool Historian::has_complete_replicas() const { return implementation_->replicator.has_complete_replicas(); }
+
 bool Historian::is_commit_urgent() const {
   return implementation_->has_open_orders && implementation_->has_urgent_items;
 }

@@ -106,6 +106,8 @@ class Historian {
   // The sites whose log has not been committed up to the kFinal record of their newest epoch.
   std::vector<SiteIndex> list_incomplete_sites() const;
   bool is_complete() const;
+  // See Replicator.
+  bool has_complete_replicas() const;
 
   // Writes the committed state to a new SQLite file, which it does not verify.
   void save_copy(const std::filesystem::path& path) const;

@@ -121,6 +121,15 @@ void Replicator::handle_reply(SiteIndex gateway, std::span<const uint8_t> reply)
   }
 }
 
+bool Replicator::has_complete_replicas() const {
+  const auto is_synced = [&](size_t index) {
+    return replicas_[index].synced_commit >= std::max<uint64_t>(restoring_commit_, 1);
+  };
+  return !is_reading_ && std::ranges::all_of(groups_, [&](const ReplicaGroup& group) {
+    return !group.empty() && std::ranges::all_of(group, is_synced);
+  });
+}
+
 void Replicator::skip_replica(SiteIndex gateway) {
   if (Replica* replica = find_replica(gateway)) {
     replica->has_been_read = true;

@@ -42,6 +42,8 @@ class Replicator {
 
   // Whether a gateway that answers has yet to be read for the first time since the boot.
   bool is_reading() const { return is_reading_; }
+  // Whether each site's replicas hold what the store had at the boot, and what has been restored since.
+  bool has_complete_replicas() const;
   // For a gateway that has lost its disk, and will serve no read until it has been given an epoch.
   void skip_replica(SiteIndex gateway);
   // The highest in any replica. nullopt until at least one has been read, and the others have too or timed

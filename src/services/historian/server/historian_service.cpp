@@ -63,13 +63,12 @@ class HistorianService {
       }
       devices_->observe_turn(server_);
       server_.advance(devices_->read_ms());
-      const bool is_open = server_.find_historian() != nullptr;
-      if (is_open) {
+      if (server_.find_historian() != nullptr) {
         has_opened_store_ = true;
         store_faults_.clear_fault();
         record_open_store();
       }
-      program_.serve(*this, Duration::max(), is_open ? Readiness::kSettled : Readiness::kStarting,
+      program_.serve(*this, Duration::max(), get_readiness(),
                      std::bind_front(&HistorianService::handle_message, this));
     }
     server_.close_store(devices_->read_ms());
@@ -89,6 +88,14 @@ class HistorianService {
   }
 
  private:
+  Readiness get_readiness() {
+    const Historian* historian = server_.find_historian();
+    if (historian == nullptr) {
+      return Readiness::kStarting;
+    }
+    return historian->has_complete_replicas() ? Readiness::kSettled : Readiness::kWorking;
+  }
+
   ServerSettings make_settings() const {
     return program_.get_config().make_settings(program_.get_directory());
   }
