@@ -45,6 +45,7 @@ std::string find_config_error(const ActuatorLimits& limits) {
 // The core trusts its commissioning record, so whatever sizes or indexes its memory is checked here.
 std::string find_config_error(const ControllerConfig& config) {
   const SiteConfig& site = config.site;
+  const RainConfig& rain = site.rain;
   const double parent_index = site.parent_index == kNoNeighbour ? -1 : site.parent_index;
   const double actuator_count = count_elements(config.actuators);
   const double totaliser_count = count_elements(config.totaliser_names);
@@ -60,6 +61,14 @@ std::string find_config_error(const ControllerConfig& config) {
       {"site.sensor_range_m", site.sensor_range_m, 0.001, kMaxDepthM},
       {"site.max_depth_m", site.max_depth_m, 0.001, site.sensor_range_m},
       {"site.sensor_noise_m", site.sensor_noise_m, 0, 10},
+      {"site.rain.zone", static_cast<double>(rain.zone.value_or(0)), 0, kRainZoneCount - 1},
+      {"site.rain.revoking_level", static_cast<double>(rain.revoking_level), rain.needs_permit ? 1.0 : 0,
+       kMaxRainLevel},
+      {"site.rain.urgent_level", static_cast<double>(rain.urgent_level),
+       rain.zone || rain.is_revocable() ? 1.0 : 0, kMaxRainLevel},
+      {"the number of neighbours with reports_rain",
+       static_cast<double>(std::ranges::count_if(config.neighbours, &NeighbourConfig::reports_rain)), 0,
+       kMaxRainBranches},
       {"site.log.record_capacity", static_cast<double>(site.log.record_capacity), 1024, 1e8},
       {"site.log.spool_capacity", static_cast<double>(site.log.spool_capacity), 32, 1e6},
       {"added_spool_capacity", static_cast<double>(config.added_spool_capacity.value_or(0)), 0,

@@ -61,20 +61,19 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
   outage_time_ =
       std::clamp(outage_time_ + (has_state ? -elapsed / kRecoveryDivisor : elapsed), Duration(0), timeout);
   lacks_data_ = (outage_time_ == timeout && !view.has_any_report) || has_expired;
-  const bool is_gate_exhausted = conditions.is_gate_exhausted && !is_root;
   last_pressure_ms_ = view.pressure > 0 ? sample.time_ms : last_pressure_ms_;
   // The city's own operation is the rest state.
   const bool is_resting =
       conditions.permit == PermitState::kDry &&
       Duration(sample.time_ms - std::max(last_holding_ms_, last_pressure_ms_)) >= kDrainedTime;
-  const bool needs_takeover = is_handed_over_ || is_resting || is_gate_exhausted ||
+  const bool needs_takeover = is_handed_over_ || is_resting || conditions.is_gate_exhausted ||
                               (is_first_decision && are_actuators_at_default(config, sample)) ||
                               std::ranges::none_of(sample.actuators, &ActuatorReading::is_driven);
   // A site that holds nothing after a boot (P4, rule 5) would shut its gates on any flow.
   const bool can_take_over =
       allows_storage(conditions.permit) &&
-      (config.mode == SiteMode::kShadow ||
-       (!view.is_awaiting_first_grant && !conditions.defers_takeover && !is_gate_exhausted));
+      (config.mode == SiteMode::kShadow || is_root ||
+       (!view.is_awaiting_first_grant && !conditions.defers_takeover && !conditions.is_gate_exhausted));
   is_handed_over_ =
       is_revoked(conditions.permit) || sample.time_ms < takeover_at_ms_ || (needs_takeover && !can_take_over);
 }
