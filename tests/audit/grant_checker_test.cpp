@@ -284,7 +284,7 @@ TEST_F(GrantCheckerTest, AFalsifiedSensorExcusesNoExcess) {
 
 TEST_F(GrantCheckerTest, AHandoverEndsTenMinutesAfterAMissingInput) {
   add_release(60, kGate, 0);
-  handovers = {{3'600'000, 600, kGate}};
+  handovers = {{.time_ms = 3'600'000, .uninterrupted_s = 600, .site = kGate}};
   EXPECT_THAT(check().examples, IsEmpty());
   handovers[0].uninterrupted_s = 601;
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("gate left its actuators to the hardware")));
@@ -297,9 +297,11 @@ TEST_F(GrantCheckerTest, OnlyTheRecentWearOfItsOwnSiteJustifiesALongerHandover) 
   releases.back().has_unfit_actuator = true;
   add_release(70, kGate, 0);
   add_release(70, kPump, 0);
-  handovers = {{10'000, 3600, kGate}, {3'600'000, 3600, kGate}};
+  handovers = {{.time_ms = 10'000, .uninterrupted_s = 3600, .site = kGate},
+               {.time_ms = 3'600'000, .uninterrupted_s = 3600, .site = kGate}};
   EXPECT_THAT(check().examples, IsEmpty());
-  handovers = {{3'600'000, 3600, kPump}, {4'200'000, 4200, kGate}};
+  handovers = {{.time_ms = 3'600'000, .uninterrupted_s = 3600, .site = kPump},
+               {.time_ms = 4'200'000, .uninterrupted_s = 4200, .site = kGate}};
   EXPECT_THAT(check().examples, ElementsAre(HasSubstr("pump left"), HasSubstr("gate left")));
 }
 

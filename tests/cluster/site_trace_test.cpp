@@ -174,9 +174,10 @@ TEST_F(SiteTraceTest, P2ACopyOfTheDirectoryIsNoEvidenceOfDamage) {
 TEST_F(SiteTraceTest, AHandoverKeepsBothOfItsAges) {
   SiteTraceWriter writer(paths, config);
   writer.begin_boot(1000, 2);
-  writer.append(HandoverRow{1000, 700, kSite, 900});
+  writer.append(HandoverRow{1000, 700, PermitState::kDry, 0, kSite, 900});
   writer.commit(1000);
-  EXPECT_THAT(export_rows<HandoverRow>(), ElementsAre(testing::FieldsAre(1000, 700, kSite, 900)));
+  EXPECT_THAT(export_rows<HandoverRow>(),
+              ElementsAre(testing::FieldsAre(1000, 700, PermitState::kDry, 0, kSite, 900)));
 }
 
 TEST_F(SiteTraceTest, P2AnUploadBeforeItsSyncIsRecordedOnce) {

@@ -372,6 +372,8 @@ CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& fa
   } else if (mix == FaultMix::kPlcPrograms) {
     texts.scenario_toml += draw_plc_program_faults(kLastFaultEndS, random);
     texts.scenario_toml += draw_orders(city, random);
+  } else if (mix == FaultMix::kSteadyRain) {
+    texts.rain_csv = format_steady_rain(city.model);
   } else if (mix == FaultMix::kRaces) {
     texts.scenario_toml += draw_races(city, random);
   } else if (mix == FaultMix::kOrders) {

@@ -21,6 +21,7 @@ enum class FaultMix : uint8_t {
   kEpochs,       // Sites without a boot counter lose their disks while the historian has faults.
   kPlcPrograms,  // PLCs that restart, lose commands or show invalid levels.
   kRainGauges,   // kBroad, and rain gauges that die, block and miscount.
+  kSteadyRain,   // No fault, and rain that must revoke every permit for half an hour.
 };
 
 // Every fault has ended 20 minutes before the run does, which leaves time for recovery.

@@ -229,6 +229,13 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--rain-gauges", [&] { options.mix = stormmesh::test::FaultMix::kRainGauges; },
       "Faults of any kind, and rain gauges that die, block and miscount");
+  app.add_flag_callback(
+      "--steady-rain",
+      [&] {
+        options.mix = stormmesh::test::FaultMix::kSteadyRain;
+        options.runs_storage_trial = true;
+      },
+      "No fault, and rain that must revoke every permit");
   app.add_option("--jobs", options.job_count);
   app.add_option("--out", options.output_directory, "Keep each seed's scenario, results and traces here");
   app.add_option("--expect-failure", options.expected_failure,

@@ -136,6 +136,18 @@ std::string draw_rain_gauge_faults(double end_s, Random& random) {
   return text;
 }
 
+std::string format_steady_rain(const Model& model) {
+  std::string text = "minute";
+  for (const RainGauge& gauge : model.gauges) {
+    text += "," + gauge.name;
+  }
+  for (int minute = 0; minute <= 90; minute += 5) {
+    const int mm_per_h = minute < 60 ? 3 : minute < 90 ? 60 : 0;
+    text += fmt::format("\n{},{}", minute, fmt::join(std::vector(model.gauges.size(), mm_per_h), ","));
+  }
+  return text + "\n";
+}
+
 std::vector<std::string> list_rain_violations(const City& city, const std::filesystem::path& directory) {
   const HistorianReader reader(directory / kHistorianFileName);
   const std::vector<std::vector<RainInterval>> intervals = list_gauge_intervals(city.model);

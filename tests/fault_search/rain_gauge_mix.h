@@ -13,6 +13,9 @@ namespace stormmesh::test {
 // Faults that end by `end_s`.
 std::string draw_rain_gauge_faults(double end_s, Random& random);
 
+// A rain.csv with an hour of light rain, and then 30 minutes of 60 mm/h at every gauge.
+std::string format_steady_rain(const Model& model);
+
 // `directory` holds a finished run of `city` in which no PLC is modelled.
 std::vector<std::string> list_rain_violations(const City& city, const std::filesystem::path& directory);
 

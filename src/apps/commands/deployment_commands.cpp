@@ -5,6 +5,7 @@
 
 #include "apps/commands/commands.h"
 #include "model/commissioning/commissioning.h"
+#include "model/commissioning/storage_classes.h"
 #include "model/plant/warnings.h"
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/mapped_gauges.h"
@@ -69,8 +70,10 @@ void add_commission_command(CLI::App& app, const std::shared_ptr<DeploymentArgum
     commission_deployment(city, arguments->directory, arguments->settings_path, arguments->speed);
     const auto settings =
         load_config<FieldSettings>(Deployment(arguments->directory).get_field_settings_path());
-    print_warnings(commission_city(keep_mapped_rain_gauges(city, settings)).notes);
-    fmt::print("{}\n", describe_mapped_rain_gauges(city, settings));
+    const Commissioning commissioning = commission_city(keep_mapped_rain_gauges(city, settings));
+    print_warnings(commissioning.notes);
+    fmt::print("{}\nSites that store water\n  {}\n", describe_mapped_rain_gauges(city, settings),
+               fmt::join(summarise_storage(city, commissioning), "\n  "));
     fmt::print(
         "Commissioned {0} sites. Start them in any order:\n  stormmesh-historian --config {1}\n  "
         "stormmesh-controller --config {2}\nKeep {3} away from the sites, and back it up.\n",

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "core/protocol/rain_map.h"
 #include "core/protocol/site_io.h"
 #include "core/protocol/units.h"
 
@@ -139,7 +140,10 @@ struct HandoverRow {
   static constexpr const char* kFileStem = "handovers";
   int64_t time_ms = 0;
   // Since the last boot, gap of over 60 s between decisions, or decision without CycleResult::has_all_inputs.
-  uint32_t uninterrupted_s = 0;
+  // It saturates. Up to format version 4 it also took the next two bytes.
+  uint16_t uninterrupted_s = 0;
+  PermitState permit = PermitState::kNotNeeded;  // The last of that minute that allowed no storage, if any.
+  uint8_t reserved = 0;
   SiteIndex site = 0;
   uint16_t reboot_age_s = UINT16_MAX;  // It saturates, and the first boot does not count.
 };

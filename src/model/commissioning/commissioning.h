@@ -30,6 +30,7 @@ struct Commissioning {
   std::vector<std::string> notes;  // A sentence for each actuator that is left to the model.
   // By site: a node that its full storage would flood more in the design storm, or else kNoIndex.
   std::vector<uint32_t> harmed_nodes;
+  std::vector<float> tried_volumes_m3;  // By site: that full storage.
 
   Commissioning() = default;
   Commissioning(Commissioning&&) = default;

@@ -11,6 +11,7 @@
 #include "model/commissioning/commissioning.h"
 #include "model/commissioning/design_loads.h"
 #include "model/commissioning/drainage.h"
+#include "model/commissioning/storage_classes.h"
 
 namespace stormmesh {
 namespace {
@@ -137,6 +138,13 @@ std::string format_section(std::string_view heading, const Lines& lines) {
                      lines.empty() ? "none" : fmt::to_string(fmt::join(lines, "\n  ")));
 }
 
+std::string describe_control(const City& city) {
+  const Commissioning commissioning = commission_city(city);
+  return format_section("Sites that store water", summarise_storage(city, commissioning)) +
+         format_section("Rain permits", describe_permits(city, commissioning)) +
+         format_section("Actuators without control", commissioning.notes);
+}
+
 }  // namespace
 
 std::vector<std::string> list_outfall_warnings(const City& city) {
@@ -187,9 +195,7 @@ std::string describe_city(const City& city) {
   return format_section("Network", describe_network(city)) + format_section("Storm", describe_storm(city)) +
          format_section("Controllers", describe_sites(city)) +
          format_section("Defaults taken", city.default_notes) +
-         (city.treatment_nodes.empty()
-              ? ""
-              : format_section("Actuators without control", commission_city(city).notes));
+         (city.treatment_nodes.empty() ? "" : describe_control(city));
 }
 
 }  // namespace stormmesh

@@ -121,6 +121,16 @@ std::vector<std::vector<TimeSpan>> find_cloudburst_spans(const AuditInput& input
       kRoutingTimeMs);
 }
 
+std::vector<std::vector<TimeSpan>> find_permit_runoff_spans(const AuditInput& input) {
+  constexpr double kPermitFraction = 0.1;
+  const AuditManifest& manifest = input.manifest;
+  const auto may_revoke = [&](const AuditedSite& site, const Runoff& runoff) {
+    const double flood_flow_lps = manifest.permits.sites.at(&site - manifest.sites.data()).flood_flow_lps;
+    return flood_flow_lps > 0 && runoff.flow_lps >= kPermitFraction * flood_flow_lps;
+  };
+  return find_runoff_spans(input, may_revoke, kRoutingTimeMs + kReserveTimeMs);
+}
+
 std::vector<std::vector<TimeSpan>> find_draw_spans(const AuditInput& input) {
   return find_runoff_spans(input, reaches_draw_threshold, kRoutingTimeMs + kReserveTimeMs);
 }

@@ -18,5 +18,7 @@ std::vector<std::vector<TimeSpan>> find_draw_spans(const AuditInput& input);
 // The parts of those spans in which the true runoff also forecasts a cloudburst. Another draw is a false
 // alarm.
 std::vector<std::vector<TimeSpan>> find_forecast_spans(const AuditInput& input);
+// When the true runoff may cost a site its rain permit.
+std::vector<std::vector<TimeSpan>> find_permit_runoff_spans(const AuditInput& input);
 
 }  // namespace stormmesh::audit

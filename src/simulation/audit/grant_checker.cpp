@@ -10,6 +10,7 @@
 #include "simulation/audit/handover_checker.h"
 #include "simulation/audit/offer_checker.h"
 #include "simulation/audit/operator_spans.h"
+#include "simulation/audit/permit_checker.h"
 #include "simulation/audit/release_checker.h"
 
 namespace stormmesh::audit {
@@ -28,6 +29,7 @@ struct GrantEvidence {
         depths(input.directories),
         draws(input.directories),
         handovers(input.directories),
+        permit_checker(input),
         operator_spans(std::move(site_operator_spans)),
         cloudburst_spans(find_cloudburst_spans(input)),
         draw_spans(find_draw_spans(input)),
@@ -56,6 +58,7 @@ struct GrantEvidence {
   EvidenceRows<DepthRow> depths;
   EvidenceRows<OverflowDrawRow> draws;
   EvidenceRows<HandoverRow> handovers;
+  PermitChecker permit_checker;
   SiteRows<MissingLeasesRow> missing_leases;
   // By site.
   std::vector<std::vector<TimeSpan>> operator_spans;
@@ -274,8 +277,13 @@ class SiteChecker {
     std::span<const HandoverRow> handovers = pending_handovers_;
     for (const ReleaseRow& release : window.releases.get_rows(index_)) {
       handover_checker_.add_release(site_, release);
-      consume_rows(handovers, release.time_ms, [&](const HandoverRow& row) {
+      evidence_.permit_checker.check_release(release, result_.findings);
+      consume_rows(handovers, release.time_ms, [&](HandoverRow row) {
+        if (!evidence_.manifest.has_permits() && (row.permit != PermitState{} || row.reserved != 0)) {
+          row.uninterrupted_s = UINT16_MAX;
+        }
         handover_checker_.check_handover(site_, row, result_.findings);
+        evidence_.permit_checker.check_handover(row, result_.findings);
       });
     }
     pending_handovers_.erase(pending_handovers_.begin(), pending_handovers_.end() - std::ssize(handovers));

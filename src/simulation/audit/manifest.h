@@ -11,6 +11,7 @@
 #include "core/protocol/site_config.h"
 #include "model/city/city.h"
 #include "simulation/audit/clock_steps.h"
+#include "simulation/audit/permit_facts.h"
 
 namespace stormmesh {
 
@@ -55,7 +56,7 @@ struct AuditedSite {
 };
 
 struct AuditManifest {
-  static constexpr int kFormatVersion = 4;
+  static constexpr int kFormatVersion = 5;
 
   int format_version = kFormatVersion;
   uint64_t seed = 0;
@@ -67,6 +68,7 @@ struct AuditManifest {
   bool has_real_disks = true;  // False in the simulator, which records every damage to a disk.
   double sensor_noise_m = 0;
   std::vector<AuditedSite> sites;  // Empty under a policy without controllers.
+  PermitFacts permits;
 
   // Both throw InputError for an index that the run does not have.
   const AuditedSite& get_site(size_t site) const;
@@ -77,6 +79,8 @@ struct AuditManifest {
   bool has_true_state() const { return format_version > 1; }
   // Up to format version 3 there were no overflow shares, and an owner lent the capacity of its overflow.
   bool has_overflow_loans() const { return format_version <= 3; }
+  // Up to format version 4 there were no rain permits.
+  bool has_permits() const { return format_version > 4; }
   // Noise stays under 5 standard deviations, and readings are whole millimetres.
   double get_max_sensor_error_m() const { return 5 * sensor_noise_m + 0.001; }
 };

@@ -132,7 +132,11 @@ class EvidenceExporter {
         overflow_draws_.append({row.time_ms, row.value, site});
         break;
       case Kind::kHandover:
-        handovers_.append({row.time_ms, row.value, site, row.detail});
+        handovers_.append({.time_ms = row.time_ms,
+                           .uninterrupted_s = static_cast<uint16_t>(row.value),
+                           .permit = static_cast<PermitState>(row.value >> 16),
+                           .site = site,
+                           .reboot_age_s = row.detail});
         break;
       case Kind::kUnsyncedCommand:
         unsynced_commands_.append({row.time_ms, key, site});
@@ -228,7 +232,8 @@ void SiteTraceWriter::append(const AllocationRow& row) {
 }
 
 void SiteTraceWriter::append(const HandoverRow& row) {
-  pending_rows_.push_back({row.time_ms, row.uninterrupted_s, row.reboot_age_s, Kind::kHandover});
+  pending_rows_.push_back({row.time_ms, row.uninterrupted_s | static_cast<uint32_t>(row.permit) << 16,
+                           row.reboot_age_s, Kind::kHandover});
 }
 
 void SiteTraceWriter::append(const UnsyncedCommandRow& row) {

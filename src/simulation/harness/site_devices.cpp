@@ -98,9 +98,18 @@ void SiteDevices::trace_handover(const CycleResult& result) {
     cold_->last_interruption_ms = now_ms_;
   }
   cold_->last_decision_ms = now_ms_;
+  if (!allows_storage(result.permit)) {
+    cold_->last_denial_ms = now_ms_;
+    cold_->last_denial = result.permit;
+  }
   if (result.is_handed_over && now_ms_ >= cold_->next_handover_row_ms) {
     cold_->next_handover_row_ms = now_ms_ + kMinuteMs;
-    HandoverRow row{now_ms_, static_cast<uint32_t>((now_ms_ - cold_->last_interruption_ms) / 1000), site_};
+    HandoverRow row{
+        .time_ms = now_ms_,
+        .uninterrupted_s = static_cast<uint16_t>(
+            std::min<int64_t>((now_ms_ - cold_->last_interruption_ms) / 1000, UINT16_MAX)),
+        .permit = now_ms_ - cold_->last_denial_ms <= kMinuteMs ? cold_->last_denial : result.permit,
+        .site = site_};
     if (epoch_ > 1) {
       row.reboot_age_s = std::min<int64_t>((now_ms_ - cold_->last_boot_ms) / 1000, UINT16_MAX);
     }

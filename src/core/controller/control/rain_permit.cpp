@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/protocol/planted_bug.h"
+
 // journal/rain-permits.md has what each of these costs in spill, and gains in flooding.
 namespace stormmesh {
 namespace {
@@ -51,7 +53,7 @@ void RainPermit::estimate_load(const SiteConfig& config, const ReachState& state
 }
 
 void RainPermit::revoke(PermitState cause, int64_t until_ms) {
-  if (until_ms > revoked_until_ms_) {
+  if (until_ms > revoked_until_ms_ && !is_bug_planted("ignore_revocation")) {
     revoked_until_ms_ = until_ms;
     revocation_ = cause;
   }
@@ -77,6 +79,9 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
     const Duration duration =
         std::min(kMinRevocationTime * (1 << (level - rain.revoking_level)), kMaxRevocationTime);
     revoke(PermitState::kRevokedByRain, time_ms + duration.count());
+  }
+  if (is_bug_planted("revoke_without_rain")) {
+    revoke(PermitState::kRevokedByRain, time_ms + kMinRevocationTime.count());
   }
   if (covering_level == kNoRain && load_ > kRainLoad) {
     expires_at_ms_ = time_ms;
