@@ -88,6 +88,7 @@ inline Command make_command(const Plant& plant, float value, CommandKind kind = 
           .sample_time_ms = time_ms,
           .not_after_ms = time_ms + kActionPeriod.count(),
           .value = value,
+          .order = {.order_id = 1, .operand = kind == CommandKind::kRelease ? 1U : 0U},
           .kind = kind};
 }
 

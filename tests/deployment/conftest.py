@@ -19,7 +19,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "tests"), str(ROOT / "examples/pilot")]
 from cluster.conftest import PROGRAM, TIMEOUT_S, run_program, wait_until  # noqa: E402
-from plcs import Plc, create_server  # noqa: E402
+from plcs import Gate, Plc, create_server  # noqa: E402
 
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
 
@@ -45,7 +45,8 @@ class ObservedPlc(Plc):
 
     def __init__(self, gate_count):
         self.frozen_clock_ms = None
-        super().__init__(gate_count, SPEED)
+        self.gates = [Gate() for _ in range(gate_count)]
+        super().__init__(self.gates, SPEED)
         self.read_count = 0
         self.written_addresses = []
         self.refuses_requests = False

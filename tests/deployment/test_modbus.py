@@ -145,7 +145,7 @@ def test_control_resumes_after_a_fault_of_the_plc(pilot, plc, fault):
 def test_a_stuck_gate_raises_the_alarm_despite_noise_in_its_position(pilot, plc):
     gate = plc.gates[0]
     positions = itertools.cycle([0.497, 0.503, 0.498, 0.502, 0.499, 0.501, 0.5])
-    gate.move = lambda _: setattr(gate, "position", next(positions))
+    gate.move = lambda *_: setattr(gate, "position", next(positions))
     pilot.start_program("historian")
     wait_until(lambda: pilot.list_sites_with("boot"))
     pilot.send_order("override", "G_R2", "--setting", 1, "--for-s", 86_400)

@@ -78,7 +78,7 @@ def test_a_plc_with_swapped_bytes_is_read_control_block_included(pilot, proxy):
                                                                   response[DATA_OFFSET::2])
     proxy.edit_response = swap_bytes
     pilot.plcs["R2"].total_litres = 1_234_567
-    assert "control_block has version 256" in check_site(pilot, expected_status=1)
+    assert "control_block has version 512" in check_site(pilot, expected_status=1)
     replace_text(pilot.get_config_path("R2"), "^unit = .*", r'\g<0>\nbyte_order = "low_first"')
     assert "total 1234.567 m3" in check_site(pilot)
 

@@ -3,14 +3,14 @@
 import contextlib
 import re
 import shutil
-import struct
 import tarfile
 import time
 
 import pytest
 
 from conftest import HOST, ROOT, SPEED, Pilot, replace_text, wait_until
-from plcs import CONTROL_BLOCK
+from plc_program import LOCK_OUT, MAX_AGE_MS, RELEASE, pack_registers, unpack_registers
+from plcs import CONTROL_BLOCK, HEARTBEAT
 
 RECORD_QUERY = ("SELECT site, epoch, sequence, time_ms, kind, asset, value, volume_ml, reason FROM records "
                 "WHERE epoch = 1 ORDER BY 1, 2, 3")
@@ -33,21 +33,56 @@ def install_released_pilot(pilot, archive_directory, commit="12c0ac0"):
         shutil.copytree(pilot.deployment / "sites" / site, pilot.path / site)
 
 
-def test_a_latch_from_a_release_holds_until_its_own_crew_releases_it(tmp_path):
+class Version1Program:
+    """Control block version 1 for one gate that is locked out. It executes only the commands for orders."""
+
+    def __init__(self, order_id):
+        self.clock_ms, self.boot_count, self.last_key = 0, 1, (1, 1)
+        self.is_latched, self.words = True, (order_id, 0, 0, 0)
+        self.command_kinds = set()
+
+    def run_scan(self, elapsed_ms):
+        self.clock_ms += elapsed_ms
+
+    def encode_registers(self):
+        return pack_registers("HHII12x HHf2III4I", 1, 1, self.clock_ms, self.boot_count,
+                              self.is_latched << 1, 0, 1, *self.last_key, MAX_AGE_MS, MAX_AGE_MS,
+                              *self.words)
+
+    def handle_write(self, offset, registers):
+        if offset == 4:
+            self.boot_count, = unpack_registers("I", registers)
+        elif offset == 200:
+            kind, *values = unpack_registers("H14x4I8x2I", registers)
+            self.command_kinds.add(kind)
+            self.words, self.last_key = tuple(values[:4]), tuple(values[4:])
+            self.is_latched = kind == LOCK_OUT or (self.is_latched and kind != RELEASE)
+
+
+@pytest.mark.parametrize("commit", ["12c0ac0", "839d36b"])
+def test_a_version_1_plc_keeps_its_lockout_and_is_driven_only_after_its_upgrade(tmp_path, commit):
     with contextlib.closing(Pilot(tmp_path / "pilot")) as pilot:
-        install_released_pilot(pilot, tmp_path)
-        [(order_id,)] = pilot.query("SELECT max(order_id) FROM orders WHERE action = 1")
-        gate = pilot.start_plc("R2").gates[0]
+        install_released_pilot(pilot, tmp_path, commit)
+        [(order_id,)] = pilot.query("SELECT order_id FROM orders WHERE action = 1 "
+                                    "ORDER BY submitted_ms DESC LIMIT 1")
+        plc = pilot.start_plc("R2")
         pilot.stop_plc("R2")
-        gate.is_locked_out, gate.orders = True, struct.pack("<4I", order_id, 0, 0, 0)
+        new_program, plc.program = plc.program, (old_program := Version1Program(order_id))
         pilot.start_everything()
+        pilot.wait_for_log("R2", "control_block has version 1; expected 2, so the site runs in shadow mode")
         pilot.send_order("lockout", "G_R2")
         pilot.send_order("release", "G_R2")
-        assert gate.is_locked_out and gate.orders == struct.pack("<4I", order_id, 0, 0, 0)
-        statement = "SELECT DISTINCT reason FROM records WHERE kind = 'latch' AND epoch > 1 AND site = 'R2'"
-        assert pilot.query(statement) == [("lockout",)]
+        assert old_program.is_latched and old_program.words == (order_id, 0, 0, 0)
         assert "acknowledged" in pilot.run_command("release", "G_R2", "--by", "crew", "--wait-s", 300)
-        assert not gate.is_locked_out
+        assert not old_program.is_latched
+        wait_until(lambda: "R2" in pilot.list_sites_with("shadow"))
+        pilot.send_order("lockout", "G_R2")
+        assert old_program.command_kinds == {LOCK_OUT, RELEASE} and HEARTBEAT not in plc.written_addresses
+
+        plc.program = new_program
+        wait_until(lambda: plc.gates[0].lockout_ids == list(old_program.words))
+        pilot.send_order("release", "G_R2")
+        wait_until(lambda: plc.gates[0].is_driven)
 
 
 @pytest.mark.parametrize("commit, author", [("12c0ac0", "crew"), ("262807e", "crew 2"), ("839d36b", "crew")])

@@ -27,7 +27,7 @@ struct SiteHistory {
 }  // namespace
 
 std::string draw_plc_program_faults(double end_s, Random& random) {
-  std::string text = fmt::format("\n[plc]\nsupports_return = {}\n", random.draw_bool(0.5));
+  std::string text = fmt::format("\n[plc]\nshows_writes_late = {}\n", random.draw_bool(0.5));
   const auto add_fault = [&](FaultKind kind, double start_s, double duration_s) {
     text +=
         fmt::format("\n[[fault]]\nkind = \"{}\"\nstart_s = {:.0f}\nduration_s = {:.0f}\nfraction = {:.2f}\n",

@@ -1,5 +1,7 @@
 #include "log/test_network.h"
 
+#include "common/local_latch.h"
+
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -90,11 +92,17 @@ void TestSite::stop() {
 
 void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
   total_ml += is_final ? 0 : spill_ml;
+  if (now_ms >= actuator.orders.override_end_ms) {
+    end_override(actuator.orders, OverrideState::kExpired);
+  }
   if (!log) {
     return;
   }
-  const Sample sample{now_ms - clock_lag_ms, now_ms, depth_m,          {&actuator, 1},
-                      {&total_ml, 1},        true,   counter_offset_ms};
+  ActuatorReading reading = actuator;
+  reading.last_change_ms -= clock_lag_ms;
+  reading.orders.override_end_ms -= clock_lag_ms;
+  reading.orders.local_latch_change_ms -= clock_lag_ms;
+  const Sample sample{now_ms - clock_lag_ms, now_ms, depth_m, {&reading, 1}, {&total_ml, 1}};
   log->handle_sample(sample);
   uplink->restore_orders(sample);
   if (is_final) {
@@ -113,14 +121,25 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
   log->commit();
   uplink->handle_cycle(get_instant(now_ms), sample, condition, *log);
   if (const ReceivedOrder* order = uplink->find_due_order(0); order != nullptr && applies_orders) {
-    const OrderUpdate update = apply_order(sample, *order).value();
-    actuator.orders = update.registers;
-    if (update.kind != CommandKind::kOverride) {
-      actuator.is_locked_out = update.kind == CommandKind::kLockout;
-    }
+    execute_order(*order);
     actuator.last_key = log->get_last_key();
-    actuator.last_change_ms = sample.time_ms;  // An override's setting is applied with it.
   }
+}
+
+void TestSite::execute_order(const ReceivedOrder& order) {
+  const OrderUpdate update =
+      plan_order({.time_ms = network_.now_ms - clock_lag_ms, .actuators = {&actuator, 1}}, order).value();
+  EXPECT_TRUE(execute_order_command(actuator.orders, {.sample_time_ms = network_.now_ms,
+                                                      .value = update.setting,
+                                                      .order = update.arguments,
+                                                      .kind = update.kind}));
+  actuator.is_locked_out = actuator.orders.is_locked_out();
+  actuator.last_change_ms = network_.now_ms;  // An override's setting is applied with it.
+}
+
+void TestSite::set_local_latch(bool is_set) {
+  switch_local_latch(actuator.orders, is_set, network_.now_ms);
+  actuator.is_locked_out = actuator.orders.is_locked_out();
 }
 
 TestNetwork::TestNetwork(const NetworkPlan& plan)

@@ -12,6 +12,7 @@
 #include "common/files.h"
 #include "core/controller/event_log/spill_logger.h"
 #include "core/controller/uplink/uplink.h"
+#include "core/protocol/order_program.h"
 #include "log/test_disk.h"
 #include "platform/crypto/log_keys.h"
 #include "platform/crypto/order_signature.h"
@@ -56,6 +57,11 @@ class TestSite final : public Platform {
   void boot();
   void stop();
   void handle_sample(int64_t now_ms, bool is_final, Random& random);
+  void set_local_latch(bool is_set);
+  void restart_plc() { end_override(actuator.orders, OverrideState::kEndedByRestart); }
+  void replace_plc() { actuator = {}; }
+  // Has the PLC execute `order`, as the site's command for it would.
+  void execute_order(const ReceivedOrder& order);
 
   SiteConfig config;
   ActuatorConfig actuator_config;
@@ -71,9 +77,8 @@ class TestSite final : public Platform {
   int64_t total_ml = 0;
   float depth_m = 0;
   int64_t clock_lag_ms = 0;
-  uint32_t counter_offset_ms = 0;
   SiteCondition condition;
-  ActuatorReading actuator;
+  ActuatorReading actuator;  // Its PLC, which runs on the network's time.
   std::vector<Record> sent_commands;
   ControllerStorage storage;
   std::optional<EventLog> log;

@@ -231,8 +231,9 @@ TEST_F(CatchingUp, AReleaseThatAnEarlierVersionLoggedEndsTheLockoutOfAnOldDisk) 
   save_historian_disk();
   network.historian.reset();
   target.log->append(make_order_record(network.now_ms, {{.id = id + 600}}));
+  target.log->append({.time_ms = network.now_ms, .kind = RecordKind::kOrderState});
   target.log->commit();
-  target.actuator = {.orders = {{id + 600}}};
+  target.replace_plc();
   target.boot();
   replace_historian_disk();
   EXPECT_FALSE(run_until([&] { return target.actuator.is_locked_out; }));

@@ -59,7 +59,7 @@ TEST_F(DelayedRequests, P1ADelayedRemovalEndsNoLatchThatWasSetAtTheSiteSince) {
   network.run_for(600);
   Client removal = start_client({.author = "foreman", .owner = kUnknownOwner});
   network.run_for(5);
-  target.actuator.is_locked_out = true;
+  target.set_local_latch(true);
   network.run_for(600);
   EXPECT_EQ(repeat_submission(removal).order_id, 0);
   expect_latch_holds();

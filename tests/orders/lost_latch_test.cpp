@@ -1,5 +1,4 @@
 // P1: a site restores from its own log the lockouts that its PLC lost while the controller was down.
-#include "core/protocol/order_log.h"
 #include "orders/operator_fixture.h"
 
 namespace stormmesh::test {
@@ -12,13 +11,6 @@ class LostLatch : public OperatorFixture {
     target.boot();
     network.run_for(5);
   }
-  // As 262807e logged a report.
-  void log_report(const OrderSet& held) {
-    for (size_t index = 0; index < std::max<size_t>(1, held.count_ids()); ++index) {
-      target.log->append(make_order_state_record(network.now_ms, 0, held, index));
-    }
-    target.log->commit();
-  }
 };
 
 TEST_F(LostLatch, P1ASiteLatchesAPlcThatWasReplacedWhileItsControllerWasDown) {
@@ -30,6 +22,7 @@ TEST_F(LostLatch, P1ASiteLatchesAPlcThatWasReplacedWhileItsControllerWasDown) {
   target.applies_orders = true;
   boot_with_new_plc();
   EXPECT_TRUE(target.actuator.is_locked_out);
+  network.run_for(5);
   EXPECT_EQ(list_held_ids(), ids);
 }
 
@@ -37,7 +30,7 @@ TEST_F(LostLatch, P1ASiteLatchesAPlcThatHasServedElsewhere) {
   const uint32_t id = lock_out("crew");
   network.run_for(900);
   target.is_cut_off = true;
-  const OrderRegisters released = clear_override({{12'345}}).registers;
+  const OrderRegisters released{.version = 12'345, .last_order_id = 8, .ended_order_id = 7};
   target.actuator = {.last_key = {1, 1}, .orders = released};
   target.boot();
   network.run_for(5);
@@ -87,42 +80,12 @@ TEST_F(LostLatch, AnOldDiskLatchesOnlyANewPlcAndTheReleaseIsSentAgain) {
   EXPECT_TRUE(run_until([&] { return !target.actuator.is_locked_out; }));
 }
 
-TEST_F(LostLatch, AnOverrideResumesAfterTheReleasedLockoutThatAnOldDiskRestored) {
-  lock_out("crew");
-  network.run_for(900);
-  const TestDisk old_disk = target.disk;
-  submit_order(OrderAction::kRelease);
-  network.run_for(900);
-  const uint32_t id = submit_order(OrderAction::kOverride, 86'400, "shift");
-  network.run_for(900);
-  target.disk = old_disk;
-  boot_with_new_plc();
-  ASSERT_TRUE(target.actuator.is_locked_out);
-  ASSERT_TRUE(run_until([&] { return !target.actuator.is_locked_out; }));
-  replace_historian_disk();
-  network.run_for(1800);
-  EXPECT_THAT(list_held_ids(), ElementsAre(id));
-}
-
-TEST_F(LostLatch, AnOverrideResumesAtANewPlcThatFirstTakesAnotherOrdersRelease) {
-  const uint32_t id = submit_order(OrderAction::kOverride, 86'400, "alice");
-  network.run_for(900);
-  target.applies_orders = false;
-  boot_with_new_plc();
-  network.run_for(600);
-  const Sample sample{.time_ms = network.now_ms, .actuators = {&target.actuator, 1}};
-  target.actuator.orders = apply_order(sample, {{.id = 7, .target_id = 8}}).value().registers;
-  target.applies_orders = true;
-  network.run_for(900);
-  EXPECT_THAT(list_held_ids(), ElementsAre(id));
-}
-
 TEST_F(LostLatch, ASitesLatchThatWasClearedDoesNotReturnWithAnOperatorsLockout) {
-  target.actuator.is_locked_out = true;
+  target.set_local_latch(true);
   network.run_for(600);
   const uint32_t id = lock_out("crew");
   network.run_for(900);
-  target.actuator.is_locked_out = false;
+  target.set_local_latch(false);
   network.run_for(60);
   EXPECT_THAT(list_held_ids(), ElementsAre(id));
 }
@@ -138,46 +101,19 @@ TEST_F(LostLatch, AnEmptyModuleAcknowledgesNoRelease) {
   EXPECT_EQ(read_states().at(1), OrderState::kPending);
 }
 
-TEST_F(LostLatch, P1ALockoutOutlastsALatchThatWasClearedAndSetAgainAtTheSite) {
-  const uint32_t id = lock_out("crew");
-  network.run_for(900);
-  target.is_cut_off = true;
-  target.actuator.orders = {};
-  target.boot();
-  network.run_for(30);
-  target.actuator.is_locked_out = false;
-  target.actuator.orders = {};
-  network.run_for(5);
-  EXPECT_THAT(list_held_ids(), ElementsAre(id));
-}
-
-TEST_F(LostLatch, P1AReleaseSparesALatchThatWasSetAgainOverZeroedOrders) {
+TEST_F(LostLatch, P1AReleaseSparesALatchThatWasClearedAndSetAgainWhileTheControllerWasDown) {
+  target.set_local_latch(true);
   lock_out("crew");
   network.run_for(900);
   target.stop();
   submit_order(OrderAction::kRelease);
-  target.actuator.orders = {};
+  for (const bool is_set : {false, true}) {
+    target.set_local_latch(is_set);
+    network.run_for(60);
+  }
   target.boot();
   expect_latch_holds();
   EXPECT_THAT(list_held_ids(), ElementsAre(testing::Truly(is_site_latch)));
-}
-
-TEST_F(LostLatch, ASitesLatchWhoseIdAnEarlierReleaseStoredCanBeClearedByHand) {
-  log_report({1, {2}, true});
-  log_report({5, {2, 77}, true});
-  log_report({6, {2}, true});
-  target.actuator = {.last_key = {0, 6}, .orders = {{2}}, .is_locked_out = true};
-  target.boot();
-  network.run_for(600);
-  target.actuator.is_locked_out = false;
-  EXPECT_FALSE(run_until([&] { return target.actuator.is_locked_out; }));
-}
-
-TEST_F(LostLatch, ASitesLatchThatWasClearedUnderAnEarlierReleaseIsNotRestored) {
-  log_report({1, {2}, true});
-  log_report({});
-  target.boot();
-  EXPECT_FALSE(run_until([&] { return target.actuator.is_locked_out; }));
 }
 
 }  // namespace

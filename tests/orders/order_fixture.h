@@ -19,6 +19,11 @@ using testing::IsEmpty;
 
 inline constexpr SiteIndex kTarget = 5;
 
+struct StoredOverride {
+  float setting = 0;
+  int64_t remaining_ms = 0;
+};
+
 class OrderFixture : public testing::Test {
  protected:
   explicit OrderFixture(const NetworkPlan& plan = make_chain_plan(kTarget + 1)) : network(plan) {
@@ -107,9 +112,10 @@ class OrderFixture : public testing::Test {
     return {held.ids.begin(), held.ids.begin() + held.count_ids()};
   }
   StoredOverride read_held_override() const {
-    return read_override({.time_ms = network.now_ms, .counter_offset_ms = target.counter_offset_ms},
-                         target.actuator.orders)
-        .value_or(StoredOverride{});
+    const OrderRegisters& orders = target.actuator.orders;
+    return orders.get_running_override_id() != 0
+               ? StoredOverride{orders.override_setting, orders.override_end_ms - network.now_ms}
+               : StoredOverride{};
   }
 
   TestNetwork network;

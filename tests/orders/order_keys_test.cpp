@@ -73,10 +73,9 @@ TEST_F(OrderKeys, ASiteCanNeitherAcknowledgeNorOutrankAnotherSitesOrder) {
 }
 
 TEST_F(OrderKeys, P1ALatchCanBeRemovedWhateverItsRegistersHold) {
-  for (const OrderRegisters registers :
-       {OrderRegisters{}, OrderRegisters{{UINT32_MAX}}, OrderRegisters{{0, 7, 7, 8}},
-        OrderRegisters{{9, 10, 11, UINT32_MAX}}}) {
-    target.actuator.orders = registers;
+  for (const auto& ids : {std::array<uint32_t, 4>{UINT32_MAX}, {0, 7, 7, 8}, {9, 10, 11, UINT32_MAX}}) {
+    target.actuator.orders.lockout_ids = ids;
+    ++target.actuator.orders.version;
     target.actuator.is_locked_out = true;
     target.boot();
     network.run_for(600);

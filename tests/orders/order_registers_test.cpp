@@ -1,10 +1,12 @@
-// P1: what an order does to an I/O module's registers.
+// P1: what an order does to a PLC's registers.
 #include "core/protocol/order_registers.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <vector>
+
+#include "common/local_latch.h"
 
 namespace stormmesh {
 namespace {
@@ -23,17 +25,19 @@ class OrderRegistersTest : public testing::Test {
             sample.time_ms + 600'000};
   }
   bool try_order(const ReceivedOrder& order) {
-    const std::optional<OrderUpdate> update = apply_order(sample, order);
+    const std::optional<OrderUpdate> update = plan_order(sample, order);
     if (update) {
-      reading.orders = update->registers;
-      reading.is_locked_out = update->kind == CommandKind::kLockout;
-      ++reading.last_key.sequence;
+      EXPECT_TRUE(execute_order_command(reading.orders, make_command(*update)));
+      reading.is_locked_out = reading.orders.is_locked_out();
       sample.time_ms += 10'000;
     }
     return update.has_value();
   }
-  int64_t read_remaining_ms() const {
-    return read_override(sample, reading.orders).value_or(StoredOverride{}).remaining_ms;
+  Command make_command(const OrderUpdate& update) const {
+    return {.sample_time_ms = sample.time_ms,
+            .value = update.setting,
+            .order = update.arguments,
+            .kind = update.kind};
   }
 
   ActuatorReading reading;
@@ -88,9 +92,14 @@ TEST_F(OrderRegistersTest, P1TheLatchHoldsUntilTheLastLockoutIsReleased) {
   EXPECT_FALSE(reading.is_locked_out);
 }
 
-TEST_F(OrderRegistersTest, P1TheReleaseOfAnOverrideCannotClearALatch) {
-  ASSERT_TRUE(try_order(make_order(1, OrderAction::kOverride)));
-  EXPECT_EQ(apply_order(sample, make_order(2, OrderAction::kRelease, 1))->kind, CommandKind::kOverride);
+TEST_F(OrderRegistersTest, ThePlcIgnoresACommandWhoseSampleMissedALocalLatch) {
+  const Command command = make_command(plan_order(sample, make_order(1, OrderAction::kOverride)).value());
+  for (const bool is_set : {true, false}) {
+    test::switch_local_latch(reading.orders, is_set, sample.time_ms);
+    const OrderRegisters expected = reading.orders;
+    EXPECT_FALSE(execute_order_command(reading.orders, command));
+    EXPECT_EQ(reading.orders, expected);
+  }
 }
 
 TEST_F(OrderRegistersTest, ALockoutCannotArriveAfterItsRelease) {
@@ -102,38 +111,8 @@ TEST_F(OrderRegistersTest, ALockoutCannotArriveAfterItsRelease) {
 TEST_F(OrderRegistersTest, AReleaseOfAnotherOrderLeavesAnOverrideItsTime) {
   ASSERT_TRUE(try_order(make_order(1, OrderAction::kOverride)));
   ASSERT_TRUE(try_order(make_order(2, OrderAction::kRelease, 77)));
-  EXPECT_EQ(read_remaining_ms(), 580'000);
-  EXPECT_EQ(read_override(sample, reading.orders)->setting, 0.5F);
-}
-
-TEST_F(OrderRegistersTest, AnOverrideRunsOnTheModulesCounterAcrossItsWrapAndAnyDate) {
-  sample.counter_offset_ms = UINT32_MAX - 20'000;
-  ASSERT_TRUE(try_order(make_order(1, OrderAction::kOverride)));
-  constexpr int64_t kMonthMs = int64_t{30} * 86'400'000;
-  for (const int64_t step_ms : {kMonthMs, -kMonthMs}) {
-    const int64_t expected_ms = read_remaining_ms() - 100'000;
-    sample.time_ms += step_ms + 100'000;
-    sample.counter_offset_ms -= static_cast<uint32_t>(step_ms);
-    EXPECT_EQ(read_remaining_ms(), expected_ms);
-  }
-  EXPECT_EQ(read_remaining_ms(), 390'000);
-}
-
-TEST_F(OrderRegistersTest, AClearedOverrideKeepsTheVersionAndDoesNotReturnWithTheCounter) {
-  ASSERT_TRUE(try_order(make_order(1, OrderAction::kOverride)));
-  const uint32_t version = read_order_set(reading).version;
-  reading.orders = clear_override(reading.orders).registers;
-  sample.time_ms += int64_t{1} << 32;
-  EXPECT_EQ(read_order_set(reading), OrderSet{version});
-  EXPECT_FALSE(read_override(sample, reading.orders));
-}
-
-TEST_F(OrderRegistersTest, P1ALockoutOfAnEarlierReleaseIsOneOfSeveral) {
-  reading = {.last_key = {3, 41}, .orders = {{18'037, 0, 0, 0}}, .is_locked_out = true};
-  ASSERT_TRUE(try_order(make_order(1, OrderAction::kLockout)));
-  ASSERT_TRUE(try_order(make_order(2, OrderAction::kRelease, 1)));
-  EXPECT_TRUE(reading.is_locked_out);
-  EXPECT_THAT(read_order_set(reading).ids, ElementsAre(18'037, 0, 0, 0));
+  EXPECT_EQ(reading.orders.get_running_override_id(), 1);
+  EXPECT_EQ(reading.orders.override_end_ms - sample.time_ms, 580'000);
 }
 
 }  // namespace

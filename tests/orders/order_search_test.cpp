@@ -79,14 +79,6 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
                           fields.author, fields.target_id));
   }
 
-  // With every second seed, the PLC zeroes the orders when its latch is cleared at the site.
-  void toggle_latch() {
-    target.actuator.is_locked_out = !target.actuator.is_locked_out;
-    if (!target.actuator.is_locked_out && GetParam() % 2 == 0) {
-      target.actuator.orders = {};
-    }
-  }
-
   void inject_site_fault() {
     const uint32_t choice = random.draw_index(6);
     if (choice == 0) {
@@ -95,7 +87,7 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       target.is_cut_off = true;
     } else if (choice == 2 && has_seen_latch &&
                (!favours_overrides || target.actuator.is_locked_out || random.draw_bool(0.3))) {
-      toggle_latch();
+      target.set_local_latch(!target.actuator.orders.is_latched_locally);
       has_seen_latch = false;
     } else if (choice == 3 && has_seen_latch && random.draw_bool(0.3)) {
       target.actuator = {};
@@ -221,17 +213,9 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       EXPECT_FALSE(request.fields.action == kLockout && request.was_held && !may_be_released(request))
           << "the latch opened under lockout " << request.id;
     }
-    EXPECT_TRUE(!site_latch_ms || has_removal()) << "a latch that was set at the site opened";
-  }
-
-  bool has_removal() const {
-    return std::ranges::any_of(requests, [&](const Request& request) {
-      return request.fields.owner == kUnknownOwner && request.client.given_ms >= site_latch_ms;
-    });
   }
 
   void run_period(bool has_faults) {
-    const bool was_latched = target.actuator.is_locked_out;
     if (has_faults && random.draw_bool(0.04)) {
       start_request();
     }
@@ -242,14 +226,11 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       restart_historian();
     }
     const OrderSet previous = read_order_set(target.actuator);
-    if (previous.is_locked_out != was_latched || !previous.is_locked_out) {
-      site_latch_ms = previous.is_locked_out ? std::optional(network.now_ms) : std::nullopt;
-    }
     exchange_messages();
     network.run_for(5);
     module_change_ms = has_seen_latch ? module_change_ms : network.now_ms;
     has_seen_latch |= target.log.has_value();
-    if (site_latch_ms && target.log && is_site_latch(previous.ids[0]) && !has_removal()) {
+    if (target.log && target.actuator.orders.is_latched_locally) {
       site_latch_seen_ms = network.now_ms - 5000;
     }
     if (read_order_set(target.actuator) != previous) {
@@ -320,7 +301,6 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
   uint32_t crew_count = 1 + random.draw_index(3);
   std::deque<Request> requests;
   std::multimap<int64_t, Message> messages;  // By time of arrival.
-  std::optional<int64_t> site_latch_ms;      // When the present latch was set at the site.
   int64_t site_latch_seen_ms = 0;            // Of the last sample that showed such a latch.
   // No controller can notice a latch that is cleared and set again between two of its samples.
   bool has_seen_latch = true;

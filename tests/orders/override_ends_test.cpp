@@ -87,82 +87,23 @@ TEST_F(ExpiredOverrides, AReleaseByNameHasNoPartForAnOverrideThatCanNoLongerArri
   EXPECT_THROW(submit_release("alice", ""), InputError);
 }
 
-TEST_F(ExpiredOverrides, ItsReleaseEndsNoInterruptedOverride) {
-  const uint32_t id = submit_order(kOverride, 86'400);
-  network.run_for(1800);
-  const uint32_t expired_id = submit_expiring_override("bob");
-  target.counter_offset_ms = -network.now_ms;
-  target.applies_orders = false;  // As in the delay after a boot.
-  target.boot();
-  submit_release("bob", "", expired_id);
-  network.run_for(300);
-  target.applies_orders = true;
-  network.run_for(900);
-  EXPECT_THAT(list_held_ids(), ElementsAre(id));
-  EXPECT_GT(read_held_override().remaining_ms, 0);
-}
-
 using OverrideEnds = OperatorFixture;
 
-TEST_F(OverrideEnds, OneWhoseCounterRestartsIsSentAgainForItsRemainingTime) {
-  const int64_t expected_ms = network.now_ms + 7'200'000;
-  submit_order(kOverride, 7200);
-  network.run_for(900);
-  target.counter_offset_ms = -network.now_ms;
-  target.boot();
-  network.run_for(900);
-  EXPECT_EQ(network.now_ms + read_held_override().remaining_ms, expected_ms);
-}
-
-TEST_F(OverrideEnds, OneStaysInterruptedIfItsCounterPassesTheOldValueBeforeTheRepair) {
-  submit_order(kOverride, 7200);
-  network.run_for(900);
-  const OrderSet held = read_order_set(target.actuator);
-  Sample sample{.time_ms = held.version - 1, .actuators = {&target.actuator, 1}};
-  const ReceivedOrder repair = find_repair(sample, 0, held).value();
-  sample.time_ms += 20'000;
-  target.actuator.orders = apply_order(sample, repair).value().registers;
-  EXPECT_EQ(read_order_set(target.actuator).version, get_interrupted_version(held.version));
-}
-
-TEST_F(OverrideEnds, ARestartIsSeenJustBelowTheStoredCounter) {
-  submit_order(kOverride, 7200);
-  network.run_for(900);
-  const OrderSet held = read_order_set(target.actuator);
-  const Sample sample{.time_ms = held.version - 5000, .actuators = {&target.actuator, 1}};
-  EXPECT_TRUE(find_repair(sample, 0, held));
-}
-
-TEST_F(OverrideEnds, AnOverrideDoesNotGainTimeFromACounterThatRestartsUnseen) {
-  const int64_t expected_ms = network.now_ms + 7'200'000;
-  submit_order(kOverride, 7200);
+TEST_F(OverrideEnds, OneThatARestartOfItsPlcHasEndedIsNotSentAgain) {
+  submit_order(kOverride, 86'400);
   network.run_for(900);
   target.stop();
-  target.counter_offset_ms = -network.now_ms;
-  target.actuator.last_change_ms = kNeverMs;
-  network.run_for(network.now_ms / 1000);
+  target.restart_plc();
   target.boot();
-  network.run_for(900);
-  EXPECT_EQ(network.now_ms + read_held_override().remaining_ms, expected_ms);
-}
-
-TEST_F(OverrideEnds, OneWhoseCounterRestartsBeforeTheNextSampleKeepsItsTime) {
-  const int64_t expected_ms = network.now_ms + 7'200'000;
-  submit_order(kOverride, 7200);
-  ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
-  target.is_cut_off = true;
-  target.counter_offset_ms = 1000 - network.now_ms;
-  network.run_for(30);
-  EXPECT_EQ(network.now_ms + read_held_override().remaining_ms, expected_ms);
+  EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+  EXPECT_THAT(read_active_orders(), IsEmpty());
 }
 
 TEST_F(OverrideEnds, OneWhoseCopyIsRestoredByALaterBootStaysAcknowledged) {
   target.applies_orders = false;
   submit_order(kOverride, 1800);
   ASSERT_TRUE(run_until([&] { return target.uplink->find_due_order(0) != nullptr; }));
-  target.actuator.orders =
-      apply_order({network.now_ms, 0, 0, {&target.actuator, 1}}, *target.uplink->find_due_order(0))
-          ->registers;
+  target.execute_order(*target.uplink->find_due_order(0));
   network.sites[kTarget - 1].stop();  // The order's record goes no further.
   target.stop();
   network.run_for(600);
@@ -173,7 +114,6 @@ TEST_F(OverrideEnds, OneWhoseCopyIsRestoredByALaterBootStaysAcknowledged) {
   }
   replace_historian_disk();
   network.run_for(1800);
-  target.actuator.orders = clear_override(target.actuator.orders).registers;
   network.run_for(600);
   network.start_historian();
   restore_gateway_replica(gateway_disk);

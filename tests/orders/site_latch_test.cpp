@@ -10,10 +10,10 @@ using testing::Field;
 using SiteLatch = OperatorFixture;
 
 TEST_F(SiteLatch, ALatchThatIsSetAtAnIdleSiteIsReportedAndCanBeClearedThere) {
-  target.actuator.is_locked_out = true;
+  target.set_local_latch(true);
   network.run_for(180);
   EXPECT_THAT(read_active_orders(), ElementsAre(Field(&ActiveOrderStatus::author, "")));
-  target.actuator.is_locked_out = false;
+  target.set_local_latch(false);
   network.run_for(180);
   EXPECT_THAT(read_active_orders(), IsEmpty());
   EXPECT_FALSE(target.actuator.is_locked_out);
@@ -24,25 +24,18 @@ TEST_F(SiteLatch, P1AnOldReleaseEndsNoNewLatch) {
   network.run_for(600);
   target.stop();
   submit_order(kRelease);
-  target.actuator.is_locked_out = false;
   target.boot();
   network.run_for(1800);
   ASSERT_THAT(read_states(), testing::Each(OrderState::kAcknowledged));
-  target.actuator.is_locked_out = true;
+  target.set_local_latch(true);
   expect_latch_holds();
 }
 
-TEST_F(SiteLatch, P1APendingRemovalEndsNoNewLatch) {
-  target.actuator.is_locked_out = true;
+TEST_F(SiteLatch, P1NoOperatorRemovesALocalLatch) {
+  target.set_local_latch(true);
   network.run_for(1800);
-  target.is_cut_off = true;
-  submit_release("foreman", kUnknownOwner);
-  target.stop();
-  target.actuator.is_locked_out = false;
-  target.boot();
-  network.run_for(60);
-  target.actuator.is_locked_out = true;
-  target.is_cut_off = false;
+  EXPECT_THAT([&] { submit_release("foreman", kUnknownOwner); },
+              testing::ThrowsMessage<InputError>(HasSubstr("only at the site")));
   expect_latch_holds();
 }
 
@@ -50,12 +43,9 @@ TEST_F(SiteLatch, P1ASiteSetsTheLatchAgainWithoutTheHistorian) {
   const std::vector ids{lock_out("first"), lock_out("second")};
   network.run_for(900);
   target.is_cut_off = true;
-  target.actuator.is_locked_out = false;
+  target.replace_plc();
   network.run_for(10);
   EXPECT_EQ(list_held_ids(), ids);
-  target.actuator = {};
-  network.run_for(10);
-  EXPECT_TRUE(target.actuator.is_locked_out);
   target.is_cut_off = false;
   submit_release("first", "");
   expect_latch_holds();
@@ -73,10 +63,10 @@ TEST_F(SiteLatch, P1ALockoutIsSentAgainToANewSiteThatRepeatsItsEpoch) {
 }
 
 TEST_F(SiteLatch, AnOverrideThatALatchHasSupersededIsNeverSent) {
-  target.actuator.is_locked_out = true;
+  target.set_local_latch(true);
   const uint32_t id = submit_order(kOverride, 86'400);
   network.run_for(1800);
-  target.actuator.is_locked_out = false;
+  target.set_local_latch(false);
   const auto is_held = [&] { return read_order_set(target.actuator).contains(id); };
   EXPECT_FALSE(run_until(is_held));
   replace_historian_disk();
@@ -99,7 +89,7 @@ TEST_F(SiteLatch, AnOrderIsUnconfirmedWhileItsSiteCannotReadOrLogItsRegisters) {
 TEST_F(SiteLatch, P1AShadowSiteNeitherDeniesItsLatchNorAcknowledgesARelease) {
   lock_out("crew");
   network.run_for(600);
-  const ActuatorReading latched = std::exchange(target.actuator, {});
+  const ActuatorReading latched = std::exchange(target.actuator, {.has_control_block = false});
   const auto boot_in_mode = [&](SiteMode mode, OperatingMode operating_mode) {
     target.config.mode = mode;
     target.condition.mode = operating_mode;
@@ -122,16 +112,6 @@ TEST_F(SiteLatch, P1AShadowSiteNeitherDeniesItsLatchNorAcknowledgesARelease) {
   EXPECT_FALSE(target.actuator.is_locked_out);
 }
 
-TEST_F(SiteLatch, AnOverrideOfAnEarlierReleaseStaysInForceWithoutTheHistorian) {
-  target.is_cut_off = true;
-  target.actuator.orders = {{0, 18'037, std::bit_cast<uint32_t>(0.8F), 7200}};
-  target.boot();
-  network.run_for(30);
-  EXPECT_THAT(list_held_ids(), ElementsAre(18'037));
-  EXPECT_EQ(read_held_override().setting, 0.8F);
-  EXPECT_EQ(network.now_ms + read_held_override().remaining_ms, 7'200'000);
-}
-
 TEST_F(SiteLatch, P1ALockoutIsSoonNotInForceIfOnlyStatusesShowThatItsLatchIsGone) {
   lock_out("crew");
   network.run_for(900);
@@ -147,9 +127,9 @@ TEST_F(SiteLatch, P1ALockoutIsSoonNotInForceIfOnlyStatusesShowThatItsLatchIsGone
 TEST_F(SiteLatch, ALateReportOfAPastLatchEndsNoLaterOverride) {
   network.loss = 0;
   network.run_for(10);  // A commit falls between the two reports.
-  target.actuator.is_locked_out = true;
+  target.set_local_latch(true);
   network.run_for(35);
-  target.actuator.is_locked_out = false;
+  target.set_local_latch(false);
   network.run_for(5);
   const uint32_t id = submit_order(kOverride, 86'400);
   network.run_for(900);
@@ -160,8 +140,7 @@ TEST_F(SiteLatch, AnOverrideThatAShortLatchHasEndedIsNotSentAgain) {
   const uint32_t id = submit_order(kOverride, 86'400);
   network.run_for(900);
   for (const bool is_locked_out : {true, false}) {
-    target.actuator.is_locked_out = is_locked_out;
-    target.actuator.orders = {};
+    target.set_local_latch(is_locked_out);
     network.run_for(40);
   }
   EXPECT_FALSE(run_until([&] { return read_order_set(target.actuator).contains(id); }));
@@ -173,16 +152,16 @@ TEST_F(SiteLatch, ALatchSupersedesAPendingOverrideAlthoughItsSitesClockIsBehind)
   network.run_for(900);
   target.stop();
   const uint32_t id = submit_order(kOverride, 86'400);
-  target.actuator.is_locked_out = true;
+  target.set_local_latch(true);
   target.boot();
   network.run_for(400);
-  target.actuator.is_locked_out = false;
+  target.set_local_latch(false);
   EXPECT_FALSE(run_until([&] { return read_order_set(target.actuator).contains(id); }));
 }
 
 TEST_F(SiteLatch, ALatchIsListedAlthoughItsModuleTakesNoCommand) {
   target.applies_orders = false;
-  target.actuator.is_locked_out = true;
+  target.set_local_latch(true);
   network.run_for(300);
   EXPECT_EQ(read_active_orders().size(), 1);
 }

@@ -136,17 +136,21 @@ TEST_F(ActuatorsTest, P1ALockoutFreezesAGateAgainstCommandsAndFailSafes) {
   send_command(kTankSite, 0);
   advance_until(*plant, 110);
   Command lockout = make_command(*plant, 0, CommandKind::kLockout);
-  lockout.orders.words[0] = 4;
+  lockout.order = {.new_version = 1, .order_id = 4};
   ASSERT_EQ(plant->apply_command(kTankSite, lockout, plant->get_time_ms()), CommandResult::kApplied);
   const float position = read_actuator(kTankSite).position;
   advance_until(*plant, 9000, Heartbeats::kMissing);
   ASSERT_GT(get_true_depth_m(kTankSite), 2.3F);
   EXPECT_EQ(send_command(kTankSite, 1), CommandResult::kLockedOut);
   EXPECT_EQ(read_actuator(kTankSite).position, position);
-  EXPECT_EQ(read_actuator(kTankSite).orders.words[0], 4U);
+  EXPECT_EQ(read_actuator(kTankSite).orders.lockout_ids[0], 4U);
   EXPECT_EQ(plant->compute_statistics().hardware_trip_count, 0);
 
-  ASSERT_EQ(send_command(kTankSite, 0, CommandKind::kRelease), CommandResult::kApplied);
+  Command release = make_command(*plant, 0, CommandKind::kRelease);
+  release.order = {.new_version = 2, .order_id = 5, .operand = 4};
+  ASSERT_EQ(plant->apply_command(kTankSite, release, plant->get_time_ms()), CommandResult::kRefusedOrder);
+  release.order.base_version = 1;
+  ASSERT_EQ(plant->apply_command(kTankSite, release, plant->get_time_ms()), CommandResult::kApplied);
   advance_until(*plant, 9200, Heartbeats::kMissing);
   EXPECT_EQ(read_actuator(kTankSite).position, 1);
 }
@@ -266,7 +270,7 @@ TEST_F(ActuatorsTest, P4ASuspendedOverrideIsMarkedForTheAudit) {
     Command command = make_command(*plant, 1);
     command.kind = kind;
     command.reason = kind == CommandKind::kSet ? Reason::kSafety : Reason::kOverride;
-    command.orders = {{1, 7, 0, UINT32_MAX}};  // Override 7.
+    command.order = {.order_id = 7, .operand = 600'000};
     ASSERT_EQ(plant->apply_command(kTankSite, command, plant->get_time_ms()), CommandResult::kApplied);
     plant->advance();
   }

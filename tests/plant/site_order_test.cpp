@@ -22,7 +22,7 @@ std::vector<double> list_fields(const Sample& sample) {
   fields.insert(fields.end(), sample.totalisers_ml.begin(), sample.totalisers_ml.end());
   for (const ActuatorReading& reading : sample.actuators) {
     append(reading.downstream_depth_m, reading.position, reading.target, reading.last_key.sequence,
-           reading.last_change_ms, reading.run_state_since_ms, reading.orders.words[0],
+           reading.last_change_ms, reading.run_state_since_ms, reading.orders.version,
            reading.starts_in_last_hour, reading.is_driven, reading.is_locked_out);
   }
   return fields;

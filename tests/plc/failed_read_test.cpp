@@ -1,7 +1,5 @@
 // P1: a boot never takes a failed read of its disk for state that was not stored.
 
-#include <gtest/gtest-spi.h>
-
 #include "core/controller/event_log/disk_layout.h"
 #include "plc/station_fixture.h"
 
@@ -50,9 +48,7 @@ class FailedReadTest : public StationTest {
   }
 
   void give_order(Order order) {
-    order.base_version = read_held_orders().version;
-    send_order(order);
-    run_for(60s);
+    execute_order(order);
     ASSERT_EQ(plc->pumps[0].is_locked_out, order.action == OrderAction::kLockout);
   }
 
@@ -96,7 +92,7 @@ class FailedReadTest : public StationTest {
     give_order({.id = 5, .action = OrderAction::kRelease, .target_id = 4});
     give_order({.id = 6, .action = OrderAction::kOverride, .duration_ms = 3'600'000});
     EXPECT_FALSE(pump.is_driven);
-    EXPECT_THAT(pump.status.orders.words, testing::Not(testing::Contains(6)));
+    EXPECT_NE(pump.orders.override_id, 6);
     medium.read(sector_offset, sectors[1]);
     EXPECT_EQ(sectors[0], sectors[1]);
 
@@ -122,7 +118,7 @@ TEST_F(FailedReadTest, ALockoutThatHasEndedIsNotRestored) {
       [&] { EXPECT_FALSE(plc->pumps[0].is_locked_out); });
 }
 
-TEST_F(FailedReadTest, StartsThatThePlcLostStillCount) {
+TEST_F(FailedReadTest, StartsBeforeAPowerCutStillCount) {
   fail_each_read(
       [&] {
         request_starts(4);
@@ -184,7 +180,7 @@ TEST_F(FailedReadTest, ALockoutIsRestoredFromEitherSideOfABadSector) {
   }
 }
 
-TEST_F(FailedReadTest, ALockoutThatWasClearedByHandReturnsOnceItsSectorIsReadable) {
+TEST_F(FailedReadTest, ALockoutThatThePlcLostReturnsOnceItsSectorIsReadable) {
   // The boots move the lockout's records across the sectors.
   for (int boot_count = 0; boot_count < 8; ++boot_count) {
     for (uint64_t sector = 0; sector < 4; ++sector) {
@@ -194,8 +190,7 @@ TEST_F(FailedReadTest, ALockoutThatWasClearedByHandReturnsOnceItsSectorIsReadabl
         run_with_reboots(30s);
       }
       give_order({.id = 3, .action = OrderAction::kLockout});
-      plc->pumps[0].is_locked_out = false;
-      plc->pumps[0].status.orders = {};
+      plc->pumps[0].orders = {};
       fail_sector(get_log_offset(config.log) + sector * kSectorSize);
       run_with_reboots(70s);
       is_read_failing = nullptr;
@@ -205,11 +200,13 @@ TEST_F(FailedReadTest, ALockoutThatWasClearedByHandReturnsOnceItsSectorIsReadabl
   }
 }
 
-// An expected failure: the boot reads what it would if the lockout were still in force.
-TEST_F(FailedReadTest, AnUnreadableReleaseAndANewPlcLatchNoLockout) {
+// The boot reads what it would if the lockout were still in force.
+TEST_F(FailedReadTest, AnUnreadableReleaseAndANewPlcLatchALockoutThatIsMarkedAsRestored) {
   log_released_lockout();
   boot_without_release_and_registers();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plc->pumps[0].is_locked_out), "is_locked_out");
+  EXPECT_TRUE(plc->pumps[0].is_locked_out);
+  is_read_failing = nullptr;
+  EXPECT_EQ(list_order_events().back(), (OrderEvent{2, OrderOutcome::kRestored}));
 }
 
 TEST_F(FailedReadTest, ALaterCommandShowsThatALockoutHasEnded) {

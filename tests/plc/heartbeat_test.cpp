@@ -65,13 +65,15 @@ TEST_F(HeartbeatTest, CommandsToAnotherPumpDoNotRestartTheWatchdog) {
   EXPECT_EQ(plc->pumps[0].trip_count, 1);
 }
 
-// Each override that expires is cleared by a command that only stores the orders.
 TEST_F(HeartbeatTest, OrdersDoNotRestartTheWatchdogOfABlindSite) {
   create_station();
   start_driven_pumps();
   plc->is_level_invalid = [] { return true; };
   for (int index = 0; index < 4; ++index) {
-    store_override(0, 0, 1s);
+    send_order({.id = static_cast<uint32_t>(2 + index),
+                .action = OrderAction::kOverride,
+                .duration_ms = 600'000,
+                .base_version = read_held_orders().version});
     run_for(20s);
   }
   EXPECT_FALSE(plc->pumps[0].is_driven);
@@ -89,7 +91,6 @@ TEST_F(HeartbeatTest, AChangeAgeThatStaysAtZeroStopsTheHeartbeat) {
 
 TEST_F(HeartbeatTest, ASlowLinkDoesNotDelayTheVerdictOnAFrozenLevel) {
   create_station();
-  plc->supports_return = false;
   start_driven_pumps();
   plc->read_time_per_request = 2100ms;
   run_for(60s);

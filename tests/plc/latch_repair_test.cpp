@@ -1,20 +1,20 @@
-// P1: a whole controller repairs a latch that changes without a command.
+// P1: a whole controller restores a lockout that its PLC loses.
 #include "plc/station_fixture.h"
 
 namespace stormmesh::test {
 namespace {
 
-// The parameter is the time until the latch is cleared, which decides whether a decision sees that first.
+// The parameter is the time until the PLC loses it, which decides whether a decision sees that first.
 class LatchRepair : public StationTest, public testing::WithParamInterface<int> {};
 
-TEST_P(LatchRepair, P1ALatchThatIsClearedByHandIsCommandedAgainBeforeAnySetting) {
+TEST_P(LatchRepair, P1ALockoutThatThePlcLosesIsCommandedAgainBeforeAnySetting) {
   create_station();
   plc->level_m = 3.1F;
-  plc->pumps[0].status.orders = {{41}};
-  plc->pumps[0].is_locked_out = true;
+  plc->pumps[0].orders = {.version = 1, .lockout_ids = {41}};
   boot_controller();
   run_for(std::chrono::seconds(GetParam()));
-  plc->pumps[0].is_locked_out = false;
+  plc->pumps[0].orders = {};
+  plc->run_scan({});
   ASSERT_TRUE(run_until(20s, [&] { return !list_records(RecordKind::kLatch).empty(); }));
   EXPECT_EQ(CommandKind{list_records(RecordKind::kLatch)[0].detail}, CommandKind::kLockout);
   EXPECT_THAT(list_records(RecordKind::kCommand), testing::IsEmpty());
@@ -25,12 +25,12 @@ TEST_P(LatchRepair, P1ADiskThatSyncsSlowerThanACommandExpiresDoesNotPreventALock
     medium.erase();
     sync_time = {};
     create_station();
-    plc->pumps[0].status.orders = {{41}};
-    plc->pumps[0].is_locked_out = true;
+    plc->pumps[0].orders = {.version = 1, .lockout_ids = {41}};
     boot_controller();
     run_for(std::chrono::seconds(GetParam()));
     sync_time = disk_time;
-    plc->pumps[0].is_locked_out = false;
+    plc->pumps[0].orders = {};
+    plc->run_scan({});
     EXPECT_TRUE(run_until(6 * disk_time, [&] { return plc->pumps[0].is_locked_out; })) << disk_time.count();
     run_for(120s);
     EXPECT_THAT(list_records(RecordKind::kLatch),
@@ -39,16 +39,6 @@ TEST_P(LatchRepair, P1ADiskThatSyncsSlowerThanACommandExpiresDoesNotPreventALock
         list_records(RecordKind::kOutcome),
         testing::ElementsAre(testing::Field(&Record::detail, static_cast<uint8_t>(Outcome::kApplied))));
   }
-}
-
-TEST_P(LatchRepair, P1ASitesLatchGetsItsIdWithOneCommandThatLeavesItSet) {
-  create_station();
-  boot_controller();
-  run_for(std::chrono::seconds(GetParam()));
-  plc->pumps[0].is_locked_out = true;
-  EXPECT_FALSE(run_until(120s, [&] { return !plc->pumps[0].is_locked_out; }));
-  EXPECT_TRUE(is_site_latch(plc->pumps[0].status.orders.words[0]));
-  EXPECT_THAT(list_records(RecordKind::kLatch), testing::SizeIs(1));
 }
 
 INSTANTIATE_TEST_SUITE_P(Phases, LatchRepair, testing::Values(600, 605));

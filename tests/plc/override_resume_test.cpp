@@ -47,11 +47,7 @@ TEST_F(OverrideResumeTest, TheWaitOutlastsBootsAndAStepOfTheClock) {
     run_for(60s);
     pass_flood_level();
     EXPECT_FALSE(is_shut());
-    const Duration counter(plc->read_clock_ms());
-    const int64_t change_ms = plc->pumps[0].change_ms;
     plc->set_time_back(clock_step);
-    plc->restart_program(counter);
-    plc->pumps[0].change_ms = change_ms - clock_step.count();
     boot_controller();
     EXPECT_FALSE(run_until(680s, [&] { return is_shut(); }));
     EXPECT_TRUE(run_until(60s, [&] { return is_shut(); }));

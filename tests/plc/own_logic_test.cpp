@@ -89,9 +89,7 @@ TEST_F(OwnLogicTest, RetainedStartsCountOnceAfterAPowerCutInWhichOneExpires) {
     cycle_pump(4);
     run_for(Duration(start_ms - plc->now_ms) + 3570s);
     plc->advance_time(60s);
-    const TestPlc::Pump retained = plc->pumps[0];
     plc->restart_program();
-    plc->pumps[0] = retained;
     store_override(0, 1);
     if (restarts_controller) {
       boot_controller();

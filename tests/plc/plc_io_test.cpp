@@ -66,17 +66,6 @@ TEST_F(PlcIoTest, AGapThatThePlcNeedsIsRetriedOnlyHourly) {
   EXPECT_EQ(overrun_count, 2);
 }
 
-TEST_F(PlcIoTest, ALateResponseErasesNoFreshOverride) {
-  create_station();
-  boot_controller();
-  run_for(60s);
-  store_override(0, 1);
-  plc->pumps[0].status.orders.words[0] = plc->read_clock_ms() - kSamplePeriod.count();
-  plc->response_delay = 8s;
-  run_for(60s);
-  EXPECT_EQ(plc->pumps[0].status.orders.words[1], 1);
-}
-
 TEST_F(PlcIoTest, P1APlcWithAHigherKeyGetsANewBoot) {
   create_station();
   start_driven_pumps();
@@ -95,7 +84,7 @@ TEST_F(PlcIoTest, AnExpiredCommandIsNotRepeatedToARestartedPlc) {
   store_override(0, 1);
   bool has_paused = false;
   plc->inject_fault = [&](uint16_t address) -> std::optional<PlcFault> {
-    if (address != plc->get_address(kFirstCommandOffset) || std::exchange(has_paused, true)) {
+    if (address != plc->get_command_address(0) || std::exchange(has_paused, true)) {
       return std::nullopt;
     }
     plc->restart_program();

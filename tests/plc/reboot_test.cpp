@@ -1,7 +1,5 @@
 // P1: what a controller knows of its sensor and its pumps outlasts a restart of it or of its PLC.
 
-#include "core/controller/event_log/disk_layout.h"
-#include "core/protocol/checksum.h"
 #include "plc/station_fixture.h"
 
 namespace stormmesh::test {
@@ -83,15 +81,6 @@ TEST_F(RebootTest, AnAlternatingLevelStaysSuspect) {
   EXPECT_FALSE(wait_for_takeover(600s));
 }
 
-TEST_F(RebootTest, StartsAfterAPowerUpAddToAsManyStoredOnes) {
-  request_starts(2);
-  plc->restart_program();
-  cycle_own_logic(2);
-  boot_controller();
-  request_starts(6);
-  EXPECT_EQ(plc->pumps[0].start_count, 6);
-}
-
 TEST_F(RebootTest, StartsAfterAPowerUpAddToThoseOfARunningController) {
   request_starts(4);
   plc->restart_program();
@@ -100,9 +89,10 @@ TEST_F(RebootTest, StartsAfterAPowerUpAddToThoseOfARunningController) {
   EXPECT_EQ(plc->pumps[0].start_count, 6);
 }
 
-TEST_F(RebootTest, StartsOutlastAReplacementOfThePlcWhoseClockIsAhead) {
-  request_starts(5);
-  plc->restart_program(5h);
+TEST_F(RebootTest, StartsThatNoControllerSawOutlastAPowerCutAndAnEmptyDisk) {
+  cycle_own_logic(4);
+  plc->restart_program();
+  medium.erase();
   boot_controller();
   request_starts(6);
   EXPECT_EQ(plc->pumps[0].start_count, 6);
@@ -118,55 +108,11 @@ TEST_F(RebootTest, ASecondRebootCountsNoStartTwice) {
   EXPECT_EQ(plc->pumps[0].start_count, 6);
 }
 
-TEST_F(RebootTest, LostStartsOutlastAForwardStepOfTheClock) {
-  request_starts(5);
-  plc->restart_program();
-  boot_controller();
-  run_for(60s);
-  const Duration uptime(plc->read_clock_ms());
-  plc->advance_time(2h);
-  plc->restart_program(uptime);
-  boot_controller();
-  request_starts(6);
-  EXPECT_EQ(plc->pumps[0].start_count, 6);
-}
-
-TEST_F(RebootTest, StartsThatThePlcLostUnderTheLastBootStillCount) {
-  request_starts(4);
-  plc->restart_program(5h);
-  request_starts(1);
-  boot_controller();
-  request_starts(6);
-  EXPECT_EQ(plc->pumps[0].start_count, 6);
-}
-
-TEST_F(RebootTest, StartsThatThePlcLostUnderTheLastBootAddToThoseBetweenTheBoots) {
-  request_starts(2);
-  plc->restart_program();
-  request_starts(1);
-  cycle_own_logic(2);
-  boot_controller();
-  request_starts(6);
-  EXPECT_EQ(plc->pumps[0].start_count, 6);
-}
-
 TEST_F(RebootTest, StartsOutlastAPowerCutThatSetsTheClockBack) {
   plc->restart_program(30 * 24h);
   request_starts(4);
   plc->set_time_back(1000s);
   plc->restart_program();
-  boot_controller();
-  request_starts(6);
-  EXPECT_EQ(plc->pumps[0].start_count, 6);
-}
-
-TEST_F(RebootTest, StartsOutlastAClockStepAfterAReplacementOfThePlc) {
-  request_starts(6);
-  plc->restart_program(Duration(plc->read_clock_ms()) + 2h);
-  request_starts(1);
-  const Duration plc_time(plc->read_clock_ms());
-  plc->set_time_back(900s);
-  plc->restart_program(plc_time);
   boot_controller();
   request_starts(6);
   EXPECT_EQ(plc->pumps[0].start_count, 6);
@@ -201,24 +147,6 @@ TEST_F(RebootTest, ARestoredJamNearTheTargetEndsWhenTheGateReachesIt) {
   EXPECT_EQ(store.observe_sample(sample, 0, /*gate_mask=*/1), std::nullopt);
 }
 
-TEST(CounterEstimateTest, ABootInTheSamePeriodKeepsAnOverrideAndTheEndOfALatch) {
-  for (const bool is_latch_end : {false, true}) {
-    ActuatorReading reading;
-    Sample sample{.time_ms = 1'000'000, .actuators = {&reading, 1}, .counter_offset_ms = 7'200'000};
-    const Order order{.id = is_latch_end ? 0U : 1U,
-                      .action = OrderAction::kOverride,
-                      .target_id = is_latch_end ? 1 | kSiteLatchFlag : 0};
-    reading.orders = apply_order(sample, {order, sample.time_ms + 60'000}).value_or(OrderUpdate{}).registers;
-    sample.counter_offset_ms -= 3;
-    sample.counter_lead_ms += 3;
-    if (is_latch_end) {
-      EXPECT_EQ(read_site_latch_end_ms(sample, reading), sample.time_ms);
-    } else {
-      EXPECT_EQ(read_override(sample, reading.orders).value_or(StoredOverride{}).remaining_ms, 60'000);
-    }
-  }
-}
-
 TEST_F(RebootTest, TheRestAfterALongRunOutlastsAPowerCut) {
   start_driven_pumps();
   run_for(61min);
@@ -229,31 +157,6 @@ TEST_F(RebootTest, TheRestAfterALongRunOutlastsAPowerCut) {
   boot_controller();
   EXPECT_FALSE(run_until(55s, [&] { return plc->pumps[0].is_running; }));
   EXPECT_TRUE(run_until(30s, [&] { return plc->pumps[0].is_running; }));
-}
-
-TEST_F(RebootTest, StartsInVersion1OfTheStoreAreRead) {
-  std::array<uint8_t, 128> block{};
-  WireWriter writer{std::span(block).subspan<kChecksumSize>()};
-  writer.write<int64_t>(plc->now_ms);
-  writer.write<uint16_t>(4);  // Starts of actuator 0 with age 0.
-  seal_block(block, 0x53544101);
-  ASSERT_TRUE(medium.write(kStartStoreOffset, block));
-  plc->restart_program();
-  boot_controller();
-  request_starts(6);
-  EXPECT_EQ(plc->pumps[0].start_count, 2);
-}
-
-TEST_F(RebootTest, APumpThatFillsTheStoreLeavesRoomForAnothersStarts) {
-  medium.erase();
-  create_station(2);
-  plc->pumps[1].counted_starts_ms.assign(60, plc->now_ms);
-  boot_controller();
-  request_starts(5);
-  plc->restart_program();
-  boot_controller();
-  request_starts(6);
-  EXPECT_EQ(plc->pumps[0].start_count, 6);
 }
 
 TEST_F(RebootTest, AGaugesSpikesAreStillRejected) {

@@ -11,10 +11,9 @@ using testing::IsEmpty;
 class ReturnTest : public StationTest {
  protected:
   // Pump 0 is left to the model, and runs under an override of 30 s. Pump 1 is overridden to stop for 900 s.
-  void start_overrides(bool supports_return) {
+  void start_overrides() {
     create_station(2);
     actuators[0].is_left_to_model = true;
-    plc->supports_return = supports_return;
     plc->level_m = 0.4F;
     store_override(0, 1, 30s);
     store_override(1, 0, 900s);
@@ -25,7 +24,7 @@ class ReturnTest : public StationTest {
 };
 
 TEST_F(ReturnTest, ReturnsOnePumpAfterItsMinimumRunWhileAnotherIsOverridden) {
-  start_overrides(true);
+  start_overrides();
   run_for(95s);
   EXPECT_TRUE(plc->pumps[0].is_running);
   run_for(30s);
@@ -39,33 +38,14 @@ TEST_F(ReturnTest, ReturnsOnePumpAfterItsMinimumRunWhileAnotherIsOverridden) {
 }
 
 TEST_F(ReturnTest, StopsADryPumpThatAwaitsItsReturn) {
-  start_overrides(true);
+  start_overrides();
   run_for(40s);
   EXPECT_LE(measure_dry_run_s(), 15);
 }
 
-TEST_F(ReturnTest, APlcWithoutTheCommandReturnsByItsWatchdogAfterTheLastOverride) {
-  start_overrides(false);
-  run_for(300s);
-  EXPECT_FALSE(plc->pumps[0].is_running);
-  plc->level_m = 1.6F;
-  run_for(200s);
-  EXPECT_TRUE(plc->pumps[0].is_running);
-  plc->level_m = 0.4F;
-  run_for(370s);
-  EXPECT_EQ(plc->pumps[1].trip_count, 0);
-
-  run_for(600s);
-  EXPECT_FALSE(plc->pumps[0].is_driven);
-  EXPECT_EQ(plc->pumps[1].trip_count, 1);
-  EXPECT_LE(plc->now_ms - plc->heartbeat_ms, kActionPeriod.count());
-  EXPECT_THAT(list_alarm_changes(AlarmCode::kHardwareTrip), IsEmpty());
-}
-
-TEST_F(ReturnTest, AReturnByTheWatchdogKeepsTheMinimumRun) {
+TEST_F(ReturnTest, AReturnKeepsTheMinimumRun) {
   create_station();
   actuators[0].is_left_to_model = true;
-  plc->supports_return = false;
   plc->level_m = 0.4F;
   store_override(0, 1, 30s);
   boot_controller();
@@ -76,17 +56,13 @@ TEST_F(ReturnTest, AReturnByTheWatchdogKeepsTheMinimumRun) {
 }
 
 TEST_F(ReturnTest, TheStartLimitDoesNotKeepAPumpFromItsOwnOperation) {
-  for (const bool supports_return : {true, false}) {
-    medium.erase();
-    create_station();
-    actuators[0].is_left_to_model = true;
-    plc->supports_return = supports_return;
-    plc->pumps[0].counted_starts_ms.assign(11, plc->now_ms);
-    store_override(0, 1, 60s);
-    boot_controller();
-    run_for(60s + 4 * kActionPeriod + kHeartbeatTimeout);  // Ending the override takes four decisions.
-    EXPECT_FALSE(plc->pumps[0].is_driven) << supports_return;
-  }
+  create_station();
+  actuators[0].is_left_to_model = true;
+  plc->pumps[0].counted_starts_ms.assign(11, plc->now_ms);
+  store_override(0, 1, 60s);
+  boot_controller();
+  run_for(60s + 4 * kActionPeriod + kHeartbeatTimeout);
+  EXPECT_FALSE(plc->pumps[0].is_driven);
 }
 
 TEST_F(ReturnTest, ATripUnderAnOverrideRaisesTheAlarm) {
@@ -129,10 +105,10 @@ TEST_F(ReturnTest, ALockoutIsNoTrip) {
     create_station();
     actuators[0].is_left_to_model = is_left_to_model;
     plc->pumps[0].status.last_key = {1, 1};
-    plc->pumps[0].is_locked_out = true;
+    plc->set_local_latch(0, true);
     boot_controller();
     run_for(120s);
-    plc->pumps[0].is_locked_out = false;
+    plc->set_local_latch(0, false);
     run_for(120s);
     EXPECT_THAT(list_alarm_changes(AlarmCode::kHardwareTrip), IsEmpty()) << is_left_to_model;
   }
@@ -144,7 +120,7 @@ TEST_F(ReturnTest, ALockedPumpThatRunsIsStuckUntilItStops) {
   plc->pumps[0].is_stuck = true;
   plc->level_m = kDryLevelM;
   run_for(60s);
-  plc->pumps[0].is_locked_out = true;
+  plc->set_local_latch(0, true);
   run_for(60s);
   plc->pumps[0].is_driven = false;
   run_for(60s);

@@ -4,17 +4,28 @@
 #include <gmock/gmock.h>
 
 #include <memory>
+#include <ostream>
 
 #include "common/small_city.h"
 #include "core/node/site_loop.h"
 #include "core/plc/plc_io.h"
 #include "core/protocol/downlink_frame.h"
+#include "core/protocol/order_log.h"
 #include "core/protocol/replica_frame.h"
 #include "model/commissioning/commissioning.h"
 #include "platform/drivers/heap_arena.h"
 #include "platform/drivers/ring_key_store.h"
 #include "plc/test_plc.h"
 #include "simulation/harness/disk_medium.h"
+
+namespace stormmesh {
+
+inline std::ostream& operator<<(std::ostream& stream, const OrderEvent& event) {
+  return stream << event.order_id << " " << kOrderOutcomeNames.at(static_cast<size_t>(event.outcome))
+                << " by " << event.cause_id;
+}
+
+}  // namespace stormmesh
 
 namespace stormmesh::test {
 
@@ -33,6 +44,7 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
     actuators.assign(pump_count, pump);
     config.actuators = actuators;
     plc = std::make_unique<TestPlc>(pump_count, config.totaliser_count);
+    plc->map.cut_out_mask = UINT8_MAX;
   }
 
   // Gives each actuator's two readings a request of their own.
@@ -47,6 +59,7 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
                                   *plc, io_arena_.reset());
     const BootState boot = io_->start_boot(0).value_or(BootState{});
     epoch_ = boot.epoch;
+    config.mode = boot.may_drive ? config.mode : SiteMode::kShadow;
     board_ = std::make_unique<Board>(Board{*plc, *this, *this, *this, *this, keys_, *this});
     loop_ = std::make_unique<SiteLoop<Board>>(config, *board_, filter_, storage_.reset(), boot);
     return boot;
@@ -69,16 +82,12 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
 
   // Stores the override in the PLC, as the command for its order would.
   void store_override(uint8_t pump_index, float setting, Duration duration = 24h) const {
-    const std::vector<ActuatorReading> readings(actuators.size());
-    const Order order{
-        .id = 1, .actuator_index = pump_index, .action = OrderAction::kOverride, .setting = setting};
-    plc->pumps[pump_index].status.orders =
-        apply_order({.time_ms = plc->now_ms - kActionPeriod.count(),
-                     .actuators = readings,
-                     .counter_offset_ms = plc->read_clock_ms() - static_cast<uint32_t>(plc->now_ms)},
-                    {order, plc->now_ms + duration.count()})
-            .value_or(OrderUpdate{})
-            .registers;
+    OrderRegisters& orders = plc->pumps[pump_index].orders;
+    execute_order_command(
+        orders, {.sample_time_ms = plc->now_ms,
+                 .value = setting,
+                 .order = {orders.version, orders.version + 1, 1, static_cast<uint32_t>(duration.count())},
+                 .kind = CommandKind::kOverride});
   }
 
   // Delivers `order` as a neighbour would.
@@ -114,9 +123,26 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
 
   OrderSet read_held_orders() const {
     const TestPlc::Pump& pump = plc->pumps[0];
-    return read_order_set({.last_key = pump.status.last_key,
-                           .orders = pump.status.orders,
-                           .is_locked_out = pump.is_locked_out});
+    return read_order_set(
+        {.orders = plc->header.version == 1
+                       ? decode_version1_orders(pump.version1_words, pump.is_locked_out, pump.status.last_key)
+                       : pump.orders,
+         .is_locked_out = pump.is_locked_out});
+  }
+
+  // Delivers `order` for the PLC's present version, and waits until the site has logged its outcome.
+  void execute_order(Order order) {
+    order.base_version = read_held_orders().version;
+    send_order(order);
+    run_for(60s);
+  }
+
+  std::vector<OrderEvent> list_order_events() const {
+    std::vector<OrderEvent> events;
+    for (const Record& record : list_records(RecordKind::kOrderOutcome)) {
+      events.push_back(parse_order_outcome_record(record).value_or(OrderEvent{}));
+    }
+    return events;
   }
 
   bool needs_reboot() const { return loop_->needs_reboot(); }

@@ -5,9 +5,12 @@
 #include <functional>
 #include <vector>
 
+#include "common/local_latch.h"
 #include "core/plc/control_block.h"
+#include "core/plc/version1_adapter.h"
 #include "platform/drivers/modbus/register_map.h"
 #include "simulation/harness/plc/modbus_responder.h"
+#include "simulation/harness/plc/plc_registers.h"
 
 namespace stormmesh::test {
 
@@ -19,9 +22,11 @@ class TestPlc final : public ModbusLink, public Clock {
   static constexpr float kFloatDepthM = 3.3F;
 
   struct Pump {
-    PlcActuatorStatus status;  // Its flags and ages are derived from the other members.
+    PlcActuatorStatus status;  // Only its target and its key are not derived from the other members.
+    OrderRegisters orders;
+    Version1OrderWords version1_words{};
     bool is_driven = false;
-    bool is_locked_out = false;
+    bool is_locked_out = false;  // Derived from `orders`, except in version 1.
     bool is_running = false;
     bool is_stuck = false;
     bool ignores_commands = false;
@@ -50,7 +55,27 @@ class TestPlc final : public ModbusLink, public Clock {
   }
 
   // The controller's clock, between two of its boots.
-  void set_time_back(Duration step) { response_ms_ = now_ms -= step.count(); }
+  void set_time_back(Duration step) {
+    response_ms_ = now_ms -= step.count();
+    clock_origin_ms_ -= step.count();
+    heartbeat_ms -= step.count();
+    for (Pump& pump : pumps) {
+      for (int64_t* time_ms : {&pump.change_ms, &pump.run_state_ms, &pump.orders.override_end_ms}) {
+        *time_ms -= step.count();
+      }
+      for (int64_t& start_ms : pump.counted_starts_ms) {
+        start_ms -= step.count();
+      }
+    }
+  }
+
+  void set_local_latch(size_t pump_index, bool is_set) {
+    Pump& pump = pumps[pump_index];
+    switch_local_latch(pump.orders, is_set, now_ms);
+    pump.status.target = 0;
+    pump.change_ms = now_ms;
+    run_scan({});
+  }
 
   void run_scan(Duration elapsed) {
     now_ms += elapsed.count();
@@ -58,6 +83,10 @@ class TestPlc final : public ModbusLink, public Clock {
                static_cast<float>(std::ranges::count_if(pumps, &Pump::is_running));
     wet_ms_ = is_cut_out_active() ? wet_ms_ : now_ms;
     for (Pump& pump : pumps) {
+      if (now_ms >= pump.orders.override_end_ms) {
+        end_override(pump.orders, OverrideState::kExpired);
+      }
+      pump.is_locked_out = header.version == 1 ? pump.is_locked_out : pump.orders.is_locked_out();
       if (pump.is_driven && (now_ms - heartbeat_ms >= kHeartbeatTimeout.count() ||
                              (is_float_active() && pump.status.target < 1))) {
         pump.is_driven = false;
@@ -80,13 +109,14 @@ class TestPlc final : public ModbusLink, public Clock {
     }
   }
 
-  // A power cycle that loses the pumps' counters, and after which the clock reads `clock_time`.
+  // A power cycle, after which the clock reads `clock_time`.
   void restart_program(Duration clock_time = {}) {
     clock_origin_ms_ = now_ms - clock_time.count();
+    ++header.program_start_count;
     for (Pump& pump : pumps) {
       pump.is_driven = false;
-      pump.change_ms = pump.run_state_ms = kNeverMs;
-      pump.counted_starts_ms.clear();
+      pump.change_ms = kNeverMs;
+      end_override(pump.orders, OverrideState::kEndedByRestart);
     }
   }
 
@@ -125,6 +155,11 @@ class TestPlc final : public ModbusLink, public Clock {
     return map.control_block.value_or(0) + control_block_offset;
   }
 
+  uint16_t get_command_address(size_t pump_index) const {
+    return get_address(header.version == 1 ? get_version1_command_offset(pump_index)
+                                           : get_command_offset(pumps.size(), pump_index));
+  }
+
   RegisterMap map;
   std::vector<Pump> pumps;
   PlcHeader header;
@@ -134,8 +169,8 @@ class TestPlc final : public ModbusLink, public Clock {
   float fall_rate_mps = 0;  // For each pump that runs.
   float level_error_m = 0;
   std::optional<float> frozen_level_m;  // Replaces the reading.
-  bool supports_return = true;
-  bool has_level_switches = false;  // Without them, a test shows what the controller does by itself.
+  bool has_level_switches = false;  // With both stuck open, a test shows what the controller does by itself.
+  uint16_t cleared_flags = 0;       // Of each status.
   int write_count = 0;
   Duration read_time_per_request{1};
   Duration write_time{1};
@@ -151,7 +186,6 @@ class TestPlc final : public ModbusLink, public Clock {
   bool has_expired(uint32_t deadline_ms) const {
     return static_cast<int32_t>(deadline_ms - read_clock_ms()) < 0;
   }
-  uint32_t get_age_ms(int64_t time_ms) const { return std::min<int64_t>(now_ms - time_ms, kMaxPlcAgeMs); }
 
   void store_value(size_t address, const auto& value) {
     std::ranges::copy(encode_registers(value, map.order), &registers_[address]);
@@ -165,13 +199,6 @@ class TestPlc final : public ModbusLink, public Clock {
     header.clock_ms = read_clock_ms();
     store_value(get_address(0), header);
     for (size_t index = 0; Pump & pump : pumps) {
-      pump.status.flags = (pump.is_driven ? 1 : 0) | (pump.is_locked_out ? 2 : 0) |
-                          (supports_return ? 4 : 0) | (is_cut_out_active() ? 8 : 0) |
-                          (is_float_active() ? 16 : 0);
-      pump.status.change_age_ms = get_age_ms(pump.change_ms);
-      pump.status.run_state_age_ms = get_age_ms(pump.run_state_ms);
-      pump.status.starts_in_last_hour = std::ranges::count_if(
-          pump.counted_starts_ms, [&](int64_t start_ms) { return now_ms - start_ms < 3'600'000; });
       const float ramp_fraction = Duration(now_ms - pump.run_state_ms) >= pump.feedback_ramp
                                       ? 1
                                       : convert_to_seconds(Duration(now_ms - pump.run_state_ms)) /
@@ -181,14 +208,39 @@ class TestPlc final : public ModbusLink, public Clock {
       store_value(map.actuators[index].position.address,
                   pump.is_running ? running_feedback : std::max(1 - ramp_fraction, pump.feedback_offset));
       store_value(map.actuators[index].downstream_level.value_or(RegisterPoint{}).address, 0.02F + noise_m);
-      store_value(get_address(kFirstStatusOffset + index++ * kStatusRegisterCount), pump.status);
+      store_status(index++, pump);
     }
+  }
+
+  void store_status(size_t index, Pump& pump) {
+    const auto start_count = std::ranges::count_if(
+        pump.counted_starts_ms, [&](int64_t start_ms) { return now_ms - start_ms < 3'600'000; });
+    const LevelSwitch high_switch = is_float_active() ? LevelSwitch::kFloat : LevelSwitch::kNone;
+    PlcActuatorStatus& status = pump.status;
+    status = make_plc_status({.target = status.target,
+                              .last_key = status.last_key,
+                              .last_change_ms = pump.change_ms,
+                              .run_state_since_ms = pump.run_state_ms,
+                              .orders = pump.orders,
+                              .starts_in_last_hour = static_cast<uint16_t>(start_count),
+                              .is_driven = pump.is_driven,
+                              .level_switch = is_cut_out_active() ? LevelSwitch::kCutOut : high_switch},
+                             now_ms);
+    status.flags &= ~cleared_flags;
+    if (header.version != 1) {
+      store_value(get_address(get_status_offset(index)), status);
+      return;
+    }
+    store_value(get_address(get_version1_status_offset(index)),
+                Version1Status{static_cast<uint16_t>((pump.is_driven ? 1 : 0) | (pump.is_locked_out ? 2 : 0)),
+                               status.starts_in_last_hour, status.target, status.last_key,
+                               status.change_age_ms, status.run_state_age_ms, pump.version1_words});
   }
 
   void apply_command(Pump& pump, const PlcCommand& command) {
     const int32_t sample_age_ms = static_cast<int32_t>(read_clock_ms() - command.sample_clock_ms);
     if (pump.ignores_commands || sample_age_ms < 0 || has_expired(command.not_after_clock_ms) ||
-        command.key <= pump.status.last_key || (command.kind == 4 && !supports_return)) {
+        command.key <= pump.status.last_key) {
       return;
     }
     if (command.kind == 0 || command.kind == 4) {
@@ -197,12 +249,22 @@ class TestPlc final : public ModbusLink, public Clock {
       }
       pump.status.target = command.setting;
       pump.is_driven = command.kind == 0;
+      pump.change_ms = now_ms;
     } else {
-      pump.status.orders = command.orders;
-      pump.is_locked_out = command.kind == 1 || (command.kind == 3 && pump.is_locked_out);
+      const Command order{.sample_time_ms = now_ms - sample_age_ms + 1,
+                          .value = command.setting,
+                          .order = command.order,
+                          .kind = static_cast<CommandKind>(command.kind)};
+      const bool is_change = is_actuator_change(order, pump.is_locked_out);
+      if (header.version == 1) {
+        pump.version1_words = std::bit_cast<Version1OrderWords>(command.order);
+        pump.is_locked_out = command.kind == 1 || (command.kind == 3 && pump.is_locked_out);
+      } else if (!execute_order_command(pump.orders, order)) {
+        return;
+      }
       pump.status.target = command.kind == 1 ? 0 : pump.status.target;
+      pump.change_ms = is_change ? now_ms : pump.change_ms;
     }
-    pump.change_ms = command.kind == 3 ? pump.change_ms : now_ms;
     pump.status.last_key = command.key;
     heartbeat_ms = now_ms;
     advance_time({});
@@ -221,7 +283,7 @@ class TestPlc final : public ModbusLink, public Clock {
     } else if (offset == kSyncedKeyOffset) {
       header.synced_key = decode_registers<RecordKey>(request.registers, map.order);
     } else if (offset != kHeartbeatOffset) {
-      apply_command(pumps.at((offset - kFirstCommandOffset) / kCommandRegisterCount),
+      apply_command(pumps.at((request.address - get_command_address(0)) / kCommandRegisterCount),
                     decode_registers<PlcCommand>(request.registers, map.order));
     } else if (!has_expired(decode_registers<uint32_t>(request.registers, map.order))) {
       heartbeat_ms = now_ms;

@@ -107,7 +107,7 @@ TEST_F(GuardTest, AnOverrideIsNotStoredWhileItsSettingMissesItsDeadline) {
   const Request request{.setting = 0.2F,
                         .reason = Reason::kOverride,
                         .valid_until_ms = kNowMs + 500,
-                        .order_update = OrderUpdate{.order_id = 7}};
+                        .order_update = OrderUpdate{.arguments = {.order_id = 7}}};
   EXPECT_FALSE(validate(request, 1s));
 }
 
@@ -134,24 +134,22 @@ TEST_F(GuardTest, LockoutOutranksTheFloodLevel) {
 }
 
 TEST_F(GuardTest, AnOrderMovesTheLatchEvenWithASuspectSensor) {
-  const OrderUpdate lockout{CommandKind::kLockout, {{5}}};
+  const OrderUpdate lockout{CommandKind::kLockout, {.order_id = 5}};
   const Command command = validate({.order_update = lockout}, 0s, false).value();
   EXPECT_EQ(command.kind, CommandKind::kLockout);
-  EXPECT_EQ(command.orders, lockout.registers);
+  EXPECT_EQ(command.order.order_id, 5);
   reading.is_locked_out = true;
   EXPECT_EQ(validate({.order_update = OrderUpdate{CommandKind::kRelease}}, 0s, false)->kind,
             CommandKind::kRelease);
 }
 
-TEST_F(GuardTest, ReleasesAndRepairsWaitOnlyForAProtectiveSetting) {
+TEST_F(GuardTest, AReleaseWaitsOnlyForAProtectiveSetting) {
   use_pump(true, 300s);
-  for (const OrderUpdate& update :
-       {OrderUpdate{CommandKind::kRelease, {}, 5}, OrderUpdate{CommandKind::kOverride}}) {
-    sample.depth_m = 1;
-    EXPECT_EQ(validate({.setting = 0, .order_update = update})->kind, update.kind);
-    sample.depth_m = 0.1F;
-    EXPECT_EQ(validate({.setting = 0, .order_update = update})->kind, CommandKind::kSet);
-  }
+  const OrderUpdate release{CommandKind::kRelease};
+  sample.depth_m = 1;
+  EXPECT_EQ(validate({.setting = 0, .order_update = release})->kind, CommandKind::kRelease);
+  sample.depth_m = 0.1F;
+  EXPECT_EQ(validate({.setting = 0, .order_update = release})->kind, CommandKind::kSet);
 }
 
 TEST_F(GuardTest, TheStopOfADryPumpDoesNotExpireWithTheDownstreamState) {
@@ -160,7 +158,7 @@ TEST_F(GuardTest, TheStopOfADryPumpDoesNotExpireWithTheDownstreamState) {
   EXPECT_TRUE(validate({.setting = 0, .reason = Reason::kMesh, .valid_until_ms = kNowMs + 1000}, 2s));
 }
 
-TEST_F(GuardTest, P4AGateThatAwaitsTheWatchdogKeepsItsSetting) {
+TEST_F(GuardTest, P4AGateThatIsReturnedKeepsItsSetting) {
   EXPECT_EQ(validate({.is_for_hardware = true})->value, reading.target);
   sample.depth_m = 2.5F;
   EXPECT_EQ(validate({.is_for_hardware = true})->value, 1);
@@ -264,7 +262,8 @@ TEST_F(GuardTest, AnOverrideThatIsSuspendedAgainStopsTheGateUntilItsDriveHasRest
 
   EXPECT_EQ(decide_at_depth(2.01F, shut), 1);
   EXPECT_EQ(decide_at_depth(1.7F, shut), 1);
-  EXPECT_EQ(decide_at_depth(1.7F, {.reason = Reason::kOverride, .order_update = OrderUpdate{.order_id = 7}}),
+  EXPECT_EQ(decide_at_depth(1.7F, {.reason = Reason::kOverride,
+                                   .order_update = OrderUpdate{.arguments = {.order_id = 7}}}),
             0);
 }
 

@@ -21,7 +21,8 @@ class Clock {
 // What the I/O module keeps for a controller across its boots and the loss of its disk.
 struct BootState {
   uint32_t epoch = 0;
-  RecordKey synced_key;  // From a module whose samples can lack readings: at least each actuator's last key.
+  RecordKey synced_key;   // From a module whose samples can lack readings: at least each actuator's last key.
+  bool may_drive = true;  // Otherwise the host runs this boot in shadow mode. See PlcIo::get_defect.
 };
 
 class BootCounter {

@@ -16,18 +16,27 @@
 
 namespace stormmesh {
 
-inline constexpr uint16_t kControlBlockVersion = 1;
+inline constexpr uint16_t kControlBlockVersion = 2;
 
-// Offsets from the block's first register.
+// Offsets from the block's first register. The statuses follow the header, and the commands the statuses.
 inline constexpr uint16_t kBootCountOffset = 4;
 inline constexpr uint16_t kSyncedKeyOffset = 6;
 inline constexpr uint16_t kHeartbeatOffset = 10;
-inline constexpr uint16_t kFirstStatusOffset = 12;
-inline constexpr uint16_t kStatusRegisterCount = 20;
-inline constexpr uint16_t kFirstCommandOffset = 200;
+inline constexpr uint16_t kProgramStartCountOffset = 12;
+inline constexpr uint16_t kTestStampOffset = 14;
+inline constexpr uint16_t kFirstStatusOffset = 16;
+inline constexpr uint16_t kStatusRegisterCount = 36;
 inline constexpr uint16_t kCommandRegisterCount = 24;
-inline constexpr uint16_t kControlBlockRegisterCount =
-    kFirstCommandOffset + kMaxActuators * kCommandRegisterCount;
+
+constexpr size_t get_status_offset(size_t actuator_index) {
+  return kFirstStatusOffset + actuator_index * kStatusRegisterCount;
+}
+constexpr size_t get_command_offset(size_t actuator_count, size_t actuator_index) {
+  return get_status_offset(actuator_count) + actuator_index * kCommandRegisterCount;
+}
+constexpr size_t count_control_block_registers(size_t actuator_count) {
+  return get_command_offset(actuator_count, actuator_count);
+}
 
 // Ages saturate here, at the largest positive DINT or TIME of IEC 61131-3 controllers.
 inline constexpr uint32_t kMaxPlcAgeMs = INT32_MAX;
@@ -40,14 +49,17 @@ struct PlcHeader {
   uint32_t boot_count = 0;
   RecordKey synced_key;
   uint32_t heartbeat_not_after_clock_ms = 0;
+  uint32_t program_start_count = 0;
+  uint32_t test_stamp = 0;
 };
 
 struct PlcActuatorStatus {
   static constexpr uint16_t kDrivenFlag = 1;
-  static constexpr uint16_t kLockedOutFlag = 2;
-  static constexpr uint16_t kSupportsReturnFlag = 4;
+  static constexpr uint16_t kLocalLatchFlag = 2;
   static constexpr uint16_t kCutOutFlag = 8;
   static constexpr uint16_t kFloatFlag = 16;
+  static constexpr uint16_t kCutOutFittedFlag = 32;
+  static constexpr uint16_t kFloatFittedFlag = 64;
 
   uint16_t flags = 0;
   uint16_t starts_in_last_hour = 0;
@@ -55,8 +67,21 @@ struct PlcActuatorStatus {
   RecordKey last_key;
   uint32_t change_age_ms = kMaxPlcAgeMs;
   uint32_t run_state_age_ms = kMaxPlcAgeMs;
-  OrderRegisters orders;
+  // See OrderRegisters.
+  uint32_t order_version = 0;
+  std::array<uint32_t, kMaxLockoutCount> lockout_ids{};
+  uint32_t last_order_id = 0;
+  uint32_t ended_order_id = 0;
+  uint32_t override_id = 0;
+  float override_setting = 0;
+  uint32_t override_remaining_ms = 0;
+  uint16_t override_state = 0;
+  uint16_t local_latch_count = 0;
+  uint32_t local_latch_age_ms = kMaxPlcAgeMs;
+
+  bool has_flag(uint16_t flag) const { return (flags & flag) != 0; }
 };
+static_assert(sizeof(PlcActuatorStatus) == 2 * kStatusRegisterCount);
 
 // The key is last, so a PLC that sees a new key has the rest too.
 struct PlcCommand {
@@ -67,19 +92,21 @@ struct PlcCommand {
   float setting = 0;
   uint32_t sample_clock_ms = 0;  // Less 1 ms.
   uint32_t not_after_clock_ms = 0;
-  OrderRegisters orders;
+  OrderArguments order;
   float sampled_depth_m = 0;
   uint32_t downstream_state_tag = 0;
   RecordKey key;
 };
 
 STORMMESH_FIELDS(RecordKey, epoch, sequence)
-STORMMESH_FIELDS(OrderRegisters, words)
+STORMMESH_FIELDS(OrderArguments, base_version, new_version, order_id, operand)
 STORMMESH_FIELDS(PlcHeader, version, actuator_count, clock_ms, boot_count, synced_key,
-                 heartbeat_not_after_clock_ms)
+                 heartbeat_not_after_clock_ms, program_start_count, test_stamp)
 STORMMESH_FIELDS(PlcActuatorStatus, flags, starts_in_last_hour, target, last_key, change_age_ms,
-                 run_state_age_ms, orders)
-STORMMESH_FIELDS(PlcCommand, kind, reason, setting, sample_clock_ms, not_after_clock_ms, orders,
+                 run_state_age_ms, order_version, lockout_ids, last_order_id, ended_order_id, override_id,
+                 override_setting, override_remaining_ms, override_state, local_latch_count,
+                 local_latch_age_ms)
+STORMMESH_FIELDS(PlcCommand, kind, reason, setting, sample_clock_ms, not_after_clock_ms, order,
                  sampled_depth_m, downstream_state_tag, key)
 
 // Calls `visit` with each number in `value`, in order.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/plc/rain_counter.h"
+#include "core/protocol/order_program.h"
 #include "core/protocol/planted_bug.h"
 
 namespace stormmesh {
@@ -26,8 +27,6 @@ constexpr float kPositionNoise = 0.01F;
 constexpr int64_t kMinStartWindowMs = 1000;
 // From the end of a slow sample to the start of the next.
 constexpr int64_t kMinIdleMs = 1000;
-// The PLC's clock and the controller's each drift by at most 1,000 ppm.
-constexpr int64_t kClockDriftDivisor = 500;
 
 int64_t round_down_to_period(int64_t time_ms) {
   return time_ms - (time_ms % kPeriodMs + kPeriodMs) % kPeriodMs;
@@ -52,7 +51,7 @@ LevelSwitch decode_level_switch(uint16_t flags) {
 
 size_t PlcIo::compute_arena_size(const RegisterLayout& layout) {
   return RegisterImage::compute_arena_size(layout) + alignof(ActuatorReading) +
-         layout.actuators.size() * (sizeof(ActuatorReading) + sizeof(int64_t) + sizeof(PumpHistory)) +
+         layout.actuators.size() * (sizeof(ActuatorReading) + sizeof(int64_t)) +
          layout.totalisers.size() * sizeof(int64_t);
 }
 
@@ -63,8 +62,7 @@ PlcIo::PlcIo(const ModbusClient& client, const RegisterLayout& layout, Clock& cl
       clock_(clock),
       actuators_(arena.create_array<ActuatorReading>(layout.actuators.size())),
       totalisers_ml_(arena.create_array<int64_t>(layout.totalisers.size())),
-      latest_changes_ms_(arena.create_array<int64_t>(layout.actuators.size())),
-      pump_histories_(arena.create_array<PumpHistory>(layout.actuators.size())) {
+      latest_changes_ms_(arena.create_array<int64_t>(layout.actuators.size())) {
   std::ranges::fill(latest_changes_ms_, kNeverMs);
 }
 
@@ -91,16 +89,20 @@ void PlcIo::write_control_registers(size_t offset, const auto& value, int64_t no
   }
 }
 
+// A status of version 1 may lie across two of the image's ranges.
 template <typename Value>
-Value PlcIo::decode_control_registers(size_t offset, size_t count) {
-  return decode_registers<Value>(
-      image_.find_registers(RegisterTable::kHolding, layout_.control_block.value_or(0) + offset, count),
-      layout_.order);
+Value PlcIo::decode_control_registers(size_t offset) {
+  std::array<uint16_t, sizeof(Value) / 2> registers{};
+  for (uint16_t& value : registers) {
+    value =
+        image_.find_registers(RegisterTable::kHolding, layout_.control_block.value_or(0) + offset++, 1)[0];
+  }
+  return decode_registers<Value>(registers, layout_.order);
 }
 
 // Nothing is written to registers that do not look like a control block.
 std::optional<PlcFault> PlcIo::check_header(const PlcHeader& header) const {
-  if (header.version != kControlBlockVersion) {
+  if (header.version == 0 || header.version > kControlBlockVersion) {
     return PlcFault{PlcError::kWrongVersion, header.version, kControlBlockVersion};
   }
   if (header.actuator_count != layout_.actuators.size()) {
@@ -110,9 +112,29 @@ std::optional<PlcFault> PlcIo::check_header(const PlcHeader& header) const {
   return std::nullopt;
 }
 
+std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
+  for (uint32_t index = 0; index < actuators_.size(); ++index) {
+    const PlcActuatorStatus status = decode_status(index);
+    if (is_version1()) {
+      return PlcFault{PlcError::kOldVersion, header.version, kControlBlockVersion};
+    }
+    if (!status.has_flag(PlcActuatorStatus::kFloatFittedFlag)) {
+      return PlcFault{PlcError::kMissingFloat, index};
+    }
+    if ((layout_.cut_out_mask >> index & 1U) != 0 && !status.has_flag(PlcActuatorStatus::kCutOutFittedFlag)) {
+      return PlcFault{PlcError::kMissingCutOut, index};
+    }
+  }
+  return actuators_.empty() || header.test_stamp == layout_.test_stamp
+             ? std::nullopt
+             : std::optional(PlcFault{PlcError::kUntested});
+}
+
 PlcActuatorStatus PlcIo::decode_status(size_t index) {
-  return decode_control_registers<PlcActuatorStatus>(kFirstStatusOffset + index * kStatusRegisterCount,
-                                                     kStatusRegisterCount);
+  return is_version1()
+             ? version1_.convert_status(
+                   index, decode_control_registers<Version1Status>(get_version1_status_offset(index)))
+             : decode_control_registers<PlcActuatorStatus>(get_status_offset(index));
 }
 
 // Reads either the control block's ranges or the others. After a fault, none of their registers count.
@@ -153,10 +175,11 @@ std::optional<PlcFault> PlcIo::read_control_block() {
   if (const std::optional<PlcFault> fault = read_ranges(true)) {
     return fault;
   }
-  const auto header = decode_control_registers<PlcHeader>(0, kFirstStatusOffset);
+  const auto header = decode_control_registers<PlcHeader>(0);
   const std::optional<PlcFault> fault = check_header(header);
   if (!fault) {
     header_ = header;
+    defect_ = find_defect(header);
   }
   return fault;
 }
@@ -210,7 +233,7 @@ std::optional<BootState> PlcIo::start_boot(uint32_t last_epoch) {
     return std::nullopt;
   }
   epoch_ = std::exchange(written_epoch_, 0);
-  return BootState{epoch_, synced_key};
+  return BootState{epoch_, synced_key, !defect_};
 }
 
 const TimedSample* PlcIo::read_sample(int64_t wall_ms) {
@@ -262,7 +285,6 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
   }
   if (!read_fault_) {
     decode_readings();
-    has_plc_restarted_ = false;
     read_duration_ms_ = received_ms_ - start_ms;
   }
   return sample_;
@@ -287,24 +309,12 @@ std::optional<PlcFault> PlcIo::read_image(int64_t start_ms) {
 
 std::optional<PlcFault> PlcIo::check_plc_clock(int64_t start_ms) {
   const uint32_t clock_ms = header_.value_or(PlcHeader{}).clock_ms;
-  // The PLC read its clock at some time during the request, so a late response keeps the earlier offset.
-  const uint32_t min_offset_ms = clock_ms - static_cast<uint32_t>(header_received_ms_);
-  const int64_t excess_ms = plc_clock_ms_ ? static_cast<int32_t>(counter_offset_ms_ - min_offset_ms) : 0;
-  counter_offset_ms_ = min_offset_ms + std::clamp<int64_t>(excess_ms, 0, header_received_ms_ - start_ms);
   if (plc_clock_ms_ == clock_ms) {
     return start_ms > clock_change_ms_ + kMaxScanPeriodMs ? std::optional(PlcFault{PlcError::kStoppedClock})
                                                           : std::nullopt;
   }
-  if (plc_clock_ms_) {
-    const int64_t elapsed_ms = header_received_ms_ - clock_change_ms_;
-    const int64_t step_ms =
-        static_cast<int32_t>(clock_ms - *plc_clock_ms_ - static_cast<uint32_t>(elapsed_ms));
-    has_plc_restarted_ |= std::abs(step_ms) > kActionPeriod.count() + elapsed_ms / kClockDriftDivisor +
-                                                  clock_read_duration_ms_ + (header_received_ms_ - start_ms);
-  }
   plc_clock_ms_ = clock_ms;
   clock_change_ms_ = header_received_ms_;
-  clock_read_duration_ms_ = header_received_ms_ - start_ms;
   return std::nullopt;
 }
 
@@ -317,9 +327,6 @@ void PlcIo::decode_readings() {
       });
   const double level_m = decode_point(layout_.level);
   Sample& sample = sample_.sample;
-  sample.counter_offset_ms = header_ ? counter_offset_ms_ : 0;
-  sample.counter_lead_ms =
-      header_ ? header_->clock_ms - counter_offset_ms_ - static_cast<uint32_t>(sample.time_ms) : 0;
   sample.depth_m =
       level_m >= kMinLevelM ? static_cast<float>(std::clamp(level_m, 0.0, kMaxLevelM)) : kFaultyLevelM;
   if (const RainGaugePoints* gauge = layout_.rain_gauge) {
@@ -343,8 +350,11 @@ std::optional<PlcFault> PlcIo::decode_actuator(size_t index) {
     return PlcFault{PlcError::kInvalidActuatorReading, static_cast<uint32_t>(index)};
   }
   const PlcActuatorStatus status = header_ ? decode_status(index) : PlcActuatorStatus{};
-  reading.is_driven = (status.flags & PlcActuatorStatus::kDrivenFlag) != 0;
-  if (reading.is_driven && !(status.target >= 0 && status.target <= 1)) {
+  reading.is_driven = status.has_flag(PlcActuatorStatus::kDrivenFlag);
+  reading.has_control_block = header_.has_value();
+  const bool is_overridden = status.override_state == static_cast<uint16_t>(OverrideState::kRunning);
+  if ((reading.is_driven && !(status.target >= 0 && status.target <= 1)) ||
+      (is_overridden && !(status.override_setting >= 0 && status.override_setting <= 1))) {
     return PlcFault{PlcError::kInvalidTarget, static_cast<uint32_t>(index)};
   }
   const float previous_position = reading.position;
@@ -371,16 +381,29 @@ void PlcIo::apply_status(size_t index, const PlcActuatorStatus& status) {
     return age_ms >= kMaxPlcAgeMs ? kNeverMs : received_ms_ - age_ms;
   };
   ActuatorReading& reading = actuators_[index];
-  reading.supports_return = (status.flags & PlcActuatorStatus::kSupportsReturnFlag) != 0;
-  reading.is_locked_out = (status.flags & PlcActuatorStatus::kLockedOutFlag) != 0;
+  // The countdown was read in the same request as the PLC's clock, or just after it.
+  const int64_t countdown_ms = is_bug_planted("override_ends_by_io_clock")
+                                   ? header_.value_or(PlcHeader{}).clock_ms
+                                   : header_received_ms_;
+  reading.orders = {
+      .override_end_ms = countdown_ms + status.override_remaining_ms,
+      .local_latch_change_ms = convert_age(status.local_latch_age_ms),
+      .version = status.order_version,
+      .lockout_ids = status.lockout_ids,
+      .last_order_id = status.last_order_id,
+      .ended_order_id = status.ended_order_id,
+      .override_id = status.override_id,
+      .override_setting = status.override_setting,
+      .local_latch_count = status.local_latch_count,
+      .override_state = static_cast<OverrideState>(std::min<uint16_t>(status.override_state, UINT8_MAX)),
+      .is_latched_locally = status.has_flag(PlcActuatorStatus::kLocalLatchFlag)};
+  reading.is_locked_out = reading.orders.is_locked_out();
   reading.level_switch = decode_level_switch(status.flags);
-  reading.orders = status.orders;
   reading.last_key = status.last_key;
   latest_changes_ms_[index] = std::max(latest_changes_ms_[index], convert_age(status.change_age_ms));
   reading.last_change_ms = std::max(kNeverMs, round_down_to_period(latest_changes_ms_[index]));
   reading.run_state_since_ms = convert_age(status.run_state_age_ms);
   reading.starts_in_last_hour = status.starts_in_last_hour;
-  pump_histories_[index].correct_reading(received_ms_, has_plc_restarted_, reading);
 }
 
 // The PLC's clock was read no later than `header_received_ms_`, so the result is never later than
@@ -390,24 +413,37 @@ uint32_t PlcIo::convert_to_plc_deadline(int64_t not_after_ms) const {
 }
 
 void PlcIo::send_command(const Command& command) {
+  if (defect_ && (command.kind == CommandKind::kSet || command.kind == CommandKind::kOverride)) {
+    return;
+  }
   const bool is_valid = read_clock_ms() <= command.not_after_ms;
+  const ActuatorReading& reading = actuators_[command.actuator_index];
   // A start or a stop in the same tick of the PLC's clock may have followed the sample.
-  const uint32_t sample_clock_ms = header_.value_or(PlcHeader{}).clock_ms - 1;
-  write_control_registers(
-      kFirstCommandOffset + command.actuator_index * kCommandRegisterCount,
-      PlcCommand{.kind = command.is_return() ? PlcCommand::kReturnKind : static_cast<uint16_t>(command.kind),
-                 .reason = static_cast<uint16_t>(command.reason),
-                 .setting = command.value,
-                 .sample_clock_ms = sample_clock_ms,
-                 .not_after_clock_ms = convert_to_plc_deadline(command.not_after_ms),
-                 .orders = command.orders,
-                 .sampled_depth_m = command.sampled_depth_m,
-                 .downstream_state_tag = command.downstream_state_tag,
-                 .key = command.key},
-      command.not_after_ms);
+  PlcCommand written{
+      .kind = command.is_return() ? PlcCommand::kReturnKind : static_cast<uint16_t>(command.kind),
+      .reason = static_cast<uint16_t>(command.reason),
+      .setting = command.value,
+      .sample_clock_ms = header_.value_or(PlcHeader{}).clock_ms - 1,
+      .not_after_clock_ms = convert_to_plc_deadline(command.not_after_ms),
+      .order = command.order,
+      .sampled_depth_m = command.sampled_depth_m,
+      .downstream_state_tag = command.downstream_state_tag,
+      .key = command.key};
+  if (command.kind == CommandKind::kOverride) {
+    // The PLC counts from its clock at the sample, which was read later than the sample's time.
+    written.order.operand =
+        std::max<int64_t>(0, command.order.operand - (header_received_ms_ - 1 - command.sample_time_ms));
+  }
+  if (!is_version1()) {
+    write_control_registers(get_command_offset(actuators_.size(), command.actuator_index), written,
+                            command.not_after_ms);
+  } else if (version1_.convert_command(command, reading.orders, written)) {
+    write_control_registers(get_version1_command_offset(command.actuator_index), written,
+                            command.not_after_ms);
+  }
   has_expired_command_ = read_clock_ms() > command.sample_time_ms + kActionPeriod.count();
   // A command that had expired before this call changes nothing, and must not delay its own repetition.
-  if (command.kind != CommandKind::kOverride && is_valid) {
+  if (is_valid && is_actuator_change(command, reading.is_locked_out)) {
     latest_changes_ms_[command.actuator_index] = read_clock_ms() + 1;
   }
 }
@@ -422,7 +458,9 @@ void PlcIo::store_synced_key(RecordKey key) {
 // A controller that is too slow to act must not keep the hardware fail-safe from acting.
 void PlcIo::send_heartbeat() {
   const int64_t not_after_ms = sample_.sample.time_ms + kActionPeriod.count();
-  write_control_registers(kHeartbeatOffset, convert_to_plc_deadline(not_after_ms), not_after_ms);
+  if (!defect_) {
+    write_control_registers(kHeartbeatOffset, convert_to_plc_deadline(not_after_ms), not_after_ms);
+  }
 }
 
 }  // namespace stormmesh

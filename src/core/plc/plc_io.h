@@ -13,8 +13,8 @@
 #include "core/node/devices.h"
 #include "core/plc/control_block.h"
 #include "core/plc/modbus_client.h"
-#include "core/plc/pump_history.h"
 #include "core/plc/register_image.h"
+#include "core/plc/version1_adapter.h"
 
 namespace stormmesh {
 
@@ -32,6 +32,9 @@ class PlcIo {
   std::optional<BootState> start_boot(uint32_t last_epoch);
 
   bool has_control_block() const { return layout_.control_block.has_value(); }
+  // Why the PLC whose control block was last read may not be driven. It then gets no setting, override or
+  // heartbeat.
+  const std::optional<PlcFault>& get_defect() const { return defect_; }
   // When the next sample is due, on the I/O clock.
   int64_t get_next_sample_ms() const;
   // Reads a sample whether or not one is due. `wall_ms` is the present time on the wall clock.
@@ -55,7 +58,9 @@ class PlcIo {
   int64_t get_header_expiry_ms() const { return header_received_ms_ + kActionPeriod.count(); }
   void write_control_registers(size_t offset, const auto& value, int64_t not_after_ms);
   template <typename Value>
-  Value decode_control_registers(size_t offset, size_t count);
+  Value decode_control_registers(size_t offset);
+  bool is_version1() const { return header_ && header_->version == 1; }
+  std::optional<PlcFault> find_defect(const PlcHeader& header);
   std::optional<PlcFault> check_header(const PlcHeader& header) const;
   PlcActuatorStatus decode_status(size_t index);
   RecordKey decode_synced_key(const PlcHeader& header);
@@ -77,24 +82,22 @@ class PlcIo {
   std::span<ActuatorReading> actuators_;
   std::span<int64_t> totalisers_ml_;
   std::span<int64_t> latest_changes_ms_;  // No actuator's last change was later than its entry.
-  std::span<PumpHistory> pump_histories_;
   TimedSample sample_;
   std::optional<PlcHeader> header_;  // Empty unless the last attempt read a matching control block.
   std::optional<uint32_t>
       plc_clock_ms_;  // The last value of the PLC's clock, first seen at `clock_change_ms_`.
   std::optional<PlcFault> read_fault_;
   std::optional<PlcFault> write_fault_;
+  std::optional<PlcFault> defect_;
+  Version1Adapter version1_;
   int64_t header_received_ms_ = 0;
-  int64_t read_duration_ms_ = 0;        // Of the last sample with readings.
-  int64_t received_ms_ = 0;             // When the last sample had been read.
-  int64_t clock_change_ms_ = 0;         // When the PLC's clock was last seen to have moved.
-  int64_t clock_read_duration_ms_ = 0;  // How long that reading took.
+  int64_t read_duration_ms_ = 0;  // Of the last sample with readings.
+  int64_t received_ms_ = 0;       // When the last sample had been read.
+  int64_t clock_change_ms_ = 0;   // When the PLC's clock was last seen to have moved.
   int64_t next_period_ms_ = 0;
   RecordKey synced_key_;
-  uint32_t counter_offset_ms_ = 0;    // See Sample.
   uint32_t written_epoch_ = 0;        // The boot count that the PLC has yet to show.
   uint32_t epoch_ = 0;                // Of this boot.
-  bool has_plc_restarted_ = false;    // Since the last sample with readings.
   bool has_skipped_period_ = false;   // Since the last sample.
   bool has_expired_command_ = false;  // The last command was ready too long after its sample.
   bool has_failed_write_ = false;     // Since the last sample.

@@ -30,7 +30,7 @@ void visit_values(const RegisterLayout& layout, const auto& visit) {
   for (size_t index = 0; index < layout.actuators.size(); ++index) {
     visit_point(layout.actuators[index].position);
     visit_point(layout.actuators[index].downstream_level);
-    visit_control_registers(kFirstStatusOffset + index * kStatusRegisterCount, kStatusRegisterCount);
+    visit_control_registers(get_status_offset(index), kStatusRegisterCount);
   }
   std::ranges::for_each(layout.totalisers, visit_point);
   if (layout.rain_gauge != nullptr) {

@@ -73,6 +73,8 @@ struct RegisterLayout {
   // The first holding register of the control block. Without one, nothing is ever written.
   std::optional<uint16_t> control_block;
   const RainGaugePoints* rain_gauge = nullptr;
+  uint8_t cut_out_mask = 0;  // Bit i is set if actuator i is a pump that must not run dry.
+  uint32_t test_stamp = 0;   // What the PLC shows once it has passed its test for this site.
 };
 
 }  // namespace stormmesh

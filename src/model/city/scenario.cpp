@@ -133,7 +133,6 @@ void read_plc(TomlTableReader& table, PlcBehaviour& plc) {
   table.read_flag("closes_connection", plc.closes_connection);
   table.read_number("min_gap_ms", {0, 400}, plc.min_gap_ms);
   table.read_flag("shows_writes_late", plc.shows_writes_late);
-  table.read_flag("supports_return", plc.supports_return);
 }
 
 void read_limits(TomlTableReader& table, AssetLimits& limits) {

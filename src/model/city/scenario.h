@@ -69,7 +69,6 @@ struct PlcBehaviour {
   bool closes_connection = false;  // After each response.
   uint32_t min_gap_ms = 0;         // It ignores a request that follows a response sooner.
   bool shows_writes_late = false;
-  bool supports_return = true;
 
   bool operator==(const PlcBehaviour&) const = default;
 };

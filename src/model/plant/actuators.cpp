@@ -4,7 +4,9 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <utility>
 
+#include "core/protocol/order_program.h"
 #include "core/protocol/planted_bug.h"
 
 namespace stormmesh {
@@ -30,10 +32,22 @@ void visit_set_flags(std::span<const uint8_t> flags, const auto& visit) {
   }
 }
 
+// For the evidence: kLockout if an order leaves the actuator locked out, and kRelease only if it frees it.
+CommandKind classify_effect(const Command& command, bool was_locked_out, bool is_locked_out) {
+  if (command.kind != CommandKind::kRelease) {
+    return command.kind;
+  }
+  if (is_locked_out) {
+    return CommandKind::kLockout;
+  }
+  return was_locked_out ? CommandKind::kRelease : CommandKind::kOverride;
+}
+
 }  // namespace
 
 Actuators::Actuators(const City& city, const SiteOrder& order)
     : first_actuator_(number_actuators(city)),
+      orders_(first_actuator_.back()),
       change_flags_(first_actuator_.back()),
       readings_(first_actuator_.back()),
       last_heartbeat_ms_(first_actuator_.back(), kNeverMs),
@@ -77,11 +91,10 @@ ActuatorReading Actuators::make_reading(uint32_t actuator) const {
           .last_key = registers.last_key,
           .last_change_ms = registers.last_change_ms,
           .run_state_since_ms = registers.run_state_since_ms,
-          .orders = registers.orders,
+          .orders = orders_[actuator],
           .starts_in_last_hour = static_cast<uint16_t>(pump_starts_.get_sum(actuator)),
           .is_driven = drive.is_driven,
           .is_locked_out = drive.is_locked_out,
-          .supports_return = true,
           .level_switch = level_switches_[actuator].active};
 }
 
@@ -97,6 +110,10 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
     return result;
   }
   const ActuatorReading previous = make_reading(actuator);
+  if (command.kind != CommandKind::kSet && !execute_order_command(orders_[actuator], command)) {
+    ++registers_[actuator].refused_count;
+    return CommandResult::kRefusedOrder;
+  }
   const bool uses_downstream_state = command.reason == Reason::kMesh;
   pending_rows_[actuator].push_back(
       {.time_ms = time_ms,
@@ -114,15 +131,12 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
        .site = site,
        .previous_starts_in_last_hour = previous.starts_in_last_hour,
        .actuator_index = command.actuator_index,
-       .kind = command.kind,
+       .kind = classify_effect(command, previous.is_locked_out, orders_[actuator].is_locked_out()),
        .reason = command.reason,
        .was_locked_out = previous.is_locked_out});
   registers_[actuator].last_key = command.key;
   change_flags_[actuator] = 1;
-  if (command.kind != CommandKind::kSet) {
-    registers_[actuator].orders = command.orders;
-  }
-  if (command.kind != CommandKind::kOverride) {
+  if (is_actuator_change(command, previous.is_locked_out)) {
     execute_command(actuator, command);
     registers_[actuator].last_change_ms = time_ms;
   }
@@ -134,7 +148,7 @@ CommandResult Actuators::check_command(uint32_t actuator, const Command& command
   const bool is_set = command.kind == CommandKind::kSet;
   const bool is_value_valid = command.value >= 0 && command.value <= 1;  // False for NaN.
   if (command.kind > CommandKind::kOverride || command.reason > Reason::kHardware ||
-      (is_set && !is_value_valid)) {
+      ((is_set || command.kind == CommandKind::kOverride) && !is_value_valid)) {
     return CommandResult::kInvalid;
   }
   if (now_ms > command.not_after_ms && !is_bug_planted("apply_expired_command")) {
@@ -163,7 +177,7 @@ void Actuators::execute_command(uint32_t actuator, const Command& command) {
     drive.is_driven = !command.is_return();
     return;
   }
-  drive.is_locked_out = command.kind == CommandKind::kLockout;
+  drive.is_locked_out = orders_[actuator].is_locked_out();
   // A lockout isolates the drive: a gate stays where it is and a pump stops. Neither resumes by
   // itself after the release while a controller drives it.
   if (drive.is_locked_out) {
@@ -174,6 +188,7 @@ void Actuators::execute_command(uint32_t actuator, const Command& command) {
 void Actuators::read_initial_positions(const Hydraulics& hydraulics) {
   const std::span<const float> settings = hydraulics.get_link_settings();
   probes_.clear();
+  next_override_check_ms_ = 0;
   for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
     Drive& drive = drives_[actuator];
     drive.position = std::min(settings[drive.link], 1.0F);
@@ -190,6 +205,9 @@ std::span<const uint32_t> Actuators::drive_links(Hydraulics& hydraulics, std::ve
     changed_actuators_.push_back(actuator);
     drive_link(actuator, hydraulics);
     update_reading(actuator);
+    if (orders_[actuator].get_running_override_id() != 0) {
+      next_override_check_ms_ = std::min(next_override_check_ms_, orders_[actuator].override_end_ms);
+    }
     rows.insert(rows.end(), pending_rows_[actuator].begin(), pending_rows_[actuator].end());
     pending_rows_[actuator].clear();
   });
@@ -229,6 +247,9 @@ void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics) {
   check_level_switches(hydraulics.get_node_depths_m());
   if (time_ms >= next_heartbeat_check_ms_) {
     check_heartbeats(time_ms);
+  }
+  if (time_ms >= next_override_check_ms_) {
+    expire_overrides(time_ms);
   }
 }
 
@@ -279,6 +300,31 @@ void Actuators::check_heartbeats(int64_t time_ms) {
   }
 }
 
+void Actuators::expire_overrides(int64_t time_ms) {
+  next_override_check_ms_ = INT64_MAX;
+  for (uint32_t actuator = 0; actuator < orders_.size(); ++actuator) {
+    OrderRegisters& orders = orders_[actuator];
+    if (orders.get_running_override_id() == 0) {
+      continue;
+    }
+    if (time_ms >= orders.override_end_ms) {
+      end_override(orders, OverrideState::kExpired);
+      update_reading(actuator);
+    } else {
+      next_override_check_ms_ = std::min(next_override_check_ms_, orders.override_end_ms);
+    }
+  }
+}
+
+void Actuators::convert_version1_orders() {
+  orders_.resize(drives_.size());
+  for (size_t actuator = 0; actuator < orders_.size(); ++actuator) {
+    Registers& registers = registers_[actuator];
+    orders_[actuator] = decode_version1_orders(std::exchange(registers.version1_order_words, {}),
+                                               drives_[actuator].is_locked_out, registers.last_key);
+  }
+}
+
 void Actuators::trip_fail_safe(uint32_t actuator) {
   drives_[actuator].is_driven = false;
   change_flags_[actuator] = 1;
@@ -325,6 +371,13 @@ void Actuators::apply_faults(const DeviceFaults& faults) {
     const bool is_stuck = faults.get_site_faults(drive.site).is_actuator_stuck;
     change_flags_[actuator] |= is_stuck != drive.is_stuck ? 1 : 0;
     drive.is_stuck = is_stuck;
+    if (faults.get_site_faults(drive.site).is_plc_restarting) {
+      end_override(orders_[actuator], OverrideState::kEndedByRestart);
+      if (drive.is_driven) {
+        trip_fail_safe(actuator);
+      }
+      update_reading(actuator);
+    }
   }
 }
 

@@ -1,7 +1,7 @@
 // The I/O modules of gates and pumps: the hardware part of promise P1. A module applies only
-// increasing keys that have not expired, latches a lockout, keeps operators' orders, and returns its link to
-// the model's own behaviour on a command, or when the heartbeat stops or the float rises. Its low-level
-// cut-out stops a driven pump.
+// increasing keys that have not expired, executes operators' orders, counts an override down, and returns its
+// link to the model's own behaviour on a command, or when the heartbeat stops or the float rises. Its
+// low-level cut-out stops a driven pump.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,7 @@
 
 #include "core/protocol/evidence.h"
 #include "core/protocol/site_io.h"
+#include "core/protocol/version1_orders.h"
 #include "model/city/city.h"
 #include "model/plant/device_faults.h"
 #include "model/plant/hourly_counter.h"
@@ -21,7 +22,15 @@
 
 namespace stormmesh {
 
-enum class CommandResult : uint8_t { kApplied, kInvalid, kExpired, kStaleKey, kLockedOut, kOutdated };
+enum class CommandResult : uint8_t {
+  kApplied,
+  kInvalid,
+  kExpired,
+  kStaleKey,
+  kLockedOut,
+  kOutdated,
+  kRefusedOrder
+};
 
 // Actuators are numbered through all sites, in the order of the city's sites.
 class Actuators {
@@ -102,6 +111,9 @@ class Actuators {
       HourlyCounter::transfer_state(*counter, archive);
     }
   }
+  // The end of a saved state. An earlier release's lacks it, and needs convert_version1_orders.
+  static void transfer_orders(auto& self, auto& archive) { archive.transfer(self.orders_); }
+  void convert_version1_orders();
 
  private:
   // The part that only commands and movement touch.
@@ -112,10 +124,10 @@ class Actuators {
     int64_t last_movement_ms = kNeverMs;
     int64_t start_count = 0;  // Of the pump, or of the gate's drive.
     int64_t refused_count = 0;
-    OrderRegisters orders;
-    float stroke_s = 0;             // 0 for a pump.
-    uint32_t dry_sample_count = 0;  // Consecutive ones with an active cut-out switch.
-    uint32_t reserved[2] = {};      // Checkpoints store this struct as it is.
+    Version1OrderWords version1_order_words{};  // Only in a state that an earlier release saved.
+    float stroke_s = 0;                         // 0 for a pump.
+    uint32_t dry_sample_count = 0;              // Consecutive ones with an active cut-out switch.
+    uint32_t reserved[2] = {};                  // Checkpoints store this struct as it is.
   };
 
   // A copy of the fields of a Drive that are examined in every sample period.
@@ -141,17 +153,20 @@ class Actuators {
   void meter_movement(uint32_t actuator, float position, int64_t time_ms);
   void check_level_switches(const NodeDepths& depths_m);
   void check_heartbeats(int64_t time_ms);
+  void expire_overrides(int64_t time_ms);
   void trip_fail_safe(uint32_t actuator);
 
   std::vector<uint32_t> first_actuator_;  // By site, and then the total.
   std::vector<Drive> drives_;
   std::vector<Registers> registers_;
+  std::vector<OrderRegisters> orders_;
   std::vector<Probe> probes_;
   std::vector<LevelSwitches> level_switches_;
   std::vector<uint8_t> change_flags_;  // 1 if the actuator has changed since the hydraulics were last told.
   std::vector<ActuatorReading> readings_;
   std::vector<int64_t> last_heartbeat_ms_;  // A site's is stored at the index of its first reading.
   int64_t next_heartbeat_check_ms_ = 0;     // No heartbeat times out earlier.
+  int64_t next_override_check_ms_ = 0;      // No override ends earlier.
   std::vector<uint32_t> changed_actuators_;
   std::vector<std::vector<ActuationRow>> pending_rows_;
   HourlyCounter pump_starts_;

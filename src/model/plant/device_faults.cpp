@@ -8,13 +8,14 @@ namespace {
 bool is_device_fault(FaultKind kind) {
   return kind == FaultKind::kSensorStuck || kind == FaultKind::kSensorDrift ||
          kind == FaultKind::kSensorSpike || kind == FaultKind::kSensorZero ||
-         kind == FaultKind::kActuatorStuck;
+         kind == FaultKind::kActuatorStuck || kind == FaultKind::kPlcRestart;
 }
 
 void add_fault(const Fault& fault, double elapsed_s, SiteFaults& site_faults) {
   site_faults.is_sensor_stuck |= fault.kind == FaultKind::kSensorStuck;
   site_faults.is_sensor_zero |= fault.kind == FaultKind::kSensorZero;
   site_faults.is_actuator_stuck |= fault.kind == FaultKind::kActuatorStuck;
+  site_faults.is_plc_restarting |= fault.kind == FaultKind::kPlcRestart;
   if (fault.kind == FaultKind::kSensorDrift) {
     site_faults.sensor_drift_m += fault.value * elapsed_s / 3600;
   }
@@ -42,7 +43,9 @@ void DeviceFaults::set_time(int64_t time_ms) {
   has_active_fault_ = has_sensor_offsets_;
   for (const Fault* fault : faults_) {
     const double elapsed_s = time_ms / 1000.0 - fault->start_s;
-    if (elapsed_s < 0 || elapsed_s >= fault->duration_s) {
+    const double duration_s =
+        fault->kind == FaultKind::kPlcRestart ? convert_to_seconds(kSamplePeriod) : fault->duration_s;
+    if (elapsed_s < 0 || elapsed_s >= duration_s) {
       continue;
     }
     has_active_fault_ = true;

@@ -223,6 +223,7 @@ std::vector<std::byte> Plant::save_state() const {
   writer.transfer(std::vector(get_site_order().begin(), get_site_order().end()));
   transfer_state(*this, writer);
   writer.transfer(storm_meter_.get_state());
+  Actuators::transfer_orders(actuators_, writer);
   return writer.take_bytes();
 }
 
@@ -235,11 +236,14 @@ void Plant::restore_state(std::span<const std::byte> state) {
   reader.transfer(site_order);
   const BinaryReader initial_reader = reader;
   bool is_present_layout = false;
+  bool has_orders = false;
   try {
     transfer_state(*this, reader);
     // The state of an earlier release ends here.
     if (!reader.is_at_end()) {
       storm_meter_.set_state(reader.read_value<StormMeter::State>());
+      Actuators::transfer_orders(actuators_, reader);
+      has_orders = reader.is_at_end();
     }
     is_present_layout = reader.is_at_end();
   } catch (const std::runtime_error&) {
@@ -252,6 +256,9 @@ void Plant::restore_state(std::span<const std::byte> state) {
   if (!reader.is_at_end() || !std::ranges::equal(site_order, get_site_order()) ||
       actuators_.get_drives().size() != actuators_.get_readings().size()) {
     throw std::runtime_error("the saved plant state has other sites or actuators, or another site order");
+  }
+  if (!has_orders) {
+    actuators_.convert_version1_orders();
   }
   read_all_devices();
 }

@@ -44,10 +44,11 @@ std::vector<std::pair<std::string, RegisterPoint>> list_points(const PlcSettings
 }
 
 std::string find_control_block_error(const PlcSettings& settings, size_t first_address) {
-  const size_t end_address = first_address + kControlBlockRegisterCount;
+  const size_t register_count = count_control_block_registers(settings.actuators.size());
+  const size_t end_address = first_address + register_count;
   if (end_address > kAddressCount) {
     return fmt::format("control_block is {}, and its {} registers pass the last address", first_address,
-                       kControlBlockRegisterCount);
+                       register_count);
   }
   for (const auto& [key, point] : list_points(settings)) {
     if (point.table == RegisterTable::kHolding && point.address < end_address &&

@@ -2,6 +2,9 @@
 // `ControllerDevices* stormmesh_open_controller_devices(LinkPort&, std::span<const std::string>)`.
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "core/node/devices.h"
 #include "platform/configuration/controller_config.h"
 
@@ -23,6 +26,8 @@ class BootDevices : public BootCounter {
 
   // By how much the machine's date has been set since this boot, if a new boot must replace it. Otherwise 0.
   virtual int64_t read_clock_step_ms() { return 0; }
+  // Why the PLC may not be driven, as of its last response. See BootState::may_drive.
+  virtual std::optional<std::string> find_plc_defect() { return std::nullopt; }
   // Whether the water has stopped for good, so that the site should close and deliver its log.
   virtual bool is_run_over() { return false; }
 

@@ -45,6 +45,7 @@ struct Boot {
   LinkBackhaul backhaul;
   SampleFilter filter;
   HeapArena storage{ControllerStorage::kSize + meters.size() * sizeof(MeterLogger)};
+  bool may_drive = true;
   // These three exist once the boot has an epoch.
   std::optional<SiteObserver> observer;
   std::optional<Board> board;
@@ -132,7 +133,8 @@ class SiteService {
         boot.node->decommission();
       }
       boot.node->poll();
-      needs_reboot_ = boot.node->needs_reboot();
+      needs_reboot_ =
+          boot.node->needs_reboot() || boot.may_drive == boot.devices->find_plc_defect().has_value();
       const EventLog& log = boot.node->get_controller().get_log();
       program_.set_log_progress(pack_key(log.get_last_key()),
                                 pack_key(log.get_acknowledged_cursor().previous_key));
@@ -151,6 +153,11 @@ class SiteService {
     report_blocker();
     if (state) {
       log_line("site {} booted into epoch {}", boot.config.name, state->epoch);
+      boot.may_drive = state->may_drive;
+      if (!boot.may_drive) {
+        log_line("warning: {}, so the site runs in shadow mode", devices.find_plc_defect().value_or(""));
+        boot.site.mode = SiteMode::kShadow;
+      }
       SiteObserver& observer = boot.observer.emplace(devices.get_clock(), devices.find_observer(),
                                                      trace_file_, boot.site, state->epoch);
       Board& board =

@@ -30,6 +30,7 @@ class SystemBoot final : public BootDevices, private FieldIo {
   int64_t read_clock_step_ms() override {
     return io_clock_.has_wrong_date() ? io_clock_.read_wall_ms() - io_clock_.read_ms() : 0;
   }
+  std::optional<std::string> find_plc_defect() override { return io_.find_defect(); }
 
   void wait_for_input(const Controller* controller, Duration timeout,
                       const LinkPort::Handler& handle_message) override {
@@ -134,6 +135,9 @@ std::string check_site(const std::filesystem::path& config_path) {
       text += sample.rain_um == kNoRainReading
                   ? "rain gauge: no reading; the counter is negative, not a number or all ones\n"
                   : fmt::format("rain gauge: total {:.3f} mm\n", static_cast<double>(sample.rain_um) / 1000);
+    }
+    if (const std::optional<std::string> defect = io.find_defect()) {
+      text += fmt::format("warning: {}, so the site runs in shadow mode\n", *defect);
     }
     return text;
   } catch (const ModbusError& error) {

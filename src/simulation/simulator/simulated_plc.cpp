@@ -71,7 +71,9 @@ void SimulatedPlc::start_period(int64_t wall_clock_offset_ms) {
   }
   shown_.totalisers_ml = shown_totals_ml_;
   program_faults_.apply_faults(shown_);
-  registers_.set_clock_origin(program_faults_.get_clock_origin_ms());
+  if (program_faults_.is_restarting()) {
+    registers_.restart_program(now_ms_);
+  }
   registers_.encode_readings(shown_);
   apply_boot_count();
   link_.start_period(now_ms_);

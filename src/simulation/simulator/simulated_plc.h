@@ -54,7 +54,7 @@ class SimulatedPlc final : public BootCounter, private Clock {
   SiteIndex site_;
   uint32_t position_;
   std::vector<const Fault*> faults_;
-  ProgramFaults program_faults_{plant_.get_scenario().plc, faults_};
+  ProgramFaults program_faults_{faults_};
   std::vector<ModelledMeter> meters_;
   std::vector<MeterConfig> meter_configs_;  // For each of `meters_`.
   RegisterMap map_;

@@ -22,12 +22,9 @@ inline std::optional<Record> find_last_command(const EventLog& log, const Actuat
 
 // How far the site's clock has been set since the actuator's last command, which the I/O module times by
 // itself.
-inline int64_t measure_clock_step_ms(const EventLog& log, const ActuatorReading& reading,
-                                     const Sample& sample) {
+inline int64_t measure_clock_step_ms(const EventLog& log, const ActuatorReading& reading) {
   constexpr int64_t kMaxDelayMs = 2 * kActionPeriod.count();
-  // A module that has restarted may give the time of its power-up.
-  const int64_t uptime_at_change_ms = static_cast<int32_t>(reading.last_change_ms + sample.counter_offset_ms);
-  if (reading.last_change_ms == kNeverMs || std::abs(uptime_at_change_ms) <= kActionPeriod.count()) {
+  if (reading.last_change_ms == kNeverMs) {
     return 0;
   }
   const std::optional<Record> command = find_last_command(log, reading);

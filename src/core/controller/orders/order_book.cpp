@@ -3,21 +3,17 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstdlib>
+#include <tuple>
 #include <utility>
 
 #include "core/controller/disk_reads.h"
-#include "core/protocol/order_log.h"
 #include "core/protocol/planted_bug.h"
 
 namespace stormmesh {
 namespace {
 
-// The ring holds a week, so it always has the state of a lockout of any age for a historian's refill.
-constexpr int64_t kReportPeriodMs = 86'400'000;
 // Bounds the records that replays of old orders can cause.
-constexpr int64_t kMinReportIntervalMs = 60'000;
-constexpr int64_t kRepairTimeoutMs = 60'000;
+constexpr int64_t kMinRefusalIntervalMs = 60'000;
 
 using AuthorWords = std::array<int64_t, kMaxAuthorSize / sizeof(int64_t)>;
 
@@ -40,12 +36,6 @@ bool append_order(const ReceivedOrder& received, int64_t time_ms, EventLog& log)
   return log.append(make_order_record(time_ms, received)).has_value();
 }
 
-// Whether `order` may take the turn of `repair`. A release would carry over an override that needs one.
-bool outranks_repair(const Order& order, const ReceivedOrder& repair) {
-  return repair.order.action == OrderAction::kOverride && !repair.ends_site_latch() &&
-         !is_release(order.action);
-}
-
 bool has_override_acted(const Sample& sample, const ReceivedOrder& received) {
   const Order& order = received.order;
   const ActuatorReading& reading = sample.actuators[order.actuator_index];
@@ -60,119 +50,79 @@ OrderBook::OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch)
       is_shadow_(config.mode == SiteMode::kShadow),
       actuators_(arena.create_array<Actuator>(config.actuators.size())),
       copies_(arena.create_array<SignedOrder>(config.is_gateway ? kMaxOrderCopyCount : 0)) {
-  // The last boot may have changed the registers without logging it, or its records may be lost.
-  for (Actuator& actuator : actuators_) {
-    actuator.report_due_ms = epoch > 1 ? 0 : INT64_MAX;
+  for (Actuator& actuator : actuators_.first(epoch > 1 ? actuators_.size() : 0)) {
+    actuator.reporter.schedule_first_report();
   }
 }
 
-bool OrderBook::recall_reports(const EventLog& log, const Sample& sample) {
-  // A shadow site does not read its PLC's control block, and must not take that for a lost latch.
-  if (epoch_ == 1 || is_shadow_ || actuators_.empty()) {
+bool OrderBook::replay_reports(const EventLog& log) {
+  if (epoch_ == 1 || actuators_.empty()) {
     return true;
   }
   for (Actuator& actuator : actuators_) {
-    actuator.history = {};
+    actuator.reporter = {};
+    actuator.reporter.schedule_first_report();
   }
+  const auto replay_missing_records = [&] {
+    for (Actuator& actuator : actuators_) {
+      actuator.reporter.replay_missing_records();
+    }
+  };
   LogCursor cursor = log.find_replay_cursor();
   bool is_complete = true;
   do {
     while (const std::optional<Record> record = log.read_required_record(cursor)) {
-      for (size_t index = 0; index < actuators_.size(); ++index) {
-        if (record->asset == index || record->kind == RecordKind::kBoot) {
-          actuators_[index].history.recall_record(*record, sample.counter_offset_ms);
-        }
+      if (record->kind == RecordKind::kBoot && record->detail != 0) {
+        replay_missing_records();
+      } else if (record->asset < actuators_.size()) {
+        actuators_[record->asset].reporter.replay_record(*record);
       }
     }
     if (log.has_read_failed(cursor)) {
       is_complete = false;
-      for (Actuator& actuator : actuators_) {
-        actuator.history.recall_unreadable_records();
-      }
+      replay_missing_records();
     }
   } while (log.skip_unreadable_slots(cursor));
+  // This boot's own kBoot record may not be durable yet.
   if (log.has_lost_records()) {
-    for (Actuator& actuator : actuators_) {
-      actuator.history.assume_lost_records();
-    }
+    replay_missing_records();
   }
   return is_complete || ++failed_scan_count_ == kMaxRingScanCount;
 }
 
-// Stores each override again with its remaining time if the I/O module's counter has restarted or stood, and
-// returns whether it has.
-bool OrderBook::follow_counter(const Sample& sample) {
-  Sample uninterrupted = sample;
-  uninterrupted.counter_offset_ms = counter_offset_ms_.value_or(sample.counter_offset_ms);
-  counter_offset_ms_ = sample.counter_offset_ms;
-  const int64_t jump_ms = static_cast<int32_t>(sample.counter_offset_ms - uninterrupted.counter_offset_ms);
-  if (std::abs(jump_ms) < kActionPeriod.count()) {
-    return false;
-  }
-  // The controller's own clock has stood, as in a suspended machine.
-  if (jump_ms > 0 && has_counter_advanced(sample, uninterrupted.counter_offset_ms)) {
-    for (Actuator& actuator : actuators_) {
-      if (!actuator.received.is_completed()) {
-        actuator.received.expires_at_ms -= jump_ms;
-      }
-    }
-    return false;
-  }
-  for (size_t index = 0; index < sample.actuators.size(); ++index) {
-    const OrderSet held = read_order_set(sample.actuators[index]);
-    const std::optional<StoredOverride> stored = read_override(uninterrupted, sample.actuators[index].orders);
-    if (Actuator& actuator = actuators_[index];
-        stored && !held.is_locked_out &&
-        (!actuator.is_waiting(held.version) || is_release(actuator.received.order.action))) {
-      actuator.received = {{.id = held.ids[0],
-                            .actuator_index = static_cast<uint8_t>(index),
-                            .action = OrderAction::kOverride,
-                            .setting = stored->setting,
-                            .base_version = held.version},
-                           sample.time_ms + stored->remaining_ms};
-      actuator.stage = Stage::kRepair;
-    }
-  }
-  return true;
-}
-
 bool OrderBook::check_registers(const Sample& sample) {
-  const bool is_first_sample = !counter_offset_ms_;
-  const bool has_counter_restarted = follow_counter(sample);
-  bool has_changed = has_counter_restarted;
+  bool has_changed = false;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
     const ActuatorReading& reading = sample.actuators[index];
-    const bool has_restarted_unseen =
-        is_first_sample && actuator.history.may_counter_have_jumped(read_order_set(reading).version) &&
-        may_have_restarted_under_override(sample, reading);
-    if (is_first_sample) {
-      actuator.history.recall_site_latch_end(sample, index);
+    actuator.reporter.observe_local_latch(reading, sample.time_ms);
+    if (actuator.stage == Stage::kRestoring) {
+      actuator.stage = Stage::kNone;
+      has_changed = true;
     }
-    actuator.handle_expiry(sample);
-    has_changed |= schedule_repair(actuator, index, sample, has_counter_restarted || has_restarted_unseen) ||
-                   actuator.read_reported_orders(reading) != actuator.reported;
+    if (actuator.stage == Stage::kLogged && actuator.received.order.action == OrderAction::kOverride &&
+        find_refusal(actuator, sample)) {
+      actuator.stage = Stage::kAccepted;  // No longer due, and log_orders refuses it.
+    }
+    if (!reading.has_control_block || actuator.reporter.has_logged(read_order_set(reading))) [[likely]] {
+      continue;
+    }
+    has_changed = true;
+    // It has no author, so the record of its command is all that the log needs.
+    if (const uint32_t id = actuator.reporter.find_lost_lockout(reading.orders)) {
+      actuator.received = {{.id = id,
+                            .actuator_index = static_cast<uint8_t>(index),
+                            .action = OrderAction::kLockout,
+                            .base_version = reading.orders.version}};
+      actuator.stage = Stage::kRestoring;
+    }
   }
   return has_changed;
 }
 
-// An expired override must not keep the turn of a repair, without which outdated words would count.
-void OrderBook::Actuator::handle_expiry(const Sample& sample) {
-  if (stage < Stage::kAccepted || received.order.action != OrderAction::kOverride ||
-      received.is_completed() || sample.time_ms < received.expires_at_ms) {
-    return;
-  }
-  if (stage == Stage::kRepair || (stage == Stage::kLogged && has_override_acted(sample, received))) {
-    received.mark_completed();
-  } else {
-    stage = Stage::kNone;
-    request_report();
-  }
-}
-
 bool OrderBook::has_work() const {
   return std::ranges::any_of(actuators_, [](const Actuator& actuator) {
-    return actuator.stage != Stage::kNone || actuator.is_report_requested;
+    return actuator.stage != Stage::kNone || actuator.reporter.is_report_requested();
   });
 }
 
@@ -181,47 +131,21 @@ const ReceivedOrder* OrderBook::find_due_order(uint8_t actuator_index) const {
   return actuator.stage >= Stage::kLogged ? &actuator.received : nullptr;
 }
 
-void OrderBook::Actuator::request_report() {
-  is_report_requested = true;
-  report_due_ms = std::min(report_due_ms, reported_ms + kMinReportIntervalMs);
-}
-
-// The words of a module that has served elsewhere would pass for a release, in this log and at the historian.
-OrderSet OrderBook::Actuator::read_reported_orders(const ActuatorReading& reading) const {
-  const bool has_lost_latch =
-      !reading.is_locked_out && stage == Stage::kRepair && received.order.action == OrderAction::kLockout;
-  return has_lost_latch ? OrderSet{} : read_order_set(reading);
-}
-
-std::optional<StatusEntry> OrderBook::find_report_entry(SiteIndex site, uint8_t actuator_index) const {
-  const Actuator& actuator = actuators_[actuator_index];
-  if (actuator.reported == OrderSet{} || actuator.reported_sequence == 0) {
-    return std::nullopt;
-  }
-  return StatusEntry{site, actuator.reported_ms,
-                     HeldOrders{actuator_index, {epoch_, actuator.reported_sequence}, actuator.reported}};
-}
-
 void OrderBook::accept(const Order& order, int64_t start_ms) {
   Actuator& actuator = actuators_[order.actuator_index];
-  const bool is_resent = order.action == OrderAction::kOverride && order.target_id == kResentOverrideTarget;
-  const bool is_superseded =
-      order.action == OrderAction::kOverride &&
-      (order.id == refused_id_ || actuator.history.was_latched_at_site_since(start_ms) ||
-       (is_resent && actuator.history.may_have_missed_latch()));
-  if (order.base_version != actuator.reported.version) {
-    actuator.request_report();
-    return;
+  const auto compute_rank = [&](const Order& candidate) {
+    return std::tuple(candidate.base_version == actuator.reporter.get_version(),
+                      candidate.action != OrderAction::kOverride, candidate.sequence);
+  };
+  if (order.base_version != actuator.reporter.get_version()) {
+    actuator.reporter.request_report();
   }
-  const bool has_turn =
-      actuator.stage == Stage::kNone ||
-      (actuator.stage == Stage::kRepair ? !is_superseded && outranks_repair(order, actuator.received)
-                                        : order.sequence > actuator.received.order.sequence);
-  if (has_turn) {
+  if (actuator.stage == Stage::kNone ||
+      (actuator.stage != Stage::kRestoring && compute_rank(order) > compute_rank(actuator.received.order))) {
     start_ms = is_bug_planted("override_ends_by_date") ? order.submitted_s * 1000LL : start_ms;
     actuator.received = {order, start_ms + order.duration_ms};
-    actuator.received.order.target_id = is_resent ? 0 : order.target_id;
-    actuator.stage = is_superseded ? Stage::kRefused : Stage::kAccepted;
+    actuator.stage = Stage::kAccepted;
+    actuator.may_have_acted = false;
   }
 }
 
@@ -232,23 +156,14 @@ void OrderBook::accept_copy(const SignedOrder& order) {
 }
 
 bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
-  if (is_bug_planted("obey_stored_orders")) {
+  if (is_bug_planted("obey_stored_orders") && !std::exchange(has_logged_sample_, true)) {
     plant_stored_overrides(sample, log);
   }
   bool has_logged = log_copies(sample.time_ms, log);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
-    // A shadow site does not read its PLC's control block, so empty registers say nothing of the latch.
-    if (is_shadow_ && read_order_set(sample.actuators[index]) == OrderSet{}) {
-      actuator.reported = {};
-      actuator.history = {};
-      has_logged |= advance_order(actuator, sample, log);
-      actuator.is_report_requested = false;
-      continue;
-    }
+    has_logged |= actuator.reporter.log_changes(sample, index, actuator.stage == Stage::kRestoring, log);
     has_logged |= advance_order(actuator, sample, log);
-    has_logged |= is_reportable(actuator, sample.actuators[index], sample.time_ms) &&
-                  report_state(actuator, index, sample, log);
   }
   // If this commit fails, so does that of any command that follows an order, until both succeed.
   return has_logged && log.commit();
@@ -274,108 +189,86 @@ bool OrderBook::log_copies(int64_t time_ms, EventLog& log) {
   return !orders.empty();
 }
 
-bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog& log) {
-  if (actuator.stage == Stage::kNone) {
+bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog& log) const {
+  if (actuator.stage == Stage::kNone || actuator.stage == Stage::kRestoring) {
     return false;
   }
-  if (actuator.stage == Stage::kRefused) {
-    return log_refusal(actuator, sample.time_ms, log);
-  }
-  if (!apply_order(sample, actuator.received)) {
+  if (const std::optional<OrderOutcome> refusal = find_refusal(actuator, sample)) {
     actuator.stage = Stage::kNone;
-    actuator.request_report();
+    return log_refusal(actuator, *refusal, sample.time_ms, log);
+  }
+  // The next order overwrites the registers that tell how the last one ended.
+  const ActuatorReading& reading = sample.actuators[actuator.received.order.actuator_index];
+  if (!reading.has_control_block || !actuator.reporter.has_logged(read_order_set(reading)) ||
+      !plan_order(sample, actuator.received)) {
+    if (std::exchange(actuator.stage, Stage::kNone) == Stage::kAccepted) {
+      actuator.reporter.request_report();
+    }
     return false;
   }
-  if (actuator.stage >= Stage::kLogged || !append_order(actuator.received, sample.time_ms, log)) {
+  if (actuator.stage == Stage::kLogged || !append_order(actuator.received, sample.time_ms, log)) {
     return false;
-  }
-  if (is_release(actuator.received.order.action)) {
-    actuator.history.record_release(actuator.received.order.base_version);
   }
   actuator.stage = Stage::kLogged;
+  actuator.may_have_acted = true;
   return true;
 }
 
-// An override that names itself as its target is cancelled. The historian repeats it until that is logged.
-bool OrderBook::log_refusal(Actuator& actuator, int64_t time_ms, EventLog& log) {
+// Also OrderOutcome::kEndedUnknown, for an override that lost its turn after its setting may have been
+// applied.
+std::optional<OrderOutcome> OrderBook::find_refusal(const Actuator& actuator, const Sample& sample) const {
+  const auto& [order, expires_at_ms] = actuator.received;
+  const ActuatorReading& reading = sample.actuators[order.actuator_index];
+  const OrderRegisters& registers = reading.orders;
+  if (order.action != OrderAction::kOverride) {
+    const bool names_local_latch = is_release(order.action) && registers.is_latched_locally &&
+                                   order.target_id == get_local_latch_id(registers);
+    return names_local_latch ? std::optional(OrderOutcome::kRefusedLocalLatch) : std::nullopt;
+  }
+  if (order.id == registers.override_id || order.id == registers.ended_order_id) {
+    return std::nullopt;
+  }
+  if (order.id == actuator.refused_id && actuator.refusal != OrderOutcome::kRefusedOutdated) {
+    return actuator.refusal;
+  }
+  if (is_shadow_) {
+    return OrderOutcome::kRefusedUntested;
+  }
+  const bool is_locked =
+      reading.is_locked_out || actuator.reporter.may_precede_local_latch(expires_at_ms - order.duration_ms);
+  if (is_locked || order.base_version != registers.version) {
+    const OrderOutcome refusal = is_locked ? OrderOutcome::kRefusedLocked : OrderOutcome::kRefusedOutdated;
+    return actuator.may_have_acted ? OrderOutcome::kEndedUnknown : refusal;
+  }
+  if (sample.time_ms >= expires_at_ms &&
+      !(actuator.may_have_acted && has_override_acted(sample, actuator.received))) {
+    return OrderOutcome::kRefusedExpired;
+  }
+  return std::nullopt;
+}
+
+// The historian repeats the order until its refusal is logged.
+bool OrderBook::log_refusal(Actuator& actuator, OrderOutcome refusal, int64_t time_ms, EventLog& log) {
   Order& order = actuator.received.order;
-  actuator.stage = Stage::kNone;
-  refused_id_ = order.target_id = order.id;
-  if (time_ms < refused_ms_ + kMinReportIntervalMs) {
+  actuator.refused_id = order.id;
+  actuator.refusal = refusal;
+  actuator.reporter.request_report();
+  if (time_ms < actuator.refusal_logged_ms + kMinRefusalIntervalMs) {
     return false;
   }
-  refused_ms_ = time_ms;
-  return append_order(actuator.received, time_ms, log);
-}
-
-// A repair has no author, so the record of its command is all that the log needs.
-bool OrderBook::schedule_repair(Actuator& actuator, uint8_t index, const Sample& sample,
-                                bool has_counter_restarted) {
-  const std::optional<ReceivedOrder> repair =
-      actuator.history.observe_sample(sample, index, has_counter_restarted);
-  if (!repair) {
-    return false;
+  actuator.refusal_logged_ms = time_ms;
+  // An override that names itself as its target is cancelled.
+  if (refusal == OrderOutcome::kRefusedLocked || refusal == OrderOutcome::kEndedUnknown) {
+    order.target_id = order.id;
+    append_order(actuator.received, time_ms, log);
   }
-  const Order& waiting = actuator.received.order;
-  const bool keeps_turn =
-      actuator.is_waiting(repair->order.base_version) &&
-      (actuator.stage == Stage::kRepair ? waiting.action == repair->order.action && !repair->ends_site_latch()
-                                        : outranks_repair(waiting, *repair));
-  if (!keeps_turn) {
-    actuator.received = *repair;
-    actuator.stage = Stage::kRepair;
-    repair_start_ms_ = sample.time_ms;
-  }
-  return true;
-}
-
-// Whatever is in force gets its final id first, unless the module takes no command. An open latch is reported
-// at once.
-bool OrderBook::is_reportable(const Actuator& actuator, const ActuatorReading& reading,
-                              int64_t time_ms) const {
-  const Order& repair = actuator.received.order;
-  const bool lacks_final_id = actuator.stage == Stage::kRepair &&
-                              (repair.action == OrderAction::kLockout
-                                   ? reading.is_locked_out
-                                   : repair.id != read_order_set(reading).ids[0] && repair.id != 0);
-  return !lacks_final_id || time_ms >= repair_start_ms_ + kRepairTimeoutMs;
-}
-
-bool OrderBook::report_state(Actuator& actuator, uint8_t index, const Sample& sample, EventLog& log) {
-  // The historian learns from it that the earlier overrides have ended.
-  if (const uint32_t id = actuator.received.order.target_id;
-      actuator.history.take_unreported_latch() && actuator.received.ends_site_latch()) {
-    actuator.reported = {id, {id}, true};
-    log.append(make_order_state_record(sample.time_ms, index, actuator.reported, 0));
-  }
-  const OrderSet held = actuator.read_reported_orders(sample.actuators[index]);
-  if (std::exchange(actuator.reported, held) != held) {
-    actuator.report_due_ms = 0;
-    actuator.reported_sequence = 0;
-  }
-  if (sample.time_ms < actuator.report_due_ms || log.get_free_count() <= kMaxLockoutCount) {
-    return false;
-  }
-  RecordKey first_key;
-  for (size_t id_index = 0; id_index < std::max<size_t>(1, held.count_ids()); ++id_index) {
-    const std::optional<RecordKey> key =
-        log.append(make_order_state_record(sample.time_ms, index, held, id_index));
-    if (!key) {
-      return false;
-    }
-    first_key = id_index == 0 ? *key : first_key;
-  }
-  actuator.history.record_report(held);
-  actuator.reported_sequence = first_key.sequence;
-  actuator.is_report_requested = false;
-  actuator.reported_ms = sample.time_ms;
-  actuator.report_due_ms = held == OrderSet{} ? INT64_MAX : sample.time_ms + kReportPeriodMs;
-  return true;
+  return log.append(make_order_outcome_record(time_ms, order.actuator_index, {order.id, refusal}))
+      .has_value();
 }
 
 // The planted bug: after a reboot, an override on the disk outranks the I/O module's registers.
 void OrderBook::plant_stored_overrides(const Sample& sample, const EventLog& log) {
-  if (actuators_.empty() || actuators_[0].report_due_ms != 0 || actuators_[0].reported_ms != kNeverMs) {
+  if (epoch_ == 1) {
     return;
   }
   LogCursor cursor = log.find_cursor_after({});

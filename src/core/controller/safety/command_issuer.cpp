@@ -16,13 +16,6 @@ constexpr float kShadowDeadband = 0.05F;
 // An actuator within its limits is unresponsive after this many unconfirmed decisions.
 constexpr uint8_t kMaxUnconfirmedCount = 3;
 
-// Whether the hardware's own logic would leave a driven actuator as it is.
-bool matches_hardware(const ActuatorConfig& actuator, const ActuatorReading& reading, float depth_m) {
-  return actuator.limits.kind == ActuatorKind::kPump && actuator.start_depth_m > 0
-             ? reading.target == 0 && depth_m < (actuator.stop_depth_m + actuator.start_depth_m) / 2
-             : reading.target == 1;
-}
-
 // Whether `command` only puts the present setting under the law's authority. The law plans an actuator from
 // the decision after it has become available, and until then its setting may exceed the allocation (P4).
 bool is_adoption(const Command& command, const ActuatorReading& reading) {
@@ -30,16 +23,24 @@ bool is_adoption(const Command& command, const ActuatorReading& reading) {
          command.reason < Reason::kSafety;
 }
 
-// Whether the actuator's last command is in `log`, and was meant to keep it driven. A return by the watchdog
-// follows a command with Reason::kLocal or Reason::kSafety.
-bool was_taken_over(const EventLog& log, const ActuatorReading& reading) {
-  const std::optional<Record> record = find_last_command(log, reading);
-  if (!record) {
+// For an actuator that is not driven: whether its last command is in `log` and was meant to keep it driven,
+// and no AlarmCode::kHardwareTrip has been raised and cleared since.
+bool has_unreported_trip(const EventLog& log, const ActuatorReading& reading) {
+  const std::optional<Record> command = find_last_command(log, reading);
+  if (!command || Reason{command->detail} == Reason::kHardware) {
     return false;
   }
-  const Reason reason{record->detail};
-  return reading.supports_return ? reason != Reason::kHardware
-                                 : reason == Reason::kMesh || reason == Reason::kOverride;
+  bool was_raised = false;
+  LogCursor cursor = log.find_cursor_after(command->key);
+  while (const std::optional<Record> record = log.read_next(cursor)) {
+    if (record->kind == RecordKind::kAlarm && AlarmCode{record->detail} == AlarmCode::kHardwareTrip) {
+      if (was_raised && record->amount == 0) {
+        return false;
+      }
+      was_raised = record->amount != 0;
+    }
+  }
+  return true;
 }
 
 // Whether a driven pump would still run after `request` for the actuator at `actuator_index`.
@@ -61,35 +62,26 @@ bool sets_latch(const Request& request, const ActuatorReading& reading) {
          !reading.is_locked_out;
 }
 
-bool is_new_override(const Order& order, const ActuatorReading& reading) {
-  return order.action == OrderAction::kOverride && order.id != 0 &&
-         !read_order_set(reading).contains(order.id);
-}
-
 Record attach_amount(Record record, int64_t amount) {
   record.amount = amount;
   return record;
 }
 
-// An override counts from its arrival, before the I/O module has stored it.
+// An override counts from its arrival, before the PLC has stored it.
 void apply_orders(const Sample& sample, const ActuatorReading& reading, const ReceivedOrder* due_order,
                   Request& request) {
-  if (due_order != nullptr) {
-    request.order_update = apply_order(sample, *due_order);
+  const std::optional<OrderUpdate> update =
+      due_order != nullptr ? plan_order(sample, *due_order) : std::nullopt;
+  float setting = reading.orders.override_setting;
+  int64_t end_ms = reading.orders.get_running_override_id() != 0 ? reading.orders.override_end_ms : kNeverMs;
+  if (update && !update->keeps_override) {
+    setting = update->setting;
+    end_ms = update->kind == CommandKind::kOverride ? sample.time_ms + update->arguments.operand : kNeverMs;
   }
-  const std::optional<StoredOverride> stored =
-      read_override(sample, request.order_update ? request.order_update->registers : reading.orders);
-  if (!stored || reading.is_locked_out) {
-    return;
+  if (end_ms > sample.time_ms && !reading.is_locked_out) {
+    request = {.setting = setting, .reason = Reason::kOverride, .valid_until_ms = end_ms};
   }
-  if (stored->remaining_ms > 0) {
-    request = {.setting = stored->setting,
-               .reason = Reason::kOverride,
-               .valid_until_ms = sample.time_ms + stored->remaining_ms,
-               .order_update = request.order_update};
-  } else if (!request.order_update) {
-    request.order_update = clear_override(reading.orders);
-  }
+  request.order_update = update;
 }
 
 }  // namespace
@@ -100,16 +92,10 @@ CommandIssuer::CommandIssuer(const SiteConfig& config, EventLog& log, const Upli
       log_(log),
       uplink_(uplink),
       actuators_(arena.create_array<Actuator>(config.actuators.size())),
-      guard_(config, &start_store_),
+      guard_(config),
       may_have_earlier_commands_(epoch > 1) {}
 
 void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk, AlarmLog& alarms) {
-  if (may_have_earlier_commands_ &&
-      std::ranges::any_of(config_.actuators, [](const ActuatorConfig& actuator) {
-        return actuator.limits.kind == ActuatorKind::kPump;
-      })) {
-    start_store_.read_starts(disk, sample);
-  }
   if (may_have_earlier_commands_) {
     stuck_store_.read_positions(disk);
   }
@@ -122,7 +108,7 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
     ActuatorMonitor& monitor = actuator.monitor;
     if (may_have_earlier_commands_) {
       monitor.expect_unknown_command(sample.time_ms);
-      if (!reading.is_driven && was_taken_over(log_, reading)) {
+      if (!reading.is_driven && has_unreported_trip(log_, reading)) {
         actuator.trip_detector.record_earlier_takeover();
       }
       recall_suspended_override(index, sample);
@@ -160,10 +146,11 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
 
 void CommandIssuer::recall_suspended_override(uint8_t index, const Sample& sample) {
   const ActuatorReading& reading = sample.actuators[index];
-  if (config_.actuators[index].limits.kind != ActuatorKind::kGate || !read_override(sample, reading.orders)) {
+  if (config_.actuators[index].limits.kind != ActuatorKind::kGate ||
+      reading.orders.get_running_override_id() == 0) {
     return;
   }
-  const int64_t now_ms = sample.time_ms - measure_clock_step_ms(log_, reading, sample);
+  const int64_t now_ms = sample.time_ms - measure_clock_step_ms(log_, reading);
   LogCursor cursor = log_.find_replay_cursor();
   while (const std::optional<Record> record = log_.read_required_record(cursor)) {
     if (record->asset == index) {
@@ -187,13 +174,9 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
   const Sample& sample = basis.sample;
   ActuatorStatus status{.has_taken_over = !actuators_.front().monitor.is_unknown_command_pending()};
   std::array<Request, kMaxActuators> requests;
-  bool needs_heartbeat = false;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     requests[index] = make_request(index, proposal, basis);
-    const ActuatorReading& reading = sample.actuators[index];
-    needs_heartbeat |= reading.is_driven && !reading.is_locked_out && !requests[index].is_for_hardware;
   }
-  awaits_watchdog_ = needs_watchdog(sample, requests);
   has_delayed_watchdog_ &= basis.is_sticking;
   const bool replaces_watchdog = must_replace_watchdog(basis, requests);
   const ActuatorMask unresponsive = find_unresponsive_actuators(sample);
@@ -204,7 +187,6 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
     Request& request = requests[index];
-    request.is_watchdog_blocked = needs_heartbeat && !awaits_watchdog_;
     Actuator& actuator = actuators_[index];
     const bool is_overridden = request.reason == Reason::kOverride;
     if (reading.is_locked_out || (is_overridden && !status.operator_mode)) {
@@ -214,7 +196,7 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
         guard_.is_hardware_run(index, sample)) {
       status.unavailable |= 1U << index;
     }
-    actuator.trip_detector.record_decision(reading, request.is_for_hardware || awaits_watchdog_);
+    actuator.trip_detector.record_decision(reading, request.is_for_hardware);
     abandon_lockout(index, request, sample);
     actuator.is_urgent = sets_latch(request, reading) ||
                          (basis.is_plausible && !reading.is_locked_out &&
@@ -261,7 +243,7 @@ bool CommandIssuer::prepare_command(uint8_t index, const Request& request, bool 
     actuator.lockout_attempt = LockoutAttempt::kRepeated;
     return false;
   }
-  const uint32_t order_id = request.order_update.value_or(OrderUpdate{}).order_id;
+  const uint32_t order_id = request.order_update.value_or(OrderUpdate{}).arguments.order_id;
   log_command(*command, command->kind != CommandKind::kSet
                             ? order_id
                             : pack_command_basis({basis.sample.depth_m, proposal.own_pressure,
@@ -279,7 +261,7 @@ void CommandIssuer::abandon_lockout(uint8_t index, const Request& request, const
   const ActuatorReading& reading = sample.actuators[index];
   if (actuator.lockout_attempt == LockoutAttempt::kFailed &&
       !(sets_latch(request, reading) &&
-        request.order_update.value_or(OrderUpdate{}).order_id == actuator.lockout_id)) {
+        request.order_update.value_or(OrderUpdate{}).arguments.order_id == actuator.lockout_id)) {
     log_.append(make_outcome_record(sample.time_ms, index, actuator.monitor.get_last_key(),
                                     Outcome::kNotApplied, reading.position));
     actuator.lockout_attempt = LockoutAttempt::kNone;
@@ -301,34 +283,12 @@ bool CommandIssuer::must_replace_watchdog(const DecisionBasis& basis,
   bool is_watchdog_delayed = has_delayed_watchdog_;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
-    if (reading.is_driven && !reading.is_locked_out &&
-        (!reading.supports_return || guard_.is_outside_limits(index, sample))) {
+    if (reading.is_driven && !reading.is_locked_out && guard_.is_outside_limits(index, sample)) {
       return false;
     }
     is_watchdog_delayed |= sets_latch(requests[index], reading);
   }
   return is_watchdog_delayed;
-}
-
-// A module without the return command gives an actuator back only when its watchdog expires. That frees all
-// of the site's actuators until the next decision, so it must wait until none of the others would move.
-bool CommandIssuer::needs_watchdog(const Sample& sample, std::span<const Request> requests) const {
-  Sample at_expiry = sample;
-  at_expiry.time_ms += (kHeartbeatTimeout - kActionPeriod).count();
-  bool is_return_due = false;
-  for (size_t index = 0; index < sample.actuators.size(); ++index) {
-    const ActuatorReading& reading = sample.actuators[index];
-    if (!reading.is_driven || reading.is_locked_out) {
-      continue;
-    }
-    if (requests[index].is_for_hardware && guard_.can_return(index, at_expiry)) {
-      is_return_due |= !reading.supports_return;
-    } else if (requests[index].reason == Reason::kOverride || !guard_.can_return(index, at_expiry) ||
-               !matches_hardware(config_.actuators[index], reading, sample.depth_m)) {
-      return false;
-    }
-  }
-  return is_return_due;
 }
 
 ActuatorMask CommandIssuer::find_unresponsive_actuators(const Sample& sample) const {
@@ -342,17 +302,6 @@ ActuatorMask CommandIssuer::find_unresponsive_actuators(const Sample& sample) co
     }
   }
   return unresponsive;
-}
-
-void CommandIssuer::write_prepared_starts(const Sample& sample, Disk& disk) {
-  for (size_t index = 0; index < actuators_.size(); ++index) {
-    const std::optional<Command>& command = actuators_[index].prepared_command;
-    if (command && command->kind == CommandKind::kSet && command->value > 0 &&
-        config_.actuators[index].limits.kind == ActuatorKind::kPump &&
-        !is_pump_running(sample.actuators[index])) {
-      start_store_.write_commanded_start(disk, sample, index);
-    }
-  }
 }
 
 void CommandIssuer::send_durable_commands(Platform& platform) {
@@ -396,7 +345,7 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
   }
   const ActuatorReading& reading = basis.sample.actuators[index];
   const ReceivedOrder* due_order = uplink_.find_due_order(index);
-  if (!basis.accepts_overrides && due_order != nullptr && is_new_override(due_order->order, reading)) {
+  if (!basis.accepts_overrides && due_order != nullptr && due_order->order.action == OrderAction::kOverride) {
     due_order = nullptr;
   }
   apply_orders(basis.sample, reading, due_order, request);

@@ -14,7 +14,6 @@
 #include "core/controller/safety/actuator_monitor.h"
 #include "core/controller/safety/guard.h"
 #include "core/controller/safety/jam_monitor.h"
-#include "core/controller/safety/start_store.h"
 #include "core/controller/safety/stuck_store.h"
 #include "core/controller/safety/trip_detector.h"
 #include "core/controller/uplink/uplink.h"
@@ -47,13 +46,8 @@ class CommandIssuer {
 
   // Logs the outcomes of earlier commands, and AlarmCode::kStuckActuator.
   void observe(const Sample& sample, bool is_plausible, Disk& disk, AlarmLog& alarms);
-  // Call it between prepare_commands and the log's commit, whose sync covers these writes.
-  void write_prepared_starts(const Sample& sample, Disk& disk);
   // May sync `disk`, so call it after finish_commands.
-  void store_state(const Sample& sample, Disk& disk) {
-    start_store_.store_starts(disk, sample);
-    stuck_store_.store_positions(disk, sample);
-  }
+  void store_state(const Sample& sample, Disk& disk) { stuck_store_.store_positions(disk, sample); }
   // Logs AlarmCode::kHardwareTrip. Call it after any decision on `sample`.
   void report_trips(const Sample& sample, AlarmLog& alarms);
 
@@ -78,11 +72,10 @@ class CommandIssuer {
   }
 
   // P1: whether every driven actuator is known to follow the last decision, which the guard has checked. An
-  // applied command restarts the watchdog by itself. False also while the watchdog is meant to expire.
+  // applied command restarts the watchdog by itself.
   bool allows_heartbeat() const {
-    return !awaits_watchdog_ && std::ranges::all_of(actuators_, [](const Actuator& actuator) {
-      return actuator.unconfirmed_count == 0;
-    });
+    return std::ranges::all_of(actuators_,
+                               [](const Actuator& actuator) { return actuator.unconfirmed_count == 0; });
   }
 
  private:
@@ -118,7 +111,6 @@ class CommandIssuer {
   void abandon_lockout(uint8_t index, const Request& request, const Sample& sample);
   void recall_suspended_override(uint8_t index, const Sample& sample);
   bool must_replace_watchdog(const DecisionBasis& basis, std::span<const Request> requests) const;
-  bool needs_watchdog(const Sample& sample, std::span<const Request> requests) const;
   ActuatorMask find_unresponsive_actuators(const Sample& sample) const;
   // `amount` is that of the record: the packed CommandBasis, or the id of the order.
   void log_command(Command command, int64_t amount);
@@ -128,13 +120,11 @@ class CommandIssuer {
   EventLog& log_;
   const Uplink& uplink_;
   std::span<Actuator> actuators_;
-  StartStore start_store_;
   Guard guard_;
   JamMonitor jam_monitor_;
   [[no_unique_address]] StuckStore stuck_store_;  // The members below take its padding.
   ActuatorMask unavailable_ = 0;                  // At the last decision.
   bool may_have_earlier_commands_ : 1;
-  bool awaits_watchdog_ : 1 = false;       // See needs_watchdog.
   bool has_delayed_watchdog_ : 1 = false;  // By a command since the level began to stick.
 };
 

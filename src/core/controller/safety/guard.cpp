@@ -26,13 +26,15 @@ uint16_t compute_resume_delay_count(float travel_s) {
   return std::chrono::hours(1) / kActionPeriod / std::clamp(cycle_count - 1, 1, kMaxResumesPerHour);
 }
 
-std::optional<Command> make_order_command(Command command, const std::optional<OrderUpdate>& update) {
+std::optional<Command> make_order_command(Command command, const std::optional<OrderUpdate>& update,
+                                          const ActuatorReading& reading) {
   if (!update) {
     return std::nullopt;
   }
   command.kind = update->kind;
-  command.orders = update->registers;
-  command.reason = update->is_unlatched_release ? Reason::kLocal : Reason::kOverride;
+  command.order = update->arguments;
+  command.value = update->kind == CommandKind::kOverride ? update->setting : command.value;
+  command.reason = update->is_release() && !reading.is_locked_out ? Reason::kLocal : Reason::kOverride;
   return command;
 }
 
@@ -64,15 +66,13 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
                         .sampled_depth_m = sample.depth_m,
                         .actuator_index = actuator_index};
 
-  const std::optional<Command> order_command = make_order_command(command, request.order_update);
-  // An override is stored after its setting has been applied, since storing it acknowledges it. A release, or
-  // a repair without an order, waits only for a protective setting, which a series of them could delay
-  // without bound.
+  const std::optional<Command> order_command = make_order_command(command, request.order_update, reading);
+  // An override is stored after its setting has been applied, since storing it acknowledges it. A release
+  // waits only for a protective setting, which a series of them could delay without bound.
   const bool needs_protection = reading.is_driven && is_outside_limits(actuator_index, sample);
   const std::optional<OrderUpdate>& update = request.order_update;
   const bool is_order_first =
-      update && (update->kind == CommandKind::kLockout ||
-                 ((update->is_release() || update->order_id == 0) && !needs_protection));
+      update && (update->kind == CommandKind::kLockout || (update->is_release() && !needs_protection));
   if (!is_order_first && !reading.is_locked_out && is_sample_plausible && !std::isnan(request.setting)) {
     if (const std::optional<Command> setting_command =
             validate_setting(command, request, sample, sample_age)) {
@@ -158,23 +158,12 @@ bool Guard::can_return(uint8_t actuator_index, const Sample& sample) const {
                                     : can_switch_pump(actuator_index, sample));
 }
 
-// P4: an actuator keeps its setting until the hardware has it. The model's setting applies only if the wait
-// for the watchdog has no bound, or the actuator takes no grants anyway.
+// P4: an actuator keeps its setting until the hardware has it.
 std::optional<Guard::Decision> Guard::plan_return(uint8_t actuator_index, const Request& request,
                                                   const Sample& sample) {
-  const ActuatorConfig& actuator = config_.actuators[actuator_index];
   const ActuatorReading& reading = sample.actuators[actuator_index];
-  if (!reading.supports_return && (request.is_watchdog_blocked || actuator.is_left_to_model)) {
-    const float threshold_m = reading.target > 0 ? actuator.stop_depth_m : actuator.start_depth_m;
-    return apply_limits(
-        actuator_index,
-        actuator.limits.kind == ActuatorKind::kGate
-            ? Request{.setting = 1, .cause = MoveCause::kReturnToRest}
-            : Request{.setting = sample.depth_m >= threshold_m ? 1.0F : 0.0F, .cause = MoveCause::kPumpCycle},
-        sample);
-  }
   const std::optional<Decision> decision = apply_limits(actuator_index, {.setting = reading.target}, sample);
-  if (reading.supports_return && decision && decision->setting == reading.target &&
+  if (decision && decision->setting == reading.target &&
       (request.replaces_watchdog || can_return(actuator_index, sample))) {
     return Decision{reading.target, Reason::kHardware};
   }
@@ -297,19 +286,15 @@ bool Guard::is_blocked_by_start_limit(uint8_t actuator_index, const Sample& samp
 // Whether the minimum run allows a stop, or the minimum rest and the start limit allow a start.
 bool Guard::can_switch_pump(uint8_t actuator_index, const Sample& sample) const {
   const ActuatorReading& reading = sample.actuators[actuator_index];
-  const int start_count =
-      reading.starts_in_last_hour +
-      (start_store_ != nullptr ? start_store_->count_lost_starts(actuator_index, sample.time_ms) : 0);
   return has_min_time_elapsed(actuator_index, sample) &&
          (is_pump_running(reading) ||
-          start_count < config_.actuators[actuator_index].limits.max_starts_per_hour);
+          reading.starts_in_last_hour < config_.actuators[actuator_index].limits.max_starts_per_hour);
 }
 
 bool Guard::has_min_time_elapsed(uint8_t actuator_index, const Sample& sample) const {
   const ActuatorLimits& limits = config_.actuators[actuator_index].limits;
   const ActuatorReading& reading = sample.actuators[actuator_index];
-  const int64_t loss_ms = start_store_ != nullptr ? start_store_->get_power_up_ms() : kNeverMs;
-  const Duration time_in_state{sample.time_ms - std::max(reading.run_state_since_ms, loss_ms)};
+  const Duration time_in_state{sample.time_ms - reading.run_state_since_ms};
   if (is_pump_running(reading)) {
     return time_in_state >= limits.min_run || is_bug_planted("ignore_min_run");
   }

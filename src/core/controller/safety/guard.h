@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "core/controller/safety/start_store.h"
 #include "core/protocol/command_basis.h"
 #include "core/protocol/order_registers.h"
 #include "core/protocol/record.h"
@@ -25,17 +24,14 @@ struct Request {
   SampleTag downstream_state_tag = 0;
   // On the I/O clock: when the downstream state, the lease or the override behind `setting` ends.
   int64_t valid_until_ms = INT64_MAX;
-  std::optional<OrderUpdate> order_update;  // To store in the I/O module.
+  std::optional<OrderUpdate> order_update;  // For the PLC to execute.
   bool is_for_hardware = false;             // In place of `setting`: the hardware's own logic is to run it.
-  bool is_watchdog_blocked = false;         // Another actuator needs the heartbeat.
   bool replaces_watchdog = false;           // With `is_for_hardware`: no pump limit delays the return.
 };
 
 class Guard {
  public:
-  // The lost starts of `start_store` count against the pumps' limits, besides what each sample shows.
-  explicit Guard(const SiteConfig& config, const StartStore* start_store = nullptr)
-      : config_(config), start_store_(start_store) {}
+  explicit Guard(const SiteConfig& config) : config_(config) {}
 
   // Returns the command that serves `request` as far as the limits allow, without its key, or
   // nothing if the actuator must stay as it is. `sample_age` is the time since `sample` was taken.
@@ -99,7 +95,6 @@ class Guard {
   bool can_switch_pump(uint8_t actuator_index, const Sample& sample) const;
 
   const SiteConfig& config_;
-  const StartStore* start_store_;
   // Of the last sample that validate_request saw, and the rise since the one before.
   int64_t sample_time_ms_ = kNeverMs;
   float depth_m_ = 0;

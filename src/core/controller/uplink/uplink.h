@@ -21,11 +21,11 @@ class Uplink {
   Uplink(const SiteConfig& config, Arena& arena, Platform& platform, EventLog& log, uint32_t epoch);
 
   // Call after EventLog::handle_sample and before deciding. The first call that finds the log recovered
-  // recovers the spool. A latch that has opened has its repair due from this call on, so no setting precedes
+  // recovers the spool. A lockout that the PLC has lost is due from this call on, so no setting precedes
   // it.
   void restore_orders(const Sample& sample) {
     if (!has_started_) {
-      start(sample);
+      start();
     }
     if (has_started_ && !sample.actuators.empty()) {
       check_order_registers(sample);
@@ -72,7 +72,7 @@ class Uplink {
   // All that a cycle with nothing to send does not touch.
   struct State;
 
-  void start(const Sample& sample);
+  void start();
   const OrderBook& get_orders() const;
   void schedule_batch(const Sample& sample, const EventLog& log);
   void check_order_registers(const Sample& sample);

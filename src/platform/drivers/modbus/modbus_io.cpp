@@ -58,6 +58,7 @@ std::string describe_error(const PlcFault& fault) {
     case PlcError::kExpiredWrite:
       return "not sent, because its deadline had passed; the controller's disk or the PLC is too slow";
     case PlcError::kWrongVersion:
+    case PlcError::kOldVersion:
       return describe_mismatch("control_block has version");
     case PlcError::kWrongActuatorCount:
       return describe_mismatch("control_block has actuator count");
@@ -67,10 +68,16 @@ std::string describe_error(const PlcFault& fault) {
       return "the clock of the control block stands still, so the PLC's program is not running";
     case PlcError::kInvalidActuatorReading:
       return fmt::format("the position or the downstream level of actuator {} is not a number", fault.value);
+    case PlcError::kMissingFloat:
+      return fmt::format("actuator {} has no float fitted", fault.value);
+    case PlcError::kMissingCutOut:
+      return fmt::format("actuator {} has a dry_run_depth_m and no cut-out fitted", fault.value);
+    case PlcError::kUntested:
+      return "the PLC has not passed `stormmesh-controller --test-plc` for this site";
     case PlcError::kInvalidTarget:
       break;
   }
-  return fmt::format("the target of actuator {} is not from 0 to 1", fault.value);
+  return fmt::format("the target or the override's setting of actuator {} is not from 0 to 1", fault.value);
 }
 
 std::string describe_fault(const PlcFault& fault) {
@@ -109,6 +116,11 @@ std::optional<BootState> ModbusIo::start_boot(uint32_t last_epoch) {
   const std::optional<BootState> state = io_.start_boot(last_epoch);
   log_fault(io_.get_read_fault(), read_faults_);
   return state;
+}
+
+std::optional<std::string> ModbusIo::find_defect() const {
+  const std::optional<PlcFault>& defect = io_.get_defect();
+  return defect ? std::optional(describe_fault(*defect)) : std::nullopt;
 }
 
 const TimedSample& ModbusIo::poll_sample() {

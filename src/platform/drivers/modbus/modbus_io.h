@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <stdexcept>
+#include <string>
 
 #include "core/plc/plc_io.h"
 #include "platform/drivers/diagnostics.h"
@@ -30,6 +31,8 @@ class ModbusIo final : public FieldIo {
   std::optional<uint32_t> read_last_epoch();
   std::optional<BootState> start_boot(uint32_t last_epoch);
   bool has_control_block() const { return io_.has_control_block(); }
+  // Describes PlcIo::get_defect.
+  std::optional<std::string> find_defect() const;
   int64_t get_next_sample_ms() const { return io_.get_next_sample_ms(); }
   // Reads a sample whether or not one is due. Throws ModbusError if the PLC gives none.
   const TimedSample& poll_sample();

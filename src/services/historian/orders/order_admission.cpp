@@ -81,6 +81,11 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
         others.empty() ? "none in force" : describe_orders(others)));
   }
   std::erase_if(targets, [](const StoredOrder* order) { return is_release(order->action); });
+  if (std::erase_if(targets, [](const StoredOrder* order) { return is_local_latch_id(order->id); }) > 0 &&
+      targets.empty()) {
+    throw InputError(
+        fmt::format("{}: its local latch is set, and can be cleared only at the site", admission.asset));
+  }
   if (request.target_id == 0) {
     // An order's replacement may be in transit even if it has been superseded since.
     for (const StoredOrder*& target : targets) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/plc/control_block.h"
 #include "core/plc/rain_counter.h"
 
 namespace stormmesh {
@@ -21,7 +20,7 @@ Command convert_command(const PlcCommand& command, size_t actuator_index, int64_
           .not_after_ms = unwrap_clock(command.not_after_clock_ms, now_ms),
           .value = command.setting,
           .sampled_depth_m = command.sampled_depth_m,
-          .orders = command.orders,
+          .order = command.order,
           .downstream_state_tag = static_cast<SampleTag>(command.downstream_state_tag),
           .actuator_index = static_cast<uint8_t>(actuator_index),
           .kind = is_return ? CommandKind::kSet : static_cast<CommandKind>(command.kind),
@@ -29,6 +28,35 @@ Command convert_command(const PlcCommand& command, size_t actuator_index, int64_
 }
 
 }  // namespace
+
+PlcActuatorStatus make_plc_status(const ActuatorReading& reading, int64_t now_ms) {
+  const auto get_age_ms = [&](int64_t time_ms) {
+    return static_cast<uint32_t>(std::clamp<int64_t>(now_ms - time_ms, 0, kMaxPlcAgeMs));
+  };
+  const OrderRegisters& orders = reading.orders;
+  const int64_t remaining_ms = orders.get_running_override_id() != 0 ? orders.override_end_ms - now_ms : 0;
+  return {.flags = static_cast<uint16_t>(
+              (reading.is_driven ? PlcActuatorStatus::kDrivenFlag : 0) |
+              (orders.is_latched_locally ? PlcActuatorStatus::kLocalLatchFlag : 0) |
+              (reading.level_switch == LevelSwitch::kCutOut ? PlcActuatorStatus::kCutOutFlag : 0) |
+              (reading.level_switch == LevelSwitch::kFloat ? PlcActuatorStatus::kFloatFlag : 0) |
+              PlcActuatorStatus::kCutOutFittedFlag | PlcActuatorStatus::kFloatFittedFlag),
+          .starts_in_last_hour = reading.starts_in_last_hour,
+          .target = reading.target,
+          .last_key = reading.last_key,
+          .change_age_ms = get_age_ms(reading.last_change_ms),
+          .run_state_age_ms = get_age_ms(reading.run_state_since_ms),
+          .order_version = orders.version,
+          .lockout_ids = orders.lockout_ids,
+          .last_order_id = orders.last_order_id,
+          .ended_order_id = orders.ended_order_id,
+          .override_id = orders.override_id,
+          .override_setting = orders.override_setting,
+          .override_remaining_ms = static_cast<uint32_t>(std::max<int64_t>(0, remaining_ms)),
+          .override_state = static_cast<uint16_t>(orders.override_state),
+          .local_latch_count = orders.local_latch_count,
+          .local_latch_age_ms = get_age_ms(orders.local_latch_change_ms)};
+}
 
 PlcRegisters::PlcRegisters(RegisterMap map)
     : map_(std::move(map)),
@@ -58,9 +86,6 @@ void PlcRegisters::encode_control_block(const Sample& sample, BootState boot, in
   if (!map_.control_block) {
     return;
   }
-  const auto get_age_ms = [&](int64_t time_ms) {
-    return static_cast<uint32_t>(std::clamp<int64_t>(now_ms - time_ms, 0, kMaxPlcAgeMs));
-  };
   size_t address = *map_.control_block;
   const auto append_value = [&](const auto& value) {
     const auto registers = encode_registers(value, map_.order);
@@ -71,21 +96,11 @@ void PlcRegisters::encode_control_block(const Sample& sample, BootState boot, in
   append_value(PlcHeader{.actuator_count = static_cast<uint16_t>(sample.actuators.size()),
                          .clock_ms = static_cast<uint32_t>(now_ms) - clock_origin_ms_,
                          .boot_count = boot.epoch,
-                         .synced_key = boot.synced_key});
+                         .synced_key = boot.synced_key,
+                         .program_start_count = program_start_count_,
+                         .test_stamp = map_.test_stamp});
   for (const ActuatorReading& reading : sample.actuators) {
-    append_value(PlcActuatorStatus{
-        .flags = static_cast<uint16_t>(
-            (reading.is_driven ? PlcActuatorStatus::kDrivenFlag : 0) |
-            (reading.is_locked_out ? PlcActuatorStatus::kLockedOutFlag : 0) |
-            (reading.supports_return ? PlcActuatorStatus::kSupportsReturnFlag : 0) |
-            (reading.level_switch == LevelSwitch::kCutOut ? PlcActuatorStatus::kCutOutFlag : 0) |
-            (reading.level_switch == LevelSwitch::kFloat ? PlcActuatorStatus::kFloatFlag : 0)),
-        .starts_in_last_hour = reading.starts_in_last_hour,
-        .target = reading.target,
-        .last_key = reading.last_key,
-        .change_age_ms = get_age_ms(reading.last_change_ms),
-        .run_state_age_ms = get_age_ms(reading.run_state_since_ms),
-        .orders = reading.orders});
+    append_value(make_plc_status(reading, now_ms));
   }
 }
 
@@ -101,17 +116,18 @@ PlcWrite PlcRegisters::decode_write(const ModbusRequest& request, int64_t now_ms
   if (offset == kSyncedKeyOffset && registers.size() == kHeartbeatOffset - kSyncedKeyOffset) {
     return decode_registers<RecordKey>(registers, map_.order);
   }
-  if (offset == kHeartbeatOffset && registers.size() == kFirstStatusOffset - kHeartbeatOffset) {
+  if (offset == kHeartbeatOffset && registers.size() == kProgramStartCountOffset - kHeartbeatOffset) {
     return HeartbeatWrite{
         unwrap_clock(decode_registers<uint32_t>(registers, map_.order) + clock_origin_ms_, now_ms)};
   }
-  if (offset >= kFirstCommandOffset && offset < kControlBlockRegisterCount &&
-      (offset - kFirstCommandOffset) % kCommandRegisterCount == 0 &&
+  const size_t first_command_offset = get_command_offset(map_.actuators.size(), 0);
+  if (offset >= first_command_offset && offset < count_control_block_registers(map_.actuators.size()) &&
+      (offset - first_command_offset) % kCommandRegisterCount == 0 &&
       registers.size() == kCommandRegisterCount) {
     auto command = decode_registers<PlcCommand>(registers, map_.order);
     command.sample_clock_ms += clock_origin_ms_;
     command.not_after_clock_ms += clock_origin_ms_;
-    return convert_command(command, (offset - kFirstCommandOffset) / kCommandRegisterCount, now_ms);
+    return convert_command(command, (offset - first_command_offset) / kCommandRegisterCount, now_ms);
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "core/node/devices.h"
+#include "core/plc/control_block.h"
 #include "core/plc/register_image.h"
 #include "platform/drivers/heap_arena.h"
 #include "platform/drivers/modbus/register_map.h"
@@ -22,12 +23,18 @@ struct HeartbeatWrite {
 // The RecordKey is the synced key. std::monostate stands for an illegal address.
 using PlcWrite = std::variant<std::monostate, BootCountWrite, RecordKey, HeartbeatWrite, Command>;
 
+// Of a PLC with both level switches. `now_ms` is on the clock of `reading`.
+PlcActuatorStatus make_plc_status(const ActuatorReading& reading, int64_t now_ms);
+
 class PlcRegisters {
  public:
   explicit PlcRegisters(RegisterMap map);
 
-  // The time on the I/O clock at which the PLC's clock was 0.
-  void set_clock_origin(int64_t time_ms) { clock_origin_ms_ = time_ms; }
+  // The PLC's clock is 0 at `time_ms` on the I/O clock.
+  void restart_program(int64_t time_ms) {
+    clock_origin_ms_ = time_ms;
+    ++program_start_count_;
+  }
   // `sample` has a reading for each totaliser of the map.
   void encode_readings(const Sample& sample);
   // Does nothing without a control block.
@@ -43,6 +50,7 @@ class PlcRegisters {
   HeapArena arena_;
   RegisterImage image_;
   uint32_t clock_origin_ms_ = 0;
+  uint32_t program_start_count_ = 1;
 };
 
 }  // namespace stormmesh

@@ -1,0 +1,66 @@
+// P1, P2: keeps the log in step with one actuator's order registers. Each change is logged as the outcomes
+// that the registers prove, and then as a report of the orders in force.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "core/controller/event_log/event_log.h"
+#include "core/protocol/order_registers.h"
+#include "core/protocol/status_entry.h"
+
+namespace stormmesh {
+
+class OrderReporter {
+ public:
+  // For a boot other than the first: its predecessor may have changed the registers without logging it.
+  void schedule_first_report() { report_due_ms_ = 0; }
+  // For each record with the actuator's index, oldest first.
+  void replay_record(const Record& record);
+  // In that order too, for each range of records that is lost or unreadable.
+  void replay_missing_records() { may_lack_records_ = true; }
+
+  // For each sample.
+  void observe_local_latch(const ActuatorReading& reading, int64_t time_ms) {
+    // A new PLC does not know when the old one's latch was cleared.
+    const bool has_lost_latch =
+        reading.has_control_block && reading.orders.local_latch_count < local_latch_count_;
+    local_latch_change_ms_ =
+        std::max(has_lost_latch ? time_ms : local_latch_change_ms_, reading.orders.local_latch_change_ms);
+  }
+  // For an override that was given at `time_ms` on the I/O clock.
+  bool may_precede_local_latch(int64_t time_ms) const { return time_ms <= local_latch_change_ms_; }
+
+  // Returns a logged lockout that has left the PLC without an order and has a free slot, or 0.
+  uint32_t find_lost_lockout(const OrderRegisters& registers);
+  bool has_logged(const OrderSet& held) const { return held == logged_; }
+  // The version for which the historian can have signed an order.
+  uint32_t get_version() const { return logged_.version; }
+
+  // For a historian that has not seen the present registers.
+  void request_report();
+  bool is_report_requested() const { return is_report_requested_; }
+  // While `is_restoring`, it reports an empty PLC. Returns whether it appended a record.
+  bool log_changes(const Sample& sample, uint8_t actuator_index, bool is_restoring, EventLog& log);
+
+  std::optional<StatusEntry> find_report_entry(SiteIndex site, uint8_t actuator_index, uint32_t epoch) const;
+
+ private:
+  void replay_report(const Record& record);
+  void log_outcomes(const Sample& sample, uint8_t actuator_index, EventLog& log) const;
+
+  int64_t local_latch_change_ms_ = kNeverMs;
+  int64_t reported_ms_ = kNeverMs;
+  int64_t report_due_ms_ = INT64_MAX;  // When to repeat the report if nothing changes.
+  OrderSet logged_;                    // The last report other than that of a restoration.
+  uint32_t report_sequence_ = 0;       // Of its first record, if this boot has logged it and nothing since.
+  uint32_t last_order_id_ = 0;         // These two are the registers' at that report.
+  uint16_t local_latch_count_ = 0;
+  uint8_t lost_bits_ = 0;  // By the index in `logged_.ids`.
+  bool is_loss_reported_ : 1 = false;
+  bool is_report_requested_ : 1 = false;
+  bool may_lack_records_ : 1 = false;  // After the report of `logged_`.
+};
+
+}  // namespace stormmesh
