@@ -1,5 +1,7 @@
 # A pump ran dry when its controller, disk or level sensor failed
 
+**Superseded** by [control-block-version-2.md](control-block-version-2.md), which fixes what this entry leaves open for version 1. Its inference and its expected failures are gone.
+
 ## How it showed
 
 Found by reading, and by the independent tests of the PLC connector. A driven pump ran dry until the watchdog expired if its controller died or a sync took
@@ -26,7 +28,7 @@ Options that lost, by argument:
 
 ## Tests
 
-`LevelSwitchTest.*` and `ActuatorsTest.P1TheCutOut*`. `KnownBugTest.WithoutTheCutOut*` shows what remains under a PLC without the rule.
+`LevelSwitchTest.*` and `ActuatorsTest.P1TheCutOut*`.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # A replaced PLC stayed free under a lockout
 
+**Superseded** by [control-block-version-2.md](control-block-version-2.md), which fixes what this entry leaves open for version 1. Its inference and its expected failures are gone.
+
 ## How it showed
 
 The independent test of orders replaced a PLC while its controller was down. The actuator was free until the historian sent the

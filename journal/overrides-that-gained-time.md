@@ -1,5 +1,7 @@
 # Overrides gained time from a discontinuous counter
 
+**Superseded** by [control-block-version-2.md](control-block-version-2.md), which fixes what this entry leaves open for version 1. Its inference and its expected failures are gone.
+
 **Found by** the independent test of the record of orders, and in the known issues. In each case a gate stayed overridden after the dashboard showed the end.
 
 | trigger | cause | fix |

@@ -1,5 +1,7 @@
 # A PLC's retained starts counted twice after its restart
 
+**Superseded** by [control-block-version-2.md](control-block-version-2.md), which fixes what this entry leaves open for version 1. Its inference and its expected failures are gone.
+
 ## How it showed
 
 In the independent test of the connectors, one of four starts left the hour during a power cut. The controller counted 6 in place of 3, and kept the pump off above `max_depth_m`.

@@ -1,5 +1,7 @@
 # An actuator never returned to its own operation, and a lockout raised a false trip
 
+**Superseded** by [control-block-version-2.md](control-block-version-2.md), which fixes what this entry leaves open for version 1. Its inference and its expected failures are gone.
+
 ## How it showed
 
 The independent tests of orders and of the PLC connector overrode a gate that is left to the model, and it stayed driven for good.

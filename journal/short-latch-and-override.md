@@ -1,5 +1,7 @@
 # An override acted after a site's latch was cleared
 
+**Superseded** by [control-block-version-2.md](control-block-version-2.md), which fixes what this entry leaves open for version 1. Its inference and its expected failures are gone.
+
 ## How it showed
 
 Independent tests set a latch at a site for 40 s, or during a cut-off, and the historian then sent the override that it had ended.

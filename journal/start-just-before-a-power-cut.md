@@ -1,5 +1,7 @@
 # A start just before a power cut was not counted
 
+**Superseded** by [control-block-version-2.md](control-block-version-2.md), which fixes what this entry leaves open for version 1. Its inference and its expected failures are gone.
+
 ## How it showed
 
 The independent test of safety found it by reading. The PLC and its controller lost power within 10 s of a commanded start. If the PLC retained no

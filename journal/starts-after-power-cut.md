@@ -1,5 +1,7 @@
 # A PLC's power cycle reset a pump's start limit and rest
 
+**Superseded** by [control-block-version-2.md](control-block-version-2.md), which fixes what this entry leaves open for version 1. Its inference and its expected failures are gone.
+
 ## How it showed
 
 The independent test of the PLC connector power-cycled a PLC after six starts. The controller commanded a seventh, after 45 s of

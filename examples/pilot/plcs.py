@@ -4,6 +4,7 @@ Usage: python3 plcs.py field.toml
 
 Input registers: 0 level (mm); 1 + 2i position (per mille) and 2 + 2i downstream level (mm) of actuator i;
 20 overflow total (litres). The control block starts at holding register 1000. The low word comes first.
+They have no switches for a technician, so they start as PLCs that have passed `--test-plc`.
 """
 
 import asyncio
@@ -24,6 +25,16 @@ CONTROL_BLOCK = 1000
 HEARTBEAT = CONTROL_BLOCK + HEARTBEAT_OFFSET
 STROKE_MS = 120_000
 PUMP_START_LEVEL_M, PUMP_STOP_LEVEL_M = 1.5, 0.5
+
+
+def compute_test_stamp(site: str, gate_count: int) -> int:
+    """What `stormmesh-controller --test-plc` writes at a site without pumps: a CRC-32C, made odd."""
+    checksum = 0xFFFFFFFF
+    for byte in f"{site} {gate_count} 0".encode():
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return checksum ^ 0xFFFFFFFF | 1
 
 
 class Gate(Actuator):
@@ -100,9 +111,12 @@ def create_server(plc: Plc, address: str) -> ModbusTcpServer:
 
 async def serve_sites(settings_path: str) -> None:
     with open(settings_path, "rb") as file:
-        maps = [site["modbus"] for site in tomllib.load(file)["sites"].values()]
-    servers = [create_server(Plc([Gate() for _ in modbus.get("actuators", {})]), modbus["tcp"])
-               for modbus in maps]
+        sites = tomllib.load(file)["sites"]
+    servers = []
+    for name, site in sites.items():
+        plc = Plc([Gate() for _ in site["modbus"].get("actuators", {})])
+        plc.program.test_stamp = compute_test_stamp(name, len(plc.actuators))
+        servers.append(create_server(plc, site["modbus"]["tcp"]))
     await asyncio.gather(*(server.serve_forever() for server in servers))
 
 

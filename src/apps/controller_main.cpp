@@ -1,5 +1,6 @@
 #include "apps/field_options.h"
 #include "apps/program_main.h"
+#include "services/controller/plc_acceptance.h"
 #include "services/controller/site_service.h"
 #include "services/controller/system_devices.h"
 
@@ -9,8 +10,12 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", get_software_version());
   SiteServiceOptions options;
   bool is_check = false;
+  bool is_plc_test = false;
   app.add_option("--config", options.config_path, "The site's file from `stormmesh commission`")->required();
   app.add_flag("--check", is_check, "Validate the file, print one reading of the PLC and exit");
+  app.add_flag("--test-plc", is_plc_test,
+               "Move the actuators to prove the PLC's protections, with a technician at the site, and exit")
+      ->excludes("--check");
   app.add_option("--lease-trace", options.lease_trace_path,
                  "For developers: append every change of the leases to a file");
   app.add_option("--last-epoch", options.last_epoch,
@@ -22,7 +27,7 @@ int main(int argc, char** argv) {
       fmt::print("{}", check_site(options.config_path));
     } else {
       ProcessControl process(argv);
-      run_site_service(options, process);
+      is_plc_test ? test_plc(options.config_path) : run_site_service(options, process);
     }
   });
   return run_program(app, argc, argv);

@@ -125,7 +125,7 @@ TEST(RegisterMapTest, TheLargestSiteIsReadInLegalRequestsThatSplitNoValueAndSpan
     EXPECT_LE(range.registers.size(), 125);
     register_count += range.registers.size();
   }
-  EXPECT_EQ(register_count, 2 + 12 + (4 + 20) * kMaxActuators + 4 * kMaxTotalisers);
+  EXPECT_EQ(register_count, 2 + 16 + (4 + 36) * kMaxActuators + 4 * kMaxTotalisers);
   EXPECT_EQ(image.get_ranges().front().address, map.control_block);
   for (const std::optional<RegisterPoint>& point : map.totalisers) {
     EXPECT_EQ(image.find_registers(point.value_or(RegisterPoint{})).size(), 4);

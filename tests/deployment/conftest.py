@@ -19,7 +19,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "tests"), str(ROOT / "examples/pilot")]
 from cluster.conftest import PROGRAM, TIMEOUT_S, run_program, wait_until  # noqa: E402
-from plcs import Gate, Plc, create_server  # noqa: E402
+from plcs import Gate, Plc, compute_test_stamp, create_server  # noqa: E402
 
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
 
@@ -43,10 +43,11 @@ def list_keys(path):
 class ObservedPlc(Plc):
     """Counts requests, and misbehaves on demand."""
 
-    def __init__(self, gate_count):
+    def __init__(self, site, gate_count):
         self.frozen_clock_ms = None
         self.gates = [Gate() for _ in range(gate_count)]
         super().__init__(self.gates, SPEED)
+        self.program.test_stamp = compute_test_stamp(site, gate_count)
         self.read_count = 0
         self.written_addresses = []
         self.refuses_requests = False
@@ -129,7 +130,7 @@ class Pilot:
     def start_plc(self, site):
         config = self.read_config(site)
         if site not in self.plcs:
-            self.plcs[site] = ObservedPlc(len(config["actuator_names"]))
+            self.plcs[site] = ObservedPlc(site, len(config["actuator_names"]))
 
         async def start_server():
             server = create_server(self.plcs[site], config["modbus"]["tcp"])

@@ -228,7 +228,7 @@ def test_rtu_controls_a_gate_over_a_serial_line(pilot):
     replace_text(pilot.path / "field.toml", '^tcp = ".*:5023"',
                  f'serial = {{ device = "{ends[0]}", parity = "none" }}\nunit = 7')
     pilot.commission()
-    plc = ObservedPlc(1)
+    plc = ObservedPlc("R2", 1)
     pilot.processes["socat"] = subprocess.Popen(["socat", *(f"pty,raw,echo=0,link={end}" for end in ends)])
     wait_until(lambda: all(end.exists() for end in ends))
     server = ModbusSerialServer(ModbusServerContext({7: plc}, single=False), port=str(ends[1]))

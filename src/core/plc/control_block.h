@@ -38,6 +38,10 @@ constexpr size_t count_control_block_registers(size_t actuator_count) {
   return get_command_offset(actuator_count, actuator_count);
 }
 
+// The commands of `stormmesh-controller --test-plc` have keys above every record's of their epoch.
+inline constexpr uint32_t kFirstTestSequence = 1U << 30;
+constexpr bool is_test_key(RecordKey key) { return key.sequence >= kFirstTestSequence; }
+
 // Ages saturate here, at the largest positive DINT or TIME of IEC 61131-3 controllers.
 inline constexpr uint32_t kMaxPlcAgeMs = INT32_MAX;
 

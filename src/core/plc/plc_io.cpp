@@ -188,9 +188,18 @@ std::optional<PlcFault> PlcIo::read_control_block() {
 RecordKey PlcIo::decode_synced_key(const PlcHeader& header) {
   RecordKey synced_key = header.synced_key;
   for (size_t index = 0; index < actuators_.size(); ++index) {
-    synced_key = std::max(synced_key, decode_status(index).last_key);
+    const RecordKey key = decode_status(index).last_key;
+    synced_key = is_test_key(key) ? synced_key : std::max(synced_key, key);
   }
   return synced_key;
+}
+
+uint32_t PlcIo::decode_last_key_epoch(const PlcHeader& header) {
+  uint32_t epoch = header.synced_key.epoch;
+  for (size_t index = 0; index < actuators_.size(); ++index) {
+    epoch = std::max(epoch, decode_status(index).last_key.epoch);
+  }
+  return epoch;
 }
 
 std::optional<uint32_t> PlcIo::read_last_epoch() {
@@ -199,7 +208,7 @@ std::optional<uint32_t> PlcIo::read_last_epoch() {
   }
   client_.start_cycle();
   read_fault_ = read_control_block();
-  return header_ ? std::optional(std::max(header_->boot_count, decode_synced_key(*header_).epoch))
+  return header_ ? std::optional(std::max(header_->boot_count, decode_last_key_epoch(*header_)))
                  : std::nullopt;
 }
 
@@ -214,7 +223,7 @@ std::optional<BootState> PlcIo::start_boot(uint32_t last_epoch) {
   }
   const RecordKey synced_key = decode_synced_key(*header_);
   uint32_t boot_count = header_->boot_count;
-  last_epoch = std::max(last_epoch, synced_key.epoch);
+  last_epoch = std::max(last_epoch, decode_last_key_epoch(*header_));
   // A PLC may show a write only from its next scan, so an earlier call's write counts too.
   if (boot_count != written_epoch_ || written_epoch_ <= last_epoch ||
       is_bug_planted("require_immediate_write")) {
@@ -399,7 +408,8 @@ void PlcIo::apply_status(size_t index, const PlcActuatorStatus& status) {
       .is_latched_locally = status.has_flag(PlcActuatorStatus::kLocalLatchFlag)};
   reading.is_locked_out = reading.orders.is_locked_out();
   reading.level_switch = decode_level_switch(status.flags);
-  reading.last_key = status.last_key;
+  reading.last_key =
+      is_test_key(status.last_key) && status.last_key.epoch < epoch_ ? RecordKey{} : status.last_key;
   latest_changes_ms_[index] = std::max(latest_changes_ms_[index], convert_age(status.change_age_ms));
   reading.last_change_ms = std::max(kNeverMs, round_down_to_period(latest_changes_ms_[index]));
   reading.run_state_since_ms = convert_age(status.run_state_age_ms);

@@ -64,6 +64,7 @@ class PlcIo {
   std::optional<PlcFault> check_header(const PlcHeader& header) const;
   PlcActuatorStatus decode_status(size_t index);
   RecordKey decode_synced_key(const PlcHeader& header);
+  uint32_t decode_last_key_epoch(const PlcHeader& header);
   std::optional<PlcFault> read_ranges(bool is_control_block);
   std::optional<PlcFault> read_control_block();
   std::optional<PlcFault> check_plc_clock(int64_t start_ms);

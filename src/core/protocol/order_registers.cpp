@@ -69,12 +69,17 @@ std::optional<OrderUpdate> plan_order(const Sample& sample, const ReceivedOrder&
     update.arguments.operand =
         std::clamp<int64_t>(received.expires_at_ms - sample.time_ms, 0, kMaxOverrideMs);
   } else if (order.action == OrderAction::kLockout) {
-    update.kind = CommandKind::kLockout;
+    update.kind = update.effect = CommandKind::kLockout;
   } else {
     // A release whose target is absent still changes the version, so that the target cannot arrive after it.
     update.kind = CommandKind::kRelease;
     const uint32_t override_id = registers.get_running_override_id();
     update.keeps_override = override_id != 0 && override_id != order.target_id;
+    if (reading.is_locked_out) {
+      OrderRegisters released = registers;
+      std::ranges::replace(released.lockout_ids, order.target_id, 0U);
+      update.effect = released.is_locked_out() ? CommandKind::kLockout : CommandKind::kRelease;
+    }
   }
   return update;
 }

@@ -58,6 +58,8 @@ struct OrderUpdate {
   OrderArguments arguments;
   float setting = 0;            // Of an override.
   bool keeps_override = false;  // A release of another order than the override that runs.
+  // For the log: kLockout if it leaves the actuator locked out, kRelease if it frees it, and else kOverride.
+  CommandKind effect = kind;
 
   bool is_release() const { return kind == CommandKind::kRelease && !keeps_override; }
 };

@@ -122,10 +122,6 @@ RegisterMap ControllerConfig::make_register_map() const {
   if (site.mode == SiteMode::kShadow) {
     map.control_block.reset();
   }
-  for (size_t index = 0; index < actuators.size(); ++index) {
-    const ActuatorLimits& limits = actuators[index].limits;
-    map.cut_out_mask |= (limits.kind == ActuatorKind::kPump && limits.dry_run_depth_m > 0 ? 1U : 0U) << index;
-  }
   return map;
 }
 

@@ -1,5 +1,6 @@
 #include "services/controller/system_devices.h"
 
+#include "platform/configuration/plc_requirements.h"
 #include "platform/drivers/file_disk.h"
 #include "platform/drivers/modbus/modbus_io.h"
 #include "services/controller/extended_disk.h"
@@ -17,7 +18,8 @@ class SystemBoot final : public BootDevices, private FieldIo {
         log_disk_(log_disk),
         io_clock_(calendar_),
         clock_(io_clock_.read_time(), calendar_.clock_speed),
-        io_(config.modbus.get_connection(), config.make_register_map(), io_clock_),
+        io_(config.modbus.get_connection(), add_plc_requirements(config, config.make_register_map()),
+            io_clock_),
         radio_(port, clock_, site.neighbours) {}
 
   bool has_boot_counter() override { return io_.has_control_block(); }
@@ -112,7 +114,8 @@ std::unique_ptr<ControllerDevices> open_system_devices(const std::filesystem::pa
 std::string check_site(const std::filesystem::path& config_path) {
   const auto config = load_config<ControllerConfig>(config_path);
   SystemClock clock(config.program.calendar);
-  ModbusIo io(config.modbus.get_connection(), config.make_register_map(), clock);
+  ModbusIo io(config.modbus.get_connection(), add_plc_requirements(config, config.make_register_map()),
+              clock);
   try {
     const Sample& sample = io.poll_sample().sample;
     std::string text = fmt::format("{}: level {:.3f} m\n", config.name, sample.depth_m);

@@ -8,6 +8,7 @@
 #include "model/commissioning/commissioning.h"
 #include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/planner.h"
+#include "platform/configuration/plc_requirements.h"
 #include "platform/support/input_error.h"
 #include "platform/support/progress_bar.h"
 #include "simulation/audit/manifest.h"
@@ -51,8 +52,9 @@ std::vector<ModelledPlc> describe_plcs(Deployment& deployment, const City& city,
           fmt::format("{}: sites.{}.modbus needs tcp, with a port or a unit of its own, for a rehearsal",
                       settings_path.string(), site.name));
     }
-    ModelledPlc plc{static_cast<SiteIndex>(plcs.size()), address, config.modbus.unit,
-                    config.modbus.make_map(config.actuator_names, config.totaliser_names)};
+    ModelledPlc plc{
+        static_cast<SiteIndex>(plcs.size()), address, config.modbus.unit,
+        add_plc_requirements(config, config.modbus.make_map(config.actuator_names, config.totaliser_names))};
     for (const std::string& name : config.totaliser_names) {
       plc.totalisers.push_back(sources[name]);
     }

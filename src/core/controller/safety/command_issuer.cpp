@@ -243,15 +243,19 @@ bool CommandIssuer::prepare_command(uint8_t index, const Request& request, bool 
     actuator.lockout_attempt = LockoutAttempt::kRepeated;
     return false;
   }
-  const uint32_t order_id = request.order_update.value_or(OrderUpdate{}).arguments.order_id;
-  log_command(*command, command->kind != CommandKind::kSet
-                            ? order_id
-                            : pack_command_basis({basis.sample.depth_m, proposal.own_pressure,
-                                                  proposal.downstream_pressure, basis.view.allocation_mlps,
-                                                  guard_.get_last_cause(index)}));
+  Record record = make_command_record(*command);
+  if (command->kind == CommandKind::kSet) {
+    record.amount =
+        pack_command_basis({basis.sample.depth_m, proposal.own_pressure, proposal.downstream_pressure,
+                            basis.view.allocation_mlps, guard_.get_last_cause(index)});
+  } else {
+    record.detail = static_cast<uint8_t>(request.order_update.value_or(OrderUpdate{}).effect);
+    record.amount = command->order.order_id;
+  }
+  log_command(*command, record);
   if (actuator.prepared_command && sets_latch(request, basis.sample.actuators[index])) {
     actuator.lockout_attempt = LockoutAttempt::kPrepared;
-    actuator.lockout_id = order_id;
+    actuator.lockout_id = command->order.order_id;
   }
   return false;
 }
@@ -352,15 +356,14 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
   return request;
 }
 
-void CommandIssuer::log_command(Command command, int64_t amount) {
+void CommandIssuer::log_command(Command command, const Record& record) {
   // A lockout protects a crew, so a shadow site applies it too.
   if (config_.mode == SiteMode::kShadow && command.kind == CommandKind::kSet) {
-    log_shadow_command(command, amount);
+    log_shadow_command(command, record.amount);
     return;
   }
   // Commands that cannot be sent must not fill the buffer of a log that has failed.
-  const std::optional<RecordKey> key =
-      log_.is_healthy() ? log_.append(attach_amount(make_command_record(command), amount)) : std::nullopt;
+  const std::optional<RecordKey> key = log_.is_healthy() ? log_.append(record) : std::nullopt;
   if (!key) {
     guard_.forget_last_command(command.actuator_index);
     return;

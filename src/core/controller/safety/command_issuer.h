@@ -112,8 +112,8 @@ class CommandIssuer {
   void recall_suspended_override(uint8_t index, const Sample& sample);
   bool must_replace_watchdog(const DecisionBasis& basis, std::span<const Request> requests) const;
   ActuatorMask find_unresponsive_actuators(const Sample& sample) const;
-  // `amount` is that of the record: the packed CommandBasis, or the id of the order.
-  void log_command(Command command, int64_t amount);
+  void log_command(Command command, const Record& record);
+  // `amount` is the packed CommandBasis.
   void log_shadow_command(const Command& command, int64_t amount);
 
   const SiteConfig& config_;

@@ -80,7 +80,13 @@ std::string describe_error(const PlcFault& fault) {
   return fmt::format("the target or the override's setting of actuator {} is not from 0 to 1", fault.value);
 }
 
-std::string describe_fault(const PlcFault& fault) {
+void log_fault(const std::optional<PlcFault>& fault, FaultLog& log) {
+  fault ? log.report_fault(describe_plc_fault(*fault)) : log.clear_fault();
+}
+
+}  // namespace
+
+std::string describe_plc_fault(const PlcFault& fault) {
   constexpr std::array kTableNames{"holding registers", "input registers", "coils", "discrete inputs"};
   const RequestRange& request = fault.request;
   return request.count == 0 ? describe_error(fault)
@@ -89,20 +95,17 @@ std::string describe_fault(const PlcFault& fault) {
                                           request.address + request.count - 1, describe_error(fault));
 }
 
-void log_fault(const std::optional<PlcFault>& fault, FaultLog& log) {
-  fault ? log.report_fault(describe_fault(*fault)) : log.clear_fault();
+ModbusClient make_modbus_client(const ModbusConnection& connection, ModbusLink& link, Clock& clock) {
+  return {link, clock, connection.serial ? ModbusFraming::kRtu : ModbusFraming::kTcp, connection.unit,
+          Duration(connection.request_gap_ms)};
 }
-
-}  // namespace
 
 ModbusIo::ModbusIo(const ModbusConnection& connection, RegisterMap map, IoClock& clock, bool logs_faults)
     : map_(std::move(map)),
       clock_(clock),
       link_(connection),
       arena_(PlcIo::compute_arena_size(map_.get_layout())),
-      io_({link_, clock, connection.serial ? ModbusFraming::kRtu : ModbusFraming::kTcp, connection.unit,
-           Duration(connection.request_gap_ms)},
-          map_.get_layout(), clock, arena_.reset()),
+      io_(make_modbus_client(connection, link_, clock), map_.get_layout(), clock, arena_.reset()),
       read_faults_(connection.format_name(), logs_faults),
       write_faults_(connection.format_name(), logs_faults) {}
 
@@ -120,7 +123,7 @@ std::optional<BootState> ModbusIo::start_boot(uint32_t last_epoch) {
 
 std::optional<std::string> ModbusIo::find_defect() const {
   const std::optional<PlcFault>& defect = io_.get_defect();
-  return defect ? std::optional(describe_fault(*defect)) : std::nullopt;
+  return defect ? std::optional(describe_plc_fault(*defect)) : std::nullopt;
 }
 
 const TimedSample& ModbusIo::poll_sample() {
@@ -131,7 +134,7 @@ const TimedSample& ModbusIo::poll_sample() {
       return sample;
     }
     if (count == kMaxPollCount || !io_.has_overrun_plc()) {
-      throw ModbusError(describe_fault(*fault));
+      throw ModbusError(describe_plc_fault(*fault));
     }
   }
 }

@@ -20,6 +20,9 @@ class ModbusError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+std::string describe_plc_fault(const PlcFault& fault);
+ModbusClient make_modbus_client(const ModbusConnection& connection, ModbusLink& link, Clock& clock);
+
 class ModbusIo final : public FieldIo {
  public:
   // A test rig turns `logs_faults` off, since all its sites would report each pause of the plant.
