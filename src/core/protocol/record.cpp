@@ -85,6 +85,8 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
                        detail <= kLastLockedDetail ? std::min(detail, kFirstLockedDetail) : detail);
     case RecordKind::kRain:
       return find_name(std::array{"complete", "partial", "no_reading"}, detail);
+    case RecordKind::kOrderOutcome:
+      return find_name(kOrderOutcomeNames, detail);
     case RecordKind::kGap:
       return find_name(std::array{"lost", "empty_epoch"}, detail);
     default:

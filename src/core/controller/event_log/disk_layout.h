@@ -17,7 +17,7 @@ inline constexpr uint64_t kDiskPageSize = 4096;  // A host fails reads and write
 inline constexpr uint64_t kLogHeaderOffset = 0;
 inline constexpr uint64_t kGenerationOffset = 48;
 inline constexpr uint64_t kCalibrationOffset = kSectorSize / 2;
-inline constexpr uint64_t kStartStoreOffset = kSectorSize * 5 / 8;
+// Releases up to 839d36b kept pumps' starts in the 128 bytes before the next entry.
 inline constexpr uint64_t kDriftVerdictOffset = kSectorSize * 7 / 8;
 inline constexpr uint64_t kSensorVerdictOffset = kDriftVerdictOffset + 16;
 inline constexpr uint64_t kSpikeVerdictOffset = kSensorVerdictOffset + 16;

@@ -162,6 +162,13 @@ bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
   bool has_logged = log_copies(sample.time_ms, log);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
+    // A report acknowledges an override, also one that expired before a sample showed it running.
+    const OrderRegisters& registers = sample.actuators[index].orders;
+    if (actuator.stage == Stage::kLogged && actuator.received.order.id == registers.override_id &&
+        registers.override_state == OverrideState::kExpired) {
+      log.append(
+          make_order_state_record(sample.time_ms, index, {registers.version, {registers.override_id}}, 0));
+    }
     has_logged |= actuator.reporter.log_changes(sample, index, actuator.stage == Stage::kRestoring, log);
     has_logged |= advance_order(actuator, sample, log);
   }
