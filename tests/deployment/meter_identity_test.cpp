@@ -59,6 +59,17 @@ TEST_F(MeterIdentity, NamesThatAreSwappedAtOneSiteGetNewTotalisers) {
   EXPECT_THAT(former_bindings, testing::IsEmpty());
 }
 
+TEST_F(MeterIdentity, EachMoveGetsATotaliserOfAHigherGeneration) {
+  apply_points({Points{{"A", first}}});
+  apply_points({Points{}, Points{{"A", second}}});
+  apply_points({Points{{"A", first}}});
+  apply_points({Points{{"A", first}}});
+  ASSERT_THAT(installed[0].totaliser_names, ElementsAre("A", "A"));
+  EXPECT_EQ(installed[0].get_meter(0).generation, std::nullopt);
+  EXPECT_EQ(installed[1].get_meter(0).generation, 2);
+  EXPECT_EQ(installed[0].get_meter(1).generation, 3);
+}
+
 TEST_F(MeterIdentity, MetersThatSwapTheirRegistersKeepTheirNodes) {
   apply_points({Points{{"A", {.address = 20, .offset = -5}}, {"B", second}}});
   EXPECT_THAT(apply_points({Points{{"A", {.address = 22, .offset = -5}}, {"B", first}}}),

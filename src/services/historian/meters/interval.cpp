@@ -6,10 +6,6 @@
 namespace stormmesh {
 namespace {
 
-int64_t clamp_reading_ml(const Record& reading) {
-  return std::clamp(reading.amount, -kMaxReadingMl, kMaxReadingMl);
-}
-
 bool is_new_boot(const MeterState& previous, const MeterRecord& next) {
   return next.record.key.epoch != previous.epoch || next.handover != Handover::kNone;
 }

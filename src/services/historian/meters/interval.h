@@ -33,6 +33,10 @@ constexpr bool is_level_reading(const Record& reading) {
   return phase == SpillPhase::kBelowCrest || phase == SpillPhase::kOverCrest || phase == SpillPhase::kNoLevel;
 }
 
+constexpr int64_t clamp_reading_ml(const Record& reading) {
+  return std::clamp(reading.amount, -kMaxReadingMl, kMaxReadingMl);
+}
+
 // Whether a level reading describes all of the `duration_ms` since the previous reading of the same boot.
 bool covers_interval(const Record& level_reading, int64_t duration_ms);
 

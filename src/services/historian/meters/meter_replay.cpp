@@ -75,16 +75,16 @@ struct Overlap {
   bool has_fall = false;
 
   // Takes each of the boot's intervals in turn. Returns its volume without those counts.
-  int64_t exclude_counts(const MeterInterval& interval, const Record& reading) {
+  int64_t exclude_counts(const MeterInterval& interval, int64_t reading_ml) {
     if (!has_fall && (interval.step_ml < 0 || interval.wrap_ml > 0)) {
       end_ms = kNeverMs;  // The other sites had stopped reading before this fall.
     }
     const int64_t booked_ml = get_booked_volume_ml(interval.stored_ml);
-    if (booked_ml == 0 || interval.end_ms > end_ms || reading.amount - booked_ml >= max_reading_ml) {
+    if (booked_ml == 0 || interval.end_ms > end_ms || reading_ml - booked_ml >= max_reading_ml) {
       return interval.stored_ml;
     }
-    return reading.amount > max_reading_ml ? encode_lower_bound(reading.amount - max_reading_ml)
-                                           : encode_suspect(booked_ml);
+    return reading_ml > max_reading_ml ? encode_lower_bound(reading_ml - max_reading_ml)
+                                       : encode_suspect(booked_ml);
   }
 };
 
@@ -99,7 +99,7 @@ Overlap find_overlap(std::span<const Boot> earlier_boots, const Boot& boot) {
     }
     for (const LoggedMeterRecord& logged : other.records) {
       if (const Record& record = logged.entry.record; has_count(record) && record.time_ms >= start_ms) {
-        overlap = {std::max(overlap.max_reading_ml, record.amount),
+        overlap = {std::max(overlap.max_reading_ml, clamp_reading_ml(record)),
                    std::max(overlap.end_ms, record.time_ms + kMaxClockOffsetMs),
                    overlap.has_fall || record.amount < previous_ml};
         previous_ml = record.amount;
@@ -180,17 +180,16 @@ class MeterReplay {
       return;
     }
     next.handover = classify_handover(log);
-    MeterInterval interval{
-        .end_ms = get_reading_time_ms(record),
-        .step_ml = compute_step_ml(state_, record),
-        .stored_ml = classify_interval(state_, next),
-        .wrap_ml = SpillPhase{record.detail} == SpillPhase::kWrap
-                       ? state_.reading_ml - std::clamp(record.amount, -kMaxReadingMl, kMaxReadingMl)
-                       : 0,
-        .ends_on_placeholder =
-            has_placeholder_flags(record) ||
-            (SpillPhase{record.detail} == SpillPhase::kJump && record.key.epoch == state_.epoch &&
-             has_flag(record, ReadingFlag::kCanHideFall))};
+    MeterInterval interval{.end_ms = get_reading_time_ms(record),
+                           .step_ml = compute_step_ml(state_, record),
+                           .stored_ml = classify_interval(state_, next),
+                           .wrap_ml = SpillPhase{record.detail} == SpillPhase::kWrap
+                                          ? state_.reading_ml - clamp_reading_ml(record)
+                                          : 0,
+                           .ends_on_placeholder = has_placeholder_flags(record) ||
+                                                  (SpillPhase{record.detail} == SpillPhase::kJump &&
+                                                   record.key.epoch == state_.epoch &&
+                                                   has_flag(record, ReadingFlag::kCanHideFall))};
     // Another scale, or a site that began to read before the last one stopped, is no fall of the count.
     if (next.handover == Handover::kOtherScale ||
         (next.handover != Handover::kNone && last_log_->site != log.site && interval.step_ml < 0)) {
@@ -200,7 +199,7 @@ class MeterReplay {
     if (log.replaces_meter && !log.ledger.has_reading() && !is_lower_bound(interval.stored_ml)) {
       interval.stored_ml = encode_lower_bound(interval.stored_ml);
     }
-    interval.stored_ml = overlap.exclude_counts(interval, record);
+    interval.stored_ml = overlap.exclude_counts(interval, clamp_reading_ml(record));
     rise_time_ms_ = get_booked_volume_ml(interval.stored_ml) > 0 ? interval.end_ms : rise_time_ms_;
     intervals_.push_back(interval);
     readings_.push_back({&log, &logged, state_});
