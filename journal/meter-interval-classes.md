@@ -37,6 +37,8 @@ Matching only the sum also failed a unit test in which two errors ended together
 **What it costs.** True water becomes suspect in these cases, which the old rules measured: a reset of a count that is no larger than one earlier step; a restored count of exactly one step; a rise across a move;
 a new site's rises under the old site's highest count for a day. An exact return from 0 no longer restores the coverage of the time between.
 
+**Size.** The meter code went from 2,634 to 2,851 lines, with the overflow without a meter. The review expected 1,400; the site's tracker, its logger and the packed float are unchanged.
+
 **Booked totals.** The migration marks each ledger, and the historian then notes the site's last key and the total. A replay keeps the stored volumes up to that key while they add up to that total.
 That check needs no hook in repair or merge: a late record is stored with 0, and a deleted row changes the sum. Keeping the old ledger for old rows was the alternative, and would have deleted nothing.
 

@@ -17,3 +17,5 @@ The records are of the kind `overflow`, so coverage, silence and the dashboard n
 
 Between the lowest sill and the highest tide the level decides nothing, and a low level rules nothing out if the outfall has another source. Both are logged as `no_level`, not as no spill.
 A volume from a weir equation was not built: the crest's length and coefficient are the model's guesses, and the result would pass for a measurement.
+
+**What it costs.** A healthy meter is marked too if the level rests at the crest after a spill. In `fault_search --devices` seed 185000079, one of four spilling outfalls had such intervals, with a meter that counts 0.1 m3.

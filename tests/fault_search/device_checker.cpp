@@ -37,7 +37,7 @@ struct MarkedStep {
   bool follows_unknown_step = false;  // The count that it starts from may be wrong, so a wrap is not trusted.
   bool is_suspect = false;
   bool is_at_crest = false;
-  bool follows_suspect_step = false;
+  bool follows_marked_step = false;
 };
 
 struct LoggedMeter {
@@ -117,7 +117,7 @@ class DeviceChecker {
                                     meter.has_jumped,
                                     step_ml > 0 && get_suspect_volume_ml(stored.volume_ml) == step_ml,
                                     SpillPhase{record.detail} == SpillPhase::kAtCrest,
-                                    std::ranges::any_of(meter.marked_steps, &MarkedStep::is_suspect)});
+                                    !std::ranges::all_of(meter.marked_steps, &MarkedStep::is_at_crest)});
     }
     if (!is_marked) {
       meter.exact_intervals.push_back({meter.time_ms, get_reading_time_ms(record)});
@@ -234,8 +234,8 @@ class DeviceChecker {
   }
 
   // A brief blip or an outage never loses a step's volume. It may mark a step that is booked in full, if the
-  // meter has had a fault. A meter that wraps can do so any number of times in an outage, and a wrap onto 0
-  // gives the readings of a reset. A rest there gives those of a meter that shows 0.
+  // meter has had a fault or a mark. A meter that wraps can do so any number of times in an outage, and a
+  // wrap onto 0 gives the readings of a reset. A rest there gives those of a meter that shows 0.
   bool has_cause(const MarkedStep& step) const {
     const MeterSettings& meters = city_.scenario.meters;
     const bool has_any_fault = has_fault(step.interval, [](const Fault&) { return true; });
@@ -261,7 +261,7 @@ class DeviceChecker {
     const bool ends_silence = has_any_fault && step.is_booked_in_full && step.booked_ml > 0 &&
                               step.interval.end_ms - step.interval.start_ms > kMaxSilenceMs;
     return ends_silence || has_fault(step.interval, is_lasting_meter_fault) || step.can_be_return ||
-           (step.is_booked_in_full && has_any_fault && step.follows_suspect_step) ||
+           (step.is_booked_in_full && has_any_fault && step.follows_marked_step) ||
            (step.is_booked_in_full && has_any_fault &&
             has_fault({0, step.interval.end_ms},
                       [](const Fault& fault) { return is_meter_fault(fault.kind); }));

@@ -195,6 +195,7 @@ export interface SingleSpill {
   outfall: number;
   start_s: number;
   end_s: number;
+  duration_s: number;
   /** Null if only a level shows the spill. */
   volume_ml: number | null;
   is_dry_weather: boolean | null;

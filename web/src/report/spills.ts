@@ -51,7 +51,7 @@ function createSingleSpillCard(
   linkNode: NodeLinker,
 ): HTMLElement {
   const getName = (spill: SingleSpill) => logged_spills[spill.outfall].name;
-  const getDurationS = (spill: SingleSpill) => spill.end_s - spill.start_s;
+  const getDurationS = (spill: SingleSpill) => spill.duration_s;
   const describeWeather = ({ is_dry_weather }: SingleSpill) =>
     is_dry_weather === null ? "unknown" : is_dry_weather ? "dry" : "wet";
   // The replay's frame at the very start of a spill ends before any of its water.
