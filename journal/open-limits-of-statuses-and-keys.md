@@ -17,7 +17,7 @@ a time must also report every burst that lasts that long. Withdrawing the cleare
 **More than 64 senders at a relay** (`ARelayReportsEveryCrash`). Fixed since.
 
 **A clock that is behind** (`AStatusFromAClock`). A single status cannot tell it from a delay. A fix needs a round trip or an age that each relay adds to.
-Neither was attempted.
+[Fixed since](status-stamps.md), with both.
 
 **`rotate-keys` keeps `root.key` and the copy key** (`test_a_rotation_replaces`). Not attempted. The copy key authenticates the order copies in
 the gateways' logs and their replicas, from which a lost store is rebuilt, so those must be signed again before it is dropped. A new root cannot

@@ -83,7 +83,8 @@ TEST_F(StolenRelay, CannotAlterAnotherSitesStatus) {
     }
     auto entries = std::span<const uint8_t>(packet).subspan(sizeof(ReportHeader));
     for (auto entry = take_status_entry(entries); !entry.empty(); entry = take_status_entry(entries)) {
-      forge_message(std::span(packet).subspan(entry.data() - packet.data(), entry.size()), kStatusTagSize);
+      forge_message(std::span(packet).subspan(entry.data() - packet.data(), remove_stamp(entry).size()),
+                    kStatusTagSize);
     }
   };
   network.alter_packet = forge_statuses;

@@ -117,13 +117,9 @@ TEST_P(StatusTableTest, TheHistoryHasNoDepthOfASuspectSensor) {
   EXPECT_EQ(samples[1].get_depth_mm(), std::nullopt);
 }
 
-// An expected failure: with no earlier status and a historian that booted long ago, it looks like a delayed
-// one.
-TEST_P(StatusTableTest, AStatusFromAClockThatIsBehindHasItsTrueAge) {
+TEST_P(StatusTableTest, AStatusWithoutAStampSeemsNoNewerThanItsDate) {
   add_status(kSite, -GetParam(), 100, 1);
-  const int64_t age_s = now_s - read_status().time_ms.value_or(0) / 1000;
-  EXPECT_EQ(age_s, GetParam());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(age_s, 0), "age_s");
+  EXPECT_EQ(now_s - read_status().time_ms.value_or(0) / 1000, GetParam());
 }
 
 // The historian counts the silence of a gateway that it has not heard since its start from the time 0.

@@ -17,12 +17,13 @@ constexpr unsigned kAlarmShift = 7;
 constexpr uint32_t kDigestBit = 1U << (kAlarmShift + 8 * sizeof(AlarmBits));
 constexpr uint32_t kGatewayDetourBit = kDigestBit << 1;
 constexpr uint32_t kUnknownDepthBit = kGatewayDetourBit << 1;
+constexpr uint32_t kStampBit = kUnknownDepthBit << 1;
 // No liveness report has these flags. kStormBit is added if the actuator is locked out.
 constexpr uint32_t kHeldOrdersFlags = kLivenessBit | kProgressBit;
 // In the byte of an actuator's position.
 constexpr uint8_t kLeftToModelBit = 0x80;
 
-void write_status(WireWriter& writer, const Status& status) {
+void write_status(WireWriter& writer, const Status& status, bool has_stamp) {
   const std::optional<UploadProgress>& progress = status.progress;
   const bool has_depth = status.depth_mm != kUnknownDepthMm;
   writer.write_varint(
@@ -30,7 +31,7 @@ void write_status(WireWriter& writer, const Status& status) {
       (progress ? kProgressBit : 0) | (progress && progress->needs_receipt ? kReceiptBit : 0) |
       (progress && progress->order_digest != 0 ? kDigestBit : 0) |
       (progress && progress->is_gateway_detour ? kGatewayDetourBit : 0) | (has_depth ? 0 : kUnknownDepthBit) |
-      uint32_t{status.condition.alarm_bits} << kAlarmShift);
+      (has_stamp ? kStampBit : 0) | uint32_t{status.condition.alarm_bits} << kAlarmShift);
   writer.write_varint(has_depth ? status.depth_mm : 0);
   if (progress) {
     write_key(writer, progress->last_key);
@@ -110,10 +111,20 @@ size_t encode_status_entry(const StatusEntry& entry, bool is_urgent, StatusEntry
   } else if (const auto* orders = std::get_if<HeldOrders>(&entry.body)) {
     write_held_orders(writer, *orders);
   } else {
-    write_status(writer, *std::get_if<Status>(&entry.body));
+    write_status(writer, *std::get_if<Status>(&entry.body), entry.has_stamp);
   }
-  buffer[0] = (writer.get_size() + kStatusTagSize) | (is_urgent ? kUrgentEntryBit : 0);
+  buffer[0] = (writer.get_size() + kStatusTagSize + (entry.has_stamp ? kStatusStampSize : 0)) |
+              (is_urgent ? kUrgentEntryBit : 0);
   return writer.get_size();
+}
+
+bool has_stamp(std::span<const uint8_t> entry) {
+  if (entry.size() <= kStatusTagSize + kStatusStampSize) {
+    return false;
+  }
+  WireReader reader(entry.subspan(1 + sizeof(SiteIndex)));
+  reader.read_varint();
+  return (reader.read_varint() & kStampBit) != 0;
 }
 
 std::optional<StatusEntry> decode_status_entry(std::span<const uint8_t> bytes) {
@@ -126,6 +137,7 @@ std::optional<StatusEntry> decode_status_entry(std::span<const uint8_t> bytes) {
   } else if ((flags & kLivenessBit) != 0) {
     entry.body = LivenessReport{reader.read<SiteIndex>(), static_cast<uint32_t>(reader.read_varint())};
   } else {
+    entry.has_stamp = (flags & kStampBit) != 0;
     read_status(reader, flags, *std::get_if<Status>(&entry.body));
   }
   return reader.is_valid() && reader.is_at_end() ? std::optional(entry) : std::nullopt;

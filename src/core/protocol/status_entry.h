@@ -1,6 +1,6 @@
-// What sites tell the dashboard. An entry is tagged by its origin, and relays forward it unread:
+// What sites tell the dashboard. An entry is tagged by its origin, and relays change only its stamp:
 //
-//   size and urgency (1) | origin (2) | time | flags | fields | tag (6)
+//   size and urgency (1) | origin (2) | time | flags | fields | tag (6) | stamp (0 or 3)
 #pragma once
 
 #include <array>
@@ -16,6 +16,7 @@
 namespace stormmesh {
 
 inline constexpr size_t kStatusTagSize = 6;
+inline constexpr size_t kStatusStampSize = 3;  // See status_stamp.h.
 inline constexpr size_t kMaxStatusEntrySize = 64;
 using StatusEntryBuffer = std::array<uint8_t, kMaxStatusEntrySize>;
 
@@ -76,6 +77,7 @@ struct StatusEntry {
   SiteIndex origin = kNoSite;
   int64_t time_ms = 0;  // On the origin's I/O clock. Encoding rounds it down to a multiple of kSamplePeriod.
   std::variant<Status, LivenessReport, HeldOrders> body;
+  bool has_stamp = false;  // Only for a status with progress, which names the epoch of its clock.
 
   bool operator==(const StatusEntry&) const = default;
 };
@@ -83,13 +85,20 @@ struct StatusEntry {
 // Relays forward an urgent entry on receipt.
 inline constexpr uint8_t kUrgentEntryBit = 0x80;
 
-// Returns the size without the tag, for which `buffer` has space left.
+// Returns the size without the tag and the stamp, for which `buffer` has space left.
 size_t encode_status_entry(const StatusEntry& entry, bool is_urgent, StatusEntryBuffer& buffer);
-// `bytes` has no tag.
+// `bytes` has no tag and no stamp.
 std::optional<StatusEntry> decode_status_entry(std::span<const uint8_t> bytes);
 
-// Removes the first entry from `entries` and returns it, tag included. Empty at the end or at a malformed
-// size.
+// `entry` is from take_status_entry, as below.
+bool has_stamp(std::span<const uint8_t> entry);
+// What the origin has tagged, and the tag.
+inline std::span<const uint8_t> remove_stamp(std::span<const uint8_t> entry) {
+  return entry.first(entry.size() - (has_stamp(entry) ? kStatusStampSize : 0));
+}
+
+// Removes the first entry from `entries` and returns it, tag and stamp included. Empty at the end or at a
+// malformed size.
 inline std::span<const uint8_t> take_status_entry(std::span<const uint8_t>& entries) {
   const size_t size = entries.empty() ? 0 : entries[0] & ~kUrgentEntryBit;
   if (size <= kStatusTagSize || size > kMaxStatusEntrySize || size > entries.size()) {

@@ -59,4 +59,12 @@ struct [[gnu::packed]] Poll {
   uint8_t attempt_count = 0;  // Unanswered polls before this one.
 };
 
+// The historian's time, which it sends to a gateway as a poll of no site.
+struct [[gnu::packed]] ClockPoll {
+  SiteIndex site = kNoSite;
+  uint16_t reserved = 0;
+  uint32_t stamp = 0;  // See status_stamp.h.
+};
+static_assert(sizeof(ClockPoll) == sizeof(Poll));
+
 }  // namespace stormmesh

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "core/protocol/status_stamp.h"
 #include "platform/crypto/log_keys.h"
 
 namespace stormmesh {
@@ -18,6 +19,8 @@ constexpr uint32_t kBootHashCount = 32'749;
 // The answers to one round have arrived by then. It doubles with each round, which bounds the traffic that a
 // relay can cause by withholding an answer.
 constexpr int64_t kFirstRoundTimeoutMs = 180'000;
+// Two clocks within 1,000 ppm diverge by 15 s in this time, which is half of the least lag that is corrected.
+constexpr int64_t kClockPeriodMs = 2 * int64_t{3'600'000};
 
 // Each new value asks every site for its progress. The step keeps apart the rounds of consecutive boot ids.
 uint16_t hash_boot(uint32_t boot_id, uint32_t round_index) {
@@ -45,7 +48,8 @@ void StatusBatch::remove_forged_entries(const HistorianKeys& keys) {
   for (size_t index = 0; index < entries.size(); ++index) {
     if (unverified_index != unverified_indices.end() && *unverified_index == index) {
       ++unverified_index;
-      if (!open_upload(keys.sites[entries[index].entry.origin], take_status_entry(bytes), kStatusTagSize)) {
+      if (!open_upload(keys.sites[entries[index].entry.origin], remove_stamp(take_status_entry(bytes)),
+                       kStatusTagSize)) {
         continue;
       }
     }
@@ -62,7 +66,8 @@ StatusCollector::StatusCollector(const Catalogue& catalogue, const HistorianOpti
       routes_(catalogue.size()),
       have_answered_(catalogue.size()),
       detour_received_ms_(catalogue.size()),
-      round_ms_(options.boot_ms) {
+      round_ms_(options.boot_ms),
+      clock_sent_ms_(options.boot_ms) {
   context_.mode.historian_boot = hash_boot(options.boot_id, 0);
   for (size_t site = 0; site < catalogue.size(); ++site) {
     if (catalogue[site].is_gateway) {
@@ -88,7 +93,9 @@ void StatusCollector::handle_report(int64_t now_ms, SiteIndex gateway, std::span
 }
 
 void StatusCollector::handle_entry(std::span<const uint8_t> bytes) {
-  const std::optional<StatusEntry> entry = decode_status_entry(bytes.first(bytes.size() - kStatusTagSize));
+  const std::span<const uint8_t> tagged_bytes = remove_stamp(bytes);
+  const std::optional<StatusEntry> entry =
+      decode_status_entry(tagged_bytes.first(tagged_bytes.size() - kStatusTagSize));
   if (!entry || entry->origin >= std::min(options_.keys.sites.size(), have_answered_.size())) {
     return;
   }
@@ -98,12 +105,13 @@ void StatusCollector::handle_entry(std::span<const uint8_t> bytes) {
   if (!extends_fast_mode && !route && !is_detour && have_answered_[entry->origin]) {
     batch_.unverified_indices.push_back(batch_.entries.size());
     batch_.unverified_bytes.insert(batch_.unverified_bytes.end(), bytes.begin(), bytes.end());
-  } else if (!open_upload(options_.keys.sites[entry->origin], bytes, kStatusTagSize)) {
+  } else if (!open_upload(options_.keys.sites[entry->origin], tagged_bytes, kStatusTagSize)) {
     return;
   }
-  auto* status = std::get_if<Status>(
-      &batch_.entries.emplace_back(ReceivedEntry{context_.now_ms, *entry, context_.mode.is_fast != 0})
-           .entry.body);
+  batch_.entries.push_back(
+      {context_.now_ms, *entry, context_.mode.is_fast != 0,
+       entry->has_stamp ? resolve_stamp_ms(read_stamp(bytes), context_.now_ms) : std::nullopt});
+  auto* status = std::get_if<Status>(&batch_.entries.back().entry.body);
   if (extends_fast_mode) {
     fast_until_ms_ = context_.now_ms + kFastHoldMs;
   }
@@ -181,16 +189,27 @@ void StatusCollector::handle_tick(int64_t now_ms) {
     round_ms_ = now_ms;
     context_.mode.historian_boot = hash_boot(options_.boot_id, ++round_index_);
   }
+  const bool is_clock_due = now_ms - clock_sent_ms_ >= kClockPeriodMs;
+  clock_sent_ms_ = is_clock_due ? now_ms : clock_sent_ms_;
   for (ReportMonitor& monitor : monitors_) {
     if (has_mode_changed || starts_round || monitor.get_poll_time_ms() <= now_ms) {
-      std::array<uint8_t, sizeof(PollHeader) + sizeof(Poll)> message;
-      WireWriter writer(message);
-      writer.write(PollHeader{.mode = context_.mode});
-      writer.write(monitor.take_poll(context_));
-      options_.send_to_gateway(monitor.get_site(), message);
+      send_poll(monitor.get_site(), monitor.take_poll(context_));
       report_liveness(monitor);
+    } else if (is_clock_due) {
+      send_poll(monitor.get_site(), std::nullopt);
     }
   }
+}
+
+void StatusCollector::send_poll(SiteIndex gateway, std::optional<Poll> poll) const {
+  std::array<uint8_t, sizeof(PollHeader) + sizeof(Poll) + sizeof(ClockPoll)> message;
+  WireWriter writer(message);
+  writer.write(PollHeader{.mode = context_.mode});
+  if (poll) {
+    writer.write(*poll);
+  }
+  writer.write(ClockPoll{.stamp = convert_to_stamp(context_.now_ms)});
+  options_.send_to_gateway(gateway, writer.get_written());
 }
 
 void StatusCollector::take_batch(StatusBatch& batch) {

@@ -23,6 +23,8 @@ struct ReceivedEntry {
   // unless the site made it after this boot.
   StatusEntry entry;
   bool is_fast = false;  // The reporting mode at that time.
+  std::optional<int64_t>
+      earliest_ms;  // By its stamp: its sample is no older than this, on the historian's clock.
 };
 
 struct StatusBatch {
@@ -57,6 +59,7 @@ class StatusCollector {
   void handle_entry(std::span<const uint8_t> bytes);
   void check_answer(SiteIndex site, std::optional<UploadProgress>& progress);
   void report_liveness(ReportMonitor& monitor);
+  void send_poll(SiteIndex gateway, std::optional<Poll> poll) const;
 
   const HistorianOptions& options_;
   MonitorContext context_;
@@ -68,6 +71,7 @@ class StatusCollector {
   std::vector<bool> have_answered_;          // By site, in any round.
   std::vector<int64_t> detour_received_ms_;  // By site: the arrival of its last status from a detour.
   int64_t round_ms_;
+  int64_t clock_sent_ms_;  // The last time at which every gateway was sent the time.
   uint32_t round_index_ = 0;
   bool needs_round_ = false;
 };

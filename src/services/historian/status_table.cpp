@@ -187,9 +187,10 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
   SiteState& state = sites_[site];
   const SiteTimeline::Order order = order_status(received, status);
   if (order == SiteTimeline::Order::kNewer && status.progress) {
-    // It follows the row's status, and an answer follows the historian's boot.
-    state.timeline.bound_newest_status(std::max(state.arrival_ms ? rows_[site].sampled_ms.value_or(0) : 0,
-                                                status.progress->historian_boot != 0 ? boot_ms_ : 0));
+    // It follows the row's status, an answer follows the historian's boot, and a stamp says more.
+    state.timeline.bound_newest_status(
+        std::max({state.arrival_ms ? rows_[site].sampled_ms.value_or(0) : 0,
+                  status.progress->historian_boot != 0 ? boot_ms_ : 0, received.earliest_ms.value_or(0)}));
   }
   const int64_t sampled_ms = state.timeline.correct_date_ms(received.time_ms, received.entry.time_ms);
   const AlarmBits alarm_bits = status.condition.alarm_bits;

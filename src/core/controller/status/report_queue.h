@@ -26,7 +26,8 @@ class ReportQueue {
   explicit ReportQueue(Arena& arena)
       : older_reports_(arena.get_buffer_arena().create<std::array<Report, kReportWindowSize>>()) {}
 
-  void add_entry(std::span<const uint8_t> entry) {
+  // Returns its copy of `entry`.
+  std::span<uint8_t> add_entry(std::span<const uint8_t> entry) {
     if (!is_open_ || newest_report_.size + entry.size() > kMaxReportEntriesSize) {
       older_reports_[newest_sequence_++ % kReportWindowSize] = newest_report_;
       newest_report_.size = 0;
@@ -37,6 +38,7 @@ class ReportQueue {
     }
     std::copy(entry.begin(), entry.end(), &newest_report_.entries[newest_report_.size]);
     newest_report_.size += entry.size();
+    return std::span(newest_report_.entries).first(newest_report_.size).last(entry.size());
   }
 
   // Adds the newest report to the next `count` repeats.

@@ -1,6 +1,9 @@
 #include "core/controller/status/status_link.h"
 
 #include <algorithm>
+#include <bit>
+
+#include "core/protocol/status_stamp.h"
 
 namespace stormmesh {
 namespace {
@@ -101,13 +104,14 @@ bool StatusLink::take_next_hop_timeout(int64_t now_ms) {
 
 void StatusLink::add_own_entry(const StatusEntry& entry, bool is_urgent, int64_t now_ms) {
   context_.now_ms = now_ms;
-  StatusEntryBuffer buffer;
-  add_entry(
-      platform_.append_upload_tag(buffer, encode_status_entry(entry, is_urgent, buffer), kStatusTagSize));
+  StatusEntryBuffer buffer{};
+  platform_.append_upload_tag(buffer, encode_status_entry(entry, is_urgent, buffer), kStatusTagSize);
+  std::span<const uint8_t> bytes = buffer;
+  add_entry(take_status_entry(bytes), entry.time_ms);
 }
 
-void StatusLink::add_entry(std::span<const uint8_t> entry) {
-  queue_.add_entry(entry);
+void StatusLink::add_entry(std::span<const uint8_t> entry, int64_t sent_ms) {
+  swap_ages_and_times(queue_.add_entry(entry), sent_ms);
   const int64_t now_ms = context_.now_ms;
   const bool is_fast = context_.mode.is_fast != 0;
   if ((entry[0] & kUrgentEntryBit) != 0) {
@@ -166,7 +170,11 @@ void StatusLink::follow_next_hop(ReportingMode mode) {
 
 void StatusLink::handle_polls(WireReader& reader, std::optional<SiteIndex> sender) {
   while (!reader.is_at_end()) {
-    if (const auto poll = reader.read<Poll>(); reader.is_valid() && poll.site == site_) {
+    const auto poll = reader.read<Poll>();
+    if (reader.is_valid() && poll.site == kNoSite && sender == kNoSite) {
+      historian_stamp_offset_ =
+          (std::bit_cast<ClockPoll>(poll).stamp - convert_to_stamp(context_.now_ms)) & kStampMask;
+    } else if (reader.is_valid() && poll.site == site_) {
       if (sender == next_hop_) {
         queue_.answer_poll(poll);
       } else {
@@ -203,7 +211,7 @@ void StatusLink::handle_report(const ReportHeader& header, std::span<const uint8
     schedule_poll();
   }
   for (auto entry = take_status_entry(entries); !entry.empty(); entry = take_status_entry(entries)) {
-    add_entry(entry);
+    add_entry(entry, sent_ms);
   }
 }
 
@@ -222,11 +230,20 @@ size_t StatusLink::build_frame(int64_t now_ms, std::span<uint8_t> payload) {
   } else if (now_ms >= std::min(send_ms_, report_ms_)) {
     write_report(writer);
     if (hop_count_ == 0) {
-      platform_.send_backhaul(writer.get_written());
+      send_to_backhaul(writer.get_written());
       return WireReader(payload).read<ReportHeader>().addressees != 0 ? writer.get_size() : 0;
     }
+    swap_ages_and_times(writer.get_written().subspan(sizeof(ReportHeader)), now_ms);
   }
   return writer.get_size();
+}
+
+// Nothing measures the delay of the backhaul, so an age would make a status seem newer than it is.
+void StatusLink::send_to_backhaul(std::span<uint8_t> report) {
+  convert_stamps(report.subspan(sizeof(ReportHeader)), [&](uint32_t stamp) {
+    return historian_stamp_offset_ > kStampMask ? kUnknownStamp : stamp + historian_stamp_offset_;
+  });
+  platform_.send_backhaul(report);
 }
 
 void StatusLink::write_polls(WireWriter& writer) {

@@ -48,13 +48,15 @@ class StatusLink {
   void handle_report(const ReportHeader& header, std::span<const uint8_t> entries, int64_t sent_ms);
   void handle_polls(WireReader& reader, std::optional<SiteIndex> sender);
   void follow_next_hop(ReportingMode mode);
-  void add_entry(std::span<const uint8_t> entry);
+  // The stamp of `entry`, if it has one, is its age at `sent_ms`.
+  void add_entry(std::span<const uint8_t> entry, int64_t sent_ms);
   void report_liveness(ReportMonitor& monitor);
   int64_t get_wave_time_ms(int64_t after_ms, int64_t period_ms) const;
   void schedule_report();
   void schedule_poll();
   void write_polls(WireWriter& writer);
   void write_report(WireWriter& writer);
+  void send_to_backhaul(std::span<uint8_t> report);
 
   MonitorContext context_;
   int64_t send_ms_ = INT64_MAX;      // Of a report outside the period.
@@ -66,6 +68,8 @@ class StatusLink {
   int64_t next_hop_ms_ = 0;          // Of the last frame from the next hop.
   std::span<ReportMonitor> monitors_;
   Platform& platform_;
+  // The historian's stamp less this site's, or less if its poll was delayed. Above kStampMask if unknown.
+  uint32_t historian_stamp_offset_ = UINT32_MAX;
   SiteIndex site_;
   SiteIndex next_hop_ = kNoSite;
   AddressBits poller_bits_ = 0;  // The neighbours, other than the next hop, whose polls await an answer.

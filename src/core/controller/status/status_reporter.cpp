@@ -150,7 +150,7 @@ bool StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
       progress_due_ms_ = link.get_status_time_ms(now_ms, false);
     }
     link.add_own_entry(
-        {site_, now_ms, status},
+        {site_, now_ms, status, status.progress.has_value()},
         is_digest_due || has_new_run_state(sample) || has_new_alarm || is_answer || is_heartbeat, now_ms);
     sent_ms_ = now_ms;
     depth_mm_ = status.depth_mm;

@@ -1,0 +1,100 @@
+// A status has its true age whatever its site's clock says, and never seems newer than it is.
+#include "core/protocol/status_stamp.h"
+
+#include <gtest/gtest.h>
+
+#include "core/protocol/status_frame.h"
+#include "log/test_network.h"
+
+namespace stormmesh::test {
+namespace {
+
+constexpr int64_t kDayMs = 86'400'000;
+
+// Each site's level in mm is the true time in seconds, so that a status shows when it was sampled.
+class StatusStampTest : public testing::Test {
+ protected:
+  void run_for(int64_t duration_s) {
+    for (; duration_s > 0; duration_s -= 5) {
+      for (TestSite& site : network_.sites) {
+        site.depth_m = static_cast<float>(network_.now_ms) / 1e6F;
+      }
+      network_.run_for(5);
+    }
+  }
+
+  void reboot_with_lag(SiteIndex site, int64_t lag_ms) {
+    network_.sites[site].stop();
+    run_for(600);
+    network_.sites[site].clock_lag_ms = lag_ms;
+    network_.sites[site].boot();
+  }
+
+  // The date of the site's newest status, less the true time of its sample.
+  double read_date_error_s(SiteIndex site) {
+    network_.historian->commit(network_.get_historian_ms());
+    const SiteStatus status = HistorianReader(network_.get_database_path()).read_statuses().at(site);
+    return static_cast<double>(status.time_ms.value_or(0) - network_.historian_offset_ms) / 1000 -
+           1000 * status.depth_m;
+  }
+
+  TestNetwork network_{make_chain_plan(6)};
+};
+
+TEST_F(StatusStampTest, AStatusFromAClockThatIsBehindHasItsTrueAge) {
+  run_for(1800);
+  for (const SiteIndex site : {5, 0}) {
+    reboot_with_lag(site, 900'000);
+    run_for(400);
+    EXPECT_NEAR(read_date_error_s(site), 0, 15) << site;
+  }
+  for (SiteIndex site = 1; site < 5; ++site) {
+    EXPECT_NEAR(read_date_error_s(site), 0, 5) << site;
+  }
+}
+
+TEST_F(StatusStampTest, ADelayedBackhaulMakesNoStatusSeemNewer) {
+  network_.loss = 0;
+  run_for(1800);
+  reboot_with_lag(5, 900'000);
+  std::vector<std::vector<uint8_t>> reports;
+  network_.alter_packet = [&](SiteIndex sender, std::vector<uint8_t>& bytes) {
+    if (sender == 0 && bytes[0] == kReportFrameTag) {
+      reports.push_back(bytes);
+    }
+  };
+  network_.site_without_backhaul = 0;
+  run_for(200);
+  const auto delayed_reports = reports;
+  run_for(600);
+  for (const std::vector<uint8_t>& report : delayed_reports) {
+    network_.historian->handle_message(network_.get_historian_ms(), 0, report);
+  }
+  EXPECT_NEAR(read_date_error_s(5), 0, 15);
+  EXPECT_GT(HistorianReader(network_.get_database_path()).read_statuses().at(5).depth_m, 2.39);
+}
+
+TEST(StatusStamp, ResolvesToTheNearestTimeAcrossAWrap) {
+  constexpr int64_t kWrapMs = (kStampMask + 1) * kStampTickMs;
+  for (const int64_t age_ms : {int64_t{-2000}, int64_t{5000}, 9 * kDayMs}) {
+    const int64_t received_ms = 3 * kWrapMs + 1000;
+    EXPECT_EQ(resolve_stamp_ms(convert_to_stamp(received_ms - age_ms), received_ms), received_ms - age_ms);
+  }
+  EXPECT_EQ(resolve_stamp_ms(kUnknownStamp, 1000), std::nullopt);
+}
+
+TEST(StatusStamp, TheLargestStatusHasSpaceForIt) {
+  constexpr RecordKey kKey{UINT32_MAX, UINT32_MAX};
+  const StatusEntry entry{
+      1, kMaxRecordTimeMs - kMaxRecordTimeMs % kSamplePeriod.count(),
+      Status{1'000'000, {}, kMaxActuators, {}, UploadProgress{kKey, kKey, UINT32_MAX, 1, 1, true, 1, true}},
+      true};
+  StatusEntryBuffer buffer{};
+  const size_t size = encode_status_entry(entry, true, buffer);
+  std::span<const uint8_t> bytes = buffer;
+  EXPECT_EQ(remove_stamp(take_status_entry(bytes)).size(), size + kStatusTagSize);
+  EXPECT_EQ(decode_status_entry(std::span(buffer).first(size)), entry);
+}
+
+}  // namespace
+}  // namespace stormmesh::test
