@@ -28,6 +28,20 @@ class BadSector : public OrderFixture {
     target.is_cut_off = false;
   }
 
+  // An idle reading is logged every 900 s, and waits for the next batch if its frame is lost. So the newest
+  // may still be on its way after `duration_s`.
+  void expect_log_after(int64_t duration_s) {
+    network.run_for(duration_s - 900);
+    const RecordKey due_key = target.log->get_last_key();
+    network.run_for(900);
+    EXPECT_GE(network.read_records(kTarget).back().record.key, due_key);
+  }
+
+  void expect_complete_log() {
+    ASSERT_TRUE(network.drain_logs(900));
+    EXPECT_EQ(network.read_records(kTarget).back().record.key, target.log->get_last_key());
+  }
+
   void expect_acknowledged_lockout(uint64_t unreadable_offset) {
     const RecordKey last_key = target.log->get_last_key();
     target.disk.unreadable_offset = unreadable_offset;
@@ -36,7 +50,7 @@ class BadSector : public OrderFixture {
     network.run_for(900);
     EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged));
     target.disk.unreadable_offset = UINT64_MAX;
-    network.run_for(1800);
+    expect_log_after(1800);
     const std::vector<StoredRecord> records = network.read_records(kTarget);
     EXPECT_EQ(std::ranges::count_if(records,
                                     [&](const StoredRecord& stored) {
@@ -44,7 +58,7 @@ class BadSector : public OrderFixture {
                                              stored.record.kind != RecordKind::kGap;
                                     }),
               last_key.sequence);
-    EXPECT_EQ(records.back().record.key, target.log->get_last_key());
+    expect_complete_log();
   }
 
   bool has_log_failure() {
@@ -91,9 +105,9 @@ TEST_F(BadSector, RecordsPassAnUnreadableStartOfTheSpool) {
   target.disk.unreadable_size = kSectorSize;
   target.boot();
   lock_out("crew");
-  network.run_for(3600);
+  expect_log_after(3600);
   EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged));
-  EXPECT_EQ(network.read_records(kTarget).back().record.key, target.log->get_last_key());
+  expect_complete_log();
 }
 
 TEST_F(BadSector, ASpoolSectorThatFailsInServiceDelaysNoAcknowledgement) {
