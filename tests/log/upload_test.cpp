@@ -264,6 +264,7 @@ TEST(Upload, TheLargestSiteFitsInItsStorageBesideItsHost) {
                     .actuators = actuators,
                     .neighbours = neighbours};
   config.log.spool_capacity = kMaxSpoolCapacity;
+  config.has_rain_gauge = true;
   ControllerStorage storage;
   Arena& arena = storage.reset();
   SampleFilter filter(config);

@@ -12,6 +12,7 @@
 #include "core/controller/uplink/spool.h"
 #include "log/test_disk.h"
 #include "model/city/city.h"
+#include "model/city/rain_gauge_sites.h"
 #include "model/commissioning/commissioning.h"
 #include "platform/support/input_error.h"
 #include "services/historian/backup.h"
@@ -160,9 +161,15 @@ TEST_F(Release723307f, AHistorianMigratesItAndKeepsItsLockout) {
   EXPECT_EQ(query_integer(database, "PRAGMA user_version"), kSchemaVersion);
 }
 
+// Its sites had no rain gauges, for which a ring is larger.
+Commissioning commission_released_city(const std::filesystem::path& directory) {
+  City city = load_city(directory / "city/scenario.toml", {.duration_h = 5});
+  move_rain_gauges(std::vector(city.sites.size(), false), city);
+  return commission_city(city, SiteMode::kMesh);
+}
+
 TEST_F(Release723307f, TheSitesLogsRefillAnEmptyHistorian) {
-  const City city = load_city(directory.get_path() / "city/scenario.toml", {.duration_h = 5});
-  const Commissioning commissioning = commission_city(city, SiteMode::kMesh);
+  const Commissioning commissioning = commission_released_city(directory.get_path());
   remove_database(path);
   Historian historian = start_historian();
   TestGateway gateway;
@@ -186,8 +193,7 @@ TEST_F(Release723307f, TheSitesLogsRefillAnEmptyHistorian) {
 }
 
 TEST_F(Release723307f, EverySpoolOpensWithItsItemsIntact) {
-  const City city = load_city(directory.get_path() / "city/scenario.toml", {.duration_h = 5});
-  const Commissioning commissioning = commission_city(city, SiteMode::kMesh);
+  const Commissioning commissioning = commission_released_city(directory.get_path());
   for (const SiteConfig& config : commissioning.sites) {
     TestDisk disk;
     disk.bytes = read_file_bytes(directory.get_path() / fmt::format("run/state/sites/{}.disk", config.site));

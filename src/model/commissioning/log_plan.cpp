@@ -42,8 +42,9 @@ void size_ring(const City& city, SiteConfig& config) {
   for (size_t index = 0; index < nodes.size(); ++index) {
     config.log.is_river_totaliser[index] = city.discharge_classes[nodes[index]] != DischargeClass::kFlood;
   }
-  config.log.record_capacity = compute_record_capacity(city, config.actuators.size(), nodes.size(),
-                                                       config.log.is_river_totaliser.count(), false);
+  config.log.record_capacity =
+      compute_record_capacity(city, config.actuators.size(), nodes.size(),
+                              config.log.is_river_totaliser.count(), config.has_rain_gauge);
 }
 
 void size_spools(std::vector<SiteConfig>& sites) {

@@ -1,0 +1,61 @@
+"""One controller with a rain gauge's counter on pymodbus, the historian and the dashboard."""
+
+import json
+import subprocess
+
+from conftest import PROGRAM, TIMEOUT_S, replace_text, wait_until
+
+COUNTER_ADDRESS = 30
+GAUGE_LINE = f'rain_gauge = {{ counter = {{ address = {COUNTER_ADDRESS}, table = "input" }}, tip_mm = 0.2 }}'
+
+
+def map_gauge(path):
+    replace_text(path, r"^(\[sites\.R2\.modbus\])$", rf"\1\n{GAUGE_LINE}")
+
+
+def set_tip_count(plc, tip_count):
+    plc.store["i"].setValues(COUNTER_ADDRESS, [tip_count])
+    plc.wait_for_reads()
+
+
+def check_site(pilot):
+    return subprocess.run([f"{PROGRAM}-controller", "--config", pilot.get_config_path("R2"), "--check"],
+                          capture_output=True, text=True, timeout=TIMEOUT_S, check=True).stdout
+
+
+def test_check_shows_the_gauge_that_apply_has_added(pilot):
+    pilot.commission()
+    counters = pilot.start_plc("R2").store["i"]
+    assert "rain" not in check_site(pilot)
+    map_gauge(pilot.deployment / "field.toml")
+    output = pilot.apply_scenario("--offline")
+    assert "field.toml maps 1." in output and "has_rain_gauge" in output
+    counters.setValues(COUNTER_ADDRESS, [1234])
+    assert "rain gauge: total 246.800 mm" in check_site(pilot)
+    counters.setValues(COUNTER_ADDRESS, [0xFFFF])
+    assert "rain gauge: no reading" in check_site(pilot)
+
+
+def test_rain_reaches_the_view_and_the_dashboard_and_a_restart_books_none(pilot, fetch_dashboard):
+    def wait_for_gauge(state, rain_mm):
+        def has_arrived():
+            gauges = json.loads(fetch_dashboard("/api/state"))["rain_gauges"]
+            return [(gauge["state"], gauge.get("last_hour_mm")) for gauge in gauges] == [(state, rain_mm)]
+        wait_until(has_arrived)
+
+    map_gauge(pilot.path / "field.toml")
+    pilot.commission()
+    plc = pilot.start_plc("R2")
+    plc.store["i"].setValues(COUNTER_ADDRESS, [5000])
+    pilot.start_program("historian")
+    pilot.start_program("R2")
+    wait_until(lambda: pilot.list_sites_with("rain"))
+    for tip_count in [5010, 0, 5]:
+        set_tip_count(plc, tip_count)
+    wait_for_gauge("counting", 3)
+    assert pilot.query("SELECT site, round(sum(rain_mm), 3) FROM rain GROUP BY site") == [("R2", 3)]
+
+    set_tip_count(plc, 0xFFFF)
+    wait_for_gauge("dead", 3)
+    alarms = json.loads(fetch_dashboard("/api/state"))["alarms"]
+    assert "rain_gauge_fault" in [alarm["alarm"] for alarm in alarms]

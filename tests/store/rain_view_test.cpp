@@ -1,0 +1,43 @@
+// The `rain` view of both stores.
+#include <gmock/gmock.h>
+
+#include "core/protocol/rain_log.h"
+#include "store/test_stores.h"
+
+namespace stormmesh::test {
+namespace {
+
+class RainView : public StoreFixture {};
+
+STORMMESH_TEST_BOTH_STORES(RainView);
+
+TEST_P(RainView, TakesStepsOnlyWithinOneBoot) {
+  const auto send_rain = [&](RecordKey key, RainCoverage coverage, int64_t counted_um, int64_t reading_um) {
+    Record record = make_rain_reading_record(600'000 * key.epoch + 60'000 * key.sequence, coverage,
+                                             counted_um, reading_um);
+    record.key = key;
+    store.send_record(1, record);
+  };
+  store.send_record(1, {{1, 1}, 0, RecordKind::kBoot});
+  send_rain({1, 2}, RainCoverage::kPartial, 0, 500'000);
+  send_rain({1, 3}, RainCoverage::kComplete, 1200, 501'200);
+  send_rain({1, 4}, RainCoverage::kNoReading, 1400, kNoRainReading);
+  store.send_record(1, {{2, 1}, 1'200'000, RecordKind::kBoot, 0, 0, 0, pack_key({1, 4})});
+  send_rain({2, 2}, RainCoverage::kPartial, 0, 509'000);
+  send_rain({2, 3}, RainCoverage::kComplete, 600, 509'600);
+  store.commit();
+
+  Database database(store.location, StoreAccess::kReadOnly);
+  const auto query_rain = [&](std::string_view column, std::string_view condition) {
+    return query_integer(
+        database, fmt::format("SELECT CAST(round({}) AS INTEGER) FROM rain WHERE {}", column, condition));
+  };
+  EXPECT_EQ(query_rain("1000 * sum(rain_mm)", "TRUE"), 2000);
+  EXPECT_EQ(query_rain("sum(time_ms - start_ms)", "coverage = 'complete'"), 120'000);
+  EXPECT_EQ(query_rain("count(*)", "start_ms IS NULL AND coverage = 'partial'"), 2);
+  EXPECT_EQ(query_rain("count(*)", "counter_mm IS NULL AND coverage = 'no_reading'"), 1);
+  EXPECT_EQ(query_rain("1000 * max(counter_mm)", "TRUE"), 509'600);
+}
+
+}  // namespace
+}  // namespace stormmesh::test
