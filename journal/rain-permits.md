@@ -123,7 +123,17 @@ The expiry of 4 minutes was not varied. With it, bursts of 30 s keep 90% of the 
 
 The prototype let a site without an overflow be an island's root only with every branch's report, since the forecast summed them. With the forecast gone, one report is enough.
 
+## What the independent test found
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A crash of 5 s in a revocation added 269 m3 of flooding. | Its end was only in RAM. | The site logs its permit, and restores it. |
+| A power dip just after a shower kept 1% of the saving. | A rebooted gauge reported hours of dry weather that it had not seen. | A level for "no tip since the boot". Counting that as wet would have moved gates after every reboot on a dry day. |
+| With its gauges at sites in mode `local`, a town stored nothing and `check` was silent. | Such sites send no frames. | They end a gauge's cover. |
+| 7 pump starts in an hour, in 1 of 76 runs. | Probably revocations of 75 s, which pass a pump back and forth. | Open. |
+
 ## Left to try
 
+- A longer least revocation at wells, against the seventh start.
 - A gauge or a forecast outside the city, and a season in which revocations last longer. Both move the line above.
 - A gate below pumps at its limit alternates between `mesh` and the guard's full opening every few minutes in `heavy`. It stays within the limits on wear.

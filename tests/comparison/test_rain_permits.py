@@ -79,6 +79,22 @@ def test_one_failed_gauge_keeps_the_saving(kind: str) -> None:
     assert passive_m3 - run_town(fault=make_gauge_fault(kind, 0.25))[0] > 0.95 * (passive_m3 - run_town()[0])
 
 
+def make_outage(kind: str, start_s: int, duration_s: int) -> str:
+    return f'\n[[fault]]\nkind = "{kind}"\nstart_s = {start_s}\nduration_s = {duration_s}\nfraction = 1.0\n'
+
+
+def test_a_revocation_outlasts_a_reboot() -> None:
+    write_town([6] * 6 + [70] + [4] * 3 + [110] * 3)
+    assert measure_added_flooding_m3(fault=make_outage("crash", 2300, 5)) < measure_added_flooding_m3() + 2
+
+
+def test_a_power_dip_after_the_last_tip_does_not_pass_for_dry_weather() -> None:
+    write_town(SHOWER_MM_PER_H)
+    dip = make_outage("power_loss", 7300, 45)
+    passive_m3 = run_town(policy="passive")[0]
+    assert passive_m3 - run_town(fault=dip)[0] > 0.8 * (passive_m3 - run_town(ALL_STORAGE, dip)[0])
+
+
 def test_steady_rain_revokes_no_permit() -> None:
     write_town([5] + [10] * 80, "flat", 600050)
     run_town()

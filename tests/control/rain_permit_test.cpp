@@ -34,7 +34,7 @@ class RainIntensityTest : public testing::Test {
 
 TEST_F(RainIntensityTest, VouchesForNothingInItsFirstMinuteOrWhileDead) {
   EXPECT_EQ(run_rain(55, 0, 0), kUnknownRain);
-  EXPECT_EQ(run_rain(20, 0, 0), kNoRain);
+  EXPECT_EQ(run_rain(20, 0, 0), kNoRainSinceBoot);
   for (int count = 0; count < 20; ++count) {
     EXPECT_EQ(take_sample(kNoRainReading), kUnknownRain);
   }
@@ -65,7 +65,7 @@ TEST_F(RainIntensityTest, ACounterThatRestartsOrIsSetShowsNoRain) {
   run_rain(120, 0, 0);
   for (const double count_um : {0.0, 9e8}) {
     depth_um = count_um;
-    EXPECT_EQ(run_rain(60, 0, 0), kNoRain);
+    EXPECT_EQ(run_rain(60, 0, 0), kNoRainSinceBoot);
   }
 }
 

@@ -70,6 +70,17 @@ TEST(RainPlan, AGaugeAtEverySiteFitsTheZonesAndTheBranches) {
   }
 }
 
+TEST(RainPlan, AGaugeAtASiteInModeLocalCoversNothing) {
+  City city = make_city();
+  for (Site& site : city.sites) {
+    site.mode = site.rain_gauge != kNoIndex ? SiteMode::kLocal : site.mode;
+  }
+  const Commissioning commissioning = commission_city(city);
+  EXPECT_THAT(commissioning.notes, Contains(HasSubstr("no rain gauge can warn it")));
+  EXPECT_TRUE(std::ranges::none_of(commissioning.sites,
+                                   [](const SiteConfig& config) { return config.rain.needs_permit; }));
+}
+
 TEST(RainPlan, WithoutCoordinatesEveryGaugeCoversEverySite) {
   City city = make_city();
   for (Node& node : city.model.nodes) {

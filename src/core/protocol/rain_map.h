@@ -13,13 +13,14 @@ namespace stormmesh {
 
 // An intensity in 4 bits. A higher level always outranks a lower one, so kUnknownRain is the lowest.
 using RainLevel = uint8_t;
-inline constexpr RainLevel kUnknownRain = 0;  // No gauge reports.
-inline constexpr RainLevel kNoRain = 1;       // For hours.
-inline constexpr RainLevel kRecentRain = 2;
+inline constexpr RainLevel kUnknownRain = 0;      // No gauge reports.
+inline constexpr RainLevel kNoRain = 1;           // For hours.
+inline constexpr RainLevel kNoRainSinceBoot = 2;  // The gauge's site cannot tell whether it rained before.
+inline constexpr RainLevel kRecentRain = 3;
 inline constexpr RainLevel kMaxRainLevel = 15;
 
 // By level: the intensity from which it applies.
-inline constexpr std::array<float, kMaxRainLevel + 1> kRainLevelsMmPerH{0,  0,  0,  5,  10, 15, 20, 25,
+inline constexpr std::array<float, kMaxRainLevel + 1> kRainLevelsMmPerH{0,  0,  0,  0,  10, 15, 20, 25,
                                                                         30, 35, 40, 45, 50, 60, 70, 80};
 
 // Never below kRecentRain.
@@ -28,7 +29,7 @@ constexpr RainLevel convert_to_rain_level(float intensity_mm_per_h) {
   return static_cast<RainLevel>(next - kRainLevelsMmPerH.begin() - 1);
 }
 
-// Whether the rain lets a site hold water.
+// Whether the rain lets a site hold water. Stored, so never renumbered.
 enum class PermitState : uint8_t {
   kNotNeeded,  // The site passes the design storm, and nothing has revoked it.
   kHeld,

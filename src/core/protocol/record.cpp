@@ -85,6 +85,10 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
                        detail <= kLastLockedDetail ? std::min(detail, kFirstLockedDetail) : detail);
     case RecordKind::kRain:
       return find_name(std::array{"complete", "partial", "no_reading"}, detail);
+    case RecordKind::kPermit:
+      return find_name(std::array{"not_needed", "held", "pending", "dry", "expired", "revoked_by_rain",
+                                  "revoked_by_runoff"},
+                       detail);
     case RecordKind::kOrderOutcome:
       return find_name(kOrderOutcomeNames, detail);
     case RecordKind::kGap:

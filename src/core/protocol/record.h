@@ -34,7 +34,7 @@ enum class RecordKind : uint8_t {
 
   kRain,  // detail: RainCoverage. value: the counter in mm. amount: see rain_log.h.
 
-  kPermit,  // A change of the site's rain permit.
+  kPermit,  // detail: PermitState. amount: the end of a revocation on the I/O clock, or 0.
 
   kShutdown,  // The controller has stopped cleanly: no record of this epoch follows.
 };

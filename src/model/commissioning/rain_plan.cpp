@@ -28,11 +28,15 @@ double measure_distance(const City& city, SiteIndex first, SiteIndex second) {
 
 RainPlan::RainPlan(const City& city, const Commissioning& commissioning, bool uses_gauges)
     : districts_(city.sites.size()),
+      roots_(city.sites.size()),
       zones_(city.sites.size()),
       reports_rain_(city.sites.size()),
       covering_zones_(city.sites.size()) {
   for (const SiteIndex site : commissioning.root_first_order) {
     const SiteIndex parent = commissioning.topology[site].parent;
+    const bool is_root = parent == kNoSite || city.sites[site].mode == SiteMode::kLocal ||
+                         city.sites[parent].mode == SiteMode::kLocal;
+    roots_[site] = is_root ? site : roots_[parent];
     districts_[site] = parent == kNoSite || commissioning.sites[site].role >= SiteRole::kOverflow
                            ? site
                            : districts_[parent];
@@ -54,7 +58,7 @@ std::vector<SiteIndex> RainPlan::select_gauges(const City& city, const Commissio
   std::vector<SiteIndex> gauges;
   std::vector<size_t> branch_counts(city.sites.size());
   for (const SiteIndex gauge : commissioning.root_first_order) {
-    if (!commissioning.sites[gauge].has_rain_gauge) {
+    if (!commissioning.sites[gauge].has_rain_gauge || city.sites[gauge].mode == SiteMode::kLocal) {
       continue;
     }
     SiteIndex junction = gauge;
@@ -79,23 +83,28 @@ std::vector<SiteIndex> RainPlan::select_gauges(const City& city, const Commissio
 // coordinates, every gauge is the nearest.
 void RainPlan::cover_districts(const City& city, const Commissioning& commissioning,
                                std::span<const SiteIndex> gauges) {
+  std::vector<RainZoneMask> district_zones(city.sites.size());
+  std::vector<RainZoneMask> reachable_zones(city.sites.size());
+  for (const SiteIndex gauge : gauges) {
+    reachable_zones[roots_[gauge]] |= RainZoneMask{1} << zones_[gauge].value_or(0);
+  }
   std::vector<std::pair<double, SiteIndex>> distances;
   for (const SiteIndex site : commissioning.root_first_order) {
     distances.clear();
     for (const SiteIndex gauge : gauges) {
-      if (commissioning.topology[gauge].root == commissioning.topology[site].root) {
+      if (roots_[gauge] == roots_[site]) {
         distances.emplace_back(measure_distance(city, site, gauge), gauge);
       }
     }
     std::ranges::sort(distances);
     for (size_t index = 0; const auto& [distance, gauge] : distances) {
       if (index++ < kNearestGaugeCount || std::isinf(distance)) {
-        covering_zones_[districts_[site]] |= RainZoneMask{1} << zones_[gauge].value_or(0);
+        district_zones[districts_[site]] |= RainZoneMask{1} << zones_[gauge].value_or(0);
       }
     }
   }
   for (const SiteIndex site : commissioning.root_first_order) {
-    covering_zones_[site] = covering_zones_[districts_[site]];
+    covering_zones_[site] = district_zones[districts_[site]] & reachable_zones[roots_[site]];
   }
 }
 

@@ -28,6 +28,8 @@ class RainPlan {
 
   // All by site.
   std::vector<SiteIndex> districts_;  // The first site on its route that has an overflow, or else its root.
+  // The last site on its route that rain maps reach. A site in mode `local` sends and receives none.
+  std::vector<SiteIndex> roots_;
   std::vector<std::optional<uint8_t>> zones_;
   std::vector<bool> reports_rain_;  // A gauge in use stands at it or upstream of it.
   std::vector<RainZoneMask> covering_zones_;

@@ -64,6 +64,8 @@ std::string find_config_error(const ControllerConfig& config) {
       {"site.rain.zone", static_cast<double>(rain.zone.value_or(0)), 0, kRainZoneCount - 1},
       {"site.rain.revoking_level", static_cast<double>(rain.revoking_level), rain.needs_permit ? 1.0 : 0,
        kMaxRainLevel},
+      {"site.rain.covering_zones", static_cast<double>(rain.covering_zones), rain.is_revocable() ? 1.0 : 0,
+       kAllRainZones},
       {"site.rain.urgent_level", static_cast<double>(rain.urgent_level),
        rain.zone || rain.is_revocable() ? 1.0 : 0, kMaxRainLevel},
       {"the number of neighbours with reports_rain",

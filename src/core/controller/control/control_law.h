@@ -30,8 +30,10 @@ class ControlLaw {
   float get_quiet_low_m() const { return quiet_low_m_; }
   float get_quiet_high_m() const { return quiet_high_m_; }
 
-  // Before the first decide() of a boot: takes the gates' wear of the last hour from the commands in `log`.
-  void restore_wear(const EventLog& log, const Sample& sample) { owner_->restore_wear(log, sample); }
+  // Before the first decide() of a boot: takes the gates' wear of the last hour, and the permit, from `log`.
+  void restore_state(const EventLog& log, const Sample& sample) { owner_->restore_state(log, sample); }
+  // After each decide().
+  void log_permit(EventLog& log) { owner_->log_permit(log); }
   // Before each decide(). Without it the law never leaves its actuators to the hardware.
   void update_handover(const Sample& sample, const MeshView& view) { owner_->update_handover(sample, view); }
   // Actuator sites only, in place of observe().

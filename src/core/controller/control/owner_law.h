@@ -24,7 +24,8 @@ class OwnerLaw {
   void observe(const Sample& sample, const MeshView& view) {
     estimator_.update(reach_, outlet_gauges_.remove_spikes(sample), view.upstream);
   }
-  void restore_wear(const EventLog& log, const Sample& sample);
+  void restore_state(const EventLog& log, const Sample& sample);
+  void log_permit(EventLog& log) { permit_.log_state(log); }
   void update_handover(const Sample& sample, const MeshView& view);
   ActuatorMask get_handover_mask() const { return handover_policy_.is_handed_over() ? ~ActuatorMask{0} : 0; }
   // Once in each kActionPeriod, whether or not the site has actuators.

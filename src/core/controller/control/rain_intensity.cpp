@@ -35,6 +35,7 @@ RainLevel RainIntensity::update_level(const Sample& sample) {
   const float elapsed_s = convert_to_seconds(elapsed);
   const float step_mm_per_h = kMmPerHPerUmPerS * static_cast<float>(step_um) / elapsed_s;
   const bool has_tipped = step_um > 0 && (step_um <= kMaxTipsUm || step_mm_per_h <= kMaxIntensityMmPerH);
+  has_tipped_ |= has_tipped;
   age_s_ += elapsed_s;
   dry_time_s_ = has_tipped ? 0 : dry_time_s_ + elapsed_s;
   smooth_value(recent_mm_per_h_, has_tipped ? step_mm_per_h : 0, elapsed_s, kRecentTimeS);
@@ -44,6 +45,9 @@ RainLevel RainIntensity::update_level(const Sample& sample) {
   }
   if (dry_time_s_ > kDryTimeS) {
     return kNoRain;
+  }
+  if (!has_tipped_) {
+    return kNoRainSinceBoot;
   }
   return convert_to_rain_level(recent_mm_per_h_ + std::max(0.0F, recent_mm_per_h_ - earlier_mm_per_h_));
 }

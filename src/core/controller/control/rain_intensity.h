@@ -3,7 +3,6 @@
 // steady rain of the same intensity.
 #pragma once
 
-#include <cmath>
 #include <cstdint>
 
 #include "core/protocol/rain_map.h"
@@ -19,10 +18,11 @@ class RainIntensity {
  private:
   int64_t last_reading_ms_ = kNeverMs;
   int64_t rain_um_ = 0;
-  float age_s_ = 0;  // Of the readings without a gap.
-  float dry_time_s_ = INFINITY;
+  float age_s_ = 0;       // Of the readings without a gap.
+  float dry_time_s_ = 0;  // Since the last tip, or else the boot.
   float recent_mm_per_h_ = 0;
   float earlier_mm_per_h_ = 0;
+  bool has_tipped_ = false;  // Since the boot.
 };
 
 }  // namespace stormmesh

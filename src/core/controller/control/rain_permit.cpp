@@ -15,6 +15,8 @@ constexpr Duration kMinRevocationTime = std::chrono::seconds(75);
 constexpr Duration kMaxRevocationTime = std::chrono::minutes(30);
 // A permit outlasts its evidence by this, which bridges bursts of loss.
 constexpr Duration kExpiryTime = std::chrono::minutes(4);
+// A revocation is logged again once its end has moved by this.
+constexpr Duration kLoggedRevocationStep = std::chrono::minutes(1);
 // A site that has booted waits this long for its first map.
 constexpr Duration kFirstMapTimeout = 2 * kMaxDownstreamStateAge;
 
@@ -59,6 +61,40 @@ void RainPermit::revoke(PermitState cause, int64_t until_ms) {
   }
 }
 
+void RainPermit::restore_state(const SiteConfig& config, const EventLog& log, int64_t time_ms) {
+  if (!config.rain.is_revocable() && config.reach.flood_flow_m3s == 0) {
+    return;
+  }
+  int64_t until_ms = kNeverMs;
+  LogCursor cursor = log.find_replay_cursor();
+  while (const std::optional<Record> record = log.read_required_record(cursor)) {
+    if (record->kind == RecordKind::kPermit) {
+      logged_state_ = PermitState{record->detail};
+      until_ms = record->amount + kLoggedRevocationStep.count();
+    }
+  }
+  is_wet_ = logged_state_ == PermitState::kHeld || is_revoked(logged_state_);
+  if (is_revoked(logged_state_)) {
+    // The clock may have been set back at the boot.
+    revoke(logged_state_, std::min(until_ms, time_ms + kMaxRevocationTime.count()));
+  }
+}
+
+void RainPermit::log_state(EventLog& log) {
+  const int64_t until_ms = is_revoked(state_) ? revoked_until_ms_ : 0;
+  const bool has_changed =
+      state_ != logged_state_ ||
+      (is_revoked(state_) && until_ms > logged_until_ms_ + kLoggedRevocationStep.count());
+  if (has_changed && state_ != PermitState::kPending &&
+      log.append({.time_ms = updated_at_ms_,
+                  .kind = RecordKind::kPermit,
+                  .detail = static_cast<uint8_t>(state_),
+                  .amount = until_ms})) {
+    logged_state_ = state_;
+    logged_until_ms_ = until_ms;
+  }
+}
+
 void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const ReachState& state,
                               const MeshView& view) {
   const RainConfig& rain = config.rain;
@@ -74,7 +110,8 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
 
   // Dry gauges may be blocked, so the rest of the city then decides.
   const RainLevel covering_level = view.rain.find_max_level(rain.covering_zones);
-  const RainLevel level = covering_level > kNoRain ? covering_level : view.rain.find_max_level(kAllRainZones);
+  const RainLevel level =
+      covering_level >= kRecentRain ? covering_level : view.rain.find_max_level(kAllRainZones);
   if (rain.is_revocable() && level >= rain.revoking_level) {
     const Duration duration =
         std::min(kMinRevocationTime * (1 << (level - rain.revoking_level)), kMaxRevocationTime);
@@ -83,19 +120,22 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
   if (is_bug_planted("revoke_without_rain")) {
     revoke(PermitState::kRevokedByRain, time_ms + kMinRevocationTime.count());
   }
-  if (covering_level == kNoRain && load_ > kRainLoad) {
+  if (covering_level == kNoRain || covering_level >= kRecentRain) {
+    is_wet_ = covering_level != kNoRain;
+  }
+  if (covering_level != kUnknownRain && covering_level < kRecentRain && load_ > kRainLoad) {
     expires_at_ms_ = time_ms;
   } else if (covering_level != kUnknownRain) {
     expires_at_ms_ = time_ms + kExpiryTime.count();
-    last_level_ = covering_level;
+    has_evidence_ = true;
   }
 
-  state_ = time_ms < revoked_until_ms_   ? revocation_
-           : !rain.needs_permit          ? PermitState::kNotNeeded
-           : time_ms >= expires_at_ms_   ? PermitState::kExpired
-           : last_level_ == kUnknownRain ? PermitState::kPending
-           : last_level_ == kNoRain      ? PermitState::kDry
-                                         : PermitState::kHeld;
+  state_ = time_ms < revoked_until_ms_ ? revocation_
+           : !rain.needs_permit        ? PermitState::kNotNeeded
+           : time_ms >= expires_at_ms_ ? PermitState::kExpired
+           : !has_evidence_            ? PermitState::kPending
+           : !is_wet_                  ? PermitState::kDry
+                                       : PermitState::kHeld;
 }
 
 }  // namespace stormmesh

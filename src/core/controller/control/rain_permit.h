@@ -6,15 +6,20 @@
 #include <cstdint>
 
 #include "core/controller/control/reach_estimator.h"
+#include "core/controller/event_log/event_log.h"
 #include "core/controller/exchange.h"
 
 namespace stormmesh {
 
 class RainPermit {
  public:
+  // Before the first decision of a boot: takes a revocation, and whether it has rained, from the last record.
+  void restore_state(const SiteConfig& config, const EventLog& log, int64_t time_ms);
   // Before each decision.
   void update_state(const SiteConfig& config, int64_t time_ms, const ReachState& state, const MeshView& view);
   PermitState get_state() const { return state_; }
+  // After each decision: appends a change of the state, or of the end of a revocation. The caller commits.
+  void log_state(EventLog& log);
 
  private:
   void estimate_load(const SiteConfig& config, const ReachState& state, const BranchFlows& upstream,
@@ -23,11 +28,14 @@ class RainPermit {
 
   int64_t updated_at_ms_ = kNeverMs;
   int64_t revoked_until_ms_ = kNeverMs;
+  int64_t logged_until_ms_ = kNeverMs;
   int64_t expires_at_ms_ = kNeverMs;
   float load_ = 0;  // The runoff into the site's subtree, as a part of ReachConfig::flood_flow_m3s.
-  RainLevel last_level_ = kUnknownRain;  // Of the last evidence since the boot.
+  bool has_evidence_ = false;  // Since the boot.
+  bool is_wet_ = false;        // By the last evidence that could tell.
   PermitState revocation_ = PermitState::kRevokedByRain;
   PermitState state_ = PermitState::kNotNeeded;
+  PermitState logged_state_ = PermitState::kNotNeeded;
 };
 
 }  // namespace stormmesh
