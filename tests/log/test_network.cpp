@@ -195,7 +195,8 @@ void TestNetwork::start_historian(int64_t step_ms) {
                        .resumed_heartbeat_ms = resumed_heartbeat_ms,
                        .replica_block_count = replica_block_count_,
                        .clock_step_ms = step_ms,
-                       .read_clock_ms = [this] { return get_historian_ms() + commit_duration_ms; }});
+                       .read_clock_ms = [this] { return get_historian_ms() + commit_duration_ms; },
+                       .clock_origin = {historian_clock_id, historian_offset_ms}});
 }
 
 void TestNetwork::run_for(int64_t duration_s) {

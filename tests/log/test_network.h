@@ -108,7 +108,8 @@ class TestNetwork {
   Random random;
   int64_t now_ms = 0;
   int64_t historian_offset_ms = 0;
-  int64_t commit_duration_ms = 0;  // By which the historian finds its clock ahead of each call's time.
+  uint64_t historian_clock_id = 0;  // A boot of the historian's machine changes it.
+  int64_t commit_duration_ms = 0;   // By which the historian finds its clock ahead of each call's time.
   double loss = 0.25;
   int64_t min_delay_ms = 3000;
   int64_t max_delay_ms = 5000;

@@ -1,5 +1,4 @@
 // No wall clock decides the precedence, validity or length of an order.
-#include <gtest/gtest-spi.h>
 
 #include "orders/order_fixture.h"
 
@@ -63,32 +62,8 @@ TEST_F(OrderClocks, AStepBackRevivesNoExpiredOverrideThatItsModuleHasLost) {
   }
 }
 
-TEST_F(OrderClocks, ABootWithAClockThatIsAheadCancelsNoHeldOverride) {
-  const uint32_t id = submit_order(OrderAction::kOverride, 3600);
-  network.run_for(300);
-  step_historian_clock(7'200'000, false);
-  network.run_for(100);
-  step_historian_clock(-7'200'000, true);
-  network.run_for(200);
-  target.actuator = {};
-  target.boot();
-  network.run_for(900);
-  EXPECT_THAT(list_held_ids(), ElementsAre(id)) << describe_orders();
-}
-
-TEST_F(OrderClocks, ABootWithAClockThatIsAheadCancelsNoInterruptedOverride) {
-  const uint32_t id = submit_order(OrderAction::kOverride, 3600);
-  network.run_for(300);
-  target.actuator = {};
-  target.boot();
-  step_historian_clock(7'200'000, false);
-  network.run_for(600);
-  step_historian_clock(-7'200'000, true);
-  network.run_for(900);
-  EXPECT_THAT(list_held_ids(), ElementsAre(id)) << describe_orders();
-}
-
-TEST_F(OrderClocks, KnownBugABootWithAClockThatIsAheadShortensNoLongerOverride) {
+TEST_F(OrderClocks, ABootWithAClockThatIsAheadShortensNoOverride) {
+  const int64_t expected_ms = network.now_ms + 7'900'000;
   const uint32_t id = submit_order(OrderAction::kOverride, 7900);
   network.run_for(300);
   step_historian_clock(7'200'000, false);
@@ -96,14 +71,45 @@ TEST_F(OrderClocks, KnownBugABootWithAClockThatIsAheadShortensNoLongerOverride) 
   step_historian_clock(-7'200'000, true);
   network.run_for(900);
   EXPECT_THAT(list_held_ids(), ElementsAre(id));
-  target.actuator = {};
-  target.boot();
-  network.run_for(900);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_held_ids(), ElementsAre(id)), "list_held_ids");
+  EXPECT_EQ(read_held_expiry_ms(), expected_ms);
+  EXPECT_EQ(read_orders().at(0).expires_at_ms, expected_ms);
 }
 
-// The store looks as it does after a boot with a clock that is ahead.
-TEST_F(OrderClocks, KnownBugAStepBackRevivesNoOverrideThatExpiredWhileItsSiteIsDown) {
+TEST_F(OrderClocks, APendingOverrideOutlastsAClockStepDuringTheHistoriansDowntime) {
+  target.stop();
+  const int64_t expected_ms = network.now_ms + 3'600'000;
+  submit_order(OrderAction::kOverride, 3600);
+  step_historian_clock(7'200'000, false);
+  target.boot();
+  network.run_for(900);
+  EXPECT_EQ(read_held_expiry_ms(), expected_ms);
+}
+
+TEST_F(OrderClocks, AnOldDiskAndASlowClockSendNoExpiredOverride) {
+  target.stop();
+  submit_order(OrderAction::kOverride, 3600);
+  network.run_for(300);
+  save_historian_disk();
+  network.run_for(7200);
+  network.historian_offset_ms = -7'200'000;
+  replace_historian_disk();
+  target.boot();
+  EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+}
+
+TEST_F(OrderClocks, APendingOverrideIsUnknownAndNotSentAfterABootOfTheHistoriansMachine) {
+  target.stop();
+  submit_order(OrderAction::kOverride, 86'400);
+  network.run_for(300);
+  ++network.historian_clock_id;
+  network.start_historian();
+  network.run_for(120);  // The last attempt leaves the relays.
+  target.boot();
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kUnknown));
+  EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+}
+
+TEST_F(OrderClocks, AStepBackRevivesNoOverrideThatExpiredWhileItsSiteIsDown) {
   submit_order(OrderAction::kOverride, 3600);
   network.run_for(300);
   target.stop();
@@ -112,8 +118,7 @@ TEST_F(OrderClocks, KnownBugAStepBackRevivesNoOverrideThatExpiredWhileItsSiteIsD
   target.actuator = {};
   target.boot();
   network.run_for(900);
-  EXPECT_LE(read_held_override().remaining_ms, 1'900'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_held_ids(), IsEmpty()), "empty");
+  EXPECT_THAT(list_held_ids(), IsEmpty());
 }
 
 TEST_F(OrderClocks, ABootWithAnOldDateChangesNoAcknowledgement) {
@@ -218,14 +223,16 @@ TEST_F(OrderClocks, AnExpiredOverrideIsNotSentByAnEmptyHistorianWhoseClockIsWith
   EXPECT_EQ(target.actuator.orders, OrderRegisters{});
 }
 
-TEST_F(OrderClocks, APendingOverrideSurvivesTheLossOfTheHistoriansDisk) {
+TEST_F(OrderClocks, AnOverrideThatIsRestoredFromACopyIsUnknownAndNotSent) {
   target.stop();
-  const uint32_t id = submit_order(OrderAction::kOverride, 3600);
+  submit_order(OrderAction::kOverride, 3600);
   network.run_for(600);
   replace_historian_disk();
+  network.run_for(120);
   target.boot();
   network.run_for(900);
-  EXPECT_THAT(list_held_ids(), ElementsAre(id));
+  EXPECT_THAT(list_held_ids(), IsEmpty());
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kUnknown));
 }
 
 TEST_F(OrderClocks, AnOverrideThatIsRestoredLateDoesNotReplaceALaterOne) {

@@ -39,14 +39,6 @@ TEST_F(KnownOrderIssues, ALockoutKeepsItsOwnerAfterTheLossOfEveryRecord) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_orders().at(0).get_owner(), "crew"), "unknown");
 }
 
-TEST_F(KnownOrderIssues, APendingOverrideOutlastsAClockStepDuringTheHistoriansDowntime) {
-  target.stop();
-  submit_order(OrderAction::kOverride, 3600);
-  network.historian_offset_ms = 7'200'000;
-  network.start_historian();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_states().at(0), OrderState::kPending), "kPending");
-}
-
 // A refill pays that cost for each restored order, on the thread that answers operators.
 TEST_F(KnownOrderIssues, AnOrdersCostIsIndependentOfItsHistory) {
   const auto measure_min_cpu_time = [&](int order_count) {

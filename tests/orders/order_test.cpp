@@ -71,7 +71,7 @@ TEST_F(Orders, ALockoutIsAcknowledgedIfTheSiteCrashesAsItLatches) {
   EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged));
 }
 
-TEST_F(Orders, AnOrderIsSentAgainAfterTheIoModuleIsReplaced) {
+TEST_F(Orders, OnlyALockoutIsSentAgainAfterTheIoModuleIsReplaced) {
   for (const OrderAction action : {OrderAction::kOverride, OrderAction::kLockout}) {
     const uint32_t id = submit_order(action, 7200);
     network.run_for(600);
@@ -79,7 +79,7 @@ TEST_F(Orders, AnOrderIsSentAgainAfterTheIoModuleIsReplaced) {
     target.actuator = {};
     target.boot();
     network.run_for(900);
-    EXPECT_THAT(list_held_ids(), ElementsAre(id));
+    EXPECT_EQ(read_order_set(target.actuator).contains(id), action == OrderAction::kLockout);
     EXPECT_EQ(target.actuator.is_locked_out, action == OrderAction::kLockout);
     EXPECT_EQ(read_orders().back().state, OrderState::kAcknowledged);
   }
@@ -167,7 +167,7 @@ TEST_F(Orders, P2AReplicatedPendingOrderSurvivesTheLossOfTheHistoriansDisk) {
   const std::vector<StoredOrder> orders = read_orders();
   ASSERT_EQ(orders.size(), 3);
   EXPECT_EQ(orders[1].id, superseded_id);
-  EXPECT_EQ(orders[1].state, OrderState::kSuperseded);
+  EXPECT_EQ(orders[1].state, OrderState::kUnknown);
   EXPECT_EQ(orders[2].state, OrderState::kPending);
   EXPECT_EQ(orders[2].author, "night crew");
 

@@ -36,6 +36,10 @@ Instant UnslewedClock::read_time() {
   return start_ + Duration(scale_to_ms(timer_.read_elapsed_us(), clock_speed_));
 }
 
+int64_t SystemClock::get_monotonic_offset_ms() const {
+  return start_ms_ - scale_to_ms(start_monotonic_us_, calendar_.clock_speed);
+}
+
 bool SystemClock::has_wrong_date() {
   // The two readings bracket that of the wall clock, so a pause between them is not taken for a step.
   const int64_t before_ms = read_ms();

@@ -44,6 +44,8 @@ class SystemClock final : public IoClock {
 
   // Whether the wall clock has been set since, by so much that a new SystemClock should replace this one.
   bool has_wrong_date();
+  // This clock minus the machine's monotonic one, at the calendar's speed.
+  int64_t get_monotonic_offset_ms() const;
 
  private:
   Calendar calendar_;

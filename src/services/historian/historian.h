@@ -17,6 +17,7 @@
 #include "core/protocol/replica_frame.h"
 #include "platform/crypto/keys.h"
 #include "services/historian/catalogue.h"
+#include "services/historian/orders/clock_origin.h"
 #include "services/historian/orders/order_submission.h"
 #include "services/historian/store_location.h"
 
@@ -53,6 +54,7 @@ struct HistorianOptions {
   // For a host whose clock runs during a call, so that a slow commit does not prolong an override.
   std::function<int64_t()> read_clock_ms;
   bool has_unmerged_store = false;  // The old store of a move has not been copied whole yet.
+  ClockOrigin clock_origin;
 };
 
 // Every `now_ms` is on the I/O clock.

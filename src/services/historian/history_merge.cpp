@@ -70,6 +70,7 @@ void merge_levels(Database& source, Database& target, int64_t from_ms) {
 // Of two rows of one order, the one from the operator's own request prevails, and then the later store's.
 void merge_orders(Database& source, Database& target) {
   const bool is_source_later = read_heartbeat_ms(source) >= read_heartbeat_ms(target);
+  const bool has_same_clock = has_same_clock_origin(source, target);
   std::map<ActuatorId, ActuatorOrders> target_actuators = read_actuator_orders(target);
   for (auto& [actuator, entry] : read_actuator_orders(source)) {
     const ActuatorOrders& known = target_actuators[actuator];
@@ -77,6 +78,9 @@ void merge_orders(Database& source, Database& target) {
       write_order_report(target, actuator, *entry.report);
     }
     for (auto& [id, order] : entry.orders) {
+      if (!has_same_clock && order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
+        order.state = OrderState::kUnknown;
+      }
       if (const auto found = known.orders.find(id); found != known.orders.end()) {
         StoredOrder other = found->second;
         if (std::pair(order.is_authentic, is_source_later) < std::pair(other.is_authentic, true)) {

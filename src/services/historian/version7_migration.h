@@ -30,6 +30,8 @@ UPDATE meter_ledgers SET has_unknown_volume = CAST(fault_time_ms >= 0 AS INTEGER
 INSERT INTO meter_ledgers(site_id, asset_id, reading_ml, frozen_key, checksum)
 SELECT site_id, asset_id, total_ml, -1, 0 FROM totalisers
 WHERE total_ml != 0 AND (site_id, asset_id) NOT IN (SELECT site_id, asset_id FROM meter_ledgers);
+ALTER TABLE heartbeat ADD COLUMN clock_digest BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE heartbeat ADD COLUMN clock_offset_ms BIGINT NOT NULL DEFAULT 0;
 )sql";
 
 }  // namespace stormmesh

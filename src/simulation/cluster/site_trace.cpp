@@ -8,6 +8,7 @@
 
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/mesh/timing.h"
+#include "platform/drivers/kernel_boot_id.h"
 #include "simulation/audit/evidence_file.h"
 
 namespace stormmesh::cluster {
@@ -55,13 +56,6 @@ std::optional<RecordKey> find_highest_key(Disk& disk, const LogConfig& config) {
     }
   }
   return key;
-}
-
-// Empty if the kernel does not tell.
-std::string read_kernel_boot_id(const std::filesystem::path& path = "/proc/sys/kernel/random/boot_id") {
-  std::string id;
-  std::ifstream(path) >> id;
-  return id;
 }
 
 // A copy either loses the times of its files, and so this one of the boot id, or sets them, which leaves a

@@ -22,6 +22,8 @@ class HistorianClock {
   // Whether the date has been stepped since set_date.
   bool has_wrong_date(int64_t true_ms) const { return sum_steps_ms(true_ms) != step_ms_; }
   void set_date(int64_t true_ms);
+  // From the monotonic clock, which the slews affect too.
+  int64_t get_offset_ms() const { return offset_ms_; }
 
  private:
   int64_t sum_steps_ms(int64_t true_ms) const;

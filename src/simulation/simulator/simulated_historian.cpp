@@ -119,7 +119,8 @@ HistorianOptions SimulatedHistorian::make_options() {
       .handle_commit = [this](int64_t /*now_ms*/,
                               std::span<const SiteKeyRange> ranges) { acknowledgements_(true_ms_, ranges); },
       .has_readers = false,
-      .replica_block_count = replica_block_count_};
+      .replica_block_count = replica_block_count_,
+      .clock_origin = {.offset_ms = clock_.get_offset_ms()}};
 }
 
 }  // namespace stormmesh

@@ -76,27 +76,18 @@ OrderState derive_lockout_state(const StoredOrder& order, bool has_successor) {
   return has_successor || !order.is_authentic ? get_ended_state(order) : OrderState::kPending;
 }
 
-// Whether a module that has held the override `order` shows `held` because it was replaced or its counter
-// restarted.
-bool is_override_lost(const StoredOrder& order, const OrderSet& held) {
-  return held.version == 0 || held.version == get_interrupted_version(order.logged_base_version);
-}
-
-// The site ends an override by its own clock, so only a module that has lost it gets one again.
-OrderState derive_override_state(const StoredOrder& order, const OrderSet& held, bool is_outranked,
-                                 int64_t now_ms) {
-  const bool has_expired = order.has_timed_out() || now_ms >= order.expires_at_ms;
-  const bool was_lost = order.logged_key != RecordKey{} && order.logged_base_version == 0;
-  if (order.acknowledged_ms && (has_expired || !(was_lost || is_override_lost(order, held)))) {
+// An override that has been in force is never sent again, whatever ended it.
+OrderState derive_override_state(const StoredOrder& order, bool is_outranked, int64_t now_ms) {
+  if (order.acknowledged_ms) {
     return OrderState::kAcknowledged;
   }
-  if (order.has_timed_out()) {
+  if (order.has_timed_out() && !order.is_cancelled()) {
     return order.state;
   }
   if (is_outranked || !order.is_authentic) {
     return get_ended_state(order);
   }
-  return has_expired ? OrderState::kUnknown : OrderState::kPending;
+  return now_ms >= order.expires_at_ms ? OrderState::kUnknown : OrderState::kPending;
 }
 
 OrderState derive_release_state(const StoredOrder& order, bool has_held_target) {
@@ -219,23 +210,14 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
         earlier && order.action == OrderAction::kOverride) {
       shown_ms = std::min(shown_ms, earlier.mapped());
     }
-    const auto previous =
-        std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms);
+    const auto previous = std::tuple(order.acknowledged_ms, order.logged_key, order.expires_at_ms);
     if (shown_ms != INT64_MAX) {
       order.record_acknowledgement(shown_ms);
-    }
-    if (is_shown && order.action == OrderAction::kOverride && any_report.key > order.logged_key) {
-      order.logged_key = any_report.key;
-      order.logged_base_version = held.version;
-    } else if (order.action == OrderAction::kOverride && any_report.key >= order.logged_key &&
-               is_override_lost(order, held)) {
-      order.logged_base_version = 0;
     }
     if (is_site_latch(id)) {
       date_site_latch_end(any_report, order);
     }
-    if (previous !=
-        std::tuple(order.acknowledged_ms, order.logged_key, order.logged_base_version, order.expires_at_ms)) {
+    if (previous != std::tuple(order.acknowledged_ms, order.logged_key, order.expires_at_ms)) {
       ids.push_back(id);
     }
   }
@@ -265,7 +247,7 @@ std::vector<uint32_t> ActuatorOrders::update_states(int64_t now_ms) {
       order.state = derive_lockout_state(order, lineage.has_successor(order.id));
     } else if (order.action == OrderAction::kOverride) {
       order.state = derive_override_state(
-          order, held, are_overrides_outranked || is_override_replaced(lineage, order), now_ms);
+          order, are_overrides_outranked || is_override_replaced(lineage, order), now_ms);
     } else {
       const auto target = orders.find(order.target_id);
       const bool has_held_target = is_any_target_held(orders, held_target_ids, order);

@@ -60,7 +60,7 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
     if (status.progress->order_digest == 0 &&
         std::pair(epoch, time_ms) > std::pair(report->key.epoch, report->time_ms)) {
       // Every I/O module of the site is empty, which a controller in its first epoch does not log.
-      replace_report(now_ms, entry->first, {report->key, time_ms, {}}, false);
+      replace_report(entry->first, {report->key, time_ms, {}}, false);
       update_states(now_ms, entry->first);
     }
   }
@@ -114,11 +114,9 @@ bool OrderQueue::may_have_acted(const StoredOrder& order) const {
                              is_receipt_or_loss);
 }
 
-void OrderQueue::cancel_overrides(int64_t now_ms, ActuatorId actuator,
-                                  const std::function<bool(const StoredOrder&)>& precedes_latch) {
+void OrderQueue::cancel_pending_overrides(ActuatorId actuator) {
   for (auto& [id, order] : actuators_.at(actuator).orders) {
-    if (order.action == OrderAction::kOverride && order.is_authentic && order.state < OrderState::kExpired &&
-        now_ms < order.expires_at_ms && !order.is_cancelled() && precedes_latch(order)) {
+    if (order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
       order.target_id = id;
       write_order_row(database_, order);
       copy_due_ms_[{actuator, id}] = 0;
@@ -128,13 +126,12 @@ void OrderQueue::cancel_overrides(int64_t now_ms, ActuatorId actuator,
 
 // A site refuses the overrides that precede the end of its latch. One that returns with an empty module may
 // have lost that time with its disk.
-void OrderQueue::replace_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report,
-                                bool is_same_boot) {
+void OrderQueue::replace_report(ActuatorId actuator, const OrderReport& report, bool is_same_boot) {
   ActuatorOrders& entry = actuators_.at(actuator);
   const uint32_t held_id = entry.get_held_orders().ids[0];
   if (!is_same_boot && report.held == OrderSet{} && is_site_latch(held_id) &&
       !OrderLineage(entry.orders).is_released(held_id)) {
-    cancel_overrides(now_ms, actuator, [](const StoredOrder& /*order*/) { return true; });
+    cancel_pending_overrides(actuator);
   }
   entry.report = report;
   write_order_report(database_, actuator, report);
@@ -226,11 +223,6 @@ void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Reco
       if (order.target_id == copy->target_id && order.sequence == copy->sequence) {
         copy_due_ms_.erase(reference);
       }
-      if (order.action == OrderAction::kOverride && order.state == OrderState::kPending &&
-          !is_new(reference.first, order.id) && !copied_orders_.contains(reference)) {
-        restored_expiries_ms_.try_emplace({site, reference},
-                                          record.time_ms + copy->expires_at_ms - copy->submitted_ms);
-      }
     }
   } else if (record.kind == RecordKind::kOrder && has_actuator(site, record.asset)) {
     handle_logged_order(now_ms, site, record, store);
@@ -312,8 +304,8 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
     order.may_lack_release = known.may_lack_release;
   }
   has_lost_commits_ |= order.is_authentic;
-  // The age of an override from a clock that was ahead is unknown, so it is not sent again.
-  if (order.action == OrderAction::kOverride && order.is_authentic && order.submitted_ms > now_ms) {
+  // Only a date could tell the remaining time of a restored override, so it is never sent.
+  if (order.action == OrderAction::kOverride && order.is_authentic) {
     order.state = OrderState::kUnknown;
   }
   // This boot's orders are later than any that it restores.
@@ -386,15 +378,10 @@ void OrderQueue::handle_report(int64_t now_ms, ActuatorId actuator, const OrderR
   ActuatorOrders& entry = actuators_[actuator];
   record_expiry_keys(std::min(now_ms, report.time_ms), actuator.site, report.key);
   if (!entry.report || report.key > entry.report->key) {
-    replace_report(now_ms, actuator, report, entry.report && entry.report->key.epoch == report.key.epoch);
+    replace_report(actuator, report, entry.report && entry.report->key.epoch == report.key.epoch);
   }
   for (const uint32_t id : entry.acknowledge_orders(report)) {
     write_order_row(database_, entry.orders.at(id));
-  }
-  if (is_site_latch(report.held.ids[0])) {
-    cancel_overrides(now_ms, actuator, [&](const StoredOrder& order) {
-      return order.acknowledged_ms && order.logged_key < report.key;
-    });
   }
   update_states(now_ms, actuator);
 }

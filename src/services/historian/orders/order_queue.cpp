@@ -29,11 +29,7 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
       options_(options),
       actuators_(read_actuator_orders(database)) {
   Transaction transaction(database_);
-  // A boot before the last commit can only be a step back that the host has not seen.
-  const int64_t last_commit_ms = read_heartbeat_ms(database_);
-  if (options.boot_ms > 0) {
-    shift_overrides(std::min(options.clock_step_ms, options.boot_ms - last_commit_ms), last_commit_ms);
-  }
+  resume_overrides();
   for (const auto& [actuator, entry] : actuators_) {
     for (const auto& [id, order] : entry.orders) {
       if (order.is_authentic && !order.has_copy && order.state != OrderState::kRefused) {
@@ -45,29 +41,21 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
   transaction.commit();
 }
 
-// Moves the unexpired overrides onto this boot's clock, so that each keeps its remaining time. An expired one
-// keeps its dates, and is cancelled if this clock precedes its expiry. But it may have expired only by a
-// clock that was ahead, unless its site has reported since, or this clock precedes its submission too.
-void OrderQueue::shift_overrides(int64_t shift_ms, int64_t last_commit_ms) {
-  if (shift_ms == 0 || is_bug_planted("override_ends_by_date")) {
+// An override's remaining time passes to this boot only through the machine's monotonic clock. Without that,
+// the length of the downtime is not known, so a pending override is no longer sent.
+void OrderQueue::resume_overrides() {
+  const std::optional<int64_t> offset_ms = read_clock_offset_ms(database_, options_.clock_origin.id);
+  const int64_t step_ms = offset_ms ? options_.clock_origin.offset_ms - *offset_ms : 0;
+  write_clock_origin(database_, options_.clock_origin);
+  if ((offset_ms && step_ms == 0) || is_bug_planted("override_ends_by_date")) {
     return;
   }
   for (auto& [actuator, entry] : actuators_) {
     for (auto& [id, order] : entry.orders) {
-      if (order.action != OrderAction::kOverride || (order.is_cancelled() && !entry.is_live(order))) {
-        continue;
-      }
-      if (order.expires_at_ms > last_commit_ms) {
-        const int64_t own_shift_ms = std::min(shift_ms, options_.boot_ms - order.submitted_ms);
-        order.submitted_ms += own_shift_ms;
-        order.expires_at_ms += own_shift_ms;
-        write_order_row(database_, order);
-      } else if (order.expires_at_ms > options_.boot_ms &&
-                 (order.submitted_ms > options_.boot_ms || !order.acknowledged_ms ||
-                  (entry.report && entry.report->time_ms >= order.expires_at_ms &&
-                   !entry.report->held.contains(id)))) {
-        order.target_id = id;
-        order.state = order.state == OrderState::kPending ? OrderState::kUnknown : order.state;
+      if (order.action == OrderAction::kOverride && entry.is_live(order)) {
+        order.submitted_ms += step_ms;
+        order.expires_at_ms += step_ms;
+        order.state = !offset_ms && order.state == OrderState::kPending ? OrderState::kUnknown : order.state;
         write_order_row(database_, order);
       }
     }
@@ -267,29 +255,7 @@ void OrderQueue::schedule_live_copies() {
   }
 }
 
-// A historian whose clock is behind would take an old copy for a recent one, so the gateways' dates count
-// too.
-void OrderQueue::expire_restored_overrides(int64_t now_ms) {
-  for (auto entry = restored_expiries_ms_.begin(); entry != restored_expiries_ms_.end();) {
-    const auto [actuator, id] = entry->first.second;
-    const auto clock = site_clocks_.find(entry->first.first);
-    if (clock == site_clocks_.end() || now_ms + clock->second.offset_ms < entry->second) {
-      ++entry;
-      continue;
-    }
-    entry = restored_expiries_ms_.erase(entry);
-    if (StoredOrder& order = actuators_.at(actuator).orders.at(id); order.state == OrderState::kPending) {
-      Transaction transaction(database_);
-      order.state = OrderState::kUnknown;
-      write_order_row(database_, order);
-      update_states(now_ms, actuator);
-      transaction.commit();
-    }
-  }
-}
-
 void OrderQueue::handle_timers(int64_t now_ms) {
-  expire_restored_overrides(now_ms);
   if (now_ms >= next_expiry_ms_) {
     next_expiry_ms_ = INT64_MAX;
     Transaction transaction(database_);
@@ -324,9 +290,6 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(
     Order order = make_wire_order(stored, start_ms);
     order.base_version = entry.get_held_orders().version;
     order.target_id = due->held_target_id != 0 ? due->held_target_id : order.target_id;
-    if (stored.action == OrderAction::kOverride && stored.acknowledged_ms) {
-      order.target_id = kResentOverrideTarget;
-    }
     if (is_bug_planted("override_ends_by_date")) {
       order.duration_ms = make_wire_order(stored, order.submitted_s * 1000LL).duration_ms;
     }
@@ -351,7 +314,6 @@ std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms,
           unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
           (!may_have_ended || (is_current(order.site) && !suspended_orders_.contains(reference)))) {
         ++unanswered_copy_counts_[reference];
-        copied_orders_.insert(reference);
         due_ms = now_ms + kCopyRetryPeriodMs;
         copies.push_back(make_wire_order(order, order.submitted_ms / 1000 * 1000));
       }

@@ -91,15 +91,14 @@ class OrderQueue {
   Precedence compare_order(int64_t given_ms, const OrderRequest& request, const StoredOrder& order) const;
   bool is_request_overtaken(int64_t now_ms, const OrderRequest& request) const;
   void add_new_order(StoredOrder order, int64_t given_ms);
-  void cancel_overrides(int64_t now_ms, ActuatorId actuator,
-                        const std::function<bool(const StoredOrder&)>& precedes_latch);
-  void replace_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report, bool is_same_boot);
+  void cancel_pending_overrides(ActuatorId actuator);
+  void replace_report(ActuatorId actuator, const OrderReport& report, bool is_same_boot);
   void record_expiry_keys(int64_t time_ms, SiteIndex site, RecordKey last_key);
   bool may_have_acted(const StoredOrder& order) const;
   void extend_releases(int64_t now_ms, const StoredOrder& restored);
   bool has_actuator(SiteIndex site, size_t index) const;
   uint32_t select_id(const OrderRequest& request);
-  void shift_overrides(int64_t shift_ms, int64_t last_commit_ms);
+  void resume_overrides();
   void write_order(StoredOrder order);
   void restore_order(int64_t now_ms, StoredOrder order);
   void recall_override_reports(SiteIndex site);
@@ -111,7 +110,6 @@ class OrderQueue {
   void link_replacements(ActuatorId actuator);
   void schedule_delivery(ActuatorId actuator);
   void schedule_live_copies();
-  void expire_restored_overrides(int64_t now_ms);
 
   Database& database_;
   const Catalogue& catalogue_;
@@ -120,9 +118,6 @@ class OrderQueue {
   std::map<ActuatorId, std::vector<DueOrder>> due_orders_;  // None is empty.
   std::map<OrderReference, int64_t> copy_due_ms_;           // Until a gateway has logged the order.
   std::map<OrderReference, int64_t> first_sent_times_ms_;   // By its operator, of each order that is_new.
-  std::set<OrderReference> copied_orders_;                  // Those of which this boot has sent a copy.
-  // Of the restored overrides that are pending, by the date of each gateway that holds a copy.
-  std::map<std::pair<SiteIndex, OrderReference>, int64_t> restored_expiries_ms_;
   std::map<OrderReference, int64_t> latch_found_times_ms_;  // Of each lockout that a report showed first.
   std::map<SiteIndex, SiteClock> site_clocks_;
   // Of each override that is_new: the end of its site's stored log at its submission.

@@ -5,9 +5,18 @@
 #include <set>
 #include <utility>
 
+#include "platform/support/random.h"
 #include "services/historian/checked_tables.h"
 
 namespace stormmesh {
+namespace {
+
+// It covers the offset too, since `heartbeat` has no checksum.
+int64_t compute_clock_digest(const ClockOrigin& origin) {
+  return static_cast<int64_t>(derive_seed(origin.id, origin.offset_ms) >> 1);
+}
+
+}  // namespace
 
 void write_order_row(Database& database, const StoredOrder& order) {
   Statement(database, "DELETE FROM orders WHERE order_id = ? AND site_id = ?").run(order.id, order.site);
@@ -105,6 +114,22 @@ std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database, co
 
 int64_t read_heartbeat_ms(Database& database) {
   return query_integer(database, "SELECT coalesce(max(time_ms), 0) FROM heartbeat");
+}
+
+void write_clock_origin(Database& database, const ClockOrigin& origin) {
+  Statement(database, "UPDATE heartbeat SET clock_digest = ?, clock_offset_ms = ?")
+      .run(compute_clock_digest(origin), origin.offset_ms);
+}
+
+std::optional<int64_t> read_clock_offset_ms(Database& database, uint64_t clock_id) {
+  Statement query(database, "SELECT clock_digest, clock_offset_ms FROM heartbeat");
+  const bool is_match = query.step() && query.get(0) == compute_clock_digest({clock_id, query.get(1)});
+  return is_match ? std::optional(query.get(1)) : std::nullopt;
+}
+
+bool has_same_clock_origin(Database& first, Database& second) {
+  constexpr const char* kQuery = "SELECT coalesce(max(clock_digest), 0) FROM heartbeat";
+  return query_integer(first, kQuery) == query_integer(second, kQuery);
 }
 
 }  // namespace stormmesh

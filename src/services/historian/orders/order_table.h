@@ -2,11 +2,13 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "services/historian/database.h"
 #include "services/historian/orders/actuator_orders.h"
+#include "services/historian/orders/clock_origin.h"
 
 namespace stormmesh {
 
@@ -27,5 +29,12 @@ std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database,
                                                           const std::string& condition = "TRUE");
 // The time of the last commit, on the clock of the boot that made it.
 int64_t read_heartbeat_ms(Database& database);
+
+// That of the dates of the overrides that are pending or in force.
+void write_clock_origin(Database& database, const ClockOrigin& origin);
+// Empty unless the stored origin is intact, and has the id `clock_id`.
+std::optional<int64_t> read_clock_offset_ms(Database& database, uint64_t clock_id);
+// Whether both stores have the same stored origin.
+bool has_same_clock_origin(Database& first, Database& second);
 
 }  // namespace stormmesh

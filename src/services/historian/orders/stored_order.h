@@ -83,8 +83,7 @@ struct StoredOrder {
   bool is_authentic = true;
   std::string refusal;  // The cause of kRefused.
   // For a release: where its site first logged it. It has taken effect once the version differs from that
-  // base. For an override or a site's latch: the last report that held it, and that report's version. The
-  // version is 0 once the module has lost the override.
+  // base. For a site's latch: the last report that held it.
   RecordKey logged_key;
   uint32_t logged_base_version = 0;
   // Lockouts only: it is from an earlier boot, and a gateway that may hold a copy of its release is missing.

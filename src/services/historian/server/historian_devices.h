@@ -16,6 +16,8 @@ class HistorianDevices {
   // Whether the machine's date has been set since.
   virtual bool has_wrong_date() { return false; }
   virtual void set_date() {}
+  // As of the last set_date().
+  virtual ClockOrigin get_clock_origin() const = 0;
 
   // Sends what is queued on the program's port, and passes on the messages that arrive until `wake_ms` on the
   // I/O clock, or for `timeout` on the port's.

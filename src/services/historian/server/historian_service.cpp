@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "platform/configuration/managed_program.h"
+#include "platform/drivers/kernel_boot_id.h"
 #include "services/historian/catalogue_table.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_devices.h"
@@ -20,6 +21,14 @@ class SystemDevices final : public HistorianDevices {
   int64_t read_ms() override { return clock_.read_ms(); }
   bool has_wrong_date() override { return clock_.has_wrong_date(); }
   void set_date() override { clock_ = SystemClock(calendar_); }
+  ClockOrigin get_clock_origin() const override {
+    // Without the kernel's id, no other process may take this clock for its own.
+    static const uint64_t kProcessId = draw_nonce();
+    const std::string boot_id = read_kernel_boot_id();
+    return {boot_id.empty() ? kProcessId
+                            : std::hash<std::string>{}(fmt::format("{} {}", boot_id, calendar_.clock_speed)),
+            clock_.get_monotonic_offset_ms()};
+  }
   void wait_for_input(int64_t wake_ms, Duration timeout, const LinkPort::Handler& handle_message) override {
     port_.exchange_datagrams(calendar_.convert_to_real_us(std::min(timeout, Duration(wake_ms - read_ms()))),
                              handle_message);
@@ -153,6 +162,7 @@ class HistorianService {
                                program_.get_port().send(gateway, Channel::kBackhaul, message);
                              }};
     options.read_clock_ms = [this] { return devices_->read_ms(); };
+    options.clock_origin = devices_->get_clock_origin();
     devices_->adjust_options(options);
     return options;
   }

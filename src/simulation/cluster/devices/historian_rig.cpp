@@ -44,6 +44,7 @@ class HistorianRig final : public HistorianDevices {
   int64_t read_ms() override { return historian_clock_.read_ms(advance_clock()); }
   bool has_wrong_date() override { return historian_clock_.has_wrong_date(advance_clock()); }
   void set_date() override { historian_clock_.set_date(advance_clock()); }
+  ClockOrigin get_clock_origin() const override { return {.offset_ms = historian_clock_.get_offset_ms()}; }
 
   void wait_for_input(int64_t wake_ms, Duration /*timeout*/,
                       const LinkPort::Handler& handle_message) override {
