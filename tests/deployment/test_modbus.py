@@ -146,8 +146,12 @@ def test_a_stuck_gate_raises_the_alarm_despite_noise_in_its_position(pilot, plc)
     gate = plc.gates[0]
     positions = itertools.cycle([0.497, 0.503, 0.498, 0.502, 0.499, 0.501, 0.5])
     gate.move = lambda *_: setattr(gate, "position", next(positions))
+    for site in pilot.list_sites():  # An override needs the log of every gateway.
+        if site != "R2":
+            pilot.start_plc(site)
+            pilot.start_program(site)
     pilot.start_program("historian")
-    wait_until(lambda: pilot.list_sites_with("boot"))
+    wait_until(lambda: pilot.list_sites_with("boot") == pilot.list_sites())
     pilot.send_order("override", "G_R2", "--setting", 1, "--for-s", 86_400)
     wait_until(lambda: pilot.list_sites_with("alarm"))
     wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE reason = 'stuck_actuator' AND is_raised"))

@@ -133,7 +133,7 @@ TEST_F(LatchEnd, ALatchAtASiteThatIsThenReplacedEndsAPendingOverride) {
   expect_superseded(id);
 }
 
-TEST_F(LatchEnd, ADelayedStatusOfAPastLatchEndsNoLaterOverride) {
+TEST_F(LatchEnd, AnOverrideThatIsTakenBeforeTheHistorianKnowsOfAPastLatchIsSuperseded) {
   network.loss = 0;
   network.sites[0].condition.is_storm = true;
   network.run_for(600);
@@ -150,7 +150,7 @@ TEST_F(LatchEnd, ADelayedStatusOfAPastLatchEndsNoLaterOverride) {
   network.run_for(600);
   target.boot();
   target.is_cut_off = false;
-  EXPECT_TRUE(run_until_held(id));
+  expect_superseded(id);
 }
 
 TEST_F(LatchEnd, ALatchIsStoredWithItsEnd) {

@@ -47,11 +47,13 @@ TEST_F(ExpiredOverrides, AReleaseByNameEndsTheUnreportedOverrideBeforeIt) {
 }
 
 TEST_F(ExpiredOverrides, TheOverrideThatIsHeldIsListedInForce) {
-  submit_order(kOverride, 86'400, "alice");
+  const uint32_t id = submit_order(kOverride, 86'400, "alice");
   network.run_for(600);
   target.is_cut_off = true;
-  const uint32_t id = submit_order(kOverride, 86'400, "bob");
+  submit_order(kOverride, 86'400, "bob");
   submit_expiring_override("bob");
+  network.run_for(1800);
+  submit_release("bob", "");
   network.run_for(1800);
   EXPECT_THAT(read_active_orders(), ElementsAre(AllOf(testing::Field(&ActiveOrderStatus::id, id),
                                                       testing::Field(&ActiveOrderStatus::ending_id, 0))));
@@ -138,15 +140,6 @@ TEST_P(OverrideNearExpiry, OneThatArrivesJustBeforeItsExpiryIsNotAnsweredAsExpir
   network.run_for(GetParam());
   Client client = start_client({.action = kOverride, .duration_ms = 45'000, .author = "shift"});
   EXPECT_EQ(wait_for_final_answer(client).state, OrderState::kAcknowledged);
-}
-
-TEST_F(OverrideEnds, ItsReleaseIsPendingWhileItIsOnItsWayToANewModule) {
-  submit_order(kOverride, 86'400);
-  network.run_for(900);
-  target.actuator = {};
-  ASSERT_TRUE(run_until([&] { return read_states().at(0) == OrderState::kPending; }));
-  network.run_for(5);
-  EXPECT_EQ(submit_release("crew", "").state, OrderState::kPending);
 }
 
 TEST_F(OverrideEnds, OneThatArrivedJustBeforeACutOffIsUnknownUntilItsSiteReports) {

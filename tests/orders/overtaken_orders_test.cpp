@@ -62,8 +62,9 @@ TEST_F(OvertakenOrders, AReleaseOfPendingOverridesSparesAnotherAuthorsOverride) 
   network.run_for(1800);
   EXPECT_THAT(list_held_ids(), ElementsAre(id));
   EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::ending_id, 0U)));
-  EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged, OrderState::kSuperseded,
-                                         OrderState::kSuperseded, OrderState::kAcknowledged));
+  EXPECT_THAT(read_states(),
+              ElementsAre(OrderState::kAcknowledged, OrderState::kSuperseded, OrderState::kSuperseded,
+                          OrderState::kAcknowledged, OrderState::kAcknowledged));
 }
 
 // The site is down, and holds an override whose author has given a second one.

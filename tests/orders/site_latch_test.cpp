@@ -124,13 +124,17 @@ TEST_F(SiteLatch, P1ALockoutIsSoonNotInForceIfOnlyStatusesShowThatItsLatchIsGone
   EXPECT_THAT(read_active_orders(), IsEmpty());
 }
 
-TEST_F(SiteLatch, ALateReportOfAPastLatchEndsNoLaterOverride) {
+TEST_F(SiteLatch, AnOverrideThatAPastLatchSupersedesActsWhenItIsGivenAgain) {
   network.loss = 0;
   network.run_for(10);  // A commit falls between the two reports.
   target.set_local_latch(true);
   network.run_for(35);
   target.set_local_latch(false);
   network.run_for(5);
+  submit_order(kOverride, 86'400);
+  network.run_for(900);
+  EXPECT_THAT(list_held_ids(), IsEmpty());
+  EXPECT_THAT(read_states(), testing::Contains(OrderState::kSuperseded));
   const uint32_t id = submit_order(kOverride, 86'400);
   network.run_for(900);
   EXPECT_THAT(list_held_ids(), ElementsAre(id));

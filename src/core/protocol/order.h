@@ -26,10 +26,6 @@ constexpr const char* get_order_action_name(OrderAction action) {
 
 inline constexpr size_t kMaxAuthorSize = 32;
 inline constexpr uint32_t kMaxOrderId = INT32_MAX;
-// The `target_id` of an override that has been in force, and is sent again to a module that lost it.
-inline constexpr uint32_t kResentOverrideTarget = kMaxOrderId + 1;
-// The `setting` of a release that was given with the id of an override. Any other release has 0.
-inline constexpr float kReleaseByIdSetting = 1;
 // A site's ring holds its orders for at least a week.
 inline constexpr uint32_t kMaxOverrideMs = 7 * 86'400'000;
 
@@ -38,7 +34,7 @@ struct Order {
   SiteIndex site = kNoSite;
   uint8_t actuator_index = 0;
   OrderAction action = OrderAction::kRelease;
-  float setting = 0;         // Of an override, as is `duration_ms`; see also kReleaseByIdSetting.
+  float setting = 0;         // Of an override, as is `duration_ms`.
   uint32_t duration_ms = 0;  // From the start of Downlink::age_ms; in a gateway's copy, from `submitted_s`.
   std::array<char, kMaxAuthorSize> author{};  // Padded with zeros.
   uint32_t target_id = 0;  // The order that a release ends, or the lockout that a lockout replaces.

@@ -26,12 +26,18 @@ PageJson describe_order(const StoredOrder& order) {
   return json;
 }
 
+struct ActuatorHistory {
+  OrderIndex index;
+  // The lockouts and overrides that have been in force, each of which ended the override before it.
+  std::map<std::pair<int64_t, uint32_t>, const StoredOrder*> by_acknowledgement;  // Then by sequence.
+};
+
 // For an order that has been in force, and no longer is.
-PageJson describe_past_order(const StoredOrder& order, const OrderLineage& lineage) {
+PageJson describe_past_order(const StoredOrder& order, const ActuatorHistory& history) {
   const int64_t acknowledged_ms = order.acknowledged_ms.value_or(order.submitted_ms);
   const bool is_override = order.action == OrderAction::kOverride;
   int64_t ended_ms = is_override ? order.expires_at_ms : std::max(order.expires_at_ms, acknowledged_ms);
-  const StoredOrder* ending_order = lineage.find_successor(
+  const StoredOrder* ending_order = history.index.find_successor(
       order.id, [](const StoredOrder& other) { return other.acknowledged_ms.has_value(); });
   // A site's latch may be cleared there before its removal arrives.
   if (ending_order != nullptr &&
@@ -41,12 +47,10 @@ PageJson describe_past_order(const StoredOrder& order, const OrderLineage& linea
   } else {
     ending_order = nullptr;
   }
-  for (const StoredOrder* latch :
-       is_override ? lineage.get_site_latches() : std::span<const StoredOrder* const>()) {
-    if (latch->acknowledged_ms >= acknowledged_ms && latch->acknowledged_ms < ended_ms) {
-      ended_ms = latch->acknowledged_ms.value_or(0);
-      ending_order = latch;
-    }
+  if (const auto next = history.by_acknowledgement.upper_bound({acknowledged_ms, order.sequence});
+      is_override && next != history.by_acknowledgement.end() && next->first.first < ended_ms) {
+    ended_ms = next->first.first;
+    ending_order = next->second;
   }
   PageJson json{{"acknowledged_s", acknowledged_ms / 1000}, {"ended_s", ended_ms / 1000}};
   if (ending_order != nullptr) {
@@ -72,24 +76,26 @@ PageJson describe_active_order(const ActiveOrderStatus& status, const OrdersById
 
 PageJson describe_orders(std::span<const StoredOrder> orders,
                          std::span<const ActiveOrderStatus> active_orders) {
-  std::map<ActuatorId, OrdersById> actuators;
+  std::map<ActuatorId, ActuatorHistory> actuators;
   for (const StoredOrder& order : orders) {
-    actuators[{order.site, order.actuator_index}].emplace(order.id, order);
+    ActuatorHistory& history = actuators[get_actuator(order)];
+    history.index.add_order(order);
+    if (order.acknowledged_ms && !is_release(order.action)) {
+      history.by_acknowledgement[{*order.acknowledged_ms, order.sequence}] = &order;
+    }
   }
   std::map<std::pair<ActuatorId, uint32_t>, const ActiveOrderStatus*> statuses;
   for (const ActiveOrderStatus& status : active_orders) {
     statuses[{{status.site, status.actuator_index}, status.id}] = &status;
   }
-  std::map<ActuatorId, OrderLineage> lineages;
   return describe_each(orders, [&](const StoredOrder& order) {
     const ActuatorId actuator{order.site, order.actuator_index};
     PageJson json = describe_order(order);
     if (const auto status = statuses.find({actuator, order.id}); status != statuses.end()) {
       json["action"] = get_order_action_name(status->second->action);
-      json.update(describe_active_order(*status->second, actuators[actuator]));
+      json.update(describe_active_order(*status->second, actuators[actuator].index.orders));
     } else if (order.state == OrderState::kAcknowledged) {
-      json.update(
-          describe_past_order(order, lineages.try_emplace(actuator, actuators[actuator]).first->second));
+      json.update(describe_past_order(order, actuators[actuator]));
     }
     return json;
   });

@@ -125,10 +125,9 @@ class Historian::Implementation {
     }
     const auto has_named_order = [&](ActuatorId actuator) {
       const ActuatorOrders& entry = await_archive().get_orders().get_entry(actuator);
-      const OrderLineage lineage(entry.orders);
       return std::ranges::any_of(entry.orders, [&](const auto& item) {
         const StoredOrder& order = item.second;
-        return (entry.is_live(order) || lineage.may_take_effect(order)) &&
+        return (entry.is_live(order) || entry.may_take_effect(order)) &&
                (request.target_id != 0
                     ? request.target_id == order.id
                     : is_same_author(order.get_owner(),
@@ -216,11 +215,7 @@ class Historian::Implementation {
                                  ? request.age_ms > now_ms - options.boot_ms &&
                                        archive.get_catch_up().awaits_site(now_ms, request.site)
                                  : !has_site_orders(now_ms, request.site);
-    // A restored lockout outranks an override until its release has been restored too.
-    const bool is_provisional = order.action == OrderAction::kOverride &&
-                                order.state == OrderState::kSuperseded &&
-                                !has_site_orders(now_ms, request.site);
-    return is_outdated || order.may_have_arrived(now_ms) || is_provisional
+    return is_outdated || archive.get_orders().awaits_outcome(now_ms, order)
                ? OrderState::kPending
                : archive.get_orders().get_entry(actuator).get_answered_state(order);
   }
@@ -257,9 +252,11 @@ class Historian::Implementation {
                        .is_replicated = submission.is_replicated || order->is_replicated(),
                        .target_id = is_release(order->action) && !may_end_several ? order->target_id : 0,
                        .warning = compose_warning(catalogue, orders.get_entry(actuator), *order)};
-    if (order->state == OrderState::kUnknown) {
+    if (answer.state == OrderState::kRefused) {
+      answer.refusal = order->refusal;
+    } else if (order->state == OrderState::kUnknown) {
       answer.warning = fmt::format(
-          "the override's duration has passed, so it is no longer sent. It may have acted: the records of "
+          "the override is no longer sent. It may have acted: the records of "
           "site {} do not rule that out",
           catalogue[request.site].name);
     }

@@ -45,9 +45,8 @@ void check_moved_actuators(Database& database, const Catalogue& next,
       query_integer(database, "SELECT count(*) FROM sites WHERE is_gateway <> 0 AND is_retired = 0") > 0;
   for (const ActuatorId actuator : moved_actuators) {
     const ActuatorOrders& entry = entries[actuator];
-    const OrderLineage lineage(entry.orders);
     for (const auto& [id, order] : entry.orders) {
-      if (entry.is_live(order) && !lineage.has_successor(id) &&
+      if (entry.is_live(order) && !entry.has_successor(id) &&
           (order.action == OrderAction::kLockout || completeness.heartbeat_ms < order.expires_at_ms)) {
         throw InputError(
             fmt::format("{} cannot pass from site '{}' to '{}' while it has the {} {} by '{}'; apply again "

@@ -66,7 +66,6 @@ bool are_reports_outdated(const std::map<ActuatorId, ActuatorOrders>& actuators,
 std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<int64_t> status_ms,
                                                   const ActuatorOrders& entry) {
   const OrderSet held = entry.get_held_orders();
-  const OrderLineage lineage(entry.orders);
   std::vector<ActiveOrderStatus> statuses;
   for (const uint32_t id : held.ids) {
     const auto found = entry.orders.find(id);
@@ -74,14 +73,16 @@ std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<
       continue;
     }
     const StoredOrder& order = found->second;
-    const StoredOrder* ending_order = lineage.find_successor(id, [&](const StoredOrder& successor) {
-      return held.is_locked_out ? is_release(successor.action) : !successor.has_timed_out();
-    });
-    for (const StoredOrder* other : lineage.get_orders_by_sequence()) {
-      const bool is_unreported =
-          other->has_timed_out() && now_ms >= other->expires_at_ms && status_ms < other->expires_at_ms;
-      if (ending_order == nullptr && !held.is_locked_out && other->sequence > order.sequence &&
-          (is_unreported || other->may_have_arrived(now_ms) || lineage.may_take_effect(*other))) {
+    const StoredOrder* ending_order =
+        entry.find_successor(id, [](const StoredOrder& successor) { return is_release(successor.action); });
+    for (const StoredOrder* other :
+         held.is_locked_out ? std::vector<const StoredOrder*>() : entry.list_open_orders()) {
+      const bool may_be_unreported =
+          entry.may_take_effect(*other) &&
+          (other->action == OrderAction::kLockout || status_ms < other->expires_at_ms ||
+           now_ms < other->expires_at_ms + kMaxAcknowledgementDelayMs);
+      if (ending_order == nullptr && other->sequence > order.sequence &&
+          (entry.is_live(*other) || may_be_unreported)) {
         ending_order = other;
       }
     }

@@ -48,7 +48,7 @@ bool reads_order_registers(OperatingMode mode, AlarmBits alarm_bits);
 bool are_reports_outdated(const std::map<ActuatorId, ActuatorOrders>& actuators, SiteIndex site,
                           const UploadProgress& progress);
 
-// By the I/O module's newest report. The results have no obstacle.
+// By the I/O module's newest report. The results have no obstacle. `entry` is as it was read.
 // `status_ms` is the time of the site's last status.
 std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<int64_t> status_ms,
                                                   const ActuatorOrders& entry);

@@ -1,11 +1,13 @@
 #include "services/historian/orders/actuator_orders.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <ranges>
+#include <set>
+#include <tuple>
 #include <utility>
 
-#include "core/protocol/planted_bug.h"
 #include "services/historian/orders/author_name.h"
 #include "services/historian/orders/lockout_replacement.h"
 #include "services/historian/orders/order_admission.h"
@@ -13,11 +15,15 @@
 namespace stormmesh {
 namespace {
 
+// The most urgent first. A pending release precedes an override, which would otherwise be sent with a
+// version that the release is about to change.
+enum class Urgency : uint8_t { kLockout, kHeldRelease, kOtherRelease, kOverride, kLateReplacement };
+
 // By the id of each successor of an order in `held`: the id of that order.
-std::map<uint32_t, uint32_t> map_held_targets(const OrderLineage& lineage, const OrderSet& held) {
+std::map<uint32_t, uint32_t> map_held_targets(const OrderIndex& index, const OrderSet& held) {
   std::map<uint32_t, uint32_t> target_ids;
   for (const uint32_t id : held.ids) {
-    lineage.find_successor(id, [&](const StoredOrder& successor) {
+    index.find_successor(id, [&](const StoredOrder& successor) {
       target_ids.emplace(successor.id, id);
       return false;
     });
@@ -35,25 +41,10 @@ bool is_any_target_held(const OrdersById& orders, const std::map<uint32_t, uint3
 
 // Whether the order `target_id` can no longer arrive at the I/O module, because an order that ends it has
 // changed the version. One that has arrived may be on its way a second time.
-bool is_target_outdated(const OrderLineage& lineage, uint32_t target_id) {
-  return lineage.find_successor(target_id, [](const StoredOrder& order) {
+bool is_target_outdated(const OrderIndex& index, uint32_t target_id) {
+  return index.find_successor(target_id, [](const StoredOrder& order) {
     return order.acknowledged_ms.has_value();
   }) != nullptr;
-}
-
-// A later override that is pending may yet expire, and then replaces nothing.
-bool is_override_replaced(const OrderLineage& lineage, const StoredOrder& order) {
-  // A release by name has no target if the historian lacked the override, or took it for expired.
-  const auto is_later_blind_release = [&](const StoredOrder* other) {
-    return is_release(other->action) && other->target_id == 0 && other->is_authentic &&
-           other->sequence > order.sequence && is_same_author(other->author, order.author);
-  };
-  return order.is_cancelled() ||
-         std::ranges::any_of(lineage.get_orders_by_sequence(), is_later_blind_release) ||
-         lineage.find_successor(order.id, [](const StoredOrder& successor) {
-           return successor.action != OrderAction::kOverride ||
-                  (successor.state != OrderState::kPending && !successor.has_timed_out());
-         }) != nullptr;
 }
 
 // The lockout in a full I/O module whose word `lockout` may take, or 0. That one does not end: it is pending
@@ -66,35 +57,12 @@ uint32_t find_evictable_lockout(const ActuatorOrders& entry, const StoredOrder& 
   return duplicates.empty() || std::ranges::any_of(held, is_own) ? 0 : duplicates.front()->id;
 }
 
-// For an order that the I/O module does not hold and that is not to be sent.
-OrderState get_ended_state(const StoredOrder& order) {
-  return order.acknowledged_ms ? OrderState::kAcknowledged : OrderState::kSuperseded;
-}
-
 // A lockout that leaves the module without a successor, as when the module is replaced, is sent again.
 OrderState derive_lockout_state(const StoredOrder& order, bool has_successor) {
-  return has_successor || !order.is_authentic ? get_ended_state(order) : OrderState::kPending;
-}
-
-// An override that has been in force is never sent again, whatever ended it.
-OrderState derive_override_state(const StoredOrder& order, bool is_outranked, int64_t now_ms) {
-  if (order.acknowledged_ms) {
-    return OrderState::kAcknowledged;
+  if (!has_successor && order.is_authentic) {
+    return OrderState::kPending;
   }
-  if (order.has_timed_out() && !order.is_cancelled()) {
-    return order.state;
-  }
-  if (is_outranked || !order.is_authentic) {
-    return get_ended_state(order);
-  }
-  return now_ms >= order.expires_at_ms ? OrderState::kUnknown : OrderState::kPending;
-}
-
-OrderState derive_release_state(const StoredOrder& order, bool has_held_target) {
-  if (order.acknowledged_ms && !has_held_target) {
-    return OrderState::kAcknowledged;
-  }
-  return order.is_authentic ? OrderState::kPending : OrderState::kSuperseded;
+  return order.acknowledged_ms ? OrderState::kAcknowledged : OrderState::kSuperseded;
 }
 
 // Reports arrive in any order. The end is the earliest that lacks the latch, after the last that holds it.
@@ -117,92 +85,140 @@ bool ActuatorOrders::is_live(const StoredOrder& order) const {
          (order.state == OrderState::kPending && !is_release(order.action));
 }
 
-std::vector<const StoredOrder*> ActuatorOrders::list_lockouts() const {
-  const OrderLineage lineage(orders);
-  std::vector<const StoredOrder*> lockouts;
-  for (const StoredOrder* order : lineage.get_orders_by_sequence()) {
-    if (order->action == OrderAction::kLockout && is_live(*order) && !lineage.has_successor(order->id)) {
-      lockouts.push_back(order);
+bool ActuatorOrders::may_take_effect(const StoredOrder& order) const {
+  if (order.action == OrderAction::kOverride) {
+    return order.state == OrderState::kUnknown && order.base_version == get_held_orders().version;
+  }
+  const auto has_successor_in_state = [&](OrderState state) {
+    return find_successor(order.id, [&](const StoredOrder& other) { return other.state == state; }) !=
+           nullptr;
+  };
+  return order.state == OrderState::kSuperseded && has_successor_in_state(OrderState::kPending) &&
+         !has_successor_in_state(OrderState::kAcknowledged);
+}
+
+std::vector<const StoredOrder*> ActuatorOrders::list_open_orders() const {
+  std::set<uint32_t> ids = open_ids_;
+  const OrderSet held = get_held_orders();
+  ids.insert(held.ids.begin(), held.ids.end());
+  for (const auto& [successor_id, held_id] : map_held_targets(*this, held)) {
+    ids.insert(successor_id);
+  }
+  std::vector<const StoredOrder*> open_orders;
+  for (const uint32_t id : ids) {
+    if (const StoredOrder* order = find_order(id); order != nullptr && order->state != OrderState::kRefused) {
+      open_orders.push_back(order);
     }
   }
+  std::ranges::stable_sort(open_orders, {}, [](const StoredOrder* order) {
+    return std::pair(order->sequence, order->submitted_ms);
+  });
+  return open_orders;
+}
+
+std::vector<const StoredOrder*> ActuatorOrders::list_lockouts() const {
+  std::vector<const StoredOrder*> lockouts = list_open_orders();
+  std::erase_if(lockouts, [&](const StoredOrder* order) {
+    return order->action != OrderAction::kLockout || !is_live(*order) || has_successor(order->id);
+  });
   return lockouts;
 }
 
-uint32_t ActuatorOrders::get_last_sequence() const {
-  uint32_t sequence = 0;
-  for (const auto& [id, order] : orders) {
-    sequence = std::max(sequence, order.sequence);
-  }
-  return sequence;
-}
-
 OrderState ActuatorOrders::get_answered_state(const StoredOrder& order) const {
-  const OrderLineage lineage(orders);
+  const auto is_later_and_pending = [&](const StoredOrder* other) {
+    return other->state == OrderState::kPending && other->sequence > order.sequence;
+  };
   const auto is_pending = [](const StoredOrder& successor) {
     return successor.state == OrderState::kPending;
   };
-  if (order.state == OrderState::kSuperseded && lineage.find_successor(order.id, is_pending) != nullptr) {
+  if (order.action == OrderAction::kOverride
+          ? may_take_effect(order) && std::ranges::any_of(list_open_orders(), is_later_and_pending)
+          : order.state == OrderState::kSuperseded && find_successor(order.id, is_pending) != nullptr) {
     return OrderState::kPending;  // It may be in transit, and the I/O module would still take it.
   }
   if (order.state == OrderState::kAcknowledged && order.action == OrderAction::kLockout &&
-      (!get_held_orders().contains(order.id) || lineage.is_released(order.id))) {
+      (!get_held_orders().contains(order.id) || is_released(order.id))) {
     return OrderState::kSuperseded;  // It has been in force, but protects nobody any more.
   }
   return order.state;
 }
 
 std::vector<DueOrder> ActuatorOrders::list_due_orders() const {
-  const OrderLineage lineage(orders);
   const OrderSet held = get_held_orders();
-  std::map<uint32_t, uint32_t> held_target_ids = map_held_targets(lineage, held);
-  // Under a site's latch it is sent for the site to refuse, which alone can tell whether the latch still
-  // holds.
-  const bool takes_override =
-      !held.is_locked_out || (is_site_latch(held.ids[0]) && !lineage.is_released(held.ids[0]));
-  std::multimap<int, DueOrder> by_rank;
-  std::multimap<int, DueOrder> evictions;
-  for (const StoredOrder* order : lineage.get_orders_by_sequence()) {
+  std::map<uint32_t, uint32_t> held_target_ids = map_held_targets(*this, held);
+  const bool takes_override = !held.is_locked_out && list_lockouts().empty();
+  std::multimap<Urgency, DueOrder> by_rank;
+  std::multimap<Urgency, DueOrder> evictions;
+  for (const StoredOrder* order : list_open_orders()) {
     const DueOrder due{order->id, held_target_ids[order->id]};
     if (held.contains(order->id) && due.held_target_id != 0 && order->is_authentic) {
-      by_rank.emplace(4, due);  // A lockout that arrived before the historian knew what it replaces.
+      by_rank.emplace(Urgency::kLateReplacement,
+                      due);  // A lockout that arrived before the historian knew what it replaces.
     }
     if (order->state != OrderState::kPending) {
       continue;
     }
     if (is_release(order->action)) {
-      by_rank.emplace(due.held_target_id != 0 ? 1 : 3, due);
-    } else if (order->action == OrderAction::kOverride && takes_override &&
-               !lineage.has_successor(order->id)) {
-      by_rank.emplace(2, DueOrder{order->id});
+      by_rank.emplace(due.held_target_id != 0 ? Urgency::kHeldRelease : Urgency::kOtherRelease, due);
+    } else if (order->action == OrderAction::kOverride && takes_override) {
+      by_rank.emplace(Urgency::kOverride, DueOrder{order->id});
     } else if (order->action == OrderAction::kLockout &&
                (held.count_ids() < kMaxLockoutCount || due.held_target_id != 0)) {
-      by_rank.emplace(0, held.is_locked_out ? due : DueOrder{order->id});
+      by_rank.emplace(Urgency::kLockout, held.is_locked_out ? due : DueOrder{order->id});
     } else if (order->action == OrderAction::kLockout) {
       if (const uint32_t evicted_id = find_evictable_lockout(*this, *order)) {
-        evictions.emplace(0, DueOrder{order->id, evicted_id});
+        evictions.emplace(Urgency::kLockout, DueOrder{order->id, evicted_id});
       }
     }
   }
-  // An order of rank 1 or 4 frees a word without an eviction.
-  if (!by_rank.contains(1) && !by_rank.contains(4)) {
+  // Either of these frees a word without an eviction.
+  if (!by_rank.contains(Urgency::kHeldRelease) && !by_rank.contains(Urgency::kLateReplacement)) {
     by_rank.merge(evictions);
   }
   const auto due_orders = std::views::values(by_rank);
   return {due_orders.begin(), due_orders.end()};
 }
 
+// A pending override follows only the changes of the version that the orders before it have caused.
+std::vector<uint32_t> ActuatorOrders::replace_report(const OrderReport& newer_report) {
+  const std::vector open_orders = list_open_orders();
+  const StoredOrder* held = find_order(newer_report.held.ids[0]);
+  std::vector<uint32_t> ids;
+  for (const StoredOrder* order : open_orders) {
+    const auto is_cause = [&](const StoredOrder* other) {
+      return other != nullptr && other->is_authentic && other->sequence < order->sequence &&
+             (is_release(other->action) ? other->state == OrderState::kPending
+                                        : other == held && other->action == OrderAction::kOverride);
+    };
+    if (order->action == OrderAction::kOverride && order->state == OrderState::kPending &&
+        !newer_report.held.contains(order->id) && !is_site_latch(newer_report.held.ids[0]) &&
+        (is_cause(held) || std::ranges::any_of(open_orders, is_cause))) {
+      orders.at(order->id).base_version = newer_report.held.version;
+      ids.push_back(order->id);
+    }
+  }
+  report = newer_report;
+  return ids;
+}
+
 std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_report) {
   const OrderSet& held = any_report.held;
-  const std::map<uint32_t, uint32_t> held_target_ids = map_held_targets(OrderLineage(orders), held);
+  const std::map<uint32_t, uint32_t> held_target_ids = map_held_targets(*this, held);
   if (!held.is_locked_out && held.ids[0] != 0 && !orders.contains(held.ids[0])) {
     int64_t& time_ms = unknown_override_times_ms.try_emplace(held.ids[0], any_report.time_ms).first->second;
     time_ms = std::min(time_ms, any_report.time_ms);
   }
-  std::vector<uint32_t> ids;
-  for (auto& [id, order] : orders) {
+  std::set<uint32_t> ids = open_ids_;
+  std::ranges::copy_if(held.ids, std::inserter(ids, ids.end()),
+                       [&](uint32_t id) { return orders.contains(id); });
+  std::vector<uint32_t> changed_ids;
+  for (const uint32_t id : ids) {
+    StoredOrder& order = orders.at(id);
+    // Up to 839d36b a site logged no outcome, so its next version after a release's receipt shows that.
     const bool is_shown = is_release(order.action)
-                              ? order.logged_key != RecordKey{} && order.logged_key < any_report.key &&
-                                    held.version != 0 && order.logged_base_version != held.version &&
+                              ? !order.acknowledged_ms && order.logged_key != RecordKey{} &&
+                                    order.logged_key < any_report.key && held.version != 0 &&
+                                    order.base_version != held.version &&
                                     !is_any_target_held(orders, held_target_ids, order)
                               : held.contains(id);
     int64_t shown_ms = is_shown ? any_report.time_ms : INT64_MAX;
@@ -218,54 +234,74 @@ std::vector<uint32_t> ActuatorOrders::acknowledge_orders(const OrderReport& any_
       date_site_latch_end(any_report, order);
     }
     if (previous != std::tuple(order.acknowledged_ms, order.logged_key, order.expires_at_ms)) {
-      ids.push_back(id);
+      changed_ids.push_back(id);
     }
   }
-  return ids;
+  return changed_ids;
+}
+
+// An override is sent only while nothing has happened to its actuator since it was taken. After that, only
+// its site can tell whether it arrived.
+OrderState ActuatorOrders::derive_override_state(const StoredOrder& order, int64_t now_ms) const {
+  if (order.acknowledged_ms) {
+    return OrderState::kAcknowledged;
+  }
+  if (order.state != OrderState::kPending && order.state != OrderState::kUnknown) {
+    return order.state;
+  }
+  if (order.is_cancelled()) {
+    return OrderState::kSuperseded;
+  }
+  const bool is_sent = order.is_authentic && now_ms < order.expires_at_ms && !is_overtaken(order) &&
+                       !has_successor(order.id) && order.base_version == get_held_orders().version;
+  return is_sent ? order.state : OrderState::kUnknown;
+}
+
+// A release is sent again if a site with an old disk restores its target.
+void ActuatorOrders::update_release(StoredOrder& release, bool has_held_target) const {
+  const bool is_report_older = !report || report->key < release.logged_key;
+  if (has_held_target && !is_report_older) {
+    release.acknowledged_ms.reset();
+  } else if (!has_held_target && report && !release.acknowledged_ms && orders.contains(release.target_id) &&
+             is_target_outdated(*this, release.target_id)) {
+    release.acknowledged_ms = report->time_ms;
+  }
+  if (release.acknowledged_ms && !has_held_target &&
+      (!is_report_older || release.state == OrderState::kAcknowledged)) {
+    release.state = OrderState::kAcknowledged;
+  } else {
+    release.state =
+        release.is_authentic || release.acknowledged_ms ? OrderState::kPending : OrderState::kSuperseded;
+  }
 }
 
 std::vector<uint32_t> ActuatorOrders::update_states(int64_t now_ms) {
-  const OrderLineage lineage(orders);
   const OrderSet held = get_held_orders();
-  const std::map<uint32_t, uint32_t> held_target_ids = map_held_targets(lineage, held);
-  const auto is_lockout = [](const StoredOrder& order) { return order.action == OrderAction::kLockout; };
-  // A lockout that is restored late outranks every override up to its first release, whatever their
-  // sequences.
-  bool are_overrides_outranked =
-      std::ranges::any_of(std::views::values(orders), [&](const StoredOrder& order) {
-        return is_lockout(order) && order.state != OrderState::kRefused && !lineage.has_successor(order.id) &&
-               (order.is_authentic || (held.contains(order.id) && !is_site_latch(order.id))) &&
-               !is_bug_planted("override_supersedes_lockout");
-      });
+  const std::map<uint32_t, uint32_t> held_target_ids = map_held_targets(*this, held);
+  const std::vector open_orders = list_open_orders();
   std::vector<uint32_t> changed_ids;
-  for (const StoredOrder* sorted_order : std::views::reverse(lineage.get_orders_by_sequence())) {
-    StoredOrder& order = orders.at(sorted_order->id);
+  for (const StoredOrder* open_order : std::views::reverse(open_orders)) {
+    StoredOrder& order = orders.at(open_order->id);
     const auto previous = std::pair(order.state, order.acknowledged_ms);
     if (held.contains(order.id)) {
       order.state = OrderState::kAcknowledged;
-    } else if (is_lockout(order)) {
-      order.state = derive_lockout_state(order, lineage.has_successor(order.id));
+    } else if (order.action == OrderAction::kLockout) {
+      order.state = derive_lockout_state(order, has_successor(order.id));
     } else if (order.action == OrderAction::kOverride) {
-      order.state = derive_override_state(
-          order, are_overrides_outranked || is_override_replaced(lineage, order), now_ms);
+      order.state = derive_override_state(order, now_ms);
     } else {
-      const auto target = orders.find(order.target_id);
-      const bool has_held_target = is_any_target_held(orders, held_target_ids, order);
-      if (has_held_target) {
-        order.acknowledged_ms.reset();
-      } else if (report && !order.acknowledged_ms && target != orders.end() &&
-                 is_target_outdated(lineage, order.target_id)) {
-        order.acknowledged_ms = report->time_ms;
-      }
-      order.state = derive_release_state(order, has_held_target);
-      const auto is_earlier_release = [&](const StoredOrder& other) {
-        return is_release(other.action) && other.sequence < order.sequence;
-      };
-      are_overrides_outranked |= target != orders.end() && is_lockout(target->second) &&
-                                 lineage.find_successor(order.target_id, is_earlier_release) == nullptr;
+      update_release(order, is_any_target_held(orders, held_target_ids, order));
     }
     if (previous != std::pair(order.state, order.acknowledged_ms)) {
       changed_ids.push_back(order.id);
+    }
+  }
+  open_ids_.clear();
+  for (const StoredOrder* order : open_orders) {
+    const bool is_undated_latch =
+        is_site_latch(order->id) && order->logged_key != RecordKey{} && order->expires_at_ms == 0;
+    if (order->state == OrderState::kPending || held.contains(order->id) || is_undated_latch) {
+      open_ids_.insert(order->id);
     }
   }
   return changed_ids;

@@ -8,10 +8,8 @@ namespace stormmesh {
 namespace {
 
 // Whether `lockout` has no target, or one that another order ends too.
-bool can_change_target(const OrdersById& orders, const StoredOrder& lockout) {
-  return lockout.target_id == 0 || std::ranges::any_of(orders, [&](const auto& entry) {
-           return entry.first != lockout.id && entry.second.target_id == lockout.target_id;
-         });
+bool can_change_target(const OrderIndex& index, const StoredOrder& lockout) {
+  return lockout.target_id == 0 || index.list_direct_successors(lockout.target_id).size() > 1;
 }
 
 // An order has one target, so `earlier` joins the oldest of the lockouts that `later` replaces. That one may
@@ -26,7 +24,7 @@ std::optional<Replacement> find_link(const ActuatorOrders& entry, const StoredOr
     const bool is_later = is_given_after(lockout, earlier);
     is_later_held |= is_later && entry.get_held_orders().contains(lockout.id);
     // This also ends a cycle, since two orders name the one at which the walk enters it.
-    if (can_change_target(entry.orders, lockout)) {
+    if (can_change_target(entry, lockout)) {
       return is_later || is_later_held ? std::optional(Replacement{lockout.id, earlier.id}) : std::nullopt;
     }
   }
@@ -35,13 +33,12 @@ std::optional<Replacement> find_link(const ActuatorOrders& entry, const StoredOr
 
 }  // namespace
 
-bool is_lost_target(const OrdersById& orders, const StoredOrder& lockout, uint32_t target_id) {
+bool is_lost_target(const OrderIndex& index, const StoredOrder& lockout, uint32_t target_id) {
   if (lockout.action != OrderAction::kLockout || target_id == 0 || target_id == lockout.target_id) {
     return false;
   }
   const auto is_lockout = [&](const StoredOrder& order) { return order.id == lockout.id; };
-  return OrderLineage(orders).find_successor(target_id, is_lockout) == nullptr &&
-         can_change_target(orders, lockout);
+  return index.find_successor(target_id, is_lockout) == nullptr && can_change_target(index, lockout);
 }
 
 std::vector<const StoredOrder*> list_duplicate_lockouts(std::span<const StoredOrder* const> lockouts) {

@@ -14,7 +14,7 @@ namespace stormmesh {
 
 // A lockout that was repeated after a disk loss may have no target, or one that had ended already, in place
 // of the `target_id` that it had at first.
-bool is_lost_target(const OrdersById& orders, const StoredOrder& lockout, uint32_t target_id);
+bool is_lost_target(const OrderIndex& index, const StoredOrder& lockout, uint32_t target_id);
 
 // Those of `lockouts` whose author also has a later entry. The historian could not tell which is the later.
 std::vector<const StoredOrder*> list_duplicate_lockouts(std::span<const StoredOrder* const> lockouts);

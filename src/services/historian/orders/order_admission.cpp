@@ -41,7 +41,7 @@ uint32_t find_replaced_lockout(const StoredOrder& lockout, const Admission& admi
   for (const StoredOrder* other : lockouts) {
     if (is_same_author(other->author, lockout.author) &&
         admission.compare_order(*other) == Precedence::kEarlier &&
-        !OrderLineage(admission.entry.orders).has_successor(lockout.id)) {
+        !admission.entry.has_successor(lockout.id)) {
       return other->id;
     }
   }
@@ -56,7 +56,6 @@ uint32_t find_replaced_lockout(const StoredOrder& lockout, const Admission& admi
 std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const OrderRequest& request,
                                                      const Admission& admission) {
   const std::string& owner = request.owner.empty() ? request.author : request.owner;
-  const OrderLineage lineage(admission.entry.orders);
   std::vector<const StoredOrder*> targets;
   std::vector<const StoredOrder*> others;
   for (const auto& [id, order] : admission.entry.orders) {
@@ -66,8 +65,8 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
         request.target_id == 0
             ? is_same_author(order.get_owner(), owner)
             : request.target_id == id && (is_override || is_displayed_as(order.get_owner(), owner));
-    if (is_named &&
-        (request.target_id != 0 || admission.entry.is_live(order) || lineage.may_take_effect(order))) {
+    if (is_named && (request.target_id != 0 || admission.entry.is_live(order) ||
+                     admission.entry.may_take_effect(order))) {
       targets.push_back(&order);
     } else if (admission.entry.is_live(order) && (!is_override || now_ms < order.expires_at_ms)) {
       others.push_back(&order);
@@ -89,7 +88,7 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
   if (request.target_id == 0) {
     // An order's replacement may be in transit even if it has been superseded since.
     for (const StoredOrder*& target : targets) {
-      target = &lineage.find_last_replacement(*target);
+      target = &admission.entry.find_last_replacement(*target);
     }
   }
   // The operator waits for the release of the last, which is the most likely to be in transit.
@@ -130,9 +129,6 @@ std::vector<StoredOrder> admit_release(const OrderRequest& request, StoredOrder 
     return {requested};
   }
   releases.back().id = requested.id;
-  if (request.target_id != 0 && targets.back()->action == OrderAction::kOverride) {
-    releases.back().setting = kReleaseByIdSetting;
-  }
   return releases;
 }
 
@@ -240,6 +236,8 @@ std::vector<StoredOrder> admit_request(const OrderRequest& request, StoredOrder 
   } else if (const std::vector lockouts = admission.entry.list_lockouts(); !lockouts.empty()) {
     throw InputError(fmt::format("{}: the actuator is locked out; release it first: {}", admission.asset,
                                  describe_orders(lockouts)));
+  } else {
+    requested.base_version = admission.entry.get_held_orders().version;
   }
   return {requested};
 }

@@ -31,6 +31,43 @@ void link_unsequenced_order(const OrdersById& orders, StoredOrder& order) {
   }
 }
 
+// Returns whether `order` may have changed. A final state stays.
+bool record_outcome(const Record& record, OrderOutcome outcome, StoredOrder& order) {
+  const auto end_order = [&](OrderState state, const char* refusal = "") {
+    const bool is_open = !order.acknowledged_ms && !order.is_final() && order.action != OrderAction::kLockout;
+    if (is_open) {
+      order.state = state;
+      order.refusal = refusal;
+    }
+    return is_open;
+  };
+  switch (outcome) {
+    case OrderOutcome::kApplied:
+      if (is_release(order.action) && !order.acknowledged_ms) {
+        order.logged_key = std::max(order.logged_key, record.key);
+      }
+      return order.record_acknowledgement(record.time_ms);
+    case OrderOutcome::kRefusedLocked:
+    case OrderOutcome::kRefusedOutdated:
+      return end_order(OrderState::kSuperseded);
+    case OrderOutcome::kRefusedExpired:
+      return end_order(OrderState::kExpired);
+    case OrderOutcome::kRefusedUntested:
+      return end_order(OrderState::kRefused,
+                       "its site is in shadow mode, or its PLC has not passed --test-plc");
+    case OrderOutcome::kRefusedLocalLatch:
+      return end_order(OrderState::kRefused, "only a person at the site can clear its local latch");
+    default:
+      if (is_site_latch(order.id) && outcome == OrderOutcome::kReleased) {
+        order.expires_at_ms = record.time_ms;
+        return true;
+      }
+      // An order that has ended was in force, whether or not a record of that is left.
+      return !order.acknowledged_ms && order.action == OrderAction::kOverride &&
+             order.record_acknowledgement(record.time_ms);
+  }
+}
+
 bool precedes_hole_in_site_log(const StoredOrder& order, RecordStore& store) {
   const std::optional<RecordKey> hole_end = store.get_keys(order.site).find_last_hole_end();
   const std::optional<Record> next = hole_end ? store.find_record(order.site, *hole_end) : std::nullopt;
@@ -46,7 +83,7 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
   }
   const uint32_t epoch = status.progress->last_key.epoch;
   site_clocks_[site] = {epoch, time_ms - now_ms};
-  record_expiry_keys(std::min(now_ms, time_ms), site, status.progress->last_key);
+  overrides_.record_progress(actuators_, site, std::min(now_ms, time_ms), status.progress->last_key);
   has_lost_commits_ |= status.progress->acknowledged_key > stored_key;
   if (!reads_order_registers(status.condition.mode, status.condition.alarm_bits)) {
     return;
@@ -60,80 +97,27 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
     if (status.progress->order_digest == 0 &&
         std::pair(epoch, time_ms) > std::pair(report->key.epoch, report->time_ms)) {
       // Every I/O module of the site is empty, which a controller in its first epoch does not log.
-      replace_report(entry->first, {report->key, time_ms, {}}, false);
+      replace_report(entry->first, {report->key, time_ms, {}});
       update_states(now_ms, entry->first);
     }
   }
 }
 
-// `time_ms` is the earlier of a message's date, which may be ahead, and its arrival, which may be late.
-void OrderQueue::record_expiry_keys(int64_t time_ms, SiteIndex site, RecordKey last_key) {
-  for (auto entry = actuators_.lower_bound({site, 0}); entry != actuators_.end() && entry->first.site == site;
-       ++entry) {
-    for (const auto& [id, order] : entry->second.orders) {
-      if (order.action == OrderAction::kOverride && !order.acknowledged_ms &&
-          time_ms >= order.expires_at_ms) {
-        expiry_keys_.try_emplace({entry->first, id}, last_key);
-      }
-    }
-  }
-}
-
 void OrderQueue::resolve_unknown_overrides(const std::function<RecordKey(SiteIndex)>& get_stored_key) {
-  for (auto& [reference, key] : expiry_keys_) {
+  for (const auto& [reference, state] : overrides_.take_proven_states(actuators_, get_stored_key)) {
+    Transaction transaction(database_);
     StoredOrder& order = actuators_.at(reference.first).orders.at(reference.second);
-    if (!key || order.state != OrderState::kUnknown || *key > get_stored_key(order.site)) {
-      continue;
-    }
-    key.reset();
-    if (!may_have_acted(order)) {
-      Transaction transaction(database_);
-      order.state = OrderState::kExpired;
-      write_order_row(database_, order);
-      transaction.commit();
-    }
+    order.state = state;
+    write_order_row(database_, order);
+    transaction.commit();
   }
 }
 
-// A site makes an order's receipt durable before it commands the setting.
-bool OrderQueue::may_have_acted(const StoredOrder& order) const {
-  const auto start = submission_keys_.find({get_actuator(order), order.id});
-  const RecordKey start_key = start != submission_keys_.end() ? start->second : RecordKey{};
-  const auto is_receipt_or_loss = [&](const RecordRow& row) {
-    const Record& record = row.stored.record;
-    if (record.kind == RecordKind::kOrder && !row.is_damaged()) {
-      return get_low_half(record.amount) == order.id;
-    }
-    const bool is_intact_boot = record.kind == RecordKind::kBoot && record.detail == 0;
-    return !is_intact_boot && record.key > start_key;
-  };
-  constexpr uint32_t kKindBits = 1U << static_cast<int>(RecordKind::kOrder) |
-                                 1U << static_cast<int>(RecordKind::kBoot) |
-                                 1U << static_cast<int>(RecordKind::kGap);
-  return std::ranges::any_of(database_.get_records().read_newest_rows(order.site, kMaxRecordCount, kKindBits),
-                             is_receipt_or_loss);
-}
-
-void OrderQueue::cancel_pending_overrides(ActuatorId actuator) {
-  for (auto& [id, order] : actuators_.at(actuator).orders) {
-    if (order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
-      order.target_id = id;
-      write_order_row(database_, order);
-      copy_due_ms_[{actuator, id}] = 0;
-    }
-  }
-}
-
-// A site refuses the overrides that precede the end of its latch. One that returns with an empty module may
-// have lost that time with its disk.
-void OrderQueue::replace_report(ActuatorId actuator, const OrderReport& report, bool is_same_boot) {
+void OrderQueue::replace_report(ActuatorId actuator, const OrderReport& report) {
   ActuatorOrders& entry = actuators_.at(actuator);
-  const uint32_t held_id = entry.get_held_orders().ids[0];
-  if (!is_same_boot && report.held == OrderSet{} && is_site_latch(held_id) &&
-      !OrderLineage(entry.orders).is_released(held_id)) {
-    cancel_pending_overrides(actuator);
+  for (const uint32_t id : entry.replace_report(report)) {
+    save_order(entry.orders.at(id));
   }
-  entry.report = report;
   write_order_report(database_, actuator, report);
 }
 
@@ -142,18 +126,19 @@ void OrderQueue::retire_outdated_copies(int64_t now_ms, RecordStore& store,
                                         const std::function<bool(SiteIndex)>& is_complete) {
   suspended_orders_.clear();
   for (auto& [actuator, entry] : actuators_) {
-    for (auto& [id, order] : entry.orders) {
-      if (!order.is_authentic || !entry.is_live(order) || is_new(actuator, id) ||
+    for (const StoredOrder* open_order : entry.list_open_orders()) {
+      StoredOrder& order = entry.orders.at(open_order->id);
+      if (!order.is_authentic || !entry.is_live(order) || is_new(actuator, order.id) ||
           !copy_index_.are_copies_outdated(order, store)) {
         continue;
       }
       if (!is_complete(actuator.site)) {
-        suspended_orders_.emplace(actuator, id);
+        suspended_orders_.emplace(actuator, order.id);
       } else if (order.state == OrderState::kPending && entry.get_held_orders().version != 0 &&
                  precedes_hole_in_site_log(order, store)) {
         order.is_authentic = false;
-        write_order_row(database_, order);
-        copy_due_ms_.erase({actuator, id});
+        save_order(order);
+        copy_due_ms_.erase({actuator, order.id});
         update_states(now_ms, actuator);
       }
     }
@@ -171,7 +156,7 @@ void OrderQueue::mark_unverified_lockouts(bool lacks_gateway) {
       StoredOrder& lockout = found->second;
       const bool may_lack_release = lacks_gateway && !is_new(actuator, id);
       if (std::exchange(lockout.may_lack_release, may_lack_release) != may_lack_release) {
-        write_order_row(database_, lockout);
+        save_order(lockout);
       }
     }
   }
@@ -226,6 +211,8 @@ void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Reco
     }
   } else if (record.kind == RecordKind::kOrder && has_actuator(site, record.asset)) {
     handle_logged_order(now_ms, site, record, store);
+  } else if (record.kind == RecordKind::kOrderOutcome && has_actuator(site, record.asset)) {
+    handle_outcome(now_ms, {site, static_cast<uint8_t>(record.asset)}, record);
   }
   // Again, for the orders that have been restored since its arrival.
   handle_received_record(now_ms, site, record);
@@ -267,11 +254,8 @@ void OrderQueue::handle_logged_order(int64_t now_ms, SiteIndex site, const Recor
   if (order->sequence == 0) {
     link_unsequenced_order(actuators_[actuator].orders, *order);
   }
-  int64_t last_sequence = 0;
-  for (const auto& [id, other] : actuators_[actuator].orders) {
-    last_sequence = std::max<int64_t>(last_sequence, other.is_authentic ? other.sequence : 0);
-  }
-  order->sequence = std::min<int64_t>(order->sequence, last_sequence + kMaxSequenceLead);
+  order->sequence = std::min<int64_t>(order->sequence,
+                                      actuators_[actuator].get_last_authentic_sequence() + kMaxSequenceLead);
   restore_order(now_ms, std::move(*order));
 }
 
@@ -282,30 +266,29 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
     StoredOrder& known = found->second;
     if (known.is_authentic || (!order.is_authentic && !known.author.empty())) {
       const bool gains_target =
-          is_lost_target(entry.orders, known, order.target_id) ||
+          is_lost_target(entry, known, order.target_id) ||
           (order.is_cancelled() && known.action == OrderAction::kOverride && !known.is_cancelled());
       const uint32_t sequence = std::max(known.sequence, order.has_copy ? order.sequence : 0);
       if (gains_target || (order.has_copy && !known.has_copy) || sequence != known.sequence) {
         known.sequence = sequence;
         known.has_copy |= order.has_copy;
         known.target_id = gains_target ? order.target_id : known.target_id;
-        write_order_row(database_, known);
-        if (gains_target && known.is_cancelled() && known.is_authentic && !order.has_copy) {
-          copy_due_ms_[{actuator, known.id}] = 0;
-        }
+        save_order(known);
         update_states(now_ms, actuator);
       }
       return;
     }
     order.target_id = known.is_cancelled() ? order.id : order.target_id;
     order.acknowledged_ms = known.acknowledged_ms;
+    order.state = known.is_final() ? known.state : order.state;
+    order.refusal = known.refusal;
     order.logged_key = known.logged_key;
-    order.logged_base_version = known.logged_base_version;
+    order.base_version = is_release(order.action) ? known.base_version : order.base_version;
     order.may_lack_release = known.may_lack_release;
   }
   has_lost_commits_ |= order.is_authentic;
   // Only a date could tell the remaining time of a restored override, so it is never sent.
-  if (order.action == OrderAction::kOverride && order.is_authentic) {
+  if (order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
     order.state = OrderState::kUnknown;
   }
   // This boot's orders are later than any that it restores.
@@ -318,7 +301,7 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
   for (auto reference = first_new; reference != last_new && shift > 0; ++reference) {
     StoredOrder& later = entry.orders.at(reference->first.second);
     later.sequence += shift;
-    write_order_row(database_, later);
+    save_order(later);
     copy_due_ms_[reference->first] = 0;
   }
   write_order(order);
@@ -336,7 +319,7 @@ void OrderQueue::extend_releases(int64_t now_ms, const StoredOrder& restored) {
   }
   for (const auto& [release, owner] : release_owners_) {
     if (release.first == actuator && is_same_author(owner, restored.author) &&
-        !OrderLineage(entry.orders).is_released(restored.id)) {
+        !entry.is_released(restored.id)) {
       StoredOrder part = make_release_part(entry.orders.at(release.second), restored);
       part.sequence = entry.orders.at(release.second).sequence;
       add_new_order(std::move(part), first_sent_times_ms_.at(release));
@@ -355,7 +338,36 @@ void OrderQueue::acknowledge_lockout(ActuatorId actuator, uint32_t id, int64_t t
                                                               .state = OrderState::kAcknowledged,
                                                               .is_authentic = false});
   if (StoredOrder& order = insertion.first->second; order.record_acknowledgement(time_ms)) {
-    write_order_row(database_, order);
+    save_order(order);
+  }
+}
+
+// A refusal counts only here, in the order of the log, since an earlier attempt may have been applied.
+void OrderQueue::handle_outcome(int64_t now_ms, ActuatorId actuator, const Record& record) {
+  const std::optional<OrderEvent> event = parse_order_outcome_record(record);
+  if (!event) {
+    return;
+  }
+  ActuatorOrders& entry = actuators_[actuator];
+  if (event->outcome == OrderOutcome::kApplied && is_site_latch(event->order_id) &&
+      !entry.orders.contains(event->order_id)) {
+    latch_found_times_ms_[{actuator, event->order_id}] = now_ms;
+    acknowledge_lockout(actuator, event->order_id, record.time_ms);
+  }
+  const auto found = entry.orders.find(event->order_id);
+  if (found == entry.orders.end()) {
+    return;
+  }
+  // The site knows only of the last override that its PLC has held.
+  if (event->outcome == OrderOutcome::kRefusedOutdated && overrides_.may_have_acted(found->second)) {
+    return;
+  }
+  if (record_outcome(record, event->outcome, found->second)) {
+    save_order(found->second);
+    // A lockout's state follows with the report, which would otherwise lack it and have it sent again.
+    if (found->second.action != OrderAction::kLockout) {
+      update_states(now_ms, actuator);
+    }
   }
 }
 
@@ -368,22 +380,22 @@ void OrderQueue::mark_release_logged(int64_t now_ms, ActuatorId actuator, const 
   if (StoredOrder& release = found->second;
       release.logged_key == RecordKey{} || record.key < release.logged_key) {
     release.logged_key = record.key;
-    release.logged_base_version = get_high_half(record.amount);
-    write_order_row(database_, release);
+    release.base_version = get_high_half(record.amount);
+    save_order(release);
     update_states(now_ms, actuator);
   }
 }
 
 void OrderQueue::handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report) {
   ActuatorOrders& entry = actuators_[actuator];
-  record_expiry_keys(std::min(now_ms, report.time_ms), actuator.site, report.key);
   if (!entry.report || report.key > entry.report->key) {
-    replace_report(actuator, report, entry.report && entry.report->key.epoch == report.key.epoch);
+    replace_report(actuator, report);
   }
   for (const uint32_t id : entry.acknowledge_orders(report)) {
-    write_order_row(database_, entry.orders.at(id));
+    save_order(entry.orders.at(id));
   }
   update_states(now_ms, actuator);
+  overrides_.record_progress(actuators_, actuator.site, std::min(now_ms, report.time_ms), report.key);
 }
 
 }  // namespace stormmesh

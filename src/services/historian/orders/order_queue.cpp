@@ -35,6 +35,9 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
       if (order.is_authentic && !order.has_copy && order.state != OrderState::kRefused) {
         copy_due_ms_[{actuator, id}] = 0;
       }
+      if (order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
+        overrides_.add_resumed_override(order);
+      }
     }
     update_states(options.boot_ms, actuator);
   }
@@ -56,7 +59,7 @@ void OrderQueue::resume_overrides() {
         order.submitted_ms += step_ms;
         order.expires_at_ms += step_ms;
         order.state = !offset_ms && order.state == OrderState::kPending ? OrderState::kUnknown : order.state;
-        write_order_row(database_, order);
+        save_order(order);
       }
     }
   }
@@ -68,8 +71,7 @@ bool OrderQueue::has_actuator(SiteIndex site, size_t index) const {
 
 const StoredOrder* OrderQueue::find_order(ActuatorId actuator, uint32_t id) const {
   const auto entry = actuators_.find(actuator);
-  return entry != actuators_.end() && entry->second.orders.contains(id) ? &entry->second.orders.at(id)
-                                                                        : nullptr;
+  return entry != actuators_.end() ? entry->second.find_order(id) : nullptr;
 }
 
 const StoredOrder* OrderQueue::match_request(int64_t now_ms, const OrderRequest& request,
@@ -91,7 +93,7 @@ const StoredOrder* OrderQueue::match_request(int64_t now_ms, const OrderRequest&
   }
   if (!std::exchange(order.is_authentic, true)) {
     Transaction transaction(database_);
-    write_order_row(database_, order);
+    save_order(order);
     update_states(now_ms, actuator);
     transaction.commit();
     copy_due_ms_[{actuator, id}] = 0;
@@ -131,13 +133,14 @@ Precedence OrderQueue::compare_order(int64_t given_ms, const OrderRequest& reque
 // it still runs, its next repeat follows that order.
 bool OrderQueue::is_request_overtaken(int64_t now_ms, const OrderRequest& request) const {
   const ActuatorId actuator = get_actuator(request);
-  return std::ranges::any_of(actuators_.at(actuator).orders, [&](const auto& item) {
-    const StoredOrder& order = item.second;
-    const bool has_conflict =
-        request.action == OrderAction::kOverride ||
-        (request.action == OrderAction::kLockout && is_same_author(order.author, request.author));
-    return order.submitted_ms > now_ms - request.transit_ms && is_new(actuator, order.id) && has_conflict;
-  });
+  return request.transit_ms > 0 && std::ranges::any_of(actuators_.at(actuator).orders, [&](const auto& item) {
+           const StoredOrder& order = item.second;
+           const bool has_conflict =
+               request.action == OrderAction::kOverride ||
+               (request.action == OrderAction::kLockout && is_same_author(order.author, request.author));
+           return order.submitted_ms > now_ms - request.transit_ms && is_new(actuator, order.id) &&
+                  has_conflict;
+         });
 }
 
 void OrderQueue::add_new_order(StoredOrder order, int64_t given_ms) {
@@ -164,10 +167,7 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
   }
   Transaction transaction(database_);
   if (request.action == OrderAction::kOverride) {
-    constexpr uint32_t kAllKindBits = (2U << static_cast<int>(kLastRecordKind)) - 1;
-    for (const RecordRow& row : database_.get_records().read_newest_rows(actuator.site, 1, kAllKindBits)) {
-      submission_keys_[{actuator, orders.back().id}] = row.is_damaged() ? RecordKey{} : row.stored.record.key;
-    }
+    overrides_.add_override(orders.back());
   }
   for (StoredOrder& order : orders) {
     order.sequence = entry.get_last_sequence() + 1;
@@ -196,14 +196,19 @@ StoredOrder OrderQueue::store_refusal(int64_t now_ms, const OrderRequest& reques
 
 void OrderQueue::write_order(StoredOrder order) {
   write_order_row(database_, order);
-  StoredOrder& entry = actuators_[get_actuator(order)].orders[order.id];
-  entry = std::move(order);
+  ActuatorOrders& entry = actuators_[get_actuator(order)];
+  entry.add_order(std::move(order));
+}
+
+void OrderQueue::save_order(const StoredOrder& order) {
+  write_order_row(database_, order);
+  actuators_.at(get_actuator(order)).index_order(order);
 }
 
 void OrderQueue::update_states(int64_t now_ms, ActuatorId actuator) {
   ActuatorOrders& entry = actuators_.at(actuator);
   for (const uint32_t id : entry.report ? entry.acknowledge_orders(*entry.report) : std::vector<uint32_t>()) {
-    write_order_row(database_, entry.orders.at(id));
+    save_order(entry.orders.at(id));
   }
   link_replacements(actuator);
   for (const uint32_t id : entry.update_states(now_ms)) {
@@ -223,7 +228,7 @@ void OrderQueue::link_replacements(ActuatorId actuator) {
   while (const std::optional<Replacement> replacement = find_missing_replacement(entry, is_given_after)) {
     StoredOrder& lockout = entry.orders.at(replacement->id);
     lockout.target_id = replacement->target_id;
-    write_order_row(database_, lockout);
+    save_order(lockout);
     if (lockout.is_authentic) {
       copy_due_ms_[{actuator, lockout.id}] = 0;
     }
@@ -232,9 +237,9 @@ void OrderQueue::link_replacements(ActuatorId actuator) {
 
 void OrderQueue::schedule_delivery(ActuatorId actuator) {
   const ActuatorOrders& entry = actuators_.at(actuator);
-  for (const auto& [id, order] : entry.orders) {
-    if (order.state == OrderState::kPending && order.action == OrderAction::kOverride) {
-      next_expiry_ms_ = std::min(next_expiry_ms_, order.expires_at_ms);
+  for (const StoredOrder* order : entry.list_open_orders()) {
+    if (order->state == OrderState::kPending && order->action == OrderAction::kOverride) {
+      next_expiry_ms_ = std::min(next_expiry_ms_, order->expires_at_ms);
     }
   }
   if (std::vector<DueOrder> due_orders = entry.list_due_orders();
@@ -247,9 +252,9 @@ void OrderQueue::schedule_delivery(ActuatorId actuator) {
 
 void OrderQueue::schedule_live_copies() {
   for (const auto& [actuator, entry] : actuators_) {
-    for (const auto& [id, order] : entry.orders) {
-      if (order.is_authentic && (entry.is_live(order) || order.state == OrderState::kPending)) {
-        copy_due_ms_.try_emplace({actuator, id}, 0);
+    for (const StoredOrder* order : entry.list_open_orders()) {
+      if (order->is_authentic && (entry.is_live(*order) || order->state == OrderState::kPending)) {
+        copy_due_ms_.try_emplace({actuator, order->id}, 0);
       }
     }
   }
@@ -284,7 +289,7 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(
     }
     const ActuatorOrders& entry = actuators_.at(actuator);
     const StoredOrder& stored = entry.orders.at(due->id);
-    // Its site compares the start of an override with the end of a latch that was set there.
+    // Its site compares the start of an override with the end of its local latch.
     const int64_t start_ms =
         stored.action == OrderAction::kOverride ? std::min(stored.submitted_ms, now_ms) : now_ms;
     Order order = make_wire_order(stored, start_ms);

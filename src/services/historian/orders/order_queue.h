@@ -23,6 +23,7 @@
 #include "services/historian/orders/order_copy_index.h"
 #include "services/historian/orders/order_dispatcher.h"
 #include "services/historian/orders/report_assembler.h"
+#include "services/historian/orders/unconfirmed_overrides.h"
 #include "services/historian/record_store.h"
 
 namespace stormmesh {
@@ -45,6 +46,11 @@ class OrderQueue {
   std::optional<uint32_t> compute_digest(SiteIndex site) const;
   // Whether the site has had orders, and the store has lost commits.
   bool may_have_lost_orders(SiteIndex site) const;
+  // For an unknown override: whether its site's word is due, so that its operator should wait for that.
+  bool awaits_outcome(int64_t now_ms, const StoredOrder& order) const {
+    return order.state == OrderState::kUnknown && now_ms < order.expires_at_ms + kMaxAcknowledgementDelayMs &&
+           (now_ms >= order.expires_at_ms || overrides_.awaits_log(order));
+  }
   bool has_orders_to_send() const { return !due_orders_.empty() || !copy_due_ms_.empty(); }
 
   // These two store a valid `request` in a transaction of their own. See admit_request for the exception, and
@@ -53,8 +59,7 @@ class OrderQueue {
   StoredOrder store_refusal(int64_t now_ms, const OrderRequest& request, const std::string& refusal);
   // Stores the expiries up to `now_ms`, and schedules the renewal of copies.
   void handle_timers(int64_t now_ms);
-  // An unknown override becomes kExpired if its site's stored log covers its whole duration without a loss,
-  // and has no receipt of it.
+  // Stores what UnconfirmedOverrides has proven.
   void resolve_unknown_overrides(const std::function<RecordKey(SiteIndex)>& get_stored_key);
   // The order that each actuator is to be sent next. One that is not new waits until its site `is_current`.
   std::vector<OutgoingOrder> list_outgoing_orders(int64_t now_ms,
@@ -70,7 +75,7 @@ class OrderQueue {
   void handle_held_orders(int64_t now_ms, SiteIndex site, int64_t time_ms, const HeldOrders& orders);
   // For a kBoot, kOrder or kOrderState record, which may still wait for earlier records.
   void handle_received_record(int64_t now_ms, SiteIndex site, const Record& record);
-  // For a kOrder, kOrderCopy or kOrderState record that is in `store`.
+  // For a record that is_order_record and is in `store`.
   void handle_stored_record(int64_t now_ms, SiteIndex site, const Record& record, RecordStore& store);
   // Stops sending and copying each order from an earlier boot whose end may lie in a hole of the logs. That
   // is stored once its site `is_complete`.
@@ -80,8 +85,6 @@ class OrderQueue {
   void mark_unverified_lockouts(bool lacks_gateway);
 
  private:
-  using OrderReference = std::pair<ActuatorId, uint32_t>;
-
   // The site's clock in `epoch` reads at least this boot's plus `offset_ms`.
   struct SiteClock {
     uint32_t epoch = 0;
@@ -91,20 +94,20 @@ class OrderQueue {
   Precedence compare_order(int64_t given_ms, const OrderRequest& request, const StoredOrder& order) const;
   bool is_request_overtaken(int64_t now_ms, const OrderRequest& request) const;
   void add_new_order(StoredOrder order, int64_t given_ms);
-  void cancel_pending_overrides(ActuatorId actuator);
-  void replace_report(ActuatorId actuator, const OrderReport& report, bool is_same_boot);
-  void record_expiry_keys(int64_t time_ms, SiteIndex site, RecordKey last_key);
-  bool may_have_acted(const StoredOrder& order) const;
+  void replace_report(ActuatorId actuator, const OrderReport& report);
   void extend_releases(int64_t now_ms, const StoredOrder& restored);
   bool has_actuator(SiteIndex site, size_t index) const;
   uint32_t select_id(const OrderRequest& request);
   void resume_overrides();
   void write_order(StoredOrder order);
+  // After each change of an order in `actuators_`.
+  void save_order(const StoredOrder& order);
   void restore_order(int64_t now_ms, StoredOrder order);
   void recall_override_reports(SiteIndex site);
   void handle_logged_order(int64_t now_ms, SiteIndex site, const Record& record, RecordStore& store);
   void handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report);
   void acknowledge_lockout(ActuatorId actuator, uint32_t id, int64_t time_ms);
+  void handle_outcome(int64_t now_ms, ActuatorId actuator, const Record& record);
   void mark_release_logged(int64_t now_ms, ActuatorId actuator, const Record& record);
   void update_states(int64_t now_ms, ActuatorId actuator);
   void link_replacements(ActuatorId actuator);
@@ -120,11 +123,7 @@ class OrderQueue {
   std::map<OrderReference, int64_t> first_sent_times_ms_;   // By its operator, of each order that is_new.
   std::map<OrderReference, int64_t> latch_found_times_ms_;  // Of each lockout that a report showed first.
   std::map<SiteIndex, SiteClock> site_clocks_;
-  // Of each override that is_new: the end of its site's stored log at its submission.
-  std::map<OrderReference, RecordKey> submission_keys_;
-  // Of each unacknowledged override: the first known end of its site's log after its expiry. Empty once
-  // the log has been searched up to there.
-  std::map<OrderReference, std::optional<RecordKey>> expiry_keys_;
+  UnconfirmedOverrides overrides_{database_};
   // Of each release by name that was given after this boot, and so follows all that it restores.
   std::map<OrderReference, std::string> release_owners_;
   OrderCopyIndex copy_index_{database_, catalogue_, options_};

@@ -41,7 +41,8 @@ StoredOrder make_stored_order(const Order& order, int64_t submitted_ms, int64_t 
           .author = {order.author.begin(), std::ranges::find(order.author, '\0')},
           .submitted_ms = submitted_ms,
           .target_id = order.target_id,
-          .sequence = order.sequence};
+          .sequence = order.sequence,
+          .base_version = order.base_version};
 }
 
 }  // namespace
@@ -55,6 +56,7 @@ Order make_wire_order(const StoredOrder& order, int64_t start_ms) {
                    .setting = order.setting,
                    .duration_ms = static_cast<uint32_t>(std::clamp<int64_t>(duration_ms, 0, kMaxOverrideMs)),
                    .target_id = order.target_id,
+                   .base_version = order.action == OrderAction::kOverride ? order.base_version : 0,
                    .sequence = order.sequence,
                    .submitted_s = static_cast<int32_t>(order.submitted_ms / 1000)};
   order.author.copy(wire_order.author.data(), wire_order.author.size());

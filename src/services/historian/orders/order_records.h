@@ -11,10 +11,10 @@ namespace stormmesh {
 
 constexpr bool is_order_record(const Record& record) {
   return record.kind == RecordKind::kOrder || record.kind == RecordKind::kOrderCopy ||
-         record.kind == RecordKind::kOrderState;
+         record.kind == RecordKind::kOrderState || record.kind == RecordKind::kOrderOutcome;
 }
 
-// An override's duration counts from `start_ms`. The result has no base version.
+// An override's duration counts from `start_ms`. Only an override gets a base version.
 Order make_wire_order(const StoredOrder& order, int64_t start_ms);
 
 // From a stored kOrder record and the kAuthor records before it. nullopt if a field is out of range.

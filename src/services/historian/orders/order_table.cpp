@@ -24,7 +24,7 @@ void write_order_row(Database& database, const StoredOrder& order) {
       .run_with_checksum(order.id, order.site, order.actuator_index, order.action, order.setting,
                          order.expires_at_ms, order.author, order.submitted_ms, order.state,
                          order.acknowledged_ms, order.has_copy, order.target_id, order.is_authentic,
-                         order.refusal, order.sequence, pack_key(order.logged_key), order.logged_base_version,
+                         order.refusal, order.sequence, pack_key(order.logged_key), order.base_version,
                          order.may_lack_release);
 }
 
@@ -106,8 +106,8 @@ std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database, co
          query.get<bool>(7)}};
   }
   for (StoredOrder& order : read_stored_orders(database, condition)) {
-    StoredOrder& entry = actuators[{order.site, order.actuator_index}].orders[order.id];
-    entry = std::move(order);
+    ActuatorOrders& entry = actuators[get_actuator(order)];
+    entry.add_order(std::move(order));
   }
   return actuators;
 }

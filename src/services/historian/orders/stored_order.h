@@ -38,9 +38,9 @@ struct OrderRequest {
 enum class OrderState : uint8_t {
   kPending,       // It is not known to be in force.
   kAcknowledged,  // The actuator's I/O module has shown it in force. For a lockout, that is the latch.
-  kSuperseded,    // A later order ended it while it was pending.
+  kSuperseded,    // A later order, or a latch at the site, ended it before it was in force.
   kExpired,       // An override that never reached its site, as that site's complete log shows.
-  kRefused,       // A scheduled order that the historian did not take.
+  kRefused,       // Its site, or for a scheduled order the historian, did not take it.
   kUnknown,       // An override that is no longer sent, and that may have acted.
 };
 
@@ -74,8 +74,8 @@ struct StoredOrder {
   OrderState state = OrderState::kPending;
   std::optional<int64_t> acknowledged_ms;  // When the I/O module first showed it.
   bool has_copy = false;                   // A gateway has logged it.
-  // What a release ends, or the earlier lockout of its author that a lockout replaces; or 0. An override
-  // that has ended without a successor names itself, so that its row and its copies both show that.
+  // What a release ends, or the earlier lockout of its author that a lockout replaces; or 0. Up to
+  // 839d36b an override that its site had refused named itself.
   uint32_t target_id = 0;
   // Counts the actuator's orders. It decides between overrides, and never whether a lockout has ended.
   uint32_t sequence = 0;
@@ -85,7 +85,8 @@ struct StoredOrder {
   // For a release: where its site first logged it. It has taken effect once the version differs from that
   // base. For a site's latch: the last report that held it.
   RecordKey logged_key;
-  uint32_t logged_base_version = 0;
+  // Also of an override: the version of the OrderSet to which alone it is sent.
+  uint32_t base_version = 0;
   // Lockouts only: it is from an earlier boot, and a gateway that may hold a copy of its release is missing.
   bool may_lack_release = false;
 
@@ -99,14 +100,11 @@ struct StoredOrder {
     acknowledged_ms = time_ms;
     return true;
   }
-  // Whether it is a release of an override that ends no earlier override of the same author.
-  bool is_release_by_id() const { return is_release(action) && setting == kReleaseByIdSetting; }
-  // Whether it is an override that was still pending at its expiry.
-  bool has_timed_out() const { return state == OrderState::kExpired || state == OrderState::kUnknown; }
-  // Whether it may have arrived just before its expiry, with its acknowledgement still on the way.
-  bool may_have_arrived(int64_t now_ms) const {
-    return state == OrderState::kUnknown && now_ms >= expires_at_ms &&
-           now_ms < expires_at_ms + kMaxAcknowledgementDelayMs;
+  // Whether its site's log has shown that it never acted.
+  bool is_final() const {
+    return state == OrderState::kRefused ||
+           (action == OrderAction::kOverride &&
+            (state == OrderState::kSuperseded || state == OrderState::kExpired));
   }
   // Whether the loss of the historian's disk would not lose it.
   bool is_replicated() const {
