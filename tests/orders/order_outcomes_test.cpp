@@ -95,5 +95,17 @@ TEST(ActuatorOrders, OnlyOpenOrdersAreVisited) {
   EXPECT_THAT(entry.list_due_orders(), ElementsAre(testing::Field(&DueOrder::id, 1000)));
 }
 
+TEST_F(OrderOutcomes, AnOverrideWhoseSiteCannotTellIsUnknown) {
+  target.is_cut_off = true;
+  const uint32_t id = submit_order(OrderAction::kOverride, 86'400);
+  target.log->append(make_order_record(network.now_ms, {{.id = id, .action = OrderAction::kOverride}}));
+  target.log->append(make_order_outcome_record(network.now_ms, 0, {id, OrderOutcome::kEndedUnknown}));
+  target.log->commit();
+  target.applies_orders = false;
+  target.is_cut_off = false;
+  network.run_for(1800);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kUnknown));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

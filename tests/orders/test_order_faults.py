@@ -209,6 +209,6 @@ def test_an_override_from_a_clock_that_is_a_month_ahead_lasts_its_duration(works
     control = Control(workspace, duration_h=0.7, speed=60)
     control.launcher.wait_for_exit()
     [(submitted_ms,)] = control.launcher.query("SELECT submitted_ms FROM orders WHERE author = 'plan'")
-    latches = control.launcher.query("SELECT reason, time_ms FROM records WHERE kind = 'latch'")
-    assert [reason for reason, _ in latches] == ["override", "override", "lockout"]
-    assert 600_000 - 30_000 <= latches[1][1] - submitted_ms <= 600_000 + 120_000
+    outcomes = control.launcher.query("SELECT reason, time_ms FROM records WHERE kind = 'order_outcome'")
+    assert [reason for reason, _ in outcomes] == ["applied", "expired", "applied"]
+    assert 600_000 - 30_000 <= outcomes[1][1] - submitted_ms <= 600_000 + 120_000

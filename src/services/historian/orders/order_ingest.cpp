@@ -57,6 +57,14 @@ bool record_outcome(const Record& record, OrderOutcome outcome, StoredOrder& ord
                        "its site is in shadow mode, or its PLC has not passed --test-plc");
     case OrderOutcome::kRefusedLocalLatch:
       return end_order(OrderState::kRefused, "only a person at the site can clear its local latch");
+    case OrderOutcome::kEndedUnknown:
+      if (order.action != OrderAction::kOverride || order.acknowledged_ms) {
+        return false;
+      }
+      // The receipt before this record names the override as its own target, as that of a refusal does.
+      order.target_id = 0;
+      order.state = OrderState::kUnknown;
+      return true;
     default:
       if (is_site_latch(order.id) && outcome == OrderOutcome::kReleased) {
         order.expires_at_ms = record.time_ms;
