@@ -134,6 +134,7 @@ The prototype let a site without an overflow be an island's root only with every
 
 ## Left to try
 
+- Discounting a single tip. One of 0.2 mm reads as about 20 mm/h, so a site whose sewer floods under 33 mm/h, or a coarser bucket, revokes at every tip.
 - A longer least revocation at wells, against the seventh start.
 - A gauge or a forecast outside the city, and a season in which revocations last longer. Both move the line above.
 - A gate below pumps at its limit alternates between `mesh` and the guard's full opening every few minutes in `heavy`. It stays within the limits on wear.
