@@ -119,9 +119,10 @@ def test_a_cloudburst_hours_after_moderate_rain_floods_no_street(tmp_path: Path,
                               control=NO_PERMITS) == {}
 
 
-def test_steady_heavy_rain_floods_no_street(tmp_path: Path) -> None:
+@pytest.mark.parametrize("control", [DEFAULTS, NO_PERMITS])
+def test_steady_heavy_rain_floods_no_street(tmp_path: Path, control: dict[str, bool]) -> None:
     assert find_failed_checks(tmp_path, "lowland-town/60/90400/extreme", rain_mm_per_h=[40] * 18 + [0],
-                              control=NO_PERMITS) == {}
+                              control=control) == {}
 
 
 def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path) -> None:
@@ -154,7 +155,7 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
     ("mixed/60/61340/cells", {}, {"dry-overflow": 80})])
 def test_known_harm(tmp_path, name, changes, bounds):
     values = find_failed_checks(tmp_path, name, **changes)
-    assert all(value <= bounds.get(check, 0) for check, value in values.items()), values
+    assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
     if values:
         pytest.fail(str(values))
 
@@ -167,7 +168,7 @@ def test_known_harm(tmp_path, name, changes, bounds):
     ("mixed/60/790/back-to-back", {"pump-starts": 7})])
 def test_known_harm_of_pump_cycles(tmp_path: Path, name: str, bounds: dict[str, float]) -> None:
     values = find_failed_checks(tmp_path, name, control=DEFAULTS)
-    assert all(value <= bounds.get(check, 0) for check, value in values.items()), values
+    assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
     if values:
         pytest.fail(str(values))
 
