@@ -134,6 +134,8 @@ The prototype let a site without an overflow be an island's root only with every
 
 ## Left to try
 
+- Lindmere's 2014 saves 44.9%, short of 50%. June and August spill 1.1 of its 2.8 million m3 and save only 20% and 17%. The storm of 26 June adds 197 m3 of flooding to 185, and is not traced.
+- With 10% of the controllers dead, the generated cities keep 67% of their saving. The cause is not traced.
 - Discounting a single tip. One of 0.2 mm reads as about 20 mm/h, so a site whose sewer floods under 33 mm/h, or a coarser bucket, revokes at every tip.
 - A longer least revocation at wells, against the seventh start.
 - A gauge or a forecast outside the city, and a season in which revocations last longer. Both move the line above.
