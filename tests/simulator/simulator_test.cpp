@@ -62,7 +62,8 @@ TEST(Simulator, AShortOverrideIsAcknowledgedExactlyIfItsSettingWasApplied) {
     });
     EXPECT_TRUE(was_applied ? order.state == OrderState::kAcknowledged
                             : order.state == OrderState::kExpired || order.state == OrderState::kUnknown)
-        << order.id;
+        << order.id << " is in state " << static_cast<int>(order.state)
+        << ", and was applied: " << was_applied;
   }
   EXPECT_EQ(orders.front().state, OrderState::kExpired);
   EXPECT_EQ(orders.back().state, OrderState::kAcknowledged);

@@ -100,9 +100,11 @@ bool OrderBook::check_registers(const Sample& sample) {
       actuator.stage = Stage::kNone;
       has_changed = true;
     }
-    if (actuator.stage == Stage::kLogged && actuator.received.order.action == OrderAction::kOverride &&
-        find_refusal(actuator, sample)) {
-      actuator.stage = Stage::kAccepted;  // No longer due, and log_orders refuses it.
+    if (actuator.stage == Stage::kLogged && actuator.received.order.action == OrderAction::kOverride) {
+      actuator.has_acted |= has_override_acted(sample, actuator.received);
+      if (find_refusal(actuator, sample)) {
+        actuator.stage = Stage::kAccepted;  // No longer due, and log_orders refuses it.
+      }
     }
     if (!reading.has_control_block || actuator.reporter.has_logged(read_order_set(reading))) [[likely]] {
       continue;
@@ -145,7 +147,7 @@ void OrderBook::accept(const Order& order, int64_t start_ms) {
     start_ms = is_bug_planted("override_ends_by_date") ? order.submitted_s * 1000LL : start_ms;
     actuator.received = {order, start_ms + order.duration_ms};
     actuator.stage = Stage::kAccepted;
-    actuator.may_have_acted = false;
+    actuator.may_have_acted = actuator.has_acted = false;
   }
 }
 
@@ -247,9 +249,8 @@ std::optional<OrderOutcome> OrderBook::find_refusal(const Actuator& actuator, co
     const OrderOutcome refusal = is_locked ? OrderOutcome::kRefusedLocked : OrderOutcome::kRefusedOutdated;
     return actuator.may_have_acted ? OrderOutcome::kEndedUnknown : refusal;
   }
-  if (sample.time_ms >= expires_at_ms &&
-      !(actuator.may_have_acted && has_override_acted(sample, actuator.received))) {
-    return OrderOutcome::kRefusedExpired;
+  if (sample.time_ms >= expires_at_ms && !actuator.has_acted) {
+    return actuator.may_have_acted ? OrderOutcome::kEndedUnknown : OrderOutcome::kRefusedExpired;
   }
   return std::nullopt;
 }

@@ -57,7 +57,8 @@ class OrderBook {
     OrderOutcome refusal = OrderOutcome::kRefusedOutdated;
     Stage stage = Stage::kNone;
     bool may_have_acted =
-        false;  // `received` has been due, and the setting of an override precedes its command.
+        false;               // `received` has been due, and the setting of an override precedes its command.
+    bool has_acted = false;  // A sample has shown that setting, so the command is due even after the expiry.
   };
 
   bool log_copies(int64_t time_ms, EventLog& log);
