@@ -80,6 +80,22 @@ OrderedState make_override_state(const Scenario& scenario, const OperatorEvent& 
   return state;
 }
 
+// A PLC clears its override when it restarts. One that was still on its way may be applied afterwards.
+OrderedState end_at_plc_restart(const Scenario& scenario, SiteIndex site, const OrderHistory& history,
+                                OrderedState state) {
+  for (const Fault& fault : scenario.faults) {
+    const int64_t restart_ms = convert_to_ms(fault.start_s);
+    if (fault.kind == FaultKind::kPlcRestart && restart_ms >= state.sent_ms &&
+        std::ranges::find(fault.sites, site) != fault.sites.end()) {
+      state.earliest_expiry_ms = std::min(state.earliest_expiry_ms, restart_ms);
+      if (history.acknowledged_ms < restart_ms) {
+        state.latest_expiry_ms = std::min(state.latest_expiry_ms, restart_ms + kActionPeriod.count());
+      }
+    }
+  }
+  return state;
+}
+
 // Whether a fault may have kept a gateway's log from the historian between its last start and `time_ms`.
 bool may_lack_gateway_log(const City& city, int64_t time_ms) {
   std::optional<int64_t> start_ms;
@@ -111,7 +127,9 @@ class ActuatorChecker {
       override_author_ = event.by;
       const bool lacks_gateway = history.was_refused && may_lack_gateway_log(city_, history.refused_ms);
       if (check_answer(event, history, is_ordered_locked() || lacks_gateway, is_ordered_locked())) {
-        overrides_.add_state(make_override_state(city_.scenario, event, history), history.acknowledged_ms);
+        const OrderedState state = make_override_state(city_.scenario, event, history);
+        overrides_.add_state(end_at_plc_restart(city_.scenario, event.site, history, state),
+                             history.acknowledged_ms);
       }
     } else if (owner == override_author_) {
       // It is refused if the override has ended, and others hold the actuator.
