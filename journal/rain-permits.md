@@ -37,7 +37,7 @@ Flooding is what is added, by node, as a part of `passive`'s. Isolated events ov
 So two limits on depth cost a fifth of the saving, and the reserve and the exclusions almost nothing. The reserve went because it was 17 constants, two exemptions from P4, and the cause of its failures without a fault.
 Under permits, restoring the wells' limit or the pumps' volume leaves the added flooding as it is (1.08% and 1.11%, against 1.09%).
 
-**Cost.** With unrestricted storage, `steep-gates-drain-too-far` adds dry-weather overflow with 5 of 12 radio seeds, up to 112 m3; before, 3 of 12, up to 2 m3. At the defaults it adds none.
+**Cost.** With unrestricted storage, `steep-gates-drain-too-far` adds dry-weather overflow with 5 of 12 radio seeds, up to 112 m3; before, 3 of 12, up to 2 m3. At the defaults none of 12 seeds did at first; after later changes its own seed adds 0.5 m3.
 The case `cloudburst-floods-streets` now needs permits.
 
 ## The rule

@@ -143,7 +143,7 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
 @pytest.mark.parametrize("name, changes, bounds", [
     ("offline-tanks/60/60020/extreme", {}, {"flooding": 20}),
     ("old-town/60/940016/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "control": NO_PERMITS},
-     {"flooding": 15}),
+     {"flooding": 15, "float-trips": 3}),
     ("standard/60/90000/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "control": DEFAULTS},
      {"flooding": 400}),
     ("mixed/60/91022/heavy",
