@@ -27,7 +27,7 @@ class SerialServer final : public ModbusLink, public Clock {
     }
     const bool is_supported = kTablesByFunctionCode.at(frame[1] - 1) == RegisterTable::kHolding;
     if (!is_supported) {
-      response = {frame[0], static_cast<uint8_t>(frame[1] | kModbusExceptionBit), 1};
+      response = {frame[0], static_cast<uint8_t>(frame[1] | kModbusExceptionBit), exception_code};
     }
     const uint16_t checksum = boost::crc<16, 0x8005, 0xFFFF, 0, true, true>(response.data(), response.size());
     response.insert(response.end(), {static_cast<uint8_t>(checksum), static_cast<uint8_t>(checksum >> 8)});
@@ -63,6 +63,7 @@ class SerialServer final : public ModbusLink, public Clock {
   void discard_responses() { responses_.clear(); }
 
   bool ignores_other_tables = false;  // The standard demands an exception.
+  uint8_t exception_code = 1;         // For the other tables.
   uint32_t stall_bits = 0;            // Bit i is set if the client's i-th wait from now times out.
 
  private:
@@ -156,6 +157,19 @@ TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsARange)
 TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsAnUnusedTable) {
   expect_no_shifted_sample({kUint16, kUint16}, false);
   expect_no_shifted_sample({kUint32, kUint16, kUint32}, false);
+}
+
+TEST(ModbusClientTest, AnyExceptionAnswersADelimiterFromAnUnusedTable) {
+  for (const uint8_t exception_code : {1, 4, 6, 11}) {
+    SCOPED_TRACE(int{exception_code});
+    SerialSite site({kUint16, kUint16});
+    site.server.exception_code = exception_code;
+    EXPECT_TRUE(site.read_sample());
+    site.server.stall_bits = 1;
+    EXPECT_FALSE(site.read_sample());
+    site.server.discard_responses();
+    EXPECT_TRUE(site.read_sample());
+  }
 }
 
 TEST(ModbusClientTest, AnOutageOfAnyLengthShiftsNoSample) {

@@ -85,9 +85,10 @@ std::optional<PlcFault> ModbusClient::read_registers(RegisterTable table, uint16
   return fault;
 }
 
-std::optional<PlcFault> ModbusClient::read_delimiter(const RequestRange& delimiter) {
+std::optional<PlcFault> ModbusClient::read_delimiter(const RequestRange& delimiter, bool is_table_unused) {
   std::optional<PlcFault> fault = run_request(delimiter, {}, Instant::max());
-  if (fault && fault->error == PlcError::kException && fault->value <= kIllegalValueCode) {
+  if (fault && fault->error == PlcError::kException &&
+      (is_table_unused || fault->value <= kIllegalValueCode)) {
     fault.reset();
   } else if (fault && fault->error == PlcError::kTimeout) {
     fault->error = PlcError::kUnansweredDelimiter;

@@ -77,8 +77,9 @@ class ModbusClient {
   // A series of reads then counts only between two delimiters: requests whose function code or size no other
   // read has. A server answers in order, so a shifted series gives the closing delimiter another response.
   bool needs_delimiters() const { return needs_delimiters_; }
-  // Discards the values. A refusal of the function, the address or the count is a response too.
-  std::optional<PlcFault> read_delimiter(const RequestRange& delimiter);
+  // Discards the values. A refusal of the function, the address or the count is a response too. Any other
+  // exception counts only if `is_table_unused`, since it could otherwise be that of another read.
+  std::optional<PlcFault> read_delimiter(const RequestRange& delimiter, bool is_table_unused);
   // For a series whose closing delimiter has been answered.
   void confirm_sequence() { needs_delimiters_ = false; }
   // One request with function code 16. It may take effect twice, or although it fails. It is neither sent nor

@@ -144,7 +144,11 @@ std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
   if (client_.needs_delimiters() && !delimiter) {
     return PlcFault{PlcError::kNoDelimiter};
   }
-  std::optional<PlcFault> fault = delimiter ? client_.read_delimiter(*delimiter) : std::nullopt;
+  const auto read_delimiter = [&] {
+    return client_.read_delimiter(*delimiter, std::ranges::count(image_.get_ranges(), delimiter->table,
+                                                                 &RegisterImage::Range::table) == 0);
+  };
+  std::optional<PlcFault> fault = delimiter ? read_delimiter() : std::nullopt;
   std::span<uint16_t> delimiter_registers;
   for (const RegisterImage::Range& range : image_.get_ranges()) {
     if (fault || range.is_control_block != is_control_block) {
@@ -161,7 +165,7 @@ std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
   }
   if (delimiter && !fault) {
     fault = delimiter_registers.empty()
-                ? client_.read_delimiter(*delimiter)
+                ? read_delimiter()
                 : client_.read_registers(delimiter->table, delimiter->address, delimiter_registers);
   }
   if (!fault) {
