@@ -9,7 +9,7 @@ Its stages ran in sequence, so each one's serial tail left 31 cores idle, and th
 
 The machine had a load of 80 to 150, so these are CPU minutes, and wall times meant nothing. 20 minutes on 32 cores are 640.
 "Sampled" is 8 source files and 4 test files, or 40% of the C++ tests and most pytest files, scaled to the whole. CPU time leaves out
-daemons and browsers that a test never waits for. **The whole run was not timed here**; `.ci/run` now prints each stage's figures.
+daemons and browsers that a test never waits for.
 
 | work | before | after |
 | --- | --- | --- |
@@ -24,6 +24,18 @@ daemons and browsers that a test never waits for. **The whole run was not timed 
 
 The wrong guess was that the tests dominate. Compiling and linting are half of the work, and the 2,000 GoogleTest tests are 1%.
 Most process tests sleep: `test_service.py` took 150 s and 12 CPU seconds.
+
+One whole run of 6f5a9c09 in a new checkout, with the packages installed, took **1,340 s, which misses the target**. Other work shared the machine for
+much of it, and the suite had grown to 2,707 tests. Its 573 CPU minutes would take 17.9 minutes if no core idled.
+
+| stage | wall, s | CPU, s |
+| --- | ---: | ---: |
+| `sanitize` | 1,336 | 18,086 |
+| `lint` | 1,313 | 7,257 |
+| `test` | 854 | 6,431 |
+| `planted-bugs` | 642 | 2,306 |
+| `spec` | 333 | 221 |
+| `firmware` | 172 | 79 |
 
 ## Options
 

@@ -26,6 +26,10 @@ a shifted series hands the closing delimiter the response to another read. Nothi
 - A mapped read can be the delimiter only if it is not also read in between. With the series `F a F b F`, two late responses `F a` give `b` the value of `a`.
 - The diagnostic echo, function code 8, would number each probe, but many PLCs and gateways lack it.
 
+The delimiters first counted only the exceptions 1 to 3 as a response. Since the first sample has delimiters too, a server that refuses unused tables with
+exception 4 gave no sample at all, where it had lost four. The exhaustive tests missed this, because their server always answered with exception 1.
+Now any exception counts for an unused table, whose function code identifies it. In a used table it does not: a transient exception could be that of another read.
+
 ## Tests
 
 `ModbusClientTest.ALateRtuResponseIsNotTakenForTheNext`, and `NoSequenceOfRtuStallsShiftsASample*`, which try all 4,096 patterns of 12 stalls on five maps.

@@ -1,0 +1,39 @@
+# Plans for open bugs (open)
+
+Each plan is a design that has not been built or measured. Control has its own in [rain permits](rain-permits.md) and [slack for gauge errors](slack-for-gauge-errors.md).
+
+## Orders
+
+1. Store each order's end (cause, ending order, time) from its `order_outcome` record, and date a release by the `released` outcome that names it. A release that is dated
+   early has no test, since its seed no longer fails. Then delete `date_site_latch_end`, `is_target_outdated`, `unknown_override_times_ms` and `recall_override_reports`.
+2. The states of lockouts and releases are still derived from reports, and can move back. Give them final ends.
+3. `expired` compares dates in `UnconfirmedOverrides::record_progress`. Send a timed-out override until the site answers `kRefusedExpired`.
+4. Delete the site's self-targeted receipt in `OrderBook::log_refusal` and the extra report in `log_orders`. First keep outcomes that precede their order's restored copy.
+5. `fault_search --orders` needs a reference model: replay each actuator's orders through a small PLC model, and compare with the outcomes. The plant has no fault for the local latch or a replaced PLC.
+6. One dead gateway after a start of the historian refuses all overrides. A quorum of copies, or peer historians, would lift that.
+7. The dashboard does not show a lockout as `restored`. A site that falls to shadow mode because of its PLC raises no alarm, and `apply` exits 0.
+
+## Log
+
+1. Epochs without a clock: 2^31 + installation x 2^20 + boot count sorts above today's epochs. `apply --replace SITE` would raise the installation. That deletes `clock_epochs.h`,
+   the epoch requests and `--last-epoch`, but ends the unattended replacement of a shadow site's disk.
+2. A superblock entry with each actuator's lockout ids would restore a lockout whose only record is in a bad page.
+
+## Meters
+
+1. Store each epoch's clock offset in `StatusTable::add_status`, and give the differences to `SpillFinder`. That covers a clock step while the controller is down.
+2. Log one `meter_reading` record at each boot, with the offset, the refresh period, the resolution and a hash of that point. That deletes the site-wide fingerprint and `estimate_max_pause_ms`.
+3. Rivers log 96 idle readings a day. Store each boot's last status time first, and base `is_meter_silent` on it.
+4. A replay scans the site's whole log, which five years of history cannot afford.
+5. `RegisterProperty` seed 243813, beyond the 10,000 that run, had 0.3 m3 outside a marked interval. It was not traced.
+6. The fault search's `device_checker` excuses a suspect step by any fault at any time. It should demand a fault in that interval.
+
+## Permits
+
+1. Log `permit` records, and give the return to the PLC a cause of its own. Measure the added upload first.
+2. The audit sees no frames, and any fault anywhere excuses most checks. Restrict the excuse to the path from the gauge to the site.
+3. The pool table's 16 uniform steps overstate the inflow above a crown. Store 15 inner depths as bytes, chosen greedily by the largest error of area. That needs a new configuration version.
+
+## Memory
+
+The largest site's arena is nearly full. `Actuator::received` (8 x 72 bytes) is needed only until it is logged, and the mandatory cut-out makes `must_replace_watchdog` redundant.
