@@ -8,3 +8,8 @@ had passed. The long one was listed as in force for 80 s, until its site showed 
 **Fix.** It counts so until the site has sent a status from after the expiry. That status has the digest of the orders.
 
 **Test.** `TheOverrideThatItMayHaveReplacedIsInForceOnlyOnceItsSiteReports`.
+
+## After overrides stopped being resent
+
+The opposite error returned. An override that a later one had superseded stayed `unknown`, and the override in force was listed as ending for its whole duration,
+although the site reported. The test had been given a release, which hid this. The listing now counts from the time when the sending ended, as it does for an expired override.

@@ -53,8 +53,6 @@ TEST_F(ExpiredOverrides, TheOverrideThatIsHeldIsListedInForce) {
   submit_order(kOverride, 86'400, "bob");
   submit_expiring_override("bob");
   network.run_for(1800);
-  submit_release("bob", "");
-  network.run_for(1800);
   EXPECT_THAT(read_active_orders(), ElementsAre(AllOf(testing::Field(&ActiveOrderStatus::id, id),
                                                       testing::Field(&ActiveOrderStatus::ending_id, 0))));
 }
