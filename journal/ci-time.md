@@ -37,6 +37,8 @@ much of it, and the suite had grown to 2,707 tests. Its 573 CPU minutes would ta
 | `spec` | 333 | 221 |
 | `firmware` | 172 | 79 |
 
+A later run in the same checkout, which compiled only a few files, passed in 991 s.
+
 ## Options
 
 Seconds for a source file and a test file, means of the sample, without a precompiled header:
