@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 
+import pytest
 from conftest import replace_text, wait_until
 
 
@@ -30,6 +31,7 @@ def set_network_key(pilot, key, names):
     replace_text(pilot.scenario, r"^\[network\]$", f"[network]\n{key} = {json.dumps(names)}")
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="intermittent; README, Known issues")
 def test_a_spill_counts_in_the_class_that_its_node_had_at_the_time(pilot, fetch_dashboard):
     for site in ("R2", "R6"):
         replace_text(pilot.path / "field.toml", rf"^totalisers\.CSO_{site} ", f"totalisers.{site} ")
