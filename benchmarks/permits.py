@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from evaluation.outages import find_rain_peak_s
 from evaluation.program import Program, open_program
 from evaluation.rain_record import PATTERNS, RainRecord, read_rain_record, replace_rain
 from evaluation.results import RunResult
@@ -24,7 +23,6 @@ from sweep import FAMILIES, ROOT, parse_seed_range
 # Over 20 minutes, extrapolated from the Bellinge record.
 PEAKS_MM_PER_H = {"30 years": 69, "100 years": 80}
 INTENSE_STORM_COUNT = 8
-FAILURE_DURATION_H = 10
 CONTROLS: dict[str, dict[str, object]] = {
     "defaults": {}, "third-of-gauges": {}, "unrestricted": {"design_storm_mm_per_h": 0},
     "no-permits": {"rain_permits": False}}
@@ -66,36 +64,17 @@ def list_extremes(city: Scenario, city_index: int,
         yield period, replace_rain(city, scaled_rain, pattern, f"{city_index} {index}")
 
 
-def list_failures(city: Scenario) -> Iterator[tuple[str, Scenario]]:
-    """The city's inlet must be named INLET."""
-    storm = city.derive_variant(storm={"duration_h": FAILURE_DURATION_H})
-    whole_run = {"start_s": 60, "duration_s": 3600 * FAILURE_DURATION_H - 1800}
-    faults: dict[str, dict[str, object]] = {
-        "inlet dead": {"kind": "crash", "sites": ["INLET"], **whole_run},
-        "3% dead": {"kind": "crash", "fraction": 0.03, **whole_run},
-        "10% dead": {"kind": "crash", "fraction": 0.1, **whole_run},
-        "power dip": {"kind": "power_loss", "fraction": 1.0, "start_s": find_rain_peak_s(city),
-                      "duration_s": 45},
-        "gauges dead": {"kind": "rain_gauge_dead", "fraction": 0.2, **whole_run},
-        "gauges blocked": {"kind": "rain_gauge_blocked", "fraction": 0.2, **whole_run}}
-    yield "no fault", storm
-    yield "30 s bursts", storm.derive_variant(radio={"burst_s": 30.0})
-    for name, fault in faults.items():
-        yield name, storm.derive_variant(fault=[fault])
-
-
 def list_trials(program: Program, options: argparse.Namespace) -> Iterator[Trial]:
     cities = [read_scenario(path, program.work_directory / "inputs") for path in options.scenarios]
     cities = cities or [program.generate_city(family, options.sites, seed, ["cells"])[0]
                         for family, seed in zip(itertools.cycle(FAMILIES), options.seeds)]
-    record = None if options.workload == "failures" else read_rain_record(options.rain)
-    storms = record.list_intense_storms(INTENSE_STORM_COUNT) if record else []
+    record = read_rain_record(options.rain)
+    storms = record.list_intense_storms(INTENSE_STORM_COUNT)
     for index, city in enumerate(cities):
-        cases = list(list_failures(city) if record is None else list_extremes(city, index, storms)
-                     if options.workload == "extremes" else list_months(city, index, record, options))
+        cases = list(list_extremes(city, index, storms) if options.workload == "extremes"
+                     else list_months(city, index, record, options))
         for setting, (name, scenario) in itertools.product(options.settings, cases):
-            yield Trial(f"{name}, {setting}", make_setting(program, scenario, setting),
-                        scenario if record else cases[0][1])
+            yield Trial(f"{name}, {setting}", make_setting(program, scenario, setting), scenario)
 
 
 def sum_added_flooding_m3(result: RunResult, passive: RunResult) -> float:
@@ -120,9 +99,10 @@ def format_row(name: str, pairs: list[tuple[RunResult, RunResult]]) -> str:
 
 def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workload", choices=["months", "extremes", "failures"])
+    parser.add_argument("workload", choices=["months", "extremes"])
     parser.add_argument("scenarios", nargs="*", type=Path, help="in place of generated cities")
-    parser.add_argument("--rain", type=Path, help="a SWMM rain file of one gauge by the minute, in xz")
+    parser.add_argument("--rain", type=Path, required=True,
+                        help="a SWMM rain file of one gauge by the minute, in xz")
     parser.add_argument("--years", nargs="+", type=int, default=[2014])
     parser.add_argument("--months", type=int, default=12, help="for each city")
     parser.add_argument("--seeds", type=parse_seed_range, default="1-20", help="one for each generated city")
@@ -132,10 +112,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--program", type=Path, default=ROOT / "build/bin/stormmesh")
     parser.add_argument("--work-directory", type=Path, default=ROOT / "out/permits")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    options = parser.parse_args(arguments)
-    if options.workload != "failures" and options.rain is None:
-        parser.error(f"the workload {options.workload} needs --rain")
-    return options
+    return parser.parse_args(arguments)
 
 
 def run_benchmark(arguments: list[str]) -> None:

@@ -1,0 +1,115 @@
+#!/usr/bin/python3
+"""Measures the part of the fault-free saving that `mesh` keeps under each failure.
+
+docs/rain-permits.md describes the failures. Sites must be named as in a generated city: INLET, I... for the
+interceptor, and R... for the regulators.
+"""
+import argparse
+import itertools
+import os
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from evaluation.model_text import ModelText, find_reachable_nodes
+from evaluation.outages import find_rain_peak_s
+from evaluation.program import Program, open_program
+from evaluation.results import RunResult
+from evaluation.scenarios import Scenario, read_scenario
+from permits import sum_added_flooding_m3
+from sweep import FAMILIES, ROOT, STORM_KINDS, parse_seed_range
+
+DURATION_H = 10
+NO_FAULT = "no-fault"
+FAILURES = ["inlet", "relay", "regulator", "3%", "10%", "bursts", "power-dip", "dead-gauges",
+            "blocked-gauges"]
+
+
+def find_largest_site(program: Program, city: Scenario, prefix: str) -> str:
+    """Returns the site with the most nodes upstream among those but INLET that start with `prefix`."""
+    upstream_nodes, adjacent_nodes = ModelText(city.get_model_path()).build_graphs()
+    names = [site["node"] for site in program.describe_city(city).sites
+             if site["node"].startswith(prefix) and site["node"] != "INLET"]
+    return max(names, key=lambda name: len(find_reachable_nodes(upstream_nodes, {name}, len(adjacent_nodes))))
+
+
+def add_failure(program: Program, city: Scenario, failure: str) -> Scenario:
+    def add_lasting_fault(kind: str, **targets: object) -> Scenario:
+        return city.derive_variant(
+            fault=[{"kind": kind, **targets, "start_s": 60, "duration_s": 3600 * DURATION_H - 1800}])
+
+    match failure:
+        case "inlet":
+            return add_lasting_fault("crash", sites=["INLET"])
+        case "relay" | "regulator":
+            site = find_largest_site(program, city, "I" if failure == "relay" else "R")
+            return add_lasting_fault("crash", sites=[site])
+        case "3%" | "10%":
+            return add_lasting_fault("crash", fraction=int(failure.removesuffix("%")) / 100)
+        case "bursts":
+            return city.derive_variant(radio={"burst_s": 30.0})
+        case "power-dip":
+            return city.derive_variant(fault=[{"kind": "power_loss", "fraction": 1.0,
+                                               "start_s": find_rain_peak_s(city), "duration_s": 45}])
+        case "dead-gauges" | "blocked-gauges":
+            return add_lasting_fault(f"rain_gauge_{failure.removesuffix('-gauges')}", fraction=0.2)
+    return city
+
+
+def list_savings_m3(results: list[RunResult], passives: list[RunResult]) -> list[float]:
+    return [passive.get_volume_m3("river_spill") - result.get_volume_m3("river_spill")
+            for result, passive in zip(results, passives)]
+
+
+def format_row(failure: str, results: list[RunResult], fault_free: list[RunResult],
+               passives: list[RunResult]) -> str:
+    saved_m3, fault_free_m3 = (sum(list_savings_m3(runs, passives)) for runs in (results, fault_free))
+    added_m3 = sum(map(sum_added_flooding_m3, results, passives))
+    broken_count = sum(bool(result.get_violation_counts()) for result in results)
+    return (f"{failure}: {len(results)} runs save {saved_m3:,.0f} m3 "
+            f"({saved_m3 / max(fault_free_m3, 1):.1%} kept); add {added_m3:,.0f} m3 of flooding; "
+            f"{broken_count} break a promise")
+
+
+def parse_options(arguments: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", type=Path, help="in place of generated cities")
+    parser.add_argument("--failures", nargs="+", choices=FAILURES, default=FAILURES, metavar="NAME",
+                        help="default: " + " ".join(FAILURES).replace("%", "%%"))
+    parser.add_argument("--seeds", type=parse_seed_range, default="1-20", help="one for each generated city")
+    parser.add_argument("--sites", type=int, default=120)
+    parser.add_argument("--storm", choices=STORM_KINDS, default="cells", help="of the generated cities")
+    parser.add_argument("--by-city", action="store_true", help="also print each city's saving in m3")
+    parser.add_argument("--plant", choices=["native", "swmm"], default="native")
+    parser.add_argument("--program", type=Path, default=ROOT / "build/bin/stormmesh")
+    parser.add_argument("--work-directory", type=Path, default=ROOT / "out/failures")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    return parser.parse_args(arguments)
+
+
+def run_benchmark(arguments: list[str]) -> None:
+    options = parse_options(arguments)
+    work_directory = options.work_directory.resolve()
+    work_directory.mkdir(parents=True, exist_ok=True)
+    with open_program(options.program, options.plant, work_directory) as program, \
+            ThreadPoolExecutor(options.jobs) as executor:
+        cities = [read_scenario(path, work_directory / "inputs") for path in options.scenarios]
+        cities = cities or [program.generate_city(family, options.sites, seed, [options.storm])[0]
+                            for family, seed in zip(itertools.cycle(FAMILIES), options.seeds)]
+        cities = [city.derive_variant(storm={"duration_h": DURATION_H}) for city in cities]
+
+        def run_failure(city: Scenario, failure: str) -> RunResult:
+            return program.run_policy(add_failure(program, city, failure), "mesh")
+
+        passives = list(executor.map(program.run_policy, cities, itertools.repeat("passive")))
+        pending = {failure: executor.map(run_failure, cities, itertools.repeat(failure))
+                   for failure in (NO_FAULT, *options.failures)}
+        rows = {failure: list(results) for failure, results in pending.items()}
+    for failure, results in rows.items():
+        print(format_row(failure, results, rows[NO_FAULT], passives))
+        if options.by_city:
+            print(*(f"{saved_m3:6.0f}" for saved_m3 in list_savings_m3(results, passives)))
+
+
+if __name__ == "__main__":
+    run_benchmark(sys.argv[1:])
