@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <source_location>
 #include <span>
 
 #include "core/controller/invariant.h"
@@ -21,17 +20,6 @@ inline bool read_with_retries(Disk& disk, uint64_t offset, std::span<uint8_t> by
     }
   }
   return false;
-}
-
-// For state without which a boot must neither control nor overwrite it. A failure ends the boot's control;
-// see Controller::get_failure.
-inline bool read_required_state(Disk& disk, uint64_t offset, std::span<uint8_t> bytes,
-                                std::source_location location = std::source_location::current()) {
-  const bool is_read = read_with_retries(disk, offset, bytes);
-  if (!is_read) {
-    report_failed_read(offset, bytes.size(), location);
-  }
-  return is_read;
 }
 
 }  // namespace stormmesh

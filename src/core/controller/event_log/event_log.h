@@ -87,7 +87,7 @@ class EventLog {
   // Reads the durable record after `cursor`, skipping damaged slots, and advances `cursor` past it.
   // After a failed read it returns nullopt, and leaves `cursor` at that slot for another attempt.
   std::optional<Record> read_next(LogCursor& cursor) const;
-  // The same for a boot that restores state from its log. A failed read counts as in read_required_state.
+  // The same for a boot that restores state from its log. A failed read calls report_failed_read.
   std::optional<Record> read_required_record(LogCursor& cursor) const;
   // After a failed read at `cursor`: moves it to the next readable record, as if that record's predecessor
   // had been read. Returns false, and leaves `cursor`, if there is none.

@@ -13,13 +13,14 @@ namespace stormmesh {
 class MeterLogger {
  public:
   // Both configurations outlive the logger. If `site` lists no meters, the caller may omit unchanged samples.
-  MeterLogger(const MeterConfig& config, const SiteConfig& site) : tracker_(config), site_(site) {}
+  MeterLogger(const MeterConfig& config, const SiteConfig& site, uint16_t totaliser_index)
+      : tracker_(config), totaliser_index_(totaliser_index), site_(site) {}
 
   // The first reading from `final_ms` on is logged as the final one, and ends the logging.
   // Returns whether it has logged, late, the start of a spill after a dry spell.
   bool add_sample(MeterReading sample, int64_t final_ms, LevelEvidence level, EventLog& log);
 
-  uint16_t get_totaliser_index() const { return tracker_.get_config().totaliser_index; }
+  uint16_t get_totaliser_index() const { return totaliser_index_; }
   bool is_spilling(int64_t now_ms) const {
     return now_ms - tracker_.get_last_rise_ms() < compute_stop_delay_ms();
   }
@@ -65,6 +66,7 @@ class MeterLogger {
   bool has_logged_ : 1 = false;         // In this boot.
   bool has_unlogged_jump_ : 1 = false;  // The next record must not be taken for a continuation of the last.
   bool has_final_reading_ : 1 = false;
+  uint16_t totaliser_index_;  // Ideal meters share one MeterConfig.
   const SiteConfig& site_;
   int64_t now_ms_ = 0;
   int64_t last_move_ms_ = kNeverMs;  // Among the confirmed readings.

@@ -12,21 +12,7 @@ constexpr uint32_t kReadingMask = (1U << 30) - 1;
 // A meter that confirms no reading in this time gets no final one.
 constexpr int64_t kFinalReadingTimeoutMs = 4 * kMeterConfirmation.count();
 
-// Without a list of meters, the river totalisers count as ideal ones.
-std::span<const MeterConfig> list_meters(const SiteConfig& config, Arena& arena) {
-  if (!config.meters.empty()) {
-    return config.meters;
-  }
-  const std::span<MeterConfig> meters =
-      arena.create_array<MeterConfig>(std::min(config.log.is_river_totaliser.count(), kMaxMeters));
-  size_t count = 0;
-  for (uint16_t index = 0; index < config.totaliser_count && count < meters.size(); ++index) {
-    if (config.log.is_river_totaliser[index]) {
-      meters[count++].totaliser_index = index;
-    }
-  }
-  return meters.first(count);
-}
+constexpr MeterConfig kIdealMeter;
 
 bool log_reading(const Sample& sample, uint16_t index, SpillPhase phase, EventLog& log) {
   const int64_t total_ml = sample.totalisers_ml[index];
@@ -39,12 +25,25 @@ bool log_reading(const Sample& sample, uint16_t index, SpillPhase phase, EventLo
 SpillLogger::SpillLogger(const SiteConfig& config, Arena& arena)
     : state_(
           arena.create<ScanState>(ScanState{config, arena.create_array<Totaliser>(config.totaliser_count)})) {
-  const std::span<const MeterConfig> meters = list_meters(config, arena);
-  state_.meters = {arena.reserve<MeterLogger>(meters.size()), meters.size()};
-  for (size_t index = 0; const MeterConfig& meter : meters) {
-    state_.totalisers[meter.totaliser_index].has_meter_logger = 1;
-    std::construct_at(&state_.meters[index++], meter, config);
+  // Without a list of meters, the river totalisers count as ideal ones.
+  const size_t meter_count = config.meters.empty()
+                                 ? std::min(config.log.is_river_totaliser.count(), kMaxMeters)
+                                 : config.meters.size();
+  state_.meters = {arena.reserve<MeterLogger>(meter_count), meter_count};
+  size_t added_count = 0;
+  const auto add_meter = [&](const MeterConfig& meter, uint16_t totaliser_index) {
+    state_.totalisers[totaliser_index].has_meter_logger = 1;
+    std::construct_at(&state_.meters[added_count++], meter, config, totaliser_index);
+  };
+  for (const MeterConfig& meter : config.meters) {
+    add_meter(meter, meter.totaliser_index);
   }
+  for (uint16_t index = 0; index < config.totaliser_count && added_count < meter_count; ++index) {
+    if (config.log.is_river_totaliser[index]) {
+      add_meter(kIdealMeter, index);
+    }
+  }
+  state_.meters = state_.meters.first(added_count);
   if (const std::optional<OverflowCrest>& crest = config.overflow_crest;
       crest && (!crest->has_meter || (!config.meters.empty() && !config.has_exact_meters))) {
     state_.crest = &arena.create<CrestMonitor>(*crest, config.sensor_noise_m);

@@ -16,7 +16,7 @@ namespace stormmesh {
 
 enum class EntryState : uint8_t { kIntact, kEmpty, kUnreadable };
 
-// `entry` starts with its checksum from `seed`. kUnreadable counts as a failed read_required_state.
+// `entry` starts with its checksum from `seed`. Before it returns kUnreadable, it calls report_failed_read.
 EntryState read_superblock_entry(Disk& disk, uint64_t offset, std::span<uint8_t> entry, uint32_t seed,
                                  std::source_location location = std::source_location::current());
 // Seals `entry` with `seed`. Returns whether a copy has taken it. Does not sync.
