@@ -114,12 +114,13 @@ SqliteConnection::SqliteConnection(std::filesystem::path path, StoreAccess acces
     int is_persistent = 1;
     sqlite3_file_control(get_handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
   }
-  if (has_stale_log() && !is_historian) {
+  const bool is_log_stale = has_stale_log();
+  if (is_log_stale && !is_historian) {
     throw std::runtime_error(fmt::format(
         "{}: {}-wal belongs to a file that this one has replaced; start the historian, which sets it aside",
         path_.string(), file_path_.string()));
   }
-  if (has_stale_log()) {
+  if (is_log_stale) {
     rename_database_files(file_path_, "stale", {"-wal", "-shm"});
   }
   if (access == StoreAccess::kReadOnly) {

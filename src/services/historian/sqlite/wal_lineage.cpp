@@ -1,10 +1,13 @@
 #include "services/historian/sqlite/wal_lineage.h"
 
 #include <endian.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <array>
 #include <bit>
 
+#include "platform/support/file.h"
 #include "services/historian/connection.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/sqlite/wal_reader.h"
@@ -29,6 +32,21 @@ CommitMarker get_logged_marker(const WalReader& log) {
   std::array<uint8_t, sizeof(CommitMarker)> bytes{};
   std::ranges::copy(log.get_page().last(bytes.size()), bytes.begin());
   return std::bit_cast<CommitMarker>(bytes);
+}
+
+// Reads only the end of each frame, valid or not. A simulation's log has no marker, and would otherwise be
+// read whole by every reader that opens its store.
+bool has_any_marker(const std::filesystem::path& path, const WalHeader& header) {
+  const FileDescriptor log(open((path.string() + "-wal").c_str(), O_RDONLY | O_CLOEXEC));
+  const int64_t frame_size = sizeof(FrameHeader) + std::max(be32toh(header.page_size), kMinPageSize);
+  CommitMarker marker;
+  for (int64_t offset = sizeof header + frame_size - sizeof marker;
+       pread(log.get(), &marker, sizeof marker, offset) == sizeof marker; offset += frame_size) {
+    if (marker.is_valid()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Beyond the end of the file it is zeros. nullopt if the read fails.
@@ -97,6 +115,9 @@ bool WalLineage::lacks_database_commit(sqlite3_file& database, const std::filesy
     return false;
   }
   WalReader log(path);
+  if (!has_any_marker(path, log.get_header())) {
+    return false;
+  }
   std::optional<CommitMarker> stored;
   int64_t page_end = 0;
   bool has_committed_marker = false;
