@@ -27,8 +27,7 @@ run_clang_tidy() {
     mapfile -t patterns < <(sed -n -E 's/\.(cpp|h)$/\\.cpp$/p' <<<"$changed_files")
     ((${#patterns[@]} > 0)) || return 0
   fi
-  nice -n 19 run-clang-tidy-16 -p build-lint -quiet -j "$job_count" "${patterns[@]}" 2>&1 |
-    sed -e '/^clang-tidy/d' -e '/warnings\? generated/d'
+  nice -n 19 run-clang-tidy-22 -p build-lint -quiet -hide-progress -j "$job_count" "${patterns[@]}"
 }
 
 failed_linters=()

@@ -31,6 +31,7 @@ std::vector<Site> make_tree(size_t site_count) {
 
 Layout make_layout(size_t host_count, std::span<const Site> sites, const LayoutOptions& options = {}) {
   std::vector<Host> hosts;
+  hosts.reserve(host_count);
   for (uint32_t i = 0; i < host_count; ++i) {
     hosts.push_back({{INADDR_LOOPBACK + i, kDefaultFirstPort}});
   }

@@ -86,6 +86,7 @@ TEST_F(SiteOrderTest, TheVectorLoopsOfABatchEqualTheScalarOnesOfASingleSample) {
   advance_until(*plant, 600);
   plant->sample_sites(0, plant->get_site_count());
   std::vector<std::vector<double>> batch_fields;
+  batch_fields.reserve(plant->get_site_count());
   for (size_t site = 0; site < plant->get_site_count(); ++site) {
     batch_fields.push_back(list_fields(plant->get_sample_at(site)));
   }

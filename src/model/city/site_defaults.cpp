@@ -251,6 +251,7 @@ void SiteDefaults::choose_missing_max_depths() {
     return;
   }
   std::vector<LevelLimit> own_limits;
+  own_limits.reserve(model_.nodes.size());
   for (uint32_t node = 0; node < model_.nodes.size(); ++node) {
     own_limits.push_back(get_own_limit(node));
   }

@@ -140,6 +140,7 @@ Flooding measure_flooding(const City& city, std::span<const std::byte> checkpoin
 std::vector<uint32_t> list_harmed_nodes(std::span<const double> floods_m3,
                                         std::span<const double> baseline_floods_m3, double tolerance_m3) {
   std::vector<std::pair<double, uint32_t>> increases_m3;
+  increases_m3.reserve(floods_m3.size());
   for (uint32_t node = 0; node < floods_m3.size(); ++node) {
     increases_m3.emplace_back(std::max(0.0, floods_m3[node] - baseline_floods_m3[node]), node);
   }

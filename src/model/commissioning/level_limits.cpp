@@ -87,6 +87,7 @@ std::vector<LevelLimit> compute_level_limits(const City& city, const DrainageTre
                                              const TrialRun& trial) {
   const Model& model = city.model;
   std::vector<LevelLimit> limits;
+  limits.reserve(model.nodes.size());
   for (uint32_t node = 0; node < model.nodes.size(); ++node) {
     limits.push_back(get_own_limit(city, tree, trial, node));
   }

@@ -107,7 +107,7 @@ std::vector<Alarm> group_by_cause(OccurrencePool pool, const LiveState& state, c
     for (std::vector<AlarmOccurrence>& occurrences : pool) {
       if (const auto entry = std::ranges::find(occurrences, rule.name, &AlarmOccurrence::alarm);
           entry != occurrences.end()) {
-        const AlarmOccurrence first = *entry;
+        const AlarmOccurrence first = std::move(*entry);
         occurrences.erase(entry);
         alarms.push_back(take_group(rule, first, state, city, pool));
       }

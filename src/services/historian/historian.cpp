@@ -135,9 +135,10 @@ class Historian::Implementation {
       });
     };
     const std::string& link = catalogue[request.site].actuators[request.actuator_index];
-    for (ActuatorId other; other.site < catalogue.size(); ++other.site) {
-      for (other.index = 0; other.index < catalogue[other.site].actuators.size(); ++other.index) {
-        if (equals_ignoring_case(catalogue[other.site].actuators[other.index], link) &&
+    for (size_t site = 0; site < catalogue.size(); ++site) {
+      for (size_t index = 0; index < catalogue[site].actuators.size(); ++index) {
+        const ActuatorId other{static_cast<SiteIndex>(site), static_cast<uint8_t>(index)};
+        if (equals_ignoring_case(catalogue[site].actuators[index], link) &&
             !has_named_order(get_actuator(request)) && has_named_order(other)) {
           request.site = other.site;
           request.actuator_index = other.index;

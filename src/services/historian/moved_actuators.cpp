@@ -27,7 +27,8 @@ std::vector<ActuatorId> list_moved_actuators(const Catalogue& installed, const C
   for (ActuatorId actuator; actuator.site < std::min(installed.size(), next.size()); ++actuator.site) {
     const size_t actuator_count =
         std::min(installed[actuator.site].actuators.size(), next[actuator.site].actuators.size());
-    for (actuator.index = 0; actuator.index < actuator_count; ++actuator.index) {
+    for (size_t index = 0; index < actuator_count; ++index) {
+      actuator.index = index;
       if (find_other_driver(next, actuator) != nullptr && find_other_driver(installed, actuator) == nullptr) {
         actuators.push_back(actuator);
       }

@@ -95,6 +95,7 @@ std::vector<std::string> list_actuator_names(const Drain& drain, std::string_vie
                          : drain.equipment == Equipment::kTwinGates ? 2
                                                                     : drain.equipment != Equipment::kNone;
   std::vector<std::string> names;
+  names.reserve(count);
   for (uint32_t index = 0; index < count; ++index) {
     names.push_back(
         fmt::format("{}_{}{}", is_pumped ? 'P' : 'G', drain_name, std::string(count > 1, 'A' + index)));

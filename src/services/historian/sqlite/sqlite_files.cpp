@@ -27,7 +27,7 @@ std::string find_unused_name(const std::filesystem::path& path, std::string_view
 std::filesystem::path rename_database_files(const std::filesystem::path& path, std::string_view label,
                                             std::initializer_list<const char*> suffixes,
                                             const std::filesystem::path& base_path) {
-  const std::string new_path = find_unused_name(base_path.empty() ? path : base_path, label, suffixes);
+  std::string new_path = find_unused_name(base_path.empty() ? path : base_path, label, suffixes);
   for (const char* suffix : suffixes) {
     if (std::filesystem::exists(path.string() + suffix)) {
       std::filesystem::rename(path.string() + suffix, new_path + suffix);
