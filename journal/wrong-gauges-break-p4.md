@@ -30,4 +30,16 @@ looks the same, and the site would then hold back above its flood level.
   measures that inflow. When the reading reaches `max_depth_m`, P1 requires a full opening in one case and P4 forbids it in the other. The float is 0.3 m higher, so it is off in both.
 - An offset of the gauge below a drowned gate gives the readings of another true tailwater, and so of another flow, with an inflow to match.
 
-Each needs a second, independent gauge. `test_p4_holds_under_a_drifting_gauge` is an expected failure.
+Each needs a second, independent gauge. Offsets of up to 5 cm are [within the law's slack](slack-for-gauge-errors.md).
+
+## The answer for a larger error
+
+The audit keeps every check, gives leases and true flows a verdict each, and names the site with the size of its error.
+
+| option | why not |
+| --- | --- |
+| `ReleaseRow::has_sensor_fault` | It is a label. A drift of 1 cm and a harmless offset set it too, so it would hide failures of the law. An owner without actuators has no such row. |
+| A peak error for each minute, in `DepthRow` | An offer in the first minute of a fault comes before that row, and the peak is more state in each checkpoint. |
+| **A row for each sample with an error of over 5 cm** | Chosen. It costs 192 bytes a minute for each wrong site, and has no state. |
+
+`test_the_audit_names_a_drifting_gauge_and_the_leases_hold` replaces the expected failure `test_p4_holds_under_a_drifting_gauge`.

@@ -9,6 +9,7 @@ namespace {
 
 using testing::Contains;
 using testing::ElementsAre;
+using testing::FieldsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -18,7 +19,7 @@ class GrantCheckerTest : public testing::Test {
  protected:
   PromiseReport check() const {
     const test::TestEvidence evidence(offers, allocations, releases, missing_leases, depths, actuations,
-                                      runoff, draws, handovers);
+                                      runoff, draws, handovers, gauge_errors);
     return check_grants(evidence.make_input(manifest), orders);
   }
 
@@ -53,6 +54,7 @@ class GrantCheckerTest : public testing::Test {
   std::vector<RunoffRow> runoff;
   std::vector<OverflowDrawRow> draws;
   std::vector<HandoverRow> handovers;
+  std::vector<GaugeErrorRow> gauge_errors;
   KnownOrders orders;
 };
 
@@ -279,7 +281,36 @@ TEST_F(GrantCheckerTest, AFalsifiedSensorExcusesNoExcess) {
     add_release(minute, kPump, 200);
     releases.back().has_sensor_fault = true;
   }
-  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("with a falsified sensor")));
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("pump released")));
+  EXPECT_EQ(check().groups.at(0).gauge_error_m, 0) << "only a GaugeErrorRow shows a wrong gauge";
+}
+
+TEST_F(GrantCheckerTest, AWrongGaugeIsNamedOnlyForTheExcessThatItCovers) {
+  for (int minute = 0; minute < 30; ++minute) {
+    add_release(minute, kPump, minute % 20 < 10 ? 200 : 0);
+  }
+  gauge_errors = {{0, 0.4F, kPump}, {1'500'000, 0.7F, kGate}};
+  const PromiseReport report = check();
+  ASSERT_EQ(report.groups.size(), 2);
+  EXPECT_EQ(report.groups[0].gauge_error_m, 0);
+  EXPECT_GT(report.groups[0].first_ms, 1'200'000);
+  EXPECT_EQ(report.groups[1].gauge_error_m, 0.4F);
+  EXPECT_THAT(report.notes, Contains(HasSubstr("a gauge of pump was wrong by up to 0.400 m")));
+  EXPECT_THAT(report.parts,
+              ElementsAre(FieldsAre("leases", 0), FieldsAre("true_flows", 2), FieldsAre("causes", 0)));
+}
+
+TEST_F(GrantCheckerTest, AWrongGaugeIsNamedForAnOfferButNeverForALease) {
+  gauge_errors = {{0, 0.4F, kOwner}, {0, 0.4F, kRelay}};
+  offers.push_back({1000, 350'001, kOwner});
+  allocations.push_back({1000, 150'000, kRelay, kGate});
+  const PromiseReport report = check();
+  ASSERT_EQ(report.groups.size(), 2);
+  EXPECT_EQ(std::pair(report.groups[0].site, report.groups[0].gauge_error_m),
+            std::pair(std::string("relay"), 0.0));
+  EXPECT_EQ(report.groups[1].gauge_error_m, 0.4F);
+  EXPECT_THAT(report.parts,
+              ElementsAre(FieldsAre("leases", 1), FieldsAre("true_flows", 1), FieldsAre("causes", 0)));
 }
 
 TEST_F(GrantCheckerTest, AHandoverEndsTenMinutesAfterAMissingInput) {

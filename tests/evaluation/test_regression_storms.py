@@ -171,12 +171,3 @@ def test_known_harm_of_pump_cycles(tmp_path: Path, name: str, bounds: dict[str, 
     assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
     if values:
         pytest.fail(str(values))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/wrong-gauges-break-p4.md")
-def test_p4_holds_under_a_drifting_gauge(tmp_path: Path) -> None:
-    drift = {"kind": "sensor_drift", "value": -1.0, "sites": ["INLET"], "start_s": 0, "duration_s": 7200}
-    values = find_failed_checks(tmp_path, "standard/20/2/heavy", drift)
-    assert values.keys() <= {"P4"} and values.get("P4", 0) <= 30, values
-    if values:
-        pytest.fail(str(values))

@@ -11,6 +11,7 @@
 
 #include "common/all_storage.h"
 #include "common/files.h"
+#include "core/protocol/evidence.h"
 #include "fault_search/backup_operator.h"
 #include "fault_search/device_checker.h"
 #include "fault_search/fault_scenario.h"
@@ -35,6 +36,7 @@ struct SearchOptions {
   FaultMix mix = FaultMix::kBroad;
   std::string family = "mixed";
   bool runs_storage_trial = false;
+  bool has_gauge_offsets = false;
   std::filesystem::path output_directory;
   std::string expected_failure;  // A part of the report, when looking for a planted bug.
 };
@@ -43,7 +45,17 @@ struct SeedResult {
   AuditReport audit;
   std::string failure;  // Empty if the seed passed.
   bool has_lost_all_copies = false;
+  int64_t wrong_gauge_violation_count = 0;
 };
+
+// P4 holds for true flows only at a site whose gauges are within GaugeErrorRow::kToleranceMm.
+int64_t count_wrong_gauge_violations(const PromiseReport& grants) {
+  int64_t count = 0;
+  for (const ViolationGroup& group : grants.groups) {
+    count += group.gauge_error_m > 0 ? group.count : 0;
+  }
+  return count;
+}
 
 void write_scenario(const CityTexts& texts, const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory);
@@ -99,6 +111,8 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
       result.audit.acknowledged_losses, [&](SiteIndex site) { return excused_sites.contains(site); });
   result.audit.promises[1].violation_count -= excused_count;
   result.has_lost_all_copies = excused_count > 0;
+  result.wrong_gauge_violation_count = count_wrong_gauge_violations(result.audit.promises[3]);
+  result.audit.promises[3].violation_count -= result.wrong_gauge_violation_count;
   add_failures("stale answers", observer.list_stale_answers(excused_sites));
   for (size_t index = 0; index < result.audit.promises.size(); ++index) {
     if (result.audit.promises[index].violation_count > 0) {
@@ -135,6 +149,9 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
     if (!options.runs_storage_trial) {
       texts = disable_storage_trial(texts);
     }
+    if (options.has_gauge_offsets) {
+      texts.scenario_toml.insert(0, "sensors.offset_m = [-0.05, 0.05]\n");
+    }
     if (keeps_output) {
       write_scenario(texts, directory);
     }
@@ -151,6 +168,7 @@ struct SearchCounters {
   std::atomic<uint64_t> run_count = 0;
   std::atomic<uint64_t> failure_count = 0;
   std::atomic<uint64_t> total_loss_count = 0;
+  std::atomic<uint64_t> wrong_gauge_count = 0;
   std::atomic<int64_t> checked_count = 0;
 };
 
@@ -166,6 +184,12 @@ void run_unclaimed_seeds(const SearchOptions& options, SearchCounters& counters)
       counters.checked_count += promise.checked_count;
     }
     counters.total_loss_count += result.has_lost_all_copies ? 1 : 0;
+    if (result.wrong_gauge_violation_count > 0) {
+      ++counters.wrong_gauge_count;
+      fmt::print("seed {}: {} violations of true flows at a wrong gauge\n", seed,
+                 result.wrong_gauge_violation_count);
+      std::fflush(stdout);
+    }
     if (!result.failure.empty() && result.failure.find(options.expected_failure) != std::string::npos) {
       ++counters.failure_count;
       fmt::print("seed {}:\n{}", seed, result.failure);
@@ -191,9 +215,11 @@ int search_seeds(const SearchOptions& options) {
   } else {
     job.compute_result();
   }
-  fmt::print("{} of {} seeds failed, after {} checks; {} destroyed all copies of an acknowledged record\n",
-             counters.failure_count.load(), counters.run_count.load(), counters.checked_count.load(),
-             counters.total_loss_count.load());
+  fmt::print(
+      "{} of {} seeds failed, after {} checks; {} destroyed all copies of an acknowledged record; {} broke "
+      "true flows at a gauge that was wrong by over {} mm\n",
+      counters.failure_count.load(), counters.run_count.load(), counters.checked_count.load(),
+      counters.total_loss_count.load(), counters.wrong_gauge_count.load(), GaugeErrorRow::kToleranceMm);
   return (counters.failure_count > 0) != options.expected_failure.empty() ? 0 : 1;
 }
 
@@ -208,6 +234,7 @@ int main(int argc, char** argv) {
   app.add_option("--family", options.family, "The generator's family of cities")->capture_default_str();
   app.add_flag("--storage-trial", options.runs_storage_trial,
                "Control only the sites that pass commissioning's storage trial");
+  app.add_flag("--gauge-offsets", options.has_gauge_offsets, "Every level gauge is off by up to 5 cm");
   app.add_flag_callback(
       "--orders", [&] { options.mix = stormmesh::test::FaultMix::kOrders; },
       "Several crews' orders under wrong clocks and a sequence of disk losses");

@@ -87,6 +87,18 @@ TEST_F(SensorsTest, EachGaugeKeepsAnOffsetFromTheRange) {
   EXPECT_GT(std::abs(measure_errors_m(kTankSite, 1005)[0] - min_error_m), 0.002);
 }
 
+TEST_F(SensorsTest, OnlyATrueErrorOfOverFiveCentimetresIsRecorded) {
+  start_plant(format_fault("sensor_drift", "WELL", 600, 3000, "value = 0.1") +
+              format_fault("sensor_drift", "TANK", 600, 3000, "value = 0.06"));
+  advance_until(*plant, 4000);
+  const std::vector<GaugeErrorRow> rows = plant->take_evidence().gauge_errors.rows;
+  ASSERT_FALSE(rows.empty());
+  EXPECT_EQ(std::ranges::count(rows, kWellSite, &GaugeErrorRow::site), rows.size());
+  EXPECT_EQ(rows.front().time_ms, 2'420'000);
+  EXPECT_EQ(rows.back().time_ms, 3'595'000);
+  EXPECT_NEAR(rows.back().error_m, 0.083, 0.001);
+}
+
 TEST_F(SensorsTest, SpikesHitSomeSamplesAndNotOthers) {
   start_plant(format_fault("sensor_spike", "WELL", 0, 4000, "value = 2"));
   const std::vector<double> errors_m = measure_errors_m(kWellSite, 4000);

@@ -95,6 +95,17 @@ struct DepthRow {
   uint16_t reserved = 0;
 };
 
+// A sample in which a gauge of `site`, apart from its noise, is off by more than kToleranceMm. P4 holds for
+// true flows up to that error.
+struct GaugeErrorRow {
+  static constexpr const char* kFileStem = "gauge_errors";
+  static constexpr int kToleranceMm = 50;
+  int64_t time_ms = 0;
+  float error_m = 0;  // The largest absolute error of the site's own gauge and those below its actuators.
+  SiteIndex site = 0;
+  uint16_t reserved = 0;
+};
+
 // The runoff and sewage that enter the network at a site's node, or upstream with no other site between. It
 // has a row at the end of a minute in which it differs from the previous row, or at first from 0, by over one
 // step.

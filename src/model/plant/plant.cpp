@@ -47,6 +47,7 @@ void Plant::advance(WorkerPool* pool) {
     throw std::logic_error("Plant::advance() was called after the end of the run");
   }
   record_holding_back();
+  sensors_.append_error_rows(time_ms_, evidence_.gauge_errors.rows);
   const size_t first_new_row = evidence_.actuations.rows.size();
   const std::span<const uint32_t> changed_actuators =
       actuators_.drive_links(*hydraulics_, evidence_.actuations.rows);
@@ -176,9 +177,10 @@ void Plant::record_ledger() {
 }
 
 PlantEvidence Plant::take_evidence() {
-  return {evidence_.actuations.take_rows(), evidence_.holding_back.take_rows(),
-          evidence_.releases.take_rows(),   evidence_.ledger.take_rows(),
-          evidence_.depths.take_rows(),     evidence_.runoff.take_rows()};
+  return {evidence_.actuations.take_rows(),  evidence_.holding_back.take_rows(),
+          evidence_.releases.take_rows(),    evidence_.ledger.take_rows(),
+          evidence_.depths.take_rows(),      evidence_.runoff.take_rows(),
+          evidence_.gauge_errors.take_rows()};
 }
 
 PlantStatistics Plant::compute_statistics() const {
@@ -224,6 +226,8 @@ std::vector<std::byte> Plant::save_state() const {
   transfer_state(*this, writer);
   writer.transfer(storm_meter_.get_state());
   Actuators::transfer_orders(actuators_, writer);
+  writer.transfer(evidence_.gauge_errors.first_index);
+  writer.transfer(evidence_.gauge_errors.rows);
   return writer.take_bytes();
 }
 
@@ -243,6 +247,8 @@ void Plant::restore_state(std::span<const std::byte> state) {
     if (!reader.is_at_end()) {
       storm_meter_.set_state(reader.read_value<StormMeter::State>());
       Actuators::transfer_orders(actuators_, reader);
+      reader.transfer(evidence_.gauge_errors.first_index);
+      reader.transfer(evidence_.gauge_errors.rows);
       has_orders = reader.is_at_end();
     }
     is_present_layout = reader.is_at_end();

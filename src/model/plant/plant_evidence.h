@@ -30,6 +30,7 @@ struct PlantEvidence {
   RowBatch<LedgerRow> ledger;
   RowBatch<DepthRow> depths;
   RowBatch<RunoffRow> runoff;
+  RowBatch<GaugeErrorRow> gauge_errors;
 };
 
 }  // namespace stormmesh

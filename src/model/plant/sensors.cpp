@@ -113,7 +113,7 @@ void Sensors::sample_gauges(uint32_t begin, uint32_t end) {
   if (faults_.has_active_fault()) {
     for (uint32_t gauge = begin; gauge < end; ++gauge) {
       if (faults_.get_site_faults(sites_[gauge]).has_sensor_fault()) {
-        readings_m_[gauge] = read_faulty_gauge_m(gauge);
+        readings_m_[gauge] = quantise(read_faulty_gauge_m(gauge, draw_noise_m(gauge)));
       }
     }
   }
@@ -121,9 +121,32 @@ void Sensors::sample_gauges(uint32_t begin, uint32_t end) {
 
 float Sensors::get_max_error_m() const { return kMeanByteSum * noise_per_count_m_ + kResolutionM; }
 
-float Sensors::measure_m(uint32_t gauge) const {
-  return depths_m_[depth_indices_[gauge]] + draw_noise_count(seeds_[gauge] + time_key_) * noise_per_count_m_ +
-         offsets_m_[gauge];
+void Sensors::append_error_rows(int64_t time_ms, std::vector<GaugeErrorRow>& rows) const {
+  const auto compute_error_m = [&](uint32_t gauge) {
+    return std::abs(std::max(read_faulty_gauge_m(gauge, 0), 0.0F) - depths_m_[depth_indices_[gauge]]);
+  };
+  for (uint32_t site = 0; faults_.has_active_fault() && site < site_count_; ++site) {
+    if (!faults_.get_site_faults(site).has_sensor_fault()) {
+      continue;
+    }
+    const uint32_t position = order_.get_position(site);
+    float error_m = compute_error_m(position);
+    for (uint32_t reading = order_.get_first_reading(position);
+         reading < order_.get_first_reading(position + 1); ++reading) {
+      error_m = std::max(error_m, compute_error_m(site_count_ + reading));
+    }
+    if (std::lround(1000 * error_m) > GaugeErrorRow::kToleranceMm) {
+      rows.push_back({.time_ms = time_ms, .error_m = error_m, .site = static_cast<SiteIndex>(site)});
+    }
+  }
+}
+
+float Sensors::draw_noise_m(uint32_t gauge) const {
+  return draw_noise_count(seeds_[gauge] + time_key_) * noise_per_count_m_;
+}
+
+float Sensors::measure_m(uint32_t gauge, float noise_m) const {
+  return depths_m_[depth_indices_[gauge]] + noise_m + offsets_m_[gauge];
 }
 
 void Sensors::latch_stuck_readings() {
@@ -132,12 +155,12 @@ void Sensors::latch_stuck_readings() {
     if (!faults_.get_site_faults(sites_[gauge]).is_sensor_stuck) {
       stuck_readings_m_[gauge] = kNotStuck;
     } else if (stuck_readings_m_[gauge] == kNotStuck) {
-      stuck_readings_m_[gauge] = quantise(measure_m(gauge));
+      stuck_readings_m_[gauge] = quantise(measure_m(gauge, draw_noise_m(gauge)));
     }
   }
 }
 
-float Sensors::read_faulty_gauge_m(uint32_t gauge) const {
+float Sensors::read_faulty_gauge_m(uint32_t gauge, float noise_m) const {
   const SiteFaults& faults = faults_.get_site_faults(sites_[gauge]);
   if (faults.is_sensor_zero) {
     return 0;
@@ -149,8 +172,9 @@ float Sensors::read_faulty_gauge_m(uint32_t gauge) const {
       faults.sensor_spike_m != 0 && derive_seed(seeds_[gauge], time_key_) % kMeanSpikeSpacing == 0;
   // The converter saturates long before the conversion to an integer could overflow.
   constexpr float kSaturationM = 1000;
-  return quantise(std::min(
-      measure_m(gauge) + faults.sensor_drift_m + (is_spiking ? faults.sensor_spike_m : 0), kSaturationM));
+  return std::min(
+      measure_m(gauge, noise_m) + faults.sensor_drift_m + (is_spiking ? faults.sensor_spike_m : 0),
+      kSaturationM);
 }
 
 }  // namespace stormmesh

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "core/protocol/evidence.h"
 #include "core/protocol/units.h"
 #include "model/city/city.h"
 #include "model/plant/device_faults.h"
@@ -35,6 +36,8 @@ class Sensors {
 
   // No reading without a fault is further than this above the true depth.
   float get_max_error_m() const;
+  // `time_ms` is that of the last call of set_time().
+  void append_error_rows(int64_t time_ms, std::vector<GaugeErrorRow>& rows) const;
 
   template <typename Self, typename Archive>
   static void transfer_state(Self& self, Archive& archive) {
@@ -44,8 +47,9 @@ class Sensors {
  private:
   void add_gauge(uint32_t seed, uint32_t depth_index, SiteIndex site);
   void sample_gauges(uint32_t begin, uint32_t end);
-  float measure_m(uint32_t gauge) const;
-  float read_faulty_gauge_m(uint32_t gauge) const;
+  float draw_noise_m(uint32_t gauge) const;
+  float measure_m(uint32_t gauge, float noise_m) const;
+  float read_faulty_gauge_m(uint32_t gauge, float noise_m) const;
   void latch_stuck_readings();
 
   const SiteOrder& order_;

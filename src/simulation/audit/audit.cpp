@@ -116,8 +116,12 @@ bool AuditReport::has_passed() const {
 }
 
 const char* AuditReport::get_verdict(size_t promise_index) const {
+  return get_verdict(promise_index, {.violation_count = promises.at(promise_index).violation_count});
+}
+
+const char* AuditReport::get_verdict(size_t promise_index, const PromisePart& part) const {
   const PromiseReport& promise = promises.at(promise_index);
-  if (promise.violation_count > 0) {
+  if (part.violation_count > 0) {
     return "BROKEN";
   }
   if (is_unfinished) {
@@ -169,6 +173,12 @@ std::string format_audit_report(const AuditReport& report) {
     fmt::format_to(std::back_inserter(text), "{:<20} {:<6} {:>10} checked, {} violations\n",
                    kPromiseTitles[index], report.get_verdict(index), promise.checked_count,
                    promise.violation_count);
+    for (const PromisePart& part : promise.parts) {
+      if (promise.violation_count > 0) {
+        fmt::format_to(std::back_inserter(text), "    {}: {}, {} violations\n", part.name,
+                       report.get_verdict(index, part), part.violation_count);
+      }
+    }
     for (const std::string& line : promise.missing_evidence) {
       fmt::format_to(std::back_inserter(text), "    not checked: {}\n", line);
     }

@@ -30,7 +30,7 @@ enum class ViolationKind : uint8_t {
 // The name in summary.json.
 const char* get_violation_kind_name(ViolationKind kind);
 
-// The violations of one kind at one site.
+// The violations of one kind at one site, either all with a wrong gauge there or all without.
 struct ViolationGroup {
   ViolationKind kind{};
   std::string site;  // Empty for the city as a whole.
@@ -38,6 +38,15 @@ struct ViolationGroup {
   int64_t first_ms = 0;
   int64_t last_ms = 0;
   std::string first_example;
+  // The largest GaugeErrorRow::error_m of the site in the time that these violations cover. It is 0 if its
+  // gauges were within their tolerance, or if the check does not depend on them.
+  double gauge_error_m = 0;
+};
+
+// Checks of a promise that have a verdict of their own.
+struct PromisePart {
+  std::string name;
+  int64_t violation_count = 0;
 };
 
 struct PromiseReport {
@@ -49,6 +58,7 @@ struct PromiseReport {
   std::vector<std::string> missing_evidence;  // Unless it is empty, the promise is not known to have held.
   std::vector<std::string> notes;      // What a fault kept from being checked or does not apply, and totals.
   std::vector<ViolationGroup> groups;  // Every violation, by kind and then by site.
+  std::vector<PromisePart> parts;      // Empty, or each violation is in one of them.
   bool is_partial =
       false;  // A machine has declared the evidence of some spans lost, and `notes` counts them.
 };
@@ -64,6 +74,8 @@ struct AuditReport {
   bool has_passed() const;
   // "held", "BROKEN", "unfinished", "incomplete", "partial", or "-" for a promise that does not apply.
   const char* get_verdict(size_t promise_index) const;
+  // The same, as if the promise had only the violations of `part`.
+  const char* get_verdict(size_t promise_index, const PromisePart& part) const;
 };
 
 // Takes one directory for each machine. Throws

@@ -30,12 +30,13 @@ PromiseReport Findings::make_report(std::vector<std::string> notes) const {
 }
 
 void Findings::add_group(const ViolationGroup& group) {
-  const auto [entry, is_new] = groups_.try_emplace({group.kind, group.site}, group);
+  const auto [entry, is_new] = groups_.try_emplace({group.kind, group.site, group.gauge_error_m > 0}, group);
   if (is_new) {
     return;
   }
   ViolationGroup& sum = entry->second;
   sum.count += group.count;
+  sum.gauge_error_m = std::max(sum.gauge_error_m, group.gauge_error_m);
   sum.last_ms = std::max(sum.last_ms, group.last_ms);
   if (std::tie(group.first_ms, group.first_example) < std::tie(sum.first_ms, sum.first_example)) {
     sum.first_ms = group.first_ms;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct Violation {
   ViolationKind kind;
   std::string site;  // Empty for the city as a whole.
   int64_t time_ms;
+  double gauge_error_m = 0;  // As in ViolationGroup.
 };
 
 // The counts and the earliest violations of one checker. They do not depend on the order of the checks, and
@@ -27,9 +29,12 @@ class Findings {
   template <typename... Arguments>
   void add_violation(const Violation& violation, fmt::format_string<Arguments...> format,
                      Arguments&&... arguments) {
-    const auto& [kind, site, time_ms] = violation;
-    const std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
-    add_group({kind, site, 1, time_ms, time_ms, text});
+    const auto& [kind, site, time_ms, gauge_error_m] = violation;
+    std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
+    if (gauge_error_m > 0) {
+      text += fmt::format(", after its gauge was wrong by {:.3f} m", gauge_error_m);
+    }
+    add_group({kind, site, 1, time_ms, time_ms, text, gauge_error_m});
     add_example({time_ms, text});
   }
 
@@ -48,7 +53,7 @@ class Findings {
   void add_group(const ViolationGroup& group);
 
   int64_t checked_count_ = 0;
-  std::map<std::pair<ViolationKind, std::string>, ViolationGroup> groups_;
+  std::map<std::tuple<ViolationKind, std::string, bool>, ViolationGroup> groups_;
   std::vector<Example> examples_;  // Ascending.
 };
 

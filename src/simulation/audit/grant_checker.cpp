@@ -27,6 +27,7 @@ struct GrantEvidence {
         allocations(input.directories),
         releases(input.directories),
         depths(input.directories),
+        gauge_errors(input.directories),
         draws(input.directories),
         handovers(input.directories),
         permit_checker(input),
@@ -56,6 +57,7 @@ struct GrantEvidence {
   EvidenceRows<AllocationRow> allocations;
   EvidenceRows<ReleaseRow> releases;
   EvidenceRows<DepthRow> depths;
+  EvidenceRows<GaugeErrorRow> gauge_errors;
   EvidenceRows<OverflowDrawRow> draws;
   EvidenceRows<HandoverRow> handovers;
   PermitChecker permit_checker;
@@ -71,7 +73,9 @@ struct GrantEvidence {
 };
 
 struct GrantFindings {
-  Findings findings;
+  Findings leases;      // Parts 1, 2 and 5, which need no gauge.
+  Findings true_flows;  // Parts 3 and 4.
+  Findings causes;      // Part 6, rain permits and orders.
   ReleaseTotals totals;
   int64_t site_count_without_leases = 0;
   int64_t missing_release_count = 0;
@@ -118,6 +122,7 @@ struct Window {
   SiteRows<AllocationRow, &AllocationRow::branch> allocations;  // Of the range's sites and their branches.
   SiteRows<ReleaseRow> releases;
   SiteRows<DepthRow> depths;
+  SiteRows<GaugeErrorRow> gauge_errors;
   SiteRows<OverflowDrawRow> draws;
   SiteRows<HandoverRow> handovers;
 };
@@ -172,8 +177,8 @@ class SiteChecker {
     allocation_.rows = window.allocations.get_rows(index_);
     for (const AllocationRow& row : allocation_.rows) {
       if (row.site != site_.parent) {
-        result_.findings.add_violation({ViolationKind::kExcessAllocation, site_.name, row.time_ms},
-                                       "{} holds flow at a site that is not its parent", site_.name);
+        result_.leases.add_violation({ViolationKind::kExcessAllocation, site_.name, row.time_ms},
+                                     "{} holds flow at a site that is not its parent", site_.name);
       }
     }
     for (size_t index = 0; index < branches.size(); ++index) {
@@ -207,7 +212,7 @@ class SiteChecker {
   }
 
   void check_offer(int64_t time_ms, int64_t branch_sum_mlps) {
-    Findings& findings = result_.findings;
+    Findings& findings = result_.leases;
     findings.count_checks();
     if (branch_sum_mlps > offer_.flow_mlps) {
       findings.add_violation({ViolationKind::kExcessAllocation, site_.name, time_ms},
@@ -224,17 +229,21 @@ class SiteChecker {
   void check_owner(const Window& window) {
     std::span<const DepthRow> depths = window.depths.get_rows(index_);
     const auto set_depth = [&](const DepthRow& row) { offer_checker_.set_depth(row); };
+    std::span<const GaugeErrorRow> gauge_errors = window.gauge_errors.get_rows(index_);
+    const auto add_gauge_error = [&](const GaugeErrorRow& row) { offer_checker_.add_gauge_error(row); };
     for (const OfferRow& row : window.offers.get_rows(index_)) {
       consume_rows(depths, row.time_ms, set_depth);
+      consume_rows(gauge_errors, row.time_ms, add_gauge_error);
       check_owner_offer(row);
     }
     consume_rows(depths, INT64_MAX, set_depth);
+    consume_rows(gauge_errors, INT64_MAX, add_gauge_error);
   }
 
   void check_owner_offer(const OfferRow& row) {
     offer_checker_.check_change(
         row, evidence_.are_leases_known(index_, offer_checker_.get_last_change_ms(), row.time_ms),
-        result_.findings);
+        result_.true_flows);
   }
 
   void check_releases(const Window& window) {
@@ -248,7 +257,10 @@ class SiteChecker {
       release_checker_.add_draw(row, {.has_runoff = overlaps_minute(draw_spans_, row.time_ms),
                                       .has_forecast = overlaps_minute(forecast_spans_, row.time_ms)});
     };
+    std::span<const GaugeErrorRow> gauge_errors = window.gauge_errors.get_rows(index_);
+    const auto add_gauge_error = [&](const GaugeErrorRow& row) { release_checker_.add_gauge_error(row); };
     for (ReleaseRow row : window.releases.get_rows(index_)) {
+      consume_rows(gauge_errors, row.time_ms, add_gauge_error);
       consume_rows(allocations, row.time_ms, set_allocation);
       consume_rows(draws, row.time_ms, add_draw);
       if (!evidence_.manifest.has_true_state() && row.reason >= Reason::kOverride) {
@@ -264,11 +276,12 @@ class SiteChecker {
           {.is_allocation_known =
                has_release_allocation_ && evidence_.are_leases_known(index_, start_ms, row.time_ms),
            .is_cloudburst = overlaps_minute(cloudburst_spans_, row.time_ms)},
-          result_.findings);
+          result_.true_flows);
       ++release_count_;
     }
     consume_rows(allocations, INT64_MAX, set_allocation);
     consume_rows(draws, INT64_MAX, add_draw);
+    consume_rows(gauge_errors, INT64_MAX, add_gauge_error);
   }
 
   // A handover waits for the ReleaseRow of its minute, which may be in the next window.
@@ -277,13 +290,13 @@ class SiteChecker {
     std::span<const HandoverRow> handovers = pending_handovers_;
     for (const ReleaseRow& release : window.releases.get_rows(index_)) {
       handover_checker_.add_release(site_, release);
-      evidence_.permit_checker.check_release(release, result_.findings);
+      evidence_.permit_checker.check_release(release, result_.causes);
       consume_rows(handovers, release.time_ms, [&](HandoverRow row) {
         if (!evidence_.manifest.has_permits() && (row.permit != PermitState{} || row.reserved != 0)) {
           row.uninterrupted_s = UINT16_MAX;
         }
-        handover_checker_.check_handover(site_, row, result_.findings);
-        evidence_.permit_checker.check_handover(row, result_.findings);
+        handover_checker_.check_handover(site_, row, result_.causes);
+        evidence_.permit_checker.check_handover(row, result_.causes);
       });
     }
     pending_handovers_.erase(pending_handovers_.begin(), pending_handovers_.end() - std::ssize(handovers));
@@ -325,18 +338,21 @@ GrantFindings check_range(const GrantEvidence& evidence, SiteRange range) {
   EvidenceRows<AllocationRow>::Cursor allocations(evidence.allocations);
   EvidenceRows<ReleaseRow>::Cursor releases(evidence.releases);
   EvidenceRows<DepthRow>::Cursor depths(evidence.depths);
+  EvidenceRows<GaugeErrorRow>::Cursor gauge_errors(evidence.gauge_errors);
   EvidenceRows<OverflowDrawRow>::Cursor draws(evidence.draws);
   EvidenceRows<HandoverRow>::Cursor handovers(evidence.handovers);
   Window window;
   for (int64_t end_ms = INT64_MIN; end_ms != INT64_MAX;) {
     end_ms =
         std::min({offers.get_window_end_ms(), allocations.get_window_end_ms(), releases.get_window_end_ms(),
-                  depths.get_window_end_ms(), draws.get_window_end_ms(), handovers.get_window_end_ms()});
+                  depths.get_window_end_ms(), gauge_errors.get_window_end_ms(), draws.get_window_end_ms(),
+                  handovers.get_window_end_ms()});
     window.offers.group_rows(offers.take_rows(end_ms), sites.size(), range);
     window.allocations.group_rows(allocations.take_rows(end_ms), sites.size(),
                                   [&](SiteIndex site) { return needs_allocations[site] != 0; });
     window.releases.group_rows(releases.take_rows(end_ms), sites.size(), range);
     window.depths.group_rows(depths.take_rows(end_ms), sites.size(), range);
+    window.gauge_errors.group_rows(gauge_errors.take_rows(end_ms), sites.size(), range);
     window.draws.group_rows(draws.take_rows(end_ms), sites.size(), range);
     window.handovers.group_rows(handovers.take_rows(end_ms), sites.size(), range);
     for (SiteChecker& checker : checkers) {
@@ -349,10 +365,26 @@ GrantFindings check_range(const GrantEvidence& evidence, SiteRange range) {
 
 PromiseReport make_report(const GrantFindings& result) {
   const ReleaseTotals& totals = result.totals;
-  PromiseReport report = result.findings.make_report({fmt::format(
+  Findings findings;
+  std::vector<PromisePart> parts;
+  for (const auto& [name, part] :
+       {std::pair("leases", &result.leases), std::pair("true_flows", &result.true_flows),
+        std::pair("causes", &result.causes)}) {
+    findings.merge(*part);
+    parts.push_back({name, part->make_report().violation_count});
+  }
+  PromiseReport report = findings.make_report({fmt::format(
       "released outside grants, of {:.0f} m3 summed over sites: {:.0f} m3 safety, {:.0f} m3 override, {:.0f} "
       "m3 hardware",
       totals.total_ml / 1e6, totals.safety_ml / 1e6, totals.override_ml / 1e6, totals.hardware_ml / 1e6)});
+  report.parts = std::move(parts);
+  for (const ViolationGroup& group : report.groups) {
+    if (group.gauge_error_m > 0) {
+      report.notes.push_back(
+          fmt::format("a gauge of {} was wrong by up to {:.3f} m before {} violations ({})", group.site,
+                      group.gauge_error_m, group.count, get_violation_kind_name(group.kind)));
+    }
+  }
   if (totals.cloudburst_minute_count > 0) {
     report.notes.push_back(fmt::format("a cloudburst exempted {} of {} actuator minutes",
                                        totals.cloudburst_minute_count, totals.minute_count));
@@ -386,12 +418,14 @@ PromiseReport make_report(const GrantFindings& result) {
 
 PromiseReport check_grants(const AuditInput& input, const std::optional<KnownOrders>& orders) {
   GrantFindings total;
-  const GrantEvidence evidence(input, find_operator_spans(input, orders, total.findings));
-  check_overflow_shares(input.manifest, total.findings);
+  const GrantEvidence evidence(input, find_operator_spans(input, orders, total.causes));
+  check_overflow_shares(input.manifest, total.leases);
   for (const GrantFindings& part :
        check_site_ranges(input.manifest.sites.size(), input.thread_count,
                          [&](SiteRange range) { return check_range(evidence, range); })) {
-    total.findings.merge(part.findings);
+    total.leases.merge(part.leases);
+    total.true_flows.merge(part.true_flows);
+    total.causes.merge(part.causes);
     total.totals += part.totals;
     total.site_count_without_leases += part.site_count_without_leases;
     total.missing_release_count += part.missing_release_count;

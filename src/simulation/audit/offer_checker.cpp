@@ -59,9 +59,10 @@ void OfferChecker::check_change(const OfferRow& row, bool is_previous_known, Fin
   const bool is_raised = row.offer_mlps > previous_.offer_mlps;
   const double offer_lps = std::max(row.offer_mlps, previous_.offer_mlps) / 1000.0;
   const double limit_lps = max_outflow_lps_ + (is_raised ? recent_l : earlier_l) / kLeaseS;
+  const double gauge_error_m = gauge_errors_m_.find_maximum(row.time_ms - lookback_ms_);
   previous_ = row;
   if (offer_lps > limit_lps && (is_raised || is_previous_known)) {
-    findings.add_violation({ViolationKind::kExcessOffer, site_.name, row.time_ms},
+    findings.add_violation({ViolationKind::kExcessOffer, site_.name, row.time_ms, gauge_error_m},
                            "owner {} offers {} L/s against a capacity of {:.1f} L/s from its outlets and "
                            "its true free volume",
                            site_.name, offer_lps, limit_lps);

@@ -25,6 +25,7 @@ class OfferChecker {
   int64_t get_last_change_ms() const { return previous_.time_ms; }
 
   void set_depth(const DepthRow& row);
+  void add_gauge_error(const GaugeErrorRow& row) { gauge_errors_m_.add_pulse(row.time_ms, row.error_m); }
   // `is_previous_known` is false if rows since the last change may have been lost.
   void check_change(const OfferRow& row, bool is_previous_known, Findings& findings);
 
@@ -35,6 +36,7 @@ class OfferChecker {
   OfferRow previous_;
   WindowMaximum recent_free_volumes_l_;
   WindowMaximum free_volumes_l_;
+  WindowMaximum gauge_errors_m_;
 };
 
 // The overflow shares of a site's branches sum to no more than the capacity of its overflow, or else than its

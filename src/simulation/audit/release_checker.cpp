@@ -104,8 +104,7 @@ void ReleaseChecker::add_draw(const OverflowDrawRow& row, DrawConditions conditi
     has_unjustified_draw_ = true;
     return;
   }
-  draws_lps_.set_value(row.time_ms, std::min(row.flow_mlps / 1000.0, site_.overflow_share_lps));
-  draws_lps_.set_value(row.time_ms, 0);
+  draws_lps_.add_pulse(row.time_ms, std::min(row.flow_mlps / 1000.0, site_.overflow_share_lps));
 }
 
 void ReleaseChecker::check_unjustified_draws(const ReleaseRow& row, Findings& findings) {
@@ -122,6 +121,7 @@ void ReleaseChecker::check_unjustified_draws(const ReleaseRow& row, Findings& fi
 void ReleaseChecker::check_release(const ReleaseRow& row, ReleaseConditions conditions, Findings& findings) {
   check_unjustified_draws(row, findings);
   const int64_t start_ms = row.time_ms - lookback_ms_;
+  gauge_error_m_ = std::max(excess_l_ > 0 ? gauge_error_m_ : 0, gauge_errors_m_.find_maximum(start_ms));
   const int uncontrolled_percent = site_.is_left_to_model ? 100 : row.uncontrolled_percent;
   const double uncontrolled_lps = uncontrolled_percent > 0 ? uncontrolled_percent / 100.0 * row.flow_lps : 0;
   ReleaseRow controlled = row;
@@ -200,11 +200,11 @@ void ReleaseChecker::check_excess(const ReleaseRow& row, double allocation_lps, 
                               (initial_gate_opening_ == 1 ? upstream_burst_l_ : 0);
   if (excess_l_ > max_excess_l || std::isnan(row.flow_lps)) {
     findings.add_violation(
-        {ViolationKind::kExcessRelease, site_.name, row.time_ms},
+        {ViolationKind::kExcessRelease, site_.name, row.time_ms, gauge_error_m_},
         "{} released {:.1f} L/s under {} against a holding of {:.1f} L/s and an exempt flow "
-        "of {:.1f} L/s, at a depth of {:.2f} m (full at {:.2f} m){}",
+        "of {:.1f} L/s, at a depth of {:.2f} m (full at {:.2f} m)",
         site_.name, row.flow_lps, get_reason_name(row.reason), allocation_lps, exempt_lps, row.depth_m,
-        site_.full_depth_m, row.has_sensor_fault ? ", with a falsified sensor" : "");
+        site_.full_depth_m);
     excess_l_ = 0;
   }
 }

@@ -62,6 +62,7 @@ class ReleaseChecker {
   const ReleaseTotals& get_totals() const { return totals_; }
 
   void set_allocation(const AllocationRow& row);
+  void add_gauge_error(const GaugeErrorRow& row) { gauge_errors_m_.add_pulse(row.time_ms, row.error_m); }
   // A draw with runoff backs a release, up to the site's overflow share. Others back nothing, and are a
   // violation once they have outlasted three false alarms.
   void add_draw(const OverflowDrawRow& row, DrawConditions conditions);
@@ -93,6 +94,8 @@ class ReleaseChecker {
   WindowMaximum draws_lps_;
   WindowMaximum exempt_flows_lps_;
   WindowMaximum uncontrolled_flows_lps_;
+  WindowMaximum gauge_errors_m_;
+  double gauge_error_m_ = 0;  // The largest since the lookback of the minute in which `excess_l_` was last 0.
   bool is_pumping_down_ = false;     // The pumps have run without a stop since the site was full.
   double excess_l_ = 0;              // Released above the limit and not yet offset by a shortfall.
   double initial_gate_opening_ = 0;  // When `excess_l_` was last 0.

@@ -19,6 +19,12 @@ class WindowMaximum {
     steps_.push_back({INT64_MAX, value});
   }
 
+  // The function has `value` at `time_ms` only, and then 0.
+  void add_pulse(int64_t time_ms, double value) {
+    set_value(time_ms, value);
+    set_value(time_ms, 0);
+  }
+
   // The maximum from `start_ms` on, or 0 before the first value. Discards the earlier steps.
   double find_maximum(int64_t start_ms) {
     while (!steps_.empty() && steps_.front().end_ms < start_ms) {

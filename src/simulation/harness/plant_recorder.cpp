@@ -50,6 +50,7 @@ PlantRecorder::PlantRecorder(const std::filesystem::path& run_directory, const C
       ledger_(run_directory),
       depths_(run_directory),
       runoff_(run_directory),
+      gauge_errors_(run_directory),
       time_series_(run_directory, city) {}
 
 void PlantRecorder::record(Plant& plant, MeshSnapshot mesh) {
@@ -60,6 +61,7 @@ void PlantRecorder::record(Plant& plant, MeshSnapshot mesh) {
   store_rows(ledger_, evidence.ledger);
   store_rows(depths_, evidence.depths);
   store_rows(runoff_, evidence.runoff);
+  store_rows(gauge_errors_, evidence.gauge_errors);
   if (is_frame_due(plant.get_time_ms())) {
     time_series_.append(plant.get_time_ms(), plant.get_hydraulics(), std::move(mesh));
   }
@@ -75,6 +77,7 @@ void PlantRecorder::flush() {
   ledger_.flush();
   depths_.flush();
   runoff_.flush();
+  gauge_errors_.flush();
 }
 
 void PlantRecorder::sync() {
@@ -84,6 +87,7 @@ void PlantRecorder::sync() {
   ledger_.sync();
   depths_.sync();
   runoff_.sync();
+  gauge_errors_.sync();
 }
 
 RunSummary summarise_plant(const City& city, const RunOptions& options, const Plant& plant) {

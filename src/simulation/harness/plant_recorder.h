@@ -39,6 +39,7 @@ class PlantRecorder {
   EvidenceWriter<LedgerRow> ledger_;
   EvidenceWriter<DepthRow> depths_;
   EvidenceWriter<RunoffRow> runoff_;
+  EvidenceWriter<GaugeErrorRow> gauge_errors_;
   TimeSeriesWriter time_series_;
 };
 

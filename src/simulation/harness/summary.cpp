@@ -106,7 +106,8 @@ Json make_violations_json(const PromiseReport& promise) {
                       {"count", group.count},
                       {"first_ms", group.first_ms},
                       {"last_ms", group.last_ms},
-                      {"first_example", group.first_example}});
+                      {"first_example", group.first_example},
+                      {"gauge_error_m", group.gauge_error_m}});
   }
   return groups;
 }
@@ -122,6 +123,10 @@ Json make_promises_json(const AuditReport& audit) {
                                                {"examples", promise.examples},
                                                {"notes", promise.notes},
                                                {"violations", make_violations_json(promise)}};
+    for (const PromisePart& part : promise.parts) {
+      promises[fmt::format("P{}", index + 1)]["parts"][part.name] = {
+          {"verdict", audit.get_verdict(index, part)}, {"violation_count", part.violation_count}};
+    }
   }
   return promises;
 }
