@@ -19,7 +19,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "tests"), str(ROOT / "examples/pilot")]
 from cluster.conftest import PROGRAM, TIMEOUT_S, run_program, wait_until  # noqa: E402
-from plcs import Gate, Plc, compute_test_stamp, create_server  # noqa: E402
+from plcs import READ_INPUT, TOTAL_ADDRESS, Gate, Plc, compute_test_stamp, create_server  # noqa: E402
 
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
 
@@ -51,6 +51,7 @@ class ObservedPlc(Plc):
         self.read_count = 0
         self.written_addresses = []
         self.refuses_requests = False
+        self.pending_steps_litres = []
 
     def read_clock_ms(self):
         return self.frozen_clock_ms or super().read_clock_ms()
@@ -58,9 +59,17 @@ class ObservedPlc(Plc):
     def validate(self, *arguments):
         return not self.refuses_requests and super().validate(*arguments)
 
-    def getValues(self, *arguments):
+    def getValues(self, function_code, address, count=1):
         self.read_count += 1
-        return super().getValues(*arguments)
+        reads_meter = function_code == READ_INPUT and address <= TOTAL_ADDRESS < address + count
+        if reads_meter and self.pending_steps_litres:
+            self.total_litres += self.pending_steps_litres.pop(0)
+        return super().getValues(function_code, address, count)
+
+    def start_spill(self, litres: int) -> None:
+        """Adds 1 litre at the meter's next read, and the rest at the one after. After 15 minutes at a low
+        level, a site marks a large first step as unknown."""
+        self.pending_steps_litres.extend([1, litres - 1])
 
     def setValues(self, function_code, address, values):
         self.written_addresses.append(address)
@@ -81,6 +90,7 @@ class Pilot:
         self.scenario = path / "scenario.toml"
         self.deployment = path / "deployment"
         self.processes = {}
+        self.log_offsets = {}  # Of each program's last start.
         self.plcs = {}
         self.servers = {}
         self.loop = asyncio.new_event_loop()
@@ -160,6 +170,7 @@ class Pilot:
         program = program or f"{PROGRAM}-{'historian' if name == 'historian' else 'controller'}"
         options = options if name == "historian" else [*options, "--lease-trace", path.with_name("leases")]
         with open(self.path / f"{name}.log", "a") as log:
+            self.log_offsets[name] = len(self.read_log(name))
             self.processes[name] = subprocess.Popen([program, "--config", path, *options], stderr=log)
 
     def kill_program(self, name):
@@ -196,15 +207,24 @@ class Pilot:
         return self.query("SELECT total(volume_ml) FROM records WHERE site = ?", site)[0][0]
 
     def wait_for_reading(self, site: str) -> None:
-        """Water before a meter's first reading, or its first after an upgrade, is unknown."""
-        wait_until(lambda: self.query(f"SELECT 1 FROM records WHERE site = '{site}' GROUP BY site "
-                                      "HAVING max(epoch) = max(CASE WHEN kind = 'overflow' THEN epoch END)"))
+        """Waits until the historian has a count from the site's present boot, since an earlier rise may be
+        suspect. An outfall without a meter has overflow records too, from the first sample on."""
+        def has_reading() -> bool:
+            epochs = re.findall(r"booted into epoch (\d+)", self.read_log(site)[self.log_offsets[site]:])
+            return bool(epochs and self.query(
+                "SELECT 1 FROM records WHERE site = ? AND epoch = ? AND kind = 'overflow' "
+                "AND reason NOT IN ('below_crest', 'over_crest', 'no_level')", site, int(epochs[-1])))
+
+        # `apply` may return before the boot that its change causes, which takes a few reads.
+        if "is in force" in self.read_log(site).rpartition("booted into epoch")[2]:
+            self.plcs[site].wait_for_reads(40)
+        wait_until(has_reading)
 
     def add_spill(self, site, litres):
         """Moves the site's meter, and waits until the historian has the volume."""
         self.wait_for_reading(site)
         expected_ml = self.sum_spill_ml(site) + 1000 * litres
-        self.plcs[site].total_litres += litres
+        self.plcs[site].start_spill(litres)
         wait_until(lambda: self.sum_spill_ml(site) >= expected_ml)
         assert self.sum_spill_ml(site) == expected_ml
 

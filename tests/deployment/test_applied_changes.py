@@ -5,7 +5,6 @@ import json
 import re
 import shutil
 
-import pytest
 from conftest import replace_text, wait_until
 
 
@@ -31,18 +30,15 @@ def set_network_key(pilot, key, names):
     replace_text(pilot.scenario, r"^\[network\]$", f"[network]\n{key} = {json.dumps(names)}")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="intermittent; README, Known issues")
 def test_a_spill_counts_in_the_class_that_its_node_had_at_the_time(pilot, fetch_dashboard):
     for site in ("R2", "R6"):
         replace_text(pilot.path / "field.toml", rf"^totalisers\.CSO_{site} ", f"totalisers.{site} ")
     pilot.commission()
     pilot.start_everything()
 
-    def apply_overflows(names, epoch):
+    def apply_overflows(names):
         set_network_key(pilot, "overflows", names)
         pilot.apply_scenario()
-        statement = "SELECT 1 FROM records WHERE site = 'R2' AND kind = 'overflow' AND epoch = ?"
-        wait_until(lambda: pilot.query(statement, epoch))
 
     def read_counters():
         metrics = fetch_dashboard("/metrics")
@@ -50,12 +46,12 @@ def test_a_spill_counts_in_the_class_that_its_node_had_at_the_time(pilot, fetch_
 
     pilot.add_spill("R2", 1000)
     wait_until(lambda: read_counters() == (1, None))
-    apply_overflows(["R2"], 2)
+    apply_overflows(["R2"])
     pilot.add_spill("R2", 2000)
     assert list(filter(None, read_spill_volumes(pilot, "R2"))) == ["2.000000"]
     wait_until(lambda: read_counters() == (1, 2))
 
-    apply_overflows([], 3)
+    apply_overflows([])
     pilot.add_spill("R2", 4000)
     assert list(filter(None, read_spill_volumes(pilot, "R2"))) == ["2.000000"]
     wait_until(lambda: read_counters() == (5, None))

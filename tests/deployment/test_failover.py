@@ -66,11 +66,11 @@ def test_p2_a_lockout_and_a_spill_survive_the_loss_of_the_primary(pilot):
         pilot.send_order("lockout", "G_R6")
         # R6 has acknowledged the order, so it is sampling. Its first reading needs seven samples.
         pilot.plcs["R6"].wait_for_reads(40)
-        pilot.plcs["R6"].total_litres += 2000
+        pilot.plcs["R6"].start_spill(2000)
         wait_until(lambda: read_spill_ml() == 2_000_000)
 
         primary.crash()
-        pilot.plcs["R6"].total_litres += 3000
+        pilot.plcs["R6"].start_spill(3000)
         standby.run_program("pg_ctl", "promote", "-D", "data")
         wait_until(lambda: read_spill_ml() == 5_000_000)
         assert "locked out" in pilot.run_command("override", "G_R6", "--by", "bob", "--setting", 1,

@@ -11,14 +11,17 @@ from conftest import replace_text, wait_until
 
 # Two or three requests make a sample, and a reading is confirmed after seven samples.
 CONFIRMING_READ_COUNT = 40
+# At R2, this level neither shows a spill nor rules one out.
+LEVEL_NEAR_CREST_M = 1.7
 
 
-def start_site(pilot, initial_litres=0):
+def start_site(pilot, initial_litres=0, level_m=0.3):
     replace_text(pilot.path / "field.toml", r"(CSO_R2 = .*offset = )[-\d.]+",
                  rf"\g<1>{-initial_litres / 1000}")
     pilot.commission()
     plc = pilot.start_plc("R2")
     plc.total_litres = initial_litres
+    plc.level_m = level_m
     pilot.start_program("historian")
     pilot.start_program("R2")
     wait_until(lambda: pilot.list_sites_with("overflow"))
@@ -55,6 +58,19 @@ def test_an_implausible_step_is_an_alarm_and_unknown_everywhere(pilot, fetch_das
     assert "meter_fault" in [alarm["alarm"] for alarm in state["alarms"]]
 
 
+def test_a_rise_before_the_first_confirmed_reading_is_suspect_and_a_later_one_is_measured(pilot):
+    replace_text(pilot.path / "field.toml", r"^totalisers\.CSO_R2 ", "totalisers.R2 ")
+    pilot.commission()
+    pilot.start_plc("R2").pending_steps_litres.extend([0] + [10] * 30)
+    for name in ("historian", "R2"):
+        pilot.start_program(name)
+    wait_until(lambda: pilot.list_sites_with("overflow"))
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE total_ml = 300000"))
+    (suspect_ml,), = pilot.query("SELECT total(suspect_volume_ml) FROM records")
+    assert suspect_ml > 0 and pilot.sum_spill_ml("R2") + suspect_ml == 300_000
+    pilot.add_spill("R2", 2000)
+
+
 def test_metrics_have_no_counter_for_an_outfall_without_a_meter(pilot, fetch_dashboard):
     replace_text(pilot.path / "field.toml", r"^totalisers\.CSO_R6 = .*", "")
     pilot.commission()
@@ -72,8 +88,9 @@ def read_spill_rows(pilot, outfall):
 
 
 def test_a_wrong_value_on_a_count_of_zero_is_suspect_everywhere(pilot, fetch_dashboard):
-    plc = start_site(pilot)
-    pilot.add_spill("R2", 65_536)
+    plc = start_site(pilot, level_m=LEVEL_NEAR_CREST_M)
+    plc.total_litres = 65_536
+    wait_until(lambda: pilot.sum_spill_ml("R2") == 65_536_000)
     set_meter(plc, 0)
     wait_until(lambda: pilot.sum_spill_ml("R2") == 0)
     assert pilot.query("SELECT total(suspect_volume_ml) FROM records") == [(65_536_000,)]
@@ -119,9 +136,8 @@ def test_an_overflow_without_a_meter_has_an_alarm_a_duration_and_a_count(pilot, 
 
 
 def test_a_meter_that_is_reset_or_reads_zero_for_a_while_loses_and_doubles_nothing(pilot):
-    plc = start_site(pilot)
-    for litres in (2000, 3000):  # A single step that a reset takes off would be suspect.
-        pilot.add_spill("R2", litres)
+    plc = start_site(pilot, level_m=LEVEL_NEAR_CREST_M)
+    pilot.add_spill("R2", 5000)
     set_meter(plc, 0)
     set_meter(plc, 5000)
     pilot.kill_program("R2")
@@ -135,8 +151,7 @@ def test_a_meter_that_is_reset_or_reads_zero_for_a_while_loses_and_doubles_nothi
 
 def test_a_reset_outlasts_a_replaced_disk_and_a_restart_of_the_historian(pilot):
     plc = start_site(pilot)
-    for litres in (2000, 3000):  # A single step that a reset takes off would be suspect.
-        pilot.add_spill("R2", litres)
+    pilot.add_spill("R2", 5000)
     set_meter(plc, 0)
     pilot.add_spill("R2", 300)
     for name in ("R2", "historian"):

@@ -123,7 +123,8 @@ def test_p2_a_shadow_site_and_the_historian_with_new_disks_reuse_no_epoch(pilot)
     pilot.start_program("historian")
     wait_until(lambda: pilot.read_log("R2").count("booted") == 2)
     assert pilot.read_log("R2").count("epoch 1\n") == 1
-    pilot.plcs["R2"].total_litres += 200
+    pilot.wait_for_reading("R2")
+    pilot.plcs["R2"].start_spill(200)
     wait_until(lambda: pilot.sum_spill_ml("R2") == 300_000)
     epochs = pilot.query("SELECT epoch FROM records WHERE kind = 'boot' AND site = 'R2'")
     assert len(epochs) == 2 and epochs[0] == (1,) and epochs[1] >= (FIRST_CLOCK_EPOCH,)
