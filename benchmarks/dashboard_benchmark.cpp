@@ -28,6 +28,7 @@ class FixedSource final : public WatchSource {
       : city_(city), location_(std::move(location)), time_ms_(time_ms) {}
 
   const City& get_city() const override { return city_; }
+  std::filesystem::path get_directory() const override { return {}; }
   PageJson describe_heading() const override { return {}; }
   StoreLocation get_store_location() const override { return location_; }
   std::optional<LiveClock> read_clock() const override { return LiveClock{.time_ms = time_ms_, .speed = 1}; }

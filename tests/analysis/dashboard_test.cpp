@@ -63,6 +63,7 @@ TEST(HeartbeatMonitor, ThePresentGoesOnAfterTheHeartbeatHasStopped) {
 
 struct TestSource final : WatchSource {
   const City& get_city() const override { return city; }
+  std::filesystem::path get_directory() const override { return {}; }
   PageJson describe_heading() const override { return {{"scenario", name}}; }
   std::optional<uint64_t> find_deployment_id() const override { return 1; }
   StoreLocation get_store_location() const override { return store; }

@@ -217,6 +217,12 @@ def test_unconfirmed_lockouts_are_counted_apart(page, server, city_directory):
     assert page.list_texts(".tile:last-child div")[1:] == ["3", "1 locked out · 0 pending"]
     server.state["orders"] = [order | {"obstacle": "unreachable"} for order in server.state["orders"]]
     page.wait_for_text(".tile:last-child", "at least 02 lockouts unconfirmed · 1 override unconfirmed")
+    server.state["orders"] = [make_lockout(1, site, restored=True)]
+    page.wait_for_text("#active-orders", "restored, unconfirmed")
+    assert "at least 01 lockout unconfirmed" in page.read_text(".tile:last-child")
+    server.state["orders"] = [make_lockout(1, site, ended_s=1, is_resent=True)]
+    page.wait_for_text("#active-orders", "NOT locked: sent again")
+    assert "1 lockout LOST and sent again" in page.read_text(".tile:last-child")
     server.state["orders"] = [make_lockout(1, site, obstacle="pump_running")]
     page.wait_for_text(".tile:last-child", "1 latched pump NOT stopped")
     server.is_stopped = True

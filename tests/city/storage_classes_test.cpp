@@ -21,20 +21,41 @@ TEST(StorageClasses, TheSitesThatNeedAPermitAreThoseThatGaugesGain) {
   const auto count =
       std::ranges::count_if(gauged.sites, [](const SiteConfig& site) { return site.rain.needs_permit; });
   ASSERT_GT(count, 0);
-  const std::vector<std::string> lines = summarise_storage(city, gauged);
+  const std::vector<std::string> lines = summarise_storage(make_storage_plan(city, gauged));
   const std::string prefix = fmt::format("under a rain permit: {} sites with ", count);
   ASSERT_THAT(lines, ElementsAre(StartsWith("always: "), StartsWith(prefix), StartsWith("never: 0 sites")));
   const int volume_m3 = std::stoi(lines[1].substr(prefix.size()));
   EXPECT_GT(volume_m3, 0);
-  EXPECT_THAT(
-      describe_permits(city, gauged),
-      Contains(ContainsRegex("needs a permit to protect '.+', and hands over from [1-9][0-9] mm/h at .+")));
+  EXPECT_THAT(describe_permits(make_storage_plan(city, gauged)),
+              Contains(ContainsRegex(
+                  "needs a permit, and hands over from [1-9][0-9] mm/h at .+ add flooding at '.+'")));
 
   move_rain_gauges(std::vector(city.sites.size(), false), city);
-  const Commissioning ungauged = commission_city(city);
-  EXPECT_THAT(summarise_storage(city, ungauged),
-              Contains(HasSubstr(fmt::format("would let those {} sites store {} m3", count, volume_m3))));
-  EXPECT_THAT(describe_permits(city, ungauged), testing::IsEmpty());
+  const StoragePlan ungauged = make_storage_plan(city, commission_city(city));
+  EXPECT_THAT(summarise_storage(ungauged),
+              Contains(HasSubstr(fmt::format("would let {} more sites store {} m3", count, volume_m3))));
+  EXPECT_THAT(describe_permits(ungauged), testing::IsEmpty());
+}
+
+TEST(StorageClasses, ASiteInModeLocalNeverStoresAndNoGaugeWouldChangeThat) {
+  City city = parse_city(generate_city({.site_count = 60}).texts);
+  for (Site& site : city.sites) {
+    site.mode = SiteMode::kLocal;
+  }
+  const StoragePlan plan = make_storage_plan(city, commission_city(city));
+  ASSERT_FALSE(plan.sites.empty());
+  EXPECT_THAT(plan.sites, testing::Each(testing::Field(&SiteStorage::storage_class, StorageClass::kNever)));
+  EXPECT_THAT(plan.gauge_gains, testing::IsEmpty());
+}
+
+TEST(StorageClasses, ASecondGaugeIsAGainWhereOneCoversASite) {
+  City city = parse_city(generate_city({.site_count = 60}).texts);
+  std::vector<bool> has_gauge(city.sites.size());
+  has_gauge[std::ranges::find_if(city.sites, [](const Site& site) { return site.rain_gauge != kNoIndex; }) -
+            city.sites.begin()] = true;
+  move_rain_gauges(has_gauge, city);
+  EXPECT_THAT(make_storage_plan(city, commission_city(city)).gauge_gains,
+              ElementsAre(StartsWith("a second gauge would let")));
 }
 
 }  // namespace

@@ -124,6 +124,14 @@ def test_levels_outlast_the_status_history_and_are_exported(running_pilot):
     assert sorted((row["time"], row["link"], float(row["capacity"]))
                   for row in read_csv(export_directory / "link_series.csv")) == \
         sorted((format_time(time_ms), asset, position) for _, time_ms, _, asset, position in levels if asset)
+    assert [(row["site"], int(row["epoch"]), row["state"])
+            for row in read_csv(export_directory / "epoch_ends.csv")] == \
+        pilot.query("SELECT site, epoch, state FROM epoch_ends ORDER BY 1, 2") != []
+    assert read_csv(export_directory / "unverified_rows.csv") == []
+    run_sql(pilot, "UPDATE level_rows SET checksum = 0")
+    pilot.run_command("export")
+    ranges = read_csv(export_directory / "unverified_rows.csv")
+    assert sum(int(row["row_count"]) for row in ranges) == len(levels)
     pilot.run_command("export", "--format", "geojson", "--crs", "EPSG:25832")
     features = json.loads((export_directory / "network.geojson").read_text())["features"]
     [properties] = [feature["properties"] for feature in features if feature["properties"]["name"] == "R2"]

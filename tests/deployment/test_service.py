@@ -74,6 +74,10 @@ def test_the_dashboard_shows_a_deployments_spills_and_orders(running_pilot):
     wait_until(lambda: json.loads(read_page("api/state"))["phase"] == "running")
     assert [order["author"] for order in json.loads(read_page("api/state"))["orders"]] == ["alice"]
     assert re.search(r'"CSO_R6".* 2$', read_page("metrics"), re.MULTILINE)
+    pilot.run_command("report")
+    for page in read_page(""), (pilot.deployment / "report.html").read_text():
+        plan = json.loads(re.search('type="application/json">(.*?)</script>', page)[1])["storage"]
+        assert {"N3", "R2"} <= {site["site"] for site in plan["sites"] if site["reason"]}
 
 
 def test_new_sites_need_no_last_epoch_and_may_start_before_the_historian(pilot):

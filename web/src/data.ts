@@ -90,6 +90,12 @@ export interface Order {
   obstacle?: string;
   /** In the dashboard, if `state` is "unknown" because the historian has not caught up with the site. */
   last_known_state?: string;
+  /** The PLC had lost this lockout, and its site latched it again from its own log. */
+  restored?: boolean;
+  /** The PLC has lost this lockout, and the historian sends it again. It has `ended_s`. */
+  is_resent?: boolean;
+  /** The outcome with which its site has ended it. */
+  end_cause?: string;
   /** Why the historian did not take it. */
   refusal?: string;
 }
@@ -106,18 +112,74 @@ export interface Timeline {
   radio?: Record<"frame_count" | "collision_count" | "median_news_age_s" | "max_news_age_s", number[]>;
 }
 
-/** Each column is a matrix with one value for each frame in each row. */
-export interface ReplayColumns {
-  depths_mm: Column;
-  settings: Column;
-  full_setting: number;
-  /** Indices into `mode_names`. Empty under a policy without controllers. */
+export interface ModeColumns {
+  /** Indices into `mode_names`, with a row for each site and a value for each frame. Empty under a policy without controllers. */
   modes: Column;
   /** Exact, with a row for each site and a value for each of `mode_names`. */
   mode_durations_s: Column;
   mode_names: string[];
+}
+
+/** Each column is a matrix with one value for each frame in each row. */
+export interface ReplayColumns extends ModeColumns {
+  depths_mm: Column;
+  settings: Column;
+  full_setting: number;
   outflows: { nodes: number[]; volumes_ml: number[]; flows_mlps: Column };
 }
+
+export interface SiteStorage {
+  site: string;
+  storage_class: "always" | "under_permit" | "never";
+  reason: string;
+  /** What it can hold, or could under a permit. */
+  volume_m3: number;
+  /** 0 if no rain stops it. */
+  revoking_mm_per_h: number;
+  /** The names of the sites whose gauges cover it. */
+  gauges: string[];
+}
+
+export interface StoragePlan {
+  /** Those with actuators. */
+  sites: SiteStorage[];
+  gauge_gains: string[];
+}
+
+/** Both are absent for a policy other than `mesh`, and for the directory of an earlier release. */
+export interface StorageFile {
+  storage?: StoragePlan;
+  storage_error?: string;
+}
+
+export interface Revocations {
+  /** By site. */
+  counts: number[];
+  /** One for each of `Summary.storms`. */
+  storms: { site_count: number; first_s: number | null }[];
+}
+
+export interface ReportPermits {
+  storage: StoragePlan;
+  /** Its modes are the permit's states. */
+  states: ModeColumns;
+  revocations: Revocations;
+}
+
+export interface StormOutcome {
+  start_s: number;
+  river_spill_ml: number;
+  floods_ml: Record<string, number>;
+}
+
+/** The sites of whose log or levels the store cannot prove all. */
+export type LogVerification = {
+  site: string;
+  unverified_end_count: number;
+  lost_end_count: number;
+  unverified_row_count: number;
+  last_s: number;
+}[];
 
 export interface PolicyOutcome {
   policy: string;
@@ -131,6 +193,7 @@ export interface PolicyOutcome {
   control: Record<string, number>;
   years?: YearCapture[];
   annual?: AnnualRow[];
+  storms?: StormOutcome[];
   /** In the `passive` baseline: where the reported run is worse. */
   harms?: Harms;
 }
@@ -170,6 +233,7 @@ export interface Summary {
     continuity_error_percent?: number;
   };
   years?: YearCapture[];
+  storms?: StormOutcome[];
   control: Record<string, number>;
   radio: Record<string, number>;
   promises: Record<string, PromiseResult>;
@@ -268,9 +332,13 @@ export interface DeployedSite {
   command_count: number;
   order_count: number;
   gap_count: number;
+  /** Its last logged state. */
+  permit: string | null;
 }
 
-export interface DeploymentReportData extends SpillData {
+export interface DeploymentReportData extends SpillData, StorageFile {
+  revocations: Revocations;
+  log_verification: LogVerification;
   start_unix_s: number;
   duration_s: number;
   sites: DeployedSite[];
@@ -284,7 +352,11 @@ export interface ReportData extends SpillData {
   /** The part of the run that `events` covers. */
   event_window_s: [from: number, to: number];
   orders: Order[];
+  /** The last may be "unrestricted". */
   baselines: PolicyOutcome[];
+  permits?: ReportPermits;
+  /** Absent without a historian. */
+  log_verification?: LogVerification;
   /** Absent if the scenario has changed or gone. */
   city?: ReportCity;
   /** The sites whose log has not reached the historian up to the end of the run. */
@@ -294,7 +366,7 @@ export interface ReportData extends SpillData {
   notices: string[];
 }
 
-export interface WatchData {
+export interface WatchData extends StorageFile {
   run: RunHeading | DeploymentHeading;
   network: Network;
   /** /api/state has the same one while its indices are those of `network`. */
@@ -320,6 +392,9 @@ export interface SiteStatus {
   position_percents?: number[];
   are_left_to_model?: boolean[];
   alarms?: string[];
+  /** The permit's state in the newest record that has arrived, and that record's time. */
+  permit?: string;
+  permit_logged_s?: number;
 }
 
 export interface RainGauge {

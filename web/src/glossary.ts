@@ -23,11 +23,16 @@ const DEFINITIONS = {
   Pressure:
     "How scarce capacity is downstream, from 0% to 100%. The higher it is, the less a site releases. The pressure here is the one at which this site would release nothing, and rises with its level and inflow.",
   Grant: "The flow that the next site downstream allows a site to send.",
+  "Rain permit":
+    "Empty pipes damp a cloudburst and full ones flood, so a site whose stored water could flood a street holds it only while the city's rain gauges allow that.",
+  "Revoking rain":
+    "The intensity at a covering gauge from which a site releases its stored water. An abrupt onset counts up to twice.",
   Fallback: "A mesh site without fresh data from downstream. It soon returns to the city's own operation.",
   Down: "A controller that has stopped. After 60 s its gates and pumps return to their own operation.",
   Unreachable:
     "A site that does not answer. Its controller may have stopped, or only its radio: the two look alike from here.",
-  Unconfirmed: "An order that its site has acknowledged, with no current report that it still holds.",
+  Unconfirmed:
+    "An order that its site has acknowledged, with no current report that it still holds; or a lockout that the site has restored from its log.",
   "Left to the model":
     "A gate or pump that control cannot help. It keeps its own operation; stormmesh check says why.",
   "Cut off": "A site whose messages have no path to the historian. It may well be working.",

@@ -8,6 +8,10 @@ import { formatTime } from "./time";
 
 const ACTION_NOUNS = { override: "Override", lockout: "Lockout", release: "Release", remove: "Removal" };
 const ENDING_VERBS = { override: "replaced", lockout: "replaced", release: "released", remove: "removed" };
+const END_CAUSE_TEXTS = new Map<string | undefined, string>([
+  ["ended_by_local_latch", "ended by a latch at the site"],
+  ["ended_by_plc_restart", "ended by a restart of the PLC"],
+]);
 const PENDING_TEXTS = {
   lockout: "pending: NOT locked yet",
   override: "pending: not in force yet",
@@ -24,6 +28,7 @@ export function isOrderOpen(order: Order): boolean {
   return (
     isOrderInForce(order) ||
     order.is_ending === true ||
+    order.is_resent === true ||
     order.state === "pending" ||
     order.last_known_state !== undefined
   );
@@ -44,7 +49,7 @@ export function isOrderUnconfirmed(order: Order): boolean {
     !isRelease(order) &&
     (order.last_known_state !== undefined ||
       order.is_ending === true ||
-      (isOrderInForce(order) && order.obstacle === "unreachable"))
+      (isOrderInForce(order) && (order.obstacle === "unreachable" || order.restored === true)))
   );
 }
 
@@ -71,7 +76,12 @@ export function describeAction(order: Order, orders: Order[]): string {
 /** `orders` holds the one that ended `order`, if any did. */
 export function createOrderBadge(order: Order, orders: Order[]): HTMLElement {
   const successor = order.ended_by === undefined ? undefined : findOrder(orders, order, order.ended_by);
-  const ending = successor ? `${ENDING_VERBS[successor.action]} by ${successor.author}` : "ended";
+  const ending = successor
+    ? `${ENDING_VERBS[successor.action]} by ${successor.author}`
+    : (END_CAUSE_TEXTS.get(order.end_cause) ?? "ended");
+  if (order.is_resent) {
+    return createBadge("pending", "NOT locked: sent again");
+  }
   if (order.is_ending && order.state !== "unknown") {
     return createBadge("pending", `ending: do not rely on it; being ${ending}`);
   }
@@ -80,6 +90,9 @@ export function createOrderBadge(order: Order, orders: Order[]): HTMLElement {
   }
   if (isOrderInForce(order) && order.obstacle === "pump_running") {
     return createBadge("pending", "latched, but the pump has NOT stopped");
+  }
+  if (isOrderInForce(order) && order.restored) {
+    return createBadge("pending", "restored, unconfirmed");
   }
   if (isOrderInForce(order)) {
     return order.obstacle

@@ -1,9 +1,10 @@
-// A site's commands with their reasons, and its modes, alarms, orders and restarts.
+// A site's commands with their reasons, and its modes, permits, alarms, orders and restarts.
 import { decodeColumn } from "./columns";
 import type { EventColumns, Site } from "./data";
 import { createBadge, createDiv, createElement, createNote } from "./dom";
 import { formatFlow, formatIdentifier, formatLevel } from "./format";
 import { createModeBadge } from "./modes";
+import { explainPermit } from "./permits";
 import { formatTime } from "./time";
 
 /** By `MoveCause` in src/core/protocol/command_basis.h. */
@@ -26,6 +27,7 @@ const CAUSES = [
   "Keeping free volume for the start of a pump upstream.",
   "Storing: at this pressure downstream, the site plans to release less than flows in.",
   "Draining: at this pressure downstream, the site plans to release more than flows in.",
+  "Handing over without a rain permit: the equipment follows its own logic, and any stored water leaves.",
 ];
 const HANDOVER_CAUSE = "Handing over: the equipment follows its own logic, as it does without control.";
 const SETTING_KEPT_CAUSE = 1;
@@ -86,12 +88,20 @@ export async function decodeSiteEvents(columns: EventColumns, siteCount: number)
   });
   const events = Array.from({ length: siteCount }, (): SiteEvent[] => []);
   const settings = new Map<string, number>();
+  const permits = new Map<number, string>();
   sites.forEach((site, index) => {
     const { kind, detail } = columns.types[types[index]];
     const actuatorKey = `${site} ${actuators[index]}`;
     const repeatsSetting = kind === "command" && settings.get(actuatorKey) === values[index];
     if (kind === "command") {
       settings.set(actuatorKey, detail === "hardware" ? NaN : values[index]);
+    }
+    // A site logs a revocation again whenever it extends it.
+    if (kind === "permit" && permits.get(site) === detail) {
+      return;
+    }
+    if (kind === "permit") {
+      permits.set(site, detail);
     }
     events[site].push({
       timeS: columns.origin_s + timesS[index],
@@ -120,7 +130,7 @@ function describeCommand(event: SiteEvent, site: Site): string {
 
 function createCommandNotes({ detail: reason, basis }: SiteEvent, site: Site): HTMLElement[] {
   const text =
-    reason === "hardware"
+    reason === "hardware" && (basis?.cause ?? 0) <= SETTING_KEPT_CAUSE
       ? HANDOVER_CAUSE
       : (CAUSES[basis?.cause ?? 0] ?? "A later version logged a cause that this one does not know.");
   const cause = createElement("p", { class: "cause" }, text);
@@ -151,6 +161,10 @@ function describeEvent(event: SiteEvent, site: Site): [description: string, stat
       return [`${actuatorName}: order sent to the hardware`, event.detail];
     case "mode":
       return ["Mode changed", event.detail];
+    case "permit":
+      return ["Rain permit", event.detail];
+    case "order_outcome":
+      return [`${actuatorName}: lockout latched again, because the PLC had lost it`, event.detail];
     case "alarm":
       return [event.value ? "Alarm raised" : "Alarm cleared", event.detail];
     case "boot":
@@ -175,6 +189,7 @@ export function createEventList(events: SiteEvent[], site: Site, emptyText: stri
           : createBadge(state),
       createDiv("event", description),
       ...(["command", "shadow"].includes(event.kind) ? createCommandNotes(event, site) : []),
+      event.kind === "permit" ? createNote(explainPermit(event.detail)) : "",
     );
   });
   return items.length > 0

@@ -33,7 +33,10 @@ std::vector<fs::path> export_deployment_csv(const Deployment& deployment) {
       links.append_row("{},{},{}", time, escape_csv_field(site.actuators[index]), row.position_percent / 1e2);
     }
   });
-  return {nodes.finish(), links.finish()};
+  std::vector<fs::path> paths = export_log_verification(deployment.get_directory(), store,
+                                                        deployment.get_record().calendar.start_unix_s);
+  paths.insert(paths.begin(), {nodes.finish(), links.finish()});
+  return paths;
 }
 
 std::vector<fs::path> export_deployment_geojson(const Deployment& deployment, const std::string& crs) {

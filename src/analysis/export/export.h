@@ -8,6 +8,7 @@
 
 #include "model/city/city.h"
 #include "operations/deployment/deployment.h"
+#include "services/historian/database.h"
 
 namespace stormmesh {
 
@@ -25,5 +26,10 @@ std::vector<std::filesystem::path> export_geojson(const std::filesystem::path& r
 std::vector<std::filesystem::path> export_deployment_csv(const Deployment& deployment);
 std::vector<std::filesystem::path> export_deployment_geojson(const Deployment& deployment,
                                                              const std::string& crs);
+
+// Part of a deployment's CSV export: how each epoch of each site's log has ended, and which rows had no
+// checksum. `start_unix_s` is the origin of the store's times.
+std::vector<std::filesystem::path> export_log_verification(const std::filesystem::path& directory,
+                                                           Database& store, int64_t start_unix_s);
 
 }  // namespace stormmesh

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <map>
 
+#include "analysis/report/revocations.h"
 #include "analysis/report/spill_description.h"
+#include "analysis/report/verification_description.h"
 #include "core/controller/event_log/spill_readings.h"
 #include "operations/deployment/deployment.h"
+#include "operations/deployment/storage_file.h"
 #include "operations/deployment/store_check.h"
 #include "operations/page/site_mode.h"
 #include "platform/support/input_error.h"
@@ -22,6 +25,7 @@ constexpr double kMaxRealHeartbeatAgeMs = 10'000;
 struct SiteCounts {
   std::map<RecordKind, int64_t> by_kind;
   std::optional<int64_t> last_record_ms;
+  const char* last_permit = nullptr;
 };
 
 struct Period {
@@ -69,6 +73,7 @@ PageJson describe_site(const CatalogueSite& site, SiteStatus status, SiteCounts 
           {"shadow_count", counts.by_kind[RecordKind::kShadow]},
           {"command_count", counts.by_kind[RecordKind::kCommand]},
           {"order_count", counts.by_kind[RecordKind::kOrder]},
+          {"permit", counts.last_permit != nullptr ? PageJson(counts.last_permit) : PageJson()},
           {"gap_count", counts.by_kind[RecordKind::kGap]}};
 }
 
@@ -98,7 +103,12 @@ void write_deployment_report(const std::filesystem::path& directory) {
     }
   }
   std::map<size_t, SiteCounts> counts;
+  RevocationCounter revocations;
   reader.scan_records([&](StoredRecord stored) {
+    revocations.add_record(stored);
+    if (stored.record.kind == RecordKind::kPermit) {
+      counts[stored.site].last_permit = get_detail_name(RecordKind::kPermit, stored.record.detail);
+    }
     ++counts[stored.site].by_kind[stored.record.kind];
     counts[stored.site].last_record_ms = stored.record.time_ms;
     if (const auto finder = finders.find({stored.site, stored.record.asset});
@@ -125,6 +135,9 @@ void write_deployment_report(const std::filesystem::path& directory) {
   PageJson data = describe_spills(outfalls);
   data["start_unix_s"] = start_unix_s;
   data["duration_s"] = duration_ms / 1000;
+  data["revocations"] = revocations.describe_revocations(catalogue.size(), {});
+  data["log_verification"] = describe_log_verification(reader, period.start_ms);
+  data.update(describe_storage_file(directory));
   for (size_t site = 0; site < catalogue.size(); ++site) {
     data["sites"].push_back(describe_site(catalogue[site], statuses.at(site), counts[site], period));
   }

@@ -17,11 +17,11 @@ bool stops_plant(const Fault& fault) {
 
 }  // namespace
 
-ModeHistory::ModeHistory(std::span<const TimeSeriesFrame> frames, size_t site_count,
+ModeHistory::ModeHistory(RecordKind kind, std::span<const TimeSeriesFrame> frames, size_t site_count,
                          std::span<const Fault> faults)
-    : frames_(frames), codes_(site_count * frames.size(), kUnknown) {
-  for (uint8_t mode = 0; get_detail_name(RecordKind::kMode, mode) != nullptr; ++mode) {
-    names_.push_back(get_detail_name(RecordKind::kMode, mode));
+    : kind_(kind), frames_(frames), codes_(site_count * frames.size(), kUnknown) {
+  for (uint8_t mode = 0; get_detail_name(kind, mode) != nullptr; ++mode) {
+    names_.push_back(get_detail_name(kind, mode));
   }
   sites_.resize(site_count, {.durations_ms = std::vector<int64_t>(names_.size())});
   for (const Fault& fault : faults) {
@@ -48,6 +48,8 @@ void ModeHistory::add_record(const StoredRecord& stored) {
     return kills_controller(fault->kind) && get_start_ms(fault) <= record.time_ms &&
            get_end_ms(fault) >= site.time_ms;
   };
+  // A site logs its mode after each boot, but its permit only if that has changed.
+  const int32_t code_after_boot = kind_ == RecordKind::kPermit ? site.code : kStarting;
   // A controller that stopped by itself may have done so at any time after its previous record.
   if (record.kind == RecordKind::kBoot && std::exchange(site.has_booted, true) &&
       std::ranges::none_of(site.outages, explains_boot)) {
@@ -55,9 +57,9 @@ void ModeHistory::add_record(const StoredRecord& stored) {
   }
   extend_mode(stored.site, record.time_ms);
   if (record.kind == RecordKind::kBoot) {
-    site.code = kStarting;
+    site.code = code_after_boot;
     site.is_sensor_suspect = site.has_plc_failure = false;
-  } else if (record.kind == RecordKind::kMode) {
+  } else if (record.kind == kind_) {
     site.code = kFirstOperatingMode + record.detail;
   } else if (record.kind == RecordKind::kAlarm && AlarmCode{record.detail} == AlarmCode::kSuspectSensor) {
     site.is_sensor_suspect = record.amount != 0;
@@ -76,7 +78,7 @@ void ModeHistory::close_log(SiteIndex site, bool is_complete) {
 void ModeHistory::extend_mode(SiteIndex site_index, int64_t end_ms) {
   SiteHistory& site = sites_.at(site_index);
   // A site without actuators logs no mode, so only its alarm shows a suspect sensor.
-  const int32_t running_code = site.code == kStarting && site.is_sensor_suspect
+  const int32_t running_code = kind_ == RecordKind::kMode && site.code == kStarting && site.is_sensor_suspect
                                    ? kFirstOperatingMode + static_cast<int32_t>(OperatingMode::kSafety)
                                    : site.code;
   while (site.time_ms < end_ms) {

@@ -1,5 +1,5 @@
 // Each site's mode at each frame of a report, and its exact time in each mode, from its log and the
-// scenario's faults.
+// scenario's faults. A mode is an OperatingMode or a PermitState, or else the cause for which none applies.
 #pragma once
 
 #include <cstdint>
@@ -15,19 +15,20 @@ namespace stormmesh {
 
 class ModeHistory {
  public:
-  // `frames` and `faults`, which are resolved, must outlive this object.
-  ModeHistory(std::span<const TimeSeriesFrame> frames, size_t site_count, std::span<const Fault> faults);
+  // `frames` and `faults`, which are resolved, must outlive this object. `kind` is kMode or kPermit.
+  ModeHistory(RecordKind kind, std::span<const TimeSeriesFrame> frames, size_t site_count,
+              std::span<const Fault> faults);
 
   // Each site's records must come in the order of its log.
   void add_record(const StoredRecord& stored);
   // The last mode of a complete log holds to the end. After any other log the mode is unknown.
   void close_log(SiteIndex site, bool is_complete);
 
-  // The members "modes", "mode_durations_s" and "mode_names" of `ReplayColumns` in web/src/data.ts.
+  // `ModeColumns` in web/src/data.ts.
   PageJson describe_columns() const;
 
  private:
-  // The codes of OperatingMode follow these.
+  // The codes of the records' details follow these.
   enum Code : uint8_t { kUnknown, kStarting, kDown, kPlcFailure, kFirstOperatingMode };
 
   struct SiteHistory {
@@ -44,6 +45,7 @@ class ModeHistory {
   // Extends the site's present mode to `end_ms`, except where it was down.
   void extend_mode(SiteIndex site, int64_t end_ms);
 
+  RecordKind kind_;
   std::span<const TimeSeriesFrame> frames_;
   std::vector<const char*> names_{"unknown", "starting", "down", "plc_failure"};  // By code.
   std::vector<SiteHistory> sites_;

@@ -13,7 +13,9 @@
 #include "analysis/report/run_city.h"
 #include "analysis/report/run_log.h"
 #include "analysis/report/spill_description.h"
+#include "analysis/report/verification_description.h"
 #include "operations/deployment/deployment.h"
+#include "operations/deployment/storage_file.h"
 #include "operations/page/network_description.h"
 #include "operations/page/order_description.h"
 #include "operations/page/site_events.h"
@@ -63,7 +65,7 @@ PageJson describe_fault(const Fault& fault) {
 }
 
 RunLog make_empty_log(const City& city) {
-  RunLog log{.modes = {{}, 0, {}}};
+  RunLog log{.modes = {RecordKind::kMode, {}, 0, {}}, .permits = {RecordKind::kPermit, {}, 0, {}}};
   for (size_t node = 0; node < city.model.nodes.size(); ++node) {
     if (is_river(city.discharge_classes[node])) {
       log.outfalls.emplace_back(city.model.nodes[node].name, convert_to_ms(city.model.options.duration_s));
@@ -104,8 +106,10 @@ class ReportWriter {
     data_["timeline"] = describe_timeline(frames_);
     data_["events"] = describe_site_events(log.events);
     data_["orders"] = describe_orders(log.orders, log.active_orders);
-    data_["baselines"] =
-        city && options_.runs_baselines ? obtain_baselines_if_possible(*city) : PageJson::array();
+    const bool has_storage_limits = city && describe_permits(*city, log);
+    data_["baselines"] = city && options_.runs_baselines
+                             ? obtain_baselines_if_possible(*city, has_storage_limits)
+                             : PageJson::array();
     if (city) {
       data_["city"] = {{"network", describe_controlled_network(*city)},
                        {"faults", describe_each(city->scenario.faults, describe_fault)},
@@ -159,6 +163,29 @@ class ReportWriter {
     return network;
   }
 
+  // Returns whether the permits, or the lack of gauges for them, have kept any site from storing.
+  bool describe_permits(const City& city, const RunLog& log) {
+    const PageJson file = describe_storage_file(options_.run_directory);
+    if (file.contains("storage_error")) {
+      notices_.push_back(file["storage_error"]);
+    }
+    if (!file.contains("storage")) {
+      return false;
+    }
+    const PageJson& plan = file["storage"];
+    std::vector<int64_t> storm_starts_s;
+    for (const PageJson& storm : data_["summary"].at("storms")) {
+      storm_starts_s.push_back(storm.at("start_s"));
+    }
+    data_["permits"] = {
+        {"storage", plan},
+        {"states", log.permits.describe_columns()},
+        {"revocations", log.revocations.describe_revocations(city.sites.size(), storm_starts_s)}};
+    return log.revocations.has_gauge_effect() || std::ranges::any_of(plan["sites"], [](const PageJson& site) {
+             return site["lacks_permit"] == true;
+           });
+  }
+
   // A summary that was written without the historian's machine has a count of 0.
   void require_own_historian(const HistorianReader& reader, const fs::path& path) const {
     const auto expected_count =
@@ -175,6 +202,7 @@ class ReportWriter {
     if (exists(path)) {
       const HistorianReader reader(path);
       require_own_historian(reader, path);
+      data_["log_verification"] = describe_log_verification(reader, 0);
       return read_run_log(reader, frames_, city ? std::span(city->scenario.faults) : std::span<const Fault>(),
                           get_duration_ms(), events_from_ms);
     }
@@ -195,9 +223,10 @@ class ReportWriter {
     return make_empty_log(*city);
   }
 
-  PageJson obtain_baselines_if_possible(const City& city) {
+  PageJson obtain_baselines_if_possible(const City& city, bool includes_unrestricted) {
     try {
-      PageJson baselines = obtain_baselines(options_.run_directory, run_, city, options_.shows_progress);
+      PageJson baselines = obtain_baselines(options_.run_directory, run_, city, includes_unrestricted,
+                                            options_.shows_progress);
       if (!data_["summary"]["water"].contains("peak_ponds_ml")) {
         notices_.emplace_back(
             "An earlier release made this run, and the present one its baselines, so their differences "

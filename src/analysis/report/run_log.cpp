@@ -10,7 +10,8 @@ namespace stormmesh {
 RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFrame> frames,
                     std::span<const Fault> faults, int64_t duration_ms, int64_t events_from_ms) {
   const Catalogue catalogue = reader.read_catalogue();
-  RunLog log{.modes = {frames, catalogue.size(), faults},
+  RunLog log{.modes = {RecordKind::kMode, frames, catalogue.size(), faults},
+             .permits = {RecordKind::kPermit, frames, catalogue.size(), faults},
              .orders = reader.read_orders(),
              .active_orders = reader.read_active_orders(frames.back().time_ms)};
   std::map<std::pair<SiteIndex, uint16_t>, size_t> outfall_indices;
@@ -24,6 +25,8 @@ RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFra
   }
   reader.scan_records([&](const StoredRecord& stored) {
     log.modes.add_record(stored);
+    log.permits.add_record(stored);
+    log.revocations.add_record(stored);
     const int64_t offset_ms = stored.record.time_ms - events_from_ms;
     if (offset_ms >= 0 && offset_ms <= kEventWindowMs && is_site_event(stored.record)) {
       log.events.push_back(stored);
@@ -35,6 +38,7 @@ RunLog read_run_log(const HistorianReader& reader, std::span<const TimeSeriesFra
   const std::vector<SiteStatus> statuses = reader.read_statuses();
   for (size_t site = 0; site < statuses.size(); ++site) {
     log.modes.close_log(static_cast<SiteIndex>(site), statuses[site].is_complete);
+    log.permits.close_log(static_cast<SiteIndex>(site), statuses[site].is_complete);
     log.incomplete_log_count += statuses[site].is_complete ? 0 : 1;
   }
   std::ranges::stable_sort(log.outfalls, {}, &SpillFinder::get_name);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "analysis/report/mode_history.h"
+#include "analysis/report/revocations.h"
 #include "analysis/report/spills.h"
 
 namespace stormmesh {
@@ -15,6 +16,8 @@ inline constexpr int64_t kEventWindowMs = 48 * int64_t{3'600'000};
 
 struct RunLog {
   ModeHistory modes;
+  ModeHistory permits;
+  RevocationCounter revocations;
   std::vector<SpillFinder> outfalls;  // By name.
   std::vector<StoredRecord> events;
   std::vector<StoredOrder> orders;

@@ -73,7 +73,7 @@ void add_commission_command(CLI::App& app, const std::shared_ptr<DeploymentArgum
     const Commissioning commissioning = commission_city(keep_mapped_rain_gauges(city, settings));
     print_warnings(commissioning.notes);
     fmt::print("{}\nSites that store water\n  {}\n", describe_mapped_rain_gauges(city, settings),
-               fmt::join(summarise_storage(city, commissioning), "\n  "));
+               fmt::join(summarise_storage(make_storage_plan(city, commissioning)), "\n  "));
     fmt::print(
         "Commissioned {0} sites. Start them in any order:\n  stormmesh-historian --config {1}\n  "
         "stormmesh-controller --config {2}\nKeep {3} away from the sites, and back it up.\n",

@@ -15,6 +15,7 @@ class RunSource final : public WatchSource {
       : directory_(std::move(directory)), city_(load_run_city(read_run_description(directory_))) {}
 
   const City& get_city() const override { return city_; }
+  std::filesystem::path get_directory() const override { return directory_; }
   PageJson describe_heading() const override {
     return describe_run_heading(read_run_description(directory_));
   }

@@ -31,6 +31,7 @@ enum class MoveCause : uint8_t {
   kPumpReserve,        // Keeps free volume for the start of a pump upstream.
   kStore,              // As kLowerGoal, and the pressure downstream puts the goal below the inflow.
   kDrain,              // As kHigherGoal, and the goal is above the inflow.
+  kNoPermit,           // A return to the PLC, while the site's PermitState allows no storage.
 };
 
 struct CommandBasis {

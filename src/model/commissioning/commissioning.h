@@ -27,7 +27,8 @@ struct Commissioning {
   std::unique_ptr<const ControlTuning> tuning;
   std::vector<ActuatorConfig> actuators;
   std::vector<NeighbourConfig> neighbours;
-  std::vector<std::string> notes;  // A sentence for each actuator that is left to the model.
+  std::vector<std::string> notes;      // A sentence for each actuator that is left to the model.
+  std::vector<SiteIndex> noted_sites;  // The site of each of `notes`.
   // By site: a node that its full storage would flood more in the design storm, or else kNoIndex.
   std::vector<uint32_t> harmed_nodes;
   std::vector<float> tried_volumes_m3;  // By site: that full storage.

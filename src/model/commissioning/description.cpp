@@ -140,8 +140,9 @@ std::string format_section(std::string_view heading, const Lines& lines) {
 
 std::string describe_control(const City& city) {
   const Commissioning commissioning = commission_city(city);
-  return format_section("Sites that store water", summarise_storage(city, commissioning)) +
-         format_section("Rain permits", describe_permits(city, commissioning)) +
+  const StoragePlan plan = make_storage_plan(city, commissioning);
+  return format_section("Sites that store water", summarise_storage(plan)) +
+         format_section("Rain permits", describe_permits(plan)) +
          format_section("Actuators without control", commissioning.notes);
 }
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
+#include "model/commissioning/tuning_reader.h"
 
 namespace stormmesh {
 namespace {
@@ -12,60 +12,134 @@ struct StorageTotal {
   double volume_m3 = 0;
 };
 
-std::string list_covering_gauges(const City& city, const Commissioning& commissioning, RainZoneMask zones) {
-  std::vector<std::string_view> names;
-  for (const SiteConfig& config : commissioning.sites) {
-    if (config.rain.zone && (zones >> *config.rain.zone & 1) != 0) {
-      names.push_back(city.sites[config.site].name);
+StorageTotal sum_storage(const StoragePlan& plan, const auto& is_included) {
+  StorageTotal total;
+  for (const SiteStorage& site : plan.sites) {
+    if (is_included(site)) {
+      ++total.site_count;
+      total.volume_m3 += site.volume_m3;
     }
   }
-  return fmt::to_string(fmt::join(names, ", "));
+  return total;
+}
+
+StorageTotal sum_class(const StoragePlan& plan, StorageClass storage_class) {
+  return sum_storage(plan, [=](const SiteStorage& site) { return site.storage_class == storage_class; });
+}
+
+StorageTotal sum_unpermitted(const StoragePlan& plan) {
+  return sum_storage(plan, [](const SiteStorage& site) { return site.lacks_permit; });
+}
+
+// Without its gauges. `notes` are those of its actuators that are left to the model.
+SiteStorage classify_site(const City& city, const Commissioning& commissioning, const SiteConfig& config,
+                          std::vector<std::string> notes) {
+  SiteStorage storage{city.sites[config.site].name};
+  if (config.mode == SiteMode::kLocal) {
+    storage.reason = "Its mode is local.";
+    return storage;
+  }
+  const uint32_t harmed_node = commissioning.harmed_nodes[config.site];
+  const float design_mm_per_h = read_control_tuning(city.scenario).design_storm_mm_per_h;
+  if (config.takes_grants()) {
+    storage.storage_class = config.rain.needs_permit ? StorageClass::kUnderPermit : StorageClass::kAlways;
+    storage.revoking_mm_per_h = kRainLevelsMmPerH[config.rain.revoking_level];
+    notes.insert(
+        notes.begin(),
+        config.rain.needs_permit
+            ? fmt::format("Stored water would add flooding at '{}' in a storm of up to {:g} mm/h.",
+                          city.model.nodes[harmed_node].name, design_mm_per_h)
+        : design_mm_per_h > 0
+            ? fmt::format("Stored water adds no flooding in a storm of up to {:g} mm/h.", design_mm_per_h)
+            : "design_storm_mm_per_h is 0, so its storage is untried.");
+    if (config.mode == SiteMode::kShadow) {
+      notes.emplace_back("In shadow mode it only logs what it would do.");
+    }
+  } else if (notes.empty()) {
+    notes.emplace_back("Its actuators only divert water.");
+  }
+  storage.lacks_permit = !config.takes_grants() && harmed_node != kNoIndex;
+  if (config.takes_grants() || storage.lacks_permit) {
+    storage.volume_m3 = commissioning.tried_volumes_m3[config.site];
+  }
+  storage.reason = fmt::to_string(fmt::join(notes, " "));
+  return storage;
+}
+
+std::vector<std::string> list_gauge_gains(const StoragePlan& plan, bool uses_rain_permits) {
+  std::vector<std::string> gains;
+  if (const StorageTotal total = sum_unpermitted(plan); total.site_count > 0) {
+    gains.push_back(fmt::format(
+        "{} would let {} more sites store {:.0f} m3",
+        uses_rain_permits ? "a rain gauge in each of their networks" : "rain_permits = true, with gauges,",
+        total.site_count, total.volume_m3));
+  }
+  const StorageTotal total = sum_storage(plan, [](const SiteStorage& site) {
+    return site.storage_class == StorageClass::kUnderPermit && site.gauges.size() == 1;
+  });
+  if (total.site_count > 0) {
+    gains.push_back(
+        fmt::format("a second gauge would let {} sites keep storing {:.0f} m3 when their only one fails",
+                    total.site_count, total.volume_m3));
+  }
+  return gains;
 }
 
 }  // namespace
 
-std::vector<std::string> summarise_storage(const City& city, const Commissioning& commissioning) {
-  StorageTotal always;
-  StorageTotal permitted;
-  StorageTotal uncovered;
-  size_t other_count = 0;
+StoragePlan make_storage_plan(const City& city, const Commissioning& commissioning) {
+  std::vector<std::vector<std::string>> notes(commissioning.sites.size());
+  for (size_t index = 0; const SiteIndex site : commissioning.noted_sites) {
+    notes[site].push_back(commissioning.notes[index++]);
+  }
+  std::vector<std::pair<SiteIndex, uint8_t>> gauge_zones;
   for (const SiteConfig& config : commissioning.sites) {
-    const bool has_failed_trial = commissioning.harmed_nodes[config.site] != kNoIndex;
-    if (config.takes_grants() || has_failed_trial) {
-      StorageTotal& total = !has_failed_trial ? always : config.takes_grants() ? permitted : uncovered;
-      ++total.site_count;
-      total.volume_m3 += commissioning.tried_volumes_m3[config.site];
-    } else if (!config.actuators.empty()) {
-      ++other_count;
+    if (config.rain.zone) {
+      gauge_zones.emplace_back(config.site, *config.rain.zone);
     }
   }
-  std::vector<std::string> lines{
-      fmt::format("always: {} sites with {:.0f} m3, which pass the design storm", always.site_count,
-                  always.volume_m3),
-      fmt::format("under a rain permit: {} sites with {:.0f} m3, whose stored water would add flooding in it",
-                  permitted.site_count, permitted.volume_m3),
-      fmt::format("never: {} sites that would need a permit, and {} where control cannot help",
-                  uncovered.site_count, other_count)};
-  if (uncovered.site_count > 0) {
-    lines.push_back(fmt::format("{} would let those {} sites store {:.0f} m3",
-                                city.scenario.uses_rain_permits ? "a rain gauge in each of their networks"
-                                                                : "rain_permits = true, with gauges,",
-                                uncovered.site_count, uncovered.volume_m3));
+  StoragePlan plan;
+  for (const SiteConfig& config : commissioning.sites) {
+    if (config.actuators.empty()) {
+      continue;
+    }
+    SiteStorage& storage =
+        plan.sites.emplace_back(classify_site(city, commissioning, config, std::move(notes[config.site])));
+    for (const auto& [site, zone] : gauge_zones) {
+      if ((config.rain.covering_zones >> zone & 1) != 0) {
+        storage.gauges.push_back(city.sites[site].name);
+      }
+    }
   }
+  plan.gauge_gains = list_gauge_gains(plan, city.scenario.uses_rain_permits);
+  return plan;
+}
+
+std::vector<std::string> summarise_storage(const StoragePlan& plan) {
+  const StorageTotal always = sum_class(plan, StorageClass::kAlways);
+  const StorageTotal permitted = sum_class(plan, StorageClass::kUnderPermit);
+  const size_t unpermitted_count = sum_unpermitted(plan).site_count;
+  std::vector<std::string> lines{
+      fmt::format("always: {} sites with {:.0f} m3, which need no rain permit", always.site_count,
+                  always.volume_m3),
+      fmt::format(
+          "under a rain permit: {} sites with {:.0f} m3, whose stored water would add flooding in the "
+          "design storm",
+          permitted.site_count, permitted.volume_m3),
+      fmt::format(
+          "never: {} sites that would need a permit, and {} that are local or where control cannot help",
+          unpermitted_count, sum_class(plan, StorageClass::kNever).site_count - unpermitted_count)};
+  lines.insert(lines.end(), plan.gauge_gains.begin(), plan.gauge_gains.end());
   return lines;
 }
 
-std::vector<std::string> describe_permits(const City& city, const Commissioning& commissioning) {
+std::vector<std::string> describe_permits(const StoragePlan& plan) {
   std::vector<std::string> lines;
-  for (const SiteConfig& config : commissioning.sites) {
-    if (const RainConfig& rain = config.rain; rain.is_revocable()) {
-      lines.push_back(fmt::format(
-          "'{}' {}, and hands over from {:g} mm/h at {}", city.sites[config.site].name,
-          rain.needs_permit ? fmt::format("needs a permit to protect '{}'",
-                                          city.model.nodes[commissioning.harmed_nodes[config.site]].name)
-                            : "needs no permit",
-          kRainLevelsMmPerH[rain.revoking_level],
-          list_covering_gauges(city, commissioning, rain.covering_zones)));
+  for (const SiteStorage& site : plan.sites) {
+    if (site.revoking_mm_per_h > 0) {
+      lines.push_back(fmt::format("'{}' needs {} permit, and hands over from {:g} mm/h at {}. {}", site.site,
+                                  site.storage_class == StorageClass::kUnderPermit ? "a" : "no",
+                                  site.revoking_mm_per_h, fmt::join(site.gauges, ", "), site.reason));
     }
   }
   return lines;

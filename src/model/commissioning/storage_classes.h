@@ -1,6 +1,7 @@
 // Says which sites store water always, under a rain permit or never, and why.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -9,10 +10,29 @@
 
 namespace stormmesh {
 
-// A line for each class of the sites with actuators, and one for what more gauges would gain.
-std::vector<std::string> summarise_storage(const City& city, const Commissioning& commissioning);
+enum class StorageClass : uint8_t { kAlways, kUnderPermit, kNever };
 
-// A sentence for each site that rain can stop: why, from which intensity, and at which gauges.
-std::vector<std::string> describe_permits(const City& city, const Commissioning& commissioning);
+struct SiteStorage {
+  std::string site;
+  StorageClass storage_class = StorageClass::kNever;
+  std::string reason;               // One or more sentences.
+  double volume_m3 = 0;             // What it can hold, or could under a permit.
+  bool lacks_permit = false;        // With kNever: it would store under one.
+  double revoking_mm_per_h = 0;     // 0 if no rain stops it.
+  std::vector<std::string> gauges;  // The sites of the gauges that cover it.
+};
+
+struct StoragePlan {
+  std::vector<SiteStorage> sites;        // Those with actuators.
+  std::vector<std::string> gauge_gains;  // A clause for each thing that more gauges would gain.
+};
+
+StoragePlan make_storage_plan(const City& city, const Commissioning& commissioning);
+
+// A line for each class, and then `plan.gauge_gains`.
+std::vector<std::string> summarise_storage(const StoragePlan& plan);
+
+// A line for each site that rain can stop: why, from which intensity, and at which gauges.
+std::vector<std::string> describe_permits(const StoragePlan& plan);
 
 }  // namespace stormmesh

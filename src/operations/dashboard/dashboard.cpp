@@ -6,6 +6,7 @@
 #include "operations/dashboard/metrics.h"
 #include "operations/dashboard/operator_requests.h"
 #include "operations/dashboard/state_description.h"
+#include "operations/deployment/storage_file.h"
 #include "operations/page/network_description.h"
 #include "platform/support/input_error.h"
 #include "services/historian/database.h"
@@ -41,7 +42,7 @@ Dashboard::Dashboard(std::unique_ptr<WatchSource> source)
   obtain_page();
 }
 
-// A new run in the same directory has another heading.
+// A new run in the same directory has another heading, and `apply` writes another storage plan.
 Dashboard::Page Dashboard::obtain_page() {
   const std::lock_guard lock(page_mutex_);
   PageJson heading = page_.heading;
@@ -53,15 +54,18 @@ Dashboard::Page Dashboard::obtain_page() {
       throw;
     }
   }
-  if (heading != page_.heading) {
+  std::error_code ignored;  // A missing file has the lowest time.
+  const auto storage_plan_time = last_write_time(source_->get_directory() / kStorageFileName, ignored);
+  if (heading != page_.heading || storage_plan_time != page_.storage_plan_time) {
     PageJson data{{"run", heading},
                   {"network", describe_network(city_)},
                   {"max_override_s", kMaxOverrideMs / 1000},
                   {"max_author_bytes", kMaxAuthorSize}};
+    data.update(describe_storage_file(source_->get_directory()));
     // An open page reloads when it changes, as it does whenever an index changes its meaning.
     const std::string network_id = fmt::format("{:016x}", std::hash<std::string>()(format_json(data)));
     data["network_id"] = network_id;
-    page_ = {heading, network_id, share_text(format_page("watch", data))};
+    page_ = {heading, storage_plan_time, network_id, share_text(format_page("watch", data))};
   }
   return page_;
 }
@@ -136,6 +140,7 @@ LiveState Dashboard::read_state() {
       liveness = heartbeat_monitor_.assess_liveness(now_s, *clock);
     }
     state = read_live_state(reader, city_, clock, liveness, source_->find_deployment_id().has_value());
+    state->permits = permit_reader_.read_permits(reader, state->statuses);
   };
   try {
     for (state_reader_.read_snapshot(read); !state; state_reader_.read_snapshot(read)) {

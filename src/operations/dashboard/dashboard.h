@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "operations/dashboard/http_server.h"
+#include "operations/dashboard/permit_reader.h"
 #include "operations/dashboard/store_reader.h"
 
 namespace stormmesh {
@@ -33,6 +34,7 @@ class Dashboard {
 
   struct Page {
     PageJson heading;
+    std::filesystem::file_time_type storage_plan_time;
     std::string network_id;
     Text html;
   };
@@ -55,8 +57,9 @@ class Dashboard {
   const City& city_;
   std::mutex page_mutex_;
   Page page_;
-  std::mutex snapshot_mutex_;  // Guards the next three.
+  std::mutex snapshot_mutex_;  // Guards the next four.
   Snapshot snapshot_;
+  PermitReader permit_reader_;
   HeartbeatMonitor heartbeat_monitor_;
   StoreReader state_reader_;
   std::mutex histories_mutex_;  // Guards the next two.

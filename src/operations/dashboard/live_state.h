@@ -53,6 +53,7 @@ struct LiveState {
   std::vector<uint32_t>
       nodes_without_counter;  // The total may be behind, or is the 0 of an outfall that nothing meters.
   std::vector<RecentRain> rain_gauges;
+  std::vector<StoredRecord> permits;           // The caller of read_live_state adds these; see PermitReader.
   std::vector<StoredOrder> orders;             // See HistorianReader::read_current_orders.
   std::map<OrderState, int64_t> order_counts;  // Of all orders.
   std::vector<ActiveOrderStatus> active_orders;

@@ -102,6 +102,14 @@ PageJson describe_live_state(const LiveState& state, const City& city) {
       missing_sites.push_back(site);
     }
   }
+  PageJson sites = describe_each(state.statuses, describe_status);
+  for (const StoredRecord& permit : state.permits) {
+    if (const char* name = get_detail_name(RecordKind::kPermit, permit.record.detail)) {
+      sites[permit.site]["permit"] = name;
+      sites[permit.site]["permit_logged_s"] =
+          (permit.record.time_ms - state.statuses[permit.site].clock_lead_ms) / 1000;
+    }
+  }
   return {{"phase", get_phase_name(state.phase)},
           {"problem", state.problem},
           {"missing_sites", missing_sites},
@@ -110,7 +118,7 @@ PageJson describe_live_state(const LiveState& state, const City& city) {
           {"time_s", state.time_ms / 1000},
           {"stalled_s", state.stalled_ms / 1000},
           {"clock_speed", state.clock_speed},
-          {"sites", describe_each(state.statuses, describe_status)},
+          {"sites", std::move(sites)},
           {"spills", describe_each(state.spills, describe_spill)},
           {"rain_gauges", describe_each(state.rain_gauges,
                                         [&](const RecentRain& rain) {

@@ -16,6 +16,7 @@ class DeploymentSource final : public WatchSource {
         store_(deployment_.load_store_location()) {}
 
   const City& get_city() const override { return city_; }
+  std::filesystem::path get_directory() const override { return deployment_.get_directory(); }
   PageJson describe_heading() const override {
     return {{"deployment", canonical(deployment_.get_directory()).filename().string()},
             {"start_unix_s", get_calendar().start_unix_s}};

@@ -17,6 +17,8 @@ class WatchSource {
   virtual ~WatchSource() = default;
 
   virtual const City& get_city() const = 0;
+  // That of the run or the deployment.
+  virtual std::filesystem::path get_directory() const = 0;
   // `RunHeading` or `DeploymentHeading` in web/src/data.ts.
   virtual PageJson describe_heading() const = 0;
   // nullopt for a run.

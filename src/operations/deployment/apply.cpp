@@ -7,6 +7,7 @@
 #include "operations/deployment/network_file.h"
 #include "operations/deployment/operations.h"
 #include "operations/deployment/planner.h"
+#include "operations/deployment/storage_file.h"
 #include "operations/deployment/store_check.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/support/input_error.h"
@@ -53,6 +54,7 @@ class ScenarioChange {
     }
     update_delivered_files();
     save_network(editor_.deployment.get_network_path(), city_);
+    save_storage_plan(editor_.deployment.get_directory(), storage_plan_);
     editor_.deployment.save_record();
 
     // The historian must know a new site or asset before its records arrive.
@@ -85,8 +87,8 @@ class ScenarioChange {
     }
     ++record_.version;
     record_.set_scenario(city_);
-    targets_ =
-        plan_sites(city_, settings_, editor_.deployment.get_field_settings_path(), installed_, record_);
+    targets_ = plan_sites(city_, settings_, editor_.deployment.get_field_settings_path(), installed_, record_,
+                          &storage_plan_);
     installed_.resize(targets_.size(), {.state = ServiceState::kRetired});
     for (ControllerConfig& target : targets_) {
       ControllerConfig& installed = installed_[target.site.site];
@@ -417,6 +419,7 @@ class ScenarioChange {
   const RolloutOptions& options_;
   FieldSettings settings_;
   std::vector<ControllerConfig> installed_;
+  StoragePlan storage_plan_;
   std::vector<ControllerConfig> targets_;
   DeliveryRoutes delivery_routes_;
   std::vector<std::vector<Prerequisite>> prerequisites_;

@@ -5,6 +5,7 @@
 #include "operations/deployment/deployment_editor.h"
 #include "operations/deployment/network_file.h"
 #include "operations/deployment/planner.h"
+#include "operations/deployment/storage_file.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/drivers/entropy.h"
 #include "platform/support/input_error.h"
@@ -77,8 +78,9 @@ void commission_deployment(const City& city, const std::filesystem::path& direct
   if (!settings_path.empty() && settings.sites.empty()) {
     throw InputError(settings_path, 1, "sites is missing");
   }
+  StoragePlan storage_plan;
   std::vector<ControllerConfig> sites =
-      plan_sites(city, settings, settings_path, {}, deployment.get_record());
+      plan_sites(city, settings, settings_path, {}, deployment.get_record(), &storage_plan);
   HistorianConfig historian = plan_historian(deployment.get_record(), settings.historian, sites, sites);
 
   deployment.create_root_secret();
@@ -92,6 +94,7 @@ void commission_deployment(const City& city, const std::filesystem::path& direct
   write_private_file(deployment.get_field_settings_path(),
                      settings_path.empty() ? format_default_settings(sites) : settings_text);
   save_network(deployment.get_network_path(), city);
+  save_storage_plan(directory, storage_plan);
   sync_directory_tree(directory);
   deployment.save_record();
 }

@@ -382,12 +382,16 @@ void keep_installed_spellings(std::span<const ControllerConfig> installed, Model
 std::vector<ControllerConfig> plan_sites(City city, const FieldSettings& settings,
                                          const std::filesystem::path& settings_path,
                                          std::span<const ControllerConfig> installed,
-                                         DeploymentRecord& record) {
+                                         DeploymentRecord& record, StoragePlan* storage_plan) {
   city = keep_mapped_rain_gauges(std::move(city), settings);
   city.model.options.duration_s = kLogDurationS;
   keep_installed_spellings(installed, city.model);
+  const Commissioning commissioning = commission_city(city);
+  if (storage_plan != nullptr) {
+    *storage_plan = make_storage_plan(city, commissioning);
+  }
   std::vector<ControllerConfig> configs =
-      SitePlanner(city, settings, settings_path, installed, record).plan(commission_city(city));
+      SitePlanner(city, settings, settings_path, installed, record).plan(commissioning);
   // Nothing is written or sent that a controller would refuse.
   for (const ControllerConfig& config : configs) {
     ControllerConfig::parse_text(format_entries(config.list_entries()),

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "model/city/city.h"
-#include "model/commissioning/commissioning.h"
+#include "model/commissioning/storage_classes.h"
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/field_settings.h"
 
@@ -14,10 +14,11 @@ namespace stormmesh {
 // Appends the city's new sites to `record`, and returns a configuration for each site of it. `installed` has
 // one for each earlier site. A site keeps its index, those of its assets and the size of its spool; one that
 // the city lacks is retired. Throws InputError, which names `settings_path` if the settings are the cause.
+// Also sets `*storage_plan`, unless that is null.
 std::vector<ControllerConfig> plan_sites(City city, const FieldSettings& settings,
                                          const std::filesystem::path& settings_path,
                                          std::span<const ControllerConfig> installed,
-                                         DeploymentRecord& record);
+                                         DeploymentRecord& record, StoragePlan* storage_plan = nullptr);
 
 // The same for a deployment without earlier sites, whose logs need only last for the city's own duration.
 std::vector<ControllerConfig> plan_new_sites(const City& city, const Commissioning& commissioning,

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/protocol/command_basis.h"
+#include "core/protocol/order_log.h"
 
 namespace stormmesh {
 namespace {
@@ -37,7 +38,8 @@ double convert_to_percent(Pressure pressure) { return 100.0 * pressure / kFullPr
 
 bool is_site_event(const Record& record) {
   return std::ranges::count(kSiteEventKinds, record.kind) > 0 &&
-         (record.kind != RecordKind::kOutcome || Outcome{record.detail} == Outcome::kNotApplied);
+         (record.kind != RecordKind::kOutcome || Outcome{record.detail} == Outcome::kNotApplied) &&
+         (record.kind != RecordKind::kOrderOutcome || OrderOutcome{record.detail} == OrderOutcome::kRestored);
 }
 
 PageJson describe_site_events(std::span<const StoredRecord> events) {

@@ -9,9 +9,10 @@
 
 namespace stormmesh {
 
-inline constexpr std::array kSiteEventKinds{RecordKind::kBoot,   RecordKind::kCommand, RecordKind::kOutcome,
-                                            RecordKind::kMode,   RecordKind::kAlarm,   RecordKind::kOrder,
-                                            RecordKind::kShadow, RecordKind::kLatch,   RecordKind::kGap};
+inline constexpr std::array kSiteEventKinds{
+    RecordKind::kBoot,  RecordKind::kCommand, RecordKind::kOutcome,     RecordKind::kMode,
+    RecordKind::kAlarm, RecordKind::kOrder,   RecordKind::kShadow,      RecordKind::kLatch,
+    RecordKind::kGap,   RecordKind::kPermit,  RecordKind::kOrderOutcome};
 
 // Whether a site's list of events shows `record`: its commands and what explains them.
 bool is_site_event(const Record& record);

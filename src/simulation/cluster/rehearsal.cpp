@@ -8,6 +8,7 @@
 #include "model/commissioning/commissioning.h"
 #include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/planner.h"
+#include "operations/deployment/storage_file.h"
 #include "platform/configuration/plc_requirements.h"
 #include "platform/support/input_error.h"
 #include "platform/support/progress_bar.h"
@@ -86,8 +87,9 @@ RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, con
   const StatePaths paths(options.output_directory);
   const RunDirectory directory(options.output_directory, describe_run("rehearse", city, options),
                                options.replaces_output);
-  write_audit_manifest(options.output_directory,
-                       make_audit_manifest(city, commission_city(city).sites, true));
+  const Commissioning commissioning = commission_city(city);
+  write_audit_manifest(options.output_directory, make_audit_manifest(city, commissioning.sites, true));
+  save_storage_plan(options.output_directory, make_storage_plan(city, commissioning));
   create_directories(paths.get_clock().parent_path());
   const auto page = map_value<ClockPage>(paths.get_clock());
   page->error_origin_us = ClockPage::kExact;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "core/protocol/checksum.h"
+#include "operations/deployment/storage_file.h"
 #include "platform/support/input_error.h"
 #include "platform/support/output_directory.h"
 #include "platform/support/text_file.h"
@@ -50,6 +51,7 @@ constexpr FilePattern kRunFilePatterns[] = {
     {"", kAnnualFileName},
     {"", kRainRecordFileName},
     {"", kGaugeRainFileName},
+    {"", kStorageFileName},
     {"", kSummaryFileName},
     {"", kRunFileName}};
 

@@ -3,6 +3,7 @@ import type { InjectedFault, ReportData, Summary } from "../data";
 import { createCard, createDiv, createNote, createSection, createTable } from "../dom";
 import { formatDuration, formatIdentifier, formatM3, formatNumber, formatPercent } from "../format";
 import type { NodeLinker } from "../links";
+import { createVerificationCard } from "../log_verification";
 import { createOrderTable } from "../orders";
 import type { Selection } from "../selection";
 import { formatTime } from "../time";
@@ -143,6 +144,9 @@ export function createAccounts(
   }
   if (replay?.outageModes.length) {
     section.append(createOutageCard(replay));
+  }
+  if (data.log_verification) {
+    section.append(createVerificationCard(data.log_verification, linkNode));
   }
   if (replay && orders.length > 0) {
     section.append(createCard("Operators' orders", createOrderTable(orders, replay.selection)));

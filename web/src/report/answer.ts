@@ -90,7 +90,7 @@ function createControlNotices(replay: Replay | undefined): HTMLElement[] {
   const text =
     areControlled.length === 0
       ? "No site has a gate or a pump, so nothing was under control."
-      : `${formatNumber(count)} of the sites' ${formatNumber(areControlled.length)} gates and pumps were under control. The others were in shadow mode or left to the model; stormmesh check says why.`;
+      : `${formatNumber(count)} of the sites' ${formatNumber(areControlled.length)} gates and pumps were under control. The others were in shadow mode or left to the model; ${replay.permits ? "the section on permits" : "stormmesh check"} says why.`;
   return count === 0 || count < areControlled.length ? [createDiv("notice uncontrolled", text)] : [];
 }
 

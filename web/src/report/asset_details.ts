@@ -1,11 +1,12 @@
 import type { Asset } from "../assets";
 import { TimeChart } from "../charts";
 import type { ReportData } from "../data";
-import { type Child, createDiv, createElement, createNote, createTable } from "../dom";
+import { type Child, createBadge, createDiv, createElement, createNote, createTable } from "../dom";
 import { updateChildren } from "../dom_update";
 import { formatLevel, formatM3, SECONDS_PER_HOUR } from "../format";
 import { createModeBadge } from "../modes";
 import { COLOURS } from "../palette";
+import { listStorageRows } from "../permits";
 import { SiteCharts } from "../site_charts";
 import { createEventList } from "../site_events";
 import { formatTime } from "../time";
@@ -69,6 +70,8 @@ export class AssetDetails {
       return replay.network.nodes[node].discharge === "flood" ? [level] : [];
     }
     const mode = replay.getMode(site, frame);
+    const permit = replay.permits?.getState(site, frame);
+    const storage = replay.permits?.storage[site];
     return [
       ...(mode ? [["Mode", createModeBadge(replay.network.sites[site], mode)]] : []),
       level,
@@ -76,6 +79,8 @@ export class AssetDetails {
         `Position of ${name}`,
         `${replay.getSettingPercents(site, actuator)[frame]}%`,
       ]),
+      ...(permit ? [["Rain permit", createBadge(permit)]] : []),
+      ...(storage ? listStorageRows(storage) : []),
     ];
   }
 

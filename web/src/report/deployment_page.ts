@@ -1,6 +1,7 @@
 // The report of a deployment, which has only what its sites have logged.
-import type { DeployedSite, DeploymentReportData } from "../data";
+import type { DeploymentReportData } from "../data";
 import {
+  type Child,
   createBadge,
   createCard,
   createDiv,
@@ -12,11 +13,65 @@ import {
 import { formatNumber } from "../format";
 import { createGlossary } from "../glossary";
 import { formatAsText } from "../links";
+import { createVerificationCard } from "../log_verification";
 import { createModeBadge, resolveLiveMode } from "../modes";
+import {
+  alignStorage,
+  createStorageSummary,
+  getInitialPermit,
+  listStorageColumns,
+  VOLUME_COLUMN_INDEX,
+} from "../permits";
+import { SortableTable } from "../sortable_table";
 import { formatTime, setTimeOrigin } from "../time";
 import { createSpillSection } from "./spills";
 
-function createSiteSection(sites: DeployedSite[]): HTMLElement {
+function createPermitSection({
+  sites,
+  storage: plan,
+  storage_error,
+  revocations,
+}: DeploymentReportData): Child {
+  if (!plan) {
+    return storage_error ? createDiv("notice", storage_error) : "";
+  }
+  const rows = alignStorage(
+    plan,
+    sites.map(({ name }) => name),
+  ).flatMap((storage, site) => {
+    const isStoring = storage?.storage_class !== "never";
+    return storage
+      ? [
+          {
+            storage,
+            permit: isStoring ? (sites[site].permit ?? getInitialPermit(storage)) : "",
+            count: isStoring ? revocations.counts[site] : null,
+          },
+        ]
+      : [];
+  });
+  const columns = listStorageColumns<(typeof rows)[number]>(formatAsText, [
+    {
+      title: "Last permit",
+      createCell: ({ permit }) => (permit ? createBadge(permit) : "–"),
+      getSortKey: ({ permit }) => permit,
+    },
+    {
+      title: "Revocations",
+      createCell: ({ count }) => formatNumber(count),
+      getSortKey: ({ count }) => count ?? 0,
+    },
+  ]);
+  const table = new SortableTable("storage-sites", columns, VOLUME_COLUMN_INDEX).showRows(rows);
+  return createSection(
+    "permits",
+    "Storage and rain permits",
+    ...createStorageSummary(plan),
+    createCard("Each site with a gate or a pump", table.element),
+  );
+}
+
+function createSiteSection({ sites, log_verification }: DeploymentReportData): HTMLElement {
   const rows = sites.map((site) => [
     site.name,
     createModeBadge(site, resolveLiveMode(site.mode)),
@@ -45,6 +100,7 @@ function createSiteSection(sites: DeployedSite[]): HTMLElement {
       createNote("A proposal is a command that a site in shadow mode logged and did not send."),
       createTable("figures deployed-sites", header, rows),
     ),
+    createVerificationCard(log_verification, formatAsText),
   );
 }
 
@@ -52,7 +108,8 @@ export function mountDeploymentReport(data: DeploymentReportData): void {
   setTimeOrigin(data.start_unix_s);
   mountPage(`deployment · ${formatTime(0)} to ${formatTime(data.duration_s)} UTC`).append(
     createSpillSection(data, formatAsText),
-    createSiteSection(data.sites),
-    createGlossary(["Site", "Historian", "12/24 count", "Coverage"]),
+    createPermitSection(data),
+    createSiteSection(data),
+    createGlossary(["Site", "Rain permit", "Revoking rain", "Historian", "12/24 count", "Coverage"]),
   );
 }

@@ -10,6 +10,7 @@ import { setTimeOrigin } from "../time";
 import { createAccounts } from "./accounts";
 import { createAnswer } from "./answer";
 import { listOutcomes, type Outcome } from "./outcomes";
+import { createPermitSection } from "./permit_section";
 import { createReplayLinker, Playhead } from "./playhead";
 import { decodeReplay, type Replay } from "./replay";
 import { createSpillSection } from "./spills";
@@ -18,6 +19,7 @@ import { mountStorm } from "./storm";
 const SECTION_LABELS = {
   answer: "Summary",
   storm: "Replay",
+  permits: "Permits",
   spills: "Spills",
   accounts: "Accounts",
   terms: "Terms",
@@ -38,11 +40,14 @@ function createRunFloodCard(
   return createFloodCard(Object.fromEntries(volumes), linkNode, new Map(peakTimesS));
 }
 
-export async function mountReport(data: ReportData): Promise<void> {
+export async function mountReport(report: ReportData): Promise<void> {
+  // Unrestricted storage is no policy to choose, so only the section on permits shows it.
+  const unrestricted = report.baselines.find(({ policy }) => policy === "unrestricted");
+  const data = { ...report, baselines: report.baselines.filter((outcome) => outcome !== unrestricted) };
   setTimeOrigin(data.run.start_unix_s);
-  const anchors = Object.entries(SECTION_LABELS).map(([id, label]) =>
-    createElement("a", { href: `#${id}` }, label),
-  );
+  const anchors = Object.entries(SECTION_LABELS)
+    .filter(([id]) => id !== "permits" || data.permits)
+    .map(([id, label]) => createElement("a", { href: `#${id}` }, label));
   const main = mountPage(describeRun(data.run), createElement("nav", {}, ...anchors));
   const replay =
     data.city && (await decodeReplay(data, data.city, new Selection(new AssetIndex(data.city.network))));
@@ -51,6 +56,9 @@ export async function mountReport(data: ReportData): Promise<void> {
   const outcomes = listOutcomes(data, replay);
   main.append(createAnswer(data, outcomes, replay, linkNode));
   mountStorm(main, data, replay, playhead);
+  if (data.permits && replay?.permits) {
+    main.append(createPermitSection(data, data.permits, replay.permits, unrestricted, playhead, linkNode));
+  }
   main.append(
     createSpillSection(
       data,
@@ -80,6 +88,8 @@ export async function mountReport(data: ReportData): Promise<void> {
       "Limit",
       "Pressure",
       "Grant",
+      "Rain permit",
+      "Revoking rain",
       "Fallback",
       "Down",
       "Left to the model",

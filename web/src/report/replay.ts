@@ -5,8 +5,10 @@ import { formatDuration } from "../format";
 import type { MapState } from "../map/painter";
 import { resolveSiteMode } from "../modes";
 import { isOrderInForce } from "../orders";
+import { REVOKED_STATES } from "../permits";
 import type { Selection } from "../selection";
 import { decodeSiteEvents, type SiteEvent } from "../site_events";
+import { decodePermitHistory, type PermitHistory } from "./permit_history";
 
 /** The modes that the map marks. Under policy `local` every site is in mode local, so that one is left out. */
 const HIGHLIGHTED_MODES = ["fallback", "safety", "shadow", "down", "plc_failure", "unknown"];
@@ -32,6 +34,7 @@ export interface Replay {
   selection: Selection;
   timesS: number[];
   events: SiteEvent[][];
+  permits?: PermitHistory;
   /** The modes and orders that the map marks at some time in this run. */
   highlights: string[];
   /** The keys of `OUTAGE_LABELS` that occur in this run. */
@@ -78,10 +81,11 @@ export async function decodeReplay(
 ): Promise<Replay> {
   const timesS = data.timeline.time_s;
   const columns = [replay.depths_mm, replay.settings, replay.modes, replay.outflows.flows_mlps];
-  const [events, matrices, modeDurations] = await Promise.all([
+  const [events, matrices, modeDurations, permits] = await Promise.all([
     decodeSiteEvents(data.events, network.sites.length),
     Promise.all(columns.map(decodeColumn)),
     decodeColumn(replay.mode_durations_s),
+    data.permits && decodePermitHistory(data.permits, network, timesS.length),
   ]);
   const [depthsMm, settingRows, modes, flowsMlps] = matrices.map((matrix) =>
     splitRows(matrix, timesS.length),
@@ -125,8 +129,12 @@ export async function decodeReplay(
     selection,
     timesS,
     events,
+    permits,
     highlights: [
       ...HIGHLIGHTED_MODES.filter(hasMode),
+      ...REVOKED_STATES.filter((state) =>
+        network.sites.some((_, site) => permits?.getDurationS(site, [state])),
+      ),
       ...["override", "lockout"].filter((name) => data.orders.some(({ action }) => action === name)),
     ],
     outageModes,
@@ -141,7 +149,9 @@ export async function decodeReplay(
     getMapState: (frame) => ({
       getDepthMm: (node) => depthsMm[node][frame],
       getSetting: (site, actuator) => settings[site][actuator][frame] / replay.full_setting,
-      getHighlight: (site) => HIGHLIGHTED_MODES.find((mode) => mode === getMode(site, frame)),
+      getHighlight: (site) =>
+        HIGHLIGHTED_MODES.find((mode) => mode === getMode(site, frame)) ??
+        REVOKED_STATES.find((state) => state === permits?.getState(site, frame)),
       orders: data.orders.filter((order) => isOrderInForce(order, timesS[frame])),
       spills: listSpills(frame).map(({ node, flowLps }) => ({ node, size: flowLps / peakFlowLps })),
     }),

@@ -30,6 +30,15 @@ function explainObstacle(order: Order, state: LiveState): string {
       ? ""
       : `The site is ${formatIdentifier(resolveLiveMode(status.mode))}, so the order cannot reach it yet.`;
   }
+  if (order.is_resent) {
+    return "The PLC has lost it, so the equipment may move. Let nobody work on it; isolate it at the site.";
+  }
+  if (order.restored && !order.obstacle && !order.is_ending) {
+    return (
+      "The PLC had lost it, and the site latched it again from its log. " +
+      "The equipment may have moved before that, and the log may lack a release. Ask its author, who can release it or send a new one."
+    );
+  }
   return order.obstacle && !order.is_ending
     ? (OBSTACLE_EXPLANATIONS.get(order.obstacle) ?? formatIdentifier(order.obstacle))
     : "";

@@ -20,6 +20,7 @@ import {
   isLogIncomplete,
   isReporting,
 } from "./overview";
+import type { PermitCard } from "./permit_card";
 
 const OUTAGE_EXPLANATIONS = new Map(
   Object.entries({
@@ -45,6 +46,7 @@ export class LiveAssetDetails {
   constructor(
     private readonly selection: Selection,
     private readonly form: OrderForm,
+    private readonly permits: PermitCard,
     private state: LiveState,
   ) {
     this.elements = [this.form.element, this.status, this.charts.element, this.log];
@@ -120,6 +122,7 @@ export class LiveAssetDetails {
       ],
       ["Level", levelReading],
       ...positions,
+      ...this.permits.listSiteRows(state, site),
       [
         "Alarms",
         createDiv(

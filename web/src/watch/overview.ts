@@ -178,6 +178,7 @@ function createOrderTile(network: Network, state: LiveState): HTMLElement {
     [unconfirmedLockoutCount, "lockout", "unconfirmed"],
     [unconfirmed.length - unconfirmedLockoutCount, "override", "unconfirmed"],
     [countAssets(listLockouts(confirmed).filter(({ obstacle }) => obstacle)), "latched pump", "NOT stopped"],
+    [orders.filter((order) => order.is_resent).length, "lockout", "LOST and sent again"],
     [unknownSiteCount, "site", "unknown"],
   ];
   const isLowerBound = unconfirmed.length + unknownSiteCount > 0;
@@ -193,7 +194,9 @@ function createOrderTile(network: Network, state: LiveState): HTMLElement {
     "orders in force",
     (isLowerBound ? "at least " : "") + formatNumber(confirmed.length),
     details.join(" · "),
-    isLowerBound ? COLOURS.amber : getTileColour(confirmed.length + pendingCount, COLOURS.purple),
+    exceptions.some(([count]) => count > 0)
+      ? COLOURS.amber
+      : getTileColour(confirmed.length + pendingCount, COLOURS.purple),
   );
 }
 

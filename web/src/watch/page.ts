@@ -25,6 +25,7 @@ import { LiveAssetDetails } from "./asset_details";
 import { ConfirmationDialog } from "./confirmation";
 import { OrderForm } from "./order_form";
 import { createLiveTiles, createMapState, markStateOutOfDate, SITE_HIGHLIGHTS } from "./overview";
+import { PermitCard } from "./permit_card";
 import { createRainTable } from "./rain_table";
 import { createSpillTable } from "./spill_table";
 
@@ -42,6 +43,7 @@ class DashboardPage {
   private readonly spills: ReturnType<typeof createSpillTable>;
   private readonly rainGauges: ReturnType<typeof createRainTable>;
   private readonly rainCard: HTMLElement;
+  private readonly permits: PermitCard;
   private readonly networkId: string;
   private readonly selection: Selection;
   private readonly workspace: Workspace;
@@ -65,7 +67,8 @@ class DashboardPage {
   private receivedAtMs = 0;
   private pressedAtMs = -Infinity;
 
-  constructor({ run, network, network_id, max_override_s, max_author_bytes }: WatchData) {
+  constructor(data: WatchData) {
+    const { run, network, network_id, max_override_s, max_author_bytes } = data;
     this.networkId = network_id;
     const dialog = new ConfirmationDialog(max_author_bytes);
     const section = createElement("section", {}, this.notices, this.tiles);
@@ -81,6 +84,8 @@ class DashboardPage {
       "Limit",
       "Pressure",
       "Grant",
+      "Rain permit",
+      "Revoking rain",
     ]);
     mountPage(describeRun(run), this.clock).append(section, glossary, dialog.element);
     this.selection = new Selection(new AssetIndex(network));
@@ -96,10 +101,12 @@ class DashboardPage {
       "Rain gauges",
       createElement("div", { id: "rain-gauges" }, this.rainGauges.element),
     );
+    this.permits = new PermitCard(data, this.selection);
     this.alarmList = new AlarmList(this.selection, dialog);
     this.details = new LiveAssetDetails(
       this.selection,
       new OrderForm(this.selection.assets, dialog, max_override_s),
+      this.permits,
       this.state,
     );
     this.workspace.details.append(...this.details.elements);
@@ -113,6 +120,7 @@ class DashboardPage {
         ),
       ),
       this.rainCard,
+      this.permits.element,
       createCard("Latest orders", this.orders),
     );
     this.selection.addEventListener("change", () => this.showSelection());
@@ -174,6 +182,7 @@ class DashboardPage {
     this.spills.element.hidden = state.spills.length === 0;
     this.rainGauges.showRows(state.rain_gauges.map((gauge) => ({ ...gauge, live: state })));
     this.rainCard.hidden = state.rain_gauges.length === 0;
+    this.permits.showState(state);
     if (selection.asset) {
       this.details.showState(selection.asset, state);
     }

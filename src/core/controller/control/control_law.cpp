@@ -111,6 +111,9 @@ Proposal ControlLaw::decide(const Sample& sample, bool is_suspect, const MeshVie
   }
   publish_rain(sample);
   proposal.to_hardware = owner_->get_handover_mask();
+  if (!allows_storage(get_permit_state())) {
+    proposal.handover_cause = MoveCause::kNoPermit;
+  }
   return proposal;
 }
 

@@ -340,7 +340,7 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
                   .reason = proposal.reason,
                   .cause = proposal.get_cause(index)};
   if ((proposal.to_hardware >> index & 1U) != 0 || config_.actuators[index].is_left_to_model) {
-    request = {.is_for_hardware = true};
+    request = {.cause = proposal.handover_cause, .is_for_hardware = true};
   } else if (proposal.reason == Reason::kMesh) {
     const Duration validity = std::min(basis.view.valid_until - basis.sampled_at, kActionPeriod);
     request.valid_until_ms =

@@ -165,7 +165,7 @@ std::optional<Guard::Decision> Guard::plan_return(uint8_t actuator_index, const 
   const std::optional<Decision> decision = apply_limits(actuator_index, {.setting = reading.target}, sample);
   if (decision && decision->setting == reading.target &&
       (request.replaces_watchdog || can_return(actuator_index, sample))) {
-    return Decision{reading.target, Reason::kHardware};
+    return Decision{reading.target, Reason::kHardware, request.cause};
   }
   return decision;
 }

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <system_error>
 
+#include "operations/deployment/storage_file.h"
 #include "platform/support/input_error.h"
 #include "simulation/audit/evidence_rows.h"
 #include "simulation/audit/manifest.h"
@@ -68,6 +69,9 @@ void RunSession::claim_directory() {
   create_directories(plan_.paths.get_sites_directory());
   write_audit_manifest(directory, make_audit_manifest(plan_.city, plan_.commissioning.sites,
                                                       plan_.run_options.plant == PlantBackend::kNative));
+  if (plan_.run_options.policy == Policy::kMesh) {
+    save_storage_plan(directory, make_storage_plan(plan_.city, plan_.commissioning));
+  }
   sync_directory_tree(directory);
   saved_run_ = {.identity = {plan_.fingerprint, plan_.has_plant() ? draw_nonce() : 0},
                 .host_index = plan_.options.host_index};
