@@ -81,21 +81,23 @@ def create_plc(is_pump, old_text="", new_text=""):
     stand_ins = load_stand_ins(old_text, new_text)
 
     class SteppedPlc(stand_ins.Plc):
-        """From the first write on, its clock advances only with each poll, so no load fails a test."""
+        """Its clock advances only with each poll, and from the first write on by STEP_MS, so no load fails a
+        test."""
 
-        stepped_clock_ms = None
+        is_stepped = False
+        polled_clock_ms = None
 
         def read_clock_ms(self):
-            return self.stepped_clock_ms or super().read_clock_ms()
+            return self.polled_clock_ms or super().read_clock_ms()
 
         def getValues(self, function_code, address, count=1):
-            if self.stepped_clock_ms and (function_code, address) == (READ_HOLDING, CONTROL_BLOCK):
-                self.stepped_clock_ms += STEP_MS
+            if (function_code, address) == (READ_HOLDING, CONTROL_BLOCK):
+                self.polled_clock_ms = (self.polled_clock_ms + STEP_MS if self.is_stepped
+                                        else super().read_clock_ms())
             return super().getValues(function_code, address, count)
 
         def setValues(self, function_code, address, values):
-            if address == CONTROL_BLOCK + TEST_STAMP_OFFSET:
-                self.stepped_clock_ms = self.read_clock_ms()
+            self.is_stepped |= address == CONTROL_BLOCK + TEST_STAMP_OFFSET
             super().setValues(function_code, address, values)
 
     plc = SteppedPlc([stand_ins.Pump() if is_pump else stand_ins.Gate()], SPEED)
@@ -166,7 +168,7 @@ def test_a_site_goes_live_only_after_its_plc_has_passed(pilot):
     status, output = run_test_plc(pilot)
     assert status == 0 and output.endswith("R2: the PLC has passed\n"), output
     assert not gate.is_driven and not gate.is_locked_out
-    plc.stepped_clock_ms, plc.scan_ms = None, 0
+    plc.is_stepped, plc.scan_ms = False, 0
     pilot.start_program("R2")
     wait_until(lambda: pilot.list_sites_with("command") and gate.is_driven)
     assert not pilot.query("SELECT * FROM records WHERE kind = 'gap' OR reason IN ('records_lost', "
@@ -190,7 +192,7 @@ def test_an_interrupted_test_leaves_no_lockout_and_no_pass(pilot):
     plc = create_plc(is_pump=False)
     install_plc(pilot, plc)
     assert run_test_plc(pilot)[0] == 0
-    stamp, plc.stepped_clock_ms, plc.scan_ms = plc.program.test_stamp, None, 0
+    stamp, plc.is_stepped, plc.scan_ms = plc.program.test_stamp, False, 0
     status, output = run_test_plc(pilot, "switch the PLC off")
     assert status == 1 and "interrupted" in output, output
     assert not any(plc.actuators[0].lockout_ids) and plc.program.test_stamp != stamp
