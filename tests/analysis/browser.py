@@ -5,8 +5,9 @@ import contextlib
 import json
 import os
 import shutil
+import socket
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -43,13 +44,23 @@ def find_program(name: str) -> str:
     return path
 
 
+@contextlib.contextmanager
+def reserve_port() -> Iterator[int]:
+    """A TCP port that the kernel assigns to no other socket. A server with SO_REUSEADDR may listen on it."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
+
+
 def start_chromium() -> WebDriver:
     options = webdriver.ChromeOptions()
     options.binary_location = find_program("chromium")
     options.set_capability("webSocketUrl", True)
     for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
         options.add_argument(flag)  # type: ignore[no-untyped-call]
-    return webdriver.Chrome(service=ChromiumService(find_program("chromedriver")), options=options)
+    with reserve_port() as port:
+        return webdriver.Chrome(service=ChromiumService(find_program("chromedriver"), port), options=options)
 
 
 def start_firefox() -> WebDriver:
@@ -62,10 +73,11 @@ def start_firefox() -> WebDriver:
     options.add_argument("--headless")  # type: ignore[no-untyped-call]
     for name, value in FIREFOX_PREFERENCES.items():
         options.set_preference(name, value)
-    service = FirefoxService(geckodriver, log_path=os.devnull)
-    # Selenium picks a port that is free now, which another test may take before Firefox has started.
-    service.service_args = ["--websocket-port", "0", "--marionette-port", "0"]
-    return webdriver.Firefox(service=service, options=options)
+    with reserve_port() as port:
+        service = FirefoxService(geckodriver, port, log_path=os.devnull)
+        # Selenium picks a port that is free now, which another test may take before Firefox has started.
+        service.service_args = ["--websocket-port", "0", "--marionette-port", "0"]
+        return webdriver.Firefox(service=service, options=options)
 
 
 class Page:
@@ -101,9 +113,9 @@ class Page:
         parameters = {"context": self.driver.current_window_handle,
                       "viewport": {"width": width, "height": height}}
         url = self.driver.capabilities["webSocketUrl"]
-        with contextlib.closing(websocket.create_connection(url, suppress_origin=True)) as socket:
-            socket.send(json.dumps({"id": 1, "method": "browsingContext.setViewport", "params": parameters}))
-            assert json.loads(socket.recv())["type"] == "success"
+        with contextlib.closing(websocket.create_connection(url, suppress_origin=True)) as channel:
+            channel.send(json.dumps({"id": 1, "method": "browsingContext.setViewport", "params": parameters}))
+            assert json.loads(channel.recv())["type"] == "success"
 
     def assert_no_errors(self) -> None:
         texts = self.list_texts("#page-error, main img, main b, main i:not(.legend i)")
@@ -114,6 +126,17 @@ class Page:
 
     def find(self, selector: str) -> WebElement:
         return self.driver.find_element(By.CSS_SELECTOR, selector)
+
+    def press_button(self, selector: str) -> None:
+        """For a button that updates move: a click would go to where it was a moment before."""
+        button = self.find(selector)
+        assert self.run_script(
+            "const [button] = arguments;"
+            "button.scrollIntoView({block: 'center'});"
+            "const {x, y, width, height} = button.getBoundingClientRect();"
+            "return button.contains(document.elementFromPoint(x + width / 2, y + height / 2))",
+            button), f"{selector} is hidden or covered"
+        button.send_keys(Keys.ENTER)
 
     def fill_field(self, selector: str, text: str) -> None:
         self.find(selector).clear()

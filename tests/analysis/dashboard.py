@@ -86,7 +86,7 @@ def review_order(page: "Page", action: str, setting_percent: float | None = None
     Select(page.find("[name=action]")).select_by_visible_text(action)  # type: ignore[no-untyped-call]
     if setting_percent is not None:
         page.fill_field("[name=setting]", str(setting_percent))
-    page.find("#order-form button").click()
+    page.press_button("#order-form button")
     return page.read_text("dialog[open] h2")
 
 

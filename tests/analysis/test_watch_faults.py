@@ -24,10 +24,10 @@ def test_a_crashed_site_is_named_and_its_alarm_is_acknowledged_and_shelved_in_th
         assert "24 of 24" not in page.read_text("#tiles")
         page.wait_until(page.find(".site-charts").is_displayed)
 
-        page.find(f"{alarm} .acknowledge").click()
+        page.press_button(f"{alarm} .acknowledge")
         assert confirm_dialog(page, "day shift", watcher.key) == ""
         page.wait_for_text(f"#active-alarms {alarm}", "Acknowledged by day shift")
-        page.find(f"{alarm} .shelve").click()
+        page.press_button(f"{alarm} .shelve")
         assert confirm_dialog(page, "<b>planner</b>", watcher.key) == ""
         assert launcher.query("SELECT alarm, action, author FROM alarm_actions ORDER BY action_id") == [
             ("down", "acknowledge", "day shift"), ("down", "shelve", "<b>planner</b>")]
@@ -35,8 +35,8 @@ def test_a_crashed_site_is_named_and_its_alarm_is_acknowledged_and_shelved_in_th
         with start_watcher(launcher.directory) as second_watcher:
             page.open(second_watcher.url)
             assert "Shelved by <b>planner</b>" in page.read_text(f"#shelved-alarms {alarm}")
-            page.find(".list-panel > details:last-child > summary").click()
-            page.find(f"{alarm} .unshelve").click()
+            page.press_button(".list-panel > details:last-child > summary")
+            page.press_button(f"{alarm} .unshelve")
             assert confirm_dialog(page, "planner", second_watcher.key) == ""
             page.wait_for_text(f"#active-alarms {alarm}", "Acknowledged by day shift")
 

@@ -36,7 +36,7 @@ def review_release(page, action, author):
     Select(page.find("[name=action]")).select_by_visible_text(action)
     [text] = [text for text in page.list_texts("[name=target] option") if f"by {author} " in text]
     Select(page.find("[name=target]")).select_by_visible_text(text)
-    page.find("#order-form button").click()
+    page.press_button("#order-form button")
     return page.read_text("dialog[open] h2")
 
 

@@ -50,7 +50,7 @@ def test_a_lockout_is_pending_in_a_partition_and_holds_across_a_power_loss(page,
     for kind, start_s, duration_s in (("partition", 0, 7200), ("power_loss", 8400, 120)):
         append_table(city_copy / "scenario.toml", "fault", kind=kind, start_s=start_s, duration_s=duration_s,
                      sites=[SITE_NAME])
-    with start_control_room(city_copy, "--speed", 300, "--duration-h", 2.6) as (launcher, watcher):
+    with start_control_room(city_copy, "--speed", 300, "--duration-h", 3.2) as (launcher, watcher):
         page.open(watcher.url)
         page.search_asset(SITE_NAME)
         review_order(page, "lockout")
