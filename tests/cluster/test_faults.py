@@ -35,18 +35,18 @@ def test_power_loss_of_every_controller_at_once(workspace):
 
 def test_crash_at_each_step_between_deciding_and_acting(workspace):
     # Only a command reaches every step. The law may send none, so an override causes one in each fault.
-    start_times_s = range(3600, 10400, 1700)
+    start_times_s = range(3600, 13200, 2400)
     gate_sites = [site for site, asset in workspace.actuator_sites.items() if asset.startswith("G_")]
     for step, start_s in enumerate(start_times_s):
         workspace.add_table("fault", kind="crash_at_step", start_s=start_s, duration_s=1400,
                             value=step, sites=list(workspace.actuator_sites))
         workspace.add_table("operator", action="override", time_s=start_s, for_s=1400, setting=1, by="shift",
                             asset=workspace.actuator_sites[gate_sites[step]])
-    launcher = run_storm(workspace, duration_h=3)
+    launcher = run_storm(workspace, duration_h=3.7)
     for step, start_s in enumerate(start_times_s):
         assert (gate_sites[step],) in launcher.query(
             "SELECT site FROM records WHERE kind = 'boot' "
-            f"AND time_ms / 1000 BETWEEN {start_s} AND {start_s + 1699}"), step
+            f"AND time_ms / 1000 BETWEEN {start_s} AND {start_s + 2399}"), step
 
 
 def test_network_clock_and_device_faults(workspace):

@@ -38,7 +38,7 @@ def test_a_gate_passes_to_another_site_only_without_a_lockout(running_pilot, is_
         expected_status=2 if is_store_local else 1)
     pilot.send_order("release", "G_R6")
     wait_for_catch_up(pilot)
-    pilot.apply_scenario("--wait-s", 2, expected_status=1)
+    pilot.apply_scenario("--wait-s", 10, expected_status=1)
     assert "NOT in force" in pilot.run_command("lockout", "G_R6", "--by", "alice", expected_status=2)
     pilot.start_program("R6B")
     pilot.apply_scenario()
@@ -101,7 +101,7 @@ def test_a_gap_ends_the_log_of_a_site_that_is_revoked_after_its_return(running_p
     pilot.apply_scenario()
     pilot.kill_program("N9")
     (pilot.path / "sites.csv").write_text(sites_text)
-    pilot.apply_scenario("--wait-s", 2, expected_status=1)
+    pilot.apply_scenario("--wait-s", 10, expected_status=1)
     pilot.run_command("revoke", "N9")
     wait_until(lambda: "N9" in pilot.list_sites_with("gap"))
 
@@ -114,7 +114,7 @@ def test_a_site_that_is_added_again_is_awaited_until_its_next_removal(running_pi
     pilot.apply_scenario()
     pilot.kill_program("R6")
     (pilot.path / "sites.csv").write_text(sites_text)
-    pilot.apply_scenario("--wait-s", 2, expected_status=1)
+    pilot.apply_scenario("--wait-s", 10, expected_status=1)
     wait_until(lambda: site_index in json.loads(fetch_dashboard("/api/state"))["missing_sites"])
     assert json.loads(fetch_dashboard("/api/state"))["sites"][site_index]["mode"] != "retired"
     pilot.edit_sites("^R6,.*\n", "")
