@@ -37,7 +37,27 @@ much of it, and the suite had grown to 2,707 tests. Its 573 CPU minutes would ta
 | `spec` | 333 | 221 |
 | `firmware` | 172 | 79 |
 
-A later run in the same checkout, which compiled only a few files, passed in 991 s.
+A later run in the same checkout, which compiled only a few files, passed in 991 s. 322d7f75 took 1,244 s in a new checkout on a
+machine of its own, with 36,995 CPU seconds: 93% of 32 cores.
+
+## The second round
+
+**A profile of the fault search** was the largest gain, and should have come first: the tables above treat the tests' time as given.
+Its client opens the store twice in each simulated minute. Each opening looked for a commit marker in the `-wal` file, twice, and a
+simulation writes none. So it summed up to 32 MB each time: one seed made 965 such scans, with 1.25 million reads. The reader now
+reads only the last 24 bytes of each frame until it finds a marker. Stopping at the first commit without one was rejected,
+because `sqlite3` may commit to a real store too.
+
+| change | CPU before, s | after, s | measured on |
+| --- | ---: | ---: | --- |
+| no scan of a `-wal` without markers | 15.9 | 3.0 | `fault_search --family standard --count 3 --races`, the latter at -O1 |
+| clang-tidy 22, with the same list of checks | 6,880 | 2,351 | all files, one run each |
+
+clang-tidy 22 had 11 new findings. One suggests a reference to an element that the next line erases, so `--fix` is not safe.
+
+**The longest chain** is the sanitizer build and then one case, which runs three policies on two plants twice. At 23 s a native run under
+the sanitizers and 43 s on SWMM, that is up to 400 CPU seconds. Its runs with the storage trial are now a test of their own.
+The profile of such a run is flat, with 13% in the largest function.
 
 ## Options
 
@@ -51,12 +71,10 @@ Seconds for a source file and a test file, means of the sample, without a precom
 | g++ -O1, sanitized | 6.7 | 18.4 | used for tests and for the layers with no inner loop |
 | g++ -Og, sanitized | 5.3 | 13.8 | would save up to 15 minutes more in the tests; its run time was not measured |
 | clang++ 16 -O1, sanitized | 5.4 | 12.6 | not used: it is not the product's compiler, and its order of evaluation may draw other scenarios from a seed |
-| clang-tidy 16 | 10.0 | 16.8 | in use |
-| clang-tidy 22 | 3.8 | 8.0 | **the next step**, worth 78 minutes |
+| clang-tidy 16 | 10.0 | 16.8 | replaced |
+| clang-tidy 22 | 3.8 | 8.0 | in use; see above |
 
-Debian 12 has clang-tidy 22, which no longer matches its checks against system headers. Limited to the checks of version 16 it
-still had three new findings in the first 58 of 684 files (`bugprone-too-small-loop-variable`, `performance-no-automatic-move`), and it reports a
-deprecated call inside libstdc++ 12. The code must be cleaned first.
+Debian 12 has clang-tidy 22, which no longer matches its checks against system headers.
 
 `ASAN_OPTIONS=malloc_context_size=2:quarantine_size_mb=64` changed two seeds by +9% and -6%, which is noise. Sanitizing only 50 seeds
 would save about 70 minutes, but drops a check.
@@ -72,9 +90,3 @@ would save about 70 minutes, but drops a check.
 - **Planted bugs have an optimised build.** Each searches 1,000 seeds with four jobs, and stops at the first that shows it. A wider search could
   mistake a true failure for the planted one (P4 broke in 5 of 2,000 new seeds), so the seed must not fail in that way without the bug.
   All 40 were caught. The rarest were `release_ends_by_date`, `orders_wait_for_clock` and `always_draw_overflow_share`.
-
-## Open
-
-`test_a_reset_outlasts_a_replaced_disk_and_a_restart_of_the_historian` once counted two unknown volumes for one, under ASan with
-about a tenth of a core. It then passed 16 times of 16. A guess, that it depends on the meter moving before the new controller's first
-reading, was wrong: it passes with a pause there.
