@@ -55,4 +55,4 @@ An unreadable record is given up after an hour. At once would make a passing fau
 **In the host.** `FileDisk::read` took a short count for the end of the file and returned zeros, but Linux also gives one before a page that fails. It now reads on.
 An unreadable `owner` file ended the process, and now counts as a damaged one.
 
-**Still open.** A lockout whose only record lies in the bad page is not restored to a PLC that has lost it as well, until the historian sends it again.
+A lockout whose only record lies in the bad page has [a copy in the superblock](lockouts-in-the-superblock.md).

@@ -8,11 +8,13 @@ namespace {
 
 class FailedReadTest : public StationTest {
  protected:
-  void start_station() {
+  static constexpr uint32_t kSpoolCapacityWithSecondSuperblock = 128;
+
+  void start_station(uint32_t spool_capacity = 4) {
     medium.erase();
     create_station();
     config.log.record_capacity = 512;
-    config.log.spool_capacity = 4;
+    config.log.spool_capacity = spool_capacity;
     store_override(0, 0);
     boot_controller();
     run_for(60s);
@@ -58,9 +60,9 @@ class FailedReadTest : public StationTest {
     plc->restart_program();
   }
 
-  void fail_sector(uint64_t sector_offset) {
+  void fail_sector(uint64_t sector_offset, uint64_t failed_size = kSectorSize) {
     is_read_failing = [=](uint64_t offset, size_t size) {
-      return offset < sector_offset + kSectorSize && offset + size > sector_offset;
+      return offset < sector_offset + failed_size && offset + size > sector_offset;
     };
   }
 
@@ -198,6 +200,42 @@ TEST_F(FailedReadTest, ALockoutThatThePlcLostReturnsOnceItsSectorIsReadable) {
       EXPECT_TRUE(plc->pumps[0].is_locked_out) << boot_count << " boots, sector " << sector;
     }
   }
+}
+
+// Whichever page holds the reports, and whether its reads fail or return other bytes.
+TEST_F(FailedReadTest, LockoutsThatThePlcLostAreRestoredDespiteAnyBadPage) {
+  for (const bool is_readable : {false, true}) {
+    for (uint64_t page_offset = 0; page_offset < 6 * kDiskPageSize; page_offset += kDiskPageSize) {
+      SCOPED_TRACE(testing::Message() << "page at " << page_offset << ", is_readable " << is_readable);
+      is_read_failing = nullptr;
+      start_station(kSpoolCapacityWithSecondSuperblock);
+      give_order({.id = 2, .action = OrderAction::kLockout});
+      give_order({.id = 3, .action = OrderAction::kLockout});
+      plc->pumps[0] = {};
+      plc->restart_program();
+      if (is_readable) {
+        medium.write(page_offset, std::vector<uint8_t>(kDiskPageSize, 0xA5));
+      } else {
+        fail_sector(page_offset, kDiskPageSize);
+      }
+      run_with_reboots(120s);
+      EXPECT_THAT(plc->pumps[0].orders.lockout_ids, testing::UnorderedElementsAre(2, 3, 0, 0));
+      is_read_failing = nullptr;
+      EXPECT_THAT(list_order_events(), testing::Contains(OrderEvent{3, OrderOutcome::kRestored}));
+    }
+  }
+}
+
+TEST_F(FailedReadTest, AStoredLockoutYieldsToALaterReport) {
+  start_station();
+  give_order({.id = 2, .action = OrderAction::kLockout});
+  std::array<uint8_t, kSectorSize> superblock{};
+  medium.read(0, superblock);
+  give_order({.id = 3, .action = OrderAction::kRelease, .target_id = 2});
+  medium.write(0, superblock);
+  plc->pumps[0] = {};
+  run_with_reboots(60s);
+  EXPECT_FALSE(plc->pumps[0].is_locked_out);
 }
 
 // The boot reads what it would if the lockout were still in force.

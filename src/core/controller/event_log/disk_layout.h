@@ -16,6 +16,7 @@ inline constexpr uint64_t kDiskPageSize = 4096;  // A host fails reads and write
 // The entries of the superblock, from the start of either copy. The first copy is the first sector.
 inline constexpr uint64_t kLogHeaderOffset = 0;
 inline constexpr uint64_t kGenerationOffset = 48;
+inline constexpr uint64_t kLockoutCopyOffset = 64;
 inline constexpr uint64_t kCalibrationOffset = kSectorSize / 2;
 // Releases up to 839d36b kept pumps' starts in the 128 bytes before the next entry.
 inline constexpr uint64_t kDriftVerdictOffset = kSectorSize * 7 / 8;

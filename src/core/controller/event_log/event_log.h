@@ -79,6 +79,8 @@ class EventLog {
   uint32_t get_capacity() const { return ring_.capacity; }
   // Of the last durable record.
   RecordKey get_last_key() const { return last_key_; }
+  // Of the record that is appended next.
+  RecordKey get_next_append_key() const { return ring_.next_key; }
 
   const LogCursor& get_acknowledged_cursor() const { return ring_.acknowledged; }
   uint32_t count_records_after(const LogCursor& cursor) const {

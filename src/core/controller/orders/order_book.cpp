@@ -45,11 +45,12 @@ bool has_override_acted(const Sample& sample, const ReceivedOrder& received) {
 
 }  // namespace
 
-OrderBook::OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch)
+OrderBook::OrderBook(const SiteConfig& config, Arena& arena, Disk& disk, uint32_t epoch)
     : epoch_(epoch),
       is_shadow_(config.mode == SiteMode::kShadow),
       actuators_(arena.create_array<Actuator>(config.actuators.size())),
-      copies_(arena.create_array<SignedOrder>(config.is_gateway ? kMaxOrderCopyCount : 0)) {
+      copies_(arena.create_array<SignedOrder>(config.is_gateway ? kMaxOrderCopyCount : 0)),
+      lockout_store_(disk) {
   for (Actuator& actuator : actuators_.first(epoch > 1 ? actuators_.size() : 0)) {
     actuator.reporter.schedule_first_report();
   }
@@ -68,10 +69,15 @@ bool OrderBook::replay_reports(const EventLog& log) {
       actuator.reporter.replay_missing_records();
     }
   };
+  const LockoutCopy stored = lockout_store_.read_copy();
+  unrecalled_mask_ = (1U << actuators_.size()) - 1;
   LogCursor cursor = log.find_replay_cursor();
   bool is_complete = true;
   do {
     while (const std::optional<Record> record = log.read_required_record(cursor)) {
+      if (record->asset < actuators_.size() && stored.is_outdated_by(*record)) {
+        unrecalled_mask_ &= ~(1U << record->asset);
+      }
       if (record->kind == RecordKind::kBoot && record->detail != 0) {
         replay_missing_records();
       } else if (record->asset < actuators_.size()) {
@@ -90,7 +96,30 @@ bool OrderBook::replay_reports(const EventLog& log) {
   return is_complete || ++failed_scan_count_ == kMaxRingScanCount;
 }
 
+void OrderBook::recall_lockouts(const Sample& sample) {
+  const LockoutCopy stored = lockout_store_.read_copy();
+  for (size_t index = 0; index < actuators_.size(); ++index) {
+    if ((unrecalled_mask_ >> index & 1U) != 0) {
+      actuators_[index].reporter.recall_lockouts(stored.reports[index].ids, sample.actuators[index].orders);
+    }
+  }
+  unrecalled_mask_ = 0;
+}
+
+void OrderBook::store_lockouts(const EventLog& log) {
+  LockoutCopy copy{.next_key = log.get_next_append_key()};
+  for (size_t index = 0; index < actuators_.size(); ++index) {
+    if (const OrderSet& logged = actuators_[index].reporter.get_logged_set(); logged.is_locked_out) {
+      copy.reports[index] = {logged.version, logged.ids};
+    }
+  }
+  lockout_store_.write_copy(copy);
+}
+
 bool OrderBook::check_registers(const Sample& sample) {
+  if (unrecalled_mask_ != 0 && sample.actuators.front().has_control_block) [[unlikely]] {
+    recall_lockouts(sample);
+  }
   bool has_changed = false;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
@@ -173,6 +202,9 @@ bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
     }
     has_logged |= actuator.reporter.log_changes(sample, index, actuator.stage == Stage::kRestoring, log);
     has_logged |= advance_order(actuator, sample, log);
+  }
+  if (has_logged && unrecalled_mask_ == 0) {
+    store_lockouts(log);
   }
   // If this commit fails, so does that of any command that follows an order, until both succeed.
   return has_logged && log.commit();

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "core/controller/event_log/event_log.h"
+#include "core/controller/orders/lockout_store.h"
 #include "core/controller/orders/order_reporter.h"
 #include "core/protocol/downlink_frame.h"
 #include "core/protocol/order_log.h"
@@ -19,7 +20,7 @@ namespace stormmesh {
 
 class OrderBook {
  public:
-  OrderBook(const SiteConfig& config, Arena& arena, uint32_t epoch);
+  OrderBook(const SiteConfig& config, Arena& arena, Disk& disk, uint32_t epoch);
 
   // Call it when `log` has been recovered, and again until it returns true, before check_registers.
   bool replay_reports(const EventLog& log);
@@ -61,6 +62,8 @@ class OrderBook {
     bool has_acted = false;  // A sample has shown that setting, so the command is due even after the expiry.
   };
 
+  void recall_lockouts(const Sample& sample);
+  void store_lockouts(const EventLog& log);
   bool log_copies(int64_t time_ms, EventLog& log);
   bool advance_order(Actuator& actuator, const Sample& sample, EventLog& log) const;
   std::optional<OrderOutcome> find_refusal(const Actuator& actuator, const Sample& sample) const;
@@ -74,6 +77,8 @@ class OrderBook {
   uint8_t failed_scan_count_ = 0;
   std::span<Actuator> actuators_;
   std::span<SignedOrder> copies_;
+  LockoutStore lockout_store_;
+  ActuatorMask unrecalled_mask_ = 0;  // Those whose stored lockouts hold, until a sample shows the PLC's.
 };
 
 }  // namespace stormmesh

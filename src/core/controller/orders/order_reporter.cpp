@@ -69,6 +69,21 @@ void OrderReporter::replay_record(const Record& record) {
   }
 }
 
+void OrderReporter::recall_lockouts(std::span<const uint32_t> ids, const OrderRegisters& registers) {
+  const auto is_missing = [&](uint32_t id) {
+    return id != 0 && !is_site_latch(id) && !logged_.contains(id) && !registers.holds_lockout(id);
+  };
+  if (std::ranges::none_of(ids, is_missing)) {
+    return;
+  }
+  // The stored report is the newer one, so the log's other ids have ended.
+  OrderSet recalled{.version = logged_.version, .is_locked_out = true};
+  std::ranges::copy_if(ids, recalled.ids.begin(),
+                       [&](uint32_t id) { return is_missing(id) || logged_.contains(id); });
+  logged_ = recalled;
+  lost_bits_ = 0;
+}
+
 uint32_t OrderReporter::find_lost_lockout(const OrderRegisters& registers) {
   // The missing records may hold releases, but not those of a PLC that has executed no order.
   if (may_lack_records_ && lost_bits_ == 0 && registers.last_order_id != 0) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "core/controller/event_log/event_log.h"
 #include "core/protocol/order_registers.h"
@@ -32,6 +33,9 @@ class OrderReporter {
   // For an override that was given at `time_ms` on the I/O clock.
   bool may_precede_local_latch(int64_t time_ms) const { return time_ms <= local_latch_change_ms_; }
 
+  // After the replay: adds those lockouts of a stored report's `ids` that both the log and the PLC lack.
+  void recall_lockouts(std::span<const uint32_t> ids, const OrderRegisters& registers);
+  const OrderSet& get_logged_set() const { return logged_; }
   // Returns a logged lockout that has left the PLC without an order and has a free slot, or 0.
   uint32_t find_lost_lockout(const OrderRegisters& registers);
   bool has_logged(const OrderSet& held) const { return held == logged_; }
