@@ -16,7 +16,7 @@ Every safety argument rests on the PLC's program, which the utility writes. `--c
 | Which clock times the checks? | The host's; the PLC's | The PLC's, once its rate has been checked. A pause of the host then fails no check. |
 | Where are the planted defects? | Flags in the reference program; a second model; substitutions in its text | Substitutions. The reference stays free of test code, and each defect is a slip that a programmer could make. |
 
-The Structured Text program has met no compiler: neither Debian nor conda-forge has one.
+The Structured Text program has since [met a compiler](structured-text-compiled.md).
 
 ## Tests
 
