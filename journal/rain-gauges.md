@@ -53,3 +53,8 @@ A gauge site takes no idle samples. Lindmere's `cells`, 24 h on one thread of a 
 
 The expected slowdown of 24 sites in 2,400 is below this machine's noise; nothing explains a gain. The extra frames change the radio's draws, and the spill moved by 0.5%.
 No faster path was built. A city with a gauge at every site would need one.
+
+## In a deployment
+
+`examples/pilot` maps gauges at N3 and N7. In one rehearsal at speed 50, with 8 mm/h for 10 minutes and then 70 mm/h for 15 (18.8 mm), they logged 19.0 and 18.8 mm.
+All four gates, two of them at sites without a gauge, were revoked and returned to their PLCs within 5 s of each other. `test_heavy_rain_at_one_of_the_examples_gauges*` checks the path without depending on speed.

@@ -3,7 +3,8 @@
 Usage: python3 plcs.py field.toml
 
 Input registers: 0 level (mm); 1 + 2i position (per mille) and 2 + 2i downstream level (mm) of actuator i;
-20 overflow total (litres). The control block starts at holding register 1000. The low word comes first.
+20 overflow total (litres); 30 a rain gauge's tips, which stay 0. The control block starts at holding register
+1000. The low word comes first.
 They have no switches for a technician, so they start as PLCs that have passed `--test-plc`.
 """
 

@@ -1,15 +1,18 @@
 """One controller with a rain gauge's counter on pymodbus, the historian and the dashboard."""
 
+import itertools
 import json
 import subprocess
 
-from conftest import PROGRAM, TIMEOUT_S, replace_text, wait_until
+from conftest import GATE_SITES, PROGRAM, TIMEOUT_S, Pilot, replace_text, wait_until
 
 COUNTER_ADDRESS = 30
 GAUGE_LINE = f'rain_gauge = {{ counter = {{ address = {COUNTER_ADDRESS}, table = "input" }}, tip_mm = 0.2 }}'
 
 
 def map_gauge(path):
+    """In place of the example's gauges."""
+    replace_text(path, r"^rain_gauge = .*\n", "")
     replace_text(path, r"^(\[sites\.R2\.modbus\])$", rf"\1\n{GAUGE_LINE}")
 
 
@@ -59,3 +62,16 @@ def test_rain_reaches_the_view_and_the_dashboard_and_a_restart_books_none(pilot,
     wait_for_gauge("dead", 3)
     alarms = json.loads(fetch_dashboard("/api/state"))["alarms"]
     assert "rain_gauge_fault" in [alarm["alarm"] for alarm in alarms]
+
+
+def test_heavy_rain_at_one_of_the_examples_gauges_revokes_the_permits_of_other_sites(
+        running_pilot: Pilot) -> None:
+    tip_counts = itertools.count(step=10)
+
+    def add_rain_and_list_revoked_sites() -> set[str]:
+        set_tip_count(running_pilot.plcs["N3"], next(tip_counts))
+        return {site for site, in running_pilot.query(
+            "SELECT site FROM records WHERE kind = 'permit' AND reason = 'revoked_by_rain'")}
+
+    assert not add_rain_and_list_revoked_sites()
+    wait_until(lambda: add_rain_and_list_revoked_sites() == set(GATE_SITES))

@@ -54,3 +54,4 @@ def test_the_promises_hold_while_a_limit_changes_a_site_joins_and_all_restart(pi
     result = check_promises(pilot)
     assert result.returncode == 0, result.stdout
     assert "R6" in pilot.list_sites_with("command")
+    assert pilot.list_sites_with("rain") == ["N3", "N7"]
