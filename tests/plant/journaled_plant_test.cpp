@@ -111,6 +111,33 @@ TEST_F(JournaledPlantTest, ACheckpointKeepsCommandsThatHaveNotActedYet) {
   EXPECT_EQ(process.plant->take_evidence().actuations.rows.size(), 1U);
 }
 
+// Release 839d36b wrote it for the small city at 40 s: lockouts 41 and 42 of the tank's gate, and from 30 s
+// an override 43 of the well's pump for 600 s.
+TEST_F(JournaledPlantTest, ACheckpointWithControlBlockVersion1KeepsItsOrders) {
+  city = parse_city(make_small_city_texts());
+  copy_file(get_source_directory() / "tests/released/839d36b-plant.journal", file);
+  PlantProcess(city, file).journal.write_checkpoint();
+  PlantProcess process(city, file);
+  const auto read_orders_at = [&](int64_t time_s, SiteIndex site) {
+    while (process.plant->get_time_ms() < time_s * 1000) {
+      process.journal.advance();
+    }
+    return process.plant->read_sample(site).actuators[0].orders;
+  };
+  EXPECT_THAT(read_orders_at(40, kTankSite).lockout_ids, testing::UnorderedElementsAre(41, 42, 0, 0));
+  EXPECT_EQ(read_orders_at(625, kWellSite).get_running_override_id(), 43);
+  EXPECT_EQ(read_orders_at(630, kWellSite).override_state, OverrideState::kExpired);
+  for (const uint32_t id : {41, 42}) {
+    const uint32_t version = read_orders_at(600 + id * 5, kTankSite).version;
+    EXPECT_TRUE(process.plant->read_sample(kTankSite).actuators[0].is_locked_out);
+    Command release = make_command(*process.plant, 0, CommandKind::kRelease);
+    release.order = {version, version + 1, 100 + id, id};
+    EXPECT_EQ(process.journal.apply_command(kTankSite, release, release.sample_time_ms),
+              CommandResult::kApplied);
+  }
+  EXPECT_FALSE(read_orders_at(900, kTankSite).is_locked_out());
+}
+
 TEST_F(JournaledPlantTest, DropsATornLastCommitAndCarriesOn) {
   const size_t first_size = write_two_commits();
   for (const size_t size : {file_size(file) - 1, first_size + 20, first_size + 3}) {
