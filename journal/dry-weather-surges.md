@@ -35,6 +35,7 @@ as the drain ends; and a pump's run meets a nearly full inlet. Each variant appl
 None is kept. The case's own seed now passes on both plants, by chance, so `test_known_harm` shows the fault.
 
 After a power loss no controller runs, and the PLCs release what is stored. No change of the law was tried for that: it would have to spill the same water sooner, in every large storm.
+[A ramp of the fail-safe](fail-safe-ramp.md) does not help.
 
 ## The case's own seed fails again
 
