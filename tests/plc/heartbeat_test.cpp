@@ -176,6 +176,35 @@ TEST_F(HeartbeatTest, ALevelThatAlternatesWithAWrongValueBecomesSuspect) {
   EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), testing::ElementsAre(1));
 }
 
+TEST_F(HeartbeatTest, AnOutageShorterThanTheWatchdogTripsNothing) {
+  create_station();
+  start_driven_pumps();
+  plc->advance_time(45s);
+  boot_controller();
+  run_for(120s);
+  EXPECT_EQ(plc->pumps[0].trip_count, 0);
+}
+
+TEST_F(HeartbeatTest, RebootsThatNeverCommandDoNotPostponeTheWatchdog) {
+  create_station();
+  start_driven_pumps();
+  for (int index = 0; index < 6; ++index) {
+    boot_controller();
+    run_for(15s);
+  }
+  EXPECT_EQ(plc->pumps[0].trip_count, 1);
+}
+
+TEST_F(HeartbeatTest, ABootSendsNoHeartbeatForADryPump) {
+  create_station();
+  start_driven_pumps();
+  plc->level_m = kDryLevelM;
+  plc->advance_time(45s);
+  boot_controller();
+  run_for(19s);
+  EXPECT_EQ(plc->pumps[0].trip_count, 1);
+}
+
 TEST_F(HeartbeatTest, ADriftedSensorStaysSuspectAcrossAReboot) {
   create_station();
   store_override(0, 0);

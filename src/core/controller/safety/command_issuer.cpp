@@ -93,6 +93,7 @@ CommandIssuer::CommandIssuer(const SiteConfig& config, EventLog& log, const Upli
       uplink_(uplink),
       actuators_(arena.create_array<Actuator>(config.actuators.size())),
       guard_(config),
+      epoch_(epoch),
       may_have_earlier_commands_(epoch > 1) {}
 
 void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk, AlarmLog& alarms) {

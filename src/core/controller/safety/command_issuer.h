@@ -78,6 +78,22 @@ class CommandIssuer {
                                [](const Actuator& actuator) { return actuator.unconfirmed_count == 0; });
   }
 
+  // P1: whether the settings that the previous boot commanded may stand until this boot can command. A boot
+  // that never commanded leaves none, so a series of reboots cannot postpone the watchdog.
+  bool can_keep_inherited_settings(const Sample& sample) const {
+    bool is_inherited = false;
+    for (size_t index = 0; index < sample.actuators.size(); ++index) {
+      const ActuatorReading& reading = sample.actuators[index];
+      if (reading.is_driven && !reading.is_locked_out) {
+        if (reading.last_key.epoch + 1 != epoch_ || guard_.is_outside_limits(index, sample)) {
+          return false;
+        }
+        is_inherited = true;
+      }
+    }
+    return is_inherited;
+  }
+
  private:
   // A sync can outlast the command that waits for it. So a command that sets the latch and is not applied
   // gets one more attempt under the same record, with a new sample and before the next sync.
@@ -124,6 +140,7 @@ class CommandIssuer {
   JamMonitor jam_monitor_;
   [[no_unique_address]] StuckStore stuck_store_;  // The members below take its padding.
   ActuatorMask unavailable_ = 0;                  // At the last decision.
+  uint32_t epoch_;
   bool may_have_earlier_commands_ : 1;
   bool has_delayed_watchdog_ : 1 = false;  // By a command since the level began to stick.
 };
