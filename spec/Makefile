@@ -10,7 +10,7 @@ REBOOT := -DFRAMES=1 -DBOOTS=1
 LOSS := -DFRAMES=1 -DBOOTS=0 -DPROMPT_ACKNOWLEDGEMENTS
 
 CONFIGURATIONS := siblings_reorder siblings_reboot relay_loss cousins_loss cascade_reboot chain_reboot \
-                  reissue_cousins reissue_reorder reissue_reboot reissue_twice
+                  reissue_cousins reissue_reorder reissue_reboot reissue_twice island_loss
 siblings_reorder := -DTOPOLOGY=SIBLINGS $(REORDER)
 siblings_reboot := -DTOPOLOGY=SIBLINGS $(REBOOT)
 relay_loss := -DTOPOLOGY=RELAY $(LOSS)
@@ -21,11 +21,12 @@ reissue_cousins := -DREISSUE $(cousins_loss)
 reissue_reorder := -DREISSUE -DTOPOLOGY=CHAIN $(REORDER) -DPROMPT_ACKNOWLEDGEMENTS
 reissue_reboot := -DREISSUE $(chain_reboot) -DPROMPT_ACKNOWLEDGEMENTS
 reissue_twice := -DREISSUE -DTOPOLOGY=LONG_CHAIN $(LOSS) -DMIN_GRANT=1
+island_loss := -DTOPOLOGY=ISLAND $(LOSS)
 
 MUTANTS := RAISE_BEFORE_CUT FREE_AT_LEASE_END REBOOT_INTO_SHARE IGNORE_WAIVER_END \
            RELAY_ANSWERS_FOR_BRANCHES STALE_FRAME_IS_FRESH GRANT_AT_ONCE_AFTER_BOOT IGNORE_EPOCH IGNORE_ORDER \
            RESERVE_FOR_NO_REISSUE RESERVE_FOR_ONE_REISSUE ACCEPT_SHORT_RESERVATION REISSUE_AFTER_EXPIRY \
-           REISSUE_SUPERSEDED_GRANT
+           REISSUE_SUPERSEDED_GRANT ISLAND_KEEPS_LOAN ISLAND_IGNORES_WAIVER REJOIN_FORGETS_LOANS RELAY_LEADS_ISLAND
 RAISE_BEFORE_CUT := $(siblings_reboot)
 FREE_AT_LEASE_END := $(siblings_reboot)
 REBOOT_INTO_SHARE := $(siblings_reboot)
@@ -40,6 +41,10 @@ RESERVE_FOR_ONE_REISSUE := $(reissue_twice)
 ACCEPT_SHORT_RESERVATION := $(reissue_cousins)
 REISSUE_AFTER_EXPIRY := $(reissue_cousins)
 REISSUE_SUPERSEDED_GRANT := $(reissue_reorder)
+ISLAND_KEEPS_LOAN := $(island_loss)
+ISLAND_IGNORES_WAIVER := $(island_loss)
+REJOIN_FORGETS_LOANS := $(island_loss)
+RELAY_LEADS_ISLAND := $(cousins_loss)
 
 # Arguments: spin's options, the compiler's options. Leaves pan's output in the target's directory.
 search = mkdir -p $(BUILD_DIRECTORY)/$@ && cd $(BUILD_DIRECTORY)/$@ && \

@@ -8,6 +8,9 @@
  * A relay that re-issues a grant in the last instant of its lifetime starts a lifetime that fills the next
  * tick. So under REISSUE every relay may grant once more, in the tick after its own grant has expired.
  *
+ * A site with a gate and branches is the root of an island while it has no lease. It goes on granting, and it
+ * rejoins by accepting a grant. Frames can be lost for any number of ticks, so that needs no step of its own.
+ *
  * TOPOLOGY chooses the tree. MUTANT breaks one rule, and must then break an assertion. */
 
 #define LOAN 2 /* 60 s of grant, and 60 s to decide and to close. */
@@ -18,6 +21,7 @@
 #define CASCADE 4  /* owner(gate and owner(gate)) */
 #define CHAIN 5    /* owner(relay(gate)) */
 #define LONG_CHAIN 6 /* owner(relay(relay(gate))) */
+#define ISLAND 7     /* owner(gate, gate and owner(gate)) */
 
 /* A branch number of 0 means none. MIDDLE is the grantor next to the root. */
 #if TOPOLOGY == SIBLINGS
@@ -35,11 +39,11 @@
 #define first_branch(i) ((i) <= 1 -> (i) + 1 : 0)
 #define second_branch(i) ((i) == 1 -> 3 : 0)
 #define MIDDLE 1
-#elif TOPOLOGY == COUSINS
+#elif TOPOLOGY == COUSINS || TOPOLOGY == ISLAND
 #define SITES 4
 #define parent(i) ((i) == 3 -> 2 : 0)
 #define share(i) ((i) == 0 -> 2 : 1)
-#define is_relay(i) ((i) == 2)
+#define is_relay(i) (TOPOLOGY == COUSINS && (i) == 2)
 #define first_branch(i) ((i) % 2 == 0 -> (i) + 1 : 0)
 #define second_branch(i) ((i) == 0 -> 2 : 0)
 #define MIDDLE 2
@@ -94,6 +98,10 @@
 #define ACCEPT_SHORT_RESERVATION 12
 #define REISSUE_AFTER_EXPIRY 13
 #define REISSUE_SUPERSEDED_GRANT 14
+#define ISLAND_KEEPS_LOAN 15
+#define ISLAND_IGNORES_WAIVER 16
+#define REJOIN_FORGETS_LOANS 17
+#define RELAY_LEADS_ISLAND 18
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -101,6 +109,7 @@
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define is_gate(i) ((i) > 0 && !is_relay(i))
+#define is_island_root(i) (is_gate(i) && first_branch(i) > 0 && holders[i].sequence == 0)
 #define when(condition, action) if :: condition -> action :: else fi
 
 /* The relays that re-issue a grant of site i. */
@@ -162,8 +171,15 @@ hidden byte s, b, k, counted, horizon, limit, own, issued, waiver_deadline, ceil
 
 #define get_peak(schedule, base, end) (schedule.ticks >= (end) -> schedule.flow : max(schedule.flow, base))
 #define get_minimum(schedule, base, end) (schedule.ticks >= (end) -> schedule.flow : min(schedule.flow, base))
-#define get_allowance(i) (holders[i].sequence > 0 -> holders[i].granted : \
-                         (holders[i].waiver_ticks > 0 -> min(holders[i].granted, share(i)) : share(i)))
+#define get_lease(i) (holders[i].sequence > 0 -> holders[i].granted : \
+                     (holders[i].waiver_ticks > 0 -> min(holders[i].granted, share(i)) : share(i)))
+#if MUTANT == ISLAND_KEEPS_LOAN
+#define get_allowance(i) (is_island_root(i) -> max(holders[i].flow, get_lease(i)) : get_lease(i))
+#elif MUTANT == ISLAND_IGNORES_WAIVER
+#define get_allowance(i) (is_island_root(i) -> share(i) : get_lease(i))
+#else
+#define get_allowance(i) get_lease(i)
+#endif
 
 #define cover_grant(schedule, base, granted_flow, loan_ticks) \
   when(granted_flow > base, schedule.ticks = loan_ticks); \
@@ -194,6 +210,10 @@ inline forget_expired_grant(i) {
 inline accept_grant(i, number) {
 #if MUTANT != REISSUE_SUPERSEDED_GRANT
   forget_expired_grant(i);
+#endif
+#if MUTANT == REJOIN_FORGETS_LOANS
+  when(is_island_root(i) && holders[i].waiver_ticks == 0,
+       grantors[i].in_force.flow = share(i); grantors[i].in_force.ticks = 0);
 #endif
   holders[i].sequence = number;
   holders[i].granted = links[i].grants[number - 1].flow;
@@ -439,6 +459,13 @@ inline check_sites() {
 /* The echo of the grantor's epoch makes it ignore acknowledgements while it recovers. */
 #define can_acknowledge(i) (holders[i].sequence > 0 && !holders[i].inherits && grantors[parent(i)].recovery_ticks == 0)
 #define get_waiver_ticks(i) (holders[i].allocation.flow < share(i) -> holders[i].allocation.ticks : 0)
+/* Under ISLAND the root only lends. CASCADE has its other grants, but no sibling that borrows its share. */
+#define get_min_grant(i) (TOPOLOGY == ISLAND && (i) == 2 -> CAPACITY : MIN_GRANT)
+#if MUTANT == RELAY_LEADS_ISLAND
+#define get_relay_offer(i) (holders[i].sequence > 0 -> holders[i].granted : share(i))
+#else
+#define get_relay_offer(i) max(holders[i].granted, holders[i].expired_grant)
+#endif
 
 /* A random run needs several steps in each tick and several ticks between boots to reach deep states. */
 #ifdef REPLAY
@@ -482,9 +509,9 @@ proctype run_site(byte i) {
        check_sites() }
 #endif
   :: atomic { first_branch(i) > 0 && grantors[i].recovery_ticks == 0 && grantors[i].sequence < FRAMES &&
-              (!is_relay(i) || holders[i].sequence > 0 || holders[i].can_reissue) ->
-       select(offer : MIN_GRANT .. (is_relay(i) -> max(holders[i].granted, holders[i].expired_grant) : CAPACITY));
-       select(first_target : MIN_GRANT .. offer);
+              (!is_relay(i) || holders[i].sequence > 0 || holders[i].can_reissue || MUTANT == RELAY_LEADS_ISLAND) ->
+       select(offer : get_min_grant(i) .. (is_relay(i) -> get_relay_offer(i) : CAPACITY));
+       select(first_target : get_min_grant(i) .. offer);
        select(second_target : 0 .. (second_branch(i) > 0 -> offer - first_target : 0));
        d_step { grant_targets(i); check_sites() } }
   :: d_step { can_boot -> count_boot; boot(i); check_sites() }

@@ -165,7 +165,8 @@ TEST_P(ModelP4, CodeFollowsEveryStepOfARandomRun) {
 
 INSTANTIATE_TEST_SUITE_P(Topologies, ModelP4,
                          testing::Values("SIBLINGS", "RELAY", "COUSINS", "CASCADE", "CHAIN", "LONG_CHAIN",
-                                         "RELAY -DREISSUE", "COUSINS -DREISSUE", "LONG_CHAIN -DREISSUE"));
+                                         "ISLAND", "RELAY -DREISSUE", "COUSINS -DREISSUE",
+                                         "LONG_CHAIN -DREISSUE"));
 
 }  // namespace
 }  // namespace stormmesh
