@@ -5,10 +5,6 @@
 #include <map>
 
 #include "common/files.h"
-#include "core/controller/safety/guard.h"
-#include "model/commissioning/commissioning.h"
-#include "model/plant/hydraulics_factory.h"
-#include "model/plant/plant.h"
 #include "simulation/audit/evidence_rows.h"
 #include "simulation/simulator/simulator.h"
 
@@ -75,39 +71,15 @@ TEST(TwoBranches, P4ShareTheInterceptorWithoutOverflowOrOscillation) {
   expect_no_spill_or_wear(run_city(load_scenario("examples/two-branches/scenario.toml")));
 }
 
-// Drives the gates of `plant` by on-off backpressure: fully open until the inlet is at 97% of its crest, and
-// shut above that. No setting of [control] selects this rule. It reads the inlet with no radio delay.
-void run_on_off_backpressure(const City& city, Plant& plant) {
-  const Commissioning commissioning = commission_city(city);
-  const SiteConfig& inlet = *std::ranges::find(commissioning.sites, SiteRole::kInlet, &SiteConfig::role);
-  std::vector<Guard> guards(commissioning.sites.begin(), commissioning.sites.end());
-  plant.warm_up();
-  for (uint32_t sequence = 1; !plant.is_finished(); ++sequence, plant.advance()) {
-    const float setting = plant.read_sample(inlet.site).depth_m < 0.97F * inlet.reach.full_depth_m ? 1 : 0;
-    for (const SiteConfig& config : commissioning.sites) {
-      if (config.actuators.empty()) {
-        continue;
-      }
-      const Sample sample = plant.read_sample(config.site);
-      plant.record_heartbeat(config.site);
-      if (auto command =
-              guards[config.site].validate_request(0, {setting, Reason::kLocal}, sample, {}, true)) {
-        command->key = {.epoch = 1, .sequence = sequence};
-        plant.apply_command(config.site, *command, sample.time_ms);
-      }
-    }
-  }
-}
-
-TEST(TwoBranches, OnOffBackpressureOverflowsWhileNeitherTankIsFull) {
-  const City city = load_scenario("examples/two-branches/scenario.toml");
-  Plant plant(city, make_hydraulics(city, PlantBackend::kNative, PlantUse::kControlled));
-  run_on_off_backpressure(city, plant);
-  const int64_t spill_ml = plant.get_hydraulics().compute_ledger().river_spill_ml;
-  RecordProperty("spill_m3", std::to_string(spill_ml / 1'000'000));
-  EXPECT_GT(spill_ml, 200'000'000);
-  EXPECT_LT(spill_ml, run_city(city, Policy::kPassive).ledger.river_spill_ml / 2) << "the gates did close";
-  EXPECT_EQ(plant.compute_statistics().over_limit_site_s, 0) << "neither tank was full";
+TEST(TwoBranches, GatesThatEachClaimTheFreeVolumeCycleAndOverflowIt) {
+  const City city = load_scenario("examples/two-branches/naive.toml");
+  const RunSummary naive = run_city(city, Policy::kPassive);
+  const RunSummary open = run_city(load_scenario("examples/two-branches/scenario.toml"), Policy::kPassive);
+  EXPECT_GT(naive.ledger.river_spill_ml, 200'000'000);
+  EXPECT_LT(naive.ledger.river_spill_ml, open.ledger.river_spill_ml / 2) << "the gates did close";
+  EXPECT_GT(naive.plant_statistics.gate_move_count, 40) << "each move is a full stroke";
+  EXPECT_EQ(naive.plant_statistics.over_limit_site_s, 0) << "neither tank was full";
+  expect_no_spill_or_wear(run_city(city));
 }
 
 TEST(TwoFullRegulators, NeitherOscillateNorDoHarmWithOrWithoutARadio) {
