@@ -7,8 +7,9 @@ namespace stormmesh::test {
 namespace {
 
 // The pressure of an inlet at a steady `depth_m` whose branches must release twenty times its capacity.
-float publish_pressure(float depth_m, float pulse_volume_m3) {
+float publish_pressure(float depth_m, float pulse_volume_m3, uint8_t parent_index = kNoNeighbour) {
   SiteConfig config = make_tank_config({}, SiteRole::kInlet);
+  config.parent_index = parent_index;
   config.reach.upstream_volume_m3 = 1000;
   config.reach.pulse_volume_m3 = pulse_volume_m3;
   config.reach.outflows_m3s.values.fill(kShareM3s);
@@ -32,6 +33,10 @@ TEST(DryWeather, TheDryRangeHoldsThePulsesOfPumpsButEndsShortOfTheCrest) {
   EXPECT_LE(publish_pressure(1.2F, kTankAreaM2), kHoldingPressure);
   EXPECT_EQ(publish_pressure(1.4F, kTankAreaM2), 1);
   EXPECT_EQ(publish_pressure(0.85F * kTankLimitM, 100 * kTankAreaM2), 1);
+}
+
+TEST(DryWeather, AnOverflowThatHasLostItsParentKeepsNoVolumeForPulses) {
+  EXPECT_EQ(publish_pressure(1.2F, kTankAreaM2, /*parent_index=*/0), 1);
 }
 
 TEST(DryWeather, AShadowSiteAssumesTheLoanThatItWouldGetUnlessFlowIsScarce) {

@@ -58,11 +58,11 @@ TEST_F(HandoverPolicyTest, IntermittentStateDoesNotRestartTheTimeout) {
   EXPECT_TRUE(is_handed_over_after(100));
 }
 
-TEST_F(HandoverPolicyTest, AnIslandRootKeepsControlUntilItsLastReportExpires) {
-  view.has_any_report = true;
+TEST_F(HandoverPolicyTest, ASiteInAnIslandKeepsControlUntilItsLastNeighbourIsSilent) {
+  view.has_live_neighbour = true;
   lose_downstream_state();
   EXPECT_FALSE(is_handed_over_after(3600));
-  view.has_any_report = false;
+  view.has_live_neighbour = false;
   EXPECT_TRUE(is_handed_over_after(10));
 }
 
@@ -100,6 +100,52 @@ TEST_F(HandoverPolicyTest, RestsInDryWeatherOnceItHasDrainedAndUntilItRains) {
   view.pressure = kFullPressure;
   EXPECT_TRUE(is_handed_over_after(3600));
   conditions.permit = PermitState::kHeld;
+  EXPECT_FALSE(is_handed_over_after(10));
+}
+
+TEST_F(HandoverPolicyTest, ResumesDrainingInDryWeatherAfterATripOrWear) {
+  conditions.permit = PermitState::kDry;
+  ASSERT_FALSE(is_handed_over_after(60));
+  gate.is_driven = false;
+  EXPECT_FALSE(is_handed_over_after(10));
+  conditions.is_gate_exhausted = true;
+  EXPECT_TRUE(is_handed_over_after(600));
+  conditions.is_gate_exhausted = false;
+  EXPECT_FALSE(is_handed_over_after(10));
+}
+
+TEST_F(HandoverPolicyTest, ResumesInDryWeatherOnlyIfThePreviousBootWasInControl) {
+  conditions.permit = PermitState::kDry;
+  gate.is_driven = false;
+  EXPECT_TRUE(is_handed_over_after(60));
+  policy = {};
+  policy.record_earlier_control();
+  EXPECT_FALSE(is_handed_over_after(10));
+}
+
+// A blocked gauge looks dry once the runoff has fallen.
+TEST_F(HandoverPolicyTest, DoesNotResumeInDryWeatherAfterLosingItsPermit) {
+  for (const PermitState loss : {PermitState::kExpired, PermitState::kRevokedByRunoff}) {
+    conditions.permit = PermitState::kHeld;
+    ASSERT_FALSE(is_handed_over_after(60));
+    conditions.permit = loss;
+    ASSERT_TRUE(is_handed_over_after(10));
+    conditions.permit = PermitState::kDry;
+    EXPECT_TRUE(is_handed_over_after(900));
+  }
+}
+
+TEST_F(HandoverPolicyTest, AStationTakesOverOnlyOnceItsPumpsCouldStartAgain) {
+  actuators[0] = make_pump(0.2F);
+  gate = {.position = 1, .target = 1, .starts_in_last_hour = 1};
+  gate.run_state_since_ms = 0;
+  conditions.permit = PermitState::kRevokedByRain;
+  ASSERT_TRUE(is_handed_over_after(70));
+  conditions.permit = PermitState::kHeld;
+  EXPECT_TRUE(is_handed_over_after(520));
+  gate.starts_in_last_hour = 5;
+  EXPECT_TRUE(is_handed_over_after(600));
+  gate.starts_in_last_hour = 4;
   EXPECT_FALSE(is_handed_over_after(10));
 }
 

@@ -164,8 +164,7 @@ def test_known_harm(tmp_path, name, changes, bounds):
 @pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
 @pytest.mark.parametrize("name, bounds", [
     ("standard/30/8301/small", {"dry-overflow": 60, "river-spill": 100, "storage": 1000}),
-    ("standard/30/8334/small", {"dry-overflow": 60}),
-    ("mixed/60/790/back-to-back", {"pump-starts": 7})])
+    ("standard/30/8334/small", {"dry-overflow": 60})])
 def test_known_harm_of_pump_cycles(tmp_path: Path, name: str, bounds: dict[str, float]) -> None:
     values = find_failed_checks(tmp_path, name, control=DEFAULTS)
     assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values

@@ -83,5 +83,16 @@ TEST_F(RainExchangeTest, AnIslandKeepsItsOwnGauge) {
   EXPECT_EQ(get_level(kGauge), kRecentRain);
 }
 
+TEST_F(RainExchangeTest, AGateBehindARelayWithoutAParentHasANeighbourButNoState) {
+  network->kill(kInlet);
+  network->run_for(600'000);
+  const MeshView& view = network->get_site(kFarGate).view;
+  EXPECT_FALSE(view.has_downstream_state);
+  EXPECT_TRUE(view.has_live_neighbour);
+  network->kill(kFarGate - 2);
+  network->run_for(90'000);
+  EXPECT_FALSE(view.has_live_neighbour);
+}
+
 }  // namespace
 }  // namespace stormmesh

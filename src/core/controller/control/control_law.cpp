@@ -80,6 +80,7 @@ void ControlLaw::update_fields(const Sample& sample, bool is_suspect, const Mesh
 }
 
 // No site upstream starts to store water for a reach that is still in its dry range, and below its crest.
+// An overflow that is the root of an island also protects the silent site below it, whose crest may be lower.
 void ControlLaw::run_owner_law(const Sample& sample, const MeshView& view, Proposal& proposal) {
   const bool was_holding = publication_.pressure > kMaxRestPressure;
   if (config_.mode == SiteMode::kShadow) [[unlikely]] {
@@ -88,7 +89,9 @@ void ControlLaw::run_owner_law(const Sample& sample, const MeshView& view, Propo
     owner_->decide(sample, view, proposal, publication_);
   }
   const ReachConfig& reach = config_.reach;
-  if (!was_holding && publication_.pressure > kMaxRestPressure &&
+  const bool is_island_overflow =
+      !view.has_downstream_state && config_.parent_index != kNoNeighbour && !config_.takes_grants();
+  if (!was_holding && !is_island_overflow && publication_.pressure > kMaxRestPressure &&
       reach.full_depth_m > reach.dry_depth_m + 2 * kDryDepthMarginM &&
       is_in_dry_range(reach, owner_->get_state().depth_m)) {
     publication_.pressure = kMaxRestPressure;

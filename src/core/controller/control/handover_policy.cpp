@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/controller/mesh/timing.h"
+#include "core/controller/safety/pump_state.h"
 
 namespace stormmesh {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kDrainedTime = std::chrono::minutes(30);
 // A site that has held water for this long counts as draining even in a declared storm, which the tail of the
 // runoff can prolong by many hours.
 constexpr Duration kMaxFillingTime = std::chrono::hours(4);
+// P4, part 6: a handover may outlast its cause by this.
+constexpr Duration kMaxPacingTime = std::chrono::minutes(10);
 // Intermittent state reaches the timeout too, if it is missing for over a fifth of the time.
 constexpr int kRecoveryDivisor = 4;
 
@@ -30,6 +33,34 @@ bool are_actuators_at_default(const SiteConfig& config, const Sample& sample) {
          std::ranges::all_of(sample.actuators, [](const auto& each) { return each.target == 1; });
 }
 
+// A takeover stops the pumps that the hardware runs, and the next revocation starts them again. The hardware
+// may need one more start after that.
+bool has_pump_without_starts(const SiteConfig& config, const Sample& sample) {
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const ActuatorConfig& actuator = config.actuators[index];
+    if (actuator.limits.kind == ActuatorKind::kPump && actuator.takes_grants() &&
+        sample.actuators[index].starts_in_last_hour >= std::max(1, actuator.limits.max_starts_per_hour - 1)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The time from which each running pump could start again at the even spacing of its limit.
+int64_t find_paced_restart_ms(const SiteConfig& config, const Sample& sample) {
+  int64_t restart_ms = kNeverMs;
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const ActuatorConfig& actuator = config.actuators[index];
+    const ActuatorReading& reading = sample.actuators[index];
+    if (actuator.limits.kind == ActuatorKind::kPump && actuator.takes_grants() && is_pump_running(reading)) {
+      const Duration cycle =
+          Duration(std::chrono::hours(1)) / std::max<int>(1, actuator.limits.max_starts_per_hour);
+      restart_ms = std::max(restart_ms, reading.run_state_since_ms + std::min(cycle, kMaxPacingTime).count());
+    }
+  }
+  return restart_ms;
+}
+
 }  // namespace
 
 void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample, const MeshView& view,
@@ -40,8 +71,8 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
   }
   const bool is_root = config.parent_index == kNoNeighbour;
   const bool has_state = view.has_downstream_state || is_root;
-  // An island keeps coordinating its branches, within the share that its parent reserves anyway (P4).
-  const bool is_connected = has_state || view.has_any_report;
+  // An island stores water within the share that its parent reserves anyway (P4).
+  const bool is_connected = has_state || view.has_live_neighbour;
   const bool is_first_decision = updated_at_ms_ == kNeverMs;
   const Duration elapsed(is_first_decision ? 0 : sample.time_ms - updated_at_ms_);
   updated_at_ms_ = sample.time_ms;
@@ -57,10 +88,14 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
   if ((!is_connected || has_expired) && sample.time_ms < takeover_at_ms_) {
     hand_over(sample.time_ms, kTakeoverDelay);
   }
+  if (is_revoked(conditions.permit)) {
+    paced_restart_ms_ = find_paced_restart_ms(config, sample);
+  }
+  const bool lacks_starts = sample.time_ms < paced_restart_ms_ || has_pump_without_starts(config, sample);
   const Duration timeout = get_handover_timeout(config);
   outage_time_ =
       std::clamp(outage_time_ + (has_state ? -elapsed / kRecoveryDivisor : elapsed), Duration(0), timeout);
-  lacks_data_ = (outage_time_ == timeout && !view.has_any_report) || has_expired;
+  lacks_data_ = (outage_time_ == timeout && !view.has_live_neighbour) || has_expired;
   last_pressure_ms_ = view.pressure > 0 ? sample.time_ms : last_pressure_ms_;
   // The city's own operation is the rest state.
   const bool is_resting =
@@ -69,13 +104,16 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
   const bool needs_takeover = is_handed_over_ || is_resting || conditions.is_gate_exhausted ||
                               (is_first_decision && are_actuators_at_default(config, sample)) ||
                               std::ranges::none_of(sample.actuators, &ActuatorReading::is_driven);
+  may_resume_ &= !is_resting && !has_expired && !is_revoked(conditions.permit);
   // A site that holds nothing after a boot (P4, rule 5) would shut its gates on any flow.
   const bool can_take_over =
-      allows_storage(conditions.permit) &&
+      (allows_storage(conditions.permit) || (conditions.permit == PermitState::kDry && may_resume_)) &&
       (config.mode == SiteMode::kShadow || is_root ||
-       (!view.is_awaiting_first_grant && !conditions.defers_takeover && !conditions.is_gate_exhausted));
+       (!view.is_awaiting_first_grant && !conditions.defers_takeover && !lacks_starts &&
+        !conditions.is_gate_exhausted));
   is_handed_over_ =
       is_revoked(conditions.permit) || sample.time_ms < takeover_at_ms_ || (needs_takeover && !can_take_over);
+  may_resume_ |= !is_handed_over_ && !has_expired;
 }
 
 // A handover releases the stored water at once, which after a storm would overflow in dry weather.

@@ -17,8 +17,8 @@ constexpr float kDrainFlowFactor = 2;
 // The trend of the inflow spreads a pump's run over about this time.
 constexpr float kPulseTimeS = 300;
 
-// The commissioned flows fill their bottleneck, and gates may exceed a goal by half the metering tolerance.
-// So a site that only drains aims lower.
+}  // namespace
+
 float compute_local_goal_m3s(const SiteConfig& config, const ReachState& state) {
   const ReachConfig& reach = config.reach;
   return config.parent_index == kNoNeighbour || !has_low_inflow(reach, state)
@@ -26,8 +26,6 @@ float compute_local_goal_m3s(const SiteConfig& config, const ReachState& state) 
              : std::clamp(reach.dry_flow_m3s, reach.local_flow_m3s / (1 + kMeteringFraction / 2),
                           reach.local_flow_m3s);
 }
-
-}  // namespace
 
 bool has_low_inflow(const ReachConfig& config, const ReachState& state) {
   return state.trend_inflow_m3s <=

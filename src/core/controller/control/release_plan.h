@@ -37,6 +37,10 @@ struct ReleasePlan {
 // Whether the inflow may be only what the reaches upstream drain by the local rule.
 bool has_low_inflow(const ReachConfig& config, const ReachState& state);
 
+// The commissioned flows fill their bottleneck, and gates may exceed a goal by half the metering tolerance.
+// So a site that only drains aims lower.
+float compute_local_goal_m3s(const SiteConfig& config, const ReachState& state);
+
 // `pressure` is Market::get_local_pressure.
 ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, const ReachState& state,
                          DemandCurve releases, const MeshView& view, float pressure);

@@ -24,6 +24,8 @@ class DownstreamState {
   }
 
   bool is_usable(Instant now) const { return is_fresh(origin_.sampled_at, now); }
+  // A relay that has lost its own parent still sends frames, with the rain of the rest of its island.
+  bool is_parent_live(Instant now) const { return is_fresh(filter_.get_accepted_at(), now); }
   Pressure get_pressure(Instant now) const { return is_usable(now) ? pressure_ : 0; }
   uint16_t get_loan_s(Instant now) const { return is_usable(now) ? loan_s_ : 0; }
   const Origin& get_origin() const { return origin_; }

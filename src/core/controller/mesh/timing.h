@@ -90,6 +90,7 @@ class SequenceFilter {
   }
 
   FrameHeader get_accepted() const { return accepted_; }
+  Instant get_accepted_at() const { return accepted_at_; }
 
  private:
   Instant accepted_at_ = kDistantPast;

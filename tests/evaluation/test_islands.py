@@ -1,0 +1,29 @@
+"""Generated storms in which a failure has added dry-weather overflow, or a handover pump starts."""
+from pathlib import Path
+
+import pytest
+
+from test_regression_storms import DEFAULTS, POWER_LOSS, find_failed_checks
+
+# Each `start_s` counts from the peak of the rain.
+AFTER_THE_STORM_S = 7 * 3600
+
+
+# A root that comes to rest while its branches drain adds 900 m3. What remains comes and goes with the radio.
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="docs/islands.md, Limits")
+def test_known_harm_of_an_island_with_a_small_root(tmp_path: Path) -> None:
+    crash = {"kind": "crash", "sites": ["INLET"], "start_s": -9540, "duration_s": 21 * 3600}
+    values = find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", crash, control=DEFAULTS)
+    assert values.keys() <= {"dry-overflow"} and values.get("dry-overflow", 0) <= 150, values
+    if values:
+        pytest.fail(str(values))
+
+
+@pytest.mark.parametrize("duration_s", [45, 300])
+def test_a_brief_power_loss_does_not_dump_stored_water(tmp_path: Path, duration_s: int) -> None:
+    power_loss = POWER_LOSS | {"start_s": AFTER_THE_STORM_S, "duration_s": duration_s}
+    assert find_failed_checks(tmp_path, "bypass-weirs/60/5114/heavy", power_loss, control=DEFAULTS) == {}
+
+
+def test_short_revocations_keep_a_pump_within_its_starts(tmp_path: Path) -> None:
+    assert "pump-starts" not in find_failed_checks(tmp_path, "mixed/60/790/back-to-back", control=DEFAULTS)
