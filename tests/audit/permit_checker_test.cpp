@@ -7,10 +7,12 @@
 namespace stormmesh::audit {
 namespace {
 
+using enum FaultEffect;
 using enum PermitState;
 
 constexpr int64_t kHourMs = 3'600'000;
-enum : SiteIndex { kGauge, kGate };
+// The gauge and the gate are on two branches of the junction. The inlet is downstream of that.
+enum : SiteIndex { kGauge, kGate, kJunction, kInlet, kUpstreamGate };
 
 // It rains 60 mm/h at the gauge from 10 to 11 h.
 class PermitCheckerTest : public testing::Test {
@@ -35,15 +37,24 @@ class PermitCheckerTest : public testing::Test {
                [&](const auto& checker, auto& findings) { checker.check_release(row, findings); }) == 0;
   }
 
+  // From `start_h`, for an hour.
+  void set_fault(FaultEffect effect, SiteIndex site, int64_t start_h) {
+    manifest.permits.faults = {{start_h * kHourMs, (start_h + 1) * kHourMs, effect, {site}}};
+  }
+
   AuditManifest manifest{
       .duration_ms = 24 * kHourMs,
       .has_real_disks = false,
-      .sites = {{.name = "gauge"}, {.name = "gate", .parent = kGauge}},
+      .sites = {{.name = "gauge", .parent = kJunction},
+                {.name = "gate", .parent = kJunction},
+                {.name = "junction", .parent = kInlet},
+                {.name = "inlet"},
+                {.name = "upstream", .parent = kGate}},
       .permits = {.tip_mm = 0.2,
                   .max_hop_delay_ms = 5000,
                   .is_reliable = true,
                   .gauges = {{.site = kGauge, .zone_bit = 2, .rain = {{10 * kHourMs, 11 * kHourMs, 60}}}},
-                  .sites = {{}, {true, 25, 2, 1000}}}};
+                  .sites = {{}, {true, 25, 2, 1000}, {}, {}, {}}}};
   std::vector<RunoffRow> runoff;
 };
 
@@ -58,13 +69,15 @@ TEST_F(PermitCheckerTest, ARevocationByRainNeedsRainThatCanExplainIt) {
   EXPECT_TRUE(is_explained(kRevokedByRain, 10.5));
 }
 
-TEST_F(PermitCheckerTest, ARevocationByRunoffNeedsRunoffOrAFault) {
+TEST_F(PermitCheckerTest, ARevocationByRunoffNeedsRunoffOrAFaultInItsSubtree) {
   runoff = {{kHourMs, 50, kGate}, {2 * kHourMs, 100, kGate}, {3 * kHourMs, 0, kGate}};
   EXPECT_FALSE(is_explained(kRevokedByRunoff, 1.5));
   EXPECT_TRUE(is_explained(kRevokedByRunoff, 3.2));
   EXPECT_FALSE(is_explained(kRevokedByRunoff, 5));
-  manifest.permits.faults = {{4 * kHourMs, 5 * kHourMs}};
-  EXPECT_TRUE(is_explained(kRevokedByRunoff, 5));
+  for (const SiteIndex site : {kGauge, kGate, kJunction, kInlet, kUpstreamGate}) {
+    set_fault(kFalseReadings, site, 4);
+    EXPECT_EQ(is_explained(kRevokedByRunoff, 5), site == kGate || site == kUpstreamGate) << site;
+  }
 }
 
 TEST_F(PermitCheckerTest, OnlyDryGaugesOrABootLetASiteRest) {
@@ -83,12 +96,47 @@ TEST_F(PermitCheckerTest, AnExpiryNeedsAFaultOrRunoffUnderDryGauges) {
   runoff = {{4 * kHourMs, 200, kGate}};
   EXPECT_TRUE(is_explained(kExpired, 5));
   EXPECT_FALSE(is_explained(kExpired, 10.5));
-  manifest.permits.faults = {{10 * kHourMs, 11 * kHourMs}};
+  set_fault(kGaugeFailure, kGauge, 10);
   EXPECT_TRUE(is_explained(kExpired, 10.5));
 }
 
+TEST_F(PermitCheckerTest, OnlyAnOutageOnThePathFromTheGaugeExcuses) {
+  for (const SiteIndex site : {kGauge, kGate, kJunction, kInlet, kUpstreamGate}) {
+    set_fault(kOutage, site, 10);
+    const bool is_on_path = site <= kJunction;
+    EXPECT_EQ(is_explained(kExpired, 10.5), is_on_path) << site;
+    EXPECT_EQ(is_explained(kDry, 10.5), is_on_path) << site;
+    EXPECT_EQ(allows_driving(10.5), is_on_path) << site;
+    EXPECT_FALSE(is_explained(kExpired, 11.1)) << site;
+  }
+  set_fault(kFalseReadings, kJunction, 10);
+  EXPECT_FALSE(is_explained(kExpired, 10.5));
+  set_fault(kGaugeFailure, kJunction, 10);
+  EXPECT_FALSE(is_explained(kExpired, 10.5));
+}
+
+TEST_F(PermitCheckerTest, AnExpiryNeedsEveryCoveringGaugeToBeLost) {
+  manifest.permits.gauges.push_back({.site = kUpstreamGate, .zone_bit = 2});
+  set_fault(kGaugeFailure, kGauge, 4);
+  EXPECT_FALSE(is_explained(kExpired, 4.5));
+  manifest.permits.faults[0].sites.push_back(kUpstreamGate);
+  EXPECT_TRUE(is_explained(kExpired, 4.5));
+}
+
+// The level is certain after 67 s, and has 61 s to become a command.
+TEST_F(PermitCheckerTest, ALateRevocationInACellOfThreeMinutesIsCaught) {
+  manifest.permits.gauges[0].rain[0].end_ms = 10 * kHourMs + 180'000;
+  EXPECT_TRUE(allows_driving(10 + 2.0 / 60));
+  EXPECT_FALSE(allows_driving(10 + 3.0 / 60));
+  EXPECT_FALSE(allows_driving(10 + 3.0 / 60, Reason::kLocal));
+  manifest.permits.sites[kGate].needs_permit = false;
+  EXPECT_FALSE(allows_driving(10 + 3.0 / 60));
+  manifest.sites[kGate].actuators = {{.is_pump = true, .min_run_ms = 120'000}};
+  EXPECT_TRUE(allows_driving(10 + 3.0 / 60));
+}
+
 TEST_F(PermitCheckerTest, ASiteThatNeedsAPermitMustNotDriveOnInHeavyRain) {
-  EXPECT_TRUE(allows_driving(10.05));
+  EXPECT_TRUE(allows_driving(10.03));
   EXPECT_FALSE(allows_driving(10.2));
   EXPECT_TRUE(allows_driving(10.2, Reason::kHardware));
   EXPECT_TRUE(allows_driving(11.1));

@@ -1,7 +1,7 @@
 #include "simulation/audit/permit_checker.h"
 
 #include <algorithm>
-#include <iterator>
+#include <cmath>
 
 #include "simulation/audit/cloudburst_spans.h"
 
@@ -10,58 +10,72 @@ namespace {
 
 constexpr int64_t kOneMinuteMs = 60'000;
 constexpr double kMsPerHour = 3.6e6;
+
+// Bounds on the law in control/rain_*. They must change with it.
 // The longest revocation, and 30 minutes for a level to fade and to cross the city.
 constexpr int64_t kMaxRevocationMs = 60 * kOneMinuteMs;
 // A gauge that has tipped within this time does not count as dry.
 constexpr int64_t kMinDryTimeMs = 120 * kOneMinuteMs;
-// A fault affects the permits for this long after its end.
-constexpr int64_t kFaultTailMs = 30 * kOneMinuteMs;
 // From a boot to the first map, beside its transport.
 constexpr int64_t kMaxPendingMs = 5 * kOneMinuteMs;
-// A gauge's first minute, its filter, the site's decision and the PLC's watchdog.
-constexpr int64_t kReactionMs = 4 * kOneMinuteMs;
-// At each hop, beside its delay: the repeats of a lost frame.
-constexpr int64_t kHopRepeatMs = 10'000;
-// A site may extrapolate a rise of the intensity up to this multiple.
+// A gauge's level is at least its tips through a first-order filter, whose time constant is in this range.
+constexpr double kMinFilterTimeMs = 60'000;
+constexpr double kMaxFilterTimeMs = 70'000;
+// Of a larger tip it may spread the rest over the time since the previous one, and so miss it at an onset.
+constexpr double kMaxSuddenTipMm = 0.2;
+// It may extrapolate a rise of that up to this multiple.
 constexpr double kMaxExtrapolation = 2;
-// Rain of this multiple of the revoking intensity, and one tip a minute more, must revoke.
-constexpr double kCertainFactor = 1.5;
+// From the end of an outage until levels flow again, beside their transport: a boot, and a gauge's first
+// minute.
+constexpr int64_t kRecoveryMs = 3 * kOneMinuteMs;
+// A false runoff revokes for this long after its cause has ended.
+constexpr int64_t kRunoffFaultTailMs = 30 * kOneMinuteMs;
 
-bool overlaps(const std::vector<TimeSpan>& spans, int64_t start_ms, int64_t end_ms) {
-  const auto span = std::ranges::lower_bound(spans, start_ms, {}, &TimeSpan::end_ms);
-  return span != spans.end() && span->start_ms <= end_ms;
-}
+// From a level at its gauge to a command: the samples, the decision, and one run of lost frames.
+constexpr int64_t kReactionMs = 45'000;
+// At each hop, beside its delay: the usual repeats of a lost frame.
+constexpr int64_t kHopRepeatMs = 3'000;
 
-bool covers(const std::vector<TimeSpan>& spans, int64_t start_ms, int64_t end_ms) {
-  const auto span = std::ranges::lower_bound(spans, end_ms, {}, &TimeSpan::end_ms);
-  return span != spans.end() && span->start_ms <= start_ms;
-}
+// The counted rain lags the true rain by less than a tip, which the filter turns into this error.
+double compute_tip_error_mm_per_h(double tip_mm) { return tip_mm * kMsPerHour / kMinFilterTimeMs; }
 
-std::vector<TimeSpan> merge_spans(std::vector<TimeSpan> spans) {
-  std::ranges::sort(spans, {}, &TimeSpan::start_ms);
-  std::vector<TimeSpan> merged;
-  for (const TimeSpan& span : spans) {
-    if (!merged.empty() && span.start_ms <= merged.back().end_ms) {
-      merged.back().end_ms = std::max(merged.back().end_ms, span.end_ms);
-    } else {
-      merged.push_back(span);
-    }
-  }
-  return merged;
-}
-
-std::vector<TimeSpan> find_rain_spans(const AuditedGauge& gauge, double factor, double min_mm_per_h) {
+SpanSet find_possible_spans(const AuditedGauge& gauge, double min_mm_per_h) {
   std::vector<TimeSpan> spans;
   for (const AuditedRain& rain : gauge.rain) {
-    if (factor * rain.mm_per_h >= min_mm_per_h) {
+    if (gauge.max_factor * rain.mm_per_h >= min_mm_per_h) {
       spans.push_back({rain.start_ms, rain.end_ms});
     }
   }
-  return merge_spans(std::move(spans));
+  return SpanSet(std::move(spans));
+}
+
+// When the filtered rain is at least `min_mm_per_h`. This takes each fall of the rain at once, so it holds
+// for any faster filter too.
+SpanSet find_certain_spans(const AuditedGauge& gauge, double min_mm_per_h) {
+  std::vector<TimeSpan> spans;
+  double filtered_mm_per_h = 0;
+  int64_t previous_end_ms = 0;
+  for (const AuditedRain& rain : gauge.rain) {
+    const double mm_per_h = gauge.min_factor * rain.mm_per_h;
+    const double lag_mm_per_h =
+        mm_per_h - (rain.start_ms == previous_end_ms ? std::min(filtered_mm_per_h, mm_per_h) : 0);
+    if (mm_per_h > min_mm_per_h) {
+      const int64_t start_ms =
+          rain.start_ms +
+          std::llround(kMaxFilterTimeMs * std::log(std::max(1.0, lag_mm_per_h / (mm_per_h - min_mm_per_h))));
+      if (start_ms < rain.end_ms) {
+        spans.push_back({start_ms, rain.end_ms});
+      }
+    }
+    filtered_mm_per_h = mm_per_h - lag_mm_per_h * std::exp(static_cast<double>(rain.start_ms - rain.end_ms) /
+                                                           kMaxFilterTimeMs);
+    previous_end_ms = rain.end_ms;
+  }
+  return SpanSet(std::move(spans));
 }
 
 // From when each interval has brought two tips, until the gauge may count as dry after it.
-std::vector<TimeSpan> find_tip_spans(const AuditedGauge& gauge, double tip_mm) {
+SpanSet find_tip_spans(const AuditedGauge& gauge, double tip_mm) {
   std::vector<TimeSpan> spans;
   for (const AuditedRain& rain : gauge.rain) {
     const double fill_ms = 2 * tip_mm * kMsPerHour / (gauge.min_factor * rain.mm_per_h);
@@ -70,7 +84,7 @@ std::vector<TimeSpan> find_tip_spans(const AuditedGauge& gauge, double tip_mm) {
       spans.push_back({rain.start_ms + whole_fill_ms, rain.end_ms - whole_fill_ms + kMinDryTimeMs});
     }
   }
-  return merge_spans(std::move(spans));
+  return SpanSet(std::move(spans));
 }
 
 }  // namespace
@@ -79,38 +93,26 @@ PermitChecker::PermitChecker(const AuditInput& input) : manifest_(input.manifest
   if (facts_.sites.empty()) {
     return;
   }
-  runoff_spans_ = find_permit_runoff_spans(input);
-  const double tip_mm_per_h = 60 * facts_.tip_mm;
+  faults_ = find_permit_faults(manifest_);
+  for (std::vector<TimeSpan>& spans : find_permit_runoff_spans(input)) {
+    runoff_spans_.emplace_back(std::move(spans));
+  }
   for (const AuditedGauge& gauge : facts_.gauges) {
-    manifest_.get_site(gauge.site);  // Validates the index.
     tip_spans_.push_back(find_tip_spans(gauge, facts_.tip_mm));
   }
-  for (size_t site = 0; site < manifest_.sites.size(); ++site) {
-    int64_t& hop_count = root_hop_counts_.emplace_back();
-    for (size_t next = site; next < manifest_.sites.size() && hop_count < std::ssize(manifest_.sites);
-         next = manifest_.sites[next].parent) {
-      ++hop_count;
-    }
-    const AuditedPermit& permit = facts_.sites.at(site);
-    std::vector<size_t>& covering = covering_gauges_.emplace_back();
-    for (size_t gauge = 0; gauge < facts_.gauges.size(); ++gauge) {
-      if ((facts_.gauges[gauge].zone_bit & permit.covering_zones) != 0) {
-        covering.push_back(gauge);
-      }
-    }
+  const double error_mm_per_h = compute_tip_error_mm_per_h(facts_.tip_mm);
+  const double onset_error_mm_per_h =
+      compute_tip_error_mm_per_h(std::max(0.0, facts_.tip_mm - kMaxSuddenTipMm));
+  for (const AuditedPermit& permit : facts_.sites) {
     const double mm_per_h = permit.revoking_mm_per_h;
-    if (mm_per_h == 0 || possible_spans_.contains(mm_per_h)) {
+    if (mm_per_h == 0 || revoking_rains_.contains(mm_per_h)) {
       continue;
     }
-    Spans spans;
-    std::vector<Spans>& certain_spans = certain_spans_[mm_per_h];
+    std::vector<RevokingRain>& rains = revoking_rains_[mm_per_h];
     for (const AuditedGauge& gauge : facts_.gauges) {
-      std::ranges::copy(find_rain_spans(gauge, gauge.max_factor, mm_per_h / kMaxExtrapolation - tip_mm_per_h),
-                        std::back_inserter(spans));
-      certain_spans.push_back(
-          find_rain_spans(gauge, gauge.min_factor, kCertainFactor * mm_per_h + tip_mm_per_h));
+      rains.push_back({find_possible_spans(gauge, mm_per_h / kMaxExtrapolation - error_mm_per_h),
+                       find_certain_spans(gauge, mm_per_h + error_mm_per_h + onset_error_mm_per_h)});
     }
-    possible_spans_[mm_per_h] = merge_spans(std::move(spans));
   }
 }
 
@@ -127,103 +129,123 @@ void PermitChecker::check_handover(const HandoverRow& row, Findings& findings) c
   }
 }
 
+// `row.permit` may be a minute old.
 const char* PermitChecker::find_objection(const HandoverRow& row) const {
   const int64_t time_ms = row.time_ms;
-  const bool has_runoff = overlaps(runoff_spans_[row.site], time_ms - kOneMinuteMs, time_ms + kOneMinuteMs);
+  const SiteFaultSpans& faults = faults_[row.site];
+  const bool may_see_runoff =
+      runoff_spans_[row.site].overlaps(time_ms - kOneMinuteMs, time_ms + kOneMinuteMs) ||
+      faults.subtree_faults.overlaps(time_ms - kRunoffFaultTailMs, time_ms);
   if (row.permit == PermitState::kRevokedByRain) {
     return has_revoking_rain(row.site, time_ms) ? nullptr : "no gauge had rain that could revoke it";
   }
   if (row.permit == PermitState::kRevokedByRunoff) {
-    return has_runoff || has_fault(time_ms, time_ms) ? nullptr : "it had no runoff that could revoke it";
+    return may_see_runoff ? nullptr : "it had no runoff that could revoke it";
   }
   if (!facts_.sites[row.site].needs_permit) {
     return "it needs none";
   }
   if (row.permit == PermitState::kDry) {
-    return !has_recent_tip(row.site, time_ms) || may_lack_levels(time_ms - kMinDryTimeMs, time_ms)
-               ? nullptr
-               : "its gauges were not dry";
+    return knows_recent_tip(row.site, time_ms) ? "its gauges were not dry" : nullptr;
   }
-  if (is_awaiting_first_map(row)) {
+  if (is_awaiting_first_map(row) || std::ranges::all_of(faults.paths, [&](const GaugePath& path) {
+        return may_lack_level(path, time_ms - kOneMinuteMs, time_ms);
+      })) {
     return nullptr;
   }
   if (row.permit == PermitState::kPending) {
-    return may_lack_levels(time_ms, time_ms) ? nullptr : "it had not just booted";
+    return "it had not just booted";
   }
   // Gauges that are dry while the runoff shows rain vouch for nothing.
-  return (has_runoff && !has_recent_tip(row.site, time_ms)) ||
-                 may_lack_levels(time_ms - (has_runoff ? kMinDryTimeMs : 0), time_ms)
-             ? nullptr
-             : "its gauges and the radio were working";
+  return may_see_runoff && !knows_recent_tip(row.site, time_ms) ? nullptr
+                                                                : "a gauge and the radio to it were working";
 }
 
+// `row.reason` shows that the law drove every actuator throughout the minute.
 void PermitChecker::check_release(const ReleaseRow& row, Findings& findings) const {
-  if (facts_.sites.empty() || !facts_.sites[row.site].needs_permit || row.reason != Reason::kMesh) {
+  if (facts_.sites.empty() || row.reason > Reason::kLocal || row.has_unfit_actuator) {
     return;
   }
-  const auto spans = certain_spans_.find(facts_.sites[row.site].revoking_mm_per_h);
-  if (spans == certain_spans_.end()) {
+  const auto rains = revoking_rains_.find(facts_.sites[row.site].revoking_mm_per_h);
+  if (rains == revoking_rains_.end()) {
     return;
   }
   const AuditedSite& site = manifest_.sites[row.site];
   int64_t actuator_delay_ms = 0;
   for (const AuditedActuator& actuator : site.actuators) {
-    actuator_delay_ms = std::max({actuator_delay_ms, actuator.min_run_ms, actuator.min_rest_ms});
+    actuator_delay_ms = std::max(actuator_delay_ms,
+                                 actuator.is_pump ? std::max(actuator.min_run_ms, actuator.min_rest_ms) : 0);
   }
-  for (const size_t gauge : covering_gauges_[row.site]) {
-    const int64_t start_ms = row.time_ms - kOneMinuteMs - kReactionMs - actuator_delay_ms -
-                             compute_transport_ms(row.site, facts_.gauges[gauge]);
-    if (covers(spans->second[gauge], start_ms, row.time_ms) && !may_lack_levels(start_ms, row.time_ms)) {
+  for (const GaugePath& path : faults_[row.site].paths) {
+    const TimeSpan* span =
+        rains->second[path.gauge].certain.find_overlap(row.time_ms - kOneMinuteMs + 1, row.time_ms);
+    if (span == nullptr) {
+      continue;
+    }
+    const int64_t end_ms = std::min(span->end_ms, row.time_ms);
+    const int64_t start_ms = end_ms - kReactionMs - actuator_delay_ms - compute_transport_ms(path);
+    // After an outage the gauge's filter starts anew.
+    const int64_t filter_start_ms = start_ms - std::llround(4 * kMaxFilterTimeMs);
+    if (start_ms >= span->start_ms && filter_start_ms >= 0 &&
+        !may_lack_level(path, filter_start_ms, end_ms) &&
+        !faults_[row.site].own_faults.overlaps(start_ms - kRecoveryMs, end_ms)) {
       findings.count_checks();
       findings.add_violation({ViolationKind::kExcessRelease, site.name, row.time_ms},
                              "{} still drove its actuators after {} s of rain at {} that revokes its permit",
-                             site.name, (row.time_ms - start_ms) / 1000,
-                             manifest_.sites[facts_.gauges[gauge].site].name);
+                             site.name, (end_ms - span->start_ms) / 1000,
+                             manifest_.sites[facts_.gauges[path.gauge].site].name);
       return;
     }
   }
 }
 
-// A gauge's site that has been paused or without readings may publish the level from before that fault.
+// Any gauge counts, since dry covering gauges defer to the others. A gauge's site that has been paused or
+// without readings may publish the level from before that outage, and a site restores a revocation at its
+// boot.
 bool PermitChecker::has_revoking_rain(SiteIndex site, int64_t time_ms) const {
-  int64_t start_ms = time_ms - kMaxRevocationMs;
-  for (const AuditedFault& fault : facts_.faults) {
-    if (fault.start_ms <= time_ms && fault.end_ms >= time_ms - kMaxRevocationMs) {
-      start_ms = std::min(start_ms, fault.start_ms - kFaultTailMs);
+  const auto rains = revoking_rains_.find(facts_.sites[site].revoking_mm_per_h);
+  if (rains == revoking_rains_.end()) {
+    return false;
+  }
+  const auto find_start_ms = [&](size_t faulty_site) {
+    const TimeSpan* outage = faults_[faulty_site].outages.find_overlap(time_ms - kMaxRevocationMs, time_ms);
+    return (outage != nullptr ? outage->start_ms : time_ms) - kMaxRevocationMs;
+  };
+  for (size_t gauge = 0; gauge < facts_.gauges.size(); ++gauge) {
+    const int64_t start_ms = std::min(find_start_ms(site), find_start_ms(facts_.gauges[gauge].site));
+    if (rains->second[gauge].possible.overlaps(start_ms, time_ms)) {
+      return true;
     }
   }
-  const auto spans = possible_spans_.find(facts_.sites[site].revoking_mm_per_h);
-  return spans != possible_spans_.end() && overlaps(spans->second, start_ms, time_ms);
+  return false;
 }
 
 bool PermitChecker::is_awaiting_first_map(const HandoverRow& row) const {
   const int64_t age_ms = std::min(row.time_ms, int64_t{1000} * row.reboot_age_s);
-  return std::ranges::all_of(covering_gauges_[row.site], [&](size_t gauge) {
-    return age_ms <= kMaxPendingMs + compute_transport_ms(row.site, facts_.gauges[gauge]);
+  return std::ranges::all_of(faults_[row.site].paths, [&](const GaugePath& path) {
+    return age_ms <= kMaxPendingMs + compute_transport_ms(path);
   });
 }
 
-bool PermitChecker::has_recent_tip(SiteIndex site, int64_t time_ms) const {
-  return std::ranges::any_of(covering_gauges_[site], [&](size_t gauge) {
-    const int64_t delay_ms = kOneMinuteMs + kReactionMs + compute_transport_ms(site, facts_.gauges[gauge]);
-    return covers(tip_spans_[gauge], time_ms - delay_ms, time_ms);
+// A gauge forgets its tips in an outage.
+bool PermitChecker::knows_recent_tip(SiteIndex site, int64_t time_ms) const {
+  return std::ranges::any_of(faults_[site].paths, [&](const GaugePath& path) {
+    const int64_t start_ms = time_ms - kOneMinuteMs - kRecoveryMs - compute_transport_ms(path);
+    const SpanSet& gauge_outages = faults_[facts_.gauges[path.gauge].site].gauge_outages;
+    return tip_spans_[path.gauge].covers(start_ms, time_ms) &&
+           !may_lack_level(path, time_ms - kOneMinuteMs, time_ms) &&
+           !gauge_outages.overlaps(start_ms - kMinDryTimeMs, time_ms);
   });
 }
 
 // Real processes can stall or be killed with no entry in the scenario.
-bool PermitChecker::may_lack_levels(int64_t start_ms, int64_t end_ms) const {
-  return !facts_.is_reliable || manifest_.has_real_disks || has_fault(start_ms, end_ms);
+bool PermitChecker::may_lack_level(const GaugePath& path, int64_t start_ms, int64_t end_ms) const {
+  return !facts_.is_reliable || manifest_.has_real_disks ||
+         path.outages.overlaps(start_ms - kRecoveryMs - compute_transport_ms(path), end_ms);
 }
 
-bool PermitChecker::has_fault(int64_t start_ms, int64_t end_ms) const {
-  return std::ranges::any_of(facts_.faults, [&](const AuditedFault& fault) {
-    return fault.start_ms <= end_ms && fault.end_ms + kFaultTailMs >= start_ms;
-  });
-}
-
-// A level may travel to the root and back.
-int64_t PermitChecker::compute_transport_ms(SiteIndex site, const AuditedGauge& gauge) const {
-  return (root_hop_counts_[site] + root_hop_counts_[gauge.site]) * (facts_.max_hop_delay_ms + kHopRepeatMs);
+int64_t PermitChecker::compute_transport_ms(const GaugePath& path) const {
+  return path.hop_count * (facts_.max_hop_delay_ms + kHopRepeatMs);
 }
 
 }  // namespace stormmesh::audit

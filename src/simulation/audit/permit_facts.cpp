@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <optional>
 
 namespace stormmesh {
 namespace {
@@ -34,6 +36,39 @@ AuditedGauge describe_gauge(const City& city, SiteIndex site, uint8_t zone) {
   return gauge;
 }
 
+std::optional<FaultEffect> find_effect(const Fault& fault) {
+  switch (fault.kind) {
+    case FaultKind::kHistorianOutage:
+    case FaultKind::kHistorianDiskLoss:
+    case FaultKind::kHistorianDiskRollback:
+    case FaultKind::kHistorianClockJump:
+    case FaultKind::kHistorianClockDrift:
+    case FaultKind::kDatagramDuplicate:
+    case FaultKind::kDatagramForge:
+    case FaultKind::kDatagramReplay:
+    case FaultKind::kClockDrift:
+    case FaultKind::kMeterBlip:
+    case FaultKind::kMeterZero:
+    case FaultKind::kMeterReset:
+    case FaultKind::kMeterJump:
+      return std::nullopt;
+    case FaultKind::kSensorStuck:
+    case FaultKind::kSensorDrift:
+    case FaultKind::kSensorSpike:
+    case FaultKind::kSensorZero:
+    case FaultKind::kActuatorStuck:
+    case FaultKind::kPlcLostCommands:
+      return FaultEffect::kFalseReadings;
+    case FaultKind::kRainGaugeDead:
+    case FaultKind::kRainGaugeBlocked:
+      return FaultEffect::kGaugeFailure;
+    case FaultKind::kRainGaugeMiscount:
+      return fault.value < 1 ? std::optional(FaultEffect::kGaugeFailure) : std::nullopt;
+    default:
+      return FaultEffect::kOutage;
+  }
+}
+
 }  // namespace
 
 PermitFacts make_permit_facts(const City& city, std::span<const SiteConfig> configs) {
@@ -55,7 +90,15 @@ PermitFacts make_permit_facts(const City& city, std::span<const SiteConfig> conf
     }
   }
   for (const Fault& fault : city.scenario.faults) {
-    facts.faults.push_back({convert_to_ms(fault.start_s), convert_to_ms(fault.start_s + fault.duration_s)});
+    if (const std::optional<FaultEffect> effect = find_effect(fault); effect && !configs.empty()) {
+      AuditedFault& audited = facts.faults.emplace_back(
+          AuditedFault{convert_to_ms(fault.start_s), convert_to_ms(fault.start_s + fault.duration_s), *effect,
+                       fault.sites});
+      if (!takes_sites(fault.kind)) {
+        audited.sites.resize(configs.size());
+        std::iota(audited.sites.begin(), audited.sites.end(), 0);
+      }
+    }
   }
   return facts;
 }

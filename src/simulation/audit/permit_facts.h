@@ -33,9 +33,18 @@ struct AuditedPermit {
   double flood_flow_lps = 0;
 };
 
+// What a fault can do to the permits. Stored, so never renumbered.
+enum class FaultEffect : uint8_t {
+  kOutage,         // The site may take no sample, or send or receive no frame.
+  kFalseReadings,  // Its level or a position may be wrong, and with them the runoff that it estimates.
+  kGaugeFailure,   // Its rain gauge may count too little, or give no reading.
+};
+
 struct AuditedFault {
   int64_t start_ms = 0;
   int64_t end_ms = 0;
+  FaultEffect effect = FaultEffect::kOutage;
+  std::vector<SiteIndex> sites;
 };
 
 struct PermitFacts {
@@ -44,7 +53,7 @@ struct PermitFacts {
   // Without a fault, every gauge is read and no link loses all frames for minutes.
   bool is_reliable = false;
   std::vector<AuditedGauge> gauges;  // Those in a zone.
-  std::vector<AuditedFault> faults;  // Of any kind and any site.
+  std::vector<AuditedFault> faults;  // Those with an effect.
   std::vector<AuditedPermit> sites;  // Empty before format version 5.
 };
 

@@ -10,6 +10,7 @@
 #include "core/controller/arena.h"
 #include "core/controller/mesh/send_timer.h"
 #include "core/controller/mesh/timing.h"
+#include "core/protocol/planted_bug.h"
 #include "core/protocol/rain_map.h"
 #include "core/protocol/site_config.h"
 
@@ -78,7 +79,7 @@ class RainExchange {
 
   // Frames overtake each other, so an older map replaces no newer one.
   bool accept_map(Instant built_at, const RainMap& map, Source& source) const {
-    if (built_at < source.built_at) {
+    if (built_at < source.built_at + Duration(is_bug_planted("delay_rain_maps") ? 50'000 : 0)) {
       return false;
     }
     const bool has_risen = map != source.map && map.has_risen(source.map, urgent_level_);
