@@ -15,6 +15,7 @@ from format_checks import check_formats
 from grant_checks import check_grants
 from log_checks import check_conservation, check_log
 from order_checks import check_orders
+from permit_checks import check_permits
 from run_files import Run
 from safety_checks import check_safety
 from scenario import Scenario
@@ -27,7 +28,7 @@ def check_run(scenario_path: Path, directories: list[Path], lost_disk_count: int
     scenario.disk_replacement.site_count = lost_disk_count
     run = Run(directories, findings)
     for check in (check_formats, check_safety, check_log, check_conservation, check_grants,
-                  check_fault_responses):
+                  check_fault_responses, check_permits):
         check(scenario, run, findings)
     check_orders(scenario, run, orders_path, findings)
     return findings

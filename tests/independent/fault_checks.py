@@ -95,7 +95,12 @@ def check_recovery(run: Run, site: Site, findings: Findings) -> None:
     findings.check("recovery.mode", bool(modes) and (modes[0].reason != "fallback"
                                                      or modes[0].time_ms > start_ms), site.name, modes)
     reasons = {release.reason for release in run.find_releases(site.name, start_ms, run.duration_ms)}
-    if site.name not in run.left_to_model_sites:
+    permits = run.find_records(site.name, "permit")
+    recent_permits = [record for record in permits if record.time_ms <= start_ms][-1:]
+    recent_permits += [record for record in permits if record.time_ms > start_ms]
+    if any(record.reason not in ("held", "not_needed") for record in recent_permits):
+        findings.add_note("sites without a rain permit in the last 15 minutes")
+    elif site.name not in run.left_to_model_sites:
         findings.check("recovery.control", reasons != {"hardware"}, site.name)
 
 

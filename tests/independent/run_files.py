@@ -32,6 +32,8 @@ RELEASED_AUTHOR_QUERY = """SELECT target.author FROM orders JOIN orders AS targe
                            ON (target.site_id, target.order_id) = (orders.site_id, orders.target_id)
                            WHERE orders.action >= 2 AND orders.state = 1"""
 AUTHOR_QUERY = "SELECT author FROM orders ORDER BY site_id, asset_id, sequence"
+RAIN_QUERY = """SELECT upper(site), start_ms, time_ms, rain_mm FROM rain
+                WHERE start_ms IS NOT NULL ORDER BY 1, 3"""
 DATABASE_QUERIES = {
     "application_id": "PRAGMA application_id",
     "integrity": "PRAGMA integrity_check",
@@ -79,6 +81,22 @@ class Runoff(NamedTuple):
     time_ms: int
     site: str
     flow_lps: float
+
+
+class Rain(NamedTuple):
+    """What a site's gauge counted between two of its records."""
+
+    site: str
+    start_ms: int
+    end_ms: int
+    depth_mm: float
+
+
+class Storage(NamedTuple):
+    """A site of storage.json."""
+
+    revoking_mm_per_h: float
+    gauges: list[str]
 
 
 class Record(NamedTuple):
@@ -139,6 +157,11 @@ class Run:
                                    for name, query in DATABASE_QUERIES.items()}
             self.released_authors = {row[0] for row in database.execute(RELEASED_AUTHOR_QUERY)}
             self.order_authors = [row[0] for row in database.execute(AUTHOR_QUERY)]
+            self.rain = group_by((Rain(*row) for row in database.execute(RAIN_QUERY)), lambda rain: rain.site)
+        plan_path = directories[0] / "storage.json"
+        self.storage = {
+            row["site"].upper(): Storage(row["revoking_mm_per_h"], [name.upper() for name in row["gauges"]])
+            for row in (json.loads(plan_path.read_text())["sites"] if plan_path.exists() else [])}
         self.duration_ms = int(1000 * self.summary["run"]["simulated_s"])
         self.site_records = group_by(self.records, lambda record: record.site)
         self.commands = {(record.site, record.epoch, record.sequence): record

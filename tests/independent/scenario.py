@@ -11,6 +11,8 @@ from swmm_model import Link, Model
 DEFAULT_LIMITS = {"pump_starts_per_hour": 6, "pump_min_run_s": 120, "pump_min_rest_s": 60,
                   "gate_stroke_s": 120}
 DEFAULT_NOISE_M = 0.01
+DEFAULT_TIP_MM = 0.2
+DEFAULT_HOP_DELAY_S = 5
 SENSOR_FAULTS = {"sensor_stuck", "sensor_zero", "sensor_drift", "sensor_spike"}
 DISK_FAULTS = {"disk_loss", "disk_rollback", "log_bit_flip"}
 STOP_FAULTS = {"crash", "power_loss", "pause", "disk_loss", "disk_rollback"}
@@ -55,6 +57,9 @@ class Scenario:
         overflows = {name.upper() for name in network.get("overflows", [])}
         self.river_outfalls = self.model.outfalls - treatment - other_outfalls | overflows
         self.noise_m: float = document.get("sensors", {}).get("noise_m", DEFAULT_NOISE_M)
+        self.tip_mm: float = document.get("sensors", {}).get("rain_tip_mm", DEFAULT_TIP_MM)
+        hop_delay_s = document.get("radio", {}).get("hop_delay_s", DEFAULT_HOP_DELAY_S)
+        self.max_hop_delay_s: float = max(hop_delay_s) if isinstance(hop_delay_s, list) else hop_delay_s
         limits = document.get("limits", {})
         self.limits = DEFAULT_LIMITS | {key: limits[key] for key in DEFAULT_LIMITS if key in limits}
         self.asset_limits = {key.upper(): limits[key] for key in limits if key not in DEFAULT_LIMITS}

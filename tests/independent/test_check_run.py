@@ -220,7 +220,45 @@ def test_rule_fails_on_altered_run(rule, scenario_path, simulated_directory, tmp
 
 
 def test_every_rule_has_an_alteration(scenario_path, simulated_directory):
-    assert check_run(scenario_path, [simulated_directory]).checked_counts.keys() <= ALTERATIONS.keys()
+    assert check_run(scenario_path, [simulated_directory]).checked_counts.keys() <= (
+        ALTERATIONS.keys() | PERMIT_ALTERATIONS.keys())
+
+
+@pytest.fixture(scope="module")
+def permit_run(tmp_path_factory):
+    """At the defaults: a dry start, a shower and a cloudburst, with an outage of the historian."""
+    city = tmp_path_factory.mktemp("permits") / "city"
+    run_program("generate", "--sites", 40, "--seed", 90000, "--storm-kinds", "cells", "--out", city)
+    header = (city / "rain/cells.csv").read_text().splitlines()[0]
+    rows = [f"{5 * index}" + f",{rate}" * header.count(",")
+            for index, rate in enumerate([0] * 38 + [8] * 6 + [40, 150, 150, 0])]
+    (city / "rain/cells.csv").write_text("\n".join([header, *rows, ""]))
+    with open(city / "cells.toml", "a") as file:
+        file.write('\n[[fault]]\nkind = "historian_outage"\nstart_s = 12000\nduration_s = 2000\n')
+    run_program("run", city / "cells.toml", "--trace", "--duration-h", 5, "--threads", 1,
+                "--out", city / "run")
+    return city / "cells.toml", city / "run"
+
+
+PERMIT_ALTERATIONS = {
+    "P4.6.revocation": edit_records("UPDATE records SET time_ms = time_ms + 600000 WHERE kind = 'permit'"),
+    "P4.6.return": set_columns("releases", reason="mesh"),
+    "P4.6.revoking_rain": edit_records("UPDATE records SET reason = 'revoked_by_rain' WHERE reason = 'dry'"),
+    "P4.6.dry_gauges": edit_records("UPDATE records SET reason = 'dry' WHERE reason = 'revoked_by_rain'"),
+}
+
+
+def test_a_run_under_permits_keeps_every_promise(permit_run):
+    findings = check_run(permit_run[0], [permit_run[1]])
+    assert not findings.violation_counts, findings.format_report()
+    assert findings.checked_counts.keys() >= PERMIT_ALTERATIONS.keys()
+
+
+@pytest.mark.parametrize("rule", PERMIT_ALTERATIONS)
+def test_permit_rule_fails_on_altered_run(rule, permit_run, tmp_path):
+    directory = shutil.copytree(permit_run[1], tmp_path / "altered")
+    PERMIT_ALTERATIONS[rule](directory)
+    assert check_run(permit_run[0], [directory]).violation_counts[rule] > 0
 
 
 def copy_with_unbacked_release(simulated_directory, tmp_path):
