@@ -14,6 +14,32 @@ no fault was near.
 
 - The first version took an expiry for unexplained unless a fault was near. 5 of 100 seeds failed; those examined were at 120 s, where a gauge's first minute and the hops outlast the site's wait for its first map. A boot now explains it.
 - A controller that ignores every revocation passed all seven storms of a generated city, and Lindmere's `cloudburst`. Their peaks are shorter than the time that the check must allow for the
-  filter, the hops and a pump's minimum run. `--steady-rain` exists for that reason, and its first seed catches the bug. A late revocation in a short cell is not audited; only the flooding shows it.
+  filter, the hops and a pump's minimum run. `--steady-rain` exists for that reason, and its first seed catches the bug.
 
 **Measured.** No violation in 112 fault-free runs of 16 generated cities, or in 8 hours each of Lindmere's `cells` and `cloudburst`, with a revocation of up to 2 hours, the limit at that time.
+
+## Tightening it
+
+**Problem.** Any fault at any site excused most checks for 30 minutes, even an outage of the historian, so the fault search hardly checked permits. The converse needed 1.5 times the level for
+5 minutes, and 15 s for each hop to the root and back, so a late revocation passed.
+
+**Faults.** The manifest now holds each fault's sites and one of three effects. A level's path is the route from its gauge down to the junction with the site's route, and up from there. An expiry needs every
+covering gauge's path to be broken, and the converse only one to work. The excuse ends 3 minutes after the fault, plus the transport.
+
+**The deadline.** Counted rain lags true rain by under one tip, so the gauge's filter reads at least the filtered true rain less one tip a minute. The audit runs a slower filter of its own, which takes
+each fall at once. From there it allows 45 s, and each hop's longest delay plus 3 s. At 60 mm/h against 25, two hops away, that is 2.1 minutes from the onset; it was 5.5 or more. It now covers sites that need no
+permit, and islands under the local rule.
+
+| `--storage-trial --family standard`, 12 seeds | seeds that fail |
+| --- | --: |
+| `ignore_revocation`, `--steady-rain` | 12 |
+| `delay_rain_maps` (a site takes a neighbour's map only every 50 s), `--steady-rain` | 9 |
+| either, `--rain-gauges` | 0: its storms seldom revoke |
+| `revoke_without_rain`, `--races` | 12 |
+
+No false alarm in 450 seeds of `--rain-gauges --storage-trial`, 25 each of `--races`, `--devices`, `--steady-rain` and `--plc-programs`, or 6 h of Lindmere's `cells`, `cloudburst` and `faults`.
+
+**What failed.** Excusing a revocation by runoff only by faults in the site's subtree failed three pinned seeds of unrestricted storage: 160 (`--family standard --races`, N5), 60003834 (N15) and 60103007 (`--races`, N48).
+In each the reach was surcharged, and its flow swung by 300 to 700 L/s around a true runoff of 30 to 200 L/s, under a tenth of the flood flow. In the second a fault three sites downstream had just
+made that site hand over. So a surge passes for runoff, and it travels both ways. That one excuse therefore stays city-wide, for the faults of sites. In the other two seeds the nearest fault was 14 to 22 minutes earlier, so it
+may not have been the cause. A false revocation loses stored water and floods nothing, but the estimate should average over the reach's period of oscillation.

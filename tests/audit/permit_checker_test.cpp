@@ -69,15 +69,15 @@ TEST_F(PermitCheckerTest, ARevocationByRainNeedsRainThatCanExplainIt) {
   EXPECT_TRUE(is_explained(kRevokedByRain, 10.5));
 }
 
-TEST_F(PermitCheckerTest, ARevocationByRunoffNeedsRunoffOrAFaultInItsSubtree) {
+TEST_F(PermitCheckerTest, ARevocationByRunoffNeedsRunoffOrAFaultThatCanCauseASurge) {
   runoff = {{kHourMs, 50, kGate}, {2 * kHourMs, 100, kGate}, {3 * kHourMs, 0, kGate}};
   EXPECT_FALSE(is_explained(kRevokedByRunoff, 1.5));
   EXPECT_TRUE(is_explained(kRevokedByRunoff, 3.2));
   EXPECT_FALSE(is_explained(kRevokedByRunoff, 5));
-  for (const SiteIndex site : {kGauge, kGate, kJunction, kInlet, kUpstreamGate}) {
-    set_fault(kFalseReadings, site, 4);
-    EXPECT_EQ(is_explained(kRevokedByRunoff, 5), site == kGate || site == kUpstreamGate) << site;
-  }
+  set_fault(kFalseReadings, kInlet, 4);
+  EXPECT_TRUE(is_explained(kRevokedByRunoff, 5));
+  set_fault(kGaugeFailure, kGauge, 4);
+  EXPECT_FALSE(is_explained(kRevokedByRunoff, 5));
 }
 
 TEST_F(PermitCheckerTest, OnlyDryGaugesOrABootLetASiteRest) {

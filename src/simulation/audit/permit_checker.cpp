@@ -94,6 +94,9 @@ PermitChecker::PermitChecker(const AuditInput& input) : manifest_(input.manifest
     return;
   }
   faults_ = find_permit_faults(manifest_);
+  for (const SiteFaultSpans& faults : faults_) {
+    surge_faults_.add_spans(faults.own_faults);
+  }
   for (std::vector<TimeSpan>& spans : find_permit_runoff_spans(input)) {
     runoff_spans_.emplace_back(std::move(spans));
   }
@@ -135,7 +138,7 @@ const char* PermitChecker::find_objection(const HandoverRow& row) const {
   const SiteFaultSpans& faults = faults_[row.site];
   const bool may_see_runoff =
       runoff_spans_[row.site].overlaps(time_ms - kOneMinuteMs, time_ms + kOneMinuteMs) ||
-      faults.subtree_faults.overlaps(time_ms - kRunoffFaultTailMs, time_ms);
+      surge_faults_.overlaps(time_ms - kRunoffFaultTailMs, time_ms);
   if (row.permit == PermitState::kRevokedByRain) {
     return has_revoking_rain(row.site, time_ms) ? nullptr : "no gauge had rain that could revoke it";
   }

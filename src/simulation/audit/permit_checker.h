@@ -42,6 +42,9 @@ class PermitChecker {
   // By site.
   std::vector<SpanSet> runoff_spans_;
   std::vector<SiteFaultSpans> faults_;
+  // Those of any site. Its handover sends a surge up and down the pipes, which other sites can take for
+  // runoff.
+  SpanSet surge_faults_;
   // By gauge: rain that has tipped it for certain.
   std::vector<SpanSet> tip_spans_;
   // By revoking intensity, and then by gauge.
