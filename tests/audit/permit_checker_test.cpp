@@ -107,7 +107,8 @@ TEST_F(PermitCheckerTest, OnlyAnOutageOnThePathFromTheGaugeExcuses) {
     EXPECT_EQ(is_explained(kExpired, 10.5), is_on_path) << site;
     EXPECT_EQ(is_explained(kDry, 10.5), is_on_path) << site;
     EXPECT_EQ(allows_driving(10.5), is_on_path) << site;
-    EXPECT_FALSE(is_explained(kExpired, 11.1)) << site;
+    // A gauge may have forgotten its tips in its own outage.
+    EXPECT_EQ(is_explained(kExpired, 11.1), site == kGauge) << site;
   }
   set_fault(kFalseReadings, kJunction, 10);
   EXPECT_FALSE(is_explained(kExpired, 10.5));
