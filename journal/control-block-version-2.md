@@ -33,8 +33,33 @@ report, and logs the difference as outcomes. `ModuleHistory`, `PumpHistory`, `St
 
 - An old disk together with a new PLC latches a released lockout again. The site cannot know, and waiting for the historian would endanger a crew. It logs `restored`.
 - A new PLC gets one lockout back every 10 s. The first one locks the actuator.
-- The fail-safe still opens a gate at its full rate. A ramp changes what the hardware does in every fault run, and was not tried.
+- The fail-safe still opens a gate at its full rate. [Every ramp](fail-safe-ramp.md) added flooding.
 
 ## Tests
 
 `OrderOutcomeTest`, `DefectivePlc` and `Version1Plc` in `tests/plc`, and `test_a_version_1_plc_keeps_its_lockout*`, which starts from released deployments.
+
+| former known issue | passing tests |
+| --- | --- |
+| A pump runs dry without the cut-out | `DefectivePlc.TakesLockoutsAndReleasesAndNoSetting/2`, `ActuatorsTest.P1TheCutOut*`, and the two planted defects of the cut-out in `test_a_planted_defect_fails` |
+| A power cut loses pump starts | `StartsThatNoControllerSawOutlastAPowerCutAndAnEmptyDisk`, `TheRestAfterALongRunOutlastsAPowerCut`, and the planted defects "did not retain its starts" |
+| A PLC without *return* stays driven | `ReturnsOnePumpAfterItsMinimumRunWhileAnotherIsOverridden`, the planted defect "is still driven", and `DefectivePlc.*/0`, since version 1 is never driven |
+
+`ACheckpointWithControlBlockVersion1KeepsItsOrders` restores a plant that 839d36b saved. An order among the commands after such a checkpoint is not replayed.
+
+## Shadow mode was silent
+
+A site that fell to shadow mode because of its PLC said so only in its own log, and `apply` exited 0, so an operator could believe that a city was in control.
+It now raises `plc_defect`. The historian could instead compare the reported mode with the configured one, but that is an inference, and wrong throughout a rollout.
+`apply` asks each live site after its other steps, so a defect blocks no change. It waits only for the sites that it has rebooted.
+
+## Memory
+
+The largest site's arena had 64 bytes free. The orders were suspected, but a received order's author takes only 192 bytes. Sixteen copies of the ideal meter's
+configuration, which differed in one index, took 1,280; sharing one freed 1,152. `must_replace_watchdog` was kept: it takes one bit, and protects a pump whose cut-out fails in service.
+
+## The upgrade of a running deployment
+
+The programs of 839d36b ran the pilot's ten sites in control, on that release's stand-in PLCs, with three lockouts of two gates, an override and a spill. Then `backup`, new programs, `restart` and `apply`,
+two releases on version 1, new PLC programs (one through `--test-plc`, one under a lockout), and the last release. All 231 earlier records stayed, with no gap or conflict, the spills summed exactly,
+and each gate was locked after each step until its last release; the one under a lockout was latched again by its site. Nothing needed a fix, but the changelog lacked the steps.

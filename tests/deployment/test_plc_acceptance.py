@@ -1,16 +1,18 @@
 """`stormmesh-controller --test-plc` passes the reference PLC, and fails it with each planted defect."""
 
 import importlib.util
+import json
 import re
 import signal
 import subprocess
 import sys
 import types
+from collections.abc import Callable
 from unittest import mock
 
 import pytest
 
-from conftest import PROGRAM, ROOT, TIMEOUT_S, replace_text, wait_until
+from conftest import PROGRAM, ROOT, TIMEOUT_S, Pilot, replace_text, run_program, wait_until
 from plc_program import TEST_STAMP_OFFSET
 from plcs import CONTROL_BLOCK, READ_HOLDING
 
@@ -154,6 +156,7 @@ def test_a_site_goes_live_only_after_its_plc_has_passed(pilot):
     pilot.wait_for_log("R2", "has not passed `stormmesh-controller --test-plc` for this site")
     wait_until(lambda: pilot.list_sites_with("shadow"))
     assert gate.last_key == (0, 0)
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE kind = 'alarm' AND reason = 'plc_defect'"))
     status, output = run_test_plc(pilot)
     assert status == 2 and "stop its controller" in output
 
@@ -177,6 +180,28 @@ def test_a_site_goes_live_only_after_its_plc_has_passed(pilot):
 
     plc.program.test_stamp = 0
     wait_until(lambda: pilot.read_log("R2").count("has not passed") == 3 and not gate.is_driven)
+
+
+def test_apply_fails_and_an_alarm_stands_while_a_plc_keeps_its_site_in_shadow_mode(
+        pilot: Pilot, fetch_dashboard: Callable[[str], str]) -> None:
+    def has_alarm() -> bool:
+        alarms = json.loads(fetch_dashboard("/api/state"))["alarms"]
+        return any(alarm["alarm"] == "plc_defect" and "cleared_s" not in alarm for alarm in alarms)
+
+    pilot.commission("shadow")
+    pilot.start_everything()
+    program = pilot.plcs["R6"].program
+    stamp, program.test_stamp = program.test_stamp, 0
+    pilot.edit_sites(",shadow$", ",mesh")
+    output = pilot.apply_scenario("--wait-s", TIMEOUT_S, expected_status=1)
+    assert re.findall(r"(\w+) runs in shadow mode: .*has not passed", output) == ["R6"]
+    wait_until(has_alarm)
+    # A site without a change gets only a second to answer.
+    wait_until(lambda: "R6 runs in shadow" in run_program("apply", pilot.deployment, pilot.scenario).stderr)
+
+    program.test_stamp = stamp
+    wait_until(lambda: pilot.plcs["R6"].gates[0].is_driven and not has_alarm())
+    pilot.apply_scenario()
 
 
 def test_the_reference_pump_passes_within_its_limits(pilot):

@@ -7,6 +7,7 @@ import sqlite3
 import pytest
 
 from conftest import TIMEOUT_S, replace_text, run_program, wait_until
+from plcs import compute_test_stamp
 
 
 def rename_site(pilot, old_name, new_name, port_suffix):
@@ -40,6 +41,7 @@ def test_a_gate_passes_to_another_site_only_without_a_lockout(running_pilot, is_
     wait_for_catch_up(pilot)
     pilot.apply_scenario("--wait-s", 10, expected_status=1)
     assert "NOT in force" in pilot.run_command("lockout", "G_R6", "--by", "alice", expected_status=2)
+    pilot.plcs["R6"].program.test_stamp = compute_test_stamp("R6B", 1)
     pilot.start_program("R6B")
     pilot.apply_scenario()
     pilot.kill_program("R6")

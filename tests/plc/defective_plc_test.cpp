@@ -45,12 +45,14 @@ TEST_P(DefectivePlc, TakesLockoutsAndReleasesAndNoSetting) {
                                                           {5, kApplied},
                                                           {3, kReleased, 5}}));
   EXPECT_THAT(list_records(RecordKind::kCommand), testing::IsEmpty());
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcDefect), ElementsAre(1));
   EXPECT_FALSE(std::ranges::any_of(plc->pumps, &TestPlc::Pump::is_driven));
 }
 
 TEST_P(DefectivePlc, ThatReplacesASoundOneIsLeftToItsWatchdog) {
   create_station();
   start_driven_pumps();
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcDefect), testing::IsEmpty());
   plant_defect();
   const RecordKey key = plc->pumps[0].status.last_key;
   run_for(kHeartbeatTimeout + kSamplePeriod);

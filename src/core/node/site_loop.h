@@ -39,7 +39,11 @@ class SiteLoop final : private Platform {
   SiteLoop(const SiteConfig& config, Devices& devices, SampleFilter& filter, Arena& arena, BootState boot)
       : devices_(devices),
         epoch_(boot.epoch),
-        controller_(config, *this, filter, arena, read_time(), boot.epoch, boot.synced_key) {}
+        controller_(config, *this, filter, arena, read_time(), boot.epoch, boot.synced_key) {
+    if (!boot.may_drive) {
+      controller_.report_plc_defect();
+    }
+  }
 
   // One turn of the loop. Call it when a device has input, and by Controller::get_next_transmit_time.
   void poll() {

@@ -54,7 +54,8 @@ const char* get_mode_name(OperatingMode mode) {
 const char* get_alarm_name(AlarmCode code) {
   static constexpr std::array kNames{"suspect_sensor", "stuck_actuator", "high_level",  "clock_jump",
                                      "log_failure",    "hardware_trip",  "spill",       "internal_error",
-                                     "flood",          "plc_failure",    "meter_fault", "rain_gauge_fault"};
+                                     "flood",          "plc_failure",    "meter_fault", "rain_gauge_fault",
+                                     "plc_defect"};
   static_assert(kNames.size() == kAlarmCodeCount);
   return find_name(kNames, static_cast<size_t>(code));
 }

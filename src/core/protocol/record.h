@@ -78,9 +78,10 @@ enum class AlarmCode : uint8_t {
   kPlcFailure,      // The I/O module does not answer, so the status holds no current reading.
   kMeterFault,      // The record's asset is the totaliser.
   kRainGaugeFault,  // The rain gauge gives no reading.
+  kPlcDefect,       // The PLC may not be driven, so the site runs in shadow mode against its configuration.
 };
 
-inline constexpr size_t kAlarmCodeCount = static_cast<size_t>(AlarmCode::kRainGaugeFault) + 1;
+inline constexpr size_t kAlarmCodeCount = static_cast<size_t>(AlarmCode::kPlcDefect) + 1;
 
 using AlarmBits = uint16_t;
 constexpr AlarmBits get_alarm_bit(AlarmCode code) { return 1U << static_cast<unsigned>(code); }

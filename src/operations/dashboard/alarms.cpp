@@ -27,6 +27,7 @@ constexpr AlarmRule kAlarmRules[] = {
     {"spill", AlarmPriority::kHigh},
     {"down", AlarmPriority::kMedium, true, {"cut_off", "silent", "fallback", "log_backlog"}},
     {"plc_failure", AlarmPriority::kMedium, true},
+    {"plc_defect", AlarmPriority::kMedium},
     {"internal_error", AlarmPriority::kMedium},
     {"hardware_trip", AlarmPriority::kMedium},
     {"high_level", AlarmPriority::kMedium, true},

@@ -65,10 +65,31 @@ class ScenarioChange {
     if (problems.empty()) {
       problems = move_replicas();
     }
-    return problems.empty() ? update_historian(targets_) : problems;
+    if (problems.empty()) {
+      problems = update_historian(targets_);
+    }
+    return problems.empty() && !options_.is_offline ? check_plcs() : problems;
   }
 
  private:
+  // A site whose PLC may not be driven takes its configuration, but does not follow its mode.
+  std::vector<std::string> check_plcs() const {
+    std::vector<RolloutTask> tasks;
+    std::set<SiteIndex> changed_sites;
+    for (const ControllerConfig& target : targets_) {
+      const SiteIndex site = target.site.site;
+      if (target.state == ServiceState::kActive && target.site.mode != SiteMode::kShadow &&
+          !target.actuators.empty() && !editor_.is_revoked(site)) {
+        tasks.push_back(
+            make_rollout_task(target.name, editor_.deployment.get_site_path(site), target, target));
+        if (target.needs_reboot_from(installed_[site])) {
+          changed_sites.insert(site);
+        }
+      }
+    }
+    return list_plc_defects(tasks, changed_sites, record_.calendar, options_);
+  }
+
   // The order of a rollout rests on knowing what each site runs.
   void complete_interrupted_deliveries() const {
     std::vector<RolloutTask> tasks = editor_.make_key_tasks();

@@ -362,6 +362,36 @@ std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, co
   return problems;
 }
 
+std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
+                                          const std::set<SiteIndex>& changed_sites, const Calendar& calendar,
+                                          const RolloutOptions& options) {
+  if (tasks.empty()) {
+    return {};
+  }
+  ManagementClient client = make_client(tasks, calendar);
+  const auto has_booted = [](const RolloutTask& /*task*/, const ProgramStatus& status) {
+    return status.readiness != Readiness::kStarting;
+  };
+  std::vector<RolloutTask> booting_tasks;
+  for (const RolloutTask* task : poll_programs(client, tasks, kSurveyTimeoutUs, has_booted)) {
+    if (changed_sites.contains(task->link.id)) {
+      booting_tasks.push_back(*task);
+    }
+  }
+  poll_programs(client, booting_tasks, get_silence_timeout_us(options), has_booted);
+  std::vector<std::string> problems;
+  for (const RolloutTask& task : tasks) {
+    const ProgramStatus* status = client.find_status(task.link.id);
+    if (status == nullptr || !has_booted(task, *status)) {
+      options.report_progress(
+          fmt::format("warning: {} is silent or has not booted, so its PLC is unchecked", task.name));
+    } else if (!status->plc_defect.empty()) {
+      problems.push_back(fmt::format("{} runs in shadow mode: {}", task.name, status->plc_defect));
+    }
+  }
+  return problems;
+}
+
 bool wait_until_settled(const RolloutTask& task, const Calendar& calendar, const RolloutOptions& options) {
   ManagementClient client = make_client({&task, 1}, calendar);
   const auto is_settled = [](const RolloutTask& polled, const ProgramStatus& status) {

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -103,6 +104,12 @@ void refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& c
 // Waits until the historian has all that the sites of `tasks` have logged so far. Returns a line for each
 // site that does not get there.
 std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, const Calendar& calendar,
+                                          const RolloutOptions& options);
+
+// Returns a line for each site of `tasks` that runs in shadow mode because of its PLC. It waits for the boot
+// of those in `changed_sites`, and reports one that does not boot as progress.
+std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
+                                          const std::set<SiteIndex>& changed_sites, const Calendar& calendar,
                                           const RolloutOptions& options);
 
 // Returns whether the program runs the configuration of `task` and reaches Readiness::kSettled in time.

@@ -52,6 +52,7 @@ class ManagedProgram {
     status_.last_key = last_key;
     status_.acknowledged_key = acknowledged_key;
   }
+  void set_plc_defect(std::string defect) { status_.plc_defect = std::move(defect); }
 
   // `prepare_restart` is called just before the process replaces itself, which may fail.
   void set_restart_handler(std::function<void()> prepare_restart) {

@@ -54,14 +54,16 @@ struct ProgramStatus {
   // Of a site's log; see pack_key. Both are 0 until it has been recovered.
   int64_t last_key = 0;
   int64_t acknowledged_key = 0;
+  // Why a site that has booted runs in shadow mode against its configuration. Release 839d36b sends none.
+  std::string plc_defect;
 
   static constexpr size_t kAppendedSize =
-      sizeof(running_version) + sizeof(last_key) + sizeof(acknowledged_key);
+      sizeof(running_version) + sizeof(last_key) + sizeof(acknowledged_key) + sizeof(uint16_t);
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.process_nonce, self.answer_count, self.running_digest, self.received_digest,
                     self.received_size, self.readiness, self.software_version, self.refusal,
-                    self.running_version, self.last_key, self.acknowledged_key);
+                    self.running_version, self.last_key, self.acknowledged_key, self.plc_defect);
   }
 };
 

@@ -154,8 +154,10 @@ class SiteService {
     if (state) {
       log_line("site {} booted into epoch {}", boot.config.name, state->epoch);
       boot.may_drive = state->may_drive;
+      const std::string defect = boot.may_drive ? "" : devices.find_plc_defect().value_or("");
+      program_.set_plc_defect(defect);
       if (!boot.may_drive) {
-        log_line("warning: {}, so the site runs in shadow mode", devices.find_plc_defect().value_or(""));
+        log_line("warning: {}, so the site runs in shadow mode", defect);
         boot.site.mode = SiteMode::kShadow;
       }
       SiteObserver& observer = boot.observer.emplace(devices.get_clock(), devices.find_observer(),

@@ -24,6 +24,7 @@ const ALARM_TITLES = new Map(
     cut_off: "Cut off",
     silent: "No recent status",
     plc_failure: "PLC failure",
+    plc_defect: "PLC defect",
     fallback: "In fallback",
   }),
 );
