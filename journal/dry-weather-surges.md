@@ -42,3 +42,16 @@ After a power loss no controller runs, and the PLCs release what is stored. No c
 After [the fixes of throttling](throttled-beside-free-volume.md) it adds 1.1 m3 on the native plant and 4.7 on SWMM. A review saw harm in 5 of 14 runs, and in none on b596f85.
 With radio seeds from 101 on, the rate is unchanged: 14 of 48 (88 m3) on b596f85 and 13 of 47 (112 m3) since, and on SWMM 1 of 5 each.
 So the case is a strict expected failure of at most 20 m3.
+
+## A third attempt: a margin at the inlet
+
+At the defaults the case now overflows with 2 of 18 radio seeds, by 3 m3. Its own seed passes on the native plant and fails on SWMM. With unrestricted storage, and only after the storm:
+
+| variant | of 18 seeds, those that overflow | m3 | drain-down, s |
+| --- | --: | --: | --: |
+| none | 12 | 302 | 43,426 |
+| an overflow aims at an empty pool | 7 | 333 | 42,166 |
+| the inlet asks for 85% of its capacity | 7 | 168 | 46,960 |
+| both | 4 | 119 | 46,200 |
+
+Both together are the first gain beyond the scatter, but no cure, and they slow every drain-down by 6%. Neither is kept.

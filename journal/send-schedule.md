@@ -174,3 +174,14 @@ A site's mesh had 32 branches inline, about 2.4 kB. It now has 24 bytes inline, 
 which is cold at a site without leases. Instants stay at 64 bits: 32 would save about 80 bytes at a third of the sites, and every
 stored time would then need care when the clock wraps after 49 days. Sensors' sums were removed, since only a site with
 actuators ever had one.
+
+## No setting saturates the channel
+
+The brief expects rain onset to saturate the airtime. Each hop aggregates, so no setting that we have does. On Lindmere, with no hop delay:
+
+| variant | naive (`csma`, `periodic`): peak airtime, p99 age | defaults |
+| --- | --: | --: |
+| 20 kbit/s | 58%, 105 s | 55%, 25 s |
+| one gateway, at the inlet | 17%, 110 s | 25%, 20 s |
+
+The example therefore shows collisions and news beyond 60 s. Saturation would need a mode that forwards each site's report by itself, which was not built.
