@@ -58,6 +58,18 @@ def test_permits_keep_the_saving_of_unrestricted_storage_in_ordinary_rain() -> N
     assert limited_m3 < all_m3 / 2
 
 
+def test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving() -> None:
+    write_town([6] * 18 + [22] + [6] * 3)
+    passive_m3 = run_town(policy="passive")[0]
+    assert passive_m3 - run_town()[0] > 0.7 * (passive_m3 - run_town(ALL_STORAGE)[0])
+
+
+def test_a_coarse_bucket_keeps_the_saving_in_light_rain() -> None:
+    write_town([3] * 48)
+    passive_m3 = run_town(policy="passive")[0]
+    assert passive_m3 - run_town("sensors.rain_tip_mm = 1.0\n")[0] > 0.9 * (passive_m3 - run_town()[0])
+
+
 def test_permits_keep_a_cloudburst_on_full_storage_off_the_streets() -> None:
     write_town(CLOUDBURST_MM_PER_H)
     unrestricted_m3 = measure_added_flooding_m3(ALL_STORAGE)

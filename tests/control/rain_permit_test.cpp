@@ -9,8 +9,6 @@
 namespace stormmesh::test {
 namespace {
 
-constexpr int64_t kTipUm = 200;
-
 class RainIntensityTest : public testing::Test {
  protected:
   // Returns the highest level of `duration_s`, over which the intensity changes linearly.
@@ -18,7 +16,7 @@ class RainIntensityTest : public testing::Test {
     RainLevel max_level = kUnknownRain;
     for (int time_s = 0; time_s < duration_s; time_s += 5) {
       depth_um += std::lerp(start_mm_per_h, end_mm_per_h, static_cast<double>(time_s) / duration_s) * 5 / 3.6;
-      max_level = std::max(max_level, take_sample(static_cast<int64_t>(depth_um) / kTipUm * kTipUm));
+      max_level = std::max(max_level, take_sample(static_cast<int64_t>(depth_um) / tip_um * tip_um));
     }
     return max_level;
   }
@@ -29,6 +27,7 @@ class RainIntensityTest : public testing::Test {
 
   RainIntensity intensity;
   int64_t time_ms = 0;
+  int64_t tip_um = 200;
   double depth_um = 5'000'000;
 };
 
@@ -41,11 +40,16 @@ TEST_F(RainIntensityTest, VouchesForNothingInItsFirstMinuteOrWhileDead) {
   EXPECT_EQ(run_rain(55, 0, 0), kUnknownRain);
 }
 
-TEST_F(RainIntensityTest, AnAbruptOnsetCountsMoreThanASlowRiseToTheSameIntensity) {
+TEST_F(RainIntensityTest, OneHeavyMinuteInSteadyRainIsNoCloudburst) {
+  run_rain(3600, 6, 6);
+  EXPECT_LT(std::max(run_rain(60, 24, 24), run_rain(600, 6, 6)), convert_to_rain_level(25));
+}
+
+TEST_F(RainIntensityTest, ACoarseBucketTellsLightRainFromHeavyRain) {
+  tip_um = 1000;
   run_rain(120, 0, 0);
-  EXPECT_GE(run_rain(150, 24, 24), convert_to_rain_level(30));
-  run_rain(3600, 0, 0);
-  EXPECT_LT(run_rain(3600, 0, 18), convert_to_rain_level(30));
+  EXPECT_LT(run_rain(7200, 3, 3), convert_to_rain_level(15));
+  EXPECT_GE(run_rain(120, 70, 70), convert_to_rain_level(30));
 }
 
 TEST_F(RainIntensityTest, SeesACloudburstWithinHalfAMinute) {
@@ -106,7 +110,7 @@ class RainPermitTest : public testing::Test {
 TEST_F(RainPermitTest, IsRevokedAtOnceAndForLongerByHeavierRain) {
   set_levels(config.rain.revoking_level - 1);
   EXPECT_EQ(get_state_after(600), PermitState::kHeld);
-  for (const auto& [mm_per_h, duration_s] : {std::pair(30.0F, 80), {40, 300}, {200, 1800}}) {
+  for (const auto& [mm_per_h, duration_s] : {std::pair(30.0F, 40), {50, 230}, {200, 1800}}) {
     set_levels(convert_to_rain_level(mm_per_h));
     EXPECT_EQ(get_state_after(10), PermitState::kRevokedByRain);
     set_levels(kRecentRain);

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "core/controller/control/reach_constants.h"
 #include "model/city/generator.h"
 #include "model/city/rain_gauge_sites.h"
 #include "model/commissioning/commissioning.h"
@@ -39,10 +40,23 @@ TEST(RainPlan, KeepsEverySiteOfUnrestrictedStorageAndCoversEachWithSeveralGauges
       ++permit_count;
       EXPECT_GE(std::popcount(config.rain.covering_zones & zones), 2);
       EXPECT_GE(config.rain.revoking_level, config.rain.urgent_level);
-      EXPECT_LE(config.rain.revoking_level, convert_to_rain_level(25));
+      EXPECT_LE(config.rain.revoking_level, convert_to_rain_level(20));
     }
   }
   EXPECT_GT(permit_count, 10);
+}
+
+TEST(RainPlan, TheStorageThatFloodsMostIsRevokedFirstAndFilledLast) {
+  const Commissioning commissioning = commission_city(make_city());
+  std::vector<SiteConfig> sites;
+  std::ranges::copy_if(commissioning.sites, std::back_inserter(sites),
+                       [](const SiteConfig& config) { return config.rain.needs_permit; });
+  const auto [safest, worst] =
+      std::ranges::minmax(sites, {}, [](const SiteConfig& config) { return config.rain.flood_ratio; });
+  EXPECT_EQ(safest.rain.flood_ratio, 0);
+  EXPECT_GT(worst.rain.flood_ratio, 0.2);
+  EXPECT_LT(worst.rain.revoking_level, safest.rain.revoking_level);
+  EXPECT_LT(ReachConstants(worst).target_factor, ReachConstants(safest).target_factor / 2);
 }
 
 TEST(RainPlan, WithoutGaugesOrPermitsOnlyTheSitesThatPassTheDesignStormStore) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <span>
 #include <utility>
 
 #include "model/commissioning/trial_run.h"
@@ -20,6 +21,8 @@ struct StormShape {
 // stored water is released into its peak.
 constexpr std::array kStormShapes{StormShape{1, 20 * 60}, StormShape{0.6, 90 * 60},
                                   StormShape{1, 20 * 60, 10 * 60}};
+// From the onset until a revocation: the gauge's filter, the radio and a decision, with a margin.
+constexpr double kRevocationDelayS = 180;
 // The reference rain fills the storage. Until the onset, the model's own operation drains it.
 constexpr double kFillingEndS = 90 * 60;
 constexpr double kOnsetS = kFillingEndS + 3 * 3600;
@@ -72,14 +75,18 @@ City make_storm_city(const City& city, std::span<const DesignLoad> other_loads, 
   return storm_city;
 }
 
-// The control law at its worst: it frees no volume until `is_detected`.
-void hold_storage_depth(const City& city, const StoringSite& storing_site, bool is_detected,
+// The times from which sites store nothing.
+struct ReleaseTimes {
+  double detection_s = INFINITY;   // Those with a flood flow.
+  double revocation_s = INFINITY;  // All.
+};
+
+// The control law at its worst: it frees no volume until `is_released`.
+void hold_storage_depth(const City& city, const StoringSite& storing_site, bool is_released,
                         Hydraulics& hydraulics) {
   const Site& site = city.sites[storing_site.config->site];
   const float fill = hydraulics.get_node_depths_m()[site.node] / storing_site.depth_m;
-  const float opening = is_detected && storing_site.config->reach.flood_flow_m3s > 0
-                            ? 1
-                            : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
+  const float opening = is_released ? 1 : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
   for (size_t index = 0; index < site.actuators.size(); ++index) {
     const ActuatorConfig& actuator = storing_site.config->actuators[index];
     const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
@@ -90,23 +97,17 @@ void hold_storage_depth(const City& city, const StoringSite& storing_site, bool 
   }
 }
 
-void advance_hydraulics(const City& city, std::span<const StoringSite> storing_sites, double duration_s,
-                        double detection_s, Hydraulics& hydraulics) {
-  for (int64_t time_ms = 0; static_cast<double>(time_ms) < duration_s * 1000;
+void advance_hydraulics(const City& city, std::span<const StoringSite> storing_sites, double start_s,
+                        double end_s, ReleaseTimes release, Hydraulics& hydraulics) {
+  for (int64_t time_ms = std::llround(start_s * 1000); static_cast<double>(time_ms) < end_s * 1000;
        time_ms += Hydraulics::kStepMs) {
-    for (const StoringSite& storing_site : storing_sites) {
-      hold_storage_depth(city, storing_site, static_cast<double>(time_ms) >= detection_s * 1000, hydraulics);
+    const double time_s = static_cast<double>(time_ms) / 1000;
+    for (const StoringSite& site : storing_sites) {
+      const bool is_detected = time_s >= release.detection_s && site.config->reach.flood_flow_m3s > 0;
+      hold_storage_depth(city, site, is_detected || time_s >= release.revocation_s, hydraulics);
     }
     hydraulics.advance(Hydraulics::kStepMs, nullptr);
   }
-}
-
-// Returns the state at kCheckpointS.
-std::vector<std::byte> fill_storage(const City& city, std::span<const StoringSite> storing_sites) {
-  const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
-  hydraulics->warm_up(nullptr);
-  advance_hydraulics(city, storing_sites, kCheckpointS, INFINITY, *hydraulics);
-  return hydraulics->save_state();
 }
 
 // From kCheckpointS on.
@@ -115,14 +116,14 @@ struct Flooding {
   double inflow_m3 = 0;
 };
 
-Flooding measure_flooding(const City& city, std::span<const std::byte> checkpoint, double end_s,
-                          double detection_s, std::span<const StoringSite> storing_sites) {
+Flooding measure_flooding(const City& city, const FilledStorage& storage, double end_s,
+                          ReleaseTimes release) {
   const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
-  hydraulics->restore_state(checkpoint);
+  hydraulics->restore_state(storage.checkpoint);
   const std::vector initial_outflows_ml(hydraulics->get_node_outflows_ml().begin(),
                                         hydraulics->get_node_outflows_ml().end());
   const int64_t initial_inflow_ml = hydraulics->compute_ledger().inflow_ml;
-  advance_hydraulics(city, storing_sites, end_s - kCheckpointS, detection_s - kCheckpointS, *hydraulics);
+  advance_hydraulics(city, storage.sites, kCheckpointS, end_s, release, *hydraulics);
   const std::span<const int64_t> outflows_ml = hydraulics->get_node_outflows_ml();
   Flooding flooding{
       .volumes_m3 = std::vector<double>(outflows_ml.size()),
@@ -168,19 +169,37 @@ DesignStorms::DesignStorms(const City& city, double design_storm_mm_per_h) {
     storm.detection_s = kOnsetS + shape.detection_delay_s;
     storm.end_s = rain_end_s + kRecessionS;
   }
-  const std::vector<std::byte> checkpoint = fill_storage(storms_.front().city, {});
+  const FilledStorage no_storage = fill_storage({});
   for (Storm& storm : storms_) {
-    Flooding baseline = measure_flooding(storm.city, checkpoint, storm.end_s, INFINITY, {});
+    Flooding baseline = measure_flooding(storm.city, no_storage, storm.end_s, {});
     storm.baseline_floods_m3 = std::move(baseline.volumes_m3);
     storm.tolerance_m3 = std::max(kMinToleranceM3, kToleranceFraction * baseline.inflow_m3);
   }
 }
 
-std::vector<uint32_t> DesignStorms::find_harmed_nodes(std::span<const StoringSite> storing_sites) const {
-  const std::vector<std::byte> checkpoint = fill_storage(storms_.front().city, storing_sites);
+FilledStorage DesignStorms::fill_storage(std::vector<StoringSite> storing_sites) const {
+  const City& city = storms_.front().city;
+  const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
+  hydraulics->warm_up(nullptr);
+  advance_hydraulics(city, storing_sites, 0, kCheckpointS, {}, *hydraulics);
+  return {std::move(storing_sites), hydraulics->save_state()};
+}
+
+std::vector<double> DesignStorms::measure_added_flooding_m3(const FilledStorage& storage) const {
+  const Storm& storm = storms_.front();
+  std::vector<double> volumes_m3 =
+      measure_flooding(storm.city, storage, storm.end_s, {.revocation_s = kOnsetS + kRevocationDelayS})
+          .volumes_m3;
+  std::ranges::transform(
+      volumes_m3, storm.baseline_floods_m3, volumes_m3.begin(),
+      [](double volume_m3, double baseline_m3) { return std::max(0.0, volume_m3 - baseline_m3); });
+  return volumes_m3;
+}
+
+std::vector<uint32_t> DesignStorms::find_harmed_nodes(const FilledStorage& storage) const {
   for (const Storm& storm : storms_) {
     std::vector<uint32_t> nodes = list_harmed_nodes(
-        measure_flooding(storm.city, checkpoint, storm.end_s, storm.detection_s, storing_sites).volumes_m3,
+        measure_flooding(storm.city, storage, storm.end_s, {.detection_s = storm.detection_s}).volumes_m3,
         storm.baseline_floods_m3, storm.tolerance_m3);
     if (!nodes.empty()) {
       return nodes;

@@ -1,8 +1,8 @@
 // Runs the design storms on a city's network and catchments, with some sites' storage full at the onset.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "core/protocol/site_config.h"
@@ -15,14 +15,24 @@ struct StoringSite {
   float depth_m = 0;  // The site releases only what would raise its level above this.
 };
 
+struct FilledStorage {
+  std::vector<StoringSite> sites;
+  std::vector<std::byte> checkpoint;  // Of the hydraulics, shortly before the onset.
+};
+
 class DesignStorms {
  public:
   // Runs each storm under the model's own operation, as the baseline.
   DesignStorms(const City& city, double design_storm_mm_per_h);
 
-  // The nodes that flood more than in the baseline, in the first storm in which `storing_sites` add flooding.
+  FilledStorage fill_storage(std::vector<StoringSite> storing_sites) const;
+
+  // The nodes that flood more than in the baseline, in the first storm in which `storage` adds flooding.
   // The node with the largest increase is last.
-  std::vector<uint32_t> find_harmed_nodes(std::span<const StoringSite> storing_sites) const;
+  std::vector<uint32_t> find_harmed_nodes(const FilledStorage& storage) const;
+
+  // By node, in the design storm, if every site hands over as late as a rain gauge may cause that.
+  std::vector<double> measure_added_flooding_m3(const FilledStorage& storage) const;
 
  private:
   struct Storm {

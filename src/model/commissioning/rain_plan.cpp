@@ -10,12 +10,18 @@ namespace {
 
 // The gauges nearest to each of its sites cover a district.
 constexpr size_t kNearestGaugeCount = 2;
-// A site's permit is revoked from this part of the rain that floods its route, within these bounds.
-constexpr double kFloodRainFraction = 0.75;
-constexpr double kMinRevokingMmPerH = 10;
-constexpr double kMaxRevokingMmPerH = 25;
-// The upper bound for a site that passes the design storm.
-constexpr double kMaxPassingRevokingMmPerH = 45;
+// The revoking rain of a site that passes the design storm, of one that needs a permit, and of one whose
+// flood ratio is high.
+constexpr float kPassingRevokingMmPerH = 30;
+constexpr float kRevokingMmPerH = 20;
+constexpr float kEarlyRevokingMmPerH = 15;
+constexpr float kHighFloodRatio = 0.05F;
+
+RainLevel choose_revoking_level(const RainConfig& rain) {
+  return convert_to_rain_level(!rain.needs_permit                   ? kPassingRevokingMmPerH
+                               : rain.flood_ratio < kHighFloodRatio ? kRevokingMmPerH
+                                                                    : kEarlyRevokingMmPerH);
+}
 
 // Infinite unless the model has coordinates for both.
 double measure_distance(const City& city, SiteIndex first, SiteIndex second) {
@@ -122,9 +128,7 @@ void RainPlan::configure_sites(std::span<const double> flood_rains_mm_per_h,
                                                                          : flood_rains_mm_per_h)[config.site];
     if (config.takes_grants() && is_covered(config.site) &&
         (config.rain.needs_permit || std::isfinite(rain_mm_per_h))) {
-      const RainLevel level = convert_to_rain_level(static_cast<float>(
-          std::clamp(kFloodRainFraction * rain_mm_per_h, kMinRevokingMmPerH,
-                     config.rain.needs_permit ? kMaxRevokingMmPerH : kMaxPassingRevokingMmPerH)));
+      const RainLevel level = choose_revoking_level(config.rain);
       config.rain.revoking_level = level;
       config.rain.covering_zones = covering_zones_[config.site];
       urgent_level = urgent_level == kUnknownRain ? level : std::min(urgent_level, level);

@@ -1,6 +1,7 @@
 #include "core/controller/control/rain_intensity.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "core/controller/control/reach_estimator.h"
@@ -9,15 +10,20 @@
 namespace stormmesh {
 namespace {
 
-// The time constants of the two filters.
-constexpr float kRecentTimeS = 60;
-constexpr float kEarlierTimeS = 300;
+constexpr float kFilterTimeS = 60;
+// This much of a step counts as having just fallen, so that an onset shows at once. The rest fell evenly
+// since the previous tip, so that one tip of a coarse bucket is no cloudburst.
+constexpr int64_t kMaxSuddenUm = 200;
 // A gauge that has not tipped for this long may be blocked.
 constexpr float kDryTimeS = 3 * 3600;
 // A step above this intensity, and above the largest tips, is a counter that was set.
 constexpr float kMaxIntensityMmPerH = 1000;
 constexpr int64_t kMaxTipsUm = 2000;
 constexpr float kMmPerHPerUmPerS = 3.6F;
+
+float convert_to_mm_per_h(int64_t depth_um, float duration_s) {
+  return kMmPerHPerUmPerS * static_cast<float>(depth_um) / duration_s;
+}
 
 }  // namespace
 
@@ -33,14 +39,19 @@ RainLevel RainIntensity::update_level(const Sample& sample) {
     return kUnknownRain;
   }
   const float elapsed_s = convert_to_seconds(elapsed);
-  const float step_mm_per_h = kMmPerHPerUmPerS * static_cast<float>(step_um) / elapsed_s;
-  const bool has_tipped = step_um > 0 && (step_um <= kMaxTipsUm || step_mm_per_h <= kMaxIntensityMmPerH);
+  const bool has_tipped = step_um > 0 && (step_um <= kMaxTipsUm ||
+                                          convert_to_mm_per_h(step_um, elapsed_s) <= kMaxIntensityMmPerH);
   has_tipped_ |= has_tipped;
   age_s_ += elapsed_s;
-  dry_time_s_ = has_tipped ? 0 : dry_time_s_ + elapsed_s;
-  smooth_value(recent_mm_per_h_, has_tipped ? step_mm_per_h : 0, elapsed_s, kRecentTimeS);
-  smooth_value(earlier_mm_per_h_, has_tipped ? step_mm_per_h : 0, elapsed_s, kEarlierTimeS);
-  if (age_s_ < kRecentTimeS) {
+  dry_time_s_ += elapsed_s;
+  const int64_t sudden_um = has_tipped ? std::min(step_um, kMaxSuddenUm) : 0;
+  smooth_value(intensity_mm_per_h_, convert_to_mm_per_h(sudden_um, elapsed_s), elapsed_s, kFilterTimeS);
+  if (has_tipped) {
+    const float interval_s = std::exchange(dry_time_s_, 0);
+    intensity_mm_per_h_ +=
+        convert_to_mm_per_h(step_um - sudden_um, interval_s) * (1 - std::exp(-interval_s / kFilterTimeS));
+  }
+  if (age_s_ < kFilterTimeS) {
     return kUnknownRain;
   }
   if (dry_time_s_ > kDryTimeS) {
@@ -49,7 +60,7 @@ RainLevel RainIntensity::update_level(const Sample& sample) {
   if (!has_tipped_) {
     return kNoRainSinceBoot;
   }
-  return convert_to_rain_level(recent_mm_per_h_ + std::max(0.0F, recent_mm_per_h_ - earlier_mm_per_h_));
+  return convert_to_rain_level(intensity_mm_per_h_);
 }
 
 }  // namespace stormmesh

@@ -1,6 +1,5 @@
-// Turns the count of a tipping bucket into the level that its site publishes: the intensity of the last
-// minute, plus its rise over that of the last five. A cloudburst starts abruptly, so the rise tells it from
-// steady rain of the same intensity.
+// Turns the count of a tipping bucket into the level that its site publishes: the intensity of about the last
+// minute.
 #pragma once
 
 #include <cstdint>
@@ -20,8 +19,7 @@ class RainIntensity {
   int64_t rain_um_ = 0;
   float age_s_ = 0;       // Of the readings without a gap.
   float dry_time_s_ = 0;  // Since the last tip, or else the boot.
-  float recent_mm_per_h_ = 0;
-  float earlier_mm_per_h_ = 0;
+  float intensity_mm_per_h_ = 0;
   bool has_tipped_ = false;  // Since the boot.
 };
 

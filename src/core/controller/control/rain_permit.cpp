@@ -1,6 +1,7 @@
 #include "core/controller/control/rain_permit.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "core/protocol/planted_bug.h"
@@ -10,8 +11,9 @@ namespace stormmesh {
 namespace {
 
 // Most rain at a site's revoking level is a false alarm, and a short revocation loses little of the stored
-// water. Heavier rain comes in groups of cells, so each further level doubles the time.
-constexpr Duration kMinRevocationTime = std::chrono::seconds(75);
+// water. Heavier rain comes in groups of cells, so the time doubles with each kDoublingMmPerH more.
+constexpr Duration kMinRevocationTime = std::chrono::seconds(40);
+constexpr float kDoublingMmPerH = 8;
 constexpr Duration kMaxRevocationTime = std::chrono::minutes(30);
 // A permit outlasts its evidence by this, which bridges bursts of loss.
 constexpr Duration kExpiryTime = std::chrono::minutes(4);
@@ -32,6 +34,13 @@ constexpr float kWellRunoffTimeS = 120;
 constexpr float kPulseTimeS = 300;
 // This part of what the branches release from storage may pass for runoff.
 constexpr float kReleaseErrorFraction = 0.5F;
+
+Duration compute_revocation_time(const RainConfig& rain, RainLevel level) {
+  const float excess_mm_per_h = kRainLevelsMmPerH[level] - kRainLevelsMmPerH[rain.revoking_level];
+  return std::min(
+      std::chrono::duration_cast<Duration>(kMinRevocationTime * std::exp2(excess_mm_per_h / kDoublingMmPerH)),
+      kMaxRevocationTime);
+}
 
 }  // namespace
 
@@ -113,9 +122,7 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
   const RainLevel level =
       covering_level >= kRecentRain ? covering_level : view.rain.find_max_level(kAllRainZones);
   if (rain.is_revocable() && level >= rain.revoking_level) {
-    const Duration duration =
-        std::min(kMinRevocationTime * (1 << (level - rain.revoking_level)), kMaxRevocationTime);
-    revoke(PermitState::kRevokedByRain, time_ms + duration.count());
+    revoke(PermitState::kRevokedByRain, time_ms + compute_revocation_time(rain, level).count());
   }
   if (is_bug_planted("revoke_without_rain")) {
     revoke(PermitState::kRevokedByRain, time_ms + kMinRevocationTime.count());
