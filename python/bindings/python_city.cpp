@@ -9,7 +9,7 @@
 #include "analysis/siting/time_window.h"
 #include "model/city/input_limits.h"
 #include "model/city/sites_file.h"
-#include "model/plant/rain_record.h"
+#include "model/plant/storm_periods.h"
 #include "operations/page/node_layout.h"
 #include "simulation/harness/run_directory.h"
 
@@ -30,6 +30,15 @@ py::list list_rain(const PythonCity& self) {
   py::list rows;
   for (const RainInterval& interval : make_rain_record(self.city.model).value_or(RainRecord()).intervals) {
     rows.append(py::make_tuple(interval.start_ms / 1e3, interval.end_ms / 1e3, interval.intensity_mm_per_h));
+  }
+  return rows;
+}
+
+py::list list_storms(const PythonCity& self) {
+  py::list rows;
+  for (const RainInterval& storm : split_storms(make_rain_record(self.city.model).value_or(RainRecord()))) {
+    rows.append(py::make_tuple(storm.start_ms / 1e3, storm.end_ms / 1e3,
+                               storm.compute_depth_mm(storm.start_ms, storm.end_ms)));
   }
   return rows;
 }
@@ -105,6 +114,7 @@ void bind_city(py::module_& module) {
       .def("format_sites_csv", [](const PythonCity& self) { return format_sites_csv(self.city); })
       .def("require_treatment", [](const PythonCity& self) { require_treatment(self.city); })
       .def("list_rain", list_rain)
+      .def("list_storms", list_storms)
       .def("find_rain_end_s", find_rain_end_s)
       .def("rank_gate_candidates", list_gate_candidates, "depths_m"_a, "max_count"_a)
       .def("lay_out_network", lay_out_network)

@@ -37,6 +37,8 @@ class City:
     def require_treatment(self) -> None: ...
     def list_rain(self) -> list[tuple[float, float, float]]:
         """(start_s, end_s, mm/h at the wettest gauge), ascending."""
+    def list_storms(self) -> list[tuple[float, float, float]]:
+        """(start_s, end_s, mm) of the rain of each storm, as the verdict on harm splits them."""
     def find_rain_end_s(self) -> float:
         """The end of the last rain at any gauge, which may be after the end of the run."""
     def rank_gate_candidates(self, depths_m: Sequence[float], max_count: int) -> list[tuple[str, str, float]]:

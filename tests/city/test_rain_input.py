@@ -107,12 +107,13 @@ def test_small_gaps_that_hold_most_of_the_rain_are_refused() -> None:
     assert "log of tips" in read_refusal()
 
 
-def test_regular_depths_of_a_bucket_are_no_intensities() -> None:
-    rows = [*((5 * index, f"{0.2 * (1 + index % 3):.1f}") for index in range(12)), (60, "0")]
+@pytest.mark.parametrize("tip_mm, expected_mm", [(0.2, 4.8), (0.1, 2.4)])
+def test_regular_depths_of_a_bucket_are_no_intensities(tip_mm: float, expected_mm: float) -> None:
+    rows = [*((5 * index, f"{tip_mm * (1 + index % 3):.1f}") for index in range(12)), (60, "0")]
     write_rain_csv(rows)
     assert "set rain_unit" in read_refusal()
     write_rain_csv(rows, 'rain_unit = "mm"\nrain_hold_s = 300')
-    assert read_depth_mm() == 4.8
+    assert read_depth_mm() == expected_mm
 
 
 def test_a_cumulative_column_is_no_intensity() -> None:
@@ -194,6 +195,52 @@ def test_a_period_that_a_record_does_not_cover_is_refused(rows: list[tuple[int, 
     assert re.search(f"{cause}.*missing_rain", read_refusal())
     write_rain_csv(rows, f"duration_h = {24 * duration_d}\n{DRY}")
     assert read_depth_mm(cause) == expected_mm
+
+
+@pytest.mark.parametrize("dry_days, is_refused", [
+    (range(100, 150), True), (range(100, 120), False), ([*range(100, 190), *range(465, 550)], False)],
+    ids=["outage", "drought", "dry_seasons"])
+def test_an_outage_in_a_log_of_tips_is_refused(dry_days: list[int], is_refused: bool) -> None:
+    rows = [(MINUTES_PER_DAY * day, 1) for day in range(0, 700, 4) if day not in dry_days]
+    keys = 'rain_unit = "mm"\nrain_hold_s = 3600\nduration_h = 16720\n'
+    write_rain_csv(rows, keys)
+    if is_refused:
+        assert "has no row in the 56 days from 2024-09-05" in read_refusal()
+        write_rain_csv(rows, keys + 'missing_rain = "none"')
+    assert read_depth_mm() == len(rows)
+
+
+def write_series_model(use: str, values: list[float]) -> None:
+    """The series has a point for each hour from 0, and the run lasts 4 h."""
+    model = (f"{MODEL}\n[INFLOWS]\nWWTP FLOW LOG\n" if use == "inflow" else
+             re.sub(r"^(WWTP\s+\S+\s+)FREE", r"\1TIMESERIES LOG", MODEL, flags=re.MULTILINE))
+    points = "".join(f"LOG {hour} {value}\n" for hour, value in enumerate(values))
+    write_scenario(f"{model}\n[TIMESERIES]\n{points}", "duration_h = 4")
+
+
+@pytest.mark.parametrize("use", ["inflow", "stage"])
+@pytest.mark.parametrize("values, flag", [
+    ([0.1, 0.2, -9999, 0.2, 0.1], -9999), ([0.1, 9999, 9999, 0.2], 9999), ([-0.5, -99.9, 0.3], -99.9),
+    ([0, 3000, -999, 0], -999), ([-99, 0.1], -99)])
+def test_a_flag_in_an_inflow_or_a_stage_is_refused(use: str, values: list[float], flag: float) -> None:
+    write_series_model(use, values)
+    assert re.search(rf"model.inp:\d+: time series 'LOG', the {use} of 'WWTP', is {flag} at", read_refusal())
+
+
+@pytest.mark.parametrize("values", [[0.1, 0.1, 0.2, 0.2, 0.1, -9999], [-9.7, -9.99, -9.8], [0, 0.999, 0]],
+                         ids=["after_the_run", "below_the_datum", "small"])
+def test_a_reading_with_the_digits_of_a_flag_is_accepted(values: list[float]) -> None:
+    write_series_model("stage", values)
+    run_program("check", "city.toml")
+
+
+@pytest.mark.parametrize("title", ["rain_gage", "raingauge", "pluviometer"])
+def test_a_misspelt_column_of_rain_gauges_is_refused(title: str) -> None:
+    write_scenario(MODEL, "")
+    run_program("check", "city.toml", "--write-sites", "sites.csv")
+    Path("city.toml").write_text(Path("city.toml").read_text().replace("[storm]", 'sites = "sites.csv"'))
+    Path("sites.csv").write_text(Path("sites.csv").read_text().replace("rain_gauge", title))
+    assert re.search(f"sites.csv:.*{title}.*column named 'rain_gauge'", read_refusal())
 
 
 def test_a_rain_file_of_another_year_is_refused() -> None:

@@ -195,6 +195,18 @@ def test_no_plan_has_a_gate_that_never_moves(scenario, is_idle):
     assert [gate.pipe for gate in search.find_plans([2])[-1].gates] == ["A-lower"]
 
 
+def test_no_plan_has_a_gate_that_adds_nothing_beside_the_others(scenario):
+    """Both gates store the same water. Together they look best by 0.5 m3."""
+    class SharedEvaluator(FakeEvaluator):
+        def predict_outcome(self, gates, storm):
+            pipes = {gate.pipe for gate in gates or ()}
+            saved_m3 = 500 + 0.5 * ("B-lower" in pipes) if "A-lower" in pipes else 200 * ("B-lower" in pipes)
+            return make_outcome(1000 + 100 * storm.depth_mm - saved_m3, {}, 0)
+
+    search = Search(_core.City(scenario, None, 48, []), SharedEvaluator(None), 10, 1)
+    assert [gate.pipe for gate in search.find_plans([2])[-1].gates] == ["A-lower"]
+
+
 def test_a_trial_knows_which_of_its_gates_moved(scenario):
     study = Study(str(scenario), None, None, ())
     study = dataclasses.replace(study, input_checksum=study.load_city().compute_input_checksum())

@@ -25,8 +25,7 @@ const DEFINITIONS = {
   Grant: "The flow that the next site downstream allows a site to send.",
   "Rain permit":
     "Empty pipes damp a cloudburst and full ones flood, so a site whose stored water could flood a street holds it only while the city's rain gauges allow that.",
-  "Revoking rain":
-    "The intensity at a covering gauge from which a site releases its stored water. An abrupt onset counts up to twice.",
+  "Revoking rain": "The intensity at a covering gauge from which a site releases its stored water.",
   Fallback: "A mesh site without fresh data from downstream. It soon returns to the city's own operation.",
   Down: "A controller that has stopped. After 60 s its gates and pumps return to their own operation.",
   Unreachable:

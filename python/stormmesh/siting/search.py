@@ -86,7 +86,7 @@ class Search:
         for count in sorted(set(gate_counts)):
             plan = plans[-1]._replace(requested_count=count)
             while len(plan.gates) < count and (pool := self.list_pool(plan)):
-                plan = self.check_trials(plan, self.run_round(plan, pool))
+                plan = self.check_trials(plan, self.run_round(plan, pool), plans[-1].gates)
             plans.append(plan)
         return plans
 
@@ -113,10 +113,32 @@ class Search:
         trials = self.try_additions("combinations", plan, combinations)
         return sorted(useful + sorted(trial for trial in trials if trial.harm is None)[:1])
 
-    def check_trials(self, plan: Plan, trials: list[Trial]) -> Plan:
-        """Extends `plan` by the first trial that helps over all storms, and does no harm in the record."""
+    def drop_redundant_gates(self, gates: tuple[Gate, ...], kept: tuple[Gate, ...]) -> dict[Gate, float]:
+        """Returns those of `gates`, but for `kept`, that can go one by one, with the m3 that each saved."""
+        dropped: dict[Gate, float] = {}
+        while len(remaining := sorted(set(gates) - dropped.keys())) > 1:
+            candidates = [gate for gate in remaining if gate not in kept]
+            gate_sets = [tuple(gate for gate in remaining if gate != left) for left in [None, *candidates]]
+            whole, *reduced = self.evaluator.evaluate_sets(f"Leaving out each of {len(remaining)} gates",
+                                                           gate_sets, self.search_storms)
+            spill_m3 = compute_spill_m3(whole, self.passive)
+            saved_m3, gate = min(((compute_spill_m3(outcomes, self.passive) - spill_m3, gate)
+                                  for gate, outcomes in zip(candidates, reduced)),
+                                 default=(NEGLIGIBLE_M3, remaining[0]))
+            if saved_m3 >= NEGLIGIBLE_M3:
+                break
+            dropped[gate] = saved_m3
+        return dropped
+
+    def check_trials(self, plan: Plan, trials: list[Trial], kept: tuple[Gate, ...]) -> Plan:
+        """Extends `plan` by the first trial that helps over all storms, and does no harm in the record.
+
+        Any gate that then adds nothing is dropped, unless it is in `kept`.
+        """
         for trial in trials:
-            gates = tuple(sorted(plan.gates + trial.added))
+            dropped = self.drop_redundant_gates(plan.gates + trial.added, kept)
+            chosen = tuple(gate for gate in plan.gates + trial.added if gate not in dropped)
+            gates = tuple(sorted(chosen))
             outcomes, = self.evaluator.evaluate_sets(f"Checking {len(gates)} gates on every storm", [gates],
                                                      self.storms)
             saved_m3 = (compute_spill_m3(plan.outcomes, self.passive)
@@ -125,7 +147,8 @@ class Search:
             if harm is None and saved_m3 >= NEGLIGIBLE_M3:
                 harm = self.find_own_record_harm(gates)
                 if harm is None:
-                    return Plan(plan.requested_count, plan.gates + trial.added, outcomes)
+                    self.effects |= {gate: Effect(gain_m3, None) for gate, gain_m3 in dropped.items()}
+                    return Plan(plan.requested_count, chosen, outcomes)
             if len(trial.added) == 1:
                 self.effects[trial.added[0]] = Effect(saved_m3, harm)
         return plan

@@ -11,10 +11,9 @@ from .. import _core
 from ..simulation import Summary
 
 HOUR_S = 3600
-DRAIN_S = 12 * HOUR_S  # A storm's run continues this long after its rain. Any rain until then belongs to it.
+DRAIN_S = 12 * HOUR_S  # A storm's run continues this long after its rain.
 LEAD_S = HOUR_S // 2  # The controllers start this long before the rain.
 WARMUP_H = 4.0
-MIN_STORM_DEPTH_MM = 2.0
 
 
 class Gate(NamedTuple):
@@ -63,14 +62,11 @@ class Study:
 
 def split_storms(city: _core.City) -> list[Storm]:
     """Returns the storms of the run, or the whole run as one if its gauges show none."""
-    storms: list[Storm] = []
-    for start_s, end_s, intensity_mm_per_h in city.list_rain():
-        is_same_storm = bool(storms) and start_s - LEAD_S < storms[-1].start_s + storms[-1].duration_s
-        storm = storms.pop() if is_same_storm else Storm(max(0, int(start_s) // 60 * 60 - LEAD_S), 0, 0)
-        storms.append(Storm(storm.start_s, int(min(end_s + DRAIN_S, city.duration_s)) - storm.start_s,
-                            storm.depth_mm + intensity_mm_per_h * (end_s - start_s) / HOUR_S))
-    return [storm for storm in storms if storm.depth_mm >= MIN_STORM_DEPTH_MM] or [
-        Storm(0, int(city.duration_s), 0)]
+    storms = []
+    for rain_start_s, rain_end_s, depth_mm in city.list_storms():
+        start_s = max(0, int(rain_start_s) // 60 * 60 - LEAD_S)
+        storms.append(Storm(start_s, int(min(rain_end_s + DRAIN_S, city.duration_s)) - start_s, depth_mm))
+    return storms or [Storm(0, int(city.duration_s), 0)]
 
 
 def find_record_s(city: _core.City, record_h: float | None) -> int:

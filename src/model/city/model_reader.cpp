@@ -127,6 +127,7 @@ void read_sections(const Sections& sections, Model& model, const ModelRain& rain
   read_inlets(reader);
   read_subcatchments(reader);
   read_inflows(reader);
+  check_series_flags(reader, rain.duration_s.value_or(model.options.duration_s));
   read_gauges(reader, rain);
   read_climate(reader);
   read_lids(reader);

@@ -46,17 +46,10 @@ struct CoverageLimits {
 constexpr CoverageLimits kCompleteRecordLimits{3 * 3600, kSecondsPerDay, 7 * kSecondsPerDay};
 // A record without dry rows has none in a dry season either.
 constexpr CoverageLimits kSparseRecordLimits{300 * kSecondsPerDay, 7 * kSecondsPerDay, 30 * kSecondsPerDay};
-
-bool has_flag_digits(double value) {
-  for (int decimal_count = 0; decimal_count <= kMaxFlagDecimalCount; ++decimal_count, value *= 10) {
-    if (std::ranges::any_of(kFlagDigits, [&](double digits) {
-          return std::abs(value - digits) < kFlagToleranceFraction * digits;
-        })) {
-      return true;
-    }
-  }
-  return false;
-}
+// A dry spell is an outage from this length, if it is also this many times a usual long one.
+constexpr double kMinOutageS = 30 * kSecondsPerDay;
+constexpr double kMinOutageMultiple = 3;
+constexpr size_t kMinDrySpellCount = 20;
 
 // Jennings' envelope of the world's record depths. A longer reading is a test's steady rain.
 bool exceeds_world_record(double depth_mm, double duration_s) {
@@ -101,16 +94,46 @@ std::optional<double> find_complete_step_s(std::span<const RainReading> readings
   return std::nullopt;
 }
 
+// For a record without dry rows. A dry season comes every year, so the usual long spell is the longest after
+// one for every two years.
+double find_min_outage_s(std::span<const RainReading> readings) {
+  std::vector<double> spells_s;
+  for (size_t index = 0; index + 1 < readings.size(); ++index) {
+    if (get_spacing_s(readings, index) >= kSecondsPerDay / 2) {
+      spells_s.push_back(get_spacing_s(readings, index));
+    }
+  }
+  const auto rank =
+      1 + static_cast<size_t>((readings.back().start_s - readings.front().start_s) / (730 * kSecondsPerDay));
+  if (spells_s.size() < kMinDrySpellCount * rank) {
+    return kSparseRecordLimits.interior_s;
+  }
+  std::ranges::sort(spells_s, std::greater());
+  return std::clamp(kMinOutageMultiple * spells_s[rank], kMinOutageS, kSparseRecordLimits.interior_s);
+}
+
 RainRemark describe_uncovered_period(size_t reading, const std::string& description, bool is_error) {
   return {reading,
-          is_error ? description +
-                         "; change the run's period, add the missing rain, or set missing_rain = \"dry\" "
-                         "under [storm]"
-                   : description + "; the time without data counts as dry",
+          is_error
+              ? description +
+                    "; change the run's period, add the missing rain, or set missing_rain under [storm] to "
+                    "\"dry\", or to \"none\" if no rain fell"
+              : description + "; the time without data counts as dry",
           is_error};
 }
 
 }  // namespace
+
+bool has_flag_digits(double value) {
+  for (int decimal_count = 0; decimal_count <= kMaxFlagDecimalCount; ++decimal_count, value *= 10) {
+    if (std::ranges::any_of(kFlagDigits, [&](double digits) {
+          return std::abs(value - digits) < kFlagToleranceFraction * digits;
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
 
 double RainReading::compute_depth_mm(double from_s, double to_s) const {
   return 1000 * intensity_mps * std::max(0.0, std::min(to_s, end_s) - std::max(from_s, start_s));
@@ -182,6 +205,8 @@ std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> rea
   const double last_s = readings.back().start_s;
   const bool is_record = last_s - first_s >= kMinRecordSpanS && readings.size() >= kMinRecordRowCount;
   const bool is_refused = missing == MissingRain::kRefused;
+  const double min_outage_s =
+      step_s ? std::max(limits.interior_s, 1.5 * *step_s) : find_min_outage_s(readings);
   double max_dry_s = step_s.value_or(0);
   for (size_t index = 0; index + 1 < readings.size() && (step_s || is_record); ++index) {
     const double gap_s = get_spacing_s(readings, index);
@@ -189,9 +214,10 @@ std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> rea
     const double start_s =
         std::isnan(readings[index].value) ? readings[index].end_s : readings[index].start_s;
     const double end_s = readings[index + 1].start_s;
-    if (end_s - start_s <= std::max(limits.interior_s, 1.5 * step_s.value_or(0))) {
+    if (end_s - start_s <= min_outage_s) {
       max_dry_s = std::max(max_dry_s, gap_s);
-    } else if (checks_interior && end_s > 0 && start_s < options.duration_s) {
+    } else if ((checks_interior || (!step_s && min_outage_s < limits.interior_s)) && end_s > 0 &&
+               start_s < options.duration_s) {
       return describe_uncovered_period(
           index,
           fmt::format("the record {}has no row in the {:.4g} days from {} to {}",

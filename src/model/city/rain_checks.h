@@ -34,6 +34,9 @@ struct RainRemark {
   bool is_error = true;  // Or else a warning.
 };
 
+// Whether `value` has the digits that loggers write for missing data, with the decimal point anywhere.
+bool has_flag_digits(double value);
+
 // Whether `reading` marks missing data. `adjacent_mps` is the higher intensity of the readings beside it.
 bool is_missing_value_flag(const RainReading& reading, double adjacent_mps);
 
@@ -41,7 +44,8 @@ bool is_missing_value_flag(const RainReading& reading, double adjacent_mps);
 std::optional<RainRemark> clear_missing_value_flags(std::span<RainReading> readings,
                                                     const ModelOptions& options, MissingRain missing);
 
-// Describes a part of the run before or after the record, or if `checks_interior`, inside an outage of it.
+// Describes a part of the run before or after the record, or inside an outage of it. Without
+// `checks_interior`, an outage is only a dry spell far longer than the record's others.
 std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> readings,
                                                 const ModelOptions& options, MissingRain missing,
                                                 bool checks_interior = true);

@@ -85,7 +85,7 @@ class RainReader {
       refuse_tip_depths(column);
       model_.gauges[columns_[column].gauge].intensities = convert_to_steps(readings_[column]);
     }
-    // With rain_hold_s, the scenario has said what a gap is.
+    // With rain_hold_s, the scenario has said what a missing row is.
     report_remark(
         find_uncovered_period(readings_.front(), model_.options, settings_.missing, !settings_.hold_s));
   }
@@ -315,12 +315,11 @@ class RainReader {
 
   // In rows that are shorter than an hour, one tip is an intensity of several times its depth.
   void refuse_tip_depths(size_t column) const {
-    constexpr double kMetricTipMm = 0.2;
     constexpr size_t kMinWetCount = 10;
     const std::vector<RainReading>& readings = readings_[column];
     const auto wet_count =
         std::ranges::count_if(readings, [](const RainReading& row) { return row.value > 0; });
-    for (const double tip_mm : {kMetricTipMm, kInchTipMm}) {
+    for (const double tip_mm : {0.2, kInchTipMm, 0.1}) {
       const auto is_one_tip = [&](const RainReading& reading) {
         return reading.value > 0 && reading.value < 1.5 * tip_mm && reading.end_s - reading.start_s <= 1800;
       };

@@ -10,8 +10,6 @@ namespace {
 
 constexpr int64_t kMinuteMs = 60'000;
 constexpr int64_t kHourMs = 60 * kMinuteMs;
-// Rain within this time of the last belongs to the same storm.
-constexpr int64_t kDrainMs = 12 * kHourMs;
 // The limits on harm are fractions of the inflow of a day with a storm.
 constexpr int64_t kMinInflowMs = 24 * kHourMs;
 // Less only wets the ground, and stays in the period of the storm before it.
@@ -61,26 +59,33 @@ RainRecord find_inflow_peaks(const Model& model) {
 
 }  // namespace
 
-std::vector<StormPeriod> list_storm_periods(const Model& model) {
-  std::optional<RainRecord> rain = make_wet_record(model);
-  if (!rain) {
-    rain = find_inflow_peaks(model);
-  }
-  std::vector<StormPeriod> periods{{0, kMinInflowMs}};
-  const std::vector<RainInterval>& intervals = rain->intervals;
+std::vector<RainInterval> split_storms(const RainRecord& rain) {
+  std::vector<RainInterval> storms;
+  const std::vector<RainInterval>& intervals = rain.intervals;
   for (size_t first = 0, last = 0; first < intervals.size(); first = ++last) {
-    while (last + 1 < intervals.size() && intervals[last + 1].start_ms - intervals[last].end_ms < kDrainMs) {
+    while (last + 1 < intervals.size() &&
+           intervals[last + 1].start_ms - intervals[last].end_ms < kStormDrainMs) {
       ++last;
     }
-    if (rain->compute_depth_mm(intervals[first].start_ms, intervals[last].end_ms) < kMinStormDepthMm) {
-      continue;
+    const int64_t start_ms = intervals[first].start_ms;
+    const int64_t end_ms = intervals[last].end_ms;
+    if (const double depth_mm = rain.compute_depth_mm(start_ms, end_ms); depth_mm >= kMinStormDepthMm) {
+      storms.push_back({start_ms, end_ms, depth_mm * kHourMs / static_cast<double>(end_ms - start_ms)});
     }
-    if (const int64_t start_ms = intervals[first].start_ms / kMinuteMs * kMinuteMs; start_ms >= kDrainMs) {
+  }
+  return storms;
+}
+
+std::vector<StormPeriod> list_storm_periods(const Model& model) {
+  const std::optional<RainRecord> rain = make_wet_record(model);
+  std::vector<StormPeriod> periods{{0, kMinInflowMs}};
+  for (const RainInterval& storm : split_storms(rain ? *rain : find_inflow_peaks(model))) {
+    if (const int64_t start_ms = storm.start_ms / kMinuteMs * kMinuteMs; start_ms >= kStormDrainMs) {
       periods.back().inflow_end_ms = std::min(periods.back().inflow_end_ms, start_ms);
       periods.push_back({start_ms, start_ms + kMinInflowMs});
     }
     periods.back().inflow_end_ms =
-        std::max(periods.back().inflow_end_ms, (intervals[last].end_ms + kDrainMs) / kMinuteMs * kMinuteMs);
+        std::max(periods.back().inflow_end_ms, (storm.end_ms + kStormDrainMs) / kMinuteMs * kMinuteMs);
   }
   return periods;
 }

@@ -79,6 +79,7 @@ void check_layout(Reader& reader);
 void read_inlets(Reader& reader);
 void read_subcatchments(Reader& reader);
 void read_inflows(Reader& reader);
+void check_series_flags(const Reader& reader, double duration_s);
 void read_gauges(Reader& reader, const ModelRain& rain);
 void read_climate(Reader& reader);
 void read_lids(Reader& reader);

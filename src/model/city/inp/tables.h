@@ -21,6 +21,10 @@ class Tables {
   uint32_t get_pattern_index(const Row& row, size_t field) const;
 
   bool has_series(std::string_view name) const { return series_.names.find_index(name).has_value(); }
+  // Of the first row of a series that the file has.
+  uint32_t find_series_line_number(std::string_view name) const {
+    return series_.lines[series_.names.find_index(name).value_or(0)].front().number;
+  }
   // Parses the tables that nothing has used, for their errors. Opens no file.
   void check_unused_tables();
 
