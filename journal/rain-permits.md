@@ -130,13 +130,14 @@ The prototype let a site without an overflow be an island's root only with every
 | A crash of 5 s in a revocation added 269 m3 of flooding. | Its end was only in RAM. | The site logs its permit, and restores it. |
 | A power dip just after a shower kept 1% of the saving. | A rebooted gauge reported hours of dry weather that it had not seen. | A level for "no tip since the boot". Counting that as wet would have moved gates after every reboot on a dry day. |
 | With its gauges at sites in mode `local`, a town stored nothing and `check` was silent. | Such sites send no frames. | They end a gauge's cover. |
-| 7 pump starts in an hour, in 1 of 76 runs. | Probably revocations of 75 s, which pass a pump back and forth. | Open. |
+| 7 pump starts in an hour, in 1 of 76 runs. | Probably revocations of 75 s, which pass a pump back and forth. | See [islands](islands.md). |
+
+## What followed
+
+The level, the thresholds and the times above were replaced: see [graded revocations](graded-revocations.md), which also traces the storm of 26 June.
+[Islands](islands.md) has the dead controllers and the seventh pump start.
 
 ## Left to try
 
-- Lindmere's 2014 saves 44.9%, short of 50%. June and August spill 1.1 of its 2.8 million m3 and save only 20% and 17%. The storm of 26 June adds 197 m3 of flooding to 185, and is not traced.
-- With 10% of the controllers dead, the generated cities keep 67% of their saving. The cause is not traced.
-- Discounting a single tip. One of 0.2 mm reads as about 20 mm/h, so a site whose sewer floods under 33 mm/h, or a coarser bucket, revokes at every tip.
-- A longer least revocation at wells, against the seventh start.
 - A gauge or a forecast outside the city, and a season in which revocations last longer. Both move the line above.
 - A gate below pumps at its limit alternates between `mesh` and the guard's full opening every few minutes in `heavy`. It stays within the limits on wear.

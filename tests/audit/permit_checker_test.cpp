@@ -63,7 +63,7 @@ TEST_F(PermitCheckerTest, ARevocationByRainNeedsRainThatCanExplainIt) {
   EXPECT_TRUE(is_explained(kRevokedByRain, 11.9));
   EXPECT_FALSE(is_explained(kRevokedByRain, 12.1));
   manifest.permits.sites[kGate].revoking_mm_per_h = 45;
-  manifest.permits.gauges[0].rain[0].mm_per_h = 5;
+  manifest.permits.gauges[0].rain[0].mm_per_h = 15;
   EXPECT_FALSE(is_explained(kRevokedByRain, 10.5));
   manifest.permits.gauges[0].max_factor = 3;
   EXPECT_TRUE(is_explained(kRevokedByRain, 10.5));

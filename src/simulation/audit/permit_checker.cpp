@@ -23,8 +23,6 @@ constexpr double kMinFilterTimeMs = 60'000;
 constexpr double kMaxFilterTimeMs = 70'000;
 // Of a larger tip it may spread the rest over the time since the previous one, and so miss it at an onset.
 constexpr double kMaxSuddenTipMm = 0.2;
-// It may extrapolate a rise of that up to this multiple.
-constexpr double kMaxExtrapolation = 2;
 // From the end of an outage until levels flow again, beside their transport: a boot, and a gauge's first
 // minute.
 constexpr int64_t kRecoveryMs = 3 * kOneMinuteMs;
@@ -113,7 +111,7 @@ PermitChecker::PermitChecker(const AuditInput& input) : manifest_(input.manifest
     }
     std::vector<RevokingRain>& rains = revoking_rains_[mm_per_h];
     for (const AuditedGauge& gauge : facts_.gauges) {
-      rains.push_back({find_possible_spans(gauge, mm_per_h / kMaxExtrapolation - error_mm_per_h),
+      rains.push_back({find_possible_spans(gauge, mm_per_h - error_mm_per_h),
                        find_certain_spans(gauge, mm_per_h + error_mm_per_h + onset_error_mm_per_h)});
     }
   }
