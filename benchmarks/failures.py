@@ -1,12 +1,11 @@
 #!/usr/bin/python3
 """Measures the part of the fault-free saving that `mesh` keeps under each failure.
 
-docs/rain-permits.md describes the failures. Sites must be named as in a generated city: INLET, I... for the
+docs/islands.md describes the failures. Sites must be named as in a generated city: INLET, I... for the
 interceptor, and R... for the regulators.
 """
 import argparse
 import itertools
-import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,8 +15,8 @@ from evaluation.outages import find_rain_peak_s
 from evaluation.program import Program, open_program
 from evaluation.results import RunResult
 from evaluation.scenarios import Scenario, read_scenario
-from permits import sum_added_flooding_m3
-from sweep import FAMILIES, ROOT, STORM_KINDS, parse_seed_range
+from permits import add_run_options, sum_added_flooding_m3
+from sweep import FAMILIES, STORM_KINDS, parse_seed_range
 
 DURATION_H = 10
 NO_FAULT = "no-fault"
@@ -80,10 +79,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--sites", type=int, default=120)
     parser.add_argument("--storm", choices=STORM_KINDS, default="cells", help="of the generated cities")
     parser.add_argument("--by-city", action="store_true", help="also print each city's saving in m3")
-    parser.add_argument("--plant", choices=["native", "swmm"], default="native")
-    parser.add_argument("--program", type=Path, default=ROOT / "build/bin/stormmesh")
-    parser.add_argument("--work-directory", type=Path, default=ROOT / "out/failures")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    add_run_options(parser, "failures")
     return parser.parse_args(arguments)
 
 

@@ -97,6 +97,13 @@ def format_row(name: str, pairs: list[tuple[RunResult, RunResult]]) -> str:
             f"{broken_count} break a promise")
 
 
+def add_run_options(parser: argparse.ArgumentParser, directory_name: str) -> None:
+    parser.add_argument("--plant", choices=["native", "swmm"], default="native")
+    parser.add_argument("--program", type=Path, default=ROOT / "build/bin/stormmesh")
+    parser.add_argument("--work-directory", type=Path, default=ROOT / "out" / directory_name)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+
+
 def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", choices=["months", "extremes"])
@@ -108,10 +115,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--seeds", type=parse_seed_range, default="1-20", help="one for each generated city")
     parser.add_argument("--sites", type=int, default=60)
     parser.add_argument("--settings", nargs="+", choices=CONTROLS, default=["defaults"])
-    parser.add_argument("--plant", choices=["native", "swmm"], default="native")
-    parser.add_argument("--program", type=Path, default=ROOT / "build/bin/stormmesh")
-    parser.add_argument("--work-directory", type=Path, default=ROOT / "out/permits")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    add_run_options(parser, "permits")
     return parser.parse_args(arguments)
 
 

@@ -69,3 +69,8 @@ A cold standby therefore wins, and needs no new protocol: to its neighbours it i
 The root of an island grants without a lease of its own, which `CASCADE` had always allowed, but there no sibling borrowed its share. `ISLAND` has one. With every grant of the root it passed 4 GB
 after 141 s. With a root that only lends, it has 994,000 states and takes 7 s. It catches a root that keeps its loan, one that ignores its waiver, and one that forgets its loans when it rejoins.
 A fourth mutant shows why a relay cannot lead an island by granting its share at once.
+
+## After the change of the revocation rule
+
+On fe6f14e0, with the inlet dead for a month of Bellinge's rain, six new towns (seeds 770001 to 770006) saved 20,798 of 21,879 m3 and added no dry-weather overflow or flooding.
+In 23 towns under the storm `extreme`, a dead inlet, a dead relay, 10% dead and a power dip did no harm. So the gauges that an island no longer sees cost no flooding there.

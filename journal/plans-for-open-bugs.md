@@ -34,6 +34,13 @@ Each plan is a design that has not been built or measured. Control has its own i
 2. The audit sees no frames, and any fault anywhere excuses most checks. Restrict the excuse to the path from the gauge to the site.
 3. The pool table's 16 uniform steps overstate the inflow above a crown. Store 15 inner depths as bytes, chosen greedily by the largest error of area. That needs a new configuration version.
 
+## Control under failures
+
+1. Sites that need no permit never come to rest, which is why gates move on a dry day above an overflow that pump runs fill. Let them rest too wherever a gauge covers them. They would then store nothing in an outage of the plant, so that needs a switch.
+2. An island without a gauge stores nothing. Run the storage trial at half the depth too, and let a site whose permit has expired keep what passes.
+3. A [standby at the inlet](islands.md#a-standby-controller-at-the-inlet), with the PLC's boot counter as its lock.
+4. Subtract the drain of tanks that are left to the model from the commissioned flows.
+
 ## Memory
 
 The largest site's arena is nearly full. `Actuator::received` (8 x 72 bytes) is needed only until it is logged, and the mandatory cut-out makes `must_replace_watchdog` redundant.

@@ -34,3 +34,4 @@ An hour without power still overflows; see [the fail-safe's ramp](fail-safe-ramp
 
 I expected the trips to be Lindmere's loss too. Without any, its dip at the peak of `cells` still kept only 80%. The rain level then included the rise over a filter of 5 minutes, which a boot
 starts at 0. Steady rain looked like an onset at every gauge, and revoked 563 permits for 25 minutes, against 360 without the dip.
+The level has since lost that term, and the dip keeps 93%.
