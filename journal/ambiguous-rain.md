@@ -64,3 +64,12 @@ and as long as its dry spells, and remain undetectable.
 The warning of SWMM's storage above the crowns needed ten storage nodes. Without that condition it also fired on five small cases at 25 to 60% of the
 drawn volume, because it takes each tank as full to its rim. Fewer than ten nodes now need 75%; the failing case has 187%. That threshold is a
 judgement, and only a run shows how high a tank really stands.
+
+## Four more silent misreadings
+
+- **A 0.1 mm bucket.** Every intensity with one decimal is a multiple of 0.1, so only the share of single tips, a quarter, tells the two apart. No shared or example scenario is refused.
+- **An outage without dry rows.** No fixed length works, since a dry season lasts months. A spell is refused from 30 days and three times the record's usual long one. Bellinge's longest in 12 years is 29 days, and its unmarked outages, if any, are shorter.
+  One year of a climate with a dry season is refused too, until `missing_rain = "none"`: it cannot be told from an outage.
+- **Flags in inflows and stages.** A stage may be negative and an inflow large, so the digits alone prove nothing; the jump must stand out as well. The first version refused an inflow of 1000, which single precision makes 999.9999.
+  Routing interface files are not checked.
+- **`rain_gage`.** An edit distance on titles would miss `pluviometer`, so the cells decide: they name a gauge of the model.
