@@ -12,7 +12,7 @@ The control block of version 2 and [recorded outcomes](order-outcomes.md) have s
 | An old disk and a new PLC latch a released lockout. | A current disk and a new PLC, with a crew at the asset. Disk and registers are equal. | Waiting for the historian, which leaves that crew unprotected for minutes. |
 
 `fault_search --orders` found one more, with seed 91000151. A lockout that was taken during a refill learnt only later which one it replaces. A second refill
-restored that link after the site's reports, so its release is dated 195 s early, by a report that still held the replaced lockout. The state is right. No fix was tried.
+restored that link after the site's reports, so its release is dated 195 s early, by a report that still held the replaced lockout. The state is right. Only the site's outcome dates a release now.
 
 The independent test of the record of orders refilled a historian with 1,733 overrides of one gate, and a lockout waited 31 s. Each restored order derived
 the states of all its actuator's orders again. Only open orders are visited now.

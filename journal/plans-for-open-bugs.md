@@ -4,14 +4,11 @@ Each plan is a design that has not been built or measured. Control has its own i
 
 ## Orders
 
-1. Store each order's end (cause, ending order, time) from its `order_outcome` record, and date a release by the `released` outcome that names it. A release that is dated
-   early has no test, since its seed no longer fails. Then delete `date_site_latch_end`, `is_target_outdated`, `unknown_override_times_ms` and `recall_override_reports`.
-2. The states of lockouts and releases are still derived from reports, and can move back. Give them final ends.
-3. `expired` compares dates in `UnconfirmedOverrides::record_progress`. Send a timed-out override until the site answers `kRefusedExpired`.
-4. Delete the site's self-targeted receipt in `OrderBook::log_refusal` and the extra report in `log_orders`. First keep outcomes that precede their order's restored copy.
-5. `fault_search --orders` needs a reference model: replay each actuator's orders through a small PLC model, and compare with the outcomes. The plant has no fault for the local latch or a replaced PLC.
-6. One dead gateway after a start of the historian refuses all overrides. A quorum of copies, or peer historians, would lift that.
-7. The dashboard does not show a lockout as `restored`. A site that falls to shadow mode because of its PLC raises no alarm, and `apply` exits 0.
+1. With two gateways, one that is dead since the historian's start refuses all overrides. A second historian can hold the [second copy](overrides-and-a-dead-gateway.md).
+2. The historian's orders still take 3,200 lines. If a PLC's slot held the author's account id, a lockout could replace its author's last one at the PLC.
+   That would delete `lockout_replacement.*`, the evictions and the chains of successors.
+3. Two historians that both restore a pending lockout both send it, which the version makes harmless. Only the one that took an override asks for its outcome, so its death leaves `unknown`.
+   No test runs two at once.
 
 ## Log
 

@@ -12,3 +12,6 @@
 
 **Regression, repaired.** The next independent test found that the suspension of an expired override passed to the next one, at a gate that is left to the
 hardware. Every request without an override now ends it: `TheSuspensionOfAnExpiredOverrideDoesNotPassToTheNext`.
+
+**A step and two boots.** The step was measured at the last command, which the second boot found on the new clock, so the resume before it had a wrong age.
+Each report of an override now holds its remaining time, and each boot logs one. That ties every epoch's clock to the PLC's countdown: `TheWaitIsExactAfterAStepOfTheClockAndTwoBoots`.

@@ -37,16 +37,25 @@ TEST(OrderDescriptionTest, TheHardwaresLatchDecidesWhichLockoutsAreInForce) {
   EXPECT_FALSE(rows[1].contains("ended_s"));
 }
 
-TEST(OrderDescriptionTest, AnOverrideIsListedAsEndedAtASitesLatch) {
+TEST(OrderDescriptionTest, AnEndIsListedAsItsSiteLoggedIt) {
   std::vector orders{make_acknowledged_order(1, OrderAction::kOverride, 10'000),
                      make_acknowledged_order(kMaxOrderId + 2, OrderAction::kLockout, 30'000)};
-  orders[0].sequence = 1;
-  orders[0].target_id = 1;  // Cancelled.
-  orders[1].expires_at_ms = 45'000;
+  orders[0].end = {OrderOutcome::kEndedByLocalLatch, 0, 30'000};
+  orders[1].end = {OrderOutcome::kReleased, 0, 45'000};
   const PageJson rows = describe_orders(orders, {});
   EXPECT_EQ(rows[0]["ended_s"], 30);
-  EXPECT_EQ(rows[0]["ended_by"], orders[1].id);
+  EXPECT_EQ(rows[0]["end_cause"], "ended_by_local_latch");
   EXPECT_EQ(rows[1]["ended_s"], 45);
+}
+
+TEST(OrderDescriptionTest, ALockoutIsMarkedWhileItsPlcLacksItAndOnceItIsRestored) {
+  std::vector orders{make_acknowledged_order(1, OrderAction::kLockout, 10'000)};
+  orders[0].end = {OrderOutcome::kEndedUnknown, 0, 20'000};
+  EXPECT_EQ(describe_orders(orders, {})[0]["is_resent"], true);
+  orders[0].is_restored = true;
+  const PageJson row = describe_orders(orders, std::vector<ActiveOrderStatus>{{.id = 1}})[0];
+  EXPECT_EQ(row["restored"], true);
+  EXPECT_FALSE(row.contains("is_resent") || row.contains("ended_s"));
 }
 
 }  // namespace

@@ -17,11 +17,13 @@ enum : SiteIndex { kGauge, kGate, kJunction, kInlet, kUpstreamGate };
 // It rains 60 mm/h at the gauge from 10 to 11 h.
 class PermitCheckerTest : public testing::Test {
  protected:
+  std::vector<std::vector<TimeSpan>> operator_spans;
+
   int64_t count_violations(const auto& check) const {
     const test::TestEvidence evidence(runoff);
     const AuditInput input = evidence.make_input(manifest);
     Findings findings;
-    check(PermitChecker(input), findings);
+    check(PermitChecker(input, operator_spans), findings);
     return findings.make_report({}).violation_count;
   }
 
@@ -77,6 +79,14 @@ TEST_F(PermitCheckerTest, ARevocationByRunoffNeedsRunoffOrAFaultThatCanCauseASur
   set_fault(kFalseReadings, kInlet, 4);
   EXPECT_TRUE(is_explained(kRevokedByRunoff, 5));
   set_fault(kGaugeFailure, kGauge, 4);
+  EXPECT_FALSE(is_explained(kRevokedByRunoff, 5));
+}
+
+TEST_F(PermitCheckerTest, OnlyTheStartAndTheEndOfAnOrderCanCauseASurge) {
+  operator_spans = {{{kHourMs, 4 * kHourMs}}};
+  EXPECT_TRUE(is_explained(kRevokedByRunoff, 1.2));
+  EXPECT_FALSE(is_explained(kRevokedByRunoff, 3));
+  EXPECT_TRUE(is_explained(kRevokedByRunoff, 4.2));
   EXPECT_FALSE(is_explained(kRevokedByRunoff, 5));
 }
 

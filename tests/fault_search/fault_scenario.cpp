@@ -234,7 +234,30 @@ std::string draw_io_clock_steps(const City& city, std::span<const Site> sites, R
   return text;
 }
 
-std::string draw_orders_and_disk_losses(const City& city, Random& random) {
+// Each falls close to an order, and a third of them into a time in which the site is down or cut off.
+std::string draw_latch_faults(const City& city, std::span<const Site> sites, Random& random) {
+  constexpr std::array kKinds{FaultKind::kLocalLatch, FaultKind::kLocalLatch, FaultKind::kPlcReplacement};
+  constexpr std::array kSiteKinds{FaultKind::kCrash, FaultKind::kPause, FaultKind::kPartition};
+  std::string text;
+  for (uint32_t count = 2 + random.draw_index(6); count > 0; --count) {
+    const Site& site = sites[random.draw_index(sites.size())];
+    const std::string site_key = fmt::format("sites = [\"{}\"]\n", site.name);
+    const FaultKind kind = kKinds[random.draw_index(kKinds.size())];
+    const double start_s = 200 + random.draw_index(kLastFaultEndS - 800);
+    const double duration_s = kind == FaultKind::kLocalLatch ? 5 + random.draw_index(240) : 0;
+    text += draw_fault(city, kind, start_s, duration_s, random, site_key);
+    append_random_order(text, city, site, start_s - random.draw_index(120), random);
+    append_random_order(text, city, site, start_s + duration_s + 20 - random.draw_index(40), random);
+    if (random.draw_bool(1.0 / 3)) {
+      const FaultKind site_kind = kSiteKinds[random.draw_index(kSiteKinds.size())];
+      const double lead_s = random.draw_index(60);
+      text += draw_fault(city, site_kind, start_s - lead_s, 1 + random.draw_index(300), random, site_key);
+    }
+  }
+  return text;
+}
+
+std::string draw_orders_and_disk_losses(const City& city, bool has_latch_faults, Random& random) {
   std::vector<Site> sites;
   std::ranges::copy_if(city.sites, std::back_inserter(sites),
                        [](const Site& site) { return !site.actuators.empty(); });
@@ -265,7 +288,8 @@ std::string draw_orders_and_disk_losses(const City& city, Random& random) {
     const double time_s = random.draw_index(kLastFaultEndS);
     append_random_order(text, city, sites[random.draw_index(sites.size())], time_s, random);
   }
-  return random.draw_bool(0.25) ? text + draw_io_clock_steps(city, sites, random) : text;
+  text += random.draw_bool(0.25) ? draw_io_clock_steps(city, sites, random) : "";
+  return has_latch_faults && random.draw_bool(0.5) ? text + draw_latch_faults(city, sites, random) : text;
 }
 
 // The losses alternate between sites' disks and the historian's. A gateway that loses a full disk could not
@@ -376,8 +400,8 @@ CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& fa
     texts.rain_csv = format_steady_rain(city.model);
   } else if (mix == FaultMix::kRaces) {
     texts.scenario_toml += draw_races(city, random);
-  } else if (mix == FaultMix::kOrders) {
-    texts.scenario_toml += draw_orders_and_disk_losses(city, random);
+  } else if (mix == FaultMix::kOrders || mix == FaultMix::kOrdersWithIntactPlcs) {
+    texts.scenario_toml += draw_orders_and_disk_losses(city, mix == FaultMix::kOrders, random);
   } else if (mix == FaultMix::kFullGateways) {
     texts.scenario_toml += draw_full_gateways(city, random);
   } else {

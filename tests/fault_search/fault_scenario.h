@@ -14,6 +14,7 @@ enum class FaultMix : uint8_t {
   kBroad,   // Every kind of fault, of any length.
   kRaces,   // Many brief crashes and pauses, and orders that contradict each other within a minute.
   kOrders,  // Several crews' orders, under wrong clocks and disk losses with 30 minutes between them.
+  kOrdersWithIntactPlcs,  // kOrders also sets local latches and replaces PLCs in half of its seeds.
   // The same sequence of disk losses, while the gateways' disks are full and their replicas overwrite
   // themselves.
   kFullGateways,

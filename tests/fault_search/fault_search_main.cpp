@@ -77,7 +77,8 @@ uint32_t choose_small_block_count(const City& city) {
 SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::path& directory,
                         bool writes_trace) {
   constexpr int64_t kObservationPeriodMs = 60'000;
-  HistorianObserver observer(directory / kHistorianFileName, city.scenario);
+  OrderModel model(city);
+  HistorianObserver observer(directory / kHistorianFileName, city.scenario, model);
   RunOptions options{.output_directory = directory, .writes_trace = writes_trace, .replaces_output = true};
   const bool has_full_gateways = mix == FaultMix::kFullGateways;
   if (has_full_gateways) {
@@ -94,6 +95,7 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
   while (!simulation.is_finished()) {
     simulation.step();
     recovery.record_period(simulation);
+    model.record_period(simulation.get_plant());
   }
   const RunSummary summary = simulation.finish();
   observer.read_historian(INT64_MAX);
@@ -122,7 +124,9 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
   if (!result.audit.has_passed()) {
     result.failure += format_audit_report(result.audit);
   }
-  add_failures("orders not obeyed", list_order_violations(city, observer, directory));
+  add_failures("orders not obeyed", list_order_violations(city, observer, model, directory));
+  add_failures("the model of orders",
+               model.finish_checks(HistorianReader(directory / kHistorianFileName).read_orders()));
   if (models_field_devices(city.scenario)) {
     add_failures("meters and PLCs", list_device_violations(city, directory));
   }
@@ -237,7 +241,10 @@ int main(int argc, char** argv) {
   app.add_flag("--gauge-offsets", options.has_gauge_offsets, "Every level gauge is off by up to 5 cm");
   app.add_flag_callback(
       "--orders", [&] { options.mix = stormmesh::test::FaultMix::kOrders; },
-      "Several crews' orders under wrong clocks and a sequence of disk losses");
+      "Several crews' orders under wrong clocks, disk losses, local latches and replaced PLCs");
+  app.add_flag_callback(
+      "--orders-intact-plcs", [&] { options.mix = stormmesh::test::FaultMix::kOrdersWithIntactPlcs; },
+      "The same without local latches and replaced PLCs");
   app.add_flag_callback(
       "--races", [&] { options.mix = stormmesh::test::FaultMix::kRaces; },
       "Many brief faults in place of a few of any kind");

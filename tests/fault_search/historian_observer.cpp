@@ -20,7 +20,9 @@ void HistorianObserver::read_historian(int64_t now_ms) {
     history.is_stored = false;
   }
   std::map<uint32_t, OrderState> states;
-  for (const StoredOrder& order : historian.read_orders()) {
+  const std::vector<StoredOrder> stored_orders = historian.read_orders();
+  model_.check_stored_orders(now_ms, stored_orders);
+  for (const StoredOrder& order : stored_orders) {
     states[order.id] = order.state;
     const bool is_first_answer = !orders_.contains(order.id);
     OrderHistory& history = orders_[order.id];
@@ -29,6 +31,7 @@ void HistorianObserver::read_historian(int64_t now_ms) {
     history.is_stored = true;
     history.state = order.state;
     history.refused_ms = history.was_refused ? history.refused_ms : now_ms;
+    history.refusal = history.was_refused ? history.refusal : order.refusal;
     history.was_refused |= order.state == OrderState::kRefused;
     history.was_anonymous |= order.author.empty();
     history.was_confirmed |= order.is_replicated();
@@ -37,7 +40,9 @@ void HistorianObserver::read_historian(int64_t now_ms) {
     if (order.state == OrderState::kAcknowledged) {
       const int64_t shown_ms = are_site_dates_true_ ? order.acknowledged_ms.value_or(now_ms) : now_ms;
       history.acknowledged_ms = std::min({history.acknowledged_ms, shown_ms, now_ms});
-      acknowledged_order_sites_[order.id] = order.site;
+      if (!is_site_latch(order.id)) {  // Its id is not unique in the city.
+        acknowledged_order_sites_[order.id] = order.site;
+      }
     }
   }
 

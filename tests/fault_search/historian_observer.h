@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "fault_search/order_model.h"
 #include "services/historian/historian_reader.h"
 #include "simulation/harness/fault_schedule.h"
 
@@ -21,6 +22,7 @@ struct OrderHistory {
   int64_t latest_expiry_ms = 0;
   int64_t last_pending_ms = 0;  // The last answer that had it for the first time, or as pending.
   int64_t refused_ms = 0;       // The first answer that had it as refused.
+  std::string refusal;
   bool was_refused = false;
   bool was_anonymous = false;  // Only the I/O module knew of it.
   bool was_confirmed = false;  // A second machine held it.
@@ -32,8 +34,10 @@ bool steps_io_clocks(const Scenario& scenario);
 
 class HistorianObserver {
  public:
-  HistorianObserver(std::filesystem::path database_path, const Scenario& scenario)
+  // `model` gets each reading of the orders.
+  HistorianObserver(std::filesystem::path database_path, const Scenario& scenario, OrderModel& model)
       : path_(std::move(database_path)),
+        model_(model),
         schedule_(scenario.faults),
         are_site_dates_true_(!steps_io_clocks(scenario)) {}
 
@@ -45,6 +49,7 @@ class HistorianObserver {
 
  private:
   std::filesystem::path path_;
+  OrderModel& model_;
   FaultSchedule schedule_;
   bool are_site_dates_true_;
   int64_t heartbeat_ms_ = 0;

@@ -80,34 +80,52 @@ OrderedState make_override_state(const Scenario& scenario, const OperatorEvent& 
   return state;
 }
 
-// A PLC clears its override when it restarts. One that was still on its way may be applied afterwards.
-OrderedState end_at_plc_restart(const Scenario& scenario, SiteIndex site, const OrderHistory& history,
-                                OrderedState state) {
-  for (const Fault& fault : scenario.faults) {
-    const int64_t restart_ms = convert_to_ms(fault.start_s);
-    if (fault.kind == FaultKind::kPlcRestart && restart_ms >= state.sent_ms &&
-        std::ranges::find(fault.sites, site) != fault.sites.end()) {
-      state.earliest_expiry_ms = std::min(state.earliest_expiry_ms, restart_ms);
-      if (history.acknowledged_ms < restart_ms) {
-        state.latest_expiry_ms = std::min(state.latest_expiry_ms, restart_ms + kActionPeriod.count());
-      }
-    }
+// Only for an override that was running when its PLC restarted, was replaced or was latched at the site.
+OrderedState end_at_plc_fault(const OrderModel::ModelledOrder& order, OrderedState state) {
+  if (order.end && order.end->outcome >= OrderOutcome::kEndedByLocalLatch) {
+    state.earliest_expiry_ms = std::min(state.earliest_expiry_ms, order.end->time_ms);
+    state.latest_expiry_ms = std::min(state.latest_expiry_ms, order.end->time_ms);
   }
   return state;
 }
 
-// Whether a fault may have kept a gateway's log from the historian between its last start and `time_ms`.
-bool may_lack_gateway_log(const City& city, int64_t time_ms) {
-  std::optional<int64_t> start_ms;
+// Whether the refusal names a gateway that has been unable to upload since the historian's last start. A city
+// with three gateways needs two of those.
+bool lacks_gateway_log(const City& city, const OrderHistory& history) {
+  // The historian is read once a minute, and a gateway that returns uploads its log in three more.
+  constexpr int64_t kUploadTimeMs = 4 * kMinuteMs;
+  int64_t start_ms = -1;
   for (const Fault& fault : city.scenario.faults) {
-    if (kills_historian(fault.kind) && convert_to_ms(fault.start_s) <= time_ms) {
-      start_ms = std::max(start_ms.value_or(0), convert_to_ms(fault.start_s + fault.duration_s));
+    if (kills_historian(fault.kind) && convert_to_ms(fault.start_s) <= history.refused_ms) {
+      start_ms = std::max(start_ms, convert_to_ms(fault.start_s + fault.duration_s));
     }
   }
-  return start_ms && std::ranges::any_of(city.scenario.faults, [&](const Fault& fault) {
-           return is_fault_between(fault, *start_ms, time_ms) &&
-                  std::ranges::any_of(fault.sites,
-                                      [&](SiteIndex site) { return city.sites[site].is_gateway; });
+  bool is_named = false;
+  size_t unread_count = 0;
+  for (size_t site = 0; site < city.sites.size() && start_ms >= 0; ++site) {
+    const auto has_fault_in = [&](int64_t first_ms, int64_t last_ms) {
+      return std::ranges::any_of(city.scenario.faults, [&](const Fault& fault) {
+        return is_fault_between(fault, first_ms, last_ms) && std::ranges::count(fault.sites, site) > 0;
+      });
+    };
+    bool is_unread = city.sites[site].is_gateway;
+    for (int64_t time_ms = start_ms; time_ms + kUploadTimeMs <= history.refused_ms; time_ms += 5000) {
+      is_unread = is_unread && has_fault_in(time_ms, time_ms + kUploadTimeMs);
+    }
+    unread_count += is_unread ? 1 : 0;
+    is_named |= is_unread &&
+                history.refusal.find(fmt::format("gateway '{}'", city.sites[site].name)) != std::string::npos;
+  }
+  return is_named && unread_count >= (std::ranges::count(city.sites, true, &Site::is_gateway) > 2 ? 2 : 1);
+}
+
+// Whether the refusal names a local latch, whose end the historian may not have heard of yet.
+bool is_refused_for_local_latch(const City& city, SiteIndex site, const OrderHistory& history) {
+  constexpr int64_t kMaxReportDelayMs = 15 * kMinuteMs;  // Several faults of the site may follow each other.
+  return history.refusal.find("by 'unknown'") != std::string::npos &&
+         std::ranges::any_of(city.scenario.faults, [&](const Fault& fault) {
+           return fault.kind == FaultKind::kLocalLatch && std::ranges::count(fault.sites, site) > 0 &&
+                  is_fault_between(fault, history.refused_ms - kMaxReportDelayMs, history.refused_ms);
          });
 }
 
@@ -116,30 +134,35 @@ class ActuatorChecker {
   ActuatorChecker(const City& city, SiteIndex site, uint8_t actuator_index)
       : city_(city),
         link_(city.model.links[city.sites[site].actuators[actuator_index].link]),
+        has_latch_fault_(has_latch_fault(city.scenario, site)),
         may_lose_orders_(std::ranges::any_of(list_sites_without_copies(city), [&](SiteIndex other) {
           return other == site || city.sites[other].is_gateway;
         })) {}
 
   // Orders come in the order in which they were sent. The authors of overrides lock nothing out.
-  void add_order(const OperatorEvent& event, const OrderHistory& history) {
+  void add_order(const OrderModel::ModelledOrder& order, const OrderHistory& history) {
+    const OperatorEvent& event = order.event;
     const std::string& owner = event.owner.empty() ? event.by : event.owner;
     if (event.action == OperatorAction::kOverride) {
       override_author_ = event.by;
-      const bool lacks_gateway = history.was_refused && may_lack_gateway_log(city_, history.refused_ms);
-      if (check_answer(event, history, is_ordered_locked() || lacks_gateway, is_ordered_locked())) {
+      const bool has_cause = history.was_refused && (lacks_gateway_log(city_, history) ||
+                                                     is_refused_for_local_latch(city_, event.site, history));
+      if (check_answer(event, history, is_ordered_locked() || has_cause, is_ordered_locked())) {
         const OrderedState state = make_override_state(city_.scenario, event, history);
-        overrides_.add_state(end_at_plc_restart(city_.scenario, event.site, history, state),
-                             history.acknowledged_ms);
+        overrides_.add_state(end_at_plc_fault(order, state), history.acknowledged_ms);
       }
     } else if (owner == override_author_) {
       // It is refused if the override has ended, and others hold the actuator.
       const bool may_have_ended =
           overrides_.get_states().back().earliest_expiry_ms <= history.last_pending_ms;
-      if (check_answer(event, history, may_have_ended || !history.is_stored, false)) {
+      if (check_answer(
+              event, history,
+              may_have_ended || !history.is_stored || is_refused_for_local_latch(city_, event.site, history),
+              false)) {
         overrides_.add_state({convert_to_ms(event.time_s)}, history.acknowledged_ms);
       }
     } else {
-      add_crew_order(event, history, crews_[owner]);
+      add_crew_order(order, history, crews_[owner]);
     }
   }
 
@@ -169,7 +192,7 @@ class ActuatorChecker {
     // The fault `actuator_stuck` keeps a pump running.
     const bool has_moved = is_pump ? row.flow_lps > 0 && row.reason != Reason::kHardware
                                    : row.gate_opening_percent != opening_percent_;
-    if (has_moved && !allows_latch(start_ms, row.time_ms, false)) {
+    if (has_moved && !has_latch_fault_ && !allows_latch(start_ms, row.time_ms, false)) {
       add_violation(row.time_ms, "it moved under an acknowledged lockout");
     }
     // The flood level and the hardware outrank an override, as do the limits of a pump.
@@ -197,7 +220,7 @@ class ActuatorChecker {
 
   std::optional<std::string> finish_checks(int64_t end_ms) {
     check_latch_until(end_ms);
-    if (is_latched_ != is_ordered_locked()) {
+    if (!has_latch_fault_ && is_latched_ != is_ordered_locked()) {
       add_violation(end_ms, "its latch does not follow its last lockouts and releases");
     }
     return violation_;
@@ -212,7 +235,8 @@ class ActuatorChecker {
     size_t ended_override_count = 0;  // The states of `overrides_` before its last lockout.
   };
 
-  void add_crew_order(const OperatorEvent& event, const OrderHistory& history, Crew& crew) {
+  void add_crew_order(const OrderModel::ModelledOrder& order, const OrderHistory& history, Crew& crew) {
+    const OperatorEvent& event = order.event;
     const bool is_lockout = event.action == OperatorAction::kLockout;
     // A lockout whose every record is lost has no owner, so it must hold against a release by name.
     const bool may_be_refused = !is_lockout && (!crew.is_locked_out() || crew.has_lost_name);
@@ -222,7 +246,9 @@ class ActuatorChecker {
     const int64_t sent_ms = convert_to_ms(event.time_s);
     if (is_lockout) {
       crew.has_lost_name = may_lose_orders_ && history.was_anonymous;
-      crew.ended_override_count = overrides_.get_states().size();
+      // A lockout that is released before it arrives ends no override in force.
+      crew.ended_override_count =
+          order.executed_ms != INT64_MAX ? overrides_.get_states().size() : crew.ended_override_count;
       overrides_.add_state({sent_ms}, history.acknowledged_ms);
     } else if (crew.is_locked_out()) {
       overrides_.replace_states(crew.ended_override_count, history.acknowledged_ms);
@@ -263,7 +289,8 @@ class ActuatorChecker {
   }
 
   void check_latch_at(int64_t time_ms, int64_t end_ms) {
-    if (time_ms >= latch_change_ms_ && time_ms <= end_ms && !allows_latch(time_ms, time_ms, is_latched_)) {
+    if (!has_latch_fault_ && time_ms >= latch_change_ms_ && time_ms <= end_ms &&
+        !allows_latch(time_ms, time_ms, is_latched_)) {
       add_violation(time_ms, is_latched_ ? "it is latched without a lockout"
                                          : "it is not latched under an acknowledged lockout");
     }
@@ -282,6 +309,7 @@ class ActuatorChecker {
 
   const City& city_;
   const Link& link_;
+  bool has_latch_fault_;
   bool may_lose_orders_;
   std::map<std::string, Crew> crews_;
   std::string override_author_;
@@ -296,6 +324,7 @@ class ActuatorChecker {
 }  // namespace
 
 std::vector<std::string> list_order_violations(const City& city, const HistorianObserver& observer,
+                                               const OrderModel& model,
                                                const std::filesystem::path& run_directory) {
   // A scheduled order's request id is its index in the scenario.
   const std::vector<OperatorEvent>& events = city.scenario.operator_events;
@@ -305,11 +334,9 @@ std::vector<std::string> list_order_violations(const City& city, const Historian
   std::map<std::pair<SiteIndex, uint8_t>, ActuatorChecker> checkers;
   for (const size_t index : indices) {
     const OperatorEvent& event = events[index];
-    OrderHistory history = observer.get_order(derive_order_id(index));
-    // A release of what had ended already is dated by the report that showed so.
-    history.acknowledged_ms = std::max(history.acknowledged_ms, convert_to_ms(event.time_s));
+    const OrderHistory history = observer.get_order(derive_order_id(index));
     checkers.try_emplace({event.site, event.actuator_index}, city, event.site, event.actuator_index)
-        .first->second.add_order(event, history);
+        .first->second.add_order(model.get_order(derive_order_id(index)), history);
   }
   scan_evidence<ActuationRow>(run_directory, [&](const ActuationRow& row) {
     if (const auto checker = checkers.find({row.site, row.actuator_index}); checker != checkers.end()) {

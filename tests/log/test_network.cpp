@@ -1,6 +1,6 @@
 #include "log/test_network.h"
 
-#include "common/local_latch.h"
+#include "core/protocol/order_program.h"
 
 #include <gtest/gtest.h>
 
@@ -121,6 +121,8 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
   log->commit();
   uplink->handle_cycle(get_instant(now_ms), sample, condition, *log);
   if (const ReceivedOrder* order = uplink->find_due_order(0); order != nullptr && applies_orders) {
+    log->append({.time_ms = sample.time_ms, .kind = RecordKind::kLatch, .amount = order->order.id});
+    log->commit();
     execute_order(*order);
     actuator.last_key = log->get_last_key();
   }

@@ -239,15 +239,16 @@ TEST_F(CatchingUp, AReleaseThatAnEarlierVersionLoggedEndsTheLockoutOfAnOldDisk) 
   EXPECT_FALSE(run_until([&] { return target.actuator.is_locked_out; }));
 }
 
-TEST_F(CatchingUp, AnOrderThatWasTakenDuringCatchUpStaysTheLaterAfterASecondLoss) {
+TEST_F(CatchingUp, ALockoutThatWasTakenDuringCatchUpEndsTheOverrideAlsoAfterASecondLoss) {
   submit_order(OrderAction::kOverride, 86'400);
   network.run_for(900);
   replace_historian_disk();
-  lock_out("crew");
+  const uint32_t id = lock_out("crew");
   network.run_for(1800);
   replace_historian_disk();
   catch_up();
-  EXPECT_GT(read_orders().at(1).sequence, read_orders().at(0).sequence);
+  EXPECT_EQ(read_orders().at(0).end.value().cause_id, id);
+  EXPECT_THAT(read_active_orders(), ElementsAre(testing::Field(&ActiveOrderStatus::id, id)));
 }
 
 using CatchingUpWithTwoGateways = TwoGatewayFixture;
@@ -303,6 +304,49 @@ TEST_F(CatchingUpWithTwoGateways, AReleaseDoesNotWaitForAGatewayThatReportsButCa
   network.run_for(60);
   network.start_historian();
   EXPECT_TRUE(repeat_order(OrderAction::kRelease));
+}
+
+class ThreeGateways : public OrderFixture {
+ protected:
+  static constexpr SiteIndex kFarGateway = kTarget + 2;
+
+  ThreeGateways()
+      : OrderFixture({kFarGateway + 1, make_chain_plan(kFarGateway + 1).links, {0, 2, kFarGateway}}) {}
+};
+
+TEST_F(ThreeGateways, AnOverrideDoesNotWaitForOneDeadGateway) {
+  try_request({.site = kFarGateway, .action = OrderAction::kLockout, .author = "crew"});
+  network.run_for(600);
+  network.sites[0].stop();
+  network.run_for(600);
+  replace_historian_disk();
+  const int64_t start_ms = network.now_ms;
+  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
+  EXPECT_LE(network.now_ms - start_ms, 180'000);
+  EXPECT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
+}
+
+TEST_F(ThreeGateways, AnOverrideIsRefusedWhileTwoAreDead) {
+  network.sites[0].stop();
+  network.sites[2].stop();
+  replace_historian_disk();
+  EXPECT_THROW(repeat_order(OrderAction::kOverride, 7200), InputError);
+}
+
+TEST_F(ThreeGateways, P1AConfirmedLockoutRefusesAnOverrideWhenOneOfItsGatewaysIsDead) {
+  for (const int site : {int{kTarget}, 2, int{kFarGateway}}) {
+    network.sites[site].stop();
+  }
+  lock_out("crew");
+  network.run_for(600);
+  EXPECT_FALSE(read_orders().at(0).is_replicated());
+  network.sites[2].boot();
+  ASSERT_TRUE(run_until([&] { return read_orders().at(0).is_replicated(); }));
+  network.sites[0].stop();
+  replace_historian_disk();
+  network.sites[kFarGateway].boot();
+  EXPECT_THAT([&] { repeat_order(OrderAction::kOverride, 7200); },
+              testing::ThrowsMessage<InputError>(HasSubstr("by 'crew'")));
 }
 
 // Only gateway 0 gets a copy of a pending order, and it is down when the historian loses its disk.

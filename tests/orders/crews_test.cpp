@@ -8,6 +8,9 @@ using testing::Field;
 using testing::ThrowsMessage;
 using testing::UnorderedElementsAre;
 
+// A request of this age may have been given before the lockout that these tests take first.
+constexpr int64_t kUnknownSequenceAgeMs = 900'000;
+
 using Crews = OrderFixture;
 
 TEST_F(Crews, P1TheLatchHoldsUntilEachCrewHasReleased) {
@@ -133,6 +136,8 @@ TEST_F(Crews, AHeldLockoutReplacesItsAuthorsLastWhenAGatewayReturnsWithThatOne) 
   target.boot();
   const TestDisk gateway_disk = std::exchange(network.sites[0].disk, {});
   network.sites[0].boot();
+  network.historian.reset();
+  network.run_for(600);  // The site's clock then shows that its boot precedes the second lockout.
   replace_historian_disk();
   const uint32_t id = lock_out("crew");
   network.run_for(1800);
@@ -140,6 +145,16 @@ TEST_F(Crews, AHeldLockoutReplacesItsAuthorsLastWhenAGatewayReturnsWithThatOne) 
   restore_gateway_replica(gateway_disk);
   expect_latch_holds();
   EXPECT_THAT(list_held_ids(), ElementsAre(id));
+}
+
+TEST(ActuatorOrders, AReleaseWaitsUntilItsLockoutHasReplacedItsDuplicate) {
+  ActuatorOrders entry;
+  entry.add_order({.id = 1, .action = OrderAction::kLockout, .state = OrderState::kAcknowledged});
+  entry.add_order(
+      {.id = 2, .action = OrderAction::kLockout, .state = OrderState::kAcknowledged, .target_id = 1});
+  entry.add_order({.id = 3, .action = OrderAction::kRelease, .target_id = 2});
+  entry.report = {.held = {7, {1, 2}, true}};
+  EXPECT_THAT(entry.list_due_orders(), ElementsAre(Field(&DueOrder::id, 2), Field(&DueOrder::id, 3)));
 }
 
 TEST_F(Crews, DuringCatchUpAFullModuleTakesAReplacementAndAFifthCrewIsWarned) {
@@ -165,8 +180,11 @@ TEST_F(Crews, P1LockoutsOfUnknownSequenceStayUntilTheirAuthorsNext) {
   const uint32_t first_id = lock_out("crew");
   network.run_for(900);
   replace_historian_disk();
-  const uint32_t second_id =
-      try_request({.site = kTarget, .action = OrderAction::kLockout, .author = "crew", .age_ms = 1000})->id;
+  const uint32_t second_id = try_request({.site = kTarget,
+                                          .action = OrderAction::kLockout,
+                                          .author = "crew",
+                                          .age_ms = kUnknownSequenceAgeMs})
+                                 ->id;
   expect_latch_holds();
   EXPECT_THAT(list_held_ids(), ElementsAre(first_id, second_id));
   const uint32_t id = lock_out("crew");
@@ -179,7 +197,8 @@ TEST_F(Crews, P1LockoutsOfUnknownSequenceYieldAWordToAnotherCrewAndDoNotEnd) {
   lock_out("crew 2");
   network.run_for(900);
   replace_historian_disk();
-  OrderRequest request{.site = kTarget, .action = OrderAction::kLockout, .author = "crew 1", .age_ms = 1000};
+  OrderRequest request{
+      .site = kTarget, .action = OrderAction::kLockout, .author = "crew 1", .age_ms = kUnknownSequenceAgeMs};
   const uint32_t second_id = try_request(request)->id;
   request.author = "crew 2";
   try_request(request);
@@ -202,7 +221,10 @@ TEST_F(Crews, NoLockoutYieldsItsWordWhileAReleaseWillFreeOne) {
   lock_out("crew 3");
   network.run_for(900);
   replace_historian_disk();
-  try_request({.site = kTarget, .action = OrderAction::kLockout, .author = "crew 1", .age_ms = 1000});
+  try_request({.site = kTarget,
+               .action = OrderAction::kLockout,
+               .author = "crew 1",
+               .age_ms = kUnknownSequenceAgeMs});
   network.run_for(1800);
   target.is_cut_off = true;
   submit_release("crew 3", "");

@@ -43,6 +43,31 @@ TEST_F(ParallelOrders, FiftyFourLockoutsAreLatchedWithin90Seconds) {
   EXPECT_EQ(count_latches(), std::ssize(network.sites));
 }
 
+// An operator's program times out after 15 s without a copy, unless its order is queued for one.
+TEST_F(ParallelOrders, NoLockoutOfABurstWaitsForItsCopyWithoutBeingQueued) {
+  network.loss = 0;
+  const Catalogue catalogue = network.make_catalogue();
+  std::map<size_t, int64_t> queued_ms;  // By site, until its lockout is replicated.
+  for (size_t site = 0; site < catalogue.size(); ++site) {
+    queued_ms[site] = network.now_ms;
+  }
+  const int64_t start_ms = network.now_ms;
+  ASSERT_TRUE(run_until([&] {
+    network.historian->commit(network.now_ms);  // A server does so every second while it has orders.
+    std::erase_if(queued_ms, [&](const auto& item) {
+      const size_t site = item.first;
+      const OrderAnswer answer = network.historian->answer_submission(
+          network.now_ms,
+          {.nonce = site + 1, .action = kLockout, .asset = catalogue[site].actuators[0], .author = "crew"});
+      queued_ms[site] = answer.is_copy_queued.value() ? network.now_ms : item.second;
+      EXPECT_LE(network.now_ms - item.second, 15'000) << site;
+      return answer.is_replicated;
+    });
+    return queued_ms.empty();
+  }));
+  EXPECT_GT(network.now_ms - start_ms, 30'000);
+}
+
 TEST_F(ParallelOrders, OnlyTheSitesOnItsRouteBroadcastAnOrder) {
   std::set<SiteIndex> senders;
   network.alter_packet = [&](SiteIndex sender, std::vector<uint8_t>& bytes) {

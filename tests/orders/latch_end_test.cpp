@@ -17,11 +17,12 @@ class LatchEnd : public OperatorFixture {
   bool run_until_held(uint32_t id) {
     return run_until([&] { return read_order_set(target.actuator).contains(id); });
   }
-  void expect_superseded(uint32_t id) {
+  // The state is kUnknown if the site has lost records that could have shown its setting.
+  void expect_superseded(uint32_t id, OrderState expected_state = OrderState::kSuperseded) {
     EXPECT_FALSE(run_until_held(id));
-    EXPECT_THAT(read_orders(), testing::Contains(testing::AllOf(
-                                   testing::Field(&StoredOrder::id, id),
-                                   testing::Field(&StoredOrder::state, OrderState::kSuperseded))));
+    EXPECT_THAT(read_orders(),
+                testing::Contains(testing::AllOf(testing::Field(&StoredOrder::id, id),
+                                                 testing::Field(&StoredOrder::state, expected_state))));
   }
   uint32_t submit_undelivered_override() {
     target.is_cut_off = true;
@@ -77,7 +78,7 @@ TEST_F(LatchEnd, ItOutlastsAnEmptyDiskAndARestartOfThePlc) {
   target.restart_plc();
   target.boot();
   target.is_cut_off = false;
-  expect_superseded(id);
+  expect_superseded(id, OrderState::kUnknown);
 }
 
 TEST_F(LatchEnd, ItOutlastsANewPlc) {
@@ -130,7 +131,7 @@ TEST_F(LatchEnd, ALatchAtASiteThatIsThenReplacedEndsAPendingOverride) {
   target.boot();
   network.run_for(600);
   network.alter_packet = nullptr;
-  expect_superseded(id);
+  expect_superseded(id, OrderState::kUnknown);
 }
 
 TEST_F(LatchEnd, AnOverrideThatIsTakenBeforeTheHistorianKnowsOfAPastLatchIsSuperseded) {
@@ -161,10 +162,10 @@ TEST_F(LatchEnd, ALatchIsStoredWithItsEnd) {
   network.run_for(600);
   submit_order(kOverride, 60);
   network.run_for(600);
-  EXPECT_EQ(read_orders().at(0).expires_at_ms, expected_ms);
+  EXPECT_EQ(read_orders().at(0).end.value().time_ms, expected_ms);
   replace_historian_disk();
   network.run_for(1800);
-  EXPECT_EQ(read_orders().at(0).expires_at_ms, expected_ms);
+  EXPECT_EQ(read_orders().at(0).end.value().time_ms, expected_ms);
 }
 
 TEST_F(LatchEnd, ALatchThatNoControllerSeesEndsAPendingOverride) {

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "common/local_latch.h"
+#include "core/protocol/order_program.h"
 
 namespace stormmesh {
 namespace {
@@ -95,7 +95,7 @@ TEST_F(OrderRegistersTest, P1TheLatchHoldsUntilTheLastLockoutIsReleased) {
 TEST_F(OrderRegistersTest, ThePlcIgnoresACommandWhoseSampleMissedALocalLatch) {
   const Command command = make_command(plan_order(sample, make_order(1, OrderAction::kOverride)).value());
   for (const bool is_set : {true, false}) {
-    test::switch_local_latch(reading.orders, is_set, sample.time_ms);
+    switch_local_latch(reading.orders, is_set, sample.time_ms);
     const OrderRegisters expected = reading.orders;
     EXPECT_FALSE(execute_order_command(reading.orders, command));
     EXPECT_EQ(reading.orders, expected);

@@ -87,10 +87,12 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       target.is_cut_off = true;
     } else if (choice == 2 && has_seen_latch &&
                (!favours_overrides || target.actuator.is_locked_out || random.draw_bool(0.3))) {
-      target.set_local_latch(!target.actuator.orders.is_latched_locally);
+      is_latched_locally = !is_latched_locally;
+      target.set_local_latch(is_latched_locally);
       has_seen_latch = false;
     } else if (choice == 3 && has_seen_latch && random.draw_bool(0.3)) {
       target.actuator = {};
+      is_latched_locally = false;
       has_seen_latch = false;
     } else {
       target.is_cut_off = false;
@@ -111,6 +113,7 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
       save_historian_disk();
     } else if (choice == 1) {
       replace_historian_disk();
+      final_states.clear();
     } else {
       network.historian_offset_ms += choice == 2 ? random.draw_index(3'600'000) : 0;
       network.start_historian();
@@ -215,6 +218,14 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     }
   }
 
+  void check_final_states() {
+    for (const StoredOrder& order : read_orders()) {
+      if (order.is_final() || final_states.contains(order.id)) {
+        EXPECT_EQ(final_states.try_emplace(order.id, order.state).first->second, order.state) << order.id;
+      }
+    }
+  }
+
   void run_period(bool has_faults) {
     if (has_faults && random.draw_bool(0.04)) {
       start_request();
@@ -235,6 +246,12 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
     }
     if (read_order_set(target.actuator) != previous) {
       log_event(fmt::format("held {}", fmt::join(list_held_ids(), " ")));
+    }
+    EXPECT_TRUE(!is_latched_locally ||
+                (target.actuator.is_locked_out && target.actuator.orders.is_latched_locally))
+        << "a latch that was set at the site opened";
+    if (network.now_ms % 60'000 == 0) {
+      check_final_states();
     }
     if (previous.is_locked_out && !target.actuator.is_locked_out) {
       check_opened_latch();
@@ -300,8 +317,10 @@ class OrderSearch : public OperatorFixture, public testing::WithParamInterface<u
   Random random{derive_seed(GetParam(), 1)};
   uint32_t crew_count = 1 + random.draw_index(3);
   std::deque<Request> requests;
-  std::multimap<int64_t, Message> messages;  // By time of arrival.
-  int64_t site_latch_seen_ms = 0;            // Of the last sample that showed such a latch.
+  std::map<uint32_t, OrderState> final_states;  // That the present store has had.
+  bool is_latched_locally = false;              // As the person at the site has left it.
+  std::multimap<int64_t, Message> messages;     // By time of arrival.
+  int64_t site_latch_seen_ms = 0;               // Of the last sample that showed such a latch.
   // No controller can notice a latch that is cleared and set again between two of its samples.
   bool has_seen_latch = true;
   int64_t module_change_ms =

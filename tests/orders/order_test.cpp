@@ -190,10 +190,12 @@ TEST_F(Orders, PendingOrdersAreSupersededOrExpire) {
   submit_order(OrderAction::kRelease);
   submit_order(OrderAction::kOverride, 60);
   network.run_for(70);
-  EXPECT_THAT(read_orders(),
-              testing::ElementsAre(testing::Field(&StoredOrder::state, OrderState::kSuperseded),
-                                   testing::Field(&StoredOrder::state, OrderState::kPending),
-                                   testing::Field(&StoredOrder::state, OrderState::kUnknown)));
+  // The lockout may be in transit. The override has never been sent.
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kPending, OrderState::kPending, OrderState::kExpired));
+  target.is_cut_off = false;
+  network.run_for(900);
+  EXPECT_THAT(read_states(),
+              ElementsAre(OrderState::kSuperseded, OrderState::kAcknowledged, OrderState::kExpired));
 }
 
 TEST_F(Orders, AnOverrideWaitsUntilTheLatchIsReleased) {
@@ -209,6 +211,19 @@ TEST_F(Orders, AnOverrideWaitsUntilTheLatchIsReleased) {
   target.applies_orders = true;
   network.run_for(300);
   EXPECT_THAT(list_held_ids(), ElementsAre(override_id));
+}
+
+TEST_F(Orders, AnOverrideThatWaitsForAReleaseOutlastsARestartOfTheHistorian) {
+  submit_order(OrderAction::kLockout);
+  network.run_for(300);
+  target.applies_orders = false;
+  submit_order(OrderAction::kRelease);
+  const uint32_t id = submit_order(OrderAction::kOverride, 7200);
+  network.run_for(300);
+  network.start_historian();
+  target.applies_orders = true;
+  network.run_for(900);
+  EXPECT_THAT(list_held_ids(), ElementsAre(id));
 }
 
 TEST_F(Orders, InvalidRequestsAreRefusedAndNotStored) {

@@ -99,6 +99,15 @@ TEST_F(OverrideEnds, OneThatARestartOfItsPlcHasEndedIsNotSentAgain) {
   EXPECT_THAT(read_active_orders(), IsEmpty());
 }
 
+TEST_F(OverrideEnds, ACopyOfTheFirstOneDoesNotActAgainAtANewPlc) {
+  network.loss = 0;
+  submit_order(kOverride, 86'400);
+  ASSERT_TRUE(run_until([&] { return !list_held_ids().empty(); }));
+  network.run_for(5);
+  target.replace_plc();
+  EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+}
+
 TEST_F(OverrideEnds, OneWhoseCopyIsRestoredByALaterBootStaysAcknowledged) {
   target.applies_orders = false;
   submit_order(kOverride, 1800);

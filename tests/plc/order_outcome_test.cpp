@@ -128,10 +128,17 @@ TEST_F(OrderOutcomeTest, AnOverrideThatWasSignedBeforeALocalLatchIsRefused) {
 }
 
 TEST_F(OrderOutcomeTest, AnOverrideIsRefusedUnderALockoutAndAfterItsDuration) {
-  execute_order(make_override(1, 0s));
+  execute_order(make_override(1, 1ms));
   execute_order(make_lockout(2));
   execute_order(make_override(3));
   EXPECT_EQ(list_order_events(), (Events{{1, kRefusedExpired}, {2, kApplied}, {3, kRefusedLocked}}));
+}
+
+TEST_F(OrderOutcomeTest, ADelayedCopyOfAWithdrawnOverrideIsRefusedAlsoAfterABoot) {
+  execute_order(make_override(1, 0s));
+  reboot_controller();
+  execute_order(make_override(1));
+  EXPECT_EQ(list_order_events(), (Events{{1, kRefusedWithdrawn}, {1, kRefusedWithdrawn}}));
 }
 
 TEST_F(OrderOutcomeTest, ARepeatOfAnAppliedOverrideIsNotRefused) {

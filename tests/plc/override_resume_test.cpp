@@ -54,6 +54,20 @@ TEST_F(OverrideResumeTest, TheWaitOutlastsBootsAndAStepOfTheClock) {
   }
 }
 
+TEST_F(OverrideResumeTest, TheWaitIsExactAfterAStepOfTheClockAndTwoBoots) {
+  for (const Duration clock_step : {1h, -1h}) {
+    SCOPED_TRACE(clock_step.count());
+    start_resumed_override();
+    plc->set_time_back(clock_step);
+    boot_controller();
+    run_for(60s);
+    pass_flood_level();
+    boot_controller();
+    EXPECT_FALSE(run_until(680s, [&] { return is_shut(); }));
+    EXPECT_TRUE(run_until(60s, [&] { return is_shut(); }));
+  }
+}
+
 TEST_F(OverrideResumeTest, ANewOverrideEndsTheWaitForLaterBootsToo) {
   start_resumed_override();
   pass_flood_level();

@@ -5,9 +5,9 @@
 #include <functional>
 #include <vector>
 
-#include "common/local_latch.h"
 #include "core/plc/control_block.h"
 #include "core/plc/version1_adapter.h"
+#include "core/protocol/order_program.h"
 #include "platform/drivers/modbus/register_map.h"
 #include "simulation/harness/plc/modbus_responder.h"
 #include "simulation/harness/plc/plc_registers.h"

@@ -18,6 +18,7 @@
 #include "services/historian/backup.h"
 #include "services/historian/catalogue_table.h"
 #include "services/historian/database.h"
+#include "services/historian/orders/order_table.h"
 #include "services/historian/postgres/postgres_session.h"
 #include "services/historian/restore.h"
 #include "services/historian/store_move.h"
@@ -281,13 +282,14 @@ TEST(Release12c0ac0, EveryLockoutWithNoReleaseAfterItStaysAndNoOther) {
   sqlite3_close(handle);
   const Catalogue catalogue = HistorianReader(path).read_catalogue();
   { const Historian historian(path, catalogue, {.keys = derive_historian_keys({}, catalogue.size())}); }
-  std::vector<uint32_t> pending_ids;
-  for (const StoredOrder& order : HistorianReader(path).read_orders()) {
-    if (order.state == OrderState::kPending) {
-      pending_ids.push_back(order.id);
+  std::vector<uint32_t> due_ids;
+  Database database(path, StoreAccess::kReadOnly);
+  for (const auto& [actuator, entry] : read_actuator_orders(database)) {
+    for (const DueOrder& due : entry.list_due_orders()) {
+      due_ids.push_back(due.id);
     }
   }
-  EXPECT_THAT(pending_ids, ElementsAre(7, 8));
+  EXPECT_THAT(due_ids, ElementsAre(8, 7));
   EXPECT_THAT(
       HistorianReader(path).read_active_orders(24'000'000),
       ElementsAre(AllOf(Field(&ActiveOrderStatus::id, 237'493), Field(&ActiveOrderStatus::ending_id, 0))));

@@ -60,10 +60,7 @@ TEST(Simulator, AShortOverrideIsAcknowledgedExactlyIfItsSettingWasApplied) {
     const bool was_applied = std::ranges::any_of(rows, [&](const ActuationRow& row) {
       return row.kind == CommandKind::kSet && row.reason == Reason::kOverride && row.value == order.setting;
     });
-    EXPECT_TRUE(was_applied ? order.state == OrderState::kAcknowledged
-                            : order.state == OrderState::kExpired || order.state == OrderState::kUnknown)
-        << order.id << " is in state " << static_cast<int>(order.state)
-        << ", and was applied: " << was_applied;
+    EXPECT_EQ(order.state, was_applied ? OrderState::kAcknowledged : OrderState::kExpired) << order.id;
   }
   EXPECT_EQ(orders.front().state, OrderState::kExpired);
   EXPECT_EQ(orders.back().state, OrderState::kAcknowledged);

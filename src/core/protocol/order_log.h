@@ -42,7 +42,7 @@ constexpr Record make_order_record(int64_t time_ms, const ReceivedOrder& receive
 enum class OrderOutcome : uint8_t {
   kApplied,  // The PLC holds the lockout or the override, or has executed the release.
   // The order was never applied.
-  kRefusedLocked,      // An override, under a lockout or older than the last change of the local latch.
+  kRefusedLocked,      // An override under a lockout, or older than the local latch's last change or the PLC.
   kRefusedOutdated,    // An override for another version.
   kRefusedExpired,     // An override with no time left.
   kRefusedUntested,    // An override for a site in shadow mode.
@@ -54,7 +54,8 @@ enum class OrderOutcome : uint8_t {
   kEndedByLocalLatch,
   kEndedByPlcRestart,
   kEndedUnknown,
-  kRestored,  // The PLC had lost the lockout, and holds it again from the site's log.
+  kRestored,          // The PLC had lost the lockout, and holds it again from the site's log.
+  kRefusedWithdrawn,  // An override that the historian has sent with a duration of 0.
 };
 
 inline constexpr std::array kOrderOutcomeNames{"applied",
@@ -69,8 +70,17 @@ inline constexpr std::array kOrderOutcomeNames{"applied",
                                                "ended_by_local_latch",
                                                "ended_by_plc_restart",
                                                "ended_unknown",
-                                               "restored"};
-static_assert(kOrderOutcomeNames.size() == static_cast<size_t>(OrderOutcome::kRestored) + 1);
+                                               "restored",
+                                               "refused_withdrawn"};
+static_assert(kOrderOutcomeNames.size() == static_cast<size_t>(OrderOutcome::kRefusedWithdrawn) + 1);
+
+constexpr bool is_refusal(OrderOutcome outcome) {
+  return (outcome > OrderOutcome::kApplied && outcome < OrderOutcome::kReleased) ||
+         outcome == OrderOutcome::kRefusedWithdrawn;
+}
+constexpr bool is_known_end(OrderOutcome outcome) {
+  return outcome >= OrderOutcome::kReleased && outcome < OrderOutcome::kEndedUnknown;
+}
 
 // The content of a kOrderOutcome record.
 struct OrderEvent {
@@ -99,7 +109,7 @@ constexpr std::optional<OrderEvent> parse_order_outcome_record(const Record& rec
 }
 
 // An OrderSet takes one kOrderState record for each id, and at least one. Each holds the version and that id
-// in `amount`. Details 0 and 1 are of earlier releases.
+// in `amount`, and for an override its remaining seconds in `value`. Details 0 and 1 are of earlier releases.
 inline constexpr uint8_t kUnlockedDetail = 2;
 inline constexpr uint8_t kFirstLockedDetail = 3;
 inline constexpr uint8_t kLastLockedDetail = kFirstLockedDetail + kMaxLockoutCount * kMaxLockoutCount - 1;

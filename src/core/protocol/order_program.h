@@ -15,6 +15,17 @@ inline uint32_t end_override(OrderRegisters& registers, OverrideState cause) {
   return id;
 }
 
+// For a person at the site who sets or clears the local latch.
+inline void switch_local_latch(OrderRegisters& registers, bool is_set, int64_t now_ms) {
+  if (registers.is_latched_locally != is_set) {
+    registers.is_latched_locally = is_set;
+    registers.local_latch_count += is_set ? 1 : 0;
+    registers.local_latch_change_ms = now_ms;
+    ++registers.version;
+    end_override(registers, OverrideState::kEndedByLocalLatch);
+  }
+}
+
 // `command` is not a CommandKind::kSet. Returns false, and changes nothing, if the PLC ignores it.
 inline bool execute_order_command(OrderRegisters& registers, const Command& command) {
   const OrderArguments& arguments = command.order;

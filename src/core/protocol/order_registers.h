@@ -30,9 +30,6 @@ uint32_t compute_order_digest(size_t actuator_index, const OrderSet& held);
 // In place of the digest of a site that does not read its registers.
 inline constexpr uint32_t kUnreadOrderDigest = 1;
 
-// Of a module whose counter has restarted under an override with `version`. No order leads to it.
-constexpr uint32_t get_interrupted_version(uint32_t version) { return version + 1; }
-
 // In the id under which a local latch is reported.
 inline constexpr uint32_t kSiteLatchFlag = kMaxOrderId + 1;
 constexpr bool is_site_latch(uint32_t id) { return id > kMaxOrderId; }

@@ -70,6 +70,8 @@ constexpr std::array<FaultSyntax, kFaultKindCount> kFaultSyntaxes = {{
     {"rain_gauge_dead", FaultTarget::kSites, true},
     {"rain_gauge_blocked", FaultTarget::kSites, true},
     {"rain_gauge_miscount", FaultTarget::kSites, true, NumberRange{0, 10}},
+    {"local_latch", FaultTarget::kSites, true},
+    {"plc_replacement", FaultTarget::kSites, false},
 }};
 
 void read_seed(TomlTableReader& table, uint64_t& seed) {

@@ -130,11 +130,17 @@ enum class FaultKind : uint8_t {
   kRainGaugeDead,
   kRainGaugeBlocked,
   kRainGaugeMiscount,  // value: the factor on the tips
+  kLocalLatch,
+  kPlcReplacement,
 };
-inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kRainGaugeMiscount) + 1;
+inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kPlcReplacement) + 1;
 
 constexpr bool is_field_device_fault(FaultKind kind) {
   return kind >= FaultKind::kPlcOutage && kind <= FaultKind::kMeterJump;
+}
+// Under any policy.
+constexpr bool holds_actuators(FaultKind kind) {
+  return kind == FaultKind::kActuatorStuck || kind == FaultKind::kLocalLatch;
 }
 constexpr bool is_meter_fault(FaultKind kind) {
   return kind >= FaultKind::kMeterBlip && kind <= FaultKind::kMeterJump;

@@ -177,6 +177,11 @@ void Actuators::execute_command(uint32_t actuator, const Command& command) {
     drive.is_driven = !command.is_return();
     return;
   }
+  update_latch(actuator);
+}
+
+void Actuators::update_latch(uint32_t actuator) {
+  Drive& drive = drives_[actuator];
   drive.is_locked_out = orders_[actuator].is_locked_out();
   // A lockout isolates the drive: a gate stays where it is and a pump stops. Neither resumes by
   // itself after the release while a controller drives it.
@@ -361,23 +366,34 @@ void Actuators::meter_movement(uint32_t actuator, float position, int64_t time_m
   update_reading(actuator);
 }
 
-void Actuators::apply_faults(const DeviceFaults& faults) {
+void Actuators::apply_faults(const DeviceFaults& faults, int64_t time_ms) {
   if (!faults.has_active_fault() && !had_active_fault_) {
     return;
   }
   had_active_fault_ = faults.has_active_fault();
   for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
     Drive& drive = drives_[actuator];
-    const bool is_stuck = faults.get_site_faults(drive.site).is_actuator_stuck;
-    change_flags_[actuator] |= is_stuck != drive.is_stuck ? 1 : 0;
-    drive.is_stuck = is_stuck;
-    if (faults.get_site_faults(drive.site).is_plc_restarting) {
-      end_override(orders_[actuator], OverrideState::kEndedByRestart);
+    const SiteFaults& site_faults = faults.get_site_faults(drive.site);
+    change_flags_[actuator] |= site_faults.is_actuator_stuck != drive.is_stuck ? 1 : 0;
+    drive.is_stuck = site_faults.is_actuator_stuck;
+    OrderRegisters& orders = orders_[actuator];
+    const bool is_restarting = site_faults.is_plc_restarting || site_faults.is_plc_replaced;
+    if (!is_restarting && site_faults.is_latched_locally == orders.is_latched_locally) {
+      continue;
+    }
+    orders = site_faults.is_plc_replaced ? OrderRegisters{} : orders;
+    if (is_restarting) {
+      end_override(orders, OverrideState::kEndedByRestart);
       if (drive.is_driven) {
         trip_fail_safe(actuator);
       }
-      update_reading(actuator);
     }
+    switch_local_latch(orders, site_faults.is_latched_locally, time_ms);
+    if (drive.is_locked_out != orders.is_locked_out()) {
+      update_latch(actuator);
+      change_flags_[actuator] = 1;
+    }
+    update_reading(actuator);
   }
 }
 

@@ -85,7 +85,7 @@ class Actuators {
   std::span<const uint32_t> drive_links(Hydraulics& hydraulics, std::vector<ActuationRow>& rows);
   // After the hydraulics have reached `time_ms`: meters the movement and trips the fail-safes.
   void observe_links(int64_t time_ms, const Hydraulics& hydraulics);
-  void apply_faults(const DeviceFaults& faults);
+  void apply_faults(const DeviceFaults& faults, int64_t time_ms);
 
   // Of the last hour.
   int32_t get_reversal_count(uint32_t actuator) const { return gate_reversals_.get_sum(actuator); }
@@ -149,6 +149,7 @@ class Actuators {
   ActuatorReading make_reading(uint32_t actuator) const;
   CommandResult check_command(uint32_t actuator, const Command& command, int64_t now_ms) const;
   void execute_command(uint32_t actuator, const Command& command);
+  void update_latch(uint32_t actuator);
   void drive_link(uint32_t actuator, Hydraulics& hydraulics) const;
   void meter_movement(uint32_t actuator, float position, int64_t time_ms);
   void check_level_switches(const NodeDepths& depths_m);

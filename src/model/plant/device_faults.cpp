@@ -5,10 +5,14 @@
 namespace stormmesh {
 namespace {
 
+bool is_instantaneous(FaultKind kind) {
+  return kind == FaultKind::kPlcRestart || kind == FaultKind::kPlcReplacement;
+}
+
 bool is_device_fault(FaultKind kind) {
   return kind == FaultKind::kSensorStuck || kind == FaultKind::kSensorDrift ||
-         kind == FaultKind::kSensorSpike || kind == FaultKind::kSensorZero ||
-         kind == FaultKind::kActuatorStuck || kind == FaultKind::kPlcRestart;
+         kind == FaultKind::kSensorSpike || kind == FaultKind::kSensorZero || holds_actuators(kind) ||
+         is_instantaneous(kind);
 }
 
 void add_fault(const Fault& fault, double elapsed_s, SiteFaults& site_faults) {
@@ -16,6 +20,8 @@ void add_fault(const Fault& fault, double elapsed_s, SiteFaults& site_faults) {
   site_faults.is_sensor_zero |= fault.kind == FaultKind::kSensorZero;
   site_faults.is_actuator_stuck |= fault.kind == FaultKind::kActuatorStuck;
   site_faults.is_plc_restarting |= fault.kind == FaultKind::kPlcRestart;
+  site_faults.is_plc_replaced |= fault.kind == FaultKind::kPlcReplacement;
+  site_faults.is_latched_locally |= fault.kind == FaultKind::kLocalLatch;
   if (fault.kind == FaultKind::kSensorDrift) {
     site_faults.sensor_drift_m += fault.value * elapsed_s / 3600;
   }
@@ -44,7 +50,7 @@ void DeviceFaults::set_time(int64_t time_ms) {
   for (const Fault* fault : faults_) {
     const double elapsed_s = time_ms / 1000.0 - fault->start_s;
     const double duration_s =
-        fault->kind == FaultKind::kPlcRestart ? convert_to_seconds(kSamplePeriod) : fault->duration_s;
+        is_instantaneous(fault->kind) ? convert_to_seconds(kSamplePeriod) : fault->duration_s;
     if (elapsed_s < 0 || elapsed_s >= duration_s) {
       continue;
     }

@@ -16,7 +16,9 @@ struct SiteFaults {
   bool is_sensor_stuck = false;
   bool is_sensor_zero = false;
   bool is_actuator_stuck = false;
-  bool is_plc_restarting = false;  // For one sample period.
+  bool is_latched_locally = false;
+  bool is_plc_restarting = false;  // For one sample period, as is `is_plc_replaced`.
+  bool is_plc_replaced = false;
 
   bool has_sensor_fault() const {
     return has_sensor_offset || is_sensor_stuck || is_sensor_zero || sensor_drift_m != 0 ||

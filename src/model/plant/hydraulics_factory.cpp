@@ -12,10 +12,9 @@ std::unique_ptr<Hydraulics> make_hydraulics(const City& city, PlantBackend backe
   if (backend == PlantBackend::kNative) {
     return make_native_hydraulics(city);
   }
-  // The plant holds a stuck actuator in position by driving it.
-  const bool drives_links =
-      use == PlantUse::kControlled || !city.scenario.operator_events.empty() ||
-      std::ranges::count(city.scenario.faults, FaultKind::kActuatorStuck, &Fault::kind) > 0;
+  // The plant holds a stuck or latched actuator in position by driving it.
+  const bool drives_links = use == PlantUse::kControlled || !city.scenario.operator_events.empty() ||
+                            std::ranges::any_of(city.scenario.faults, holds_actuators, &Fault::kind);
   return make_swmm_hydraulics(city,
                               drives_links ? swmm::list_controllable_links(city) : std::vector<uint32_t>());
 }

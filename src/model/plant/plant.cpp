@@ -93,7 +93,7 @@ void Plant::start_sample_period() {
   faults_.set_time(time_ms_);
   sensors_.set_time(time_ms_);
   high_sites_.update(sensors_.get_max_error_m(), faults_);
-  actuators_.apply_faults(faults_);
+  actuators_.apply_faults(faults_, time_ms_);
 }
 
 Sample Plant::read_sample(SiteIndex site) {

@@ -29,11 +29,11 @@ PageJson describe_live_orders(const LiveState& state, const City& city) {
     const SiteStatus& status = state.statuses.at(order.site);
     PageJson& json = descriptions[index];
     const bool is_in_force = json.contains("acknowledged_s") && !json.contains("ended_s");
-    const bool is_open = is_in_force || json.contains("is_ending") || order.state == OrderState::kPending;
+    const bool is_sent = order.state == OrderState::kPending || json.contains("is_resent");
+    const bool is_open = is_in_force || json.contains("is_ending") || is_sent;
     // An old disk has a lockout that its site no longer holds, and lacks the release.
-    const bool may_be_released = order.action == OrderAction::kLockout &&
-                                 order.state == OrderState::kPending &&
-                                 status.catch_up_stage < CatchUpStage::kComplete;
+    const bool may_be_released =
+        order.action == OrderAction::kLockout && is_sent && status.catch_up_stage < CatchUpStage::kComplete;
     if (may_be_released || (is_open && status.catch_up_stage < CatchUpStage::kOrdersKnown) ||
         (is_in_force && order.may_lack_release)) {
       json["last_known_state"] = std::exchange(json.at("state"), "unknown");

@@ -49,10 +49,11 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
                                 1000) +
            2;
   };
+  int64_t queued_us = start_us;  // When the order last waited behind others for a gateway's copy.
   const auto has_timed_out = [&] {
-    const int64_t elapsed_us = read_monotonic_us() - start_us;
-    return elapsed_us / 1000 >= acknowledgement_timeout.count() &&
-           ((answer && answer->is_replicated) || elapsed_us >= kAnswerTimeoutUs);
+    const int64_t now_us = read_monotonic_us();
+    return (now_us - start_us) / 1000 >= acknowledgement_timeout.count() &&
+           ((answer && answer->is_replicated) || now_us - queued_us >= kAnswerTimeoutUs);
   };
   for (int64_t retry_us = 0; !exchange.is_finished() && !has_timed_out();) {
     if (read_monotonic_us() >= retry_us) {
@@ -60,6 +61,7 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
       link.send_submission(exchange.make_submission(read_age_ms()));
     }
     link.receive_answers(retry_us - read_monotonic_us(), [&](OrderAnswer received) {
+      queued_us = received.is_copy_queued.value_or(false) ? read_monotonic_us() : queued_us;
       retry_us = exchange.handle_answer(read_age_ms(), std::move(received)) ? 0 : retry_us;
     });
   }

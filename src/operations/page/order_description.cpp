@@ -17,44 +17,43 @@ PageJson describe_order(const StoredOrder& order) {
                 {"author", order.get_owner()},
                 {"submitted_s", order.submitted_ms / 1000},
                 {"state", get_order_state_name(order.state)}};
-  if (order.target_id != 0 && !order.is_cancelled()) {
+  if (order.target_id != 0) {
     json["target"] = order.target_id;
   }
   if (order.state == OrderState::kRefused) {
     json["refusal"] = order.refusal;
   }
+  if (order.is_restored) {
+    json["restored"] = true;
+  }
   return json;
 }
 
-struct ActuatorHistory {
-  OrderIndex index;
-  // The lockouts and overrides that have been in force, each of which ended the override before it.
-  std::map<std::pair<int64_t, uint32_t>, const StoredOrder*> by_acknowledgement;  // Then by sequence.
-};
+// Up to 839d36b a site logged no outcomes. The first executed order that names `order` then ended it.
+OrderEnd find_order_end(const StoredOrder& order, const OrderIndex& index, int64_t acknowledged_ms) {
+  OrderEnd end = order.end.value_or(OrderEnd{.time_ms = std::max(order.expires_at_ms, acknowledged_ms)});
+  const StoredOrder* successor = index.find_successor(
+      order.id, [](const StoredOrder& other) { return other.acknowledged_ms.has_value(); });
+  if (end.outcome == OrderOutcome::kEndedUnknown && successor != nullptr &&
+      (successor->acknowledged_ms <= end.time_ms || (!order.end && order.action == OrderAction::kLockout))) {
+    end = {OrderOutcome::kEndedUnknown, successor->id, successor->acknowledged_ms.value_or(0)};
+  }
+  return end;
+}
 
 // For an order that has been in force, and no longer is.
-PageJson describe_past_order(const StoredOrder& order, const ActuatorHistory& history) {
+PageJson describe_past_order(const StoredOrder& order, const OrderIndex& index) {
   const int64_t acknowledged_ms = order.acknowledged_ms.value_or(order.submitted_ms);
-  const bool is_override = order.action == OrderAction::kOverride;
-  int64_t ended_ms = is_override ? order.expires_at_ms : std::max(order.expires_at_ms, acknowledged_ms);
-  const StoredOrder* ending_order = history.index.find_successor(
-      order.id, [](const StoredOrder& other) { return other.acknowledged_ms.has_value(); });
-  // A site's latch may be cleared there before its removal arrives.
-  if (ending_order != nullptr &&
-      (is_override ? ending_order->acknowledged_ms < ended_ms
-                   : order.expires_at_ms == 0 || ending_order->acknowledged_ms <= ended_ms)) {
-    ended_ms = ending_order->acknowledged_ms.value_or(0);
-  } else {
-    ending_order = nullptr;
+  const OrderEnd end = find_order_end(order, index, acknowledged_ms);
+  PageJson json{{"acknowledged_s", acknowledged_ms / 1000}, {"ended_s", end.time_ms / 1000}};
+  if (order.end) {
+    json["end_cause"] = kOrderOutcomeNames.at(static_cast<size_t>(end.outcome));
   }
-  if (const auto next = history.by_acknowledgement.upper_bound({acknowledged_ms, order.sequence});
-      is_override && next != history.by_acknowledgement.end() && next->first.first < ended_ms) {
-    ended_ms = next->first.first;
-    ending_order = next->second;
+  if (end.cause_id != 0) {
+    json["ended_by"] = end.cause_id;
   }
-  PageJson json{{"acknowledged_s", acknowledged_ms / 1000}, {"ended_s", ended_ms / 1000}};
-  if (ending_order != nullptr) {
-    json["ended_by"] = ending_order->id;
+  if (index.is_required_lockout(order)) {
+    json["is_resent"] = true;
   }
   return json;
 }
@@ -76,13 +75,9 @@ PageJson describe_active_order(const ActiveOrderStatus& status, const OrdersById
 
 PageJson describe_orders(std::span<const StoredOrder> orders,
                          std::span<const ActiveOrderStatus> active_orders) {
-  std::map<ActuatorId, ActuatorHistory> actuators;
+  std::map<ActuatorId, OrderIndex> actuators;
   for (const StoredOrder& order : orders) {
-    ActuatorHistory& history = actuators[get_actuator(order)];
-    history.index.add_order(order);
-    if (order.acknowledged_ms && !is_release(order.action)) {
-      history.by_acknowledgement[{*order.acknowledged_ms, order.sequence}] = &order;
-    }
+    actuators[get_actuator(order)].add_order(order);
   }
   std::map<std::pair<ActuatorId, uint32_t>, const ActiveOrderStatus*> statuses;
   for (const ActiveOrderStatus& status : active_orders) {
@@ -93,7 +88,7 @@ PageJson describe_orders(std::span<const StoredOrder> orders,
     PageJson json = describe_order(order);
     if (const auto status = statuses.find({actuator, order.id}); status != statuses.end()) {
       json["action"] = get_order_action_name(status->second->action);
-      json.update(describe_active_order(*status->second, actuators[actuator].index.orders));
+      json.update(describe_active_order(*status->second, actuators[actuator].orders));
     } else if (order.state == OrderState::kAcknowledged) {
       json.update(describe_past_order(order, actuators[actuator]));
     }

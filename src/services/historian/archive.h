@@ -52,7 +52,6 @@ class Archive {
   Record read_record(int64_t now_ms, SiteIndex site, RecordKey key);
   void rotate_recent_records(SiteIndex site) { sites_[site].log.rotate_recent_records(); }
   // That the site routes through, or kNoSite.
-  SiteIndex get_gateway(SiteIndex site) const { return statuses_.trace_route(site).gateway; }
   const StatusTable& get_statuses() const { return statuses_; }
   OrderQueue& get_orders() { return orders_; }
   CatchUp& get_catch_up() { return catch_up_; }

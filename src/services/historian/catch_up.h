@@ -50,6 +50,10 @@ class CatchUp {
   bool lacks_gateway_log(SiteIndex site) const {
     return catalogue_[site].is_gateway && sites_.contains(site);
   }
+  // Unlike lacks_gateway_log, false once the gateway's own log is stored, whatever else its stage awaits.
+  bool lacks_gateway_copies(SiteIndex site) const {
+    return lacks_gateway_log(site) && sites_.at(site).stage != CatchUpStage::kComplete;
+  }
   // As of the last heartbeat: whether a site is lacking that is not known to be unreachable.
   bool is_catching_up() const { return is_catching_up_; }
   // Whether the site has not reached `stage`, and is not known to be unreachable or unable to upload.

@@ -17,6 +17,7 @@ constexpr auto kTables = std::to_array<CheckedTable>({
      "site_id, asset_id, name, is_river, total_ml, checksum"},
     {"meter_ledgers", "site_id, asset_id", kRecords},
     {"orders", "order_id, site_id", kRecords, 1},
+    {"order_outcomes", "order_id, site_id, outcome", kRecords, 1},
     {"order_reports", "site_id, asset_id", kRecords},
     {"alarm_actions", "action_id", kNone, 1},
     {"announced_epochs", "site_id"},

@@ -94,8 +94,9 @@ class Historian::Implementation {
   void update_downlink_work(int64_t now_ms) {
     Archive& archive = await_archive();
     archive.get_orders().handle_timers(now_ms);
-    archive.get_orders().resolve_unknown_overrides(
-        [&](SiteIndex site) { return archive.get_log(site).get_last_key(); });
+    archive.get_orders().close_undelivered_orders(
+        now_ms, [&](SiteIndex site) { return archive.get_log(site).get_last_key(); },
+        [&](SiteIndex site) { return has_site_orders(now_ms, site); });
     has_open_orders = archive.get_orders().has_orders_to_send();
     has_downlink_work =
         has_open_orders || archive.get_receipts().has_work(now_ms) || archive.get_catch_up().is_catching_up();
@@ -175,6 +176,17 @@ class Historian::Implementation {
     return !catch_up.awaits_gateways(now_ms) && !catch_up.awaits_site(now_ms, site);
   }
 
+  // The name of a gateway whose log this boot has yet to read, if those may hold all `copy_count` copies of
+  // an order.
+  std::optional<std::string> find_unread_gateway(size_t copy_count) {
+    for (size_t site = 0; site < catalogue.size(); ++site) {
+      if (await_archive().get_catch_up().lacks_gateway_copies(site) && --copy_count == 0) {
+        return catalogue[site].name;
+      }
+    }
+    return std::nullopt;
+  }
+
   // An override needs the orders in force at its own site, and the pending lockouts in the gateways' logs.
   bool can_judge_override(int64_t now_ms, ActuatorId actuator) {
     Archive& archive = await_archive();
@@ -190,21 +202,19 @@ class Historian::Implementation {
       return has_site_orders(now_ms, actuator.site);
     }
     return !catch_up.awaits_site(now_ms, actuator.site, CatchUpStage::kOrdersKnown) &&
-           !catch_up.awaits_gateways(now_ms);
+           !(catch_up.awaits_gateways(now_ms) && find_unread_gateway(count_required_copies(catalogue)));
   }
 
-  // Throws InputError while a gateway whose log this boot has not read may hold the only copy of a lockout.
+  // Throws InputError while the gateways whose logs this boot has not read may hold every copy of a lockout.
   void check_gateway_logs(ActuatorId actuator) {
     if (!await_archive().get_orders().get_entry(actuator).list_lockouts().empty()) {
       return;  // A known lockout gives the better refusal.
     }
-    for (size_t site = 0; site < catalogue.size(); ++site) {
-      if (await_archive().get_catch_up().lacks_gateway_log(site)) {
-        throw InputError(fmt::format(
-            "{}: the historian has not read the log of gateway '{}' since its start, and that log may hold a "
-            "pending lockout. Repair or revoke the gateway, or operate the actuator at the site",
-            catalogue[actuator.site].actuators[actuator.index], catalogue[site].name));
-      }
+    if (const std::optional<std::string> gateway = find_unread_gateway(count_required_copies(catalogue))) {
+      throw InputError(fmt::format(
+          "{}: the historian has not read the log of gateway '{}' since its start, and that log may hold a "
+          "pending lockout. Repair or revoke the gateway, or operate the actuator at the site",
+          catalogue[actuator.site].actuators[actuator.index], *gateway));
     }
   }
 
@@ -216,9 +226,8 @@ class Historian::Implementation {
                                  ? request.age_ms > now_ms - options.boot_ms &&
                                        archive.get_catch_up().awaits_site(now_ms, request.site)
                                  : !has_site_orders(now_ms, request.site);
-    return is_outdated || archive.get_orders().awaits_outcome(now_ms, order)
-               ? OrderState::kPending
-               : archive.get_orders().get_entry(actuator).get_answered_state(order);
+    return is_outdated ? OrderState::kPending
+                       : archive.get_orders().get_entry(actuator).get_answered_state(now_ms, order);
   }
 
   // Throws InputError, but never for an order that has been taken.
@@ -252,14 +261,23 @@ class Historian::Implementation {
                        .state = get_answered_state(now_ms, request, *order),
                        .is_replicated = submission.is_replicated || order->is_replicated(),
                        .target_id = is_release(order->action) && !may_end_several ? order->target_id : 0,
-                       .warning = compose_warning(catalogue, orders.get_entry(actuator), *order)};
+                       .warning = compose_warning(catalogue, orders.get_entry(actuator), *order),
+                       .is_copy_queued = orders.is_copy_queued(*order)};
     if (answer.state == OrderState::kRefused) {
       answer.refusal = order->refusal;
-    } else if (order->state == OrderState::kUnknown) {
+    } else if (order->action == OrderAction::kOverride && order->state == OrderState::kUnknown) {
       answer.warning = fmt::format(
           "the override is no longer sent. It may have acted: the records of "
           "site {} do not rule that out",
           catalogue[request.site].name);
+    } else if (const std::optional<std::string> gateway =
+                   find_unread_gateway(count_required_copies(catalogue));
+               gateway && is_release(order->action) && answer.warning.empty()) {
+      answer.warning = fmt::format(
+          "the historian has not read the log of gateway '{}' since its start. A pending lockout that only "
+          "that "
+          "log holds is not released, and latches when the gateway returns",
+          *gateway);
     }
     return answer;
   }

@@ -73,7 +73,12 @@ void merge_orders(Database& source, Database& target) {
   const bool has_same_clock = has_same_clock_origin(source, target);
   std::map<ActuatorId, ActuatorOrders> target_actuators = read_actuator_orders(target);
   for (auto& [actuator, entry] : read_actuator_orders(source)) {
-    const ActuatorOrders& known = target_actuators[actuator];
+    ActuatorOrders& known = target_actuators[actuator];
+    for (const auto& [key, logged] : entry.outcomes.get_outcomes()) {
+      if (known.outcomes.add_outcome(logged)) {
+        write_order_outcome(target, actuator, logged);
+      }
+    }
     if (entry.report && (!known.report || known.report->key < entry.report->key)) {
       write_order_report(target, actuator, *entry.report);
     }
@@ -87,6 +92,10 @@ void merge_orders(Database& source, Database& target) {
           std::swap(order, other);
         }
         order.acknowledged_ms = order.acknowledged_ms ? order.acknowledged_ms : other.acknowledged_ms;
+        if (!order.is_final() && other.is_final()) {
+          order.state = other.state;
+          order.refusal = other.refusal;
+        }
       }
       write_order_row(target, order);
     }

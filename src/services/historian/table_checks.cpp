@@ -22,6 +22,7 @@ constexpr auto kCatalogueChecks = std::to_array<TableCheck>({
 });
 constexpr auto kHistoryChecks = std::to_array<TableCheck>({
     {"orders", kHasActuator},
+    {"order_outcomes", kHasActuator},
     {"order_reports", kHasActuator},
     {"alarm_actions", "action IN ('acknowledge', 'shelve', 'unshelve')"},
 });

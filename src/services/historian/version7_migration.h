@@ -5,6 +5,8 @@ namespace stormmesh {
 
 // Records may have kinds above 15, which a program of version 6 would misread.
 // A `frozen_key` of -1 is FrozenTotal::kUnsetKey. Before version 4, a totaliser's total was its reading.
+// Earlier sites logged no outcomes of orders. The dates of `orders` give them: 0 is OrderOutcome::kApplied,
+// 11 the end of a latch that was set at the site, and 7 that of an override which the next order replaced.
 inline constexpr const char* kVersion7Migration = R"sql(
 CREATE TABLE unverified_rows(site_id BIGINT, major_key BIGINT, minor_key BIGINT, view_name TEXT,
                              PRIMARY KEY(site_id, major_key, minor_key, view_name));
@@ -32,6 +34,20 @@ SELECT site_id, asset_id, total_ml, -1, 0 FROM totalisers
 WHERE total_ml != 0 AND (site_id, asset_id) NOT IN (SELECT site_id, asset_id FROM meter_ledgers);
 ALTER TABLE heartbeat ADD COLUMN clock_digest BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN clock_offset_ms BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE orders RENAME COLUMN logged_key TO start_key;
+CREATE TABLE order_outcomes(order_id BIGINT, site_id INTEGER, asset_id INTEGER, outcome INTEGER, cause_id BIGINT,
+                            record_key BIGINT, time_ms BIGINT, checksum INTEGER,
+                            PRIMARY KEY(order_id, site_id, outcome));
+INSERT INTO order_outcomes
+SELECT order_id, site_id, asset_id, 0, 0, 0, acknowledged_ms, 0 FROM orders WHERE acknowledged_ms IS NOT NULL
+UNION ALL SELECT order_id, site_id, asset_id, 11, 0, 0, expires_at_ms, 0 FROM orders
+WHERE action = 1 AND expires_at_ms <> 0
+UNION ALL SELECT order_id, site_id, asset_id, 7, next_id, 0, next_ms, 0
+FROM (SELECT *, lead(order_id) OVER history AS next_id, lead(acknowledged_ms) OVER history AS next_ms FROM orders
+      WHERE acknowledged_ms IS NOT NULL
+        AND (action < 2 OR target_id IN (SELECT order_id FROM orders WHERE action = 0))
+      WINDOW history AS (PARTITION BY site_id, asset_id ORDER BY acknowledged_ms, sequence)) AS settings
+WHERE action = 0 AND next_ms < expires_at_ms AND next_id IN (SELECT order_id FROM orders WHERE action < 2);
 )sql";
 
 }  // namespace stormmesh

@@ -30,7 +30,7 @@ struct GrantEvidence {
         gauge_errors(input.directories),
         draws(input.directories),
         handovers(input.directories),
-        permit_checker(input),
+        permit_checker(input, site_operator_spans),
         operator_spans(std::move(site_operator_spans)),
         cloudburst_spans(find_cloudburst_spans(input)),
         draw_spans(find_draw_spans(input)),

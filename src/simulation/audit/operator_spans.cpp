@@ -53,8 +53,9 @@ std::vector<std::vector<TimeSpan>> find_operator_spans(const AuditInput& input,
   std::map<ActuatorId, std::vector<StoredOrder>> actuator_orders;
   for (const StoredOrder& order : orders ? std::span(orders->orders) : std::span<const StoredOrder>()) {
     StoredOrder& entry = actuator_orders[{order.site, order.actuator_index}].emplace_back(order);
-    // An order that only its site's log holds has that site's dates.
-    const ClockSteps steps = order.has_copy ? ClockSteps{} : input.manifest.get_site(order.site).clock_steps;
+    // An order that was restored from its site's log has that site's dates, even once it has a copy again.
+    const bool has_own_dates = order.has_copy && order.start_key != RecordKey{};
+    const ClockSteps steps = has_own_dates ? ClockSteps{} : input.manifest.get_site(order.site).clock_steps;
     entry.submitted_ms =
         steps.compute_min_true_ms(entry.submitted_ms) - input.manifest.historian_clock_error_ms;
     entry.expires_at_ms += steps.lag_ms + input.manifest.historian_clock_error_ms;

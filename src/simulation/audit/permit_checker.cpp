@@ -87,7 +87,9 @@ SpanSet find_tip_spans(const AuditedGauge& gauge, double tip_mm) {
 
 }  // namespace
 
-PermitChecker::PermitChecker(const AuditInput& input) : manifest_(input.manifest), facts_(manifest_.permits) {
+PermitChecker::PermitChecker(const AuditInput& input,
+                             const std::vector<std::vector<TimeSpan>>& operator_spans)
+    : manifest_(input.manifest), facts_(manifest_.permits) {
   if (facts_.sites.empty()) {
     return;
   }
@@ -95,6 +97,13 @@ PermitChecker::PermitChecker(const AuditInput& input) : manifest_(input.manifest
   for (const SiteFaultSpans& faults : faults_) {
     surge_faults_.add_spans(faults.own_faults);
   }
+  std::vector<TimeSpan> order_changes;
+  for (const std::vector<TimeSpan>& spans : operator_spans) {
+    for (const TimeSpan& span : spans) {
+      order_changes.insert(order_changes.end(), {{span.start_ms, span.start_ms}, {span.end_ms, span.end_ms}});
+    }
+  }
+  surge_faults_.add_spans(SpanSet(std::move(order_changes)));
   for (std::vector<TimeSpan>& spans : find_permit_runoff_spans(input)) {
     runoff_spans_.emplace_back(std::move(spans));
   }

@@ -15,7 +15,8 @@ namespace stormmesh::audit {
 // Its checks may run concurrently.
 class PermitChecker {
  public:
-  explicit PermitChecker(const AuditInput& input);
+  // `operator_spans` are from find_operator_spans.
+  PermitChecker(const AuditInput& input, const std::vector<std::vector<TimeSpan>>& operator_spans);
 
   void check_handover(const HandoverRow& row, Findings& findings) const;
   void check_release(const ReleaseRow& row, Findings& findings) const;
@@ -42,8 +43,8 @@ class PermitChecker {
   // By site.
   std::vector<SpanSet> runoff_spans_;
   std::vector<SiteFaultSpans> faults_;
-  // Those of any site. Its handover sends a surge up and down the pipes, which other sites can take for
-  // runoff.
+  // Those of any site, and the start and end of each operator's order. They send a surge up and down the
+  // pipes, which sites can take for runoff.
   SpanSet surge_faults_;
   // By gauge: rain that has tipped it for certain.
   std::vector<SpanSet> tip_spans_;

@@ -164,7 +164,7 @@ ScenarioChecksums compute_scenario_checksums(const City& city, double end_s) {
         fmt::format("{} {}", fault.start_s, std::min(fault.start_s + fault.duration_s, end_s));
     events.insert(fmt::format("{} {} {} {}", get_fault_kind_name(fault.kind), interval, fault.value,
                               fmt::join(fault.sites, " ")));
-    if (fault.kind != FaultKind::kActuatorStuck) {
+    if (!holds_actuators(fault.kind)) {
       continue;
     }
     for (const uint16_t site : fault.sites) {

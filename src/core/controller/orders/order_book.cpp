@@ -81,7 +81,12 @@ bool OrderBook::replay_reports(const EventLog& log) {
       if (record->kind == RecordKind::kBoot && record->detail != 0) {
         replay_missing_records();
       } else if (record->asset < actuators_.size()) {
-        actuators_[record->asset].reporter.replay_record(*record);
+        Actuator& actuator = actuators_[record->asset];
+        actuator.reporter.replay_record(*record);
+        if (record->kind == RecordKind::kOrderOutcome && is_refusal(OrderOutcome{record->detail})) {
+          actuator.refused_id = get_low_half(record->amount);
+          actuator.refusal = OrderOutcome{record->detail};
+        }
       }
     }
     if (log.has_read_failed(cursor)) {
@@ -176,7 +181,7 @@ void OrderBook::accept(const Order& order, int64_t start_ms) {
     start_ms = is_bug_planted("override_ends_by_date") ? order.submitted_s * 1000LL : start_ms;
     actuator.received = {order, start_ms + order.duration_ms};
     actuator.stage = Stage::kAccepted;
-    actuator.may_have_acted = actuator.has_acted = false;
+    actuator.has_acted = false;
   }
 }
 
@@ -193,13 +198,6 @@ bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
   bool has_logged = log_copies(sample.time_ms, log);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
-    // A report acknowledges an override, also one that expired before a sample showed it running.
-    const OrderRegisters& registers = sample.actuators[index].orders;
-    if (actuator.stage == Stage::kLogged && actuator.received.order.id == registers.override_id &&
-        registers.override_state == OverrideState::kExpired) {
-      log.append(
-          make_order_state_record(sample.time_ms, index, {registers.version, {registers.override_id}}, 0));
-    }
     has_logged |= actuator.reporter.log_changes(sample, index, actuator.stage == Stage::kRestoring, log);
     has_logged |= advance_order(actuator, sample, log);
   }
@@ -251,12 +249,11 @@ bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog
     return false;
   }
   actuator.stage = Stage::kLogged;
-  actuator.may_have_acted = true;
+  actuator.reporter.expect_order(actuator.received.order.id);
   return true;
 }
 
-// Also OrderOutcome::kEndedUnknown, for an override that lost its turn after its setting may have been
-// applied.
+// Also OrderOutcome::kEndedUnknown, for an override that lost its turn after its setting was applied.
 std::optional<OrderOutcome> OrderBook::find_refusal(const Actuator& actuator, const Sample& sample) const {
   const auto& [order, expires_at_ms] = actuator.received;
   const ActuatorReading& reading = sample.actuators[order.actuator_index];
@@ -269,7 +266,7 @@ std::optional<OrderOutcome> OrderBook::find_refusal(const Actuator& actuator, co
   if (order.id == registers.override_id || order.id == registers.ended_order_id) {
     return std::nullopt;
   }
-  if (order.id == actuator.refused_id && actuator.refusal != OrderOutcome::kRefusedOutdated) {
+  if (order.id == actuator.refused_id) {
     return actuator.refusal;
   }
   if (is_shadow_) {
@@ -279,17 +276,17 @@ std::optional<OrderOutcome> OrderBook::find_refusal(const Actuator& actuator, co
       reading.is_locked_out || actuator.reporter.may_precede_local_latch(expires_at_ms - order.duration_ms);
   if (is_locked || order.base_version != registers.version) {
     const OrderOutcome refusal = is_locked ? OrderOutcome::kRefusedLocked : OrderOutcome::kRefusedOutdated;
-    return actuator.may_have_acted ? OrderOutcome::kEndedUnknown : refusal;
+    return actuator.has_acted ? OrderOutcome::kEndedUnknown : refusal;
   }
   if (sample.time_ms >= expires_at_ms && !actuator.has_acted) {
-    return actuator.may_have_acted ? OrderOutcome::kEndedUnknown : OrderOutcome::kRefusedExpired;
+    return order.duration_ms == 0 ? OrderOutcome::kRefusedWithdrawn : OrderOutcome::kRefusedExpired;
   }
   return std::nullopt;
 }
 
 // The historian repeats the order until its refusal is logged.
 bool OrderBook::log_refusal(Actuator& actuator, OrderOutcome refusal, int64_t time_ms, EventLog& log) {
-  Order& order = actuator.received.order;
+  const Order& order = actuator.received.order;
   actuator.refused_id = order.id;
   actuator.refusal = refusal;
   actuator.reporter.request_report();
@@ -297,11 +294,6 @@ bool OrderBook::log_refusal(Actuator& actuator, OrderOutcome refusal, int64_t ti
     return false;
   }
   actuator.refusal_logged_ms = time_ms;
-  // An override that names itself as its target is cancelled.
-  if (refusal == OrderOutcome::kRefusedLocked || refusal == OrderOutcome::kEndedUnknown) {
-    order.target_id = order.id;
-    append_order(actuator.received, time_ms, log);
-  }
   return log.append(make_order_outcome_record(time_ms, order.actuator_index, {order.id, refusal}))
       .has_value();
 }

@@ -57,9 +57,9 @@ class OrderBook {
     uint32_t refused_id = 0;  // The last refusal, which a copy that seems younger must get too.
     OrderOutcome refusal = OrderOutcome::kRefusedOutdated;
     Stage stage = Stage::kNone;
-    bool may_have_acted =
-        false;               // `received` has been due, and the setting of an override precedes its command.
-    bool has_acted = false;  // A sample has shown that setting, so the command is due even after the expiry.
+    // A sample has shown the setting of an override, which precedes its command. That is then due even after
+    // the expiry.
+    bool has_acted = false;
   };
 
   void recall_lockouts(const Sample& sample);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/protocol/order_log.h"
+#include "core/protocol/planted_bug.h"
 
 namespace stormmesh {
 namespace {
@@ -97,7 +98,8 @@ uint32_t OrderReporter::find_lost_lockout(const OrderRegisters& registers) {
     }
     ++index;
   }
-  return std::ranges::count(registers.lockout_ids, 0U) > 0 ? lost_id : 0;
+  return std::ranges::count(registers.lockout_ids, 0U) > 0 && !is_bug_planted("forget_lost_lockout") ? lost_id
+                                                                                                     : 0;
 }
 
 void OrderReporter::request_report() {
@@ -124,8 +126,11 @@ bool OrderReporter::log_changes(const Sample& sample, uint8_t actuator_index, bo
   }
   RecordKey first_key;
   for (size_t id_index = 0; id_index < std::max<size_t>(1, held.count_ids()); ++id_index) {
-    const std::optional<RecordKey> key =
-        log.append(make_order_state_record(sample.time_ms, actuator_index, held, id_index));
+    Record record = make_order_state_record(sample.time_ms, actuator_index, held, id_index);
+    if (!held.is_locked_out && held.ids[0] != 0) {
+      record.value = static_cast<float>(reading.orders.override_end_ms - sample.time_ms) / 1000;
+    }
+    const std::optional<RecordKey> key = log.append(record);
     if (!key) {
       return false;
     }

@@ -24,11 +24,13 @@ class OrderReporter {
 
   // For each sample.
   void observe_local_latch(const ActuatorReading& reading, int64_t time_ms) {
-    // A new PLC does not know when the old one's latch was cleared.
-    const bool has_lost_latch =
-        reading.has_control_block && reading.orders.local_latch_count < local_latch_count_;
+    // A new PLC does not know when the old one's latch was cleared. It also starts from version 0 again, for
+    // which a copy of the old one's first override may be in transit.
+    const bool is_plc_new =
+        reading.has_control_block && (reading.orders.local_latch_count < local_latch_count_ ||
+                                      (reading.orders.version == 0 && logged_.version != 0));
     local_latch_change_ms_ =
-        std::max(has_lost_latch ? time_ms : local_latch_change_ms_, reading.orders.local_latch_change_ms);
+        std::max(is_plc_new ? time_ms : local_latch_change_ms_, reading.orders.local_latch_change_ms);
   }
   // For an override that was given at `time_ms` on the I/O clock.
   bool may_precede_local_latch(int64_t time_ms) const { return time_ms <= local_latch_change_ms_; }
@@ -41,6 +43,9 @@ class OrderReporter {
   bool has_logged(const OrderSet& held) const { return held == logged_; }
   // The version for which the historian can have signed an order.
   uint32_t get_version() const { return logged_.version; }
+
+  // For an order that is about to be commanded. It gets an outcome even if it was the PLC's last order too.
+  void expect_order(uint32_t id) { last_order_id_ = last_order_id_ != id ? last_order_id_ : 0; }
 
   // For a historian that has not seen the present registers.
   void request_report();

@@ -151,10 +151,16 @@ void CommandIssuer::recall_suspended_override(uint8_t index, const Sample& sampl
       reading.orders.get_running_override_id() == 0) {
     return;
   }
-  const int64_t now_ms = sample.time_ms - measure_clock_step_ms(log_, reading);
+  int64_t now_ms = sample.time_ms;  // On the clock of the record that is being read.
   LogCursor cursor = log_.find_replay_cursor();
   while (const std::optional<Record> record = log_.read_required_record(cursor)) {
     if (record->asset == index) {
+      // Each boot reports the override's remaining time, which the PLC counts down whatever the clock does.
+      if (record->kind == RecordKind::kOrderState &&
+          get_low_half(record->amount) == reading.orders.override_id) {
+        now_ms = record->time_ms + std::llround(record->value * 1000) -
+                 (reading.orders.override_end_ms - sample.time_ms);
+      }
       guard_.recall_override_record(*record, Duration(now_ms - record->time_ms));
     }
   }

@@ -37,17 +37,6 @@ OrderObstacle explain_command(const ActiveOrderStatus& order, const Record& comm
              : OrderObstacle::kPumpProtection;
 }
 
-// An override is sent until it expires, or until a later override or lockout is taken.
-int64_t find_send_end_ms(const ActuatorOrders& entry, const StoredOrder& order) {
-  int64_t end_ms = order.expires_at_ms;
-  for (const auto& [id, other] : entry.orders) {
-    if (other.sequence > order.sequence && !is_release(other.action) && other.state != OrderState::kRefused) {
-      end_ms = std::min(end_ms, other.submitted_ms);
-    }
-  }
-  return end_ms;
-}
-
 }  // namespace
 
 const char* get_order_obstacle_name(OrderObstacle obstacle) {
@@ -88,14 +77,11 @@ std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<
         entry.find_successor(id, [](const StoredOrder& successor) { return is_release(successor.action); });
     for (const StoredOrder* other :
          held.is_locked_out ? std::vector<const StoredOrder*>() : entry.list_open_orders()) {
-      const auto is_too_recent = [&](int64_t send_end_ms) {
-        return status_ms < send_end_ms || now_ms < send_end_ms + kMaxAcknowledgementDelayMs;
-      };
-      const bool may_be_unreported =
-          entry.may_take_effect(*other) &&
-          (other->action == OrderAction::kLockout || is_too_recent(find_send_end_ms(entry, *other)));
-      if (ending_order == nullptr && other->sequence > order.sequence &&
-          (entry.is_live(*other) || may_be_unreported)) {
+      const bool may_be_unreported = other->action == OrderAction::kLockout ||
+                                     status_ms < other->expires_at_ms ||
+                                     now_ms < other->expires_at_ms + kMaxAcknowledgementDelayMs;
+      if (ending_order == nullptr && other != &order &&
+          (entry.is_live(*other) || (entry.may_take_effect(*other) && may_be_unreported))) {
         ending_order = other;
       }
     }

@@ -1,15 +1,17 @@
-// The states of one actuator's open orders. They do not depend on the sequence in which a historian that
-// catches up learns of the orders and of the site's reports.
+// The states of one actuator's orders, as its site's log shows them, and which of them are to be sent.
+// docs/order-protocol.md has the state diagram.
 #pragma once
 
 #include <compare>
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/protocol/order_registers.h"
 #include "services/historian/orders/order_index.h"
+#include "services/historian/orders/order_outcomes.h"
 
 namespace stormmesh {
 
@@ -31,40 +33,52 @@ struct OrderReport {
   OrderSet held;
 };
 
-// An order that would change the I/O module as it stands.
+// The `base_version` of an override that waits for earlier orders. No PLC reaches it.
+inline constexpr uint32_t kUnboundVersion = UINT32_MAX;
+
 struct DueOrder {
   uint32_t id = 0;
-  uint32_t held_target_id = 0;  // The order in the module that it ends or evicts, or 0.
+  uint32_t held_target_id = 0;  // The order in the PLC that it ends or evicts, or 0.
 };
 
 struct ActuatorOrders : OrderIndex {
   std::optional<OrderReport> report;  // With the largest key.
-  // By id: the time of the first report of each override that is not in `orders` yet. Its copy may follow.
-  std::map<uint32_t, int64_t> unknown_override_times_ms;
+  OrderOutcomes outcomes;
+  RecordKey last_applied_key;  // A `report` before it lacks the PLC's last order.
+  // An override is sent with one version only, so it waits until the earlier orders have their outcomes. This
+  // is the last one to have done so.
+  uint32_t waiting_override_id = 0;
+  bool is_waiting_override_new =
+      false;  // Otherwise it is from a disk that may be old, and may have been sent.
+  // The overrides that this boot sends until their site has logged an outcome. One that is no longer pending
+  // is sent with no time left, so that the site refuses it.
+  std::set<uint32_t> sent_override_ids;
 
   OrderSet get_held_orders() const { return report ? report->held : OrderSet{}; }
-  // Whether `order` is in force or pending, and no release.
+  // Whether `order` is in force, or is a lockout or an override that is to be brought into force.
   bool is_live(const StoredOrder& order) const;
-  // Whether `order` is no longer sent, but may be in transit or in the PLC unreported.
+  // Whether `order` is not to be brought into force, but may be in transit or in the PLC unreported.
   bool may_take_effect(const StoredOrder& order) const;
-  // By sequence: at least those that are pending or held, and the successors of the held ones.
+  // By sequence: at least those that are live or to be sent, and the successors of the held ones.
   std::vector<const StoredOrder*> list_open_orders() const;
   // The live lockouts that have no successor.
   std::vector<const StoredOrder*> list_lockouts() const;
   // The state to tell the operator who waits for `order`, and who acts on the first that is not kPending.
-  OrderState get_answered_state(const StoredOrder& order) const;
+  OrderState get_answered_state(int64_t now_ms, const StoredOrder& order) const;
   // Most urgent first.
   std::vector<DueOrder> list_due_orders() const;
+  // For an `order` without a final state: the record after which its PLC cannot take it, or null.
+  const LoggedOutcome* find_closing_outcome(const StoredOrder& order) const;
 
-  // These three return the ids of the orders that they changed. The first makes `newer_report` the `report`.
-  std::vector<uint32_t> replace_report(const OrderReport& newer_report);
-  // Dates the orders that `any_report` is the earliest to show in force.
-  std::vector<uint32_t> acknowledge_orders(const OrderReport& any_report);
+  // Withdraws the pending override, and returns it. Null if there is none.
+  const StoredOrder* withdraw_override();
+  // Returns the ids of the orders whose rows it changed.
   std::vector<uint32_t> update_states(int64_t now_ms);
 
  private:
-  OrderState derive_override_state(const StoredOrder& order, int64_t now_ms) const;
-  void update_release(StoredOrder& release, bool has_held_target) const;
+  OrderState derive_state(const StoredOrder& order, int64_t now_ms, bool has_held_target);
+  OrderState stop_override(const StoredOrder& order, OrderState unsent_state);
+  bool has_unanswered_order() const;
 };
 
 }  // namespace stormmesh

@@ -58,12 +58,12 @@ std::vector<const StoredOrder*> list_duplicate_lockouts(std::span<const StoredOr
 std::optional<Replacement> find_missing_replacement(const ActuatorOrders& entry,
                                                     const IsGivenAfter& is_given_after) {
   const std::vector<const StoredOrder*> lockouts = entry.list_lockouts();
-  for (auto later = lockouts.begin(); later != lockouts.end(); ++later) {
-    for (auto earlier = lockouts.begin(); earlier != later; ++earlier) {
-      if (!is_same_author((*earlier)->author, (*later)->author)) {
+  for (const StoredOrder* later : lockouts) {
+    for (const StoredOrder* earlier : lockouts) {
+      if (earlier == later || !is_same_author(earlier->author, later->author)) {
         continue;
       }
-      if (const std::optional<Replacement> link = find_link(entry, **later, **earlier, is_given_after)) {
+      if (const std::optional<Replacement> link = find_link(entry, *later, *earlier, is_given_after)) {
         return link;
       }
     }

@@ -237,7 +237,7 @@ std::vector<StoredOrder> admit_request(const OrderRequest& request, StoredOrder 
     throw InputError(fmt::format("{}: the actuator is locked out; release it first: {}", admission.asset,
                                  describe_orders(lockouts)));
   } else {
-    requested.base_version = admission.entry.get_held_orders().version;
+    requested.base_version = kUnboundVersion;
   }
   return {requested};
 }
@@ -255,13 +255,15 @@ std::string compose_warning(const Catalogue& catalogue, const ActuatorOrders& en
   }
   std::vector<const StoredOrder*> lockouts = entry.list_lockouts();
   // One that was taken while the historian was catching up could not be refused.
-  if (order.state == OrderState::kPending && std::erase(lockouts, &order) > 0 && is_module_full(lockouts)) {
+  const OrderSet held = entry.get_held_orders();
+  if (!held.contains(order.id) && std::erase(lockouts, &order) > 0 && is_module_full(lockouts)) {
     return describe_full_module(asset, order, lockouts) + ". It stays pending until one is released";
   }
   if (!is_release(order.action) || lockouts.empty()) {
     return "";
   }
-  const bool is_latched = std::ranges::count(lockouts, OrderState::kAcknowledged, &StoredOrder::state) > 0;
+  const bool is_latched =
+      std::ranges::any_of(lockouts, [&](const StoredOrder* lockout) { return held.contains(lockout->id); });
   return fmt::format("{} {}: {}", asset,
                      is_latched ? "stays locked out" : "is NOT locked yet by what is still pending",
                      describe_orders(lockouts));

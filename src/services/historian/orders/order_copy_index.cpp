@@ -8,6 +8,11 @@
 
 namespace stormmesh {
 
+size_t count_required_copies(const Catalogue& catalogue) {
+  const auto is_in_service = [](const CatalogueSite& site) { return site.is_gateway && !site.is_retired; };
+  return std::ranges::count_if(catalogue, is_in_service) > 2 ? 2 : 1;
+}
+
 void OrderCopyIndex::add_copy(SiteIndex gateway, RecordKey key, const StoredOrder& copy) {
   RecordKey& last_key = last_keys_[{get_actuator(copy), copy.id}][gateway];
   last_key = std::max(last_key, key);

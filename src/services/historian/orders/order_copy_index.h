@@ -12,6 +12,11 @@
 
 namespace stormmesh {
 
+// How many gateways log a pending lockout before its operator is told that it is stored. A historian that has
+// read all but one fewer has then seen it. Of two gateways only one is required, or else the loss of either
+// would hold up lockouts.
+size_t count_required_copies(const Catalogue& catalogue);
+
 class OrderCopyIndex {
  public:
   OrderCopyIndex(Database& database, const Catalogue& catalogue, const HistorianOptions& options)
@@ -19,6 +24,10 @@ class OrderCopyIndex {
 
   // `key` is that of the copy's last record in the log of `gateway`.
   void add_copy(SiteIndex gateway, RecordKey key, const StoredOrder& copy);
+  // The gateways in whose logs this boot has found a copy of `order`, which has one.
+  size_t count_copies(const StoredOrder& order) const {
+    return last_keys_.at({get_actuator(order), order.id}).size();
+  }
   // Whether `order` has copies, and a hole within an epoch follows each of them in its gateway's log.
   bool are_copies_outdated(const StoredOrder& order, RecordStore& store);
 

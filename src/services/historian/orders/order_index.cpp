@@ -13,12 +13,8 @@ void OrderIndex::index_order(const StoredOrder& order) {
     return;
   }
   open_ids_.insert(order.id);
-  last_sequence_ = std::max(last_sequence_, order.sequence);
-  if (order.is_authentic) {
-    last_authentic_sequence_ = std::max(last_authentic_sequence_, order.sequence);
-    last_setting_sequence_ = std::max(last_setting_sequence_, is_release(order.action) ? 0 : order.sequence);
-  }
-  const uint32_t target_id = order.is_cancelled() ? 0 : order.target_id;
+  last_sequence_ = std::max(last_sequence_, order.is_authentic ? order.sequence : 0);
+  const uint32_t target_id = order.target_id;
   if (const uint32_t previous_id = std::exchange(indexed_target_ids_[order.id], target_id);
       previous_id != target_id) {
     successors_.erase({previous_id, order.id});
@@ -85,6 +81,13 @@ const StoredOrder* OrderIndex::find_successor(uint32_t id,
 
 bool OrderIndex::is_released(uint32_t id) const {
   return find_successor(id, [](const StoredOrder& order) { return is_release(order.action); }) != nullptr;
+}
+
+bool OrderIndex::is_required_lockout(const StoredOrder& order) const {
+  const bool has_ended = order.state == OrderState::kSuperseded || order.state == OrderState::kRefused ||
+                         (order.end && order.end->outcome == OrderOutcome::kReleased);
+  return order.action == OrderAction::kLockout && order.is_authentic && !has_ended &&
+         !has_successor(order.id);
 }
 
 const StoredOrder& OrderIndex::find_last_replacement(const StoredOrder& order) const {

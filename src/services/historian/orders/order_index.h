@@ -25,7 +25,6 @@ class OrderIndex {
   // Null for an unknown order.
   const StoredOrder* find_order(uint32_t id) const;
   uint32_t get_last_sequence() const { return last_sequence_; }
-  uint32_t get_last_authentic_sequence() const { return last_authentic_sequence_; }
 
   // Those that name the order `id` as their target.
   std::vector<const StoredOrder*> list_direct_successors(uint32_t id) const;
@@ -34,15 +33,14 @@ class OrderIndex {
   const StoredOrder* find_successor(uint32_t id,
                                     const std::function<bool(const StoredOrder&)>& is_match) const;
   bool is_released(uint32_t id) const;
+  // Whether `order` is a lockout that is sent whenever its PLC lacks it.
+  bool is_required_lockout(const StoredOrder& order) const;
   // By the same author and with the same action; `order` itself if there is none.
   const StoredOrder& find_last_replacement(const StoredOrder& order) const;
 
   OrdersById orders;
 
  protected:
-  // Whether an override or a lockout with a higher sequence is stored.
-  bool is_overtaken(const StoredOrder& order) const { return order.sequence < last_setting_sequence_; }
-
   std::set<uint32_t> open_ids_;  // Of every order that has changed since it was last found to have ended.
 
  private:
@@ -50,9 +48,7 @@ class OrderIndex {
 
   std::map<uint32_t, uint32_t> indexed_target_ids_;     // By order id.
   std::set<std::pair<uint32_t, uint32_t>> successors_;  // A target's id, and that of an order that names it.
-  uint32_t last_sequence_ = 0;
-  uint32_t last_authentic_sequence_ = 0;
-  uint32_t last_setting_sequence_ = 0;
+  uint32_t last_sequence_ = 0;  // Of the authentic orders, so that a stolen site cannot exhaust it.
 };
 
 }  // namespace stormmesh

@@ -9,15 +9,10 @@
 #include "services/historian/orders/order_queue.h"
 #include "services/historian/orders/order_records.h"
 #include "services/historian/orders/order_table.h"
+#include "services/historian/orders/undelivered_orders.h"
 
 namespace stormmesh {
 namespace {
-
-// How far a sequence from a site's log may lead the authentic ones, so that a stolen site cannot exhaust
-// them.
-constexpr int64_t kMaxSequenceLead = 65'536;
-// Bounds a search of a site's stored records.
-constexpr size_t kMaxRecordCount = 65'536;
 
 // Up to 12c0ac0 a log had no sequence and no target: ids rose, and a lockout or a release ended the order
 // that was in force.
@@ -31,49 +26,17 @@ void link_unsequenced_order(const OrdersById& orders, StoredOrder& order) {
   }
 }
 
-// Returns whether `order` may have changed. A final state stays.
-bool record_outcome(const Record& record, OrderOutcome outcome, StoredOrder& order) {
-  const auto end_order = [&](OrderState state, const char* refusal = "") {
-    const bool is_open = !order.acknowledged_ms && !order.is_final() && order.action != OrderAction::kLockout;
-    if (is_open) {
-      order.state = state;
-      order.refusal = refusal;
-    }
-    return is_open;
-  };
-  switch (outcome) {
-    case OrderOutcome::kApplied:
-      if (is_release(order.action) && !order.acknowledged_ms) {
-        order.logged_key = std::max(order.logged_key, record.key);
-      }
-      return order.record_acknowledgement(record.time_ms);
-    case OrderOutcome::kRefusedLocked:
-    case OrderOutcome::kRefusedOutdated:
-      return end_order(OrderState::kSuperseded);
-    case OrderOutcome::kRefusedExpired:
-      return end_order(OrderState::kExpired);
-    case OrderOutcome::kRefusedUntested:
-      return end_order(OrderState::kRefused,
-                       "its site is in shadow mode, or its PLC has not passed --test-plc");
-    case OrderOutcome::kRefusedLocalLatch:
-      return end_order(OrderState::kRefused, "only a person at the site can clear its local latch");
-    case OrderOutcome::kEndedUnknown:
-      if (order.action != OrderAction::kOverride || order.acknowledged_ms) {
-        return false;
-      }
-      // The receipt before this record names the override as its own target, as that of a refusal does.
-      order.target_id = 0;
-      order.state = OrderState::kUnknown;
-      return true;
-    default:
-      if (is_site_latch(order.id) && outcome == OrderOutcome::kReleased) {
-        order.expires_at_ms = record.time_ms;
-        return true;
-      }
-      // An order that has ended was in force, whether or not a record of that is left.
-      return !order.acknowledged_ms && order.action == OrderAction::kOverride &&
-             order.record_acknowledgement(record.time_ms);
+// For an `order` that never acted.
+void set_final_state(StoredOrder& order) {
+  const OrderOutcome outcome = order.end.value_or(OrderEnd{}).outcome;
+  if (outcome == OrderOutcome::kRefusedUntested) {
+    order.refusal = "its site is in shadow mode, or its PLC has not passed --test-plc";
+  } else if (outcome == OrderOutcome::kRefusedLocalLatch) {
+    order.refusal = "only a person at the site can clear its local latch";
   }
+  const OrderState state =
+      outcome == OrderOutcome::kRefusedExpired ? OrderState::kExpired : OrderState::kSuperseded;
+  order.state = order.refusal.empty() ? state : OrderState::kRefused;
 }
 
 bool precedes_hole_in_site_log(const StoredOrder& order, RecordStore& store) {
@@ -91,7 +54,6 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
   }
   const uint32_t epoch = status.progress->last_key.epoch;
   site_clocks_[site] = {epoch, time_ms - now_ms};
-  overrides_.record_progress(actuators_, site, std::min(now_ms, time_ms), status.progress->last_key);
   has_lost_commits_ |= status.progress->acknowledged_key > stored_key;
   if (!reads_order_registers(status.condition.mode, status.condition.alarm_bits)) {
     return;
@@ -107,25 +69,56 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
       // Every I/O module of the site is empty, which a controller in its first epoch does not log.
       replace_report(entry->first, {report->key, time_ms, {}});
       update_states(now_ms, entry->first);
+    } else if (report->held.is_locked_out) {
+      update_states(now_ms, entry->first);  // The site's clock may show which of two lockouts is the later.
     }
   }
 }
 
-void OrderQueue::resolve_unknown_overrides(const std::function<RecordKey(SiteIndex)>& get_stored_key) {
-  for (const auto& [reference, state] : overrides_.take_proven_states(actuators_, get_stored_key)) {
+void OrderQueue::close_undelivered_orders(int64_t now_ms,
+                                          const std::function<RecordKey(SiteIndex)>& get_stored_key,
+                                          const std::function<bool(SiteIndex)>& is_current) {
+  std::map<SiteIndex, std::vector<UndeliveredOrder>> site_orders;
+  std::erase_if(closing_keys_, [&](const auto& item) {
+    const auto& [actuator, id] = item.first;
+    const StoredOrder* order = find_order(actuator, id);
+    const bool is_ready =
+        item.second <= get_stored_key(actuator.site) && (is_new(actuator, id) || is_current(actuator.site));
+    if (is_ready && !order->is_final()) {
+      site_orders[actuator.site].push_back({order, item.second});
+    }
+    return is_ready;
+  });
+  for (const auto& [site, orders] : site_orders) {
+    const std::set<uint32_t> doubtful_ids = find_doubtful_orders(database_, site, orders);
     Transaction transaction(database_);
-    StoredOrder& order = actuators_.at(reference.first).orders.at(reference.second);
-    order.state = state;
-    write_order_row(database_, order);
+    std::set<ActuatorId> actuators;
+    for (const UndeliveredOrder& undelivered : orders) {
+      const ActuatorId actuator = *actuators.insert(get_actuator(*undelivered.order)).first;
+      StoredOrder& order = actuators_.at(actuator).orders.at(undelivered.order->id);
+      if (doubtful_ids.contains(order.id)) {
+        record_outcome(actuator, {{order.id, OrderOutcome::kEndedUnknown}, undelivered.end_key, now_ms});
+      } else {
+        set_final_state(order);
+        save_order(order);
+      }
+    }
+    for (const ActuatorId actuator : actuators) {
+      update_states(now_ms, actuator);
+    }
     transaction.commit();
   }
 }
 
+// An order that has left the PLC gets a more exact end only if its site logs one.
 void OrderQueue::replace_report(ActuatorId actuator, const OrderReport& report) {
   ActuatorOrders& entry = actuators_.at(actuator);
-  for (const uint32_t id : entry.replace_report(report)) {
-    save_order(entry.orders.at(id));
+  for (const uint32_t id : entry.get_held_orders().ids) {
+    if (id != 0 && !report.held.contains(id) && entry.outcomes.find_end(id) == nullptr) {
+      record_outcome(actuator, {{id, OrderOutcome::kEndedUnknown}, report.key, report.time_ms});
+    }
   }
+  entry.report = report;
   write_order_report(database_, actuator, report);
 }
 
@@ -142,9 +135,10 @@ void OrderQueue::retire_outdated_copies(int64_t now_ms, RecordStore& store,
       }
       if (!is_complete(actuator.site)) {
         suspended_orders_.emplace(actuator, order.id);
-      } else if (order.state == OrderState::kPending && entry.get_held_orders().version != 0 &&
+      } else if (!entry.get_held_orders().contains(order.id) && entry.get_held_orders().version != 0 &&
                  precedes_hole_in_site_log(order, store)) {
         order.is_authentic = false;
+        order.state = order.is_final() ? order.state : OrderState::kUnknown;
         save_order(order);
         copy_due_ms_.erase({actuator, order.id});
         update_states(now_ms, actuator);
@@ -181,21 +175,22 @@ void OrderQueue::handle_held_orders(int64_t now_ms, SiteIndex site, int64_t time
 
 void OrderQueue::handle_received_record(int64_t now_ms, SiteIndex site, const Record& record) {
   unanswered_copy_counts_.clear();
+  const ActuatorId actuator{site, static_cast<uint8_t>(record.asset)};
   if (record.kind == RecordKind::kOrderState && has_actuator(site, record.asset)) {
-    const ActuatorId actuator{site, static_cast<uint8_t>(record.asset)};
-    // A restart may separate the records of one report, so each acknowledges its own lockout.
-    if (const std::optional<OrderStatePart> part = parse_order_state_record(record);
-        part && part->is_locked_out && part->id != 0) {
-      if (find_order(actuator, part->id) == nullptr) {
-        latch_found_times_ms_[{actuator, part->id}] = now_ms;
+    // A restart may separate the records of one report, so each acknowledges its own order.
+    if (const std::optional<OrderStatePart> part = parse_order_state_record(record); part && part->id != 0) {
+      if (part->is_locked_out) {
+        add_unknown_lockout(now_ms, actuator, part->id, record.time_ms);
       }
-      acknowledge_lockout(actuator, part->id, record.time_ms);
+      record_outcome(actuator, {{part->id, OrderOutcome::kApplied}, record.key, record.time_ms});
     }
     if (const std::optional<OrderReport> report = reports_.add_record(actuator, record)) {
       handle_report(now_ms, actuator, *report);
     }
-  } else if (record.kind == RecordKind::kOrder && has_actuator(site, record.asset)) {
-    mark_release_logged(now_ms, {site, static_cast<uint8_t>(record.asset)}, record);
+  } else if (record.kind == RecordKind::kOrderOutcome && has_actuator(site, record.asset)) {
+    if (const std::optional<OrderEvent> event = parse_order_outcome_record(record)) {
+      handle_outcome(now_ms, actuator, {*event, record.key, record.time_ms});
+    }
   } else if (record.kind == RecordKind::kBoot && record.key.epoch > 1 && catalogue_[site].is_gateway) {
     next_renewal_ms_ = 0;  // Its disk may have lost the copies.
   }
@@ -204,42 +199,51 @@ void OrderQueue::handle_received_record(int64_t now_ms, SiteIndex site, const Re
 void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Record& record,
                                       RecordStore& store) {
   if (record.kind == RecordKind::kOrderCopy) {
-    if (std::optional<StoredOrder> copy = read_order_copy(site, record, store, options_.keys.copy_key);
-        copy && has_actuator(copy->site, copy->actuator_index)) {
-      if (copy->action == OrderAction::kOverride && find_order(get_actuator(*copy), copy->id) == nullptr) {
-        recall_override_reports(copy->site);
-      }
-      const OrderReference reference{get_actuator(*copy), copy->id};
-      copy_index_.add_copy(site, record.key, *copy);
-      restore_order(now_ms, *copy);
-      const StoredOrder& order = *find_order(reference.first, copy->id);
-      if (order.target_id == copy->target_id && order.sequence == copy->sequence) {
-        copy_due_ms_.erase(reference);
-      }
-    }
+    handle_copy(now_ms, site, record, store);
   } else if (record.kind == RecordKind::kOrder && has_actuator(site, record.asset)) {
     handle_logged_order(now_ms, site, record, store);
-  } else if (record.kind == RecordKind::kOrderOutcome && has_actuator(site, record.asset)) {
-    handle_outcome(now_ms, {site, static_cast<uint8_t>(record.asset)}, record);
+  } else if (has_actuator(site, record.asset)) {
+    acknowledge_old_release({site, static_cast<uint8_t>(record.asset)}, record);
   }
-  // Again, for the orders that have been restored since its arrival.
+  // It may not have been received by this boot, and its parts may have arrived out of order.
   handle_received_record(now_ms, site, record);
 }
 
-// An earlier boot may have stored the reports of an override that only this one restores.
-void OrderQueue::recall_override_reports(SiteIndex site) {
-  if (!recalled_sites_.insert(site).second) {
+// Up to 839d36b a site logged no outcomes. A new version without one, after a release's receipt, stands for
+// it.
+void OrderQueue::acknowledge_old_release(ActuatorId actuator, const Record& record) {
+  const auto found = release_receipts_.find(actuator);
+  if (found == release_receipts_.end()) {
     return;
   }
-  constexpr uint32_t kKindBits = 1U << static_cast<int>(RecordKind::kOrderState);
-  for (const RecordRow& row : database_.get_records().read_newest_rows(site, kMaxRecordCount, kKindBits)) {
-    const Record& record = row.stored.record;
-    if (const std::optional<OrderStatePart> part = parse_order_state_record(record);
-        !row.is_damaged() && has_actuator(site, record.asset) && part && !part->is_locked_out &&
-        part->id != 0) {
-      actuators_[{site, static_cast<uint8_t>(record.asset)}].unknown_override_times_ms[part->id] =
-          record.time_ms;
-    }
+  const ReleaseReceipt receipt = found->second;
+  const std::optional<OrderStatePart> part = parse_order_state_record(record);
+  if (record.kind == RecordKind::kOrderOutcome || !part ||
+      (part->version == 0 && receipt.base_version != 0) ||
+      (part->id != 0 && part->id == receipt.target_id && part->version != receipt.base_version)) {
+    release_receipts_.erase(found);
+  } else if (record.key > receipt.key && part->version != receipt.base_version &&
+             part->index + 1 == part->count) {
+    record_outcome(actuator, {{receipt.id, OrderOutcome::kApplied}, record.key, record.time_ms});
+    release_receipts_.erase(found);
+  }
+}
+
+void OrderQueue::handle_copy(int64_t now_ms, SiteIndex gateway, const Record& record, RecordStore& store) {
+  std::optional<StoredOrder> copy = read_order_copy(gateway, record, store, options_.keys.copy_key);
+  if (!copy || !has_actuator(copy->site, copy->actuator_index)) {
+    return;
+  }
+  const ActuatorId actuator = get_actuator(*copy);
+  copy_index_.add_copy(gateway, record.key, *copy);
+  if (const StoredOrder* known = find_order(actuator, copy->id);
+      known != nullptr && known->state == OrderState::kPending && known->action == OrderAction::kLockout) {
+    copy->has_copy = copy_index_.count_copies(*copy) >= count_required_copies(catalogue_);
+  }
+  restore_order(now_ms, *copy);
+  if (const StoredOrder& order = *find_order(actuator, copy->id);
+      order.has_copy && order.target_id == copy->target_id) {
+    copy_due_ms_.erase({actuator, copy->id});
   }
 }
 
@@ -250,8 +254,10 @@ void OrderQueue::handle_logged_order(int64_t now_ms, SiteIndex site, const Recor
     return;
   }
   const ActuatorId actuator = get_actuator(*order);
-  if (is_bug_planted("acknowledge_before_latch") && order->action == OrderAction::kLockout) {
-    handle_report(now_ms, actuator, {record.key, record.time_ms, {0, {order->id}, true}});
+  if (is_release(order->action)
+          ? is_bug_planted("date_release_by_receipt")
+          : order->action == OrderAction::kLockout && is_bug_planted("acknowledge_before_latch")) {
+    record_outcome(actuator, {{order->id, OrderOutcome::kApplied}, record.key, record.time_ms - 1});
   }
   // The site logs the lockout that this one evicted as its target too.
   if (const StoredOrder* target = find_order(actuator, order->target_id);
@@ -262,8 +268,9 @@ void OrderQueue::handle_logged_order(int64_t now_ms, SiteIndex site, const Recor
   if (order->sequence == 0) {
     link_unsequenced_order(actuators_[actuator].orders, *order);
   }
-  order->sequence = std::min<int64_t>(order->sequence,
-                                      actuators_[actuator].get_last_authentic_sequence() + kMaxSequenceLead);
+  if (is_release(order->action)) {
+    release_receipts_[actuator] = {record.key, order->id, order->target_id, get_high_half(record.amount)};
+  }
   restore_order(now_ms, std::move(*order));
 }
 
@@ -273,12 +280,8 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
   if (const auto found = entry.orders.find(order.id); found != entry.orders.end()) {
     StoredOrder& known = found->second;
     if (known.is_authentic || (!order.is_authentic && !known.author.empty())) {
-      const bool gains_target =
-          is_lost_target(entry, known, order.target_id) ||
-          (order.is_cancelled() && known.action == OrderAction::kOverride && !known.is_cancelled());
-      const uint32_t sequence = std::max(known.sequence, order.has_copy ? order.sequence : 0);
-      if (gains_target || (order.has_copy && !known.has_copy) || sequence != known.sequence) {
-        known.sequence = sequence;
+      const bool gains_target = is_lost_target(entry, known, order.target_id);
+      if (gains_target || (order.has_copy && !known.has_copy)) {
         known.has_copy |= order.has_copy;
         known.target_id = gains_target ? order.target_id : known.target_id;
         save_order(known);
@@ -286,12 +289,9 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
       }
       return;
     }
-    order.target_id = known.is_cancelled() ? order.id : order.target_id;
     order.acknowledged_ms = known.acknowledged_ms;
-    order.state = known.is_final() ? known.state : order.state;
+    order.state = known.state;
     order.refusal = known.refusal;
-    order.logged_key = known.logged_key;
-    order.base_version = is_release(order.action) ? known.base_version : order.base_version;
     order.may_lack_release = known.may_lack_release;
   }
   has_lost_commits_ |= order.is_authentic;
@@ -299,111 +299,67 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
   if (order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
     order.state = OrderState::kUnknown;
   }
-  // This boot's orders are later than any that it restores.
-  const auto first_new = first_sent_times_ms_.lower_bound({actuator, 0});
-  const auto last_new = first_sent_times_ms_.upper_bound({actuator, UINT32_MAX});
-  int64_t shift = 0;
-  for (auto reference = first_new; reference != last_new; ++reference) {
-    shift = std::max(shift, int64_t{order.sequence} + 1 - entry.orders.at(reference->first.second).sequence);
-  }
-  for (auto reference = first_new; reference != last_new && shift > 0; ++reference) {
-    StoredOrder& later = entry.orders.at(reference->first.second);
-    later.sequence += shift;
-    save_order(later);
-    copy_due_ms_[reference->first] = 0;
-  }
-  write_order(order);
-  extend_releases(now_ms, order);
+  write_order(now_ms, std::move(order));
   update_states(now_ms, actuator);
 }
 
-// A release by name that this boot took while it lacked `restored` ends that order too.
-void OrderQueue::extend_releases(int64_t now_ms, const StoredOrder& restored) {
-  const ActuatorId actuator = get_actuator(restored);
-  const ActuatorOrders& entry = actuators_.at(actuator);
-  if (is_release(restored.action) ||
-      (restored.action == OrderAction::kOverride && now_ms >= restored.expires_at_ms)) {
-    return;
-  }
-  for (const auto& [release, owner] : release_owners_) {
-    if (release.first == actuator && is_same_author(owner, restored.author) &&
-        !entry.is_released(restored.id)) {
-      StoredOrder part = make_release_part(entry.orders.at(release.second), restored);
-      part.sequence = entry.orders.at(release.second).sequence;
-      add_new_order(std::move(part), first_sent_times_ms_.at(release));
-    }
+void OrderQueue::add_unknown_lockout(int64_t now_ms, ActuatorId actuator, uint32_t id, int64_t time_ms) {
+  if (find_order(actuator, id) == nullptr) {
+    write_order(now_ms, {.id = id,
+                         .site = actuator.site,
+                         .actuator_index = actuator.index,
+                         .action = OrderAction::kLockout,
+                         .submitted_ms = time_ms,
+                         .state = OrderState::kAcknowledged,
+                         .acknowledged_ms = time_ms,
+                         .is_authentic = false});
   }
 }
 
-// Its state follows with the next complete report, so that a part of one does not have it sent again.
-void OrderQueue::acknowledge_lockout(ActuatorId actuator, uint32_t id, int64_t time_ms) {
-  const auto insertion =
-      actuators_[actuator].orders.try_emplace(id, StoredOrder{.id = id,
-                                                              .site = actuator.site,
-                                                              .actuator_index = actuator.index,
-                                                              .action = OrderAction::kLockout,
-                                                              .submitted_ms = time_ms,
-                                                              .state = OrderState::kAcknowledged,
-                                                              .is_authentic = false});
-  if (StoredOrder& order = insertion.first->second; order.record_acknowledgement(time_ms)) {
-    save_order(order);
-  }
-}
-
-// A refusal counts only here, in the order of the log, since an earlier attempt may have been applied.
-void OrderQueue::handle_outcome(int64_t now_ms, ActuatorId actuator, const Record& record) {
-  const std::optional<OrderEvent> event = parse_order_outcome_record(record);
-  if (!event) {
-    return;
-  }
+void OrderQueue::record_outcome(ActuatorId actuator, const LoggedOutcome& logged) {
   ActuatorOrders& entry = actuators_[actuator];
-  if (event->outcome == OrderOutcome::kApplied && is_site_latch(event->order_id) &&
-      !entry.orders.contains(event->order_id)) {
-    latch_found_times_ms_[{actuator, event->order_id}] = now_ms;
-    acknowledge_lockout(actuator, event->order_id, record.time_ms);
-  }
-  const auto found = entry.orders.find(event->order_id);
-  if (found == entry.orders.end()) {
-    return;
-  }
-  // The site knows only of the last override that its PLC has held.
-  if (event->outcome == OrderOutcome::kRefusedOutdated && overrides_.may_have_acted(found->second)) {
-    return;
-  }
-  if (record_outcome(record, event->outcome, found->second)) {
-    save_order(found->second);
-    // A lockout's state follows with the report, which would otherwise lack it and have it sent again.
-    if (found->second.action != OrderAction::kLockout) {
-      update_states(now_ms, actuator);
+  if (entry.outcomes.add_outcome(logged)) {
+    write_order_outcome(database_, actuator, logged);
+    if (const StoredOrder* order = entry.find_order(logged.order_id)) {
+      entry.index_order(*order);
     }
   }
 }
 
-void OrderQueue::mark_release_logged(int64_t now_ms, ActuatorId actuator, const Record& record) {
-  OrdersById& orders = actuators_[actuator].orders;
-  const auto found = orders.find(get_low_half(record.amount));
-  if (found == orders.end() || !is_release(found->second.action)) {
-    return;
+void OrderQueue::handle_outcome(int64_t now_ms, ActuatorId actuator, const LoggedOutcome& logged) {
+  ActuatorOrders& entry = actuators_[actuator];
+  if (is_site_latch(logged.order_id)) {
+    add_unknown_lockout(now_ms, actuator, logged.order_id, logged.time_ms);
   }
-  if (StoredOrder& release = found->second;
-      release.logged_key == RecordKey{} || record.key < release.logged_key) {
-    release.logged_key = record.key;
-    release.base_version = get_high_half(record.amount);
-    save_order(release);
-    update_states(now_ms, actuator);
+  if (logged.outcome == OrderOutcome::kApplied) {
+    entry.last_applied_key = std::max(entry.last_applied_key, logged.key);
+    // An override that has waited follows this historian's earlier orders, but not a local latch or another's
+    // order.
+    const StoredOrder* order = entry.find_order(logged.order_id);
+    const bool is_expected =
+        order != nullptr && order->is_authentic &&
+        (order->action != OrderAction::kOverride || order->state != OrderState::kUnknown ||
+         entry.sent_override_ids.contains(order->id));
+    const StoredOrder* waiting = entry.find_order(entry.waiting_override_id);
+    if (!is_expected && waiting != nullptr && waiting->state == OrderState::kPending &&
+        logged.key > waiting->start_key &&
+        (waiting->base_version == kUnboundVersion || !entry.is_waiting_override_new)) {
+      withdraw_override(actuator);
+    }
   }
+  record_outcome(actuator, logged);
+  if (is_known_end(logged.outcome)) {  // The record of its start may be lost.
+    record_outcome(actuator, {{logged.order_id, OrderOutcome::kApplied}, logged.key, logged.time_ms});
+  }
+  update_states(now_ms, actuator);
 }
 
 void OrderQueue::handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report) {
-  ActuatorOrders& entry = actuators_[actuator];
+  const ActuatorOrders& entry = actuators_[actuator];
   if (!entry.report || report.key > entry.report->key) {
     replace_report(actuator, report);
   }
-  for (const uint32_t id : entry.acknowledge_orders(report)) {
-    save_order(entry.orders.at(id));
-  }
   update_states(now_ms, actuator);
-  overrides_.record_progress(actuators_, actuator.site, std::min(now_ms, report.time_ms), report.key);
 }
 
 }  // namespace stormmesh

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "core/protocol/downlink_frame.h"
 #include "core/protocol/planted_bug.h"
@@ -13,6 +14,7 @@
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/orders/order_records.h"
 #include "services/historian/orders/order_table.h"
+#include "services/historian/record_table.h"
 
 namespace stormmesh {
 namespace {
@@ -30,13 +32,18 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
       actuators_(read_actuator_orders(database)) {
   Transaction transaction(database_);
   resume_overrides();
-  for (const auto& [actuator, entry] : actuators_) {
+  for (auto& [actuator, entry] : actuators_) {
     for (const auto& [id, order] : entry.orders) {
       if (order.is_authentic && !order.has_copy && order.state != OrderState::kRefused) {
         copy_due_ms_[{actuator, id}] = 0;
       }
-      if (order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
-        overrides_.add_resumed_override(order);
+      if (order.action != OrderAction::kOverride || order.state != OrderState::kPending) {
+        continue;
+      }
+      if (order.base_version == kUnboundVersion) {
+        entry.waiting_override_id = id;
+      } else {
+        entry.sent_override_ids.insert(id);
       }
     }
     update_states(options.boot_ms, actuator);
@@ -106,27 +113,39 @@ uint32_t OrderQueue::select_id(const OrderRequest& request) {
                                             : derive_seed(options_.boot_id, ++anonymous_request_count_));
 }
 
-// Only this boot's clock, or that of one boot of the site, can prove that a release follows its target.
+// A restored order may be from another historian that still runs, so neither its dates nor this boot's start
+// say when it was given. Only this boot's clock is a proof, or that of the site's present boot.
+bool OrderQueue::is_given_before(const StoredOrder& order, int64_t time_ms) const {
+  const auto found = found_times_ms_.find({get_actuator(order), order.id});
+  if (time_ms >= (found != found_times_ms_.end() ? found->second : options_.boot_ms)) {
+    return true;
+  }
+  const LoggedOutcome* applied =
+      actuators_.at(get_actuator(order)).outcomes.find_outcome(order.id, OrderOutcome::kApplied);
+  const auto clock = site_clocks_.find(order.site);
+  if (applied == nullptr || clock == site_clocks_.end() || applied->key.epoch > clock->second.epoch) {
+    return false;
+  }
+  const auto [epoch, offset_ms] = clock->second;
+  if (applied->key.epoch == epoch) {
+    return applied->time_ms <= time_ms + offset_ms;
+  }
+  const std::vector rows = database_.get_records().read_rows_after(order.site, {epoch, 0}, 1);
+  return std::ranges::any_of(rows, [&, epoch = epoch, site_ms = time_ms + offset_ms](const RecordRow& row) {
+    const Record& first = row.stored.record;
+    return !row.is_damaged() && first.kind != RecordKind::kGap && first.key.epoch == epoch &&
+           first.time_ms <= site_ms;
+  });
+}
+
 Precedence OrderQueue::compare_order(int64_t given_ms, const OrderRequest& request,
                                      const StoredOrder& order) const {
-  if (is_new(get_actuator(order), order.id)) {
-    if (order.submitted_ms <= given_ms) {
-      return Precedence::kEarlier;
-    }
-    return order.submitted_ms > given_ms + request.age_error_ms ? Precedence::kLater : Precedence::kUnknown;
-  }
-  // A latch without an author may have been set at the site at any time.
-  const auto found = latch_found_times_ms_.find({get_actuator(order), order.id});
-  if (given_ms >=
-      (order.author.empty() && found != latch_found_times_ms_.end() ? found->second : options_.boot_ms)) {
+  if (is_given_before(order, given_ms)) {
     return Precedence::kEarlier;
   }
-  const std::optional<OrderReport>& report = actuators_.at(get_actuator(order)).report;
-  const auto clock = site_clocks_.find(order.site);
-  const bool was_held = report && report->held.contains(order.id) && clock != site_clocks_.end() &&
-                        clock->second.epoch == report->key.epoch &&
-                        report->time_ms <= given_ms + clock->second.offset_ms;
-  return was_held ? Precedence::kEarlier : Precedence::kUnknown;
+  return is_new(get_actuator(order), order.id) && order.submitted_ms > given_ms + request.age_error_ms
+             ? Precedence::kLater
+             : Precedence::kUnknown;
 }
 
 // The operator's program may have exited before an order that was stored while `request` was in transit. If
@@ -145,20 +164,30 @@ bool OrderQueue::is_request_overtaken(int64_t now_ms, const OrderRequest& reques
 
 void OrderQueue::add_new_order(StoredOrder order, int64_t given_ms) {
   const OrderReference reference{get_actuator(order), order.id};
-  if (const StoredOrder* known = find_order(reference.first, order.id)) {
-    order.acknowledged_ms = known->acknowledged_ms;
+  for (const RecordRow& row : database_.get_records().read_newest_rows(order.site, 1, kAllRecordKindBits)) {
+    order.start_key = row.is_damaged() ? RecordKey{} : row.stored.record.key;
   }
-  write_order(std::move(order));
+  const ActuatorOrders& entry = actuators_.at(reference.first);
+  order.start_key = std::max(order.start_key, entry.report.value_or(OrderReport{}).key);
+  order.sequence = entry.get_last_sequence() + 1;
+  const int64_t now_ms = order.submitted_ms;
+  write_order(now_ms, std::move(order));
   first_sent_times_ms_[reference] = given_ms;
   copy_due_ms_[reference] = 0;
+}
+
+void OrderQueue::withdraw_override(ActuatorId actuator) {
+  if (const StoredOrder* order = actuators_.at(actuator).withdraw_override()) {
+    save_order(*order);
+  }
 }
 
 std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest& request,
                                               bool is_entry_current) {
   const ActuatorId actuator = get_actuator(request);
-  const ActuatorOrders& entry = actuators_[actuator];
+  ActuatorOrders& entry = actuators_[actuator];
   const int64_t given_ms = now_ms - std::clamp<int64_t>(request.age_ms, 0, kMaxRecordTimeMs);
-  std::vector<StoredOrder> orders =
+  const std::vector<StoredOrder> orders =
       admit_request(request, make_requested_order(now_ms, select_id(request), request),
                     {catalogue_[actuator.site].actuators[actuator.index], entry, is_entry_current,
                      [&](const StoredOrder& order) { return compare_order(given_ms, request, order); }});
@@ -167,14 +196,12 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
   }
   Transaction transaction(database_);
   if (request.action == OrderAction::kOverride) {
-    overrides_.add_override(orders.back());
+    withdraw_override(actuator);
+    entry.waiting_override_id = orders.back().id;
+    entry.is_waiting_override_new = true;
   }
-  for (StoredOrder& order : orders) {
-    order.sequence = entry.get_last_sequence() + 1;
+  for (const StoredOrder& order : orders) {
     add_new_order(order, given_ms);
-  }
-  if (request.action == OrderAction::kRelease && request.target_id == 0 && given_ms >= options_.boot_ms) {
-    release_owners_[{actuator, orders.back().id}] = request.owner.empty() ? request.author : request.owner;
   }
   update_states(now_ms, actuator);
   transaction.commit();
@@ -188,13 +215,14 @@ StoredOrder OrderQueue::store_refusal(int64_t now_ms, const OrderRequest& reques
   order.refusal = refusal;
   if (find_order(get_actuator(order), order.id) == nullptr) {
     Transaction transaction(database_);
-    write_order(order);
+    write_order(now_ms, order);
     transaction.commit();
   }
   return order;
 }
 
-void OrderQueue::write_order(StoredOrder order) {
+void OrderQueue::write_order(int64_t now_ms, StoredOrder order) {
+  found_times_ms_.try_emplace({get_actuator(order), order.id}, now_ms);
   write_order_row(database_, order);
   ActuatorOrders& entry = actuators_[get_actuator(order)];
   entry.add_order(std::move(order));
@@ -207,23 +235,25 @@ void OrderQueue::save_order(const StoredOrder& order) {
 
 void OrderQueue::update_states(int64_t now_ms, ActuatorId actuator) {
   ActuatorOrders& entry = actuators_.at(actuator);
-  for (const uint32_t id : entry.report ? entry.acknowledge_orders(*entry.report) : std::vector<uint32_t>()) {
-    save_order(entry.orders.at(id));
-  }
   link_replacements(actuator);
+  const std::vector open_orders = entry.list_open_orders();
   for (const uint32_t id : entry.update_states(now_ms)) {
     write_order_row(database_, entry.orders.at(id));
+  }
+  for (const StoredOrder* order : open_orders) {
+    if (const LoggedOutcome* closing = entry.find_closing_outcome(*order)) {
+      closing_keys_[{actuator, order->id}] = closing->key;
+    }
   }
   schedule_delivery(actuator);
 }
 
-// No date of another boot counts: an order that was first sent after this boot follows all that it restores.
 void OrderQueue::link_replacements(ActuatorId actuator) {
   ActuatorOrders& entry = actuators_.at(actuator);
   const auto is_given_after = [&](const StoredOrder& later, const StoredOrder& earlier) {
     const auto first_sent = first_sent_times_ms_.find({actuator, later.id});
-    return first_sent != first_sent_times_ms_.end() &&
-           first_sent->second >= (is_new(actuator, earlier.id) ? earlier.submitted_ms : options_.boot_ms);
+    return first_sent != first_sent_times_ms_.end() && is_given_before(earlier, first_sent->second) &&
+           !(is_new(actuator, earlier.id) && earlier.sequence > later.sequence);
   };
   while (const std::optional<Replacement> replacement = find_missing_replacement(entry, is_given_after)) {
     StoredOrder& lockout = entry.orders.at(replacement->id);
@@ -240,6 +270,8 @@ void OrderQueue::schedule_delivery(ActuatorId actuator) {
   for (const StoredOrder* order : entry.list_open_orders()) {
     if (order->state == OrderState::kPending && order->action == OrderAction::kOverride) {
       next_expiry_ms_ = std::min(next_expiry_ms_, order->expires_at_ms);
+    } else if (entry.sent_override_ids.contains(order->id)) {
+      next_expiry_ms_ = std::min(next_expiry_ms_, order->expires_at_ms + kMaxOutcomeDelayMs);
     }
   }
   if (std::vector<DueOrder> due_orders = entry.list_due_orders();
@@ -293,9 +325,13 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(
     const int64_t start_ms =
         stored.action == OrderAction::kOverride ? std::min(stored.submitted_ms, now_ms) : now_ms;
     Order order = make_wire_order(stored, start_ms);
-    order.base_version = entry.get_held_orders().version;
+    if (stored.action != OrderAction::kOverride) {
+      order.base_version = entry.get_held_orders().version;
+    }
     order.target_id = due->held_target_id != 0 ? due->held_target_id : order.target_id;
-    if (is_bug_planted("override_ends_by_date")) {
+    if (stored.state == OrderState::kUnknown && now_ms < stored.expires_at_ms) {
+      order.duration_ms = 0;
+    } else if (is_bug_planted("override_ends_by_date")) {
       order.duration_ms = make_wire_order(stored, order.submitted_s * 1000LL).duration_ms;
     }
     orders.push_back({order, now_ms - start_ms});
@@ -303,25 +339,29 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(
   return orders;
 }
 
-// Those of new orders first, so that an operator's confirmation does not wait for renewals.
+// Those for which an operator waits go first, in order of submission.
 std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms,
                                                const std::function<bool(SiteIndex)>& is_current) {
   // A gateway that cannot upload would log every repeat, until its ring is full.
   constexpr int kMaxUnansweredCount = 4;
+  std::multimap<std::tuple<bool, bool, int64_t>, const StoredOrder*> due_orders;
+  for (const auto& [reference, due_ms] : copy_due_ms_) {
+    const StoredOrder& order = *find_order(reference.first, reference.second);
+    // A new copy would pass for evidence that the order has outlasted a hole in the logs.
+    const bool may_have_ended =
+        order.has_copy && !is_new(reference.first, order.id) && !is_release(order.action);
+    if (due_ms <= now_ms && unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
+        (!may_have_ended || (is_current(order.site) && !suspended_orders_.contains(reference)))) {
+      due_orders.emplace(std::tuple(order.has_copy, !is_copy_queued(order), order.submitted_ms), &order);
+    }
+  }
   std::vector<Order> copies;
-  for (const bool takes_renewals : {false, true}) {
-    for (auto& [reference, due_ms] : copy_due_ms_) {
-      const StoredOrder& order = *find_order(reference.first, reference.second);
-      // A new copy would pass for evidence that the order has outlasted a hole in the logs.
-      const bool may_have_ended = order.has_copy && !is_new(reference.first, order.id) &&
-                                  !is_release(order.action) && !order.is_cancelled();
-      if (due_ms <= now_ms && order.has_copy == takes_renewals && copies.size() < kMaxOrderCopyCount &&
-          unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
-          (!may_have_ended || (is_current(order.site) && !suspended_orders_.contains(reference)))) {
-        ++unanswered_copy_counts_[reference];
-        due_ms = now_ms + kCopyRetryPeriodMs;
-        copies.push_back(make_wire_order(order, order.submitted_ms / 1000 * 1000));
-      }
+  for (const auto& [rank, order] : due_orders) {
+    if (copies.size() < kMaxOrderCopyCount) {
+      const OrderReference reference{get_actuator(*order), order->id};
+      ++unanswered_copy_counts_[reference];
+      copy_due_ms_[reference] = now_ms + kCopyRetryPeriodMs;
+      copies.push_back(make_wire_order(*order, order->submitted_ms / 1000 * 1000));
     }
   }
   return copies;

@@ -23,7 +23,6 @@
 #include "services/historian/orders/order_copy_index.h"
 #include "services/historian/orders/order_dispatcher.h"
 #include "services/historian/orders/report_assembler.h"
-#include "services/historian/orders/unconfirmed_overrides.h"
 #include "services/historian/record_store.h"
 
 namespace stormmesh {
@@ -46,10 +45,10 @@ class OrderQueue {
   std::optional<uint32_t> compute_digest(SiteIndex site) const;
   // Whether the site has had orders, and the store has lost commits.
   bool may_have_lost_orders(SiteIndex site) const;
-  // For an unknown override: whether its site's word is due, so that its operator should wait for that.
-  bool awaits_outcome(int64_t now_ms, const StoredOrder& order) const {
-    return order.state == OrderState::kUnknown && now_ms < order.expires_at_ms + kMaxAcknowledgementDelayMs &&
-           (now_ms >= order.expires_at_ms || overrides_.awaits_log(order));
+  // Whether the gateways have yet to be asked for the first copy of `order`.
+  bool is_copy_queued(const StoredOrder& order) const {
+    const auto due = copy_due_ms_.find({get_actuator(order), order.id});
+    return !order.is_replicated() && due != copy_due_ms_.end() && due->second == 0;
   }
   bool has_orders_to_send() const { return !due_orders_.empty() || !copy_due_ms_.empty(); }
 
@@ -59,8 +58,10 @@ class OrderQueue {
   StoredOrder store_refusal(int64_t now_ms, const OrderRequest& request, const std::string& refusal);
   // Stores the expiries up to `now_ms`, and schedules the renewal of copies.
   void handle_timers(int64_t now_ms);
-  // Stores what UnconfirmedOverrides has proven.
-  void resolve_unknown_overrides(const std::function<RecordKey(SiteIndex)>& get_stored_key);
+  // Gives each order that can no longer arrive its final state, once its site's log is stored that far. One
+  // that is not new waits until its site `is_current`.
+  void close_undelivered_orders(int64_t now_ms, const std::function<RecordKey(SiteIndex)>& get_stored_key,
+                                const std::function<bool(SiteIndex)>& is_current);
   // The order that each actuator is to be sent next. One that is not new waits until its site `is_current`.
   std::vector<OutgoingOrder> list_outgoing_orders(int64_t now_ms,
                                                   const std::function<bool(SiteIndex)>& is_current) const;
@@ -73,7 +74,7 @@ class OrderQueue {
   void handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, const Status& status,
                      RecordKey stored_key);
   void handle_held_orders(int64_t now_ms, SiteIndex site, int64_t time_ms, const HeldOrders& orders);
-  // For a kBoot, kOrder or kOrderState record, which may still wait for earlier records.
+  // For any record, which may still wait for earlier records.
   void handle_received_record(int64_t now_ms, SiteIndex site, const Record& record);
   // For a record that is_order_record and is in `store`.
   void handle_stored_record(int64_t now_ms, SiteIndex site, const Record& record, RecordStore& store);
@@ -91,24 +92,34 @@ class OrderQueue {
     int64_t offset_ms = 0;
   };
 
+  // A release in a site's log, whose outcome has yet to follow.
+  struct ReleaseReceipt {
+    RecordKey key;
+    uint32_t id = 0;
+    uint32_t target_id = 0;
+    uint32_t base_version = 0;
+  };
+
+  bool is_given_before(const StoredOrder& order, int64_t time_ms) const;
   Precedence compare_order(int64_t given_ms, const OrderRequest& request, const StoredOrder& order) const;
   bool is_request_overtaken(int64_t now_ms, const OrderRequest& request) const;
   void add_new_order(StoredOrder order, int64_t given_ms);
+  void withdraw_override(ActuatorId actuator);
   void replace_report(ActuatorId actuator, const OrderReport& report);
-  void extend_releases(int64_t now_ms, const StoredOrder& restored);
   bool has_actuator(SiteIndex site, size_t index) const;
   uint32_t select_id(const OrderRequest& request);
   void resume_overrides();
-  void write_order(StoredOrder order);
+  void write_order(int64_t now_ms, StoredOrder order);
   // After each change of an order in `actuators_`.
   void save_order(const StoredOrder& order);
   void restore_order(int64_t now_ms, StoredOrder order);
-  void recall_override_reports(SiteIndex site);
+  void handle_copy(int64_t now_ms, SiteIndex gateway, const Record& record, RecordStore& store);
+  void acknowledge_old_release(ActuatorId actuator, const Record& record);
   void handle_logged_order(int64_t now_ms, SiteIndex site, const Record& record, RecordStore& store);
   void handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report);
-  void acknowledge_lockout(ActuatorId actuator, uint32_t id, int64_t time_ms);
-  void handle_outcome(int64_t now_ms, ActuatorId actuator, const Record& record);
-  void mark_release_logged(int64_t now_ms, ActuatorId actuator, const Record& record);
+  void add_unknown_lockout(int64_t now_ms, ActuatorId actuator, uint32_t id, int64_t time_ms);
+  void handle_outcome(int64_t now_ms, ActuatorId actuator, const LoggedOutcome& logged);
+  void record_outcome(ActuatorId actuator, const LoggedOutcome& logged);
   void update_states(int64_t now_ms, ActuatorId actuator);
   void link_replacements(ActuatorId actuator);
   void schedule_delivery(ActuatorId actuator);
@@ -121,16 +132,14 @@ class OrderQueue {
   std::map<ActuatorId, std::vector<DueOrder>> due_orders_;  // None is empty.
   std::map<OrderReference, int64_t> copy_due_ms_;           // Until a gateway has logged the order.
   std::map<OrderReference, int64_t> first_sent_times_ms_;   // By its operator, of each order that is_new.
-  std::map<OrderReference, int64_t> latch_found_times_ms_;  // Of each lockout that a report showed first.
+  std::map<OrderReference, int64_t> found_times_ms_;        // Of each order that this boot took or restored.
   std::map<SiteIndex, SiteClock> site_clocks_;
-  UnconfirmedOverrides overrides_{database_};
-  // Of each release by name that was given after this boot, and so follows all that it restores.
-  std::map<OrderReference, std::string> release_owners_;
+  std::map<OrderReference, RecordKey> closing_keys_;  // See ActuatorOrders::find_closing_outcome.
+  std::map<ActuatorId, ReleaseReceipt> release_receipts_;
   OrderCopyIndex copy_index_{database_, catalogue_, options_};
   // Orders that may have ended in a hole of the logs, and whose site has yet to complete its log.
   std::set<OrderReference> suspended_orders_;
   std::map<OrderReference, int> unanswered_copy_counts_;  // Requests since any record last arrived.
-  std::set<SiteIndex> recalled_sites_;
   ReportAssembler reports_;
   uint64_t anonymous_request_count_ = 0;
   int64_t next_expiry_ms_ = INT64_MAX;

@@ -40,7 +40,8 @@ StoredOrder make_stored_order(const Order& order, int64_t submitted_ms, int64_t 
           .expires_at_ms = order.action == OrderAction::kOverride ? expires_at_ms : 0,
           .author = {order.author.begin(), std::ranges::find(order.author, '\0')},
           .submitted_ms = submitted_ms,
-          .target_id = order.target_id,
+          // Up to 839d36b an override that its site had refused named itself.
+          .target_id = order.target_id != order.id ? order.target_id : 0,
           .sequence = order.sequence,
           .base_version = order.base_version};
 }

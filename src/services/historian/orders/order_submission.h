@@ -10,7 +10,7 @@
 
 namespace stormmesh {
 
-// For the last field of a message, which programs of earlier releases do not send.
+// For the last fields of a message, which programs of earlier releases do not send.
 template <typename Value>
 void transfer_extension(BinaryReader& reader, std::optional<Value>& value) {
   if (!reader.is_at_end()) {
@@ -72,11 +72,14 @@ struct OrderAnswer {
   uint32_t target_id = 0;      // Of a release.
   std::string warning;         // What else its operator must know of the actuator, or empty.
   std::optional<SessionTime> sent;
+  // It waits behind other orders for its turn to be copied, so its operator's timeout should not run yet.
+  std::optional<bool> is_copy_queued;
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.nonce, self.order_id, self.state, self.is_replicated, self.refusal,
                     self.target_id, self.warning);
     transfer_extension(archive, self.sent);
+    transfer_extension(archive, self.is_copy_queued);
   }
 };
 

@@ -16,20 +16,70 @@ int64_t compute_clock_digest(const ClockOrigin& origin) {
   return static_cast<int64_t>(derive_seed(origin.id, origin.offset_ms) >> 1);
 }
 
+// A row's key lacks the actuator, but each actuator of a site counts its own local latches. So their stored
+// ids include its index. This converts either way.
+uint32_t convert_row_id(uint32_t id, uint8_t actuator_index) {
+  const uint32_t converted_id = id ^ uint32_t { actuator_index } << 16;
+  return is_local_latch_id(id) || is_local_latch_id(converted_id) ? converted_id : id;
+}
+
+OrderSet convert_row_ids(OrderSet held, uint8_t actuator_index) {
+  for (uint32_t& id : held.ids) {
+    id = convert_row_id(id, actuator_index);
+  }
+  return held;
+}
+
+std::map<ActuatorId, OrderOutcomes> read_outcomes(Database& database, const std::string& condition) {
+  verify_table(database, "order_outcomes", condition);
+  std::map<ActuatorId, OrderOutcomes> outcomes;
+  for (Statement query(database, "SELECT * FROM order_outcomes WHERE " + condition); query.step();) {
+    const ActuatorId actuator{query.get<SiteIndex>(1), query.get<uint8_t>(2)};
+    outcomes[actuator].add_outcome({{convert_row_id(query.get<uint32_t>(0), actuator.index),
+                                     query.get<OrderOutcome>(3), query.get<uint32_t>(4)},
+                                    unpack_key(query.get(5)),
+                                    query.get(6)});
+  }
+  return outcomes;
+}
+
+std::vector<StoredOrder> read_order_rows(Database& database, const std::string& condition,
+                                         std::map<ActuatorId, OrderOutcomes>& outcomes) {
+  verify_table(database, "orders", condition);
+  std::vector<StoredOrder> orders;
+  for (Statement query(
+           database,
+           fmt::format("SELECT * FROM orders WHERE {} ORDER BY submitted_ms, sequence, order_id, site_id",
+                       condition));
+       query.step();) {
+    orders.push_back({convert_row_id(query.get<uint32_t>(0), query.get<uint8_t>(2)), query.get<SiteIndex>(1),
+                      query.get<uint8_t>(2), query.get<OrderAction>(3), query.get_float(4), query.get(5),
+                      query.get_text(6), query.get(7), query.get<OrderState>(8), query.get_optional(9),
+                      query.get<bool>(10), query.get<uint32_t>(11), query.get<uint32_t>(14),
+                      query.get<bool>(12), query.get_text(13), unpack_key(query.get(15)),
+                      query.get<uint32_t>(16), query.get<bool>(17)});
+    StoredOrder& order = orders.back();
+    order.target_id = order.target_id != order.id ? order.target_id : 0;  // See make_stored_order.
+    outcomes[get_actuator(order)].annotate_order(order);
+  }
+  return orders;
+}
+
 }  // namespace
 
 void write_order_row(Database& database, const StoredOrder& order) {
-  Statement(database, "DELETE FROM orders WHERE order_id = ? AND site_id = ?").run(order.id, order.site);
+  const uint32_t id = convert_row_id(order.id, order.actuator_index);
+  Statement(database, "DELETE FROM orders WHERE order_id = ? AND site_id = ?").run(id, order.site);
   Statement(database, "INSERT INTO orders VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")
-      .run_with_checksum(order.id, order.site, order.actuator_index, order.action, order.setting,
+      .run_with_checksum(id, order.site, order.actuator_index, order.action, order.setting,
                          order.expires_at_ms, order.author, order.submitted_ms, order.state,
                          order.acknowledged_ms, order.has_copy, order.target_id, order.is_authentic,
-                         order.refusal, order.sequence, pack_key(order.logged_key), order.base_version,
+                         order.refusal, order.sequence, pack_key(order.start_key), order.base_version,
                          order.may_lack_release);
 }
 
 void write_order_report(Database& database, ActuatorId actuator, const OrderReport& report) {
-  const OrderSet& held = report.held;
+  const OrderSet held = convert_row_ids(report.held, actuator.index);
   Statement(database, "DELETE FROM order_reports WHERE site_id = ? AND asset_id = ?")
       .run(actuator.site, actuator.index);
   Statement(database, "INSERT INTO order_reports VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")
@@ -38,36 +88,31 @@ void write_order_report(Database& database, ActuatorId actuator, const OrderRepo
                          held.ids[3]);
 }
 
+void write_order_outcome(Database& database, ActuatorId actuator, const LoggedOutcome& logged) {
+  const uint32_t id = convert_row_id(logged.order_id, actuator.index);
+  Statement(database, "DELETE FROM order_outcomes WHERE order_id = ? AND site_id = ? AND outcome = ?")
+      .run(id, actuator.site, logged.outcome);
+  Statement(database, "INSERT INTO order_outcomes VALUES(?, ?, ?, ?, ?, ?, ?, ?)")
+      .run_with_checksum(id, actuator.site, actuator.index, logged.outcome, logged.cause_id,
+                         pack_key(logged.key), logged.time_ms);
+}
+
 std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition) {
-  verify_table(database, "orders", condition);
-  std::vector<StoredOrder> orders;
-  for (Statement query(
-           database,
-           fmt::format("SELECT * FROM orders WHERE {} ORDER BY submitted_ms, sequence, order_id, site_id",
-                       condition));
-       query.step();) {
-    orders.push_back({query.get<uint32_t>(0), query.get<SiteIndex>(1), query.get<uint8_t>(2),
-                      query.get<OrderAction>(3), query.get_float(4), query.get(5), query.get_text(6),
-                      query.get(7), query.get<OrderState>(8), query.get_optional(9), query.get<bool>(10),
-                      query.get<uint32_t>(11), query.get<uint32_t>(14), query.get<bool>(12),
-                      query.get_text(13), unpack_key(query.get(15)), query.get<uint32_t>(16),
-                      query.get<bool>(17)});
-  }
-  return orders;
+  std::map<ActuatorId, OrderOutcomes> outcomes = read_outcomes(database, condition);
+  return read_order_rows(database, condition, outcomes);
 }
 
 std::string format_current_order_condition(Database& database) {
-  // A site that returns within a day may still report an override that is unknown.
-  constexpr int64_t kUnknownOverrideAgeMs = 86'400'000;
   std::string condition = fmt::format(
-      "state = {} OR (state = {} AND expires_at_ms > {}) OR order_id IN (SELECT order_id FROM orders ORDER "
-      "BY "
-      "submitted_ms DESC, sequence DESC LIMIT {}) OR order_id IN (SELECT order_id_1 FROM order_reports UNION "
-      "SELECT order_id_2 FROM order_reports UNION SELECT order_id_3 FROM order_reports UNION SELECT "
-      "order_id_4 "
-      "FROM order_reports)",
+      R"sql(state = {} OR (state = {} AND expires_at_ms > {})
+        OR order_id IN (SELECT order_id FROM orders WHERE action = {} AND is_authentic <> 0
+                        EXCEPT SELECT target_id FROM orders)
+        OR order_id IN (SELECT order_id FROM orders ORDER BY submitted_ms DESC, sequence DESC LIMIT {})
+        OR order_id IN (SELECT order_id_1 FROM order_reports UNION SELECT order_id_2 FROM order_reports
+                        UNION SELECT order_id_3 FROM order_reports UNION SELECT order_id_4 FROM order_reports))sql",
       static_cast<int>(OrderState::kPending), static_cast<int>(OrderState::kUnknown),
-      read_heartbeat_ms(database) - kUnknownOverrideAgeMs, kRecentOrderCount);
+      read_heartbeat_ms(database) - kMaxOutcomeDelayMs, static_cast<int>(OrderAction::kLockout),
+      kRecentOrderCount);
   std::set<int64_t> ids{0};
   std::set<int64_t> target_ids;
   // Each further pass adds the orders that name one of the last pass as their target.
@@ -98,16 +143,22 @@ std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database, co
   verify_table(database, "order_reports");
   std::map<ActuatorId, ActuatorOrders> actuators;
   for (Statement query(database, "SELECT * FROM order_reports"); query.step();) {
-    actuators[{query.get<SiteIndex>(0), query.get<uint8_t>(1)}].report = {
-        {query.get<uint32_t>(2), query.get<uint32_t>(3)},
-        query.get(4),
-        {query.get<uint32_t>(5),
-         {query.get<uint32_t>(6), query.get<uint32_t>(8), query.get<uint32_t>(9), query.get<uint32_t>(10)},
-         query.get<bool>(7)}};
+    const ActuatorId actuator{query.get<SiteIndex>(0), query.get<uint8_t>(1)};
+    const OrderSet held{
+        query.get<uint32_t>(5),
+        {query.get<uint32_t>(6), query.get<uint32_t>(8), query.get<uint32_t>(9), query.get<uint32_t>(10)},
+        query.get<bool>(7)};
+    actuators[actuator].report = {{query.get<uint32_t>(2), query.get<uint32_t>(3)},
+                                  query.get(4),
+                                  convert_row_ids(held, actuator.index)};
   }
-  for (StoredOrder& order : read_stored_orders(database, condition)) {
+  std::map<ActuatorId, OrderOutcomes> outcomes = read_outcomes(database, condition);
+  for (StoredOrder& order : read_order_rows(database, condition, outcomes)) {
     ActuatorOrders& entry = actuators[get_actuator(order)];
     entry.add_order(std::move(order));
+  }
+  for (auto& [actuator, actuator_outcomes] : outcomes) {
+    actuators[actuator].outcomes = std::move(actuator_outcomes);
   }
   return actuators;
 }

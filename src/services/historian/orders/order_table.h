@@ -12,9 +12,10 @@
 
 namespace stormmesh {
 
-// Both insert the row or replace it.
+// Each inserts the row or replaces it.
 void write_order_row(Database& database, const StoredOrder& order);
 void write_order_report(Database& database, ActuatorId actuator, const OrderReport& report);
+void write_order_outcome(Database& database, ActuatorId actuator, const LoggedOutcome& logged);
 
 inline constexpr int kRecentOrderCount = 100;
 // Selects the orders that are or may be in force or pending, the newest kRecentOrderCount, and those that end
@@ -22,7 +23,7 @@ inline constexpr int kRecentOrderCount = 100;
 std::string format_current_order_condition(Database& database);
 std::map<OrderState, int64_t> count_orders(Database& database);
 
-// Those that satisfy the SQL `condition`, in order of submission.
+// Those that satisfy the SQL `condition` on `order_id`, in order of submission.
 std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition = "TRUE");
 // Of the actuators that have an order or a report.
 std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database,

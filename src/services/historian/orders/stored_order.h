@@ -6,6 +6,7 @@
 #include <string>
 
 #include "core/protocol/order.h"
+#include "core/protocol/order_log.h"
 #include "core/protocol/units.h"
 
 namespace stormmesh {
@@ -13,8 +14,9 @@ namespace stormmesh {
 // The owner that a release names to remove a lockout without an author.
 inline constexpr const char* kUnknownOwner = "unknown";
 
-// How long an override's acknowledgement is awaited after its expiry.
+// How long after an override's expiry its operator waits for its outcome, and the historian asks for it.
 inline constexpr int64_t kMaxAcknowledgementDelayMs = 180'000;
+inline constexpr int64_t kMaxOutcomeDelayMs = 86'400'000;
 
 struct OrderRequest {
   SiteIndex site = kNoSite;
@@ -34,14 +36,14 @@ struct OrderRequest {
   int64_t transit_ms = 0;    // An upper bound on the time since the operator's program sent this repeat.
 };
 
-// Stored, so never renumbered.
+// Stored, so never renumbered. All but kPending and kUnknown are final.
 enum class OrderState : uint8_t {
-  kPending,       // It is not known to be in force.
-  kAcknowledged,  // The actuator's I/O module has shown it in force. For a lockout, that is the latch.
-  kSuperseded,    // A later order, or a latch at the site, ended it before it was in force.
-  kExpired,       // An override that never reached its site, as that site's complete log shows.
+  kPending,       // Its site has logged no outcome.
+  kAcknowledged,  // The PLC has executed it, or for a release another order that ended the same target.
+  kSuperseded,    // It never acted, because of a later order or a local latch.
+  kExpired,       // An override that never acted, because its time ran out.
   kRefused,       // Its site, or for a scheduled order the historian, did not take it.
-  kUnknown,       // An override that is no longer sent, and that may have acted.
+  kUnknown,       // It is no longer to be brought into force, and may have acted.
 };
 
 constexpr const char* get_order_state_name(OrderState state) {
@@ -62,55 +64,43 @@ constexpr const char* get_order_state_name(OrderState state) {
   return "unknown";
 }
 
+// From a kOrderOutcome record.
+struct OrderEnd {
+  OrderOutcome outcome = OrderOutcome::kEndedUnknown;
+  uint32_t cause_id = 0;  // The order that ended it, or 0.
+  int64_t time_ms = 0;
+};
+
 struct StoredOrder {
   uint32_t id = 0;
   SiteIndex site = 0;
   uint8_t actuator_index = 0;
   OrderAction action = OrderAction::kRelease;
   float setting = 0;
-  int64_t expires_at_ms = 0;  // Of an override. For a site's latch, when a report showed it cleared, or 0.
+  int64_t expires_at_ms = 0;  // Of an override.
   std::string author;         // Empty for a lockout that is known only from the I/O module.
   int64_t submitted_ms = 0;
   OrderState state = OrderState::kPending;
-  std::optional<int64_t> acknowledged_ms;  // When the I/O module first showed it.
-  bool has_copy = false;                   // A gateway has logged it.
-  // What a release ends, or the earlier lockout of its author that a lockout replaces; or 0. Up to
-  // 839d36b an override that its site had refused named itself.
+  std::optional<int64_t> acknowledged_ms;  // The date of the site's first record of its execution.
+  bool has_copy = false;                   // Enough gateways have logged it; see count_required_copies.
+  // What a release ends, or the earlier lockout of its author that a lockout replaces; or 0.
   uint32_t target_id = 0;
-  // Counts the actuator's orders. It decides between overrides, and never whether a lockout has ended.
+  // Counts the actuator's orders. It sorts lists, and decides no state.
   uint32_t sequence = 0;
   // False if it is known only from its site's log, which a stolen controller can write. It is never signed.
   bool is_authentic = true;
-  std::string refusal;  // The cause of kRefused.
-  // For a release: where its site first logged it. It has taken effect once the version differs from that
-  // base. For a site's latch: the last report that held it.
-  RecordKey logged_key;
-  // Also of an override: the version of the OrderSet to which alone it is sent.
-  uint32_t base_version = 0;
+  std::string refusal;        // The cause of kRefused.
+  RecordKey start_key;        // Its site's log had reached this key when it was taken.
+  uint32_t base_version = 0;  // Of an override: the version of the OrderSet to which alone it is sent.
   // Lockouts only: it is from an earlier boot, and a gateway that may hold a copy of its release is missing.
   bool may_lack_release = false;
+  // These two are not in its row; see OrderOutcomes.
+  std::optional<OrderEnd> end;
+  bool is_restored = false;  // Its PLC had lost the lockout, and its site latched it again.
 
-  bool is_cancelled() const { return action == OrderAction::kOverride && target_id == id; }
-  // Reports arrive in any order, so the earliest date counts. One before the submission is from a wrong
-  // clock, and replaces no other. Returns whether `acknowledged_ms` has changed.
-  bool record_acknowledgement(int64_t time_ms) {
-    if (acknowledged_ms && (time_ms >= *acknowledged_ms || (is_authentic && time_ms < submitted_ms))) {
-      return false;
-    }
-    acknowledged_ms = time_ms;
-    return true;
-  }
-  // Whether its site's log has shown that it never acted.
-  bool is_final() const {
-    return state == OrderState::kRefused ||
-           (action == OrderAction::kOverride &&
-            (state == OrderState::kSuperseded || state == OrderState::kExpired));
-  }
+  bool is_final() const { return state != OrderState::kPending && state != OrderState::kUnknown; }
   // Whether the loss of the historian's disk would not lose it.
-  bool is_replicated() const {
-    return has_copy ||
-           (state == OrderState::kAcknowledged && (!is_release(action) || logged_key != RecordKey{}));
-  }
+  bool is_replicated() const { return has_copy || acknowledged_ms; }
   std::string get_owner() const { return author.empty() ? kUnknownOwner : author; }
 };
 
