@@ -182,6 +182,18 @@ TEST_F(OverflowShareTest, DrawsAtASteadyRunoffUnderTheForecastThresholdAreCounte
   EXPECT_THAT(check().notes, testing::Not(Contains(HasSubstr("false alarm"))));
 }
 
+// Earlier releases drew on a share at such runoff. Commissioning now gives no site a share or a threshold.
+TEST_F(OverflowShareTest, ADrawAtASteadyQuarterOfTheFloodFlowBacksAReleaseOnlyInOldEvidence) {
+  manifest.duration_ms = 7'200'000;
+  manifest.sites[kGate].flood_flow_lps = 500;
+  runoff[0].flow_lps = 125;
+  draws = {{3'600'000, 600'000, kGate}};
+  EXPECT_TRUE(is_backed(61, 200));
+  manifest.sites[kGate].flood_flow_lps = manifest.sites[kGate].overflow_share_lps = 0;
+  manifest.sites[kGate].draw_threshold_lps = 0;
+  EXPECT_FALSE(is_backed(61, 200));
+}
+
 TEST_F(OverflowShareTest, DrawsWithoutRunoffAreAViolationAfterThirtyMinutes) {
   runoff.clear();
   for (int64_t minute = 1; minute <= 31; ++minute) {

@@ -127,8 +127,10 @@ def test_case(name, plant, tmp_path):
     case = CASES[name]
     directory = shutil.copytree(CASE_DIRECTORY, tmp_path / "cases",
                                 ignore=shutil.ignore_patterns("__pycache__")) / name
-    if case["expect"] != "refused" and not case.get("needs_permits"):
+    if case["expect"] != "refused":
         disable_storage_trial(directory)
+    if "unrestricted_harm" in case:
+        case = case | {"known_harm": case["unrestricted_harm"]}
     CHECKS[case["expect"]](case, CaseRunner(directory, plant, tmp_path))
 
 

@@ -67,6 +67,17 @@ TEST(StaleDownstreamState, WithoutPredictionTheSurgeOverflows) {
   }
 }
 
+// One of its weirs leads to a flushing tank that drains back to the sewer, and not to the river.
+TEST(Bellinge, P4HoldsFromTheStart) {
+  const std::filesystem::path path = get_shared_directory() / "scenarios/bellinge/scenario.toml";
+  if (!std::filesystem::exists(path)) {
+    GTEST_SKIP() << path << " is absent";
+  }
+  const RunSummary summary = run_city(load_city(path, {.duration_h = 0.1}));
+  EXPECT_EQ(summary.audit.get_violation_count(), 0) << format_audit_report(summary.audit);
+  EXPECT_GT(summary.audit.promises[3].checked_count, 0);
+}
+
 TEST(TwoBranches, P4ShareTheInterceptorWithoutOverflowOrOscillation) {
   expect_no_spill_or_wear(run_city(load_scenario("examples/two-branches/scenario.toml")));
 }

@@ -70,6 +70,21 @@ def test_a_brief_crash_in_a_cloudburst_floods_no_street(tmp_path):
     assert find_failed_checks(tmp_path, "retrofit-town/60/2004/extreme", crash, control=DEFAULTS) == {}
 
 
+@pytest.mark.parametrize("name, fault, max_flooding_m3", [
+    ("mixed/60/60029", RADIO_FAILURE, None), ("old-town/60/60023", RADIO_FAILURE, None),
+    ("series-gates/60/1041", RADIO_FAILURE | {"value": 0.9}, None),
+    ("pumped-inlet/60/60017", POWER_LOSS, None),
+    ("variable-pumps/60/60018", POWER_LOSS, 20), ("storage-town/60/60001", POWER_LOSS, 20),
+    ("retrofit-town/60/2004", POWER_LOSS | {"kind": "crash", "start_s": 33, "duration_s": 5}, 20)])
+def test_a_fault_in_a_cloudburst_meets_sites_that_still_store(
+        tmp_path: Path, name: str, fault: dict[str, object], max_flooding_m3: float | None) -> None:
+    """At the defaults, a revocation may hand over before the fault. Unrestricted storage floods a little."""
+    values = find_failed_checks(tmp_path, f"{name}/extreme", fault)
+    if max_flooding_m3 is not None:
+        assert values.pop("flooding", 0) <= max_flooding_m3
+    assert values == {}
+
+
 @pytest.mark.parametrize("start_s", [-1400, -1101, -800, -500, 100])
 def test_a_reboot_keeps_a_gate_within_its_wear_limits(tmp_path, start_s):
     crash = POWER_LOSS | {"kind": "crash", "start_s": start_s, "duration_s": 5}
@@ -160,13 +175,13 @@ def test_known_harm(tmp_path, name, changes, bounds):
         pytest.fail(str(values))
 
 
-# Each depends on the phase of a pump's cycle, and so comes and goes with the timing of the radio.
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
-@pytest.mark.parametrize("name, bounds", [
-    ("standard/30/8301/small", {"dry-overflow": 60, "river-spill": 100, "storage": 1000}),
-    ("standard/30/8334/small", {"dry-overflow": 60})])
-def test_known_harm_of_pump_cycles(tmp_path: Path, name: str, bounds: dict[str, float]) -> None:
-    values = find_failed_checks(tmp_path, name, control=DEFAULTS)
-    assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
-    if values:
-        pytest.fail(str(values))
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
+def test_known_harm_of_pump_cycles(tmp_path: Path) -> None:
+    """The harm in one town depends on the phase of a pump's cycle, so it counts as fixed only in both."""
+    harms = {}
+    for seed, bounds in [(8301, {"dry-overflow": 60, "river-spill": 100, "storage": 1000}),
+                         (8334, {"dry-overflow": 60})]:
+        harms[seed] = find_failed_checks(tmp_path, f"standard/30/{seed}/small", control=DEFAULTS)
+        assert all(check in bounds and value <= bounds[check] for check, value in harms[seed].items()), harms
+    if any(harms.values()):
+        pytest.fail(str(harms))

@@ -12,7 +12,7 @@ MINUTE_MS = 60_000
 REVOKED_STATES = {"revoked_by_rain", "revoked_by_runoff"}
 # A filter of one minute passes a level in any minute that has this multiple of it.
 CERTAIN_FACTOR = 2
-# A level is at most this multiple of the rain and one tip a minute.
+# A level is at most this multiple of a minute's mean rain and one tip, if all of it falls at once.
 POSSIBLE_FACTOR = 2
 MAX_REVOCATION_MS = 60 * MINUTE_MS
 MIN_DRY_TIME_MS = 120 * MINUTE_MS
