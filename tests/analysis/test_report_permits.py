@@ -80,6 +80,7 @@ def test_the_cost_of_the_permits_is_the_difference_from_unrestricted_storage(pag
     assert [[row[1], *row[3:5]] for row in page.read_table(".permit-storms")] == [
         [str(site_count), format_m3(spill_ml), format_m3(unrestricted_ml)]]
     assert "unrestricted" not in page.read_text("#answer")
+    assert "leases: held · true flows: held · causes: held" in page.read_text("#promises")
 
 
 def test_a_return_names_the_missing_permit_after_the_revocation(page, town_run):

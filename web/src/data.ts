@@ -215,6 +215,8 @@ export interface PromiseResult {
   violations?: ViolationGroup[];
   verdict?: string;
   missing_evidence?: string[];
+  /** Only P4 has them. */
+  parts?: Record<string, { verdict: string }>;
   examples: string[];
   notes: string[];
 }

@@ -10,7 +10,7 @@ import {
   createTile,
   joinChildren,
 } from "../dom";
-import { formatCount, formatNumber } from "../format";
+import { formatCount, formatIdentifier, formatNumber } from "../format";
 import type { NodeLinker } from "../links";
 import { COLOURS } from "../palette";
 import { formatTime } from "../time";
@@ -144,6 +144,11 @@ export function createPromiseCard({ promises }: Summary, linkNode: NodeLinker): 
       createElement("strong", {}, `${id} ${PROMISES[id]}`),
       createBadge(getVerdict(promise)),
       `${formatCount(promise.checked_count, "check")}, ${formatCount(promise.violation_count, "violation")}`,
+      createNote(
+        Object.entries(promise.parts ?? {})
+          .map(([name, { verdict }]) => `${formatIdentifier(name)}: ${verdict}`)
+          .join(" · "),
+      ),
       ...createEvidence(promise, linkNode),
       ...[...(promise.missing_evidence ?? []), ...promise.notes].map((note) => createNote(`Audit: ${note}`)),
     ),
