@@ -41,6 +41,12 @@ class CaseRunner:
         summary = json.loads((self.output_directory / policy / "summary.json").read_text())
         return summary["control"]["dry_weather_overflow_ml"]
 
+    def read_failed_checks(self, policy):
+        verdict = run_program("harm", self.output_directory / policy, self.output_directory / "passive",
+                              "--json")
+        return {check["name"]: check["value"] for check in json.loads(verdict.stdout)["checks"]
+                if check["status"] != "none"}
+
     def compute_water(self, policy):
         result = self.run_policy(policy)
         assert result.returncode == 0, result.stdout + result.stderr
@@ -54,8 +60,7 @@ def check_no_harm(case, runner):
         runner.compute_water(policy)
         verdict = run_program("harm", runner.output_directory / policy, runner.output_directory / "passive")
         if bounds := case.get("known_harm", {}).get(f"{policy}/{runner.plant}"):
-            checks = json.loads(run_program(*verdict.args[1:], "--json").stdout)["checks"]
-            values = {check["name"]: check["value"] for check in checks if check["status"] != "none"}
+            values = runner.read_failed_checks(policy)
             assert values.keys() == bounds.keys(), f"{policy} fails other checks than known_harm lists"
             assert all(values[name] <= bound for name, bound in bounds.items()), values
             known_failures.append(f"{policy}: {verdict.stdout}")
@@ -65,6 +70,13 @@ def check_no_harm(case, runner):
             assert runner.read_dry_overflow_ml(policy) <= runner.read_dry_overflow_ml("passive"), policy
     if known_failures:
         pytest.xfail("".join(known_failures))
+
+
+def check_bounded_harm(case, runner):
+    for policy in ("passive", "mesh"):
+        runner.compute_water(policy)
+    bounds, values = case["unrestricted_bounds"], runner.read_failed_checks("mesh")
+    assert all(name in bounds and value <= bounds[name] for name, value in values.items()), values
 
 
 def check_value(case, runner):
@@ -129,9 +141,8 @@ def test_case(name, plant, tmp_path):
                                 ignore=shutil.ignore_patterns("__pycache__")) / name
     if case["expect"] != "refused":
         disable_storage_trial(directory)
-    if "unrestricted_harm" in case:
-        case = case | {"known_harm": case["unrestricted_harm"]}
-    CHECKS[case["expect"]](case, CaseRunner(directory, plant, tmp_path))
+    check = check_bounded_harm if "unrestricted_bounds" in case else CHECKS[case["expect"]]
+    check(case, CaseRunner(directory, plant, tmp_path))
 
 
 @pytest.mark.parametrize("name, plant", [run for run in RUNS if CASES[run[0]]["expect"] == "no_harm"])

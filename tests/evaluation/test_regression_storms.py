@@ -72,7 +72,7 @@ def test_a_brief_crash_in_a_cloudburst_floods_no_street(tmp_path):
 
 @pytest.mark.parametrize("name, fault, max_flooding_m3", [
     ("mixed/60/60029", RADIO_FAILURE, None), ("old-town/60/60023", RADIO_FAILURE, None),
-    ("series-gates/60/1041", RADIO_FAILURE | {"value": 0.9}, None),
+    ("series-gates/60/1041", RADIO_FAILURE | {"value": 0.9}, 20),
     ("pumped-inlet/60/60017", POWER_LOSS, None),
     ("variable-pumps/60/60018", POWER_LOSS, 20), ("storage-town/60/60001", POWER_LOSS, 20),
     ("retrofit-town/60/2004", POWER_LOSS | {"kind": "crash", "start_s": 33, "duration_s": 5}, 20)])
@@ -175,9 +175,10 @@ def test_known_harm(tmp_path, name, changes, bounds):
         pytest.fail(str(values))
 
 
+# Each depends on the phase of a pump's cycle, and so comes and goes with the timing of the radio.
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
 def test_known_harm_of_pump_cycles(tmp_path: Path) -> None:
-    """The harm in one town depends on the phase of a pump's cycle, so it counts as fixed only in both."""
+    """It counts as fixed only once neither town has it."""
     harms = {}
     for seed, bounds in [(8301, {"dry-overflow": 60, "river-spill": 100, "storage": 1000}),
                          (8334, {"dry-overflow": 60})]:
