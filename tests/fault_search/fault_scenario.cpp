@@ -373,6 +373,38 @@ std::string draw_boots_and_disk_losses(const City& city, Random& random) {
   return text;
 }
 
+// The inlet and sites with branches die, or are cut off, for up to 3 hours. Brief faults hit the rest as each
+// returns, which is when an island rejoins.
+std::string draw_islands(const City& city, Random& random) {
+  constexpr std::array kLongKinds{FaultKind::kCrash, FaultKind::kPowerLoss, FaultKind::kPause,
+                                  FaultKind::kPartition, FaultKind::kPartitionOneWay};
+  constexpr std::array kBriefKinds{FaultKind::kCrash, FaultKind::kPowerLoss, FaultKind::kPause,
+                                   FaultKind::kRadioLoss};
+  constexpr double kMinDurationS = 600;
+  constexpr double kMaxDurationS = 3 * 3600;
+  constexpr uint32_t kMaxBriefS = 90;
+  std::vector<std::string> names{"INLET"};
+  for (const Site& site : city.sites) {
+    if (site.neighbours.size() > 1) {
+      names.push_back(site.name);
+    }
+  }
+  std::string text;
+  for (uint32_t count = 1 + random.draw_index(4); count > 0; --count) {
+    // The first sites are the inlet, the interceptor and the first regulator.
+    const size_t choice_count = random.draw_bool(0.5) ? std::min<size_t>(3, names.size()) : names.size();
+    const std::string site_key = fmt::format("sites = [\"{}\"]\n", names[random.draw_index(choice_count)]);
+    const double duration_s = std::round(random.draw_between(kMinDurationS, kMaxDurationS));
+    const double start_s = random.draw_index(kLastFaultEndS - duration_s - 2 * kMaxBriefS);
+    text += draw_fault(city, kLongKinds[random.draw_index(kLongKinds.size())], start_s, duration_s, random,
+                       site_key);
+    const double brief_start_s = start_s + duration_s - kMaxBriefS + random.draw_index(2 * kMaxBriefS);
+    const FaultKind brief_kind = kBriefKinds[random.draw_index(kBriefKinds.size())];
+    text += draw_fault(city, brief_kind, brief_start_s, 1 + random.draw_index(kMaxBriefS), random);
+  }
+  return text;
+}
+
 }  // namespace
 
 City load_fault_scenario(const CityTexts& texts) {
@@ -398,6 +430,8 @@ CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& fa
     texts.scenario_toml += draw_orders(city, random);
   } else if (mix == FaultMix::kSteadyRain) {
     texts.rain_csv = format_steady_rain(city.model);
+  } else if (mix == FaultMix::kIslands) {
+    texts.scenario_toml += draw_islands(city, random);
   } else if (mix == FaultMix::kRaces) {
     texts.scenario_toml += draw_races(city, random);
   } else if (mix == FaultMix::kOrders || mix == FaultMix::kOrdersWithIntactPlcs) {

@@ -23,6 +23,7 @@ enum class FaultMix : uint8_t {
   kPlcPrograms,  // PLCs that restart, lose commands or show invalid levels.
   kRainGauges,   // kBroad, and rain gauges that die, block and miscount.
   kSteadyRain,   // No fault, and rain that must revoke every permit for half an hour.
+  kIslands,      // The inlet and relays are gone for hours, and other sites reboot as they return.
 };
 
 // Every fault has ended 20 minutes before the run does, which leaves time for recovery.

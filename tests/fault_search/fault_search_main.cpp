@@ -270,6 +270,9 @@ int main(int argc, char** argv) {
         options.runs_storage_trial = true;
       },
       "No fault, and rain that must revoke every permit");
+  app.add_flag_callback(
+      "--islands", [&] { options.mix = stormmesh::test::FaultMix::kIslands; },
+      "The inlet and relays are gone for hours, and other sites reboot as they return");
   app.add_option("--jobs", options.job_count);
   app.add_option("--out", options.output_directory, "Keep each seed's scenario, results and traces here");
   app.add_option("--expect-failure", options.expected_failure,
