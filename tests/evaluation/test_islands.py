@@ -26,4 +26,6 @@ def test_a_brief_power_loss_does_not_dump_stored_water(tmp_path: Path, duration_
 
 
 def test_short_revocations_keep_a_pump_within_its_starts(tmp_path: Path) -> None:
-    assert "pump-starts" not in find_failed_checks(tmp_path, "mixed/60/790/back-to-back", control=DEFAULTS)
+    crash = {"kind": "crash", "fraction": 0.1, "start_s": -13440, "duration_s": 23 * 3600}
+    assert "pump-starts" not in find_failed_checks(tmp_path, "lowland-town/60/5102/heavy", crash,
+                                                   control=DEFAULTS)
