@@ -10,12 +10,6 @@ Each plan is a design that has not been built or measured. Control has its own i
 3. Two historians that both restore a pending lockout both send it, which the version makes harmless. Only the one that took an override asks for its outcome, so its death leaves `unknown`.
    No test runs two at once.
 
-## Log
-
-1. Epochs without a clock: 2^31 + installation x 2^20 + boot count sorts above today's epochs. `apply --replace SITE` would raise the installation. That deletes `clock_epochs.h`,
-   the epoch requests and `--last-epoch`, but ends the unattended replacement of a shadow site's disk.
-2. A superblock entry with each actuator's lockout ids would restore a lockout whose only record is in a bad page.
-
 ## Meters
 
 1. Store each epoch's clock offset in `StatusTable::add_status`, and give the differences to `SpillFinder`. That covers a clock step while the controller is down.
@@ -40,4 +34,4 @@ Each plan is a design that has not been built or measured. Control has its own i
 
 ## Memory
 
-The largest site's arena is nearly full. `Actuator::received` (8 x 72 bytes) is needed only until it is logged, and the mandatory cut-out makes `must_replace_watchdog` redundant.
+If the largest site's arena fills again: `OutletGauges::readings_` (832 bytes) and `prepared_command` (512) are needed for only one cycle.

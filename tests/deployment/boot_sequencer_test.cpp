@@ -2,9 +2,9 @@
 #include "core/node/boot_sequencer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <array>
+#include <set>
 
 #include "core/protocol/clock_epochs.h"
 #include "log/test_disk.h"
@@ -36,7 +36,7 @@ class BootSequencerTest : public testing::Test, public BootCounter {
 
   // Starts a process. The historian answers `highest_epoch`, if there is one and the site asks.
   uint32_t boot_site(std::optional<uint32_t> highest_epoch, Disk& site_disk) {
-    BootSequencer& sequencer = process.emplace(site_disk);
+    BootSequencer& sequencer = process.emplace(site_disk, 0);
     if (const uint32_t epoch = try_boot(sequencer, {}); epoch != 0) {
       return epoch;
     }
@@ -54,8 +54,8 @@ class BootSequencerTest : public testing::Test, public BootCounter {
 
 TEST_F(BootSequencerTest, ADiskAndAPlcThatAgreeDoNotWaitForTheHistorian) {
   plc_count = 4;
-  BootSequencer(disk).set_last_epoch(4);
-  BootSequencer sequencer(disk);
+  BootSequencer(disk, 0).set_last_epoch(4);
+  BootSequencer sequencer(disk, 0);
   EXPECT_EQ(try_boot(sequencer, {}), 5U);
   EXPECT_EQ(sequencer.take_request({}).value_or(EpochRequest{}).running_epoch, 5U);
   EXPECT_FALSE(sequencer.handle_answer({5}));
@@ -71,7 +71,7 @@ TEST_F(BootSequencerTest, P2ANewDiskExceedsTheEpochsThatItsPlcLacks) {
 
 TEST_F(BootSequencerTest, P2AnUnreadableCountDelaysTheBoot) {
   test::TestDisk failing_disk;
-  BootSequencer(failing_disk).set_last_epoch(6);
+  BootSequencer(failing_disk, 0).set_last_epoch(6);
   failing_disk.unreadable_offset = 0;
   failing_disk.unreadable_size = failing_disk.bytes.size();
   plc_count = 0;
@@ -86,7 +86,7 @@ TEST_F(BootSequencerTest, P2AnUnreadableCountDelaysTheBoot) {
 TEST_F(BootSequencerTest, P2OneBadPageNeitherDelaysABootNorRepeatsAnEpoch) {
   for (const uint64_t offset : {0, 4096}) {
     test::TestDisk failing_disk;
-    BootSequencer(failing_disk).set_last_epoch(6);
+    BootSequencer(failing_disk, 0).set_last_epoch(6);
     failing_disk.fail_page(offset);
     for (const uint32_t expected_epoch : {7, 8}) {
       plc_count = 0;
@@ -95,41 +95,53 @@ TEST_F(BootSequencerTest, P2OneBadPageNeitherDelaysABootNorRepeatsAnEpoch) {
   }
 }
 
-TEST_F(BootSequencerTest, P2AnUnconfirmedCountGivesWayToTheClock) {
-  plc_count = 0;
-  EXPECT_GE(boot_site(std::nullopt, disk), kFirstClockEpoch) << "a new disk and a new PLC";
-  plc_count.reset();
-  disk.erase();
-  EXPECT_GE(boot_site(std::nullopt, disk), kFirstClockEpoch) << "a new disk";
-  disk.erase();
-  BootSequencer(disk).set_last_epoch(6);
-  EXPECT_GE(boot_site(std::nullopt, disk), kFirstClockEpoch) << "a disk that may be old";
+TEST_F(BootSequencerTest, P2TheClockOnlyRaisesAnUnconfirmedCount) {
+  BootSequencer(disk, 0).set_last_epoch(6);
+  uint32_t last_epoch = boot_site(std::nullopt, disk);
+  EXPECT_GE(last_epoch, kFirstClockEpoch + kDay.count() / 1000) << "a disk that may be old";
+  for (const int64_t earlier_ms : {kDay.count(), int64_t{1000}, int64_t{-1}}) {
+    wall_ms = earlier_ms;
+    const uint32_t epoch = boot_site(std::nullopt, disk);
+    EXPECT_GT(epoch, std::exchange(last_epoch, epoch)) << earlier_ms;
+  }
 }
 
-// An expected failure: nothing but the clock tells the two installations apart.
-TEST_F(BootSequencerTest, KnownBugAClockThatIsSetBackRepeatsAnEpoch) {
-  const int64_t first_wall_ms = wall_ms;
-  const uint32_t first_epoch = boot_site(std::nullopt, disk);
-  disk.erase();
-  plc_count = 0;
-  wall_ms = first_wall_ms;
-  const uint32_t second_epoch = boot_site(std::nullopt, disk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(second_epoch, first_epoch), "second_epoch");
+TEST_F(BootSequencerTest, P2ASiteWithoutACountWaitsForTheHistorianWhateverItsClock) {
+  for (const int64_t clock_ms : {int64_t{-1}, kDay.count()}) {
+    for (const std::optional<uint32_t> new_plc_count : {std::optional(0U), std::optional<uint32_t>()}) {
+      disk.erase();
+      plc_count = new_plc_count;
+      wall_ms = clock_ms;
+      EXPECT_EQ(boot_site(std::nullopt, disk), 0U);
+      EXPECT_EQ(process->get_blocker(), Blocker::kHistorian);
+      EXPECT_TRUE(process->take_request(kDay).value_or(EpochRequest{}).needs_epoch);
+      process->handle_answer({3, true});
+      EXPECT_EQ(try_boot(*process, kDay), 4U);
+      EXPECT_FALSE(process->handle_answer({kFirstClockEpoch, true})) << "the answer to a repeated request";
+    }
+  }
 }
 
-TEST_F(BootSequencerTest, P2ANewDiskWithoutADateWaitsForTheHistorian) {
-  wall_ms = -1;
-  EXPECT_EQ(boot_site(std::nullopt, disk), 0U);
-  EXPECT_EQ(process->get_blocker(), Blocker::kHistorian);
-  EXPECT_TRUE(process->take_request(kDay).value_or(EpochRequest{}).needs_epoch);
-  process->handle_answer({3, true});
-  EXPECT_EQ(try_boot(*process, kDay), 4U);
-  EXPECT_FALSE(process->handle_answer({kFirstClockEpoch, true})) << "the answer to a repeated request";
+TEST_F(BootSequencerTest, P2EachBootHasOneIdThatIsNotFromTheClock) {
+  std::set<int64_t> boot_ids;
+  for (const uint64_t seed : {100, 200}) {
+    disk.erase();
+    BootSequencer sequencer(disk, seed);
+    for (const Duration uptime : {kDay, 2 * kDay}) {
+      EXPECT_EQ(try_boot(sequencer, uptime), 0U);
+      const int64_t boot_id = sequencer.take_request(uptime).value_or(EpochRequest{}).boot_id;
+      sequencer.handle_answer({3});
+      EXPECT_NE(try_boot(sequencer, uptime), 0U);
+      EXPECT_EQ(sequencer.take_request(uptime).value_or(EpochRequest{}).boot_id, boot_id);
+      boot_ids.insert(boot_id);
+    }
+  }
+  EXPECT_EQ(boot_ids.size(), 4);
 }
 
 TEST_F(BootSequencerTest, TheOperatorsEpochConfirmsOnlyANewDisk) {
   for (const uint32_t expected_epoch : {5U, 0U}) {
-    BootSequencer sequencer(disk);
+    BootSequencer sequencer(disk, 0);
     sequencer.set_last_epoch(4);
     EXPECT_EQ(try_boot(sequencer, {}), expected_epoch);
   }

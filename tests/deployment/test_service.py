@@ -12,8 +12,8 @@ import time
 import urllib.request
 
 import pytest
-from conftest import (FIRST_CLOCK_EPOCH, GATE_SITES, PROGRAM, TIMEOUT_S, list_keys, replace_text, run_program,
-                      wait_until)
+from conftest import (FIRST_CLOCK_EPOCH, GATE_SITES, PROGRAM, TIMEOUT_S, Pilot, list_keys, replace_text,
+                      run_program, wait_until)
 
 
 def test_a_site_shares_one_key_with_each_neighbour_and_none_with_any_other_site(pilot):
@@ -136,12 +136,14 @@ def test_p2_a_shadow_site_and_the_historian_with_new_disks_reuse_no_epoch(pilot)
 
 
 @pytest.mark.parametrize("mode", ["shadow", "mesh"])
-def test_p2_a_new_disk_without_a_historian_takes_its_epoch_from_the_clock(pilot, mode):
+def test_p2_a_site_without_a_count_boots_only_once_the_historian_answers(pilot: Pilot, mode: str) -> None:
     pilot.commission(mode)
     pilot.start_plc("R2")
     pilot.start_program("R2", options=[])
-    pilot.wait_for_log("R2", "booted into epoch")
-    assert int(re.findall(r"booted into epoch (\d+)", pilot.read_log("R2"))[0]) >= FIRST_CLOCK_EPOCH
+    pilot.wait_for_log("R2", "the site waits for the historian or --last-epoch")
+    assert "booted" not in pilot.read_log("R2")
+    pilot.start_program("historian")
+    pilot.wait_for_log("R2", "booted into epoch 1\n")
 
 
 def test_p2_a_new_controller_that_goes_live_does_not_repeat_the_epoch_of_shadow_mode(pilot):

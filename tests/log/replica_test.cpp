@@ -470,8 +470,28 @@ TEST_F(Replicas, P2OnlyTheBootWhoseAnswerWasLostGetsEpochOneAgain) {
   Historian& historian = *network.emplace(plan).historian;
   EXPECT_EQ(historian.answer_epoch_request(0, 0, true, 500), 0);
   EXPECT_EQ(historian.answer_epoch_request(0, 0, true, 500), 0);
-  for (const int64_t boot_ms : {0, 501}) {
-    EXPECT_GE(historian.answer_epoch_request(0, 0, true, boot_ms), kFirstClockEpoch - 1);
+  for (const int64_t boot_id : {0, 501}) {
+    EXPECT_GE(historian.answer_epoch_request(0, 0, true, boot_id), kFirstClockEpoch - 1);
+  }
+}
+
+TEST_F(Replicas, P2NoClockOfTheHistorianRepeatsAnEpochOfWhichNothingHasArrived) {
+  NetworkPlan plan = make_chain_plan(3);
+  plan.gateways = {0};
+  network.emplace(plan).historian->handle_site_boot(0, 3, 1);
+  constexpr int64_t kDayMs = 86'400'000;
+  uint32_t last_epoch = 3;
+  int64_t boot_id = 1;
+  // The historian's clock, and the site's boots before it loses its counts again.
+  for (const auto& [now_ms, boot_count] :
+       {std::pair(kDayMs, 4), {kDayMs, 1000}, {kDayMs / 2, 1000}, {0, 1000}, {kDayMs, 1}}) {
+    const std::optional<uint32_t> answer =
+        network->historian->answer_epoch_request(now_ms, 0, true, ++boot_id);
+    EXPECT_GE(answer, last_epoch) << boot_id;
+    network->historian.reset();
+    network->start_historian();
+    EXPECT_EQ(network->historian->answer_epoch_request(now_ms + 5000, 0, true, boot_id), answer) << boot_id;
+    last_epoch = answer.value_or(0) + boot_count;
   }
 }
 

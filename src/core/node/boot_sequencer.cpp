@@ -15,8 +15,6 @@ namespace {
 
 // How long a site with a count waits for the historian.
 constexpr Duration kAnswerTimeout{10'000};
-// The same without a count. The historian first reads the replicas, and reserves epoch 1 on them.
-constexpr Duration kFirstEpochTimeout{60'000};
 constexpr Duration kRequestPeriod{1000};
 constexpr Duration kAnnouncementPeriod{25'000};
 
@@ -28,8 +26,8 @@ constexpr std::array<uint64_t, 2> kCopyOffsets{0, kDiskPageSize};
 
 }  // namespace
 
-BootSequencer::BootSequencer(Disk& counter_disk, Duration min_answer_timeout)
-    : disk_(counter_disk), min_answer_timeout_(min_answer_timeout) {
+BootSequencer::BootSequencer(Disk& counter_disk, uint64_t seed, Duration min_answer_timeout)
+    : disk_(counter_disk), min_answer_timeout_(min_answer_timeout), boot_id_(seed) {
   read_count();
 }
 
@@ -79,7 +77,7 @@ std::optional<BootState> BootSequencer::try_boot(Duration uptime, int64_t wall_m
     return std::nullopt;
   }
   if (phase_ == Phase::kReadingCounter) {
-    boot_ms_ = std::max<int64_t>(wall_ms, 0);
+    ++boot_id_;
     if (!read_count() && !io_module.is_counter_permanent()) {
       return delay_attempt(uptime, Blocker::kCounterDisk);
     }
@@ -88,15 +86,15 @@ std::optional<BootState> BootSequencer::try_boot(Duration uptime, int64_t wall_m
     }
   }
   if (phase_ == Phase::kAwaitingAnswer) {
-    // A clock that is not set would give every new disk the same epoch.
-    if (uptime < answer_deadline_ || (!has_count_ && wall_ms < 0)) {
+    const bool trusts_any_count = is_bug_planted("boot_without_epoch_answer");
+    // Without a count, a clock that is set back would give two new disks the same epoch.
+    if (uptime < answer_deadline_ || (!has_count_ && !trusts_any_count)) {
       blocker_ = Blocker::kHistorian;
       return std::nullopt;
     }
-    count_ = is_bug_planted("boot_without_epoch_answer") ? count_ : choose_clock_epoch(wall_ms, count_) - 1;
+    count_ = trusts_any_count ? count_ : choose_clock_epoch(wall_ms, count_) - 1;
     phase_ = Phase::kWritingCounter;
   }
-  boot_ms_ = wall_ms;
   return write_counts(uptime, io_module);
 }
 
@@ -112,7 +110,7 @@ bool BootSequencer::compare_counts(Duration uptime, BootCounter& io_module) {
   phase_ = is_confirmed ? Phase::kWritingCounter : Phase::kAwaitingAnswer;
   count_ = std::max(count_, *module_count);
   has_count_ = has_count_ || count_ > 0;
-  answer_deadline_ = uptime + std::max(has_count_ ? kAnswerTimeout : kFirstEpochTimeout, min_answer_timeout_);
+  answer_deadline_ = uptime + std::max(kAnswerTimeout, min_answer_timeout_);
   next_request_ = uptime;
   return true;
 }
@@ -147,9 +145,9 @@ std::optional<EpochRequest> BootSequencer::take_request(Duration uptime) {
   if (!has_requests() || uptime < next_request_) {
     return std::nullopt;
   }
-  next_request_ = uptime + (uptime < answer_deadline_ ? kRequestPeriod : kAnnouncementPeriod);
-  return phase_ == Phase::kRunning ? EpochRequest{false, count_, boot_ms_}
-                                   : EpochRequest{needs_epoch(), 0, boot_ms_};
+  next_request_ =
+      uptime + (uptime < answer_deadline_ || needs_epoch() ? kRequestPeriod : kAnnouncementPeriod);
+  return EpochRequest{needs_epoch(), phase_ == Phase::kRunning ? count_ : 0, static_cast<int64_t>(boot_id_)};
 }
 
 bool BootSequencer::handle_answer(const EpochAnswer& answer) {

@@ -1,9 +1,10 @@
 // P2: gives each boot an epoch that the site has never used.
 //
 // The disk and the PLC each keep a count, and either may be new or old. So a boot takes the next epoch only
-// if the two agree, or once the historian has said which epochs it knows. If no answer comes, it takes an
-// epoch from the clock. A running boot keeps announcing its epoch, and is replaced if the historian knows
-// another boot with that epoch or a higher one.
+// if the two agree, or once the historian has said which epochs it knows. If no answer comes, it skips ahead
+// of its counts, and the clock can only raise that epoch. With no count at all it waits for the historian. A
+// running boot keeps announcing its epoch, and is replaced if the historian knows another boot with that
+// epoch or a higher one.
 #pragma once
 
 #include <cstdint>
@@ -16,12 +17,12 @@ namespace stormmesh {
 struct EpochRequest {
   bool needs_epoch = false;    // Neither the disk nor the I/O module has a count.
   uint32_t running_epoch = 0;  // 0 before the boot.
-  int64_t boot_ms = 0;         // On the wall clock. It tells two boots apart; 0 if unknown.
+  int64_t boot_id = 0;         // Random, to tell two boots apart. 0 from the first release.
 
   static void transfer_fields(auto& archive, auto& self) {
     archive.transfer(self.needs_epoch);
     archive.transfer(self.running_epoch);
-    archive.transfer(self.boot_ms);
+    archive.transfer(self.boot_id);
   }
 };
 
@@ -40,9 +41,9 @@ class BootSequencer {
  public:
   enum class Blocker : uint8_t { kNone, kHistorian, kCounterDisk, kIoModule };
 
-  // `counter_disk` is overwritten in place, so a full disk allows a boot. `min_answer_timeout` is for a host
-  // whose clock runs faster than the historian can start.
-  explicit BootSequencer(Disk& counter_disk, Duration min_answer_timeout = {});
+  // `counter_disk` is overwritten in place, so a full disk allows a boot. `seed` is random, and never from a
+  // clock. `min_answer_timeout` is for a host whose clock runs faster than the historian can start.
+  BootSequencer(Disk& counter_disk, uint64_t seed, Duration min_answer_timeout = {});
 
   // The operator's word that the site has used no epoch above `epoch`. With an empty disk, the next boot does
   // not wait for the historian.
@@ -56,6 +57,7 @@ class BootSequencer {
 
   // What to send to the historian now, if anything.
   std::optional<EpochRequest> take_request(Duration uptime);
+  // Whether only the historian or set_last_epoch can let the site boot.
   bool needs_epoch() const { return !has_count_ && phase_ == Phase::kAwaitingAnswer; }
   // Returns whether the running boot must be replaced.
   bool handle_answer(const EpochAnswer& answer);
@@ -85,7 +87,7 @@ class BootSequencer {
   bool is_counter_permanent_ = false;
   Phase phase_ = Phase::kReadingCounter;
   Blocker blocker_ = Blocker::kNone;
-  int64_t boot_ms_ = 0;
+  uint64_t boot_id_;
   Duration answer_deadline_{0};  // Requests are frequent until then.
   Duration next_request_{0};
   Duration next_attempt_{0};

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <memory>
+#include <random>
 
 #include "core/node/boot_sequencer.h"
 #include "core/node/site_loop.h"
@@ -19,6 +20,8 @@ namespace {
 
 // In real time. A rehearsal's faster clock does not make a historian start sooner.
 constexpr Duration kHistorianStartTime{3000};
+// The historian reads the replicas, and reserves epoch 1 on them, before it answers a site without a count.
+constexpr Duration kEpochWarningDelay{60'000};
 
 // All that a reboot replaces.
 struct Boot {
@@ -61,7 +64,7 @@ class SiteService {
                                            program_.get_config(), program_.get_port())
                      : options.devices.load_devices<ControllerDevices>("stormmesh_open_controller_devices",
                                                                        program_.get_port())),
-        sequencer_(devices_->get_boot_count_disk(),
+        sequencer_(devices_->get_boot_count_disk(), std::random_device()(),
                    duration_cast<Duration>(kHistorianStartTime *
                                            program_.get_config().program.calendar.clock_speed)),
         keys_(program_.get_config().keys),
@@ -179,10 +182,9 @@ class SiteService {
     const BootSequencer::Blocker blocker = sequencer_.get_blocker();
     if (blocker == BootSequencer::Blocker::kCounterDisk) {
       boot_faults_.report_fault("the boot counter cannot be written or read");
-    } else if (sequencer_.needs_epoch() && boot_->config.program.calendar.read_wall_ms() < 0) {
+    } else if (sequencer_.needs_epoch() && read_uptime() > kEpochWarningDelay) {
       boot_faults_.report_fault(
-          "neither the disk nor a PLC has a boot count and the date is before the deployment's start, so the "
-          "site waits for the historian or --last-epoch");
+          "neither the disk nor a PLC has a boot count, so the site waits for the historian or --last-epoch");
     } else {
       boot_faults_.clear_fault();
     }

@@ -464,12 +464,12 @@ void Historian::set_keys(HistorianKeys keys) {
   implementation_->options.keys = std::move(keys);
 }
 
-void Historian::handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_ms) {
-  implementation_->await_announced_epochs().add_boot(site, epoch, boot_ms);
+void Historian::handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_id) {
+  implementation_->await_announced_epochs().add_boot(site, epoch, boot_id);
 }
 
 std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteIndex site, bool needs_epoch,
-                                                        int64_t boot_ms) {
+                                                        int64_t boot_id) {
   Implementation& state = *implementation_;
   if (needs_epoch) {
     state.replicator.skip_replica(site);
@@ -483,15 +483,19 @@ std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteInde
   if (!replicated_epoch && (needs_epoch || epoch == 0)) {
     return std::nullopt;
   }
-  if (!needs_epoch) {
+  AnnouncedEpochs& announced_epochs = state.await_announced_epochs();
+  // The first answer to this boot may have been lost.
+  if (!needs_epoch ||
+      (announced_epochs.is_newest_boot(site, boot_id) && announced_epochs.get_epoch(site) == epoch)) {
     return epoch;
   }
-  const std::optional<bool> is_new =
-      epoch == 0 ? state.replicator.claim_first_epoch(now_ms, site, boot_ms) : false;
+  const std::optional<bool> is_new = epoch == 0 ? state.replicator.claim_first_epoch(now_ms, site) : false;
   if (!is_new) {
     return std::nullopt;
   }
-  return *is_new ? 0 : choose_clock_epoch(now_ms, epoch) - 1;
+  const uint32_t upper_bound = *is_new ? 0 : choose_installation_epoch(now_ms, epoch) - 1;
+  announced_epochs.add_grant(site, upper_bound, boot_id);
+  return upper_bound;
 }
 
 int64_t Historian::get_heartbeat_ms() const {

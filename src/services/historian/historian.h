@@ -93,11 +93,11 @@ class Historian {
                                 std::span<const SiteIndex> shadow_sites = {});
 
   // For the announcement of a running boot; see EpochRequest.
-  void handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_ms);
+  void handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_id);
   // The highest epoch that `site` is known to have used. With `needs_epoch`, an upper bound on all that it
-  // has used, which is 0 only for one `boot_ms`, or once if that is 0. Empty while unknown.
+  // has used, which is repeated only for the same `boot_id` other than 0. Empty while unknown.
   std::optional<uint32_t> answer_epoch_request(int64_t now_ms, SiteIndex site, bool needs_epoch,
-                                               int64_t boot_ms = 0);
+                                               int64_t boot_id = 0);
 
   // For a rotation or a revocation; see SiteKeyRing.
   void set_keys(HistorianKeys keys);

@@ -150,7 +150,7 @@ std::optional<uint32_t> Replicator::find_last_epoch(int64_t now_ms, SiteIndex si
   return last_epochs_.at(site);
 }
 
-std::optional<bool> Replicator::claim_first_epoch(int64_t now_ms, SiteIndex site, int64_t boot_ms) {
+std::optional<bool> Replicator::claim_first_epoch(int64_t now_ms, SiteIndex site) {
   if (!reserved_sites_.contains(site)) {
     reserve_epoch(site);
     unclaimed_sites_.insert(site);
@@ -160,12 +160,7 @@ std::optional<bool> Replicator::claim_first_epoch(int64_t now_ms, SiteIndex site
       !is_reservation_durable(now_ms, site)) {
     return std::nullopt;
   }
-  if (unclaimed_sites_.erase(site) > 0) {
-    first_boots_.emplace(site, boot_ms);
-    return true;
-  }
-  // The answer may have been lost.
-  return boot_ms != 0 && first_boots_.contains({site, boot_ms});
+  return unclaimed_sites_.erase(site) > 0;
 }
 
 void Replicator::reserve_epoch(SiteIndex site) {

@@ -49,9 +49,9 @@ class Replicator {
   // The highest in any replica. nullopt until at least one has been read, and the others have too or timed
   // out.
   std::optional<uint32_t> find_last_epoch(int64_t now_ms, SiteIndex site) const;
-  // For a site of which no epoch is known. Returns true to at most one boot, and only when the replicas hold
+  // For a site of which no epoch is known. Returns true at most once, and only when the replicas hold
   // a reservation that counts as epoch 1 at every later boot. nullopt until then.
-  std::optional<bool> claim_first_epoch(int64_t now_ms, SiteIndex site, int64_t boot_ms);
+  std::optional<bool> claim_first_epoch(int64_t now_ms, SiteIndex site);
 
  private:
   struct Replica {
@@ -105,9 +105,8 @@ class Replicator {
   std::list<Replica> former_replicas_;
   std::set<SiteIndex> reserved_sites_;   // Their epoch 1 is reserved, and the store has no record of theirs.
   std::set<SiteIndex> unclaimed_sites_;  // Those that this boot has reserved and not yet answered.
-  std::set<std::pair<SiteIndex, int64_t>> first_boots_;  // Those that it has answered, with `boot_ms`.
-  std::vector<ReplicaGroup> site_groups_;                // By site.
-  std::set<ReplicaGroup> groups_;                        // The distinct ones.
+  std::vector<ReplicaGroup> site_groups_;  // By site.
+  std::set<ReplicaGroup> groups_;          // The distinct ones.
   uint64_t last_commit_ = 1;       // Counts the store's commits. The first stands for all earlier boots'.
   uint64_t restoring_commit_ = 0;  // By this one, the store has every item that was restored so far.
   size_t notice_count_ = 0;

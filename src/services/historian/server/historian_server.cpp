@@ -158,10 +158,10 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
       const auto request =
           decode_extended_message<EpochRequest>(payload, sizeof(EpochRequest)).value_or(EpochRequest{});
       if (request.running_epoch != 0) {
-        historian.handle_site_boot(peer, request.running_epoch, request.boot_ms);
+        historian.handle_site_boot(peer, request.running_epoch, request.boot_id);
       }
       if (const std::optional<uint32_t> epoch =
-              historian.answer_epoch_request(now_ms, peer, request.needs_epoch, request.boot_ms)) {
+              historian.answer_epoch_request(now_ms, peer, request.needs_epoch, request.boot_id)) {
         reply = encode_message(EpochAnswer{*epoch, request.needs_epoch});
       }
     } else if (peer == kCommissionerId && channel == Channel::kStoredKeys) {
