@@ -44,4 +44,4 @@ In each the reach was surcharged, and its flow swung by 300 to 700 L/s around a 
 made that site hand over. So a surge passes for runoff, and it travels both ways. That one excuse therefore stays city-wide, for the faults of sites. In the other two seeds the nearest fault was 14 to 22 minutes earlier, so it
 may not have been the cause. A false revocation loses stored water and floods nothing, but the estimate should average over the reach's period of oscillation.
 
-With cells of 2 to 10 minutes and 30 to 120 mm/h at each gauge, under the faults of `--rain-gauges` and the graded revocations, 300 seeds raised no false alarm either.
+With cells of 2 to 10 minutes and 30 to 120 mm/h at each gauge (`--short-cells`), under the faults of `--rain-gauges` and the graded revocations, 300 seeds raised no false alarm either.

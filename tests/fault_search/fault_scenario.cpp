@@ -442,8 +442,11 @@ CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& fa
     texts.scenario_toml += draw_faults(city, random);
     texts.scenario_toml += draw_orders(city, random);
   }
-  if (mix == FaultMix::kRainGauges) {
+  if (mix == FaultMix::kRainGauges || mix == FaultMix::kShortCells) {
     texts.scenario_toml += draw_rain_gauge_faults(kLastFaultEndS, random);
+  }
+  if (mix == FaultMix::kShortCells) {
+    texts.rain_csv = draw_short_cells(city.model, kLastFaultEndS, random);
   }
   return texts;
 }

@@ -22,6 +22,7 @@ enum class FaultMix : uint8_t {
   kEpochs,       // Sites without a boot counter lose their disks while the historian has faults.
   kPlcPrograms,  // PLCs that restart, lose commands or show invalid levels.
   kRainGauges,   // kBroad, and rain gauges that die, block and miscount.
+  kShortCells,   // kRainGauges, under cells that revoke permits for minutes.
   kSteadyRain,   // No fault, and rain that must revoke every permit for half an hour.
   kIslands,      // The inlet and relays are gone for hours, and other sites reboot as they return.
 };

@@ -264,6 +264,13 @@ int main(int argc, char** argv) {
       "--rain-gauges", [&] { options.mix = stormmesh::test::FaultMix::kRainGauges; },
       "Faults of any kind, and rain gauges that die, block and miscount");
   app.add_flag_callback(
+      "--short-cells",
+      [&] {
+        options.mix = stormmesh::test::FaultMix::kShortCells;
+        options.runs_storage_trial = true;
+      },
+      "The faults of --rain-gauges, under cells that revoke permits for minutes");
+  app.add_flag_callback(
       "--steady-rain",
       [&] {
         options.mix = stormmesh::test::FaultMix::kSteadyRain;

@@ -27,6 +27,14 @@ Interval get_interval(const Fault& fault) {
   return {convert_to_ms(fault.start_s), convert_to_ms(fault.start_s + fault.duration_s)};
 }
 
+std::string format_rain_header(const Model& model) {
+  std::string text = "minute";
+  for (const RainGauge& gauge : model.gauges) {
+    text += "," + gauge.name;
+  }
+  return text;
+}
+
 class SiteChecker {
  public:
   SiteChecker(const City& city, SiteIndex site, RainRecord rain, std::vector<std::string>& violations)
@@ -136,11 +144,27 @@ std::string draw_rain_gauge_faults(double end_s, Random& random) {
   return text;
 }
 
-std::string format_steady_rain(const Model& model) {
-  std::string text = "minute";
-  for (const RainGauge& gauge : model.gauges) {
-    text += "," + gauge.name;
+std::string draw_short_cells(const Model& model, double end_s, Random& random) {
+  constexpr double kCellsPerMinute = 0.02;
+  std::string text = format_rain_header(model);
+  std::vector<uint32_t> rates_mm_per_h(model.gauges.size());
+  std::vector<uint32_t> end_minutes(model.gauges.size());
+  uint32_t minute = 0;
+  for (; 60.0 * minute < end_s; ++minute) {
+    for (size_t gauge = 0; gauge < model.gauges.size(); ++gauge) {
+      if (minute >= end_minutes[gauge]) {
+        const bool starts_cell = random.draw_bool(kCellsPerMinute);
+        rates_mm_per_h[gauge] = starts_cell ? 30 + random.draw_index(91) : 3;
+        end_minutes[gauge] = minute + (starts_cell ? 2 + random.draw_index(9) : 1);
+      }
+    }
+    text += fmt::format("\n{},{}", minute, fmt::join(rates_mm_per_h, ","));
   }
+  return text + fmt::format("\n{},{}\n", minute, fmt::join(std::vector(model.gauges.size(), 0), ","));
+}
+
+std::string format_steady_rain(const Model& model) {
+  std::string text = format_rain_header(model);
   for (int minute = 0; minute <= 90; minute += 5) {
     const int mm_per_h = minute < 60 ? 3 : minute < 90 ? 60 : 0;
     text += fmt::format("\n{},{}", minute, fmt::join(std::vector(model.gauges.size(), mm_per_h), ","));
