@@ -27,3 +27,7 @@ A test with 2.5% loss on the backhaul showed that the first hop had no repeat at
 
 **Not built.** Overhearing the next hop's broadcast as an acknowledgement would halve the time in the queue. But the relay bits are a hash, so
 a sibling could acknowledge falsely, and a full route of 10 hops does not fit the frame.
+
+**Copies in a burst.** The gateways log four copies a cycle, and an operator's program gave up after 15 s without one. It now waits while its order is queued.
+Of 28 lockouts at once on a cluster in real time, 4 still failed: the historian's cycle and a gateway's have no common phase, so two batches met in one cycle, and the
+second waited 90 s for its retry. A gateway now has space for two. All 28 then succeeded, the last after 31 s.

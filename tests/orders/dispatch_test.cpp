@@ -68,6 +68,17 @@ TEST_F(ParallelOrders, NoLockoutOfABurstWaitsForItsCopyWithoutBeingQueued) {
   EXPECT_GT(network.now_ms - start_ms, 30'000);
 }
 
+TEST_F(ParallelOrders, AGatewayLogsTwoBatchesOfCopiesThatArriveInOneOfItsCycles) {
+  network.loss = 0;
+  for (SiteIndex site = 0; site <= kMaxOrderCopyCount; ++site) {
+    try_request({.site = site, .action = kLockout, .author = "crew"});
+  }
+  network.historian_offset_ms += 5000;
+  network.historian->handle_tick(network.get_historian_ms());
+  network.run_for(75);  // Less than the historian's retry.
+  EXPECT_THAT(read_orders(), Each(testing::Field(&StoredOrder::has_copy, true)));
+}
+
 TEST_F(ParallelOrders, OnlyTheSitesOnItsRouteBroadcastAnOrder) {
   std::set<SiteIndex> senders;
   network.alter_packet = [&](SiteIndex sender, std::vector<uint8_t>& bytes) {

@@ -49,7 +49,8 @@ OrderBook::OrderBook(const SiteConfig& config, Arena& arena, Disk& disk, uint32_
     : epoch_(epoch),
       is_shadow_(config.mode == SiteMode::kShadow),
       actuators_(arena.create_array<Actuator>(config.actuators.size())),
-      copies_(arena.create_array<SignedOrder>(config.is_gateway ? kMaxOrderCopyCount : 0)),
+      // The historian's cycle has another phase, so two of its batches can arrive in one cycle here.
+      copies_(arena.create_array<SignedOrder>(config.is_gateway ? 2 * kMaxOrderCopyCount : 0)),
       lockout_store_(disk) {
   for (Actuator& actuator : actuators_.first(epoch > 1 ? actuators_.size() : 0)) {
     actuator.reporter.schedule_first_report();
