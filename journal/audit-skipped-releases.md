@@ -23,4 +23,4 @@ A draw counts from a tenth of the flood flow, whether or not the runoff rises. T
 
 The alarms are the controller's bug: in two traced runs the flow through the gate swung widely, backward too, and the site drew for about half of two hours.
 No fix of the detector was tried. Each share is reserved for its site, so no capacity is granted twice. The audit now counts those minutes.
-`ReleaseAuditKnownBugs` and `test_steady_rain_raises_no_repeated_false_alarm_of_a_cloudburst` are expected failures.
+[Rain permits](rain-permits.md) have since replaced the detector and its draws.

@@ -1,4 +1,4 @@
-# A gate closes late after a cloudburst reserve (open)
+# A gate closes late after a cloudburst reserve
 
 **Found by** `fault_search --devices` seed 192001532. Its city breaks P4 without any fault too, in 7 of 80 radio seeds. With the storage trial, none of 40 does.
 
@@ -8,4 +8,4 @@ level by 0.3 m within two minutes, so the gate needs several steps, and the exce
 **Attempts.** Closing regardless of the surge left 6 of 80. Halving the governor's part of the tolerated volume left none, but that constant fits only this city, and its cost in wear and
 spill elsewhere was not measured. It is not in force.
 
-**Test.** `test_a_gate_closes_in_time_after_a_cloudburst_reserve`, an expected failure.
+**End.** [Rain permits](rain-permits.md) replaced the reserve, and its test went with it.

@@ -23,7 +23,6 @@ Each plan is a design that has not been built or measured. Control has its own i
 
 1. A surge in a surcharged reach passes for runoff (journal/audit-of-permits.md). Average the estimate over the reach's period, and then excuse that revocation only by faults in the site's subtree.
 2. In a cluster the audit checks only the two revocations, because a process can stall with no fault in the scenario. Take each site's missed deadlines from its trace, and count them as outages on a gauge's path.
-3. The pool table's 16 uniform steps overstate the inflow above a crown. Store 15 inner depths as bytes, chosen greedily by the largest error of area. That needs a new configuration version.
 
 ## Control under failures
 

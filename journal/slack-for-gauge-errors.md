@@ -1,4 +1,4 @@
-# Slack in P4 for gauges that are off by 5 cm (open)
+# Slack in P4 for gauges that are off by 5 cm
 
 **Problem.** With `offset_m = [-0.05, 0.05]` and `warmup_h = 12`, P4 broke in 17 of 48 generated storms (16 cities, default settings). It also broke with no fault at
 a [small gate](small-gate-without-a-grant.md), and in fault seed 52001408 after a drifting gauge was repaired.
@@ -35,19 +35,86 @@ B alone also fixes the small gate, but hides its cause. It does not fix seed 520
 
 **Wrong guess.** I expected A to fix most storms, as it did on Lindmere. Most failures were false revocations (C and D).
 
-## Decision
+B added 2,295 m3 of river spill in one of three seeds of `idle-plant-dead-relay`, where the law otherwise adds at most 32 m3. F takes a surge for a step: under repeated
+surges a gate ran 1,021 s in an hour, against a limit of 900 s. So A, C, D and E were kept.
 
-None of these is in the law yet. [The patch](slack-for-gauge-errors.patch) holds A, C, D and E, with the tests of A, C and E. D has no test.
-D and E failed no test, but 3 of the 72 cases were not run with them. Each of the others fails a test of its own:
+## The storms that those left
 
-- **B** added 2,295 m3 of river spill in one of three seeds of `idle-plant-dead-relay`, where the law otherwise adds at most 32 m3.
-- **F** takes a surge for a step. Under repeated surges a gate ran 1,021 s in an hour, against a limit of 900 s.
-- **A and C** raise the known flooding of `offline-tanks/60/60020/extreme` from 19.6 m3 to 20.2 and 20.003, and to 20.6 together, against the test's bound of 20. With D and E they
-  leave 4 of the 17 storms, so they are the next step, once their flooding has been measured on many cloudbursts.
+They left 4 of the 48 storms, and 8 of 96 in 24 new cities. Each was traced.
+
+| | cause | change |
+| --- | --- | --- |
+| G | Under an open gate, a gauge 4 cm low showed 24 L/s of a true 53. The flow grows with the square of the depth. | The depth counts 5 cm higher once it is above dry weather, or under a waiver. So it does for any gate that is clear of the water. |
+| H | Offsets feigned a backflow through an open, drowned gate, which then counted as passing nothing while it passed 1,000 L/s. | Backflow begins at a reverse head of both errors and the noise. A gate loses at least 10 cm of head. |
+| I | An off-line tank's table of outflows is 0, so its open gate was metered by the fall of a wide pool, which lags by minutes. | An open gate in a wet reach is metered by its rating, beyond the dry range or when the site is to store. |
+| J | A gauge 5 cm high showed a level over the crest, where any release is backed. | The crest counts 5 cm higher for that. |
+| K | The feigned outflow of a drowned gate stays in the estimate of the runoff for minutes after the gate has closed, but its error bound fell at once. | The bound passes the same filter. |
+| L | A feigned outflow made a reach seem about to fill, which exempts its inflow. | That takes the least flow and the largest free volume. |
+
+With all of them and [the pool table](pool-table.md), P4 held in all 240 storms: the 48, and 192 in 48 new cities, which were also used to find these causes.
+
+### Rejected
+
+| option | result |
+| --- | --- |
+| Every gate metered at the worst errors of both gauges | As good for P4, and 741,331 m3 in Lindmere's six storms against 740,449. But a movable weir passed under 77% of its share, and going live above an overflow of pump runs added 233 gate moves against 90. |
+| Only 93% of that worst flow | The same two failures. |
+| Learning negative offsets in `Calibration` | Not built. A clipped gauge shows no offset, and a run from an empty sewer looks like one. |
+
+## Flooding
+
+**Wrong guess.** The change of one seed from 19.6 to 20.6 m3 looked like scatter. At the defaults it is: 288 cloudbursts added 5,053 m3 before A, C, D and E, and 5,029 after.
+But unrestricted storage has only the runoff to revoke it, and C blinds that at an open, drowned gate. These are the means of two or three radio seeds of 48 `extreme` storms, where `passive` floods 179,731 m3:
+
+| runoff | revokes from, of the flood flow | flooding added, m3 | spill saved |
+| --- | ---: | ---: | ---: |
+| as read (before) | 0.5 | 1,340 | 17.1% |
+| the same, with A | 0.5 | 1,340 | 17.1% |
+| less the worst error (C) | 0.5 | 1,680 | 17.0% |
+| less only its filtered value | 0.5 | 2,420 | 17.2% |
+| C and K, with the error limited to the local inflow | 0.5 | 2,120 | 17.1% |
+| the same | 0.4 | 980 | 16.2% |
+| C and K | 0.4 | 1,300 | 16.1% |
+| as read, but at most twice what C and K leave | 0.5 | 1,610 | 16.9% |
+| **the same** | **0.45** | **1,010** | **16.3%** |
+
+The limit to the local inflow is unsound: a branch's feigned runoff is cancelled by a negative local inflow, which the site's own error then hides (`--gauge-offsets` seed 61000480).
+A threshold of 0.4 raised the flooding of `old-town/60/940016` from 13 to 17 m3 over 8 seeds. With the last row, `offline-tanks/60/60020` floods less than before.
+
+## A plain limiter
+
+The governor spent 80% of the audit's volume tolerance. With true gauges, on the variant that meters every gate at the worst errors:
+
+| part spent | Lindmere's six storms, m3 | 48 generated storms, m3 | gate moves in those |
+| ---: | ---: | ---: | ---: |
+| 80% | 741,331 | 356,008 | 143,008 |
+| 40% | 740,309 | 357,813 | 141,044 |
+| none | 751,038 | 355,914 | 143,238 |
+
+No run broke P4 or a limit on wear. Spending none costs Lindmere 1.3%, and would delete the governor's account of surges. It was not run in dry weather, where open gates pass the pulses
+of pumps on that tolerance, nor against B's failure. The governor stays until it has been.
+
+It now spends 60%. The parts from 40 to 80% measure alike above, so the tests that are pinned to a seed decided, which is chance as much as merit:
+
+| part spent | a shower keeps, of the saving (at least 70%) | `gate-seizes-in-dry-weather` | `old-town/60/940016`, mean flooding of 8 seeds, m3 |
+| --- | ---: | --- | ---: |
+| 80%, before all of this | 70.9% | floods 3 m3 in 1 of 8 seeds | 12.9 |
+| 80% | 68.8% | floods 5 m3 in 1 of 8, its own | 14.1 |
+| 60% | 70.5% | passes | 14.3 |
+| 40% | passes | passes | 16.0 |
+
+At 60%, repeated surges ran a gate for 924 s in an hour, against 894 s before and a limit of 900 s. So a gate that has used half of its running time still spends 80% of the tolerance for a surge.
+
+One seed of `940016` scatters from 10.5 to 17.4 m3 without any change, so its bound of 15 is now on that mean.
+
+## Why the hardware trips
+
+A gauge that reads low by more than its dry-weather depth is clipped at 0, most often one below an idle pump. After 5 minutes the site takes it for a [drift](drifting-sensors.md), raises `suspect_sensor`
+and ends its heartbeat. That is the intended fail-safe, since a gauge that is low by a metre reads the same. It costs about 6 of the 46 points of saving.
 
 ## Open
 
-- The three storms that A to F leave have two sites that released too much under their full band. The traced one is an off-line tank whose gate was open and drowned, with
-  millimetres of true head. An offset makes that look like backflow, so the gate stays open while the tank drains. The last two rows address this. They were left out,
-  because they delay filling a tank from below and their effect on flooding in cloudbursts was not measured.
-- Seeds 52000399, 52000926 and 52001758 break P4 at a gauge that lies by 0.25 to 3.9 m: see [wrong gauges](wrong-gauges-break-p4.md).
+- Such a site reports no release, so the site below takes the water that drains from it for runoff, and can hand over with no cause that the audit accepts. That was 1 of 240 storms in three earlier variants.
+  Plan: a flag in the branch's report, with which the runoff cannot expire a permit. Its effect on flooding needs measuring.
+- An open gate whose gauge reads the dry-weather depth is taken at its word, or it would close on dry days. Plan: apply G whenever a covering rain gauge is wet.
+- A movable weir is metered as read. Plan: meter it by continuity, which needs no absolute level.

@@ -10,4 +10,4 @@
 
 **Cost.** A well whose outlet is over its limit fills past its crest. A site below a relief pipe or an overflow starts a reserve later, or never.
 
-**Open.** A site's own table has 16 steps, and overstated that inflow by up to 15%.
+A site's own table had 16 equal steps, and overstated that inflow by up to 15%. See [the pool table](pool-table.md).

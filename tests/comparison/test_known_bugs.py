@@ -6,7 +6,7 @@ import json
 from pathlib import Path
 
 import pytest
-from tank_study import compare_mesh, list_violations, run_program
+from tank_study import compare_mesh, run_program
 
 pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -19,13 +19,6 @@ def working_directory(tmp_path, monkeypatch):
 def run_scenario(scenario, *options):
     run_program("run", scenario, "--out", "run", "--force", *options)
     return json.loads(Path("run/summary.json").read_text())["water"]
-
-
-def test_a_small_open_gate_closes_when_its_grant_ends() -> None:
-    violations = list_violations(Path(__file__).parent / "small-gate-without-a-grant/scenario.toml", 6)
-    assert len(violations) <= 6 and all("T1 released" in line for line in violations), violations
-    if violations:
-        pytest.fail(violations[0])
 
 
 def test_no_gate_moves_on_a_dry_day_beside_a_large_pump():

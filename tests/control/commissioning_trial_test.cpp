@@ -485,13 +485,12 @@ TEST(ActuatorSelection, LeavesGatesWithOppositeFlows) {
 }
 
 // The feeder's highest crown is at a depth of 2.95 m, so above it the pool is the tank and one manhole.
-TEST(CommissioningKnownBugs, ThePoolTableResolvesTheAreaAboveACrown) {
-  const UniformTable volumes_m3 = commission_reach(kTank, {{"Tank 20 0.013", "Tank 800 0.013"},
-                                                           {"Feeder CIRCULAR 0.8", "Feeder CIRCULAR 2.75"}})
-                                      .volumes_m3;
+TEST(CommissioningTrial, P4ThePoolTableResolvesTheAreaAboveACrown) {
+  const PoolTable volumes_m3 = commission_reach(kTank, {{"Tank 20 0.013", "Tank 800 0.013"},
+                                                        {"Feeder CIRCULAR 0.8", "Feeder CIRCULAR 2.75"}})
+                                   .volumes_m3;
   const float area_m2 = (volumes_m3.interpolate(3) - volumes_m3.interpolate(2.96F)) / 0.04F;
-  EXPECT_LT(area_m2, 500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(area_m2, 301, 15), "area_m2");
+  EXPECT_NEAR(area_m2, 301, 15);
 }
 
 TEST(CommissioningKnownBugs, AnOutageAtTheModelsStartLowersNoShare) {

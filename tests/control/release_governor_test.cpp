@@ -56,10 +56,10 @@ class FullReachGovernorTest : public testing::Test {
 };
 
 TEST_F(FullReachGovernorTest, P4TheStepOfARepairedGaugeIsNoInflow) {
-  record_decisions(60, 2.6F);
+  record_decisions(60, 2.65F);
   const float steady_m3s = get_governor().get_max_flow_m3s();
   for (int index = 0; index < 30; ++index) {
-    record_decisions(1, 2.8F);
+    record_decisions(1, 2.85F);
     ASSERT_LE(get_governor().get_inflow_m3s(), 1.01F * kFlowM3s) << index;
     ASSERT_LE(get_governor().get_max_flow_m3s(), 1.01F * steady_m3s) << index;
   }
@@ -132,14 +132,30 @@ TEST_F(GateGroupTest, P4GatesAreBackedUpOnlyIfNoneDischarges) {
   EXPECT_TRUE(make_group(1, 0b11).is_backed_up());
 }
 
+// The gates' downstream node lies 2 m lower.
+TEST_F(GateGroupTest, P4AReverseHeadWithinTheGaugesErrorsIsNoBackflow) {
+  readings[0] = {.position = 1, .target = 1};
+  readings[0].downstream_depth_m = 4.09F;
+  EXPECT_FALSE(make_group(2, 1).is_backed_up());
+  EXPECT_GT(make_group(2, 1).get_present_flow_m3s(), gates[0].rating.compute_flow_m3s(1, 2.05F, 4.04F));
+  readings[0].downstream_depth_m = 4.15F;
+  EXPECT_TRUE(make_group(2, 1).is_backed_up());
+}
+
+TEST_F(GateGroupTest, P4AGateAboveTheWaterIsMeteredForAGaugeThatReadsLow) {
+  readings[0] = {.position = 0.5F, .target = 0.5F};
+  EXPECT_GE(ReleaseGovernor::add_tolerance(make_group(0.2F, 1).get_present_flow_m3s()),
+            gates[0].rating.compute_flow_m3s(0.5F, 0.25F, 0));
+}
+
 TEST_F(GateGroupTest, P4EachGateIsMeteredAtItsOwnPosition) {
   readings[1].position = 0.5F;
   EXPECT_FLOAT_EQ(make_group(2, 0b11).get_present_flow_m3s(), gates[1].rating.compute_flow_m3s(0.5F, 2, 0));
 }
 
-TEST_F(GateGroupTest, P4AnOpenGateUnderAWaiverPassesTheDryWeatherFlowAtItsDepth) {
+TEST_F(GateGroupTest, P4AnOpenGateUnderAWaiverScalesTheDryWeatherFlowToItsDepth) {
   readings[0] = {.position = 1, .target = 1};
-  EXPECT_FLOAT_EQ(make_group(0.1F, 1).get_present_flow_m3s(), 0.02F);
+  EXPECT_FLOAT_EQ(make_group(0.05F, 1).get_present_flow_m3s(), 0.02F * std::pow(0.5F, 1.5F));
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace stormmesh::test {
 namespace {
 
 TEST(TableCursor, FollowsItsTableInAnyOrderAndExtrapolatesAboveIt) {
-  const UniformTable table = tabulate_function(1, 5, [](double x_m) { return x_m * x_m; });
+  const PoolTable table = tabulate_pool(1, 5, [](double x_m) { return x_m * x_m; });
   TableCursor cursor;
   Random random{1};
   for (int step = 0; step < 1000; ++step) {

@@ -19,6 +19,12 @@ inline constexpr float kTankAreaM2 = 100;
 inline constexpr float kTankLimitM = 3;
 inline constexpr float kShareM3s = 0.1F;
 
+// With equally spaced points, as in a released configuration.
+inline PoolTable tabulate_pool(double start_m, double end_m, const auto& compute_volume_m3) {
+  const UniformTable table = tabulate_function(start_m, end_m, compute_volume_m3);
+  return {.start_m = table.start_m, .intervals_per_m = table.intervals_per_m, .values = table.values};
+}
+
 // A gate 1 m square, or a weir of that size on a crest 1 m high.
 inline ActuatorConfig make_gate(RatingKind kind = RatingKind::kSideOrifice) {
   ActuatorConfig gate{.limits = {.stroke = Duration(120'000)},
@@ -58,7 +64,7 @@ inline SiteConfig make_tank_config(std::span<const ActuatorConfig> actuators,
   config.reach.local_flow_m3s = kShareM3s;
   config.reach.max_outlet_depth_m = 1;
   config.reach.volumes_m3 =
-      tabulate_function(0, kTankLimitM, [](double depth_m) { return kTankAreaM2 * depth_m; });
+      tabulate_pool(0, kTankLimitM, [](double depth_m) { return kTankAreaM2 * depth_m; });
   config.actuators = actuators;
   return config;
 }

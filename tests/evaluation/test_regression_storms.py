@@ -19,16 +19,17 @@ NO_PERMITS = {"rain_permits": False}
 DEFAULTS = {"rain_permits": True}
 
 
-def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=ALL_STORAGE):
+def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=ALL_STORAGE, seed_offset=0):
     """Returns the value of each failed check. The `start_s` of `fault` counts from the peak of the rain.
 
     `rain_mm_per_h` replaces the storm by uniform rain, in steps of 5 minutes.
-    `control` is the scenario's table of that name.
+    `control` is the scenario's table of that name. `seed_offset` adds to the seed of the radio and the noise.
     """
     path = Path(os.environ["STORMMESH_PROGRAM"])
     program = Program(path, path, "native", tmp_path)
     family, site_count, seed, kind = name.split("/")
     scenario, = program.generate_city(family, int(site_count), int(seed), [kind])
+    scenario.tables["seed"] += seed_offset
     scenario = scenario.derive_variant(control=control)
     if rain_mm_per_h:
         gauges = ModelText(scenario.get_model_path()).list_names("RAINGAGES")
@@ -157,8 +158,6 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
 @pytest.mark.parametrize("name, changes, bounds", [
     ("offline-tanks/60/60020/extreme", {}, {"flooding": 20}),
-    ("old-town/60/940016/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "control": NO_PERMITS},
-     {"flooding": 15, "float-trips": 3}),
     ("standard/60/90000/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "control": DEFAULTS},
      {"flooding": 400}),
     ("mixed/60/91022/heavy",
@@ -166,13 +165,28 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
      {"dry-overflow": 2300}),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      {"dry-overflow": 600}),
-    ("old-town/60/1065/cloudburst", {"fault": RADIO_FAILURE | {"start_s": -405}}, {"river-spill": 250}),
     ("mixed/60/61340/cells", {}, {"dry-overflow": 80})])
 def test_known_harm(tmp_path, name, changes, bounds):
     values = find_failed_checks(tmp_path, name, **changes)
     assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
     if values:
         pytest.fail(str(values))
+
+
+# One run's flooding scatters from 11 to 17 m3, so the bound is on the mean.
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
+def test_known_harm_of_a_step_without_permits(tmp_path: Path) -> None:
+    runs = [find_failed_checks(tmp_path, "old-town/60/940016/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
+                               control=NO_PERMITS, seed_offset=offset) for offset in range(8)]
+    assert all(run.keys() <= {"flooding", "float-trips"} and run.get("float-trips", 0) <= 3 for run in runs)
+    assert sum(run.get("flooding", 0) for run in runs) <= 15 * len(runs), runs
+    if any(runs):
+        pytest.fail(str(runs))
+
+
+def test_a_radio_failure_near_the_peak_adds_no_river_spill(tmp_path: Path) -> None:
+    fault = RADIO_FAILURE | {"start_s": -405}
+    assert find_failed_checks(tmp_path, "old-town/60/1065/cloudburst", fault) == {}
 
 
 # Each depends on the phase of a pump's cycle, and so comes and goes with the timing of the radio.

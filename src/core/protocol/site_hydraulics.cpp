@@ -18,12 +18,26 @@ float compute_submergence_factor(float head_m, float downstream_head_m) {
 
 }  // namespace
 
-void TableCursor::load_interval(const UniformTable& table, float x_m) {
-  const size_t index = UniformTable::find_interval(table.get_position(x_m));
+float PoolTable::interpolate(float depth_m) const {
+  const size_t index = find_interval(depth_m);
+  const float low_m = get_point_m(index);
+  const float fraction = std::clamp((depth_m - low_m) / (get_point_m(index + 1) - low_m), 0.0F, 1.0F);
+  return values[index] + fraction * (values[index + 1] - values[index]);
+}
+
+size_t PoolTable::find_interval(float depth_m) const {
+  const float step = (depth_m - start_m) * intervals_per_m * kStepsPerInterval;
+  return std::count_if(point_steps.begin() + 1, point_steps.end() - 1,
+                       [=](uint8_t point_step) { return static_cast<float>(point_step) <= step; });
+}
+
+void TableCursor::load_interval(const PoolTable& table, float x_m) {
+  const size_t index = table.find_interval(x_m);
   low_m_ = table.get_point_m(index);
-  high_m_ = index + 1 < UniformTable::kIntervalCount ? table.get_point_m(index + 1) : INFINITY;
+  const float high_m = table.get_point_m(index + 1);
+  high_m_ = index + 1 < PoolTable::kIntervalCount ? high_m : INFINITY;
   low_value_ = table.values[index];
-  slope_ = (table.values[index + 1] - low_value_) * table.intervals_per_m;
+  slope_ = (table.values[index + 1] - low_value_) / (high_m - low_m_);
 }
 
 float Rating::compute_other_flow_m3s(float setting, float head_m, float downstream_head_m) const {

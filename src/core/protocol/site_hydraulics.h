@@ -39,11 +39,33 @@ struct UniformTable {
   static int find_interval(float position) { return std::min<int>(position, kIntervalCount - 1); }
 };
 
+// Depth to the volume of a pool, linear between points and constant outside them. A pool's area changes
+// abruptly at a pipe's crown, so the points are chosen from a finer grid.
+struct PoolTable {
+  static constexpr size_t kIntervalCount = UniformTable::kIntervalCount;
+  static constexpr uint8_t kStepsPerInterval = 8;
+  static constexpr uint8_t kStepCount = kIntervalCount * kStepsPerInterval;
+
+  float start_m = 0;
+  float intervals_per_m = 1;  // On average.
+  std::array<float, kIntervalCount + 1> values{};
+  // The grid step of each point. They ascend from 0 to kStepCount.
+  std::array<uint8_t, kIntervalCount + 1> point_steps{0,  8,  16, 24, 32,  40,  48,  56, 64,
+                                                      72, 80, 88, 96, 104, 112, 120, 128};
+
+  float get_point_m(size_t index) const {
+    return start_m + static_cast<float>(point_steps[index]) / (kStepsPerInterval * intervals_per_m);
+  }
+  float interpolate(float depth_m) const;
+  // The nearest interval, for a depth outside the table.
+  size_t find_interval(float depth_m) const;
+};
+
 // Caches one interval of a table, so that an argument that changes slowly seldom reads the table.
 class TableCursor {
  public:
   // Every call must pass the same `table`. The last interval's slope continues above it.
-  float extrapolate(const UniformTable& table, float x_m) {
+  float extrapolate(const PoolTable& table, float x_m) {
     if (x_m < low_m_ || x_m > high_m_) [[unlikely]] {
       x_m = std::max(x_m, table.start_m);
       load_interval(table, x_m);
@@ -55,7 +77,7 @@ class TableCursor {
   float get_slope() const { return slope_; }
 
  private:
-  void load_interval(const UniformTable& table, float x_m);
+  void load_interval(const PoolTable& table, float x_m);
 
   float low_m_ = INFINITY;
   float high_m_ = -INFINITY;

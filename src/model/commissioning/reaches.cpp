@@ -4,11 +4,13 @@
 #include <cmath>
 #include <functional>
 #include <limits>
+#include <map>
 #include <queue>
 #include <set>
 
 #include "model/city/cross_section.h"
 #include "model/commissioning/link_ratings.h"
+#include "model/commissioning/pool_grid.h"
 
 namespace stormmesh {
 namespace {
@@ -20,13 +22,13 @@ constexpr double kChamberLengthM = 30 * kWaveSpeedMps;
 
 // Adds `compute_volume_m3(level)` at each tabulated level above `sill_m`, an elevation.
 template <typename Function>
-void add_pool_volumes(UniformTable& table, double datum_m, double sill_m, Function compute_volume_m3) {
+void add_pool_volumes(PoolGrid& pool, double datum_m, double sill_m, Function compute_volume_m3) {
   const double sill_volume_m3 = compute_volume_m3(sill_m);
-  for (size_t index = 0; index < table.values.size(); ++index) {
-    const double level_m = datum_m + static_cast<double>(table.get_point_m(index));
+  for (size_t index = 0; index < pool.volumes_m3.size(); ++index) {
+    const double level_m = datum_m + pool.get_depth_m(index);
     // Water below the sill cannot drain to the owner, so it is no part of the pool.
     if (level_m > sill_m) {
-      table.values[index] += compute_volume_m3(level_m) - sill_volume_m3;
+      pool.volumes_m3[index] += compute_volume_m3(level_m) - sill_volume_m3;
     }
   }
 }
@@ -70,11 +72,11 @@ double compute_chamber_area_m2(const City& city, const Site& site) {
 
 // Adds `node` and the pipes that enter it.
 void add_node_to_reach(const City& city, const DrainageTree& tree, uint32_t node, double sill_m,
-                       double distance_m, SiteConfig& owner) {
+                       double distance_m, SiteConfig& owner, PoolGrid& pool) {
   const Model& model = city.model;
   ReachConfig& reach = owner.reach;
   const double datum_m = model.nodes[city.sites[owner.site].node].invert_m;
-  add_pool_volumes(reach.volumes_m3, datum_m, sill_m,
+  add_pool_volumes(pool, datum_m, sill_m,
                    [&](double level_m) { return compute_node_volume_m3(model, model.nodes[node], level_m); });
   for (const uint32_t link_index : city.adjacency.get_links(node)) {
     const Link& link = model.links[link_index];
@@ -90,7 +92,7 @@ void add_node_to_reach(const City& city, const DrainageTree& tree, uint32_t node
     }
     const SectionGeometry geometry(link.section, model);
     add_pool_volumes(
-        reach.volumes_m3, datum_m, std::max(sill_m, get_link_elevation_m(model, link, node)),
+        pool, datum_m, std::max(sill_m, get_link_elevation_m(model, link, node)),
         [&](double level_m) { return compute_conduit_volume_m3(model, link, geometry, level_m); });
   }
 }
@@ -107,11 +109,12 @@ double find_drain_level_m(const Model& model, const DrainageTree& tree, uint32_t
 }
 
 // Floods the network from the node of `site` by any link, as far as other actuators and the sewer below.
-void measure_connected_pool(const City& city, const DrainageTree& tree, const Site& site,
-                            UniformTable& table) {
+PoolTable measure_connected_pool(const City& city, const DrainageTree& tree, const Site& site,
+                                 double top_depth_m) {
+  PoolGrid pool(top_depth_m);
   const Model& model = city.model;
   const double datum_m = model.nodes[site.node].invert_m;
-  const double top_m = datum_m + static_cast<double>(table.get_point_m(UniformTable::kIntervalCount));
+  const double top_m = datum_m + pool.top_m;
   std::set<uint32_t> visited_nodes;
   for (uint32_t node = tree.get_next_node(site.node); node != kNoIndex; node = tree.get_next_node(node)) {
     visited_nodes.insert(node);
@@ -125,7 +128,7 @@ void measure_connected_pool(const City& city, const DrainageTree& tree, const Si
     if (!visited_nodes.insert(node).second) {
       continue;
     }
-    add_pool_volumes(table, datum_m, sill_m,
+    add_pool_volumes(pool, datum_m, sill_m,
                      std::bind_front(compute_node_volume_m3, std::cref(model), std::cref(model.nodes[node])));
     for (const uint32_t link_index : city.adjacency.get_links(node)) {
       const Link& link = model.links[link_index];
@@ -138,7 +141,7 @@ void measure_connected_pool(const City& city, const DrainageTree& tree, const Si
       const double near_sill_m = std::max(sill_m, get_link_elevation_m(model, link, node));
       if (link.kind == LinkKind::kConduit) {
         const SectionGeometry geometry(link.section, model);
-        add_pool_volumes(table, datum_m, near_sill_m, [&](double level_m) {
+        add_pool_volumes(pool, datum_m, near_sill_m, [&](double level_m) {
           return compute_conduit_volume_m3(model, link, geometry, level_m);
         });
       }
@@ -149,6 +152,7 @@ void measure_connected_pool(const City& city, const DrainageTree& tree, const Si
       }
     }
   }
+  return pool.make_table();
 }
 
 }  // namespace
@@ -159,6 +163,7 @@ void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& 
   // For each node: the level that the pool must exceed to reach it, and the pipe length to its owner.
   std::vector<double> sills_m(model.nodes.size());
   std::vector<double> distances_m(model.nodes.size());
+  std::map<SiteIndex, PoolGrid> pools;
 
   for (const uint32_t node : tree.get_root_first_order()) {
     const SiteIndex site = city.site_by_node[node];
@@ -166,13 +171,12 @@ void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& 
     if (site != kNoSiteIndex && commissioning.sites[site].is_owner) {
       owners[node] = site;
       sills_m[node] = model.nodes[node].invert_m;
-      commissioning.sites[site].reach.chamber_area_m2 = compute_chamber_area_m2(city, city.sites[site]);
-      commissioning.sites[site].reach.volumes_m3 = tabulate_function(
-          0, std::max<double>(city.sites[site].max_depth_m, commissioning.sites[site].reach.full_depth_m),
-          [](double) { return 0; });
-      if (ReachConfig& reach = commissioning.sites[site].reach; !city.sites[site].actuators.empty()) {
-        reach.connected_volumes_m3 = reach.volumes_m3;
-        measure_connected_pool(city, tree, city.sites[site], reach.connected_volumes_m3);
+      ReachConfig& reach = commissioning.sites[site].reach;
+      reach.chamber_area_m2 = compute_chamber_area_m2(city, city.sites[site]);
+      const double top_depth_m = std::max<double>(city.sites[site].max_depth_m, reach.full_depth_m);
+      pools.emplace(site, top_depth_m);
+      if (!city.sites[site].actuators.empty()) {
+        reach.connected_volumes_m3 = measure_connected_pool(city, tree, city.sites[site], top_depth_m);
       }
     } else if (next != kNoIndex && owners[next] != kNoSite) {
       const Link& link = model.links[tree.get_outlet_link(node)];
@@ -185,7 +189,11 @@ void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& 
     } else {
       continue;
     }
-    add_node_to_reach(city, tree, node, sills_m[node], distances_m[node], commissioning.sites[owners[node]]);
+    add_node_to_reach(city, tree, node, sills_m[node], distances_m[node], commissioning.sites[owners[node]],
+                      pools.at(owners[node]));
+  }
+  for (const auto& [site, pool] : pools) {
+    commissioning.sites[site].reach.volumes_m3 = pool.make_table();
   }
 }
 

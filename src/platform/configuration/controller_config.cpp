@@ -42,6 +42,14 @@ std::string find_config_error(const ActuatorLimits& limits) {
   return find_broken_bound({{"dry_run_depth_m", limits.dry_run_depth_m, -1, kMaxDepthM}});
 }
 
+std::string find_config_error(const PoolTable& table) {
+  const auto& steps = table.point_steps;
+  return steps.front() == 0 && steps.back() == PoolTable::kStepCount &&
+                 std::ranges::adjacent_find(steps, std::greater_equal()) == steps.end()
+             ? ""
+             : fmt::format("point_steps must ascend from 0 to {}", PoolTable::kStepCount);
+}
+
 // The core trusts its commissioning record, so whatever sizes or indexes its memory is checked here.
 std::string find_config_error(const ControllerConfig& config) {
   const SiteConfig& site = config.site;

@@ -109,8 +109,10 @@ void ExemptionWindow::add_slot(const DriveInput& input, const Slot& slot, float 
   const HoldLevel& hold = *input.plan.hold;
   // Water above the full depth counts as inflow when it leaves.
   const auto compute_gain_m3 = [&](float error_m3) {
-    return std::min(slot.volume_m3 - error_m3, reach.brim_volume_m3) -
-           std::min(slots_.back().volume_m3 + error_m3, reach.brim_volume_m3);
+    const float end_m3 = slot.volume_m3 - error_m3;
+    const float start_m3 = slots_.back().volume_m3 + error_m3;
+    const float brim_m3 = end_m3 < start_m3 ? reach.max_brim_volume_m3 : reach.brim_volume_m3;
+    return std::min(end_m3, brim_m3) - std::min(start_m3, brim_m3);
   };
   const float min_gain_m3 = compute_gain_m3(noise_m3);
   float exempt_m3s = minute.flow_m3s + std::min(min_gain_m3, kGainFraction * min_gain_m3) / kMinuteS;
@@ -118,9 +120,14 @@ void ExemptionWindow::add_slot(const DriveInput& input, const Slot& slot, float 
   const float noise_m = kLevelNoiseFactor * reach.config.sensor_noise_m;
   const bool is_in_band = minute.depth_m > hold.band_depth_m + noise_m;
   // The free volume would be gone before the equipment could answer. A crest needs no such foresight.
-  const bool is_filling = reach.full.depth_m == reach.limit.depth_m &&
-                          reach.brim_volume_m3 - minute.volume_m3 + kLevelNoiseFactor * noise_m3 <
-                              kGainFraction * (exempt_m3s - minute.allocation_m3s) * opening_delay_s_;
+  const ReachState& state = input.state;
+  const float flow_error_m3s =
+      std::max(0.0F, slot.flow_m3s - state.outflow_m3s + state.max_outflow_error_m3s);
+  const float max_free_m3 = reach.brim_volume_m3 - minute.volume_m3 + kLevelNoiseFactor * noise_m3 +
+                            kMaxGaugeErrorM * state.area_m2;
+  const bool is_filling =
+      reach.full.depth_m == reach.limit.depth_m &&
+      max_free_m3 < kGainFraction * (exempt_m3s - flow_error_m3s - minute.allocation_m3s) * opening_delay_s_;
   // A run that began in the band stays exempt until a minute has no inflow, in whichever alignment.
   const bool is_pumping_down = is_pumping && minute.is_metered && exempt_m3s > 0 &&
                                (is_in_band || (was_pumping_down_ && !is_crest_exemption_blocked(input)));

@@ -16,6 +16,7 @@ struct Release {
   // nothing.
   float drawdown_m3s = 0;
   float gate_position = 0;  // 0 without gates.
+  bool must_save_travel = false;
   bool is_pumping = false;
   bool is_backed_up = false;  // Water enters the reach through the gates.
   bool is_metered = true;  // Otherwise the gates lose too little head, and even the direction is uncertain.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "core/controller/control/dry_range.h"
 #include "core/controller/control/release_plan.h"
 
 namespace stormmesh {
@@ -39,34 +40,40 @@ class GateGroup {
   // A slower gate may still be closing, so this is the flow with all of them as open as the most open one.
   float get_present_flow_m3s() const { return present_m3s_; }
 
-  // The estimated head loss is raised to what the sensors resolve, so the true flow is no higher.
+  // The estimated head loss is raised to what the gauges resolve, so the true flow is no higher.
   // The level is the present one, or `min_depth_m` if that is higher.
   float compute_flow_m3s(float setting, float min_depth_m = 0) const {
     return sum_flows_m3s(std::max(input_.state.depth_m, min_depth_m),
                          [=](const ActuatorReading&) { return setting; });
   }
 
-  // Open gates lose too little head to show a small flow, but the depth shows it. The flow grows with about
-  // the square of the depth, so the table is interpolated in square roots.
+  // Near the dry-weather depth, the gauges' errors are many times the head loss of open gates, but the depth
+  // shows the flow. That grows with about the square of the depth, so the table is interpolated in square
+  // roots.
   float estimate_open_flow_m3s() const {
     const ReachConfig& config = input_.reach.config.reach;
     const bool is_wet = input_.state.depth_m > input_.reach.max_shallow_depth_m;
     if (is_wet && is_backed_up()) {
       return 0;
     }
-    const float position = config.outflows_m3s.get_position(input_.state.depth_m);
+    if (is_wet && (input_.plan.is_holding || input_.state.depth_m > config.dry_depth_m + kDryDepthMarginM)) {
+      return compute_flow_m3s(1);
+    }
+    // P4: a site that has waived part of its share must not underestimate it, and a sill's flow grows with
+    // the power 1.5.
+    const bool has_waiver = input_.plan.allocation_m3s < convert_to_m3s(input_.reach.config.share_mlps);
+    // The gauge may read low. To assume so at the dry-weather depth would close gates on dry days.
+    const float depth_m = input_.state.depth_m + (has_waiver || is_wet ? kMaxGaugeErrorM : 0);
+    const float position = config.outflows_m3s.get_position(depth_m);
     const int index = UniformTable::find_interval(position);
     const float low_root = std::sqrt(config.outflows_m3s.values[index]);
     const float root = low_root + (std::sqrt(config.outflows_m3s.values[index + 1]) - low_root) *
                                       (position - static_cast<float>(index));
-    // P4: a site that has waived part of its share must not underestimate it, and a sill's flow grows with
-    // the power 1.5.
-    const bool has_waiver = input_.plan.allocation_m3s < convert_to_m3s(input_.reach.config.share_mlps);
-    const float flow_m3s =
-        has_waiver ? std::max(root * std::sqrt(config.outflows_m3s.interpolate(input_.state.depth_m)),
-                              estimate_dry_flow_m3s())
-                   : root * root;
-    return std::min(std::max(flow_m3s, is_wet ? input_.state.outflow_m3s : 0), compute_flow_m3s(1));
+    const float flow_m3s = has_waiver ? std::max(root * std::sqrt(config.outflows_m3s.interpolate(depth_m)),
+                                                 estimate_dry_flow_m3s())
+                                      : root * root;
+    return std::min(std::max(flow_m3s, is_wet ? input_.state.outflow_m3s : compute_min_open_flow_m3s()),
+                    compute_flow_m3s(1));
   }
 
   // What the gates pass now if they are set to pass `flow_m3s` once the level has risen to `depth_m`.
@@ -97,10 +104,11 @@ class GateGroup {
     return input_.state.depth_m > tailwater_m_ + kMinHeadM || tailwater_m_ < rating_.crest_m;
   }
 
-  // Water would enter the reach through the gates, and leave through none.
+  // Water would enter the reach through the gates, and leave through none, whatever the gauges' errors.
   bool is_backed_up() const {
     return input_.sample.actuators[lowest_index_].downstream_depth_m > kMinHeadM &&
-           tailwater_m_ > std::max(input_.state.depth_m, rating_.crest_m) + 2 * resolution_m_;
+           tailwater_m_ >
+               std::max(input_.state.depth_m, rating_.crest_m) + 2 * kMaxGaugeErrorM + resolution_m_;
   }
 
   // Opening would release no stored water.
@@ -141,15 +149,34 @@ class GateGroup {
     return lowest_index;
   }
 
-  // Each gate has its own tailwater, and loses at least `resolution_m_` of head.
+  // Each gate has its own tailwater, and loses at least the head that both gauges' errors can hide. Under a
+  // gate that is clear of the water, the flow grows so fast with the depth that one gauge's error counts too.
   float sum_flows_m3s(float depth_m, const auto& get_setting) const {
     float flow_m3s = 0;
     visit_actuators(gates_, [&](size_t index) {
-      flow_m3s += sum_rated_flows_m3s(input_.reach, input_.sample, 1U << index,
-                                      std::max(depth_m, compute_tailwater_m(index) + resolution_m_),
-                                      input_.state.outlet_swing_m, get_setting);
+      const Rating& rating = input_.reach.config.actuators[index].rating;
+      const auto compute_m3s = [&](float error_m) {
+        return sum_rated_flows_m3s(
+            input_.reach, input_.sample, 1U << index,
+            std::max(depth_m + error_m,
+                     compute_tailwater_m(index) + std::max(resolution_m_, 2 * kMaxGaugeErrorM)),
+            input_.state.outlet_swing_m, get_setting);
+      };
+      const bool is_clear_of_water =
+          rating.kind == RatingKind::kSideOrifice &&
+          depth_m - rating.crest_m < get_setting(input_.sample.actuators[index]) * rating.height_m;
+      // The governor leaves half of the metering tolerance for such errors.
+      flow_m3s += std::max(
+          compute_m3s(0), is_clear_of_water ? compute_m3s(kMaxGaugeErrorM) / (1 + kMeteringFraction / 2) : 0);
     });
     return flow_m3s;
+  }
+
+  // The rated flow at the least head that the gauges' errors allow. ReachConfig::outflows_m3s can be lower,
+  // where backwater raised the level in the trial run.
+  float compute_min_open_flow_m3s() const {
+    return sum_rated_flows_m3s(input_.reach, input_.sample, gates_, input_.state.depth_m - kMaxGaugeErrorM,
+                               -kMaxGaugeErrorM, [](const ActuatorReading&) { return 1.0F; });
   }
 
   // The first interval of ReachConfig::outflows_m3s can be several times the dry-weather depth, so this

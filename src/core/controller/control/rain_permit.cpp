@@ -23,7 +23,7 @@ constexpr Duration kLoggedRevocationStep = std::chrono::minutes(1);
 constexpr Duration kFirstMapTimeout = 2 * kMaxDownstreamStateAge;
 
 // Parts of the flood flow: the runoff that revokes a permit, and the runoff that a dry gauge cannot explain.
-constexpr float kRevokingLoad = 0.5F;
+constexpr float kRevokingLoad = 0.45F;
 constexpr float kRainLoad = 0.2F;
 constexpr Duration kRunoffRevocationTime = std::chrono::minutes(10);
 // The filter on the runoff averages the surges of gates upstream away, and at a well the rebound of its level
@@ -56,8 +56,11 @@ void RainPermit::estimate_load(const SiteConfig& config, const ReachState& state
       upstream.runoff_m3s > 0
           ? kReleaseErrorFraction * std::max(0.0F, upstream.release_m3s - upstream.runoff_m3s)
           : std::max(reach.pump_flow_m3s, reach.pulse_volume_m3 / kPulseTimeS);
-  const float runoff_m3s = state.local_inflow_m3s + upstream.runoff_m3s - reach.regulated_flow_m3s -
-                           state.outflow_error_m3s - error_m3s;
+  const float read_m3s = state.local_inflow_m3s + upstream.runoff_m3s - reach.regulated_flow_m3s - error_m3s;
+  // At least half of the runoff must remain whatever the gauges' errors, which can feign any flow through a
+  // drowned gate.
+  const float runoff_m3s = std::min(read_m3s - state.outflow_error_m3s,
+                                    2 * std::max(0.0F, read_m3s - state.max_outflow_error_m3s));
   const bool is_well = config.actuators[0].limits.kind == ActuatorKind::kPump;
   smooth_value(load_, runoff_m3s / reach.flood_flow_m3s, elapsed_s,
                is_well ? kWellRunoffTimeS : kRunoffTimeS);

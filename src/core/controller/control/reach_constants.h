@@ -10,6 +10,9 @@ namespace stormmesh {
 // The area of a pool is never taken to be smaller.
 inline constexpr float kMinPoolAreaM2 = 0.5F;
 
+// P4 holds with each level gauge off by up to this. See journal/slack-for-gauge-errors.md.
+inline constexpr float kMaxGaugeErrorM = 0.05F;
+
 // P4's metering tolerance.
 inline constexpr float kMeteringFraction = 0.15F;
 
@@ -30,11 +33,12 @@ struct ReachConstants {
 
   const SiteConfig& config;
   const ControlTuning& tuning;
-  const UniformTable& connected_volumes_m3;
+  const PoolTable& connected_volumes_m3;
 
   HoldLevel limit;             // Under the guard's flood reading.
   HoldLevel full;              // Under that and ReachConfig::full_depth_m.
   float brim_volume_m3;        // Of the connected pool, at ReachConfig::full_depth_m.
+  float max_brim_volume_m3;    // The same by a gauge that reads high.
   float capacity_m3s;          // Of the outlet, at any head that it has had in the trial run.
   float safe_capacity_m3s;     // With no head above `max_depth_m`.
   float max_steady_volume_m3;  // It leaves free volume for the runs of pumps upstream.

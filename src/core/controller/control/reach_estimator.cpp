@@ -38,23 +38,26 @@ float measure_depth_difference_m(const Sample& sample) {
 }
 
 // A drowned gate loses millimetres of head. Its rating is never negative, so it turns noise and swings of
-// either sign into a steady outflow.
-float estimate_outflow_error_m3s(const ReachConstants& reach, const Sample& sample, const ReachState& state) {
+// either sign into a steady outflow. Each gauge may also be off by `gauge_error_m`.
+float estimate_outflow_error_m3s(const ReachConstants& reach, const Sample& sample, const ReachState& state,
+                                 float gauge_error_m) {
+  const float depth_m = state.depth_m - gauge_error_m;
   float error_m3s = state.outflow_m3s;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorConfig& actuator = reach.config.actuators[index];
     const Rating& rating = actuator.rating;
     const float position = sample.actuators[index].position;
-    const float downstream_m = sample.actuators[index].downstream_depth_m - state.outlet_noise_m;
+    const float downstream_m =
+        sample.actuators[index].downstream_depth_m - state.outlet_noise_m + gauge_error_m;
     const bool is_pump = actuator.limits.kind == ActuatorKind::kPump;
     // A pump in an empty well passes only the inflow, whatever its rating.
-    if (position <= 0 || (is_pump && state.depth_m < actuator.limits.dry_run_depth_m)) {
+    if (position <= 0 || (is_pump && depth_m < actuator.limits.dry_run_depth_m)) {
       continue;
     }
-    error_m3s -= rating.compute_flow_m3s(position, state.depth_m, downstream_m + reach.config.sensor_noise_m);
+    error_m3s -= rating.compute_flow_m3s(position, depth_m, downstream_m + reach.config.sensor_noise_m);
     if (!is_pump && downstream_m > kMinBackflowDepthM) {
       error_m3s += rating.compute_flow_m3s(position, downstream_m + rating.downstream_invert_m,
-                                           state.depth_m - rating.downstream_invert_m);
+                                           depth_m - rating.downstream_invert_m);
     }
   }
   return error_m3s;
@@ -77,6 +80,7 @@ void ReachEstimator::update(const ReachConstants& reach, const Sample& sample, c
     model_volume_m3_ = mean_volume_m3_ = slow_volume_m3_ = state_.volume_m3;
     arrival_m3s_ = mean_arrival_m3s_ = reported_mean_m3s_ = upstream.mean_release_m3s;
     state_.local_inflow_m3s = state_.outflow_m3s - arrival_m3s_;
+    lagged_errors_m3s_.fill(state_.max_outflow_error_m3s);
   } else {
     absorb_gauge_step(reach, sample.depth_m, elapsed_s);
     filter_depths(sample, elapsed_s);
@@ -147,7 +151,8 @@ void ReachEstimator::measure_pool(const ReachConstants& reach, const Sample& sam
     const float max_noise_m = 4 * reach.config.sensor_noise_m;
     state_.outlet_noise_m = std::clamp(state_.outlet_noise_m, -max_noise_m, max_noise_m);
     state_.outflow_m3s = compute_outflow_m3s(reach, sample, state_, (1U << sample.actuators.size()) - 1);
-    state_.outflow_error_m3s = estimate_outflow_error_m3s(reach, sample, state_);
+    state_.outflow_error_m3s = estimate_outflow_error_m3s(reach, sample, state_, 0);
+    state_.max_outflow_error_m3s = estimate_outflow_error_m3s(reach, sample, state_, kMaxGaugeErrorM);
   } else {
     const float head_m = std::max(0.0F, state_.depth_m - reach.full.depth_m);
     state_.outflow_m3s =
@@ -179,6 +184,11 @@ void ReachEstimator::balance_volume(const ReachConstants& reach, const BranchFlo
   const float error_m3 = state_.volume_m3 - model_volume_m3_;
   model_volume_m3_ = state_.volume_m3 - fading * fading * error_m3;
   state_.local_inflow_m3s += (1 - fading) * rate_per_s * error_m3;
+
+  // An error of the outflow leaves the local inflow through the same two poles.
+  smooth_value(lagged_errors_m3s_[0], state_.max_outflow_error_m3s, elapsed_s, age_s_);
+  smooth_value(lagged_errors_m3s_[1], lagged_errors_m3s_[0], elapsed_s, age_s_);
+  state_.max_outflow_error_m3s = std::max(state_.max_outflow_error_m3s, lagged_errors_m3s_[1]);
 
   smooth_value(mean_volume_m3_, state_.volume_m3, elapsed_s, kDrawdownTimeS);
   const float noise_m3 = kDrawdownNoiseFactor * reach.config.sensor_noise_m * state_.area_m2;

@@ -5,6 +5,7 @@
 // are tracked with no model at all.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "core/controller/control/actuator_drive.h"
@@ -36,6 +37,8 @@ struct ReachState {
   float outflow_m3s = 0;  // Through the actuators of a site that takes grants, or else through all outlets.
   // The part of that which a noisy head loss may feign, plus any backflow, which `outflow_m3s` leaves out.
   float outflow_error_m3s = 0;
+  // The same with the gauges' errors, for as long as it affects `local_inflow_m3s`.
+  float max_outflow_error_m3s = 0;
   // Rain and sewage, net of what leaves by other links, so it may be negative.
   float local_inflow_m3s = 0;
   float inflow_m3s = 0;  // With the branches' mean releases; never negative.
@@ -72,6 +75,7 @@ class ReachEstimator {
   float arrival_m3s_ = 0;  // The branches' releases, delayed by their travel time.
   float reported_mean_m3s_ = 0;
   float mean_arrival_m3s_ = 0;
+  std::array<float, 2> lagged_errors_m3s_{};
   ReachState state_;
   TableCursor pool_volume_;
 };

@@ -15,7 +15,16 @@ constexpr float kMeteringTimeS = InflowMeter::kMeteringTimeS;
 
 // The governor uses these parts of the tolerances. The rest covers the errors of its estimates.
 constexpr float kFlowToleranceFraction = 0.5F;
-constexpr float kVolumeToleranceFraction = 0.8F;
+constexpr float kVolumeToleranceFraction = 0.6F;
+// Gates that have used half of their running time ride out more of a surge, which saves travel.
+constexpr float kWornSurgeToleranceFraction = 0.8F;
+
+// At the flood level, or over a crest by `gauge_error_m`.
+bool is_above_hold_level(const DriveInput& input, float gauge_error_m) {
+  const float noise_m = ExemptionWindow::kLevelNoiseFactor * input.reach.config.sensor_noise_m;
+  return input.state.depth_m >
+         std::min(input.reach.limit.depth_m, input.plan.hold->threshold_m + 2 * noise_m + gauge_error_m);
+}
 
 }  // namespace
 
@@ -43,7 +52,7 @@ void ReleaseGovernor::detect_full_reach(const DriveInput& input, const Release& 
   const float noise_m = ExemptionWindow::kLevelNoiseFactor * input.reach.config.sensor_noise_m;
   is_in_band_ = depth_m > hold.band_depth_m + noise_m;
   is_full_ = is_in_band_ || (window_.was_full() && (release.is_pumping || input.state.rise_mps > 0));
-  is_overfull_ = depth_m > std::min(input.reach.limit.depth_m, hold.threshold_m + 2 * noise_m);
+  is_overfull_ = is_above_hold_level(input, /*gauge_error_m=*/0);
 }
 
 void ReleaseGovernor::record_release(const DriveInput& input, const Release& release) {
@@ -57,9 +66,9 @@ void ReleaseGovernor::record_release(const DriveInput& input, const Release& rel
   window_.record_release(input, release, meter_);
   detect_full_reach(input, release);
   const float max_flow_m3s = std::max(release.flow_m3s, release.drawdown_m3s);
-  const float passed_m3s = is_overfull_ ? max_flow_m3s
-                           : is_full_   ? meter_.compute_passed_flow_m3s(release.flow_m3s, get_inflow_m3s())
-                                        : 0;
+  const float passed_m3s = is_above_hold_level(input, kMaxGaugeErrorM) ? max_flow_m3s
+                           : is_full_ ? meter_.compute_passed_flow_m3s(release.flow_m3s, get_inflow_m3s())
+                                      : 0;
   backed_m3s_ = add_tolerance(std::max(passed_m3s, window_.get_backed_flow_m3s()));
 
   // The audit may see an excess end sooner than these estimates do, and with it the tolerance for its surge.
@@ -71,11 +80,13 @@ void ReleaseGovernor::record_release(const DriveInput& input, const Release& rel
   peak_surplus_m3s_ = std::max(peak_surplus_m3s_, surplus_m3s);
   // P4 allows a whole stroke more. Open gates need all of it to close, and nearly shut ones half.
   const float detection_time_s = kMeteringTimeS + stroke_s_ / 2 * (1 - initial_position_);
-  const float tolerance_m3 =
-      burst_m3_ + kVolumeToleranceFraction * peak_surplus_m3s_ * detection_time_s * initial_position_ +
-      (initial_position_ == 1 && release.gate_position == 1
-           ? kVolumeToleranceFraction * input.reach.config.reach.pulse_volume_m3
-           : 0);
+  const float surge_fraction =
+      release.must_save_travel ? kWornSurgeToleranceFraction : kVolumeToleranceFraction;
+  const float tolerance_m3 = burst_m3_ +
+                             surge_fraction * peak_surplus_m3s_ * detection_time_s * initial_position_ +
+                             (initial_position_ == 1 && release.gate_position == 1
+                                  ? kVolumeToleranceFraction * input.reach.config.reach.pulse_volume_m3
+                                  : 0);
   // A surge under the full band can be exempt in some alignments only. It offsets no earlier excess.
   const float settled_m3s = std::max(window_.get_settled_flow_m3s(), input.plan.allocation_m3s);
   const float booked_m3s =

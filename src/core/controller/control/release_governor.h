@@ -25,7 +25,7 @@ class ReleaseGovernor {
   bool is_full() const { return is_full_; }
   // The level alone shows that, so it holds in every alignment of P4's minutes.
   bool is_in_band() const { return is_in_band_; }
-  // The level is at the flood level or over a crest, where any flow is backed.
+  // The level is at the flood level or over a crest.
   bool is_overfull() const { return is_overfull_; }
   // Errs low.
   float get_inflow_m3s() const { return std::max(meter_.get_inflow_m3s(), window_.get_mean_inflow_m3s()); }
