@@ -189,6 +189,10 @@ def test_a_radio_failure_near_the_peak_adds_no_river_spill(tmp_path: Path) -> No
     assert find_failed_checks(tmp_path, "old-town/60/1065/cloudburst", fault) == {}
 
 
+def test_a_gate_whose_reach_one_pump_fills_trips_no_float(tmp_path: Path) -> None:
+    assert find_failed_checks(tmp_path, "hill-town/50/661001/cells", control=DEFAULTS) == {}
+
+
 # Each depends on the phase of a pump's cycle, and so comes and goes with the timing of the radio.
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
 def test_known_harm_of_pump_cycles(tmp_path: Path) -> None:
