@@ -47,6 +47,9 @@ towards the review's 2,000 lines: they had 3,131, and have 3,195. The table of o
 | 1160 | An override acted twice. | A new PLC has version 0, as the old one had before its first order, and a relay still repeated that one. The site refuses overrides that are older than its PLC. |
 | 286, 461, 1073, 24 | The other checks: a wrong refusal, a dropped override, and two wrong verdicts of the audit. | A gateway counted as unread although its log was stored; the wait was not stored; a restored order had its site's dates; a released lockout's surge passed for runoff. |
 
+Seeds 280 to 1779 had 3 failures before the last of these fixes: 1073, 1160 and 1519, which is the audit's verdict as in 24. At efbed76f, 700 new seeds from 300000001 all passed.
+That is short of the 10,000 that were planned. Each of the 14 planted bugs of `--orders` shows within 50 seeds; the model alone checks for four of them.
+
 ## The tests of the known bugs
 
 | bug | passing test |
