@@ -53,6 +53,9 @@ because `sqlite3` may commit to a real store too.
 | no scan of a `-wal` without markers | 15.9 | 3.0 | `fault_search --family standard --count 3 --races`, the latter at -O1 |
 | clang-tidy 22, with the same list of checks | 6,880 | 2,351 | all files, one run each |
 
+In a whole run of 5bbbe403, which has more tests, `lint` took 2,802 CPU seconds (7,728 at 322d7f75), `planted-bugs` 1,552 (2,589) and
+`test` 5,606 (6,906). Other work kept the load above 100, so its wall times mean nothing.
+
 clang-tidy 22 had 11 new findings. One suggests a reference to an element that the next line erases, so `--fix` is not safe.
 
 **The longest chain** is the sanitizer build and then one case, which runs three policies on two plants twice. At 23 s a native run under
