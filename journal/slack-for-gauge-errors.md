@@ -107,6 +107,23 @@ At 60%, repeated surges ran a gate for 924 s in an hour, against 894 s before an
 
 One seed of `940016` scatters from 10.5 to 17.4 m3 without any change, so its bound of 15 is now on that mean.
 
+## Result and cost
+
+With offsets, P4 held in the 48 storms and in 96 of 24 cities that no change had seen. It held in Lindmere's six storms with 3% of the gauges 5 cm high.
+At the defaults those six spill 772,939 m3. **Unrestricted storage misses its target of 600,000 m3**:
+
+| variant | unrestricted, m3 |
+| --- | ---: |
+| before | 590,954 |
+| as shipped | 608,862 |
+| without A | 600,436 |
+| without I and the least head of H | 606,883 |
+| the runoff revokes from 0.5 | 600,967 |
+| from 0.5, and at most four times what C and K leave | 599,703 |
+| from 0.55 | 589,768 |
+
+A higher threshold floods more; see above. Plan: set it for each site from its flood ratio.
+
 ## Why the hardware trips
 
 A gauge that reads low by more than its dry-weather depth is clipped at 0, most often one below an idle pump. After 5 minutes the site takes it for a [drift](drifting-sensors.md), raises `suspect_sensor`
@@ -116,5 +133,5 @@ and ends its heartbeat. That is the intended fail-safe, since a gauge that is lo
 
 - Such a site reports no release, so the site below takes the water that drains from it for runoff, and can hand over with no cause that the audit accepts. That was 1 of 240 storms in three earlier variants.
   Plan: a flag in the branch's report, with which the runoff cannot expire a permit. Its effect on flooding needs measuring.
-- An open gate whose gauge reads the dry-weather depth is taken at its word, or it would close on dry days. Plan: apply G whenever a covering rain gauge is wet.
+- An open gate whose gauge reads the dry-weather depth is taken at its word, or it would close on dry days. `--gauge-offsets` seed 63000572, 1 of 1,500 on an earlier variant, failed at a shallow flow and was not traced. Plan: apply G whenever a covering rain gauge is wet.
 - A movable weir is metered as read. Plan: meter it by continuity, which needs no absolute level.
