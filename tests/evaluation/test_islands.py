@@ -29,3 +29,7 @@ def test_short_revocations_keep_a_pump_within_its_starts(tmp_path: Path) -> None
     crash = {"kind": "crash", "fraction": 0.1, "start_s": -13440, "duration_s": 23 * 3600}
     assert "pump-starts" not in find_failed_checks(tmp_path, "lowland-town/60/5102/heavy", crash,
                                                    control=DEFAULTS)
+
+
+def test_a_storm_of_short_revocations_has_no_harm(tmp_path: Path) -> None:
+    assert find_failed_checks(tmp_path, "mixed/60/790/back-to-back", control=DEFAULTS) == {}

@@ -134,7 +134,8 @@ class ActuatorChecker {
   ActuatorChecker(const City& city, SiteIndex site, uint8_t actuator_index)
       : city_(city),
         link_(city.model.links[city.sites[site].actuators[actuator_index].link]),
-        has_latch_fault_(has_latch_fault(city.scenario, site)),
+        replacement_ms_(find_first_fault_ms(city.scenario, FaultKind::kPlcReplacement, site)),
+        local_latch_ms_(find_first_fault_ms(city.scenario, FaultKind::kLocalLatch, site)),
         may_lose_orders_(std::ranges::any_of(list_sites_without_copies(city), [&](SiteIndex other) {
           return other == site || city.sites[other].is_gateway;
         })) {}
@@ -192,7 +193,7 @@ class ActuatorChecker {
     // The fault `actuator_stuck` keeps a pump running.
     const bool has_moved = is_pump ? row.flow_lps > 0 && row.reason != Reason::kHardware
                                    : row.gate_opening_percent != opening_percent_;
-    if (has_moved && !has_latch_fault_ && !allows_latch(start_ms, row.time_ms, false)) {
+    if (has_moved && row.time_ms < replacement_ms_ && !allows_latch(start_ms, row.time_ms, false)) {
       add_violation(row.time_ms, "it moved under an acknowledged lockout");
     }
     // The flood level and the hardware outrank an override, as do the limits of a pump.
@@ -220,7 +221,7 @@ class ActuatorChecker {
 
   std::optional<std::string> finish_checks(int64_t end_ms) {
     check_latch_until(end_ms);
-    if (!has_latch_fault_ && is_latched_ != is_ordered_locked()) {
+    if (is_latch_checked(end_ms) && is_latched_ != is_ordered_locked()) {
       add_violation(end_ms, "its latch does not follow its last lockouts and releases");
     }
     return violation_;
@@ -288,8 +289,13 @@ class ActuatorChecker {
     return is_latched ? std::ranges::any_of(crews_, allows) : std::ranges::all_of(crews_, allows);
   }
 
+  // The reference model checks the rest: a new PLC's lockouts, and a latch that a crew may have set.
+  bool is_latch_checked(int64_t time_ms) const {
+    return time_ms < replacement_ms_ && (!is_latched_ || time_ms < local_latch_ms_);
+  }
+
   void check_latch_at(int64_t time_ms, int64_t end_ms) {
-    if (!has_latch_fault_ && time_ms >= latch_change_ms_ && time_ms <= end_ms &&
+    if (is_latch_checked(time_ms) && time_ms >= latch_change_ms_ && time_ms <= end_ms &&
         !allows_latch(time_ms, time_ms, is_latched_)) {
       add_violation(time_ms, is_latched_ ? "it is latched without a lockout"
                                          : "it is not latched under an acknowledged lockout");
@@ -309,7 +315,8 @@ class ActuatorChecker {
 
   const City& city_;
   const Link& link_;
-  bool has_latch_fault_;
+  int64_t replacement_ms_;
+  int64_t local_latch_ms_;
   bool may_lose_orders_;
   std::map<std::string, Crew> crews_;
   std::string override_author_;

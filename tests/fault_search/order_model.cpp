@@ -27,10 +27,14 @@ bool releases_order(const OperatorEvent& event, const OperatorEvent& target) {
 
 }  // namespace
 
-bool has_latch_fault(const Scenario& scenario, SiteIndex site) {
-  return std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
-    return (fault.kind == kLocalLatch || fault.kind == kPlcReplacement) && is_at_site(fault, site);
-  });
+int64_t find_first_fault_ms(const Scenario& scenario, FaultKind kind, SiteIndex site) {
+  int64_t start_ms = INT64_MAX;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.kind == kind && is_at_site(fault, site)) {
+      start_ms = std::min(start_ms, convert_to_ms(fault.start_s));
+    }
+  }
+  return start_ms;
 }
 
 OrderModel::OrderModel(const City& city) : city_(city), are_site_dates_true_(true) {

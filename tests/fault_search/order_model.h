@@ -20,8 +20,8 @@
 
 namespace stormmesh::test {
 
-// Whether `site` has a `local_latch` or a `plc_replacement`.
-bool has_latch_fault(const Scenario& scenario, SiteIndex site);
+// INT64_MAX if `site` has no fault of that `kind`.
+int64_t find_first_fault_ms(const Scenario& scenario, FaultKind kind, SiteIndex site);
 
 class OrderModel {
  public:
