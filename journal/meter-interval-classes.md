@@ -45,7 +45,8 @@ That check needs no hook in repair or merge: a late record is stored with 0, and
 **A clock that is set forward** in a spill added the step to its duration. The historian's measured offset for each epoch was the first plan, but it lives only in its store and is late by seconds.
 The controller sees the step itself, because that is why it boots again, so its `shutdown` record now has it. Shifting that boot's dates was rejected: a right clock that is set wrong would move a year of right dates.
 Only the duration of the spill across the step changes. With real processes under libfaketime, a spill of 500 s with a step of 600 s got 504 s, between dates 1,105 s apart.
-A step while the controller is down still needs the measured offsets.
+A step while the controller is down is the difference of two boots' measured offsets, which the historian stores in `clock_steps` if it is 30 s or more.
+Storing each epoch's offset was rejected: months of drift would pass for a step. A right clock always measures as 0, since a delay is not taken for a lag.
 
 **Idle readings at rivers stay** at 96 a day. Within a boot, the absence of a flag proves coverage at any period. But a crash loses the coverage since the last reading, and for an outfall without a meter also the knowledge that it was dry.
 A longer period needs the time of each boot's last status in the store first.

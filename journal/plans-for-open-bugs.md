@@ -12,12 +12,10 @@ Each plan is a design that has not been built or measured. Control has its own i
 
 ## Meters
 
-1. Store each epoch's clock offset in `StatusTable::add_status`, and give the differences to `SpillFinder`. That covers a clock step while the controller is down.
-2. Log one `meter_reading` record at each boot, with the offset, the refresh period, the resolution and a hash of that point. That deletes the site-wide fingerprint and `estimate_max_pause_ms`.
-3. Rivers log 96 idle readings a day. Store each boot's last status time first, and base `is_meter_silent` on it.
-4. A replay scans the site's whole log, which five years of history cannot afford.
-5. `RegisterProperty` seed 243813, beyond the 10,000 that run, had 0.3 m3 outside a marked interval. It was not traced.
-6. The fault search's `device_checker` excuses a suspect step by any fault at any time. It should demand a fault in that interval.
+1. Rivers log 96 idle readings a day. Store each boot's last status time first, and base `is_meter_silent`, the report's coverage and the independent checker on it.
+2. A repair replays a site's whole log. Give `SiteMeters::invalidate_volumes` the first damaged key, and it starts at a checkpoint. A ranged report can start at one too.
+3. The simulated PLC has no fault bit or reset counter, so only `MeterQualityTest` and one deployment test cover them.
+4. The meter code halves only if a measured volume requires both signals; see [meter-quality](meter-quality.md).
 
 ## Permits
 

@@ -1,12 +1,19 @@
-# A readable record that never had a replica (open)
+# A readable record that has no replica
 
 **Found by** the fault search, seed 60053814: one record of INLET was committed, and is missing at the end, under a gap.
 
-**Cause.** It reached the historian less than one commit period before every site lost power, at 6,735 s. The period is 300 s in the search and 1 s in a deployment.
-INLET's disk was destroyed at 6,767 s, and the store at 8,659 s. The power returned 24 s later. No other machine was up in between, so nothing could have kept the record after the power loss.
+**Cause.** It reached the historian less than one commit period before every site lost power. INLET's disk and the store were destroyed before the power returned, so nothing could have kept it.
+In seed 71000857 two records were committed while one of their gateways was paused, and the other three disks were destroyed within 150 s.
+The sites had not been told that these records were safe, but readers saw them as any other.
 
-**What is left.** The site had not been told that the record was safe, but readers could see it. Hiding it until a replica has it would save no data, and would hide the last
-alarms and order states during a power loss. That was not built. The search's exemption was not widened.
+| option | cost |
+| --- | --- |
+| hide a record until it has replicas | saves no data, and hides the last alarms and order states in a power loss |
+| a flag in each row | a second write of every record |
+| one replicated key for each site (chosen) | one small row for each site and commit |
 
-Seed 71000857 is of the same kind: two records were committed while one of their gateways was paused, and the other three disks were destroyed within 150 s.
-It is the expected failure `ARecordWithoutAReplica`, since the rain permits' frames changed the timing of the first seed.
+The key is the site's last at the newest commit that all its replicas hold. One replica is not enough, as the second seed shows. A record that fills a gap lowers the key in its own transaction.
+The key is written with the next commit, so it is late but never early, and adds no commit that would change a simulation. With several historians, only `get_replicated_commit` changes.
+
+The audit still treats every committed record as acknowledged. The fault search excuses such a loss only if the site's disk and the store were both destroyed, no record that was shown as final is missing,
+and the site has a replicated key at the end. The last condition keeps the planted bug `no_replica` failing.

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "analysis/report/spills.h"
+#include "common/fall_list.h"
 #include "core/controller/event_log/spill_logger.h"
 #include "core/plc/meter_points.h"
 #include "log/test_disk.h"
@@ -57,23 +58,12 @@ inline std::vector<StoredRecord> list_readings(std::span<const LoggedMeterRecord
   return readings;
 }
 
-// Each fall may make one rise suspect, at any time. A meter that has wrapped can fall by jumping up.
-inline int count_falls(std::span<const StoredRecord> readings) {
-  int count = 0;
-  bool has_wrapped = false;
-  for (int64_t previous_ml = 0; const auto& [site, record, volume_ml] : readings) {
-    const int64_t step_ml = record.amount - std::exchange(previous_ml, record.amount);
-    has_wrapped |= SpillPhase{record.detail} == SpillPhase::kWrap;
-    count += volume_ml == kUnknownVolume && (step_ml < 0 || (step_ml > 0 && has_wrapped)) ? 1 : 0;
-  }
-  return count;
-}
-
 class Metering : public testing::Test {
  protected:
   // One boot on a new disk, until `end_s`. The site's clock is ahead by `clock_error_s`.
   void run_boot(const Script& script, int64_t end_s, int64_t clock_error_s = 0) {
-    const MeterConfig meter = make_meter_config(point, 0);
+    MeterConfig meter = make_meter_config(point, 0);
+    meter.id = meter_id;
     SiteConfig config{.totaliser_count = 1,
                       .sensor_noise_m = kSensorNoiseM,
                       .meters = {&meter, crest.has_meter ? 1U : 0U},
@@ -87,7 +77,11 @@ class Metering : public testing::Test {
     for (; now_s < end_s; now_s += 5) {
       const double total_m3 = script(static_cast<double>(now_s)) * point.scale + point.offset.value_or(0);
       const int64_t total_ml = std::isnan(total_m3) ? kNoReadingMl : std::llround(total_m3 * 1e6);
-      const Sample sample{.time_ms = (now_s + clock_error_s) * 1000, .totalisers_ml = {&total_ml, 1}};
+      const MeterQuality quality{static_cast<uint16_t>(reset_script(static_cast<double>(now_s))),
+                                 fault_script(static_cast<double>(now_s)) != 0};
+      const Sample sample{.time_ms = (now_s + clock_error_s) * 1000,
+                          .totalisers_ml = {&total_ml, 1},
+                          .meter_qualities = &quality};
       log.handle_sample(sample);
       logger.observe(sample, log);
       logger.set_depth(static_cast<float>(depth_script(static_cast<double>(now_s))));
@@ -112,6 +106,9 @@ class Metering : public testing::Test {
     }
     for (const Record& shutdown : shutdowns) {
       finder.add_shutdown({0, shutdown});
+    }
+    for (const ClockStep& step : clock_steps) {
+      finder.add_clock_step(step);
     }
     return finder.finish({});
   }
@@ -155,10 +152,14 @@ class Metering : public testing::Test {
   RegisterPoint point{.type = RegisterType::kUint32, .scale = 0.001, .offset = -5000, .max_flow_m3s = 30};
   OverflowCrest crest{.depth_m = 2};
   Script depth_script = make_steps({{0, 0}});
+  Script reset_script = make_steps({{0, 0}});
+  Script fault_script = make_steps({{0, 0}});
+  uint32_t meter_id = 0;
   MeterLedger ledger;
   std::vector<LoggedMeterRecord> records;
   std::vector<StoredRecord> readings;
   std::vector<Record> shutdowns;
+  std::vector<ClockStep> clock_steps;
   int64_t now_s = 0;
   int64_t spill_alarm_s = 0;
   uint32_t epoch = 0;

@@ -191,14 +191,14 @@ class MeteringCheck {
                          : 0;
       max_missing_ml += steps_[index].erased_ml > 0 && is_undetectable(index) ? steps_[index].erased_ml : 0;
     }
-    int unmatched_fall_count = count_falls(stored_readings);
+    FallList falls(stored_readings);
     for (const UnknownInterval& interval : outfall_.unknown_intervals) {
       const auto start = static_cast<int>(interval.start_ms / kPeriodMs);
       const auto end = static_cast<int>(interval.end_ms / kPeriodMs);
       const bool is_unchecked_rise = interval.suspect_ml > compute_volume_ml(kMaxFlowM3s, 60'000) &&
                                      !std::ranges::all_of(get_steps(start, end), &Step::is_observed);
       if (!has_cause(start, end) && !is_unchecked_rise &&
-          (interval.suspect_ml == 0 || --unmatched_fall_count < 0)) {
+          !falls.take_cause(interval.end_ms, interval.suspect_ml)) {
         return fmt::format("the volume from sample {} to {} is unknown without a cause", start, end);
       }
       // A high blip that water then reaches dates that water early.

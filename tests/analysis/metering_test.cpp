@@ -1,6 +1,4 @@
 // P3: from a meter's register, through the site's logger and the historian's ledger, to the table of spills.
-#include <gtest/gtest-spi.h>
-
 #include "analysis/metering_fixture.h"
 #include "services/historian/meters/spill_totals.h"
 
@@ -806,30 +804,19 @@ TEST_F(AmbiguousReadings, ASpillsFirstStepOntoASentinelIsUnknown) {
 // A controller of 12c0ac0 logged 60 m3 for a meter that had counted 40, been reset and counted 20.
 TEST_F(AmbiguousReadings, AnUpgradeAfterAResetLeavesItsOwnIntervalUnknown) {
   point.offset = 0;
-  ledger = {.total_ml = 60'000'000, .state = {.reading_ml = 60'000'000}};
+  Record old_reading = make_overflow_record(0, 0, SpillPhase::kStop, 60'000'000);
+  old_reading.key = {++epoch, 1};
+  book_record(old_reading, ledger, records);
+  ledger.frozen = {pack_key(old_reading.key), ledger.total_ml};
   run_boot(make_steps({{0, 25'000}}), 300);
   EXPECT_TRUE(ledger.has_unknown_volume);
   EXPECT_EQ(ledger.total_ml, 60'000'000);
 }
 
-// These two lie outside the fault model of docs/promises.md.
-TEST_F(AmbiguousReadings, AWrongValueThatNeverEndsIsUnknownOnlyIfTheLevelRulesItOut) {
-  for (const float no_spill_depth_m : {0.0F, 1.5F}) {
-    ledger = {}, records = {}, now_s = 0;
-    crest.no_spill_depth_m = no_spill_depth_m;
-    run_boot(make_steps({{0, kInitialLitres}, {1200, kInitialLitres + 65'536}}), 1500);
-    EXPECT_EQ(ledger.total_ml, no_spill_depth_m > 0 ? 0 : 65'536'000);
-    EXPECT_EQ(ledger.has_unknown_volume, no_spill_depth_m > 0);
-  }
-}
-
-TEST_F(AmbiguousReadings, AFirstResetThatASpillMakesUpForInAShortOutageAddsNoWater) {
-  point.offset = 0;
-  const Script script = make_steps({{0, 0}, {100, 5000}, {400, 0}, {500, 25'000}});
-  run_boot(script, 300);
-  now_s = 600;
-  run_boot(script, 900);
-  EXPECT_EQ(ledger.total_ml, 25'000'000);  // Of 30 m3.
+TEST_F(AmbiguousReadings, AWrongValueThatNeverEndsIsUnknownIfTheLevelRulesItOut) {
+  crest.no_spill_depth_m = 1.5;
+  run_boot(make_steps({{0, kInitialLitres}, {1200, kInitialLitres + 65'536}}), 1500);
+  expect_result(0, 1, true);
 }
 
 TEST_F(Metering, AClockThatIsSetForwardUnderARunningControllerDoesNotLengthenASpill) {
@@ -845,15 +832,29 @@ TEST_F(Metering, AClockThatIsSetForwardUnderARunningControllerDoesNotLengthenASp
   }
 }
 
-using MeteringKnownBugs = Metering;
-
-TEST_F(MeteringKnownBugs, AClockThatIsSetForwardWhileTheControllerIsDownLengthensASpill) {
+TEST_F(Metering, AClockThatIsSetForwardWhileTheControllerIsDownDoesNotLengthenASpill) {
   const Script script = [](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s); };
   run_boot(script, 1000);
   run_boot(script, 3000, 600);
   now_s += 600;
-  const Spill spill = find_spills().spills.at(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spill.get_duration_ms(), 1'800'000), "2400000");
+  clock_steps = {{0, 2, 1, 600'000}};
+  EXPECT_EQ(find_spills().spills.at(0).get_duration_ms(), 1'800'000);
+  // The historian measures a step that the controller has logged too.
+  shutdowns = {{{1, 99}, 1'000'000, RecordKind::kShutdown, 0, 0, 0, 600'000}};
+  clock_steps = {{0, 2, 1, 604'000}};
+  EXPECT_EQ(find_spills().spills.at(0).get_duration_ms(), 1'800'000);
+}
+
+TEST_F(Metering, OnlyTheRowsThatRestOnARecordWithoutAReplicaAreProvisional) {
+  run_boot(make_steps({{0, kInitialLitres}, {100, kInitialLitres + 1000}, {2000, kInitialLitres + 3000}}),
+           2200);
+  SpillFinder finder("CSO", now_s * 1000);
+  for (const StoredRecord& reading : readings) {
+    finder.add_reading(reading, &reading == &readings.back());
+  }
+  const std::string text =
+      format_spills_csv(std::array{finder.finish_deployment(true)}, 0, now_s * 1000, true);
+  EXPECT_THAT(text, testing::MatchesRegex(".*,provisional\n.*,1.000000,.*,false\n.*,2.000000,.*,true\n"));
 }
 
 // The spill falls before, within or after the boot whose clock is wrong.

@@ -115,7 +115,7 @@ class RegisterProperty : public Metering {
     const int64_t rounding_ml = std::max<int64_t>(meter.resolution_ml, 3000);
     int64_t previous_water_ml = -1;  // At the end of the last unknown interval.
     int64_t max_missing_ml = rounding_ml;
-    int unmatched_fall_count = count_falls(readings);
+    FallList falls(readings);
     for (const auto& [start_ms, end_ms, suspect_ml] : find_spills().unknown_intervals) {
       const std::span steps =
           std::span(steps_).first(end_ms / 1000 / kPeriodS + 1).subspan(start_ms / 1000 / kPeriodS);
@@ -127,10 +127,14 @@ class RegisterProperty : public Metering {
       const bool is_first_move =
           previous_water_ml == steps.front().water_ml && steps.back().raw < steps.front().raw;
       previous_water_ml = steps.back().water_ml;
-      if (!has_cause && !is_first_move && (suspect_ml == 0 || --unmatched_fall_count < 0)) {
+      if (!has_cause && !is_first_move && !falls.take_cause(end_ms, suspect_ml)) {
         return fmt::format("the volume until sample {} is unknown without a cause", end_ms / 1000 / kPeriodS);
       }
-      max_missing_ml += steps.back().water_ml - steps.front().water_ml + rounding_ml;
+      // A false 0 that water reaches while it lasts dates that water early, so the suspect volume has it.
+      const auto true_step =
+          std::ranges::find(steps_.begin() + end_ms / 1000 / kPeriodS, steps_.end(), false, &Step::is_faulty);
+      const int64_t early_ml = std::min(suspect_ml, true_step->water_ml - steps.front().water_ml);
+      max_missing_ml += std::max(steps.back().water_ml - steps.front().water_ml, early_ml) + rounding_ml;
     }
     const int64_t missing_ml = steps_.back().water_ml - ledger.total_ml;
     if (missing_ml < -rounding_ml) {
@@ -155,7 +159,8 @@ TEST_F(RegisterProperty, AFalseZeroWhenAWrapIsDueIsNotBookedAsThatWrap) {
 }
 
 TEST_F(RegisterProperty, OverlappingFaultsLeaveNoWaterOutsideTheMarkedIntervals) {
-  for (const uint64_t seed : {55'973, 59'635, 78'060, 88'461, 98'148, 122'104, 131'782, 108'784, 160'043}) {
+  for (const uint64_t seed :
+       {55'973, 59'635, 78'060, 88'461, 98'148, 122'104, 131'782, 108'784, 160'043, 243'813}) {
     EXPECT_EQ(run_seed(seed), "") << seed << '\n' << format_trace();
   }
 }

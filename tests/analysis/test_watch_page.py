@@ -95,6 +95,12 @@ def test_a_suspect_volume_and_a_spill_without_a_meter_stand_apart_from_the_total
     assert {"at least 30, and a suspect 66", "unknown; 30 min over the crest, 12/24 count 1"} <= volumes
 
 
+def test_a_total_without_a_replica_is_marked_as_provisional(page, server):
+    server.state["spills"][0].update(total_ml=30_000_000, has_unknown_volume=False, is_provisional=True)
+    page.open(server.url)
+    assert "30; provisional" in {row[3] for row in page.read_table("#spills")}
+
+
 def test_a_ring_and_a_search_select_the_outfall_and_a_reload_keeps_it(page, server):
     spill = max(server.state["spills"], key=lambda spill: spill["total_ml"])
     spill["is_spilling"] = True

@@ -1,16 +1,19 @@
 """P3: one controller and the historian, with a meter that misbehaves."""
 
+import contextlib
 import csv
 import json
 import shutil
+import sqlite3
 from datetime import datetime, timedelta
 
 import pytest
 
-from conftest import replace_text, wait_until
+from conftest import replace_text, run_program, wait_until
 
 # Two or three requests make a sample, and a reading is confirmed after seven samples.
 CONFIRMING_READ_COUNT = 40
+WRITE_REGISTER = 6
 # At R2, this level neither shows a spill nor rules one out.
 LEVEL_NEAR_CREST_M = 1.7
 
@@ -56,6 +59,60 @@ def test_an_implausible_step_is_an_alarm_and_unknown_everywhere(pilot, fetch_das
     state = json.loads(fetch_dashboard("/api/state"))
     assert [(spill["total_ml"], spill["has_unknown_volume"]) for spill in state["spills"]] == [(10**7, True)]
     assert "meter_fault" in [alarm["alarm"] for alarm in state["alarms"]]
+
+
+def test_what_a_meter_counts_under_its_fault_bit_or_across_a_reset_is_suspect(pilot):
+    replace_text(pilot.path / "field.toml", r"^(totalisers\.CSO_R2 = .*) }$",
+                 r"\1, fault = { address = 30, bit = 3 }, reset_counter = { address = 31 } }")
+    plc = start_site(pilot, 7000)
+    pilot.add_spill("R2", 1000)
+    plc.setValues(WRITE_REGISTER, 30, [0b1000, 0])
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE kind = 'meter' AND reason = 'fault'"))
+    plc.total_litres += 500
+    plc.setValues(WRITE_REGISTER, 30, [0b0111, 0])
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE suspect_volume_ml = 500000"))
+    pilot.kill_program("R2")
+    plc.total_litres += 20
+    plc.setValues(WRITE_REGISTER, 31, [1])
+    pilot.start_program("R2")
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE suspect_volume_ml = 20000"))
+    assert pilot.sum_spill_ml("R2") == 1_000_000
+    assert pilot.query("SELECT asset, value, raw_count_ml FROM records WHERE reason = 'good'") == [
+        ("CSO_R2", 0, 7_000_000), ("CSO_R2", 0, 8_500_000), ("CSO_R2", 1, 8_520_000)]
+
+
+@pytest.mark.parametrize("key, keys, message", [
+    ("totalisers.CSO_R2", "fault = { bit = 3 }", "fault.address is missing"),
+    ("totalisers.CSO_R2", "fault = { address = 30, bit = 16 }", "fault.bit is 16"),
+    ("totalisers.CSO_R2", "fault = { address = 1002 }", "fault has address 1002, within the control block"),
+    ("totalisers.CSO_R2", "reset_counter = { address = 31, bit = 0 }", "reset_counter is a single bit"),
+    ("actuators.G_R2.position", "fault = { address = 30 }", "apply only to a totaliser")])
+def test_a_bad_fault_bit_or_reset_counter_is_refused(pilot, key, keys, message):
+    path = pilot.path / "field.toml"
+    replace_text(path, rf"^({key} = .*) }}$", rf"\1, {keys} }}")
+    result = run_program("commission", pilot.scenario, "--field", path, "--out", pilot.deployment)
+    assert result.returncode == 2 and "field.toml" in result.stderr and message in result.stderr
+
+
+def test_a_spill_is_provisional_everywhere_until_the_gateways_have_replicas(pilot, fetch_dashboard):
+    def read_marks():
+        spills = [spill for spill in json.loads(fetch_dashboard("/api/state"))["spills"] if spill["total_ml"]]
+        rows = [row for row in read_spill_rows(pilot, "CSO_R2") if row["volume_m3"]]
+        return (pilot.query("SELECT max(is_provisional) FROM records WHERE volume_ml > 0")[0][0],
+                [spill["is_provisional"] for spill in spills], [row["provisional"] for row in rows],
+                '"is_provisional":true' in (pilot.deployment / "report.html").read_text())
+
+    pilot.commission()
+    pilot.start_everything()
+    pilot.add_spill("R2", 1000)
+    wait_until(lambda: read_marks() == (0, [False], ["false"], False))
+    pilot.kill_program("historian")
+    with contextlib.closing(sqlite3.connect(pilot.deployment / "historian.sqlite")) as database, database:
+        database.execute("UPDATE replicated_keys SET last_sequence = 1")
+    wait_until(lambda: read_marks() == (1, [True], ["true"], True))
+    pilot.start_program("historian")
+    wait_until(lambda: read_marks() == (0, [False], ["false"], False))
+    wait_until(lambda: "stormmesh_provisional_spill_totalisers 0" in fetch_dashboard("/metrics"))
 
 
 def test_a_rise_before_the_first_confirmed_reading_is_suspect_and_a_later_one_is_measured(pilot):

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "analysis/report/spills.h"
+#include "common/fall_list.h"
 #include "core/protocol/reading_context.h"
 #include "model/commissioning/overflow_crest.h"
 #include "services/historian/historian_reader.h"
@@ -51,6 +52,7 @@ struct LoggedMeter {
   // From such a fall to a rise of unknown volume, without a change between. The report must mark these too.
   std::vector<TimeInterval> stalled_intervals;
   std::vector<TimeInterval> exact_intervals;  // Of the steps that are not marked.
+  std::vector<StoredRecord> readings;
   SpillFinder finder{"", kMaxRecordTimeMs};
 };
 
@@ -123,6 +125,7 @@ class DeviceChecker {
       meter.exact_intervals.push_back({meter.time_ms, get_reading_time_ms(record)});
     }
     meter.finder.add_reading(stored);
+    meter.readings.push_back(stored);
     if (step_ml != 0) {
       meter.has_jumped = is_marked && booked_ml == 0;
       meter.has_fallen = is_marked && step_ml < 0;
@@ -208,8 +211,12 @@ class DeviceChecker {
       violations_.push_back(fmt::format("{} lacks {} ml, of which at most {} are marked unknown", name,
                                         missing_ml, max_missing_ml));
     }
+    // Each of those falls is a marked step, and so needs a cause of its own.
+    FallList falls(meter.readings);
     for (const MarkedStep& step : meter.marked_steps) {
-      if (step.is_at_crest ? !is_near_crest(site, step.interval) : !has_cause(step)) {
+      if (step.is_at_crest ? !is_near_crest(site, step.interval)
+                           : !has_cause(step) && !(step.is_suspect &&
+                                                   falls.take_cause(step.interval.end_ms, step.change_ml))) {
         violations_.push_back(fmt::format("{} has an unknown volume at {} s without a cause", name,
                                           step.interval.end_ms / 1000));
         break;
@@ -239,10 +246,9 @@ class DeviceChecker {
   bool has_cause(const MarkedStep& step) const {
     const MeterSettings& meters = city_.scenario.meters;
     const bool has_any_fault = has_fault(step.interval, [](const Fault&) { return true; });
-    // A lasting fault can put any rise in doubt, and an outage one that exceeds the step of one refresh.
-    if (step.is_suspect &&
-        (has_fault({0, kMaxRecordTimeMs}, is_lasting_meter_fault) ||
-         (has_any_fault && static_cast<double>(step.change_ml) > meters.max_flow_m3s * 60e6))) {
+    // An outage puts a rise in doubt that follows a jump, or exceeds the step of one refresh.
+    if (step.is_suspect && has_any_fault &&
+        (step.follows_unknown_step || static_cast<double>(step.change_ml) > meters.max_flow_m3s * 60e6)) {
       return true;
     }
     if (meters.range_m3 > 0) {

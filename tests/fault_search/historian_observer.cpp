@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "services/historian/replicated_keys.h"
+
 namespace stormmesh::test {
 
 bool steps_io_clocks(const Scenario& scenario) {
@@ -63,17 +65,51 @@ void HistorianObserver::read_historian(int64_t now_ms) {
   }
   const std::vector<std::vector<MeterLedger>> ledgers = historian.read_ledgers();
   spills_ml_.resize(ledgers.size());
+  counted_ml_.resize(ledgers.size());
   for (size_t site = 0; site < ledgers.size(); ++site) {
     int64_t spill_ml = 0;
+    int64_t counted_ml = 0;
     for (const MeterLedger& ledger : ledgers[site]) {
-      spill_ml += ledger.total_ml + ledger.suspect_ml;  // A volume may become suspect, but never vanish.
+      spill_ml += ledger.total_ml;
+      counted_ml += ledger.total_ml + ledger.suspect_ml;
     }
-    if (claims_complete(site) && spill_ml < spills_ml_[site]) {
-      stale_answers_.emplace_back(
-          site, fmt::format("at {} s, the spill of site {} had fallen from {} ml to {} ml", now_ms / 1000,
-                            site, spills_ml_[site], spill_ml));
+    const auto check_total = [&](int64_t total_ml, int64_t& max_total_ml) {
+      if (claims_complete(site) && total_ml < max_total_ml) {
+        stale_answers_.emplace_back(
+            site, fmt::format("at {} s, the spill of site {} had fallen from {} ml to {} ml", now_ms / 1000,
+                              site, max_total_ml, total_ml));
+      }
+      max_total_ml = std::max(max_total_ml, total_ml);
+    };
+    check_total(counted_ml, counted_ml_[site]);
+    if (!can_doubt_volume(site, now_ms)) {
+      check_total(spill_ml, spills_ml_[site]);
     }
-    spills_ml_[site] = std::max(spills_ml_[site], spill_ml);
+  }
+  read_final_keys(historian, ledgers.size());
+}
+
+// Only a wrong value may make a measured volume suspect, or a wrap onto 0 with an outage after it.
+bool HistorianObserver::can_doubt_volume(SiteIndex site, int64_t now_ms) const {
+  return std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
+    return convert_to_ms(fault.start_s) <= now_ms && std::ranges::binary_search(fault.sites, site) &&
+           (is_meter_fault(fault.kind) || scenario_.meters.range_m3 > 0);
+  });
+}
+
+void HistorianObserver::read_final_keys(const HistorianReader& historian, size_t site_count) {
+  const std::vector<KeySet> stored_keys = historian.get_database().get_records().read_key_sets(site_count);
+  const std::vector<RecordKey> last_keys = read_replicated_keys(historian.get_database(), site_count);
+  final_keys_.resize(site_count);
+  has_final_records_.resize(site_count);
+  for (size_t site = 0; site < site_count; ++site) {
+    for (const auto& [first, last] : stored_keys[site].get_ranges()) {
+      if (first <= last_keys[site]) {
+        final_keys_[site].insert(KeyRange{first, std::min(last, last_keys[site])});
+      }
+    }
+    has_final_records_[site] =
+        last_keys[site] != RecordKey{} && !stored_keys[site].find_missing_keys(final_keys_[site]);
   }
 }
 

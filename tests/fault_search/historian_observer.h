@@ -39,6 +39,7 @@ class HistorianObserver {
       : path_(std::move(database_path)),
         model_(model),
         schedule_(scenario.faults),
+        scenario_(scenario),
         are_site_dates_true_(!steps_io_clocks(scenario)) {}
 
   void read_historian(int64_t now_ms);
@@ -46,16 +47,26 @@ class HistorianObserver {
   OrderHistory get_order(uint32_t id) const { return orders_.contains(id) ? orders_.at(id) : OrderHistory(); }
   // The answers that claimed to be complete, but lacked something that an earlier one had.
   std::vector<std::string> list_stale_answers(const std::set<SiteIndex>& excused_sites) const;
+  // Whether the last answer has a replicated key for `site`, and every record that any answer showed as
+  // final.
+  bool has_final_records(SiteIndex site) const { return has_final_records_.at(site); }
 
  private:
+  void read_final_keys(const HistorianReader& historian, size_t site_count);
+  bool can_doubt_volume(SiteIndex site, int64_t now_ms) const;
+
   std::filesystem::path path_;
   OrderModel& model_;
   FaultSchedule schedule_;
+  const Scenario& scenario_;
   bool are_site_dates_true_;
   int64_t heartbeat_ms_ = 0;
   std::map<uint32_t, OrderHistory> orders_;                 // By id.
   std::map<uint32_t, SiteIndex> acknowledged_order_sites_;  // By order id.
   std::vector<int64_t> spills_ml_;                          // By site: the largest total so far.
+  std::vector<int64_t> counted_ml_;                         // The same, with the suspect volume.
+  std::vector<KeySet> final_keys_;                          // By site.
+  std::vector<bool> has_final_records_;
   std::vector<std::pair<SiteIndex, std::string>> stale_answers_;
 };
 

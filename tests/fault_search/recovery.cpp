@@ -113,6 +113,12 @@ std::set<SiteIndex> list_sites_without_copies(const City& city) {
   return sites;
 }
 
+bool loses_store_and_ring(const Scenario& scenario, SiteIndex site) {
+  return std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+    return destroys_store(fault.kind) && loses_ring(scenario, site, fault);
+  });
+}
+
 void RecoveryChecker::record_period(const Simulation& simulation) {
   const int64_t time_ms = simulation.get_plant().get_time_ms();
   if (time_ms <= end_ms_ - kWindowMs) {

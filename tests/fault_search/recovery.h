@@ -15,6 +15,8 @@ namespace stormmesh::test {
 // The sites of which the faults destroy every copy of a record, with no time for a repair between them: the
 // historian's store, the site's own disk and the replicas on both of its gateways.
 std::set<SiteIndex> list_sites_without_copies(const City& city);
+// The same for the store and the site's own disk, which are all that a provisional record can rely on.
+bool loses_store_and_ring(const Scenario& scenario, SiteIndex site);
 
 // A healthy radio loses 15 to 30% of frames, so a recovered site still falls back now and then. A site
 // has not recovered if it was down or without downstream state for over a tenth of the last 15 minutes, or

@@ -1,4 +1,5 @@
 // P2: an acknowledged record survives any sequence of disk losses that leaves time to repair a replica.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -99,6 +100,11 @@ class Replicas : public testing::Test {
     return std::nullopt;
   }
 
+  int64_t count_records(std::string_view condition) const {
+    Database database(network->get_database_path(), StoreAccess::kReadOnly);
+    return query_integer(database, fmt::format("SELECT count(*) FROM records WHERE {}", condition));
+  }
+
   std::vector<std::string> list_alarms() const { return list_store_alarms(network->get_database_path()); }
   std::filesystem::path get_backup_path() const { return network->directory.get_path() / "backup"; }
 
@@ -142,6 +148,50 @@ TEST_F(Replicas, P2RecordsThatNoReplicaHoldsYetReturnFromTheRingsInTime) {
   replace_historian_disk();
   network->run_for(kRecoveryS);
   expect_every_command();
+}
+
+TEST_F(Replicas, P2ARecordWithoutAReplicaIsProvisionalUntilItHasOne) {
+  start_network({0});
+  EXPECT_EQ(count_records("kind = 'command' AND is_provisional"), 0);
+  const int64_t final_count = count_records("kind = 'command'");
+  remove_reservation(0);
+  log_storm(1800);
+  for (int boot = 0; boot < 2; ++boot) {
+    EXPECT_GT(count_records("kind = 'command' AND is_provisional"), 100);
+    EXPECT_EQ(count_records("kind = 'command' AND NOT is_provisional"), final_count);
+    network->start_historian();
+    network->run_for(600);
+  }
+  network->sites[0].disk.is_full = false;
+  network->run_for(kRecoveryS);
+  EXPECT_EQ(count_records("kind = 'command' AND is_provisional"), 0);
+}
+
+TEST_F(Replicas, P2ARecordThatIsNotProvisionalSurvivesEveryDiskButOneGateways) {
+  for (const int64_t outage_s : {0, 20, 200, 400}) {
+    start_network({0, 7});
+    start_storm(*network, 0.3);
+    network->run_for(300);
+    network->sites[0].stop();
+    network->run_for(outage_s);
+    const std::vector<SiteStatus> statuses = HistorianReader(network->get_database_path()).read_statuses();
+    std::vector<StoredRecord> final_records = network->read_records(6);
+    std::erase_if(final_records,
+                  [&](const StoredRecord& stored) { return stored.record.key > statuses[6].replicated_key; });
+    ASSERT_GT(final_records.size(), 100);
+    network->historian.reset();
+    for (TestSite& site : network->sites) {
+      if (site.config.site != 0) {
+        lose_site_disk(site.config.site);
+      }
+      site.boot();
+    }
+    replace_historian_disk();
+    network->run_for(kRecoveryS);
+    std::vector<StoredRecord> records = network->read_records(6);
+    records.resize(final_records.size());
+    EXPECT_TRUE(records == final_records) << outage_s;
+  }
 }
 
 TEST_F(Replicas, P2HoldARecordBeforeItIsAcknowledged) {

@@ -1,10 +1,11 @@
 // A status has its true age whatever its site's clock says, and never seems newer than it is.
 #include "core/protocol/status_stamp.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "core/protocol/status_frame.h"
 #include "log/test_network.h"
+#include "services/historian/clock_step_table.h"
 
 namespace stormmesh::test {
 namespace {
@@ -94,6 +95,28 @@ TEST(StatusStamp, TheLargestStatusHasSpaceForIt) {
   std::span<const uint8_t> bytes = buffer;
   EXPECT_EQ(remove_stamp(take_status_entry(bytes)).size(), size + kStatusTagSize);
   EXPECT_EQ(decode_status_entry(std::span(buffer).first(size)), entry);
+}
+
+TEST_F(StatusStampTest, P3AStepOfAClockWhileItsControllerIsDownIsMeasured) {
+  run_for(1800);
+  reboot_with_lag(4, 0);
+  reboot_with_lag(3, -600'000);
+  run_for(3600);
+  reboot_with_lag(5, 900'000);
+  run_for(4 * 3600);
+  network_.sites[5].stop();
+  network_.start_historian();
+  reboot_with_lag(5, 0);
+  run_for(3600);
+  const auto is_near = [](int64_t step_ms) {
+    return testing::AllOf(testing::Gt(step_ms - 30'000), testing::Lt(step_ms + 30'000));
+  };
+  Database database(network_.get_database_path(), StoreAccess::kReadOnly);
+  EXPECT_THAT(
+      read_clock_steps(database),
+      testing::IsSupersetOf({testing::Matcher<ClockStep>(testing::FieldsAre(3, 2, 1, is_near(600'000))),
+                             testing::Matcher<ClockStep>(testing::FieldsAre(5, 3, 2, is_near(900'000)))}));
+  EXPECT_THAT(read_clock_steps(database), testing::Each(testing::Field(&ClockStep::site, testing::Ne(4))));
 }
 
 }  // namespace

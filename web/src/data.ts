@@ -247,6 +247,8 @@ export interface LoggedSpills {
   volume_ml: number;
   /** What the meter counted that may not be water. `volume_ml` leaves it out. */
   suspect_ml: number;
+  /** It includes a record that has no replica yet. */
+  is_provisional: boolean;
   /** False if only a level shows one of the spills. */
   has_every_volume: boolean;
   duration_s: number;
@@ -453,6 +455,8 @@ export interface LiveState {
     has_unknown_volume: boolean;
     /** What the meter counted that may not be water. `total_ml` leaves it out. */
     suspect_ml?: number;
+    /** It includes a record that has no replica yet. */
+    is_provisional?: boolean;
     /** These two are of the spills that only a level has shown. */
     level_spill_s?: number;
     level_count_12_24?: number;
@@ -464,6 +468,8 @@ export interface LiveState {
 }
 
 export interface SiteHistory extends EventColumns {
+  /** Of the newest events, those that have no replica yet. */
+  provisional_count: number;
   /** Statuses are missing before each of `gap_indices`. */
   statuses: {
     gap_indices: number[];

@@ -102,6 +102,12 @@ void write_deployment_report(const std::filesystem::path& directory) {
       }
     }
   }
+  const auto visit_finders = [&](SiteIndex site, const auto& visit) {
+    for (auto entry = finders.lower_bound({site, 0}); entry != finders.end() && entry->first.site == site;
+         ++entry) {
+      visit(*entry->second);
+    }
+  };
   std::map<size_t, SiteCounts> counts;
   RevocationCounter revocations;
   reader.scan_records([&](StoredRecord stored) {
@@ -114,14 +120,14 @@ void write_deployment_report(const std::filesystem::path& directory) {
     if (const auto finder = finders.find({stored.site, stored.record.asset});
         stored.record.kind == RecordKind::kOverflow && finder != finders.end()) {
       stored.record.time_ms -= period.start_ms;
-      finder->second->add_reading(stored);
+      finder->second->add_reading(stored, stored.record.key > statuses.at(stored.site).replicated_key);
     } else if (stored.record.kind == RecordKind::kShutdown) {
-      for (auto entry = finders.lower_bound({stored.site, 0});
-           entry != finders.end() && entry->first.site == stored.site; ++entry) {
-        entry->second->add_shutdown(stored);
-      }
+      visit_finders(stored.site, [&](SpillFinder& site_finder) { site_finder.add_shutdown(stored); });
     }
   });
+  for (const ClockStep& step : read_clock_steps(reader.get_database())) {
+    visit_finders(step.site, [&](SpillFinder& finder) { finder.add_clock_step(step); });
+  }
   const bool is_running = is_historian_running(reader, deployment, period.end_ms);
   std::vector<OutfallSpills> outfalls;
   outfalls.reserve(river_finders.size());
@@ -141,7 +147,7 @@ void write_deployment_report(const std::filesystem::path& directory) {
   for (size_t site = 0; site < catalogue.size(); ++site) {
     data["sites"].push_back(describe_site(catalogue[site], statuses.at(site), counts[site], period));
   }
-  write_text_file(directory / kSpillsFileName, format_spills_csv(outfalls, start_unix_s, duration_ms));
+  write_text_file(directory / kSpillsFileName, format_spills_csv(outfalls, start_unix_s, duration_ms, true));
   write_text_file(directory / kReportFileName, format_page("deployment", data));
 }
 

@@ -26,7 +26,10 @@ PageJson describe_logged_spills(const OutfallSpills& outfall) {
     dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
     is_weather_known &= spill.is_dry_weather.has_value();
   }
+  const auto is_provisional = [&](const auto& row) { return row.end_ms >= outfall.provisional_from_ms; };
   return {{"name", outfall.name},
+          {"is_provisional", std::ranges::any_of(outfall.spills, is_provisional) ||
+                                 std::ranges::any_of(outfall.unknown_intervals, is_provisional)},
           {"volume_ml", volume_ml},
           {"suspect_ml", suspect_ml},
           {"has_every_volume", std::ranges::all_of(outfall.spills, &Spill::has_volume)},

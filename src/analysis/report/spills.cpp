@@ -358,13 +358,26 @@ std::string format_interval(int64_t start_unix_s, int64_t start_ms, int64_t end_
 
 }  // namespace
 
-void SpillFinder::add_reading(const StoredRecord& reading) {
+void SpillFinder::add_reading(const StoredRecord& reading, bool is_provisional) {
+  are_provisional_.push_back(is_provisional);
   readings_.emplace_back(reading).record.time_ms = get_reading_time_ms(reading.record);
 }
 
 void SpillFinder::add_shutdown(const StoredRecord& shutdown) {
   clock_steps_ms_[{shutdown.site, shutdown.record.key.epoch}] =
       std::clamp(shutdown.record.amount, -kMaxRecordTimeMs, kMaxRecordTimeMs);
+}
+
+// A controller knows a step that it has seen more exactly than the historian does.
+void SpillFinder::add_clock_step(const ClockStep& step) {
+  int64_t unseen_ms = step.step_ms;
+  for (auto seen = clock_steps_ms_.lower_bound({step.site, step.previous_epoch});
+       seen != clock_steps_ms_.end() && seen->first < std::pair(step.site, step.epoch); ++seen) {
+    unseen_ms -= seen->second;
+  }
+  if (std::abs(unseen_ms) >= kMinClockStepMs) {
+    clock_steps_ms_[{step.site, step.epoch - 1}] += unseen_ms;
+  }
 }
 
 OutfallSpills SpillFinder::finish(const std::optional<RainRecord>& rain) const {
@@ -403,6 +416,14 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
     outfall.unknown_intervals.push_back({0, std::min(first_ms, duration_ms_)});
   }
   SpillBuilder builder(outfall, first_ms, estimate_max_pause_ms(readings_), clock_steps_ms_);
+  for (int64_t previous_ms = INT64_MIN; const DatedReading& reading : all_readings) {
+    // A stop is dated back, to the sample after the end of its spill.
+    const int64_t start_ms =
+        std::min(std::exchange(previous_ms, reading.time_ms), reading.time_ms - kSamplePeriod.count());
+    if (are_provisional_[reading.stored - readings_.data()]) {
+      outfall.provisional_from_ms = std::min(outfall.provisional_from_ms, start_ms);
+    }
+  }
   for (const DatedReading& reading : readings) {
     builder.add_reading(*reading.stored, reading.time_ms, duration_ms_);
   }
@@ -419,10 +440,11 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
 }
 
 std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t start_unix_s,
-                              int64_t duration_ms) {
-  std::string text =
+                              int64_t duration_ms, bool is_deployment) {
+  std::string text = fmt::format(
       "outfall,start_utc,end_utc,duration_s,volume_m3,count_12_24,dry_weather,coverage_percent,suspect_"
-      "volume_m3\n";
+      "volume_m3{}\n",
+      is_deployment ? ",provisional" : "");
   for (const OutfallSpills& outfall : outfalls) {
     const std::string name = escape_csv_field(outfall.name);
     // Rounded down, so that 100.0 means no gap at all.
@@ -430,9 +452,11 @@ std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t s
     std::multimap<int64_t, std::string> rows;
     const auto add_row = [&](int64_t start_ms, int64_t end_ms, const std::string& fields,
                              int64_t suspect_ml = 0) {
-      rows.emplace(start_ms,
-                   fmt::format("{},{},{},{:.1f},{}\n", name, format_interval(start_unix_s, start_ms, end_ms),
-                               fields, coverage_percent, suspect_ml > 0 ? format_volume(suspect_ml) : ""));
+      rows.emplace(
+          start_ms,
+          fmt::format("{},{},{},{:.1f},{}{}\n", name, format_interval(start_unix_s, start_ms, end_ms), fields,
+                      coverage_percent, suspect_ml > 0 ? format_volume(suspect_ml) : "",
+                      is_deployment ? fmt::format(",{}", end_ms >= outfall.provisional_from_ms) : ""));
     };
     for (const Spill& spill : outfall.spills) {
       add_row(spill.start_ms, spill.end_ms,

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "model/plant/rain_record.h"
+#include "services/historian/clock_step_table.h"
 #include "services/historian/record_table.h"
 
 namespace stormmesh {
@@ -41,6 +42,8 @@ struct OutfallSpills {
   // Set if nothing is known from this time to the end of the period.
   std::optional<int64_t> unknown_from_ms;
   std::vector<UnknownInterval> unknown_intervals;
+  int64_t provisional_from_ms =
+      INT64_MAX;  // What ends at or after this rests on a record that has no replica.
 };
 
 // By site and epoch.
@@ -53,9 +56,11 @@ class SpillFinder {
 
   const std::string& get_name() const { return name_; }
   // Site by site, in the order of each log. There are several sites if the meter has been moved.
-  void add_reading(const StoredRecord& reading);
+  void add_reading(const StoredRecord& reading, bool is_provisional = false);
   // Takes a kShutdown record of one of those sites, which says by how much its clock was set.
   void add_shutdown(const StoredRecord& shutdown);
+  // After the shutdowns, whose steps it includes.
+  void add_clock_step(const ClockStep& step);
   // For a run, in which the meter counts from the start and a final reading ends the record.
   OutfallSpills finish(const std::optional<RainRecord>& rain) const;
   // For a deployment, in which an outfall can spill before its first reading and after its last. `is_current`
@@ -69,9 +74,11 @@ class SpillFinder {
   int64_t duration_ms_;
   std::vector<StoredRecord> readings_;
   BootClockSteps clock_steps_ms_;
+  std::vector<bool> are_provisional_;  // For each of `readings_`.
 };
 
+// A deployment's table has the last column `provisional`.
 std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t start_unix_s,
-                              int64_t duration_ms);
+                              int64_t duration_ms, bool is_deployment = false);
 
 }  // namespace stormmesh

@@ -129,7 +129,6 @@ class SiteLoop final : private Platform {
   // See Controller.
   void decommission() { controller_.decommission(); }
   void close_log_at_final_record() { controller_.close_log_at_final_record(); }
-  void set_meter_fingerprint(float fingerprint) { controller_.set_meter_fingerprint(fingerprint); }
   std::optional<CycleResult> skip_idle_sample(const Sample& sample) {
     return controller_.skip_idle_sample(sample);
   }

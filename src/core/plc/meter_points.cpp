@@ -35,6 +35,7 @@ MeterConfig make_meter_config(const RegisterPoint& point, uint16_t index) {
       std::fmin(std::fabs(is_float ? offset_m3 * epsilon : point.scale), kMaxRangeM3);
   MeterConfig meter{
       .totaliser_index = index,
+      .has_reset_counter = point.reset_counter.has_value(),
       .max_flow_m3s = static_cast<float>(point.max_flow_m3s.value_or(static_cast<double>(kUnboundedFlowM3s))),
       .refresh = point.refresh_s ? ShortDuration(*point.refresh_s * 1000) : kDefaultMeterRefresh,
       .confirmation = kMeterConfirmation,

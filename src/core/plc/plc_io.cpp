@@ -52,7 +52,7 @@ LevelSwitch decode_level_switch(uint16_t flags) {
 size_t PlcIo::compute_arena_size(const RegisterLayout& layout) {
   return RegisterImage::compute_arena_size(layout) + alignof(ActuatorReading) +
          layout.actuators.size() * (sizeof(ActuatorReading) + sizeof(int64_t)) +
-         layout.totalisers.size() * sizeof(int64_t);
+         layout.totalisers.size() * (sizeof(int64_t) + sizeof(MeterQuality)) + alignof(int64_t);
 }
 
 PlcIo::PlcIo(const ModbusClient& client, const RegisterLayout& layout, Clock& clock, Arena& arena)
@@ -62,6 +62,7 @@ PlcIo::PlcIo(const ModbusClient& client, const RegisterLayout& layout, Clock& cl
       clock_(clock),
       actuators_(arena.create_array<ActuatorReading>(layout.actuators.size())),
       totalisers_ml_(arena.create_array<int64_t>(layout.totalisers.size())),
+      meter_qualities_(arena.create_array<MeterQuality>(layout.totalisers.size())),
       latest_changes_ms_(arena.create_array<int64_t>(layout.actuators.size())) {
   std::ranges::fill(latest_changes_ms_, kNeverMs);
 }
@@ -338,6 +339,14 @@ void PlcIo::decode_readings() {
         const double total_m3 = point ? decode_point(*point) : 0;
         return point && std::fabs(total_m3) <= kMaxTotalM3 ? std::llround(total_m3 * 1e6) : kNoReadingMl;
       });
+  const auto decode_status = [&](const std::optional<StatusPoint>& status) {
+    return static_cast<uint16_t>(status ? decode_point(make_register_point(*status)) : 0);
+  };
+  std::ranges::transform(
+      layout_.totalisers, meter_qualities_.begin(), [&](const std::optional<RegisterPoint>& point) {
+        return point ? MeterQuality{decode_status(point->reset_counter), decode_status(point->fault) != 0}
+                     : MeterQuality{};
+      });
   const double level_m = decode_point(layout_.level);
   Sample& sample = sample_.sample;
   sample.depth_m =
@@ -347,6 +356,7 @@ void PlcIo::decode_readings() {
   }
   sample.actuators = actuators_;
   sample.totalisers_ml = totalisers_ml_;
+  sample.meter_qualities = meter_qualities_.data();
   sample.has_readings = true;
 }
 

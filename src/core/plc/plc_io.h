@@ -82,6 +82,7 @@ class PlcIo {
   Clock& clock_;
   std::span<ActuatorReading> actuators_;
   std::span<int64_t> totalisers_ml_;
+  std::span<MeterQuality> meter_qualities_;
   std::span<int64_t> latest_changes_ms_;  // No actuator's last change was later than its entry.
   TimedSample sample_;
   std::optional<PlcHeader> header_;  // Empty unless the last attempt read a matching control block.

@@ -32,7 +32,15 @@ void visit_values(const RegisterLayout& layout, const auto& visit) {
     visit_point(layout.actuators[index].downstream_level);
     visit_control_registers(get_status_offset(index), kStatusRegisterCount);
   }
-  std::ranges::for_each(layout.totalisers, visit_point);
+  for (const std::optional<RegisterPoint>& point : layout.totalisers) {
+    visit_point(point);
+    if (point && point->fault) {
+      visit_point(make_register_point(*point->fault));
+    }
+    if (point && point->reset_counter) {
+      visit_point(make_register_point(*point->reset_counter));
+    }
+  }
   if (layout.rain_gauge != nullptr) {
     visit_point(layout.rain_gauge->counter);
   }

@@ -27,6 +27,13 @@ struct RegisterOrder {
 uint64_t join_registers(std::span<const uint16_t> registers, RegisterOrder order);
 void split_into_registers(uint64_t bits, RegisterOrder order, std::span<uint16_t> registers);
 
+// A register or a bit in which a device reports on a reading.
+struct StatusPoint {
+  uint16_t address = 0;
+  RegisterTable table = RegisterTable::kHolding;
+  std::optional<uint8_t> bit;
+};
+
 // One reading: `raw * scale + offset`, in metres, cubic metres, or from 0 to 1 for a position.
 struct RegisterPoint {
   uint16_t address = 0;  // As in the request, from 0.
@@ -40,7 +47,9 @@ struct RegisterPoint {
   // Totalisers only; see MeterConfig.
   std::optional<double> max_flow_m3s;
   std::optional<uint16_t> refresh_s;
-  std::optional<double> rollover;  // The raw count at which it wraps to 0, if not at the end of its type.
+  std::optional<double> rollover;    // The raw count at which it wraps to 0, if not at the end of its type.
+  std::optional<StatusPoint> fault;  // Not 0 while the device does not trust its count.
+  std::optional<StatusPoint> reset_counter;  // See MeterQuality.
   // An earlier `apply` set this for a renamed node, whose count so far is booked under its old name.
   std::optional<bool> starts_at_first_reading;
 
@@ -53,6 +62,10 @@ struct RegisterPoint {
  private:
   RegisterOrder select_order(RegisterOrder default_order) const;
 };
+
+constexpr RegisterPoint make_register_point(const StatusPoint& status) {
+  return {.address = status.address, .table = status.table, .bit = status.bit};
+}
 
 struct ActuatorPoints {
   RegisterPoint position;

@@ -29,6 +29,7 @@ inline constexpr int64_t kMaxMeterSilenceMs = 1'800'000;
 // The defaults describe an ideal meter. Readings include the offset, so they are 0 at commissioning.
 struct MeterConfig {
   uint16_t totaliser_index = 0;
+  bool has_reset_counter = false;
   float max_flow_m3s = kUnboundedFlowM3s;
   ShortDuration refresh{kSamplePeriod};  // The longest time between two updates of the reading.
   ShortDuration confirmation{0};         // Up to kMeterConfirmation.
@@ -39,6 +40,8 @@ struct MeterConfig {
   int64_t offset_error_ml = 0;  // The most that the reading at commissioning differs from 0.
   // The readings of the bit patterns by which devices say "no value".
   std::array<int64_t, 3> sentinels_ml{INT64_MAX, INT64_MAX, INT64_MAX};
+  // Up to 2^24. It changes with the register that is read, or its decoding. 0 if neither can be edited.
+  uint32_t id = 0;
 
   bool is_sentinel(int64_t reading_ml) const {
     return reading_ml == sentinels_ml[0] || reading_ml == sentinels_ml[1] || reading_ml == sentinels_ml[2];

@@ -38,10 +38,10 @@ bool Record::operator==(const Record& other) const {
 }
 
 const char* get_record_kind_name(RecordKind kind) {
-  static constexpr std::array kNames{"boot",          "command", "outcome",    "overflow",    "mode",
-                                     "alarm",         "order",   "author",     "shadow",      "latch",
-                                     "final",         "gap",     "order_copy", "order_state", "order_outcome",
-                                     "meter_reading", "rain",    "permit",     "shutdown"};
+  static constexpr std::array kNames{"boot",  "command", "outcome",    "overflow",    "mode",
+                                     "alarm", "order",   "author",     "shadow",      "latch",
+                                     "final", "gap",     "order_copy", "order_state", "order_outcome",
+                                     "meter", "rain",    "permit",     "shutdown"};
   static_assert(kNames.size() == static_cast<size_t>(kLastRecordKind) + 1);
   return find_name(kNames, static_cast<size_t>(kind));
 }
@@ -84,6 +84,8 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
     case RecordKind::kOrderState:
       return find_name(std::array{"unlocked", "locked_out", "unlocked", "locked_out"},
                        detail <= kLastLockedDetail ? std::min(detail, kFirstLockedDetail) : detail);
+    case RecordKind::kMeter:
+      return find_name(std::array{"identity", "good", "fault"}, detail);
     case RecordKind::kRain:
       return find_name(std::array{"complete", "partial", "no_reading"}, detail);
     case RecordKind::kPermit:

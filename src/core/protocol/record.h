@@ -30,13 +30,13 @@ enum class RecordKind : uint8_t {
 
   kOrderOutcome,  // What became of an order at its site.
 
-  kMeterReading,  // A reading of a meter.
+  kMeter,  // asset: totaliser. detail: MeterReport.
 
   kRain,  // detail: RainCoverage. value: the counter in mm. amount: see rain_log.h.
 
   kPermit,  // detail: PermitState. amount: the end of a revocation on the I/O clock, or 0.
 
-  kShutdown,  // The controller has stopped cleanly: no record of this epoch follows.
+  kShutdown,  // A clean stop: no record of this epoch follows. amount: the step of the wall clock, in ms.
 };
 
 inline constexpr RecordKind kLastRecordKind = RecordKind::kShutdown;
@@ -63,6 +63,12 @@ enum class SpillPhase : uint8_t {
   kBelowCrest,
   kOverCrest,
   kNoLevel,  // There was no plausible level, or it can neither show a spill nor rule one out.
+};
+// What a kMeter record states.
+enum class MeterReport : uint8_t {
+  kIdentity,  // Precedes a boot's first reading. value: MeterConfig::id. amount: the raw count in ml.
+  kGood,      // Precedes it too, and the first after a fault or a reset. value: the reset counter, or -1.
+  kFault,     // The device's fault bit is set.
 };
 enum class OperatingMode : uint8_t { kMesh, kLocal, kFallback, kSafety, kOverride, kLockout, kShadow };
 enum class AlarmCode : uint8_t {

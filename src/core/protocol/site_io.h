@@ -84,6 +84,12 @@ struct ActuatorReading {
   LevelSwitch level_switch = LevelSwitch::kNone;
 };
 
+// What a meter's device says of its own count.
+struct MeterQuality {
+  uint16_t reset_count = 0;  // It changes whenever anything but water changes the count.
+  bool has_fault = false;
+};
+
 // The spans are valid only during the call that receives the sample.
 struct Sample {
   int64_t time_ms = 0;       // On the I/O clock; a multiple of kSamplePeriod.
@@ -97,6 +103,7 @@ struct Sample {
   // The cumulative depth of the rain gauge's whole tips. The counter may restart or wrap, so only a small
   // positive step is rain.
   int64_t rain_um = kNoRainReading;
+  const MeterQuality* meter_qualities = nullptr;  // One for each totaliser, or null if no device gives any.
 
   int64_t get_true_time_ms() const { return time_ms - clock_error_ms; }
 };

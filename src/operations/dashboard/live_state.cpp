@@ -67,7 +67,8 @@ void append_spill(const SpillTotal& total, uint32_t node, bool is_spilling, bool
       total.has_unknown_volume || lacks_volume || (is_spilling && total.is_level_only);
   if (total.total_ml > 0 || has_unknown_volume) {
     state.spills.push_back({site, node, total.total_ml, is_spilling, has_unknown_volume, total.retracted_ml,
-                            total.suspect_ml, total.level_spill_ms, total.level_spill_count});
+                            total.suspect_ml, total.level_spill_ms, total.level_spill_count,
+                            total.is_provisional});
   }
   if (total.is_behind ||
       (total.is_river &&

@@ -34,10 +34,11 @@ struct LoggedSpill {
   bool is_spilling = false;
   bool has_unknown_volume = false;  // Its meter has had a fault or is silent, so `total_ml` is a lower bound.
   int64_t retracted_ml = 0;
-  // These three are those of SpillTotal.
+  // These four are those of SpillTotal.
   int64_t suspect_ml = 0;
   int64_t level_spill_ms = 0;
   int64_t level_spill_count = 0;
+  bool is_provisional = false;
 };
 
 struct LiveState {

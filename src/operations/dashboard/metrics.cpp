@@ -155,6 +155,9 @@ std::string format_spill_metrics(const LiveState& state, const City& city) {
   totals += format_metric("suspect_spill_cubic_meters", "gauge",
                           "What meters have counted that may not be water. No counter includes it.",
                           suspect_ml / 1e6);
+  totals += format_metric("provisional_spill_totalisers", "gauge",
+                          "Totalisers whose counters include a record that has no replica yet.",
+                          std::ranges::count(state.spills, true, &LoggedSpill::is_provisional));
   return totals + format_metric("unknown_spill_totalisers", "gauge",
                                 "Totalisers whose counters leave out a volume that is unknown.",
                                 std::ranges::count(state.spills, true, &LoggedSpill::has_unknown_volume));

@@ -8,6 +8,7 @@
 #include "operations/dashboard/alarms.h"
 #include "operations/dashboard/live_orders.h"
 #include "operations/page/site_events.h"
+#include "services/historian/replicated_keys.h"
 
 namespace stormmesh {
 namespace {
@@ -82,6 +83,7 @@ PageJson describe_spill(const LoggedSpill& spill) {
           {"total_ml", spill.total_ml},
           {"is_spilling", spill.is_spilling},
           {"has_unknown_volume", spill.has_unknown_volume},
+          {"is_provisional", spill.is_provisional},
           {"suspect_ml", spill.suspect_ml},
           {"level_spill_s", spill.level_spill_ms / 1000},
           {"level_count_12_24", spill.level_spill_count}};
@@ -130,10 +132,14 @@ PageJson describe_live_state(const LiveState& state, const City& city) {
 
 PageJson describe_site_history(const HistorianReader& reader, const City& city, SiteIndex site,
                                int64_t time_ms) {
+  const RecordKey replicated_key = read_replicated_keys(reader.get_database(), site + 1).back();
   // Up to half of the records are outcomes of applied commands, which are not shown.
   std::vector<StoredRecord> events = reader.read_newest_records(site, 2 * kMaxEventCount, kSiteEventKinds);
   std::erase_if(events, [](const StoredRecord& stored) { return !is_site_event(stored.record); });
-  PageJson json = describe_site_events(std::span(events).last(std::min(events.size(), kMaxEventCount)));
+  const std::span shown = std::span(events).last(std::min(events.size(), kMaxEventCount));
+  PageJson json = describe_site_events(shown);
+  json["provisional_count"] = std::ranges::count_if(
+      shown, [&](const StoredRecord& stored) { return stored.record.key > replicated_key; });
 
   const std::vector<StatusSample> samples = reader.read_status_history(site, time_ms - kStatusHistoryMs);
   PageJson positions = PageJson::array();

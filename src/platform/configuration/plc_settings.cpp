@@ -36,6 +36,12 @@ std::vector<std::pair<std::string, RegisterPoint>> list_points(const PlcSettings
   }
   for (const auto& [name, point] : settings.totalisers) {
     add_point("totalisers." + name, point);
+    if (point.fault) {
+      add_point("totalisers." + name + ".fault", make_register_point(*point.fault));
+    }
+    if (point.reset_counter) {
+      add_point("totalisers." + name + ".reset_counter", make_register_point(*point.reset_counter));
+    }
   }
   if (settings.rain_gauge) {
     add_point("rain_gauge.counter", settings.rain_gauge->counter);
@@ -98,6 +104,10 @@ std::optional<size_t> find_totaliser_index(std::span<const std::string> totalise
                                         : std::optional<size_t>(totaliser_names.rend() - last - 1);
 }
 
+std::string find_config_error(const StatusPoint& status) {
+  return find_config_error(make_register_point(status));
+}
+
 std::string find_config_error(const RegisterPoint& point) {
   if (point.address + point.get_register_count() > kAddressCount) {
     return fmt::format("address is {}, and the value's {} registers pass the last address", point.address,
@@ -119,6 +129,9 @@ std::string find_config_error(const RegisterPoint& point) {
   }
   if (const double rollover = point.rollover.value_or(kMinRollover); !(rollover >= kMinRollover)) {
     return fmt::format("rollover is {}; expected {} or more", rollover, kMinRollover);
+  }
+  if (point.reset_counter && (point.reset_counter->bit || is_bit_table(point.reset_counter->table))) {
+    return "reset_counter is a single bit, which two resets would leave unchanged; expected a register";
   }
   return point.scale == 0 ? "scale is 0" : "";
 }
@@ -173,6 +186,9 @@ std::string find_config_error(const PlcSettings& settings) {
   for (const auto& [key, point] : list_points(settings)) {
     if (!key.starts_with("totalisers.") && (point.max_flow_m3s || point.refresh_s || point.rollover)) {
       return key + " has max_flow_m3s, refresh_s or rollover, which apply only to a totaliser";
+    }
+    if (!key.starts_with("totalisers.") && (point.fault || point.reset_counter)) {
+      return key + " has fault or reset_counter, which apply only to a totaliser";
     }
   }
   return settings.control_block ? find_control_block_error(settings, *settings.control_block) : "";

@@ -38,6 +38,7 @@ std::optional<size_t> find_totaliser_index(std::span<const std::string> totalise
                                            const std::string& node);
 
 // Each returns an empty string, or a message that starts with the offending key.
+std::string find_config_error(const StatusPoint& status);
 std::string find_config_error(const RegisterPoint& point);
 std::string find_config_error(const RainGaugePoints& gauge);
 std::string find_config_error(const SerialLine& line);

@@ -10,8 +10,9 @@ STORMMESH_NAMES(RegisterType, "uint16", "int16", "uint32", "int32", "uint64", "f
 STORMMESH_NAMES(Endianness, "high_first", "low_first")
 STORMMESH_NAMES(Parity, "even", "odd", "none")
 
+STORMMESH_FIELDS(StatusPoint, address, table, bit)
 STORMMESH_FIELDS(RegisterPoint, address, table, type, word_order, byte_order, bit, scale, offset,
-                 max_flow_m3s, refresh_s, rollover, starts_at_first_reading)
+                 max_flow_m3s, refresh_s, rollover, fault, reset_counter, starts_at_first_reading)
 STORMMESH_FIELDS(ActuatorPoints, position, downstream_level)
 STORMMESH_FIELDS(RainGaugePoints, counter, tip_mm)
 STORMMESH_FIELDS(SerialLine, device, baud, parity, stop_bits)
@@ -24,6 +25,10 @@ template <>
 inline constexpr bool kHasDefaults<RegisterPoint> = true;
 template <>
 inline constexpr std::string_view kRequiredKey<RegisterPoint> = "address";
+template <>
+inline constexpr bool kHasDefaults<StatusPoint> = true;
+template <>
+inline constexpr std::string_view kRequiredKey<StatusPoint> = "address";
 template <>
 inline constexpr bool kHasDefaults<SerialLine> = true;
 template <>

@@ -23,12 +23,23 @@ constexpr Duration kHistorianStartTime{3000};
 // The historian reads the replicas, and reserves epoch 1 on them, before it answers a site without a count.
 constexpr Duration kEpochWarningDelay{60'000};
 
+std::vector<MeterConfig> list_meters(const ControllerConfig& config) {
+  const RegisterMap map = config.make_register_map();
+  if (config.site.has_exact_meters) {
+    return map.list_meters(config.river_totalisers);
+  }
+  std::vector<MeterConfig> meters = map.list_meters(config.river_totalisers, kMaxTotalisers);
+  for (MeterConfig& meter : meters) {
+    meter.id = map.compute_meter_id(config.modbus.get_connection().format_name(), meter.totaliser_index);
+  }
+  return meters;
+}
+
 // All that a reboot replaces.
 struct Boot {
   Boot(ControllerConfig boot_config, ControllerDevices& machine, LinkPort& port)
       : config(std::move(boot_config)),
-        meters(config.make_register_map().list_meters(
-            config.river_totalisers, config.site.has_exact_meters ? kMaxMeters : kMaxTotalisers)),
+        meters(list_meters(config)),
         site(config.make_site_config()),
         devices(machine.open_boot_devices(config, site)),
         backhaul(port, devices->get_clock_ratio()),
@@ -169,10 +180,6 @@ class SiteService {
           boot.board.emplace(Board{devices.get_clock(), devices.get_field_io(), devices.get_radio(),
                                    boot.backhaul, devices.get_disk(), keys_, observer});
       SiteLoop<Board>& node = boot.node.emplace(boot.site, board, boot.filter, boot.storage.reset(), *state);
-      if (!boot.site.has_exact_meters) {
-        node.set_meter_fingerprint(boot.config.make_register_map().compute_meter_fingerprint(
-            boot.config.modbus.get_connection().format_name()));
-      }
       observer.observe_traffic(node.get_controller());
     }
   }

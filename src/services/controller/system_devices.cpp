@@ -132,6 +132,12 @@ std::string check_site(const std::filesystem::path& config_path) {
         text += total_ml == kNoReadingMl
                     ? fmt::format("{}: total is not a number\n", name)
                     : fmt::format("{}: total {:.3f} m3\n", name, static_cast<double>(total_ml) / 1e6);
+        if (config.modbus.totalisers.at(name).reset_counter) {
+          text += fmt::format("{}: reset counter {}\n", name, sample.meter_qualities[index].reset_count);
+        }
+        if (sample.meter_qualities[index].has_fault) {
+          text += fmt::format("{}: the meter reports a fault\n", name);
+        }
       }
     }
     if (config.modbus.rain_gauge) {

@@ -39,10 +39,11 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
       repaired_sites_(repair_damaged_sites(database_, catalogue.size())),
       repair_end_ms_(repaired_sites_.empty() ? INT64_MIN : options.boot_ms + kRingRepairMs),
       store_(database_, catalogue.size()),
+      replicated_keys_(database_, store_, catalogue.size()),
       monitor_(database_, catalogue.size(), options.has_unmerged_store),
       statuses_(database_, catalogue),
       meters_(database_),
-      meter_registry_(catalogue),
+      meter_registry_(catalogue, options.has_readers),
       orders_(database_, catalogue, options),
       catch_up_(database_, catalogue, statuses_) {
   std::vector<std::vector<MeterLedger>> ledgers = read_meter_ledgers(database_);
@@ -155,13 +156,14 @@ void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, 
   meter_registry_.correct_volumes(
       [&](SiteIndex site) -> SiteMeters& { return sites_[site].log.get_meters(); }, store_, meters_);
   for (const SiteIndex site : changed_sites_) {
-    sites_[site].log.get_meters().save_booked_totals();
+    sites_[site].log.get_meters().finish_commit();
     report_meter_steps(now_ms, site);
   }
   catch_up_.update_stages(orders_);
   orders_.retire_outdated_copies(
       now_ms, store_, [&](SiteIndex site) { return catch_up_.get_stage(site) == CatchUpStage::kComplete; });
   statuses_.store_rows(database_, now_ms, statuses);
+  replicated_keys_.write_changed_keys();
   changed_sites_.clear();
   store_.flush();
   if (scrubber_) {
@@ -255,6 +257,7 @@ void Archive::store_site(int64_t now_ms, SiteIndex index) {
   const LogChanges changes = site.log.store_records(store_);
   for (const KeyRange& keys : changes.stored_ranges) {
     stored_ranges_.push_back({index, keys});
+    replicated_keys_.add_stored_range(stored_ranges_.back());
     // A late copy that fills a gap is out of order.
     for (RecordKey key = keys.first; key > previous_key && key >= keys.first && key <= keys.last;
          key = get_next_key(key)) {

@@ -14,6 +14,7 @@
 #include "services/historian/orders/order_queue.h"
 #include "services/historian/receipt_scheduler.h"
 #include "services/historian/record_scrubber.h"
+#include "services/historian/replicated_keys.h"
 #include "services/historian/row_scrubber.h"
 #include "services/historian/site_log.h"
 #include "services/historian/status_table.h"
@@ -56,6 +57,7 @@ class Archive {
   OrderQueue& get_orders() { return orders_; }
   CatchUp& get_catch_up() { return catch_up_; }
   ReceiptScheduler& get_receipts() { return receipts_; }
+  ReplicatedKeys& get_replicated_keys() { return replicated_keys_; }
   StoreMonitor& get_monitor() { return monitor_; }
   Database& get_database() { return database_; }
 
@@ -80,6 +82,7 @@ class Archive {
   std::vector<SiteIndex> repaired_sites_;
   int64_t repair_end_ms_;
   RecordStore store_;
+  ReplicatedKeys replicated_keys_;
   StoreMonitor monitor_;
   // A simulation has none of these three: it ends within hours, and keeps a time series of its own.
   std::optional<RecordScrubber> scrubber_;

@@ -21,6 +21,7 @@ constexpr auto kTables = std::to_array<CheckedTable>({
     {"order_reports", "site_id, asset_id", kRecords},
     {"alarm_actions", "action_id", kNone, 1},
     {"announced_epochs", "site_id"},
+    {"clock_steps", "site_id, epoch"},
     {"backup_keys", "site_id, epoch, first_sequence, last_sequence"},
     {"damaged_keys", "site_id, epoch, first_sequence, last_sequence"},
     {"level_rows", "time_ms, site_id, asset_id"},

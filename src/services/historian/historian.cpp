@@ -72,6 +72,8 @@ class Historian::Implementation {
     received_items.clear();
     has_urgent_items = false;
     collector.take_batch(stored_statuses_);
+    archive.get_replicated_keys().advance_keys(
+        std::bind_front(&Replicator::get_replicated_commit, &replicator));
     CatchUp& catch_up = archive.get_catch_up();
     if (!replicator.is_reading()) {
       catch_up.finish_replicas();
@@ -115,7 +117,7 @@ class Historian::Implementation {
     if (options.handle_commit) {
       options.handle_commit(now_ms, ranges);
     }
-    replicator.add_commit(now_ms, ranges);
+    archive.get_replicated_keys().finish_commit(replicator.add_commit(now_ms, ranges));
     advance_replicas(now_ms);
   }
 

@@ -7,6 +7,7 @@
 #include "services/historian/checked_tables.h"
 #include "services/historian/meters/meter_table.h"
 #include "services/historian/orders/order_table.h"
+#include "services/historian/replicated_keys.h"
 #include "services/historian/row_repair.h"
 #include "services/historian/status_rows.h"
 
@@ -85,8 +86,10 @@ std::vector<std::vector<MeterLedger>> HistorianReader::read_ledgers() const {
 
 std::vector<SiteStatus> HistorianReader::read_statuses() const {
   std::vector<SiteStatus> statuses;
-  for (const StatusRow& row : read_status_rows(*database_)) {
-    statuses.push_back(describe_status_row(row));
+  const std::vector<StatusRow> rows = read_status_rows(*database_);
+  for (const RecordKey key : read_replicated_keys(*database_, rows.size())) {
+    statuses.push_back(describe_status_row(rows[statuses.size()]));
+    statuses.back().replicated_key = key;
   }
   return statuses;
 }

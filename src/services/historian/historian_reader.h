@@ -82,7 +82,8 @@ struct SiteStatus {
   std::optional<int64_t> backlog_since_ms;   // Set while `backlog_count` is high enough for an alarm.
   std::vector<ClearedAlarm> cleared_alarms;  // Also of `down`, `silent` and `log_backlog`.
   CatchUpStage catch_up_stage = CatchUpStage::kComplete;
-  bool is_retired = false;  // Removed from its deployment, or revoked. Only the dashboard sets it.
+  RecordKey replicated_key;  // Its later records are provisional; see ReplicatedKeys.
+  bool is_retired = false;   // Removed from its deployment, or revoked. Only the dashboard sets it.
 };
 
 struct StatusSample {

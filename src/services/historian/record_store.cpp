@@ -78,6 +78,28 @@ void RecordStore::scan_records(SiteIndex site, const RecordVisitor& visit) {
   database_.scan_records({.first_site = site, .last_site = site}, visit);
 }
 
+void RecordStore::scan_records(SiteIndex site, RecordKey first_key, const RecordVisitor& visit) {
+  constexpr size_t kPageRowCount = 4096;
+  if (first_key.sequence == 0) {
+    scan_records(site, visit);
+    return;
+  }
+  flush();
+  for (RecordKey key{first_key.epoch, first_key.sequence - 1};;) {
+    const std::vector<RecordRow> rows = table_.read_rows_after(site, key, kPageRowCount);
+    for (const RecordRow& row : rows) {
+      key = row.stored.record.key;
+      if (row.is_damaged()) {
+        throw DamagedRecordError(database_.get_connection().get_name(), site, key);
+      }
+      visit(row.stored);
+    }
+    if (rows.size() < kPageRowCount) {
+      return;
+    }
+  }
+}
+
 void RecordStore::delete_gaps(SiteIndex site) {
   flush();
   table_.delete_gaps(site);

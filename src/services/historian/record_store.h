@@ -26,6 +26,8 @@ class RecordStore {
 
   // In key order. `visit` must not use the store.
   void scan_records(SiteIndex site, const RecordVisitor& visit);
+  // The same from `first_key` on. A simulation's store has no index for a key other than the default.
+  void scan_records(SiteIndex site, RecordKey first_key, const RecordVisitor& visit);
   void delete_gaps(SiteIndex site);
   // Deletes its gap records too.
   void delete_damaged_rows(SiteIndex site);

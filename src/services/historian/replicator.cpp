@@ -101,13 +101,22 @@ Replicator::Replica* Replicator::find_replica(SiteIndex gateway) {
   return matches.empty() ? nullptr : &matches.front();
 }
 
-void Replicator::add_commit(int64_t now_ms, std::span<const SiteKeyRange> ranges) {
+uint64_t Replicator::add_commit(int64_t now_ms, std::span<const SiteKeyRange> ranges) {
   links_.finish_commit(now_ms, ++last_commit_);
   for (const auto& [site, keys] : ranges) {
     for (const size_t index : site_groups_[site]) {
       replicas_[index].changed_sites.insert(replicas_[index].changed_sites.end(), site);
     }
   }
+  return last_commit_;
+}
+
+uint64_t Replicator::get_replicated_commit(SiteIndex site) const {
+  uint64_t commit = site_groups_[site].empty() ? 0 : last_commit_;
+  for (const size_t index : site_groups_[site]) {
+    commit = std::min(commit, replicas_[index].synced_commit);
+  }
+  return commit;
 }
 
 void Replicator::handle_reply(SiteIndex gateway, std::span<const uint8_t> reply) {

@@ -30,7 +30,10 @@ class Replicator {
   Replicator(const Catalogue& catalogue, const HistorianOptions& options, GatewayLinks& links);
 
   // Call once the store has committed the items that `links` has marked. `ranges` are its new records.
-  void add_commit(int64_t now_ms, std::span<const SiteKeyRange> ranges);
+  // Returns the number of the commit.
+  uint64_t add_commit(int64_t now_ms, std::span<const SiteKeyRange> ranges);
+  // The last commit that all the replicas of `site` hold, or 0.
+  uint64_t get_replicated_commit(SiteIndex site) const;
   void handle_reply(SiteIndex gateway, std::span<const uint8_t> reply);
 
   // Whether advance has anything to do.

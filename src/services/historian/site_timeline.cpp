@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "services/historian/clock_step_table.h"
+
 namespace stormmesh {
 namespace {
 
-// A controller follows no smaller step of its wall clock.
-constexpr int64_t kMinClockStepMs = 30'000;
 // Two clocks within 1,000 ppm diverge by at most one part in this many.
 constexpr int64_t kDriftDivisor = 500;
 

@@ -42,6 +42,9 @@ void StatusTable::follow_clock(int64_t boot_ms, int64_t step_ms) {
     if (row.last_received_ms) {
       row.last_received_ms = std::clamp<int64_t>(*row.last_received_ms + step_ms, 0, boot_ms);
     }
+    if (row.status.progress) {
+      clock_steps_.add_lead(boot_ms, site, row.status.progress->last_key.epoch, row.clock_lead_ms - step_ms);
+    }
   }
 }
 
@@ -215,6 +218,9 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
     // The store keeps whole sample periods.
     row.sampled_ms = sampled_ms - sampled_ms % kSamplePeriod.count();
     row.clock_lead_ms = received.entry.time_ms - *row.sampled_ms;
+    if (status.progress) {
+      clock_steps_.add_lead(received.time_ms, site, status.progress->last_key.epoch, row.clock_lead_ms);
+    }
   }
   // A controller that boots without readings knows nothing of the alarms that need them.
   const AlarmBits kept_bits = has_readings ? 0 : row.status.condition.alarm_bits & ~kAlarmsWithoutReadings;
@@ -325,6 +331,7 @@ void StatusTable::write_changed_rows(Database& database) {
 void StatusTable::store_rows(Database& database, int64_t now_ms, const StatusBatch& batch) {
   update_reachability(now_ms, batch.fast_since_ms);
   write_changed_rows(database);
+  clock_steps_.write_changed_steps(database);
   for (size_t index = 0; index < blocks_.size(); ++index) {
     Block& block = blocks_[index];
     if (!block.history.empty()) {

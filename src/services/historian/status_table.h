@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/protocol/downlink_frame.h"
+#include "services/historian/clock_step_table.h"
 #include "services/historian/site_alarms.h"
 #include "services/historian/site_timeline.h"
 #include "services/historian/status_collector.h"
@@ -94,6 +95,7 @@ class StatusTable {
   std::vector<StatusRow> rows_;
   std::vector<SiteState> sites_;
   std::vector<Block> blocks_;
+  ClockStepTable clock_steps_{catalogue_.size()};
   int64_t boot_ms_ = 0;
   int64_t next_pruning_ms_ = 0;
 };

@@ -13,25 +13,44 @@ CREATE TABLE unverified_rows(site_id BIGINT, major_key BIGINT, minor_key BIGINT,
 ALTER TABLE meter_ledgers DROP COLUMN lowest_old_reading_ml;
 ALTER TABLE meter_ledgers DROP COLUMN second_old_reading_ml;
 ALTER TABLE meter_ledgers DROP COLUMN checksum;
-ALTER TABLE meter_ledgers RENAME COLUMN drop_ml TO open_fall_ml;
+ALTER TABLE meter_ledgers RENAME COLUMN drop_ml TO min_rise_ml;
 ALTER TABLE meter_ledgers RENAME COLUMN unknown_time_ms TO fault_time_ms;
 ALTER TABLE meter_ledgers RENAME COLUMN is_suspect TO has_failed;
 ALTER TABLE meter_ledgers ADD COLUMN suspect_ml BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN has_unknown_volume BIGINT;
-ALTER TABLE meter_ledgers ADD COLUMN fingerprint BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN meter_id BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN has_log_gap BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN is_level_only BIGINT;
-ALTER TABLE meter_ledgers ADD COLUMN rise_time_ms BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN max_rise_ml BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN frozen_key BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN frozen_ml BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN level_spill_ms BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN level_spill_count BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN counted_until_ms BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN next_meter_id BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN reset_count BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN device_evidence BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN has_device_fault BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN volume_key BIGINT;
+ALTER TABLE meter_ledgers ADD COLUMN first_epoch BIGINT;
 ALTER TABLE meter_ledgers ADD COLUMN checksum INTEGER;
-UPDATE meter_ledgers SET has_unknown_volume = CAST(fault_time_ms >= 0 AS INTEGER), frozen_key = -1, checksum = 0;
-INSERT INTO meter_ledgers(site_id, asset_id, reading_ml, frozen_key, checksum)
-SELECT site_id, asset_id, total_ml, -1, 0 FROM totalisers
+UPDATE meter_ledgers SET has_unknown_volume = CAST(fault_time_ms >= 0 AS INTEGER), frozen_key = -1,
+                         first_epoch = 0, checksum = 0;
+INSERT INTO meter_ledgers(site_id, asset_id, reading_ml, frozen_key, first_epoch, checksum)
+SELECT site_id, asset_id, total_ml, -1, 0, 0 FROM totalisers
 WHERE total_ml != 0 AND (site_id, asset_id) NOT IN (SELECT site_id, asset_id FROM meter_ledgers);
+CREATE TABLE meter_checkpoints(
+  site_id BIGINT, asset_id BIGINT, start_epoch BIGINT, start_sequence BIGINT, start_ms BIGINT,
+  total_ml BIGINT, reading_ml BIGINT, time_ms BIGINT, epoch BIGINT, min_rise_ml BIGINT, has_risen BIGINT,
+  fault_time_ms BIGINT, has_failed BIGINT, is_stalled BIGINT, unread_ms BIGINT, retracted_ml BIGINT,
+  suspect_ml BIGINT, has_unknown_volume BIGINT, meter_id BIGINT, has_log_gap BIGINT, is_level_only BIGINT,
+  max_rise_ml BIGINT, frozen_key BIGINT, frozen_ml BIGINT, level_spill_ms BIGINT, level_spill_count BIGINT,
+  counted_until_ms BIGINT, next_meter_id BIGINT, reset_count BIGINT, device_evidence BIGINT,
+  has_device_fault BIGINT, volume_key BIGINT, first_epoch BIGINT, checksum INTEGER, PRIMARY KEY(site_id,
+  asset_id, start_epoch, start_sequence));
+CREATE TABLE replicated_keys(site_id INTEGER PRIMARY KEY, last_epoch BIGINT, last_sequence BIGINT);
+CREATE TABLE clock_steps(site_id BIGINT, epoch BIGINT, previous_epoch BIGINT, step_ms BIGINT, checksum INTEGER,
+                         PRIMARY KEY(site_id, epoch));
 ALTER TABLE heartbeat ADD COLUMN clock_digest BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN clock_offset_ms BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE orders RENAME COLUMN logged_key TO start_key;

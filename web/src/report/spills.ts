@@ -25,7 +25,7 @@ function createLoggedSpillCard(
         outfall.volume_ml,
         !outfall.is_complete || !outfall.has_every_volume,
         outfall.suspect_ml,
-      ),
+      ) + (outfall.is_provisional ? "; provisional" : ""),
       qualifyValue(formatDuration(outfall.duration_s)),
       qualifyValue(formatNumber(outfall.count_12_24)),
       outfall.dry_weather_count === null ? "unknown" : qualifyValue(formatNumber(outfall.dry_weather_count)),

@@ -206,7 +206,7 @@ export class LiveAssetDetails {
     this.fetchingSites.delete(siteIndex);
   }
 
-  private showHistory(siteIndex: number, { statuses }: SiteHistory): void {
+  private showHistory(siteIndex: number, { statuses, provisional_count }: SiteHistory): void {
     const site = this.selection.assets.network.sites[siteIndex];
     const isIncomplete = isLogIncomplete(this.state.sites[siteIndex]);
     this.charts.element.hidden = statuses.time_s.length === 0;
@@ -225,6 +225,9 @@ export class LiveAssetDetails {
     updateChildren(this.log, [
       createElement("h4", {}, "Commands and events"),
       createNote(isIncomplete ? "This site's log is behind, so its newest events may be missing." : ""),
+      createNote(
+        provisional_count > 0 ? `Provisional, with no replica yet: the newest ${provisional_count}.` : "",
+      ),
       createEventList(this.events, site, isIncomplete ? "" : "It has logged no command, mode or alarm."),
     ]);
   }

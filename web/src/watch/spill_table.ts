@@ -38,7 +38,10 @@ export function createSpillTable(selection: Selection): SortableTable<SpillRow> 
       { title: "To", createCell: getDestination, getSortKey: getDestination },
       {
         title: "m³",
-        createCell: (row) => formatSpillTotal(row.state, row) + describeLevelSpills(row),
+        createCell: (row) =>
+          formatSpillTotal(row.state, row) +
+          describeLevelSpills(row) +
+          (row.is_provisional ? "; provisional" : ""),
         getSortKey: ({ total_ml }) => total_ml,
       },
       {

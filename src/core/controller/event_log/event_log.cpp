@@ -48,13 +48,7 @@ void EventLog::open(const Sample& sample) {
     ring_.receipt_key = ring_.released_checkpoint.read_key(ring_.disk).value_or(ring_.receipt_key);
     return;
   }
-  append({{},
-          sample.time_ms,
-          RecordKind::kBoot,
-          has_lost_records_,
-          0,
-          ring_.meter_fingerprint,
-          pack_key(get_last_key())});
+  append({{}, sample.time_ms, RecordKind::kBoot, has_lost_records_, 0, 0, pack_key(get_last_key())});
   commit();
 }
 

@@ -39,9 +39,6 @@ class EventLog {
   // For a site that has been removed, and may be cut off for good once its log is delivered: nothing is
   // appended after a kFinal record, not even by a later boot. Call it before that boot's first sample.
   void close_at_final_record() { closes_at_final_record_ = true; }
-  // The `value` of the kBoot record, for a host whose meters' settings can change. Call it before the first
-  // sample.
-  void set_meter_fingerprint(float fingerprint) { ring_.meter_fingerprint = fingerprint; }
 
   // Buffers `record` under the next key. nullopt if the ring is full, the disk has failed or the log is
   // closed.
@@ -137,7 +134,6 @@ class EventLog {
     RecordKey receipt_key;
     uint32_t offset;
     uint32_t capacity;
-    float meter_fingerprint = 0;
     KeyCheckpoint released_checkpoint{0};
     KeyCheckpoint acknowledged_checkpoint{1};
     uint8_t failed_scan_count = 0;

@@ -16,9 +16,11 @@ constexpr uint8_t kMaxBlipSampleCount = kMeterConfirmation / kSamplePeriod;
 
 }  // namespace
 
-bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, LevelEvidence level, EventLog& log) {
-  const bool is_idle_reading_due = sample.time_ms >= get_next_reading_ms(now_ms_, kIdleReadingPeriodMs);
-  now_ms_ = sample.time_ms;
+bool MeterLogger::add_sample(const Sample& site_sample, int64_t final_ms, LevelEvidence level,
+                             EventLog& log) {
+  const bool is_idle_reading_due = site_sample.time_ms >= get_next_reading_ms(now_ms_, kIdleReadingPeriodMs);
+  now_ms_ = site_sample.time_ms;
+  const MeterReading sample = check_quality(site_sample, log);
   const int64_t previous_move_ms = last_move_ms_;
   const bool is_healthy = tracker_.add_sample(sample);
   const bool has_stall = !tracker_.has_count() || has_stood_still(level.overflow_start_ms);
@@ -63,6 +65,44 @@ bool MeterLogger::add_sample(MeterReading sample, int64_t final_ms, LevelEvidenc
   missing_count_ =
       tracker_.get_last_continuous_ms() == now_ms_ ? 0 : std::min(missing_count_, kMaxBlipSampleCount) + 1;
   return last_move_ms_ - previous_move_ms > kIdleReadingPeriodMs && last_move_ms_ < now_ms_;
+}
+
+// The count and its quality may come from two requests, so the sample that shows a reset has no count.
+MeterReading MeterLogger::check_quality(const Sample& site_sample, EventLog& log) {
+  const MeterQuality quality =
+      site_sample.meter_qualities != nullptr ? site_sample.meter_qualities[totaliser_index_] : MeterQuality{};
+  const bool is_reset = std::exchange(reset_count_, quality.reset_count) != quality.reset_count &&
+                        (tracker_.get_confirmed().time_ms != kNeverMs || tracker_.has_pending_samples());
+  if (!quality.has_fault && !is_reset) {
+    return {now_ms_, site_sample.totalisers_ml[totaliser_index_]};
+  }
+  tracker_.restart_count();
+  has_device_event_ = true;
+  if (quality.has_fault && !has_logged_fault_ && !has_final_reading_) {
+    has_logged_fault_ = log_report(MeterReport::kFault, 0, tracker_.get_config().zero_ml, log);
+  }
+  return {now_ms_, kNoReadingMl};
+}
+
+bool MeterLogger::log_report(MeterReport report, float value, int64_t reading_ml, EventLog& log) const {
+  return append_reading({{},
+                         now_ms_,
+                         RecordKind::kMeter,
+                         static_cast<uint8_t>(report),
+                         totaliser_index_,
+                         value,
+                         reading_ml - tracker_.get_config().zero_ml},
+                        log);
+}
+
+bool MeterLogger::log_description(int64_t reading_ml, EventLog& log) {
+  const MeterConfig& config = tracker_.get_config();
+  needs_description_ =
+      !log_report(MeterReport::kGood, config.has_reset_counter ? static_cast<float>(reset_count_) : -1,
+                  reading_ml, log) ||
+      (!has_logged_ && !log_report(MeterReport::kIdentity, static_cast<float>(config.id), reading_ml, log));
+  has_logged_fault_ = false;
+  return !needs_description_;
 }
 
 // A spill has ended if the reading has not moved for this long.
@@ -149,6 +189,8 @@ void MeterLogger::log_new_count(MeterReading previous, const ConfirmedReading& c
     add_flag(ReadingFlag::kCanHideFall, can_be_placeholder(reading));
     has_unlogged_jump_ = true;
   }
+  needs_description_ |= has_device_event_ || (previous.time_ms == kNeverMs && tracker_.get_config().id != 0);
+  has_device_event_ = false;
   log_reading(reading, SpillPhase::kIdle, log);
 }
 
@@ -228,7 +270,8 @@ bool MeterLogger::log_reading(MeterReading reading, SpillPhase phase, EventLog& 
                                         !tracker_.get_config().is_out_of_range(reading.reading_ml);
   const ReadingFlags flags = unlogged_flags_ | (has_moved_to_placeholder ? kPlaceholderFlags : 0);
   // The last reading before a long outage cannot be dated. The next record holds its volume.
-  if (now_ms_ - reading.time_ms > get_max_encoded_age_ms(flags)) {
+  if (now_ms_ - reading.time_ms > get_max_encoded_age_ms(flags) ||
+      (needs_description_ && (has_device_event_ || !log_description(reading.reading_ml, log)))) {
     return false;
   }
   Record record = make_overflow_record(now_ms_, get_totaliser_index(), phase, reading.reading_ml);

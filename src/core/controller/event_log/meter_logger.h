@@ -16,9 +16,9 @@ class MeterLogger {
   MeterLogger(const MeterConfig& config, const SiteConfig& site, uint16_t totaliser_index)
       : tracker_(config), totaliser_index_(totaliser_index), site_(site) {}
 
-  // The first reading from `final_ms` on is logged as the final one, and ends the logging.
-  // Returns whether it has logged, late, the start of a spill after a dry spell.
-  bool add_sample(MeterReading sample, int64_t final_ms, LevelEvidence level, EventLog& log);
+  // Takes a sample of the whole site. The first reading from `final_ms` on is logged as the final one, and
+  // ends the logging. Returns whether it has logged, late, the start of a spill after a dry spell.
+  bool add_sample(const Sample& site_sample, int64_t final_ms, LevelEvidence level, EventLog& log);
 
   uint16_t get_totaliser_index() const { return totaliser_index_; }
   bool is_spilling(int64_t now_ms) const {
@@ -42,6 +42,9 @@ class MeterLogger {
     return is_spill_open_ ? SpillPhase::kContinue : is_at_crest_ ? SpillPhase::kAtCrest : SpillPhase::kIdle;
   }
   int64_t compute_stop_delay_ms() const;
+  MeterReading check_quality(const Sample& site_sample, EventLog& log);
+  bool log_report(MeterReport report, float value, int64_t reading_ml, EventLog& log) const;
+  bool log_description(int64_t reading_ml, EventLog& log);
   void update_alarm(int64_t time_ms, bool is_healthy, EventLog& log);
   void report_missing_numbers(MeterReading sample, EventLog& log);
   bool can_be_placeholder(const MeterReading& reading) const;
@@ -66,7 +69,11 @@ class MeterLogger {
   bool has_logged_ : 1 = false;         // In this boot.
   bool has_unlogged_jump_ : 1 = false;  // The next record must not be taken for a continuation of the last.
   bool has_final_reading_ : 1 = false;
-  uint16_t totaliser_index_;  // Ideal meters share one MeterConfig.
+  uint16_t totaliser_index_;            // Ideal meters share one MeterConfig.
+  uint16_t reset_count_ = 0;            // Of the last sample.
+  bool has_logged_fault_ : 1 = false;   // Since the last MeterReport::kGood.
+  bool has_device_event_ : 1 = false;   // A fault or a reset since the last confirmed reading.
+  bool needs_description_ : 1 = false;  // Before the next reading.
   const SiteConfig& site_;
   int64_t now_ms_ = 0;
   int64_t last_move_ms_ = kNeverMs;  // Among the confirmed readings.

@@ -79,6 +79,7 @@ std::optional<ConfirmedReading> MeterTracker::take_reading() {
     }
   }
   confirmed_ = pending_.front();
+  needs_new_count_ = false;
   remove_oldest();
   is_continuous_ = has_count_ || get_newest().reading_ml == confirmed_.reading_ml;
   return result;
@@ -149,7 +150,7 @@ std::optional<MeterReading> MeterTracker::continue_count(MeterReading sample) co
   // An implausible rise stays so, although ever more time has passed since the confirmed reading.
   const bool continues_jump = !is_continuous_ && confirmed_.reading_ml < get_newest().reading_ml &&
                               get_newest().reading_ml <= sample.reading_ml;
-  if (confirmed_.time_ms == kNeverMs || continues_jump) {
+  if (needs_new_count_ || continues_jump) {
     return std::nullopt;
   }
   if (!has_count_ || config_.is_out_of_range(sample.reading_ml)) {

@@ -37,6 +37,12 @@ class MeterTracker {
 
   // Returns whether a healthy meter could have given `sample`. Call take_reading until it is empty next.
   bool add_sample(MeterReading sample);
+  // For a count that the device has disowned: the next one to last starts anew, whatever its value.
+  void restart_count() {
+    pending_count_ = 0;
+    is_continuous_ = false;
+    needs_new_count_ = true;
+  }
   // The oldest sample that has become certain.
   std::optional<ConfirmedReading> take_reading();
 
@@ -79,8 +85,9 @@ class MeterTracker {
   uint8_t pending_count_ = 0;
   uint8_t hidden_fall_bits_ = 0;  // `can_hide_fall` for each of `pending_`.
   uint8_t hidden_wrap_bits_ = 0;  // The same for `can_hide_wrap`.
-  bool has_count_ = true;
-  bool is_continuous_ = false;  // `pending_` continues `confirmed_`. Otherwise it may start a new count.
+  bool has_count_ : 1 = true;
+  bool needs_new_count_ : 1 = true;
+  bool is_continuous_ : 1 = false;  // `pending_` continues `confirmed_`. Otherwise it may start a new count.
 };
 
 }  // namespace stormmesh

@@ -66,9 +66,8 @@ bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
   for (MeterLogger& meter : state_.meters) {
     const uint16_t index = meter.get_totaliser_index();
     const bool has_level = state_.crest != nullptr && state_.crest->get_crest().totaliser_index == index;
-    has_new_spill |=
-        meter.add_sample({sample.time_ms, sample.totalisers_ml[index]}, INT64_MAX,
-                         has_level ? state_.crest->get_evidence(sample.time_ms) : LevelEvidence{}, log);
+    has_new_spill |= meter.add_sample(
+        sample, INT64_MAX, has_level ? state_.crest->get_evidence(sample.time_ms) : LevelEvidence{}, log);
     if (meter.is_spilling(sample.time_ms)) {
       raise_spill_alarm(index);
     }
@@ -131,8 +130,7 @@ void SpillLogger::log_final_readings(const Sample& sample, EventLog& log) {
   state_.final_ms = std::min(state_.final_ms, sample.time_ms);
   bool is_waiting = false;
   for (MeterLogger& meter : state_.meters) {
-    meter.add_sample({sample.time_ms, sample.totalisers_ml[meter.get_totaliser_index()]}, state_.final_ms, {},
-                     log);
+    meter.add_sample(sample, state_.final_ms, {}, log);
     is_waiting |= !meter.has_final_reading() &&
                   !(meter.has_alarm() && sample.time_ms >= state_.final_ms + kFinalReadingTimeoutMs);
   }

@@ -27,21 +27,15 @@ std::vector<MeterConfig> RegisterMap::list_meters(const std::bitset<kMaxTotalise
   return meters;
 }
 
-float RegisterMap::compute_meter_fingerprint(std::string_view plc_name) const {
+uint32_t RegisterMap::compute_meter_id(std::string_view plc_name, size_t totaliser_index) const {
   constexpr uint32_t kMaxExactInteger = 1U << std::numeric_limits<float>::digits;
-  std::string text(plc_name);
-  for (size_t index = 0; const std::optional<RegisterPoint>& point : totalisers) {
-    if (point) {
-      text += fmt::format(
-          ";{} {} {} {} {} {} {} {} {}", index, point->address, fmt::underlying(point->table),
-          fmt::underlying(point->type), fmt::underlying(point->word_order.value_or(order.words)),
-          fmt::underlying(point->byte_order.value_or(order.bytes)), point->bit.value_or(UINT8_MAX),
-          std::bit_cast<uint64_t>(point->scale), std::bit_cast<uint64_t>(point->offset.value_or(0) + 0.0));
-    }
-    ++index;
-  }
-  const uint32_t checksum = compute_crc32c({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
-  return static_cast<float>(1 + checksum % kMaxExactInteger);
+  const RegisterPoint& point = totalisers.at(totaliser_index).value();
+  const std::string text = fmt::format(
+      "{} {} {} {} {} {} {} {} {}", plc_name, point.address, fmt::underlying(point.table),
+      fmt::underlying(point.type), fmt::underlying(point.word_order.value_or(order.words)),
+      fmt::underlying(point.byte_order.value_or(order.bytes)), point.bit.value_or(UINT8_MAX),
+      std::bit_cast<uint64_t>(point.scale), std::bit_cast<uint64_t>(point.offset.value_or(0) + 0.0));
+  return 1 + compute_crc32c({reinterpret_cast<const uint8_t*>(text.data()), text.size()}) % kMaxExactInteger;
 }
 
 RegisterMap make_standard_map(size_t actuator_count, size_t totaliser_count, bool has_rain_gauge) {

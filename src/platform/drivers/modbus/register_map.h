@@ -32,9 +32,9 @@ struct RegisterMap {
   // For SiteConfig::meters: the first `max_count` totalisers that have a point, those at rivers first.
   std::vector<MeterConfig> list_meters(const std::bitset<kMaxTotalisers>& is_river,
                                        size_t max_count = kMaxMeters) const;
-  // Of all that decides which count each totaliser reads from the PLC `plc_name`, and on which scale: a
-  // positive integer. Logs store it, so its definition must not change.
-  float compute_meter_fingerprint(std::string_view plc_name) const;
+  // For MeterConfig::id: a hash of all that decides which count a totaliser reads from the PLC `plc_name`,
+  // and on which scale. Logs store it, so its definition must not change.
+  uint32_t compute_meter_id(std::string_view plc_name, size_t totaliser_index) const;
 };
 
 // Micrometres, so that it suits any bucket. It follows the last of kMaxActuators in the standard map.

@@ -11,12 +11,19 @@
 namespace stormmesh {
 namespace {
 
+// The smallest rise that can end a fall. A PLC that showed 0 may return to a saved count, which lacks up to a
+// quarter.
+constexpr int64_t get_min_return_ml(int64_t fall_ml) { return fall_ml - fall_ml / 4; }
+
 class FallMatcher {
  public:
-  explicit FallMatcher(std::span<MeterInterval> intervals)
-      : intervals_(intervals), steps_ml_(intervals.size()), matched_ml_(intervals.size()) {}
+  FallMatcher(std::span<MeterInterval> intervals, RiseRange open_range)
+      : intervals_(intervals),
+        open_range_(open_range),
+        steps_ml_(intervals.size()),
+        matched_ml_(intervals.size()) {}
 
-  int64_t match_all() {
+  RiseRange match_all() {
     for (size_t index = 0; index < intervals_.size(); ++index) {
       add_interval(index);
     }
@@ -28,7 +35,14 @@ class FallMatcher {
         intervals_[index].stored_ml = encode_suspect(booked_ml);
       }
     }
-    return open_falls_.empty() ? 0 : std::ranges::min(open_falls_, {}, &Fall::size_ml).size_ml;
+    for (const Fall& fall : open_falls_) {
+      const int64_t min_ml = has_suspect_rise(fall) ? fall.size_ml : get_min_return_ml(fall.size_ml);
+      const int64_t max_ml = fall.rise_index ? steps_ml_[*fall.rise_index] : kMaxReadingMl;
+      // One rise may end several falls.
+      open_range_ = {open_range_.max_ml > 0 ? std::min(open_range_.min_ml, min_ml) : min_ml,
+                     std::min(open_range_.max_ml + max_ml, 2 * kMaxReadingMl)};
+    }
+    return open_range_;
   }
 
  private:
@@ -42,6 +56,11 @@ class FallMatcher {
 
   bool is_recent(size_t earlier_index, size_t index) const {
     return intervals_[index].end_ms - intervals_[earlier_index].end_ms <= kMaxErrorDurationMs;
+  }
+
+  // Without that earlier rise, the total is a lower bound whatever count the meter returns to.
+  bool has_suspect_rise(const Fall& fall) const {
+    return fall.rise_index && get_booked_volume_ml(intervals_[*fall.rise_index].stored_ml) > 0;
   }
 
   void add_interval(size_t index) {
@@ -98,6 +117,9 @@ class FallMatcher {
 
   std::optional<size_t> match_earlier_rise(size_t fall_index, int64_t fall_ml) {
     const auto get_unmatched_ml = [&](size_t index) { return steps_ml_[index] - matched_ml_[index]; };
+    if (intervals_[fall_index].is_reset) {
+      return std::nullopt;
+    }
     std::optional<size_t> nearest;
     for (size_t index = fall_index; index-- > 0 && is_recent(index, fall_index);) {
       if (get_unmatched_ml(index) >= fall_ml &&
@@ -117,15 +139,12 @@ class FallMatcher {
     for (size_t fall_index = open_falls_.size(); fall_index-- > 0;) {
       Fall& fall = open_falls_[fall_index];
       const bool has_counted = std::exchange(fall.has_later_rise, true);
-      // Without the earlier rise, the total is a lower bound whatever count the meter returns to.
-      const bool has_suspect_rise =
-          fall.rise_index && get_booked_volume_ml(intervals_[*fall.rise_index].stored_ml) > 0;
-      const bool is_reversed = (!has_suspect_rise || rise_ml >= fall.size_ml) &&
-                               (!has_counted || is_recent(fall.index, index)) &&
-                               can_reverse_fall(rise_ml, fall.size_ml);
+      const bool is_reversed =
+          rise_ml >= (has_suspect_rise(fall) ? fall.size_ml : get_min_return_ml(fall.size_ml)) &&
+          (!has_counted || is_recent(fall.index, index));
       if (is_reversed && (!fall.rise_index ||
                           std::abs(rise_ml - fall.size_ml) <= steps_ml_[*fall.rise_index] - fall.size_ml)) {
-        if (has_suspect_rise && is_recent(*fall.rise_index, index)) {
+        if (has_suspect_rise(fall) && is_recent(*fall.rise_index, index)) {
           matched_ml_[*fall.rise_index] -= fall.size_ml;
         }
         matched_ml_[index] += fall.size_ml;
@@ -135,9 +154,11 @@ class FallMatcher {
         open_falls_.erase(open_falls_.begin() + static_cast<ptrdiff_t>(fall_index));
       }
     }
+    matched_ml_[index] += std::exchange(open_range_, {}).contains(rise_ml) ? rise_ml : 0;
   }
 
   std::span<MeterInterval> intervals_;
+  RiseRange open_range_;
   std::vector<int64_t> steps_ml_;    // For each interval. The first of a jump has the sum.
   std::vector<int64_t> matched_ml_;  // For each interval: the part of its rise that may be no water.
   std::vector<Fall> open_falls_;
@@ -152,6 +173,8 @@ class FallMatcher {
 
 }  // namespace
 
-int64_t match_falls(std::span<MeterInterval> intervals) { return FallMatcher(intervals).match_all(); }
+RiseRange match_falls(std::span<MeterInterval> intervals, RiseRange open_range) {
+  return FallMatcher(intervals, open_range).match_all();
+}
 
 }  // namespace stormmesh

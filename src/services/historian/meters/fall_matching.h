@@ -11,11 +11,13 @@ namespace stormmesh {
 // The longest time between a wrong value's start and its end, if the meter counts in between.
 inline constexpr int64_t kMaxErrorDurationMs = 86'400'000;
 
-// Whether a rise can end a fall. A PLC that showed 0 may return to a saved count, which lacks up to a
-// quarter.
-constexpr bool can_reverse_fall(int64_t rise_ml, int64_t fall_ml) {
-  return fall_ml > 0 && rise_ml >= fall_ml - fall_ml / 4;
-}
+// The sizes of the rises that may yet be matched with a fall. Empty by default.
+struct RiseRange {
+  int64_t min_ml = 0;
+  int64_t max_ml = 0;
+
+  bool contains(int64_t rise_ml) const { return rise_ml > 0 && rise_ml >= min_ml && rise_ml <= max_ml; }
+};
 
 struct MeterInterval {
   int64_t end_ms = 0;
@@ -23,10 +25,11 @@ struct MeterInterval {
   int64_t stored_ml = 0;             // From classify_interval.
   int64_t wrap_ml = 0;               // Of a SpillPhase::kWrap: the meter's range.
   bool ends_on_placeholder = false;  // On 0 or a sentinel, which faults give too.
+  bool is_reset = false;             // The device says so, so its fall ends no wrong value.
 };
 
-// Makes the volumes of those rises suspect. Returns the smallest fall that a later rise may yet reverse, or
-// 0.
-int64_t match_falls(std::span<MeterInterval> intervals);
+// Makes the volumes of those rises suspect. `open_range` is that of the falls before `intervals` that no rise
+// has followed. Returns the range after them.
+RiseRange match_falls(std::span<MeterInterval> intervals, RiseRange open_range = {});
 
 }  // namespace stormmesh

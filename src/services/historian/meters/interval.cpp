@@ -10,21 +10,32 @@ bool is_new_boot(const MeterState& previous, const MeterRecord& next) {
   return next.record.key.epoch != previous.epoch || next.handover != Handover::kNone;
 }
 
-// Anyone may edit a meter's point between two boots. Earlier releases logged the fingerprint 0.
+int32_t get_meter_id(const MeterState& previous, const MeterRecord& next) {
+  if (previous.next_meter_id != 0) {
+    return previous.next_meter_id;
+  }
+  return is_new_boot(previous, next) ? next.boot_meter_id : previous.meter_id;
+}
+
+// Anyone may edit a meter's point between two boots. Earlier releases logged the id 0.
 bool is_rescaled(const MeterState& previous, const MeterRecord& next) {
   if (next.handover != Handover::kNone) {
     return next.handover == Handover::kOtherScale;
   }
-  return previous.has_reading() && is_new_boot(previous, next) && previous.fingerprint != next.fingerprint &&
-         std::max(previous.fingerprint, next.fingerprint) > 0;
+  const int32_t meter_id = get_meter_id(previous, next);
+  return previous.has_reading() && previous.meter_id != meter_id && std::max(previous.meter_id, meter_id) > 0;
+}
+
+bool follows_device_event(const MeterState& previous) {
+  return previous.device_evidence > DeviceEvidence::kNone;
 }
 
 bool is_plausible_rise(const MeterState& previous, const MeterRecord& next, int64_t step_ml) {
   const Record& record = next.record;
   // A stalled meter may have been replaced. A value that has never counted may be wrong, and its wrap a
   // return.
-  if (SpillPhase{record.detail} == SpillPhase::kJump || is_rescaled(previous, next) || previous.is_stalled ||
-      has_flag(record, ReadingFlag::kIsStalled) ||
+  if ((SpillPhase{record.detail} == SpillPhase::kJump && !follows_device_event(previous)) ||
+      is_rescaled(previous, next) || previous.is_stalled || has_flag(record, ReadingFlag::kIsStalled) ||
       (!previous.has_risen && has_flag(record, ReadingFlag::kHasWrapped))) {
     return false;
   }
@@ -38,10 +49,12 @@ bool is_plausible_rise(const MeterState& previous, const MeterRecord& next, int6
          step_ml <= compute_volume_ml(context.max_flow_m3s, interval_ms + kMaxRefreshMs);
 }
 
-// A reset or a restored count that a spill has made up for leaves no trace in the readings. It is assumed
-// only of a meter that has failed before, since otherwise no volume across a reboot would be exact.
+// A reset or a restored count that a spill has made up for leaves no trace in the readings. Without a reset
+// counter, it is assumed only of a meter that has failed before, since otherwise no volume across a reboot
+// would be exact.
 bool can_hide_fall(const MeterState& previous, const MeterRecord& next, int64_t step_ml) {
-  return previous.has_failed && !is_bug_planted("trust_unobserved_meter") &&
+  const bool has_no_reset = previous.device_evidence == DeviceEvidence::kNoReset && !previous.has_log_gap;
+  return previous.has_failed && !has_no_reset && !is_bug_planted("trust_unobserved_meter") &&
          (has_flag(next.record, ReadingFlag::kCanHideFall) || previous.has_log_gap ||
           (is_new_boot(previous, next) && step_ml != 0));
 }
@@ -50,17 +63,19 @@ bool can_hide_fall(const MeterState& previous, const MeterRecord& next, int64_t 
 bool can_hide_jump(const MeterState& previous, const MeterRecord& next, int64_t step_ml) {
   const Record& record = next.record;
   // A wrong `offset`, or an edit at the meter's new site, gives the same reading.
+  const int32_t meter_id = get_meter_id(previous, next);
   const bool lacks_baseline =
-      !previous.has_reading() && next.fingerprint > 0 && SpillPhase{record.detail} != SpillPhase::kStart;
-  if (lacks_baseline || next.handover != Handover::kNone) {
+      !previous.has_reading() && meter_id > 0 && SpillPhase{record.detail} != SpillPhase::kStart;
+  const bool is_other_register =
+      next.handover != Handover::kNone && (meter_id <= 0 || meter_id != previous.meter_id);
+  if (lacks_baseline || is_other_register || follows_device_event(previous)) {
     return true;
   }
   const ReadingContext context = decode_reading_context(record);
   const bool follows_outage = has_flag(record, ReadingFlag::kFollowsOutage);
   const bool is_unobserved = is_new_boot(previous, next) || previous.has_log_gap || follows_outage ||
                              has_flag(record, ReadingFlag::kCanHideFall);
-  const bool is_ideal_meter =
-      context.max_flow_m3s >= kUnboundedFlowM3s && next.fingerprint <= 0 && !follows_outage;
+  const bool is_ideal_meter = context.max_flow_m3s >= kUnboundedFlowM3s && meter_id <= 0 && !follows_outage;
   // A site accepts a step of this size between two samples, so up to here an outage hides nothing more.
   const int64_t max_step_ml = compute_volume_ml(context.max_flow_m3s, context.refresh_ms);
   return is_unobserved && (!previous.has_risen || (!is_ideal_meter && step_ml > max_step_ml));
@@ -76,7 +91,7 @@ bool can_miss_water(const MeterState& previous, const MeterRecord& next, int64_t
   // Readings from before the report of missing numbers may still be logged after it.
   const bool ends_unread_time =
       previous.is_unread() && (is_new_boot(previous, next) || time_ms >= previous.unread_ms);
-  return ends_silence || ends_unread_time || previous.is_stalled ||
+  return ends_silence || ends_unread_time || follows_device_event(previous) || previous.is_stalled ||
          has_flag(record, ReadingFlag::kIsStalled) || has_flag(record, ReadingFlag::kCanHideWrap) ||
          SpillPhase{record.detail} == SpillPhase::kAtCrest ||
          (SpillPhase{record.detail} != SpillPhase::kWrap && can_hide_fall(previous, next, step_ml));
@@ -90,6 +105,28 @@ int64_t classify_level_interval(const MeterState& previous, const MeterRecord& n
                       covers_interval(record, get_reading_time_ms(record) - previous.time_ms);
   const bool is_first = !previous.has_reading() && SpillPhase{record.detail} != SpillPhase::kOverCrest;
   return is_dry || is_first ? 0 : kUnknownVolume;
+}
+
+MeterState add_report(MeterState state, const Record& record) {
+  constexpr float kMaxValue = 1 << 24;
+  const int32_t value =
+      record.value >= 0 && record.value <= kMaxValue ? static_cast<int32_t>(record.value) : -1;
+  if (MeterReport{record.detail} == MeterReport::kIdentity) {
+    state.next_meter_id = value;
+  } else if (MeterReport{record.detail} == MeterReport::kFault) {
+    state.has_device_fault = true;
+    state.unread_ms = record.time_ms;
+  } else {
+    const bool has_counter = value >= 0 && state.reset_count >= 0;
+    const DeviceEvidence evidence = has_counter && value != state.reset_count ? DeviceEvidence::kReset
+                                    : state.has_device_fault                  ? DeviceEvidence::kFault
+                                    : has_counter                             ? DeviceEvidence::kNoReset
+                                                                              : DeviceEvidence::kNone;
+    state.device_evidence = std::max(state.device_evidence, evidence);
+    state.reset_count = value;
+    state.has_device_fault = false;
+  }
+  return state;
 }
 
 }  // namespace
@@ -129,7 +166,10 @@ int64_t classify_interval(const MeterState& previous, const MeterRecord& next) {
 
 MeterState advance_state(MeterState state, const MeterRecord& next) {
   const Record& record = next.record;
-  if (record.kind != RecordKind::kOverflow) {
+  if (record.kind == RecordKind::kMeter) {
+    return add_report(state, record);
+  }
+  if (record.kind == RecordKind::kAlarm) {
     state.has_failed = true;
     state.unread_ms = record.value > 0 ? record.time_ms : state.unread_ms;
     return state;
@@ -142,13 +182,16 @@ MeterState advance_state(MeterState state, const MeterRecord& next) {
   return {.reading_ml = reading_ml,
           .time_ms = time_ms,
           .epoch = record.key.epoch,
-          .fingerprint = next.fingerprint,
+          .meter_id = get_meter_id(state, next),
           .has_risen = step_ml == 0 ? state.has_risen : stored_ml != kUnknownVolume,
           .has_failed = state.has_failed || shows_meter_fault(record, stored_ml),
           .is_stalled = !is_level_reading(record) && reading_ml == state.reading_ml &&
                         (state.is_stalled || has_flag(record, ReadingFlag::kIsStalled)),
           .is_level_only = is_level_reading(record),
-          .unread_ms = is_new_boot(state, next) || time_ms >= state.unread_ms ? -1 : state.unread_ms};
+          .unread_ms = is_new_boot(state, next) || time_ms >= state.unread_ms ? -1 : state.unread_ms,
+          .reset_count = state.reset_count,
+          .device_evidence = state.reset_count >= 0 ? DeviceEvidence::kNoReset : DeviceEvidence::kNone,
+          .has_device_fault = state.has_device_fault};
 }
 
 }  // namespace stormmesh

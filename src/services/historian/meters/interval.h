@@ -16,7 +16,7 @@ namespace stormmesh {
 // Whether `record` concerns the ledger of the totaliser in its `asset`. An alarm's `value` is the number of
 // seconds for which the meter has given no number, if that is too long for a blip, and otherwise 0.
 constexpr bool is_meter_record(const Record& record) {
-  return record.kind == RecordKind::kOverflow ||
+  return record.kind == RecordKind::kOverflow || record.kind == RecordKind::kMeter ||
          (record.kind == RecordKind::kAlarm && AlarmCode{record.detail} == AlarmCode::kMeterFault);
 }
 
@@ -40,8 +40,16 @@ constexpr int64_t clamp_reading_ml(const Record& reading) {
 // Whether a level reading describes all of the `duration_ms` since the previous reading of the same boot.
 bool covers_interval(const Record& level_reading, int64_t duration_ms);
 
-// Of a boot whose kBoot record is lost. It differs from every logged fingerprint.
-inline constexpr int32_t kLostFingerprint = -1;
+// Of a boot whose kBoot record is lost. It differs from every logged id.
+inline constexpr int32_t kLostMeterId = -1;
+
+// What a meter's device has said of its count since the last reading. A later value overrules an earlier one.
+enum class DeviceEvidence : uint8_t {
+  kNoReset,  // Its reset counter is unchanged.
+  kNone,
+  kFault,  // Its fault bit has been set, and is clear again.
+  kReset,
+};
 
 // How a reading's totaliser relates to that of the meter's previous reading.
 enum class Handover : uint8_t {
@@ -51,8 +59,9 @@ enum class Handover : uint8_t {
 };
 
 struct MeterRecord {
-  Record record;            // is_meter_record holds.
-  int32_t fingerprint = 0;  // Of the site's meter settings in that boot. 0 in a simulation.
+  Record record;  // is_meter_record holds.
+  // The `value` of its boot's kBoot record. Release 839d36b logged one id for all of a site's meters there.
+  int32_t boot_meter_id = 0;
   Handover handover = Handover::kNone;
 };
 
@@ -62,7 +71,7 @@ struct MeterState {
   int64_t reading_ml = 0;
   int64_t time_ms = 0;
   uint32_t epoch = 0;
-  int32_t fingerprint = 0;
+  int32_t meter_id = 0;        // See MeterConfig::id.
   bool has_risen = true;       // Since the last implausible step.
   bool has_failed = false;     // It has had an alarm or a lower bound, so it may also fail while unobserved.
   bool is_stalled = false;     // It has not moved since its site found it not to be counting.
@@ -70,6 +79,10 @@ struct MeterState {
   bool is_level_only = false;  // See is_level_reading.
   // When its site reported that it gives no number. Negative if it has given one since.
   int64_t unread_ms = -1;
+  int32_t next_meter_id = 0;  // Logged for the next reading, or 0.
+  int32_t reset_count = -1;   // Negative without a reset counter.
+  DeviceEvidence device_evidence = DeviceEvidence::kNone;
+  bool has_device_fault = false;
 
   bool has_reading() const { return epoch != 0 || reading_ml != 0; }
   bool is_unread() const { return unread_ms >= 0; }
@@ -79,7 +92,7 @@ struct MeterState {
 int64_t compute_step_ml(const MeterState& previous, const Record& reading);
 // The stored volume of the interval that the overflow record of `next` ends.
 int64_t classify_interval(const MeterState& previous, const MeterRecord& next);
-// The state after `next`, which may be an alarm.
+// The state after `next`, which may be an alarm or a report.
 MeterState advance_state(MeterState state, const MeterRecord& next);
 
 // Whether a lower bound at `reading` has a cause other than the level, and so calls for an inspection.

@@ -3,9 +3,17 @@
 
 #include <cstdint>
 
+#include "services/historian/meters/fall_matching.h"
 #include "services/historian/meters/interval.h"
 
 namespace stormmesh {
+
+struct TotaliserId {
+  SiteIndex site = 0;
+  uint16_t index = 0;
+
+  auto operator<=>(const TotaliserId&) const = default;
+};
 
 // The spills of an outfall without a meter.
 struct LevelSpills {
@@ -31,9 +39,9 @@ struct MeterLedger {
   MeterState state;
   LevelSpills level_spills;
   FrozenTotal frozen;
-  // These two tell when match_falls can change a volume.
-  int64_t rise_time_ms = kNeverMs;  // Of the last rise that classify_interval booked.
-  int64_t open_fall_ml = 0;         // At most the smallest fall that a rise may yet reverse. 0 if none may.
+  RiseRange open_range;               // See match_falls.
+  int64_t volume_key = 0;             // Of the last record whose volume is not exactly 0. See pack_key.
+  uint32_t first_epoch = UINT32_MAX;  // No earlier one has a record of this totaliser.
 
   struct Booking {
     int64_t stored_ml = 0;
@@ -45,6 +53,13 @@ struct MeterLedger {
   Booking add_record(const MeterRecord& next);
   // Adds to the sums the interval from the reading of `previous` to `reading`.
   void add_interval(const MeterState& previous, const Record& reading, int64_t stored_ml);
+};
+
+// A ledger as it was before a record of its site, from which a replay can start.
+struct MeterCheckpoint {
+  RecordKey key;
+  int64_t time_ms = kNeverMs;  // Of that record.
+  MeterLedger ledger;
 };
 
 }  // namespace stormmesh

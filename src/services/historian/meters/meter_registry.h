@@ -19,7 +19,8 @@ class MeterRegistry {
  public:
   using SiteGetter = std::function<SiteMeters&(SiteIndex)>;
 
-  explicit MeterRegistry(const Catalogue& catalogue);
+  // Without `uses_checkpoints`, each replay reads whole logs.
+  MeterRegistry(const Catalogue& catalogue, bool uses_checkpoints);
 
   // Call when the records of `site` are stored. `read_indices` are the totalisers that have new ones.
   void record_changes(SiteIndex site, SiteMeters& meters, std::span<const uint16_t> read_indices);
@@ -39,8 +40,13 @@ class MeterRegistry {
     std::optional<ReplayEnd> replay_end;  // Of the last replay since the historian's start.
   };
 
-  static bool can_continue_ledger(const Meter& meter, TotaliserId id, const MeterLedger& ledger);
+  class LogReader;
 
+  static bool can_continue_ledger(const Meter& meter, TotaliserId id, const LogChange& change);
+  std::vector<TotaliserLog> read_recent_logs(const Meter& meter, const SiteGetter& get_site,
+                                             LogReader& reader) const;
+
+  bool uses_checkpoints_;
   std::vector<Meter> meters_;
   std::vector<std::vector<size_t>> meter_indices_;  // By site and totaliser.
   std::set<size_t> stale_meter_indices_;

@@ -5,8 +5,7 @@
 #include <map>
 #include <ranges>
 #include <tuple>
-
-#include "services/historian/meters/fall_matching.h"
+#include <utility>
 
 namespace stormmesh {
 namespace {
@@ -109,6 +108,7 @@ Overlap find_overlap(std::span<const Boot> earlier_boots, const Boot& boot) {
   return overlap;
 }
 
+// Only a whole log can show that a repair has changed the volumes.
 bool has_frozen_volumes(const TotaliserLog& log) {
   int64_t total_ml = 0;
   for (const LoggedMeterRecord& logged : log.records) {
@@ -116,17 +116,45 @@ bool has_frozen_volumes(const TotaliserLog& log) {
       total_ml = std::min(total_ml + get_booked_volume_ml(logged.stored_ml), kMaxReadingMl);
     }
   }
-  return total_ml == log.ledger.frozen.total_ml;
+  return log.start.ledger.has_reading() || total_ml == log.ledger.frozen.total_ml;
+}
+
+// The log with the meter's last reading before the starts, or null.
+const TotaliserLog* find_starting_log(std::span<const TotaliserLog> logs) {
+  const TotaliserLog* last = nullptr;
+  for (const TotaliserLog& log : logs) {
+    const int64_t lead_ms =
+        last == nullptr ? INT64_MAX : log.start.ledger.state.time_ms - last->start.ledger.state.time_ms;
+    const bool is_later = std::abs(lead_ms) > kMaxClockOffsetMs || log.generation == last->generation
+                              ? lead_ms > 0
+                              : log.generation > last->generation;
+    last = log.start.ledger.has_reading() && is_later ? &log : last;
+  }
+  return last;
+}
+
+RiseRange get_open_range(const MeterLedger& ledger) {
+  return ledger.state.has_risen ? RiseRange{} : ledger.open_range;
 }
 
 class MeterReplay {
  public:
-  explicit MeterReplay(std::span<TotaliserLog> logs) : logs_(logs) {}
+  explicit MeterReplay(std::span<TotaliserLog> logs)
+      : logs_(logs),
+        last_log_(find_starting_log(logs)),
+        state_(last_log_ != nullptr ? last_log_->start.ledger.state : logs.front().start.ledger.state),
+        open_range_(last_log_ != nullptr ? get_open_range(last_log_->start.ledger) : RiseRange{}) {}
 
   ReplayEnd replay_logs() {
     for (TotaliserLog& log : logs_) {
-      frozen_keys_[&log] = has_frozen_volumes(log) ? log.ledger.frozen.last_key : 0;
-      log.ledger = {.retracted_ml = log.ledger.retracted_ml, .frozen = log.ledger.frozen};
+      progress_[&log] = {has_frozen_volumes(log) ? log.ledger.frozen.last_key : 0, log.start.ledger.state};
+      MeterLedger ledger = log.start.ledger;
+      ledger.retracted_ml = log.ledger.retracted_ml;
+      ledger.frozen = log.ledger.frozen;
+      if (!log.records.empty()) {
+        ledger.first_epoch = std::min(ledger.first_epoch, log.records.front().entry.record.key.epoch);
+      }
+      log.ledger = ledger;
     }
     const std::vector<Boot> boots = list_boots_in_order(logs_);
     Overlap overlap;
@@ -136,17 +164,12 @@ class MeterReplay {
         add_record(*boots[index].log, logged, overlap);
       }
     }
-    const int64_t open_fall_ml = match_falls(intervals_);
-    for (size_t index = 0; const auto& [log, logged, previous] : readings_) {
-      const Record& record = logged->entry.record;
-      if (const int64_t stored_ml = intervals_[index++].stored_ml; pack_key(record.key) > frozen_keys_[log]) {
-        logged->stored_ml = stored_ml;
-      }
-      log->ledger.add_interval(previous, record, logged->stored_ml);
-    }
+    std::vector<MeterInterval> matched = intervals_;
+    const RiseRange open_range = match_falls(matched, open_range_);
+    const size_t interval_count = book_entries(matched);
     for (TotaliserLog& log : logs_) {
-      log.ledger.open_fall_ml = open_fall_ml;
-      log.ledger.rise_time_ms = rise_time_ms_;
+      fill_checkpoints(log, kMaxRecordKey, interval_count);
+      log.ledger.open_range = open_range;
       log.ledger.state.has_log_gap |= log.ends_with_log_gap;
     }
     return {last_log_ == nullptr ? logs_.size() : static_cast<size_t>(last_log_ - logs_.data()),
@@ -154,11 +177,50 @@ class MeterReplay {
   }
 
  private:
-  struct Reading {
+  struct Entry {
     TotaliserLog* log;
     LoggedMeterRecord* logged;
-    MeterState previous;
+    MeterState previous;  // Of the meter.
+    MeterState next;      // Of the totaliser.
   };
+
+  struct LogProgress {
+    int64_t frozen_key = 0;
+    MeterState state;
+    size_t checkpoint_count = 0;  // Of the filled ones.
+  };
+
+  // Returns the number of readings.
+  size_t book_entries(std::span<const MeterInterval> matched) {
+    size_t interval_count = 0;
+    for (const auto& [log, logged, previous, next] : entries_) {
+      const Record& record = logged->entry.record;
+      fill_checkpoints(*log, record.key, interval_count);
+      if (record.kind == RecordKind::kOverflow) {
+        const int64_t stored_ml = matched[interval_count++].stored_ml;
+        if (record.key >= log->first_open_key && pack_key(record.key) > progress_[log].frozen_key) {
+          logged->stored_ml = stored_ml;
+        }
+        log->ledger.add_interval(previous, record, logged->stored_ml);
+      }
+      log->ledger.state = next;
+    }
+    return interval_count;
+  }
+
+  // Those up to `key`, which follows `interval_count` readings.
+  void fill_checkpoints(TotaliserLog& log, RecordKey key, size_t interval_count) {
+    for (size_t& count = progress_[&log].checkpoint_count;
+         count < log.checkpoints.size() && log.checkpoints[count].key <= key; ++count) {
+      MeterLedger& ledger = log.checkpoints[count].ledger;
+      const bool has_log_gap = std::exchange(ledger, log.ledger).state.has_log_gap;
+      ledger.state.has_log_gap |= has_log_gap;
+      std::vector earlier(
+          intervals_.begin(),
+          intervals_.begin() + static_cast<ptrdiff_t>(ledger.state.has_risen ? 0 : interval_count));
+      ledger.open_range = match_falls(earlier, open_range_);
+    }
+  }
 
   Handover classify_handover(const TotaliserLog& log) const {
     // Nothing shows that the first count of a later revision started from 0.
@@ -173,10 +235,13 @@ class MeterReplay {
   void add_record(TotaliserLog& log, LoggedMeterRecord& logged, Overlap& overlap) {
     MeterRecord next = logged.entry;
     const Record& record = next.record;
+    MeterState& log_state = progress_[&log].state;
     state_.has_log_gap |= logged.follows_log_gap;
     if (record.kind != RecordKind::kOverflow) {
       state_ = advance_state(state_, next);
-      log.ledger.state = advance_state(log.ledger.state, next);
+      log_state.has_log_gap |= logged.follows_log_gap;
+      log_state = advance_state(log_state, next);
+      entries_.push_back({&log, &logged, state_, log_state});
       return;
     }
     next.handover = classify_handover(log);
@@ -189,34 +254,48 @@ class MeterReplay {
                            .ends_on_placeholder = has_placeholder_flags(record) ||
                                                   (SpillPhase{record.detail} == SpillPhase::kJump &&
                                                    record.key.epoch == state_.epoch &&
-                                                   has_flag(record, ReadingFlag::kCanHideFall))};
+                                                   has_flag(record, ReadingFlag::kCanHideFall)),
+                           .is_reset = state_.device_evidence == DeviceEvidence::kReset};
     // Another scale, or a site that began to read before the last one stopped, is no fall of the count.
     if (next.handover == Handover::kOtherScale ||
         (next.handover != Handover::kNone && last_log_->site != log.site && interval.step_ml < 0)) {
       interval.step_ml = 0;
     }
     // Nothing shows what the node spilled between the readings of two meters.
-    if (log.replaces_meter && !log.ledger.has_reading() && !is_lower_bound(interval.stored_ml)) {
+    if (log.replaces_meter && !log_state.has_reading() && !is_lower_bound(interval.stored_ml)) {
       interval.stored_ml = encode_lower_bound(interval.stored_ml);
     }
     interval.stored_ml = overlap.exclude_counts(interval, clamp_reading_ml(record));
-    rise_time_ms_ = get_booked_volume_ml(interval.stored_ml) > 0 ? interval.end_ms : rise_time_ms_;
     intervals_.push_back(interval);
-    readings_.push_back({&log, &logged, state_});
-    log.ledger.state = state_ = advance_state(state_, next);
+    log_state = advance_state(state_, next);
+    entries_.push_back({&log, &logged, std::exchange(state_, log_state), log_state});
     last_log_ = &log;
   }
 
   std::span<TotaliserLog> logs_;
-  std::map<const TotaliserLog*, int64_t> frozen_keys_;
+  std::map<const TotaliserLog*, LogProgress> progress_;
+  const TotaliserLog* last_log_;  // Of the last reading.
   MeterState state_;
-  const TotaliserLog* last_log_ = nullptr;  // Of the last reading.
-  int64_t rise_time_ms_ = kNeverMs;
-  std::vector<MeterInterval> intervals_;
-  std::vector<Reading> readings_;  // For each of `intervals_`.
+  RiseRange open_range_;  // At the start.
+  std::vector<Entry> entries_;
+  std::vector<MeterInterval> intervals_;  // For each reading among `entries_`.
 };
 
 }  // namespace
+
+bool have_common_start(std::span<const TotaliserLog> logs) {
+  constexpr int64_t kMarginMs = 2 * kMaxClockOffsetMs;
+  const TotaliserLog* starting = find_starting_log(logs);
+  return starting == nullptr || std::ranges::all_of(logs, [&](const TotaliserLog& log) {
+           const int64_t start_ms = starting->start.time_ms;
+           const bool has_ended =
+               !log.start.ledger.has_reading() || log.start.ledger.state.time_ms < start_ms - kMarginMs;
+           const bool starts_later =
+               log.records.empty() || (log.generation >= starting->generation &&
+                                       log.records.front().entry.record.time_ms > start_ms + kMarginMs);
+           return &log == starting || (has_ended && starts_later);
+         });
+}
 
 ReplayEnd replay_meter(std::span<TotaliserLog> logs) { return MeterReplay(logs).replay_logs(); }
 

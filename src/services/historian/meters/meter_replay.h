@@ -1,4 +1,4 @@
-// P3: derives the volumes of one meter from all its records, at every totaliser that has read it.
+// P3: derives the volumes of one meter from its records, at every totaliser that has read it.
 //
 // Fault model: the meter moves to another site and back, or its node gets another name, or its point another
 // scale. Both sites may read it for a while, or neither. Their clocks differ by up to kMaxClockOffsetMs.
@@ -15,6 +15,8 @@ namespace stormmesh {
 // The largest offset between two sites' clocks under which no water is booked twice. It covers any time zone.
 inline constexpr int64_t kMaxClockOffsetMs = 86'400'000;
 
+inline constexpr RecordKey kMaxRecordKey{UINT32_MAX, UINT32_MAX};
+
 struct LoggedMeterRecord {
   MeterRecord entry;
   bool follows_log_gap = false;  // Records of its boot are missing since the totaliser's previous one.
@@ -23,13 +25,19 @@ struct LoggedMeterRecord {
 
 struct TotaliserLog {
   SiteIndex site = 0;
-  uint32_t revision = 0;                   // See TotaliserMeter.
-  uint32_t generation = 0;                 // The same.
-  bool replaces_meter = false;             // Its node had another meter before.
-  std::vector<LoggedMeterRecord> records;  // In key order.
+  uint32_t revision = 0;                     // See TotaliserMeter.
+  uint32_t generation = 0;                   // The same.
+  bool replaces_meter = false;               // Its node had another meter before.
+  MeterCheckpoint start;                     // By default, that of the whole log.
+  std::vector<LoggedMeterRecord> records;    // From `start` on, in key order.
+  RecordKey first_open_key;                  // The volumes of earlier records are final.
+  std::vector<MeterCheckpoint> checkpoints;  // Those after `start`. Each ledger has only its `has_log_gap`.
   bool ends_with_log_gap = false;
   MeterLedger ledger;
 };
+
+// Whether the starts of `logs` lie clear of every handover between two totalisers, as replay_meter requires.
+bool have_common_start(std::span<const TotaliserLog> logs);
 
 // After a replay, MeterLedger::add_record can continue only one totaliser's ledger.
 struct ReplayEnd {
@@ -37,7 +45,7 @@ struct ReplayEnd {
   int64_t overlap_end_ms = kNeverMs;  // Until then, another site may have booked its counts.
 };
 
-// Rewrites each `stored_ml`, and each `ledger` except for its `retracted_ml` and `frozen`.
+// Rewrites each `stored_ml`, each checkpoint, and each `ledger` except for its `retracted_ml` and `frozen`.
 ReplayEnd replay_meter(std::span<TotaliserLog> logs);
 
 }  // namespace stormmesh

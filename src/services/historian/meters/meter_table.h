@@ -1,6 +1,8 @@
-// Each totaliser's MeterLedger in the store, so that a restart need not read the records again.
+// Each totaliser's MeterLedger in the store, so that a restart need not read the records again, and its
+// checkpoints, so that a replay need not read them all.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "services/historian/catalogue.h"
@@ -18,8 +20,13 @@ class MeterTable {
 
   // Call in the transaction that stores the records behind `ledger`.
   void write_ledger(SiteIndex site, uint16_t totaliser_index, const MeterLedger& ledger);
+  // The last intact one within both bounds, or the default.
+  MeterCheckpoint find_checkpoint(TotaliserId id, RecordKey max_key, int64_t max_time_ms);
+  // Of those after `start_key`.
+  void replace_checkpoints(TotaliserId id, RecordKey start_key, std::span<const MeterCheckpoint> checkpoints);
 
  private:
+  Database& database_;
   Catalogue catalogue_;  // As stored.
   Statement update_total_;
   Statement upsert_ledger_;

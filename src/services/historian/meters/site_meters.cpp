@@ -9,10 +9,10 @@ namespace stormmesh {
 namespace {
 
 MeterRecord make_meter_record(const Record& record, const Record& boot) {
-  constexpr float kMaxFingerprint = 1 << 24;
+  constexpr float kMaxMeterId = 1 << 24;
   const bool has_boot = boot.kind == RecordKind::kBoot && boot.key.epoch == record.key.epoch &&
-                        boot.value >= 0 && boot.value <= kMaxFingerprint;
-  return {record, has_boot ? static_cast<int32_t>(boot.value) : kLostFingerprint};
+                        boot.value >= 0 && boot.value <= kMaxMeterId;
+  return {record, has_boot ? static_cast<int32_t>(boot.value) : kLostMeterId};
 }
 
 bool follows_hole(RecordKey previous_key, const Record& record) {
@@ -23,7 +23,7 @@ bool follows_hole(RecordKey previous_key, const Record& record) {
 
 SiteMeters::SiteMeters(SiteIndex site, RecordStore& store, std::vector<MeterLedger> ledgers)
     : site_(site), ledgers_(std::move(ledgers)) {
-  save_booked_totals();
+  finish_commit();
   const RecordKey last_key = store.get_last_key(site);
   for (uint16_t index = 0; MeterLedger & ledger : ledgers_) {
     if (ledger.frozen.last_key == FrozenTotal::kUnsetKey) {
@@ -33,13 +33,30 @@ SiteMeters::SiteMeters(SiteIndex site, RecordStore& store, std::vector<MeterLedg
     ++index;
   }
   try {
-    boot_ = ledgers_.empty() ? Record{} : store.find_record(site, {last_key.epoch, 1}).value_or(Record{});
+    if (!ledgers_.empty() && last_key != RecordKey{}) {
+      boot_ = store.find_record(site, {last_key.epoch, 1}).value_or(Record{});
+      checkpoint_period_ = get_checkpoint_period(store.find_record(site, last_key).value());
+    }
   } catch (const DamagedRecordError&) {
     boot_ = {};  // Until its repair, which derives the volumes again.
   }
 }
 
+// The sites' periods start at different times, so that their replays do not fall into one commit.
+int64_t SiteMeters::get_checkpoint_period(const Record& record) const {
+  constexpr int64_t kStaggerMs = 240'000;
+  return (record.time_ms + site_ * kStaggerMs) / kCheckpointPeriodMs;
+}
+
+void SiteMeters::add_change(const Record& record) {
+  change_.key = std::min(change_.key, record.key);
+  change_.time_ms = std::min(change_.time_ms, record.time_ms);
+}
+
 int64_t SiteMeters::add_record(RecordKey previous_key, const Record& record) {
+  add_change(record);
+  const int64_t period = get_checkpoint_period(record);
+  change_.needs_checkpoint |= std::exchange(checkpoint_period_, period).value_or(period) != period;
   if (record.kind == RecordKind::kBoot) {
     boot_ = record;
     if (is_bug_planted("log_spill_increments")) {
@@ -49,7 +66,7 @@ int64_t SiteMeters::add_record(RecordKey previous_key, const Record& record) {
     for (MeterLedger& ledger : ledgers_) {
       ledger.state.has_log_gap = true;
     }
-    invalidate_volumes();  // Which also stores the ledgers.
+    mark_all_stale();  // Which also stores the ledgers.
   }
   if (!is_meter_record(record) || record.asset >= ledgers_.size()) {
     return 0;
@@ -62,32 +79,38 @@ int64_t SiteMeters::add_record(RecordKey previous_key, const Record& record) {
 }
 
 void SiteMeters::add_late_record(const Record& record) {
+  add_change(record);
+  if (is_meter_record(record) && record.asset < ledgers_.size()) {
+    ledgers_[record.asset].first_epoch = std::min(ledgers_[record.asset].first_epoch, record.key.epoch);
+  }
   boot_ = record.kind == RecordKind::kBoot && record.key > boot_.key ? record : boot_;
   const auto depends_on_holes = [](const MeterLedger& ledger) {
     return ledger.has_unknown_volume || ledger.state.has_log_gap;
   };
   if (is_meter_record(record) || record.kind == RecordKind::kBoot ||
       std::ranges::any_of(ledgers_, depends_on_holes)) {
-    invalidate_volumes();
+    mark_all_stale();
   }
 }
 
 void SiteMeters::invalidate_volumes() {
+  change_ = {{}, kNeverMs};
+  mark_all_stale();
+}
+
+void SiteMeters::mark_all_stale() {
   for (size_t index = stale_indices_.size() == ledgers_.size() ? ledgers_.size() : 0; index < ledgers_.size();
        ++index) {
     stale_indices_.insert(index);
   }
 }
 
-std::vector<TotaliserLog> SiteMeters::read_logs(RecordStore& store) const {
-  std::vector<TotaliserLog> logs;
-  logs.reserve(ledgers_.size());
-  for (const MeterLedger& ledger : ledgers_) {
-    logs.push_back({.site = site_, .ledger = ledger});
-  }
-  Record boot;
+std::vector<TotaliserLog> SiteMeters::read_logs(RecordStore& store, RecordKey first_key) const {
+  std::vector<TotaliserLog> logs(ledgers_.size());
+  Record boot = store.find_record(site_, {first_key.epoch, 1}).value_or(Record{});
   RecordKey previous_key;
-  store.scan_records(site_, [&](const StoredRecord& stored) {
+  std::optional<int64_t> period;
+  store.scan_records(site_, first_key, [&](const StoredRecord& stored) {
     const Record& record = stored.record;
     if (record.kind == RecordKind::kGap) {
       return;
@@ -95,6 +118,13 @@ std::vector<TotaliserLog> SiteMeters::read_logs(RecordStore& store) const {
     boot = record.kind == RecordKind::kBoot ? record : boot;
     if (follows_hole(std::exchange(previous_key, record.key), record)) {
       std::ranges::for_each(logs, [](TotaliserLog& log) { log.ends_with_log_gap = true; });
+    }
+    if (const int64_t next = get_checkpoint_period(record);
+        std::exchange(period, next).value_or(next) != next) {
+      for (TotaliserLog& log : logs) {
+        log.checkpoints.push_back(
+            {record.key, record.time_ms, {.state = {.has_log_gap = log.ends_with_log_gap}}});
+      }
     }
     if (is_meter_record(record) && record.asset < logs.size()) {
       TotaliserLog& log = logs[record.asset];
@@ -111,7 +141,8 @@ void SiteMeters::replace_ledger(uint16_t index, MeterLedger ledger) {
   migrated_indices_.erase(index);
 }
 
-void SiteMeters::save_booked_totals() {
+void SiteMeters::finish_commit() {
+  change_ = {};
   booked_totals_ml_.resize(ledgers_.size());
   std::ranges::transform(ledgers_, booked_totals_ml_.begin(),
                          [](const MeterLedger& ledger) { return ledger.total_ml + ledger.retracted_ml; });

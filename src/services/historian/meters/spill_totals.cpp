@@ -122,6 +122,7 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
       total.retracted_ml += ledger.retracted_ml;
       total.has_reading |= ledger.has_reading();
       total.has_unknown_volume |= ledger.has_unknown_volume || ledger.state.is_unread();
+      total.is_provisional |= unpack_key(ledger.volume_key) > status.replicated_key;
       total.suspect_ml += ledger.suspect_ml;
       total.level_spill_ms += ledger.level_spills.duration_ms;
       total.level_spill_count += ledger.level_spills.count_12_24;

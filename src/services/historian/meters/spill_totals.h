@@ -15,13 +15,6 @@ namespace stormmesh {
 // A reading waits for its confirmation and for a batch, so it may take this long to arrive.
 inline constexpr int64_t kReportingDelayMs = 120'000;
 
-struct TotaliserId {
-  SiteIndex site = 0;
-  uint16_t index = 0;
-
-  auto operator<=>(const TotaliserId&) const = default;
-};
-
 // By node: whether it is a river outfall now. Its last totaliser at a site in service has that class, since
 // `apply` appends one at each change. The keys point into `catalogue`.
 // The keys are those of make_node_key.
@@ -45,6 +38,7 @@ struct SpillTotal {
   bool is_level_only = false;  // The latest reading is of a level.
   bool has_reading = false;
   bool has_unknown_volume = false;  // Before the latest reading.
+  bool is_provisional = false;      // A record that has changed these fields has no replica yet.
   bool is_behind = false;           // The historian may once have had more of the records.
   bool is_retired = false;          // The site of `newest` is.
   bool is_silent = false;           // A spill since the latest reading might not have been reported.

@@ -83,11 +83,11 @@ CREATE TABLE store_alarms(alarm TEXT, site_id INTEGER, raised_ms BIGINT NOT NULL
 constexpr const char* kViews = R"sql(
 CREATE OR REPLACE VIEW records AS
 SELECT sites.label AS site, epoch, sequence, time_ms, kinds.name AS kind,
-       CASE WHEN kinds.name = 'overflow' OR details.name = 'meter_fault' THEN totalisers.label
+       CASE WHEN kinds.name IN ('overflow', 'meter') OR details.name = 'meter_fault' THEN totalisers.label
             WHEN kinds.name IN ('command', 'outcome', 'order', 'author', 'shadow', 'latch', 'order_state')
                  OR details.name IN ('stuck_actuator', 'hardware_trip') THEN actuators.label
        END AS asset,
-       CASE WHEN kinds.name IN ('command', 'outcome', 'order', 'shadow', 'alarm')
+       CASE WHEN kinds.name IN ('command', 'outcome', 'order', 'shadow', 'alarm', 'meter')
             THEN nullif(value, 'NaN') END AS value,
        CASE WHEN kinds.name = 'overflow' AND volume_ml >= 0 THEN volume_ml
             WHEN kinds.name = 'overflow' AND volume_ml < -1 AND volume_ml > -4000000000000000000
@@ -103,9 +103,13 @@ SELECT sites.label AS site, epoch, sequence, time_ms, kinds.name AS kind,
        CASE WHEN kinds.name = 'overflow' THEN CAST(volume_ml < 0 AS INTEGER) END AS is_lower_bound,
        CASE WHEN kinds.name = 'overflow' AND volume_ml <= -4000000000000000000
             THEN -4000000000000000000 - volume_ml END AS suspect_volume_ml,
+       CASE WHEN kinds.name = 'meter' AND details.name != 'fault' THEN amount END AS raw_count_ml,
        CAST(record_rows.checksum IS NOT NULL AND NOT EXISTS (
          SELECT * FROM unverified_rows AS marks WHERE (marks.site_id, major_key, minor_key, view_name) =
-           (record_rows.site_id, epoch, sequence, 'records')) AS INTEGER) AS is_verified
+           (record_rows.site_id, epoch, sequence, 'records')) AS INTEGER) AS is_verified,
+       CAST(kinds.name IS DISTINCT FROM 'gap' AND
+       NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
+                   AND (last_epoch, last_sequence) >= (epoch, sequence)) AS INTEGER) AS is_provisional
 FROM record_rows
 JOIN sites USING (site_id)
 LEFT JOIN kinds USING (kind_id)
@@ -116,7 +120,9 @@ LEFT JOIN totalisers USING (site_id, asset_id);
 CREATE OR REPLACE VIEW rain AS
 SELECT sites.label AS site, lag(time_ms) OVER boot AS start_ms, time_ms,
        (amount - coalesce(lag(amount) OVER boot, 0)) / 1000::FLOAT8 AS rain_mm, details.name AS coverage,
-       CASE WHEN details.name != 'no_reading' THEN round(value::FLOAT8 * 1000) / 1000 END AS counter_mm
+       CASE WHEN details.name != 'no_reading' THEN round(value::FLOAT8 * 1000) / 1000 END AS counter_mm,
+       CAST(NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
+                   AND (last_epoch, last_sequence) >= (epoch, sequence)) AS INTEGER) AS is_provisional
 FROM record_rows
 JOIN sites USING (site_id)
 JOIN kinds USING (kind_id)

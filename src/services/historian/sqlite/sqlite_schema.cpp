@@ -43,13 +43,13 @@ constexpr const char* kViews = R"sql(
 CREATE VIEW records AS
 SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequence, time_ms,
        kinds.name AS kind,
-       CASE WHEN kinds.name = 'overflow' OR details.name = 'meter_fault'
+       CASE WHEN kinds.name IN ('overflow', 'meter') OR details.name = 'meter_fault'
             THEN (SELECT name FROM totalisers WHERE site_id = runs.site_id AND asset_id = (code >> 12) & 2047)
             WHEN kinds.name IN ('command', 'outcome', 'order', 'author', 'shadow', 'latch', 'order_state')
                  OR details.name IN ('stuck_actuator', 'hardware_trip')
             THEN (SELECT name FROM actuators WHERE site_id = runs.site_id AND asset_id = (code >> 12) & 2047)
        END AS asset,
-       CASE WHEN kinds.name IN ('command', 'outcome', 'order', 'shadow', 'alarm') THEN value END AS value,
+       CASE WHEN kinds.name IN ('command', 'outcome', 'order', 'shadow', 'alarm', 'meter') THEN value END AS value,
        CASE WHEN kinds.name = 'overflow' AND volume_ml >= 0 THEN volume_ml
             WHEN kinds.name = 'overflow' AND volume_ml < -1 AND volume_ml > -4000000000000000000
             THEN -1 - volume_ml END AS volume_ml,
@@ -64,9 +64,13 @@ SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequ
        CASE WHEN kinds.name = 'overflow' THEN CAST(volume_ml < 0 AS INTEGER) END AS is_lower_bound,
        CASE WHEN kinds.name = 'overflow' AND volume_ml <= -4000000000000000000
             THEN -4000000000000000000 - volume_ml END AS suspect_volume_ml,
+       CASE WHEN kinds.name = 'meter' AND details.name != 'fault' THEN amount END AS raw_count_ml,
        record_rows.checksum IS NOT NULL AND NOT EXISTS (
          SELECT * FROM unverified_rows AS marks WHERE (marks.site_id, major_key, minor_key, view_name) =
-           (runs.site_id, epoch, first_sequence + row_id - first_row_id, 'records')) AS is_verified
+           (runs.site_id, epoch, first_sequence + row_id - first_row_id, 'records')) AS is_verified,
+       kinds.name IS NOT 'gap' AND
+       NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
+                   AND (last_epoch, last_sequence) >= (epoch, first_sequence + row_id - first_row_id)) AS is_provisional
 FROM sites
 CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
@@ -77,7 +81,9 @@ ORDER BY sites.site_id, epoch, first_sequence, row_id;
 CREATE VIEW rain AS
 SELECT sites.name AS site, lag(time_ms) OVER boot AS start_ms, time_ms,
        (amount - lag(amount, 1, 0) OVER boot) / 1000.0 AS rain_mm, details.name AS coverage,
-       CASE WHEN details.name != 'no_reading' THEN round(value, 3) END AS counter_mm
+       CASE WHEN details.name != 'no_reading' THEN round(value, 3) END AS counter_mm,
+       NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
+                   AND (last_epoch, last_sequence) >= (epoch, first_sequence + row_id - first_row_id)) AS is_provisional
 FROM sites
 CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
