@@ -29,9 +29,17 @@ Requiring both signals for any measured volume would delete the matcher and half
 2. `apply` returns before the last site has booted. A first fix that read the epoch from the site's log failed in 8 of 20 runs for that reason.
 3. After 15 minutes at a low level, 18 s in a test, a site disputes a large first step. With a sleep of 21 s, 2,000 litres at once booked 0. Twelve files add spills, so any could fail on a slow machine. A test's spill now starts with one litre.
 
-A user met the same class: the water of the restart was suspect after a change of class. With the id it is measured.
+A user met the same class: the water of the restart was suspect after a change of class. It stays suspect; see below.
 
 ## `RegisterProperty` seed 243813
 
 A false 0 came one sample before a true wrap, and so dated 0.33 m3 early. A later fall made that rise of 9.454 m3 suspect, in an interval in which 9.124 m3 had spilled.
 The total was a true lower bound, and the row reported all 9.454 m3. The check was wrong: it now allows a suspect volume up to the water at the end of the false value.
+
+## What the independent test found
+
+| wrong answer | cause | fix |
+| --- | --- | --- |
+| A spill of 200 s across a rename lasted 30 days, and counted 31 times. | With the same id the step was measured, but spills are built by name, and the new name had no earlier reading. | Such a step is suspect again. To measure it, spills must follow the id. |
+| A wrong 50 m3 that a technician preset back stayed measured. | A reported reset made no earlier rise suspect. | That holds only for a reset to 0. |
+| A spill of 1,100 s showed 800 s. | The historian's own clock had been set while both were down, and the difference counted as the site's step. | Stored leads are used only under the same monotonic clock, if it has not been set. A status that waited in a relay gives none. |

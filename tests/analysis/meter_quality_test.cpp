@@ -75,6 +75,13 @@ TEST_F(MeterQualityTest, AResetThatTheDeviceReportsLeavesTheSpillBeforeItMeasure
   expect_suspect(0);
 }
 
+TEST_F(MeterQualityTest, APresetThatTakesAWrongValueBackMakesItSuspect) {
+  reset_script = make_steps({{0, 0}, {600, 1}});
+  run_boot(make_steps({{0, 0}, {100, 2000}, {400, 52'000}, {600, 2000}}), 900);
+  EXPECT_EQ(ledger.total_ml, 2'000'000);
+  expect_suspect(50);
+}
+
 TEST_F(MeterQualityTest, AnUnchangedCounterKeepsARiseAcrossABootExactAfterAFailure) {
   for (const bool has_counter : {true, false}) {
     forget_records();

@@ -59,7 +59,7 @@ def test_a_spill_counts_in_the_class_that_its_node_had_at_the_time(pilot, fetch_
     wait_until(lambda: read_counters() == (5, None))
 
 
-def test_a_rise_during_the_boot_after_a_change_of_class_is_measured(pilot):
+def test_a_rise_during_the_boot_after_a_change_of_class_is_not_measured(pilot):
     replace_text(pilot.path / "field.toml", r"^totalisers\.CSO_R2 ", "totalisers.R2 ")
     pilot.commission()
     pilot.start_everything()
@@ -73,8 +73,8 @@ def test_a_rise_during_the_boot_after_a_change_of_class_is_measured(pilot):
     for name in ("historian", "R2"):
         pilot.start_program(name)
     pilot.wait_for_reading("R2")
-    assert pilot.sum_spill_ml("R2") == 3_000_000
-    assert list(filter(None, read_spill_volumes(pilot, "R2"))) == ["2.000000"]
+    assert pilot.sum_spill_ml("R2") == 1_000_000
+    assert not any(read_spill_volumes(pilot, "R2"))
 
 
 def test_a_change_of_class_moves_no_register_of_the_standard_map(pilot):

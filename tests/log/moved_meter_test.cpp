@@ -443,12 +443,13 @@ TEST_F(RenamedOutfall, ASpillBetweenTheTwoNamesIsUnknown) {
   expect_totals({{"CSO", "40"}, {"NEW", ">= 5"}});
 }
 
-TEST_F(RenamedOutfall, ASpillBetweenTwoNamesOfOneRegisterIsMeasured) {
+// The new name has no earlier reading from which that spill could be dated.
+TEST_F(RenamedOutfall, ASpillBetweenTwoNamesOfOneRegisterIsSuspect) {
   commit_boot(0, {{0, 0}, {100, 5}}, 77);
   commit_boot(0, {{200, 7, 1}}, 77);
   const std::vector<MeterLedger> ledgers = HistorianReader(path).read_ledgers()[0];
-  EXPECT_EQ(ledgers[1].total_ml, 2'000'000);
-  EXPECT_FALSE(ledgers[1].has_unknown_volume);
+  EXPECT_EQ(ledgers[1].total_ml, 0);
+  EXPECT_TRUE(ledgers[1].has_unknown_volume);
 }
 
 TEST_F(RenamedOutfall, ARevertedRenameBooksEachVolumeOnce) {

@@ -119,5 +119,20 @@ TEST_F(StatusStampTest, P3AStepOfAClockWhileItsControllerIsDownIsMeasured) {
   EXPECT_THAT(read_clock_steps(database), testing::Each(testing::Field(&ClockStep::site, testing::Ne(4))));
 }
 
+TEST_F(StatusStampTest, P3AnUnseenStepOfTheHistoriansClockIsNoStepOfASites) {
+  for (const uint64_t clock_id : {0, 1}) {
+    run_for(3600);
+    network_.sites[5].stop();
+    network_.historian.reset();
+    network_.historian_offset_ms -= 300'000;
+    network_.historian_clock_id = clock_id;
+    network_.start_historian();
+    reboot_with_lag(5, 0);
+  }
+  run_for(3600);
+  Database database(network_.get_database_path(), StoreAccess::kReadOnly);
+  EXPECT_THAT(read_clock_steps(database), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -6,6 +6,7 @@
 #include "core/protocol/planted_bug.h"
 #include "services/historian/catalogue_table.h"
 #include "services/historian/orders/order_records.h"
+#include "services/historian/orders/order_table.h"
 #include "services/historian/record_repair.h"
 #include "services/historian/row_repair.h"
 
@@ -44,11 +45,15 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
       statuses_(database_, catalogue),
       meters_(database_),
       meter_registry_(catalogue, options.has_readers),
+      previous_clock_offset_ms_(read_clock_offset_ms(database_, options.clock_origin.id)),
       orders_(database_, catalogue, options),
       catch_up_(database_, catalogue, statuses_) {
   std::vector<std::vector<MeterLedger>> ledgers = read_meter_ledgers(database_);
   const bool is_resumed = options.resumed_heartbeat_ms == read_stored_completeness(database_).heartbeat_ms;
   statuses_.follow_clock(options.boot_ms, options.clock_step_ms);
+  if (previous_clock_offset_ms_) {
+    statuses_.resume_clock_leads(options.clock_origin.offset_ms - *previous_clock_offset_ms_);
+  }
   std::vector<SiteIndex> lacking_sites;
   std::vector<SiteIndex> retired_sites;
   sites_.reserve(catalogue.size());

@@ -91,6 +91,7 @@ class Archive {
   StatusTable statuses_;
   MeterTable meters_;
   MeterRegistry meter_registry_;
+  std::optional<int64_t> previous_clock_offset_ms_;  // Read before `orders_` replaces it.
   OrderQueue orders_;
   CatchUp catch_up_;
   ReceiptScheduler receipts_;

@@ -1,6 +1,7 @@
 #include "services/historian/status_table.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 namespace stormmesh {
@@ -42,8 +43,17 @@ void StatusTable::follow_clock(int64_t boot_ms, int64_t step_ms) {
     if (row.last_received_ms) {
       row.last_received_ms = std::clamp<int64_t>(*row.last_received_ms + step_ms, 0, boot_ms);
     }
-    if (row.status.progress) {
-      clock_steps_.add_lead(boot_ms, site, row.status.progress->last_key.epoch, row.clock_lead_ms - step_ms);
+  }
+}
+
+// A lead is measured less exactly once it is large, so none is comparable after a step.
+void StatusTable::resume_clock_leads(int64_t step_ms) {
+  if (std::abs(step_ms) >= kMinClockStepMs) {
+    return;
+  }
+  for (size_t site = 0; site < rows_.size(); ++site) {
+    if (const StatusRow& row = rows_[site]; row.status.progress) {
+      clock_steps_.add_lead(boot_ms_, site, row.status.progress->last_key.epoch, row.clock_lead_ms - step_ms);
     }
   }
 }
@@ -218,7 +228,8 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
     // The store keeps whole sample periods.
     row.sampled_ms = sampled_ms - sampled_ms % kSamplePeriod.count();
     row.clock_lead_ms = received.entry.time_ms - *row.sampled_ms;
-    if (status.progress) {
+    // A status from before this boot may have waited in a relay, so its lead is not measured.
+    if (status.progress && status.progress->historian_boot != 0) {
       clock_steps_.add_lead(received.time_ms, site, status.progress->last_key.epoch, row.clock_lead_ms);
     }
   }

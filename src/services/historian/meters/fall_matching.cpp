@@ -117,7 +117,8 @@ class FallMatcher {
 
   std::optional<size_t> match_earlier_rise(size_t fall_index, int64_t fall_ml) {
     const auto get_unmatched_ml = [&](size_t index) { return steps_ml_[index] - matched_ml_[index]; };
-    if (intervals_[fall_index].is_reset) {
+    // A preset to any other count may be the correction of a wrong value.
+    if (intervals_[fall_index].is_reset && intervals_[fall_index].ends_on_placeholder) {
       return std::nullopt;
     }
     std::optional<size_t> nearest;

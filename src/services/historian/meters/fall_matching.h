@@ -25,7 +25,7 @@ struct MeterInterval {
   int64_t stored_ml = 0;             // From classify_interval.
   int64_t wrap_ml = 0;               // Of a SpillPhase::kWrap: the meter's range.
   bool ends_on_placeholder = false;  // On 0 or a sentinel, which faults give too.
-  bool is_reset = false;             // The device says so, so its fall ends no wrong value.
+  bool is_reset = false;             // The device says so, so a fall to 0 ends no wrong value.
 };
 
 // Makes the volumes of those rises suspect. `open_range` is that of the falls before `intervals` that no rise

@@ -66,9 +66,7 @@ bool can_hide_jump(const MeterState& previous, const MeterRecord& next, int64_t 
   const int32_t meter_id = get_meter_id(previous, next);
   const bool lacks_baseline =
       !previous.has_reading() && meter_id > 0 && SpillPhase{record.detail} != SpillPhase::kStart;
-  const bool is_other_register =
-      next.handover != Handover::kNone && (meter_id <= 0 || meter_id != previous.meter_id);
-  if (lacks_baseline || is_other_register || follows_device_event(previous)) {
+  if (lacks_baseline || next.handover != Handover::kNone || follows_device_event(previous)) {
     return true;
   }
   const ReadingContext context = decode_reading_context(record);
