@@ -29,6 +29,7 @@ PoolTable PoolGrid::make_table() const {
            static_cast<double>(high - low);
   };
   std::vector<double> costs;
+  costs.reserve(steps.size());
   for (size_t index = 0; index < steps.size(); ++index) {
     costs.push_back(compute_removal_cost(index));
   }
