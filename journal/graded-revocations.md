@@ -86,3 +86,9 @@ A gate that has used half of its limits waits before it takes over again. Droppi
 
 - June still adds 5% to its flooding, and 4 of the 192 natural storms fail the verdict, by 3 to 8 m3. No gauge warns of such a step; only less storage or a forecast would help.
 - A trial at a second intensity, to tell the tenth of the volume that floods at 55 mm/h from the rest.
+
+## Result
+
+With [the slack for gauge errors](slack-for-gauge-errors.md), Lindmere's 2014 saves 55.2% in unbroken months, and adds 52 m3 of flooding, for 44.9% and 208 m3.
+On 20 cities that chose no constant, the saving went from 62.5% to 65.6%. Their 30- and 100-year storms add 0.33% and 0.36%, for 0.15% and 0.12%.
+`one-sided` lost most: it spills 70,902 m3 for 56,951. Unrestricted storage misses its 600,000 m3 in the six storms by 8,862. An `approach_time_s` of 90 s won back 6,300, and was not tried on other cities.
