@@ -93,3 +93,16 @@ would save about 70 minutes, but drops a check.
 - **Planted bugs have an optimised build.** Each searches 1,000 seeds with four jobs, and stops at the first that shows it. A wider search could
   mistake a true failure for the planted one (P4 broke in 5 of 2,000 new seeds), so the seed must not fail in that way without the bug.
   All 40 were caught. The rarest were `release_ends_by_date`, `orders_wait_for_clock` and `always_draw_overflow_share`.
+
+## Result
+
+A fresh clone of e8612509, with no compiler cache and the packages installed, took 998 s on 32 cores. Two other jobs ran beside it.
+
+| stage | wall, s | CPU, s |
+| --- | --: | --: |
+| sanitize | 994 | 17,324 |
+| test | 547 | 5,805 |
+| lint | 609 | 2,719 |
+| planted-bugs | 464 | 1,845 |
+| spec | 237 | 231 |
+| firmware | 99 | 73 |
