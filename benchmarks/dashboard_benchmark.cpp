@@ -11,7 +11,7 @@
 #include "operations/deployment/city_catalogue.h"
 #include "services/historian/historian.h"
 #include "services/historian/orders/order_table.h"
-#include "services/historian/status_rows.h"
+#include "services/historian/store/status_rows.h"
 
 namespace stormmesh {
 namespace {

@@ -14,8 +14,8 @@
 
 #include "common/files.h"
 #include "platform/support/random.h"
-#include "services/historian/database.h"
 #include "services/historian/orders/order_admission.h"
+#include "services/historian/store/database.h"
 #include "simulation/simulator/simulation.h"
 
 namespace stormmesh {

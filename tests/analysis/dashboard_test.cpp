@@ -9,9 +9,9 @@
 #include "log/test_gateway.h"
 #include "operations/deployment/city_catalogue.h"
 #include "services/historian/historian.h"
+#include "services/historian/ingest/site_alarms.h"
 #include "services/historian/meters/meter_table.h"
-#include "services/historian/site_alarms.h"
-#include "services/historian/status_rows.h"
+#include "services/historian/store/status_rows.h"
 
 namespace stormmesh {
 namespace {

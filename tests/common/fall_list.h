@@ -10,7 +10,7 @@
 
 #include "core/protocol/reading_context.h"
 #include "services/historian/meters/stored_volume.h"
-#include "services/historian/record_row.h"
+#include "services/historian/store/record_row.h"
 
 namespace stormmesh::test {
 

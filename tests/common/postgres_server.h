@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "common/files.h"
-#include "services/historian/store_location.h"
+#include "services/historian/store/store_location.h"
 
 namespace stormmesh::test {
 

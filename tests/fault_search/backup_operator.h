@@ -5,9 +5,9 @@
 #include <filesystem>
 
 #include "operations/deployment/city_catalogue.h"
-#include "services/historian/backup.h"
-#include "services/historian/restore.h"
-#include "services/historian/store_alarms.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/store/store_alarms.h"
 #include "simulation/harness/run_directory.h"
 
 namespace stormmesh::test {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "services/historian/replicated_keys.h"
+#include "services/historian/replication/replicated_keys.h"
 
 namespace stormmesh::test {
 

@@ -5,8 +5,8 @@
 
 #include "common/files.h"
 #include "log/test_gateway.h"
-#include "services/historian/catalogue_table.h"
-#include "services/historian/site_log.h"
+#include "services/historian/ingest/site_log.h"
+#include "services/historian/store/catalogue_table.h"
 
 namespace stormmesh {
 namespace {

@@ -6,8 +6,8 @@
 #include "log/test_gateway.h"
 #include "log/test_records.h"
 #include "platform/support/input_error.h"
-#include "services/historian/database.h"
 #include "services/historian/historian_reader.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::test {
 namespace {

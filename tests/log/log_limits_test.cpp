@@ -3,7 +3,7 @@
 
 #include "log/test_network.h"
 #include "log/test_records.h"
-#include "services/historian/database.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::test {
 namespace {

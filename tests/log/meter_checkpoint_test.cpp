@@ -5,8 +5,8 @@
 #include "common/files.h"
 #include "log/test_gateway.h"
 #include "platform/support/random.h"
-#include "services/historian/database.h"
 #include "services/historian/meters/site_meters.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::test {
 namespace {

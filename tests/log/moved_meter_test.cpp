@@ -4,8 +4,8 @@
 #include "common/files.h"
 #include "core/protocol/reading_context.h"
 #include "log/test_gateway.h"
-#include "services/historian/database.h"
 #include "services/historian/meters/spill_totals.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::test {
 namespace {

@@ -9,10 +9,10 @@
 #include "core/protocol/clock_epochs.h"
 #include "log/test_network.h"
 #include "log/test_records.h"
-#include "services/historian/backup.h"
-#include "services/historian/gateway_replica.h"
-#include "services/historian/replica_window.h"
-#include "services/historian/restore.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/replication/gateway_replica.h"
+#include "services/historian/replication/replica_window.h"
 #include "store/test_historian.h"
 
 namespace stormmesh::test {

@@ -1,9 +1,9 @@
-#include "services/historian/replicated_keys.h"
+#include "services/historian/replication/replicated_keys.h"
 
 #include <gtest/gtest.h>
 
 #include "common/files.h"
-#include "services/historian/catalogue_table.h"
+#include "services/historian/store/catalogue_table.h"
 
 namespace stormmesh::test {
 namespace {

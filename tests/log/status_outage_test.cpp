@@ -6,7 +6,7 @@
 
 #include "core/protocol/status_frame.h"
 #include "log/test_network.h"
-#include "services/historian/status_rows.h"
+#include "services/historian/store/status_rows.h"
 
 namespace stormmesh::test {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "core/protocol/status_frame.h"
 #include "log/test_network.h"
-#include "services/historian/clock_step_table.h"
+#include "services/historian/store/clock_step_table.h"
 
 namespace stormmesh::test {
 namespace {

@@ -1,5 +1,5 @@
 // The order of statuses and the liveness of sites do not depend on any two clocks agreeing.
-#include "services/historian/status_table.h"
+#include "services/historian/store/status_table.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>

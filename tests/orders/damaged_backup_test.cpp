@@ -1,7 +1,7 @@
 // P1: a restore that leaves out a damaged order changes no latch.
 #include "orders/order_fixture.h"
-#include "services/historian/backup.h"
-#include "services/historian/restore.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
 
 namespace stormmesh::test {
 namespace {

@@ -1,7 +1,7 @@
 // A historian that refills from logs with holes, as replicas leave them after an eviction.
 #include "orders/order_fixture.h"
-#include "services/historian/backup.h"
-#include "services/historian/restore.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
 #include "store/test_historian.h"
 
 namespace stormmesh::test {

@@ -3,8 +3,8 @@
 
 #include "core/protocol/command_basis.h"
 #include "orders/order_fixture.h"
-#include "services/historian/database.h"
 #include "services/historian/orders/order_table.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::test {
 namespace {

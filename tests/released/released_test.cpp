@@ -15,13 +15,13 @@
 #include "model/city/rain_gauge_sites.h"
 #include "model/commissioning/commissioning.h"
 #include "platform/support/input_error.h"
-#include "services/historian/backup.h"
-#include "services/historian/catalogue_table.h"
-#include "services/historian/database.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/backup/store_move.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/postgres/postgres_session.h"
-#include "services/historian/restore.h"
-#include "services/historian/store_move.h"
+#include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/database.h"
 #include "store/test_historian.h"
 
 namespace stormmesh::test {

@@ -1,6 +1,6 @@
 // From the plant's buckets to the historian's `rain` view.
 #include "model/plant/rain_record.h"
-#include "services/historian/database.h"
+#include "services/historian/store/database.h"
 #include "simulator/simulated_run.h"
 
 namespace stormmesh::test {

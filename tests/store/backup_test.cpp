@@ -1,17 +1,17 @@
 // P2: a backup of either store restores to either store, and a restore loses nothing that can still be read.
-#include "services/historian/backup.h"
+#include "services/historian/backup/backup.h"
 
 #include <gmock/gmock.h>
 
 #include "platform/support/input_error.h"
-#include "services/historian/level_table.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/backup/restore_lock.h"
+#include "services/historian/backup/store_move.h"
 #include "services/historian/orders/order_table.h"
-#include "services/historian/restore.h"
-#include "services/historian/restore_lock.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_server.h"
-#include "services/historian/status_rows.h"
-#include "services/historian/store_move.h"
+#include "services/historian/store/level_table.h"
+#include "services/historian/store/status_rows.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {

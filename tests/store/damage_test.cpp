@@ -10,11 +10,11 @@
 
 #include "platform/support/input_error.h"
 #include "platform/support/text_file.h"
-#include "services/historian/backup.h"
-#include "services/historian/checked_tables.h"
-#include "services/historian/level_table.h"
-#include "services/historian/restore.h"
-#include "services/historian/status_rows.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/integrity/checked_tables.h"
+#include "services/historian/store/level_table.h"
+#include "services/historian/store/status_rows.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {

@@ -2,10 +2,10 @@
 #include <gmock/gmock.h>
 
 #include "platform/support/input_error.h"
-#include "services/historian/backup.h"
-#include "services/historian/restore.h"
-#include "services/historian/restore_lock.h"
-#include "services/historian/store_move.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/backup/restore_lock.h"
+#include "services/historian/backup/store_move.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {

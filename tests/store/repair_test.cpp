@@ -4,7 +4,7 @@
 #include <bit>
 #include <fstream>
 
-#include "services/historian/backup.h"
+#include "services/historian/backup/backup.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {

@@ -3,12 +3,12 @@
 #include <gmock/gmock.h>
 
 #include "platform/support/input_error.h"
-#include "services/historian/alarm_actions.h"
-#include "services/historian/backup.h"
-#include "services/historian/checked_tables.h"
-#include "services/historian/level_table.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/integrity/checked_tables.h"
 #include "services/historian/orders/order_table.h"
-#include "services/historian/restore.h"
+#include "services/historian/store/alarm_actions.h"
+#include "services/historian/store/level_table.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {

@@ -4,9 +4,9 @@
 
 #include <fstream>
 
-#include "services/historian/backup.h"
-#include "services/historian/level_table.h"
-#include "services/historian/restore.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/store/level_table.h"
 #include "store/read_fault.h"
 #include "store/test_stores.h"
 

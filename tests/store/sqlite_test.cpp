@@ -5,8 +5,8 @@
 
 #include "common/files.h"
 #include "platform/support/input_error.h"
-#include "services/historian/backup.h"
-#include "services/historian/restore.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "store/test_historian.h"
 

@@ -3,11 +3,11 @@
 
 #include <fstream>
 
-#include "services/historian/backup.h"
-#include "services/historian/level_table.h"
-#include "services/historian/restore.h"
+#include "services/historian/backup/backup.h"
+#include "services/historian/backup/restore.h"
+#include "services/historian/backup/store_move.h"
 #include "services/historian/server/historian_server.h"
-#include "services/historian/store_move.h"
+#include "services/historian/store/level_table.h"
 #include "store/read_fault.h"
 #include "store/test_stores.h"
 

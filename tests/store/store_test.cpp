@@ -7,7 +7,7 @@
 #include "core/protocol/order_log.h"
 #include "platform/support/input_error.h"
 #include "platform/support/random.h"
-#include "services/historian/database.h"
+#include "services/historian/store/database.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {

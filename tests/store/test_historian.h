@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "log/test_gateway.h"
-#include "services/historian/database.h"
 #include "services/historian/historian_reader.h"
-#include "services/historian/store_alarms.h"
+#include "services/historian/store/database.h"
+#include "services/historian/store/store_alarms.h"
 
 namespace stormmesh::test {
 

@@ -6,8 +6,8 @@
 #include "operations/deployment/deployed_city.h"
 #include "operations/deployment/store_check.h"
 #include "platform/support/csv_field.h"
-#include "services/historian/catalogue_table.h"
-#include "services/historian/level_table.h"
+#include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/level_table.h"
 
 namespace stormmesh {
 

@@ -8,7 +8,7 @@
 
 #include "model/city/city.h"
 #include "operations/deployment/deployment.h"
-#include "services/historian/database.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh {
 

@@ -1,7 +1,7 @@
 #include "analysis/export/export.h"
 #include "analysis/export/series_table.h"
 #include "platform/support/csv_field.h"
-#include "services/historian/log_verification.h"
+#include "services/historian/integrity/log_verification.h"
 
 namespace stormmesh {
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "services/historian/record_table.h"
+#include "services/historian/store/record_table.h"
 
 namespace stormmesh {
 

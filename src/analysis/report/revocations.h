@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "operations/page/page.h"
-#include "services/historian/record_row.h"
+#include "services/historian/store/record_row.h"
 
 namespace stormmesh {
 

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "model/plant/rain_record.h"
-#include "services/historian/clock_step_table.h"
-#include "services/historian/record_table.h"
+#include "services/historian/store/clock_step_table.h"
+#include "services/historian/store/record_table.h"
 
 namespace stormmesh {
 

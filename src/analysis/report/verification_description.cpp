@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "services/historian/log_verification.h"
+#include "services/historian/integrity/log_verification.h"
 
 namespace stormmesh {
 

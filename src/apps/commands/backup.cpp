@@ -1,4 +1,4 @@
-#include "services/historian/backup.h"
+#include "services/historian/backup/backup.h"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,7 @@
 #include "model/plant/warnings.h"
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/store_check.h"
-#include "services/historian/restore.h"
+#include "services/historian/backup/restore.h"
 
 namespace stormmesh {
 namespace {

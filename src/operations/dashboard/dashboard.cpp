@@ -9,7 +9,7 @@
 #include "operations/deployment/storage_file.h"
 #include "operations/page/network_description.h"
 #include "platform/support/input_error.h"
-#include "services/historian/database.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh {
 namespace {

@@ -11,8 +11,8 @@
 #include "operations/dashboard/heartbeat_monitor.h"
 #include "operations/dashboard/recent_rain.h"
 #include "operations/page/site_mode.h"
-#include "services/historian/alarm_actions.h"
 #include "services/historian/historian_reader.h"
+#include "services/historian/store/alarm_actions.h"
 
 namespace stormmesh {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "operations/order_client/order_client.h"
-#include "services/historian/alarm_actions.h"
+#include "services/historian/store/alarm_actions.h"
 
 namespace stormmesh {
 

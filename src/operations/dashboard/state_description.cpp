@@ -8,7 +8,7 @@
 #include "operations/dashboard/alarms.h"
 #include "operations/dashboard/live_orders.h"
 #include "operations/page/site_events.h"
-#include "services/historian/replicated_keys.h"
+#include "services/historian/replication/replicated_keys.h"
 
 namespace stormmesh {
 namespace {

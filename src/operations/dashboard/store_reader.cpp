@@ -6,7 +6,7 @@
 #include "model/city/text.h"
 #include "operations/deployment/city_catalogue.h"
 #include "platform/support/input_error.h"
-#include "services/historian/store_identity.h"
+#include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
 namespace {

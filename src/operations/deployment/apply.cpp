@@ -11,8 +11,8 @@
 #include "operations/deployment/store_check.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/support/input_error.h"
-#include "services/historian/catalogue_table.h"
-#include "services/historian/moved_actuators.h"
+#include "services/historian/ingest/moved_actuators.h"
+#include "services/historian/store/catalogue_table.h"
 
 namespace stormmesh {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "model/city/city.h"
-#include "services/historian/catalogue.h"
+#include "services/historian/store/catalogue.h"
 
 namespace stormmesh {
 

@@ -11,7 +11,7 @@
 #include "platform/configuration/controller_config.h"
 #include "platform/support/file.h"
 #include "services/historian/server/historian_config.h"
-#include "services/historian/store_location.h"
+#include "services/historian/store/store_location.h"
 
 namespace stormmesh {
 

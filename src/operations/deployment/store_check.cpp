@@ -5,7 +5,7 @@
 #include "operations/deployment/management_client.h"
 #include "operations/deployment/rollout.h"
 #include "platform/support/input_error.h"
-#include "services/historian/store_identity.h"
+#include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
 namespace {

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "services/historian/alarm_actions.h"
 #include "services/historian/historian_reader.h"
+#include "services/historian/store/alarm_actions.h"
 
 namespace stormmesh {
 

@@ -11,15 +11,15 @@
 #include "platform/crypto/order_signature.h"
 #include "platform/support/input_error.h"
 #include "platform/support/text_file.h"
-#include "services/historian/announced_epochs.h"
-#include "services/historian/archive.h"
-#include "services/historian/gateway_links.h"
-#include "services/historian/moved_actuators.h"
+#include "services/historian/backup/store_copy.h"
+#include "services/historian/ingest/announced_epochs.h"
+#include "services/historian/ingest/gateway_links.h"
+#include "services/historian/ingest/moved_actuators.h"
 #include "services/historian/orders/author_name.h"
 #include "services/historian/orders/operator_session.h"
 #include "services/historian/orders/order_admission.h"
-#include "services/historian/replicator.h"
-#include "services/historian/store_copy.h"
+#include "services/historian/replication/replicator.h"
+#include "services/historian/store/archive.h"
 
 namespace stormmesh {
 namespace {

@@ -16,10 +16,10 @@
 #include "core/protocol/record.h"
 #include "core/protocol/replica_frame.h"
 #include "platform/crypto/keys.h"
-#include "services/historian/catalogue.h"
 #include "services/historian/orders/clock_origin.h"
 #include "services/historian/orders/order_submission.h"
-#include "services/historian/store_location.h"
+#include "services/historian/store/catalogue.h"
+#include "services/historian/store/store_location.h"
 
 namespace stormmesh {
 

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "services/historian/catalogue_table.h"
-#include "services/historian/catch_up.h"
-#include "services/historian/checked_tables.h"
+#include "services/historian/ingest/catch_up.h"
+#include "services/historian/integrity/checked_tables.h"
+#include "services/historian/integrity/row_repair.h"
 #include "services/historian/meters/meter_table.h"
 #include "services/historian/orders/order_table.h"
-#include "services/historian/replicated_keys.h"
-#include "services/historian/row_repair.h"
-#include "services/historian/status_rows.h"
+#include "services/historian/replication/replicated_keys.h"
+#include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/status_rows.h"
 
 namespace stormmesh {
 

@@ -12,14 +12,14 @@
 #include <string>
 #include <vector>
 
-#include "services/historian/alarm_actions.h"
-#include "services/historian/catalogue.h"
 #include "services/historian/meters/meter_ledger.h"
 #include "services/historian/orders/active_orders.h"
 #include "services/historian/orders/stored_order.h"
-#include "services/historian/record_table.h"
-#include "services/historian/store_alarms.h"
-#include "services/historian/store_location.h"
+#include "services/historian/store/alarm_actions.h"
+#include "services/historian/store/catalogue.h"
+#include "services/historian/store/record_table.h"
+#include "services/historian/store/store_alarms.h"
+#include "services/historian/store/store_location.h"
 
 namespace stormmesh {
 

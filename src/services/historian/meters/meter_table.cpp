@@ -6,8 +6,8 @@
 #include <string>
 #include <tuple>
 
-#include "services/historian/catalogue_table.h"
-#include "services/historian/checked_tables.h"
+#include "services/historian/integrity/checked_tables.h"
+#include "services/historian/store/catalogue_table.h"
 
 namespace stormmesh {
 namespace {

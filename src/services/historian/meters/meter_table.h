@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "services/historian/catalogue.h"
-#include "services/historian/database.h"
 #include "services/historian/meters/meter_ledger.h"
+#include "services/historian/store/catalogue.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh {
 

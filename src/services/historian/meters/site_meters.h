@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "services/historian/meters/meter_replay.h"
-#include "services/historian/record_store.h"
+#include "services/historian/store/record_store.h"
 
 namespace stormmesh {
 

@@ -10,7 +10,7 @@
 
 #include "core/protocol/meter_config.h"
 #include "platform/support/text_file.h"
-#include "services/historian/database.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh {
 namespace {

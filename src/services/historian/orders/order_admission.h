@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "services/historian/catalogue.h"
 #include "services/historian/orders/actuator_orders.h"
 #include "services/historian/orders/order_submission.h"
+#include "services/historian/store/catalogue.h"
 
 namespace stormmesh {
 

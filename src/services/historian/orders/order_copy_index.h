@@ -5,10 +5,10 @@
 #include <map>
 #include <utility>
 
-#include "services/historian/catalogue.h"
 #include "services/historian/historian.h"
 #include "services/historian/orders/actuator_orders.h"
-#include "services/historian/record_store.h"
+#include "services/historian/store/catalogue.h"
+#include "services/historian/store/record_store.h"
 
 namespace stormmesh {
 

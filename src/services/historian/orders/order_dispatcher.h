@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "services/historian/orders/actuator_orders.h"
-#include "services/historian/status_table.h"
+#include "services/historian/store/status_table.h"
 
 namespace stormmesh {
 

@@ -14,7 +14,7 @@
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/orders/order_records.h"
 #include "services/historian/orders/order_table.h"
-#include "services/historian/record_table.h"
+#include "services/historian/store/record_table.h"
 
 namespace stormmesh {
 namespace {

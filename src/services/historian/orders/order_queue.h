@@ -16,14 +16,14 @@
 #include <vector>
 
 #include "core/protocol/status_entry.h"
-#include "services/historian/catalogue.h"
 #include "services/historian/historian.h"
 #include "services/historian/orders/actuator_orders.h"
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/orders/order_copy_index.h"
 #include "services/historian/orders/order_dispatcher.h"
 #include "services/historian/orders/report_assembler.h"
-#include "services/historian/record_store.h"
+#include "services/historian/store/catalogue.h"
+#include "services/historian/store/record_store.h"
 
 namespace stormmesh {
 

@@ -5,7 +5,7 @@
 
 #include "platform/crypto/keys.h"
 #include "services/historian/orders/stored_order.h"
-#include "services/historian/record_store.h"
+#include "services/historian/store/record_store.h"
 
 namespace stormmesh {
 

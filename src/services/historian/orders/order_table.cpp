@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "platform/support/random.h"
-#include "services/historian/checked_tables.h"
+#include "services/historian/integrity/checked_tables.h"
 
 namespace stormmesh {
 namespace {

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "services/historian/database.h"
 #include "services/historian/orders/actuator_orders.h"
 #include "services/historian/orders/clock_origin.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh {
 

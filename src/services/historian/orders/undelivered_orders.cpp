@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "core/protocol/order_log.h"
-#include "services/historian/record_table.h"
+#include "services/historian/store/record_table.h"
 
 namespace stormmesh {
 

@@ -6,8 +6,8 @@
 #include <set>
 #include <span>
 
-#include "services/historian/database.h"
 #include "services/historian/orders/stored_order.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh {
 

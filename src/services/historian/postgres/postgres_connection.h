@@ -1,8 +1,8 @@
 // The replicated store: a PostgreSQL database, through libpq.
 #pragma once
 
-#include "services/historian/connection.h"
-#include "services/historian/store_location.h"
+#include "services/historian/store/connection.h"
+#include "services/historian/store/store_location.h"
 
 namespace stormmesh::postgres {
 

@@ -13,8 +13,8 @@
 #include <string>
 #include <vector>
 
-#include "services/historian/connection.h"
-#include "services/historian/store_location.h"
+#include "services/historian/store/connection.h"
+#include "services/historian/store/store_location.h"
 
 struct pg_conn;
 struct pg_result;

@@ -1,9 +1,9 @@
 #include "services/historian/server/historian_config.h"
 
 #include "platform/configuration/toml_fields.h"
-#include "services/historian/catalogue_table.h"
-#include "services/historian/moved_actuators.h"
-#include "services/historian/store_identity.h"
+#include "services/historian/ingest/moved_actuators.h"
+#include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
 

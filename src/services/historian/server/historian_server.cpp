@@ -6,7 +6,7 @@
 
 #include "platform/configuration/management.h"
 #include "platform/support/extended_message.h"
-#include "services/historian/store_move.h"
+#include "services/historian/backup/store_move.h"
 
 namespace stormmesh {
 namespace {

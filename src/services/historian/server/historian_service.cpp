@@ -4,11 +4,11 @@
 
 #include "platform/configuration/managed_program.h"
 #include "platform/drivers/kernel_boot_id.h"
-#include "services/historian/catalogue_table.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_devices.h"
 #include "services/historian/sqlite/sqlite_files.h"
-#include "services/historian/store_identity.h"
+#include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
 namespace {

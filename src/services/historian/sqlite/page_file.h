@@ -12,7 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "services/historian/connection.h"
+#include "services/historian/store/connection.h"
 
 namespace stormmesh::sqlite {
 

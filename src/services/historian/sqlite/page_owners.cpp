@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "services/historian/database.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::sqlite {
 namespace {

@@ -9,11 +9,11 @@
 #include <utility>
 
 #include "platform/support/input_error.h"
-#include "services/historian/database.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/sqlite/sqlite_records.h"
 #include "services/historian/sqlite/sqlite_salvage.h"
 #include "services/historian/sqlite/sqlite_schema.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::sqlite {
 namespace {

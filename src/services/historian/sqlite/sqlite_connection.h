@@ -8,8 +8,8 @@
 #include <memory>
 
 #include "platform/support/file.h"
-#include "services/historian/connection.h"
 #include "services/historian/sqlite/wal_lineage.h"
+#include "services/historian/store/connection.h"
 
 namespace stormmesh::sqlite {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "services/historian/database.h"
 #include "services/historian/sqlite/sqlite_schema.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::sqlite {
 namespace {

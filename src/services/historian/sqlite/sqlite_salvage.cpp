@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "services/historian/checked_tables.h"
-#include "services/historian/database.h"
+#include "services/historian/integrity/checked_tables.h"
 #include "services/historian/sqlite/page_owners.h"
 #include "services/historian/sqlite/sqlite_schema.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh::sqlite {
 namespace {

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include "platform/support/input_error.h"
-#include "services/historian/common_views.h"
-#include "services/historian/database.h"
 #include "services/historian/orders/order_migration.h"
-#include "services/historian/version5_migration.h"
-#include "services/historian/version6_migration.h"
-#include "services/historian/version7_migration.h"
+#include "services/historian/store/common_views.h"
+#include "services/historian/store/database.h"
+#include "services/historian/store/version5_migration.h"
+#include "services/historian/store/version6_migration.h"
+#include "services/historian/store/version7_migration.h"
 
 namespace stormmesh::sqlite {
 namespace {

@@ -1,7 +1,7 @@
 // The tables and views in SQLite, and their migrations.
 #pragma once
 
-#include "services/historian/connection.h"
+#include "services/historian/store/connection.h"
 
 namespace stormmesh::sqlite {
 

@@ -8,9 +8,9 @@
 #include <bit>
 
 #include "platform/support/file.h"
-#include "services/historian/connection.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/sqlite/wal_reader.h"
+#include "services/historian/store/connection.h"
 
 namespace stormmesh::sqlite {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <string>
 
-#include "services/historian/database.h"
 #include "services/historian/historian_reader.h"
+#include "services/historian/store/database.h"
 #include "simulation/cluster/secret.h"
 #include "simulation/harness/historian_faults.h"
 #include "simulation/harness/run_directory.h"

@@ -1,0 +1,167 @@
+#include "services/historian/backup/backup.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "platform/support/input_error.h"
+#include "services/historian/backup/history_merge.h"
+#include "services/historian/backup/store_copy.h"
+#include "services/historian/ingest/catch_up.h"
+#include "services/historian/integrity/checked_tables.h"
+#include "services/historian/integrity/record_repair.h"
+#include "services/historian/integrity/table_checks.h"
+#include "services/historian/sqlite/sqlite_files.h"
+#include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/key_table.h"
+#include "services/historian/store/store_identity.h"
+
+namespace stormmesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A nightly backup must not replace the only copy of the history by that of a store that has lost its disk.
+void check_replaceable(const fs::path& path, Database& snapshot, const VerifiedBackup& verified) {
+  std::optional<std::string_view> table;
+  try {
+    Database previous(path, StoreAccess::kReadOnly);
+    hide_damaged_rows(previous, true);
+    check_tables(previous.get_connection());
+    check_catalogue(previous, read_stored_catalogue(snapshot));
+    check_same_history(previous, snapshot);
+    const auto has_all = [](const KeySet& keys, const KeySet& part) { return !keys.find_missing_keys(part); };
+    table =
+        std::ranges::equal(verified.keys, previous.get_records().read_key_sets(verified.keys.size()), has_all)
+            ? find_table_with_missing_rows(previous, snapshot)
+            : "records";
+  } catch (const std::runtime_error& error) {
+    throw InputError(
+        fmt::format("{}; a backup replaces only an earlier backup of the same store", error.what()));
+  }
+  if (table) {
+    throw InputError(fmt::format(
+        "{}: it holds history that the store lacks, in `{}`; restore it first, or back up to another file",
+        path.string(), *table));
+  }
+}
+
+bool is_on_same_file_system(const fs::path& first, const fs::path& second) {
+  struct stat first_status {};
+  struct stat second_status {};
+  return stat(first.c_str(), &first_status) == 0 && stat(second.c_str(), &second_status) == 0 &&
+         first_status.st_dev == second_status.st_dev;
+}
+
+VerifiedBackup write_backup(const StoreLocation& location, const fs::path& path) {
+  const sqlite::PartialDatabase partial(path);
+  Database store = open_input_store(location, StoreAccess::kReadOnly);
+  store.get_connection().bypass_damaged_indexes();
+  std::vector<SiteIndex> damaged_sites = save_snapshot(store, partial.get_path());
+  VerifiedBackup verified;
+  {
+    Database snapshot(partial.get_path(), StoreAccess::kReadOnly);
+    verified = verify_backup(snapshot);
+    if (!verified.damaged_tables.empty()) {
+      report_damaged_site(location, kNoSite, read_stored_completeness(snapshot).heartbeat_ms);
+      throw std::runtime_error(
+          fmt::format("{}: a row of the table `{}` is damaged, so no backup was written; restart the "
+                      "historian, which repairs it",
+                      store.get_connection().get_name(), verified.damaged_tables.front()));
+    }
+    check_tables(snapshot.get_connection());
+    damaged_sites.insert(damaged_sites.end(), verified.damaged_sites.begin(), verified.damaged_sites.end());
+    if (!damaged_sites.empty()) {
+      for (const SiteIndex site : damaged_sites) {
+        report_damaged_site(location, site, read_stored_completeness(snapshot).heartbeat_ms);
+      }
+      throw std::runtime_error(
+          fmt::format("{}: records of site_id {} are damaged, so no backup was written; restart the "
+                      "historian, which repairs them",
+                      store.get_connection().get_name(), damaged_sites.front()));
+    }
+    if (exists(path) && !is_empty(path)) {
+      check_replaceable(path, snapshot, verified);
+    }
+  }
+  partial.install();
+  return verified;
+}
+
+}  // namespace
+
+VerifiedBackup verify_backup(Database& backup) {
+  Statement check(backup, "PRAGMA integrity_check(1)");
+  if (check.step() && check.get_text(0) != "ok") {
+    throw InputError(
+        fmt::format("{}: the file is malformed: {}", backup.get_connection().get_name(), check.get_text(0)));
+  }
+  check_catalogue_tables(backup.get_connection());
+  const std::vector<KeySet> expected_keys =
+      backup.get_records().read_key_sets(query_integer(backup, "SELECT count(*) FROM sites"));
+  VerifiedBackup verified{std::vector<KeySet>(expected_keys.size())};
+  for (const CheckedTable& table : list_checked_tables()) {
+    if (!find_damaged_rows(backup, table).empty()) {
+      verified.damaged_tables.push_back(table.name);
+    }
+  }
+  for (size_t index = 0; index < expected_keys.size(); ++index) {
+    const auto site = static_cast<SiteIndex>(index);
+    bool is_damaged = false;
+    backup.get_records().scan_rows({.first_site = site, .last_site = site}, [&](const RecordRow& row) {
+      is_damaged |= row.is_damaged();
+      if (!row.is_damaged() && row.stored.record.kind != RecordKind::kGap) {
+        verified.keys[site].insert(row.stored.record.key);
+        ++verified.record_count;
+      }
+    });
+    if (is_damaged || verified.keys[site].find_missing_keys(expected_keys[site])) {
+      verified.damaged_sites.push_back(site);
+    }
+  }
+  return verified;
+}
+
+void record_backup(Database& store, const fs::path& path, const VerifiedBackup& backup) {
+  store.execute(fmt::format("DELETE FROM {}", kBackupKeyTable));
+  for (size_t site = 0; site < backup.keys.size(); ++site) {
+    insert_key_rows(store, kBackupKeyTable, site, backup.keys[site]);
+  }
+  Statement(store, "UPDATE store_state SET backup_path = ?").run(weakly_canonical(absolute(path)).string());
+}
+
+void check_backup_path(const StoreLocation& location, const fs::path& path) {
+  const auto* store_path = std::get_if<fs::path>(&location);
+  if (is_same_store(location, path)) {
+    throw InputError(fmt::format("{}: this is the store itself", path.string()));
+  }
+  for (const char* suffix : {"-wal", "-shm", "-journal"}) {
+    if (store_path != nullptr && is_same_store(fs::path(follow_links(*store_path).string() + suffix), path)) {
+      throw InputError(fmt::format("{}: this file is a part of the store", path.string()));
+    }
+  }
+  if (exists(path) && !is_regular_file(path)) {
+    throw InputError(fmt::format("{}: not a regular file", path.string()));
+  }
+}
+
+BackupResult back_up_store(const StoreLocation& location, const fs::path& path) {
+  const auto* store_path = std::get_if<fs::path>(&location);
+  check_backup_path(location, path);
+  const VerifiedBackup verified = write_backup(location, follow_links(path));
+  BackupResult result{verified.record_count};
+  if (store_path != nullptr && is_on_same_file_system(*store_path, path)) {
+    result.warnings.push_back(
+        fmt::format("{} is on the store's file system; copy it to another machine", path.string()));
+  }
+  try {
+    Database store(location, StoreAccess::kReadWrite);
+    Transaction transaction(store);
+    record_backup(store, path, verified);
+    transaction.commit();
+  } catch (const std::runtime_error& error) {
+    result.warnings.push_back(fmt::format("the historian does not know of this backup: {}", error.what()));
+  }
+  return result;
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,39 @@
+// P2: the second copy of the history beyond the replicas' window. A backup of either store is one SQLite
+// file, in the historian's own format.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "services/historian/store/database.h"
+
+namespace stormmesh {
+
+struct VerifiedBackup {
+  std::vector<KeySet> keys;  // By site: of the intact records.
+  uint64_t record_count = 0;
+  std::vector<SiteIndex> damaged_sites;
+  std::vector<std::string_view> damaged_tables;  // Of the CheckedTables.
+};
+
+// Reads every page, record and row of an SQLite store. Throws InputError if its structure is damaged.
+VerifiedBackup verify_backup(Database& backup);
+
+// In a transaction: tells the historian of `store` which records the backup at `path` holds.
+void record_backup(Database& store, const std::filesystem::path& path, const VerifiedBackup& backup);
+
+// Throws InputError if `path` is the store at `location`, or a directory or a device.
+void check_backup_path(const StoreLocation& location, const std::filesystem::path& path);
+
+struct BackupResult {
+  uint64_t record_count = 0;
+  std::vector<std::string> warnings;
+};
+
+// May run beside the historian. `path` gets its name once it is durable and verified. Throws InputError if it
+// exists, unless it is a backup with nothing that the store lacks.
+BackupResult back_up_store(const StoreLocation& location, const std::filesystem::path& path);
+
+}  // namespace stormmesh

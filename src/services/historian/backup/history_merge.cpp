@@ -1,0 +1,179 @@
+#include "services/historian/backup/history_merge.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "services/historian/integrity/checked_tables.h"
+#include "services/historian/orders/order_table.h"
+#include "services/historian/store/alarm_actions.h"
+#include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/level_table.h"
+#include "services/historian/store/status_rows.h"
+#include "services/historian/store/store_identity.h"
+
+namespace stormmesh {
+namespace {
+
+// The columns of `alarm_actions` without `action_id`.
+using AlarmActionRow = std::tuple<int64_t, int64_t, std::string, std::string, int64_t, int64_t, std::string>;
+using ConflictRow = std::tuple<int64_t, int64_t, int64_t, std::vector<uint8_t>>;
+
+std::vector<AlarmActionRow> read_alarm_action_rows(Database& database) {
+  verify_table(database, "alarm_actions");
+  std::vector<AlarmActionRow> rows;
+  for (Statement query(
+           database,
+           "SELECT time_ms, site_id, alarm, action, raised_ms, until_ms, author FROM alarm_actions "
+           "ORDER BY action_id");
+       query.step();) {
+    rows.emplace_back(query.get(0), query.get(1), query.get_text(2), query.get_text(3), query.get(4),
+                      query.get(5), query.get_text(6));
+  }
+  return rows;
+}
+
+std::vector<ConflictRow> read_conflict_rows(Database& database) {
+  std::vector<ConflictRow> rows;
+  for (Statement query(database, "SELECT site_id, epoch, sequence, slot FROM conflicts"); query.step();) {
+    const std::span<const uint8_t> slot = query.get_bytes(3);
+    rows.emplace_back(query.get(0), query.get(1), query.get(2), std::vector(slot.begin(), slot.end()));
+  }
+  return rows;
+}
+
+std::vector<std::pair<uint32_t, SiteIndex>> read_order_keys(Database& database) {
+  std::vector<std::pair<uint32_t, SiteIndex>> keys;
+  for (Statement query(database, "SELECT order_id, site_id FROM orders"); query.step();) {
+    keys.emplace_back(query.get<uint32_t>(0), query.get<SiteIndex>(1));
+  }
+  return keys;
+}
+
+// Keeps the order of `rows`.
+template <typename RowType>
+std::vector<RowType> subtract_rows(std::vector<RowType> rows, const std::vector<RowType>& known_rows) {
+  const std::set<RowType> known(known_rows.begin(), known_rows.end());
+  std::erase_if(rows, [&](const RowType& row) { return known.contains(row); });
+  return rows;
+}
+
+}  // namespace
+
+void merge_levels(Database& source, Database& target, int64_t from_ms) {
+  LevelTable levels(target);
+  levels.import_status_history();
+  scan_levels(
+      source, [&](const LevelRow& row) { levels.insert_row(row); }, from_ms);
+}
+
+// Of two rows of one order, the one from the operator's own request prevails, and then the later store's.
+void merge_orders(Database& source, Database& target) {
+  const bool is_source_later = read_heartbeat_ms(source) >= read_heartbeat_ms(target);
+  const bool has_same_clock = has_same_clock_origin(source, target);
+  std::map<ActuatorId, ActuatorOrders> target_actuators = read_actuator_orders(target);
+  for (auto& [actuator, entry] : read_actuator_orders(source)) {
+    ActuatorOrders& known = target_actuators[actuator];
+    for (const auto& [key, logged] : entry.outcomes.get_outcomes()) {
+      if (known.outcomes.add_outcome(logged)) {
+        write_order_outcome(target, actuator, logged);
+      }
+    }
+    if (entry.report && (!known.report || known.report->key < entry.report->key)) {
+      write_order_report(target, actuator, *entry.report);
+    }
+    for (auto& [id, order] : entry.orders) {
+      if (!has_same_clock && order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
+        order.state = OrderState::kUnknown;
+      }
+      if (const auto found = known.orders.find(id); found != known.orders.end()) {
+        StoredOrder other = found->second;
+        if (std::pair(order.is_authentic, is_source_later) < std::pair(other.is_authentic, true)) {
+          std::swap(order, other);
+        }
+        order.acknowledged_ms = order.acknowledged_ms ? order.acknowledged_ms : other.acknowledged_ms;
+        if (!order.is_final() && other.is_final()) {
+          order.state = other.state;
+          order.refusal = other.refusal;
+        }
+      }
+      write_order_row(target, order);
+    }
+  }
+}
+
+// The action with the highest id counts, so all are numbered again.
+void merge_alarm_actions(Database& source, Database& target) {
+  std::vector<AlarmActionRow> rows = read_alarm_action_rows(target);
+  const std::vector<AlarmActionRow> missing_rows = subtract_rows(read_alarm_action_rows(source), rows);
+  if (missing_rows.empty()) {
+    return;
+  }
+  // Each store's own order stays, since its clock may have been set back.
+  auto position = rows.begin();
+  for (const AlarmActionRow& row : missing_rows) {
+    const auto is_later = [&](const AlarmActionRow& other) { return std::get<0>(other) > std::get<0>(row); };
+    position = std::next(rows.insert(std::find_if(position, rows.end(), is_later), row));
+  }
+  target.execute("DELETE FROM alarm_actions");
+  Statement insert(target, kInsertAlarmAction);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    std::apply([&](const auto&... values) { insert.run_with_checksum(values..., index + 1); }, rows[index]);
+  }
+}
+
+// The later store has each site's state, with the times at which its alarms were raised. The state of the log
+// follows from the records of `target`.
+void merge_statuses(Database& source, Database& target) {
+  const bool is_source_later = read_heartbeat_ms(source) >= read_heartbeat_ms(target);
+  std::vector<StatusRow> rows = read_status_rows(target);
+  std::vector<StatusRow> other_rows = read_status_rows(source);
+  for (size_t site = 0; site < std::min(rows.size(), other_rows.size()); ++site) {
+    StatusRow& row = rows[site];
+    StatusRow& other = other_rows[site];
+    if (other.sampled_ms && (is_source_later || !row.sampled_ms)) {
+      std::swap(row, other);
+      row.final_epoch = other.final_epoch;
+      row.is_complete = other.is_complete;
+    }
+    for (const ClearedAlarm& occurrence : other.cleared_alarms) {
+      const auto known = std::ranges::find(row.cleared_alarms, occurrence.alarm, &ClearedAlarm::alarm);
+      if (known == row.cleared_alarms.end()) {
+        row.cleared_alarms.push_back(occurrence);
+      } else if (known->cleared_ms < occurrence.cleared_ms) {
+        *known = occurrence;
+      }
+    }
+  }
+  for (size_t first_site = 0; first_site < rows.size(); first_site += kBlockSiteCount) {
+    write_status_rows(target, rows, first_site);
+  }
+}
+
+void merge_conflicts(Database& source, Database& target) {
+  Statement insert(target, "INSERT INTO conflicts VALUES(?, ?, ?, ?) ON CONFLICT DO NOTHING");
+  for (const auto& [site, epoch, sequence, slot] : read_conflict_rows(source)) {
+    insert.run(site, epoch, sequence, slot);
+  }
+}
+
+std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole) {
+  const auto has_missing_rows = [&](const auto& read_rows) {
+    return !subtract_rows(read_rows(part), read_rows(whole)).empty();
+  };
+  if (has_missing_rows(read_order_keys)) {
+    return "orders";
+  }
+  if (has_missing_rows(read_alarm_action_rows)) {
+    return "alarm_actions";
+  }
+  if (has_missing_rows(read_conflict_rows)) {
+    return "conflicts";
+  }
+  if (!contains_levels(whole, part)) {
+    return "levels";
+  }
+  return std::nullopt;
+}
+
+}  // namespace stormmesh

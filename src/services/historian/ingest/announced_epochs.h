@@ -1,0 +1,38 @@
+// P2: the newest boot that each site has announced or been granted. Its records may be in the mesh for much
+// longer.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "services/historian/store/database.h"
+
+namespace stormmesh {
+
+class AnnouncedEpochs {
+ public:
+  explicit AnnouncedEpochs(Database& database);
+
+  // 0 if the site has announced none.
+  uint32_t get_epoch(SiteIndex site) const;
+  // Uses a transaction of its own. A second boot with one epoch counts as the next epoch, so the answer makes
+  // it boot again.
+  void add_boot(SiteIndex site, uint32_t epoch, int64_t boot_id);
+  // The same for the upper bound that a boot without a count is about to get, so that no clock repeats it.
+  void add_grant(SiteIndex site, uint32_t upper_bound, int64_t boot_id);
+  // Whether get_epoch is that of `boot_id`.
+  bool is_newest_boot(SiteIndex site, int64_t boot_id) const;
+
+ private:
+  struct Boot {
+    uint32_t epoch = 0;
+    int64_t boot_id = 0;  // In the column `boot_ms`: releases up to 839d36b send the time of the boot.
+  };
+
+  void store_boot(SiteIndex site, Boot boot);
+
+  Database& database_;
+  std::map<SiteIndex, Boot> boots_;
+};
+
+}  // namespace stormmesh

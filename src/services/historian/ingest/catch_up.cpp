@@ -1,0 +1,140 @@
+#include "services/historian/ingest/catch_up.h"
+
+#include <algorithm>
+
+namespace stormmesh {
+namespace {
+
+// A stored outage may be from an old disk. By this time the site has answered, or the outage still holds.
+constexpr int64_t kMinSiteWaitMs = 180'000;
+// Covers a gateway's restart, and one repeat of a request for records.
+constexpr int64_t kMinGatewayWaitMs = 420'000;
+// For a commit with nothing else to store.
+constexpr int64_t kHeartbeatPeriodMs = 1000;
+
+}  // namespace
+
+void CatchUp::start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites,
+                    std::vector<SiteIndex> retired_sites) {
+  Transaction transaction(database_);
+  database_.execute("DELETE FROM lacking_sites");
+  Statement insert(database_, "INSERT INTO lacking_sites VALUES(?)");
+  for (const SiteIndex site : lacking_sites) {
+    insert.run(site);
+    sites_[site] = {};
+  }
+  for (size_t site = 0; site < catalogue_.size(); ++site) {
+    statuses_.set_stage(site, sites_.contains(site) ? CatchUpStage::kUnknown : CatchUpStage::kComplete);
+  }
+  retired_sites_ = std::move(retired_sites);
+  for (const SiteIndex site : retired_sites_) {
+    statuses_.set_stage(site, CatchUpStage::kOrdersKnown);
+  }
+  statuses_.write_changed_rows(database_);
+  write_heartbeat(boot_ms);
+  transaction.commit();
+}
+
+void CatchUp::record_progress(int64_t now_ms, SiteIndex site, RecordKey key) {
+  if (sites_.contains(site) && key <= statuses_.get_first_reported_key(site)) {
+    progress_ms_ = now_ms;
+  }
+}
+
+void CatchUp::update_site(int64_t now_ms, SiteIndex site, const LogProgress& log) {
+  const auto entry = sites_.find(site);
+  if (entry == sites_.end()) {
+    return;
+  }
+  auto& [stage, has_gap] = entry->second;
+  has_gap |= log.has_changed_gaps;
+  const std::optional<RecordKey> target_key = statuses_.get_first_reported_key(site);
+  if (!target_key) {
+    return;
+  }
+  first_status_ms_ = first_status_ms_.value_or(now_ms);
+  if (stage == CatchUpStage::kUnknown) {
+    progress_ms_ = now_ms;
+  }
+  stage = std::max(stage, log.last_key >= *target_key ? CatchUpStage::kComplete : CatchUpStage::kReporting);
+}
+
+void CatchUp::update_stages(OrderQueue& orders) {
+  if (!lacks_replicas_) {
+    for (const SiteIndex site : std::exchange(retired_sites_, {})) {
+      statuses_.set_stage(site, CatchUpStage::kComplete);
+    }
+  }
+  for (auto entry = sites_.begin(); entry != sites_.end();) {
+    auto& [site, lacking] = *entry;
+    if (lacking.stage == CatchUpStage::kReporting && statuses_.get_order_digest(site) &&
+        (statuses_.get_order_digest(site) == orders.compute_digest(site) ||
+         (statuses_.get_order_digest(site) == kUnreadOrderDigest && orders.compute_digest(site) == 0U))) {
+      lacking.stage = CatchUpStage::kOrdersKnown;
+    }
+    // Only the gateways have an order that never needed to reach its site.
+    const bool may_lack_orders = orders.may_have_lost_orders(site) && awaits_gateways(heartbeat_ms_);
+    const CatchUpStage stage = (lacking.has_gap && lacks_replicas_) || may_lack_orders
+                                   ? std::min(lacking.stage, CatchUpStage::kOrdersKnown)
+                                   : lacking.stage;
+    statuses_.set_stage(site, stage);
+    if (stage == CatchUpStage::kComplete) {
+      Statement(database_, "DELETE FROM lacking_sites WHERE site_id = ?").run(site);
+      entry = sites_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  orders.mark_unverified_lockouts(
+      std::ranges::any_of(sites_, [&](const auto& entry) { return catalogue_[entry.first].is_gateway; }));
+}
+
+void CatchUp::write_heartbeat(int64_t now_ms) {
+  heartbeat_ms_ = now_ms;
+  is_catching_up_ = std::ranges::any_of(
+      sites_, [&](const auto& entry) { return is_awaited(now_ms, entry.first, kMinSiteWaitMs); });
+  Statement(database_, "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?").run(now_ms, is_catching_up_);
+}
+
+bool CatchUp::is_heartbeat_due(int64_t now_ms) const { return now_ms >= heartbeat_ms_ + kHeartbeatPeriodMs; }
+
+// No site counts as unreachable before the first has answered, since the historian may be the one cut off.
+bool CatchUp::is_awaited(int64_t now_ms, SiteIndex site, int64_t min_wait_ms) const {
+  // All orders wait for the gateways, and one with a failed disk still reports.
+  const auto entry = sites_.find(site);
+  const bool has_stalled = catalogue_[site].is_gateway && entry != sites_.end() &&
+                           entry->second.stage != CatchUpStage::kComplete &&
+                           entry->second.stage != CatchUpStage::kUnknown &&
+                           now_ms >= progress_ms_ + kMinGatewayWaitMs;
+  return (statuses_.is_reachable(site) && !has_stalled) ||
+         now_ms < first_status_ms_.value_or(now_ms) + min_wait_ms;
+}
+
+bool CatchUp::awaits_site(int64_t now_ms, SiteIndex site, CatchUpStage stage) const {
+  return get_stage(site) < stage && is_awaited(now_ms, site, kMinSiteWaitMs);
+}
+
+bool CatchUp::awaits_gateways(int64_t now_ms) const {
+  return std::ranges::any_of(sites_, [&](const auto& entry) {
+    return catalogue_[entry.first].is_gateway && entry.second.stage != CatchUpStage::kComplete &&
+           is_awaited(now_ms, entry.first, kMinGatewayWaitMs);
+  });
+}
+
+Completeness read_stored_completeness(Database& database) {
+  Completeness completeness;
+  for (Statement query(
+           database,
+           "SELECT time_ms, is_catching_up, site_id FROM heartbeat LEFT JOIN lacking_sites ON TRUE "
+           "ORDER BY site_id");
+       query.step();) {
+    completeness.heartbeat_ms = query.get(0);
+    completeness.is_catching_up = query.get<bool>(1);
+    if (const std::optional<int64_t> site = query.get_optional(2)) {
+      completeness.lacking_sites.push_back(*site);
+    }
+  }
+  return completeness;
+}
+
+}  // namespace stormmesh

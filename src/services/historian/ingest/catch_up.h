@@ -1,0 +1,86 @@
+// P2: what a historian still lacks after its boot, site by site. An old disk cannot be told from a current
+// one, so every boot catches up. A site's stage depends on no other site; see CatchUpStage.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "services/historian/historian_reader.h"
+#include "services/historian/orders/order_queue.h"
+#include "services/historian/store/catalogue.h"
+#include "services/historian/store/database.h"
+#include "services/historian/store/status_table.h"
+
+namespace stormmesh {
+
+// A site's stored log, after a commit that changed the site.
+struct LogProgress {
+  RecordKey last_key;
+  bool has_changed_gaps = false;
+};
+
+class CatchUp {
+ public:
+  // `statuses` stores each site's stage.
+  CatchUp(Database& database, const Catalogue& catalogue, StatusTable& statuses)
+      : database_(database), catalogue_(catalogue), statuses_(statuses) {}
+
+  // Stores `lacking_sites` in a transaction of its own. Only the replicas can add to the logs of
+  // `retired_sites`.
+  void start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites,
+             std::vector<SiteIndex> retired_sites);
+  // The gateways' replicas have been read, and the next transaction stores the last of their records.
+  void finish_replicas() { lacks_replicas_ = false; }
+
+  // For each record that arrives and is not stored yet.
+  void record_progress(int64_t now_ms, SiteIndex site, RecordKey key);
+
+  // These three belong in the transaction that stores the records, in this order. StatusTable::store_rows
+  // precedes the last.
+  void update_site(int64_t now_ms, SiteIndex site, const LogProgress& log);
+  void update_stages(OrderQueue& orders);
+  void write_heartbeat(int64_t now_ms);
+
+  bool is_heartbeat_due(int64_t now_ms) const;
+  int64_t get_heartbeat_ms() const { return heartbeat_ms_; }
+
+  CatchUpStage get_stage(SiteIndex site) const { return statuses_.get_stage(site); }
+  bool lacks_gateway_log(SiteIndex site) const {
+    return catalogue_[site].is_gateway && sites_.contains(site);
+  }
+  // Unlike lacks_gateway_log, false once the gateway's own log is stored, whatever else its stage awaits.
+  bool lacks_gateway_copies(SiteIndex site) const {
+    return lacks_gateway_log(site) && sites_.at(site).stage != CatchUpStage::kComplete;
+  }
+  // As of the last heartbeat: whether a site is lacking that is not known to be unreachable.
+  bool is_catching_up() const { return is_catching_up_; }
+  // Whether the site has not reached `stage`, and is not known to be unreachable or unable to upload.
+  bool awaits_site(int64_t now_ms, SiteIndex site, CatchUpStage stage = CatchUpStage::kComplete) const;
+  // The same for the log of any gateway, which holds the copies of all orders.
+  bool awaits_gateways(int64_t now_ms) const;
+
+ private:
+  struct LackingSite {
+    CatchUpStage stage = CatchUpStage::kUnknown;  // Without regard to the replicas.
+    bool has_gap = false;                         // It has lost records, which a replica may still hold.
+  };
+
+  bool is_awaited(int64_t now_ms, SiteIndex site, int64_t min_wait_ms) const;
+
+  Database& database_;
+  const Catalogue& catalogue_;
+  StatusTable& statuses_;
+  std::map<SiteIndex, LackingSite> sites_;
+  std::vector<SiteIndex> retired_sites_;  // Until the replicas have been read.
+  bool lacks_replicas_ = true;
+  bool is_catching_up_ = false;
+  int64_t heartbeat_ms_ = 0;
+  int64_t progress_ms_ = 0;                 // When an awaited record last arrived, or a site first answered.
+  std::optional<int64_t> first_status_ms_;  // When the first site answered this boot.
+};
+
+Completeness read_stored_completeness(Database& database);
+
+}  // namespace stormmesh

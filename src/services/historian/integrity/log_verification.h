@@ -1,0 +1,36 @@
+// What a store cannot prove about its own content: the views `epoch_ends` and `is_verified`, summarised for
+// reports and exports.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "services/historian/store/database.h"
+
+namespace stormmesh {
+
+// A row of the view `epoch_ends`.
+struct EpochEnd {
+  std::string site;
+  int64_t epoch = 0;
+  int64_t sequence = 0;
+  int64_t time_ms = 0;
+  std::string state;
+};
+
+// The rows of one site that have `is_verified` = 0 in `view`.
+struct UnverifiedRange {
+  std::string site;
+  std::string view;
+  int64_t row_count = 0;
+  int64_t first_ms = 0;
+  int64_t last_ms = 0;
+};
+
+// By site and epoch.
+std::vector<EpochEnd> read_epoch_ends(Database& database);
+// By view and site.
+std::vector<UnverifiedRange> read_unverified_ranges(Database& database);
+
+}  // namespace stormmesh

@@ -1,0 +1,131 @@
+#include "services/historian/integrity/row_repair.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "services/historian/ingest/catch_up.h"
+#include "services/historian/integrity/checked_tables.h"
+#include "services/historian/integrity/record_repair.h"
+#include "services/historian/store/store_alarms.h"
+
+namespace stormmesh {
+namespace {
+
+// The values of a row, with its checksum last.
+class RowCopy {
+ public:
+  explicit RowCopy(const CheckedRow& row) : checksum_(row.compute_checksum()), values_(row.read_values()) {
+    values_.emplace_back(checksum_);
+    for (SqlValue& value : values_) {
+      if (const auto* text = std::get_if<std::string_view>(&value)) {
+        value = std::string_view(*texts_.emplace_back(std::make_unique<std::string>(*text)));
+      }
+    }
+  }
+
+  // Either the values of `row` are damaged or its checksum is, so the original has one of its two checksums.
+  // An outdated version of the row has neither.
+  bool is_original_of(const DamagedRow& row) const {
+    return checksum_ == row.stored_checksum || checksum_ == row.computed_checksum;
+  }
+
+  void insert_row(Database& database, const CheckedTable& table) const {
+    const std::unique_ptr<Cursor> insert = database.get_connection().prepare(
+        fmt::format("INSERT INTO {}{} VALUES({}) ON CONFLICT DO NOTHING", table.name,
+                    table.columns == "*" ? "" : fmt::format("({})", table.columns),
+                    fmt::join(std::string(values_.size(), '?'), ", ")));
+    insert->bind(values_);
+    insert->run();
+  }
+
+ private:
+  int64_t checksum_;
+  std::vector<SqlValue> values_;
+  std::vector<std::unique_ptr<std::string>> texts_;  // That `values_` refers to.
+};
+
+std::vector<RowCopy> fetch_original_rows(Database& database, const CheckedTable& table,
+                                         std::span<const DamagedRow> rows) {
+  std::vector<int64_t> checksums;
+  for (const DamagedRow& row : rows) {
+    checksums.insert(checksums.end(), {row.stored_checksum, row.computed_checksum});
+  }
+  const std::string query = format_row_query(
+      table, fmt::format("WHERE checksum IN ({}, {})", kNoChecksum, fmt::join(checksums, ", ")));
+  std::vector<RowCopy> originals;
+  read_each_copy(database, [&](Database& copy) {
+    copy.get_connection().scan_query(query, [&](const Row& result) {
+      if (const CheckedRow row(table, result);
+          !row.is_damaged() && std::ranges::count(checksums, row.compute_checksum()) != 0) {
+        originals.emplace_back(row);
+      }
+    });
+  });
+  return originals;
+}
+
+// For every site if `site` is unknown.
+void report_lost_row(Database& database, std::optional<SiteIndex> site, int64_t now_ms) {
+  const int64_t end_site = site ? *site + 1 : query_integer(database, "SELECT count(*) FROM sites");
+  for (int64_t index = site.value_or(0); index < end_site; ++index) {
+    insert_store_alarm(database, {StoreAlarmKind::kDamagedRecords, static_cast<SiteIndex>(index), now_ms});
+  }
+}
+
+// Returns whether a row is lost.
+bool replace_rows(Database& database, const CheckedTable& table, std::span<const DamagedRow> rows) {
+  const int64_t now_ms = read_stored_completeness(database).heartbeat_ms;
+  insert_store_alarm(database, {StoreAlarmKind::kDamagedRecords, kNoSite, now_ms});
+  // Before the deletion, which may send the whole damaged page to the standby.
+  const std::vector<RowCopy> originals = fetch_original_rows(database, table, rows);
+  database.execute(fmt::format("DELETE FROM {} WHERE {}", table.name, format_row_condition(table, rows)));
+  for (const RowCopy& original : originals) {
+    original.insert_row(database, table);
+  }
+  bool has_lost_row = false;
+  for (const DamagedRow& row : rows) {
+    if (std::ranges::none_of(originals, [&](const RowCopy& copy) { return copy.is_original_of(row); })) {
+      has_lost_row = true;
+      if (table.is_derived()) {
+        report_lost_row(database, row.site, now_ms);
+      }
+    }
+  }
+  // SQLite cannot delete a row whose damaged key has broken the order of its B-tree.
+  if (!find_damaged_rows(database, table).empty()) {
+    database.get_connection().reject_malformed_store();
+  }
+  return has_lost_row;
+}
+
+bool has_damage_alarm(Database& database, bool has_site) {
+  return std::ranges::any_of(read_store_alarms(database), [&](const StoreAlarm& alarm) {
+    return alarm.kind == StoreAlarmKind::kDamagedRecords && (alarm.site != kNoSite) == has_site;
+  });
+}
+
+}  // namespace
+
+bool awaits_derived_rows(Database& database) {
+  return has_damage_alarm(database, false) && has_damage_alarm(database, true);
+}
+
+bool repair_damaged_rows(Database& database) {
+  const std::span<const CheckedTable> tables =
+      has_damage_alarm(database, false) ? list_checked_tables() : list_small_tables();
+  // All are found before any is deleted, since the search counts the rows of `sites`.
+  std::vector<std::vector<DamagedRow>> rows;
+  for (const CheckedTable& table : tables) {
+    rows.push_back(find_damaged_rows(database, table));
+  }
+  bool has_lost_catalogue_row = false;
+  for (size_t index = tables.size(); index-- > 0;) {
+    if (!rows[index].empty() && replace_rows(database, tables[index], rows[index])) {
+      has_lost_catalogue_row |= tables[index].is_catalogue();
+    }
+  }
+  return has_lost_catalogue_row;
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,121 @@
+// P2: keeps the newest records of every site on two gateways as well, and reads those replicas back at each
+// boot. So a recent record never depends on the historian's disk alone, whatever became of its site's. Older
+// ones need a standby or a backup, and StoreMonitor asks for one in time.
+//
+// The gateways are told of a commit only once the replicas hold it, so the spools keep their copies until
+// then.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "services/historian/ingest/gateway_links.h"
+#include "services/historian/replication/gateway_replica.h"
+#include "services/historian/replication/replica_window.h"
+
+namespace stormmesh {
+
+class Archive;
+struct ReplicaState;
+
+class Replicator {
+ public:
+  // A call blocks until the writer thread has finished its commit.
+  using ArchiveGetter = std::function<Archive&()>;
+
+  Replicator(const Catalogue& catalogue, const HistorianOptions& options, GatewayLinks& links);
+
+  // Call once the store has committed the items that `links` has marked. `ranges` are its new records.
+  // Returns the number of the commit.
+  uint64_t add_commit(int64_t now_ms, std::span<const SiteKeyRange> ranges);
+  // The last commit that all the replicas of `site` hold, or 0.
+  uint64_t get_replicated_commit(SiteIndex site) const;
+  void handle_reply(SiteIndex gateway, std::span<const uint8_t> reply);
+
+  // Whether advance has anything to do.
+  bool has_work(int64_t now_ms) const;
+  // Passes each item of a replica that the archive lacks to `restore_item`, and sends what the replicas lack.
+  // Does not call `get_archive` while it only waits for replies.
+  void advance(int64_t now_ms, const ArchiveGetter& get_archive,
+               const GatewayLinks::ItemHandler& restore_item);
+
+  // Whether a gateway that answers has yet to be read for the first time since the boot.
+  bool is_reading() const { return is_reading_; }
+  // Whether each site's replicas hold what the store had at the boot, and what has been restored since.
+  bool has_complete_replicas() const;
+  // For a gateway that has lost its disk, and will serve no read until it has been given an epoch.
+  void skip_replica(SiteIndex gateway);
+  // The highest in any replica. nullopt until at least one has been read, and the others have too or timed
+  // out.
+  std::optional<uint32_t> find_last_epoch(int64_t now_ms, SiteIndex site) const;
+  // For a site of which no epoch is known. Returns true at most once, and only when the replicas hold
+  // a reservation that counts as epoch 1 at every later boot. nullopt until then.
+  std::optional<bool> claim_first_epoch(int64_t now_ms, SiteIndex site);
+
+ private:
+  struct Replica {
+    GatewayReplica blocks;
+    ReplicaInventory inventory;
+    uint32_t session = blocks.get_session();
+    uint32_t link_epoch = 0;
+    bool is_first_session = true;
+    bool is_available = true;
+    bool has_been_read = false;  // Since the boot.
+    std::vector<SiteIndex> sites;
+    uint64_t site_limit = UINT64_MAX;     // The window of each of `sites`, in records.
+    std::optional<uint32_t> spare_index;  // Of the first block of the segment that is overwritten next.
+    uint32_t eviction_count = 0;          // In this round.
+    // A batch writes what the store had at one commit, and ends before the next starts.
+    uint64_t batch_commit = 0;
+    uint64_t synced_commit = 0;  // Of the last batch that ended, for all of `sites`.
+    int64_t next_batch_ms = INT64_MIN;
+    std::set<SiteIndex> changed_sites;          // Since `batch_commit`.
+    std::set<SiteIndex> pending_sites;          // They may have records that it should hold and lacks.
+    std::set<SiteIndex> pending_reservations;   // It lacks these of `reserved_sites_`,
+    std::set<SiteIndex> unsynced_reservations;  // and has yet to confirm these.
+  };
+
+  using ReplicaGroup = std::vector<size_t>;  // The indices of the replicas of one site.
+
+  Replica* find_replica(SiteIndex gateway);
+  bool has_gateway_booted(const Replica& replica) const;
+  void start_round(int64_t now_ms, Archive& archive);
+  void send_backhaul_notices(std::span<const SiteIndex> gateways);
+  void assign_sites(const Archive& archive);
+  ReplicaGroup assign_site(SiteIndex site);
+  void advance_batch(int64_t now_ms, Replica& replica) const;
+  void acknowledge_commits(int64_t now_ms);
+  void update_window(Replica& replica, const Archive& archive, ReplicaState& state) const;
+  void read_blocks(Replica& replica, const ArchiveGetter& get_archive,
+                   const GatewayLinks::ItemHandler& restore_item);
+  bool is_reservation_durable(int64_t now_ms, SiteIndex site) const;
+  void reserve_epoch(SiteIndex site);
+  uint32_t evict_segment(Replica& replica, const Archive& archive) const;
+  void write_blocks(int64_t now_ms, Replica& replica, const ArchiveGetter& get_archive) const;
+  static void write_reservations(Replica& replica);
+
+  const Catalogue& catalogue_;
+  GatewayLinks& links_;
+  uint64_t window_record_count_;       // Of one replica.
+  std::vector<uint32_t> last_epochs_;  // By site, from the blocks that have been read.
+  std::vector<Replica> replicas_;      // In the order of their gateways.
+  // Of former gateways, until they have been read. They may have no backhaul, so no commit or epoch waits for
+  // them.
+  std::list<Replica> former_replicas_;
+  std::set<SiteIndex> reserved_sites_;   // Their epoch 1 is reserved, and the store has no record of theirs.
+  std::set<SiteIndex> unclaimed_sites_;  // Those that this boot has reserved and not yet answered.
+  std::vector<ReplicaGroup> site_groups_;  // By site.
+  std::set<ReplicaGroup> groups_;          // The distinct ones.
+  uint64_t last_commit_ = 1;       // Counts the store's commits. The first stands for all earlier boots'.
+  uint64_t restoring_commit_ = 0;  // By this one, the store has every item that was restored so far.
+  size_t notice_count_ = 0;
+  int64_t next_round_ms_ = INT64_MAX;
+  bool is_reading_ = true;
+  bool needs_assignment_ = true;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,131 @@
+#include "services/historian/store/level_table.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "services/historian/integrity/checked_tables.h"
+#include "services/historian/store/status_rows.h"
+
+namespace stormmesh {
+namespace {
+
+// A column of a primary key cannot be NULL.
+constexpr int64_t kNoActuator = -1;
+
+// The rows of the site ?1 and the asset ?3 in the second that starts at ?6. Nearly all are at its start, and
+// one range would read those of every site.
+constexpr const char* kRowsInSecond = R"sql(
+(SELECT * FROM level_rows WHERE time_ms = ?6 AND site_id = ?1 AND asset_id = ?3
+ UNION ALL
+ SELECT * FROM level_rows WHERE time_ms > ?6 AND time_ms < ?6 + 1000 AND site_id = ?1 AND asset_id = ?3) AS stored
+)sql";
+constexpr const char* kIsNewReading =
+    "count(CASE WHEN depth_mm IS NOT DISTINCT FROM ?4 AND position_percent IS NOT DISTINCT FROM ?5 THEN 1 "
+    "END) = 0";
+
+// Calls `use_parameters` with the values of ?1 to ?6.
+void pass_parameters(const LevelRow& row, const auto& use_parameters) {
+  use_parameters(row.site, row.time_ms, row.actuator_index.value_or(kNoActuator), row.depth_mm,
+                 row.actuator_index ? std::optional(row.position_percent) : std::nullopt,
+                 row.time_ms / 1000 * 1000);
+}
+
+bool has_levels(Database& database) {
+  return query_integer(database, "SELECT 1 FROM level_rows LIMIT 1") != 0;
+}
+
+void scan_status_history(Database& database, const LevelVisitor& visit, int64_t from_ms) {
+  const size_t site_count = query_integer(database, "SELECT count(*) FROM sites");
+  for (size_t site = 0; site < site_count; ++site) {
+    for (const StatusSample& sample : read_history(database, site, from_ms)) {
+      LevelRow row{static_cast<SiteIndex>(site), sample.time_ms, sample.get_depth_mm()};
+      if (sample.positions.empty()) {
+        visit(row);
+      }
+      for (size_t index = 0; index < sample.positions.size(); ++index) {
+        row.actuator_index = index;
+        row.position_percent = std::lround(sample.positions[index] * 100);
+        visit(row);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+// A reading that is moved to a later time gets its checksum from the RowScrubber.
+LevelTable::LevelTable(Database& database)
+    : database_(database),
+      insert_(
+          database,
+          fmt::format(
+              "INSERT INTO level_rows SELECT CAST(?1 AS INTEGER), coalesce(max(time_ms) + 1, ?2), CAST(?3 AS "
+              "SMALLINT), CAST(?4 AS INTEGER), CAST(?5 AS SMALLINT), CASE WHEN count(*) = 0 THEN CAST(?7 AS "
+              "INTEGER) ELSE 0 END FROM {} HAVING {} ON CONFLICT DO NOTHING",
+              kRowsInSecond, kIsNewReading)) {}
+
+void LevelTable::insert_status(SiteIndex site, int64_t time_ms, const Status& status) {
+  if ((status.condition.alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) != 0) {
+    return;
+  }
+  const std::optional<int64_t> depth_mm =
+      has_suspect_depth(status) ? std::nullopt : std::optional<int64_t>(status.depth_mm);
+  if (status.actuator_count == 0) {
+    insert_row({site, time_ms, depth_mm});
+  }
+  for (int64_t index = 0; index < status.actuator_count; ++index) {
+    insert_row({site, time_ms, depth_mm, index, status.position_percents[index]});
+  }
+}
+
+void LevelTable::insert_row(const LevelRow& row) {
+  pass_parameters(row,
+                  [this](auto site, auto time_ms, auto asset, auto depth_mm, auto position, auto second_ms) {
+                    insert_.run(site, time_ms, asset, depth_mm, position, second_ms,
+                                Statement::compute_checksum(site, time_ms, asset, depth_mm, position));
+                  });
+}
+
+void LevelTable::import_status_history() {
+  if (!has_levels(database_)) {
+    scan_status_history(
+        database_, [this](const LevelRow& row) { insert_row(row); }, 0);
+  }
+}
+
+void scan_levels(Database& database, const LevelVisitor& visit, int64_t from_ms) {
+  if (!has_levels(database)) {
+    scan_status_history(database, visit, from_ms);
+    return;
+  }
+  verify_table(database, "level_rows", fmt::format("time_ms >= {}", from_ms));
+  database.get_connection().scan_query(
+      fmt::format("SELECT site_id, time_ms, depth_mm, asset_id, position_percent FROM level_rows WHERE "
+                  "time_ms >= {} ORDER BY 2, 1, 4",
+                  from_ms),
+      [&](const Row& row) {
+        const int64_t actuator_index = row.get_integer(3);
+        visit({static_cast<SiteIndex>(row.get_integer(0)), row.get_integer(1),
+               row.is_null(2) ? std::nullopt : std::optional(row.get_integer(2)),
+               actuator_index == kNoActuator ? std::nullopt : std::optional(actuator_index),
+               row.get_integer(4)});
+      });
+}
+
+bool contains_levels(Database& whole, Database& part) {
+  // A store of schema version 3 forgets its levels after two days.
+  if (!has_levels(whole) && !has_levels(part)) {
+    return true;
+  }
+  Statement query(whole, fmt::format("SELECT {} FROM {}", kIsNewReading, kRowsInSecond));
+  bool has_all = true;
+  scan_levels(part, [&](const LevelRow& row) {
+    pass_parameters(row, [&](const auto&... values) {
+      has_all = has_all && query.bind(values...).step() && query.get(0) == 0;
+    });
+  });
+  return has_all;
+}
+
+}  // namespace stormmesh

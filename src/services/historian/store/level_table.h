@@ -1,0 +1,50 @@
+// The depths and positions of every status, for the life of a deployment: the rows behind the `levels` view.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "core/protocol/status_entry.h"
+#include "services/historian/store/database.h"
+
+namespace stormmesh {
+
+// One actuator at one time, or a site that has none.
+struct LevelRow {
+  SiteIndex site = 0;
+  int64_t time_ms = 0;
+  std::optional<int64_t> depth_mm;  // Empty while the sensor is suspect.
+  std::optional<int64_t> actuator_index;
+  int64_t position_percent = 0;  // Of that actuator.
+
+  bool operator==(const LevelRow&) const = default;
+};
+
+using LevelVisitor = std::function<void(const LevelRow&)>;
+
+// Writes belong in a transaction. A row that is stored already is ignored. After a site's clock has been set
+// back, another reading may have a stored one's time. It is stored 1 ms after the last of that second.
+class LevelTable {
+ public:
+  explicit LevelTable(Database& database);
+
+  // Ignores a status that holds no current reading.
+  void insert_status(SiteIndex site, int64_t time_ms, const Status& status);
+  void insert_row(const LevelRow& row);
+  // If the table is empty: takes over the two days of `status_history`, all that schema version 3 kept.
+  void import_status_history();
+
+ private:
+  Database& database_;
+  Statement insert_;
+};
+
+// By time, site and actuator, in bounded memory. A store without levels gives its `status_history`, by site.
+// `visit` must not use `database`.
+void scan_levels(Database& database, const LevelVisitor& visit, int64_t from_ms = INT64_MIN);
+
+// Whether `whole` has every level of `part`.
+bool contains_levels(Database& whole, Database& part);
+
+}  // namespace stormmesh
