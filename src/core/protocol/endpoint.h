@@ -22,7 +22,8 @@ enum class Channel : uint8_t {
   kEpoch,
   kDevices,
   kRevocation,
-  kStoredKeys
+  kStoredKeys,
+  kAccounts
 };
 
 }  // namespace stormmesh

@@ -33,7 +33,8 @@ OrderSubmission make_submission(const OperatorOrder& order) {
           .asset = order.asset,
           .author = order.author,
           .target_id = order.target_id,
-          .owner = order.owner};
+          .owner = order.owner,
+          .has_login = order.has_login};
 }
 
 }  // namespace
@@ -44,9 +45,9 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
   const std::optional<OrderAnswer>& answer = exchange.get_answer();
   const int64_t start_us = read_monotonic_us();
   // Rounded up, and 1 ms more for the rounding of the historian's clock.
-  auto read_age_ms = [&link, timer = order.age_timer]() mutable {
-    return static_cast<int64_t>(static_cast<double>(timer.read_elapsed_us()) * link.get_clock_speed() /
-                                1000) +
+  auto read_age_ms = [&link, &order, timer = order.age_timer]() mutable {
+    return static_cast<int64_t>(static_cast<double>(order.prior_age_us + timer.read_elapsed_us()) *
+                                link.get_clock_speed() / 1000) +
            2;
   };
   int64_t queued_us = start_us;  // When the order last waited behind others for a gateway's copy.

@@ -22,6 +22,8 @@ struct OperatorOrder {
   std::string owner;
   UnslewedTimer age_timer;   // Runs from when the operator gave the order,
   bool is_age_known = true;  // unless this is false.
+  int64_t prior_age_us = 0;  // At the start of `age_timer`, for an order that another program has passed on.
+  bool has_login = false;    // Set by authorise_order.
 };
 
 struct OrderReceipt {

@@ -55,11 +55,13 @@ struct OrderSubmission {
   bool is_replicated = false;  // Once an answer has said so, the submission only asks for the state.
   std::string owner;
   std::optional<OrderTicket> ticket;
+  std::optional<bool> has_login;  // Its program has checked the author's login and role; see AccountReplica.
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.nonce, self.age_ms, self.target_id, self.is_replicated, self.action,
                     self.setting, self.duration_ms, self.asset, self.author, self.owner);
     transfer_extension(archive, self.ticket);
+    transfer_extension(archive, self.has_login);
   }
 };
 

@@ -4,6 +4,7 @@
 
 #include "platform/configuration/managed_program.h"
 #include "platform/drivers/kernel_boot_id.h"
+#include "services/historian/accounts/account_replica.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_devices.h"
 #include "services/historian/sqlite/sqlite_files.h"
@@ -54,6 +55,7 @@ class HistorianService {
                                             "stormmesh_open_historian_devices", program_.get_port())),
         server_(make_settings(), {}, std::bind_front(&HistorianService::make_options, this),
                 std::bind_front(&HistorianService::handle_failure, this)),
+        accounts_(config_path.string() + ".accounts"),
         last_store_path_(config_path.string() + ".last-store") {
     last_stores_text_ = exists(last_store_path_) ? read_text_file(last_store_path_, kMaxConfigBytes)
                                                  : find_configured_previous_store() + "\n";
@@ -175,8 +177,13 @@ class HistorianService {
   }
 
   void handle_message(const LinkMessage& message) {
-    const std::vector<uint8_t> reply =
-        server_.handle_message(devices_->read_ms(), message.peer, message.channel, message.payload);
+    std::vector<uint8_t> reply;
+    if (message.peer == kOperatorId) {
+      reply = accounts_.answer_message(message.channel, message.payload);
+    }
+    if (reply.empty()) {
+      reply = server_.handle_message(devices_->read_ms(), message.peer, message.channel, message.payload);
+    }
     if (!reply.empty()) {
       program_.get_port().reply(message, reply);
     }
@@ -187,6 +194,7 @@ class HistorianService {
   FaultLog store_faults_{"store"};
   bool has_opened_store_ = false;
   HistorianServer server_;
+  AccountReplica accounts_;
   std::filesystem::path last_store_path_;
   // One line for each `store` whose history has not been copied yet, and then the one that was last open.
   std::string last_stores_text_;
