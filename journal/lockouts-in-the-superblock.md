@@ -18,6 +18,14 @@ So a boot takes from the copy only the ids that both its log and its PLC lack. A
 
 The copy only adds lockouts. It does not prove a release, since its write may have been the one that failed.
 
+## A reboot between two restorations
+
+A site restores one lockout with each decision. A boot that lacks records restored nothing to a PLC that had executed an order, since that order might be a release. But a restoration is an order too.
+The first test failed the page before the first restoration and passed: that boot's report of an empty PLC was readable. With the page failing between two restorations, one or two of three lockouts stayed lost.
+The PLC has the fact that was ignored: its last order is one of the stored lockouts and ended nothing. An evicted lockout that returns after a release looks the same, and then errs towards a latch that is marked as restored.
+
+The same test found that a boot dropped the lockouts that the PLC held from the copy, so a second loss of the PLC during the restoration lost those.
+
 ## Tests
 
-`LockoutsThatThePlcLostAreRestoredDespiteAnyBadPage` fails or overwrites each page in turn. `AStoredLockoutYieldsToALaterReport`.
+`LockoutsThatThePlcLostAreRestoredDespiteAnyBadPage` fails or overwrites each page in turn. `ARebootBetweenTheRestorations*`, `AStoredLockoutYieldsToALaterReport`.

@@ -226,6 +226,45 @@ TEST_F(FailedReadTest, LockoutsThatThePlcLostAreRestoredDespiteAnyBadPage) {
   }
 }
 
+// The page fails before, between or after the restorations. A second replacement of the PLC may follow.
+TEST_F(FailedReadTest, ARebootBetweenTheRestorationsOfLockoutsFromABadPageLosesNone) {
+  const auto restore_lockouts = [&](size_t count) {
+    const auto is_restored = [&] { return read_held_orders().count_ids() >= count; };
+    for (int boot_count = 0; boot_count < 6 && !is_restored(); ++boot_count) {
+      const size_t held_count = read_held_orders().count_ids();
+      boot_controller();
+      run_until(120s, [&] { return read_held_orders().count_ids() > held_count || needs_reboot(); });
+    }
+  };
+  for (uint64_t variant = 0; variant < 6 * 12; ++variant) {
+    const uint64_t page_offset = variant / 12 * kDiskPageSize;
+    const size_t restored_count = variant % 3;
+    const bool is_readable = variant % 6 >= 3;
+    const bool replaces_plc_again = variant % 12 >= 6;
+    SCOPED_TRACE(testing::Message() << "variant " << variant);
+    is_read_failing = nullptr;
+    start_station(kSpoolCapacityWithSecondSuperblock);
+    for (const uint32_t id : {2, 3, 4}) {
+      give_order({.id = id, .action = OrderAction::kLockout});
+    }
+    plc->pumps[0] = {};
+    plc->restart_program();
+    restore_lockouts(restored_count);
+    if (is_readable) {
+      medium.write(page_offset, std::vector<uint8_t>(kDiskPageSize, 0xA5));
+    } else {
+      fail_sector(page_offset, kDiskPageSize);
+    }
+    restore_lockouts(2);
+    if (replaces_plc_again) {
+      plc->pumps[0] = {};
+    }
+    restore_lockouts(3);
+    run_with_reboots(60s);
+    EXPECT_THAT(plc->pumps[0].orders.lockout_ids, testing::UnorderedElementsAre(2, 3, 4, 0));
+  }
+}
+
 TEST_F(FailedReadTest, AStoredLockoutYieldsToALaterReport) {
   start_station();
   give_order({.id = 2, .action = OrderAction::kLockout});

@@ -79,15 +79,19 @@ void OrderReporter::recall_lockouts(std::span<const uint32_t> ids, const OrderRe
   }
   // The stored report is the newer one, so the log's other ids have ended.
   OrderSet recalled{.version = logged_.version, .is_locked_out = true};
-  std::ranges::copy_if(ids, recalled.ids.begin(),
-                       [&](uint32_t id) { return is_missing(id) || logged_.contains(id); });
+  std::ranges::copy_if(ids, recalled.ids.begin(), [&](uint32_t id) {
+    return is_missing(id) || logged_.contains(id) || registers.holds_lockout(id);
+  });
   logged_ = recalled;
   lost_bits_ = 0;
 }
 
 uint32_t OrderReporter::find_lost_lockout(const OrderRegisters& registers) {
-  // The missing records may hold releases, but not those of a PLC that has executed no order.
-  if (may_lack_records_ && lost_bits_ == 0 && registers.last_order_id != 0) {
+  // The missing records may hold releases, but not those of a PLC that has executed no order, or whose last
+  // order put one of these lockouts into a free slot, as a restoration does.
+  const bool is_last_order_logged =
+      logged_.contains(registers.last_order_id) && registers.ended_order_id == 0;
+  if (may_lack_records_ && lost_bits_ == 0 && registers.last_order_id != 0 && !is_last_order_logged) {
     return 0;
   }
   uint32_t lost_id = 0;
