@@ -138,6 +138,40 @@ TEST_F(JournaledPlantTest, ACheckpointWithControlBlockVersion1KeepsItsOrders) {
   EXPECT_FALSE(read_orders_at(900, kTankSite).is_locked_out());
 }
 
+TEST_F(JournaledPlantTest, OrdersAfterACheckpointWithControlBlockVersion1AreReplayed) {
+  city = parse_city(make_small_city_texts());
+  copy_file(get_source_directory() / "tests/released/839d36b-plant.journal", file);
+  Command command = make_command(*PlantProcess(city, file).plant, 0, CommandKind::kLockout);
+  BinaryWriter inputs;
+  const auto append_command = [&](SiteIndex site, CommandKind kind, Version1OrderWords words) {
+    constexpr uint8_t kCommandInputKind = 1;
+    ++command.key.sequence;
+    command.kind = kind;
+    command.order = std::bit_cast<OrderArguments>(words);
+    inputs.transfer(kCommandInputKind);
+    inputs.transfer(site);
+    inputs.transfer(command);
+    inputs.transfer(command.sample_time_ms);
+  };
+  append_command(kTankSite, CommandKind::kLockout, {42, 0, 0, 0});
+  append_command(kTankSite, CommandKind::kRelease, {40'000, 0, 0, kVersion1UnlatchedFlag});
+  append_command(kTankSite, CommandKind::kOverride, {40'000, 44, 0, kVersion1UnlatchedFlag + 60'000});
+  append_command(kWellSite, CommandKind::kLockout, {45, 46, 0, 0});
+  JournalFile journal_file(file);
+  journal_file.recover_frames();
+  journal_file.append_frame(inputs.take_bytes());
+
+  PlantProcess process(city, file);
+  process.journal.advance();
+  const ActuatorReading gate = process.plant->read_sample(kTankSite).actuators[0];
+  EXPECT_FALSE(gate.is_locked_out);
+  EXPECT_EQ(gate.orders.get_running_override_id(), 44);
+  EXPECT_EQ(gate.orders.override_end_ms, 100'000);
+  const ActuatorReading pump = process.plant->read_sample(kWellSite).actuators[0];
+  EXPECT_TRUE(pump.is_locked_out);
+  EXPECT_THAT(pump.orders.lockout_ids, testing::UnorderedElementsAre(45, 46, 0, 0));
+}
+
 TEST_F(JournaledPlantTest, DropsATornLastCommitAndCarriesOn) {
   const size_t first_size = write_two_commits();
   for (const size_t size : {file_size(file) - 1, first_size + 20, first_size + 3}) {

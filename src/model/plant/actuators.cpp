@@ -1,6 +1,7 @@
 #include "model/plant/actuators.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -99,7 +100,7 @@ ActuatorReading Actuators::make_reading(uint32_t actuator) const {
 }
 
 CommandResult Actuators::apply_command(SiteIndex site, const Command& command, int64_t now_ms,
-                                       int64_t time_ms, float true_depth_m) {
+                                       int64_t time_ms, float true_depth_m, OrderFormat format) {
   const uint32_t actuator = first_actuator_[site] + command.actuator_index;
   if (actuator >= first_actuator_[site + 1]) {
     return CommandResult::kInvalid;
@@ -110,7 +111,12 @@ CommandResult Actuators::apply_command(SiteIndex site, const Command& command, i
     return result;
   }
   const ActuatorReading previous = make_reading(actuator);
-  if (command.kind != CommandKind::kSet && !execute_order_command(orders_[actuator], command)) {
+  if (command.kind != CommandKind::kSet && format == OrderFormat::kVersion1) {
+    const bool is_latched = command.kind == CommandKind::kOverride ? previous.is_locked_out
+                                                                   : command.kind == CommandKind::kLockout;
+    orders_[actuator] =
+        decode_version1_orders(std::bit_cast<Version1OrderWords>(command.order), is_latched, command.key);
+  } else if (command.kind != CommandKind::kSet && !execute_order_command(orders_[actuator], command)) {
     ++registers_[actuator].refused_count;
     return CommandResult::kRefusedOrder;
   }

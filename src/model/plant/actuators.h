@@ -33,6 +33,9 @@ enum class CommandResult : uint8_t {
 };
 
 // Actuators are numbered through all sites, in the order of the city's sites.
+// Of Command::order, by the version of the control block. Only an earlier release's journal has version 1.
+enum class OrderFormat : uint8_t { kVersion1, kVersion2 };
+
 class Actuators {
  public:
   // The part of a module's state that the meters read.
@@ -76,7 +79,7 @@ class Actuators {
 
   // `time_ms` is the start of the current period. An applied command also counts as a heartbeat.
   CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms, int64_t time_ms,
-                              float true_depth_m);
+                              float true_depth_m, OrderFormat format);
 
   // Takes the positions at time 0, or after transfer_state().
   void read_initial_positions(const Hydraulics& hydraulics);

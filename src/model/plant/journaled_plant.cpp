@@ -7,7 +7,7 @@ namespace {
 
 // The first frame of the file is the plant's state, or empty to start from the warm-up. Each later
 // frame is a series of inputs: a kind, a site, and the other arguments of the call.
-enum class InputKind : uint8_t { kHeartbeat, kCommand, kBoot, kAdvance, kSyncedKey };
+enum class InputKind : uint8_t { kHeartbeat, kVersion1Command, kBoot, kAdvance, kSyncedKey, kCommand };
 
 }  // namespace
 
@@ -106,7 +106,8 @@ void JournaledPlant::replay_inputs(std::span<const std::byte> inputs) {
       int64_t now_ms = 0;
       reader.transfer(command);
       reader.transfer(now_ms);
-      plant_.apply_command(site, command, now_ms);
+      plant_.apply_command(site, command, now_ms,
+                           kind == InputKind::kCommand ? OrderFormat::kVersion2 : OrderFormat::kVersion1);
     }
   }
 }

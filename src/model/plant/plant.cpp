@@ -120,13 +120,14 @@ void Plant::sample_sites(uint32_t begin, uint32_t end) {
   }
 }
 
-CommandResult Plant::apply_command(SiteIndex site, const Command& command, int64_t now_ms) {
+CommandResult Plant::apply_command(SiteIndex site, const Command& command, int64_t now_ms,
+                                   OrderFormat format) {
   // After the last period nothing moves, and a row for the command would never be recorded.
   if (is_finished()) {
     return CommandResult::kExpired;
   }
   return actuators_.apply_command(site, command, now_ms, time_ms_,
-                                  hydraulics_->get_node_depths_m()[site_nodes_[site]]);
+                                  hydraulics_->get_node_depths_m()[site_nodes_[site]], format);
 }
 
 // Runs at the end of the sample's period, so that a controller which has answered it is not listed.

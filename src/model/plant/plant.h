@@ -84,7 +84,8 @@ class Plant {
 
   // `now_ms` is the arrival time on the I/O clock. It decides expiry and the age of the data. The
   // change is recorded at get_time_ms(), from when the water feels it.
-  CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms);
+  CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms,
+                              OrderFormat format = OrderFormat::kVersion2);
 
   // The hardware boot counter: returns the new epoch, from 1.
   uint32_t increment_boot_count(SiteIndex site) { return ++boot_counts_[site]; }
