@@ -39,6 +39,43 @@ TEST_F(SiteLatch, P1NoOperatorRemovesALocalLatch) {
   expect_latch_holds();
 }
 
+TEST_F(SiteLatch, TheLocalLatchesOfSuccessivePlcsHaveARowEach) {
+  std::vector<std::pair<int64_t, int64_t>> spans_ms;
+  for (int plc_index = 0; plc_index < 3; ++plc_index) {
+    const int64_t start_ms = network.now_ms;
+    target.set_local_latch(true);
+    network.run_for(1800);
+    EXPECT_THAT(read_active_orders(),
+                ElementsAre(AllOf(Field(&ActiveOrderStatus::since_ms, testing::Ge(start_ms)),
+                                  Field(&ActiveOrderStatus::obstacle, OrderObstacle::kNone))));
+    spans_ms.emplace_back(start_ms, network.now_ms);
+    target.set_local_latch(false);
+    network.run_for(900);
+    // After an order, a boot repeats the outcomes of the last latch.
+    submit_order(kOverride, 60);
+    network.run_for(900);
+    target.boot();
+    submit_order(kOverride, 60);
+    network.run_for(900);
+    target.replace_plc();
+    network.run_for(900);
+  }
+  for (const bool has_new_store : {false, true}) {
+    if (has_new_store) {
+      replace_historian_disk();
+      catch_up();
+    }
+    std::vector<StoredOrder> latches = read_orders();
+    std::erase_if(latches, [](const StoredOrder& order) { return !is_local_latch_id(order.id); });
+    std::ranges::sort(latches, {}, &StoredOrder::acknowledged_ms);
+    ASSERT_EQ(latches.size(), spans_ms.size()) << describe_orders();
+    for (size_t index = 0; index < latches.size(); ++index) {
+      EXPECT_NEAR(latches[index].acknowledged_ms.value_or(0), spans_ms[index].first, 10'000);
+      EXPECT_NEAR(latches[index].end.value_or(OrderEnd{}).time_ms, spans_ms[index].second, 10'000);
+    }
+  }
+}
+
 TEST_F(SiteLatch, P1ASiteSetsTheLatchAgainWithoutTheHistorian) {
   const std::vector ids{lock_out("first"), lock_out("second")};
   network.run_for(900);

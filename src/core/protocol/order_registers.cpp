@@ -33,7 +33,8 @@ uint32_t compute_order_digest(size_t actuator_index, const OrderSet& held) {
   }
   uint64_t digest = (2 * actuator_index + (held.is_locked_out ? 2 : 1)) * kHashMultiplier + held.version;
   for (const uint32_t id : held.ids) {
-    digest = extend_hash(digest, id);
+    // The historian may keep a local latch under another id. Each change of one changes the version.
+    digest = extend_hash(digest, is_local_latch_id(id) ? kSiteLatchFlag : id);
   }
   return digest >> 32;
 }

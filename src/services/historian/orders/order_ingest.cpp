@@ -173,9 +173,17 @@ void OrderQueue::handle_held_orders(int64_t now_ms, SiteIndex site, int64_t time
   }
 }
 
-void OrderQueue::handle_received_record(int64_t now_ms, SiteIndex site, const Record& record) {
+void OrderQueue::handle_received_record(int64_t now_ms, SiteIndex site, const Record& logged_record) {
   unanswered_copy_counts_.clear();
-  const ActuatorId actuator{site, static_cast<uint8_t>(record.asset)};
+  const ActuatorId actuator{site, static_cast<uint8_t>(logged_record.asset)};
+  Record record = logged_record;
+  if (const auto entry = actuators_.find(actuator);
+      entry != actuators_.end() &&
+      (record.kind == RecordKind::kOrderState || record.kind == RecordKind::kOrderOutcome)) {
+    record.amount = pack_halves(get_high_half(record.amount), entry->second.outcomes.identify_local_latch(
+                                                                  get_low_half(record.amount), record.key,
+                                                                  record.kind == RecordKind::kOrderState));
+  }
   if (record.kind == RecordKind::kOrderState && has_actuator(site, record.asset)) {
     // A restart may separate the records of one report, so each acknowledges its own order.
     if (const std::optional<OrderStatePart> part = parse_order_state_record(record); part && part->id != 0) {
@@ -356,7 +364,11 @@ void OrderQueue::handle_outcome(int64_t now_ms, ActuatorId actuator, const Logge
 
 void OrderQueue::handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report) {
   const ActuatorOrders& entry = actuators_[actuator];
-  if (!entry.report || report.key > entry.report->key) {
+  // A report can overtake the release of an earlier local latch with its id, and then gets another when it is
+  // stored.
+  if (!entry.report || report.key > entry.report->key ||
+      (report.key == entry.report->key && is_local_latch_id(entry.report->held.ids[0]) &&
+       is_local_latch_id(report.held.ids[0]) && report.held != entry.report->held)) {
     replace_report(actuator, report);
   }
   update_states(now_ms, actuator);

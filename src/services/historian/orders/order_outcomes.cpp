@@ -6,9 +6,7 @@ namespace stormmesh {
 
 bool OrderOutcomes::add_outcome(const LoggedOutcome& logged) {
   const auto [entry, is_first] = outcomes_.try_emplace({logged.order_id, logged.outcome}, logged);
-  // A new PLC counts its local latches from 1 again, so one of those ids can end several times.
-  const bool keeps_last = is_site_latch(logged.order_id) && logged.outcome == OrderOutcome::kReleased;
-  if (!is_first && !(keeps_last ? logged.key > entry->second.key : logged.key < entry->second.key)) {
+  if (!is_first && logged.key >= entry->second.key) {
     return false;
   }
   entry->second = logged;
@@ -34,6 +32,22 @@ const LoggedOutcome* OrderOutcomes::find_end(uint32_t id) const {
   // A known cause explains an unknown end, but a refused copy does not prove that no other acted.
   const LoggedOutcome* unknown_end = find_outcome(id, OrderOutcome::kEndedUnknown);
   return first == nullptr || (unknown_end != nullptr && !was_applied) ? unknown_end : first;
+}
+
+uint32_t OrderOutcomes::identify_local_latch(uint32_t id, RecordKey key, bool is_held) const {
+  // Odd, so that every count is visited, and far from the counts that a PLC reaches.
+  constexpr uint16_t kCountStride = 4099;
+  for (uint32_t step_count = 0; is_local_latch_id(id) && step_count < UINT16_MAX; ++step_count) {
+    const uint32_t next_id = kSiteLatchFlag | static_cast<uint16_t>(id + kCountStride);
+    const LoggedOutcome* end = find_outcome(id, OrderOutcome::kReleased);
+    const LoggedOutcome* next_start = find_outcome(next_id, OrderOutcome::kApplied);
+    if (end == nullptr || key <= end->key ||
+        !(is_held || (next_start != nullptr && next_start->key <= key))) {
+      break;
+    }
+    id = next_id;
+  }
+  return id;
 }
 
 void OrderOutcomes::annotate_order(StoredOrder& order) const {

@@ -25,6 +25,10 @@ class OrderOutcomes {
   const LoggedOutcome* find_outcome(uint32_t id, OrderOutcome outcome) const;
   // How the order ended or, if it has not been applied, why. Null if the log does not say.
   const LoggedOutcome* find_end(uint32_t id) const;
+  // The id under which the historian keeps the order that the record `key` names as `id`. A new PLC counts
+  // its local latches from 1 again, so a report that `is_held` after that id's release starts a latch with
+  // another id. An outcome alone starts none, since a boot may repeat those of the last latch.
+  uint32_t identify_local_latch(uint32_t id, RecordKey key, bool is_held) const;
   // Sets `end` and `is_restored`.
   void annotate_order(StoredOrder& order) const;
 

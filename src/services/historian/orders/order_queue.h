@@ -75,7 +75,7 @@ class OrderQueue {
                      RecordKey stored_key);
   void handle_held_orders(int64_t now_ms, SiteIndex site, int64_t time_ms, const HeldOrders& orders);
   // For any record, which may still wait for earlier records.
-  void handle_received_record(int64_t now_ms, SiteIndex site, const Record& record);
+  void handle_received_record(int64_t now_ms, SiteIndex site, const Record& logged_record);
   // For a record that is_order_record and is in `store`.
   void handle_stored_record(int64_t now_ms, SiteIndex site, const Record& record, RecordStore& store);
   // Stops sending and copying each order from an earlier boot whose end may lie in a hole of the logs. That
