@@ -15,9 +15,7 @@ Each plan is a design that has not been built or measured. Control has its own i
 1. Rivers log 96 idle readings a day. Store each boot's last status time first, and base `is_meter_silent`, the report's coverage and the independent checker on it.
 2. A repair replays a site's whole log. Give `SiteMeters::invalidate_volumes` the first damaged key, and it starts at a checkpoint. A ranged report can start at one too.
 3. The simulated PLC has no fault bit or reset counter, so only `MeterQualityTest` and one deployment test cover them.
-4. Three of 1,800 new `--devices` seeds mark an interval for which the checker knows no cause; no volume is wrong. 230001279 has a suspect wrap onto 0 before a long rest there.
-   230001626 and 230001654 have an `at_crest` mark under bad PLC responses, while the true level is not near the crest.
-5. The meter code halves only if a measured volume requires both signals; see [meter-quality](meter-quality.md).
+4. The meter code halves only if a measured volume requires both signals; see [meter-quality](meter-quality.md).
 
 ## Permits
 

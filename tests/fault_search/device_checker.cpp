@@ -214,9 +214,10 @@ class DeviceChecker {
     // Each of those falls is a marked step, and so needs a cause of its own.
     FallList falls(meter.readings);
     for (const MarkedStep& step : meter.marked_steps) {
-      if (step.is_at_crest ? !is_near_crest(site, step.interval)
-                           : !has_cause(step) && !(step.is_suspect &&
-                                                   falls.take_cause(step.interval.end_ms, step.change_ml))) {
+      if (step.is_at_crest
+              ? !is_near_crest(site, step.interval)
+              : !has_cause(step) && !precedes_rest_at_zero(step, meter) &&
+                    !(step.is_suspect && falls.take_cause(step.interval.end_ms, step.change_ml))) {
         violations_.push_back(fmt::format("{} has an unknown volume at {} s without a cause", name,
                                           step.interval.end_ms / 1000));
         break;
@@ -240,6 +241,26 @@ class DeviceChecker {
     });
   }
 
+  // Whether `step` wraps exactly onto 0, and the count rests there for long enough to hide a whole range. A
+  // meter that only shows 0 gives the same readings.
+  bool precedes_rest_at_zero(const MarkedStep& step, const LoggedMeter& meter) const {
+    const MeterSettings& meters = city_.scenario.meters;
+    if (!step.is_suspect || meters.range_m3 <= 0 || &step == &meter.marked_steps.back()) {
+      return false;
+    }
+    const MarkedStep& next = *(&step + 1);
+    const int64_t zero_ml = -round_down_ml(meters.initial_m3);
+    return step.reading_ml == zero_ml + round_down_ml(meters.range_m3) &&
+           next.reading_ml - next.change_ml == zero_ml &&
+           meters.max_flow_m3s * static_cast<double>(next.interval.end_ms - step.interval.start_ms) / 1000 >=
+               meters.range_m3;
+  }
+
+  int64_t round_down_ml(double volume_m3) const {
+    const int64_t resolution_ml = std::llround(city_.scenario.meters.resolution_m3 * 1e6);
+    return std::llround(volume_m3 * 1e6) / resolution_ml * resolution_ml;
+  }
+
   // A brief blip or an outage never loses a step's volume. It may mark a step that is booked in full, if the
   // meter has had a fault or a mark. A meter that wraps can do so any number of times in an outage, and a
   // wrap onto 0 gives the readings of a reset. A rest there gives those of a meter that shows 0.
@@ -252,10 +273,6 @@ class DeviceChecker {
       return true;
     }
     if (meters.range_m3 > 0) {
-      const auto round_down_ml = [&](double volume_m3) {
-        const int64_t resolution_ml = std::llround(meters.resolution_m3 * 1e6);
-        return std::llround(volume_m3 * 1e6) / resolution_ml * resolution_ml;
-      };
       const int64_t count_ml = step.reading_ml + round_down_ml(meters.initial_m3);
       const bool can_hide_wrap = has_fault(step.interval, [](const Fault& fault) {
         return !is_meter_fault(fault.kind) || is_lasting_meter_fault(fault);

@@ -14,8 +14,10 @@ constexpr int kMaxDebounceCount = kMeterConfirmation / kSamplePeriod;
 
 }  // namespace
 
-void CrestMonitor::Debouncer::add_sample(bool is_sample_above, bool is_first) {
-  const int step = (is_sample_above ? 1 : -1) * (is_first ? kMaxDebounceCount : 1);
+void CrestMonitor::Debouncer::add_sample(bool is_sample_above, int64_t elapsed_ms) {
+  const int step =
+      (is_sample_above ? 1 : -1) *
+      static_cast<int>(std::clamp<int64_t>(elapsed_ms / kSamplePeriod.count(), 1, kMaxDebounceCount));
   count = std::clamp(count + step, 0, kMaxDebounceCount);
   is_above = count == kMaxDebounceCount || (count > 0 && is_above != 0) ? 1 : 0;
 }
@@ -38,8 +40,8 @@ void CrestMonitor::add_sample(int64_t time_ms, float depth_m) {
   previous_depth_ms_ = last_depth_ms_;
   if (!std::isnan(depth_m)) {
     // Water that spills over a wide rim stands exactly at the crest, and 84% of its samples pass this test.
-    lowest_crest_.add_sample(head_m >= -noise_m_ - crest_.uncertain_range_m, follows_outage);
-    highest_crest_.add_sample(head_m >= -noise_m_, follows_outage);
+    lowest_crest_.add_sample(head_m >= -noise_m_ - crest_.uncertain_range_m, time_ms - last_depth_ms_);
+    highest_crest_.add_sample(head_m >= -noise_m_, time_ms - last_depth_ms_);
     last_depth_ms_ = time_ms;
   }
   crest_start_ms_ = get_level() >= CrestLevel::kUncertain ? std::min(crest_start_ms_, time_ms) : INT64_MAX;

@@ -38,12 +38,13 @@ class CrestMonitor {
   LevelEvidence get_evidence(int64_t time_ms) const;
 
  private:
-  // A saturating counter of samples, which noise around the threshold does not make flap.
+  // A saturating counter of sample periods, which noise around the threshold does not make flap. A sample
+  // also counts for the missing ones before it, since a meter's timeout runs on through those.
   struct Debouncer {
     uint8_t count : 7 = 0;
     uint8_t is_above : 1 = 0;
 
-    void add_sample(bool is_sample_above, bool is_first);
+    void add_sample(bool is_sample_above, int64_t elapsed_ms);
   };
 
   const OverflowCrest& crest_;
