@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 
 #include "core/protocol/rain_log.h"
 #include "model/plant/rain_record.h"
 #include "services/historian/historian_reader.h"
+#include "services/historian/store/database.h"
 #include "simulation/harness/fault_schedule.h"
 #include "simulation/harness/run_directory.h"
 
@@ -44,6 +46,13 @@ class SiteChecker {
     std::optional<Record> previous;
     std::vector<int64_t> alarm_times_ms;
     bool has_gap = false;
+    std::map<int64_t, int64_t> start_times_ms;  // By `time_ms`, as the `rain` view shows them.
+    for (Statement query(reader.get_database(),
+                         fmt::format("SELECT time_ms, start_ms FROM rain WHERE site = '{}' AND start_ms >= 0",
+                                     city_.sites[site_].name));
+         query.step();) {
+      start_times_ms[query.get(0)] = query.get(1);
+    }
     reader.scan_site_records(site_, site_, [&](const StoredRecord& stored) {
       const Record& record = stored.record;
       if (record.kind == RecordKind::kGap) {
@@ -51,7 +60,8 @@ class SiteChecker {
         has_gap = true;
       } else if (record.kind == RecordKind::kRain) {
         if (previous && previous->key.epoch == record.key.epoch) {
-          check_step(*previous, record);
+          check_step({start_times_ms.at(record.time_ms), record.time_ms}, record.amount - previous->amount,
+                     record);
         }
         previous = record;
       } else if (record.kind == RecordKind::kAlarm &&
@@ -77,8 +87,7 @@ class SiteChecker {
     return faults;
   }
 
-  void check_step(const Record& previous, const Record& record) {
-    const Interval interval{previous.time_ms, record.time_ms};
+  void check_step(Interval interval, int64_t step_um, const Record& record) {
     double min_factor = RainCoverage{record.detail} == RainCoverage::kComplete ? 1 : 0;
     double max_factor = 1;
     for (const Fault* fault : list_faults(interval)) {
@@ -88,7 +97,7 @@ class SiteChecker {
       }
     }
     const double true_mm = rain_.compute_depth_mm(interval.start_ms, interval.end_ms);
-    const double logged_mm = static_cast<double>(record.amount - previous.amount) / 1000;
+    const double logged_mm = static_cast<double>(step_um) / 1000;
     const double tip_mm = city_.scenario.sensors.rain_tip_mm + 1e-6;
     if (logged_mm < std::max(0.0, min_factor * true_mm - tip_mm) ||
         logged_mm > max_factor * true_mm + tip_mm) {

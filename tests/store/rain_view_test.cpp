@@ -39,5 +39,19 @@ TEST_P(RainView, TakesStepsOnlyWithinOneBoot) {
   EXPECT_EQ(query_rain("1000 * max(counter_mm)", "TRUE"), 509'600);
 }
 
+TEST_P(RainView, TheRainOfAnOutageStartsAtTheLastRowWithAReading) {
+  store.send_record(1, {{1, 1}, 0, RecordKind::kBoot});
+  for (uint32_t sequence = 2;
+       const RainCoverage coverage : {RainCoverage::kComplete, RainCoverage::kNoReading,
+                                      RainCoverage::kNoReading, RainCoverage::kPartial}) {
+    Record record = make_rain_reading_record(3'600'000 * sequence, coverage, sequence == 5 ? 8000 : 0, 0);
+    record.key = {1, sequence++};
+    store.send_record(1, record);
+  }
+  store.commit();
+  Database database(store.location, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(database, "SELECT start_ms FROM rain WHERE rain_mm > 0"), 7'200'000);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -118,7 +118,9 @@ LEFT JOIN actuators USING (site_id, asset_id)
 LEFT JOIN totalisers USING (site_id, asset_id);
 
 CREATE OR REPLACE VIEW rain AS
-SELECT sites.label AS site, lag(time_ms) OVER boot AS start_ms, time_ms,
+SELECT sites.label AS site,
+       coalesce(max(time_ms) FILTER (WHERE details.name != 'no_reading') OVER earlier, lag(time_ms) OVER boot)
+         AS start_ms, time_ms,
        (amount - coalesce(lag(amount) OVER boot, 0)) / 1000::FLOAT8 AS rain_mm, details.name AS coverage,
        CASE WHEN details.name != 'no_reading' THEN round(value::FLOAT8 * 1000) / 1000 END AS counter_mm,
        CAST(NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
@@ -128,7 +130,8 @@ JOIN sites USING (site_id)
 JOIN kinds USING (kind_id)
 LEFT JOIN details USING (kind_id, detail)
 WHERE kinds.name = 'rain'
-WINDOW boot AS (PARTITION BY sites.label, site_id, epoch ORDER BY sequence);
+WINDOW boot AS (PARTITION BY sites.label, site_id, epoch ORDER BY sequence),
+       earlier AS (boot ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING);
 
 CREATE OR REPLACE VIEW levels AS
 SELECT sites.label AS site, time_ms, depth_mm / 1000::FLOAT8 AS depth_m, actuators.label AS asset,

@@ -79,7 +79,9 @@ LEFT JOIN details ON details.kind_id = {0} AND detail = (code >> 4) & 255
 ORDER BY sites.site_id, epoch, first_sequence, row_id;
 
 CREATE VIEW rain AS
-SELECT sites.name AS site, lag(time_ms) OVER boot AS start_ms, time_ms,
+SELECT sites.name AS site,
+       coalesce(max(time_ms) FILTER (WHERE details.name != 'no_reading') OVER earlier, lag(time_ms) OVER boot)
+         AS start_ms, time_ms,
        (amount - lag(amount, 1, 0) OVER boot) / 1000.0 AS rain_mm, details.name AS coverage,
        CASE WHEN details.name != 'no_reading' THEN round(value, 3) END AS counter_mm,
        NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
@@ -89,7 +91,8 @@ CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
 LEFT JOIN details ON details.kind_id = {0} AND detail = (code >> 4) & 255
 WHERE {0} = (SELECT kind_id FROM kinds WHERE name = 'rain')
-WINDOW boot AS (PARTITION BY sites.name, epoch ORDER BY first_sequence, row_id);
+WINDOW boot AS (PARTITION BY sites.name, epoch ORDER BY first_sequence, row_id),
+       earlier AS (boot ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING);
 
 CREATE VIEW levels AS
 SELECT sites.name AS site, time_ms, depth_mm / 1000.0 AS depth_m, actuators.name AS asset,
