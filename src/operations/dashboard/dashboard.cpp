@@ -1,7 +1,6 @@
 #include "operations/dashboard/dashboard.h"
 
 #include <charconv>
-#include <thread>
 
 #include "operations/dashboard/metrics.h"
 #include "operations/dashboard/operator_requests.h"
@@ -16,7 +15,6 @@ namespace {
 
 // However many viewers there are, the database is read this often at most.
 constexpr std::chrono::milliseconds kSnapshotLifetime{1000};
-constexpr std::chrono::milliseconds kProbePeriod{100};
 constexpr std::chrono::seconds kSiteHistoryLifetime{2};
 constexpr std::string_view kEventsPath = "/api/events/";
 constexpr std::string_view kOrdersPath = "/api/orders";
@@ -25,10 +23,6 @@ constexpr const char* kJsonType = "application/json";
 
 std::shared_ptr<const std::string> share_text(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
-}
-
-double read_monotonic_s() {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
 }  // namespace
@@ -112,44 +106,13 @@ HttpResponse Dashboard::handle_post(std::string_view path, const std::string& bo
 Dashboard::Snapshot Dashboard::obtain_snapshot() {
   const std::lock_guard lock(snapshot_mutex_);
   if (Clock::now() >= snapshot_.expiry) {
-    const LiveState state = read_state();
+    const LiveState state = state_reader_.read_state();
     PageJson description = describe_live_state(state, city_);
     description["network_id"] = obtain_page().network_id;
     snapshot_ = {Clock::now() + kSnapshotLifetime, state.phase, state.time_ms,
                  share_text(format_json(description)), share_text(format_metrics(state, city_))};
   }
   return snapshot_;
-}
-
-LiveState Dashboard::read_state() {
-  std::optional<LiveState> state;
-  // While the heartbeat's age is unknown: the heartbeat, and until when the next one is awaited.
-  std::optional<std::pair<int64_t, double>> probe;
-  const auto read = [&](const HistorianReader& reader) {
-    const int64_t heartbeat_ms = reader.read_completeness().heartbeat_ms;
-    const std::optional<LiveClock> clock = source_->read_clock();
-    const double now_s = read_monotonic_s();
-    Liveness liveness{.time_ms = heartbeat_ms};
-    if (clock && clock->has_started) {
-      if (!heartbeat_monitor_.add_reading(now_s, heartbeat_ms, *clock) && !probe) {
-        probe = {heartbeat_ms, now_s + HeartbeatMonitor::get_probe_timeout_s(*clock)};
-      }
-      if (probe && heartbeat_ms == probe->first && now_s < probe->second) {
-        return;
-      }
-      liveness = heartbeat_monitor_.assess_liveness(now_s, *clock);
-    }
-    state = read_live_state(reader, city_, clock, liveness, source_->find_deployment_id().has_value());
-    state->permits = permit_reader_.read_permits(reader, state->statuses);
-  };
-  try {
-    for (state_reader_.read_snapshot(read); !state; state_reader_.read_snapshot(read)) {
-      std::this_thread::sleep_for(kProbePeriod);
-    }
-    return *std::move(state);
-  } catch (const std::runtime_error& error) {
-    return {.problem = error.what()};
-  }
 }
 
 HttpResponse Dashboard::obtain_site_history(std::string_view site_text) {

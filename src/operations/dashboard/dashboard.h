@@ -8,8 +8,7 @@
 #include <vector>
 
 #include "operations/dashboard/http_server.h"
-#include "operations/dashboard/permit_reader.h"
-#include "operations/dashboard/store_reader.h"
+#include "operations/dashboard/live_state_reader.h"
 
 namespace stormmesh {
 
@@ -47,7 +46,6 @@ class Dashboard {
   HttpResponse handle_get(std::string_view path);
   HttpResponse handle_post(std::string_view path, const std::string& body);
   Snapshot obtain_snapshot();
-  LiveState read_state();
   Page obtain_page();
   HttpResponse obtain_site_history(std::string_view site_text);
   PageJson submit_order(const std::string& body) const;
@@ -57,11 +55,9 @@ class Dashboard {
   const City& city_;
   std::mutex page_mutex_;
   Page page_;
-  std::mutex snapshot_mutex_;  // Guards the next four.
+  std::mutex snapshot_mutex_;  // Guards the next two.
   Snapshot snapshot_;
-  PermitReader permit_reader_;
-  HeartbeatMonitor heartbeat_monitor_;
-  StoreReader state_reader_;
+  LiveStateReader state_reader_;
   std::mutex histories_mutex_;  // Guards the next two.
   StoreReader history_reader_;
   std::vector<SiteHistory> site_histories_;

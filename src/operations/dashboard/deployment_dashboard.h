@@ -1,14 +1,12 @@
 // The dashboard of a deployment. It follows the changes that `apply` makes to the deployment's directory.
 #pragma once
 
-#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <mutex>
-#include <vector>
 
 #include "operations/dashboard/dashboard.h"
-#include "platform/drivers/diagnostics.h"
+#include "operations/dashboard/deployment_monitor.h"
 
 namespace stormmesh {
 
@@ -22,15 +20,10 @@ class DeploymentDashboard {
 
  private:
   std::shared_ptr<Dashboard> obtain_dashboard();
-  void reload_changed_files();
 
-  std::filesystem::path directory_;
   std::mutex mutex_;  // Guards the rest.
-  std::chrono::steady_clock::time_point next_check_time_;
-  std::vector<std::filesystem::file_time_type> write_times_;
-  size_t city_hash_ = 0;
   std::shared_ptr<Dashboard> dashboard_;
-  FaultLog reload_faults_{"deployment directory"};
+  DeploymentMonitor monitor_;
 };
 
 }  // namespace stormmesh

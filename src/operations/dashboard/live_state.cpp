@@ -75,6 +75,9 @@ void append_spill(const SpillTotal& total, uint32_t node, bool is_spilling, bool
        (!total.has_reading || ((total.is_retired || total.is_level_only) && total.total_ml == 0)))) {
     state.nodes_without_counter.push_back(node);
   }
+  if (total.is_river && total.is_silent) {
+    state.silent_outfalls.push_back(node);
+  }
 }
 
 // The historian stores a `meter_fault` of its own with its end, so that is raised until then.

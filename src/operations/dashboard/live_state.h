@@ -53,6 +53,7 @@ struct LiveState {
   std::vector<LoggedSpill> former_floods;  // Of the nodes that have since become river outfalls.
   std::vector<uint32_t>
       nodes_without_counter;  // The total may be behind, or is the 0 of an outfall that nothing meters.
+  std::vector<uint32_t> silent_outfalls;  // River nodes where a spill now might not be reported.
   std::vector<RecentRain> rain_gauges;
   std::vector<StoredRecord> permits;           // The caller of read_live_state adds these; see PermitReader.
   std::vector<StoredOrder> orders;             // See HistorianReader::read_current_orders.
