@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "apps/commands/commands.h"
-#include "model/commissioning/commissioning.h"
 #include "model/commissioning/storage_classes.h"
 #include "model/plant/warnings.h"
 #include "operations/deployment/deployment.h"
@@ -67,13 +66,13 @@ void add_commission_command(CLI::App& app, const std::shared_ptr<DeploymentArgum
       ->check(CLI::Range(1.0, kMaxClockSpeed));
   command.callback([arguments] {
     const City city = load_city(arguments->scenario_path, arguments->overrides);
-    commission_deployment(city, arguments->directory, arguments->settings_path, arguments->speed);
+    const StoragePlan plan =
+        commission_deployment(city, arguments->directory, arguments->settings_path, arguments->speed);
     const auto settings =
         load_config<FieldSettings>(Deployment(arguments->directory).get_field_settings_path());
-    const Commissioning commissioning = commission_city(keep_mapped_rain_gauges(city, settings));
-    print_warnings(commissioning.notes);
+    print_warnings(plan.notes);
     fmt::print("{}\nSites that store water\n  {}\n", describe_mapped_rain_gauges(city, settings),
-               fmt::join(summarise_storage(make_storage_plan(city, commissioning)), "\n  "));
+               fmt::join(summarise_storage(plan), "\n  "));
     fmt::print(
         "Commissioned {0} sites. Start them in any order:\n  stormmesh-historian --config {1}\n  "
         "stormmesh-controller --config {2}\nKeep {3} away from the sites, and back it up.\n",

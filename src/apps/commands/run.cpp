@@ -12,9 +12,6 @@
 namespace stormmesh {
 namespace {
 
-// Beyond this, a city of 2,400 sites gains little, and a shared machine loses much.
-constexpr size_t kMaxDefaultThreadCount = 8;
-
 // Judges the finished run in options.output_directory. Simulating `passive` is off by default because it
 // doubles the time of a real model; see journal/harm-verdict.md.
 std::string format_harm_line(const City& city, const RunOptions& options, bool simulates_passive) {
@@ -39,7 +36,7 @@ void add_run_command(CLI::App& app) {
   const auto arguments = std::make_shared<RunArguments>();
   add_run_arguments(command, *arguments);
   arguments->options.is_resumable = true;
-  arguments->options.thread_count = std::min(get_core_count(), kMaxDefaultThreadCount);
+  arguments->options.thread_count = get_default_thread_count();
   command
       .add_option("--threads", arguments->options.thread_count, "Threads to use; results do not depend on it")
       ->check(CLI::Range(1, 4096).description(""))

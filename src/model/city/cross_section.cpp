@@ -111,6 +111,7 @@ SectionGeometry::SectionGeometry(const CrossSection& section, const Model& model
   } else {
     integrate_outline(section, model);
   }
+  full_area_m2_ = get_area_m2(full_depth_m_);
 }
 
 const std::vector<SectionGeometry::Level>& SectionGeometry::get_unit_circle_levels() {

@@ -16,7 +16,7 @@ class SectionGeometry {
 
   bool is_closed() const { return is_closed_; }
   double get_full_depth_m() const { return full_depth_m_; }
-  double get_full_area_m2() const { return get_area_m2(full_depth_m_); }
+  double get_full_area_m2() const { return full_area_m2_; }
   // Includes the roof of a closed section.
   double get_full_hydraulic_radius_m() const { return get_hydraulic_radius_m(full_depth_m_); }
 
@@ -43,6 +43,7 @@ class SectionGeometry {
 
   std::vector<Level> levels_;  // Empty for a circle: most pipes are circles, and they share one table.
   double full_depth_m_ = 0;
+  double full_area_m2_ = 0;
   double roof_width_m_ = 0;
   bool is_closed_ = false;
 };

@@ -40,6 +40,8 @@ struct Commissioning {
 
 // Each site runs in the lower of its own mode and `highest_mode`. Throws InputError if the city has
 // no treatment outfall, or if the scenario's [control] table has an unknown name or a value out of range.
-Commissioning commission_city(const City& city, SiteMode highest_mode = SiteMode::kMesh);
+// The trial runs use `thread_count` threads, which never changes the result.
+Commissioning commission_city(const City& city, SiteMode highest_mode = SiteMode::kMesh,
+                              size_t thread_count = 1);
 
 }  // namespace stormmesh

@@ -12,6 +12,7 @@
 #include "model/commissioning/design_loads.h"
 #include "model/commissioning/drainage.h"
 #include "model/commissioning/storage_classes.h"
+#include "platform/support/worker_pool.h"
 
 namespace stormmesh {
 namespace {
@@ -139,7 +140,7 @@ std::string format_section(std::string_view heading, const Lines& lines) {
 }
 
 std::string describe_control(const City& city) {
-  const Commissioning commissioning = commission_city(city);
+  const Commissioning commissioning = commission_city(city, SiteMode::kMesh, get_default_thread_count());
   const StoragePlan plan = make_storage_plan(city, commissioning);
   return format_section("Sites that store water", summarise_storage(plan)) +
          format_section("Rain permits", describe_permits(plan)) +

@@ -98,7 +98,7 @@ void hold_storage_depth(const City& city, const StoringSite& storing_site, bool 
 }
 
 void advance_hydraulics(const City& city, std::span<const StoringSite> storing_sites, double start_s,
-                        double end_s, ReleaseTimes release, Hydraulics& hydraulics) {
+                        double end_s, ReleaseTimes release, Hydraulics& hydraulics, WorkerPool& pool) {
   for (int64_t time_ms = std::llround(start_s * 1000); static_cast<double>(time_ms) < end_s * 1000;
        time_ms += Hydraulics::kStepMs) {
     const double time_s = static_cast<double>(time_ms) / 1000;
@@ -106,7 +106,7 @@ void advance_hydraulics(const City& city, std::span<const StoringSite> storing_s
       const bool is_detected = time_s >= release.detection_s && site.config->reach.flood_flow_m3s > 0;
       hold_storage_depth(city, site, is_detected || time_s >= release.revocation_s, hydraulics);
     }
-    hydraulics.advance(Hydraulics::kStepMs, nullptr);
+    hydraulics.advance(Hydraulics::kStepMs, &pool);
   }
 }
 
@@ -116,14 +116,14 @@ struct Flooding {
   double inflow_m3 = 0;
 };
 
-Flooding measure_flooding(const City& city, const FilledStorage& storage, double end_s,
-                          ReleaseTimes release) {
+Flooding measure_flooding(const City& city, const FilledStorage& storage, double end_s, ReleaseTimes release,
+                          WorkerPool& pool) {
   const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
   hydraulics->restore_state(storage.checkpoint);
   const std::vector initial_outflows_ml(hydraulics->get_node_outflows_ml().begin(),
                                         hydraulics->get_node_outflows_ml().end());
   const int64_t initial_inflow_ml = hydraulics->compute_ledger().inflow_ml;
-  advance_hydraulics(city, storage.sites, kCheckpointS, end_s, release, *hydraulics);
+  advance_hydraulics(city, storage.sites, kCheckpointS, end_s, release, *hydraulics, pool);
   const std::span<const int64_t> outflows_ml = hydraulics->get_node_outflows_ml();
   Flooding flooding{
       .volumes_m3 = std::vector<double>(outflows_ml.size()),
@@ -159,7 +159,7 @@ std::vector<uint32_t> list_harmed_nodes(std::span<const double> floods_m3,
 
 }  // namespace
 
-DesignStorms::DesignStorms(const City& city, double design_storm_mm_per_h) {
+DesignStorms::DesignStorms(const City& city, double design_storm_mm_per_h, WorkerPool& pool) : pool_(pool) {
   const std::vector<DesignLoad> other_loads = compute_loads_without_subcatchments(city.model);
   for (const StormShape& shape : kStormShapes) {
     const double rain_end_s = kOnsetS + shape.duration_s;
@@ -171,7 +171,7 @@ DesignStorms::DesignStorms(const City& city, double design_storm_mm_per_h) {
   }
   const FilledStorage no_storage = fill_storage({});
   for (Storm& storm : storms_) {
-    Flooding baseline = measure_flooding(storm.city, no_storage, storm.end_s, {});
+    Flooding baseline = measure_flooding(storm.city, no_storage, storm.end_s, {}, pool);
     storm.baseline_floods_m3 = std::move(baseline.volumes_m3);
     storm.tolerance_m3 = std::max(kMinToleranceM3, kToleranceFraction * baseline.inflow_m3);
   }
@@ -181,14 +181,14 @@ FilledStorage DesignStorms::fill_storage(std::vector<StoringSite> storing_sites)
   const City& city = storms_.front().city;
   const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(city);
   hydraulics->warm_up(nullptr);
-  advance_hydraulics(city, storing_sites, 0, kCheckpointS, {}, *hydraulics);
+  advance_hydraulics(city, storing_sites, 0, kCheckpointS, {}, *hydraulics, pool_);
   return {std::move(storing_sites), hydraulics->save_state()};
 }
 
 std::vector<double> DesignStorms::measure_added_flooding_m3(const FilledStorage& storage) const {
   const Storm& storm = storms_.front();
   std::vector<double> volumes_m3 =
-      measure_flooding(storm.city, storage, storm.end_s, {.revocation_s = kOnsetS + kRevocationDelayS})
+      measure_flooding(storm.city, storage, storm.end_s, {.revocation_s = kOnsetS + kRevocationDelayS}, pool_)
           .volumes_m3;
   std::ranges::transform(
       volumes_m3, storm.baseline_floods_m3, volumes_m3.begin(),
@@ -199,7 +199,8 @@ std::vector<double> DesignStorms::measure_added_flooding_m3(const FilledStorage&
 std::vector<uint32_t> DesignStorms::find_harmed_nodes(const FilledStorage& storage) const {
   for (const Storm& storm : storms_) {
     std::vector<uint32_t> nodes = list_harmed_nodes(
-        measure_flooding(storm.city, storage, storm.end_s, {.detection_s = storm.detection_s}).volumes_m3,
+        measure_flooding(storm.city, storage, storm.end_s, {.detection_s = storm.detection_s}, pool_)
+            .volumes_m3,
         storm.baseline_floods_m3, storm.tolerance_m3);
     if (!nodes.empty()) {
       return nodes;

@@ -7,6 +7,7 @@
 
 #include "core/protocol/site_config.h"
 #include "model/city/city.h"
+#include "platform/support/worker_pool.h"
 
 namespace stormmesh {
 
@@ -22,8 +23,8 @@ struct FilledStorage {
 
 class DesignStorms {
  public:
-  // Runs each storm under the model's own operation, as the baseline.
-  DesignStorms(const City& city, double design_storm_mm_per_h);
+  // Runs each storm under the model's own operation, as the baseline. `pool` must outlive this object.
+  DesignStorms(const City& city, double design_storm_mm_per_h, WorkerPool& pool);
 
   FilledStorage fill_storage(std::vector<StoringSite> storing_sites) const;
 
@@ -43,6 +44,7 @@ class DesignStorms {
     double tolerance_m3 = 0;                 // The added flooding that counts as none.
   };
 
+  WorkerPool& pool_;
   std::vector<Storm> storms_;
 };
 

@@ -25,6 +25,7 @@ struct SiteStorage {
 struct StoragePlan {
   std::vector<SiteStorage> sites;        // Those with actuators.
   std::vector<std::string> gauge_gains;  // A clause for each thing that more gauges would gain.
+  std::vector<std::string> notes;        // Commissioning::notes, from plan_sites(). They are not stored.
 };
 
 StoragePlan make_storage_plan(const City& city, const Commissioning& commissioning);

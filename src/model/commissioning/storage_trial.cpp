@@ -71,7 +71,7 @@ std::vector<float> compute_flood_ratios(const City& city, const DrainageTree& tr
 }  // namespace
 
 StorageTrial run_storage_trial(const City& city, const DrainageTree& tree, std::span<const SiteConfig> sites,
-                               double design_storm_mm_per_h) {
+                               double design_storm_mm_per_h, WorkerPool& pool) {
   StorageTrial trial{std::vector(sites.size(), kNoIndex), std::vector<float>(sites.size())};
   if (design_storm_mm_per_h == 0 || std::ranges::none_of(sites, &SiteConfig::takes_grants)) {
     return trial;
@@ -82,7 +82,7 @@ StorageTrial run_storage_trial(const City& city, const DrainageTree& tree, std::
       storing_sites.push_back(&config);
     }
   }
-  const DesignStorms storms(city, design_storm_mm_per_h);
+  const DesignStorms storms(city, design_storm_mm_per_h, pool);
   for (bool is_first_round = true; !storing_sites.empty(); is_first_round = false) {
     std::vector<StoringSite> full_sites;
     for (const SiteConfig* config : storing_sites) {

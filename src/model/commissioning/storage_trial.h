@@ -7,6 +7,7 @@
 
 #include "core/protocol/site_config.h"
 #include "model/commissioning/drainage.h"
+#include "platform/support/worker_pool.h"
 
 namespace stormmesh {
 
@@ -18,6 +19,6 @@ struct StorageTrial {
 
 // A `design_storm_mm_per_h` of 0 finds no harm.
 StorageTrial run_storage_trial(const City& city, const DrainageTree& tree, std::span<const SiteConfig> sites,
-                               double design_storm_mm_per_h);
+                               double design_storm_mm_per_h, WorkerPool& pool);
 
 }  // namespace stormmesh

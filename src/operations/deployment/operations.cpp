@@ -61,8 +61,8 @@ std::vector<size_t> count_hops_to_root(std::span<const ControllerConfig> sites) 
 
 }  // namespace
 
-void commission_deployment(const City& city, const std::filesystem::path& directory,
-                           const std::filesystem::path& settings_path, double clock_speed) {
+StoragePlan commission_deployment(const City& city, const std::filesystem::path& directory,
+                                  const std::filesystem::path& settings_path, double clock_speed) {
   if (exists(directory) && !(is_directory(directory) && is_empty(directory))) {
     throw InputError(fmt::format("--out {} {}", directory.string(),
                                  Deployment::is_deployment(directory)
@@ -97,6 +97,7 @@ void commission_deployment(const City& city, const std::filesystem::path& direct
   save_storage_plan(directory, storage_plan);
   sync_directory_tree(directory);
   deployment.save_record();
+  return storage_plan;
 }
 
 std::vector<std::string> revoke_site(const std::filesystem::path& directory, const std::string& name,

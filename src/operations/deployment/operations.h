@@ -7,13 +7,14 @@
 #include <vector>
 
 #include "model/city/city.h"
+#include "model/commissioning/storage_classes.h"
 #include "operations/deployment/rollout.h"
 
 namespace stormmesh {
 
 // `settings_path` may be empty. `directory` must not hold a deployment already.
-void commission_deployment(const City& city, const std::filesystem::path& directory,
-                           const std::filesystem::path& settings_path, double clock_speed);
+StoragePlan commission_deployment(const City& city, const std::filesystem::path& directory,
+                                  const std::filesystem::path& settings_path, double clock_speed);
 
 struct ApplyOptions {
   bool is_dry_run = false;

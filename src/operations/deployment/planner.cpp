@@ -10,6 +10,7 @@
 #include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/meter_limits.h"
 #include "platform/support/input_error.h"
+#include "platform/support/worker_pool.h"
 
 namespace stormmesh {
 namespace {
@@ -386,9 +387,10 @@ std::vector<ControllerConfig> plan_sites(City city, const FieldSettings& setting
   city = keep_mapped_rain_gauges(std::move(city), settings);
   city.model.options.duration_s = kLogDurationS;
   keep_installed_spellings(installed, city.model);
-  const Commissioning commissioning = commission_city(city);
+  const Commissioning commissioning = commission_city(city, SiteMode::kMesh, get_default_thread_count());
   if (storage_plan != nullptr) {
     *storage_plan = make_storage_plan(city, commissioning);
+    storage_plan->notes = commissioning.notes;
   }
   std::vector<ControllerConfig> configs =
       SitePlanner(city, settings, settings_path, installed, record).plan(commissioning);

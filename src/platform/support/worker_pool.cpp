@@ -16,6 +16,8 @@ constexpr int kWorkerYieldCount = 3000;
 // The caller waits about 10 us for the workers to start, and spins about 200 us for them to finish.
 constexpr int kStartSpinCount = 500;
 constexpr int kFinishSpinCount = 10'000;
+// Beyond this, a city of 2,400 sites gains little, and a shared machine loses much.
+constexpr size_t kMaxDefaultThreadCount = 8;
 
 template <typename Condition>
 bool spin_until(int spin_count, const Condition& is_met) {
@@ -53,6 +55,8 @@ size_t get_core_count() {
   sched_getaffinity(0, sizeof cores, &cores);
   return std::max<size_t>(1, std::min<size_t>(CPU_COUNT(&cores), read_cpu_quota()));
 }
+
+size_t get_default_thread_count() { return std::min(get_core_count(), kMaxDefaultThreadCount); }
 
 WorkerPool::WorkerPool(size_t thread_count) : claims_(std::min(thread_count, get_core_count())) {
   for (size_t thread_index = 1; thread_index < claims_.size(); ++thread_index) {

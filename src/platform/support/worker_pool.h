@@ -49,5 +49,7 @@ class WorkerPool {
 
 // The number of cores in the process's affinity mask, or its container's CPU quota if that is less.
 size_t get_core_count();
+// For one simulation or commissioning. At most get_core_count().
+size_t get_default_thread_count();
 
 }  // namespace stormmesh

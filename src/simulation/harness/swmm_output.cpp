@@ -45,7 +45,8 @@ struct Closing {
 template <typename Value>
 void append_values(std::vector<std::byte>& bytes, auto... values) {
   const std::array<Value, sizeof...(values)> converted{static_cast<Value>(values)...};
-  std::ranges::copy(std::as_bytes(std::span(converted)), std::back_inserter(bytes));
+  const auto converted_bytes = std::as_bytes(std::span(converted));
+  bytes.insert(bytes.end(), converted_bytes.begin(), converted_bytes.end());
 }
 
 void append_names(std::vector<std::byte>& bytes, const auto& assets) {
@@ -143,7 +144,10 @@ std::vector<std::byte> SwmmOutputWriter::encode_period(const Plant& plant) const
   const std::vector<double> inflows_m3s = sum_node_inflows_m3s(model, state);
   const UnitScales units = get_unit_scales(model.options.flow_units);
   const double unit_m3 = std::pow(units.length_m, 3);
+  const std::span<const int64_t> outflows_ml = hydraulics.get_node_outflows_ml();
   std::vector<std::byte> bytes;
+  bytes.reserve(sizeof(double) + model.nodes.size() * sizeof(NodeVariables) +
+                model.links.size() * sizeof(LinkVariables) + sizeof(SystemVariables));
   append_values<double>(bytes, convert_to_swmm_date(model, plant.get_time_ms()));
   SystemVariables system{.temperature = NAN, .evaporation = {NAN, NAN}};
   system.hydrology.fill(NAN);
@@ -151,9 +155,8 @@ std::vector<std::byte> SwmmOutputWriter::encode_period(const Plant& plant) const
     const bool is_outfall = model.nodes[index].kind == NodeKind::kOutfall;
     const double depth_m = depths_m[index];
     const double lateral_inflow = state.nodes[index].lateral_inflow_m3s / units.flow_m3s;
-    const double outflow =
-        static_cast<double>(hydraulics.get_node_outflows_ml()[index] - previous_outflows_ml_[index]) /
-        (1e3 * Hydraulics::kStepMs * units.flow_m3s);
+    const double outflow = static_cast<double>(outflows_ml[index] - previous_outflows_ml_[index]) /
+                           (1e3 * Hydraulics::kStepMs * units.flow_m3s);
     append_values<float>(bytes, depth_m / units.length_m,
                          (model.nodes[index].invert_m + depth_m) / units.length_m,
                          state.nodes[index].volume_m3 / unit_m3, lateral_inflow,

@@ -23,7 +23,8 @@ class SimulatedMesh;
 inline bool obeys_orders(Policy policy) { return has_controllers(policy) || policy == Policy::kPassive; }
 
 // Returns null if the run needs no controllers. Throws InputError if `policy` cannot obey the city's orders.
-std::shared_ptr<const Commissioning> commission_for_policy(const City& city, Policy policy);
+std::shared_ptr<const Commissioning> commission_for_policy(const City& city, Policy policy,
+                                                           size_t thread_count = 1);
 
 // Simulations with different output directories may run concurrently on the native plant.
 class Simulation {

@@ -30,13 +30,22 @@ std::span<const int64_t> Intakes::begin_step(int64_t time_ms, int64_t step_ms, c
     runner.run([&](Slice slice) { sum_ml += round_step_volumes(slice, ml_per_m3s); });
     rounding_ = {step_ms, sum_ml};
   }
-  totals_.added_ml += rounding_.sum_ml;
+  // A local copy stays in registers, where the member might alias a store's volume.
+  Totals totals{totals_.added_ml + rounding_.sum_ml, totals_.withdrawn_ml};
+  const std::span<int64_t> volumes_ml = stores_.get_volumes_ml();
+  const auto exchange = [&](uint32_t store, int64_t volume_ml) {
+    const int64_t change_ml = std::max(volume_ml, -volumes_ml[store]);
+    volumes_ml[store] += change_ml;
+    totals.added_ml += std::max<int64_t>(change_ml, 0);
+    totals.withdrawn_ml -= std::min<int64_t>(change_ml, 0);
+  };
   inflows_.visit_series_flows((time_ms + step_ms / 2.0) / 1000, [&](uint32_t node, double flow_m3s) {
     exchange(layout_.store_by_node[node], round_to_integer(flow_m3s * ml_per_m3s));
   });
   for (const auto [store, flow_m3s] : withdrawals_) {
     exchange(store, -round_to_integer(flow_m3s * ml_per_m3s));
   }
+  totals_ = totals;
   return step_volumes_ml_;
 }
 
@@ -53,13 +62,6 @@ int64_t Intakes::round_step_volumes(Slice slice, float ml_per_m3s) {
     sum_ml += rounded_ml;
   }
   return sum_ml;
-}
-
-void Intakes::exchange(uint32_t store, int64_t volume_ml) {
-  int64_t& stored_ml = stores_.get_volumes_ml()[store];
-  const int64_t change_ml = std::max(volume_ml, -stored_ml);
-  stored_ml += change_ml;
-  (change_ml > 0 ? totals_.added_ml : totals_.withdrawn_ml) += std::abs(change_ml);
 }
 
 }  // namespace stormmesh::native

@@ -56,7 +56,6 @@ class Intakes {
 
   // Returns their sum.
   int64_t round_step_volumes(Slice slice, float ml_per_m3s);
-  void exchange(uint32_t store, int64_t volume_ml);
 
   const LateralInflows& inflows_;
   const Layout& layout_;

@@ -35,7 +35,7 @@ LateralInflows::LateralInflows(const Model& model, const Kernels& kernels)
       steady_flows_m3s_(model.nodes.size()) {
   for (const ExternalInflow& inflow : model.external_inflows) {
     if (!is_steady(inflow)) {
-      series_inflows_.push_back(&inflow);
+      series_inflows_.push_back(inflow);
     }
   }
 }

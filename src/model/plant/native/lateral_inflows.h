@@ -39,7 +39,7 @@ class LateralInflows {
     uint32_t series = kNoIndex;
     double value = 0;
     for (size_t index = 0; index < baselines_m3s_.size(); ++index) {
-      const ExternalInflow& inflow = *series_inflows_[index];
+      const ExternalInflow& inflow = series_inflows_[index];
       if (inflow.series != series) {
         series = inflow.series;
         value = interpolate_series(series, time_s);
@@ -72,7 +72,7 @@ class LateralInflows {
   LidUnits lid_units_;
   Aquifers aquifers_;
   Rdii rdii_;
-  std::vector<const ExternalInflow*> series_inflows_;
+  std::vector<ExternalInflow> series_inflows_;
   // Dry-weather flow and baselines change only on the hour.
   std::vector<float> patterned_flows_m3s_;
   std::vector<double> baselines_m3s_;  // Of series_inflows_.

@@ -48,20 +48,19 @@ double compute_link_depth_m(const RuleVariables& state, uint32_t link_index) {
   if (const uint32_t exit = flow_m3s < 0 ? link.from_node : link.to_node;
       exit_depth_m < entry_depth_m &&
       (state.model.nodes[exit].kind == NodeKind::kOutfall || get_end_offset_m(link, exit) > 0)) {
-    const double critical_depth_m = compute_critical_depth_m(state.sections.get_geometry(link_index),
-                                                             std::abs(flow_m3s) / link.section.barrel_count);
+    const double critical_depth_m =
+        state.sections.look_up_critical_depth_m(link_index, std::abs(flow_m3s) / link.section.barrel_count);
     exit_depth_m = std::clamp(critical_depth_m, exit_depth_m, entry_depth_m);
   }
   return (entry_depth_m + exit_depth_m) / 2;
 }
 
-double compute_link_velocity_mps(const RuleVariables& state, uint32_t link_index) {
+double compute_link_speed_mps(const RuleVariables& state, uint32_t link_index, double depth_m) {
   const Link& link = state.model.links[link_index];
   if (!is_true_conduit(link)) {
     return 0;
   }
-  const double area_m2 =
-      state.sections.get_geometry(link_index).get_area_m2(compute_link_depth_m(state, link_index));
+  const double area_m2 = state.sections.get_geometry(link_index).get_area_m2(depth_m);
   return area_m2 > 0 ? std::abs(get_link_flow_m3s(state, link_index)) / (area_m2 * link.section.barrel_count)
                      : 0;
 }
@@ -74,6 +73,12 @@ double compute_node_volume_m3(const RuleVariables& state, uint32_t node_index) {
 }
 
 }  // namespace
+
+LinkState RuleVariables::compute_link_state(uint32_t link) const {
+  const double flow_m3s = get_link_flow_m3s(*this, link);
+  const double depth_m = compute_link_depth_m(*this, link);
+  return {flow_m3s, depth_m, std::copysign(compute_link_speed_mps(*this, link, depth_m), flow_m3s)};
+}
 
 std::optional<double> RuleVariables::evaluate(RuleVariable variable, int64_t time_ms) const {
   const uint32_t index = variable.index;
@@ -100,7 +105,7 @@ std::optional<double> RuleVariables::evaluate(RuleVariable variable, int64_t tim
     case RuleAttribute::kLinkFullDepth:
       return model.links[index].section.full_depth_m;
     case RuleAttribute::kLinkVelocity:
-      return compute_link_velocity_mps(*this, index);
+      return compute_link_speed_mps(*this, index, compute_link_depth_m(*this, index));
     case RuleAttribute::kLinkLength:
       return model.links[index].conduit.length_m;
     case RuleAttribute::kLinkSlope:

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "model/city/model.h"
+#include "model/plant/hydraulics.h"
 #include "model/plant/native/lateral_inflows.h"
 #include "model/plant/native/layout.h"
 #include "model/plant/native/sections.h"
@@ -18,6 +19,7 @@ namespace stormmesh::native {
 struct RuleVariables {
   // Empty where no condition on the variable holds, such as the time open of a closed link.
   std::optional<double> evaluate(RuleVariable variable, int64_t time_ms) const;
+  LinkState compute_link_state(uint32_t link) const;
   int64_t get_clock_ms(int64_t time_ms) const { return std::min(time_ms, max_clock_ms); }
 
   const Model& model;

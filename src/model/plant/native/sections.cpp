@@ -105,6 +105,17 @@ void Sections::append_depth_tables(const SectionGeometry& geometry) {
   }
 }
 
+double Sections::look_up_critical_depth_m(uint32_t link, double flow_m3s) const {
+  const SectionGeometry& geometry = get_geometry(link);
+  const double full_depth_m = geometry.get_full_depth_m();
+  const double flow_ratio = flow_m3s / (geometry.get_full_area_m2() * std::sqrt(kGravityMps2 * full_depth_m));
+  const double position = std::min(std::sqrt(std::sqrt(flow_ratio)) / kMaxFlowRoot, 1.0) * (kTableSize - 1);
+  const size_t row = std::min(static_cast<size_t>(position), kTableSize - 2);
+  const float* roots = &critical_depth_roots_[get_first_row(link) + row];
+  const double root = std::lerp<double>(roots[0], roots[1], position - static_cast<double>(row));
+  return root * root * full_depth_m;
+}
+
 double compute_critical_depth_m(const SectionGeometry& geometry, double flow_m3s) {
   return bisect(geometry.get_full_depth_m(), [&](double depth_m) {
     return kGravityMps2 * std::pow(geometry.get_area_m2(depth_m), 3) >=

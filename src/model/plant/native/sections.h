@@ -25,6 +25,8 @@ class Sections {
   ShapeTables get_tables() const {
     return {section_rows_.data(), critical_depth_roots_.data(), normal_depth_roots_.data()};
   }
+  // Of `flow_m3s` in one barrel of a true conduit, from the table that the solver uses.
+  double look_up_critical_depth_m(uint32_t link, double flow_m3s) const;
 
  private:
   void append_depth_tables(const SectionGeometry& geometry);
