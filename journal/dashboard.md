@@ -33,6 +33,8 @@ in a storm. It is bounded by one core, since those reads take turns.
 | a cookie after a login | browsers attach cookies to forged requests |
 | **a random key for each start, as a bearer token** | forged requests cannot carry it, and a leak ends with the process |
 
+The key now serves only a cluster on loopback; everything else has [logins](logins.md).
+
 Binding to loopback does not stop DNS rebinding, by which a foreign page could read the state. The server therefore answers
 only to IP addresses, `localhost` and names given with `--host-name`.
 

@@ -134,7 +134,7 @@ TEST_F(AlarmsTest, AShelvingCoversLaterOccurrencesUntilItEnds) {
   state_.alarm_actions = parse_alarm_request(
       R"({"action": "shelve", "author": "a", "duration_s": 60,
           "occurrences": [{"alarm": "high_level", "site": 1, "raised_ms": 100}]})",
-      kSiteCount, 1000);
+      {.role = Role::kOperator}, kSiteCount, 1000);
   raise_alarm(1, AlarmCode::kHighLevel, 200);
   state_.time_ms = 60'999;
   EXPECT_THAT(list_states(), ElementsAre(AlarmState::kShelved));
@@ -218,7 +218,7 @@ TEST_F(AlarmsTest, AnAlarmOfTheStoreHasTheSameStates) {
   state_.alarm_actions = parse_alarm_request(
       R"({"action": "acknowledge", "author": "a",
           "occurrences": [{"alarm": "backup_needed", "site": null, "raised_ms": 100}]})",
-      kSiteCount, 1000);
+      {.role = Role::kOperator}, kSiteCount, 1000);
   EXPECT_THAT(list_states(), IsEmpty());
   state_.store_alarms[0].cleared_ms.reset();
   EXPECT_THAT(list_states(), ElementsAre(AlarmState::kAcknowledged));
@@ -227,7 +227,7 @@ TEST_F(AlarmsTest, AnAlarmOfTheStoreHasTheSameStates) {
 TEST(AlarmRequestTest, RefusesEachInvalidField) {
   const auto valid = nlohmann::json::parse(R"({"action": "shelve", "author": "a", "duration_s": 60,
       "occurrences": [{"alarm": "down", "site": 1, "raised_ms": 0}]})");
-  EXPECT_THAT(parse_alarm_request(valid.dump(), 2, 0), SizeIs(1));
+  EXPECT_THAT(parse_alarm_request(valid.dump(), {.role = Role::kOperator}, 2, 0), SizeIs(1));
   const std::vector<std::pair<std::string, nlohmann::json>> changes{{"/action", "delete"},
                                                                     {"/author", " \t"},
                                                                     {"/author", std::string(33, 'a')},
@@ -240,7 +240,7 @@ TEST(AlarmRequestTest, RefusesEachInvalidField) {
   for (const auto& [pointer, value] : changes) {
     nlohmann::json request = valid;
     request[nlohmann::json::json_pointer(pointer)] = value;
-    EXPECT_THROW(parse_alarm_request(request.dump(), 2, 0), InputError) << pointer;
+    EXPECT_THROW(parse_alarm_request(request.dump(), {.role = Role::kOperator}, 2, 0), InputError) << pointer;
   }
 }
 

@@ -6,7 +6,7 @@ namespace stormmesh {
 namespace {
 
 bool is_accepted(const HttpRequest& request) {
-  return !RequestGuard({"control-room.example"}, "0123").find_refusal(request);
+  return !RequestGuard({"control-room.example"}).find_refusal(request);
 }
 
 TEST(RequestGuardTest, AcceptsOnlyAddressesAndKnownNamesAsTheHost) {
@@ -19,15 +19,7 @@ TEST(RequestGuardTest, AcceptsOnlyAddressesAndKnownNamesAsTheHost) {
   }
 }
 
-TEST(RequestGuardTest, AnOrderNeedsTheWholeKey) {
-  EXPECT_TRUE(is_accepted({.method = "POST", .host = "localhost", .authorization = "Bearer 0123"}));
-  for (const char* authorization : {"", "Bearer ", "Bearer 012", "Bearer 0124", "Bearer 01234", "0123"}) {
-    EXPECT_FALSE(is_accepted({.method = "POST", .host = "localhost", .authorization = authorization}))
-        << authorization;
-  }
-}
-
-TEST(RequestGuardTest, RefusesOtherOriginsEvenWithTheKey) {
+TEST(RequestGuardTest, RefusesOtherOriginsEvenWithAToken) {
   HttpRequest request{.method = "POST",
                       .host = "localhost:8080",
                       .origin = "http://localhost:8080",

@@ -1,1 +1,1 @@
-add_layer_test(logins stormmesh_historian)
+add_layer_test(logins stormmesh_dashboard)

@@ -7,6 +7,7 @@
 #include "operations/dashboard/state_description.h"
 #include "operations/deployment/storage_file.h"
 #include "operations/page/network_description.h"
+#include "platform/drivers/diagnostics.h"
 #include "platform/support/input_error.h"
 #include "services/historian/store/database.h"
 
@@ -64,10 +65,10 @@ Dashboard::Page Dashboard::obtain_page() {
   return page_;
 }
 
-HttpResponse Dashboard::handle_request(const HttpRequest& request) {
-  const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+HttpResponse Dashboard::handle_request(const HttpRequest& request, const Login& login) {
+  const std::string_view path = request.get_path();
   if (request.method == "POST" && (path == kOrdersPath || path == kAlarmsPath)) {
-    return handle_post(path, request.body);
+    return handle_post(path, request.body, login);
   }
   return request.method == "GET" ? handle_get(path) : make_text_response(405, "method not allowed");
 }
@@ -88,16 +89,19 @@ HttpResponse Dashboard::handle_get(std::string_view path) {
   return make_text_response(404, "not found");
 }
 
-HttpResponse Dashboard::handle_post(std::string_view path, const std::string& body) {
+HttpResponse Dashboard::handle_post(std::string_view path, const std::string& body, const Login& login) {
   const Snapshot snapshot = obtain_snapshot();
   if (snapshot.phase == RunPhase::kEnded) {
     return make_text_response(400, "refused: the run has ended");
   }
   try {
-    const PageJson receipt = path == kOrdersPath ? submit_order(body) : submit_alarm_actions(body, snapshot);
+    const PageJson receipt =
+        path == kOrdersPath ? submit_order(body, login) : submit_alarm_actions(body, login, snapshot);
     const std::lock_guard lock(snapshot_mutex_);
     snapshot_.expiry = {};
-    return {200, kJsonType, share_text(format_json(receipt))};
+    return make_json_response(format_json(receipt));
+  } catch (const PermissionError& error) {
+    return make_text_response(403, error.what());
   } catch (const InputError& error) {
     return make_text_response(400, error.what());
   }
@@ -133,17 +137,23 @@ HttpResponse Dashboard::obtain_site_history(std::string_view site_text) {
   return {200, kJsonType, site_histories_[site].json};
 }
 
-PageJson Dashboard::submit_order(const std::string& body) const {
-  const OperatorOrder order = parse_order_request(body);
-  const OrderReceipt receipt = send_order(*source_->open_order_link(), order);
+PageJson Dashboard::submit_order(const std::string& body, const Login& login) const {
+  const auto [order, acknowledgement_timeout] = parse_order_request(body, login);
+  const OrderReceipt receipt = send_order(*source_->open_order_link(), order, acknowledgement_timeout);
+  log_line("order {}: {} {} by {}{}", receipt.order_id, get_order_action_name(order.action), order.asset,
+           format_json(order.author),
+           order.owner.empty() ? "" : " for the owner " + format_json(order.owner));
   return {{"id", receipt.order_id},
           {"asset", order.asset},
+          {"author", order.author},
           {"state", get_order_state_name(receipt.state)},
           {"warning", receipt.warning}};
 }
 
-PageJson Dashboard::submit_alarm_actions(const std::string& body, const Snapshot& snapshot) {
-  const std::vector<AlarmAction> actions = parse_alarm_request(body, city_.sites.size(), snapshot.time_ms);
+PageJson Dashboard::submit_alarm_actions(const std::string& body, const Login& login,
+                                         const Snapshot& snapshot) {
+  const std::vector<AlarmAction> actions =
+      parse_alarm_request(body, login, city_.sites.size(), snapshot.time_ms);
   if (snapshot.phase != RunPhase::kRunning && snapshot.phase != RunPhase::kCatchingUp) {
     throw InputError(
         fmt::format("alarm action refused: the dashboard's phase is {}; try again when it is running",

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "operations/accounts/login.h"
 #include "operations/dashboard/http_server.h"
 #include "operations/dashboard/live_state_reader.h"
 
@@ -16,8 +17,8 @@ class Dashboard {
  public:
   explicit Dashboard(std::unique_ptr<WatchSource> source);
 
-  // Thread-safe. The caller has authenticated `request`.
-  HttpResponse handle_request(const HttpRequest& request);
+  // Thread-safe. `login` is that of `request`; by default a viewer.
+  HttpResponse handle_request(const HttpRequest& request, const Login& login = {});
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -44,12 +45,12 @@ class Dashboard {
   };
 
   HttpResponse handle_get(std::string_view path);
-  HttpResponse handle_post(std::string_view path, const std::string& body);
+  HttpResponse handle_post(std::string_view path, const std::string& body, const Login& login);
   Snapshot obtain_snapshot();
   Page obtain_page();
   HttpResponse obtain_site_history(std::string_view site_text);
-  PageJson submit_order(const std::string& body) const;
-  PageJson submit_alarm_actions(const std::string& body, const Snapshot& snapshot);
+  PageJson submit_order(const std::string& body, const Login& login) const;
+  PageJson submit_alarm_actions(const std::string& body, const Login& login, const Snapshot& snapshot);
 
   std::unique_ptr<WatchSource> source_;
   const City& city_;

@@ -7,8 +7,8 @@ DeploymentDashboard::DeploymentDashboard(std::filesystem::path directory)
         dashboard_ = std::make_shared<Dashboard>(std::move(source));
       }) {}
 
-HttpResponse DeploymentDashboard::handle_request(const HttpRequest& request) {
-  return obtain_dashboard()->handle_request(request);
+HttpResponse DeploymentDashboard::handle_request(const HttpRequest& request, const Login& login) {
+  return obtain_dashboard()->handle_request(request, login);
 }
 
 std::shared_ptr<Dashboard> DeploymentDashboard::obtain_dashboard() {

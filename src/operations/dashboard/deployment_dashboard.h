@@ -16,7 +16,7 @@ class DeploymentDashboard {
   explicit DeploymentDashboard(std::filesystem::path directory);
 
   // As Dashboard::handle_request.
-  HttpResponse handle_request(const HttpRequest& request);
+  HttpResponse handle_request(const HttpRequest& request, const Login& login);
 
  private:
   std::shared_ptr<Dashboard> obtain_dashboard();

@@ -1,36 +1,65 @@
-// A small HTTP/1.1 server. Boost.Beast stays inside its source file, because it compiles slowly.
+// A small HTTP/1.1 server, with TLS by OpenSSL. Boost.Beast stays inside its source file, because it compiles
+// slowly.
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
+#include <vector>
 
 namespace stormmesh {
 
 struct HttpRequest {
   std::string method;
   std::string target;
-  std::string host;  // These three are headers, and empty if absent.
+  std::string host;  // From here to `real_ip`: headers, which are empty if absent.
   std::string origin;
   std::string authorization;
+  std::string cookie;
+  std::string content_type;
+  std::string proxy_key;       // X-Proxy-Key
+  std::string forwarded_user;  // X-Forwarded-User
+  std::string real_ip;         // X-Real-IP
   std::string body;
+  std::string peer_address;
+  bool is_tls = false;
+
+  std::string_view get_path() const { return std::string_view(target).substr(0, target.find('?')); }
 };
 
 struct HttpResponse {
   unsigned status = 200;
   std::string content_type;
   std::shared_ptr<const std::string> body;  // Shared, so that viewers do not each copy a snapshot.
+  std::vector<std::pair<std::string, std::string>> headers;
 };
 
 HttpResponse make_text_response(unsigned status, std::string text);
+HttpResponse make_json_response(std::string json);
+
+// Whether `address` is an IPv4 or IPv6 address on loopback.
+bool is_loopback_address(const std::string& address);
 
 // Called from several threads at once; it may block. An exception becomes status 500.
 using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
 
-// Calls `handle_listening` with the bound port, which the kernel chooses if `port` is 0, and then serves
-// until SIGINT or SIGTERM. Throws InputError if it cannot bind.
-void serve_http(const std::string& address, uint16_t port, const HttpHandler& handler,
+struct HttpListener {
+  std::string address = "127.0.0.1";
+  uint16_t port = 8080;  // The kernel chooses if it is 0.
+  // PEM files, which are read again when they change. Both are empty for plain HTTP.
+  std::filesystem::path certificate_path;
+  std::filesystem::path private_key_path;
+
+  bool is_tls() const { return !certificate_path.empty(); }
+};
+
+// Calls `handle_listening` with the bound port, and then serves until SIGINT or SIGTERM. If a handler still
+// runs some seconds after that, the process exits with status 0. Throws InputError if it cannot bind, or
+// cannot use the certificate.
+void serve_http(const HttpListener& listener, const HttpHandler& handler,
                 const std::function<void(uint16_t)>& handle_listening);
 
 }  // namespace stormmesh

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "operations/dashboard/alarms.h"
+#include "operations/dashboard/request_clock.h"
 #include "platform/support/input_error.h"
 
 namespace stormmesh {
@@ -13,12 +14,15 @@ namespace {
 using nlohmann::json;
 
 constexpr double kMaxShelvingS = 7 * 86'400;
+constexpr double kMaxWaitS = 86'400;
 
 auto parse_request(const std::string& body, std::string_view subject, const auto& parse) {
   try {
     return parse(json::parse(body));
   } catch (const json::exception& error) {
     throw InputError(fmt::format("{} refused: {}", subject, error.what()));
+  } catch (const PermissionError&) {
+    throw;
   } catch (const InputError& error) {
     throw InputError(fmt::format("{} refused: {}", subject, error.what()));
   }
@@ -32,8 +36,8 @@ size_t parse_index(const json& object, const char* key, size_t count) {
   return value;
 }
 
-std::string parse_author(const json& request) {
-  std::string author = request.at("author");
+std::string parse_author(const json& request, const Login& login) {
+  std::string author = authorise_author(login, request.value("author", ""));
   if (author.find_first_not_of(" \t\r\n") == std::string::npos || author.size() > kMaxAuthorSize) {
     throw InputError(fmt::format("the author is '{}'; give a name of 1 to {} bytes", author, kMaxAuthorSize));
   }
@@ -71,28 +75,37 @@ AlarmOccurrence parse_occurrence(const json& object, size_t site_count) {
 
 }  // namespace
 
-OperatorOrder parse_order_request(const std::string& body) {
+OrderCommand parse_order_request(const std::string& body, const Login& login) {
   return parse_request(body, "order", [&](const json& request) {
     OperatorOrder order{parse_order_action(request.at("action")), parse_asset(request),
-                        parse_author(request)};
+                        parse_author(request, login)};
     if (order.action == OrderAction::kRelease) {
       order.target_id = request.contains("order") ? parse_index(request, "order", size_t{UINT32_MAX} + 1) : 0;
-      // A request does not show how long a browser, a proxy or a socket has held it.
-      order.is_age_known = false;
+      // Nothing else shows how long a browser, a proxy or a socket has held the request.
+      const std::optional<int64_t> age_us =
+          request.contains("given") ? measure_age_us(request["given"]) : std::nullopt;
+      order.is_age_known = age_us.has_value();
+      order.prior_age_us = age_us.value_or(0);
       order.owner = request.value("owner", "");
     }
     if (order.action == OrderAction::kOverride) {
       order.setting = request.at("setting");
       order.duration_s = request.at("duration_s");
     }
-    return order;
+    authorise_order(login, order);
+    const double wait_s = request.value("wait_s", 0.0);
+    if (wait_s < 0 || wait_s > kMaxWaitS) {
+      throw InputError(fmt::format("wait_s is {}; expected 0 to {}", wait_s, kMaxWaitS));
+    }
+    return OrderCommand{order, std::chrono::milliseconds(std::llround(1000 * wait_s))};
   });
 }
 
-std::vector<AlarmAction> parse_alarm_request(const std::string& body, size_t site_count, int64_t time_ms) {
+std::vector<AlarmAction> parse_alarm_request(const std::string& body, const Login& login, size_t site_count,
+                                             int64_t time_ms) {
   return parse_request(body, "alarm action", [&](const json& request) {
     AlarmAction action{.kind = parse_alarm_action(request.at("action").get<std::string>()),
-                       .author = parse_author(request),
+                       .author = parse_author(request, login),
                        .time_ms = time_ms};
     if (action.kind == AlarmActionKind::kShelve) {
       const double duration_s = request.at("duration_s");

@@ -1,18 +1,26 @@
 // Parses the bodies of the dashboard's POST requests. docs/control-room.md describes them. Both functions
-// throw InputError.
+// throw InputError, or PermissionError if `login` may not do this.
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <vector>
 
+#include "operations/accounts/login.h"
 #include "operations/order_client/order_client.h"
 #include "services/historian/store/alarm_actions.h"
 
 namespace stormmesh {
 
-OperatorOrder parse_order_request(const std::string& body);
+struct OrderCommand {
+  OperatorOrder order;
+  std::chrono::milliseconds acknowledgement_timeout{};
+};
+
+OrderCommand parse_order_request(const std::string& body, const Login& login);
 
 // `time_ms` is the present.
-std::vector<AlarmAction> parse_alarm_request(const std::string& body, size_t site_count, int64_t time_ms);
+std::vector<AlarmAction> parse_alarm_request(const std::string& body, const Login& login, size_t site_count,
+                                             int64_t time_ms);
 
 }  // namespace stormmesh

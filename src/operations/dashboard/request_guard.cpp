@@ -5,14 +5,9 @@
 
 #include <algorithm>
 
-extern "C" {
-#include <mbedtls/constant_time.h>
-}
-
 namespace stormmesh {
 
-RequestGuard::RequestGuard(std::vector<std::string> host_names, std::string operator_key)
-    : host_names_(std::move(host_names)), authorization_("Bearer " + std::move(operator_key)) {
+RequestGuard::RequestGuard(std::vector<std::string> host_names) : host_names_(std::move(host_names)) {
   host_names_.emplace_back("localhost");
 }
 
@@ -23,11 +18,6 @@ std::optional<HttpResponse> RequestGuard::find_refusal(const HttpRequest& reques
   }
   if (!request.origin.empty() && !request.origin.ends_with("://" + request.host)) {
     return make_text_response(403, "cross-origin requests are refused");
-  }
-  if (request.method != "GET" && !has_operator_key(request)) {
-    return make_text_response(403,
-                              "refused: the operator key is missing or wrong; enter the one that stormmesh "
-                              "watch printed at its last start");
   }
   return std::nullopt;
 }
@@ -45,11 +35,6 @@ bool RequestGuard::is_known_host(const std::string& host_header) const {
          std::ranges::any_of(host_names_, [&](const std::string& known) {
            return strcasecmp(known.c_str(), name.c_str()) == 0;
          });
-}
-
-bool RequestGuard::has_operator_key(const HttpRequest& request) const {
-  return request.authorization.size() == authorization_.size() &&
-         mbedtls_ct_memcmp(request.authorization.data(), authorization_.data(), authorization_.size()) == 0;
 }
 
 }  // namespace stormmesh

@@ -13,7 +13,8 @@ import { formatCount, formatDuration, formatIdentifier, formatNumber, SECONDS_PE
 import type { Selection } from "../selection";
 import { formatRecentTime } from "../time";
 import { postJson } from "./api";
-import { type ConfirmationDialog, createField } from "./confirmation";
+import type { ConfirmationDialog } from "./confirmation";
+import { createField } from "./fields";
 import { formatAge } from "./overview";
 
 const ALARM_TITLES = new Map(
@@ -203,12 +204,16 @@ export class AlarmList {
           : [],
       buttonText: ACTION_VERBS[action],
       send: (author, operatorKey) =>
-        postJson("api/alarms", operatorKey, {
-          action,
-          author,
-          duration_s: Number(duration.value),
-          occurrences,
-        }),
+        postJson(
+          "api/alarms",
+          {
+            action,
+            author,
+            duration_s: Number(duration.value),
+            occurrences,
+          },
+          operatorKey,
+        ),
     });
   }
 }

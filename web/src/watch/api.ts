@@ -4,9 +4,13 @@
 const READ_TIMEOUT_S = 10;
 /** Longer than the server's own wait for the historian, so that its explanation arrives. */
 const WRITE_TIMEOUT_S = 30;
+const CONNECTION_ADVICE = "Check the network, and that stormmesh watch is running.";
 
 /** The server has understood a request, and refused it. */
 export class RefusalError extends Error {}
+
+/** The request has no valid login. */
+export class LoginError extends Error {}
 
 async function sendRequest<Result>(
   path: string,
@@ -26,27 +30,33 @@ async function sendRequest<Result>(
   }
   if (!response.ok) {
     const message = `${text.charAt(0).toUpperCase()}${text.slice(1).trim()}.`;
+    if (response.status === 401) {
+      throw new LoginError(message);
+    }
     throw response.status === 400 ? new RefusalError(message) : new Error(message);
   }
   return JSON.parse(text) as Result;
 }
 
 export function fetchJson<Result>(path: string): Promise<Result> {
-  return sendRequest(path, {}, READ_TIMEOUT_S, "Check the network, and that stormmesh watch is running.");
+  return sendRequest(path, {}, READ_TIMEOUT_S, CONNECTION_ADVICE);
 }
 
-export function postJson<Result>(path: string, operatorKey: string, body: object): Promise<Result> {
-  // A header cannot hold every character that can be typed.
+/** Without `operatorKey` the browser sends its own login. */
+export function postJson<Result>(path: string, body: object, operatorKey = ""): Promise<Result> {
   const headers = {
-    Authorization: `Bearer ${encodeURIComponent(operatorKey)}`,
+    // A header cannot hold every character that can be typed.
+    ...(operatorKey && { Authorization: `Bearer ${encodeURIComponent(operatorKey)}` }),
     "Content-Type": "application/json",
   };
   return sendRequest(
     path,
     { method: "POST", headers, body: JSON.stringify(body) },
     WRITE_TIMEOUT_S,
-    "It may or may not have stored this, so do not rely on it. " +
-      "Check that stormmesh watch is running, and send it again unless the page then lists it.",
+    ["api/orders", "api/alarms"].includes(path)
+      ? "It may or may not have stored this, so do not rely on it. " +
+          "Check that stormmesh watch is running, and send it again unless the page then lists it."
+      : CONNECTION_ADVICE,
   );
 }
 

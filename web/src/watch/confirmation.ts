@@ -1,6 +1,8 @@
 // The dialog in which an operator confirms and signs an order or an action on an alarm.
 import { type Child, createButton, createDiv, createElement } from "../dom";
 import { getErrorMessage } from "./api";
+import { createField } from "./fields";
+import { describeRestriction, type Session } from "./session";
 
 export interface Confirmation {
   title: string;
@@ -8,12 +10,9 @@ export interface Confirmation {
   buttonText: string;
   /** Starts with the focus on Cancel, so that a repeated Enter key confirms nothing. */
   isHazardous?: boolean;
+  isOpenToViewers?: boolean;
   /** If it throws, the dialog shows the message and stays open. */
   send(author: string, operatorKey: string): Promise<unknown>;
-}
-
-export function createField(label: string, control: HTMLElement): HTMLLabelElement {
-  return createElement("label", {}, label, control);
 }
 
 function findAuthorProblem(author: string, maxBytes: number): string {
@@ -26,7 +25,7 @@ function findAuthorProblem(author: string, maxBytes: number): string {
     : "";
 }
 
-/** The operator's name and key stay filled in until the page is closed. They are never stored. */
+/** Without accounts it asks for a name and the operator key. They stay filled in, and are never stored. */
 export class ConfirmationDialog {
   private readonly title = createElement("h2", { id: "confirmation-title" });
   private readonly content = createDiv("wide");
@@ -35,12 +34,14 @@ export class ConfirmationDialog {
   private readonly error = createElement("p", { class: "error wide", role: "alert" });
   private readonly cancelButton = createButton("secondary", "Cancel", () => this.element.close());
   private readonly confirmButton = createElement("button", { type: "submit" });
+  private readonly keyFields = [createField("Your name", this.author), createField("Operator key", this.key)];
+  private readonly signature = createElement("p", { class: "note wide" });
   private readonly form = createElement(
     "form",
     {},
     this.content,
-    createField("Your name", this.author),
-    createField("Operator key", this.key),
+    ...this.keyFields,
+    this.signature,
     this.error,
     this.cancelButton,
     this.confirmButton,
@@ -52,7 +53,13 @@ export class ConfirmationDialog {
     this.form,
   );
 
-  constructor(private readonly maxAuthorBytes: number) {}
+  constructor(
+    private readonly maxAuthorBytes: number,
+    private readonly session: Session,
+  ) {
+    this.keyFields.forEach((field) => (field.hidden = session.method !== "key"));
+    this.author.value = session.name;
+  }
 
   open(confirmation: Confirmation): void {
     // While a request is in flight the dialog stays with it, so that its result shows under its own title.
@@ -60,20 +67,29 @@ export class ConfirmationDialog {
       this.title.textContent = confirmation.title;
       this.content.replaceChildren(...confirmation.content);
       this.confirmButton.textContent = confirmation.buttonText;
-      this.error.textContent = "";
+      const { isOpenToViewers } = confirmation;
+      const restriction = isOpenToViewers ? "" : describeRestriction(this.session);
+      this.error.textContent = restriction;
+      this.confirmButton.hidden = restriction !== "";
+      this.signature.textContent =
+        isOpenToViewers || restriction || !this.session.name
+          ? ""
+          : `This is logged under your name, ${this.session.name}.`;
       this.form.onsubmit = (event) => {
         event.preventDefault();
         void this.submit(confirmation);
       };
     }
     this.element.showModal();
-    const button = confirmation.isHazardous ? this.cancelButton : this.confirmButton;
-    ([this.author, this.key].find(({ value }) => value.trim() === "") ?? button).focus();
+    const button =
+      confirmation.isHazardous || this.confirmButton.hidden ? this.cancelButton : this.confirmButton;
+    const inputs = this.session.method === "key" ? [this.author, this.key] : [];
+    (inputs.find(({ value }) => value.trim() === "") ?? button).focus();
   }
 
   private async submit(confirmation: Confirmation): Promise<void> {
     const author = this.author.value.trim();
-    const problem = findAuthorProblem(author, this.maxAuthorBytes);
+    const problem = this.session.name ? "" : findAuthorProblem(author, this.maxAuthorBytes);
     if (problem) {
       this.error.textContent = `Nothing was sent. ${problem}`;
       this.author.focus();
@@ -93,6 +109,8 @@ export class ConfirmationDialog {
     // The Escape key may have closed the dialog meanwhile, and an error must be seen.
     if (this.error.textContent) {
       this.element.showModal();
+    } else {
+      this.content.replaceChildren(); // It may hold a password.
     }
   }
 }

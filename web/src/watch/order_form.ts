@@ -5,7 +5,9 @@ import { updateChildren } from "../dom_update";
 import { formatDuration, formatNumber, formatPercent } from "../format";
 import { createOrderBadge, describeOrder, isOrderInForce, isOrderOpen, isRelease } from "../orders";
 import { postJson, RefusalError } from "./api";
-import { type ConfirmationDialog, createField } from "./confirmation";
+import type { ConfirmationDialog } from "./confirmation";
+import { createField } from "./fields";
+import { describeRestriction, type Session } from "./session";
 
 interface OrderRequest extends Pick<Order, "action" | "setting"> {
   duration_s: number;
@@ -40,7 +42,13 @@ function describeEffect(request: OrderRequest, asset: Asset, target?: Order): st
 }
 
 /** The historian decides whose order it is. Its refusal names the API's fields, which the form does not have. */
-function explainRefusal(error: unknown, { action }: OrderRequest, author: string, target?: Order): unknown {
+function explainRefusal(
+  error: unknown,
+  { action }: OrderRequest,
+  author: string,
+  { role }: Session,
+  target?: Order,
+): unknown {
   const isForeignRelease =
     action === "release" &&
     target?.action === "lockout" &&
@@ -48,7 +56,9 @@ function explainRefusal(error: unknown, { action }: OrderRequest, author: string
   return error instanceof RefusalError && isForeignRelease
     ? new Error(
         `Nothing was released. This lockout is by "${target.author}", and only they can release it. ` +
-          'If they cannot, make sure that their crew is clear, and choose the order "remove".',
+          (role === "supervisor"
+            ? 'If they cannot, make sure that their crew is clear, and choose the order "remove".'
+            : "If they cannot, ask a supervisor to remove it."),
       )
     : error;
 }
@@ -74,11 +84,7 @@ function describeNote({ asset, warning }: Receipt, order: Order | undefined, ord
 /** The form for orders to the selected site, with the receipt of the last one. */
 export class OrderForm {
   private readonly actuator = createElement("select", { name: "actuator", required: "" });
-  private readonly action = createElement(
-    "select",
-    { name: "action" },
-    ...Object.keys(ACTION_VERBS).map((action) => new Option(action)),
-  );
+  private readonly action = createElement("select", { name: "action" });
   private readonly setting = createElement("input", {
     name: "setting",
     type: "number",
@@ -118,7 +124,15 @@ export class OrderForm {
     private readonly assets: AssetIndex,
     private readonly dialog: ConfirmationDialog,
     maxOverrideS: number,
+    private readonly session: Session,
   ) {
+    const actions = Object.keys(ACTION_VERBS).filter(
+      (action) => action !== "remove" || session.role === "supervisor",
+    );
+    this.action.append(...actions.map((action) => new Option(action)));
+    if (session.role === "viewer") {
+      this.element.replaceChildren(createElement("p", { class: "note wide" }, describeRestriction(session)));
+    }
     this.minutes.max = String(maxOverrideS / 60);
     this.minutes.addEventListener("input", () =>
       this.minutes.setCustomValidity(
@@ -236,14 +250,18 @@ export class OrderForm {
       buttonText: `${verb} ${subject}${asset.name}`,
       isHazardous: true,
       send: async (author, operatorKey) => {
-        const { id, warning } = await postJson<{ id: number; warning: string }>("api/orders", operatorKey, {
-          ...request,
-          asset: asset.name,
-          author,
-          ...(target && { action: "release", order: target.id }),
-          ...(request.action === "remove" && { owner: target?.author }),
-        }).catch((error: unknown) => {
-          throw explainRefusal(error, request, author, target);
+        const { id, warning } = await postJson<{ id: number; warning: string }>(
+          "api/orders",
+          {
+            ...request,
+            asset: asset.name,
+            author,
+            ...(target && { action: "release", order: target.id }),
+            ...(request.action === "remove" && { owner: target?.author }),
+          },
+          operatorKey,
+        ).catch((error: unknown) => {
+          throw explainRefusal(error, request, author, this.session, target);
         });
         this.receipt = {
           id,

@@ -20,13 +20,15 @@ import { formatTime, setTimeOrigin } from "../time";
 import { Workspace } from "../workspace";
 import { createActiveOrderList } from "./active_orders";
 import { AlarmList } from "./alarms";
-import { fetchJson, getErrorMessage } from "./api";
+import { fetchJson, getErrorMessage, LoginError } from "./api";
 import { LiveAssetDetails } from "./asset_details";
 import { ConfirmationDialog } from "./confirmation";
+import { mountLogin } from "./login_page";
 import { OrderForm } from "./order_form";
 import { createLiveTiles, createMapState, markStateOutOfDate, SITE_HIGHLIGHTS } from "./overview";
 import { PermitCard } from "./permit_card";
 import { createRainTable } from "./rain_table";
+import { createSessionMenu, type Session } from "./session";
 import { createSpillTable } from "./spill_table";
 
 const POLL_PERIOD_MS = 1000;
@@ -67,10 +69,13 @@ class DashboardPage {
   private receivedAtMs = 0;
   private pressedAtMs = -Infinity;
 
-  constructor(data: WatchData) {
+  constructor(
+    data: WatchData,
+    private readonly session: Session,
+  ) {
     const { run, network, network_id, max_override_s, max_author_bytes } = data;
     this.networkId = network_id;
-    const dialog = new ConfirmationDialog(max_author_bytes);
+    const dialog = new ConfirmationDialog(max_author_bytes, session);
     const section = createElement("section", {}, this.notices, this.tiles);
     const glossary = createGlossary([
       "Unreachable",
@@ -87,7 +92,11 @@ class DashboardPage {
       "Rain permit",
       "Revoking rain",
     ]);
-    mountPage(describeRun(run), this.clock).append(section, glossary, dialog.element);
+    mountPage(describeRun(run), this.clock, ...createSessionMenu(session, dialog)).append(
+      section,
+      glossary,
+      dialog.element,
+    );
     this.selection = new Selection(new AssetIndex(network));
     this.workspace = new Workspace(section, this.selection, [
       ...SITE_HIGHLIGHTS,
@@ -105,7 +114,7 @@ class DashboardPage {
     this.alarmList = new AlarmList(this.selection, dialog);
     this.details = new LiveAssetDetails(
       this.selection,
-      new OrderForm(this.selection.assets, dialog, max_override_s),
+      new OrderForm(this.selection.assets, dialog, max_override_s, session),
       this.permits,
       this.state,
     );
@@ -131,16 +140,27 @@ class DashboardPage {
 
   async pollState(): Promise<void> {
     try {
-      const state = await fetchJson<LiveState & { network_id: string }>("api/state");
+      const [state, session] = await Promise.all([
+        fetchJson<LiveState & { network_id: string }>("api/state"),
+        fetchJson<Session>("api/session"),
+      ]);
       if (state.network_id !== this.networkId) {
         location.reload();
         throw new Error("The list of sites has changed. Reload this page.");
+      }
+      if (JSON.stringify(session) !== JSON.stringify(this.session)) {
+        location.reload();
+        throw new Error("Your login has changed. Reload this page.");
       }
       this.state = state;
       this.receivedAtMs = Date.now();
       this.connectionError = "";
     } catch (error) {
       this.connectionError = getErrorMessage(error);
+      // An open dialog may show that an order was not sent, or be about to renew the session.
+      if (error instanceof LoginError && !document.querySelector("dialog[open]")) {
+        location.reload();
+      }
     }
     setTimeout(() => void this.pollState(), POLL_PERIOD_MS);
     if (performance.now() - this.pressedAtMs > MAX_CLICK_DURATION_MS) {
@@ -209,7 +229,12 @@ class DashboardPage {
   }
 }
 
-export async function mountWatch(data: WatchData): Promise<void> {
+/** A browser without a login gets no data. */
+export async function mountWatch(data: WatchData | { run?: undefined }): Promise<void> {
+  if (!data.run) {
+    mountLogin();
+    return;
+  }
   setTimeOrigin(data.run.start_unix_s);
-  await new DashboardPage(data).pollState();
+  await new DashboardPage(data, await fetchJson<Session>("api/session")).pollState();
 }

@@ -1,0 +1,1 @@
+add_layer(accounts stormmesh_order_client)

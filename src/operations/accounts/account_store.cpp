@@ -1,0 +1,100 @@
+#include "operations/accounts/account_store.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "platform/support/file.h"
+
+namespace stormmesh {
+namespace {
+
+// Changes whenever the file does. Empty if there is no file.
+std::string read_file_stamp(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) < 0 && errno == ENOENT && !is_symlink(path)) {
+    return {};
+  }
+  return fmt::format("{} {} {} {}", status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                     status.st_ctim.tv_nsec);
+}
+
+}  // namespace
+
+AccountStore::AccountStore(const std::filesystem::path& directory)
+    : path_(directory / "accounts.json"), exchange_(directory) {}
+
+std::shared_ptr<const Accounts> AccountStore::read_accounts() {
+  const std::lock_guard lock(mutex_);
+  reload_changed_file();
+  if (file_error_.empty()) {
+    file_faults_.clear_fault();
+  } else if (accounts_->are_logins_required()) {
+    file_faults_.report_fault(file_error_ + "; the last known accounts stay in force");
+  } else {
+    throw InputError(file_error_);
+  }
+  return accounts_;
+}
+
+void AccountStore::reload_changed_file() {
+  try {
+    std::string stamp = read_file_stamp(path_);
+    if (stamp == file_stamp_) {
+      return;
+    }
+    file_stamp_.reset();
+    const AccountTable table = stamp.empty() ? AccountTable() : AccountTable::load_file(path_);
+    merge_table(table);
+    is_file_current_ = table == accounts_->get_table();
+    file_stamp_ = std::move(stamp);
+    file_error_.clear();
+  } catch (const std::runtime_error& error) {
+    file_error_ = error.what();
+  }
+}
+
+void AccountStore::merge_table(const AccountTable& table) {
+  AccountTable merged = accounts_->get_table();
+  merged.merge_table(table);
+  if (merged != accounts_->get_table()) {
+    accounts_ = std::make_shared<const Accounts>(std::move(merged));
+    is_file_current_ = false;
+  }
+}
+
+// Without `mutex_` while it waits for another process or the disk, so that logins go on.
+void AccountStore::change_accounts(const std::function<void(Accounts&)>& change) {
+  const FileDescriptor file_lock = open_file(path_.string() + ".lock", O_RDONLY | O_CREAT, 0600);
+  check_system_call(flock(file_lock.get(), LOCK_EX), path_.string() + ".lock");
+  std::unique_lock lock(mutex_);
+  file_stamp_.reset();
+  reload_changed_file();
+  if (!file_error_.empty()) {
+    throw InputError(file_error_ + ". Replace the file with any copy, or delete it if a historian has one");
+  }
+  Accounts accounts = *accounts_;
+  lock.unlock();
+  change(accounts);
+  accounts.get_table().save_file(follow_links(path_));
+  lock.lock();
+  merge_table(accounts.get_table());
+}
+
+ExchangeResult AccountStore::synchronise_accounts() {
+  std::unique_lock lock(mutex_);
+  reload_changed_file();
+  AccountTable table = accounts_->get_table();
+  lock.unlock();
+  ExchangeResult result = exchange_.exchange_fields(table);
+  lock.lock();
+  merge_table(table);
+  const bool must_save = !is_file_current_ && file_error_.empty();
+  lock.unlock();
+  if (must_save) {
+    change_accounts([](Accounts&) {});
+  }
+  return result;
+}
+
+}  // namespace stormmesh

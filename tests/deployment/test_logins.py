@@ -1,0 +1,243 @@
+"""Accounts of a running deployment, through the API and the command line."""
+
+import contextlib
+import json
+import re
+import shutil
+
+import pytest
+from login_client import (Client, add_accounts, create_certificate, format_basic_credentials, get_password,
+                          run_command, start_proxy, start_watch)
+
+from conftest import TIMEOUT_S, wait_until
+
+WAIT = ("--wait-s", TIMEOUT_S / 2)
+REMOVAL_QUERY = ("SELECT removal.author, lockout.author FROM orders AS removal "
+                 "JOIN orders AS lockout ON lockout.order_id = removal.target_id WHERE removal.action = 3")
+
+
+def give_order(destination, action, name, *arguments, status=0):
+    output = run_command(action, destination, "G_R2", "--by", name, *WAIT, *arguments, login=name,
+                         status=status)
+    assert status != 0 or f"by {name}: acknowledged" in output
+    return output
+
+
+def connect_as(url, name, authority_path=None):
+    client = Client(url, authority_path)
+    assert client.log_in(name) == 200
+    return client
+
+
+@pytest.mark.parametrize("uses_url", [True, False], ids=["url", "directory"])
+def test_only_a_supervisor_ends_the_lockout_of_another(running_pilot, uses_url):
+    pilot = running_pilot
+    add_accounts(pilot.deployment, alice="operator", bob="operator", carol="supervisor", victor="viewer")
+    with start_watch(pilot.deployment) as url:
+        destination = url if uses_url else pilot.deployment
+        order_id = int(re.search(r"\d+", give_order(destination, "lockout", "alice"))[0])
+        for password in ((), (get_password("bob"),)):
+            run_command("release", destination, "G_R2", "--by", "alice", lines=password, status=2)
+        assert "is a viewer" in give_order(destination, "lockout", "victor", status=2)
+        assert "'bob' has no" in give_order(destination, "release", "bob", status=2)
+        assert "'bob' has no" in give_order(destination, "release", "bob", "--order", order_id, status=2)
+        assert "only a supervisor" in give_order(destination, "release", "bob", "--owner", "ALICE", status=2)
+        token = run_command("token", "add", pilot.deployment, "bob", "script").strip()
+        assert "the login is 'bob'" in run_command("release", destination, "G_R2", "--by", "alice",
+                                                   token=token,
+                                                   status=2)
+        bob = connect_as(url, "bob")
+        release = {"asset": "G_R2", "action": "release", "order": order_id}
+        for change, status in (({"author": "alice"}, 403), ({"owner": "alice"}, 403), ({}, 400),
+                               ({"action": "remove"}, 400)):
+            assert bob.send_request("/api/orders", release | change)[0] == status
+
+        assert "by bob: acknowledged" in run_command("lockout", destination, "G_R2", *WAIT, token=token)
+        wait_until(lambda: bob.list_lockout_authors() == ["alice", "bob"])
+        give_order(destination, "release", "bob")
+        run_command("account", "remove", pilot.deployment, "alice")
+        wait_until(lambda: bob.list_lockout_authors() == ["alice"])
+        give_order(destination, "release", "alice", status=2)
+        give_order(destination, "release", "carol", "--owner", "alice")
+        wait_until(lambda: bob.list_lockout_authors() == [])
+        assert pilot.query(REMOVAL_QUERY) == [("carol", "alice")]
+        give_order(destination, "override", "bob", "--setting", 0.5, "--for-s", 3600)
+
+
+def test_lockouts_from_before_the_accounts_are_released_and_an_old_copy_releases_none(running_pilot,
+                                                                                      tmp_path):
+    pilot = running_pilot
+    for name in ("Crew  7", "divers"):
+        assert "acknowledged" in pilot.run_command("lockout", "G_R2", "--by", name, *WAIT)
+    old_copy = shutil.copytree(pilot.deployment, tmp_path / "copy",
+                               ignore=shutil.ignore_patterns("*.sqlite*"))
+    with start_watch(pilot.deployment) as url:
+        lockout = {"asset": "G_R2", "action": "lockout", "author": "anyone"}
+        assert "no accounts yet" in Client(url, Authorization="Bearer x").send_request("/api/orders",
+                                                                                       lockout)[1]
+        assert Client(url).send_request("/api/state")[0] == 200
+        add_accounts(pilot.deployment, **{"crew 7": "operator", "carol": "supervisor"})
+        assert Client(url).send_request("/api/state")[0] == 401
+
+        # As `watch` does every few seconds.
+        wait_until(lambda: run_command("account", "list", pilot.deployment) and
+                   (pilot.deployment / "historian.toml.accounts").exists())
+        assert "the order has no login" in give_order(old_copy, "release", "divers", status=2)
+        give_order(old_copy, "lockout", "fitters")
+        give_order(url, "release", "crew 7")
+        give_order(url, "release", "carol", "--owner", "divers")
+        carol = connect_as(url, "carol")
+        wait_until(lambda: carol.list_lockout_authors() == ["fitters"])
+
+
+def test_a_change_reaches_the_watch_of_another_machine_through_the_historian(running_pilot, tmp_path):
+    pilot = running_pilot
+    standby = shutil.copytree(pilot.deployment, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sqlite*"))
+    # More than one datagram holds.
+    for index in range(8):
+        run_command("account", "add", pilot.deployment, f"viewer {index}", "--role", "viewer",
+                    "--no-password",
+                    "--proxy-user", f"{index}{'x' * 200}@example.org")
+    add_accounts(pilot.deployment, alice="operator", bob="operator")
+    with start_watch(pilot.deployment) as url, start_watch(standby) as standby_url:
+        wait_until(lambda: (standby / "accounts.json").exists() and "bob" in run_command("account", "list",
+                                                                                         standby))
+        assert run_command("account", "list", standby) == run_command("account", "list", pilot.deployment)
+        alice, bob = connect_as(standby_url, "alice"), connect_as(url, "bob")
+        old_text = (standby / "accounts.json").read_text()
+
+        # Each machine makes a change while they cannot exchange them.
+        pilot.kill_program("historian")
+        (pilot.deployment / "historian.toml.accounts").unlink()
+        run_command("account", "remove", pilot.deployment, "alice")
+        run_command("account", "change", standby, "alice", "--role", "supervisor")
+        run_command("account", "password", standby_url, "bob", login="bob", lines=("a password for two",))
+        pilot.start_program("historian")
+        for client in alice, bob:
+            wait_until(lambda: client.send_request("/api/session")[0] == 401)
+        assert bob.log_in("bob", "a password for two") == 200
+        (standby / "accounts.json").write_text(old_text)
+        assert alice.log_in("alice") == 401
+    assert "by bob: acknowledged" in run_command("lockout", standby, "G_R2", "--by", "bob", *WAIT,
+                                                 lines=("a password for two",))
+
+
+def test_a_lockout_needs_neither_the_accounts_file_nor_the_first_watch(running_pilot):
+    pilot = running_pilot
+    add_accounts(pilot.deployment, alice="operator")
+    accounts_path = pilot.deployment / "accounts.json"
+    with start_watch(pilot.deployment) as dead_url:
+        wait_until((pilot.deployment / "historian.toml.accounts").exists)
+    accounts_path.write_text("{")
+    with start_watch(pilot.deployment) as url:
+        wait_until(lambda: Client(url).send_request("/api/state")[0] == 401)
+        give_order(f"{dead_url},{url}", "lockout", "alice")
+    assert "nothing was sent" in give_order(url, "lockout", "alice", status=1)
+    assert "accounts.json" in run_command("account", "remove", pilot.deployment, "alice", status=2)
+
+    pilot.kill_program("historian")
+    (pilot.deployment / "historian.toml.accounts").write_text("{")
+    pilot.start_program("historian")
+    with start_watch(pilot.deployment) as url:
+        assert Client(url).send_request("/api/state")[0] == 503
+    assert "by crew: acknowledged" in run_command("lockout", pilot.deployment, "G_R2", "--by", "crew", *WAIT)
+    assert "only a lockout" in give_order(pilot.deployment, "release", "alice", status=2)
+    assert accounts_path.read_text() == "{"
+
+
+def test_the_proxy_of_the_guide_makes_each_user_the_author_of_their_own_orders(running_pilot, tmp_path):
+    pilot = running_pilot
+    run_command("account", "add", pilot.deployment, "operator1", "--role", "operator", "--no-password")
+    run_command("account", "add", pilot.deployment, "operator2", "--role", "operator", "--no-password",
+                "--proxy-user", "two@example.org")
+    proxy_key = "ab" * 32
+    (tmp_path / "proxy.key.txt").write_text(proxy_key + "\r\n")
+    with start_watch(pilot.deployment, "--proxy-key-file", tmp_path / "proxy.key.txt") as watch_url, \
+            start_proxy(tmp_path, watch_url, proxy_key,
+                        ["operator1", "operator2", "two@example.org", "guest"]) as (url, certificate_path):
+        def sign_on(user):
+            return Client(url, certificate_path, Origin=url.rstrip("/"),
+                          Authorization=format_basic_credentials(user, f"sign-on of {user}"))
+
+        output = run_command("lockout", url, "G_R2", "--by", "two@example.org", "--ca-file", certificate_path,
+                             *WAIT, lines=("sign-on of two@example.org",))
+        assert "by operator2: acknowledged" in output
+        first = sign_on("operator1")
+        lockout = {"asset": "G_R2", "action": "lockout"}
+        assert first.send_request("/api/orders", lockout | {"author": "operator2"})[0] == 403
+        assert first.send_request("/api/orders", lockout, Origin="https://other.example")[0] == 403
+        assert first.send_request("/api/orders", lockout, **{"Content-Type": "text/plain"})[0] == 415
+        status, text = first.send_request("/api/orders", lockout, **{"X-Forwarded-User": "two@example.org"})
+        assert status == 200 and json.loads(text)["author"] == "operator1"
+        wait_until(lambda: first.list_lockout_authors() == ["operator1", "operator2"])
+
+        for user in ("guest", "operator2"):
+            assert sign_on(user).send_request("/")[0] == 403
+        assert Client(url, certificate_path).send_request("/api/state")[0] == 401
+        beside_proxy = Client(watch_url, **{"X-Forwarded-User": "operator1"})
+        assert beside_proxy.send_request("/api/state")[0] == 401
+        assert beside_proxy.send_request("/api/state", **{"X-Proxy-Key": "cd" * 32})[0] == 403
+
+
+def test_tls_verifies_the_server_and_follows_a_renewed_certificate(running_pilot, tmp_path):
+    pilot = running_pilot
+    add_accounts(pilot.deployment, alice="operator")
+    certificate_path, key_path = create_certificate(tmp_path)
+    other_certificate_path, other_key_path = create_certificate(tmp_path, "other", "127.0.0.2")
+    assert "cannot use the certificate" in run_command("watch", pilot.deployment, "--port", 0, "--tls-cert",
+                                                       certificate_path, "--tls-key", other_key_path,
+                                                       status=2)
+    assert "needs --tls-cert" in run_command("watch", pilot.deployment, "--bind", "0.0.0.0", status=2)
+    with start_watch(pilot.deployment, "--tls-cert", certificate_path, "--tls-key", key_path) as url:
+        assert "not trusted" in give_order(url, "lockout", "alice", status=1)
+        give_order(url, "lockout", "alice", "--ca-file", certificate_path)
+        client = connect_as(url, "alice", certificate_path)
+        attributes = {header.split("; ", 3)[3] for header in client.cookie_headers}
+        assert attributes == {"HttpOnly; SameSite=Lax; Secure"}
+        with contextlib.suppress(ConnectionError):
+            assert Client(url.replace("https", "http")).send_request("/api/state")[0] != 200
+
+        # Between the two files of a renewal, the old pair stays.
+        client.authority_path = shutil.copy(certificate_path, tmp_path / "old.crt")
+        shutil.copy(other_certificate_path, certificate_path)
+        assert client.send_request("/api/state")[0] == 200
+        shutil.copy(other_key_path, key_path)
+        assert "IP address mismatch" in give_order(url, "release", "alice", "--ca-file", certificate_path,
+                                                   status=1)
+        create_certificate(tmp_path)
+        give_order(url, "release", "alice", "--ca-file", certificate_path)
+
+
+def test_accounts_and_tokens_are_added_listed_changed_and_removed(pilot):
+    pilot.commission()
+    directory = pilot.deployment
+    run_command("account", "add", directory, "Jörg", "--role", "Operator", lines=("\ufeffa long password\r",))
+    run_command("account", "add", directory, "=scraper", "--role", "viewer", "--no-password")
+    token = run_command("token", "add", directory, "=scraper", "metrics", "--days", 30).strip()
+    for name, password, message in (("JÖRG", "a long password", "exists already"),
+                                    ("a", "short", "at least 12"),
+                                    ("a", "", "is missing")):
+        assert message in run_command("account", "add", directory, name, "--role", "viewer",
+                                      lines=(password,),
+                                      status=2)
+    assert "no deployment" in run_command("account", "list", directory / "sites", status=2)
+    assert run_command("account", "list", directory).splitlines()[1:] == ["\"'=scraper\",viewer,false,,1",
+                                                                          "Jörg,operator,true,,0"]
+    assert re.search(r",metrics,20\d\d-.*Z$", run_command("token", "list", directory))
+    text = (directory / "accounts.json").read_text()
+    assert "$argon2id$" in text and "a long password" not in text and token not in text
+    assert (directory / "accounts.json").stat().st_mode & 0o077 == 0
+
+    with start_watch(directory) as url:
+        scraper, user = Client(url, Authorization=f"Bearer {token}"), Client(url)
+        assert "stormmesh_historian_readable" in scraper.send_request("/metrics")[1]
+        assert user.log_in("jörg", "a long password") == 200
+        run_command("account", "change", directory, "Jörg", "--role", "viewer")
+        assert json.loads(user.send_request("/api/session")[1])["role"] == "viewer"
+        run_command("account", "change", directory, "Jörg", "--password", login="Jörg")
+        assert user.send_request("/api/session")[0] == 401 and user.log_in("Jörg") == 200
+        run_command("token", "remove", directory, "=scraper", "metrics")
+        assert scraper.send_request("/metrics")[0] == 401
+    with start_watch(directory, "--session-s", 1) as url:
+        user = connect_as(url, "Jörg")
+        wait_until(lambda: user.send_request("/api/session")[0] == 401)
