@@ -9,7 +9,7 @@ set_target_properties(stormmesh_python PROPERTIES OUTPUT_NAME _core
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/stormmesh)
 target_include_directories(stormmesh_python SYSTEM PRIVATE ${PYBIND11_INCLUDE_DIRECTORY})
 target_compile_definitions(stormmesh_python PRIVATE STORMMESH_VERSION="${PROJECT_VERSION}")
-target_link_libraries(stormmesh_python PRIVATE stormmesh_report stormmesh_siting)
+target_link_libraries(stormmesh_python PRIVATE stormmesh_report stormmesh_study)
 # Other modules of the process must not bind to the static C++ library in this one.
 target_link_options(stormmesh_python PRIVATE LINKER:--exclude-libs,ALL)
 

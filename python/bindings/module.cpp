@@ -25,4 +25,5 @@ PYBIND11_MODULE(_core, module) {
   module.attr("EXTRA_DRAIN_H") = stormmesh::kExtraDrainHours;
   stormmesh::bind_city(module);
   stormmesh::bind_simulation(module);
+  stormmesh::bind_study(module);
 }

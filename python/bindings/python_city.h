@@ -20,5 +20,6 @@ std::vector<std::string> list_actuator_names(const City& city);
 
 void bind_city(pybind11::module_& module);
 void bind_simulation(pybind11::module_& module);
+void bind_study(pybind11::module_& module);
 
 }  // namespace stormmesh

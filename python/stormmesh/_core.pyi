@@ -16,6 +16,12 @@ def judge_harm(summaries_json: str) -> str:
 def require_matching_run(name: str, summaries_json: str, policy: str, extra_s: float) -> None:
     """Raises InputError unless the JSON array [summary, reference] holds runs of one scenario."""
 
+def describe_study_inputs(city: City) -> str:
+    """JSON that identifies the contents of the city's files."""
+
+def run_segment(city: City, segment_json: str, hydrology_state: bytes) -> str:
+    """Runs one segment of `stormmesh study`, and returns its result as JSON."""
+
 class City:
     def __init__(self, path: str | PathLike[str], seed: int | None, duration_h: float | None,
                  treatment: Sequence[str], sites_csv: str | None = None) -> None: ...

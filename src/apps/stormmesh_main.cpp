@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   add_audit_command(app);
   add_harm_command(app);
   add_compare_command(app);
+  add_study_command(app);
   add_report_command(app);
   add_export_command(app);
   add_watch_command(app);

@@ -44,7 +44,7 @@ function describeCountIncreases(increases: CountIncrease[]): string[] {
     );
 }
 
-const formatVerdictText = (text: string) => text.replace(/(?<=\d) m3\b/g, " m³");
+export const formatVerdictText = (text: string) => text.replace(/(?<=\d) m3\b/g, " m³");
 
 export function createHarmTile({ status }: HarmVerdict): HTMLElement {
   const [value, detail] = {
@@ -81,7 +81,7 @@ export function createHarmNotices(entries: LabelledHarms[]): HTMLElement[] {
   return [...verdicts, ...notices];
 }
 
-function createVerdictCard(entries: LabelledHarms[]): HTMLElement {
+export function createVerdictCard(entries: LabelledHarms[]): HTMLElement {
   const rows = entries.flatMap(({ label, harms }) =>
     (harms.harm?.checks ?? []).map(({ status, storm, text }) => [
       label,

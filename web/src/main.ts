@@ -8,12 +8,14 @@ import { mountComparison } from "./comparison/page";
 import { createAlert } from "./dom";
 import { mountDeploymentReport } from "./report/deployment_page";
 import { mountReport } from "./report/page";
+import { mountStudy } from "./study/page";
 import { mountWatch } from "./watch/page";
 
 const MOUNT_FUNCTIONS: Record<string, (data: never) => void | Promise<void>> = {
   report: mountReport,
   deployment: mountDeploymentReport,
   comparison: mountComparison,
+  study: mountStudy,
   watch: mountWatch,
 };
 

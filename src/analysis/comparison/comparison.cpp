@@ -116,17 +116,6 @@ json convert_summary(const RunSummary& summary) {
   return result;
 }
 
-// `commissioning` is null under a policy without controllers.
-bool can_command_actuator(const City& city, const Commissioning* commissioning) {
-  if (commissioning == nullptr || !city.scenario.operator_events.empty()) {
-    return std::ranges::any_of(city.sites, [](const Site& site) { return !site.actuators.empty(); });
-  }
-  return std::ranges::any_of(commissioning->sites, [](const SiteConfig& site) {
-    return site.mode != SiteMode::kShadow &&
-           !std::ranges::all_of(site.actuators, &ActuatorConfig::is_left_to_model);
-  });
-}
-
 // Returns null, without simulating, if the water would move as under `passive`.
 json run_policy(const City& city, const RunOptions& options) {
   const std::shared_ptr<const Commissioning> commissioning = commission_for_policy(city, options.policy);

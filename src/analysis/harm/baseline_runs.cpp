@@ -38,6 +38,16 @@ nlohmann::json read_run_summary(const std::filesystem::path& path) {
   return summary;
 }
 
+bool can_command_actuator(const City& city, const Commissioning* commissioning) {
+  if (commissioning == nullptr || !city.scenario.operator_events.empty()) {
+    return std::ranges::any_of(city.sites, [](const Site& site) { return !site.actuators.empty(); });
+  }
+  return std::ranges::any_of(commissioning->sites, [](const SiteConfig& site) {
+    return site.mode != SiteMode::kShadow &&
+           !std::ranges::all_of(site.actuators, &ActuatorConfig::is_left_to_model);
+  });
+}
+
 City extend_without_rain(City city, double extra_s) {
   const double end_s = city.model.options.duration_s;
   for (RainGauge& gauge : city.model.gauges) {

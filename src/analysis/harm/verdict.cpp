@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <functional>
 #include <utility>
 
 #include "analysis/harm/harm.h"
@@ -86,22 +85,32 @@ class Judge {
   Judge(const json& run, const json& passive)
       : run_(run), passive_(passive), storms_(pair_storms(run, passive)) {}
 
+  const std::vector<StormPair>& get_storms() const { return storms_; }
+
   // A fall at one node, or in another storm, offsets no rise.
+  HarmCheck check_storm_flooding(const StormPair& storm) const {
+    double added_ml = 0;
+    std::pair<double, std::string> worst;
+    for (const auto& [node, volume_ml] : storm.run.street_ml) {
+      const double rise_ml = volume_ml - storm.passive.get_street_ml(node);
+      added_ml += std::max(0.0, rise_ml);
+      worst = rise_ml > worst.first ? std::pair(rise_ml, node) : worst;
+    }
+    HarmCheck check = make_volume_check(
+        "flooding", worst.first > 0 ? "flooding, most at " + worst.second : "flooding", added_ml / kMlPerM3,
+        std::max(kMaxAddedFloodFraction * storm.inflow_ml / kMlPerM3, kMinFloodLimitM3));
+    check.node = worst.second;
+    return check;
+  }
+
+  HarmCheck check_storm_river_spill(const StormPair& storm) const {
+    return make_volume_check("river-spill", "river spill",
+                             (storm.run.river_spill_ml - storm.passive.river_spill_ml) / kMlPerM3,
+                             kMaxAddedRiverFraction * storm.inflow_ml / kMlPerM3);
+  }
+
   HarmCheck check_flooding() const {
-    HarmCheck result = check_each_storm([&](const StormPair& storm) {
-      double added_ml = 0;
-      std::pair<double, std::string> worst;
-      for (const auto& [node, volume_ml] : storm.run.street_ml) {
-        const double rise_ml = volume_ml - storm.passive.get_street_ml(node);
-        added_ml += std::max(0.0, rise_ml);
-        worst = rise_ml > worst.first ? std::pair(rise_ml, node) : worst;
-      }
-      HarmCheck check = make_volume_check(
-          "flooding", worst.first > 0 ? "flooding, most at " + worst.second : "flooding", added_ml / kMlPerM3,
-          std::max(kMaxAddedFloodFraction * storm.inflow_ml / kMlPerM3, kMinFloodLimitM3));
-      check.node = worst.second;
-      return check;
-    });
+    HarmCheck result = check_each_storm(&Judge::check_storm_flooding);
     double run_ml = 0;
     for (const auto& [node, volume_ml] : storms_.front().run.street_ml) {
       run_ml += volume_ml;
@@ -111,11 +120,7 @@ class Judge {
   }
 
   HarmCheck check_river_spill() const {
-    HarmCheck result = check_each_storm([&](const StormPair& storm) {
-      return make_volume_check("river-spill", "river spill",
-                               (storm.run.river_spill_ml - storm.passive.river_spill_ml) / kMlPerM3,
-                               kMaxAddedRiverFraction * storm.inflow_ml / kMlPerM3);
-    });
+    HarmCheck result = check_each_storm(&Judge::check_storm_river_spill);
     require_storms(result, storms_.front().run.river_spill_ml > 0);
     return result;
   }
@@ -164,10 +169,10 @@ class Judge {
 
  private:
   // Returns the check of the worst storm.
-  HarmCheck check_each_storm(const std::function<HarmCheck(const StormPair&)>& check_storm) const {
+  HarmCheck check_each_storm(HarmCheck (Judge::*check_storm)(const StormPair&) const) const {
     std::vector<HarmCheck> checks;
     for (const StormPair& storm : storms_) {
-      checks.push_back(check_storm(storm));
+      checks.push_back((this->*check_storm)(storm));
       checks.back().storm_start_s = storm.start_s;
     }
     HarmCheck worst = std::ranges::max(checks, {}, get_rank);
@@ -331,6 +336,15 @@ HarmVerdict judge_harm(const JudgedRuns& runs) {
     storage.text += fmt::format(" in runs that last {} h longer", kExtraDrainHours);
   }
   return verdict;
+}
+
+std::vector<StormHarm> judge_storms(const json& run, const json& passive) {
+  const Judge judge(run, passive);
+  std::vector<StormHarm> storms;
+  for (const StormPair& storm : judge.get_storms()) {
+    storms.push_back({storm, judge.check_storm_flooding(storm), judge.check_storm_river_spill(storm)});
+  }
+  return storms;
 }
 
 void to_json(nlohmann::ordered_json& json, const HarmVerdict& verdict) {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "analysis/harm/storm_pairs.h"
 #include "simulation/harness/scenario_checksums.h"
 
 namespace stormmesh {
@@ -63,6 +64,15 @@ struct JudgedRuns {
 
 // Throws InputError if a summary lacks a metric.
 HarmVerdict judge_harm(const JudgedRuns& runs);
+
+struct StormHarm {
+  StormPair volumes;
+  HarmCheck flooding;
+  HarmCheck river_spill;
+};
+
+// The checks of each storm, of which judge_harm() keeps the worst.
+std::vector<StormHarm> judge_storms(const nlohmann::json& run, const nlohmann::json& passive);
 
 void to_json(nlohmann::ordered_json& json, const HarmVerdict& verdict);
 

@@ -14,6 +14,19 @@ void shift_points(std::vector<CurvePoint>& points, double shift_s) {
   }
 }
 
+// Each run indexes its rain several times, so a window of a long record keeps only the rain that it can read.
+void trim_rain(std::vector<CurvePoint>& points, double duration_s) {
+  constexpr double kMaxRuleHistoryS = 48 * 3600;  // Of a control rule's past rain.
+  const auto end = std::ranges::upper_bound(points, duration_s, {}, &CurvePoint::x);
+  auto begin = std::ranges::upper_bound(points, -kMaxRuleHistoryS, {}, &CurvePoint::x);
+  begin -= begin == points.begin() ? 0 : 1;
+  std::vector<CurvePoint> kept_points(begin, end);
+  if (end != points.end()) {
+    kept_points.push_back({end->x, 0});
+  }
+  points = std::move(kept_points);
+}
+
 // A tide repeats daily from its first point, which lies at the start of the run.
 Curve rotate_tide(const Curve& tide, double shift_s) {
   const double phase_s = std::fmod(shift_s, kSecondsPerDay);
@@ -40,7 +53,9 @@ City cut_time_window(City city, int64_t start_s, int64_t duration_s, double warm
   model.options.duration_s = duration_s;
   for (RainGauge& gauge : model.gauges) {
     shift_points(gauge.intensities, start_s);
+    trim_rain(gauge.intensities, duration_s);
   }
+  shift_points(model.climate.temperature_c.points, start_s);
   for (Curve& series : model.series) {
     shift_points(series.points, start_s);
   }

@@ -17,6 +17,7 @@ void add_run_command(CLI::App& app);
 void add_audit_command(CLI::App& app);
 void add_harm_command(CLI::App& app);
 void add_compare_command(CLI::App& app);
+void add_study_command(CLI::App& app);
 void add_report_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_watch_command(CLI::App& app);

@@ -27,15 +27,19 @@ void add_choice(CLI::App& command, const std::string& option_name, const std::st
 
 }  // namespace
 
-void add_city_options(CLI::App& command, PlantBackend& plant, CityOverrides& overrides) {
-  add_choice(command, "--plant", "The hydraulics; swmm loads STORMMESH_SWMM_LIBRARY", plant,
-             {PlantBackend::kNative, PlantBackend::kSwmm}, get_plant_name);
+void add_override_options(CLI::App& command, CityOverrides& overrides) {
   command.add_option("--seed", overrides.seed, "Replaces the scenario's seed")
       ->check(CLI::NonNegativeNumber.description(""));
   command.add_option("--duration-h", overrides.duration_h, "Replaces the scenario's duration");
   command.add_option("--treatment", overrides.treatment, "An outfall that counts as treatment; repeatable")
       ->type_name("NAME")
       ->allow_extra_args(false);
+}
+
+void add_city_options(CLI::App& command, PlantBackend& plant, CityOverrides& overrides) {
+  add_choice(command, "--plant", "The hydraulics; swmm loads STORMMESH_SWMM_LIBRARY", plant,
+             {PlantBackend::kNative, PlantBackend::kSwmm}, get_plant_name);
+  add_override_options(command, overrides);
 }
 
 void add_run_arguments(CLI::App& command, RunArguments& arguments) {

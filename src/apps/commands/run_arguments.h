@@ -16,7 +16,10 @@ struct RunArguments {
   RunOptions options;
 };
 
-// Adds --plant, --seed, --duration-h and --treatment.
+// Adds --seed, --duration-h and --treatment.
+void add_override_options(CLI::App& command, CityOverrides& overrides);
+
+// Adds those and --plant.
 void add_city_options(CLI::App& command, PlantBackend& plant, CityOverrides& overrides);
 
 // Adds SCENARIO, --out, --policy, --plant, --seed, --duration-h, --treatment, --trace, --force and --quiet.

@@ -7,8 +7,7 @@
 namespace stormmesh {
 namespace {
 
-// An event lasts until its outfall has been dry for this long, and counts if it exceeds this volume.
-constexpr int64_t kEventGapMs = 12 * 3'600'000;
+// An event counts if it exceeds this volume.
 constexpr int64_t kEventThresholdMl = 50'000'000;
 
 std::vector<SpillMeter::CityYear> list_years(const ModelOptions& options) {
@@ -25,8 +24,9 @@ std::vector<SpillMeter::CityYear> list_years(const ModelOptions& options) {
 
 }  // namespace
 
-SpillMeter::SpillMeter(const City& city)
+SpillMeter::SpillMeter(const City& city, DischargeObserver observe_discharge)
     : city_(city),
+      observe_discharge_(std::move(observe_discharge)),
       outfall_by_node_(city.model.nodes.size(), kNoIndex),
       outflows_ml_(city.model.nodes.size()),
       years_(list_years(city.model.options)) {
@@ -75,10 +75,15 @@ void SpillMeter::count_discharges(int64_t now_ms) {
 
 void SpillMeter::count_discharge(size_t outfall_index) {
   Outfall& outfall = outfalls_[outfall_index];
-  if (is_counted_flow(std::exchange(outfall.uncounted_ml, 0),
-                      outfall.last_discharge_ms - outfall.uncounted_start_ms)) {
-    outfall_years_[year_index_ * outfalls_.size() + outfall_index].count_12_24 +=
-        outfall.counter.count_discharge(outfall.uncounted_start_ms, outfall.last_discharge_ms);
+  OutfallYear& year = outfall_years_[year_index_ * outfalls_.size() + outfall_index];
+  const Discharge discharge{year.year, year.node, outfall.uncounted_start_ms, outfall.last_discharge_ms,
+                            std::exchange(outfall.uncounted_ml, 0)};
+  const bool is_counted = is_counted_flow(discharge.volume_ml, discharge.end_ms - discharge.start_ms);
+  if (is_counted) {
+    year.count_12_24 += outfall.counter.count_discharge(discharge.start_ms, discharge.end_ms);
+  }
+  if (observe_discharge_) {
+    observe_discharge_(discharge, is_counted);
   }
 }
 
@@ -93,7 +98,7 @@ void SpillMeter::record_discharge(uint32_t outfall_index, int64_t start_ms, int6
   outfall.uncounted_ml += volume_ml;
 
   const int64_t previous_ml =
-      start_ms - outfall.last_discharge_ms < kEventGapMs ? outfall.event_volume_ml : 0;
+      start_ms - outfall.last_discharge_ms < kSpillEventGapMs ? outfall.event_volume_ml : 0;
   outfall.event_volume_ml = previous_ml + volume_ml;
   outfall.last_discharge_ms = end_ms;
   if (previous_ml <= kEventThresholdMl && outfall.event_volume_ml > kEventThresholdMl) {

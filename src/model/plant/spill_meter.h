@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -11,6 +12,9 @@
 #include "model/plant/state_layout.h"
 
 namespace stormmesh {
+
+// A spill event lasts until its outfall has been dry for this long.
+inline constexpr int64_t kSpillEventGapMs = 12 * 3'600'000;
 
 // The true spill of each river outfall by calendar year, under any policy.
 class SpillMeter {
@@ -30,8 +34,18 @@ class SpillMeter {
     int64_t spill_ml = 0;  // To rivers and streets.
   };
 
+  struct Discharge {
+    int32_t year = 0;
+    uint32_t node = 0;
+    int64_t start_ms = 0;
+    int64_t end_ms = 0;
+    int64_t volume_ml = 0;
+  };
+  // Receives all spill to the river in parts of at most kFlowPeriodMs, each outfall's in the order of time.
+  using DischargeObserver = std::function<void(const Discharge&, bool is_counted)>;
+
   // `city` must outlive this object.
-  explicit SpillMeter(const City& city);
+  explicit SpillMeter(const City& city, DischargeObserver observe_discharge = {});
 
   // After each advance of `hydraulics`, which covered this interval.
   void record_period(int64_t start_ms, int64_t end_ms, const Hydraulics& hydraulics);
@@ -69,6 +83,7 @@ class SpillMeter {
   void count_discharge(size_t outfall_index);
 
   const City& city_;
+  DischargeObserver observe_discharge_;
   std::vector<uint32_t> outfall_by_node_;  // kNoIndex unless the node spills to a river.
   std::vector<int64_t> outflows_ml_;       // By node, at the end of the last period.
   std::vector<Outfall> outfalls_;

@@ -23,7 +23,7 @@ PageJson describe_each(const auto& items, const auto& describe) {
 // Bytes that are not UTF-8, which a model's names may hold, become U+FFFD.
 std::string format_json(const PageJson& json);
 
-// `kind` is "report", "deployment", "comparison" or "watch".
+// `kind` is a key of MOUNT_FUNCTIONS in web/src/main.ts.
 std::string format_page(std::string_view kind, const PageJson& data);
 
 // The differences of consecutive `values` as little-endian 32-bit integers, in zlib format, in base64.

@@ -9,7 +9,6 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
-#include <list>
 
 #include "platform/support/file.h"
 #include "platform/support/input_error.h"
@@ -40,9 +39,11 @@ json compute_reply(const ProcessJob& job) {
   _exit(is_sent ? 0 : 1);
 }
 
-class JobProcess {
+}  // namespace
+
+class ProcessPool::Process {
  public:
-  JobProcess(const ProcessJob& job, size_t index) : job_(job), index_(index) {
+  Process(const ProcessJob& job, size_t job_id) : name_(job.name), job_id_(job_id) {
     std::array<int, 2> ends{};
     check_system_call(pipe(ends.data()), "pipe");
     reply_pipe_ = FileDescriptor(ends[0]);
@@ -53,16 +54,15 @@ class JobProcess {
       run_child(job, write_end.get(), parent_pid);
     }
   }
-  JobProcess(const JobProcess&) = delete;
-  JobProcess& operator=(const JobProcess&) = delete;
-  ~JobProcess() {
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process() {
     if (pid_ > 0) {
       kill(pid_, SIGKILL);
       waitpid(pid_, nullptr, 0);
     }
   }
 
-  size_t get_index() const { return index_; }
   int get_descriptor() const { return reply_pipe_.get(); }
 
   // Returns false at the end of the reply.
@@ -73,71 +73,86 @@ class JobProcess {
     return size > 0;
   }
 
-  json take_result() {
+  JobOutcome take_outcome() {
     int status = 0;
     waitpid(std::exchange(pid_, 0), &status, 0);
     if (WIFSIGNALED(status)) {
-      throw std::runtime_error(fmt::format("{}: killed by signal {}", job_.name, WTERMSIG(status)));
+      return {.job_id = job_id_, .loss = fmt::format("{}: killed by signal {}", name_, WTERMSIG(status))};
     }
-    const json reply = json::parse(reply_, nullptr, /*allow_exceptions=*/false);
-    if (!reply.is_object()) {
-      throw std::runtime_error(fmt::format("{}: ended without a result", job_.name));
-    }
-    if (reply.contains("input_error")) {
-      throw InputError(reply["input_error"].get<std::string>());
-    }
-    if (reply.contains("error")) {
-      throw std::runtime_error(fmt::format("{}: {}", job_.name, reply["error"].get<std::string>()));
-    }
-    return reply["result"];
+    return parse_job_reply(job_id_, name_, json::parse(reply_, nullptr, /*allow_exceptions=*/false));
   }
 
  private:
-  const ProcessJob& job_;
-  size_t index_;
+  std::string name_;
+  size_t job_id_;
   pid_t pid_ = 0;
   FileDescriptor reply_pipe_;
   std::string reply_;
 };
 
-std::list<JobProcess>::iterator wait_for_reply(std::list<JobProcess>& processes) {
+JobOutcome parse_job_reply(size_t job_id, const std::string& job_name, const json& reply) {
+  if (reply.contains("input_error")) {
+    throw InputError(reply["input_error"].get<std::string>());
+  }
+  if (reply.contains("error")) {
+    throw std::runtime_error(fmt::format("{}: {}", job_name, reply["error"].get<std::string>()));
+  }
+  if (!reply.contains("result")) {
+    return {.job_id = job_id, .loss = fmt::format("{}: ended without a result", job_name)};
+  }
+  return {.job_id = job_id, .result = reply["result"]};
+}
+
+ProcessPool::ProcessPool() = default;
+ProcessPool::~ProcessPool() = default;
+
+void ProcessPool::start_job(const ProcessJob& job, size_t job_id) {
+  processes_.push_back(std::make_unique<Process>(job, job_id));
+}
+
+void ProcessPool::kill_jobs() { processes_.clear(); }
+
+std::optional<JobOutcome> ProcessPool::wait_for_outcome(int timeout_ms) {
   std::vector<pollfd> descriptors;
-  for (const JobProcess& process : processes) {
-    descriptors.push_back({process.get_descriptor(), POLLIN, 0});
+  descriptors.reserve(processes_.size());
+  for (const std::unique_ptr<Process>& process : processes_) {
+    descriptors.push_back({process->get_descriptor(), POLLIN, 0});
   }
   while (true) {
-    const int ready_count = poll(descriptors.data(), descriptors.size(), -1);
+    const int ready_count = poll(descriptors.data(), descriptors.size(), timeout_ms);
     if (ready_count < 0 && errno == EINTR) {
       continue;
     }
-    check_system_call(ready_count, "poll");
-    auto process = processes.begin();
-    for (const pollfd& descriptor : descriptors) {
-      if (descriptor.revents != 0 && !process->read_reply_part()) {
-        return process;
+    if (check_system_call(ready_count, "poll") == 0) {
+      return std::nullopt;
+    }
+    for (size_t index = 0; index < descriptors.size(); ++index) {
+      if (descriptors[index].revents != 0 && !processes_[index]->read_reply_part()) {
+        const std::unique_ptr<Process> process = std::move(processes_[index]);
+        processes_.erase(processes_.begin() + static_cast<ptrdiff_t>(index));
+        return process->take_outcome();
       }
-      ++process;
     }
   }
 }
 
-}  // namespace
-
 std::vector<json> run_process_jobs(std::span<const ProcessJob> jobs, size_t process_count,
                                    bool shows_progress) {
   std::vector<json> results(jobs.size());
-  std::list<JobProcess> processes;
+  ProcessPool pool;
   size_t started_count = 0;
   for (size_t finished_count = 1; finished_count <= jobs.size(); ++finished_count) {
-    for (; started_count < jobs.size() && processes.size() < process_count; ++started_count) {
-      processes.emplace_back(jobs[started_count], started_count);
+    for (; started_count < jobs.size() && pool.get_job_count() < process_count; ++started_count) {
+      pool.start_job(jobs[started_count], started_count);
     }
-    const auto process = wait_for_reply(processes);
-    results[process->get_index()] = process->take_result();
+    JobOutcome outcome = pool.wait_for_outcome(-1).value();
+    if (!outcome.loss.empty()) {
+      throw std::runtime_error(outcome.loss);
+    }
+    results[outcome.job_id] = std::move(outcome.result);
     if (shows_progress) {
-      fmt::print(stderr, "[{}/{}] {}\n", finished_count, jobs.size(), jobs[process->get_index()].name);
+      fmt::print(stderr, "[{}/{}] {}\n", finished_count, jobs.size(), jobs[outcome.job_id].name);
     }
-    processes.erase(process);
   }
   return results;
 }

@@ -78,11 +78,15 @@ std::vector<NodeResult> collect_node_results(const City& city, const Plant& plan
   return rows;
 }
 
+AnnualSpill convert_to_annual_spill(const City& city, const SpillMeter::OutfallYear& year) {
+  return {year.year, city.model.nodes[year.node].name, year.volume_ml / 1e6, year.duration_ms / 3.6e6,
+          static_cast<double>(year.count_12_24)};
+}
+
 std::vector<AnnualSpill> collect_annual_spills(const City& city, const Plant& plant) {
   std::vector<AnnualSpill> rows;
   for (const SpillMeter::OutfallYear& year : plant.get_spill_meter().get_outfall_years()) {
-    rows.push_back({year.year, city.model.nodes[year.node].name, year.volume_ml / 1e6,
-                    year.duration_ms / 3.6e6, static_cast<double>(year.count_12_24)});
+    rows.push_back(convert_to_annual_spill(city, year));
   }
   return rows;
 }

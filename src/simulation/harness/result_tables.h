@@ -11,6 +11,7 @@
 
 #include "model/city/city.h"
 #include "model/plant/rain_record.h"
+#include "model/plant/spill_meter.h"
 
 namespace stormmesh {
 
@@ -40,6 +41,7 @@ struct AnnualSpill {
 
 // In the model's order.
 std::vector<NodeResult> collect_node_results(const City& city, const Plant& plant);
+AnnualSpill convert_to_annual_spill(const City& city, const SpillMeter::OutfallYear& year);
 // By year, and then in the model's order.
 std::vector<AnnualSpill> collect_annual_spills(const City& city, const Plant& plant);
 

@@ -1,0 +1,25 @@
+"""The task that a Dask worker runs for `stormmesh study --scheduler`."""
+import functools
+import json
+import threading
+
+from . import _core
+
+CITY_LOCK = threading.Lock()
+
+
+@functools.lru_cache(maxsize=1)
+def load_commissioned_city(study_json: str) -> _core.City:
+    study = json.loads(study_json)
+    city = _core.City(study["scenario"], study["seed"], study["duration_h"], study["treatment"])
+    if json.loads(_core.describe_study_inputs(city)) != study["inputs"]:
+        raise _core.InputError(f"{study['scenario']}: a worker's copy of it, or of a file that it names, differs")
+    city.commission()
+    return city
+
+
+def run_segment(study_json: str, segment_json: str, hydrology_state: bytes) -> str:
+    """A worker loads and commissions the city once, for all of its threads."""
+    with CITY_LOCK:
+        city = load_commissioned_city(study_json)
+    return _core.run_segment(city, segment_json, hydrology_state)

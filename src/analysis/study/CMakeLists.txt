@@ -1,0 +1,1 @@
+add_layer(study stormmesh_harm stormmesh_siting stormmesh_page)

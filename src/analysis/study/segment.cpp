@@ -1,0 +1,138 @@
+#include "analysis/study/segment.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "analysis/harm/baseline_runs.h"
+#include "analysis/siting/time_window.h"
+#include "analysis/study/record_cuts.h"
+#include "simulation/simulator/simulation.h"
+
+namespace stormmesh {
+
+namespace {
+
+// Keeps the faults or orders that start within `segment`, on its clock.
+template <typename Event>
+std::vector<Event> shift_events(std::vector<Event> events, double Event::*time_s, const Segment& segment) {
+  std::erase_if(events, [&](const Event& event) {
+    return convert_to_ms(event.*time_s) < segment.start_ms || convert_to_ms(event.*time_s) >= segment.end_ms;
+  });
+  for (Event& event : events) {
+    event.*time_s -= static_cast<double>(segment.start_ms) / 1000;
+  }
+  return events;
+}
+
+City make_segment_city(const City& record, const Segment& segment, std::vector<std::byte> hydrology_state) {
+  const int64_t duration_ms = segment.end_ms - segment.start_ms;
+  City city = cut_time_window(record, segment.start_ms / 1000, (duration_ms + 999) / 1000,
+                              segment.start_ms > 0 ? kSegmentWarmupMs / kSegmentHourMs : 0);
+  city.model.options.duration_s = static_cast<double>(duration_ms) / 1000;
+  if (segment.start_ms > 0) {
+    city.initial_hydrology = {-kSegmentWarmupMs, std::move(hydrology_state)};
+  }
+  Scenario& scenario = city.scenario;
+  scenario.faults = shift_events(record.scenario.faults, &Fault::start_s, segment);
+  scenario.operator_events = shift_events(record.scenario.operator_events, &OperatorEvent::time_s, segment);
+  // These files describe the whole record, so `report` must not load them for a segment's directory.
+  scenario.path = scenario.rain_path = "";
+  return segment.has_extra_drain ? extend_without_rain(std::move(city), kExtraDrainHours * 3600) : city;
+}
+
+CutState read_cut_state(const Model& model, const Hydraulics& hydraulics) {
+  std::set<uint32_t> links;
+  for (const ControlRule& rule : model.rules) {
+    for (const auto* actions : {&rule.then_actions, &rule.else_actions}) {
+      for (const RuleAction& action : *actions) {
+        // A pump cycles, so its state at one instant is a matter of phase.
+        if (model.links[action.link].kind != LinkKind::kPump) {
+          links.insert(action.link);
+        }
+      }
+    }
+  }
+  CutState state{hydraulics.compute_ledger().storage_ml};
+  for (const uint32_t link : links) {
+    state.ruled_settings.push_back(hydraulics.get_link_settings()[link]);
+  }
+  return state;
+}
+
+// A 12/24 block is longer than the gaps that this closes, so the count of the joined discharges is the same.
+class DischargeJoiner {
+ public:
+  explicit DischargeJoiner(std::vector<SpillMeter::Discharge>& discharges) : discharges_(discharges) {}
+
+  void add_discharge(const SpillMeter::Discharge& discharge) {
+    if (const auto entry = last_indices_.find(discharge.node); entry != last_indices_.end()) {
+      SpillMeter::Discharge& last = discharges_[entry->second];
+      if (last.year == discharge.year && discharge.start_ms - last.end_ms < kSpillEventGapMs) {
+        last.end_ms = discharge.end_ms;
+        last.volume_ml += discharge.volume_ml;
+        return;
+      }
+    }
+    last_indices_[discharge.node] = discharges_.size();
+    discharges_.push_back(discharge);
+  }
+
+ private:
+  std::vector<SpillMeter::Discharge>& discharges_;
+  std::map<uint32_t, size_t> last_indices_;  // By node, into `discharges_`.
+};
+
+void run_to_end(const City& city, int64_t start_ms, Simulation& simulation, SegmentResult& result) {
+  DischargeJoiner discharges(result.discharges);
+  DischargeJoiner counted_discharges(result.counted_discharges);
+  SpillMeter meter(city, [&](SpillMeter::Discharge discharge, bool is_counted) {
+    discharge.start_ms += start_ms;
+    discharge.end_ms += start_ms;
+    discharges.add_discharge(discharge);
+    if (is_counted) {
+      counted_discharges.add_discharge(discharge);
+    }
+  });
+  const int64_t duration_ms = convert_to_ms(city.model.options.duration_s);
+  while (!simulation.is_finished()) {
+    const int64_t period_start_ms = simulation.get_plant().get_time_ms();
+    simulation.step();
+    const Plant& plant = simulation.get_plant();
+    meter.record_period(period_start_ms, std::min(plant.get_time_ms(), duration_ms), plant.get_hydraulics());
+  }
+}
+
+}  // namespace
+
+std::string Segment::format_name() const {
+  return fmt::format("{}-{}-{}{}", get_policy_name(policy), start_ms / kSegmentHourMs,
+                     (end_ms + kSegmentHourMs - 1) / kSegmentHourMs, has_extra_drain ? "-drain" : "");
+}
+
+SegmentResult run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
+                          const Segment& segment, std::vector<std::byte> hydrology_state,
+                          const std::filesystem::path& run_directory) {
+  const City city = make_segment_city(record, segment, std::move(hydrology_state));
+  Simulation simulation(city, {.output_directory = run_directory, .policy = segment.policy},
+                        segment.policy == Policy::kMesh ? std::move(mesh_commissioning) : nullptr);
+  SegmentResult result{.initial_state = read_cut_state(city.model, simulation.get_plant().get_hydraulics())};
+  run_to_end(city, segment.start_ms, simulation, result);
+  const Plant& plant = simulation.get_plant();
+  result.final_state = read_cut_state(city.model, plant.get_hydraulics());
+  std::ranges::copy_if(plant.get_spill_meter().get_outfall_years(), std::back_inserter(result.outfall_years),
+                       [](const SpillMeter::OutfallYear& year) { return year.volume_ml > 0; });
+  const Actuators& actuators = plant.get_actuators();
+  for (uint32_t actuator = 0; actuator < actuators.get_drives().size(); ++actuator) {
+    result.start_counts.emplace_back(actuators.get_drives()[actuator].link,
+                                     actuators.get_start_count(actuator));
+  }
+  const RunSummary summary = simulation.finish();
+  result.summary = nlohmann::json::parse(format_summary_json(summary));
+  result.first_storm_inflow_ml = summary.storms.at(0).inflow_ml;
+  result.has_passed_audit = summary.audit.has_passed();
+  return result;
+}
+
+}  // namespace stormmesh

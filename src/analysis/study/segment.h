@@ -1,0 +1,64 @@
+// One part of a long record under one policy: an ordinary audited run, of which only the totals are kept.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "model/city/city.h"
+#include "model/commissioning/commissioning.h"
+#include "model/plant/spill_meter.h"
+#include "simulation/harness/run_options.h"
+
+namespace stormmesh {
+
+struct Segment {
+  Policy policy = Policy::kPassive;
+  int64_t start_ms = 0;
+  int64_t end_ms = 0;
+  bool has_extra_drain = false;  // It continues for kExtraDrainHours without rain.
+
+  // As in "mesh-0-168", with the times in hours.
+  std::string format_name() const;
+  auto operator<=>(const Segment&) const = default;
+};
+
+// What must agree on both sides of a cut.
+struct CutState {
+  int64_t storage_ml = 0;
+  std::vector<float> ruled_settings;  // Of the gates that the model's rules move, which may have latched.
+};
+
+// Times count from the start of the record, except in `summary`.
+struct SegmentResult {
+  nlohmann::json summary;  // The run's summary.json.
+  CutState initial_state;
+  CutState final_state;
+  int64_t first_storm_inflow_ml = 0;  // Over 24 h, or the whole storm if that is longer.
+  std::vector<SpillMeter::OutfallYear> outfall_years;
+  // In both lists, an outfall's discharges of one year are joined across gaps below kSpillEventGapMs.
+  std::vector<SpillMeter::Discharge> discharges;
+  std::vector<SpillMeter::Discharge> counted_discharges;   // Those that the 12/24 count includes.
+  std::vector<std::pair<uint32_t, int64_t>> start_counts;  // Each actuator's link, and its moves or starts.
+  bool has_passed_audit = false;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Segment, policy, start_ms, end_ms, has_extra_drain)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutState, storage_ml, ruled_settings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpillMeter::OutfallYear, year, node, volume_ml, duration_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpillMeter::Discharge, year, node, start_ms, end_ms, volume_ml)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentResult, summary, initial_state, final_state, first_storm_inflow_ml,
+                                   outfall_years, discharges, counted_discharges, start_counts,
+                                   has_passed_audit)
+
+// `hydrology_state` is from HydrologyPass, and empty for the record's first segment. `mesh_commissioning` is
+// of the whole record. The run's files stay in `run_directory`.
+SegmentResult run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
+                          const Segment& segment, std::vector<std::byte> hydrology_state,
+                          const std::filesystem::path& run_directory);
+
+}  // namespace stormmesh

@@ -1,0 +1,129 @@
+#include "analysis/study/study_directory.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "analysis/study/record_cuts.h"
+#include "core/protocol/checksum.h"
+#include "platform/support/input_error.h"
+#include "platform/support/output_directory.h"
+#include "platform/support/serialiser.h"
+#include "simulation/harness/run_directory.h"
+
+namespace stormmesh {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr const char* kSegmentsName = "segments";
+constexpr const char* kIdentityName = "segments/identity.json";
+constexpr const char* kResultsName = "segments/results";
+constexpr const char* kWorkName = "segments/work";
+constexpr const char* kRunsName = "segments/work/runs";
+constexpr const char* kFailedAuditsName = "segments/failed-audits";
+constexpr const char* kOutputNames[] = {kAnnualFileName, kStudyJsonName, kStudyPageName,
+                                        kResultsName,    kWorkName,      kFailedAuditsName};
+// The evidence of a segment of a large city takes hundreds of MB.
+constexpr ptrdiff_t kMaxFailedAuditCount = 4;
+
+json read_json(const fs::path& path) { return json::parse(std::ifstream(path), nullptr, false); }
+
+void write_json(const fs::path& path, const json& value) {
+  const std::string text = value.dump();
+  replace_file_durably(path, std::as_bytes(std::span(text)));
+}
+
+void refuse_foreign_files(const fs::path& directory) {
+  for (const char* name : kOutputNames) {
+    if (exists(directory / name)) {
+      throw InputError(
+          fmt::format("{}: a study writes a file of this name, but none created it; choose another --out",
+                      (directory / name).string()));
+    }
+  }
+}
+
+}  // namespace
+
+json describe_study_inputs(const City& city) {
+  return {{"input_checksum", compute_input_checksum(city.scenario)},
+          {"forcing_checksum", compute_forcing_checksum(city.model)},
+          {"seed", city.scenario.seed},
+          {"duration_s", city.model.options.duration_s},
+          {"treatment_nodes", city.treatment_nodes}};
+}
+
+StudyDirectory::StudyDirectory(const fs::path& path, const City& city, bool replaces_output)
+    : path_(path), lock_(lock_output_directory(path)) {
+  // Segments that different builds have controlled must not add up to one result.
+  const json identity{
+      {"study_inputs", describe_study_inputs(city)},
+      {"program_checksum", compute_crc32c(view_as_octets(read_file_bytes("/proc/self/exe")))}};
+  const json earlier_identity = read_json(path / kIdentityName);
+  if (!earlier_identity.contains("study_inputs")) {
+    refuse_foreign_files(path);
+  } else if (earlier_identity != identity && !replaces_output) {
+    throw InputError(fmt::format("{} holds a study {}; pass --force to replace it", path.string(),
+                                 earlier_identity["study_inputs"] == identity["study_inputs"]
+                                     ? "by another build of stormmesh"
+                                     : "of other inputs"));
+  }
+  for (const char* name : kOutputNames) {
+    refuse_input_as_output(path / name, list_input_paths(city.scenario));
+  }
+  if (replaces_output) {
+    for (const char* name : kOutputNames) {
+      remove_all(path / name);
+    }
+  }
+  create_directories(path / kSegmentsName);
+  write_json(path / kIdentityName, identity);
+  remove_all(path / kRunsName);
+  create_directories(path / kWorkName);
+  create_directories(path / kResultsName);
+}
+
+SegmentResults StudyDirectory::read_results() const {
+  SegmentResults results;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ / kResultsName)) {
+    const json stored = read_json(entry.path());
+    if (entry.path().extension() == ".json" && stored.contains("segment") && stored.contains("result")) {
+      results.emplace(stored["segment"], stored["result"]);
+    }
+  }
+  return results;
+}
+
+void StudyDirectory::write_result(const Segment& segment, const SegmentResult& result) const {
+  write_json(path_ / kResultsName / (segment.format_name() + ".json"),
+             {{"segment", segment}, {"result", result}});
+}
+
+fs::path StudyDirectory::get_hydrology_path(int64_t cut_ms) const {
+  return path_ / kWorkName / fmt::format("hydrology-{}.bin", cut_ms / kSegmentHourMs);
+}
+
+fs::path StudyDirectory::prepare_run_directory(const Segment& segment) const {
+  fs::path run_directory = path_ / kRunsName / segment.format_name();
+  remove_all(run_directory);
+  return run_directory;
+}
+
+void StudyDirectory::release_run_directory(const Segment& segment, bool has_passed_audit) const {
+  const fs::path run_directory = path_ / kRunsName / segment.format_name();
+  if (!has_passed_audit) {
+    const fs::path failed_directory = path_ / kFailedAuditsName;
+    create_directories(failed_directory);
+    remove_all(failed_directory / segment.format_name());
+    if (std::distance(fs::directory_iterator(failed_directory), {}) < kMaxFailedAuditCount) {
+      rename(run_directory, failed_directory / segment.format_name());
+    }
+  }
+  remove_all(run_directory);
+}
+
+void StudyDirectory::remove_working_files() const { remove_all(path_ / kWorkName); }
+
+}  // namespace stormmesh
