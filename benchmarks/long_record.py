@@ -79,7 +79,8 @@ def compare_unbroken_runs(options: argparse.Namespace, scenario_path: Path, dire
     for run_directory, process in processes.items():
         process.wait()
         summary = json.loads((run_directory / "summary.json").read_text())
-        count = sum(outfall["count_12_24"] for year in summary["years"] for outfall in year["outfalls"].values())
+        count = sum(outfall["count_12_24"] for year in summary["years"]
+                    for outfall in year["outfalls"].values())
         print(format_totals(f"unbroken {run_directory.name}", summary["water"], count))
     for policy, totals in json.loads((directory / "study.json").read_text())["policies"].items():
         count = sum(row["count_12_24"] for row in totals["annual"])

@@ -1,8 +1,8 @@
-"""The Dask client of `stormmesh study --scheduler ADDRESS`, which starts it and exchanges lines of JSON with it.
+"""The Dask client of `stormmesh study --scheduler ADDRESS`, which exchanges lines of JSON with it.
 
 The first request names the scenario. Each later one is {job_id, segment, hydrology_path}, or {cancel} for all
-jobs. A reply is {slot_count}, or has a job_id and one of result, input_error and error, or none of them if the
-job was lost.
+jobs. A reply is {slot_count}, or has a job_id and one of result, input_error and error. A job that was lost
+has none of these three.
 """
 import functools
 import json
@@ -60,7 +60,8 @@ def serve_requests(address: str) -> None:
                 future.cancel()
             continue
         hydrology_state = Path(request["hydrology_path"]).read_bytes() if request["hydrology_path"] else b""
-        futures.append(executor.submit(run_segment, study_json, json.dumps(request["segment"]), hydrology_state))
+        segment_json = json.dumps(request["segment"])
+        futures.append(executor.submit(run_segment, study_json, segment_json, hydrology_state))
         futures[-1].add_done_callback(functools.partial(report_outcome, request["job_id"]))
 
 

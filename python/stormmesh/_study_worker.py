@@ -13,7 +13,8 @@ def load_commissioned_city(study_json: str) -> _core.City:
     study = json.loads(study_json)
     city = _core.City(study["scenario"], study["seed"], study["duration_h"], study["treatment"])
     if json.loads(_core.describe_study_inputs(city)) != study["inputs"]:
-        raise _core.InputError(f"{study['scenario']}: a worker's copy of it, or of a file that it names, differs")
+        raise _core.InputError(
+            f"{study['scenario']}: a worker's copy of it, or of a file that it names, differs")
     city.commission()
     return city
 

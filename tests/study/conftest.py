@@ -44,9 +44,10 @@ CHAMBER_WEIR RECT_OPEN 1 5 0 0
 [DWF]
 TANK FLOW 0.002
 """
-# The hour and the mm/h of each shower, which lasts an hour. Those at 24 h and 44 h, and at 160 h and 180 h, are
-# in one 12/24 sequence with a cut between them, and the latter two lie in different years.
-SHOWERS = [(4, 10), (24, 14), (44, 25), (47, 8), (100, 1), (125, 12), (160, 20), (180, 9), (230, 35), (262, 11)]
+# The hour and the mm/h of each shower, which lasts an hour. Those at 160 h and 180 h are in one 12/24
+# sequence, with a cut and a new year between them.
+SHOWERS = [(4, 10), (24, 14), (44, 25), (47, 8), (100, 1), (125, 12), (160, 20), (180, 9), (230, 35),
+           (262, 11)]
 DURATION_H = 300
 SHORT_SEGMENTS = ["--segment-h", 12]
 
@@ -58,8 +59,8 @@ def write_scenario(directory, model=MODEL, showers=SHOWERS, step_minutes=5, tabl
             for hour, mm_per_h in showers for minute in range(0, 61, step_minutes)]
     (directory / "rain.csv").write_text("minute,GAUGE\n0,0\n" + "".join(rows))
     (directory / "city.toml").write_text(
-        '[network]\nmodel = "city.inp"\nsites = "sites.csv"\ntreatment = ["PLANT"]\n[storm]\nrain = "rain.csv"\n'
-        f'duration_h = {duration_h}\nmissing_rain = "none"\n{tables}')
+        '[network]\nmodel = "city.inp"\nsites = "sites.csv"\ntreatment = ["PLANT"]\n[storm]\n'
+        f'rain = "rain.csv"\nduration_h = {duration_h}\nmissing_rain = "none"\n{tables}')
     return directory / "city.toml"
 
 
@@ -78,8 +79,8 @@ def run_study(scenario, directory, *options):
     return json.loads((directory / "study.json").read_text())
 
 
-def run_unbroken(scenario, directory, policy):
-    run_program("run", scenario, "--out", directory, "--policy", policy, "--threads", 1)
+def run_unbroken(scenario, directory, policy, seed=1):
+    run_program("run", scenario, "--out", directory, "--policy", policy, "--threads", 1, "--seed", seed)
     return json.loads((directory / "summary.json").read_text())
 
 

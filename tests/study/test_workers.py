@@ -10,9 +10,11 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAM, SHORT_SEGMENTS, make_command, read_outputs, run_program, run_study, write_scenario
+from conftest import (PROGRAM, SHORT_SEGMENTS, make_command, read_outputs, run_program, run_study,
+                      write_scenario)
 
 PACKAGE_DIRECTORY = Path(PROGRAM).parents[1] / "python"
+LOOPBACK_GUARD_DIRECTORY = Path(__file__).parents[1] / "python/loopback_only"
 
 
 @pytest.fixture(scope="module")
@@ -101,7 +103,7 @@ def test_the_segments_of_a_killed_and_a_frozen_worker_run_again(scenario, expect
 @pytest.mark.skipif(not PACKAGE_DIRECTORY.exists(), reason="this build has no Python module")
 def test_dask_with_a_killed_and_a_frozen_worker_gives_the_same_files(scenario, expected_outputs, tmp_path,
                                                                      monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", f"{PACKAGE_DIRECTORY}:{Path(__file__).parents[1] / 'python/loopback_only'}")
+    monkeypatch.setenv("PYTHONPATH", f"{PACKAGE_DIRECTORY}:{LOOPBACK_GUARD_DIRECTORY}")
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     with contextlib.ExitStack() as processes:
         def start_dask(program, *options):
@@ -136,12 +138,14 @@ def test_another_study_is_replaced_only_by_force_and_never_by_bad_input(tmp_path
     write_scenario(tmp_path, tables="[control]\nunknown_key = 1\n")
     run_program("study", scenario, "--out", tmp_path / "out", "--force", expected_status=2)
     assert read_outputs(tmp_path / "out") == outputs
-    assert run_study(write_scenario(tmp_path, duration_h=50), tmp_path / "out", "--force")["duration_s"] == 180000
+    write_scenario(tmp_path, duration_h=50)
+    assert run_study(scenario, tmp_path / "out", "--force")["duration_s"] == 50 * 3600
 
 
 @pytest.mark.parametrize("name", ["annual.csv", "study.json", "segments/work/notes.txt"])
 def test_a_users_file_is_never_replaced(scenario, tmp_path, name):
     (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
     (tmp_path / name).write_text("kept")
-    assert "none created it" in run_program("study", scenario, "--out", tmp_path, "--force", expected_status=2)
+    assert "none created it" in run_program("study", scenario, "--out", tmp_path, "--force",
+                                            expected_status=2)
     assert (tmp_path / name).read_text() == "kept"

@@ -24,7 +24,7 @@ class LocalExecutor final : public SegmentExecutor {
 
  private:
   nlohmann::json compute_result(const Segment& segment) const {
-    const SegmentResult result =
+    SegmentResult result =
         run_segment(city_, mesh_commissioning_, segment,
                     segment.start_ms > 0 ? read_file_bytes(directory_.get_hydrology_path(segment.start_ms))
                                          : std::vector<std::byte>(),

@@ -1,0 +1,138 @@
+"""A study in segments gives the answers of unbroken runs."""
+import json
+import statistics
+
+import pytest
+from conftest import (MODEL, SHOWERS, read_rows, run_program, run_study, run_unbroken, write_scenario)
+
+OUTFLOW_KEYS = ["treated_ml", "river_spill_ml", "flood_ml", "other_outflow_ml"]
+SLOW_MODEL = MODEL.replace("GATE CIRCULAR 0.25", "GATE CIRCULAR 0.04").replace("FLOW 0.002", "FLOW 0.0001")
+SNOW_MODEL = MODEL.replace("300 1 0", "300 1 0 PACK") + """[TEMPERATURE]
+TIMESERIES AIR
+SNOWMELT 1 0.5 0.6 0 50 0
+[TIMESERIES]
+AIR 0:00 -5 200:00 -5 201:00 12 400:00 12
+[SNOWPACKS]
+PACK IMPERVIOUS 1 1 0 0.1 0 0 0
+PACK PERVIOUS 1 1 0 0.1 0 0 0
+"""
+RDII_MODEL = MODEL + """[HYDROGRAPHS]
+SLOW GAUGE
+SLOW ALL LONG 0.1 20 3
+[RDII]
+TANK SLOW 10
+"""
+
+
+def assert_mesh_is_within_scatter(study, scenario, tmp_path):
+    spills_ml = [run_unbroken(scenario, tmp_path / f"mesh-{seed}", "mesh", seed)["water"]["river_spill_ml"]
+                 for seed in range(1, 4)]
+    assert study["policies"]["mesh"]["water"]["river_spill_ml"] == pytest.approx(
+        statistics.mean(spills_ml), rel=0.01, abs=max(spills_ml) - min(spills_ml))
+
+
+def assert_matches_passive_run(study, scenario, tmp_path, tolerance):
+    summary = run_unbroken(scenario, tmp_path / "passive", "passive")
+    water = study["policies"]["passive"]["water"]
+    assert water["inflow_ml"] == pytest.approx(summary["water"]["inflow_ml"], rel=1e-6)
+    assert summary["water"]["river_spill_ml"] > 0
+    assert water["river_spill_ml"] == pytest.approx(summary["water"]["river_spill_ml"], rel=tolerance)
+    return summary
+
+
+def test_years_counts_and_storms_are_those_of_unbroken_runs(tmp_path):
+    scenario = write_scenario(tmp_path)
+    study = run_study(scenario, tmp_path / "out")
+    assert_mesh_is_within_scatter(study, scenario, tmp_path)
+    summary = assert_matches_passive_run(study, scenario, tmp_path, 1e-4)
+    rows = read_rows(tmp_path / "out/annual.csv")
+    assert list(rows[0]) == ["policy", "year", "outfall", "volume_m3", "duration_h", "count_12_24"]
+    expected_rows = read_rows(tmp_path / "passive/annual.csv")
+    assert [row["policy"] for row in rows] == ["passive"] * 4 + ["mesh"] * 4
+    for row, expected_row in zip(rows, expected_rows):
+        for key in "year", "outfall", "count_12_24":
+            assert row[key] == expected_row[key]
+        for key in "volume_m3", "duration_h":
+            assert float(row[key]) == pytest.approx(float(expected_row[key]), rel=1e-3)
+    assert [storm["start_s"] for storm in study["storms"]] == [
+        storm["start_s"] for storm in summary["storms"]]
+    assert [storm["passive"]["river_spill_ml"] for storm in study["storms"]] == pytest.approx(
+        [storm["river_spill_ml"] for storm in summary["storms"]], rel=1e-3)
+    assert [year["captured_fraction"] for year in study["policies"]["passive"]["years"]] == pytest.approx(
+        [year["captured_fraction"] for year in summary["years"]], rel=1e-3)
+    assert study["storms"][2]["depth_mm"] == pytest.approx((25 + 8) * 1.025)
+    assert study["storms"][2]["peak_mm_per_h"] == pytest.approx(25 * 1.025)
+
+
+def test_two_spills_in_one_block_count_once_across_a_cut(tmp_path):
+    """The block from 16 h to 40 h holds the spills at 17 h and 37 h."""
+    scenario = write_scenario(tmp_path, showers=[(4, 15), (17, 15), (37, 15)], duration_h=60)
+    passive = run_study(scenario, tmp_path / "out")["policies"]["passive"]
+    assert (tmp_path / "out/segments/results/passive-0-36.json").exists() and passive["cuts"]["count"] > 0
+    assert {row["outfall"]: row["count_12_24"] for row in passive["annual"]}["RIVER"] == 2
+
+
+def test_each_segment_balances_and_the_cuts_account_for_the_rest(tmp_path):
+    study = run_study(write_scenario(tmp_path, SLOW_MODEL), tmp_path / "out", "--cut-tolerance-percent", 100)
+    for policy in study["policies"].values():
+        water, cuts = policy["water"], policy["cuts"]
+        assert policy["promises"]["P3"]["verdict"] == "held" and policy["max_segment_imbalance_ml"] == 0
+        assert cuts["largest_mismatch_ml"] > 20e6 and "imbalance_ml" not in water
+        assert (water["initial_storage_ml"] + water["inflow_ml"] + cuts["net_mismatch_ml"] ==
+                water["final_storage_ml"] + sum(water[key] for key in OUTFLOW_KEYS))
+
+
+def test_segments_are_merged_where_a_tank_has_not_drained(tmp_path):
+    scenario = write_scenario(tmp_path, SLOW_MODEL)
+    unmerged = run_study(scenario, tmp_path / "out", "--cut-tolerance-percent", 100)["policies"]["passive"]
+    study = run_study(scenario, tmp_path / "out")
+    summary = assert_matches_passive_run(study, scenario, tmp_path, 0.002)
+    assert study["policies"]["passive"]["cuts"]["count"] < unmerged["cuts"]["count"]
+    assert unmerged["water"]["river_spill_ml"] < 0.95 * summary["water"]["river_spill_ml"]
+
+
+@pytest.mark.parametrize("model", [SNOW_MODEL, RDII_MODEL], ids=["snow", "rdii"])
+def test_hydrology_continues_across_cuts(tmp_path, model):
+    scenario = write_scenario(tmp_path, model)
+    study = run_study(scenario, tmp_path / "out")
+    assert study["policies"]["passive"]["cuts"]["count"] >= 5
+    assert_matches_passive_run(study, scenario, tmp_path, 1e-3)
+
+
+def test_faults_and_orders_keep_their_times_and_are_never_cut(tmp_path):
+    order = '[[operator]]\naction = "{}"\nasset = "GATE"\ntime_s = {}\nby = "crew"\n'
+    tables = (f'[[fault]]\nkind = "actuator_stuck"\nsites = ["TANK"]\nstart_s = {3600 * 200}\n'
+              f"duration_s = {3600 * 40}\n" + order.format("lockout", 3600 * 80) +
+              order.format("release", 3600 * 170))
+    scenario = write_scenario(tmp_path, tables=tables)
+    study = run_study(scenario, tmp_path / "out")
+    starts_h = [int(path.name.split("-")[1]) for path in (tmp_path / "out/segments/results").iterdir()]
+    assert len(starts_h) > 4 and not any(80 <= hour <= 182 or 200 <= hour <= 252 for hour in starts_h)
+    assert_mesh_is_within_scatter(study, scenario, tmp_path)
+
+
+def test_water_that_is_held_at_the_end_is_judged_after_it_has_drained(tmp_path):
+    scenario = write_scenario(tmp_path, showers=[*SHOWERS[:3], (98, 12)], duration_h=99.5)
+    storage = run_study(scenario, tmp_path / "out")["harm"]["checks"][-1]
+    assert storage["status"] == "none" and "72 h longer" in storage["text"]
+
+
+def test_a_city_without_a_controlled_actuator_is_simulated_once(tmp_path):
+    scenario = write_scenario(tmp_path)
+    (tmp_path / "sites.csv").write_text("node,actuators,max_depth_m\nTANK,,2.4\n")
+    study = run_study(scenario, tmp_path / "out")
+    assert not study["has_control"] and study["policies"]["mesh"] == study["policies"]["passive"]
+    assert not list((tmp_path / "out/segments/results").glob("mesh*"))
+
+
+def test_a_broken_promise_is_reported_with_its_segment_and_keeps_its_evidence(tmp_path):
+    tables = f'[[fault]]\nkind = "partition"\nsites = ["TANK"]\nstart_s = {3600 * 220}\nduration_s = 1e8\n'
+    scenario = write_scenario(tmp_path, tables=tables)
+    (tmp_path / "sites.csv").write_text(
+        "node,actuators,max_depth_m,gateway\nTANK,GATE,2.4,false\nCHAMBER,,,true\n")
+    assert "BROKEN" in run_program("study", scenario, "--out", tmp_path / "out", "--jobs", 2,
+                                   expected_status=1)
+    promise = json.loads((tmp_path / "out/study.json").read_text())["policies"]["mesh"]["promises"]["P2"]
+    [segment] = promise["segments"]
+    assert "BROKEN" in run_program("audit", tmp_path / "out/segments/failed-audits" / segment["name"],
+                                   expected_status=1)
