@@ -44,14 +44,26 @@ A digest covers the file, because one damaged digit in a revision would outrank 
 | While refusing, still check the password of a lockout | An oracle without a limit. |
 | While refusing, take a lockout unchecked | Anyone could stop every pump. |
 | Reserve a slot for each attempt, and refund a success | Twenty right passwords at once, at a change of shift, would be refused. |
-| **A queue for each address and name, in which only failures cost time** | The right password waits at most 5 s behind one guesser. |
+| **A queue for each address and name, in which only failures cost time** | The right password waits at most 10 s behind one guesser. |
 
 Several guessers at the crew's own address can still fill the queue, and no check can tell their requests from the crew's. So sessions, tokens and a browser that has
 logged in before bypass it. Names are hashed into 64 queues. A queue for each name would not limit invented names, and one for all unknown names would show which exist.
 
+Measured once each on loopback, on a loaded machine, where a login alone took 0.09 s:
+
+| guessers at the crew's address | right password, new browser | browser that has logged in before |
+| --- | --- | --- |
+| one, at the crew's name | 9.2 s | 0.2 s |
+| eight, at the crew's name | status 429 after 14 s | 0.1 s |
+| 64, at other names; first version | 4.8 s | 5.5 s |
+| the same, with one check at a time for each address | 5.3 s | 0.15 s |
+
+I had expected separate queues to be enough. But hashes run one at a time, for their 64 MiB, so one address with 64 queues put 64 hashes ahead of everyone.
+
 ## Smaller choices
 
 - **Sessions are in memory.** Signed cookies would outlast a restart, but a logout could not end them. A session holds the password's hash, so a new password or a removal ends it with no message between processes.
+- **Root gives the file to the directory's owner.** Otherwise `sudo stormmesh account add` leaves a file that the service cannot read.
 - **The proxy has a key.** Trusting loopback would let any local user name themselves.
 - **A release by name over HTTP** must not end a lockout that was given while the request was delayed. Listing the lockouts first and naming each has the same race, in the listing. The client reads the clock of `watch` instead, as `OrderExchange` does with the historian's.
 - **The client waits in one request.** Polling `/api/state` would have been a second definition of when a release by name is complete.

@@ -2,14 +2,17 @@
 
 import contextlib
 import json
+import os
+import pty
 import re
 import shutil
+import subprocess
 
 import pytest
 from login_client import (Client, add_accounts, create_certificate, format_basic_credentials, get_password,
                           run_command, start_proxy, start_watch)
 
-from conftest import TIMEOUT_S, wait_until
+from conftest import PROGRAM, TIMEOUT_S, run_program, wait_until
 
 WAIT = ("--wait-s", TIMEOUT_S / 2)
 REMOVAL_QUERY = ("SELECT removal.author, lockout.author FROM orders AS removal "
@@ -84,6 +87,9 @@ def test_lockouts_from_before_the_accounts_are_released_and_an_old_copy_releases
                    (pilot.deployment / "historian.toml.accounts").exists())
         assert "the order has no login" in give_order(old_copy, "release", "divers", status=2)
         give_order(old_copy, "lockout", "fitters")
+        pilot.run_command("rotate-keys")
+        assert "has not confirmed" in run_program("account", "list", old_copy).stderr
+        assert not (old_copy / "accounts.json").exists()
         give_order(url, "release", "crew 7")
         give_order(url, "release", "carol", "--owner", "divers")
         carol = connect_as(url, "carol")
@@ -241,3 +247,20 @@ def test_accounts_and_tokens_are_added_listed_changed_and_removed(pilot):
     with start_watch(directory, "--session-s", 1) as url:
         user = connect_as(url, "Jörg")
         wait_until(lambda: user.send_request("/api/session")[0] == 401)
+
+
+@pytest.mark.parametrize("repetition, status", [(b"a long password", 0), (b"a typing error", 2)])
+def test_a_terminal_is_asked_twice_for_a_password_and_does_not_show_it(pilot, repetition, status):
+    pilot.commission()
+    master, slave = pty.openpty()
+    command = [PROGRAM, "account", "add", pilot.deployment, "alice", "--role", "viewer"]
+    with subprocess.Popen(command, stdin=slave, stderr=slave, start_new_session=True) as process:
+        transcript = b""
+        for prompt, answer in ((b"of 'alice': ", b"a long password"), (b"again: ", repetition)):
+            while prompt not in transcript:
+                transcript += os.read(master, 1000)
+            os.write(master, answer + b"\n")
+    os.close(master)
+    os.close(slave)
+    assert process.returncode == status and b"a long password" not in transcript
+    assert (pilot.deployment / "accounts.json").exists() == (status == 0)

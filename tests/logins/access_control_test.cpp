@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <future>
+#include <thread>
 
 #include "operations/accounts/credentials.h"
 #include "operations/dashboard/operator_requests.h"
@@ -152,23 +154,40 @@ TEST(LoginThrottleTest, TheRightPasswordIsDelayedButNotRefusedAfterAnyNumberOfFa
   const auto start_time = std::chrono::steady_clock::now();
   std::vector<std::future<std::optional<bool>>> guesses(20);
   for (auto& guess : guesses) {
-    guess = std::async(std::launch::async, [&] { return throttle.run_check("key", [] { return false; }); });
+    guess =
+        std::async(std::launch::async, [&] { return throttle.run_check({"address"}, [] { return false; }); });
   }
   for (auto& guess : guesses) {
     EXPECT_EQ(guess.get(), false);
   }
-  EXPECT_EQ(throttle.run_check("key", [] { return true; }), true);
+  EXPECT_EQ(throttle.run_check({"address"}, [] { return true; }), true);
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, (20 - 2) * 10ms);
 }
 
 TEST(LoginThrottleTest, RightPasswordsUseUpNothingAndRestoreNothing) {
   LoginThrottle throttle({2, 1h, 10min});
-  EXPECT_EQ(throttle.run_check("key", [] { return false; }), false);
+  EXPECT_EQ(throttle.run_check({"address"}, [] { return false; }), false);
   for (int count = 0; count < 10; ++count) {
-    EXPECT_EQ(throttle.run_check("key", [] { return true; }), true);
+    EXPECT_EQ(throttle.run_check({"address"}, [] { return true; }), true);
   }
-  EXPECT_EQ(throttle.run_check("key", [] { return false; }), false);
-  EXPECT_EQ(throttle.run_check("key", [] { return true; }), std::nullopt);
+  EXPECT_EQ(throttle.run_check({"address"}, [] { return false; }), false);
+  EXPECT_EQ(throttle.run_check({"address"}, [] { return true; }), std::nullopt);
+}
+
+TEST(LoginThrottleTest, AnAddressHasOneCheckAtATimeWhateverNamesItTries) {
+  LoginThrottle throttle;
+  std::atomic<int> running_count = 0;
+  std::vector<std::jthread> guessers(8);
+  for (size_t index = 0; index < guessers.size(); ++index) {
+    guessers[index] = std::jthread([&, index] {
+      throttle.run_check({"address", index}, [&] {
+        EXPECT_EQ(++running_count, 1);
+        std::this_thread::sleep_for(5ms);
+        --running_count;
+        return false;
+      });
+    });
+  }
 }
 
 TEST(LoginThrottleTest, AnotherSpellingOrAddressInOneIpv6NetworkSharesTheQueue) {

@@ -1,6 +1,8 @@
 #include "operations/accounts/accounts.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -75,6 +77,22 @@ TEST(AccountStoreTest, ConcurrentWritersLoseNoChange) {
   }
   writers.clear();
   EXPECT_EQ(AccountStore(directory.get_path()).read_accounts()->get_accounts().size(), 8);
+}
+
+TEST(AccountStoreTest, RootLeavesTheFilesToTheOwnerOfTheDirectory) {
+  constexpr uid_t kOwner = 65'534;
+  const TemporaryDirectory directory;
+  if (chown(directory.get_path().c_str(), kOwner, kOwner) != 0) {
+    GTEST_SKIP() << "needs root";
+  }
+  AccountStore(directory.get_path()).change_accounts([](Accounts& accounts) {
+    accounts.add_account("a", Role::kViewer);
+  });
+  for (const char* name : {"accounts.json", "accounts.json.lock"}) {
+    struct stat status {};
+    ASSERT_EQ(stat((directory.get_path() / name).c_str(), &status), 0);
+    EXPECT_EQ(status.st_uid, kOwner) << name;
+  }
 }
 
 }  // namespace

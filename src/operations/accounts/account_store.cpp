@@ -3,11 +3,17 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
+
+#include <thread>
 
 #include "platform/support/file.h"
 
 namespace stormmesh {
 namespace {
+
+constexpr std::chrono::seconds kLockTimeout{10};
+constexpr std::chrono::milliseconds kLockRetryPeriod{10};
 
 // Changes whenever the file does. Empty if there is no file.
 std::string read_file_stamp(const std::filesystem::path& path) {
@@ -17,6 +23,28 @@ std::string read_file_stamp(const std::filesystem::path& path) {
   }
   return fmt::format("{} {} {} {}", status.st_ino, status.st_size, status.st_ctim.tv_sec,
                      status.st_ctim.tv_nsec);
+}
+
+// Gives up after a timeout, since the holder may be stopped, and a lockout may be waiting.
+FileDescriptor lock_file(const std::filesystem::path& path) {
+  FileDescriptor file = open_file(path, O_RDONLY | O_CREAT | O_NOFOLLOW, 0600);
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  while (flock(file.get(), LOCK_EX | LOCK_NB) < 0) {
+    if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() >= deadline) {
+      throw std::system_error(errno, std::generic_category(), "cannot lock " + path.string());
+    }
+    std::this_thread::sleep_for(kLockRetryPeriod);
+  }
+  return file;
+}
+
+// `watch` runs as the directory's owner, and must go on using a file that root has written.
+void give_to_directory_owner(const std::filesystem::path& path) {
+  if (geteuid() == 0) {
+    struct stat directory {};
+    check_system_call(stat(absolute(path).parent_path().c_str(), &directory), path.native());
+    check_system_call(lchown(path.c_str(), directory.st_uid, directory.st_gid), path.native());
+  }
 }
 
 }  // namespace
@@ -65,8 +93,9 @@ void AccountStore::merge_table(const AccountTable& table) {
 
 // Without `mutex_` while it waits for another process or the disk, so that logins go on.
 void AccountStore::change_accounts(const std::function<void(Accounts&)>& change) {
-  const FileDescriptor file_lock = open_file(path_.string() + ".lock", O_RDONLY | O_CREAT, 0600);
-  check_system_call(flock(file_lock.get(), LOCK_EX), path_.string() + ".lock");
+  const std::filesystem::path lock_path = path_.string() + ".lock";
+  const FileDescriptor file_lock = lock_file(lock_path);
+  give_to_directory_owner(lock_path);
   std::unique_lock lock(mutex_);
   file_stamp_.reset();
   reload_changed_file();
@@ -77,6 +106,7 @@ void AccountStore::change_accounts(const std::function<void(Accounts&)>& change)
   lock.unlock();
   change(accounts);
   accounts.get_table().save_file(follow_links(path_));
+  give_to_directory_owner(path_);
   lock.lock();
   merge_table(accounts.get_table());
 }

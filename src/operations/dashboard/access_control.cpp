@@ -181,9 +181,10 @@ const Account& AccessControl::check_password(const HttpRequest& request, const A
   const bool is_known_device =
       !hash.empty() && is_same_secret(find_cookie(request, kDeviceCookie), make_device_token(*account));
   const std::string& address = get_client_address(request);
-  const std::optional<bool> is_valid = throttle_.run_check(
-      is_known_device ? "device of " + account->login.name : make_throttle_key(address, name),
-      [&] { return is_password_valid(hash, credentials.password); });
+  const ThrottleKey key =
+      is_known_device ? ThrottleKey{"device of " + account->login.name} : make_throttle_key(address, name);
+  const std::optional<bool> is_valid =
+      throttle_.run_check(key, [&] { return is_password_valid(hash, credentials.password); });
   if (!is_valid) {
     throw Refusal(429,
                   "too many wrong passwords are coming from your address, so this one was not checked. Try "

@@ -10,16 +10,16 @@
 
 namespace stormmesh {
 
-std::string make_throttle_key(const std::string& address, const std::string& name) {
+ThrottleKey make_throttle_key(const std::string& address, const std::string& name) {
   constexpr size_t kQueueCount = 64;
   const size_t queue_index = std::hash<std::string>()(normalise_author(name)) % kQueueCount;
   if (in6_addr ipv6{}; inet_pton(AF_INET6, address.c_str(), &ipv6) == 1 && !IN6_IS_ADDR_V4MAPPED(&ipv6)) {
-    return fmt::format("{:02x} {}", fmt::join(std::span(ipv6.s6_addr).first(8), ""), queue_index);
+    return {fmt::format("{:02x}", fmt::join(std::span(ipv6.s6_addr).first(8), "")), queue_index};
   }
-  return fmt::format("{} {}", address, queue_index);
+  return {address, queue_index};
 }
 
-std::optional<bool> LoginThrottle::run_check(const std::string& key,
+std::optional<bool> LoginThrottle::run_check(const ThrottleKey& key,
                                              const std::function<bool()>& check_password) {
   std::unique_lock lock(mutex_);
   const Clock::time_point start_time = Clock::now();
@@ -47,6 +47,8 @@ std::optional<bool> LoginThrottle::run_check(const std::string& key,
   bool is_valid = false;
   try {
     std::this_thread::sleep_until(due_time);
+    const std::lock_guard source_lock(
+        source_mutexes_[std::hash<std::string>()(key.source) % source_mutexes_.size()]);
     is_valid = check_password();
   } catch (...) {
     lock.lock();

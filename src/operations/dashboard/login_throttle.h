@@ -2,6 +2,7 @@
 // crew's password cannot keep that crew from a lockout.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <condition_variable>
 #include <functional>
@@ -20,9 +21,16 @@ struct ThrottleSettings {
   size_t max_queue_size = 100;
 };
 
+struct ThrottleKey {
+  std::string source;
+  size_t queue_index = 0;
+
+  auto operator<=>(const ThrottleKey&) const = default;
+};
+
 // The queue for a password of `name` from `address`. Names share 64 queues, so that inventing them gains
 // nothing, and timing does not show which exist. An IPv6 address counts by its first 64 bits.
-std::string make_throttle_key(const std::string& address, const std::string& name);
+ThrottleKey make_throttle_key(const std::string& address, const std::string& name);
 
 // Thread-safe.
 class LoginThrottle {
@@ -31,7 +39,7 @@ class LoginThrottle {
 
   // Calls `check_password` once the earlier calls with `key` have finished and its rate allows, and returns
   // the result. Returns nullopt if the queue is full or its timeout passes first.
-  std::optional<bool> run_check(const std::string& key, const std::function<bool()>& check_password);
+  std::optional<bool> run_check(const ThrottleKey& key, const std::function<bool()>& check_password);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -44,7 +52,9 @@ class LoginThrottle {
   ThrottleSettings settings_;
   std::mutex mutex_;
   std::condition_variable queue_changed_;
-  std::map<std::string, Queue> queues_;
+  std::map<ThrottleKey, Queue> queues_;
+  // By a hash of the source, which so has one check at a time however many queues it fills.
+  std::array<std::mutex, 256> source_mutexes_;
 };
 
 }  // namespace stormmesh
