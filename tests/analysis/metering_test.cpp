@@ -845,6 +845,17 @@ TEST_F(Metering, AClockThatIsSetForwardWhileTheControllerIsDownDoesNotLengthenAS
   EXPECT_EQ(find_spills().spills.at(0).get_duration_ms(), 1'800'000);
 }
 
+TEST_F(Metering, AClockThatIsSetAheadOfTheHistoriansDoesNotLengthenASpill) {
+  const Script script = [](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s); };
+  run_boot(script, 1000);
+  run_boot(script, 3000, 3600);
+  clock_steps = {{0, 2, 1, 3'600'000}};
+  // The report moves the second boot's readings back, but only as far as its own time requires.
+  for (int report_index = 0; report_index < 5; ++report_index, now_s += 1000) {
+    EXPECT_EQ(find_spills().spills.at(0).get_duration_ms(), 1'800'000) << now_s;
+  }
+}
+
 TEST_F(Metering, OnlyTheRowsThatRestOnARecordWithoutAReplicaAreProvisional) {
   run_boot(make_steps({{0, kInitialLitres}, {100, kInitialLitres + 1000}, {2000, kInitialLitres + 3000}}),
            2200);

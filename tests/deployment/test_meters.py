@@ -9,7 +9,7 @@ from datetime import datetime, timedelta
 
 import pytest
 
-from conftest import replace_text, run_program, wait_until
+from conftest import SPEED, replace_text, run_program, wait_until
 
 # Two or three requests make a sample, and a reading is confirmed after seven samples.
 CONFIRMING_READ_COUNT = 40
@@ -332,3 +332,34 @@ def test_a_plc_address_edited_at_the_site_books_no_water(pilot):
     wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE total_ml = 5000000"))
     assert pilot.sum_spill_ml("R2") == 0
     assert count_unknown_volumes(pilot) == 1
+
+
+def test_a_clock_that_is_set_forward_while_its_controller_is_down_does_not_lengthen_a_spill(pilot):
+    step_s = 500
+    plc = start_site(pilot, 7000, LEVEL_NEAR_CREST_M)
+
+    def spill_until(*queries: str) -> None:
+        def add_water() -> bool:
+            plc.pending_steps_litres[:] = [10] * 100
+            return all(map(pilot.query, queries))
+
+        wait_until(add_water)
+
+    spill_until("SELECT 1 FROM records WHERE volume_ml > 0", "SELECT 1 FROM levels")
+    pilot.kill_program("R2")
+    start_unix_s = pilot.read_config("R2")["program"]["calendar"]["start_unix_s"]
+    replace_text(pilot.get_machine_path("R2"), r"^start_unix_s = .*",
+                 f"start_unix_s = {start_unix_s - step_s // SPEED}")
+    pilot.start_program("R2")
+    spill_until("SELECT 1 FROM clock_steps", "SELECT 1 FROM records WHERE epoch > 1 AND reason = 'continue'")
+    plc.level_m = 0.3
+    plc.pending_steps_litres.clear()
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE epoch > 1 AND reason = 'stop'"))
+
+    pilot.run_command("report")
+    with open(pilot.deployment / "spills.csv") as file:
+        durations_s = [int(row["duration_s"]) for row in csv.DictReader(file) if row["duration_s"]]
+    [(span_ms,)] = pilot.query("SELECT max(time_ms) - min(time_ms) FROM records WHERE volume_ml > 0")
+    assert span_ms > 1000 * step_s
+    # A reading precedes its record by up to a minute, and the step is measured to 30 s.
+    assert durations_s == [pytest.approx(span_ms / 1000 - step_s, abs=60)]

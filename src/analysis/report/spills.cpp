@@ -244,8 +244,8 @@ class SpillBuilder {
     bool can_be_placeholder = false;  // Of a jump.
   };
 
-  // By how much the clock was set forward since the previous reading. An interval that is shorter than that
-  // has been corrected already, by compute_time_corrections.
+  // By how much the clock was set forward since the previous reading. It leaves out the part that
+  // compute_time_corrections has taken off `interval_ms` already.
   int64_t sum_skipped_ms(const StoredRecord& stored, int64_t interval_ms) const {
     int64_t sum_ms = 0;
     for (auto step = clock_steps_ms_.lower_bound({previous_.site, previous_.record.key.epoch});
@@ -254,7 +254,8 @@ class SpillBuilder {
          ++step) {
       sum_ms += step->second;
     }
-    return sum_ms > 0 && sum_ms <= interval_ms ? sum_ms : 0;
+    const int64_t corrected_ms = stored.record.time_ms - previous_.record.time_ms - interval_ms;
+    return sum_ms > 0 ? std::clamp<int64_t>(sum_ms - corrected_ms, 0, interval_ms) : 0;
   }
 
   // The level over the crest gives a spill its times and its count, but no volume.
