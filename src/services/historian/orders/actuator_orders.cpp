@@ -196,9 +196,15 @@ OrderState ActuatorOrders::derive_state(const StoredOrder& order, int64_t now_ms
                                                                             : OrderState::kUnknown;
   }
   if (is_release(order.action)) {
-    // Operators repeat a release that stays pending. The first to arrive does the work of all.
+    // Operators repeat a release that stays pending. The first to arrive does the work of all, but only for
+    // its own target, and the row of a release by name also stands for its other parts.
+    const auto is_pending_part = [&](const StoredOrder* other) {
+      return other->state == OrderState::kPending &&
+             other->id == derive_release_part_id(order.id, other->target_id);
+    };
     if (report && !has_held_target && order.target_id != 0 &&
-        find_successor(order.target_id, is_applied) != nullptr) {
+        find_successor(order.target_id, is_applied) != nullptr &&
+        std::ranges::none_of(list_open_orders(), is_pending_part)) {
       return OrderState::kAcknowledged;
     }
     return order.is_authentic && !order.end ? OrderState::kPending : OrderState::kUnknown;
