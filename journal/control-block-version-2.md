@@ -45,7 +45,7 @@ report, and logs the difference as outcomes. `ModuleHistory`, `PumpHistory`, `St
 | A power cut loses pump starts | `StartsThatNoControllerSawOutlastAPowerCutAndAnEmptyDisk`, `TheRestAfterALongRunOutlastsAPowerCut`, and the planted defects "did not retain its starts" |
 | A PLC without *return* stays driven | `ReturnsOnePumpAfterItsMinimumRunWhileAnotherIsOverridden`, the planted defect "is still driven", and `DefectivePlc.*/0`, since version 1 is never driven |
 
-`ACheckpointWithControlBlockVersion1KeepsItsOrders` restores a plant that 839d36b saved. An order among the commands after such a checkpoint is not replayed.
+`ACheckpointWithControlBlockVersion1KeepsItsOrders` restores a plant that 839d36b saved. The commands after such a checkpoint hold version 1's words, so the journal now has a new input kind for version 2.
 
 ## Shadow mode was silent
 

@@ -15,5 +15,5 @@ The sites had not been told that these records were safe, but readers saw them a
 The key is the site's last at the newest commit that all its replicas hold. One replica is not enough, as the second seed shows. A record that fills a gap lowers the key in its own transaction.
 The key is written with the next commit, so it is late but never early, and adds no commit that would change a simulation. With several historians, only `get_replicated_commit` changes.
 
-The audit still treats every committed record as acknowledged. The fault search excuses such a loss only if the site's disk and the store were both destroyed, no record that was shown as final is missing,
+The audit still treats every committed record as acknowledged. The fault search excuses such a loss only if the site's disk and the store were both destroyed, no record that was shown as final or [had time to become so](fourth-review-of-checks.md) is missing,
 and the site has a replicated key at the end. The last condition keeps the planted bug `no_replica` failing.

@@ -94,6 +94,9 @@ def poll_dashboard(machine: Machine, end_s: float) -> None:
                                               if site["mode"] in ("down", "cut_off", "silent", "unknown")]
                 event["active_authors"] = [order["author"] for order in state["orders"]
                                            if "acknowledged_s" in order and "ended_s" not in order]
+                event["unconfirmed_authors"] = [
+                    order["author"] for order in state["orders"]
+                    if order.get("last_known_state") == "acknowledged" and "ended_s" not in order]
             time.sleep(POLL_PERIOD_S)
 
 

@@ -2,6 +2,7 @@
 
 import math
 from itertools import pairwise
+from operator import itemgetter
 from typing import Any
 
 from machine import Event
@@ -12,6 +13,8 @@ SETTING_TOLERANCE = 1e-6
 MAX_LOCKOUT_COUNT = 4
 # A command may be applied this long after the sample that it was decided from.
 COMMAND_LIFETIME_S = 10
+# For a gateway that returns to upload its log, once its process runs.
+UPLOAD_TIME_S = 180
 
 
 def can_end(other: Event, order: Event) -> bool:
@@ -63,12 +66,26 @@ def has_cause_for_refusal(orders: list[Event], order: Event) -> bool:
 
 
 def may_lack_gateway_log(recording: Recording, order: Event) -> bool:
-    """An override is refused while a gateway that a fault has hit is unread since the historian's start."""
-    hit_names = {name for fault in recording.list_events("fault") if fault["start_s"] <= order["end_s"]
-                 for name in fault["processes"]}
-    return order["action"] == "override" and "historian" in hit_names and any(
-        f"gateway '{recording.sites[int(name)]['node']}'" in order["stderr"]
-        for name in hit_names if name.isdigit())
+    """An override is refused until a gateway has had the time to upload since the historian's last start."""
+    def list_faults(*names: str) -> list[Event]:
+        return [fault for fault in recording.list_events("fault") if fault["start_s"] <= order["end_s"]
+                and not set(names).isdisjoint(fault["processes"])]
+
+    def is_unread(gateway: str, start_s: float) -> bool:
+        for fault in sorted(list_faults(gateway, "historian", "launcher"), key=itemgetter("start_s")):
+            if fault["start_s"] <= start_s + upload_time_s:
+                start_s = max(start_s, fault.get("end_s", math.inf))
+        return bool(order["start_s"] <= start_s + upload_time_s)
+
+    upload_time_s = UPLOAD_TIME_S + recording.process_start_s
+    restarts_s = [fault["start_s"] for fault in list_faults("historian") if fault["action"] != "pause"]
+    # An order may have been refused before a restart that it overlaps.
+    earlier_s = sorted(time_s for time_s in restarts_s if time_s < order["start_s"])
+    return order["action"] == "override" and any(
+        f"gateway '{site['node']}'" in order["stderr"] and list_faults(str(index))
+        and is_unread(str(index), start_s)
+        for index, site in enumerate(recording.sites)
+        for start_s in earlier_s[-1:] + [time_s for time_s in restarts_s if time_s >= order["start_s"]])
 
 
 def check_answers(recording: Recording, orders: list[Event]) -> Verdicts:
@@ -144,7 +161,9 @@ def check_listed_orders(orders: list[Event], states: list[Event]) -> Verdicts:
             yield "dashboard.lists_no_ended_order", span_s[0] < order["possible_until_s"], (span_s, order)
         for action in ("lockout", "override"):
             for order in list_certain(orders, action, *span_s):
-                is_listed = order in listed
+                # A historian that has not caught up lists an order without a state.
+                is_listed = order in listed or (order["author"] in state["unconfirmed_authors"]
+                                                and state["phase"] == "catching_up")
                 yield f"dashboard.lists_{action}_in_force", is_listed, (span_s, order)
 
 

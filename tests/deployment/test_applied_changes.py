@@ -74,7 +74,8 @@ def test_a_rise_during_the_boot_after_a_change_of_class_is_not_measured(pilot):
         pilot.start_program(name)
     pilot.wait_for_reading("R2")
     assert pilot.sum_spill_ml("R2") == 1_000_000
-    assert not any(read_spill_volumes(pilot, "R2"))
+    assert pilot.query("SELECT sum(suspect_volume_ml) FROM records") == [(2_000_000,)]
+    assert read_spill_volumes(pilot, "R2") == [""]
 
 
 def test_a_change_of_class_moves_no_register_of_the_standard_map(pilot):

@@ -173,12 +173,13 @@ def test_known_harm(tmp_path, name, changes, bounds):
         pytest.fail(str(values))
 
 
-# One run's flooding scatters from 11 to 17 m3, so the bound is on the mean.
+# One run's flooding scatters from 11 to 17 m3, so the mean has a tighter bound.
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
 def test_known_harm_of_a_step_without_permits(tmp_path: Path) -> None:
     runs = [find_failed_checks(tmp_path, "old-town/60/940016/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
                                control=NO_PERMITS, seed_offset=offset) for offset in range(8)]
     assert all(run.keys() <= {"flooding", "float-trips"} and run.get("float-trips", 0) <= 3 for run in runs)
+    assert max(run.get("flooding", 0) for run in runs) <= 20, runs
     assert sum(run.get("flooding", 0) for run in runs) <= 15 * len(runs), runs
     if any(runs):
         pytest.fail(str(runs))

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "services/historian/replication/replicated_keys.h"
+#include "simulation/harness/run_options.h"
 
 namespace stormmesh::test {
 
@@ -58,9 +59,9 @@ void HistorianObserver::read_historian(int64_t now_ms) {
   };
   for (const auto& [id, site] : acknowledged_order_sites_) {
     if (claims_complete(site) && !(states.contains(id) && states[id] == OrderState::kAcknowledged)) {
-      stale_answers_.emplace_back(
-          site, fmt::format("at {} s, order {} had been acknowledged, but was {}", now_ms / 1000, id,
-                            states.contains(id) ? get_order_state_name(states[id]) : "missing"));
+      add_stale_answer(site, now_ms,
+                       fmt::format("at {} s, order {} had been acknowledged, but was {}", now_ms / 1000, id,
+                                   states.contains(id) ? get_order_state_name(states[id]) : "missing"));
     }
   }
   const std::vector<std::vector<MeterLedger>> ledgers = historian.read_ledgers();
@@ -75,9 +76,9 @@ void HistorianObserver::read_historian(int64_t now_ms) {
     }
     const auto check_total = [&](int64_t total_ml, int64_t& max_total_ml) {
       if (claims_complete(site) && total_ml < max_total_ml) {
-        stale_answers_.emplace_back(
-            site, fmt::format("at {} s, the spill of site {} had fallen from {} ml to {} ml", now_ms / 1000,
-                              site, max_total_ml, total_ml));
+        add_stale_answer(site, now_ms,
+                         fmt::format("at {} s, the spill of site {} had fallen from {} ml to {} ml",
+                                     now_ms / 1000, site, max_total_ml, total_ml));
       }
       max_total_ml = std::max(max_total_ml, total_ml);
     };
@@ -86,7 +87,26 @@ void HistorianObserver::read_historian(int64_t now_ms) {
       check_total(spill_ml, spills_ml_[site]);
     }
   }
-  read_final_keys(historian, ledgers.size());
+  read_final_keys(historian, ledgers.size(), now_ms);
+}
+
+void HistorianObserver::add_stale_answer(SiteIndex site, int64_t now_ms, std::string text) {
+  const bool follows_store_loss = std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
+    return (fault.kind == FaultKind::kHistorianDiskLoss || fault.kind == FaultKind::kHistorianDiskRollback) &&
+           convert_to_ms(fault.start_s) <= now_ms;
+  });
+  stale_answers_.push_back({site, std::move(text), follows_store_loss});
+}
+
+// Of the historian, the backhaul or a gateway.
+bool HistorianObserver::has_replication_fault(int64_t start_ms, int64_t end_ms) const {
+  return std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
+    return convert_to_ms(fault.start_s) <= end_ms &&
+           convert_to_ms(fault.start_s + fault.duration_s) >= start_ms &&
+           (!takes_sites(fault.kind) || std::ranges::any_of(fault.sites, [&](SiteIndex site) {
+             return model_.get_city().sites[site].is_gateway;
+           }));
+  });
 }
 
 // Only a wrong value may make a measured volume suspect, or a wrap onto 0 with an outage after it.
@@ -97,7 +117,15 @@ bool HistorianObserver::can_doubt_volume(SiteIndex site, int64_t now_ms) const {
   });
 }
 
-void HistorianObserver::read_final_keys(const HistorianReader& historian, size_t site_count) {
+void HistorianObserver::read_final_keys(const HistorianReader& historian, size_t site_count, int64_t now_ms) {
+  // With the historian and the gateways up for this long, the replicas have been repaired.
+  constexpr int64_t kRepairMs = 300'000;
+  // A simulation replicates a commit when the next one starts. The records that were visible a minute before
+  // that count as final, whatever the store shows.
+  const int64_t due_ms = now_ms - RunOptions().commit_period_ms - 60'000;
+  recent_keys_.erase(recent_keys_.begin(), recent_keys_.lower_bound(due_ms));
+  const bool is_replication_due =
+      recent_keys_.contains(due_ms) && !has_replication_fault(due_ms - kRepairMs, now_ms);
   const std::vector<KeySet> stored_keys = historian.get_database().get_records().read_key_sets(site_count);
   const std::vector<RecordKey> last_keys = read_replicated_keys(historian.get_database(), site_count);
   final_keys_.resize(site_count);
@@ -108,17 +136,21 @@ void HistorianObserver::read_final_keys(const HistorianReader& historian, size_t
         final_keys_[site].insert(KeyRange{first, std::min(last, last_keys[site])});
       }
     }
+    if (is_replication_due) {
+      final_keys_[site].insert(recent_keys_[due_ms][site]);
+    }
     has_final_records_[site] =
         last_keys[site] != RecordKey{} && !stored_keys[site].find_missing_keys(final_keys_[site]);
   }
+  recent_keys_[now_ms] = stored_keys;
 }
 
 std::vector<std::string> HistorianObserver::list_stale_answers(
     const std::set<SiteIndex>& excused_sites) const {
   std::vector<std::string> lines;
-  for (const auto& [site, line] : stale_answers_) {
-    if (!excused_sites.contains(site)) {
-      lines.push_back(line);
+  for (const StaleAnswer& answer : stale_answers_) {
+    if (!answer.follows_store_loss || !excused_sites.contains(answer.site)) {
+      lines.push_back(answer.text);
     }
   }
   return lines;

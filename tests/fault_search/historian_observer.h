@@ -45,14 +45,23 @@ class HistorianObserver {
   void read_historian(int64_t now_ms);
 
   OrderHistory get_order(uint32_t id) const { return orders_.contains(id) ? orders_.at(id) : OrderHistory(); }
-  // The answers that claimed to be complete, but lacked something that an earlier one had.
+  // The answers that claimed to be complete, but lacked something that an earlier one had. A site is excused
+  // only for what a loss of the store has taken.
   std::vector<std::string> list_stale_answers(const std::set<SiteIndex>& excused_sites) const;
   // Whether the last answer has a replicated key for `site`, and every record that any answer showed as
-  // final.
+  // final or that there has been time to replicate.
   bool has_final_records(SiteIndex site) const { return has_final_records_.at(site); }
 
  private:
-  void read_final_keys(const HistorianReader& historian, size_t site_count);
+  struct StaleAnswer {
+    SiteIndex site = 0;
+    std::string text;
+    bool follows_store_loss = false;
+  };
+
+  void add_stale_answer(SiteIndex site, int64_t now_ms, std::string text);
+  void read_final_keys(const HistorianReader& historian, size_t site_count, int64_t now_ms);
+  bool has_replication_fault(int64_t start_ms, int64_t end_ms) const;
   bool can_doubt_volume(SiteIndex site, int64_t now_ms) const;
 
   std::filesystem::path path_;
@@ -67,7 +76,8 @@ class HistorianObserver {
   std::vector<int64_t> counted_ml_;                         // The same, with the suspect volume.
   std::vector<KeySet> final_keys_;                          // By site.
   std::vector<bool> has_final_records_;
-  std::vector<std::pair<SiteIndex, std::string>> stale_answers_;
+  std::map<int64_t, std::vector<KeySet>> recent_keys_;  // By the time of an answer, and by site.
+  std::vector<StaleAnswer> stale_answers_;
 };
 
 }  // namespace stormmesh::test

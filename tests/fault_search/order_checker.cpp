@@ -187,7 +187,7 @@ class ActuatorChecker {
   }
 
   // Only for a site's sole actuator, whose true position the rows show.
-  void check_position(const ReleaseRow& row) {
+  void check_position(const ReleaseRow& row, const OrderModel& model) {
     const int64_t start_ms = row.time_ms - kMinuteMs;
     const bool is_pump = link_.kind == LinkKind::kPump;
     // The fault `actuator_stuck` keeps a pump running.
@@ -195,6 +195,8 @@ class ActuatorChecker {
                                    : row.gate_opening_percent != opening_percent_;
     if (has_moved && row.time_ms < replacement_ms_ && !allows_latch(start_ms, row.time_ms, false)) {
       add_violation(row.time_ms, "it moved under an acknowledged lockout");
+    } else if (has_moved && model.is_locked_throughout(row.site, 0, start_ms, row.time_ms)) {
+      add_violation(row.time_ms, "it moved while its PLC held a lockout or its local latch");
     }
     // The flood level and the hardware outrank an override, as do the limits of a pump.
     const bool is_outranked = is_pump || row.reason == Reason::kSafety || row.reason == Reason::kHardware;
@@ -353,7 +355,7 @@ std::vector<std::string> list_order_violations(const City& city, const Historian
   scan_evidence<ReleaseRow>(run_directory, [&](const ReleaseRow& row) {
     if (const auto checker = checkers.find({row.site, 0});
         checker != checkers.end() && city.sites[row.site].actuators.size() == 1) {
-      checker->second.check_position(row);
+      checker->second.check_position(row, model);
     }
   });
   std::vector<std::string> violations;

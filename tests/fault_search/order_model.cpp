@@ -16,6 +16,8 @@ using enum OperatorAction;
 constexpr int64_t kPeriodMs = 5000;
 // docs/orders.md: a running controller restores one lockout with each decision.
 constexpr int64_t kMaxRestorationMs = 60'000;
+// For a lockout that the site's log lacks: the historian catches up, hears of the loss and sends it again.
+constexpr int64_t kMaxResendMs = 900'000;
 
 bool is_at_site(const Fault& fault, SiteIndex site) {
   return !takes_sites(fault.kind) || std::ranges::count(fault.sites, site) > 0;
@@ -56,6 +58,7 @@ OrderModel::OrderModel(const City& city) : city_(city), are_site_dates_true_(tru
 void OrderModel::record_period(const Plant& plant) {
   const int64_t now_ms = plant.get_time_ms();
   for (auto& [key, actuator] : actuators_) {
+    actuator.time_ms = now_ms;
     const Actuators& actuators = plant.get_actuators();
     const uint32_t index = actuators.get_site_actuators(key.first)[key.second];
     const OrderRegisters& registers = actuators.get_readings()[actuators.get_drives()[index].reading].orders;
@@ -69,6 +72,10 @@ void OrderModel::record_period(const Plant& plant) {
       end_order(actuator, actuator.override_id, {OrderOutcome::kExpired, 0, now_ms});
     }
     compare_registers(actuator, registers, now_ms);
+    check_restorations(actuator, now_ms);
+    if (actuator.is_latched_locally || !actuator.lockouts.empty()) {
+      actuator.locked_times_ms.insert(now_ms);
+    }
   }
 }
 
@@ -107,10 +114,11 @@ void OrderModel::execute_order(Actuator& actuator, const OrderRegisters& registe
 // A lockout may take the slot of another of its author's, which keeps that crew protected.
 void OrderModel::execute_lockout(Actuator& actuator, uint32_t id, uint32_t replaced_id, int64_t time_ms) {
   const OperatorEvent& event = orders_.at(id).event;
-  // A site cannot tell that the log from which it restores a new PLC is outdated.
-  const bool may_be_restored = actuator.replacement_ms > orders_.at(id).executed_ms;
   for (const ModelledOrder* later : list_later_orders(actuator, id, time_ms)) {
-    if (later->executed_ms < time_ms && releases_order(later->event, event) && !may_be_restored) {
+    // A site cannot tell that the log from which it restores a new PLC is outdated.
+    if (later->executed_ms < time_ms && releases_order(later->event, event) &&
+        !(actuator.replacement_ms > orders_.at(id).executed_ms &&
+          may_lack_report(actuator, later->executed_ms))) {
       add_violation(actuator, time_ms, id, "was latched after its release");
     }
   }
@@ -206,16 +214,50 @@ void OrderModel::compare_registers(Actuator& actuator, const OrderRegisters& reg
                     fmt::join(lockouts, " "), override_id, registers.is_latched_locally,
                     fmt::join(actuator.lockouts, " "), actuator.override_id, actuator.is_latched_locally));
   }
-  if (!actuator.lost_lockouts.empty() && time_ms == actuator.replacement_ms + kMaxRestorationMs &&
-      !has_fault({kCrash, kPause, kPowerLoss, kCrashAtStep, kDiskLoss, kDiskRollback, kClockJump},
-                 actuator.key.first, actuator.replacement_ms - 10 * kMaxRestorationMs, time_ms)) {
-    for (const uint32_t id : actuator.lost_lockouts) {
-      // The site may not have seen one that the old PLC had just executed.
-      if (orders_.at(id).executed_ms < actuator.replacement_ms - 2 * kPeriodMs) {
-        add_violation(actuator, time_ms, id, "was not restored to the new PLC");
-      }
+}
+
+// The site has not seen what the old PLC executed just before its replacement or before the site stopped.
+bool OrderModel::may_lack_report(const Actuator& actuator, int64_t executed_ms) const {
+  const SiteIndex site = actuator.key.first;
+  return executed_ms >= actuator.replacement_ms - 2 * kPeriodMs ||
+         has_fault({kDiskLoss, kDiskRollback, kLogBitFlip}, site, executed_ms, actuator.time_ms) ||
+         is_site_disturbed(site, executed_ms, executed_ms + 2 * kPeriodMs);
+}
+
+bool OrderModel::is_site_disturbed(SiteIndex site, int64_t start_ms, int64_t end_ms) const {
+  return has_fault({kCrash, kPause, kPowerLoss, kCrashAtStep, kDiskLoss, kDiskRollback, kDiskFull, kClockJump,
+                    kPlcOutage, kPlcBadResponse, kPlcLostCommands},
+                   site, start_ms, end_ms);
+}
+
+void OrderModel::check_restorations(Actuator& actuator, int64_t time_ms) {
+  for (const uint32_t id : actuator.lost_lockouts) {
+    const ModelledOrder& order = orders_.at(id);
+    const int64_t elapsed_ms = time_ms - actuator.replacement_ms;
+    if (elapsed_ms >= kMaxRestorationMs && !may_lack_report(actuator, order.executed_ms) &&
+        !is_site_disturbed(actuator.key.first, time_ms - 2 * kMaxRestorationMs, time_ms)) {
+      add_violation(actuator, time_ms, id, "was not restored to the new PLC");
+    }
+    const auto is_recent = [&](const Fault& fault) {
+      return convert_to_ms(fault.start_s) <= time_ms &&
+             convert_to_ms(fault.start_s + fault.duration_s) >= time_ms - kMaxResendMs;
+    };
+    const auto is_its_release = [&](const ModelledOrder* later) {
+      return releases_order(later->event, order.event);
+    };
+    if (order.confirmed_ms < actuator.replacement_ms &&
+        std::ranges::none_of(city_.scenario.faults, is_recent) &&
+        std::ranges::none_of(list_later_orders(actuator, id, time_ms), is_its_release)) {
+      add_violation(actuator, time_ms, id, "was not sent again to the new PLC");
     }
   }
+}
+
+bool OrderModel::is_locked_throughout(SiteIndex site, uint8_t actuator_index, int64_t start_ms,
+                                      int64_t end_ms) const {
+  const std::set<int64_t>& times_ms = actuators_.at({site, actuator_index}).locked_times_ms;
+  return std::distance(times_ms.lower_bound(start_ms), times_ms.upper_bound(end_ms)) ==
+         (end_ms - start_ms) / kPeriodMs + 1;
 }
 
 void OrderModel::check_stored_orders(int64_t now_ms, std::span<const StoredOrder> stored_orders) {

@@ -41,7 +41,10 @@ class OrderModel {
   // Returns the first violation of each actuator. `stored_orders` are those after the logs have drained.
   std::vector<std::string> finish_checks(std::span<const StoredOrder> stored_orders);
 
+  const City& get_city() const { return city_; }
   const ModelledOrder& get_order(uint32_t id) const { return orders_.at(id); }
+  // Whether the actuator held a lockout or its local latch at both times, and in every period between them.
+  bool is_locked_throughout(SiteIndex site, uint8_t actuator_index, int64_t start_ms, int64_t end_ms) const;
 
  private:
   using ActuatorKey = std::pair<SiteIndex, uint8_t>;
@@ -52,6 +55,8 @@ class OrderModel {
     std::vector<uint32_t> order_ids;  // In the order in which they are given.
     std::set<uint32_t> lockouts;
     std::set<uint32_t> lost_lockouts;  // By a replacement of the PLC.
+    std::set<int64_t> locked_times_ms;
+    int64_t time_ms = 0;  // Of the last period.
     uint32_t override_id = 0;
     int64_t override_end_ms = 0;
     bool is_latched_locally = false;
@@ -68,6 +73,9 @@ class OrderModel {
   void end_order(Actuator& actuator, uint32_t id, const OrderEnd& end);
   void apply_faults(Actuator& actuator, int64_t time_ms);
   void compare_registers(Actuator& actuator, const OrderRegisters& registers, int64_t time_ms);
+  void check_restorations(Actuator& actuator, int64_t time_ms);
+  bool may_lack_report(const Actuator& actuator, int64_t executed_ms) const;
+  bool is_site_disturbed(SiteIndex site, int64_t start_ms, int64_t end_ms) const;
   void check_final_row(Actuator& actuator, const ModelledOrder& order, const StoredOrder& stored);
 
   // The orders that are given after `id` by `time_ms`.

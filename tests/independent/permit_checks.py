@@ -95,11 +95,15 @@ def check_returns(scenario: Scenario, run: Run, site: str, findings: Findings) -
 
 
 def check_denials(scenario: Scenario, run: Run, site: str, storage: Storage, findings: Findings) -> None:
-    """A revocation by rain needs rain, and a dry or expired permit no tip that the site must know of."""
+    """A revocation by rain needs rain, and a dry or expired permit no tip that the site must know of.
+
+    The last state must still have its cause at the end of the run, or the site has not recovered.
+    """
     min_mm_per_h = storage.revoking_mm_per_h / POSSIBLE_FACTOR - 60 * scenario.tip_mm
     has_all_rain = not any(map(run.has_lost_records, run.rain))
-    for record in run.find_records(site, "permit"):
-        time_ms = record.time_ms
+    records = run.find_records(site, "permit")
+    for record, time_ms in [*((record, record.time_ms) for record in records),
+                            *((record, run.duration_ms) for record in records[-1:])]:
         if record.reason == "revoked_by_rain":
             span = Span(time_ms - MAX_REVOCATION_MS, time_ms)
             has_rain = any(
@@ -110,14 +114,14 @@ def check_denials(scenario: Scenario, run: Run, site: str, storage: Storage, fin
             if has_rain or (has_all_rain and is_path_working(scenario, run, {site, *run.rain}, span)):
                 findings.check("P4.6.revoking_rain", has_rain, record)
         elif record.reason in ("dry", "expired"):
-            span = Span(time_ms - MIN_DRY_TIME_MS, time_ms)
             for gauge in storage.gauges:
                 path = find_path(run, site, gauge)
                 last_ms = time_ms - RECOVERY_MS - compute_transport_ms(scenario, path)
-                if is_path_working(scenario, run, path, span):
-                    findings.check("P4.6.dry_gauges", not any(
-                        rain.depth_mm > 0 and span.start_ms <= rain.start_ms and rain.end_ms <= last_ms
-                        for rain in run.rain[gauge]), record, "tips at", gauge)
+                findings.check("P4.6.dry_gauges", not any(
+                    rain.depth_mm > 0 and time_ms - MIN_DRY_TIME_MS <= rain.start_ms
+                    and rain.end_ms <= last_ms
+                    and is_path_working(scenario, run, path, Span(rain.start_ms, time_ms))
+                    for rain in run.rain[gauge]), record, "tips at", gauge, "before", time_ms)
 
 
 def check_permits(scenario: Scenario, run: Run, findings: Findings) -> None:

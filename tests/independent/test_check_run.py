@@ -261,6 +261,13 @@ def test_permit_rule_fails_on_altered_run(rule, permit_run, tmp_path):
     assert check_run(permit_run[0], [directory]).violation_counts[rule] > 0
 
 
+def test_a_site_that_never_regains_its_permit_is_a_violation(permit_run: tuple[Path, Path],
+                                                             tmp_path: Path) -> None:
+    directory = shutil.copytree(permit_run[1], tmp_path / "altered")
+    edit_records("UPDATE records SET kind = 'unused' WHERE kind = 'permit' AND time_ms > 11000000")(directory)
+    assert check_run(permit_run[0], [directory]).violation_counts["P4.6.dry_gauges"] > 0
+
+
 def copy_with_unbacked_release(simulated_directory, tmp_path):
     """N3 releases 3 m3/s from 60 to 1,800 s, without a holding."""
     directory = shutil.copytree(simulated_directory, tmp_path / "altered")

@@ -448,7 +448,9 @@ TEST_F(RenamedOutfall, ASpillBetweenTwoNamesOfOneRegisterIsSuspect) {
   commit_boot(0, {{0, 0}, {100, 5}}, 77);
   commit_boot(0, {{200, 7, 1}}, 77);
   const std::vector<MeterLedger> ledgers = HistorianReader(path).read_ledgers()[0];
+  EXPECT_EQ(ledgers[0].total_ml, 5'000'000);
   EXPECT_EQ(ledgers[1].total_ml, 0);
+  EXPECT_EQ(ledgers[1].suspect_ml, 2'000'000);
   EXPECT_TRUE(ledgers[1].has_unknown_volume);
 }
 
