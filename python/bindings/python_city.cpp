@@ -120,10 +120,11 @@ void bind_city(py::module_& module) {
       .def("lay_out_network", lay_out_network)
       .def(
           "commission",
-          [](PythonCity& self) {
-            self.commissioning = std::make_shared<Commissioning>(commission_city(self.city));
+          [](PythonCity& self, size_t thread_count) {
+            self.commissioning =
+                std::make_shared<Commissioning>(commission_city(self.city, SiteMode::kMesh, thread_count));
           },
-          py::call_guard<py::gil_scoped_release>())
+          "thread_count"_a = 1, py::call_guard<py::gil_scoped_release>())
       .def(
           "cut_time_window",
           [](const PythonCity& self, int64_t start_s, int64_t duration_s, double warmup_h) {

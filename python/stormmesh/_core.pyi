@@ -51,7 +51,7 @@ class City:
         """(conduit, its upstream node, m3 that a gate could hold above depths_m), best first."""
     def lay_out_network(self) -> tuple[list[tuple[float, float]], list[tuple[int, int]]]:
         """The position of each node, and the indices of each link's two nodes."""
-    def commission(self) -> None:
+    def commission(self, thread_count: int = 1) -> None:
         """Commissions the controllers once for all later runs under `mesh`, those of time windows included."""
     def extend_without_rain(self, extra_s: float) -> City: ...
     def cut_time_window(self, start_s: int, duration_s: int, warmup_h: float) -> City: ...
@@ -59,7 +59,7 @@ class City:
 class Simulation:
     def __init__(self, city: City, policy: str, plant: str = "native", step_s: int = 10,
                  output_directory: str | PathLike[str] | None = None, series_step_s: int = 0,
-                 force: bool = False) -> None: ...
+                 force: bool = False, thread_count: int = 1) -> None: ...
     @property
     def warnings(self) -> list[str]: ...
     @property

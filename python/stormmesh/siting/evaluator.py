@@ -1,6 +1,7 @@
 """Runs trials in parallel and keeps their outcomes on disk, so that a stopped search resumes."""
 import functools
 import json
+import os
 import sqlite3
 import sys
 import time
@@ -18,6 +19,7 @@ MIN_TASK_COUNT = 10
 # below this multiple of real time, which is a tenth of that of the slowest public model.
 MAX_STORM_S = 14 * 86_400
 MIN_RECORD_SPEED = 2500
+MAX_THREAD_COUNT = 8  # Of one run. More gain little on 2,400 sites.
 
 
 class Evaluator:
@@ -60,8 +62,12 @@ class Evaluator:
         start_s = time.monotonic()
         run_count = sum(len(storms) for _, storms in tasks)
         print(f"{purpose}: {run_count} runs", end="", file=sys.stderr, flush=True)
+        # Local cores that get no task of their own help with the others. No result depends on that.
+        core_count = 1 if self.executor else self.process_count or len(os.sched_getaffinity(0))
+        thread_count = min(max(core_count // len(tasks), 1), MAX_THREAD_COUNT)
         calls: list[Callable[[], Any]] = [
-            functools.partial(time_call, functools.partial(simulate_storms, self.study, gates, storms))
+            functools.partial(time_call,
+                              functools.partial(simulate_storms, self.study, gates, storms, thread_count))
             for gates, storms in tasks
         ]
         longest_s = max(storm.duration_s for _, storms in tasks for storm in storms)

@@ -88,7 +88,7 @@ def add_gates(sites_csv: str, gates: tuple[Gate, ...]) -> str:
 
 
 @functools.lru_cache(maxsize=3)
-def prepare_city(study: Study, gates: GateSet) -> _core.City:
+def prepare_city(study: Study, gates: GateSet, thread_count: int = 1) -> _core.City:
     if gates is None:
         city = study.load_city()
         if city.compute_input_checksum() != study.input_checksum:
@@ -97,18 +97,19 @@ def prepare_city(study: Study, gates: GateSet) -> _core.City:
                 "differs from the one that the search started with")
         return city
     city = study.load_city(add_gates(prepare_city(study, None).format_sites_csv(), gates))
-    city.commission()
+    city.commission(thread_count)
     return city
 
 
-def simulate_storms(study: Study, gates: GateSet, storms: list[Storm]) -> list[Outcome]:
+def simulate_storms(study: Study, gates: GateSet, storms: list[Storm],
+                    thread_count: int = 1) -> list[Outcome]:
     outcomes = []
     for storm in storms:
-        city = prepare_city(study, gates).cut_time_window(
+        city = prepare_city(study, gates, thread_count).cut_time_window(
             storm.start_s, storm.duration_s - storm.extra_drain_s, min(WARMUP_H, storm.start_s / HOUR_S))
         if storm.extra_drain_s:
             city = city.extend_without_rain(storm.extra_drain_s)
-        simulation = _core.Simulation(city, "passive" if gates is None else "mesh")
+        simulation = _core.Simulation(city, "passive" if gates is None else "mesh", thread_count=thread_count)
         summary = json.loads(simulation.finish())
         del summary["water"]["outfalls_ml"]
         violation_count = sum(promise["violation_count"] for promise in summary["promises"].values())

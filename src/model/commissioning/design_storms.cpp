@@ -64,6 +64,10 @@ City make_storm_city(const City& city, std::span<const DesignLoad> other_loads, 
   model.options.allows_ponding = false;  // Ponded water is flooding too.
   model.options.ignores_rainfall = false;
   model.climate = {};
+  // The plant evaluates a series in every step, and a constant inflow only once a minute.
+  for (ExternalInflow& inflow : model.external_inflows) {
+    inflow.series = inflow.series_scale == 0 ? kNoIndex : inflow.series;
+  }
   model.subcatchments = city.model.subcatchments;
   model.lid_units = city.model.lid_units;
   for (Subcatchment& subcatchment : model.subcatchments) {
@@ -81,30 +85,53 @@ struct ReleaseTimes {
   double revocation_s = INFINITY;  // All.
 };
 
-// The control law at its worst: it frees no volume until `is_released`.
-void hold_storage_depth(const City& city, const StoringSite& storing_site, bool is_released,
-                        Hydraulics& hydraulics) {
-  const Site& site = city.sites[storing_site.config->site];
-  const float fill = hydraulics.get_node_depths_m()[site.node] / storing_site.depth_m;
-  const float opening = is_released ? 1 : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
-  for (size_t index = 0; index < site.actuators.size(); ++index) {
-    const ActuatorConfig& actuator = storing_site.config->actuators[index];
-    const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
-    if (actuator.takes_grants() && (is_gate || opening == 0 || opening == 1)) {
-      const float stroke_s = is_gate ? convert_to_seconds(actuator.limits.stroke) : 0;
-      hydraulics.drive_link(site.actuators[index].link, opening, stroke_s > 0 ? 1 / stroke_s : INFINITY);
+// The control law at its worst: it frees no volume until it is released.
+class StorageHolder {
+ public:
+  StorageHolder(const City& city, const StoringSite& storing_site, const Hydraulics& hydraulics)
+      : site_(city.sites[storing_site.config->site]),
+        actuators_(storing_site.config->actuators),
+        depth_m_(hydraulics.get_node_depths_m().values_m[hydraulics.get_node_depths_m().indices[site_.node]]),
+        held_depth_m_(storing_site.depth_m),
+        has_flood_flow_(storing_site.config->reach.flood_flow_m3s > 0) {}
+
+  void drive_links(double time_s, ReleaseTimes release, Hydraulics& hydraulics) {
+    const bool is_released =
+        (time_s >= release.detection_s && has_flood_flow_) || time_s >= release.revocation_s;
+    const float fill = depth_m_ / held_depth_m_;
+    const float opening = is_released ? 1 : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
+    if (std::exchange(opening_, opening) == opening) {
+      return;
+    }
+    for (size_t index = 0; index < actuators_.size(); ++index) {
+      const ActuatorConfig& actuator = actuators_[index];
+      const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
+      if (actuator.takes_grants() && (is_gate || opening == 0 || opening == 1)) {
+        const float stroke_s = is_gate ? convert_to_seconds(actuator.limits.stroke) : 0;
+        hydraulics.drive_link(site_.actuators[index].link, opening, stroke_s > 0 ? 1 / stroke_s : INFINITY);
+      }
     }
   }
-}
+
+ private:
+  const Site& site_;
+  std::span<const ActuatorConfig> actuators_;
+  const float& depth_m_;  // In the hydraulics.
+  float held_depth_m_;
+  bool has_flood_flow_;
+  float opening_ = NAN;  // That the links are driven to.
+};
 
 void advance_hydraulics(const City& city, std::span<const StoringSite> storing_sites, double start_s,
                         double end_s, ReleaseTimes release, Hydraulics& hydraulics, WorkerPool& pool) {
+  std::vector<StorageHolder> holders;
+  for (const StoringSite& site : storing_sites) {
+    holders.emplace_back(city, site, hydraulics);
+  }
   for (int64_t time_ms = std::llround(start_s * 1000); static_cast<double>(time_ms) < end_s * 1000;
        time_ms += Hydraulics::kStepMs) {
-    const double time_s = static_cast<double>(time_ms) / 1000;
-    for (const StoringSite& site : storing_sites) {
-      const bool is_detected = time_s >= release.detection_s && site.config->reach.flood_flow_m3s > 0;
-      hold_storage_depth(city, site, is_detected || time_s >= release.revocation_s, hydraulics);
+    for (StorageHolder& holder : holders) {
+      holder.drive_links(static_cast<double>(time_ms) / 1000, release, hydraulics);
     }
     hydraulics.advance(Hydraulics::kStepMs, &pool);
   }

@@ -58,6 +58,7 @@ Layout::Layout(const City& city)
   first_structure_slot = append_blocks(orifices);
   link_by_slot.insert(link_by_slot.end(), structures.begin(), structures.end());
 
+  is_link_reversed.resize(model.links.size());
   from_stores.resize(link_by_slot.size());
   to_stores.resize(link_by_slot.size());
   for (uint32_t slot = 0; slot < link_by_slot.size(); ++slot) {
@@ -71,6 +72,7 @@ Layout::Layout(const City& city)
     to_stores[slot] = store_by_node[link.to_node];
     if (is_reversed(model, link)) {
       std::swap(from_stores[slot], to_stores[slot]);
+      is_link_reversed[link_by_slot[slot]] = true;
     }
   }
 }

@@ -28,6 +28,7 @@ struct Layout {
   std::vector<uint32_t> store_by_node;
   std::vector<uint32_t> node_by_store;
   std::vector<uint32_t> slot_by_link;
+  std::vector<bool> is_link_reversed;  // See is_reversed().
   std::vector<uint32_t> link_by_slot;  // kNoIndex where a block has lanes to spare.
   // By slot. A spare lane joins the first store of its block to itself.
   AlignedVector<uint32_t> from_stores;

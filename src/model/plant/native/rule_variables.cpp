@@ -25,7 +25,7 @@ double compute_node_inflow_m3s(const RuleVariables& state, uint32_t node, int64_
 
 double get_link_flow_m3s(const RuleVariables& state, uint32_t link) {
   const float flow_m3s = state.transfers.get_flow_m3s(state.layout.slot_by_link[link]);
-  return is_reversed(state.model, state.model.links[link]) ? -flow_m3s : flow_m3s;
+  return state.layout.is_link_reversed[link] ? -flow_m3s : flow_m3s;
 }
 
 double compute_link_depth_m(const RuleVariables& state, uint32_t link_index) {

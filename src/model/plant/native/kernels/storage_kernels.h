@@ -5,8 +5,8 @@
 
 namespace stormmesh::native::STORMMESH_SIMD_NAMESPACE {
 
-inline void add_inflows(int64_t* volumes_ml, StoreInflows inflows, LinkArrays links, size_t begin,
-                        size_t end) {
+[[gnu::flatten]] inline void add_inflows(int64_t* volumes_ml, StoreInflows inflows, LinkArrays links,
+                                         size_t begin, size_t end) {
 #pragma GCC unroll 2
   for (size_t index = begin; index < end; index += kWidth / 2) {
     store(volumes_ml + index, load<Longs>(volumes_ml + index) + load<Longs>(inflows.intakes_ml + index) +
