@@ -19,6 +19,7 @@
 #include "services/historian/orders/clock_origin.h"
 #include "services/historian/orders/order_submission.h"
 #include "services/historian/store/catalogue.h"
+#include "services/historian/store/level_retention.h"
 #include "services/historian/store/store_location.h"
 
 namespace stormmesh {
@@ -55,6 +56,7 @@ struct HistorianOptions {
   std::function<int64_t()> read_clock_ms;
   bool has_unmerged_store = false;  // The old store of a move has not been copied whole yet.
   ClockOrigin clock_origin;
+  LevelRetention level_retention;
 };
 
 // Every `now_ms` is on the I/O clock.

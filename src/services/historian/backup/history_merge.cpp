@@ -63,8 +63,7 @@ std::vector<RowType> subtract_rows(std::vector<RowType> rows, const std::vector<
 void merge_levels(Database& source, Database& target, int64_t from_ms) {
   LevelTable levels(target);
   levels.import_status_history();
-  scan_levels(
-      source, [&](const LevelRow& row) { levels.insert_row(row); }, from_ms);
+  scan_levels(source, [&](const LevelRow& row) { levels.insert_row(row); }, {.from_ms = from_ms});
 }
 
 // Of two rows of one order, the one from the operator's own request prevails, and then the later store's.

@@ -28,7 +28,8 @@ std::vector<Table> list_tables(Connection& sqlite_database) {
            sqlite_database,
            "SELECT tables.name, columns.name, columns.type FROM sqlite_schema AS tables, "
            "pragma_table_info(tables.name) AS columns WHERE tables.type = 'table' AND tables.name NOT IN "
-           "('record_rows', 'runs') AND tables.name NOT GLOB 'sqlite_*' ORDER BY tables.name, cid");
+           "('record_rows', 'runs', 'run_summaries') AND tables.name NOT GLOB 'sqlite_*' ORDER BY "
+           "tables.name, cid");
        query.step();) {
     if (tables.empty() || tables.back().name != query.get_text(0)) {
       tables.push_back({query.get_text(0)});

@@ -84,9 +84,10 @@ std::string format_row_query(const CheckedTable& table, std::string_view clauses
   return fmt::format("SELECT {}, {} FROM {} {}", table.key_columns, table.columns, table.name, clauses);
 }
 
-DamagedRowError::DamagedRowError(const std::string& store_name, std::string_view table)
+DamagedRowError::DamagedRowError(const std::string& store_name, std::string_view table, int64_t time_ms)
     : std::runtime_error(fmt::format("{}: a row of the table `{}` is damaged; a running historian repairs it",
-                                     store_name, table)) {}
+                                     store_name, table)),
+      level_time_ms(time_ms) {}
 
 void verify_table(Database& database, std::string_view name, std::string_view condition) {
   const CheckedTable& table = get_checked_table(name);
@@ -99,15 +100,17 @@ void verify_table(Database& database, std::string_view name, std::string_view co
   }
 }
 
-std::vector<DamagedRow> find_damaged_rows(Database& database, const CheckedTable& table) {
+std::vector<DamagedRow> find_damaged_rows(Database& database, const CheckedTable& table,
+                                          std::string_view condition) {
   const int64_t site_count = query_integer(database, "SELECT count(*) FROM sites");
   std::vector<DamagedRow> rows;
-  database.get_connection().scan_query(format_row_query(table), [&](const Row& result) {
-    if (const CheckedRow row(table, result); row.is_damaged()) {
-      rows.push_back({row.read_key(), row.read_checksum().value_or(0), row.compute_checksum(),
-                      find_original_site(table, row, site_count)});
-    }
-  });
+  database.get_connection().scan_query(
+      format_row_query(table, fmt::format("WHERE {}", condition)), [&](const Row& result) {
+        if (const CheckedRow row(table, result); row.is_damaged()) {
+          rows.push_back({row.read_key(), row.read_checksum().value_or(0), row.compute_checksum(),
+                          find_original_site(table, row, site_count)});
+        }
+      });
   return rows;
 }
 

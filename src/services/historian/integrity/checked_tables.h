@@ -60,7 +60,10 @@ std::string format_row_query(const CheckedTable& table, std::string_view clauses
 
 class DamagedRowError : public std::runtime_error {
  public:
-  DamagedRowError(const std::string& store_name, std::string_view table);
+  DamagedRowError(const std::string& store_name, std::string_view table, int64_t time_ms = INT64_MAX);
+
+  int64_t
+      level_time_ms;  // A damaged level is among the next rows from this time on. No level has the default.
 };
 
 // Throws DamagedRowError if a row that satisfies the SQL `condition` fails its checksum.
@@ -73,7 +76,9 @@ struct DamagedRow {
   std::optional<SiteIndex> site;  // Its `site_id` before the damage, unless that is lost.
 };
 
-std::vector<DamagedRow> find_damaged_rows(Database& database, const CheckedTable& table);
+// Among those that satisfy the SQL `condition`.
+std::vector<DamagedRow> find_damaged_rows(Database& database, const CheckedTable& table,
+                                          std::string_view condition = "TRUE");
 // An SQL condition that selects `rows`. It uses no index, since a damaged key is not where an index has it.
 std::string format_row_condition(const CheckedTable& table, std::span<const DamagedRow> rows);
 

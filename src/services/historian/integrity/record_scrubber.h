@@ -10,8 +10,8 @@ namespace stormmesh {
 class RecordScrubber {
  public:
   // Boots should start at different sites, or frequent restarts would leave the last ones unread.
-  RecordScrubber(Database& database, size_t site_count, SiteIndex first_site)
-      : database_(database), site_count_(site_count), site_(first_site) {}
+  RecordScrubber(Database& database, size_t site_count, SiteIndex first_site, RecordKey last_key = {})
+      : database_(database), site_count_(site_count), site_(first_site), last_key_(last_key) {}
 
   // In a transaction, after `store` has been flushed. Gives the rows of older versions their checksums.
   // Throws DamagedRecordError.

@@ -11,7 +11,7 @@ bool awaits_derived_rows(Database& database);
 
 // In a transaction. Deletes each damaged row, and takes its original from the standby or the last backup. If
 // neither has it and it follows from a site's records, raises `damaged_records` for that site. Reads
-// `level_rows` only if damage has been reported. Returns whether the catalogue has lost a row.
+// `level_rows` only where damage has been reported. Returns whether the catalogue has lost a row.
 bool repair_damaged_rows(Database& database);
 
 }  // namespace stormmesh

@@ -42,7 +42,10 @@ size_t RowScrubber::verify_rows(const CheckedTable& table, size_t max_row_count)
   for (query->bind(parameters); query->step(); ++row_count) {
     const CheckedRow row(table, *query);
     if (row.is_damaged()) {
-      throw DamagedRowError(connection.get_name(), table.name);
+      throw DamagedRowError(connection.get_name(), table.name,
+                            table.name != "level_rows" ? INT64_MAX
+                            : last_key_.empty()        ? INT64_MIN + 1
+                                                       : last_key_.front());
     }
     last_key_ = row.read_key();
     if (row.read_checksum() == kNoChecksum) {

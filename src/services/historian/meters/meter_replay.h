@@ -9,13 +9,12 @@
 #include <vector>
 
 #include "services/historian/meters/meter_ledger.h"
+#include "services/historian/store/record_table.h"
 
 namespace stormmesh {
 
 // The largest offset between two sites' clocks under which no water is booked twice. It covers any time zone.
 inline constexpr int64_t kMaxClockOffsetMs = 86'400'000;
-
-inline constexpr RecordKey kMaxRecordKey{UINT32_MAX, UINT32_MAX};
 
 struct LoggedMeterRecord {
   MeterRecord entry;

@@ -93,8 +93,19 @@ void SiteMeters::add_late_record(const Record& record) {
   }
 }
 
-void SiteMeters::invalidate_volumes() {
-  change_ = {{}, kNeverMs};
+void SiteMeters::invalidate_volumes(const std::optional<Record>& first_record) {
+  // Only a whole log can show that a repair has changed the frozen volumes.
+  const auto is_frozen = [&](const MeterLedger& ledger) {
+    return pack_key(first_record->key) <= ledger.frozen.last_key;
+  };
+  if (!first_record || std::ranges::any_of(ledgers_, is_frozen)) {
+    change_ = {{}, kNeverMs};
+  } else {
+    add_change(*first_record);
+    for (MeterLedger& ledger : ledgers_) {
+      ledger.first_epoch = std::min(ledger.first_epoch, first_record->key.epoch);
+    }
+  }
   mark_all_stale();
 }
 
@@ -110,7 +121,7 @@ std::vector<TotaliserLog> SiteMeters::read_logs(RecordStore& store, RecordKey fi
   Record boot = store.find_record(site_, {first_key.epoch, 1}).value_or(Record{});
   RecordKey previous_key;
   std::optional<int64_t> period;
-  store.scan_records(site_, first_key, [&](const StoredRecord& stored) {
+  store.scan_records(site_, {first_key, kMaxRecordKey}, [&](const StoredRecord& stored) {
     const Record& record = stored.record;
     if (record.kind == RecordKind::kGap) {
       return;

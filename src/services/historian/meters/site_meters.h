@@ -30,8 +30,8 @@ class SiteMeters {
   int64_t add_record(RecordKey previous_key, const Record& record);
   // For a record that fills a hole. Its volume is 0 until the replay.
   void add_late_record(const Record& record);
-  // After a repair has removed or added rows, at any key.
-  void invalidate_volumes();
+  // After a repair has removed or added rows from `first_record` on, or at any key if it is empty.
+  void invalidate_volumes(const std::optional<Record>& first_record);
 
   const std::vector<MeterLedger>& get_ledgers() const { return ledgers_; }
   const LogChange& get_change() const { return change_; }

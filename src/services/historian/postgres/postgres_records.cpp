@@ -72,9 +72,9 @@ class PostgresRecords final : public RecordTable {
   }
 
   // By `ctid`, since the damage may be in the key.
-  void delete_damaged_rows(SiteIndex site) override {
+  void delete_damaged_rows(SiteIndex site, KeyRange keys) override {
     std::vector<std::string> tuple_ids;
-    scan_result_rows({.first_site = site, .last_site = site}, [&](const Row& columns) {
+    scan_result_rows({.first_site = site, .last_site = site, .keys = keys}, [&](const Row& columns) {
       if (const RecordRow row = read_row(columns);
           row.is_damaged() || row.stored.record.kind == RecordKind::kGap) {
         const int64_t tuple_id = columns.get_integer(11);
@@ -174,11 +174,26 @@ WHERE site_id = $1 AND newest.kind_id = kind.kind_id ORDER BY epoch DESC, sequen
 
   // The rows have `ctid` after the table's columns.
   void scan_result_rows(const RecordFilter& filter, const RowHandler& handle_row) {
+    std::string condition =
+        filter.first_site == filter.last_site
+            ? fmt::format("site_id = {}", filter.first_site)
+            : fmt::format("site_id BETWEEN {} AND {}", filter.first_site, filter.last_site);
+    if (filter.kind) {
+      condition += fmt::format(" AND kind_id = {}", static_cast<int>(*filter.kind));
+    }
+    if (filter.period != TimeRange{}) {
+      condition +=
+          fmt::format(" AND time_ms >= {} AND time_ms < {}", filter.period.from_ms, filter.period.to_ms);
+    }
+    // An open end also selects the rows whose key is damaged beyond the range of RecordKey.
+    if (const RecordKey first = filter.keys.first; first != RecordKey{}) {
+      condition += fmt::format(" AND (epoch, sequence) >= ({}, {})", first.epoch, first.sequence);
+    }
+    if (const RecordKey last = filter.keys.last; last != kMaxRecordKey) {
+      condition += fmt::format(" AND (epoch, sequence) <= ({}, {})", last.epoch, last.sequence);
+    }
     session_.scan_query(
-        fmt::format("SELECT *, ctid FROM record_rows WHERE site_id BETWEEN {} AND {} AND {} ORDER BY "
-                    "{}site_id, epoch, sequence",
-                    filter.first_site, filter.last_site,
-                    filter.kind ? fmt::format("kind_id = {}", static_cast<int>(*filter.kind)) : "TRUE",
+        fmt::format("SELECT *, ctid FROM record_rows WHERE {} ORDER BY {}site_id, epoch, sequence", condition,
                     filter.is_by_arrival ? "time_ms, " : ""),
         handle_row);
   }

@@ -79,6 +79,10 @@ CREATE TABLE store_alarms(alarm TEXT, site_id INTEGER, raised_ms BIGINT NOT NULL
                           PRIMARY KEY(alarm, site_id));
 )sql";
 
+// Rows arrive in about the order of time, so a block range index serves a period, and costs a commit nothing.
+constexpr const char* kVersion7RecordMigration =
+    "CREATE INDEX record_rows_by_time ON record_rows USING brin(time_ms) WITH (autosummarize = on)";
+
 // Replacing a view keeps its grants and the users' views on it, but may add columns only at the end.
 constexpr const char* kViews = R"sql(
 CREATE OR REPLACE VIEW records AS
@@ -166,7 +170,8 @@ void migrate_schema(Session& session) {
                                             {4, kVersion4OrderMigration},
                                             {5, kVersion5Migration},
                                             {6, kVersion6Migration},
-                                            {7, kVersion7Migration}}) {
+                                            {7, kVersion7Migration},
+                                            {7, kVersion7RecordMigration}}) {
     if (version < target_version) {
       session.execute(sql);
     }

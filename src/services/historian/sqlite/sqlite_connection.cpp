@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "platform/support/input_error.h"
+#include "services/historian/sqlite/run_repair.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/sqlite/sqlite_records.h"
 #include "services/historian/sqlite/sqlite_salvage.h"
@@ -22,7 +23,8 @@ namespace {
 constexpr int kBusyTimeoutMs = 10'000;
 
 // In WAL mode only `synchronous = FULL` syncs at each commit; NORMAL may lose commits on power loss.
-constexpr const char* kWriterSettings = "PRAGMA synchronous = FULL; PRAGMA cache_size = -16384";
+constexpr const char* kWriterSettings =
+    "PRAGMA synchronous = FULL; PRAGMA cache_size = -16384; PRAGMA cell_size_check = ON";
 // A scan fills the cache, which is then most of the memory of a report. See journal/report-truth.md.
 constexpr const char* kReaderSettings = "PRAGMA cache_size = -4096";
 constexpr const char* kHistorianSettings =
@@ -36,6 +38,26 @@ constexpr const char* kKeyIndex =
 
 // It does not compare the indexes with their tables.
 constexpr const char* kFindDamage = "SELECT 1 FROM pragma_quick_check(1) WHERE quick_check != 'ok'";
+
+// A start checks a file of up to this size whole, in about 0.2 s.
+constexpr int64_t kMaxCheckedByteCount = 32 << 20;
+// Of a larger file it checks the free list, with `sqlite_schema`, and the tables that do not grow with the
+// history. The start or the scrubbers read the others.
+constexpr const char* kFindDamageInSmallTables = R"sql(
+SELECT 1 FROM (VALUES ('sqlite_schema'), ('sites'), ('actuators'), ('totalisers'), ('kinds'), ('details'),
+  ('held_records'), ('conflicts'), ('statuses'), ('heartbeat'), ('lacking_sites'), ('store_state'),
+  ('store_alarms'), ('meter_ledgers'), ('order_reports'), ('replicated_keys'), ('run_summaries')),
+  pragma_quick_check(column1)
+WHERE column1 IN (SELECT name FROM sqlite_schema UNION SELECT 'sqlite_schema') AND quick_check != 'ok')sql";
+
+// The SQL function compute_checksum, for integers.
+void compute_sql_checksum(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  std::vector<SqlValue> values;
+  for (sqlite3_value* argument : std::span(arguments, argument_count)) {
+    values.emplace_back(int64_t{sqlite3_value_int64(argument)});
+  }
+  sqlite3_result_int(context, compute_values_checksum(values));
+}
 
 // `query` returns a row only for damage.
 bool has_damage(sqlite3* handle, const char* query) {
@@ -197,6 +219,8 @@ void SqliteConnection::open_file(const std::string& name, int flags) {
   handle_.reset(handle);
   check_result(result);
   sqlite3_busy_timeout(handle, kBusyTimeoutMs);
+  check_result(sqlite3_create_function(handle, "compute_checksum", -1, SQLITE_UTF8 | SQLITE_DETERMINISTIC,
+                                       nullptr, compute_sql_checksum, nullptr, nullptr));
 }
 
 // A file in WAL mode opens only if its -wal file exists or can be created, or if it is declared immutable
@@ -302,7 +326,11 @@ void SqliteConnection::create_schema() {
   execute(has_key_index() ? kKeyIndex : "DROP INDEX IF EXISTS runs_by_key");
 }
 
-void SqliteConnection::rebuild_indexes() { repair_runs_and_indexes(*this); }
+void SqliteConnection::repair_indexes(std::span<const SiteIndex> sites) {
+  if (!are_runs_consistent(*this, sites)) {
+    repair_runs_and_indexes(*this);
+  }
+}
 
 void SqliteConnection::bypass_damaged_indexes() {
   if (!has_damage(get_handle(), "SELECT 1 FROM pragma_integrity_check(1) WHERE integrity_check != 'ok'")) {
@@ -310,7 +338,7 @@ void SqliteConnection::bypass_damaged_indexes() {
   }
   try {
     open_temporary_copy();
-    rebuild_indexes();
+    repair_runs_and_indexes(*this);
   } catch (const std::runtime_error&) {
     return;  // The caller's queries read what is intact, and report the rest.
   }
@@ -352,9 +380,11 @@ void SqliteConnection::create_key_index() {
 
 std::unique_ptr<RecordTable> SqliteConnection::open_records() { return make_record_table(*this); }
 
-// The historian never reads most pages again, so without this only its readers would meet the damage.
-void SqliteConnection::check_structure() const {
-  SqliteCursor check(*this, kFindDamage);
+void SqliteConnection::check_structure() {
+  const bool is_small =
+      query_integer(*this, "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size") <=
+      kMaxCheckedByteCount;
+  SqliteCursor check(*this, is_small ? kFindDamage : kFindDamageInSmallTables);
   if (!check.step()) {
     return;
   }
@@ -385,7 +415,11 @@ bool SqliteConnection::is_malformed() const {
   sqlite3* handle = nullptr;
   sqlite3_open_v2(absolute(file_path_).c_str(), &handle, SQLITE_OPEN_READONLY, nullptr);
   const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> connection(handle, sqlite3_close);
-  return has_damage(handle, kFindDamage) && !has_io_error(handle);
+  // A run that differs from its index explains an error too, and spares the check of the whole file.
+  const bool has_damaged_run =
+      !has_damage(handle, "SELECT 1 FROM pragma_quick_check('runs') WHERE quick_check != 'ok'") &&
+      has_damage(handle, "SELECT 1 FROM pragma_integrity_check('runs') WHERE integrity_check != 'ok'");
+  return !has_damaged_run && has_damage(handle, kFindDamage) && !has_io_error(handle);
 }
 
 // Any other file that is no database may be a wrong path, and stays where it is.

@@ -30,7 +30,7 @@ class SqliteConnection final : public Connection {
   void abort_transaction() noexcept override;
   bool has_malformed_predecessor() const override;
   void reject_malformed_store() override;
-  void rebuild_indexes() override;
+  void repair_indexes(std::span<const SiteIndex> sites) override;
   void bypass_damaged_indexes() override;
   std::vector<std::string> bypass_damaged_pages() override;
   bool has_failed_read() const override { return has_failed_read_; }
@@ -59,7 +59,7 @@ class SqliteConnection final : public Connection {
   bool has_stale_log() const;
   bool is_replaced() const;
   void disable_final_checkpoint() const;
-  void check_structure() const;
+  void check_structure();
   bool has_columns_of_version(int64_t version);
   bool is_malformed() const;
   bool is_header_zeroed() const;

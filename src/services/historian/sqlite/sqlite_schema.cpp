@@ -170,6 +170,11 @@ CREATE TABLE store_alarms(alarm TEXT, site_id INTEGER, raised_ms INTEGER NOT NUL
 // A flipped bit in the header of a row can merge two of its types, and move each later value one column to
 // the left. The checksum then reads this constant, and not NULL, which would pass as unverified.
 constexpr const char* kVersion6RecordMigration = "ALTER TABLE record_rows ADD COLUMN end_marker INTEGER";
+// `run_id` is the `first_row_id` of a packed run.
+constexpr const char* kVersion7RecordMigration = R"sql(
+CREATE TABLE run_summaries(run_id INTEGER PRIMARY KEY, min_time_ms INTEGER, max_time_ms INTEGER,
+                           kind_bits INTEGER, checksum INTEGER)
+)sql";
 
 }  // namespace
 
@@ -199,7 +204,8 @@ void migrate_schema(Connection& connection, int64_t last_version) {
                                             {5, kVersion5Migration},
                                             {6, kVersion6Migration},
                                             {6, kVersion6RecordMigration},
-                                            {7, kVersion7Migration}}) {
+                                            {7, kVersion7Migration},
+                                            {7, kVersion7RecordMigration}}) {
     if (version < target_version && target_version <= last_version) {
       // ALTER TABLE would otherwise fail on a user's view that selects from a dropped one.
       connection.execute(fmt::format("PRAGMA writable_schema = ON; {}; PRAGMA writable_schema = OFF", sql));

@@ -87,25 +87,30 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
     }
   }
   catch_up_.start(options.boot_ms, lacking_sites, std::move(retired_sites));
-  for (const SiteIndex site : repaired_sites_) {
-    edit_site(site).log.get_meters().invalidate_volumes();
+  for (const RepairedSite& repaired : repaired_sites_) {
+    if (SiteState& site = edit_site(repaired.site); repaired.has_changed) {
+      site.log.get_meters().invalidate_volumes(repaired.first_record);
+    }
   }
-  if (awaits_derived_rows(database_)) {
+  // A lost row has a report without a key.
+  const auto is_whole_repair = [](const RepairedSite& site) {
+    return site.has_changed && !site.first_record;
+  };
+  if (awaits_derived_rows(database_) && std::ranges::any_of(repaired_sites_, is_whole_repair)) {
     std::vector<SiteIndex> sites;
     for (size_t site = 0; site < catalogue.size(); ++site) {
-      if (catalogue[site].is_gateway || std::ranges::count(repaired_sites_, site) > 0) {
+      if (catalogue[site].is_gateway || std::ranges::count(repaired_sites_, site, &RepairedSite::site) > 0) {
         sites.push_back(site);
       }
     }
     replay_order_records(options.boot_ms, sites);
   }
   if (options.has_readers) {
-    row_scrubbers_.emplace_back(database_, list_small_tables());
-    row_scrubbers_.emplace_back(database_, std::span(&get_checked_table("level_rows"), 1));
-    scrubber_.emplace(database_, catalogue.size(), options.boot_id % catalogue.size());
     Transaction transaction(database_);
     levels_.emplace(database_).import_status_history();
     transaction.commit();
+    maintenance_.emplace(database_, *levels_, options.level_retention, catalogue.size(),
+                         options.boot_id % catalogue.size(), repaired_sites_);
   }
 }
 
@@ -113,10 +118,10 @@ void Archive::store_items(int64_t now_ms, std::span<const ReceivedItem> items, c
   try {
     commit_items(now_ms, items, statuses);
   } catch (const DamagedRecordError& error) {
-    report_damaged_site(database_.get_location(), error.site, now_ms);
+    report_damaged_site(database_.get_location(), error.site, now_ms, pack_key(error.key));
     throw;
-  } catch (const DamagedRowError&) {
-    report_damaged_site(database_.get_location(), kNoSite, now_ms);
+  } catch (const DamagedRowError& error) {
+    report_damaged_site(database_.get_location(), kNoSite, now_ms, error.level_time_ms);
     throw;
   }
 }
@@ -125,7 +130,7 @@ Record Archive::read_record(int64_t now_ms, SiteIndex site, RecordKey key) {
   try {
     return sites_[site].log.read_record(key, store_);
   } catch (const DamagedRecordError& error) {
-    report_damaged_site(database_.get_location(), error.site, now_ms);
+    report_damaged_site(database_.get_location(), error.site, now_ms, pack_key(error.key));
     throw;
   }
 }
@@ -171,11 +176,11 @@ void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, 
   replicated_keys_.write_changed_keys();
   changed_sites_.clear();
   store_.flush();
-  if (scrubber_) {
-    scrubber_->verify_next_records(store_);
+  for (const RepairedSite& repaired : std::exchange(repaired_sites_, {})) {
+    delete_damage_reports(database_, repaired.site);
   }
-  for (RowScrubber& scrubber : row_scrubbers_) {
-    scrubber.verify_next_rows();
+  if (maintenance_) {
+    maintenance_->run_next_step(now_ms, store_);
   }
   monitor_.update_alarms(now_ms, store_);
   catch_up_.write_heartbeat(now_ms);

@@ -9,8 +9,6 @@
 #include "services/historian/ingest/catch_up.h"
 #include "services/historian/ingest/receipt_scheduler.h"
 #include "services/historian/ingest/site_log.h"
-#include "services/historian/integrity/record_scrubber.h"
-#include "services/historian/integrity/row_scrubber.h"
 #include "services/historian/integrity/store_monitor.h"
 #include "services/historian/meters/meter_registry.h"
 #include "services/historian/meters/meter_table.h"
@@ -19,6 +17,7 @@
 #include "services/historian/store/catalogue.h"
 #include "services/historian/store/level_table.h"
 #include "services/historian/store/status_table.h"
+#include "services/historian/store/store_maintenance.h"
 
 namespace stormmesh {
 
@@ -79,15 +78,14 @@ class Archive {
   void store_site(int64_t now_ms, SiteIndex index);
 
   Database database_;
-  std::vector<SiteIndex> repaired_sites_;
+  std::vector<RepairedSite> repaired_sites_;  // Until the first commit.
   int64_t repair_end_ms_;
   RecordStore store_;
   ReplicatedKeys replicated_keys_;
   StoreMonitor monitor_;
-  // A simulation has none of these three: it ends within hours, and keeps a time series of its own.
-  std::optional<RecordScrubber> scrubber_;
-  std::vector<RowScrubber> row_scrubbers_;
+  // A simulation has neither of these two: it ends within hours, and keeps a time series of its own.
   std::optional<LevelTable> levels_;
+  std::optional<StoreMaintenance> maintenance_;
   StatusTable statuses_;
   MeterTable meters_;
   MeterRegistry meter_registry_;

@@ -102,8 +102,8 @@ class Connection {
   virtual bool has_malformed_predecessor() const { return false; }
   // For damage that cannot be repaired. The historian of an SQLite store sets it aside, and throws.
   virtual void reject_malformed_store() {}
-  // Outside a transaction, before damaged records are deleted.
-  virtual void rebuild_indexes() {}
+  // Outside a transaction, before the damaged records of `sites` are deleted.
+  virtual void repair_indexes(std::span<const SiteIndex> /*sites*/) {}
   // For a reader, before its first query: if an index differs from its table, it reads a copy with new
   // indexes.
   virtual void bypass_damaged_indexes() {}

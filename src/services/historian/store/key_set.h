@@ -86,6 +86,28 @@ class KeySet {
     return difference;
   }
 
+  // Those within `bounds`, which may span epochs.
+  KeySet select_keys(KeyRange bounds) const {
+    KeySet selected;
+    for (const KeyRange& range : ranges_) {
+      if (range.last >= bounds.first && range.first <= bounds.last) {
+        selected.ranges_.push_back({std::max(range.first, bounds.first), std::min(range.last, bounds.last)});
+      }
+    }
+    return selected;
+  }
+
+  // The key that has `index` lower ones.
+  std::optional<RecordKey> find_key_at(uint64_t index) const {
+    for (const auto& [first, last] : ranges_) {
+      if (index <= last.sequence - first.sequence) {
+        return RecordKey{first.epoch, static_cast<uint32_t>(first.sequence + index)};
+      }
+      index -= uint64_t{last.sequence - first.sequence} + 1;
+    }
+    return std::nullopt;
+  }
+
   uint64_t count_keys() const {
     uint64_t count = 0;
     for (const KeyRange& range : ranges_) {

@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cmath>
+#include <utility>
 
 #include "services/historian/integrity/checked_tables.h"
+#include "services/historian/store/level_thinner.h"
 #include "services/historian/store/status_rows.h"
 
 namespace stormmesh {
@@ -87,6 +90,20 @@ void LevelTable::insert_row(const LevelRow& row) {
                   });
 }
 
+void LevelTable::replace_rows(TimeRange period, std::span<const std::pair<LevelRow, bool>> rows) {
+  Statement(database_, "DELETE FROM level_rows WHERE time_ms >= ? AND time_ms < ?")
+      .run(period.from_ms, period.to_ms);
+  Statement insert(database_, "INSERT INTO level_rows VALUES(?, ?, ?, ?, ?, ?)");
+  for (const std::pair<LevelRow, bool>& entry : rows) {
+    pass_parameters(entry.first, [&](auto site, auto time_ms, auto asset, auto depth_mm, auto position,
+                                     auto /*second_ms*/) {
+      insert.run(
+          site, time_ms, asset, depth_mm, position,
+          entry.second ? Statement::compute_checksum(site, time_ms, asset, depth_mm, position) : kNoChecksum);
+    });
+  }
+}
+
 void LevelTable::import_status_history() {
   if (!has_levels(database_)) {
     scan_status_history(
@@ -94,22 +111,46 @@ void LevelTable::import_status_history() {
   }
 }
 
-void scan_levels(Database& database, const LevelVisitor& visit, int64_t from_ms) {
+void scan_levels(Database& database, const LevelVisitor& visit, TimeRange period) {
   if (!has_levels(database)) {
-    scan_status_history(database, visit, from_ms);
+    scan_status_history(
+        database,
+        [&](const LevelRow& row) {
+          if (period.contains(row.time_ms)) {
+            visit(row);
+          }
+        },
+        period.from_ms);
     return;
   }
-  verify_table(database, "level_rows", fmt::format("time_ms >= {}", from_ms));
+  scan_level_rows(database, period, [&](const LevelRow& row, bool /*has_checksum*/) { visit(row); });
+}
+
+void scan_level_rows(Database& database, TimeRange period,
+                     const std::function<void(const LevelRow&, bool has_checksum)>& visit) {
+  // An open end also selects the rows whose time is damaged.
+  const std::string condition =
+      period == TimeRange{} ? "TRUE"
+                            : fmt::format("time_ms >= {} AND time_ms < {}", period.from_ms, period.to_ms);
+  int64_t previous_ms = std::max(period.from_ms, INT64_MIN + 1);
   database.get_connection().scan_query(
-      fmt::format("SELECT site_id, time_ms, depth_mm, asset_id, position_percent FROM level_rows WHERE "
-                  "time_ms >= {} ORDER BY 2, 1, 4",
-                  from_ms),
+      fmt::format("SELECT site_id, time_ms, asset_id, depth_mm, position_percent, checksum FROM level_rows "
+                  "WHERE {} ORDER BY 2, 1, 3",
+                  condition),
       [&](const Row& row) {
-        const int64_t actuator_index = row.get_integer(3);
-        visit({static_cast<SiteIndex>(row.get_integer(0)), row.get_integer(1),
-               row.is_null(2) ? std::nullopt : std::optional(row.get_integer(2)),
+        const int64_t checksum = row.get_integer(5);
+        const std::array values{row.get_value(0), row.get_value(1), row.get_value(2), row.get_value(3),
+                                row.get_value(4)};
+        if (row.is_null(5) || (checksum != kNoChecksum && checksum != compute_values_checksum(values))) {
+          throw DamagedRowError(database.get_connection().get_name(), "level_rows", previous_ms);
+        }
+        previous_ms = row.get_integer(1);
+        const int64_t actuator_index = row.get_integer(2);
+        visit({static_cast<SiteIndex>(row.get_integer(0)), previous_ms,
+               row.is_null(3) ? std::nullopt : std::optional(row.get_integer(3)),
                actuator_index == kNoActuator ? std::nullopt : std::optional(actuator_index),
-               row.get_integer(4)});
+               row.get_integer(4)},
+              checksum != kNoChecksum);
       });
 }
 
@@ -119,8 +160,17 @@ bool contains_levels(Database& whole, Database& part) {
     return true;
   }
   Statement query(whole, fmt::format("SELECT {} FROM {}", kIsNewReading, kRowsInSecond));
+  Statement find_day(whole, "SELECT 1 FROM level_rows WHERE time_ms >= ? AND time_ms < ? LIMIT 1");
+  const int64_t thinned_until_ms = read_thinned_until_ms(whole);
   bool has_all = true;
+  std::optional<int64_t> found_day;
   scan_levels(part, [&](const LevelRow& row) {
+    // Thinning leaves some of each day.
+    if (const int64_t day = row.time_ms / kDayLengthMs; row.time_ms < thinned_until_ms) {
+      has_all = has_all && (std::exchange(found_day, day) == day ||
+                            find_day.bind(day * kDayLengthMs, (day + 1) * kDayLengthMs).step());
+      return;
+    }
     pass_parameters(row, [&](const auto&... values) {
       has_all = has_all && query.bind(values...).step() && query.get(0) == 0;
     });

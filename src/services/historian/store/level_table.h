@@ -1,9 +1,11 @@
-// The depths and positions of every status, for the life of a deployment: the rows behind the `levels` view.
+// The depths and positions of every status, until level_thinner.h thins them: the rows of the `levels` view.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
+#include <utility>
 
 #include "core/protocol/status_entry.h"
 #include "services/historian/store/database.h"
@@ -32,6 +34,8 @@ class LevelTable {
   // Ignores a status that holds no current reading.
   void insert_status(SiteIndex site, int64_t time_ms, const Status& status);
   void insert_row(const LevelRow& row);
+  // Deletes the rows of `period`, and stores `rows`. Each has whether it gets a checksum.
+  void replace_rows(TimeRange period, std::span<const std::pair<LevelRow, bool>> rows);
   // If the table is empty: takes over the two days of `status_history`, all that schema version 3 kept.
   void import_status_history();
 
@@ -42,9 +46,12 @@ class LevelTable {
 
 // By time, site and actuator, in bounded memory. A store without levels gives its `status_history`, by site.
 // `visit` must not use `database`.
-void scan_levels(Database& database, const LevelVisitor& visit, int64_t from_ms = INT64_MIN);
+void scan_levels(Database& database, const LevelVisitor& visit, TimeRange period = {});
+// The same for the table alone. Both throw DamagedRowError.
+void scan_level_rows(Database& database, TimeRange period,
+                     const std::function<void(const LevelRow&, bool has_checksum)>& visit);
 
-// Whether `whole` has every level of `part`.
+// Whether `whole` has every level of `part`, other than those that it has thinned.
 bool contains_levels(Database& whole, Database& part);
 
 }  // namespace stormmesh

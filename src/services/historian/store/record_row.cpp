@@ -43,11 +43,13 @@ RecordRow verify_row(const RecordColumns& columns, std::optional<int64_t> checks
   return row;
 }
 
-DamagedRecordError::DamagedRecordError(const std::string& store_name, SiteIndex damaged_site, RecordKey key)
+DamagedRecordError::DamagedRecordError(const std::string& store_name, SiteIndex damaged_site,
+                                       RecordKey damaged_key)
     : std::runtime_error(
           fmt::format("{}: record {}.{} of site_id {} is damaged; a running historian repairs it "
                       "from another copy",
-                      store_name, key.epoch, key.sequence, damaged_site)),
-      site(damaged_site) {}
+                      store_name, damaged_key.epoch, damaged_key.sequence, damaged_site)),
+      site(damaged_site),
+      key(damaged_key) {}
 
 }  // namespace stormmesh

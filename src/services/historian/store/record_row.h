@@ -53,9 +53,10 @@ RecordRow verify_row(const RecordColumns& columns, std::optional<int64_t> checks
 // A row fails its checksum, or is not where the keys say.
 class DamagedRecordError : public std::runtime_error {
  public:
-  DamagedRecordError(const std::string& store_name, SiteIndex damaged_site, RecordKey key);
+  DamagedRecordError(const std::string& store_name, SiteIndex damaged_site, RecordKey damaged_key);
 
   SiteIndex site;
+  RecordKey key;
 };
 
 }  // namespace stormmesh

@@ -73,31 +73,9 @@ RecordKey RecordStore::get_last_key(SiteIndex site) const {
   return ranges.empty() ? RecordKey{} : ranges.back().last;
 }
 
-void RecordStore::scan_records(SiteIndex site, const RecordVisitor& visit) {
+void RecordStore::scan_records(SiteIndex site, KeyRange keys, const RecordVisitor& visit) {
   flush();
-  database_.scan_records({.first_site = site, .last_site = site}, visit);
-}
-
-void RecordStore::scan_records(SiteIndex site, RecordKey first_key, const RecordVisitor& visit) {
-  constexpr size_t kPageRowCount = 4096;
-  if (first_key.sequence == 0) {
-    scan_records(site, visit);
-    return;
-  }
-  flush();
-  for (RecordKey key{first_key.epoch, first_key.sequence - 1};;) {
-    const std::vector<RecordRow> rows = table_.read_rows_after(site, key, kPageRowCount);
-    for (const RecordRow& row : rows) {
-      key = row.stored.record.key;
-      if (row.is_damaged()) {
-        throw DamagedRecordError(database_.get_connection().get_name(), site, key);
-      }
-      visit(row.stored);
-    }
-    if (rows.size() < kPageRowCount) {
-      return;
-    }
-  }
+  database_.scan_records({.first_site = site, .last_site = site, .keys = keys}, visit);
 }
 
 void RecordStore::delete_gaps(SiteIndex site) {
@@ -105,11 +83,12 @@ void RecordStore::delete_gaps(SiteIndex site) {
   table_.delete_gaps(site);
 }
 
-void RecordStore::delete_damaged_rows(SiteIndex site) {
+void RecordStore::delete_damaged_rows(SiteIndex site, KeyRange keys) {
   flush();
-  table_.delete_damaged_rows(site);
-  keys_[site] = {};
-  scan_records(site, [&](const StoredRecord& stored) { keys_[site].insert(stored.record.key); });
+  table_.delete_damaged_rows(site, keys);
+  keys_[site] = keys_[site].subtract(keys_[site].select_keys(keys));
+  scan_records(site, keys, [&](const StoredRecord& stored) { keys_[site].insert(stored.record.key); });
+  cached_site_ = kNoSite;
 }
 
 void RecordStore::update_volume(SiteIndex site, RecordKey key, int64_t volume_ml) {

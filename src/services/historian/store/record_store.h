@@ -24,13 +24,11 @@ class RecordStore {
   const KeySet& get_keys(SiteIndex site) const { return keys_[site]; }
   RecordKey get_last_key(SiteIndex site) const;
 
-  // In key order. `visit` must not use the store.
-  void scan_records(SiteIndex site, const RecordVisitor& visit);
-  // The same from `first_key` on. A simulation's store has no index for a key other than the default.
-  void scan_records(SiteIndex site, RecordKey first_key, const RecordVisitor& visit);
+  // In key order. `visit` must not use the store. A simulation's store has no index for a part of a log.
+  void scan_records(SiteIndex site, KeyRange keys, const RecordVisitor& visit);
   void delete_gaps(SiteIndex site);
-  // Deletes its gap records too.
-  void delete_damaged_rows(SiteIndex site);
+  // Deletes the gap records among `keys` too.
+  void delete_damaged_rows(SiteIndex site, KeyRange keys);
   void update_volume(SiteIndex site, RecordKey key, int64_t volume_ml);
 
   // Keeps the copy that differs from the stored record.

@@ -10,17 +10,23 @@
 #include "core/protocol/record.h"
 #include "services/historian/store/key_set.h"
 #include "services/historian/store/record_row.h"
+#include "services/historian/store/time_range.h"
 
 namespace stormmesh {
 
 using RecordVisitor = std::function<void(const StoredRecord&)>;
 using RowVisitor = std::function<void(const RecordRow&)>;
 
+inline constexpr RecordKey kMaxRecordKey{UINT32_MAX, UINT32_MAX};
+inline constexpr KeyRange kAllRecordKeys{{}, kMaxRecordKey};
+
 struct RecordFilter {
   SiteIndex first_site = 0;
   SiteIndex last_site = kNoSite;
   std::optional<RecordKind> kind;
   bool is_by_arrival = false;  // In about the order of time, and not by site and key.
+  TimeRange period;
+  KeyRange keys = kAllRecordKeys;  // For a single site. It may span epochs.
 };
 
 // Writes belong in a transaction.
@@ -31,8 +37,11 @@ class RecordTable {
   // No stored row has one of their keys.
   virtual void insert_records(std::span<const StoredRecord> records) = 0;
   virtual void delete_gaps(SiteIndex site) = 0;
-  // Deletes the site's gap records too. Until they are back, read_key_sets may be wrong.
-  virtual void delete_damaged_rows(SiteIndex site) = 0;
+  // Among `keys`, which may span epochs. Deletes their gap records too. Until those are back, read_key_sets
+  // may be wrong.
+  virtual void delete_damaged_rows(SiteIndex site, KeyRange keys) = 0;
+  // Stores a bounded number of the site's older records more densely. Returns whether it has read any.
+  virtual bool pack_records(SiteIndex /*site*/, int64_t /*now_ms*/) { return false; }
   // Writes the volume and the checksum of a row that is stored.
   virtual void update_row(const StoredRecord& stored) = 0;
 

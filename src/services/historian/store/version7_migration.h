@@ -48,6 +48,8 @@ CREATE TABLE meter_checkpoints(
   counted_until_ms BIGINT, next_meter_id BIGINT, reset_count BIGINT, device_evidence BIGINT,
   has_device_fault BIGINT, volume_key BIGINT, first_epoch BIGINT, checksum INTEGER, PRIMARY KEY(site_id,
   asset_id, start_epoch, start_sequence));
+CREATE TABLE damage_reports(site_id INTEGER NOT NULL, damage_key BIGINT NOT NULL);
+CREATE TABLE thinned_levels(window_ms BIGINT NOT NULL, end_ms BIGINT NOT NULL);
 CREATE TABLE replicated_keys(site_id INTEGER PRIMARY KEY, last_epoch BIGINT, last_sequence BIGINT);
 CREATE TABLE clock_steps(site_id BIGINT, epoch BIGINT, previous_epoch BIGINT, step_ms BIGINT, checksum INTEGER,
                          PRIMARY KEY(site_id, epoch));

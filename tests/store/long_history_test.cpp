@@ -1,0 +1,265 @@
+// A start, a repair and a query read a bounded part of a long history, and packing changes no record.
+#include <gmock/gmock.h>
+
+#include "services/historian/backup/backup.h"
+#include "services/historian/integrity/checked_tables.h"
+#include "services/historian/integrity/record_repair.h"
+#include "services/historian/store/level_table.h"
+#include "store/read_counter.h"
+#include "store/test_stores.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+
+constexpr int64_t kReadingPeriodMs = 900'000;
+
+// Site 0 logs a mode, and then a reading 1 ml higher in each period. Site 1 logs in step, so their rows mix.
+void commit_history(TestHistorian& store, uint32_t record_count, uint32_t batch_count) {
+  for (uint32_t first = 1; first <= record_count; first += batch_count) {
+    std::vector<Record> records;
+    for (uint32_t sequence = first; sequence < first + batch_count; ++sequence) {
+      const int64_t time_ms = sequence * kReadingPeriodMs;
+      records.push_back(sequence == 1   ? Record{.time_ms = time_ms, .kind = RecordKind::kBoot}
+                        : sequence == 2 ? make_mode_record(time_ms, OperatingMode::kLocal)
+                                        : make_overflow_record(time_ms, 0, SpillPhase::kIdle, sequence - 3));
+      records.back().key = {1, sequence};
+    }
+    store.now_ms = records.back().time_ms;
+    for (const SiteIndex site : {0, 1}) {
+      store.gateway.send_records(*store.historian, site, records);
+    }
+    store.commit();
+  }
+}
+
+void commit_times(TestHistorian& store, int commit_count) {
+  for (int index = 0; index < commit_count; ++index) {
+    store.now_ms += 10'000;
+    store.commit();
+  }
+}
+
+int64_t query_store(const StoreLocation& location, const std::string& sql) {
+  Database database(location, StoreAccess::kReadOnly);
+  return query_integer(database, sql);
+}
+
+std::vector<StoredRecord> read_period(const StoreLocation& location, TimeRange period) {
+  std::vector<StoredRecord> records;
+  Database(location, StoreAccess::kReadOnly)
+      .scan_records({.period = period}, [&](const StoredRecord& stored) { records.push_back(stored); });
+  return records;
+}
+
+void damage_record(const StoreLocation& location, uint32_t sequence) {
+  run_sql(location, fmt::format("UPDATE record_rows SET amount = amount + 64 WHERE time_ms = {}",
+                                sequence * kReadingPeriodMs));
+}
+
+// As the scrubber or a replay would.
+void report_record(const TestHistorian& store, uint32_t sequence) {
+  for (const SiteIndex site : {0, 1}) {
+    report_damaged_site(store.location, site, store.now_ms, pack_key({1, sequence}));
+  }
+}
+
+class LongHistory : public StoreFixture {
+ protected:
+  static constexpr uint32_t kRecordCount = 5 * kRepairRadius;
+
+  void SetUp() override {
+    commit_history(store, kRecordCount, 2048);
+    records = read_all_records(store.location);
+  }
+
+  void restart_and_commit() {
+    store.restart();
+    commit_times(store, 2);
+  }
+
+  std::vector<StoredRecord> records;
+};
+
+STORMMESH_TEST_BOTH_STORES(LongHistory);
+
+TEST_P(LongHistory, P2ARepairInTheMiddleOfALogRestoresItsRecordsAndTotals) {
+  back_up_store(store.location, directory.get_path() / "backup");
+  damage_record(store.location, kRecordCount / 2);
+  report_record(store, kRecordCount / 2);
+  restart_and_commit();
+  EXPECT_EQ(read_all_records(store.location), records);
+  EXPECT_THAT(HistorianReader(store.location).read_spill_totals()[0], ElementsAre(kRecordCount - 3));
+  EXPECT_THAT(store.list_alarms(), Not(Contains("damaged_records")));
+  EXPECT_EQ(query_store(store.location, "SELECT count(*) FROM damage_reports"), 0);
+}
+
+TEST_P(LongHistory, P2DamageThatIsFarFromItsReportIsRepairedToo) {
+  back_up_store(store.location, directory.get_path() / "backup");
+  damage_record(store.location, 100);
+  report_record(store, kRecordCount);
+  restart_and_commit();
+  EXPECT_EQ(read_all_records(store.location), records);
+}
+
+TEST_P(LongHistory, P3ABackupThatBecomesReadableLaterFillsTheGapAndItsVolume) {
+  const std::filesystem::path path = directory.get_path() / "backup";
+  back_up_store(store.location, path);
+  rename(path, directory.get_path() / "unmounted");
+  damage_record(store.location, kRecordCount / 2);
+  report_record(store, kRecordCount / 2);
+  restart_and_commit();
+  const std::vector<StoredRecord> repaired = read_all_records(store.location);
+  EXPECT_EQ(repaired.at(kRecordCount / 2 - 1).record.kind, RecordKind::kGap);
+  EXPECT_EQ(repaired.at(kRecordCount / 2).volume_ml, 2);
+  EXPECT_THAT(store.list_alarms(), Contains("damaged_records"));
+
+  rename(directory.get_path() / "unmounted", path);
+  store.restart();  // And a crash before the volumes are derived again.
+  restart_and_commit();
+  EXPECT_EQ(read_all_records(store.location), records);
+  EXPECT_THAT(store.list_alarms(), Not(Contains("damaged_records")));
+}
+
+TEST_P(LongHistory, APeriodHasTheRecordsFromItsStartUpToItsEnd) {
+  const TimeRange period{2048 * kReadingPeriodMs, 4097 * kReadingPeriodMs};
+  std::erase_if(records, [&](const StoredRecord& stored) { return !period.contains(stored.record.time_ms); });
+  EXPECT_EQ(records.size(), 2 * 2049);
+  EXPECT_EQ(read_period(store.location, period), records);
+}
+
+class SqliteHistory : public testing::Test {
+ protected:
+  TemporaryDirectory directory;
+  std::filesystem::path path = directory.get_path() / "historian.sqlite";
+  TestHistorian store{path};
+};
+
+TEST_F(SqliteHistory, PackingKeepsEveryRecordAndLeavesFewRuns) {
+  const TemporaryDirectory other_directory;
+  TestHistorian unpacked(other_directory.get_path() / "historian.sqlite");
+  unpacked.has_readers = false;
+  unpacked.restart();
+  for (TestHistorian* historian : {&store, &unpacked}) {
+    commit_history(*historian, 2400, 24);
+  }
+  unpacked.historian.reset();
+  EXPECT_EQ(read_all_records(path), read_all_records(unpacked.location));
+  EXPECT_EQ(query_store(unpacked.location, "SELECT count(*) FROM runs"), 200);
+  EXPECT_LT(query_store(path, "SELECT count(*) FROM runs"), 60);
+  EXPECT_EQ(query_store(path, "SELECT count(*) FROM record_rows"), 4800);
+  EXPECT_EQ(query_store(path, "SELECT sum(sequence) FROM records"), 2400 * 2401);
+  std::vector<uint32_t> sequences;
+  HistorianReader(path).scan_records_by_arrival(
+      0, 0, [&](const StoredRecord& stored) { sequences.push_back(stored.record.key.sequence); });
+  EXPECT_EQ(sequences.size(), 2400);
+  EXPECT_TRUE(std::ranges::is_sorted(sequences));
+}
+
+TEST_F(SqliteHistory, ADamagedRowIsNotPackedWithANewChecksum) {
+  commit_history(store, 4096, 4096);
+  store.historian.reset();
+  damage_record(path, 4000 - 2 * 96);
+  Database database(path, StoreAccess::kHistorian);
+  for (int index = 0; index < 4; ++index) {
+    database.get_records().pack_records(0, 2 * store.now_ms);
+  }
+  EXPECT_THROW(database.scan_records({.last_site = 0}, [](const StoredRecord&) {}), DamagedRecordError);
+}
+
+TEST_F(SqliteHistory, ADamagedSummaryHidesNoRecord) {
+  commit_history(store, 8192, 1024);
+  const TimeRange period{1000 * kReadingPeriodMs, 1100 * kReadingPeriodMs};
+  ASSERT_GT(query_store(path, "SELECT count(*) FROM run_summaries"), 4);
+  run_sql(path, "UPDATE run_summaries SET max_time_ms = 0, kind_bits = 0");
+  EXPECT_EQ(read_period(path, period).size(), 200);
+  EXPECT_EQ(HistorianReader(path).read_newest_records(0, 1, std::array{RecordKind::kMode}).size(), 1);
+}
+
+TEST_F(SqliteHistory, QueriesAndARepairReadASmallPartOfTheFile) {
+  constexpr uint32_t kRecordCount = 256 * 1024;
+  commit_history(store, kRecordCount, 16'384);
+  store.historian.reset();
+  {
+    Database database(path, StoreAccess::kHistorian);
+    Transaction transaction(database);
+    for (uint32_t index = 0; index < kRecordCount / 1024; ++index) {
+      database.get_records().pack_records(index % 2, 2 * store.now_ms);
+    }
+    transaction.commit();
+  }
+  const uint64_t record_byte_count = file_size(path);
+  EXPECT_LT(count_read_bytes([&] {
+              EXPECT_EQ(read_period(path, {0, 2881 * kReadingPeriodMs}).size(), 2 * 2880);
+            }),
+            record_byte_count / 20);
+  EXPECT_LT(count_read_bytes([&] {
+              EXPECT_EQ(HistorianReader(path).read_newest_records(0, 9, std::array{RecordKind::kMode}).size(),
+                        1);
+            }),
+            record_byte_count / 20);
+
+  back_up_store(path, directory.get_path() / "backup");
+  damage_record(path, kRecordCount - 100);
+  report_record(store, kRecordCount - 100);
+  // A smaller file is checked whole.
+  run_sql(path, "CREATE TABLE padding AS SELECT zeroblob(32 << 20)");
+  EXPECT_LT(count_read_bytes([&] {
+              store.restart();
+              store.commit();
+            }),
+            record_byte_count / 4);
+  EXPECT_EQ(read_all_records(path).size(), 2 * kRecordCount);
+  EXPECT_THAT(HistorianReader(path).read_spill_totals()[0], ElementsAre(kRecordCount - 3));
+}
+
+class LargeFile : public SqliteHistory {
+ protected:
+  // The checksum 0 marks a row that a script has written.
+  void SetUp() override {
+    store.commit_readings(1, 10);
+    store.historian.reset();
+    run_sql(path,
+            "WITH RECURSIVE steps(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM steps WHERE n < 1600000) "
+            "INSERT INTO level_rows SELECT 0, n * 1000 + (1 << 32), 0, 3000, 50, 0 FROM steps");
+    ASSERT_GT(file_size(path), 32 << 20);
+  }
+};
+
+TEST_F(LargeFile, AStartAndTheRepairOfALevelReadASmallPartOfIt) {
+  const auto start = [&] {
+    store.restart();
+    store.commit();
+  };
+  EXPECT_LT(count_read_bytes(start), file_size(path) / 20);
+  run_sql(path, "UPDATE level_rows SET checksum = 1 WHERE time_ms = 1500000 + (1 << 32)");
+  EXPECT_THROW(store.commit_full_scrub(), DamagedRowError);
+  EXPECT_LT(count_read_bytes(start), file_size(path) / 10);
+  store.commit_full_scrub();
+  EXPECT_EQ(query_store(path, "SELECT count(*) FROM level_rows"), 1'599'999);
+}
+
+TEST_F(LargeFile, P2AMalformedPageOfAnyTableSetsItAside) {
+  const std::filesystem::path copy_path = directory.get_path() / "copy";
+  rename(path, copy_path);
+  for (const char* table : {"conflicts", "run_summaries", "runs", "record_rows", "level_rows"}) {
+    SCOPED_TRACE(table);
+    const TemporaryDirectory store_directory;
+    store.location = path = store_directory.get_path() / "historian.sqlite";
+    copy_file(copy_path, path);
+    damage_root_page(path, table);
+    EXPECT_THAT(
+        [&] {
+          store.restart();
+          store.commit();
+        },
+        testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("has been moved")));
+    store.historian.reset();
+  }
+}
+
+}  // namespace
+}  // namespace stormmesh::test
