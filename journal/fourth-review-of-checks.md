@@ -22,6 +22,9 @@ It now leaves out the part that it has not moved. The first test through `stormm
 **A release by name was `acknowledged` while another of its author's lockouts was latched** (`--orders` 300001683 and 300002732). After a disk loss one author had two lockouts, so the release had two parts.
 Another release did the work of the part that has the request's id. The client was not misled, since its answer waits for all parts, but the row was. That part now waits for the others.
 
+**The plant's local latch moved a travelling gate back by one period's travel** (3 of the first 250 `--orders` seeds under the stricter check). The faults of a period are applied before its movement is read,
+so the latch froze the gate at its previous position. No check had looked at a gate under the local latch.
+
 ## Wrong guesses
 
 1. "Every record is final within a minute" failed 100 of 100 seeds, and "within two commits" 9 of 20. A simulation commits every 300 s, replicates a commit when the next starts, and stores the replicated key only with new rows.

@@ -155,6 +155,16 @@ TEST_F(ActuatorsTest, P1ALockoutFreezesAGateAgainstCommandsAndFailSafes) {
   EXPECT_EQ(read_actuator(kTankSite).position, 1);
 }
 
+TEST_F(ActuatorsTest, P1TheLocalLatchStopsATravellingGateWhereItIs) {
+  start_plant(format_fault("local_latch", "TANK", 30, 300));
+  send_command(kTankSite, 0);
+  advance_until(*plant, 30);
+  const ActuatorReading latched = read_actuator(kTankSite);
+  ASSERT_TRUE(latched.is_locked_out);
+  advance_until(*plant, 100);
+  EXPECT_EQ(read_actuator(kTankSite).position, latched.position);
+}
+
 TEST_F(ActuatorsTest, ALockoutStopsAPumpThatNoControllerDrives) {
   start_plant();
   while (read_actuator(kWellSite).position == 0) {

@@ -356,6 +356,10 @@ void Actuators::meter_movement(uint32_t actuator, float position, int64_t time_m
     }
     registers.last_movement_ms = time_ms;
     drive.last_direction = direction;
+    // The local latch has been set at the end of this movement, which apply_faults had not seen.
+    if (drive.is_locked_out && change_flags_[actuator] != 0) {
+      drive.target = position;
+    }
     const float running_ms = std::abs(position - drive.position) * registers.stroke_s * 1000;
     gate_running_ms_.add_event(actuator, std::lround(std::min<float>(running_ms, kSamplePeriod.count())));
   } else if ((position > 0) != (drive.position > 0)) {
