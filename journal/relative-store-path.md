@@ -16,3 +16,15 @@ restore. The backup stays intact, and the next `backup`, `report` or `export` na
 **Test.** `tests/deployment/test_store_location.py`.
 
 **Cost.** Those commands wait up to a second for a commit, and 2 s if the historian is stopped.
+
+## A second look
+
+| option | why not |
+| --- | --- |
+| `commission` writes an absolute path | The packaged service cannot write there, and an upgrade would move the store of an installed historian. |
+| `restore` refuses if no historian has run in the directory | A backup of a relative store exists only if one has, so the harmful case passes. |
+| An installed historian merges the store of the deployment's directory | The packaged service cannot read it. |
+| `restore` looks into the package's directory | It covers one place on one machine. |
+| `restore` always needs `--store` for a relative store | Complete, but it breaks the documented recovery of every pilot. |
+
+The last is the only complete one. `test_a_restore_reaches_an_installed_historian*` is the expected failure.

@@ -24,6 +24,19 @@ def test_a_file_that_the_installed_historian_does_not_use_is_not_backed_up_or_re
         wait_until(lambda: "to another file" in run_program(command, pilot.deployment, *arguments).stderr)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README, known issues")
+def test_a_restore_reaches_an_installed_historian_with_a_relative_store(running_pilot):
+    pilot = running_pilot
+    pilot.run_command("backup", pilot.path / "backup.sqlite")
+    pilot.kill_program("historian")
+    installed_directory = pilot.path / "installed"
+    installed_directory.mkdir()
+    shutil.copy(pilot.get_config_path("historian"), installed_directory)
+    result = run_program("restore", pilot.deployment, pilot.path / "backup.sqlite")
+    if result.returncode == 0 and not (installed_directory / "historian.sqlite").exists():
+        pytest.fail(result.stdout)
+
+
 def test_the_old_store_of_an_unconfirmed_move_is_not_backed_up_or_reported(running_pilot):
     pilot = running_pilot
     pending_path = pilot.deployment / "historian.toml.pending"

@@ -1,6 +1,7 @@
 // P2: an acknowledged record survives any sequence of disk losses that leaves time to repair a replica.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -562,6 +563,22 @@ TEST_F(Replicas, P2EpochOneIsGivenOnceEvenIfNoRecordOfItArrives) {
     EXPECT_GE(answer, std::exchange(last_epoch, answer + 10));
   }
   EXPECT_EQ(request_epoch(1), 0);
+}
+
+// Known bug: no copy of the first grant is left, and the clock shows the same time again.
+TEST_F(Replicas, AnEpochOfWhichNothingHasArrivedRepeatsAfterALostStoreAndAClockStep) {
+  network.emplace(make_chain_plan(3));
+  network->run_for(3600);
+  lose_site_disk(2);
+  const std::optional<uint32_t> first_epoch = request_epoch(2);
+  ASSERT_GE(first_epoch, kFirstClockEpoch);
+  const int64_t granted_ms = network->now_ms;
+  replace_historian_disk();
+  network->run_for(600);
+  const std::optional<uint32_t> second_epoch =
+      network->historian->answer_epoch_request(granted_ms, 2, true, 7);
+  ASSERT_TRUE(second_epoch.has_value());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(second_epoch, first_epoch), "second_epoch");
 }
 
 TEST(ClockEpochs, ExceedTheLastKnownEpochAndDifferInTheLowByte) {
