@@ -14,7 +14,7 @@ using ::testing::IsEmpty;
 using ::testing::Pair;
 
 constexpr int64_t kM3Ml = 1'000'000;
-constexpr double kTolerance = 0.01;
+constexpr CutTolerance kTolerance{.inflow_fraction = 0.004, .pump_phase_ml = 6 * kM3Ml};
 constexpr std::array<int64_t, 6> kCutTimesMs{0, 1, 2, 3, 4, 5};
 
 Segment make_segment(int64_t start_ms, int64_t end_ms) { return {Policy::kMesh, start_ms, end_ms}; }

@@ -1,5 +1,6 @@
 #include "analysis/harm/verdict.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -179,12 +180,21 @@ class Judge {
     worst.failed_storm_count = std::ranges::count_if(
         checks, [](const HarmCheck& check) { return check.status != HarmStatus::kNone; });
     if (storms_.size() > 1) {
-      worst.text += fmt::format(" in the storm at {:.1f} h", worst.storm_start_s / 3600);
+      worst.text += " in the storm " + format_storm_start(worst.storm_start_s);
     }
     if (worst.failed_storm_count > 1) {
       worst.text += fmt::format(", the worst of {} such storms", worst.failed_storm_count);
     }
     return worst;
+  }
+
+  // Only a study's summary has a date, since hours are of no use in a decade.
+  std::string format_storm_start(double start_s) const {
+    const json& run = run_.at("run");
+    return run.contains("start_unix_s")
+               ? fmt::format("of {:%Y-%m-%d %H:%M}",
+                             fmt::gmtime(run["start_unix_s"].get<time_t>() + std::lround(start_s)))
+               : fmt::format("at {:.1f} h", start_s / 3600);
   }
 
   // The totals of a long run can hide a storm's excess, unless they are too small to hold one.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/harness/run_directory.h"
+
 namespace stormmesh {
 namespace {
 
@@ -171,6 +173,7 @@ RecordTotals join_segments(const City& city, std::span<const StormPeriod> period
   summary["water"] = make_dry_streets();
   summary["water"]["initial_storage_ml"] = results.at(segments.front()).initial_state.storage_ml;
   summary["run"] = {{"policy", get_policy_name(segments.front().policy)},
+                    {"start_unix_s", compute_utc_start_s(city)},
                     {"simulated_s", city.model.options.duration_s}};
   for (const StormPeriod& period : periods) {
     json& storm = summary["storms"].emplace_back(make_dry_streets());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/city/cross_section.h"
+
 namespace stormmesh {
 namespace {
 
@@ -16,11 +18,11 @@ struct PlanEntry {
   bool is_new = true;  // It has not been looked up.
 };
 
-bool is_within_tolerance(const SegmentResult& earlier, const SegmentResult& later,
-                         double tolerance_fraction) {
+bool is_within_tolerance(const SegmentResult& earlier, const SegmentResult& later, CutTolerance tolerance) {
   return static_cast<double>(std::abs(compute_mismatch_ml(earlier, later))) <=
              std::max(kMinToleranceMl,
-                      tolerance_fraction * static_cast<double>(later.first_storm_inflow_ml)) &&
+                      tolerance.pump_phase_ml +
+                          tolerance.inflow_fraction * static_cast<double>(later.first_storm_inflow_ml)) &&
          std::ranges::equal(
              earlier.final_state.ruled_settings, later.initial_state.ruled_settings,
              [](float first, float second) { return std::abs(first - second) <= kMaxSettingDifference; });
@@ -28,12 +30,12 @@ bool is_within_tolerance(const SegmentResult& earlier, const SegmentResult& late
 
 // Joins the entries at each cut that is not known to be good. If one of them has no result, the extent of the
 // merged segment is unknown as yet, and the joined entry only holds its position.
-std::vector<PlanEntry> merge_entries(const std::vector<PlanEntry>& entries, double tolerance_fraction) {
+std::vector<PlanEntry> merge_entries(const std::vector<PlanEntry>& entries, CutTolerance tolerance) {
   std::vector<PlanEntry> merged{entries.front()};
   for (size_t index = 1; index < entries.size(); ++index) {
     const SegmentResult* earlier = entries[index - 1].result;
     const SegmentResult* later = entries[index].result;
-    if (earlier != nullptr && later != nullptr && is_within_tolerance(*earlier, *later, tolerance_fraction)) {
+    if (earlier != nullptr && later != nullptr && is_within_tolerance(*earlier, *later, tolerance)) {
       merged.push_back(entries[index]);
       continue;
     }
@@ -47,8 +49,26 @@ std::vector<PlanEntry> merge_entries(const std::vector<PlanEntry>& entries, doub
 
 }  // namespace
 
+double compute_pump_phase_ml(const Model& model) {
+  std::map<uint32_t, const Pump*> duty_pumps;  // By well: the pump that starts first.
+  for (const Link& link : model.links) {
+    if (link.kind == LinkKind::kPump && link.pump.startup_depth_m > 0 &&
+        model.nodes[link.from_node].kind == NodeKind::kStorage) {
+      const Pump*& pump = duty_pumps[link.from_node];
+      pump = pump == nullptr || link.pump.startup_depth_m < pump->startup_depth_m ? &link.pump : pump;
+    }
+  }
+  double phase_m3 = 0;
+  for (const auto& [node, pump] : duty_pumps) {
+    phase_m3 =
+        std::hypot(phase_m3, get_storage_volume_m3(model, model.nodes[node], pump->startup_depth_m) -
+                                 get_storage_volume_m3(model, model.nodes[node], pump->shutoff_depth_m));
+  }
+  return 1e6 * phase_m3;
+}
+
 SegmentPlan plan_segments(Policy policy, std::span<const int64_t> cut_times_ms, const SegmentResults& results,
-                          double tolerance_fraction) {
+                          CutTolerance tolerance) {
   std::vector<PlanEntry> entries;
   for (size_t index = 1; index < cut_times_ms.size(); ++index) {
     entries.push_back({{policy, cut_times_ms[index - 1], cut_times_ms[index]}});
@@ -65,7 +85,7 @@ SegmentPlan plan_segments(Policy policy, std::span<const int64_t> cut_times_ms, 
         plan.missing_segments.push_back(entry.segment);
       }
     }
-    entries = merge_entries(entries, tolerance_fraction);
+    entries = merge_entries(entries, tolerance);
   }
   std::ranges::transform(entries, std::back_inserter(plan.segments), &PlanEntry::segment);
   return plan;

@@ -21,9 +21,18 @@ inline int64_t compute_mismatch_ml(const SegmentResult& earlier, const SegmentRe
   return later.initial_state.storage_ml - earlier.final_state.storage_ml;
 }
 
-// A cut may have a mismatch of `tolerance_fraction` of the inflow of the storm after it. The final plan does
-// not depend on the order in which `results` arrive.
+// A cut may have a mismatch of the sum of these two.
+struct CutTolerance {
+  double inflow_fraction = 0;  // Of the storm after it.
+  double pump_phase_ml = 0;
+};
+
+// Pumps cycle for ever, so two runs differ by the phase of each wet well, and no merging would remove that.
+// The phases are independent: this is the root of the sum of the squares of the wells' cycle volumes.
+double compute_pump_phase_ml(const Model& model);
+
+// The final plan does not depend on the order in which `results` arrive.
 SegmentPlan plan_segments(Policy policy, std::span<const int64_t> cut_times_ms, const SegmentResults& results,
-                          double tolerance_fraction);
+                          CutTolerance tolerance);
 
 }  // namespace stormmesh

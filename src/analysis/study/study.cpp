@@ -35,6 +35,7 @@ class Study {
         city_(load_checked_city(options)),
         wet_weather_(find_wet_weather(city_.model)),
         cut_times_ms_(list_cut_times_ms(city_, wet_weather_, options.segment_h)),
+        cut_tolerance_{options.cut_tolerance_percent / 100, compute_pump_phase_ml(city_.model)},
         directory_(options.output_directory, city_, options.replaces_output),
         results_(directory_.read_results()),
         hydrology_(city_, cut_times_ms_, directory_) {}
@@ -67,7 +68,7 @@ class Study {
 
  private:
   SegmentPlan plan_policy(Policy policy) const {
-    return plan_segments(policy, cut_times_ms_, results_, options_.cut_tolerance_percent / 100);
+    return plan_segments(policy, cut_times_ms_, results_, cut_tolerance_);
   }
 
   std::vector<Segment> list_missing_segments() const {
@@ -131,7 +132,8 @@ class Study {
             {"has_coupled_hydrology", has_coupled_hydrology(city_.model)},
             {"min_counted_flow_lps", kMinCountedFlowLps},
             {"planned_cut_count", cut_times_ms_.size() - 2},
-            {"cut_tolerance_percent", options_.cut_tolerance_percent}};
+            {"cut_tolerance_percent", options_.cut_tolerance_percent},
+            {"pump_phase_ml", cut_tolerance_.pump_phase_ml}};
   }
 
   void write_files(const PageJson& study, const RecordTotals& passive, const RecordTotals& mesh) {
@@ -150,6 +152,7 @@ class Study {
   const City city_;
   const RainRecord wet_weather_;
   const std::vector<int64_t> cut_times_ms_;
+  const CutTolerance cut_tolerance_;
   const StudyDirectory directory_;
   SegmentResults results_;
   HydrologyWorker hydrology_;

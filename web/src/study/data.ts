@@ -57,6 +57,7 @@ export interface StudyData {
   min_counted_flow_lps: number;
   planned_cut_count: number;
   cut_tolerance_percent: number;
+  pump_phase_ml: number;
   harm: HarmVerdict;
   policies: ByPolicy<StudyPolicy>;
   storms: StudyStorm[];

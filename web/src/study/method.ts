@@ -101,7 +101,7 @@ export function createMethodSection(data: StudyData): HTMLElement {
         "Mismatch at the cuts",
         createNote(
           "A segment starts with a little more or less water in the sewer than the one before ended with. P3 does not cover this water. " +
-            `Where it exceeded ${data.cut_tolerance_percent}% of the next storm's inflow, the two segments were merged and run again.` +
+            `Where it exceeded ${data.cut_tolerance_percent}% of the next storm's inflow${data.pump_phase_ml > 0 ? `, plus ${formatM3(data.pump_phase_ml)} m³ for the phase of the pumps' cycles` : ""}, the two segments were merged and run again.` +
             (data.has_coupled_hydrology
               ? " This model's aquifers or run-on depend on the water in the sewer, which their state at a cut ignores."
               : ""),

@@ -35,14 +35,14 @@ export function createCountFormatter({ yearCount }: RecordPeriod): (count: numbe
   return (count) => formatNumber(count, (yearCount ?? 1) === 1 ? 0 : 1);
 }
 
-function createOutfallCard(data: StudyData, outfalls: OutfallRates[], period: RecordPeriod): HTMLElement {
+function createOutfallCard(outfalls: OutfallRates[], period: RecordPeriod): HTMLElement {
   const select = (key: keyof OutfallRates["mesh"]) => (row: OutfallRates) =>
     mapPolicies(row, (rates) => rates[key]);
   const columns = [
     createNameColumn<OutfallRates>("Outfall"),
     ...createPolicyColumns("m³", select("volumeMl"), formatM3),
     ...createPolicyColumns("12/24 count", select("count"), createCountFormatter(period)),
-    ...(data.rain.years.length > 1
+    ...((period.yearCount ?? 0) >= 2
       ? createPolicyColumns("Worst year's count", select("maxCount"), formatSpillCount)
       : []),
   ];
@@ -100,7 +100,7 @@ export function createOutfallSection(
   return createSection(
     "outfalls",
     "Spill to the river",
-    createOutfallCard(data, outfalls, period),
+    createOutfallCard(outfalls, period),
     createYearCards(data),
     createAnnualCard("Each outfall in each year", data.policies, data.min_counted_flow_lps),
   );
