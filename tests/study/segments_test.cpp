@@ -4,7 +4,10 @@
 #include <random>
 
 #include "analysis/study/equivalent_tanks.h"
+#include "analysis/study/hydrology_pass.h"
+#include "analysis/study/record_cuts.h"
 #include "analysis/study/segment_plan.h"
+#include "platform/support/serialiser.h"
 
 namespace stormmesh {
 namespace {
@@ -63,6 +66,24 @@ TEST(SegmentPlan, TheOrderOfResultsChangesNeitherThePlanNorTheWork) {
                 ElementsAre(make_segment(0, 1), make_segment(1, 4), make_segment(4, 5)));
     EXPECT_EQ(results.size(), 7);
   }
+}
+
+TEST(HydrologyPass, ThreadsChangeNoFlowInTheStormAfterACut) {
+  City city = load_city(STORMMESH_SOURCE_DIRECTORY "/examples/lindmere/cells.toml");
+  city.model.options.start_unix_s -= 2 * 3600;  // A month ends in the storm.
+  city.model.climate.conductivity_factors[5] = 0.1;
+  const auto compute_flows_m3s = [&](size_t thread_count) {
+    const std::vector<std::byte> state =
+        HydrologyPass(city, thread_count).advance_to_cut(15 * kSegmentHourMs);
+    BinaryReader reader(state);
+    native::LateralInflows inflows(city.model);
+    inflows.transfer_state(reader);
+    inflows.begin_interval(3 * kSegmentHourMs);
+    return std::vector(inflows.get_steady_flows_m3s().begin(), inflows.get_steady_flows_m3s().end());
+  };
+  const std::vector<float> flows_m3s = compute_flows_m3s(1);
+  EXPECT_GT(std::ranges::max(flows_m3s), 0.01);
+  EXPECT_EQ(compute_flows_m3s(3), flows_m3s);
 }
 
 TEST(EquivalentTanks, TakeTheVolumeThatFillsMostOftenFirst) {

@@ -29,7 +29,7 @@ void trim_rain(std::vector<CurvePoint>& points, double duration_s) {
 
 // A tide repeats daily from its first point, which lies at the start of the run.
 Curve rotate_tide(const Curve& tide, double shift_s) {
-  const double phase_s = std::fmod(shift_s, kSecondsPerDay);
+  const double phase_s = shift_s - kSecondsPerDay * std::floor(shift_s / kSecondsPerDay);
   const double origin_s = tide.points.front().x + phase_s;
   Curve rotated{tide.name, {{0, tide.interpolate(origin_s)}}};
   for (const double day_start_s : {0.0, 1.0 * kSecondsPerDay}) {

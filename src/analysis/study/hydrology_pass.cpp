@@ -8,15 +8,19 @@
 
 namespace stormmesh {
 
-HydrologyPass::HydrologyPass(const City& city)
+// Each thread computes the weather for itself, which costs as much as some tens of subcatchments.
+constexpr size_t kMinCatchmentsPerThread = 256;
+
+HydrologyPass::HydrologyPass(const City& city, size_t max_thread_count)
     : inflows_(city.model),
+      thread_count_(
+          std::clamp<size_t>(city.model.subcatchments.size() / kMinCatchmentsPerThread, 1, max_thread_count)),
       time_ms_(-std::llround(std::ceil(city.scenario.warmup_h * 3600 / native::kForcingIntervalS)) *
                native::kForcingIntervalMs) {}
 
 std::vector<std::byte> HydrologyPass::advance_to_cut(int64_t cut_ms) {
-  for (; time_ms_ < cut_ms - kSegmentWarmupMs; time_ms_ += native::kForcingIntervalMs) {
-    inflows_.begin_interval(time_ms_);
-  }
+  inflows_.run_intervals(time_ms_, cut_ms - kSegmentWarmupMs, thread_count_);
+  time_ms_ = cut_ms - kSegmentWarmupMs;
   BinaryWriter writer;
   inflows_.transfer_state(writer);
   return writer.take_bytes();

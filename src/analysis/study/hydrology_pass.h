@@ -14,8 +14,9 @@ namespace stormmesh {
 
 class HydrologyPass {
  public:
-  // Starts where the scenario's warm-up does. `city` must outlive this object.
-  explicit HydrologyPass(const City& city);
+  // Starts where the scenario's warm-up does. `city` must outlive this object. No state depends on
+  // `max_thread_count`.
+  HydrologyPass(const City& city, size_t max_thread_count);
 
   // Returns the state from which the segment that starts at `cut_ms` warms up. The cuts must ascend.
   std::vector<std::byte> advance_to_cut(int64_t cut_ms);
@@ -24,6 +25,7 @@ class HydrologyPass {
 
  private:
   native::LateralInflows inflows_;
+  size_t thread_count_;
   int64_t time_ms_;
 };
 

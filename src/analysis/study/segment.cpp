@@ -26,22 +26,6 @@ std::vector<Event> shift_events(std::vector<Event> events, double Event::*time_s
   return events;
 }
 
-City make_segment_city(const City& record, const Segment& segment, std::vector<std::byte> hydrology_state) {
-  const int64_t duration_ms = segment.end_ms - segment.start_ms;
-  City city = cut_time_window(record, segment.start_ms / 1000, (duration_ms + 999) / 1000,
-                              segment.start_ms > 0 ? kSegmentWarmupMs / kSegmentHourMs : 0);
-  city.model.options.duration_s = static_cast<double>(duration_ms) / 1000;
-  if (segment.start_ms > 0) {
-    city.initial_hydrology = {-kSegmentWarmupMs, std::move(hydrology_state)};
-  }
-  Scenario& scenario = city.scenario;
-  scenario.faults = shift_events(record.scenario.faults, &Fault::start_s, segment);
-  scenario.operator_events = shift_events(record.scenario.operator_events, &OperatorEvent::time_s, segment);
-  // These files describe the whole record, so `report` must not load them for a segment's directory.
-  scenario.path = scenario.rain_path = "";
-  return segment.has_extra_drain ? extend_without_rain(std::move(city), kExtraDrainHours * 3600) : city;
-}
-
 CutState read_cut_state(const Model& model, const Hydraulics& hydraulics) {
   std::set<uint32_t> links;
   for (const ControlRule& rule : model.rules) {
@@ -109,6 +93,22 @@ void run_to_end(const City& city, int64_t start_ms, Simulation& simulation, Segm
 std::string Segment::format_name() const {
   return fmt::format("{}-{}-{}{}", get_policy_name(policy), start_ms / kSegmentHourMs,
                      (end_ms + kSegmentHourMs - 1) / kSegmentHourMs, has_extra_drain ? "-drain" : "");
+}
+
+City make_segment_city(const City& record, const Segment& segment, std::vector<std::byte> hydrology_state) {
+  const int64_t duration_ms = segment.end_ms - segment.start_ms;
+  City city = cut_time_window(record, segment.start_ms / 1000, (duration_ms + 999) / 1000,
+                              segment.start_ms > 0 ? kSegmentWarmupMs / kSegmentHourMs : 0);
+  city.model.options.duration_s = static_cast<double>(duration_ms) / 1000;
+  if (segment.start_ms > 0) {
+    city.initial_hydrology = {-kSegmentWarmupMs, std::move(hydrology_state)};
+  }
+  Scenario& scenario = city.scenario;
+  scenario.faults = shift_events(record.scenario.faults, &Fault::start_s, segment);
+  scenario.operator_events = shift_events(record.scenario.operator_events, &OperatorEvent::time_s, segment);
+  // These files describe the whole record, so `report` must not load them for a segment's directory.
+  scenario.path = scenario.rain_path = "";
+  return segment.has_extra_drain ? extend_without_rain(std::move(city), kExtraDrainHours * 3600) : city;
 }
 
 SegmentResult run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,

@@ -55,8 +55,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentResult, summary, initial_state, final_
                                    outfall_years, discharges, counted_discharges, start_counts,
                                    has_passed_audit)
 
-// `hydrology_state` is from HydrologyPass, and empty for the record's first segment. `mesh_commissioning` is
-// of the whole record. The run's files stay in `run_directory`.
+// `hydrology_state` is from HydrologyPass, and empty for the record's first segment.
+City make_segment_city(const City& record, const Segment& segment, std::vector<std::byte> hydrology_state);
+
+// `mesh_commissioning` is of the whole record. The run's files stay in `run_directory`.
 SegmentResult run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
                           const Segment& segment, std::vector<std::byte> hydrology_state,
                           const std::filesystem::path& run_directory);

@@ -28,8 +28,11 @@ void record_loss(const std::string& loss, int& loss_count) {
 }  // namespace
 
 HydrologyWorker::HydrologyWorker(const City& city, std::span<const int64_t> cut_times_ms,
-                                 const StudyDirectory& directory)
-    : city_(city), cut_times_ms_(cut_times_ms.first(cut_times_ms.size() - 1)), directory_(directory) {}
+                                 const StudyDirectory& directory, size_t thread_count)
+    : city_(city),
+      cut_times_ms_(cut_times_ms.first(cut_times_ms.size() - 1)),
+      directory_(directory),
+      thread_count_(thread_count) {}
 
 void HydrologyWorker::ensure_progress() {
   if (const std::optional<JobOutcome> outcome = pool_.wait_for_outcome(0);
@@ -51,7 +54,7 @@ void HydrologyWorker::ensure_progress() {
 }
 
 void HydrologyWorker::run_pass() const {
-  HydrologyPass pass(city_);
+  HydrologyPass pass(city_, thread_count_);
   if (const int64_t cut_ms = cut_times_ms_[ready_index_]; cut_ms > 0) {
     pass.restore_cut(cut_ms, read_file_bytes(directory_.get_hydrology_path(cut_ms)));
   }

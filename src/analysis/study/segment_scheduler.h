@@ -12,12 +12,12 @@
 
 namespace stormmesh {
 
-// Runs the hydrology pass in a process beside the segments. It is several times as fast as 32 of them
-// together.
+// Runs the hydrology pass in a process beside the segments.
 class HydrologyWorker {
  public:
   // The references outlive this object.
-  HydrologyWorker(const City& city, std::span<const int64_t> cut_times_ms, const StudyDirectory& directory);
+  HydrologyWorker(const City& city, std::span<const int64_t> cut_times_ms, const StudyDirectory& directory,
+                  size_t thread_count);
 
   // Starts the pass after its last stored state, unless it is running or complete.
   void ensure_progress();
@@ -32,6 +32,7 @@ class HydrologyWorker {
   const City& city_;
   std::span<const int64_t> cut_times_ms_;  // Without the end of the record.
   const StudyDirectory& directory_;
+  size_t thread_count_;
   size_t ready_index_ = 0;
   int loss_count_ = 0;
   ProcessPool pool_;

@@ -38,11 +38,12 @@ class Study {
         cut_tolerance_{options.cut_tolerance_percent / 100, compute_pump_phase_ml(city_.model)},
         directory_(options.output_directory, city_, options.replaces_output),
         results_(directory_.read_results()),
-        hydrology_(city_, cut_times_ms_, directory_) {}
+        hydrology_(city_, cut_times_ms_, directory_, options.job_count) {}
 
   PageJson run_to_end() {
     hydrology_.ensure_progress();
-    const std::shared_ptr<const Commissioning> commissioning = commission_for_policy(city_, Policy::kMesh);
+    const std::shared_ptr<const Commissioning> commissioning =
+        commission_for_policy(city_, Policy::kMesh, options_.job_count);
     controlled_policy_ = can_command_actuator(city_, commissioning.get()) ? Policy::kMesh : Policy::kPassive;
     executor_ = options_.scheduler_address.empty()
                     ? make_local_executor(city_, commissioning, directory_, options_.job_count)

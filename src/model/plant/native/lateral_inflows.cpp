@@ -1,6 +1,8 @@
 #include "model/plant/native/lateral_inflows.h"
 
 #include <algorithm>
+#include <thread>
+#include <utility>
 
 #include "model/plant/native/calendar.h"
 
@@ -52,6 +54,40 @@ void LateralInflows::begin_interval(int64_t start_ms, const SliceRunner& runner,
   runoff_.deliver(steady_flows_m3s_);
   aquifers_.run_interval(weather_, get_depth_m, runoff_.get_exchanges(), steady_flows_m3s_);
   rdii_.run_interval(weather_, steady_flows_m3s_);
+}
+
+void LateralInflows::run_intervals(int64_t start_ms, int64_t end_ms, size_t thread_count) {
+  // The last interval runs in full, since it leaves the flows.
+  while (thread_count > 1 && runoff_.has_independent_catchments() && start_ms + kForcingIntervalMs < end_ms) {
+    const CalendarTime start = get_calendar_time(model_, start_ms);
+    int64_t month_end_ms = start_ms;
+    while (month_end_ms + kForcingIntervalMs < end_ms &&
+           get_calendar_time(model_, month_end_ms).month_index == start.month_index) {
+      month_end_ms += kForcingIntervalMs;
+    }
+    runoff_.select_month(start);
+    drain_in_parallel(std::exchange(start_ms, month_end_ms), month_end_ms, thread_count);
+  }
+  for (; start_ms < end_ms; start_ms += kForcingIntervalMs) {
+    begin_interval(start_ms);
+  }
+}
+
+// No thread waits for another until the end, so they can share their cores with other work.
+void LateralInflows::drain_in_parallel(int64_t start_ms, int64_t end_ms, size_t thread_count) {
+  std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads.emplace_back([=, this] {
+      for (int64_t time_ms = start_ms; time_ms < end_ms; time_ms += kForcingIntervalMs) {
+        const Weather weather = compute_weather(model_, time_ms);
+        runoff_.drain_surfaces({index, thread_count}, weather);
+        if (index == 0) {
+          rdii_.run_interval(weather, steady_flows_m3s_);
+        }
+      }
+    });
+  }
 }
 
 double LateralInflows::interpolate_series(uint32_t index, double time_s) const {

@@ -26,6 +26,9 @@ class LateralInflows {
   // Call once for each forcing interval, in order. Without `get_depth_m`, the aquifers see empty nodes.
   void begin_interval(int64_t start_ms, const SliceRunner& runner = {},
                       const NodeDepthGetter& get_depth_m = {});
+  // As begin_interval() for each interval from `start_ms` up to `end_ms`, for a caller that needs only the
+  // state. That does not depend on `thread_count`.
+  void run_intervals(int64_t start_ms, int64_t end_ms, size_t thread_count);
   const Weather& get_weather() const { return weather_; }
 
   // By node, the flow that holds through the interval: all but those of visit_series_flows().
@@ -63,6 +66,7 @@ class LateralInflows {
 
  private:
   double interpolate_series(uint32_t index, double time_s) const;
+  void drain_in_parallel(int64_t start_ms, int64_t end_ms, size_t thread_count);
   void update_patterned_flows(int64_t time_ms);
 
   const Model& model_;

@@ -45,6 +45,12 @@ class Runoff {
   void drain_surfaces(Slice slice, const Weather& weather);
   // After every slice has drained, adds the interval's mean runoff to `inflows_m3s`, by node.
   void deliver(std::span<float> inflows_m3s);
+  // Whether the slices can run through many intervals without each other.
+  bool has_independent_catchments() const {
+    return exchanges_.empty() && std::ranges::all_of(outlets_, [](const Outlet& outlet) {
+             return outlet.subcatchment == kNoIndex;
+           });
+  }
   // By subcatchment; empty if the model has no snow, LID units or aquifers.
   std::span<LandExchange> get_exchanges() { return exchanges_; }
   // Precedes deliver().
