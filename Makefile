@@ -15,7 +15,7 @@ endif
 GECKODRIVER_PREFIX = $(CURDIR)/build-geckodriver
 export STORMMESH_GECKODRIVER ?= $(wildcard $(GECKODRIVER_PREFIX)/bin/geckodriver)
 
-.PHONY: packages programs build demo package test test-packages build-tests check-tools lint sanitize planted-bugs spec fuzz firmware bench swmm geckodriver clean
+.PHONY: packages programs build demo package test test-packages build-tests check-tools lint sanitize planted-bugs spec fuzz firmware bench swmm geckodriver sparkplug-codec clean
 
 packages:
 	scripts/install_packages.sh scripts/packages.txt
@@ -47,7 +47,7 @@ package: build
 	printf '%s\n' dpkg-dev file | scripts/install_packages.sh -
 	cpack --config build/CPackConfig.cmake -B dist
 
-test-packages:
+test-packages: sparkplug-codec
 	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt
 
 build-tests: build/profile.stamp test-packages
@@ -101,6 +101,12 @@ swmm:
 # The browser tests drive Firefox through it, and skip Firefox without it. Debian 12 has no package of it.
 geckodriver:
 	micromamba create --quiet --yes --prefix $(GECKODRIVER_PREFIX) --channel conda-forge geckodriver
+
+# Eclipse Tahu's decoder, with which the tests read the SCADA bridge. The lock is for the stages of .ci/run.
+sparkplug-codec:
+	command -v npm >/dev/null || echo npm | scripts/install_packages.sh -
+	flock Makefile sh -c 'test -f build-sparkplug/package-lock.json || \
+	  npm install --prefix build-sparkplug --ignore-scripts --no-audit --no-fund --loglevel error sparkplug-payload@1.0.3'
 
 clean:
 	rm -rf build build-lint build-sanitize build-planted build-fuzz build-firmware build-ci

@@ -17,3 +17,13 @@ privileged=(env DEBIAN_FRONTEND=noninteractive)
 ((EUID == 0)) || privileged=(sudo "${privileged[@]}")
 "${privileged[@]}" apt-get update -qq
 "${privileged[@]}" apt-get install -qq --no-install-recommends "${missing[@]}"
+
+# Debian starts a server when it is installed, and at each boot. The tests start their own, on loopback.
+for package in "${missing[@]}"; do
+  case $package in
+    mosquitto | nginx-light | prometheus | prometheus-alertmanager)
+      "${privileged[@]}" invoke-rc.d --quiet "${package%-light}" stop
+      "${privileged[@]}" update-rc.d "${package%-light}" disable
+      ;;
+  esac
+done

@@ -21,5 +21,6 @@ void add_study_command(CLI::App& app);
 void add_report_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
+void add_scada_command(CLI::App& app);
 
 }  // namespace stormmesh

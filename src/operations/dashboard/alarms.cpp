@@ -47,11 +47,6 @@ constexpr AlarmRule kAlarmRules[] = {
     {"clock_jump", AlarmPriority::kLow, true},
 };
 
-AlarmPriority get_priority(std::string_view name) {
-  const auto* const rule = std::ranges::find(kAlarmRules, name, &AlarmRule::name);
-  return rule == std::end(kAlarmRules) ? AlarmPriority::kLow : rule->priority;
-}
-
 // By site. Grouping takes them out one by one.
 using OccurrencePool = std::vector<std::vector<AlarmOccurrence>>;
 
@@ -208,16 +203,11 @@ void set_active_state(Alarm& alarm, const ActionIndex& actions) {
 }
 
 bool is_current(const Alarm& alarm, const LiveState& state) {
-  static constexpr std::array<std::string_view, 4> kAlarmsWithoutReadings{"plc_failure", "log_failure",
-                                                                          "internal_error", "log_backlog"};
   return std::ranges::any_of(alarm.occurrences, [&](const AlarmOccurrence& occurrence) {
     if (occurrence.site >= state.statuses.size()) {
       return true;  // An alarm of the whole store.
     }
-    const SiteStatus& status = state.statuses[occurrence.site];
-    const bool lacks_readings = has_alarm(status, AlarmCode::kPlcFailure) &&
-                                std::ranges::count(kAlarmsWithoutReadings, occurrence.alarm) == 0;
-    return (is_reporting(status) && !lacks_readings) || find_outage_name(status) == occurrence.alarm;
+    return is_alarm_current(state.statuses[occurrence.site], occurrence.alarm);
   });
 }
 
@@ -260,7 +250,7 @@ void append_store_alarms(const LiveState& state, const ActionIndex& actions, std
       continue;
     }
     Alarm& alarm =
-        alarms.emplace_back(Alarm{.priority = get_priority(occurrence.alarm),
+        alarms.emplace_back(Alarm{.priority = get_alarm_priority(occurrence.alarm),
                                   .state = cleared_ms ? AlarmState::kReturned : AlarmState::kUnacknowledged,
                                   .occurrences = {occurrence},
                                   .cleared_ms = cleared_ms});
@@ -307,7 +297,7 @@ void append_shelved_alarms(const LiveState& state, const ActionIndex& actions, s
     const auto [raised_ms, cleared_ms] = find_last_occurrence(state, action);
     Alarm& alarm = shelvings
                        .try_emplace({name, action.author, action.time_ms, action.until_ms},
-                                    Alarm{.priority = get_priority(name),
+                                    Alarm{.priority = get_alarm_priority(name),
                                           .state = AlarmState::kShelved,
                                           .action = action,
                                           .cleared_ms = cleared_ms})
@@ -322,6 +312,24 @@ void append_shelved_alarms(const LiveState& state, const ActionIndex& actions, s
 }
 
 }  // namespace
+
+const char* get_priority_name(AlarmPriority priority) {
+  static constexpr std::array kNames{"high", "medium", "low"};
+  return kNames.at(static_cast<size_t>(priority));
+}
+
+AlarmPriority get_alarm_priority(std::string_view name) {
+  const auto* const rule = std::ranges::find(kAlarmRules, name, &AlarmRule::name);
+  return rule == std::end(kAlarmRules) ? AlarmPriority::kLow : rule->priority;
+}
+
+bool is_alarm_current(const SiteStatus& status, std::string_view name) {
+  static constexpr std::array<std::string_view, 4> kAlarmsWithoutReadings{"plc_failure", "log_failure",
+                                                                          "internal_error", "log_backlog"};
+  const bool lacks_readings =
+      has_alarm(status, AlarmCode::kPlcFailure) && std::ranges::count(kAlarmsWithoutReadings, name) == 0;
+  return (is_reporting(status) && !lacks_readings) || find_outage_name(status) == name;
+}
 
 bool is_alarm_name(std::string_view name) {
   return std::ranges::count(kAlarmRules, name, &AlarmRule::name) > 0;

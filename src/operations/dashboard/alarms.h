@@ -30,7 +30,19 @@ struct Alarm {
   std::optional<int64_t> cleared_ms;  // Of the last occurrence to clear, if all have.
   bool is_current = true;             // False if it is only the last word of sites that do not report now.
   std::optional<int64_t> logged_start_ms;  // Of an active alarm, by its sites' logs.
+
+  // Raised and not shelved.
+  bool is_active() const {
+    return state == AlarmState::kUnacknowledged || state == AlarmState::kAcknowledged;
+  }
 };
+
+const char* get_priority_name(AlarmPriority priority);
+// Of a single occurrence.
+AlarmPriority get_alarm_priority(std::string_view name);
+
+// Whether `status` tells if the alarm `name` is raised now.
+bool is_alarm_current(const SiteStatus& status, std::string_view name);
 
 bool is_alarm_name(std::string_view name);
 

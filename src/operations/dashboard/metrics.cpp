@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "operations/dashboard/alarms.h"
+#include "operations/dashboard/outfall_state.h"
 #include "operations/page/page.h"
 
 namespace stormmesh {
@@ -83,23 +85,56 @@ std::string escape_label_value(const std::string& name) {
   return escaped;
 }
 
-// By node. A counter that fell would read as a reset and a 0 as no spill, so one is empty if it has no meter,
-// has no reading or may be behind.
-std::vector<std::optional<LoggedSpill>> list_counters(const LiveState& state, const City& city) {
-  std::vector<std::optional<LoggedSpill>> counters(city.model.nodes.size());
-  for (size_t node = 0; node < counters.size(); ++node) {
-    const SiteIndex site = city.logger_by_node[node];
-    if (site < state.statuses.size() && state.statuses[site].catch_up_stage == CatchUpStage::kComplete) {
-      counters[node].emplace();
+// The outfalls that an alarm's `site` observes, joined. For a spill, each that spills, or else "A or B".
+std::vector<std::string> list_outfall_labels(const AlarmOccurrence& occurrence,
+                                             const std::vector<OutfallState>& outfalls, const City& city) {
+  std::vector<std::string> names;
+  std::vector<std::string> spilling_names;
+  for (const OutfallState& outfall : outfalls) {
+    if (outfall.site == occurrence.site && outfall.site != kNoSite) {
+      names.push_back(city.model.nodes[outfall.node].name);
+      if (outfall.is_spilling.value_or(false)) {
+        spilling_names.push_back(names.back());
+      }
     }
   }
-  for (const LoggedSpill& spill : state.spills) {
-    counters[spill.node] = counters[spill.node] ? std::optional(spill) : std::nullopt;
+  const bool is_spill_alarm = occurrence.alarm == get_alarm_name(AlarmCode::kSpill);
+  return is_spill_alarm && !spilling_names.empty()
+             ? spilling_names
+             : std::vector{fmt::format("{}", fmt::join(names, is_spill_alarm ? " or " : ", "))};
+}
+
+// One series for each cause, as the dashboard lists them, so a dead relay is one page for all the sites
+// behind it.
+std::string format_alarm_metrics(const LiveState& state, const City& city) {
+  const std::vector<OutfallState> outfalls = list_outfall_states(state, city);
+  // Names that differ only in bytes that are not UTF-8 share a series, since a scrape may not repeat one.
+  std::map<std::string, size_t> site_counts;
+  for (const Alarm& alarm : list_alarms(state, city)) {
+    if (!alarm.is_active()) {
+      continue;
+    }
+    std::set<SiteIndex> sites;
+    for (const AlarmOccurrence& occurrence : alarm.occurrences) {
+      sites.insert(occurrence.site);
+    }
+    for (const auto& [name, affected_sites] : alarm.consequences) {
+      sites.insert(affected_sites.begin(), affected_sites.end());
+    }
+    const AlarmOccurrence& first = alarm.occurrences.front();
+    for (const std::string& outfall : list_outfall_labels(first, outfalls, city)) {
+      site_counts[fmt::format(R"(alarm="{}",site="{}",outfall="{}",priority="{}")", first.alarm,
+                              escape_label_value(first.site == kNoSite ? "" : city.sites[first.site].name),
+                              escape_label_value(outfall), get_priority_name(alarm.priority))] +=
+          sites.size();
+    }
   }
-  for (const uint32_t node : state.nodes_without_counter) {
-    counters[node].reset();
+  std::string text =
+      format_metric_header("active_alarm", "gauge", "The sites that each active alarm affects.");
+  for (const auto& [labels, site_count] : site_counts) {
+    text += fmt::format("stormmesh_active_alarm{{{}}} {}\n", labels, site_count);
   }
-  return counters;
+  return text;
 }
 
 // A retraction lowers a total, which would read as a reset, so a new label value starts another series.
@@ -178,7 +213,7 @@ std::string format_metrics(const LiveState& state, const City& city) {
   if (is_readable && state.phase != RunPhase::kStalled) {
     text +=
         format_metric("simulated_seconds", "gauge", "The time on the run's clock.", state.time_ms / 1000.0) +
-        format_site_metrics(state) + format_spill_metrics(state, city);
+        format_site_metrics(state) + format_alarm_metrics(state, city) + format_spill_metrics(state, city);
   }
   return text;
 }

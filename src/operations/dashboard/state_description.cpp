@@ -16,7 +16,6 @@ namespace {
 constexpr size_t kMaxEventCount = 200;
 constexpr int64_t kStatusHistoryMs = 6 * int64_t{3'600'000};
 constexpr std::array kStageNames{"unknown", "reporting", "orders_known"};
-constexpr std::array kPriorityNames{"high", "medium", "low"};
 constexpr std::array kAlarmStateNames{"unacknowledged", "acknowledged", "returned", "shelved"};
 
 PageJson describe_status(const SiteStatus& status) {
@@ -53,7 +52,7 @@ PageJson describe_status(const SiteStatus& status) {
 
 PageJson describe_alarm(const Alarm& alarm) {
   PageJson json{{"alarm", alarm.occurrences.front().alarm},
-                {"priority", kPriorityNames.at(static_cast<size_t>(alarm.priority))},
+                {"priority", get_priority_name(alarm.priority)},
                 {"state", kAlarmStateNames.at(static_cast<size_t>(alarm.state))},
                 {"is_current", alarm.is_current},
                 {"consequences", PageJson::array()}};

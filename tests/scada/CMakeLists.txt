@@ -1,0 +1,2 @@
+add_layer_test(scada stormmesh_scada)
+add_program_tests(scada)
