@@ -25,6 +25,14 @@ Another release did the work of the part that has the request's id. The client w
 **The plant's local latch moved a travelling gate back by one period's travel** (3 of the first 250 `--orders` seeds under the stricter check). The faults of a period are applied before its movement is read,
 so the latch froze the gate at its previous position. No check had looked at a gate under the local latch.
 
+**A release was `acknowledged` by inference** (300003988). For the logs of 839d36b, a new version after a release's receipt stands for its outcome. A new PLC with its local latch set has one too.
+A report with a local latch's id now rules that out.
+
+**An `expired` override became `superseded`** after a rollback of the store (300004496). It had never been sent, so only the lost row knew, and the site refused it for its missing version.
+The historian now derives the state again from the orders that it took before the expiry. Both states say that it never acted.
+
+**Open: a release was still pending at the end** (300004585). Orders to one actuator go one at a time, each for the last one's version, which took 90 s at that site. 21 releases, most without a target, had queued during an outage.
+
 ## Wrong guesses
 
 1. "Every record is final within a minute" failed 100 of 100 seeds, and "within two commits" 9 of 20. A simulation commits every 300 s, replicates a commit when the next starts, and stores the replicated key only with new rows.
