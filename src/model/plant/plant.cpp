@@ -54,7 +54,9 @@ void Plant::advance(WorkerPool* pool) {
   for (ActuationRow& row : std::span(evidence_.actuations.rows).subspan(first_new_row)) {
     row.has_sensor_fault = faults_.get_site_faults(row.site).has_sensor_fault();
   }
-  release_meter_.record_period(time_ms_, actuators_, changed_actuators, faults_);
+  if (records_site_rows_) {
+    release_meter_.record_period(time_ms_, actuators_, changed_actuators, faults_);
+  }
 
   const int64_t step_ms = std::min(Hydraulics::kStepMs, duration_ms_ - time_ms_);
   hydraulics_->advance(step_ms, pool);
@@ -71,7 +73,7 @@ void Plant::advance(WorkerPool* pool) {
   storm_meter_.record_period();
   spill_meter_.record_period(time_ms_ - Hydraulics::kStepMs, std::min(time_ms_, duration_ms_), *hydraulics_);
   const bool is_minute_end = time_ms_ % ReleaseMeter::kPeriodMs == 0;
-  if (is_minute_end) {
+  if (is_minute_end && records_site_rows_) {
     release_meter_.append_rows(time_ms_, actuators_, *hydraulics_, evidence_);
     runoff_meter_.append_rows(time_ms_, *hydraulics_, evidence_.runoff.rows);
   }

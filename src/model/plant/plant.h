@@ -97,6 +97,8 @@ class Plant {
   }
   RecordKey get_synced_key(SiteIndex site) const { return synced_keys_[site]; }
 
+  // Omits the rows of releases, depths and runoff, which only the audit of controllers and the trace read.
+  void omit_site_rows() { records_site_rows_ = false; }
   // The rows of the sample periods that have ended since the last call.
   PlantEvidence take_evidence();
   PlantStatistics compute_statistics() const;
@@ -126,6 +128,7 @@ class Plant {
   int64_t start_unix_ms_;
   int64_t duration_ms_;
   int64_t time_ms_ = 0;
+  bool records_site_rows_ = true;
   SiteOrder order_;
   DeviceFaults faults_;
   Sensors sensors_;
