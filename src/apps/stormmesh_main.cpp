@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
   add_report_command(app);
   add_export_command(app);
   add_watch_command(app);
+  add_account_commands(app);
   add_scada_command(app);
   add_deployment_commands(app);
   add_backup_commands(app);

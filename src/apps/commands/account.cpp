@@ -1,9 +1,8 @@
-#include "apps/commands/account.h"
-
 #include <fmt/chrono.h>
 
 #include <memory>
 
+#include "apps/commands/commands.h"
 #include "apps/commands/password_prompt.h"
 #include "operations/accounts/account_store.h"
 #include "operations/accounts/credentials.h"

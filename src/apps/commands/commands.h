@@ -10,6 +10,7 @@ void add_deployment_commands(CLI::App& app);
 void add_backup_commands(CLI::App& app);
 void add_rehearse_command(CLI::App& app);
 void add_order_commands(CLI::App& app);
+void add_account_commands(CLI::App& app);
 
 void add_check_command(CLI::App& app);
 void add_generate_command(CLI::App& app);

@@ -4,7 +4,6 @@
 #include <cstdio>
 #include <memory>
 
-#include "apps/commands/account.h"
 #include "apps/commands/commands.h"
 #include "apps/commands/run_source.h"
 #include "operations/accounts/credentials.h"
@@ -140,7 +139,6 @@ void add_watch_command(CLI::App& app) {
       ->check(CLI::Range(1, 365 * 86'400))
       ->capture_default_str();
   command.callback([arguments] { run_watch(*arguments); });
-  add_account_commands(app);
 }
 
 }  // namespace stormmesh
