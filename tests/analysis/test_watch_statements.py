@@ -34,7 +34,7 @@ def test_an_alarm_keeps_its_age_when_the_historian_loses_its_disk(page, city_cop
                                                 "reason = 'suspect_sensor' AND is_raised", site)
     with start_watcher(directory) as watcher:
         [alarm] = [alarm for alarm in watcher.read_state()["alarms"] if alarm["alarm"] == "suspect_sensor"]
-        assert 1000 * alarm["start_s"] == raised_ms < 3_000_000 < alarm["occurrences"][0]["raised_ms"]
+        assert 1000 * alarm["start_s"] == raised_ms < 1_500_000 < alarm["occurrences"][0]["raised_ms"]
         page.open(watcher.url)
         age_min = int(re.fullmatch(r"(\d+) min ago", page.read_text("[data-key^='suspect'] time"))[1])
         assert abs(60 * age_min - (watcher.read_state()["time_s"] - alarm["start_s"])) <= 60

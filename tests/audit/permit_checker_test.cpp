@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "audit/test_evidence.h"
+#include "simulation/audit/rest_checker.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -39,6 +40,20 @@ class PermitCheckerTest : public testing::Test {
                [&](const auto& checker, auto& findings) { checker.check_release(row, findings); }) == 0;
   }
 
+  // The gate's level has been `depth_m` for the last `high_minute_count` minutes.
+  bool allows_rest(double time_h, float depth_m = 0, int high_minute_count = 0) const {
+    const int64_t time_ms = std::llround(time_h * kHourMs);
+    RestChecker rest_checker;
+    for (int age = high_minute_count; age >= 0; --age) {
+      rest_checker.add_release(manifest,
+                               {.time_ms = time_ms - age * 60'000, .site = kGate, .depth_m = depth_m});
+    }
+    return count_violations([&](const auto& checker, auto& findings) {
+             rest_checker.check_handover(manifest, checker,
+                                         {.time_ms = time_ms, .permit = kResting, .site = kGate}, findings);
+           }) == 0;
+  }
+
   // From `start_h`, for an hour.
   void set_fault(FaultEffect effect, SiteIndex site, int64_t start_h) {
     manifest.permits.faults = {{start_h * kHourMs, (start_h + 1) * kHourMs, effect, {site}}};
@@ -59,6 +74,23 @@ class PermitCheckerTest : public testing::Test {
                   .sites = {{}, {true, 25, 2, 1000}, {}, {}, {}}}};
   std::vector<RunoffRow> runoff;
 };
+
+TEST_F(PermitCheckerTest, RainThatReachesASiteEndsItsRest) {
+  EXPECT_TRUE(allows_rest(10.2));
+  EXPECT_FALSE(allows_rest(10.3));
+  EXPECT_TRUE(allows_rest(11.1));
+  set_fault(kOutage, kJunction, 10);
+  EXPECT_TRUE(allows_rest(10.5));
+}
+
+TEST_F(PermitCheckerTest, ALastingHighLevelEndsARest) {
+  manifest.permits.sites[kGate].dry_depth_m = 0.5;
+  EXPECT_TRUE(allows_rest(5, 1.4F, 60));
+  EXPECT_TRUE(allows_rest(5, 1.5F, 50));
+  EXPECT_FALSE(allows_rest(5, 1.5F, 51));
+  set_fault(kFalseReadings, kGate, 3);
+  EXPECT_TRUE(allows_rest(5, 1.5F, 51));
+}
 
 TEST_F(PermitCheckerTest, ARevocationByRainNeedsRainThatCanExplainIt) {
   EXPECT_FALSE(is_explained(kRevokedByRain, 9.9));

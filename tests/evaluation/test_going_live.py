@@ -34,11 +34,16 @@ def test_going_live_starts_no_more_pumps_than_passive(tmp_path: Path) -> None:
     assert count_added_wear(run_going_live(tmp_path, "hill-town", 8302), "pump_starts") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/overflow-of-pump-runs.md")
 def test_going_live_adds_no_wear_above_an_overflow_that_pump_runs_fill(tmp_path: Path) -> None:
-    rows = run_going_live(tmp_path, "standard", 8309)
+    rows = [row for row in run_going_live(tmp_path, "standard", 8309) if not row["case"].endswith("/high")]
+    assert len(rows) == 8 and count_added_wear(rows, "gate_moves") == 0
+    assert {row["failed_checks"] for row in rows} == {""}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/overflow-of-pump-runs.md")
+def test_gauges_that_read_high_wake_no_mesh_in_dry_weather(tmp_path: Path) -> None:
+    rows = [row for row in run_going_live(tmp_path, "standard", 8309) if row["case"].endswith("/high")]
     added_count = count_added_wear(rows, "gate_moves")
-    failed_checks = {check for row in rows for check in row["failed_checks"].split()}
-    assert failed_checks <= {"dry-gate-moves", "dry-overflow"} and added_count <= 200
-    if added_count > 0 or failed_checks:
-        pytest.fail(f"{added_count} more gate moves than `passive`; failed checks: {failed_checks}")
+    assert {row["failed_checks"] for row in rows} <= {"", "dry-gate-moves"} and added_count <= 30
+    if added_count > 0:
+        pytest.fail(f"{added_count} more gate moves than `passive`")

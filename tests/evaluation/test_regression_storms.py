@@ -147,7 +147,9 @@ def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path) 
 
 @pytest.mark.parametrize("seed", [8301, 8334])
 def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path, seed: int) -> None:
-    assert find_failed_checks(tmp_path, f"standard/30/{seed}/small", control=NO_PERMITS) == {}
+    """A mesh at rest leaves the runs of the pumps as they are; see test_known_harm_of_pump_cycles."""
+    control = NO_PERMITS | {"rest_delay_s": 0}
+    assert find_failed_checks(tmp_path, f"standard/30/{seed}/small", control=control) == {}
 
 
 def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None:

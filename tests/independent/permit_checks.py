@@ -18,6 +18,8 @@ MAX_REVOCATION_MS = 60 * MINUTE_MS
 MIN_DRY_TIME_MS = 120 * MINUTE_MS
 REACTION_MS = 45_000
 HOP_REPEAT_MS = 3_000
+WAKING_RAIN_MM = 0.4  # Within two minutes.
+MAX_WAKING_MS = 4 * MINUTE_MS
 RECOVERY_MS = 5 * MINUTE_MS
 HARMLESS_FAULT_PREFIXES = ("historian_", "meter_")
 
@@ -62,13 +64,23 @@ def list_revocations(run: Run, site: str) -> list[Span]:
     return spans
 
 
+def list_rests(run: Run, site: str) -> list[Span]:
+    records = run.find_records(site, "permit")
+    ends_ms = [*(record.time_ms for record in records[1:]), run.duration_ms]
+    return [Span(record.time_ms, end_ms) for record, end_ms in zip(records, ends_ms)
+            if record.reason == "resting"]
+
+
 def compute_intensity_mm_per_h(rain: Rain) -> float:
     return rain.depth_mm * 60 * MINUTE_MS / max(rain.end_ms - rain.start_ms, 1)
 
 
 def check_heavy_rain(scenario: Scenario, run: Run, site: str, storage: Storage, findings: Findings) -> None:
-    """Two consecutive records of heavy rain at a covering gauge revoke the permit in time."""
-    revocations = list_revocations(run, site)
+    """Two consecutive records of heavy rain at a covering gauge revoke the permit in time.
+
+    A site that is still waking by then holds no water either.
+    """
+    revocations, rests = list_revocations(run, site), list_rests(run, site)
     min_mm_per_h = CERTAIN_FACTOR * storage.revoking_mm_per_h + 60 * scenario.tip_mm
     for gauge in storage.gauges:
         path = find_path(run, site, gauge)
@@ -76,10 +88,26 @@ def check_heavy_rain(scenario: Scenario, run: Run, site: str, storage: Storage, 
             span = Span(first.start_ms, second.end_ms + compute_transport_ms(scenario, path))
             if (min(map(compute_intensity_mm_per_h, (first, second))) >= min_mm_per_h
                     and RECOVERY_MS <= span.start_ms and span.end_ms <= run.duration_ms
-                    and is_path_working(scenario, run, path, span)):
+                    and is_path_working(scenario, run, path, span)
+                    and not any(start_ms <= span.end_ms <= end_ms for start_ms, end_ms in rests)):
                 findings.check("P4.6.revocation", any(
                     start_ms <= span.end_ms and span.start_ms <= end_ms for start_ms, end_ms in revocations),
                     site, "rain at", gauge, span)
+
+
+def check_rests(scenario: Scenario, run: Run, site: str, storage: Storage, findings: Findings) -> None:
+    """Rain at a covering gauge ends a rest in time."""
+    rests = list_rests(run, site)
+    for gauge in storage.gauges:
+        path = find_path(run, site, gauge)
+        for first, second in pairwise(run.rain[gauge]):
+            span = Span(first.start_ms, second.end_ms + compute_transport_ms(scenario, path) + MAX_WAKING_MS)
+            if (first.depth_mm + second.depth_mm >= WAKING_RAIN_MM
+                    and second.end_ms - first.start_ms <= 2 * MINUTE_MS
+                    and is_path_working(scenario, run, path, span)):
+                findings.check("P4.6.rest", not any(
+                    start_ms <= span.start_ms and span.end_ms < end_ms for start_ms, end_ms in rests),
+                    site, "rested through rain at", gauge, span)
 
 
 def check_returns(scenario: Scenario, run: Run, site: str, findings: Findings) -> None:
@@ -130,5 +158,6 @@ def check_permits(scenario: Scenario, run: Run, findings: Findings) -> None:
             findings.add_note("sites whose permit records may have been lost with a disk")
             continue
         check_heavy_rain(scenario, run, site, storage, findings)
+        check_rests(scenario, run, site, storage, findings)
         check_returns(scenario, run, site, findings)
         check_denials(scenario, run, site, storage, findings)

@@ -167,7 +167,7 @@ ALTERATIONS = {
         UPDATE records SET reason = 'override' WHERE kind = 'command'"""),
     "P1.pump_rest": switch_pump(600, 720, 779),
     "P1.pump_run": switch_pump(600, 719),
-    "P1.pump_starts": switch_pump(*range(120, 120 + 13 * 120, 120)),
+    "P1.pump_starts": switch_pump(*range(120, 120 + 13 * 80, 80)),
     "P1.sample_age": shift_actuations(10_001),
     "P1.stuck_sensor": edit_records("UPDATE records SET time_ms = time_ms + 60000 "
                                     "WHERE reason = 'suspect_sensor'"),
@@ -242,6 +242,7 @@ def permit_run(tmp_path_factory):
 
 PERMIT_ALTERATIONS = {
     "P4.6.revocation": edit_records("UPDATE records SET time_ms = time_ms + 600000 WHERE kind = 'permit'"),
+    "P4.6.rest": edit_records("DELETE FROM records WHERE kind = 'permit' AND time_ms > 11000000"),
     "P4.6.return": set_columns("releases", reason="mesh"),
     "P4.6.revoking_rain": edit_records("UPDATE records SET reason = 'revoked_by_rain' WHERE reason = 'dry'"),
     "P4.6.dry_gauges": edit_records("UPDATE records SET reason = 'dry' WHERE reason = 'revoked_by_rain'"),
@@ -264,7 +265,8 @@ def test_permit_rule_fails_on_altered_run(rule, permit_run, tmp_path):
 def test_a_site_that_never_regains_its_permit_is_a_violation(permit_run: tuple[Path, Path],
                                                              tmp_path: Path) -> None:
     directory = shutil.copytree(permit_run[1], tmp_path / "altered")
-    edit_records("UPDATE records SET kind = 'unused' WHERE kind = 'permit' AND time_ms > 11000000")(directory)
+    edit_records("UPDATE records SET kind = 'unused' "
+                 "WHERE kind = 'permit' AND (time_ms > 11000000 OR reason = 'resting')")(directory)
     assert check_run(permit_run[0], [directory]).violation_counts["P4.6.dry_gauges"] > 0
 
 

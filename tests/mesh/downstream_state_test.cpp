@@ -39,7 +39,7 @@ class DownstreamStateP1 : public testing::Test {
                   {.parent = kLowerGate, .role = SiteRole::kRelay, .share_mlps = 1000},
                   {.parent = kRelay, .share_mlps = 1000},
                   {.parent = kUpperGate, .role = SiteRole::kRelay}}};
-  TestNetwork network_{tree_, 1};
+  TestNetwork network_{tree_.disable_rest(), 1};
 };
 
 TEST_F(DownstreamStateP1, ViewCarriesTheHighestPressureAndTheTagOfTheOwnersSample) {

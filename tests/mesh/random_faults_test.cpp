@@ -99,8 +99,17 @@ size_t count_reissued_loans(const TestTree& tree, const std::vector<TestSite>& s
   return count;
 }
 
+// The next cause comes before, during or after the time at which the sites begin to rest.
+void rest_and_wake(Random& random, TestNetwork& network, size_t site_count) {
+  for (size_t site = 0; site < site_count; ++site) {
+    network.get_site(site).has_wake_cause = false;
+  }
+  network.run_for(1000 * (900 + random.draw_index(600)));
+  network.get_site(random.draw_index(site_count)).has_wake_cause = true;
+}
+
 // A deep tree has fewer faults for each site, or no loan would ever cross it.
-void run_seed(uint64_t seed, bool is_deep, size_t& reissued_loan_count) {
+void run_seed(uint64_t seed, bool is_deep, size_t& reissued_loan_count, bool may_rest = false) {
   Random random(seed);
   const std::vector<TestSite> sites = draw_tree(random, is_deep);
   const TestTree tree(sites, {},
@@ -123,12 +132,16 @@ void run_seed(uint64_t seed, bool is_deep, size_t& reissued_loan_count) {
         toggle_fault(random, network, site);
       }
     }
+    if (may_rest && round % 30 == 0) {
+      rest_and_wake(random, network, sites.size());
+    }
     network.run_for(500 * (1 + random.draw_index(40)));
     reissued_loan_count += count_reissued_loans(tree, sites, network);
   }
   network.get_channel() = {.min_delay_ms = 0, .max_delay_ms = 1'000};
   for (size_t site = 0; site < sites.size(); ++site) {
     heal_site(network, site);
+    network.get_site(site).has_wake_cause = true;
   }
   network.run_for(120'000);
   ASSERT_EQ(network.get_violation(), "") << "seed " << seed;
@@ -150,6 +163,13 @@ TEST(RandomFaults, P1AndP4HoldAndEverySiteRecovers) {
   size_t reissued_loan_count = 0;
   for (uint64_t seed = 1; seed <= get_seed_count(); ++seed) {
     run_seed(seed, false, reissued_loan_count);
+  }
+}
+
+TEST(RandomFaults, P1AndP4HoldAcrossRests) {
+  size_t reissued_loan_count = 0;
+  for (uint64_t seed = 1; seed <= get_seed_count() / 10; ++seed) {
+    run_seed(seed, seed % 8 == 0, reissued_loan_count, true);
   }
 }
 

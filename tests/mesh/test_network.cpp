@@ -79,6 +79,10 @@ void TestNetwork::deliver_frames() {
 void TestNetwork::handle_sample(size_t index) {
   Site& site = sites_[index];
   const Instant now = read_clock(site);
+  if (site.has_wake_cause) {
+    site.mesh->postpone_rest(now);
+  }
+  site.is_resting = now >= site.mesh->get_rest_time();
   site.view = site.mesh->get_view(now);
   if (site.view.has_downstream_state) {
     const int64_t validity_ms = site.clock_.find_time_ms(site.view.valid_until, now_ms_) - now_ms_;
@@ -102,7 +106,9 @@ void TestNetwork::handle_sample(size_t index) {
         std::max<uint32_t>(site.min_ceiling_mlps, std::max(site.flow_mlps, site.target_mlps_));
   }
   publication.tag = make_sample_tag(now_ms_);
-  site.mesh->publish(now, now, publication);
+  if (!site.is_resting || !tree_.get_config(index).is_owner) {
+    site.mesh->publish(now, now, publication);
+  }
   trace_leases(index, false);
 }
 

@@ -31,12 +31,14 @@ class TestNetwork {
     uint32_t demand_mlps = 0;       // Of a gate, at any pressure.
     uint32_t min_ceiling_mlps = 0;  // What the gate reports that it may still release.
     int32_t drift_ppm = 0;          // From the next boot.
+    bool has_wake_cause = true;
     bool is_paused = false;
     bool is_deaf = false;
     bool is_mute = false;
     // Observations.
     std::optional<Mesh> mesh;
     MeshView view;
+    bool is_resting = false;
     double flow_mlps = 0;
     uint32_t traced_allocation_mlps = 0;
     uint32_t traced_offer_mlps = 0;

@@ -38,6 +38,15 @@ class TestTree {
   const SiteConfig& get_config(size_t site) const { return configs_[site]; }
   SiteConfig& get_config(size_t site) { return configs_[site]; }
 
+  // No site then rests, or sends a frame to stay awake.
+  TestTree& disable_rest() {
+    static constexpr ControlTuning kTuning{.rest_delay_s = 0};
+    for (SiteConfig& config : configs_) {
+      config.tuning = &kTuning;
+    }
+    return *this;
+  }
+
   // Every gate is revoked by it from `revoking_level`.
   void add_rain_gauge(size_t gauge, uint8_t zone, RainLevel revoking_level) {
     for (SiteConfig& config : configs_) {

@@ -26,6 +26,9 @@ struct RunSpecification {
   uint64_t seed = 1;
   size_t thread_count = 1;
   bool skips_idle_samples = true;
+  // In place of the generated storm: minutes, and the rain at every gauge from then on in mm/h.
+  std::vector<std::pair<int, int>> rain_steps;
+  bool may_rest = true;
 };
 
 // `sites` is the TOML that selects them, such as "fraction = 0.5".
@@ -38,6 +41,14 @@ inline std::string format_fault(std::string_view kind, double start_s, double du
 inline City make_city(const RunSpecification& specification) {
   CityTexts texts = disable_storage_trial(generate_city({.site_count = specification.site_count}).texts);
   texts.scenario_toml += specification.scenario_tables;
+  texts.scenario_toml.insert(0, specification.may_rest ? "" : "control.rest_delay_s = 0\n");
+  if (!specification.rain_steps.empty()) {
+    texts.rain_csv.erase(texts.rain_csv.find('\n') + 1);
+    const size_t gauge_count = std::ranges::count(texts.rain_csv, ',');
+    for (const auto& [minute, mm_per_h] : specification.rain_steps) {
+      texts.rain_csv += fmt::format("{},{}\n", minute, fmt::join(std::vector(gauge_count, mm_per_h), ","));
+    }
+  }
   return parse_city(texts, {.seed = specification.seed, .duration_h = specification.duration_h});
 }
 

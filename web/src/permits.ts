@@ -14,10 +14,11 @@ const PERMIT_EXPLANATIONS = new Map(
     not_needed: "It may store water, and needs no permit.",
     held: "It may store water: its gauges have tipped lately, and none shows its revoking rain.",
     pending: "It has just started, and takes nothing over until its gauges' levels arrive.",
-    dry: "Its gauges have been dry for hours. It drains, and then rests.",
+    dry: "Its gauges have been dry for hours. It drains, and takes nothing over.",
     expired: "Its gauges are silent, or dry while its runoff shows rain. It stores nothing new.",
     revoked_by_rain: "A gauge has shown its revoking rain, so it releases its stored water.",
     revoked_by_runoff: "The runoff nears what floods its route, so it releases its stored water.",
+    resting: "The weather is dry, so it has left its actuators to the PLC. Rain or a high level wakes it.",
   }),
 );
 

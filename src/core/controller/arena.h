@@ -66,7 +66,7 @@ class Arena {
 // Enough for the largest commissioning record.
 class ControllerStorage {
  public:
-  static constexpr size_t kSize = size_t{31} * 1024 + 416;
+  static constexpr size_t kSize = size_t{31} * 1024 + 320;
 
   // For a new boot: it hands out the same bytes again.
   Arena& reset() { return arena_ = Arena(bytes_); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 #include "core/controller/safety/sensor_monitor.h"
@@ -14,14 +15,26 @@ class SampleFilter {
  public:
   explicit SampleFilter(const SiteConfig& config) : monitor_(config) {}
 
+  // At rest, a level of dry weather is read this often, unless a reading needs confirming.
+  static constexpr int64_t kRestPeriodMs = 30'000;
+
+  // Otherwise absorb_reading ignores the reading, and a host need not take one.
+  bool is_reading_due(int64_t time_ms) const { return time_ms >= next_reading_ms_; }
+  // Whether the idle range is that of a site at rest, for which no position or level switch counts.
+  bool is_resting() const { return rest_high_m_ != -INFINITY; }
+
   // Takes the reading and returns true if it is plausible and within the idle range. Otherwise it changes
   // nothing. The rest of the sample must be as it was when the range was set.
   bool absorb_reading(int64_t time_ms, float depth_m) {
+    if (!is_reading_due(time_ms)) {
+      return true;
+    }
     SensorMonitor monitor = monitor_;
     if (time_ms < idle_end_ms_ && depth_m > idle_low_m_ && depth_m < idle_high_m_ &&
         monitor.check_reading(depth_m) && !monitor.get_spike_filter().is_spiking() &&
         !monitor.is_sticking() && !monitor_.is_sticking()) {
       monitor_ = monitor;
+      schedule_reading(time_ms, depth_m);
       return true;
     }
     return false;
@@ -40,14 +53,32 @@ class SampleFilter {
     idle_end_ms_ = end_ms;
     idle_low_m_ = low_m;
     idle_high_m_ = high_m;
+    rest_high_m_ = -INFINITY;
+    next_reading_ms_ = kNeverMs;
   }
-  void limit_idle_range(int64_t end_ms) { idle_end_ms_ = std::min(idle_end_ms_, end_ms); }
-  void cancel_idle_range() { idle_end_ms_ = kNeverMs; }
+  // After set_idle_range: lengthens the period of the readings under `high_m`, from that of `sample` on.
+  void start_rest(const Sample& sample, float high_m) {
+    rest_high_m_ = high_m;
+    schedule_reading(sample.time_ms, sample.depth_m);
+  }
+  void limit_idle_range(int64_t end_ms) {
+    idle_end_ms_ = std::min(idle_end_ms_, end_ms);
+    next_reading_ms_ = std::min(next_reading_ms_, end_ms);
+  }
+  void cancel_idle_range() { set_idle_range(kNeverMs, 0, 0); }
 
  private:
+  void schedule_reading(int64_t time_ms, float depth_m) {
+    if (depth_m < rest_high_m_ && monitor_.is_steady()) {
+      next_reading_ms_ = std::min(idle_end_ms_, time_ms - time_ms % kRestPeriodMs + kRestPeriodMs);
+    }
+  }
+
+  int64_t next_reading_ms_ = kNeverMs;
   int64_t idle_end_ms_ = kNeverMs;
   float idle_low_m_ = 0;
   float idle_high_m_ = 0;
+  float rest_high_m_ = -INFINITY;
   SensorMonitor monitor_;
 };
 

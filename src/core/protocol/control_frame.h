@@ -16,6 +16,7 @@
 #include "core/protocol/demand_curve.h"
 #include "core/protocol/fields.h"
 #include "core/protocol/frame_size.h"
+#include "core/protocol/link_frame.h"
 #include "core/protocol/rain_map.h"
 #include "core/protocol/units.h"
 
@@ -48,6 +49,13 @@ struct FrameSensorCheck {
   bool is_request = false;  // The sender asks for that of its parent and its children.
 
   bool operator==(const FrameSensorCheck&) const = default;
+};
+
+struct FrameWake {
+  uint16_t remaining_s = 0;         // From the building of the frame until the sender rests.
+  AddressBits requested_sites = 0;  // Its parent and children that are to answer with theirs.
+
+  bool operator==(const FrameWake&) const = default;
 };
 
 struct FrameGrant {
@@ -104,7 +112,7 @@ inline constexpr uint8_t kPartBits =
 inline constexpr uint8_t kVersionBits = 5 << 4;
 
 // On the air, so never renumbered.
-enum class ExtensionType : uint8_t { kSensorCheck, kSubtreeRain };
+enum class ExtensionType : uint8_t { kSensorCheck, kSubtreeRain, kWake };
 
 // The first byte of a sensor check, of a report, and of downstream state.
 inline constexpr uint8_t kInletDryBit = 0x01;
@@ -118,7 +126,8 @@ inline constexpr uint8_t kRainBit = 0x10;
 inline constexpr size_t kHeaderSize = 4;
 inline constexpr size_t kExtensionHeaderSize = 2;
 // With the byte that holds the size of all extensions.
-inline constexpr size_t kMaxExtensionsSize = 1 + 2 * kExtensionHeaderSize + 1 + sizeof(RainMap);
+inline constexpr size_t kMaxExtensionsSize =
+    1 + 3 * kExtensionHeaderSize + 1 + sizeof(RainMap) + sizeof(FrameWake);
 inline constexpr size_t kReportSize = 1 + (DemandCurve::kPointCount + 3) * sizeof(FlowCode);
 inline constexpr size_t kAcknowledgementSize = 9;
 inline constexpr size_t kDownstreamStateSize = 10;
@@ -168,6 +177,8 @@ class ControlFrameWriter {
   void write_subtree_rain(const RainMap& map) {
     write_extension(control_frame::ExtensionType::kSubtreeRain, map);
   }
+
+  void write_wake(FrameWake wake) { write_extension(control_frame::ExtensionType::kWake, wake); }
 
   void write_report(const FrameReport& report) {
     using namespace control_frame;
@@ -286,6 +297,10 @@ class ControlFrameReader {
   // Of the gauges at the sender and upstream of it.
   std::optional<RainMap> find_subtree_rain() const {
     return find_extension<RainMap>(control_frame::ExtensionType::kSubtreeRain);
+  }
+
+  std::optional<FrameWake> find_wake() const {
+    return find_extension<FrameWake>(control_frame::ExtensionType::kWake);
   }
 
   // Requires has_report().

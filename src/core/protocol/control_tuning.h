@@ -12,6 +12,7 @@ struct ControlTuning {
   float reserve_time_s = 3;     // A full site keeps the inflow of this time as free volume.
   float surge_time_s = 30;      // How far ahead a rising level is extrapolated.
   float gate_deadband = 0.2F;   // A smaller relative change of flow is not commanded.
+  float rest_delay_s = 900;     // From the last cause until the mesh may rest; 0 keeps it awake.
 };
 
 inline constexpr ControlTuning kDefaultTuning;

@@ -38,10 +38,13 @@ enum class PermitState : uint8_t {
   kExpired,  // No gauge that covers the site reports, or they are dry while its runoff shows rain.
   kRevokedByRain,
   kRevokedByRunoff,
+  kResting,  // The mesh rests, or the site has woken and awaits its inputs. See docs/rest.md.
 };
 
 constexpr bool allows_storage(PermitState state) { return state <= PermitState::kHeld; }
-constexpr bool is_revoked(PermitState state) { return state >= PermitState::kRevokedByRain; }
+constexpr bool is_revoked(PermitState state) {
+  return state == PermitState::kRevokedByRain || state == PermitState::kRevokedByRunoff;
+}
 
 inline constexpr size_t kRainZoneCount = 32;
 // Bit i stands for zone i.

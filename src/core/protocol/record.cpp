@@ -90,7 +90,7 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
       return find_name(std::array{"complete", "partial", "no_reading"}, detail);
     case RecordKind::kPermit:
       return find_name(std::array{"not_needed", "held", "pending", "dry", "expired", "revoked_by_rain",
-                                  "revoked_by_runoff"},
+                                  "revoked_by_runoff", "resting"},
                        detail);
     case RecordKind::kOrderOutcome:
       return find_name(kOrderOutcomeNames, detail);

@@ -12,6 +12,7 @@
 #include "simulation/audit/operator_spans.h"
 #include "simulation/audit/permit_checker.h"
 #include "simulation/audit/release_checker.h"
+#include "simulation/audit/rest_checker.h"
 
 namespace stormmesh::audit {
 namespace {
@@ -290,13 +291,15 @@ class SiteChecker {
     std::span<const HandoverRow> handovers = pending_handovers_;
     for (const ReleaseRow& release : window.releases.get_rows(index_)) {
       handover_checker_.add_release(site_, release);
+      rest_checker_.add_release(evidence_.manifest, release);
       evidence_.permit_checker.check_release(release, result_.causes);
       consume_rows(handovers, release.time_ms, [&](HandoverRow row) {
         if (!evidence_.manifest.has_permits() && (row.permit != PermitState{} || row.reserved != 0)) {
           row.uninterrupted_s = UINT16_MAX;
         }
         handover_checker_.check_handover(site_, row, result_.causes);
-        evidence_.permit_checker.check_handover(row, result_.causes);
+        rest_checker_.check_handover(evidence_.manifest, evidence_.permit_checker, row, result_.causes);
+        evidence_.permit_checker.check_handover(row, result_.causes, rest_checker_.get_last_rest_ms());
       });
     }
     pending_handovers_.erase(pending_handovers_.begin(), pending_handovers_.end() - std::ssize(handovers));
@@ -316,6 +319,7 @@ class SiteChecker {
   OfferChecker offer_checker_;
   ReleaseChecker release_checker_;
   HandoverChecker handover_checker_;
+  RestChecker rest_checker_;
   std::vector<HandoverRow> pending_handovers_;
   int64_t release_count_ = 0;
   bool has_release_allocation_ = false;

@@ -28,6 +28,15 @@ constexpr double kMaxSuddenTipMm = 0.2;
 constexpr int64_t kRecoveryMs = 3 * kOneMinuteMs;
 // A false runoff revokes for this long after its cause has ended.
 constexpr int64_t kRunoffFaultTailMs = 30 * kOneMinuteMs;
+// A gauge wakes the mesh once it has counted this much more than the leak. Any window of this length with
+// such rain keeps the mesh awake beyond its end.
+constexpr double kWakingRainMm = 0.3;
+constexpr double kLeakMmPerH = 1;
+constexpr int64_t kWakingWindowMs = 8 * kOneMinuteMs;
+// A site that has woken waits up to this long for its inputs.
+constexpr int64_t kMaxWakingMs = 4 * kOneMinuteMs;
+// The most between two rows of a site at rest.
+constexpr int64_t kRestRowIntervalMs = 15 * kOneMinuteMs;
 
 // From a level at its gauge to a command: the samples, the decision, and one run of lost frames.
 constexpr int64_t kReactionMs = 45'000;
@@ -109,6 +118,8 @@ PermitChecker::PermitChecker(const AuditInput& input,
   }
   for (const AuditedGauge& gauge : facts_.gauges) {
     tip_spans_.push_back(find_tip_spans(gauge, facts_.tip_mm));
+    waking_spans_.push_back(find_certain_spans(
+        gauge, kLeakMmPerH + (kWakingRainMm + facts_.tip_mm) * kMsPerHour / kWakingWindowMs));
   }
   const double error_mm_per_h = compute_tip_error_mm_per_h(facts_.tip_mm);
   const double onset_error_mm_per_h =
@@ -126,8 +137,9 @@ PermitChecker::PermitChecker(const AuditInput& input,
   }
 }
 
-void PermitChecker::check_handover(const HandoverRow& row, Findings& findings) const {
-  if (facts_.sites.empty() || allows_storage(row.permit)) {
+void PermitChecker::check_handover(const HandoverRow& row, Findings& findings, int64_t last_rest_ms) const {
+  if (facts_.sites.empty() || allows_storage(row.permit) || row.permit == PermitState::kResting ||
+      is_awaiting_map_after_rest(row, last_rest_ms)) {
     return;
   }
   findings.count_checks();
@@ -228,6 +240,24 @@ bool PermitChecker::has_revoking_rain(SiteIndex site, int64_t time_ms) const {
     }
   }
   return false;
+}
+
+bool PermitChecker::knows_waking_rain(SiteIndex site, int64_t time_ms) const {
+  return !facts_.sites.empty() && std::ranges::any_of(faults_[site].paths, [&](const GaugePath& path) {
+    const int64_t start_ms =
+        time_ms - kOneMinuteMs - kMaxWakingMs - kReactionMs - compute_transport_ms(path) - kWakingWindowMs;
+    return waking_spans_[path.gauge].covers(start_ms, time_ms) && !may_lack_level(path, start_ms, time_ms);
+  });
+}
+
+// The wake must reach a gauge before its level can come back, which in a deep sewer outlasts the wait.
+bool PermitChecker::is_awaiting_map_after_rest(const HandoverRow& row, int64_t last_rest_ms) const {
+  return row.permit == PermitState::kExpired && facts_.sites[row.site].needs_permit &&
+         std::ranges::all_of(faults_[row.site].paths, [&](const GaugePath& path) {
+           const int64_t round_trip_ms = kReactionMs + 2 * compute_transport_ms(path);
+           return round_trip_ms > kMaxWakingMs &&
+                  row.time_ms <= last_rest_ms + kRestRowIntervalMs + round_trip_ms;
+         });
 }
 
 bool PermitChecker::is_awaiting_first_map(const HandoverRow& row) const {

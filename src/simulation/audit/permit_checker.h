@@ -18,8 +18,15 @@ class PermitChecker {
   // `operator_spans` are from find_operator_spans.
   PermitChecker(const AuditInput& input, const std::vector<std::vector<TimeSpan>>& operator_spans);
 
-  void check_handover(const HandoverRow& row, Findings& findings) const;
+  // `last_rest_ms` is the time of the site's last row with PermitState::kResting, which RestChecker checks.
+  void check_handover(const HandoverRow& row, Findings& findings, int64_t last_rest_ms = kNeverMs) const;
   void check_release(const ReleaseRow& row, Findings& findings) const;
+
+  // Whether rain at a covering gauge must have ended the site's rest by `time_ms`.
+  bool knows_waking_rain(SiteIndex site, int64_t time_ms) const;
+  bool has_own_fault(SiteIndex site, int64_t start_ms, int64_t end_ms) const {
+    return faults_[site].own_faults.overlaps(start_ms, end_ms);
+  }
 
  private:
   // The rain at one gauge, against one revoking intensity.
@@ -31,6 +38,7 @@ class PermitChecker {
   // Returns why `row.permit` is not explained, or null.
   const char* find_objection(const HandoverRow& row) const;
   bool has_revoking_rain(SiteIndex site, int64_t time_ms) const;
+  bool is_awaiting_map_after_rest(const HandoverRow& row, int64_t last_rest_ms) const;
   bool is_awaiting_first_map(const HandoverRow& row) const;
   // Whether the site must know of a recent tip at a covering gauge.
   bool knows_recent_tip(SiteIndex site, int64_t time_ms) const;
@@ -48,6 +56,8 @@ class PermitChecker {
   SpanSet surge_faults_;
   // By gauge: rain that has tipped it for certain.
   std::vector<SpanSet> tip_spans_;
+  // By gauge: rain that keeps the mesh awake for certain, once it has lasted long enough.
+  std::vector<SpanSet> waking_spans_;
   // By revoking intensity, and then by gauge.
   std::map<double, std::vector<RevokingRain>> revoking_rains_;
 };

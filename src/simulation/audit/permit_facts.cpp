@@ -82,8 +82,13 @@ PermitFacts make_permit_facts(const City& city, std::span<const SiteConfig> conf
   const std::vector<std::string> users = list_gauge_users(city.model);
   for (const SiteConfig& config : configs) {
     const RainConfig& rain = config.rain;
+    float dry_depth_m =
+        std::max(config.reach.dry_depth_m, config.reach.pulse_volume_m3 > 0 ? config.reach.full_depth_m : 0);
+    for (const ActuatorConfig& actuator : config.actuators) {
+      dry_depth_m = std::max(dry_depth_m, actuator.start_depth_m);
+    }
     facts.sites.push_back({rain.needs_permit, kRainLevelsMmPerH[rain.revoking_level], rain.covering_zones,
-                           1000.0 * config.reach.flood_flow_m3s});
+                           1000.0 * config.reach.flood_flow_m3s, dry_depth_m});
     if (const uint32_t gauge = city.sites[config.site].rain_gauge; rain.zone && gauge != kNoIndex) {
       facts.gauges.push_back(describe_gauge(city, config.site, *rain.zone));
       facts.is_reliable = facts.is_reliable && !users[gauge].empty();

@@ -31,6 +31,8 @@ struct AuditedPermit {
   double revoking_mm_per_h = 0;  // 0 if no rain revokes it.
   uint32_t covering_zones = 0;
   double flood_flow_lps = 0;
+  // The highest of a dry day, or at which the model starts a pump. The full depth if pumps upstream fill it.
+  double dry_depth_m = 0;
 };
 
 // What a fault can do to the permits. Stored, so never renumbered.

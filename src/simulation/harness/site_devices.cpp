@@ -6,6 +6,8 @@ namespace {
 constexpr uint64_t kHostStream = 0x686F7374;  // "host"
 // IEEE 802.15.4 allows a crystal this much error.
 constexpr int32_t kMaxCrystalDriftPpm = 40;
+// Between the HandoverRows of a site at rest: no longer than any cause keeps the mesh awake.
+constexpr int64_t kRestRowIntervalMs = 600'000;
 
 }  // namespace
 
@@ -48,7 +50,9 @@ void SiteDevices::observe_cycle(const Controller& controller, const CycleResult&
     return;
   }
   if (result.has_decided && !(has_fault_events_ && cold_->faults.is_paused)) {
-    count_decision(controller, result);
+    if (result.permit != PermitState::kResting) {
+      count_decision(controller, result);
+    }
     trace_handover(result);
   }
   observe_traffic(controller);
@@ -102,8 +106,9 @@ void SiteDevices::trace_handover(const CycleResult& result) {
     cold_->last_denial_ms = now_ms_;
     cold_->last_denial = result.permit;
   }
-  if (result.is_handed_over && now_ms_ >= cold_->next_handover_row_ms) {
-    cold_->next_handover_row_ms = now_ms_ + kMinuteMs;
+  const int64_t interval_ms = result.permit == PermitState::kResting ? kRestRowIntervalMs : kMinuteMs;
+  if (result.is_handed_over && now_ms_ >= cold_->last_handover_row_ms + interval_ms) {
+    cold_->last_handover_row_ms = now_ms_;
     HandoverRow row{
         .time_ms = now_ms_,
         .uninterrupted_s = static_cast<uint16_t>(

@@ -116,7 +116,7 @@ class SiteDevices {
     int64_t last_boot_ms = 0;
     int64_t last_decision_ms = 0;
     int64_t last_interruption_ms = 0;
-    int64_t next_handover_row_ms = 0;
+    int64_t last_handover_row_ms = kNeverMs;
     int64_t last_denial_ms = kNeverMs;  // Of a decision whose permit allowed no storage.
     PermitState last_denial = PermitState::kNotNeeded;
   };

@@ -17,6 +17,7 @@ enum class SiteActivity : uint8_t {
   kMesh,
   kLocal,  // By commissioning, or for lack of downstream state.
   kDown,   // Dead or paused.
+  kResting,
 };
 
 // What only the simulator can see at one instant. Real processes leave it empty.

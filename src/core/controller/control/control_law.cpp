@@ -11,8 +11,6 @@ namespace {
 // A reading this many standard deviations from the estimate is a change. The floor covers a noiseless sensor.
 constexpr float kQuietNoiseFactor = 4;
 constexpr float kMinQuietBandM = 0.02F;
-// A relay has no pressure below this fraction of its safety limit.
-constexpr float kRelayOnsetFraction = 0.85F;
 // The highest pressure at which gates upstream stay at rest.
 constexpr auto kMaxRestPressure = static_cast<Pressure>(kHoldingPressure * kFullPressure);
 
@@ -52,6 +50,8 @@ ControlLaw::ControlLaw(const SiteConfig& config, Arena& arena)
       quiet_band_m_(std::max(kQuietNoiseFactor * config.sensor_noise_m, kMinQuietBandM)),
       owner_(config.is_owner ? &arena.create<OwnerLaw>(config, arena) : nullptr),
       rain_intensity_(config.rain.zone ? &arena.create<RainIntensity>() : nullptr),
+      rain_monitor_(config.has_rain_gauge ? &arena.create<RainWakeMonitor>() : nullptr),
+      level_monitor_(config),
       config_(config) {}
 
 // A relay sleeps below its onset. An actuator site sleeps between decisions while the level is steady.
@@ -63,7 +63,7 @@ void ControlLaw::update_fields(const Sample& sample, bool is_suspect, const Mesh
     publication_.tag = make_sample_tag(sample.get_true_time_ms());
   } else if (owner_ == nullptr) {
     const float limit_m = std::max(config_.max_depth_m, config_.reach.full_depth_m);
-    const float onset_m = std::max(kRelayOnsetFraction * limit_m, (config_.reach.dry_depth_m + limit_m) / 2);
+    const float onset_m = compute_relay_onset_m(config_);
     publication_.pressure =
         convert_to_pressure((sample.depth_m - onset_m) / std::max(limit_m - onset_m, kMinQuietBandM));
     set_quiet_depth(sample.depth_m);
@@ -101,6 +101,12 @@ void ControlLaw::run_owner_law(const Sample& sample, const MeshView& view, Propo
 void ControlLaw::set_quiet_depth(float depth_m) {
   quiet_low_m_ = depth_m - quiet_band_m_;
   quiet_high_m_ = depth_m + quiet_band_m_;
+}
+
+Proposal ControlLaw::rest(const Sample& sample) {
+  owner_->rest(sample.time_ms);
+  publish_rain(sample);
+  return {.to_hardware = static_cast<ActuatorMask>(~0U), .handover_cause = MoveCause::kNoPermit};
 }
 
 Proposal ControlLaw::decide(const Sample& sample, bool is_suspect, const MeshView& view) {

@@ -6,6 +6,7 @@
 #include "core/controller/arena.h"
 #include "core/controller/control/owner_law.h"
 #include "core/controller/control/rain_intensity.h"
+#include "core/controller/control/wake_monitor.h"
 #include "core/controller/exchange.h"
 #include "core/protocol/site_config.h"
 
@@ -29,6 +30,17 @@ class ControlLaw {
   // A reading between these two confirms the published fields.
   float get_quiet_low_m() const { return quiet_low_m_; }
   float get_quiet_high_m() const { return quiet_high_m_; }
+
+  // Returns whether the site has a cause to keep the mesh awake. Call it before each decide() or rest(), or
+  // at a site without actuators before each observe().
+  bool check_wake_causes(const Sample& sample, bool is_suspect, bool is_spilling) {
+    const bool has_rain = rain_monitor_ != nullptr && rain_monitor_->check_rain(sample);
+    return level_monitor_.check_level(config_, sample, is_suspect, is_spilling) || has_rain;
+  }
+  const LevelWakeMonitor& get_level_monitor() const { return level_monitor_; }
+  // These two replace an owner's observe() and decide() while the mesh rests.
+  void observe_at_rest(const Sample& sample) { publish_rain(sample); }
+  Proposal rest(const Sample& sample);
 
   // Before the first decide() of a boot: takes the gates' wear of the last hour, and the permit, from `log`.
   void restore_state(const EventLog& log, const Sample& sample) { owner_->restore_state(log, sample); }
@@ -64,6 +76,8 @@ class ControlLaw {
   float quiet_band_m_;
   OwnerLaw* owner_;                // Null at a relay.
   RainIntensity* rain_intensity_;  // Null unless the site publishes a gauge.
+  RainWakeMonitor* rain_monitor_;  // Null without a gauge.
+  LevelWakeMonitor level_monitor_;
   const SiteConfig& config_;
 };
 

@@ -66,7 +66,7 @@ int64_t find_paced_restart_ms(const SiteConfig& config, const Sample& sample) {
 void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample, const MeshView& view,
                                   HandoverConditions conditions) {
   if (config.mode == SiteMode::kLocal || !config.takes_grants()) {
-    is_handed_over_ = config.mode == SiteMode::kLocal;
+    is_handed_over_ = config.mode == SiteMode::kLocal || conditions.permit == PermitState::kResting;
     return;
   }
   const bool is_root = config.parent_index == kNoNeighbour;
@@ -95,12 +95,17 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
   const Duration timeout = get_handover_timeout(config);
   outage_time_ =
       std::clamp(outage_time_ + (has_state ? -elapsed / kRecoveryDivisor : elapsed), Duration(0), timeout);
+  // A silence during a rest is no outage. One that outlasts the waking may have begun at any time.
+  if (conditions.permit == PermitState::kResting) {
+    outage_time_ = is_connected ? Duration(0) : timeout;
+  }
   lacks_data_ = (outage_time_ == timeout && !view.has_live_neighbour) || has_expired;
   last_pressure_ms_ = view.pressure > 0 ? sample.time_ms : last_pressure_ms_;
   // The city's own operation is the rest state.
   const bool is_resting =
-      conditions.permit == PermitState::kDry &&
-      Duration(sample.time_ms - std::max(last_holding_ms_, last_pressure_ms_)) >= kDrainedTime;
+      conditions.permit == PermitState::kResting ||
+      (conditions.permit == PermitState::kDry &&
+       Duration(sample.time_ms - std::max(last_holding_ms_, last_pressure_ms_)) >= kDrainedTime);
   const bool needs_takeover = is_handed_over_ || is_resting || conditions.is_gate_exhausted ||
                               (is_first_decision && are_actuators_at_default(config, sample)) ||
                               std::ranges::none_of(sample.actuators, &ActuatorReading::is_driven);

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <optional>
 #include <span>
 
 #include "core/controller/arena.h"
@@ -12,21 +14,23 @@ namespace stormmesh {
 
 class OutletGauges {
  public:
+  // Empty until a reading is replaced.
+  using Readings = std::optional<std::array<ActuatorReading, kMaxActuators>>;
+
   OutletGauges(const SiteConfig& config, Arena& arena)
-      : filters_(arena.create_array<SpikeFilter>(config.actuators.size())),
-        readings_(arena.get_buffer_arena().create_array<ActuatorReading>(config.actuators.size())) {
+      : filters_(arena.create_array<SpikeFilter>(config.actuators.size())) {
     std::ranges::fill(filters_, SpikeFilter(config.sensor_noise_m));
   }
 
-  // `sample`, with each spike replaced by its gauge's last true reading. Valid until the next call.
-  Sample remove_spikes(Sample sample) {
+  // `sample`, with each spike replaced by its gauge's last true reading. It may point into `readings`.
+  Sample remove_spikes(Sample sample, Readings& readings) {
     for (size_t index = 0; index < filters_.size(); ++index) {
       if (!filters_[index].check_reading(sample.actuators[index].downstream_depth_m)) [[unlikely]] {
-        if (sample.actuators.data() != readings_.data()) {
-          std::ranges::copy(sample.actuators, readings_.begin());
-          sample.actuators = readings_;
+        if (!readings) {
+          std::ranges::copy(sample.actuators, readings.emplace().begin());
+          sample.actuators = std::span(*readings).first(sample.actuators.size());
         }
-        readings_[index].downstream_depth_m = filters_[index].get_accepted_m();
+        (*readings)[index].downstream_depth_m = filters_[index].get_accepted_m();
       }
     }
     return sample;
@@ -34,7 +38,6 @@ class OutletGauges {
 
  private:
   std::span<SpikeFilter> filters_;
-  std::span<ActuatorReading> readings_;
 };
 
 }  // namespace stormmesh

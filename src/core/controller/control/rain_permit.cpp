@@ -73,10 +73,7 @@ void RainPermit::revoke(PermitState cause, int64_t until_ms) {
   }
 }
 
-void RainPermit::restore_state(const SiteConfig& config, const EventLog& log, int64_t time_ms) {
-  if (!config.rain.is_revocable() && config.reach.flood_flow_m3s == 0) {
-    return;
-  }
+void RainPermit::restore_state(const EventLog& log, int64_t time_ms) {
   int64_t until_ms = kNeverMs;
   LogCursor cursor = log.find_replay_cursor();
   while (const std::optional<Record> record = log.read_required_record(cursor)) {
@@ -107,6 +104,14 @@ void RainPermit::log_state(EventLog& log) {
   }
 }
 
+// The next update_state starts the wait for a map.
+void RainPermit::rest(int64_t time_ms) {
+  updated_at_ms_ = time_ms;
+  expires_at_ms_ = INT64_MAX;
+  has_evidence_ = false;
+  state_ = PermitState::kResting;
+}
+
 void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const ReachState& state,
                               const MeshView& view) {
   const RainConfig& rain = config.rain;
@@ -114,6 +119,7 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
     updated_at_ms_ = time_ms;
     expires_at_ms_ = time_ms + kFirstMapTimeout.count();
   }
+  expires_at_ms_ = std::min(expires_at_ms_, time_ms + kExpiryTime.count());
   estimate_load(config, state, view.upstream,
                 convert_to_seconds(Duration(time_ms - std::exchange(updated_at_ms_, time_ms))));
   if (load_ > kRevokingLoad) {
@@ -140,6 +146,10 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
     has_evidence_ = true;
   }
 
+  if (state_ == PermitState::kResting &&
+      (view.is_waking || (rain.needs_permit && !has_evidence_ && time_ms < expires_at_ms_))) {
+    return;
+  }
   state_ = time_ms < revoked_until_ms_ ? revocation_
            : !rain.needs_permit        ? PermitState::kNotNeeded
            : time_ms >= expires_at_ms_ ? PermitState::kExpired

@@ -14,9 +14,11 @@ namespace stormmesh {
 class RainPermit {
  public:
   // Before the first decision of a boot: takes a revocation, and whether it has rained, from the last record.
-  void restore_state(const SiteConfig& config, const EventLog& log, int64_t time_ms);
+  void restore_state(const EventLog& log, int64_t time_ms);
   // Before each decision.
   void update_state(const SiteConfig& config, int64_t time_ms, const ReachState& state, const MeshView& view);
+  // In place of update_state while the mesh rests.
+  void rest(int64_t time_ms);
   PermitState get_state() const { return state_; }
   // After each decision: appends a change of the state, or of the end of a revocation. The caller commits.
   void log_state(EventLog& log);

@@ -23,6 +23,9 @@ class DownstreamState {
     return true;
   }
 
+  // A tag wraps, so one from before a rest would give a false age.
+  void forget_inlet_tag() { inlet_tag_.reset(); }
+
   bool is_usable(Instant now) const { return is_fresh(origin_.sampled_at, now); }
   // A relay that has lost its own parent still sends frames, with the rain of the rest of its island.
   bool is_parent_live(Instant now) const { return is_fresh(filter_.get_accepted_at(), now); }

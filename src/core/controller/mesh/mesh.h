@@ -33,6 +33,15 @@ class Mesh {
     }
   }
 
+  // From then on the site leaves its actuators to the hardware, and need not publish. Only postpone_rest and
+  // handle_frame change it.
+  Instant get_rest_time() const { return rest_time_; }
+  // For a cause to keep the whole mesh awake.
+  void postpone_rest(Instant now) {
+    node_.postpone_rest(now);
+    copy_node_state();
+  }
+
   // Sets the site's answer to its neighbours' sensor checks, and asks for theirs if `check` is a request.
   void update_sensor_check(Instant now, std::optional<FrameSensorCheck> check) {
     if (check) {
@@ -82,12 +91,14 @@ class Mesh {
 
   void copy_node_state() {
     next_transmit_time_ = node_.get_next_transmit_time();
+    rest_time_ = node_.get_rest_time();
     lease_version_ = node_.get_lease_version();
     is_idle_ = node_.is_idle();
   }
 
   MeshNode& node_;
   Instant next_transmit_time_;
+  Instant rest_time_;
   uint32_t lease_version_ = 0;
   bool is_idle_ = false;
   bool is_in_lease_tree_;

@@ -87,6 +87,8 @@ class SensorMonitor {
     }
   }
 
+  // Whether the last reading left nothing that the next must confirm.
+  bool is_steady() const { return spike_filter_.is_steady() && (repeat_count_ == 0 || !can_detect_stuck_); }
   bool is_alternating() const { return alternation_count_ == kMaxAlternationCount; }
   const SpikeFilter& get_spike_filter() const { return spike_filter_; }
   SpikeFilter& get_spike_filter() { return spike_filter_; }

@@ -68,6 +68,7 @@ class SpikeFilter {
 
   // The last reading that was no spike.
   float get_accepted_m() const { return accepted_m_; }
+  bool is_steady() const { return spike_count_ == 0 && jump_age_ == 0; }
   bool is_rejecting() const { return rejected_count_ > 0; }
   bool is_spiking() const { return std::abs(spike_count_) > kMaxSpikeCount / 2; }
 

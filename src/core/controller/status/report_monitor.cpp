@@ -31,8 +31,8 @@ constexpr unsigned kInitialReportCount = 2;
 
 bool ReportMonitor::handle_report(const MonitorContext& context, const ReportHeader& header,
                                   int64_t sent_ms) {
-  if (is_reported_down_ && epoch_ == header.epoch && sent_ms - sent_ms_ < kMaxBurstMs) {
-    const int64_t outage_ms = sent_ms - sent_ms_ - next_report_s_ * int64_t{1000};
+  const int64_t outage_ms = sent_ms - sent_ms_ - next_report_s_ * int64_t{1000};
+  if (is_reported_down_ && epoch_ == header.epoch && outage_ms < kMaxBurstMs) {
     extra_spacing_ms_ =
         std::clamp<int64_t>(2 * outage_ms / kPollCount, extra_spacing_ms_, kMaxExtraSpacingMs);
   }

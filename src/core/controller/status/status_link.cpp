@@ -35,6 +35,8 @@ constexpr int64_t kMaxMissedBroadcastCount = 3;
 
 // A site repeats its newest report after this long without another, so that its crash shows in the slow mode.
 constexpr int64_t kKeepalivePeriodMs = 3 * kFastStatusPeriodMs;
+// Keepalives are most of the frames at rest; see journal/rest-in-dry-weather.md.
+constexpr int64_t kRestKeepalivePeriodMs = kSlowStatusPeriodMs / 2;
 
 // A frame that waited longer was held in a paused site, and says nothing of the link.
 constexpr int64_t kMaxHopDelayMs = 60'000;
@@ -274,8 +276,8 @@ void StatusLink::write_report(WireWriter& writer) {
   if (now_ms < announcement_end_ms_) {
     header.addressees = kAllAddressBits;
   }
-  header.next_report_s =
-      static_cast<uint16_t>((std::min(report_ms_ - now_ms, kKeepalivePeriodMs) + 500) / 1000);
+  const int64_t keepalive_ms = is_resting_ ? kRestKeepalivePeriodMs : kKeepalivePeriodMs;
+  header.next_report_s = static_cast<uint16_t>((std::min(report_ms_ - now_ms, keepalive_ms) + 500) / 1000);
   const bool is_repeat_due = now_ms >= repeat_ms_;
   queue_.release_reports(is_repeat_due ? queue_.take_repeat() : 0);
   if (!queue_.has_repeats()) {
@@ -290,7 +292,7 @@ void StatusLink::write_report(WireWriter& writer) {
     --repeat_count_;
     send_ms_ = now_ms + kRepeatSpacingMs;
   } else {
-    send_ms_ = now_ms + kKeepalivePeriodMs;
+    send_ms_ = now_ms + keepalive_ms;
     poller_bits_ = 0;
   }
   send_ms_ = std::min(send_ms_, std::max(repeat_ms_, now_ms + kFrameSpacingMs));

@@ -27,6 +27,8 @@ class StatusLink {
   // Call once, before the others. Expects a report of each neighbour that may route through this site.
   void start(const SiteConfig& config, int64_t now_ms);
   void set_route(SiteIndex next_hop, uint8_t hop_count);
+  // A site at rest sends fewer keepalives, from its next report on.
+  void set_resting(bool is_resting) { is_resting_ = is_resting; }
   void add_own_entry(const StatusEntry& entry, bool is_urgent, int64_t now_ms);
 
   // For a report or polls. `sender` is the neighbour that the radio has authenticated: kNoSite for the
@@ -76,6 +78,7 @@ class StatusLink {
   uint8_t hop_count_ = 0;
   uint8_t epoch_;
   uint8_t repeat_count_ = 0;  // Of the newest report, once no other is due.
+  bool is_resting_ = false;
   ReportQueue queue_;
 };
 

@@ -34,6 +34,8 @@ class Uplink {
 
   // From now on records leave at once instead of in batches, and their acknowledgement is polled for.
   void start_draining() { is_draining_ = true; }
+  // See StatusLink.
+  void set_resting(bool is_resting);
   // The records so far leave in this cycle.
   void expedite_records() {
     is_expedited_ = true;
