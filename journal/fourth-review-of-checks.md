@@ -28,8 +28,9 @@ so the latch froze the gate at its previous position. No check had looked at a g
 **A release was `acknowledged` by inference** (300003988). For the logs of 839d36b, a new version after a release's receipt stands for its outcome. A new PLC with its local latch set has one too.
 A report with a local latch's id now rules that out.
 
-**An `expired` override became `superseded`** after a rollback of the store (300004496). It had never been sent, so only the lost row knew, and the site refused it for its missing version.
-The historian now derives the state again from the orders that it took before the expiry. Both states say that it never acted.
+**Open: an `expired` override became `superseded`** after a rollback of the store (300004496). It had never been sent, so only the lost row knew, and the site refused it for its missing version.
+Both states say that it never acted. Deriving the state again from the orders taken before the expiry fixed that seed and failed 24 of the next 1,000, so it was undone:
+a restored order's date is not the one that decided. The fact has to be recorded, in the gateways' copy of the order.
 
 **Open: a release was still pending at the end** (300004585). Orders to one actuator go one at a time, each for the last one's version, which took 90 s at that site. 21 releases, most without a target, had queued during an outage.
 

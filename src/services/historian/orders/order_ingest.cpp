@@ -26,20 +26,8 @@ void link_unsequenced_order(const OrdersById& orders, StoredOrder& order) {
   }
 }
 
-// An override that was still waiting on an old disk has no version, so its site refuses it as outdated. The
-// lost state was kExpired unless the historian took an order that ends it before its expiry.
-bool has_expired_unsent(const StoredOrder& order, const OrdersById& orders, int64_t now_ms) {
-  return order.action == OrderAction::kOverride && order.base_version == kUnboundVersion &&
-         now_ms >= order.expires_at_ms && std::ranges::none_of(orders, [&](const auto& item) {
-           const StoredOrder& other = item.second;
-           return other.id != order.id && other.state != OrderState::kRefused &&
-                  other.submitted_ms >= order.submitted_ms && other.submitted_ms < order.expires_at_ms &&
-                  (!is_release(other.action) || other.target_id == order.id);
-         });
-}
-
 // For an `order` that never acted.
-void set_final_state(StoredOrder& order, const OrdersById& orders, int64_t now_ms) {
+void set_final_state(StoredOrder& order) {
   const OrderOutcome outcome = order.end.value_or(OrderEnd{}).outcome;
   if (outcome == OrderOutcome::kRefusedUntested) {
     order.refusal = "its site is in shadow mode, or its PLC has not passed --test-plc";
@@ -47,9 +35,7 @@ void set_final_state(StoredOrder& order, const OrdersById& orders, int64_t now_m
     order.refusal = "only a person at the site can clear its local latch";
   }
   const OrderState state =
-      outcome == OrderOutcome::kRefusedExpired || has_expired_unsent(order, orders, now_ms)
-          ? OrderState::kExpired
-          : OrderState::kSuperseded;
+      outcome == OrderOutcome::kRefusedExpired ? OrderState::kExpired : OrderState::kSuperseded;
   order.state = order.refusal.empty() ? state : OrderState::kRefused;
 }
 
@@ -113,7 +99,7 @@ void OrderQueue::close_undelivered_orders(int64_t now_ms,
       if (doubtful_ids.contains(order.id)) {
         record_outcome(actuator, {{order.id, OrderOutcome::kEndedUnknown}, undelivered.end_key, now_ms});
       } else {
-        set_final_state(order, actuators_.at(actuator).orders, now_ms);
+        set_final_state(order);
         save_order(order);
       }
     }
