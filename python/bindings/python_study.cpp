@@ -4,20 +4,34 @@
 #include "python_city.h"
 
 namespace stormmesh {
+namespace {
 
-void bind_study(pybind11::module_& module) {
+namespace py = pybind11;
+
+std::vector<std::byte> copy_bytes(const std::string& text) {
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(text));
+  return {bytes.begin(), bytes.end()};
+}
+
+py::tuple run_worker_segment(const PythonCity& city, const std::string& segment_json,
+                             const std::string& hydrology_state, const std::string& water_state) {
+  const SegmentOutputs outputs = [&] {
+    const py::gil_scoped_release released_gil;
+    const TemporaryDirectory directory;
+    return run_segment(city.city, city.commissioning, nlohmann::json::parse(segment_json),
+                       {copy_bytes(hydrology_state), copy_bytes(water_state)}, directory.get_path());
+  }();
+  return py::make_tuple(
+      nlohmann::json(outputs.result).dump(),
+      py::bytes(reinterpret_cast<const char*>(outputs.water_state.data()), outputs.water_state.size()));
+}
+
+}  // namespace
+
+void bind_study(py::module_& module) {
   module.def("describe_study_inputs",
              [](const PythonCity& city) { return describe_study_inputs(city.city).dump(); });
-  module.def(
-      "run_segment",
-      [](const PythonCity& city, const std::string& segment_json, const std::string& hydrology_state) {
-        const std::span<const std::byte> state = std::as_bytes(std::span(hydrology_state));
-        const TemporaryDirectory directory;
-        return nlohmann::json(run_segment(city.city, city.commissioning, nlohmann::json::parse(segment_json),
-                                          {state.begin(), state.end()}, directory.get_path()))
-            .dump();
-      },
-      pybind11::call_guard<pybind11::gil_scoped_release>());
+  module.def("run_segment", run_worker_segment);
 }
 
 }  // namespace stormmesh

@@ -19,8 +19,8 @@ def require_matching_run(name: str, summaries_json: str, policy: str, extra_s: f
 def describe_study_inputs(city: City) -> str:
     """JSON that identifies the contents of the city's files."""
 
-def run_segment(city: City, segment_json: str, hydrology_state: bytes) -> str:
-    """Runs one segment of `stormmesh study`, and returns its result as JSON."""
+def run_segment(city: City, segment_json: str, hydrology_state: bytes, water_state: bytes) -> tuple[str, bytes]:
+    """Runs one segment of `stormmesh study`. Returns its result as JSON, and its final water."""
 
 class City:
     def __init__(self, path: str | PathLike[str], seed: int | None, duration_h: float | None,

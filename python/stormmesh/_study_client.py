@@ -1,8 +1,8 @@
 """The Dask client of `stormmesh study --scheduler ADDRESS`, which exchanges lines of JSON with it.
 
-The first request names the scenario. Each later one is {job_id, segment, hydrology_path}, or {cancel} for all
-jobs. A reply is {slot_count}, or has a job_id and one of result, input_error and error. A job that was lost
-has none of these three.
+The first request names the scenario. Each later one is {cancel} for all jobs, or {job_id, segment,
+hydrology_path, source_water_path, final_water_path}. A reply is {slot_count}, or has a job_id and one of
+result, input_error and error. A job that was lost has none of these three.
 """
 import functools
 import json
@@ -26,11 +26,24 @@ def send_reply(**reply: object) -> None:
         print(json.dumps(reply), flush=True)
 
 
-def report_outcome(job_id: int, future: Future[str]) -> None:
+def write_durably(path: str, content: bytes) -> None:
+    with open(path + ".new", "wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, path)
+
+
+def report_outcome(job_id: int, water_path: str, future: Future[tuple[str, bytes]]) -> None:
     if future.cancelled():
         send_reply(job_id=job_id)
     elif (error := future.exception()) is None:
-        send_reply(job_id=job_id, result=json.loads(future.result()))
+        result_json, water_state = future.result()
+        try:
+            write_durably(water_path, water_state)
+            send_reply(job_id=job_id, result=json.loads(result_json))
+        except OSError as write_error:
+            send_reply(job_id=job_id, error=str(write_error))
     elif isinstance(error, InputError):
         send_reply(job_id=job_id, input_error=str(error))
     elif type(error).__name__ == "KilledWorker":
@@ -52,17 +65,18 @@ def serve_requests(address: str) -> None:
     study_json = sys.stdin.readline()
     executor = DaskExecutor(address)
     threading.Thread(target=report_slot_counts, args=[executor], daemon=True).start()
-    futures: list[Future[str]] = []
+    futures: list[Future[tuple[str, bytes]]] = []
     for request in map(json.loads, sys.stdin):
         futures = [future for future in futures if not future.done()]
         if "cancel" in request:
             for future in futures:
                 future.cancel()
             continue
-        hydrology_state = Path(request["hydrology_path"]).read_bytes() if request["hydrology_path"] else b""
-        segment_json = json.dumps(request["segment"])
-        futures.append(executor.submit(run_segment, study_json, segment_json, hydrology_state))
-        futures[-1].add_done_callback(functools.partial(report_outcome, request["job_id"]))
+        states = [Path(request[key]).read_bytes() if request[key] else b""
+                  for key in ("hydrology_path", "source_water_path")]
+        futures.append(executor.submit(run_segment, study_json, json.dumps(request["segment"]), *states))
+        futures[-1].add_done_callback(
+            functools.partial(report_outcome, request["job_id"], request["final_water_path"]))
 
 
 if __name__ == "__main__":

@@ -19,8 +19,9 @@ def load_commissioned_city(study_json: str) -> _core.City:
     return city
 
 
-def run_segment(study_json: str, segment_json: str, hydrology_state: bytes) -> str:
+def run_segment(study_json: str, segment_json: str, hydrology_state: bytes,
+                water_state: bytes) -> tuple[str, bytes]:
     """A worker loads and commissions the city once, for all of its threads."""
     with CITY_LOCK:
         city = load_commissioned_city(study_json)
-    return _core.run_segment(city, segment_json, hydrology_state)
+    return _core.run_segment(city, segment_json, hydrology_state, water_state)

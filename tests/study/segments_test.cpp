@@ -13,14 +13,18 @@ namespace stormmesh {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::Field;
 using ::testing::IsEmpty;
 using ::testing::Pair;
 
 constexpr int64_t kM3Ml = 1'000'000;
 constexpr CutTolerance kTolerance{.inflow_fraction = 0.004, .pump_phase_ml = 6 * kM3Ml};
-constexpr std::array<int64_t, 6> kCutTimesMs{0, 1, 2, 3, 4, 5};
+constexpr std::array<int64_t, 6> kCutTimesMs{
+    0, kSegmentHourMs, 2 * kSegmentHourMs, 3 * kSegmentHourMs, 4 * kSegmentHourMs, 5 * kSegmentHourMs};
 
-Segment make_segment(int64_t start_ms, int64_t end_ms) { return {Policy::kMesh, start_ms, end_ms}; }
+Segment make_segment(int64_t start_h, int64_t end_h) {
+  return {Policy::kMesh, start_h * kSegmentHourMs, end_h * kSegmentHourMs};
+}
 
 // It starts empty, and its first storm allows a mismatch of 10 m3.
 SegmentResult make_result(int64_t final_storage_m3) {
@@ -31,40 +35,48 @@ SegmentPlan plan_mesh(const SegmentResults& results) {
   return plan_segments(Policy::kMesh, kCutTimesMs, results, kTolerance);
 }
 
-TEST(SegmentPlan, MergesOnlyOnceTheExtentOfTheMergedSegmentIsKnown) {
-  SegmentResults results{{make_segment(0, 1), make_result(10)},
-                         {make_segment(1, 2), make_result(11)},
-                         {make_segment(2, 3), make_result(0)}};
-  EXPECT_THAT(plan_mesh(results).missing_segments, ElementsAre(make_segment(3, 4), make_segment(4, 5)));
-  results[make_segment(3, 4)] = make_result(0);
-  EXPECT_THAT(plan_mesh(results).missing_segments, ElementsAre(make_segment(4, 5), make_segment(1, 3)));
+TEST(SegmentPlan, RunsASegmentAgainAsSoonAsItsCutIsKnownToFail) {
+  const SegmentResults results{{make_segment(0, 1), make_result(10)},
+                               {make_segment(1, 2), make_result(11)},
+                               {make_segment(2, 3), make_result(0)}};
+  Segment continued = make_segment(2, 3);
+  continued.source_name = make_segment(1, 2).format_name();
+  EXPECT_THAT(plan_mesh(results).missing_segments,
+              ElementsAre(make_segment(3, 4), make_segment(4, 5), continued));
 }
 
-TEST(SegmentPlan, AGateThatARuleHasLatchedRemovesTheCut) {
+TEST(SegmentPlan, AGateThatARuleHasLatchedJoinsTheCut) {
   SegmentResults results;
-  for (int64_t start_ms = 0; start_ms < 5; ++start_ms) {
-    SegmentResult& result = results[make_segment(start_ms, start_ms + 1)] = make_result(0);
+  for (int64_t start_h = 0; start_h < 5; ++start_h) {
+    SegmentResult& result = results[make_segment(start_h, start_h + 1)] = make_result(0);
     result.initial_state.ruled_settings = {1};
-    result.final_state.ruled_settings = {start_ms == 3 ? 0 : 0.9F};
+    result.final_state.ruled_settings = {start_h == 3 ? 0 : 0.9F};
   }
-  EXPECT_THAT(plan_mesh(results).missing_segments, ElementsAre(make_segment(3, 5)));
+  EXPECT_THAT(plan_mesh(results).missing_segments,
+              ElementsAre(Field(&Segment::source_name, make_segment(3, 4).format_name())));
 }
 
 TEST(SegmentPlan, TheOrderOfResultsChangesNeitherThePlanNorTheWork) {
-  // The merged segment from 1 to 3 ends fuller than its last part did, so it merges again.
-  const auto simulate_segment = [](const Segment& segment) {
-    return make_result(segment == make_segment(1, 2) || segment == make_segment(1, 3) ? 50 : 0);
+  // The storm of the first segment fills a tank for good, so each later one runs twice.
+  const auto simulate_segment = [](const Segment& segment, const SegmentResults& results) {
+    SegmentResult result = make_result(segment.start_ms == 0 ? 50 : 0);
+    for (const auto& [source, source_result] : results) {
+      if (source.format_name() == segment.source_name) {
+        result.initial_state = result.final_state = source_result.final_state;
+      }
+    }
+    return result;
   };
   for (uint32_t seed = 0; seed < 50; ++seed) {
     std::mt19937 generator(seed);
     SegmentResults results;
-    for (SegmentPlan plan = plan_mesh(results); !plan.missing_segments.empty(); plan = plan_mesh(results)) {
+    SegmentPlan plan = plan_mesh(results);
+    for (; !plan.missing_segments.empty(); plan = plan_mesh(results)) {
       const Segment segment = plan.missing_segments[generator() % plan.missing_segments.size()];
-      results[segment] = simulate_segment(segment);
+      results[segment] = simulate_segment(segment, results);
     }
-    EXPECT_THAT(plan_mesh(results).segments,
-                ElementsAre(make_segment(0, 1), make_segment(1, 4), make_segment(4, 5)));
-    EXPECT_EQ(results.size(), 7);
+    EXPECT_EQ(results.at(plan.segments.back()).final_state.storage_ml, 50 * kM3Ml);
+    EXPECT_EQ(results.size(), 5 + 4);
   }
 }
 

@@ -82,13 +82,21 @@ def test_each_segment_balances_and_the_cuts_account_for_the_rest(tmp_path):
                 water["final_storage_ml"] + sum(water[key] for key in OUTFLOW_KEYS))
 
 
-def test_segments_are_merged_where_a_tank_has_not_drained(tmp_path):
+def test_segments_are_joined_where_a_tank_has_not_drained(tmp_path):
     scenario = write_scenario(tmp_path, SLOW_MODEL)
-    unmerged = run_study(scenario, tmp_path / "out", "--cut-tolerance-percent", 100)["policies"]["passive"]
+    unjoined = run_study(scenario, tmp_path / "out", "--cut-tolerance-percent", 100)["policies"]["passive"]
     study = run_study(scenario, tmp_path / "out")
     summary = assert_matches_passive_run(study, scenario, tmp_path, 0.002)
-    assert study["policies"]["passive"]["cuts"]["count"] < unmerged["cuts"]["count"]
-    assert unmerged["water"]["river_spill_ml"] < 0.95 * summary["water"]["river_spill_ml"]
+    assert study["policies"]["passive"]["cuts"]["joined_count"] > unjoined["cuts"]["joined_count"]
+    assert unjoined["water"]["river_spill_ml"] < 0.95 * summary["water"]["river_spill_ml"]
+
+
+def test_a_gate_that_a_rule_has_latched_stays_so_across_cuts(tmp_path):
+    rule = "[CONTROLS]\nRULE LATCH\nIF NODE TANK DEPTH > 1\nTHEN ORIFICE THROTTLE SETTING = 0.5\n"
+    scenario = write_scenario(tmp_path, MODEL + rule)
+    study = run_study(scenario, tmp_path / "out")
+    assert study["policies"]["passive"]["cuts"]["joined_count"] >= 5
+    assert_matches_passive_run(study, scenario, tmp_path, 1e-3)
 
 
 @pytest.mark.parametrize("model", [SNOW_MODEL, RDII_MODEL], ids=["snow", "rdii"])
@@ -106,7 +114,7 @@ def test_faults_and_orders_keep_their_times_and_are_never_cut(tmp_path):
               order.format("release", 3600 * 170))
     scenario = write_scenario(tmp_path, tables=tables)
     study = run_study(scenario, tmp_path / "out")
-    starts_h = [int(path.name.split("-")[1]) for path in (tmp_path / "out/segments/results").iterdir()]
+    starts_h = [int(path.name.split("-")[1]) for path in tmp_path.glob("out/segments/results/*.json")]
     assert len(starts_h) > 4 and not any(80 <= hour <= 182 or 200 <= hour <= 252 for hour in starts_h)
     assert_mesh_is_within_scatter(study, scenario, tmp_path)
 

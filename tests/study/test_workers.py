@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import (PROGRAM, SHORT_SEGMENTS, make_command, read_outputs, run_program, run_study,
+from conftest import (MODEL, PROGRAM, SHORT_SEGMENTS, make_command, read_outputs, run_program, run_study,
                       write_scenario)
 
 PACKAGE_DIRECTORY = Path(PROGRAM).parents[1] / "python"
@@ -19,13 +19,14 @@ LOOPBACK_GUARD_DIRECTORY = Path(__file__).parents[1] / "python/loopback_only"
 
 @pytest.fixture(scope="module")
 def scenario(tmp_path_factory):
-    return write_scenario(tmp_path_factory.mktemp("city"))
+    """Its tank drains so slowly that some segments start from another's water."""
+    return write_scenario(tmp_path_factory.mktemp("city"), MODEL.replace("CIRCULAR 0.25", "CIRCULAR 0.06"))
 
 
 @pytest.fixture(scope="module")
 def expected_outputs(scenario, tmp_path_factory):
     directory = tmp_path_factory.mktemp("reference")
-    run_study(scenario, directory)
+    assert run_study(scenario, directory)["policies"]["passive"]["cuts"]["joined_count"] > 0
     return read_outputs(directory)
 
 

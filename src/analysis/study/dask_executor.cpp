@@ -48,10 +48,14 @@ class DaskExecutor final : public SegmentExecutor {
 
   void start_segment(const Segment& segment, size_t job_id) override {
     job_names_[job_id] = segment.format_name();
-    send_request({{"job_id", job_id},
-                  {"segment", segment},
-                  {"hydrology_path",
-                   segment.start_ms > 0 ? json(directory_.get_hydrology_path(segment.start_ms)) : json()}});
+    send_request(
+        {{"job_id", job_id},
+         {"segment", segment},
+         {"hydrology_path",
+          segment.start_ms > 0 ? json(directory_.get_hydrology_path(segment.start_ms)) : json()},
+         {"source_water_path",
+          segment.source_name.empty() ? json() : json(directory_.get_water_path(segment.source_name))},
+         {"final_water_path", directory_.get_water_path(segment.format_name())}});
   }
 
   std::optional<JobOutcome> wait_for_outcome(int timeout_ms) override {

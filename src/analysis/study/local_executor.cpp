@@ -24,13 +24,18 @@ class LocalExecutor final : public SegmentExecutor {
 
  private:
   nlohmann::json compute_result(const Segment& segment) const {
-    SegmentResult result =
-        run_segment(city_, mesh_commissioning_, segment,
-                    segment.start_ms > 0 ? read_file_bytes(directory_.get_hydrology_path(segment.start_ms))
-                                         : std::vector<std::byte>(),
-                    directory_.prepare_run_directory(segment));
-    directory_.release_run_directory(segment, result.has_passed_audit);
-    return result;
+    SegmentInputs inputs;
+    if (segment.start_ms > 0) {
+      inputs.hydrology_state = read_file_bytes(directory_.get_hydrology_path(segment.start_ms));
+    }
+    if (!segment.source_name.empty()) {
+      inputs.water_state = read_file_bytes(directory_.get_water_path(segment.source_name));
+    }
+    const SegmentOutputs outputs = run_segment(city_, mesh_commissioning_, segment, std::move(inputs),
+                                               directory_.prepare_run_directory(segment));
+    replace_file_durably(directory_.get_water_path(segment.format_name()), outputs.water_state);
+    directory_.release_run_directory(segment, outputs.result.has_passed_audit);
+    return outputs.result;
   }
 
   const City& city_;

@@ -194,6 +194,7 @@ RecordTotals join_segments(const City& city, std::span<const StormPeriod> period
         totals.max_segment_imbalance_ml, std::abs(result.summary["water"].at("imbalance_ml").get<int64_t>()));
     if (const SegmentResult* earlier = std::exchange(previous, &result)) {
       add_cut(compute_mismatch_ml(*earlier, result), totals.mismatch);
+      totals.mismatch.joined_count += segment.source_name.empty() ? 0 : 1;
     }
   }
   summary["water"]["cut_mismatch_ml"] = totals.mismatch.net_ml;

@@ -16,6 +16,7 @@ namespace stormmesh {
 // The water that cuts add or remove. Each segment balances by itself; this is no part of that balance.
 struct CutMismatch {
   int64_t cut_count = 0;
+  int64_t joined_count = 0;  // Of the cuts whose later segment started from an earlier one's water.
   int64_t net_ml = 0;
   int64_t absolute_ml = 0;
   int64_t largest_ml = 0;  // In magnitude.

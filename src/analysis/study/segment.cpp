@@ -8,6 +8,7 @@
 #include "analysis/harm/baseline_runs.h"
 #include "analysis/siting/time_window.h"
 #include "analysis/study/record_cuts.h"
+#include "core/protocol/checksum.h"
 #include "simulation/simulator/simulation.h"
 
 namespace stormmesh {
@@ -91,17 +92,21 @@ void run_to_end(const City& city, int64_t start_ms, Simulation& simulation, Segm
 }  // namespace
 
 std::string Segment::format_name() const {
-  return fmt::format("{}-{}-{}{}", get_policy_name(policy), start_ms / kSegmentHourMs,
-                     (end_ms + kSegmentHourMs - 1) / kSegmentHourMs, has_extra_drain ? "-drain" : "");
+  const uint32_t checksum = compute_crc32c(view_as_octets(std::as_bytes(std::span(source_name))));
+  return fmt::format("{}-{}-{}{}{}", get_policy_name(policy), start_ms / kSegmentHourMs,
+                     (end_ms + kSegmentHourMs - 1) / kSegmentHourMs,
+                     source_name.empty() ? "" : fmt::format("-{:08x}", checksum),
+                     has_extra_drain ? "-drain" : "");
 }
 
-City make_segment_city(const City& record, const Segment& segment, std::vector<std::byte> hydrology_state) {
+City make_segment_city(const City& record, const Segment& segment, SegmentInputs inputs) {
   const int64_t duration_ms = segment.end_ms - segment.start_ms;
   City city = cut_time_window(record, segment.start_ms / 1000, (duration_ms + 999) / 1000,
                               segment.start_ms > 0 ? kSegmentWarmupMs / kSegmentHourMs : 0);
   city.model.options.duration_s = static_cast<double>(duration_ms) / 1000;
   if (segment.start_ms > 0) {
-    city.initial_hydrology = {-kSegmentWarmupMs, std::move(hydrology_state)};
+    city.inherited_state = {std::move(inputs.hydrology_state), -kSegmentWarmupMs,
+                            std::move(inputs.water_state)};
   }
   Scenario& scenario = city.scenario;
   scenario.faults = shift_events(record.scenario.faults, &Fault::start_s, segment);
@@ -111,10 +116,10 @@ City make_segment_city(const City& record, const Segment& segment, std::vector<s
   return segment.has_extra_drain ? extend_without_rain(std::move(city), kExtraDrainHours * 3600) : city;
 }
 
-SegmentResult run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
-                          const Segment& segment, std::vector<std::byte> hydrology_state,
-                          const std::filesystem::path& run_directory) {
-  const City city = make_segment_city(record, segment, std::move(hydrology_state));
+SegmentOutputs run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
+                           const Segment& segment, SegmentInputs inputs,
+                           const std::filesystem::path& run_directory) {
+  const City city = make_segment_city(record, segment, std::move(inputs));
   Simulation simulation(city, {.output_directory = run_directory, .policy = segment.policy},
                         segment.policy == Policy::kMesh ? std::move(mesh_commissioning) : nullptr);
   SegmentResult result{.initial_state = read_cut_state(city.model, simulation.get_plant().get_hydraulics())};
@@ -128,11 +133,12 @@ SegmentResult run_segment(const City& record, std::shared_ptr<const Commissionin
     result.start_counts.emplace_back(actuators.get_drives()[actuator].link,
                                      actuators.get_start_count(actuator));
   }
+  std::vector<std::byte> water_state = plant.get_hydraulics().save_state();
   const RunSummary summary = simulation.finish();
   result.summary = nlohmann::json::parse(format_summary_json(summary));
   result.first_storm_inflow_ml = summary.storms.at(0).inflow_ml;
   result.has_passed_audit = summary.audit.has_passed();
-  return result;
+  return {std::move(result), std::move(water_state)};
 }
 
 }  // namespace stormmesh

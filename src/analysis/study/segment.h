@@ -21,8 +21,10 @@ struct Segment {
   int64_t start_ms = 0;
   int64_t end_ms = 0;
   bool has_extra_drain = false;  // It continues for kExtraDrainHours without rain.
+  // The name of the segment whose final water it starts with, or empty to fill its pipes by a warm-up.
+  std::string source_name;
 
-  // As in "mesh-0-168", with the times in hours.
+  // As in "mesh-0-168", with the times in hours, and then a checksum of any `source_name`.
   std::string format_name() const;
   auto operator<=>(const Segment&) const = default;
 };
@@ -47,7 +49,7 @@ struct SegmentResult {
   bool has_passed_audit = false;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Segment, policy, start_ms, end_ms, has_extra_drain)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Segment, policy, start_ms, end_ms, has_extra_drain, source_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutState, storage_ml, ruled_settings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpillMeter::OutfallYear, year, node, volume_ml, duration_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpillMeter::Discharge, year, node, start_ms, end_ms, volume_ml)
@@ -55,12 +57,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentResult, summary, initial_state, final_
                                    outfall_years, discharges, counted_discharges, start_counts,
                                    has_passed_audit)
 
-// `hydrology_state` is from HydrologyPass, and empty for the record's first segment.
-City make_segment_city(const City& record, const Segment& segment, std::vector<std::byte> hydrology_state);
+struct SegmentInputs {
+  std::vector<std::byte> hydrology_state;  // From HydrologyPass. Empty for the record's first segment.
+  std::vector<std::byte> water_state;      // The SegmentOutputs::water_state of Segment::source_name, if any.
+};
+
+struct SegmentOutputs {
+  SegmentResult result;
+  std::vector<std::byte> water_state;
+};
+
+City make_segment_city(const City& record, const Segment& segment, SegmentInputs inputs);
 
 // `mesh_commissioning` is of the whole record. The run's files stay in `run_directory`.
-SegmentResult run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
-                          const Segment& segment, std::vector<std::byte> hydrology_state,
-                          const std::filesystem::path& run_directory);
+SegmentOutputs run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
+                           const Segment& segment, SegmentInputs inputs,
+                           const std::filesystem::path& run_directory);
 
 }  // namespace stormmesh

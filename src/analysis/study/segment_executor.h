@@ -17,7 +17,8 @@ class SegmentExecutor {
 
   // How many segments can run at a time. It may change.
   virtual size_t get_slot_count() const = 0;
-  // The segment's hydrology state must be in the study's directory. Its result is a SegmentResult.
+  // The segment's hydrology state must be in the study's directory, which gets its final water. Its result is
+  // a SegmentResult.
   virtual void start_segment(const Segment& segment, size_t job_id) = 0;
   // As ProcessPool::wait_for_outcome(). An abandoned job may still have an outcome.
   virtual std::optional<JobOutcome> wait_for_outcome(int timeout_ms) = 0;

@@ -14,37 +14,51 @@ constexpr float kMaxSettingDifference = 0.25F;
 
 struct PlanEntry {
   Segment segment;
-  const SegmentResult* result = nullptr;
-  bool is_new = true;  // It has not been looked up.
+  const SegmentResult* result = nullptr;  // Null while that, or the segment's source, is unknown.
+  bool is_new = true;                     // It has not been looked up.
 };
 
-bool is_within_tolerance(const SegmentResult& earlier, const SegmentResult& later, CutTolerance tolerance) {
-  return static_cast<double>(std::abs(compute_mismatch_ml(earlier, later))) <=
-             std::max(kMinToleranceMl,
-                      tolerance.pump_phase_ml +
-                          tolerance.inflow_fraction * static_cast<double>(later.first_storm_inflow_ml)) &&
-         std::ranges::equal(
-             earlier.final_state.ruled_settings, later.initial_state.ruled_settings,
-             [](float first, float second) { return std::abs(first - second) <= kMaxSettingDifference; });
+enum class CutStatus : uint8_t { kGood, kBad, kUnknown };
+
+CutStatus check_cut(const PlanEntry& earlier_entry, const PlanEntry& later_entry, CutTolerance tolerance) {
+  if (earlier_entry.result == nullptr || later_entry.result == nullptr) {
+    return CutStatus::kUnknown;
+  }
+  const SegmentResult& earlier = *earlier_entry.result;
+  const SegmentResult& later = *later_entry.result;
+  const double tolerance_ml = std::max(
+      kMinToleranceMl,
+      tolerance.pump_phase_ml + tolerance.inflow_fraction * static_cast<double>(later.first_storm_inflow_ml));
+  const auto is_near = [](float first, float second) {
+    return std::abs(first - second) <= kMaxSettingDifference;
+  };
+  return static_cast<double>(std::abs(compute_mismatch_ml(earlier, later))) <= tolerance_ml &&
+                 std::ranges::equal(earlier.final_state.ruled_settings, later.initial_state.ruled_settings,
+                                    is_near)
+             ? CutStatus::kGood
+             : CutStatus::kBad;
 }
 
-// Joins the entries at each cut that is not known to be good. If one of them has no result, the extent of the
-// merged segment is unknown as yet, and the joined entry only holds its position.
-std::vector<PlanEntry> merge_entries(const std::vector<PlanEntry>& entries, CutTolerance tolerance) {
-  std::vector<PlanEntry> merged{entries.front()};
+// A segment of some days forgets most of its initial water, so its end hardly moves when it runs again. The
+// first round therefore joins all bad cuts at once. A later one waits for a predecessor that is about to
+// change, so that a network with a long memory is not simulated over and over.
+std::vector<PlanEntry> join_bad_cuts(const std::vector<PlanEntry>& entries, CutTolerance tolerance,
+                                     bool is_first_round) {
+  std::vector<PlanEntry> joined = entries;
+  CutStatus previous_status = CutStatus::kGood;
   for (size_t index = 1; index < entries.size(); ++index) {
-    const SegmentResult* earlier = entries[index - 1].result;
-    const SegmentResult* later = entries[index].result;
-    if (earlier != nullptr && later != nullptr && is_within_tolerance(*earlier, *later, tolerance)) {
-      merged.push_back(entries[index]);
-      continue;
+    const CutStatus status = check_cut(entries[index - 1], entries[index], tolerance);
+    PlanEntry& entry = joined[index];
+    if (status == CutStatus::kBad && (is_first_round || previous_status == CutStatus::kGood)) {
+      entry.segment.source_name = entries[index - 1].segment.format_name();
+      entry = {entry.segment};
+    } else if (status == CutStatus::kUnknown ||
+               (status == CutStatus::kBad && previous_status == CutStatus::kUnknown)) {
+      entry.result = nullptr;
     }
-    PlanEntry& last = merged.back();
-    last.segment.end_ms = entries[index].segment.end_ms;
-    last.is_new = (last.is_new || last.result != nullptr) && later != nullptr;
-    last.result = nullptr;
+    previous_status = status;
   }
-  return merged;
+  return joined;
 }
 
 }  // namespace
@@ -74,7 +88,7 @@ SegmentPlan plan_segments(Policy policy, std::span<const int64_t> cut_times_ms, 
     entries.push_back({{policy, cut_times_ms[index - 1], cut_times_ms[index]}});
   }
   SegmentPlan plan;
-  while (std::ranges::any_of(entries, &PlanEntry::is_new)) {
+  for (int round = 0; std::ranges::any_of(entries, &PlanEntry::is_new); ++round) {
     for (PlanEntry& entry : entries) {
       if (!std::exchange(entry.is_new, false)) {
         continue;
@@ -85,7 +99,7 @@ SegmentPlan plan_segments(Policy policy, std::span<const int64_t> cut_times_ms, 
         plan.missing_segments.push_back(entry.segment);
       }
     }
-    entries = merge_entries(entries, tolerance);
+    entries = join_bad_cuts(entries, tolerance, round == 0);
   }
   std::ranges::transform(entries, std::back_inserter(plan.segments), &PlanEntry::segment);
   return plan;

@@ -1,4 +1,5 @@
-// Which segments a study needs. Segments that disagree at their cut are merged and run again.
+// Which segments a study needs. Where two disagree at their cut, they are joined: the later one runs again,
+// from the water and the settings that the earlier one ended with.
 #pragma once
 
 #include <map>
@@ -27,8 +28,8 @@ struct CutTolerance {
   double pump_phase_ml = 0;
 };
 
-// Pumps cycle for ever, so two runs differ by the phase of each wet well, and no merging would remove that.
-// The phases are independent: this is the root of the sum of the squares of the wells' cycle volumes.
+// Pumps cycle for ever, so two runs differ by the phase of each wet well, and no further run would remove
+// that. The phases are independent: this is the root of the sum of the squares of the wells' cycle volumes.
 double compute_pump_phase_ml(const Model& model);
 
 // The final plan does not depend on the order in which `results` arrive.

@@ -132,7 +132,6 @@ class Study {
             {"has_control", controlled_policy_ == Policy::kMesh},
             {"has_coupled_hydrology", has_coupled_hydrology(city_.model)},
             {"min_counted_flow_lps", kMinCountedFlowLps},
-            {"planned_cut_count", cut_times_ms_.size() - 2},
             {"cut_tolerance_percent", options_.cut_tolerance_percent},
             {"pump_phase_ml", cut_tolerance_.pump_phase_ml}};
   }

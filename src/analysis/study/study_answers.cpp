@@ -35,6 +35,7 @@ PageJson describe_policy(const RecordTotals& totals) {
           {"max_segment_imbalance_ml", totals.max_segment_imbalance_ml},
           {"cuts",
            {{"count", totals.mismatch.cut_count},
+            {"joined_count", totals.mismatch.joined_count},
             {"net_mismatch_ml", totals.mismatch.net_ml},
             {"absolute_mismatch_ml", totals.mismatch.absolute_ml},
             {"largest_mismatch_ml", totals.mismatch.largest_ml}}},

@@ -88,8 +88,11 @@ StudyDirectory::StudyDirectory(const fs::path& path, const City& city, bool repl
 SegmentResults StudyDirectory::read_results() const {
   SegmentResults results;
   for (const fs::directory_entry& entry : fs::directory_iterator(path_ / kResultsName)) {
-    const json stored = read_json(entry.path());
-    if (entry.path().extension() == ".json" && stored.contains("segment") && stored.contains("result")) {
+    if (entry.path().extension() != ".json" || !exists(get_water_path(entry.path().stem()))) {
+      continue;
+    }
+    if (const json stored = read_json(entry.path());
+        stored.contains("segment") && stored.contains("result")) {
       results.emplace(stored["segment"], stored["result"]);
     }
   }
@@ -103,6 +106,10 @@ void StudyDirectory::write_result(const Segment& segment, const SegmentResult& r
 
 fs::path StudyDirectory::get_hydrology_path(int64_t cut_ms) const {
   return path_ / kWorkName / fmt::format("hydrology-{}.bin", cut_ms / kSegmentHourMs);
+}
+
+fs::path StudyDirectory::get_water_path(const std::string& segment_name) const {
+  return path_ / kResultsName / (segment_name + ".water");
 }
 
 fs::path StudyDirectory::prepare_run_directory(const Segment& segment) const {

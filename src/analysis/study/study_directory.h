@@ -25,11 +25,13 @@ class StudyDirectory {
   StudyDirectory(const std::filesystem::path& path, const City& city, bool replaces_output);
 
   const std::filesystem::path& get_path() const { return path_; }
-  // Leaves out the files that are damaged, whose segments then run again.
+  // Leaves out the files that are damaged or lack their water, whose segments then run again.
   SegmentResults read_results() const;
   void write_result(const Segment& segment, const SegmentResult& result) const;
 
   std::filesystem::path get_hydrology_path(int64_t cut_ms) const;
+  // It is stored before the segment's result.
+  std::filesystem::path get_water_path(const std::string& segment_name) const;
   // Returns an empty directory for the run of `segment`.
   std::filesystem::path prepare_run_directory(const Segment& segment) const;
   // Removes that directory, unless it is among the first few whose audit failed.

@@ -25,7 +25,13 @@ export interface StudyPolicy {
   };
   promises: Record<string, StudyPromise>;
   max_segment_imbalance_ml: number;
-  cuts: { count: number; net_mismatch_ml: number; absolute_mismatch_ml: number; largest_mismatch_ml: number };
+  cuts: {
+    count: number;
+    joined_count: number;
+    net_mismatch_ml: number;
+    absolute_mismatch_ml: number;
+    largest_mismatch_ml: number;
+  };
   captured_fraction: number;
   years: YearCapture[];
   annual: AnnualRow[];
@@ -55,7 +61,6 @@ export interface StudyData {
   has_control: boolean;
   has_coupled_hydrology: boolean;
   min_counted_flow_lps: number;
-  planned_cut_count: number;
   cut_tolerance_percent: number;
   pump_phase_ml: number;
   harm: HarmVerdict;

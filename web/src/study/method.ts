@@ -101,14 +101,14 @@ export function createMethodSection(data: StudyData): HTMLElement {
         "Mismatch at the cuts",
         createNote(
           "A segment starts with a little more or less water in the sewer than the one before ended with. P3 does not cover this water. " +
-            `Where it exceeded ${data.cut_tolerance_percent}% of the next storm's inflow${data.pump_phase_ml > 0 ? `, plus ${formatM3(data.pump_phase_ml)} m³ for the phase of the pumps' cycles` : ""}, the two segments were merged and run again.` +
+            `Where it exceeded ${data.cut_tolerance_percent}% of the next storm's inflow${data.pump_phase_ml > 0 ? `, plus ${formatM3(data.pump_phase_ml)} m³ for the phase of the pumps' cycles` : ""}, the two segments were joined: the later one was run again from the earlier one's water.` +
             (data.has_coupled_hydrology
               ? " This model's aquifers or run-on depend on the water in the sewer, which their state at a cut ignores."
               : ""),
         ),
         createPolicyTable("cuts", data, [
           ["Cuts", ({ cuts }) => formatNumber(cuts.count)],
-          ["Cuts removed by merging", ({ cuts }) => formatNumber(data.planned_cut_count - cuts.count)],
+          ["Of those, joined", ({ cuts }) => formatNumber(cuts.joined_count)],
           ["Net, m³", ({ cuts }) => formatNumber(cuts.net_mismatch_ml / ML_PER_M3)],
           ["Largest, m³", ({ cuts }) => formatM3(cuts.largest_mismatch_ml)],
           ["Sum of magnitudes, m³", ({ cuts }) => formatM3(cuts.absolute_mismatch_ml)],

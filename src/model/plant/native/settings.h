@@ -32,6 +32,12 @@ class Settings {
   // For a pump's start and stop depths. Different links may be switched from different threads.
   void switch_pump(uint32_t link, bool is_on, int64_t time_ms);
 
+  // Makes `time_ms` time 0.
+  void restart_clock(int64_t time_ms) {
+    for (Motion& motion : motions_) {
+      motion.switch_time_ms -= time_ms;
+    }
+  }
   // Moves each link toward its target, and returns those that moved.
   std::span<const uint32_t> move(int64_t time_ms, float step_s);
 
