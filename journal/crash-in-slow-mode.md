@@ -11,3 +11,5 @@ twice as long. It costs 7 frames of each site in 30 minutes, so the bound of `Up
 A crash behind another, and a loss burst that outlasts the polls, look the same as before, since no frame tells them apart.
 
 **Tests.** `StatusOutage.ACrashInDryWeatherShowsWithinEightMinutes`.
+
+**Later.** A site [at rest](rest-in-dry-weather.md) sends one keepalive in each period, not seven.

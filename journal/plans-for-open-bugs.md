@@ -24,11 +24,11 @@ Each plan is a design that has not been built or measured. Control has its own i
 
 ## Control under failures
 
-1. Sites that need no permit never come to rest, which is why gates move on a dry day above an overflow that pump runs fill. Let them rest too wherever a gauge covers them. They would then store nothing in an outage of the plant, so that needs a switch.
+1. Sites that need a permit store nothing when a level wakes the mesh under dry gauges, as in an outage of the plant. A dry permit could allow storage for a level that has lasted; see [rest](rest-in-dry-weather.md).
 2. An island without a gauge stores nothing. Run the storage trial at half the depth too, and let a site whose permit has expired keep what passes.
 3. A [standby at the inlet](islands.md#a-standby-controller-at-the-inlet), with the PLC's boot counter as its lock.
 4. Subtract the drain of tanks that are left to the model from the commissioned flows.
 
 ## Memory
 
-If the largest site's arena fills again: `OutletGauges::readings_` (832 bytes) and `prepared_command` (512) are needed for only one cycle.
+If the largest site's arena fills again: `prepared_command` (512 bytes) is needed for only one cycle.
