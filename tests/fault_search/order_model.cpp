@@ -67,6 +67,9 @@ void OrderModel::record_period(const Plant& plant) {
         registers.last_order_id != 0) {
       execute_order(actuator, registers, now_ms - kPeriodMs);
     }
+    if (!actuator.is_latched_locally && actuator.lockouts.empty()) {
+      actuator.locked_times_ms.erase(now_ms - kPeriodMs);
+    }
     apply_faults(actuator, now_ms);
     if (now_ms >= actuator.override_end_ms) {
       end_order(actuator, actuator.override_id, {OrderOutcome::kExpired, 0, now_ms});
