@@ -8,4 +8,5 @@
 
 **Test.** `APipeThatDrainsBelowAShutGateIsNoDrift`.
 
-**Open.** The next site downstream cannot tell that drained pipe from a drift, if its gauge reads a constant zero too.
+**The next site** could not tell that drained pipe from a drift, and stayed suspect for at least 45 minutes after the water returned. The fact exists only at the gate, so the sensor check now carries it,
+and a site whose own pipe is then empty passes it on. Only orders set it: the law throttles in every storm, and that would add frames when the radio is busiest. A constant zero is still suspect while it lasts.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "common/files.h"
+#include "core/controller/mesh/sensor_check.h"
 #include "platform/support/random.h"
 #include "platform/support/text_file.h"
 #include "services/historian/historian_reader.h"
@@ -85,6 +86,44 @@ TEST(EmptyPipeP1, APipeThatDrainsBelowAShutGateIsNoDrift) {
     ASSERT_TRUE(time_s >= kHourS + 4 * kMinuteS || !monitor.has_drifted()) << time_s;
   }
   EXPECT_TRUE(monitor.has_drifted()) << "zeros below the open gate";
+}
+
+// The gauge below the gate suppresses low readings. Two of three frames are lost.
+TEST(EmptyPipeP1, APipeThatDrainsBelowABranchsLockedGateIsNoDrift) {
+  const ActuatorConfig gate;
+  const std::array<NeighbourConfig, 1> branch{{{.is_child = true}}};
+  const SiteConfig upper_config{.sensor_noise_m = 0.01F, .actuators = {&gate, 1}};
+  SiteConfig lower_config{.sensor_noise_m = 0.01F};
+  lower_config.neighbours = branch;
+  lower_config.reach.dry_depth_m = lower_config.reach.dry_outlet_depth_m = kDryM;
+  DriftMonitor upper;
+  DriftMonitor lower;
+  SensorCheck upper_check(upper_config);
+  SensorCheck lower_check(lower_config);
+  int frame_count = 0;
+  for (int64_t time_s = 0; time_s < 2 * kHourS; time_s += 5) {
+    const ActuatorReading reading{.downstream_depth_m = kDryM,
+                                  .target = time_s < kHourS ? 0.0F : 1.0F,
+                                  .is_locked_out = time_s < kHourS};
+    if (const auto check = upper.check_sample(
+            upper_config, {.time_ms = 1000 * time_s, .depth_m = 1, .actuators = {&reading, 1}}, true,
+            false)) {
+      upper_check.update(*check);
+    }
+    if (upper_check.is_due()) {
+      if (const FrameSensorCheck frame = upper_check.take_frame_part(); frame_count++ % 3 == 0) {
+        lower_check.handle_frame(0, frame);
+      }
+    }
+    const Sample sample{.time_ms = 1000 * time_s, .depth_m = time_s < kMinuteS ? 0.004F : 0};
+    if (const auto check =
+            lower.check_sample(lower_config, sample, true, false, lower_check.is_inflow_cut())) {
+      lower_check.update(*check);
+      EXPECT_TRUE(time_s < kMinuteS || time_s > kHourS || check->is_flow_cut) << "for the next site";
+    }
+    ASSERT_TRUE(time_s > kHourS || !lower.has_drifted()) << time_s;
+  }
+  EXPECT_TRUE(lower.has_drifted()) << "zeros below the open gate";
 }
 
 TEST_F(DriftMonitorP1, AGaugeThatShowedItsNoiseInAnEmptyPipeAndLosesItHasDrifted) {

@@ -60,7 +60,8 @@ WholeFrame draw_frame(Random& random) {
   WholeFrame frame;
   randomise(random, frame.header.sequence, frame.header.epoch);
   if (random.draw_bool(0.5)) {
-    frame.sensor_check = {{random.draw_bool(0.5), random.draw_bool(0.5)}, random.draw_bool(0.5)};
+    frame.sensor_check = {
+        {random.draw_bool(0.5), random.draw_bool(0.5)}, random.draw_bool(0.5), random.draw_bool(0.5)};
   }
   if (random.draw_bool(0.5)) {
     frame.subtree_rain = draw_rain_map(random);

@@ -47,6 +47,8 @@ struct FrameHeader {
 struct FrameSensorCheck {
   Dryness dryness;          // The sender's.
   bool is_request = false;  // The sender asks for that of its parent and its children.
+  // For the parent: an order at the sender or upstream of it keeps its flow under that of dry weather.
+  bool is_flow_cut = false;
 
   bool operator==(const FrameSensorCheck&) const = default;
 };
@@ -118,6 +120,7 @@ enum class ExtensionType : uint8_t { kSensorCheck, kSubtreeRain, kWake };
 inline constexpr uint8_t kInletDryBit = 0x01;
 inline constexpr uint8_t kOutletDryBit = 0x02;
 inline constexpr uint8_t kRequestBit = 0x04;
+inline constexpr uint8_t kFlowCutBit = 0x08;
 inline constexpr uint8_t kAlertBit = 0x80;
 inline constexpr uint8_t kUrgencyBits = 0x03;
 inline constexpr uint8_t kInletTagBit = 0x08;
@@ -168,10 +171,10 @@ class ControlFrameWriter {
 
   void write_sensor_check(const FrameSensorCheck& check) {
     using namespace control_frame;
-    write_extension<uint8_t>(ExtensionType::kSensorCheck,
-                             (check.dryness.is_inlet_dry ? kInletDryBit : 0) |
-                                 (check.dryness.is_outlet_dry ? kOutletDryBit : 0) |
-                                 (check.is_request ? kRequestBit : 0));
+    write_extension<uint8_t>(
+        ExtensionType::kSensorCheck,
+        (check.dryness.is_inlet_dry ? kInletDryBit : 0) | (check.dryness.is_outlet_dry ? kOutletDryBit : 0) |
+            (check.is_request ? kRequestBit : 0) | (check.is_flow_cut ? kFlowCutBit : 0));
   }
 
   void write_subtree_rain(const RainMap& map) {
@@ -291,7 +294,8 @@ class ControlFrameReader {
       return std::nullopt;
     }
     return FrameSensorCheck{{(*bits & kInletDryBit) != 0, (*bits & kOutletDryBit) != 0},
-                            (*bits & kRequestBit) != 0};
+                            (*bits & kRequestBit) != 0,
+                            (*bits & kFlowCutBit) != 0};
   }
 
   // Of the gauges at the sender and upstream of it.

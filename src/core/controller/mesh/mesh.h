@@ -51,6 +51,8 @@ class Mesh {
   }
   // Whether the parent and every child have answered the requests with dry weather.
   bool are_all_peers_dry() const { return node_.are_all_peers_dry(); }
+  // Whether an order keeps a branch's flow under that of dry weather.
+  bool is_inflow_cut() const { return node_.is_inflow_cut(); }
 
   // Whether publish has nothing to do while the site's pressure stays the same and it raises no alert.
   // Once true, it stays true, whatever frames are received or built.

@@ -21,10 +21,14 @@ class SensorCheck {
   void update(FrameSensorCheck own) {
     own_ = own;
     is_request_due_ = own.is_request;
+    is_answer_due_ |= own.is_flow_cut;
+    cut_check_count_ -= cut_check_count_ > 0 ? 1 : 0;
     dry_mask_ = own.is_request ? dry_mask_ : 0;
   }
 
   bool are_all_peers_dry() const { return peer_mask_ != 0 && dry_mask_ == peer_mask_; }
+  // Whether a child has lately said that an order cuts its flow.
+  bool is_inflow_cut() const { return cut_check_count_ > 0; }
 
   void handle_frame(uint8_t neighbour_index, FrameSensorCheck check) {
     const uint32_t bit = peer_mask_ & 1U << neighbour_index;
@@ -33,22 +37,28 @@ class SensorCheck {
           neighbour_index == parent_index_ ? check.dryness.is_inlet_dry : check.dryness.is_outlet_dry;
       dry_mask_ = is_dry ? dry_mask_ | bit : 0;
       is_answer_due_ |= check.is_request;
+      cut_check_count_ =
+          check.is_flow_cut && neighbour_index != parent_index_ ? kCutCheckCount : cut_check_count_;
     }
   }
 
   bool is_due() const { return is_request_due_ || is_answer_due_; }
 
   FrameSensorCheck take_frame_part() {
-    const FrameSensorCheck check{own_.dryness, is_request_due_};
+    const FrameSensorCheck check{own_.dryness, is_request_due_, own_.is_flow_cut};
     is_request_due_ = is_answer_due_ = false;
     return check;
   }
 
  private:
+  // A child repeats a cut with each check. This outlasts two lost frames, and the pipe's refill at its end.
+  static constexpr uint8_t kCutCheckCount = 4;
+
   uint32_t peer_mask_ = 0;  // A bit for each neighbour, as is `dry_mask_`.
   uint32_t dry_mask_ = 0;
   FrameSensorCheck own_;
   uint8_t parent_index_;
+  uint8_t cut_check_count_ = 0;
   bool is_request_due_ = false;
   bool is_answer_due_ = false;
 };

@@ -71,11 +71,17 @@ class DriftMonitor {
 
   // `has_dry_inflow` is false if the site knows of more than its dry-weather flow. `are_all_peers_dry` is the
   // neighbours' answer to the requests so far. Once in each check period, returns what to tell and ask them.
+  // While `is_inflow_cut`, by an order upstream, the pipe may drain, so zeros show no drift.
   std::optional<FrameSensorCheck> check_sample(const SiteConfig& config, const Sample& sample,
-                                               bool has_dry_inflow, bool are_all_peers_dry) {
+                                               bool has_dry_inflow, bool are_all_peers_dry,
+                                               bool is_inflow_cut = false) {
     // An actuator may hold the level above it high for good reason, but not the one below it.
     const float outlet_m = sample.actuators.empty() ? sample.depth_m : sample.actuators[0].downstream_depth_m;
     const float noise_m = kNoiseFactor * config.sensor_noise_m;
+    if (is_inflow_cut) {
+      inlet_.restart_count();
+      outlet_.restart_count();
+    }
     if (config.sensor_noise_m >= SensorMonitor::kMinDetectableNoiseM) {
       detect_clipping(config, sample, outlet_m, noise_m);
     }
@@ -120,7 +126,8 @@ class DriftMonitor {
     return FrameSensorCheck{
         {can_confirm && inlet_excess_m <= 0, can_confirm && is_outlet_dry},
         (high_count_ == kSuspectCheckCount && !reads_high_) ||
-            (reads_low_ && (normal_count_ >= kSuspectCheckCount || unclipped_count_ >= kDailyCheckCount))};
+            (reads_low_ && (normal_count_ >= kSuspectCheckCount || unclipped_count_ >= kDailyCheckCount)),
+        (is_inflow_cut && outlet_m <= noise_m) || (has_order(sample) && is_outlet_throttled(config, sample))};
   }
 
  private:
@@ -143,6 +150,11 @@ class DriftMonitor {
       }
     }
     return false;
+  }
+
+  static bool has_order(const Sample& sample) {
+    return !sample.actuators.empty() &&
+           (sample.actuators[0].is_locked_out || sample.actuators[0].orders.get_running_override_id() != 0);
   }
 
   // Whether a command or a lockout keeps the first actuator's flow under that of dry weather.
