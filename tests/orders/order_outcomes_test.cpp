@@ -1,4 +1,6 @@
 // The historian records what a site's log shows of an order, and claims no more.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "core/protocol/order_log.h"
@@ -217,6 +219,21 @@ TEST_F(RecordedOutcomes, TheLocalLatchesOfTwoActuatorsOfOneSiteAreBothStored) {
     EXPECT_THAT(list_active_orders(0, 0, actuators.at({kTarget, index})),
                 ElementsAre(testing::Field(&ActiveOrderStatus::id, kId)));
   }
+}
+
+// Known bug: only the lost row knew why the override was never sent.
+TEST_F(RecordedOutcomes, AnExpiredOverrideIsSupersededAfterARollback) {
+  target.is_cut_off = true;
+  submit_order(OrderAction::kRelease);
+  submit_order(OrderAction::kOverride, 300);
+  network.run_for(60);
+  save_historian_disk();
+  network.run_for(600);
+  ASSERT_THAT(read_states(), testing::Contains(OrderState::kExpired));
+  replace_historian_disk();
+  target.is_cut_off = false;
+  network.run_for(3600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_states(), testing::Contains(OrderState::kExpired)), "read_states");
 }
 
 TEST_F(RecordedOutcomes, AnOverrideWhoseSiteCannotTellIsUnknown) {
