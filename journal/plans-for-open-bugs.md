@@ -9,6 +9,9 @@ Each plan is a design that has not been built or measured. Control has its own i
    That would delete `lockout_replacement.*`, the evictions and the chains of successors.
 3. Two historians that both restore a pending lockout both send it, which the version makes harmless. Only the one that took an override asks for its outcome, so its death leaves `unknown`.
    No test runs two at once.
+- An override that is never sent needs its final state in the gateways' copy, or [a rollback changes it](fourth-review-of-checks.md).
+- A queue of releases without a target takes one round trip each, and `--orders` 300004585 ended with one pending. One of them fences the version for all, so its outcome could acknowledge those that were taken before it.
+- `restore` could require `--store` for a [relative store](relative-store-path.md).
 
 ## Meters
 
